@@ -1,0 +1,141 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Announcement is the chain's finalized description of one epoch.
+type Announcement struct {
+	Epoch uint64 `json:"epoch"`
+	// Members is the committee. Members[i] has share index i+1.
+	Members          []Validator `json:"members"`
+	CeremonyStart    time.Time   `json:"ceremony_start"`
+	CeremonyDeadline time.Time   `json:"ceremony_deadline"`
+	EpochStart       time.Time   `json:"epoch_start"`
+	// Threshold is the number of shares that a signature needs; 0 selects n-2f.
+	Threshold int `json:"threshold,omitempty"`
+	// ProtocolVersion selects the ceremony protocol; 0 selects version 1.
+	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
+}
+
+type announcementJSON struct {
+	Epoch            *uint64         `json:"epoch"`
+	Members          []validatorJSON `json:"members"`
+	CeremonyStart    string          `json:"ceremony_start"`
+	CeremonyDeadline string          `json:"ceremony_deadline"`
+	EpochStart       string          `json:"epoch_start"`
+	Threshold        *int            `json:"threshold"`
+	ProtocolVersion  *uint32         `json:"protocol_version"`
+}
+
+// ParseAnnouncement decodes the body of PUT /v1/epochs/{epoch} with an added
+// "epoch" field. The result is normalized.
+func ParseAnnouncement(data []byte) (*Announcement, error) {
+	document, err := decodeJSON[announcementJSON](data, MaxEpochBytes)
+	if err != nil {
+		return nil, err
+	}
+	if document.Epoch == nil {
+		return nil, errors.New("epoch is missing")
+	}
+	return document.parseFields(*document.Epoch)
+}
+
+// ParseAnnouncementBody decodes the body of PUT /v1/epochs/{epoch}. An "epoch"
+// field is optional and must equal epoch. The result is normalized.
+func ParseAnnouncementBody(epoch uint64, data []byte) (*Announcement, error) {
+	document, err := decodeJSON[announcementJSON](data, MaxEpochBytes)
+	if err != nil {
+		return nil, err
+	}
+	if document.Epoch != nil && *document.Epoch != epoch {
+		return nil, fmt.Errorf("epoch is %d in the body, expected %d as in the path", *document.Epoch, epoch)
+	}
+	return document.parseFields(epoch)
+}
+
+func (d *announcementJSON) parseFields(epoch uint64) (announcement *Announcement, err error) {
+	announcement = &Announcement{Epoch: epoch}
+	if announcement.Members, err = parseValidators("members", d.Members); err != nil {
+		return nil, err
+	}
+	if announcement.CeremonyStart, err = parseTime("ceremony_start", d.CeremonyStart); err != nil {
+		return nil, err
+	}
+	if announcement.CeremonyDeadline, err = parseTime("ceremony_deadline", d.CeremonyDeadline); err != nil {
+		return nil, err
+	}
+	if announcement.EpochStart, err = parseTime("epoch_start", d.EpochStart); err != nil {
+		return nil, err
+	}
+	if announcement.Threshold, err = parseOptionalInteger("threshold", d.Threshold); err != nil {
+		return nil, err
+	}
+	if announcement.ProtocolVersion, err = parseOptionalInteger("protocol_version", d.ProtocolVersion); err != nil {
+		return nil, err
+	}
+	return announcement.Normalize()
+}
+
+// Normalize returns a validated deep copy with defaults filled in and UTC times.
+func (a *Announcement) Normalize() (*Announcement, error) {
+	normalized := a.applyDefaults()
+	if err := normalized.validate(); err != nil {
+		return nil, err
+	}
+	normalized.Members = slices.Clone(a.Members)
+	return normalized, nil
+}
+
+// applyDefaults returns a copy, sharing Members, with defaults and UTC times.
+func (a *Announcement) applyDefaults() *Announcement {
+	return &Announcement{
+		Epoch:            a.Epoch,
+		Members:          a.Members,
+		CeremonyStart:    a.CeremonyStart.UTC(),
+		CeremonyDeadline: a.CeremonyDeadline.UTC(),
+		EpochStart:       a.EpochStart.UTC(),
+		Threshold:        cmp.Or(a.Threshold, a.minThreshold()),
+		ProtocolVersion:  cmp.Or(a.ProtocolVersion, ProtocolVersion),
+	}
+}
+
+func (a *Announcement) validate() error {
+	if err := cmp.Or(
+		validateValidators("members", a.Members, MinCommitteeSize, MaxCommitteeSize),
+		validateTime("ceremony_start", a.CeremonyStart),
+		validateTime("ceremony_deadline", a.CeremonyDeadline),
+		validateTime("epoch_start", a.EpochStart),
+	); err != nil {
+		return err
+	}
+	switch {
+	case !a.CeremonyStart.Before(a.CeremonyDeadline):
+		return fmt.Errorf("ceremony_deadline %s is not after ceremony_start %s", formatTime(a.CeremonyDeadline), formatTime(a.CeremonyStart))
+	case a.EpochStart.Before(a.CeremonyDeadline):
+		return fmt.Errorf("epoch_start %s is before ceremony_deadline %s", formatTime(a.EpochStart), formatTime(a.CeremonyDeadline))
+	case a.Threshold < a.minThreshold() || a.Threshold > a.Quorum():
+		return fmt.Errorf("threshold is %d, expected %d to %d for %d members", a.Threshold, a.minThreshold(), a.Quorum(), len(a.Members))
+	case a.ProtocolVersion != ProtocolVersion:
+		return fmt.Errorf("protocol_version is %d, but this release supports only %d", a.ProtocolVersion, ProtocolVersion)
+	}
+	return nil
+}
+
+// FaultLimit returns f = (n-1)/3, the number of faulty members tolerated.
+func (a *Announcement) FaultLimit() int { return (len(a.Members) - 1) / 3 }
+
+// Quorum returns q = n-f.
+func (a *Announcement) Quorum() int { return len(a.Members) - a.FaultLimit() }
+
+func (a *Announcement) minThreshold() int { return a.Quorum() - a.FaultLimit() }
+
+// ShareIndex returns the share index of id, from 1, or 0 if it is not a member.
+// It takes time linear in the committee size.
+func (a *Announcement) ShareIndex(id ValidatorID) int {
+	return 1 + slices.IndexFunc(a.Members, func(member Validator) bool { return member.ID == id })
+}

@@ -1,0 +1,126 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+)
+
+// Outcome is what a certificate proves. The empty string means no certificate.
+type Outcome string
+
+// The two outcomes.
+const (
+	OutcomeSuccess Outcome = "success"
+	OutcomeFailure Outcome = "failure"
+)
+
+// ErrEpochFailed is the result of [VerifyCertificate] for a valid failure certificate.
+var ErrEpochFailed = errors.New("valid failure certificate: the epoch has no key")
+
+// MemberSignature is one member's confirmation or abort.
+type MemberSignature struct {
+	ShareIndex int       `json:"share_index"`
+	Signature  Signature `json:"signature"`
+}
+
+// Certificate proves an epoch's outcome to anyone who holds its announcement:
+// a quorum of confirmations for success, or f+1 aborts for failure.
+type Certificate struct {
+	Epoch      uint64
+	CeremonyID Hash
+	Outcome    Outcome
+	// GroupKey, Commitments and TranscriptHash are zero in a failure certificate.
+	GroupKey       Point
+	Commitments    []Point
+	TranscriptHash Hash
+	// Signatures is in strictly ascending order of share index.
+	Signatures []MemberSignature
+}
+
+// VerifyCertificate checks certificate against an announcement that the caller
+// trusts, and returns the epoch's group key. The error is nil only for a valid
+// success certificate, and [ErrEpochFailed] for a valid failure certificate.
+// Every signature must be valid, also those beyond the required count.
+func VerifyCertificate(chainID string, announcement *Announcement, certificate *Certificate) (groupKey Point, err error) {
+	if announcement == nil || certificate == nil {
+		return Point{}, errors.New("announcement or certificate is nil")
+	}
+	announcement = announcement.applyDefaults()
+	if err := announcement.validate(); err != nil {
+		return Point{}, fmt.Errorf("invalid announcement: %w", err)
+	}
+	if err := certificate.verify(chainID, announcement); err != nil {
+		return Point{}, fmt.Errorf("invalid certificate: %w", err)
+	}
+	if certificate.Outcome == OutcomeFailure {
+		return Point{}, ErrEpochFailed
+	}
+	return certificate.GroupKey, nil
+}
+
+func (c *Certificate) verify(chainID string, announcement *Announcement) error {
+	if err := c.validate(); err != nil {
+		return err
+	}
+	if c.Epoch != announcement.Epoch {
+		return fmt.Errorf("epoch is %d, expected %d as announced", c.Epoch, announcement.Epoch)
+	}
+	if expected := announcement.CeremonyID(chainID); c.CeremonyID != expected {
+		return fmt.Errorf("ceremony_id is %s, expected %s for this announcement on chain %s", c.CeremonyID, expected, quoteValue(chainID))
+	}
+	if c.Outcome == OutcomeFailure {
+		return c.verifySignatures(announcement.Members, announcement.FaultLimit()+1, AbortDomain, nil)
+	}
+	if len(c.Commitments) != announcement.Threshold {
+		return fmt.Errorf("commitments has %d entries, expected the threshold %d", len(c.Commitments), announcement.Threshold)
+	}
+	digest := ResultDigest(c.Commitments, c.TranscriptHash)
+	return c.verifySignatures(announcement.Members, announcement.Quorum(), ConfirmationDomain, digest[:])
+}
+
+func (c *Certificate) verifySignatures(members []Validator, requiredCount int, domain string, payload []byte) error {
+	if len(c.Signatures) < requiredCount {
+		return fmt.Errorf("signatures has %d entries, expected at least %d for outcome %q", len(c.Signatures), requiredCount, c.Outcome)
+	}
+	for _, entry := range c.Signatures {
+		if entry.ShareIndex > len(members) {
+			return fmt.Errorf("signatures has share_index %d, expected 1 to %d", entry.ShareIndex, len(members))
+		}
+		author := members[entry.ShareIndex-1].ID
+		if !ed25519.Verify(author[:], SigningBytes(domain, c.CeremonyID, author, payload), entry.Signature[:]) {
+			return fmt.Errorf("signature of share_index %d (member %s) does not verify", entry.ShareIndex, author)
+		}
+	}
+	return nil
+}
+
+// validate checks the invariants that need no announcement.
+func (c *Certificate) validate() error {
+	switch c.Outcome {
+	case OutcomeSuccess:
+		if len(c.Commitments) == 0 || len(c.Commitments) > MaxCommitteeSize {
+			return fmt.Errorf("commitments has %d entries, expected 1 to %d", len(c.Commitments), MaxCommitteeSize)
+		}
+		if c.GroupKey != c.Commitments[0] {
+			return fmt.Errorf("group_key %s differs from commitments[0] %s", c.GroupKey, c.Commitments[0])
+		}
+	case OutcomeFailure:
+		if c.GroupKey != (Point{}) || len(c.Commitments) > 0 || c.TranscriptHash != (Hash{}) {
+			return fmt.Errorf("outcome %q allows no group_key, commitments or transcript_hash", c.Outcome)
+		}
+	default:
+		return fmt.Errorf("outcome is %s, expected %q or %q", quoteValue(string(c.Outcome)), OutcomeSuccess, OutcomeFailure)
+	}
+	previousIndex := 0
+	for _, entry := range c.Signatures {
+		if entry.ShareIndex < 1 || entry.ShareIndex > MaxCommitteeSize {
+			return fmt.Errorf("signatures has share_index %d, expected 1 to %d", entry.ShareIndex, MaxCommitteeSize)
+		}
+		if entry.ShareIndex <= previousIndex {
+			return fmt.Errorf("signatures has share_index %d after %d, expected distinct ascending indexes", entry.ShareIndex, previousIndex)
+		}
+		previousIndex = entry.ShareIndex
+	}
+	return nil
+}

@@ -1,0 +1,9 @@
+// Package chain defines what a chain and its Tuvara nodes exchange: the
+// validator registry, the network file, epoch announcements and certificates.
+//
+// Hashes and signatures cover parsed values, so hex letter case, time zones
+// and JSON layout never change a ceremony ID. Every parser bounds its input,
+// rejects unknown fields, and names the field and value that it rejects.
+//
+// A chain adopts an epoch's key only from [VerifyCertificate].
+package chain

@@ -1,0 +1,48 @@
+package chain
+
+import "time"
+
+// Limits on input. Parsers and validation reject anything outside them.
+const (
+	// MinCommitteeSize is the smallest committee that tolerates one fault.
+	MinCommitteeSize = 4
+	// MaxCommitteeSize bounds the members of one epoch.
+	MaxCommitteeSize = 1000
+	// MaxValidatorCount bounds a registry.
+	MaxValidatorCount = 50_000
+	// MaxSeedCount bounds the seeds of a network file.
+	MaxSeedCount = MaxValidatorCount
+	// MaxChainIDLength bounds a chain ID, in bytes.
+	MaxChainIDLength = 128
+	// MaxAddressLength bounds HOST:PORT: a 253-byte DNS name, a root dot and a port.
+	MaxAddressLength = 260
+	// MaxRegistryBytes bounds the JSON text of a registry or a network file.
+	MaxRegistryBytes = 16 << 20
+	// MaxEpochBytes bounds the JSON text of an announcement or a certificate.
+	MaxEpochBytes = 1 << 20
+)
+
+// ProtocolVersion is the ceremony protocol that this release runs, and the
+// default of an announcement's protocol_version.
+const ProtocolVersion = 1
+
+// Defaults of the network file's optional fields.
+const (
+	DefaultDealingWindow   = 30 * time.Second
+	DefaultComplaintWindow = 10 * time.Second
+	DefaultBeaconPeriod    = 30 * time.Second
+	DefaultCommitteeSize   = 150
+	DefaultEpochLength     = 6 * time.Hour
+	DefaultCeremonyTimeout = 30 * time.Minute
+)
+
+const (
+	// minYear and maxYear keep every time, and every difference of two times,
+	// representable in int64 nanoseconds.
+	minYear = 1970
+	maxYear = 2200
+	// maxDuration keeps a time plus a few configured durations representable.
+	maxDuration = 366 * 24 * time.Hour
+	// maxQuotedLength bounds how much of a rejected value an error repeats.
+	maxQuotedLength = 200
+)

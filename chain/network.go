@@ -1,0 +1,90 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Network is the content of the network file, which all nodes of a chain share.
+type Network struct {
+	ChainID string
+	// AllowPrivateAddresses lets nodes publish and dial private and loopback addresses.
+	AllowPrivateAddresses bool
+	// Validators is the registry at height 0.
+	Validators []Validator
+	Seeds      []Seed
+	// DealingWindow is how long a member that holds a quorum of dealings waits for the rest.
+	DealingWindow time.Duration
+	// ComplaintWindow is how long a member that holds a quorum of reports waits for connected members.
+	ComplaintWindow time.Duration
+	// BeaconPeriod is the time between beacon rounds, in whole seconds.
+	BeaconPeriod time.Duration
+	// Schedule, if not nil, replaces the chain as the source of announcements.
+	Schedule *Schedule
+}
+
+// Normalize returns a validated deep copy in which zero values have their
+// defaults and seed addresses are canonical.
+func (n *Network) Normalize() (*Network, error) {
+	network := &Network{
+		ChainID:               n.ChainID,
+		AllowPrivateAddresses: n.AllowPrivateAddresses,
+		Validators:            slices.Clone(n.Validators),
+		DealingWindow:         cmp.Or(n.DealingWindow, DefaultDealingWindow),
+		ComplaintWindow:       cmp.Or(n.ComplaintWindow, DefaultComplaintWindow),
+		BeaconPeriod:          cmp.Or(n.BeaconPeriod, DefaultBeaconPeriod),
+	}
+	err := cmp.Or(
+		validateChainID(network.ChainID),
+		validateValidators("validators", network.Validators, 1, MaxValidatorCount),
+		validateDuration("dealing_window", network.DealingWindow),
+		validateDuration("complaint_window", network.ComplaintWindow),
+		validateDuration("beacon_period", network.BeaconPeriod),
+	)
+	if err != nil {
+		return nil, err
+	}
+	if network.BeaconPeriod%time.Second != 0 {
+		return nil, fmt.Errorf("beacon_period is %s, expected whole seconds as in drand's format", network.BeaconPeriod)
+	}
+	if network.Seeds, err = normalizeSeeds(n.Seeds); err != nil {
+		return nil, err
+	}
+	if n.Schedule != nil {
+		if network.Schedule, err = n.Schedule.normalize(len(n.Validators)); err != nil {
+			return nil, err
+		}
+	}
+	return network, nil
+}
+
+// validateChainID allows only visible ASCII, so that two chain IDs that look
+// the same are the same.
+func validateChainID(chainID string) error {
+	if chainID == "" {
+		return errors.New("chain_id is missing or empty")
+	}
+	if len(chainID) > MaxChainIDLength || strings.ContainsFunc(chainID, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return fmt.Errorf("chain_id is %s, expected 1 to %d printable ASCII characters without spaces", quoteValue(chainID), MaxChainIDLength)
+	}
+	return nil
+}
+
+func normalizeSeeds(seeds []Seed) ([]Seed, error) {
+	if len(seeds) > MaxSeedCount {
+		return nil, fmt.Errorf("seeds has %d entries, limit %d", len(seeds), MaxSeedCount)
+	}
+	normalized := make([]Seed, len(seeds))
+	for index, seed := range seeds {
+		address, err := NormalizeAddress(seed.Address)
+		if err != nil {
+			return nil, fmt.Errorf("seeds[%d]: %w", index, err)
+		}
+		normalized[index] = Seed{ID: seed.ID, Address: address}
+	}
+	return normalized, nil
+}

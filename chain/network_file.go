@@ -1,0 +1,148 @@
+package chain
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+)
+
+type networkJSON struct {
+	ChainID               string          `json:"chain_id"`
+	AllowPrivateAddresses bool            `json:"allow_private_addresses"`
+	Validators            []validatorJSON `json:"validators"`
+	Seeds                 []string        `json:"seeds"`
+	DealingWindow         *string         `json:"dealing_window,omitempty"`
+	ComplaintWindow       *string         `json:"complaint_window,omitempty"`
+	BeaconPeriod          *string         `json:"beacon_period,omitempty"`
+	Schedule              *scheduleJSON   `json:"schedule,omitempty"`
+}
+
+type scheduleJSON struct {
+	GenesisTime     string  `json:"genesis_time"`
+	Seed            string  `json:"seed"`
+	CommitteeSize   *int    `json:"committee_size,omitempty"`
+	EpochLength     *string `json:"epoch_length,omitempty"`
+	CeremonyTimeout *string `json:"ceremony_timeout,omitempty"`
+}
+
+// LoadNetwork reads and parses the network file at path.
+func LoadNetwork(path string) (*Network, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("network file: %w", err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, MaxRegistryBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("network file: %w", err)
+	}
+	network, err := ParseNetwork(data)
+	if err != nil {
+		return nil, fmt.Errorf("network file %s: %w", path, err)
+	}
+	return network, nil
+}
+
+// ParseNetwork decodes a network file. The result is normalized.
+func ParseNetwork(data []byte) (*Network, error) {
+	document, err := decodeJSON[networkJSON](data, MaxRegistryBytes)
+	if err != nil {
+		return nil, err
+	}
+	network := &Network{ChainID: strings.TrimSpace(document.ChainID), AllowPrivateAddresses: document.AllowPrivateAddresses}
+	if network.Validators, err = parseValidators("validators", document.Validators); err != nil {
+		return nil, err
+	}
+	if network.Seeds, err = parseSeeds(document.Seeds); err != nil {
+		return nil, err
+	}
+	if network.DealingWindow, err = parseDuration("dealing_window", document.DealingWindow); err != nil {
+		return nil, err
+	}
+	if network.ComplaintWindow, err = parseDuration("complaint_window", document.ComplaintWindow); err != nil {
+		return nil, err
+	}
+	if network.BeaconPeriod, err = parseDuration("beacon_period", document.BeaconPeriod); err != nil {
+		return nil, err
+	}
+	if document.Schedule != nil {
+		if network.Schedule, err = parseSchedule(document.Schedule); err != nil {
+			return nil, err
+		}
+	}
+	return network.Normalize()
+}
+
+func parseSeeds(texts []string) ([]Seed, error) {
+	if texts == nil {
+		return nil, errors.New(`seeds is missing, expected an array of "ID@HOST:PORT"`)
+	}
+	var seeds []Seed
+	for index, text := range texts {
+		seed, err := ParseSeed(text)
+		if err != nil {
+			return nil, fmt.Errorf("seeds[%d]: %w", index, err)
+		}
+		seeds = append(seeds, seed)
+	}
+	return seeds, nil
+}
+
+func parseSchedule(document *scheduleJSON) (schedule *Schedule, err error) {
+	schedule = &Schedule{Seed: document.Seed}
+	if schedule.GenesisTime, err = parseTime("schedule.genesis_time", document.GenesisTime); err != nil {
+		return nil, err
+	}
+	if schedule.CommitteeSize, err = parseOptionalInteger("schedule.committee_size", document.CommitteeSize); err != nil {
+		return nil, err
+	}
+	if schedule.EpochLength, err = parseDuration("schedule.epoch_length", document.EpochLength); err != nil {
+		return nil, err
+	}
+	if schedule.CeremonyTimeout, err = parseDuration("schedule.ceremony_timeout", document.CeremonyTimeout); err != nil {
+		return nil, err
+	}
+	return schedule, nil
+}
+
+// MarshalJSON returns the network file.
+func (n Network) MarshalJSON() ([]byte, error) {
+	document := networkJSON{
+		ChainID:               n.ChainID,
+		AllowPrivateAddresses: n.AllowPrivateAddresses,
+		Validators:            make([]validatorJSON, len(n.Validators)),
+		Seeds:                 make([]string, len(n.Seeds)),
+		DealingWindow:         formatDuration(n.DealingWindow),
+		ComplaintWindow:       formatDuration(n.ComplaintWindow),
+		BeaconPeriod:          formatDuration(n.BeaconPeriod),
+	}
+	for index, validator := range n.Validators {
+		document.Validators[index] = validatorJSON{ID: validator.ID.String(), EncryptionKey: validator.EncryptionKey.String()}
+	}
+	for index, seed := range n.Seeds {
+		document.Seeds[index] = seed.String()
+	}
+	if schedule := n.Schedule; schedule != nil {
+		document.Schedule = &scheduleJSON{
+			GenesisTime:     formatTime(schedule.GenesisTime),
+			Seed:            schedule.Seed,
+			CommitteeSize:   new(cmp.Or(schedule.CommitteeSize, DefaultCommitteeSize)),
+			EpochLength:     formatDuration(schedule.EpochLength),
+			CeremonyTimeout: formatDuration(schedule.CeremonyTimeout),
+		}
+	}
+	return json.Marshal(document)
+}
+
+// UnmarshalJSON is [ParseNetwork] for encoding/json.
+func (n *Network) UnmarshalJSON(data []byte) error {
+	parsed, err := ParseNetwork(data)
+	if err == nil {
+		*n = *parsed
+	}
+	return err
+}

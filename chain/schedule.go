@@ -1,0 +1,105 @@
+package chain
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const scheduleDomain = "tuvara/schedule/v1"
+
+// Schedule lets every node derive the same announcements without a chain.
+//
+// The ceremony of epoch e (from 1) starts at GenesisTime + (e-1)*EpochLength,
+// and the epoch starts at that ceremony's deadline. The committee is a window
+// over the validators shuffled by Seed, which advances by a third of its size
+// each epoch.
+type Schedule struct {
+	GenesisTime time.Time
+	// Seed is any text; letter case and surrounding space are ignored.
+	Seed            string
+	CommitteeSize   int
+	EpochLength     time.Duration
+	CeremonyTimeout time.Duration
+}
+
+// applyDefaults returns a copy with defaults, a UTC time and a canonical seed.
+func (s *Schedule) applyDefaults() *Schedule {
+	return &Schedule{
+		GenesisTime:     s.GenesisTime.UTC(),
+		Seed:            strings.ToLower(strings.TrimSpace(s.Seed)),
+		CommitteeSize:   cmp.Or(s.CommitteeSize, DefaultCommitteeSize),
+		EpochLength:     cmp.Or(s.EpochLength, DefaultEpochLength),
+		CeremonyTimeout: cmp.Or(s.CeremonyTimeout, DefaultCeremonyTimeout),
+	}
+}
+
+func (s *Schedule) normalize(validatorCount int) (*Schedule, error) {
+	schedule := s.applyDefaults()
+	if err := cmp.Or(
+		validateTime("schedule.genesis_time", schedule.GenesisTime),
+		validateDuration("schedule.epoch_length", schedule.EpochLength),
+		validateDuration("schedule.ceremony_timeout", schedule.CeremonyTimeout),
+	); err != nil {
+		return nil, err
+	}
+	if size := schedule.CommitteeSize; size < MinCommitteeSize || size > min(MaxCommitteeSize, validatorCount) {
+		return nil, fmt.Errorf("schedule.committee_size is %d, expected %d to %d and at most the %d validators",
+			size, MinCommitteeSize, MaxCommitteeSize, validatorCount)
+	}
+	if schedule.CeremonyTimeout > schedule.EpochLength {
+		return nil, fmt.Errorf("schedule.ceremony_timeout %s exceeds schedule.epoch_length %s", schedule.CeremonyTimeout, schedule.EpochLength)
+	}
+	return schedule, nil
+}
+
+// ScheduledAnnouncements returns the normalized announcements of the epoch that
+// is active at now, if any, and of the epoch after it, and the time at which the
+// result next changes. Without a schedule it returns nil and the zero time. The
+// network must be valid. The cost does not depend on the epoch number.
+func (n *Network) ScheduledAnnouncements(now time.Time) (announcements []*Announcement, next time.Time) {
+	if n.Schedule == nil {
+		return nil, time.Time{}
+	}
+	schedule := n.Schedule.applyDefaults()
+	shuffled := shuffleValidators(n.Validators, schedule.Seed)
+	var activeEpoch uint64
+	if elapsed := now.Sub(schedule.GenesisTime.Add(schedule.CeremonyTimeout)); elapsed >= 0 {
+		activeEpoch = uint64(elapsed/schedule.EpochLength) + 1
+		announcements = append(announcements, schedule.buildAnnouncement(activeEpoch, shuffled))
+	}
+	upcoming := schedule.buildAnnouncement(activeEpoch+1, shuffled)
+	return append(announcements, upcoming), upcoming.EpochStart
+}
+
+func (s *Schedule) buildAnnouncement(epoch uint64, shuffled []Validator) *Announcement {
+	firstIndex := int((epoch-1)%uint64(len(shuffled))) * (s.CommitteeSize / 3)
+	members := make([]Validator, s.CommitteeSize)
+	for index := range members {
+		members[index] = shuffled[(firstIndex+index)%len(shuffled)]
+	}
+	start := s.GenesisTime.Add(time.Duration(epoch-1) * s.EpochLength)
+	deadline := start.Add(s.CeremonyTimeout)
+	announcement := Announcement{Epoch: epoch, Members: members, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline}
+	return announcement.applyDefaults()
+}
+
+// shuffleValidators sorts by a hash of seed and ID, so the result does not
+// depend on the order of the network file.
+func shuffleValidators(validators []Validator, seed string) []Validator {
+	seedHash := Hash(sha256.Sum256([]byte(seed)))
+	ranks := make(map[ValidatorID]Hash, len(validators))
+	for _, validator := range validators {
+		ranks[validator.ID] = sha256.Sum256(joinUnderDomain(scheduleDomain, seedHash[:], validator.ID[:]))
+	}
+	shuffled := slices.Clone(validators)
+	slices.SortFunc(shuffled, func(left, right Validator) int {
+		leftRank, rightRank := ranks[left.ID], ranks[right.ID]
+		return bytes.Compare(leftRank[:], rightRank[:])
+	})
+	return shuffled
+}
