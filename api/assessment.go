@@ -1,0 +1,37 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+// AssessProgress reports whether the ceremony has a key or is projected to get one by its deadline,
+// and says so in one sentence that includes what the node waits for.
+func (e EpochSummary) AssessProgress(now time.Time) (onTime bool, sentence string) {
+	timeLeft := max(0, e.CeremonyDeadline.Sub(now)).Round(time.Second)
+	switch {
+	case e.State == StateSucceeded:
+		return true, fmt.Sprintf("epoch %d has its key and this node has its share", e.Epoch)
+	case e.State == StateCertified && e.ShareIndex == 0:
+		return true, fmt.Sprintf("epoch %d has its key; this node is not a member", e.Epoch)
+	case e.State == StateCertified:
+		onTime, sentence = now.Before(e.EpochStart), "has its key, but this node has no share yet"
+	case e.State == StateFailed:
+		sentence = "failed and has no key"
+	case e.State == StateTimedOut:
+		sentence = "passed its deadline without a certificate on this node"
+	case now.Before(e.CeremonyStart):
+		return true, fmt.Sprintf("the ceremony of epoch %d starts in %s", e.Epoch, e.CeremonyStart.Sub(now).Round(time.Second))
+	case e.ProjectedFinish.After(e.CeremonyDeadline):
+		overrun := e.ProjectedFinish.Sub(e.CeremonyDeadline).Round(time.Second)
+		sentence = fmt.Sprintf("is in phase %s and projected to miss its deadline by %s", e.Phase, overrun)
+	case timeLeft < e.CeremonyDeadline.Sub(e.CeremonyStart)/2:
+		sentence = fmt.Sprintf("is still in phase %s after half of its timeout, with %s left", e.Phase, timeLeft)
+	default:
+		onTime, sentence = true, fmt.Sprintf("is in phase %s with %s left", e.Phase, timeLeft)
+	}
+	if e.Reason != "" {
+		sentence += " (" + e.Reason + ")"
+	}
+	return onTime, fmt.Sprintf("epoch %d %s", e.Epoch, sentence)
+}

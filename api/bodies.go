@@ -1,0 +1,67 @@
+package api
+
+import (
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// AnnounceReply is the reply to PUT /v1/epochs/{epoch}.
+type AnnounceReply struct {
+	CeremonyID chain.Hash `json:"ceremony_id"`
+}
+
+// EpochsReply is the reply to GET /v1/epochs.
+type EpochsReply struct {
+	Epochs []EpochSummary `json:"epochs"`
+}
+
+// EvidenceReply is the reply to GET /v1/epochs/{epoch}/evidence.
+type EvidenceReply struct {
+	Evidence []Evidence `json:"evidence"`
+}
+
+// TranscriptReply is the reply to GET /v1/epochs/{epoch}/transcript.
+type TranscriptReply struct {
+	Messages []SignedMessage `json:"messages"`
+}
+
+// SignRequest is the body of POST /v1/epochs/{epoch}/sign.
+type SignRequest struct {
+	Message HexBytes `json:"message"`
+}
+
+// SignReply is the reply to POST /v1/epochs/{epoch}/sign.
+type SignReply struct {
+	ShareIndex int              `json:"share_index"`
+	Signature  beacon.Signature `json:"signature"`
+}
+
+// ValidatorsReply is the reply to PUT /v1/validators.
+type ValidatorsReply struct {
+	Height uint64 `json:"height"`
+}
+
+// AddressesRequest is the body of PUT /v1/node/addresses.
+type AddressesRequest struct {
+	Addresses []string `json:"addresses"`
+}
+
+// AddressesReply is the reply to GET /v1/addresses.
+type AddressesReply struct {
+	Records []AddressRecord `json:"records"`
+}
+
+// PeersReply is the reply to GET /v1/peers.
+type PeersReply struct {
+	Peers []Peer `json:"peers"`
+}
+
+// ChecksReply is the reply to GET /v1/node/checks.
+type ChecksReply struct {
+	Checks []Check `json:"checks"`
+}
+
+// HealthReply is the reply to GET /livez and GET /readyz with status 200.
+type HealthReply struct {
+	OK bool `json:"ok"`
+}
