@@ -1,0 +1,196 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// Dial connects to peer at the first of addresses where it answers, within HandshakeTimeout. The peer accepts at most
+// one connection per call, and none if Dial returns because ctx ended.
+func (t *Transport) Dial(ctx context.Context, kind Kind, peer chain.ValidatorID, addresses []string) (*Conn, error) {
+	if kind != KindGossip && kind != KindMesh {
+		return nil, fmt.Errorf("dial %s: kind is %s, expected gossip or mesh", peer.Short(), kind)
+	}
+	if peer == t.identity.id {
+		return nil, fmt.Errorf("dial %s: peer is this node's own identity", peer.Short())
+	}
+	return t.dialPeer(ctx, kind, peer, addresses)
+}
+
+// Probe returns the nonce of the first process that answers as peer at one of addresses. peer may be this node's own
+// identity; the result equals Nonce if the address leads back to this process.
+func (t *Transport) Probe(ctx context.Context, peer chain.ValidatorID, addresses []string) (ProcessNonce, error) {
+	conn, err := t.dialPeer(ctx, KindProbe, peer, addresses)
+	if err != nil {
+		return ProcessNonce{}, err
+	}
+	conn.Close()
+	return conn.info.Nonce, nil
+}
+
+func (t *Transport) dialPeer(ctx context.Context, kind Kind, peer chain.ValidatorID, addresses []string) (*Conn, error) {
+	t.counters.dialCount.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	dial := &peerDial{transport: t, kind: kind, peer: peer}
+	conn, err := raceAttempts(ctx, addresses, dial.dialAddress)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", peer.Short(), err)
+	}
+	return conn, nil
+}
+
+// peerDial is the state that the concurrent attempts of one Dial share.
+type peerDial struct {
+	transport   *Transport
+	kind        Kind
+	peer        chain.ValidatorID
+	isCommitted atomic.Bool
+}
+
+func (d *peerDial) dialAddress(ctx context.Context, address string) (*Conn, error) {
+	targets, err := d.transport.resolveAddress(ctx, address)
+	var conn *Conn
+	if err == nil {
+		conn, err = raceAttempts(ctx, targets, d.dialTarget)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("address %q: %w", address, err)
+	}
+	return conn, nil
+}
+
+// resolveAddress returns the permitted targets of HOST:PORT. Names are resolved on every dial, and the checked IPs are
+// the ones dialed, so a second DNS answer cannot bypass the check.
+func (t *Transport) resolveAddress(ctx context.Context, address string) ([]netip.AddrPort, error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil {
+		return nil, fmt.Errorf("port: %w", err)
+	}
+	var ips []netip.Addr
+	if ip, err := netip.ParseAddr(host); err == nil {
+		ips = []netip.Addr{ip}
+	} else if ips, err = t.config.Network.LookupIP(ctx, host); err != nil {
+		return nil, err
+	}
+	var targets []netip.AddrPort
+	for _, ip := range ips {
+		if ip = ip.Unmap(); t.config.AllowPrivateAddresses || chain.IsPublicIP(ip) {
+			targets = append(targets, netip.AddrPortFrom(ip, uint16(port)))
+		}
+	}
+	if len(targets) == 0 {
+		return nil, fmt.Errorf("%w: %v", ErrPrivateAddress, ips)
+	}
+	return targets[:min(len(targets), maxIPsPerName)], nil
+}
+
+func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn, error) {
+	t := d.transport
+	raw, err := t.config.Network.Dial(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	stopCancellation := context.AfterFunc(ctx, func() { raw.Close() })
+	defer stopCancellation()
+
+	info := ConnInfo{Peer: d.peer, Outbound: true, Address: target.String()}
+	config := t.identity.newTLSConfig(&info)
+	config.ServerName = t.identity.id.String()
+	config.NextProtos = []string{t.identity.protocols[d.kind]}
+	// crypto/tls calls this after it has authenticated the server, and before the flight that completes the server's
+	// handshake. One attempt passes, and cannot be cancelled afterwards. Otherwise the peer could replace a connection
+	// that this node keeps with one that it discards.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		if !stopCancellation() || d.isCommitted.Swap(true) {
+			return nil, context.Canceled
+		}
+		return &t.identity.certificate, nil
+	}
+	socket := &socket{Conn: raw, counters: &t.counters}
+	stream := tls.Client(socket, config)
+	if err := stream.Handshake(); err != nil {
+		raw.Close()
+		return nil, explainHandshakeError(ctx, err)
+	}
+	return t.newConn(socket, stream, info)
+}
+
+func explainHandshakeError(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		err = ctx.Err()
+	} else if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+		return fmt.Errorf("handshake refused (is this validator in the peer's registry, with the same chain_id?): %w", err)
+	}
+	return fmt.Errorf("handshake: %w", err)
+}
+
+// raceAttempts starts one attempt per candidate, the next one after dialStagger or a failure, until one succeeds. It
+// returns after all started attempts have ended.
+func raceAttempts[Candidate string | netip.AddrPort](
+	ctx context.Context, candidates []Candidate, attempt func(context.Context, Candidate) (*Conn, error),
+) (*Conn, error) {
+	switch len(candidates) {
+	case 0:
+		return nil, errors.New("no address is known")
+	case 1:
+		return attempt(ctx, candidates[0])
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type attemptResult struct {
+		conn *Conn
+		err  error
+	}
+	results := make(chan attemptResult)
+	var established *Conn
+	var failures []error
+	for runningCount := 0; ; {
+		var stagger <-chan time.Time
+		if len(candidates) > 0 && ctx.Err() == nil {
+			candidate := candidates[0]
+			candidates = candidates[1:]
+			runningCount++
+			go func() {
+				conn, err := attempt(ctx, candidate)
+				results <- attemptResult{conn, err}
+			}()
+			stagger = time.After(dialStagger)
+		}
+		if runningCount == 0 {
+			break
+		}
+		select {
+		case <-stagger:
+		case result := <-results:
+			runningCount--
+			switch {
+			case result.err != nil:
+				failures = append(failures, result.err)
+			case established != nil: // only with a server that requests no client certificate
+				result.conn.Close()
+			default:
+				established = result.conn
+				cancel()
+			}
+		}
+	}
+	if established != nil {
+		return established, nil
+	}
+	return nil, errors.Join(append(failures, ctx.Err())...)
+}

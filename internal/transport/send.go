@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+// writeBuffers is shared, so that an idle connection holds no write buffer.
+var writeBuffers sync.Pool
+
+// sendState is guarded by Conn.sendMutex.
+type sendState struct {
+	queue sendQueue
+	// isHeartbeatDue adds a heartbeat to the next write.
+	isHeartbeatDue  bool
+	isWriterRunning bool
+	isFlushing      bool
+
+	ticksSinceWrite, ticksSinceHeartbeat int32
+}
+
+// Send queues a frame and never blocks. The caller must not modify payload afterwards. Send returns false if the
+// connection is closed; an oversized payload or a full queue closes it.
+func (c *Conn) Send(priority Priority, payload []byte) bool {
+	isQueued, err := c.enqueueFrame(priority, payload)
+	if err != nil {
+		c.transport.config.Logger.Warn("closing connection",
+			"peer", c.info.Peer.Short(), "kind", c.info.Kind.String(), "error", err)
+		c.closeWithCause(err)
+	}
+	return isQueued
+}
+
+// SendHeartbeat writes a heartbeat now. If the peer has lost the connection, its reset closes this end too.
+func (c *Conn) SendHeartbeat() {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.sendState.isHeartbeatDue = true
+	c.startWriter()
+}
+
+// CloseAfterFlush sends the queued frames and then closes the connection, in the background and within a few seconds.
+// Send and Receive fail from now on.
+func (c *Conn) CloseAfterFlush() {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	if c.sendState.isFlushing {
+		return
+	}
+	c.sendState.isFlushing = true
+	_ = c.socket.SetDeadline(time.Now().Add(flushTimeout)) // fails only after Close
+	c.startWriter()
+}
+
+func (c *Conn) enqueueFrame(priority Priority, payload []byte) (isQueued bool, err error) {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	if c.sendState.isFlushing || c.ctx.Err() != nil {
+		return false, nil
+	}
+	limits := kindProperties[c.info.Kind]
+	if err := checkFrameSize(int64(len(payload)), limits.maxFrameSize); err != nil {
+		return false, err
+	}
+	queue := &c.sendState.queue
+	queue.push(priority, payload)
+	if queue.size > limits.maxQueueSize {
+		return false, fmt.Errorf("%w: %d bytes, limit is %d", ErrQueueFull, queue.size, limits.maxQueueSize)
+	}
+	c.startWriter()
+	return true, nil
+}
+
+// startWriter requires sendMutex.
+func (c *Conn) startWriter() {
+	if !c.sendState.isWriterRunning {
+		c.sendState.isWriterRunning = c.transport.startTask(c.runWriter)
+	}
+}
+
+// runWriter coalesces the queued frames into full TLS records, and exits when the queue is empty.
+func (c *Conn) runWriter() {
+	writer, ok := writeBuffers.Get().(*bufio.Writer)
+	if !ok {
+		writer = bufio.NewWriterSize(nil, writeBufferSize)
+	}
+	writer.Reset(c.stream)
+	defer func() {
+		writer.Reset(nil)
+		writeBuffers.Put(writer)
+	}()
+	for {
+		if err := c.writeQueuedFrames(writer); err != nil {
+			c.closeWithCause(err)
+			return
+		}
+		c.sendMutex.Lock()
+		isEmpty, isFlushing := c.sendState.queue.size == 0, c.sendState.isFlushing
+		c.sendState.isWriterRunning = !isEmpty || isFlushing
+		c.sendMutex.Unlock()
+		if !isEmpty {
+			continue
+		}
+		if isFlushing {
+			c.closeGracefully()
+		}
+		return
+	}
+}
+
+func (c *Conn) writeQueuedFrames(writer *bufio.Writer) error {
+	for {
+		next, ok := c.dequeueFrame()
+		if !ok {
+			return writer.Flush()
+		}
+		if err := writeFrame(writer, next); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Conn) dequeueFrame() (frame, bool) {
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	state := &c.sendState
+	state.ticksSinceWrite = 0
+	if state.isHeartbeatDue {
+		state.isHeartbeatDue, state.ticksSinceHeartbeat = false, 0
+		return frame{isHeartbeat: true, sentAt: time.Now()}, true
+	}
+	payload, ok := state.queue.pop()
+	return frame{payload: payload}, ok
+}
+
+// closeGracefully waits until the peer closes or flushTimeout passes. Closing a socket with unread input would send a
+// reset and discard the output that is not yet acknowledged.
+func (c *Conn) closeGracefully() {
+	defer c.Close()
+	if c.stream.CloseWrite() != nil {
+		return
+	}
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	_, _ = io.Copy(io.Discard, c.socket)
+}

@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// socket is the layer below TLS. It counts bytes, limits the size of the handshake, and records read progress.
+type socket struct {
+	net.Conn
+	counters *counters
+
+	isAuthenticated bool // written before the socket is shared between goroutines
+	handshakeBytes  int
+
+	isReading atomic.Bool
+	// readTicks counts the monitor ticks for which the current Read has been blocked.
+	readTicks atomic.Int32
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if !s.isAuthenticated {
+		if s.handshakeBytes == maxHandshakeBytes {
+			return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
+		}
+		buffer = buffer[:min(len(buffer), maxHandshakeBytes-s.handshakeBytes)]
+	}
+	s.readTicks.Store(0)
+	s.isReading.Store(true)
+	count, err := s.Conn.Read(buffer)
+	s.isReading.Store(false)
+	if !s.isAuthenticated {
+		s.handshakeBytes += count
+	}
+	s.counters.bytesReceived.Add(uint64(count))
+	return count, err
+}
+
+func (s *socket) Write(buffer []byte) (int, error) {
+	count, err := s.Conn.Write(buffer)
+	s.counters.bytesSent.Add(uint64(count))
+	s.counters.writeCount.Add(1)
+	return count, err
+}
+
+// useDescriptor calls operation if the connection is an open operating system socket.
+func (s *socket) useDescriptor(operation func(descriptor int)) {
+	conn, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return
+	}
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { operation(int(descriptor)) }) // fails only after Close
+	}
+}
+
+func (s *socket) limitRetransmissions() (err error) {
+	s.useDescriptor(func(descriptor int) { err = setAcknowledgementTimeout(descriptor, AcknowledgementTimeout) })
+	return err
+}
+
+// getRTT returns the kernel's round-trip estimate, or 0 if it has none.
+func (s *socket) getRTT() (rtt time.Duration) {
+	s.useDescriptor(func(descriptor int) { rtt = getKernelRTT(descriptor) })
+	return rtt
+}

@@ -1,0 +1,22 @@
+package transport
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// deferPortAllocation has no equivalent on macOS.
+func deferPortAllocation(int) {}
+
+func setAcknowledgementTimeout(descriptor int, timeout time.Duration) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(timeout.Seconds()))
+}
+
+func getKernelRTT(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Srtt) * time.Millisecond
+}

@@ -1,0 +1,208 @@
+// Package transport carries length-prefixed frames between validators over TCP with mutual TLS 1.3.
+//
+// Invariants:
+//   - The peer of a Conn has proven possession of its identity key and uses the same chain ID.
+//   - An open connection loses no frame, and keeps the order within a priority. Any failure closes it.
+//   - Frames, send queues and inbound handshakes are bounded.
+//   - Unless the configuration allows it, no private IP is dialed, whether given directly or resolved from a name.
+//   - An idle connection has no goroutine and no timer of its own.
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// Errors that the methods of Transport and Conn wrap.
+var (
+	ErrClosed         = errors.New("closed locally")
+	ErrQueueFull      = errors.New("send queue is full")
+	ErrFrameTooLarge  = errors.New("frame is too large")
+	ErrReceiveTimeout = errors.New("receive timeout")
+	ErrPrivateAddress = errors.New("private addresses are not allowed")
+	ErrWrongIdentity  = errors.New("wrong identity")
+)
+
+// Config configures a Transport.
+type Config struct {
+	Key     ed25519.PrivateKey
+	ChainID string
+	// ListenAddress is HOST:PORT. If it names one IP, dials in that address family use it as their source address.
+	ListenAddress         string
+	AllowPrivateAddresses bool
+	// Admit reports whether a validator may connect to this node. It is called concurrently and must not block.
+	Admit func(chain.ValidatorID) bool
+	// Logger defaults to no output.
+	Logger *slog.Logger
+	// Network defaults to the operating system's sockets and resolver.
+	Network Network
+}
+
+// Stats holds counters since Listen.
+type Stats struct {
+	// BytesSent and BytesReceived count TCP payload: TLS overhead is included, TCP/IP headers are not.
+	BytesSent, BytesReceived uint64
+	// WriteCount counts socket writes.
+	WriteCount uint64
+	// DialCount counts calls of Dial and Probe.
+	DialCount uint64
+	// RefusedHandshakeCount counts inbound TCP connections that did not complete a handshake.
+	RefusedHandshakeCount uint64
+	// ConnectionCount is the number of open connections.
+	ConnectionCount int
+}
+
+type counters struct {
+	bytesSent, bytesReceived, writeCount, dialCount, refusedHandshakeCount atomic.Uint64
+}
+
+// Transport is one node's listener and dialer. It is safe for concurrent use.
+type Transport struct {
+	config     Config
+	identity   *identity
+	listener   net.Listener
+	handshakes handshakeTable
+	counters   counters
+
+	ctx    context.Context // ends at Close
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+
+	mutex       sync.Mutex
+	handlers    map[Kind]func(*Conn)
+	connections map[*Conn]struct{}
+}
+
+// Listen binds the listen address. Connections are accepted, and heartbeats sent, only during Run.
+func Listen(config Config) (*Transport, error) {
+	if config.Admit == nil {
+		return nil, errors.New("transport: Config.Admit is nil")
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Network == nil {
+		config.Network = &systemNetwork{}
+	}
+	identity, err := newIdentity(config.Key, config.ChainID)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := config.Network.Listen(config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q: %w", config.ListenAddress, err)
+	}
+	t := &Transport{
+		config:      config,
+		identity:    identity,
+		listener:    listener,
+		handlers:    map[Kind]func(*Conn){},
+		connections: map[*Conn]struct{}{},
+	}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	return t, nil
+}
+
+// Handle registers the receiver of inbound connections of one kind. Call it before Run. accept owns the Conn and must
+// not block.
+func (t *Transport) Handle(kind Kind, accept func(*Conn)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.handlers[kind] = accept
+}
+
+// Run accepts and monitors connections until ctx ends or Close is called. It closes the Transport and returns nil.
+func (t *Transport) Run(ctx context.Context) error {
+	t.startTask(t.acceptConnections)
+	t.startTask(t.monitorConnections)
+	select {
+	case <-ctx.Done():
+	case <-t.ctx.Done():
+	}
+	return t.Close()
+}
+
+// Close closes the listener and every connection, and waits for the Transport's goroutines. It is idempotent.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	t.cancel(ErrClosed)
+	t.mutex.Unlock()
+	err := t.listener.Close()
+	for _, conn := range t.listConnections() {
+		conn.Close()
+	}
+	t.tasks.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// Address returns the bound listen address.
+func (t *Transport) Address() string { return t.listener.Addr().String() }
+
+// Nonce returns the value that peers see as ConnInfo.Nonce.
+func (t *Transport) Nonce() ProcessNonce { return t.identity.nonce }
+
+// Stats returns the current counters.
+func (t *Transport) Stats() Stats {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return Stats{
+		BytesSent:             t.counters.bytesSent.Load(),
+		BytesReceived:         t.counters.bytesReceived.Load(),
+		WriteCount:            t.counters.writeCount.Load(),
+		DialCount:             t.counters.dialCount.Load(),
+		RefusedHandshakeCount: t.counters.refusedHandshakeCount.Load(),
+		ConnectionCount:       len(t.connections),
+	}
+}
+
+// startTask runs task in a goroutine that Close waits for. After Close it returns false instead.
+func (t *Transport) startTask(task func()) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.tasks.Go(task)
+	return true
+}
+
+func (t *Transport) getHandler(kind Kind) func(*Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.handlers[kind]
+}
+
+func (t *Transport) addConnection(conn *Conn) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.connections[conn] = struct{}{}
+	return true
+}
+
+func (t *Transport) removeConnection(conn *Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.connections, conn)
+}
+
+func (t *Transport) listConnections() []*Conn {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.connections))
+}
