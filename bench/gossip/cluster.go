@@ -1,0 +1,138 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/rpc"
+	"os"
+	"os/exec"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// workerThreadLimit is GOMAXPROCS of a worker. It keeps the schedulers of many workers from spinning on every core.
+const workerThreadLimit = "4"
+
+// cluster is the coordinator's handle on the nodes of one system. One goroutine uses it.
+type cluster struct {
+	options
+	system         system
+	storeDirectory string
+	random         *rand.Rand
+	processes      []*exec.Cmd
+	workers        []*rpc.Client
+	// newest holds the newest record of each owner, and changes those of the current workload.
+	newest  []record
+	changes []change
+	// operations are the node calls in flight. lastOperation is closed when an owner's latest one ends.
+	operations    errgroup.Group
+	lastOperation map[int32]chan struct{}
+}
+
+func startCluster(opts options, systemName string) (*cluster, error) {
+	directory, err := os.MkdirTemp(opts.dataDirectory, "gossip-bench-")
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{
+		options: opts, system: systems[systemName], storeDirectory: directory,
+		random: rand.New(rand.NewPCG(opts.randomSeed, 0)), lastOperation: map[int32]chan struct{}{},
+	}
+	for range opts.processCount {
+		if err := c.startWorker(); err != nil {
+			return nil, errors.Join(fmt.Errorf("start worker: %w", err), c.close())
+		}
+	}
+	return c, nil
+}
+
+func (c *cluster) startWorker() error {
+	process := exec.Command(os.Args[0], os.Args[1:]...)
+	process.Env = append(os.Environ(), roleVariable+"="+roleWorker, "GOMAXPROCS="+workerThreadLimit)
+	process.Stderr = os.Stderr
+	input, inputErr := process.StdinPipe()
+	output, outputErr := process.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return err
+	}
+	if err := process.Start(); err != nil {
+		return err
+	}
+	c.processes = append(c.processes, process)
+	c.workers = append(c.workers, rpc.NewClient(pipePair{output, input}))
+	return nil
+}
+
+// close ends the workers and removes the stores.
+func (c *cluster) close() (err error) {
+	for _, worker := range c.workers {
+		err = errors.Join(err, worker.Close())
+	}
+	for _, process := range c.processes {
+		err = errors.Join(err, process.Wait())
+	}
+	return errors.Join(err, os.RemoveAll(c.storeDirectory))
+}
+
+// enqueueCall calls a Worker method asynchronously, after all earlier calls for
+// the same node. A slow node therefore cannot lower the offered load.
+func (c *cluster) enqueueCall(method string, request NodeRequest) {
+	owner := request.Record.Owner
+	request.DataDirectory = c.storeDirectory
+	previous, done := c.lastOperation[owner], make(chan struct{})
+	c.lastOperation[owner] = done
+	c.operations.Go(func() error {
+		defer close(done)
+		if previous != nil {
+			<-previous
+		}
+		if err := c.workers[int(owner)%len(c.workers)].Call("Worker."+method, request, &struct{}{}); err != nil {
+			return fmt.Errorf("%s on node %d: %w", method, owner, err)
+		}
+		return nil
+	})
+}
+
+// addChange registers the next record of owner. If moves is set, it has a new listen IP.
+func (c *cluster) addChange(owner int, moves bool) record {
+	c.newest[owner].Sequence++
+	if moves {
+		c.newest[owner].MoveCount++
+	}
+	c.changes = append(c.changes, change{c.newest[owner], time.Now()})
+	return c.newest[owner]
+}
+
+// moveNode restarts owner on a new IP.
+func (c *cluster) moveNode(owner int, graceful bool) {
+	c.enqueueCall("StopNode", NodeRequest{Record: c.newest[owner], Graceful: graceful})
+	c.enqueueCall("StartNode", NodeRequest{Record: c.addChange(owner, true)})
+}
+
+// resetChangeTimes waits for the calls in flight, and makes all latencies of the workload count from then.
+func (c *cluster) resetChangeTimes() error {
+	err := c.operations.Wait()
+	now := time.Now()
+	for index := range c.changes {
+		c.changes[index].At = now
+	}
+	return err
+}
+
+// queryWorkers calls a Worker method on all workers in parallel, and passes each reply to merge.
+func queryWorkers[Reply int | time.Duration | Report](c *cluster, method string, request ReportRequest, merge func(Reply)) error {
+	calls := make([]*rpc.Call, len(c.workers))
+	replies := make([]Reply, len(c.workers))
+	for index, worker := range c.workers {
+		calls[index] = worker.Go("Worker."+method, request, &replies[index], nil)
+	}
+	for index, call := range calls {
+		if <-call.Done; call.Error != nil {
+			return fmt.Errorf("%s on worker %d: %w", method, index, call.Error)
+		}
+		merge(replies[index])
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+// Command gossip runs the same address-dissemination workloads on Tuvara,
+// hashicorp/memberlist and gossipsub, and prints one result row per workload.
+//
+// Each system runs in a network namespace of its own, so the loopback counters
+// hold exactly its IP packets. A coordinator process drives worker processes,
+// each with many nodes, over pipes. It requires Linux with user namespaces and
+// the programs unshare, ip and nft. The exit status is 1 if a run fails or a
+// Tuvara table is incorrect; records that a peer library loses are only reported.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+)
+
+// options holds the command-line flags, which child processes inherit.
+type options struct {
+	systems            []string
+	workloads          []string
+	nodeCount          int
+	processCount       int
+	repeatCount        int
+	randomSeed         uint64
+	changeDuration     time.Duration
+	convergenceTimeout time.Duration
+	dataDirectory      string
+}
+
+const (
+	// roleVariable and systemVariable select the job of a child process.
+	roleVariable    = "GOSSIP_BENCH_ROLE"
+	systemVariable  = "GOSSIP_BENCH_SYSTEM"
+	roleCoordinator = "coordinator"
+	roleWorker      = "worker"
+
+	minNodeCount = 20
+	maxNodeCount = 60_000
+)
+
+func main() {
+	if err := runRole(); err != nil {
+		fmt.Fprintln(os.Stderr, "gossip benchmark:", err)
+		os.Exit(1)
+	}
+}
+
+func runRole() error {
+	opts, err := parseOptions()
+	if err != nil {
+		return err
+	}
+	switch os.Getenv(roleVariable) {
+	case roleCoordinator:
+		return runWorkloads(opts, os.Getenv(systemVariable))
+	case roleWorker:
+		return serveWorker(opts, os.Getenv(systemVariable))
+	}
+	printHeader()
+	for range opts.repeatCount {
+		for _, systemName := range opts.systems {
+			err = errors.Join(err, runInNamespace(systemName))
+		}
+	}
+	return err
+}
+
+func parseOptions() (options, error) {
+	var opts options
+	systemList := flag.String("systems", "tuvara,gossipsub,memberlist", "comma-separated systems")
+	workloadList := flag.String("workloads", "cold-start,idle,changes,restart-one,partition,eviction,restart-all",
+		"comma-separated workloads, run in this order on one network")
+	flag.IntVar(&opts.nodeCount, "nodes", 2000, "number of nodes")
+	flag.IntVar(&opts.processCount, "processes", 32, "number of worker processes")
+	flag.IntVar(&opts.repeatCount, "repeats", 1, "number of runs of each system, alternating")
+	flag.Uint64Var(&opts.randomSeed, "seed", 1, "random seed of the workloads")
+	flag.DurationVar(&opts.changeDuration, "duration", 30*time.Second, "duration of the changes and partition workloads")
+	flag.DurationVar(&opts.convergenceTimeout, "timeout", time.Minute, "time after which an undelivered change counts as lost")
+	flag.StringVar(&opts.dataDirectory, "data", os.TempDir(), "parent directory of Tuvara's stores")
+	flag.Parse()
+	opts.systems, opts.workloads = strings.Split(*systemList, ","), strings.Split(*workloadList, ",")
+
+	if opts.nodeCount < minNodeCount || opts.nodeCount > maxNodeCount {
+		return opts, fmt.Errorf("-nodes is %d, expected %d to %d", opts.nodeCount, minNodeCount, maxNodeCount)
+	}
+	if opts.processCount < 1 {
+		return opts, fmt.Errorf("-processes is %d, expected at least 1", opts.processCount)
+	}
+	for _, name := range opts.systems {
+		if _, known := systems[name]; !known {
+			return opts, fmt.Errorf("-systems has the unknown system %q", name)
+		}
+	}
+	for index, name := range opts.workloads {
+		if _, known := workloads[name]; !known {
+			return opts, fmt.Errorf("-workloads has the unknown workload %q", name)
+		}
+		if name == coldStartWorkload && index > 0 {
+			return opts, fmt.Errorf("-workloads has %q at index %d, expected index 0", name, index)
+		}
+	}
+	return opts, nil
+}
