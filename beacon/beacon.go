@@ -1,0 +1,157 @@
+// Package beacon implements threshold BLS signatures on BLS12-381, with public keys on G1 and signatures on G2, as in
+// drand's scheme pedersen-bls-unchained.
+//
+// Invariants: a key and a message have exactly one signature that Verify accepts, whichever partial signatures
+// produced it; no user message equals a round message, because their lengths differ.
+package beacon
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/consensys/gnark-crypto/ecc"
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvara-chain/tuvara/dkg"
+)
+
+const (
+	// SchemeID is drand's name of the signature scheme.
+	SchemeID = "pedersen-bls-unchained"
+
+	ciphersuite       = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_"
+	userMessagePrefix = "tuvara/sign/v1:"
+)
+
+// Signature is a compressed G2 point: a partial signature or a group signature.
+type Signature [96]byte
+
+// String returns the signature in hexadecimal.
+func (s Signature) String() string { return hex.EncodeToString(s[:]) }
+
+// MarshalText encodes the signature in hexadecimal.
+func (s Signature) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText decodes hexadecimal in either letter case. It does not check the point.
+func (s *Signature) UnmarshalText(text []byte) error {
+	var decoded Signature
+	if expected := hex.EncodedLen(len(decoded)); len(text) != expected {
+		return fmt.Errorf("BLS signature has %d hexadecimal digits, expected %d", len(text), expected)
+	}
+	if _, err := hex.Decode(decoded[:], text); err != nil {
+		return fmt.Errorf("BLS signature %q: %w", text, err)
+	}
+	*s = decoded
+	return nil
+}
+
+// Randomness returns the random value of a round with this group signature.
+func (s Signature) Randomness() [32]byte { return sha256.Sum256(s[:]) }
+
+// Partial is one member's signature under its share.
+type Partial struct {
+	ShareIndex int
+	Signature  Signature
+}
+
+// RoundMessage returns the message of a beacon round: the SHA-256 of the big-endian round number.
+func RoundMessage(round uint64) []byte {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(nil, round))
+	return digest[:]
+}
+
+// UserMessage returns the bytes that are signed for an application's message: "tuvara/sign/v1:" and its SHA-256.
+func UserMessage(message []byte) []byte {
+	digest := sha256.Sum256(message)
+	return append([]byte(userMessagePrefix), digest[:]...)
+}
+
+// Sign returns the deterministic partial signature of message, which comes from RoundMessage or UserMessage.
+func Sign(share dkg.Share, message []byte) Signature {
+	// Scalar multiplication takes variable time, so the share is split into two fresh random factors.
+	var blinding, quotient fr.Element
+	for blinding.IsZero() {
+		blinding.MustSetRandom()
+	}
+	quotient.SetBytes(share[:]).Div(&quotient, &blinding)
+	point := hashToPoint(message)
+	point.ScalarMultiplication(&point, blinding.BigInt(new(big.Int)))
+	point.ScalarMultiplication(&point, quotient.BigInt(new(big.Int)))
+	return point.Bytes()
+}
+
+// Verify checks a group signature against the group key, or a partial signature against a public share.
+func Verify(publicKey [48]byte, message []byte, signature Signature) error {
+	var keyPoint bls.G1Affine
+	if _, err := keyPoint.SetBytes(publicKey[:]); err != nil {
+		return fmt.Errorf("public key %x is not a compressed G1 point: %w", publicKey, err)
+	}
+	if keyPoint.IsInfinity() {
+		return errors.New("public key is the identity")
+	}
+	signaturePoint, err := decodeSignature(signature)
+	if err != nil {
+		return err
+	}
+	_, _, generator, _ := bls.Generators()
+	valid, err := bls.PairingCheck(
+		[]bls.G1Affine{keyPoint, *generator.Neg(&generator)}, []bls.G2Affine{hashToPoint(message), signaturePoint})
+	if err != nil {
+		return fmt.Errorf("compute pairing: %w", err)
+	}
+	if !valid {
+		return fmt.Errorf("signature does not match the message under public key %x", publicKey)
+	}
+	return nil
+}
+
+// Aggregate interpolates the group signature from at least threshold partial signatures with distinct share indexes.
+//
+// It checks only that each partial signature is a point on the curve. Pass the result to Verify: signatures are unique,
+// so a result that verifies is correct whatever the inputs were.
+func Aggregate(partials []Partial) (Signature, error) {
+	if len(partials) == 0 {
+		return Signature{}, errors.New("partial signature count is 0, expected at least 1")
+	}
+	indexes := make([]int, len(partials))
+	points := make([]bls.G2Affine, len(partials))
+	for position, partial := range partials {
+		var err error
+		if points[position], err = decodeSignature(partial.Signature, bls.NoSubgroupChecks()); err != nil {
+			return Signature{}, fmt.Errorf("share index %d: %w", partial.ShareIndex, err)
+		}
+		indexes[position] = partial.ShareIndex
+	}
+	coefficients, err := dkg.ComputeLagrangeCoefficients(indexes, 0)
+	if err != nil {
+		return Signature{}, err
+	}
+	var sum bls.G2Affine
+	if _, err := sum.MultiExp(points, coefficients, ecc.MultiExpConfig{NbTasks: 1}); err != nil {
+		return Signature{}, fmt.Errorf("interpolate %d partial signatures: %w", len(partials), err)
+	}
+	return sum.Bytes(), nil
+}
+
+func decodeSignature(signature Signature, options ...func(*bls.Decoder)) (bls.G2Affine, error) {
+	var point bls.G2Affine
+	if err := bls.NewDecoder(bytes.NewReader(signature[:]), options...).Decode(&point); err != nil {
+		return point, fmt.Errorf("signature %s is not a compressed G2 point: %w", signature, err)
+	}
+	return point, nil
+}
+
+func hashToPoint(message []byte) bls.G2Affine {
+	point, err := bls.HashToG2(message, []byte(ciphersuite))
+	if err != nil {
+		// Only a domain tag above 255 bytes fails.
+		panic(fmt.Sprintf("hash to G2 with domain %q: %v", ciphersuite, err))
+	}
+	return point
+}

@@ -1,0 +1,70 @@
+package dkg
+
+import (
+	"slices"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
+	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
+	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
+)
+
+// Deal returns the dealing of the member with share index dealer. All randomness derives from the secret seed, the
+// ceremony ID and dealer, so a member with an empty disk reproduces the same bytes. It panics if dealer is out of range.
+func (s *Session) Deal(dealer int, seed [32]byte) []byte {
+	s.requireIndexes(dealer)
+	encoded := make([]byte, s.DealingSize())
+	fields, _ := layout.SplitDealing(encoded, s.threshold, len(s.keys)) // The length is correct by construction.
+
+	coefficients := make([]fr.Element, s.threshold)
+	commitments := make([]bls.G1Affine, s.threshold)
+	for degree := range coefficients {
+		coefficients[degree] = s.deriveScalar(coefficientDomain, seed, dealer, degree)
+		commitments[degree] = curve.ToAffine(curve.MultiplyGenerator(coefficients[degree]))
+		*fields.Commitment(degree) = commitments[degree].RawBytes()
+	}
+	constantTermWitness := fr.NewElement(curve.EffectiveCofactor)
+	constantTermWitness.Mul(&constantTermWitness, &coefficients[0])
+	copy(fields.ConstantTermProof, s.newConstantTermStatement(dealer, commitments[0]).Prove(constantTermWitness))
+
+	ephemeralSecret := s.deriveScalar(ephemeralSecretDomain, seed, dealer)
+	ephemeralKey := curve.ToAffine(curve.MultiplyGenerator(ephemeralSecret))
+	copy(fields.EphemeralKey, ephemeralKey.Marshal())
+	copy(fields.EphemeralKeyProof, s.newEphemeralKeyStatement(dealer, ephemeralKey).Prove(ephemeralSecret))
+
+	for recipient := 1; recipient <= len(s.keys); recipient++ {
+		key, err := s.decodeKey(recipient)
+		if err != nil {
+			continue // The ciphertext stays zero: anyone could compute the pad of a low-order key.
+		}
+		sharedPoint := curve.ToAffine(curve.Multiply(key, ephemeralSecret))
+		share := evaluateShare(coefficients, recipient)
+		*fields.Ciphertext(recipient) = s.applyPad(share, dealer, recipient, ephemeralKey, sharedPoint)
+	}
+	return encoded
+}
+
+func (s *Session) deriveScalar(domain string, seed [32]byte, indexes ...int) fr.Element {
+	return curve.HashToScalar(domain, slices.Concat(seed[:], proof.EncodeContext(s.ceremonyID, indexes...)))
+}
+
+// newConstantTermStatement states knowledge of the logarithm of h * commitment, which has no torsion component.
+func (s *Session) newConstantTermStatement(dealer int, commitment bls.G1Affine) proof.Statement {
+	commitment.ClearCofactor(&commitment)
+	return proof.NewKnowledgeStatement(proof.ConstantTermDomain, s.ceremonyID, dealer, commitment)
+}
+
+func (s *Session) newEphemeralKeyStatement(dealer int, ephemeralKey bls.G1Affine) proof.Statement {
+	return proof.NewKnowledgeStatement(proof.EphemeralKeyDomain, s.ceremonyID, dealer, ephemeralKey)
+}
+
+func evaluateShare(coefficients []fr.Element, index int) Share {
+	var value fr.Element
+	point := fr.NewElement(uint64(index))
+	for degree := len(coefficients) - 1; degree >= 0; degree-- {
+		value.Mul(&value, &point).Add(&value, &coefficients[degree])
+	}
+	return value.Bytes()
+}

@@ -1,0 +1,68 @@
+package dkgtest
+
+import (
+	"fmt"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
+	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
+)
+
+// ComplaintFault is a way to accuse an honest dealer.
+type ComplaintFault string
+
+// The faults of MakeFalseComplaint.
+const (
+	ValidShare                 ComplaintFault = "valid_share"
+	WellFormedDealing          ComplaintFault = "well_formed_dealing"
+	InvalidComplaintProof      ComplaintFault = "invalid_complaint_proof"
+	TruncatedComplaint         ComplaintFault = "truncated_complaint"
+	WrongSharedPoint           ComplaintFault = "wrong_shared_point"
+	SharedPointOutsideSubgroup ComplaintFault = "shared_point_outside_subgroup"
+	SharedPointAtInfinity      ComplaintFault = "shared_point_at_infinity"
+)
+
+// ListComplaintFaults returns every ComplaintFault.
+func ListComplaintFaults() []ComplaintFault {
+	return []ComplaintFault{
+		ValidShare, WellFormedDealing, InvalidComplaintProof, TruncatedComplaint, WrongSharedPoint,
+		SharedPointOutsideSubgroup, SharedPointAtInfinity,
+	}
+}
+
+// MakeFalseComplaint returns a complaint against a valid dealing. Session.VerifyComplaint must reject it.
+func MakeFalseComplaint(
+	session *dkg.Session, dealer int, dealing []byte, complainer int, secret *dkg.EncryptionSecret, fault ComplaintFault,
+) []byte {
+	// A complaint does not depend on the ciphertext, so this one has the correct value and proof for dealing too.
+	_, complaint := session.VerifyDealing(dealer, CorruptShares(session, dealing, complainer), complainer, secret)
+	encodedSharedPoint, sharedPointProof, err := layout.SplitShareComplaint(complaint)
+	if err != nil {
+		panic(fmt.Sprintf("dealing from member %d is not valid: %v", dealer, err))
+	}
+	sharedPoint, err := curve.DecodeCompressedKey(encodedSharedPoint)
+	if err != nil {
+		panic(err)
+	}
+	switch fault {
+	case ValidShare:
+	case WellFormedDealing:
+		return []byte{layout.KindMalformedDealing}
+	case InvalidComplaintProof:
+		flipLastBit(sharedPointProof)
+	case TruncatedComplaint:
+		return complaint[:len(complaint)-1]
+	case WrongSharedPoint:
+		sharedPoint.Double(&sharedPoint)
+	case SharedPointOutsideSubgroup:
+		torsion := newOrderThreePoint()
+		sharedPoint.Add(&sharedPoint, &torsion)
+	case SharedPointAtInfinity:
+		sharedPoint = bls.G1Affine{}
+	default:
+		panic(fmt.Sprintf("unknown complaint fault %q", fault))
+	}
+	return layout.EncodeShareComplaint(sharedPoint.Bytes(), sharedPointProof)
+}

@@ -1,0 +1,98 @@
+// Package curve composes gnark-crypto's BLS12-381 G1 operations into the decoders and multiplications of the DKG.
+//
+// Invariant: only MultiplyByIndex, EvaluatePolynomial and ProjectToSubgroup accept points outside the prime-order
+// subgroup. The other multiplications use the GLV endomorphism, which gives wrong results there.
+package curve
+
+import (
+	"errors"
+	"fmt"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+)
+
+// Sizes of the encodings in bytes.
+const (
+	CompressedSize   = bls.SizeOfG1AffineCompressed
+	UncompressedSize = bls.SizeOfG1AffineUncompressed
+	ScalarSize       = fr.Bytes
+)
+
+var (
+	errNotOnCurve    = errors.New("point is not on the curve")
+	errNotInSubgroup = errors.New("point is outside the prime-order subgroup")
+	errIdentity      = errors.New("point is the identity")
+
+	uncompressedIdentity = new(bls.G1Affine).RawBytes()
+)
+
+// DecodeCurvePoint decodes the canonical uncompressed encoding of any point on the curve, without a subgroup check.
+func DecodeCurvePoint(encoded [UncompressedSize]byte) (bls.G1Affine, error) {
+	var point bls.G1Affine
+	if encoded == uncompressedIdentity {
+		return point, nil
+	}
+	// The modulus has 381 bits, so this also rejects all three flag bits.
+	if point.X.SetBytesCanonical(encoded[:fp.Bytes]) != nil || point.Y.SetBytesCanonical(encoded[fp.Bytes:]) != nil {
+		return bls.G1Affine{}, errors.New("coordinate is not below the field modulus")
+	}
+	// IsOnCurve accepts (0, 0), the in-memory form of the identity, which would be a second encoding of it.
+	if point.IsInfinity() || !point.IsOnCurve() {
+		return bls.G1Affine{}, errNotOnCurve
+	}
+	return point, nil
+}
+
+// DecodeUncompressedKey decodes a subgroup point other than the identity.
+func DecodeUncompressedKey(encoded [UncompressedSize]byte) (bls.G1Affine, error) {
+	point, err := DecodeCurvePoint(encoded)
+	switch {
+	case err != nil:
+		return bls.G1Affine{}, err
+	case point.IsInfinity():
+		return bls.G1Affine{}, errIdentity
+	case !point.IsInSubGroup():
+		return bls.G1Affine{}, errNotInSubgroup
+	}
+	return point, nil
+}
+
+// DecodeSubgroupPoint decodes the canonical compressed encoding of a subgroup point, which may be the identity.
+func DecodeSubgroupPoint(encoded [CompressedSize]byte) (bls.G1Affine, error) {
+	var point bls.G1Affine
+	if _, err := point.SetBytes(encoded[:]); err != nil {
+		return bls.G1Affine{}, fmt.Errorf("%x is not a compressed G1 point: %w", encoded, err)
+	}
+	return point, nil
+}
+
+// DecodeCompressedKey decodes a subgroup point other than the identity.
+func DecodeCompressedKey(encoded [CompressedSize]byte) (bls.G1Affine, error) {
+	point, err := DecodeSubgroupPoint(encoded)
+	if err == nil && point.IsInfinity() {
+		return point, errIdentity
+	}
+	return point, err
+}
+
+// HashToScalar is RFC 9380's hash_to_field for the scalar field, with expand_message_xmd over SHA-256.
+func HashToScalar(domain string, message []byte) fr.Element {
+	scalars, err := fr.Hash(message, []byte(domain), 1)
+	if err != nil {
+		// Only a domain tag above 255 bytes fails, and all tags are constants.
+		panic(fmt.Sprintf("hash to scalar with domain %q: %v", domain, err))
+	}
+	return scalars[0]
+}
+
+// ToAffine normalizes point with one field inversion.
+func ToAffine(point bls.G1Jac) bls.G1Affine {
+	return *new(bls.G1Affine).FromJacobian(&point)
+}
+
+// Compress returns the compressed encoding of point.
+func Compress(point bls.G1Jac) [CompressedSize]byte {
+	return new(bls.G1Affine).FromJacobian(&point).Bytes()
+}

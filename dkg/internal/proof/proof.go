@@ -1,0 +1,82 @@
+// Package proof implements one Fiat-Shamir proof of knowledge of a scalar w with Images[i] = w * Bases[i] for all i:
+// a Schnorr proof for one base, and a Chaum-Pedersen (DLEQ) proof for two.
+//
+// Invariant: callers pass only subgroup points. The proof is unsound for a point with a torsion component.
+package proof
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
+)
+
+const (
+	// Size is the size of a proof in bytes: the challenge, then the response.
+	Size = curve.ShortScalarSize + curve.ScalarSize
+
+	nonceDomain = "tuvara/dkg/proof-nonce/v1"
+)
+
+// Statement is the public input of a proof.
+type Statement struct {
+	// Domain separates the uses of the proof. It determines the lengths of the other fields.
+	Domain string
+	// Context identifies the ceremony and the prover.
+	Context []byte
+	Bases   []bls.G1Affine
+	Images  []bls.G1Affine
+}
+
+// Prove returns a deterministic proof. The nonce hashes the witness and the whole statement, so no nonce answers two
+// challenges.
+func (s Statement) Prove(witness fr.Element) []byte {
+	transcript := s.encode()
+	nonce := curve.HashToScalar(nonceDomain, slices.Concat(witness.Marshal(), transcript))
+	for _, base := range s.Bases {
+		// A few leaked bits of many nonces reveal the witness.
+		transcript = appendPoint(transcript, curve.MultiplyBlinded(base, nonce))
+	}
+	challenge := computeChallenge(transcript)
+	response := curve.ExpandShortScalar(challenge)
+	response.Mul(&response, &witness).Add(&response, &nonce)
+	return slices.Concat(challenge[:], response.Marshal())
+}
+
+// Verify reports whether encoded is a canonical, valid proof of the statement.
+func (s Statement) Verify(encoded []byte) bool {
+	var response fr.Element
+	if len(encoded) != Size || response.SetBytesCanonical(encoded[curve.ShortScalarSize:]) != nil {
+		return false
+	}
+	challenge := [curve.ShortScalarSize]byte(encoded)
+	challengeScalar := curve.ExpandShortScalar(challenge)
+	transcript := s.encode()
+	for index, base := range s.Bases {
+		noncePoint := curve.Multiply(base, response)
+		challengeTerm := curve.Multiply(s.Images[index], challengeScalar)
+		transcript = appendPoint(transcript, curve.ToAffine(*noncePoint.SubAssign(&challengeTerm)))
+	}
+	return computeChallenge(transcript) == challenge
+}
+
+func (s Statement) encode() []byte {
+	transcript := slices.Concat([]byte(s.Domain), []byte{0}, s.Context)
+	for index, base := range s.Bases {
+		transcript = appendPoint(appendPoint(transcript, base), s.Images[index])
+	}
+	return transcript
+}
+
+func appendPoint(transcript []byte, point bls.G1Affine) []byte {
+	encoded := point.Bytes()
+	return append(transcript, encoded[:]...)
+}
+
+func computeChallenge(transcript []byte) [curve.ShortScalarSize]byte {
+	digest := sha256.Sum256(transcript)
+	return [curve.ShortScalarSize]byte(digest[:])
+}
