@@ -340,10 +340,12 @@ func (x *SignedMessage) GetSignature() []byte {
 
 // MessageBatch carries messages of any author.
 type MessageBatch struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Messages []*SignedMessage       `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	// Set on the last batch of the reply to a FetchRequest.
-	EndsFetch     bool `protobuf:"varint,2,opt,name=ends_fetch,json=endsFetch,proto3" json:"ends_fetch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SignedMessage values, each preceded by its varint length. A repeated field would make the decoder allocate
+	// every element before their count can be checked.
+	Messages []byte `protobuf:"bytes,1,opt,name=messages,proto3" json:"messages,omitempty"`
+	// The id of the FetchRequest that this batch answers, or 0.
+	FetchId       uint64 `protobuf:"varint,2,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,25 +380,27 @@ func (*MessageBatch) Descriptor() ([]byte, []int) {
 	return file_mesh_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *MessageBatch) GetMessages() []*SignedMessage {
+func (x *MessageBatch) GetMessages() []byte {
 	if x != nil {
 		return x.Messages
 	}
 	return nil
 }
 
-func (x *MessageBatch) GetEndsFetch() bool {
+func (x *MessageBatch) GetFetchId() uint64 {
 	if x != nil {
-		return x.EndsFetch
+		return x.FetchId
 	}
-	return false
+	return 0
 }
 
 // InventoryRequest asks for the receiver's Inventory.
 type InventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the sorted hashes of the sender's messages.
-	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The sender holds a success certificate but no share, so it may have published a late complaint.
+	NeedsShare    bool `protobuf:"varint,2,opt,name=needs_share,json=needsShare,proto3" json:"needs_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +440,13 @@ func (x *InventoryRequest) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *InventoryRequest) GetNeedsShare() bool {
+	if x != nil {
+		return x.NeedsShare
+	}
+	return false
 }
 
 // Inventory lists the sender's messages. It is empty if the digest in the request equals the sender's.
@@ -489,6 +500,7 @@ type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated 32-byte message hashes.
 	Hashes        []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +540,13 @@ func (x *FetchRequest) GetHashes() []byte {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *FetchRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 // LivenessCheck finds members that are connected but do not run the ceremony.
@@ -601,17 +620,19 @@ const file_mesh_proto_rawDesc = "" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\fR\asubject\x12\x12\n" +
 	"\x04body\x18\x06 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"c\n" +
-	"\fMessageBatch\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.tuvara.v1.SignedMessageR\bmessages\x12\x1d\n" +
-	"\n" +
-	"ends_fetch\x18\x02 \x01(\bR\tendsFetch\"*\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"E\n" +
+	"\fMessageBatch\x12\x1a\n" +
+	"\bmessages\x18\x01 \x01(\fR\bmessages\x12\x19\n" +
+	"\bfetch_id\x18\x02 \x01(\x04R\afetchId\"K\n" +
 	"\x10InventoryRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\"#\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
+	"\vneeds_share\x18\x02 \x01(\bR\n" +
+	"needsShare\"#\n" +
 	"\tInventory\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"&\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"6\n" +
 	"\fFetchRequest\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"*\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"*\n" +
 	"\rLivenessCheck\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReplyB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
@@ -647,12 +668,11 @@ var file_mesh_proto_depIdxs = []int32{
 	5, // 4: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
 	6, // 5: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
 	7, // 6: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
-	2, // 7: tuvara.v1.MessageBatch.messages:type_name -> tuvara.v1.SignedMessage
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }

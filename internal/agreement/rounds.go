@@ -1,0 +1,92 @@
+package agreement
+
+import "time"
+
+const (
+	// baseTimeout is how long a ready member waits for a proposal. It doubles every f+1 rounds, of which one has an
+	// honest proposer, so malicious proposers alone cannot inflate it.
+	baseTimeout         = 2 * time.Second
+	maxTimeoutDoublings = 5
+	// commitsPerTimeout allows for a commit in progress, the sender's own commit, and one for variance.
+	commitsPerTimeout = 3
+	// lockWaitDivisor sets the part of a timeout in which a proposer after round 0 collects prevote quorums.
+	lockWaitDivisor = 4
+)
+
+type roundTimer struct {
+	isRunning bool
+	round     uint32
+	startedAt time.Duration
+	timeout   time.Duration
+}
+
+func (a *Agreement) updateTimer(conditions Conditions) {
+	if !conditions.IsReady {
+		return
+	}
+	round := a.Round()
+	if !a.timer.isRunning || a.timer.round != round {
+		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
+	}
+	doublings := min(int(round)/(a.config.FaultLimit+1), maxTimeoutDoublings)
+	a.timer.timeout = baseTimeout<<doublings + commitsPerTimeout*conditions.CommitLatency
+}
+
+func (a *Agreement) computeProposalTime() time.Duration {
+	if a.timer.round == 0 {
+		return a.timer.startedAt
+	}
+	return a.timer.startedAt + a.timer.timeout/lockWaitDivisor
+}
+
+// computeRoundEnd grants one timeout for the proposal and one more for each vote that this member has cast.
+func (a *Agreement) computeRoundEnd() time.Duration {
+	end := a.timer.startedAt + a.timer.timeout
+	for _, step := range []Step{StepPrevote, StepPrecommit} {
+		if a.hasSigned(step) {
+			end += a.timer.timeout
+		}
+	}
+	return end
+}
+
+// selectRoundChange returns the round to ask for because the current one failed, or 0.
+func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
+	round := a.Round()
+	if !a.timer.isRunning || a.RequestedRound() > round {
+		return 0
+	}
+	if conditions.Now >= a.computeRoundEnd() {
+		a.timeoutCount++
+	} else if len(a.proposals[round]) > 0 || !a.isSkipped(round, conditions) {
+		return 0
+	}
+	next := round + 1
+	for next <= round+uint32(a.config.FaultLimit) && a.isSkipped(next, conditions) {
+		next++
+	}
+	return next
+}
+
+// isSkipped applies suspicion only to each member's first turn. In a sparsely connected mesh every proposer is
+// suspected by someone, and later turns leave time to relay a proposal.
+func (a *Agreement) isSkipped(round uint32, conditions Conditions) bool {
+	return round < uint32(len(a.config.Proposers)) && conditions.IsSuspected(a.Proposer(round))
+}
+
+// TimeoutCount returns how many rounds have timed out on this member.
+func (a *Agreement) TimeoutCount() int {
+	return a.timeoutCount
+}
+
+// WakeAt returns the first time after now at which Next may return a statement without new input.
+func (a *Agreement) WakeAt(now time.Duration) (time.Duration, bool) {
+	if a.decision != nil || !a.timer.isRunning {
+		return 0, false
+	}
+	if proposalTime := a.computeProposalTime(); a.mustPropose() && proposalTime > now {
+		return proposalTime, true
+	}
+	end := a.computeRoundEnd()
+	return end, end > now
+}

@@ -1,0 +1,91 @@
+package ceremony
+
+import (
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/api"
+)
+
+// maxOffences is how many conflicting signatures and false complaints are kept per member. After that the member is
+// muted: only those of its messages are kept that the protocol needs.
+const maxOffences = 4
+
+const (
+	evidenceInvalidDealing        = "invalid_dealing"
+	evidenceFalseComplaint        = "false_complaint"
+	evidenceConflictingSignatures = "conflicting_signatures"
+)
+
+// complaintVerdict values are part of the storage format.
+type complaintVerdict uint32
+
+const (
+	// verdictUnchecked is for complaints against a dealing that is already proven faulty.
+	verdictUnchecked complaintVerdict = 0
+	verdictValid     complaintVerdict = 1
+	verdictFalse     complaintVerdict = 2
+)
+
+type evidence struct {
+	kind     string
+	offender int
+	messages []*Message
+}
+
+// collectEvidence records what a new message proves. A complaint's dealing is already in the transcript.
+func (t *transcript) collectEvidence(message *Message) {
+	conflicting := t.bySlot[message.slot()]
+	switch message.Kind {
+	case KindConfirmation:
+		conflicting = slices.Concat(t.listByAuthor(KindAbort, message.Author), conflicting)
+	case KindAbort:
+		conflicting = t.listByAuthor(KindConfirmation, message.Author)
+	}
+	if len(conflicting) > 0 {
+		t.addOffence(evidence{evidenceConflictingSignatures, message.Author, []*Message{conflicting[0], message}})
+	}
+	switch dealing := t.byHash[message.Subject]; message.verdict {
+	case verdictValid:
+		t.proofs[dealing.Hash] = message
+		t.evidence = append(t.evidence, evidence{evidenceInvalidDealing, dealing.Author, []*Message{dealing, message}})
+	case verdictFalse:
+		t.addOffence(evidence{evidenceFalseComplaint, message.Author, []*Message{dealing, message}})
+	}
+}
+
+func (t *transcript) addOffence(offence evidence) {
+	t.evidence = append(t.evidence, offence)
+	t.offences[offence.offender] = append(t.offences[offence.offender], offence)
+}
+
+func (t *transcript) isMuted(member int) bool {
+	return len(t.offences[member]) >= maxOffences
+}
+
+// Evidence returns every proof of misbehaviour that this node holds.
+func (c *Ceremony) Evidence() []api.Evidence {
+	exported := make([]api.Evidence, len(c.transcript.evidence))
+	for index, item := range c.transcript.evidence {
+		exported[index] = api.Evidence{
+			Kind: item.kind, Offender: c.memberID(item.offender), Messages: c.exportMessages(item.messages),
+		}
+	}
+	return exported
+}
+
+// Transcript returns every signed message that this node holds.
+func (c *Ceremony) Transcript() []api.SignedMessage {
+	return c.exportMessages(c.transcript.listAll())
+}
+
+func (c *Ceremony) exportMessages(messages []*Message) []api.SignedMessage {
+	exported := make([]api.SignedMessage, len(messages))
+	for index, message := range messages {
+		exported[index] = api.SignedMessage{
+			Kind: message.Kind.String(), Author: c.memberID(message.Author), Stage: uint32(message.Stage),
+			Round: message.Round, Subject: message.Subject, Body: slices.Clone(message.Body),
+			Signature: message.Signature, Hash: message.Hash,
+		}
+	}
+	return exported
+}

@@ -1,0 +1,117 @@
+package ceremony
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// livenessTimeout is how long a connected member may leave a liveness check unanswered before it is skipped as a
+// proposer. A wrong suspicion costs only that member's turn.
+const livenessTimeout = time.Second
+
+// bytesPerCostUnit converts the size of a frame to Output.Cost.
+const bytesPerCostUnit = 1024
+
+// HandleConnection reports that the connection to a member opened, was replaced, or closed.
+func (c *Ceremony) HandleConnection(now time.Time, member int, isConnected bool) Output {
+	c.setClock(now)
+	if c.isPeer(member) {
+		peer := &c.delivery.peers[member]
+		peer.isConnected, peer.silentAfter = isConnected, 0
+		c.cancelSync(peer)
+		if interval, _ := c.selectSyncRate(); isConnected && interval > 0 {
+			c.requestInventory(member)
+		}
+	}
+	return c.advance()
+}
+
+// HandleFrame processes a frame from a member. An error means that the sender is faulty; the Output is valid even then.
+func (c *Ceremony) HandleFrame(now time.Time, sender int, frame *wire.CeremonyFrame) (Output, error) {
+	c.setClock(now)
+	err := c.dispatchFrame(sender, frame)
+	return c.advance(), err
+}
+
+func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) error {
+	if !bytes.Equal(frame.GetCeremonyId(), c.id[:]) {
+		return fmt.Errorf("frame has ceremony_id %.32x, expected %s", frame.GetCeremonyId(), c.id)
+	}
+	if !c.isPeer(sender) {
+		return nil
+	}
+	c.delivery.peers[sender].silentAfter = 0
+	switch payload := frame.GetPayload().(type) {
+	case *wire.CeremonyFrame_Batch:
+		if err := c.receiveBatch(payload.Batch); err != nil {
+			return err
+		}
+		c.finishFetch(sender, payload.Batch.GetFetchId())
+	case *wire.CeremonyFrame_InventoryRequest:
+		c.sendInventory(sender, payload.InventoryRequest)
+	case *wire.CeremonyFrame_Inventory:
+		return c.receiveInventory(sender, payload.Inventory)
+	case *wire.CeremonyFrame_FetchRequest:
+		return c.answerFetch(sender, payload.FetchRequest)
+	case *wire.CeremonyFrame_LivenessCheck:
+		if !payload.LivenessCheck.GetIsReply() {
+			c.sendLivenessCheck([]int{sender}, true)
+		}
+	default:
+		return errors.New("ceremony frame has no payload")
+	}
+	return nil
+}
+
+func (c *Ceremony) isPeer(member int) bool {
+	return c.isParticipant() && member >= 1 && member <= c.memberCount() && member != c.self
+}
+
+func (c *Ceremony) isResponsive(member int) bool {
+	peer := &c.delivery.peers[member]
+	return member == c.self || (peer.isConnected && (peer.silentAfter == 0 || c.elapsed < peer.silentAfter))
+}
+
+func (c *Ceremony) listConnectedMembers() []int {
+	return c.selectMembers(func(member int) bool { return c.delivery.peers[member].isConnected })
+}
+
+// checkLiveness runs after a timeout, so that all other paused or unreachable proposers cost one liveness timeout
+// together instead of a round each.
+func (c *Ceremony) checkLiveness() {
+	c.delivery.livenessDeadline = c.elapsed + livenessTimeout
+	members := c.listConnectedMembers()
+	for _, member := range members {
+		if peer := &c.delivery.peers[member]; peer.silentAfter == 0 {
+			peer.silentAfter = c.delivery.livenessDeadline
+		}
+	}
+	c.sendLivenessCheck(members, false)
+}
+
+func (c *Ceremony) sendLivenessCheck(recipients []int, isReply bool) {
+	payload := &wire.CeremonyFrame_LivenessCheck{LivenessCheck: &wire.LivenessCheck{IsReply: isReply}}
+	c.send(Envelope{Recipients: recipients, Frame: &wire.CeremonyFrame{Payload: payload}, IsImmediate: true})
+}
+
+func (c *Ceremony) sendMessages(recipients []int, messages []*Message, fetchID uint64) {
+	batch := EncodeBatch(messages)
+	batch.FetchId = fetchID
+	c.send(Envelope{
+		Recipients: recipients,
+		Frame:      &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: batch}},
+		IsBulk:     slices.ContainsFunc(messages, func(message *Message) bool { return message.Kind == KindDealing }),
+	})
+}
+
+func (c *Ceremony) send(envelope Envelope) {
+	if len(envelope.Recipients) > 0 {
+		envelope.Frame.CeremonyId = c.id[:]
+		c.output.Envelopes = append(c.output.Envelopes, envelope)
+	}
+}

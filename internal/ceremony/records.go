@@ -1,0 +1,135 @@
+package ceremony
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// Record keys are part of the storage format.
+const (
+	// TranscriptPrefix starts the keys of the records that may be pruned, all together.
+	TranscriptPrefix = "t"
+	// ResultPrefix starts the keys of the records that an archived ceremony needs.
+	ResultPrefix = "r"
+
+	messagePrefix      = TranscriptPrefix + "m"
+	verificationPrefix = TranscriptPrefix + "v"
+	certificatePrefix  = ResultPrefix + "c"
+	summaryKey         = ResultPrefix + "s"
+)
+
+// Record is one stored value of a ceremony. It replaces an earlier record with the same key.
+type Record struct {
+	Key   string
+	Value []byte
+}
+
+func (c *Ceremony) storeRecord(key string, value []byte) {
+	c.output.Records = append(c.output.Records, Record{Key: key, Value: value})
+}
+
+// storeMessage groups keys by kind and stage, so that a commit of votes does not rewrite the pages of dealings. A
+// round change replaces its author's previous one.
+func (c *Ceremony) storeMessage(message *Message) {
+	key := []byte{byte(message.Kind), byte(message.Stage), byte(message.Author >> 8), byte(message.Author)}
+	if message.Kind != KindRoundChange {
+		key = append(key, message.Hash[:]...)
+	}
+	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
+	c.storeRecord(messagePrefix+string(key), mustMarshal(stored))
+}
+
+func (c *Ceremony) storeResult(result VerifyResult) {
+	c.storeRecord(verificationPrefix+string(result.DealingHash[:]), mustMarshal(&wire.StoredVerification{
+		Dealer: uint32(result.Dealer), DealingHash: result.DealingHash[:], Share: result.Share[:], Complaint: result.Complaint,
+	}))
+}
+
+func (c *Ceremony) storeCertificate(certificate *chain.Certificate) {
+	data, err := certificate.MarshalBinary()
+	if err != nil {
+		panic(fmt.Errorf("encode a valid certificate: %w", err))
+	}
+	c.storeRecord(certificatePrefix+string(certificate.Outcome), data)
+	c.output.MustSync = true
+}
+
+// restore replays stored records. Signatures were checked before they were stored, and the store detects corruption.
+func (c *Ceremony) restore(records []Record) error {
+	var messages []*Message
+	var certificates []*chain.Certificate
+	for _, record := range records {
+		var err error
+		switch {
+		case strings.HasPrefix(record.Key, messagePrefix):
+			var message *Message
+			message, err = c.decodeStoredMessage(record.Value)
+			messages = append(messages, message)
+		case strings.HasPrefix(record.Key, verificationPrefix):
+			err = c.restoreResult(record.Value)
+		case strings.HasPrefix(record.Key, certificatePrefix):
+			certificate := &chain.Certificate{}
+			err = certificate.UnmarshalBinary(record.Value)
+			certificates = append(certificates, certificate)
+		case record.Key == summaryKey:
+			c.summary = &wire.StoredSummary{}
+			err = proto.Unmarshal(record.Value, c.summary)
+		default:
+			return fmt.Errorf("record key %q is unknown", record.Key)
+		}
+		if err != nil {
+			return fmt.Errorf("record %q: %w", record.Key, err)
+		}
+	}
+	slices.SortFunc(messages, compareMessages)
+	for _, message := range messages {
+		if message.verdict != verdictUnchecked && c.transcript.find(KindDealing, message.Subject) == nil {
+			return fmt.Errorf("dealing %s of a stored complaint is missing", message.Subject)
+		}
+		c.adopt(message)
+	}
+	for _, certificate := range certificates {
+		c.adoptCertificate(certificate)
+	}
+	return nil
+}
+
+func (c *Ceremony) decodeStoredMessage(data []byte) (*Message, error) {
+	var stored wire.StoredMessage
+	if err := proto.Unmarshal(data, &stored); err != nil {
+		return nil, err
+	}
+	message, err := decodeMessage(stored.GetMessage())
+	if err != nil {
+		return nil, err
+	}
+	if err := c.validateFormat(message); err != nil {
+		return nil, err
+	}
+	message.Hash, message.verdict = sha256.Sum256(c.buildSigningBytes(message)), complaintVerdict(stored.GetVerdict())
+	return message, nil
+}
+
+func (c *Ceremony) restoreResult(data []byte) error {
+	var stored wire.StoredVerification
+	if err := proto.Unmarshal(data, &stored); err != nil {
+		return err
+	}
+	if len(stored.GetDealingHash()) != hashSize || len(stored.GetShare()) != len(dkg.Share{}) {
+		return fmt.Errorf("dealing_hash has %d bytes and share has %d, expected 32 each",
+			len(stored.GetDealingHash()), len(stored.GetShare()))
+	}
+	c.verification.addResult(VerifyResult{
+		Dealer: int(stored.GetDealer()), DealingHash: chain.Hash(stored.GetDealingHash()),
+		Share: dkg.Share(stored.GetShare()), Complaint: stored.GetComplaint(),
+	})
+	return nil
+}
