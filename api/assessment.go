@@ -35,3 +35,29 @@ func (e EpochSummary) AssessProgress(now time.Time) (onTime bool, sentence strin
 	}
 	return onTime, fmt.Sprintf("epoch %d %s", e.Epoch, sentence)
 }
+
+// MemberCounts counts the members for which each field of MemberProgress is true.
+type MemberCounts struct {
+	Connected, Dealt, Reported, Confirmed, Aborted int
+}
+
+// CountMembers sums Members.
+func (e Epoch) CountMembers() MemberCounts {
+	var counts MemberCounts
+	increment := func(count *int, isSet bool) {
+		if isSet {
+			*count++
+		}
+	}
+	for _, member := range e.Members {
+		increment(&counts.Connected, member.Connected)
+		increment(&counts.Dealt, member.Dealt)
+		increment(&counts.Reported, member.Reported)
+		increment(&counts.Confirmed, member.Confirmed)
+		increment(&counts.Aborted, member.Aborted)
+	}
+	return counts
+}
+
+// Quorum returns the number of confirmations that a success certificate needs.
+func (e Epoch) Quorum() int { return e.MemberCount - (e.MemberCount-1)/3 }

@@ -1,0 +1,116 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+)
+
+// serveJSON adapts a function that returns a reply or an error to an http.Handler.
+func serveJSON[Reply any](handle func(*http.Request) (Reply, error)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		reply, err := handle(request)
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		writeJSON(writer, http.StatusOK, reply)
+	})
+}
+
+// serveEpochJSON is serveJSON for a path with an {epoch} parameter.
+func serveEpochJSON[Reply any](handle func(request *http.Request, epoch uint64) (Reply, error)) http.Handler {
+	return serveJSON(func(request *http.Request) (reply Reply, err error) {
+		epoch, err := parseNumber("epoch", request.PathValue("epoch"))
+		if err != nil {
+			return reply, err
+		}
+		return handle(request, epoch)
+	})
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	if errors.Is(err, context.Canceled) {
+		err = api.Errorf(api.ErrUnavailable, "the node is stopping")
+	}
+	writeJSON(writer, api.StatusCode(err), api.ErrorReply{Error: err.Error()})
+}
+
+func writeJSON[Reply any](writer http.ResponseWriter, statusCode int, reply Reply) {
+	body, err := json.Marshal(reply)
+	if err != nil {
+		writeError(writer, fmt.Errorf("encode reply: %w", err))
+		return
+	}
+	startWriteTimeout(writer)
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	writer.WriteHeader(statusCode)
+	// A write fails only if the client has disconnected.
+	_, _ = writer.Write(body)
+	_, _ = io.WriteString(writer, "\n")
+}
+
+func startWriteTimeout(writer http.ResponseWriter) {
+	// The call fails only on a closed connection, where the write fails too.
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
+func parseNumber(name, text string) (uint64, error) {
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, api.Errorf(api.ErrMalformed, "%s %.80q: expected an unsigned 64-bit decimal integer", name, text)
+	}
+	return number, nil
+}
+
+// parseBody reads at most sizeLimit bytes and passes them to parse.
+func parseBody[Value any](request *http.Request, sizeLimit int64, parse func([]byte) (Value, error)) (value Value, err error) {
+	var body []byte
+	if request.ContentLength <= sizeLimit {
+		if body, err = io.ReadAll(io.LimitReader(request.Body, sizeLimit+1)); err != nil {
+			return value, api.Errorf(api.ErrMalformed, "read request body: %w", err)
+		}
+	}
+	if max(request.ContentLength, int64(len(body))) > sizeLimit {
+		return value, api.Errorf(api.ErrTooLarge, "request body exceeds the limit of %d bytes", sizeLimit)
+	}
+	value, err = parse(body)
+	switch {
+	case err == nil:
+		return value, nil
+	case json.Valid(body):
+		return value, api.Errorf(api.ErrInvalid, "%w", err)
+	default:
+		return value, api.Errorf(api.ErrMalformed, "request body is not JSON: %w", err)
+	}
+}
+
+// parseOnlyField reads a body that is a JSON object with exactly the field name.
+func parseOnlyField[Value any](request *http.Request, sizeLimit int64, name string) (Value, error) {
+	return parseBody(request, sizeLimit, func(body []byte) (value Value, err error) {
+		var fields map[string]*json.RawMessage
+		if err := json.Unmarshal(body, &fields); err != nil {
+			return value, fmt.Errorf("expected an object with the field %q: %w", name, err)
+		}
+		for field := range fields {
+			if field != name {
+				return value, fmt.Errorf("unknown field %.80q, expected %q", field, name)
+			}
+		}
+		if fields[name] == nil {
+			return value, fmt.Errorf("%s: missing", name)
+		}
+		if err := json.Unmarshal(*fields[name], &value); err != nil {
+			return value, fmt.Errorf("%s: %w", name, err)
+		}
+		return value, nil
+	})
+}

@@ -1,0 +1,6 @@
+// Package apiserver serves a node's HTTP API and its read-only status page.
+//
+// It holds no node state: each route decodes its input, calls one method of Node and encodes the result.
+// Every request other than GET and HEAD needs the bearer token, which is checked before the body is read.
+// Every error is a JSON object. Bodies, headers, connections and the time to send or receive them are bounded.
+package apiserver

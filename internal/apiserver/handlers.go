@@ -1,0 +1,126 @@
+package apiserver
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const (
+	maxSignBodySize      = 2 << 20
+	maxAddressesBodySize = 16 << 10
+
+	defaultEpochLimit = "32"
+)
+
+// handlers translates requests to calls of node.
+type handlers struct {
+	node Node
+}
+
+func (h handlers) listEpochs(request *http.Request) (api.EpochsReply, error) {
+	limit, err := parseNumber("limit", cmp.Or(request.URL.Query().Get("limit"), defaultEpochLimit))
+	if err != nil {
+		return api.EpochsReply{}, err
+	}
+	summaries, err := h.node.ListEpochs(int(min(limit, math.MaxInt)))
+	return api.EpochsReply{Epochs: summaries}, err
+}
+
+func (h handlers) getEpoch(_ *http.Request, epoch uint64) (api.Epoch, error) {
+	return h.node.GetEpoch(epoch)
+}
+
+func (h handlers) announceEpoch(request *http.Request, epoch uint64) (api.AnnounceReply, error) {
+	announcement, err := parseBody(request, chain.MaxEpochBytes, func(body []byte) (*chain.Announcement, error) {
+		return chain.ParseAnnouncementBody(epoch, body)
+	})
+	if err != nil {
+		return api.AnnounceReply{}, err
+	}
+	ceremonyID, err := h.node.AnnounceEpoch(request.Context(), announcement)
+	return api.AnnounceReply{CeremonyID: ceremonyID}, err
+}
+
+func (h handlers) getAnnouncement(_ *http.Request, epoch uint64) (*chain.Announcement, error) {
+	return h.node.GetAnnouncement(epoch)
+}
+
+func (h handlers) getCertificate(_ *http.Request, epoch uint64) (*chain.Certificate, error) {
+	return h.node.GetCertificate(epoch)
+}
+
+func (h handlers) getEvidence(_ *http.Request, epoch uint64) (api.EvidenceReply, error) {
+	evidence, err := h.node.GetEvidence(epoch)
+	return api.EvidenceReply{Evidence: append([]api.Evidence{}, evidence...)}, err
+}
+
+func (h handlers) getTranscript(_ *http.Request, epoch uint64) (api.TranscriptReply, error) {
+	messages, err := h.node.GetTranscript(epoch)
+	return api.TranscriptReply{Messages: append([]api.SignedMessage{}, messages...)}, err
+}
+
+func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignReply, error) {
+	message, err := parseOnlyField[api.HexBytes](request, maxSignBodySize, "message")
+	if err != nil {
+		return api.SignReply{}, err
+	}
+	partial, err := h.node.Sign(epoch, message)
+	return api.SignReply(partial), err
+}
+
+func (h handlers) getValidators(*http.Request) (chain.Registry, error) {
+	return h.node.GetValidators(), nil
+}
+
+func (h handlers) putValidators(request *http.Request) (api.ValidatorsReply, error) {
+	registry, err := parseBody(request, chain.MaxRegistryBytes, chain.ParseRegistry)
+	if err != nil {
+		return api.ValidatorsReply{}, err
+	}
+	return api.ValidatorsReply{Height: registry.Height}, h.node.PutValidators(*registry)
+}
+
+func (h handlers) getAddresses(*http.Request) (api.AddressesReply, error) {
+	return api.AddressesReply{Records: h.node.GetAddresses()}, nil
+}
+
+func (h handlers) getAddress(request *http.Request) (api.AddressRecord, error) {
+	id, err := chain.ParseValidatorID(request.PathValue("id"))
+	if err != nil {
+		return api.AddressRecord{}, api.Errorf(api.ErrMalformed, "id: %w", err)
+	}
+	return h.node.GetAddress(id)
+}
+
+func (h handlers) putAddresses(request *http.Request) (api.AddressRecord, error) {
+	addresses, err := parseOnlyField[[]string](request, maxAddressesBodySize, "addresses")
+	if err != nil {
+		return api.AddressRecord{}, err
+	}
+	return h.node.PutAddresses(request.Context(), addresses)
+}
+
+func (h handlers) runChecks(request *http.Request) (api.ChecksReply, error) {
+	checks, err := h.node.RunChecks(request.Context())
+	return api.ChecksReply{Checks: checks}, err
+}
+
+func (h handlers) getPeers(*http.Request) (api.PeersReply, error) {
+	return api.PeersReply{Peers: h.node.GetPeers()}, nil
+}
+
+func (h handlers) getStatus(*http.Request) (api.Status, error) {
+	return h.node.GetStatus(), nil
+}
+
+func (h handlers) checkLive(*http.Request) (api.HealthReply, error) {
+	return api.HealthReply{OK: true}, nil
+}
+
+func (h handlers) checkReady(*http.Request) (api.HealthReply, error) {
+	return api.HealthReply{OK: true}, h.node.CheckReady()
+}

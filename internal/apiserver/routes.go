@@ -1,0 +1,138 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// maxConcurrentExports bounds the memory of each route whose reply can have many megabytes.
+const maxConcurrentExports = 2
+
+// Node is the part of tuvara.Node that the routes call.
+type Node interface {
+	AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error)
+	GetEpoch(epoch uint64) (api.Epoch, error)
+	ListEpochs(limit int) ([]api.EpochSummary, error)
+	GetAnnouncement(epoch uint64) (*chain.Announcement, error)
+	GetCertificate(epoch uint64) (*chain.Certificate, error)
+	GetEvidence(epoch uint64) ([]api.Evidence, error)
+	GetTranscript(epoch uint64) ([]api.SignedMessage, error)
+	Sign(epoch uint64, message []byte) (beacon.Partial, error)
+	PutValidators(registry chain.Registry) error
+	GetValidators() chain.Registry
+	GetAddresses() []api.AddressRecord
+	GetAddress(id chain.ValidatorID) (api.AddressRecord, error)
+	PutAddresses(ctx context.Context, addresses []string) (api.AddressRecord, error)
+	GetPeers() []api.Peer
+	GetStatus() api.Status
+	CheckReady() error
+	RunChecks(ctx context.Context) ([]api.Check, error)
+	Subscribe(ctx context.Context, kinds ...api.EventKind) (<-chan api.Event, error)
+}
+
+// Config lists the inputs of the handlers.
+type Config struct {
+	Node    Node
+	Metrics http.Handler
+	Token   string
+	// AllowedHosts are the DNS names, besides localhost, that a request without the token may have in its Host header.
+	AllowedHosts []string
+}
+
+// Route is one operation of the API.
+type Route struct {
+	Method  string
+	Path    string
+	handler http.Handler
+}
+
+// ListRoutes returns every operation of the API.
+func ListRoutes(config Config) []Route {
+	h := handlers{config.Node}
+	return append(listMonitoringRoutes(config), []Route{
+		{http.MethodGet, "/v1/epochs", serveJSON(h.listEpochs)},
+		{http.MethodGet, "/v1/epochs/{epoch}", serveEpochJSON(h.getEpoch)},
+		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
+		{http.MethodGet, "/v1/epochs/{epoch}/announcement", serveEpochJSON(h.getAnnouncement)},
+		{http.MethodGet, "/v1/epochs/{epoch}/certificate", serveEpochJSON(h.getCertificate)},
+		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitConcurrency(serveEpochJSON(h.getEvidence))},
+		{http.MethodGet, "/v1/epochs/{epoch}/transcript", limitConcurrency(serveEpochJSON(h.getTranscript))},
+		{http.MethodPost, "/v1/epochs/{epoch}/sign", serveEpochJSON(h.signMessage)},
+		{http.MethodGet, "/v1/validators", serveJSON(h.getValidators)},
+		{http.MethodPut, "/v1/validators", serveJSON(h.putValidators)},
+		{http.MethodGet, "/v1/addresses", serveJSON(h.getAddresses)},
+		{http.MethodGet, "/v1/addresses/{id}", serveJSON(h.getAddress)},
+		{http.MethodPut, "/v1/node/addresses", serveJSON(h.putAddresses)},
+		{http.MethodGet, "/v1/node/checks", serveJSON(h.runChecks)},
+		{http.MethodGet, "/v1/peers", serveJSON(h.getPeers)},
+		{http.MethodGet, "/v1/status", serveJSON(h.getStatus)},
+		{http.MethodGet, "/v1/events", http.HandlerFunc(h.streamEvents)},
+	}...)
+}
+
+func listMonitoringRoutes(config Config) []Route {
+	h := handlers{config.Node}
+	return []Route{
+		{http.MethodGet, "/livez", serveJSON(h.checkLive)},
+		{http.MethodGet, "/readyz", serveJSON(h.checkReady)},
+		{http.MethodGet, "/metrics", limitWriteTime(config.Metrics)},
+	}
+}
+
+// NewHandler serves the whole API.
+func NewHandler(config Config) http.Handler {
+	return newAccessControl(config.Token, config.AllowedHosts, newRouter(append(ListRoutes(config), listPageRoutes()...)))
+}
+
+// NewMonitoringHandler serves only /livez, /readyz and /metrics, under any host name.
+func NewMonitoringHandler(config Config) http.Handler {
+	return newRouter(listMonitoringRoutes(config))
+}
+
+// newRouter registers its own 404 and 405 replies, because those of http.ServeMux are plain text.
+func newRouter(routes []Route) http.Handler {
+	router := http.NewServeMux()
+	methodsByPath := map[string][]string{}
+	for _, route := range routes {
+		router.Handle(route.Method+" "+route.Path, route.handler)
+		methodsByPath[route.Path] = append(methodsByPath[route.Path], route.Method)
+	}
+	for path, methods := range methodsByPath {
+		router.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			allowed := strings.Join(methods, ", ")
+			writer.Header().Set("Allow", allowed)
+			writeJSON(writer, http.StatusMethodNotAllowed, api.ErrorReply{Error: fmt.Sprintf("method %.80q: expected %s", request.Method, allowed)})
+		})
+	}
+	router.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeError(writer, api.Errorf(api.ErrNotFound, "path %.80q does not exist", request.URL.Path))
+	})
+	return router
+}
+
+func limitConcurrency(next http.Handler) http.Handler {
+	slots := semaphore.NewWeighted(maxConcurrentExports)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := slots.Acquire(request.Context(), 1); err != nil {
+			writeError(writer, err)
+			return
+		}
+		defer slots.Release(1)
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func limitWriteTime(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		startWriteTimeout(writer)
+		next.ServeHTTP(writer, request)
+	})
+}
