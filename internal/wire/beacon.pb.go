@@ -21,14 +21,19 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// BeaconFrame carries the sender's partial signature for one beacon round.
+// BeaconFrame concerns one beacon round. The mesh connection authenticates its sender, so it is never relayed.
 type BeaconFrame struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Epoch            uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round            uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	PartialSignature []byte                 `protobuf:"bytes,3,opt,name=partial_signature,json=partialSignature,proto3" json:"partial_signature,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// Types that are valid to be assigned to Payload:
+	//
+	//	*BeaconFrame_PartialSignature
+	//	*BeaconFrame_GroupSignature
+	//	*BeaconFrame_Request
+	Payload       isBeaconFrame_Payload `protobuf_oneof:"payload"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeaconFrame) Reset() {
@@ -75,22 +80,114 @@ func (x *BeaconFrame) GetRound() uint64 {
 	return 0
 }
 
-func (x *BeaconFrame) GetPartialSignature() []byte {
+func (x *BeaconFrame) GetPayload() isBeaconFrame_Payload {
 	if x != nil {
-		return x.PartialSignature
+		return x.Payload
 	}
 	return nil
+}
+
+func (x *BeaconFrame) GetPartialSignature() []byte {
+	if x != nil {
+		if x, ok := x.Payload.(*BeaconFrame_PartialSignature); ok {
+			return x.PartialSignature
+		}
+	}
+	return nil
+}
+
+func (x *BeaconFrame) GetGroupSignature() []byte {
+	if x != nil {
+		if x, ok := x.Payload.(*BeaconFrame_GroupSignature); ok {
+			return x.GroupSignature
+		}
+	}
+	return nil
+}
+
+func (x *BeaconFrame) GetRequest() *BeaconRequest {
+	if x != nil {
+		if x, ok := x.Payload.(*BeaconFrame_Request); ok {
+			return x.Request
+		}
+	}
+	return nil
+}
+
+type isBeaconFrame_Payload interface {
+	isBeaconFrame_Payload()
+}
+
+type BeaconFrame_PartialSignature struct {
+	// The sender's partial signature: 96 bytes.
+	PartialSignature []byte `protobuf:"bytes,3,opt,name=partial_signature,json=partialSignature,proto3,oneof"`
+}
+
+type BeaconFrame_GroupSignature struct {
+	// The round's group signature, in reply to a request: 96 bytes.
+	GroupSignature []byte `protobuf:"bytes,4,opt,name=group_signature,json=groupSignature,proto3,oneof"`
+}
+
+type BeaconFrame_Request struct {
+	Request *BeaconRequest `protobuf:"bytes,5,opt,name=request,proto3,oneof"`
+}
+
+func (*BeaconFrame_PartialSignature) isBeaconFrame_Payload() {}
+
+func (*BeaconFrame_GroupSignature) isBeaconFrame_Payload() {}
+
+func (*BeaconFrame_Request) isBeaconFrame_Payload() {}
+
+// BeaconRequest asks for the group signature of a round that is due, or else for the receiver's partial signature.
+type BeaconRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeaconRequest) Reset() {
+	*x = BeaconRequest{}
+	mi := &file_beacon_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeaconRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeaconRequest) ProtoMessage() {}
+
+func (x *BeaconRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_beacon_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeaconRequest.ProtoReflect.Descriptor instead.
+func (*BeaconRequest) Descriptor() ([]byte, []int) {
+	return file_beacon_proto_rawDescGZIP(), []int{1}
 }
 
 var File_beacon_proto protoreflect.FileDescriptor
 
 const file_beacon_proto_rawDesc = "" +
 	"\n" +
-	"\fbeacon.proto\x12\ttuvara.v1\"f\n" +
+	"\fbeacon.proto\x12\ttuvara.v1\"\xd4\x01\n" +
 	"\vBeaconFrame\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\x12+\n" +
-	"\x11partial_signature\x18\x03 \x01(\fR\x10partialSignatureB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
+	"\x11partial_signature\x18\x03 \x01(\fH\x00R\x10partialSignature\x12)\n" +
+	"\x0fgroup_signature\x18\x04 \x01(\fH\x00R\x0egroupSignature\x124\n" +
+	"\arequest\x18\x05 \x01(\v2\x18.tuvara.v1.BeaconRequestH\x00R\arequestB\t\n" +
+	"\apayload\"\x0f\n" +
+	"\rBeaconRequestB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_beacon_proto_rawDescOnce sync.Once
@@ -104,16 +201,18 @@ func file_beacon_proto_rawDescGZIP() []byte {
 	return file_beacon_proto_rawDescData
 }
 
-var file_beacon_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_beacon_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_beacon_proto_goTypes = []any{
-	(*BeaconFrame)(nil), // 0: tuvara.v1.BeaconFrame
+	(*BeaconFrame)(nil),   // 0: tuvara.v1.BeaconFrame
+	(*BeaconRequest)(nil), // 1: tuvara.v1.BeaconRequest
 }
 var file_beacon_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: tuvara.v1.BeaconFrame.request:type_name -> tuvara.v1.BeaconRequest
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_beacon_proto_init() }
@@ -121,13 +220,18 @@ func file_beacon_proto_init() {
 	if File_beacon_proto != nil {
 		return
 	}
+	file_beacon_proto_msgTypes[0].OneofWrappers = []any{
+		(*BeaconFrame_PartialSignature)(nil),
+		(*BeaconFrame_GroupSignature)(nil),
+		(*BeaconFrame_Request)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_beacon_proto_rawDesc), len(file_beacon_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
