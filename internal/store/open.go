@@ -1,0 +1,154 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const (
+	// metadataBucket holds the three keys below, as text.
+	metadataBucket   Bucket = "store.metadata"
+	formatVersionKey        = "format_version"
+	validatorIDKey          = "validator_id"
+	chainIDKey              = "chain_id"
+
+	temporarySuffix = ".new"
+	// pageSize is fixed so that the file does not depend on the machine.
+	pageSize = 4096
+	// initialMapSize is address space, not memory. Below it no commit remaps the file.
+	initialMapSize = 256 << 20
+	// growthStep is how far the sparse file is extended at once, at one fsync each.
+	growthStep = 1 << 20
+	// fileLockTimeout bounds the wait for a bbolt tool that has the file open.
+	fileLockTimeout = time.Second
+)
+
+// Open locks directory and opens its database, creating both if needed. It
+// refuses, without changing it, a database that is corrupt, has a newer format,
+// or belongs to another validator or chain.
+func Open(directory string, id chain.ValidatorID, chainID string) (*Store, error) {
+	store, err := openDirectory(directory, id, chainID)
+	if errors.Is(err, ErrCorrupt) {
+		err = fmt.Errorf("%w; move %s away and restart to catch up from peers, or restore a backup", err, FileName)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("data directory %q: %w", directory, err)
+	}
+	return store, nil
+}
+
+func openDirectory(directory string, id chain.ValidatorID, chainID string) (*Store, error) {
+	if directory == "" {
+		return nil, errors.New("path is empty")
+	}
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := createDirectory(directory); err != nil {
+		return nil, err
+	}
+	store := &Store{path: filepath.Join(directory, FileName), commitSlot: make(chan struct{}, 1)}
+	if store.directoryLock, err = lockDirectory(directory); err != nil {
+		return nil, err
+	}
+	if err := store.openDatabase(id, chainID); err != nil {
+		return nil, errors.Join(err, unlockDirectory(store.directoryLock))
+	}
+	if err := store.updateSize(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}
+
+func (s *Store) openDatabase(id chain.ValidatorID, chainID string) error {
+	_, err := os.Lstat(s.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = createDatabase(s.path, id, chainID)
+	} else if err == nil {
+		err = checkDatabase(s.path, id, chainID)
+	}
+	if err != nil {
+		return err
+	}
+	// Also for an existing file: its creator may have been killed just after the rename.
+	if err := s.directoryLock.Sync(); err != nil {
+		return err
+	}
+	s.database, err = openBolt(s.path, true)
+	return err
+}
+
+// openBolt does not store the free list: that saves one page in every commit,
+// and bbolt rebuilds the list from the tree.
+func openBolt(path string, syncCommits bool) (*bbolt.DB, error) {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
+		Timeout:         fileLockTimeout,
+		PageSize:        pageSize,
+		InitialMmapSize: initialMapSize,
+		NoFreelistSync:  true,
+		NoStatistics:    true,
+		NoSync:          !syncCommits,
+		NoGrowSync:      !syncCommits,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", filepath.Base(path), err)
+	}
+	database.AllocSize = growthStep
+	return database, nil
+}
+
+// createDatabase builds the file under a temporary name and syncs it once before
+// the rename, so a crash leaves either no database or a complete one.
+func createDatabase(path string, id chain.ValidatorID, chainID string) error {
+	temporaryPath := path + temporarySuffix
+	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	database, err := openBolt(temporaryPath, false)
+	if err != nil {
+		return err
+	}
+	err = database.Update(func(transaction *bbolt.Tx) error {
+		var changes []change
+		for key, value := range map[string]string{formatVersionKey: strconv.Itoa(FormatVersion), validatorIDKey: id.String(), chainIDKey: chainID} {
+			changes = append(changes, change{keyRange{bucket: metadataBucket, key: []byte(key)}, []byte(value)})
+		}
+		_, err := applyChanges(transaction, changes)
+		return err
+	})
+	if err := errors.Join(err, database.Close(), syncPath(temporaryPath)); err != nil {
+		return fmt.Errorf("create %s: %w", FileName, err)
+	}
+	return os.Rename(temporaryPath, path)
+}
+
+// checkDatabase verifies an existing file and its owner, then syncs it: a killed
+// process may have left its last commit in the page cache only.
+func checkDatabase(path string, id chain.ValidatorID, chainID string) error {
+	metadata, err := verifyFile(path)
+	// A newer format may fail this release's verification, so its version takes precedence.
+	if version, found := metadata[formatVersionKey]; found && version != strconv.Itoa(FormatVersion) {
+		return fmt.Errorf("%s has format version %.16s, but this release supports only %d; upgrade tuvara", FileName, version, FormatVersion)
+	}
+	switch {
+	case err != nil:
+		return err
+	case metadata[formatVersionKey] == "":
+		return fmt.Errorf("%w: %s has no format version", ErrCorrupt, FileName)
+	case metadata[validatorIDKey] != id.String():
+		return fmt.Errorf("belongs to the identity of validator %s, but the key file has id %s", metadata[validatorIDKey], id)
+	case metadata[chainIDKey] != chainID:
+		return fmt.Errorf("belongs to chain_id %q, but the network file has chain_id %q", metadata[chainIDKey], chainID)
+	}
+	return syncPath(path)
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/bbolt"
+)
+
+// change stores value under one key, or deletes a range if value is nil.
+type change struct {
+	keyRange
+	value []byte
+}
+
+// batch is the changes that share one commit. err is set before done is closed.
+type batch struct {
+	changes []change
+	done    chan struct{}
+	err     error
+}
+
+// Write applies records atomically and in order, and returns when they are
+// synced. Calls that arrive during a commit share the next one. A write that
+// changes nothing costs no I/O. An invalid record fails only its own call; after
+// a failed commit every call fails.
+func (s *Store) Write(records ...Record) error {
+	changes := make([]change, len(records))
+	for index, record := range records {
+		changes[index] = change{keyRange{bucket: record.Bucket, key: record.Key}, record.Value}
+	}
+	return s.submitChanges(changes)
+}
+
+// DeletePrefix deletes all keys of bucket that start with prefix, like one Write.
+func (s *Store) DeletePrefix(bucket Bucket, prefix []byte) error {
+	return s.submitChanges([]change{{keyRange: keyRange{bucket: bucket, key: prefix, isPrefix: true}}})
+}
+
+func (c change) validate() error {
+	switch {
+	case c.bucket == "" || c.bucket == metadataBucket || len(c.bucket) > MaxKeySize:
+		return fmt.Errorf("bucket name %.64q is empty, reserved or longer than %d bytes", c.bucket, MaxKeySize)
+	case (len(c.key) == 0 && !c.isPrefix) || len(c.key) > MaxKeySize:
+		return fmt.Errorf("key in bucket %q has %d bytes, expected 1 to %d", c.bucket, len(c.key), MaxKeySize)
+	case len(c.value) > MaxValueSize:
+		return fmt.Errorf("value of key %x in bucket %q has %d bytes, limit %d", c.key, c.bucket, len(c.value), MaxValueSize)
+	}
+	return nil
+}
+
+// submitChanges joins the pending batch. The first of its writers to get the
+// commit slot commits it for all of them.
+func (s *Store) submitChanges(changes []change) error {
+	for _, change := range changes {
+		if err := change.validate(); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	if s.pending == nil {
+		s.pending = &batch{done: make(chan struct{})}
+	}
+	joined := s.pending
+	joined.changes = append(joined.changes, changes...)
+	s.mutex.Unlock()
+
+	select {
+	case <-joined.done:
+	case s.commitSlot <- struct{}{}:
+		select {
+		case <-joined.done:
+		default:
+			joined.err = s.commitPending()
+			close(joined.done)
+		}
+		<-s.commitSlot
+	}
+	return joined.err
+}
+
+// commitPending requires the commit slot.
+func (s *Store) commitPending() error {
+	changes, err := s.takePending()
+	if err != nil {
+		return err
+	}
+	if err := s.commitChanges(changes); err != nil {
+		return fmt.Errorf("write %s: %w", s.path, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unsynced = nil
+	return nil
+}
+
+func (s *Store) takePending() ([]change, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	taken := s.pending
+	s.pending = nil
+	if s.closed {
+		return nil, ErrClosed
+	}
+	if s.unsynced != nil {
+		return nil, s.unsynced.err
+	}
+	s.unsynced = taken
+	return taken.changes, nil
+}
+
+func (s *Store) commitChanges(changes []change) error {
+	startedAt := time.Now()
+	var committed bool
+	err := s.runTransaction(true, func(transaction *bbolt.Tx) (err error) {
+		if committed, err = applyChanges(transaction, changes); err != nil || !committed {
+			return err
+		}
+		return transaction.Commit()
+	})
+	if err != nil || !committed {
+		return err
+	}
+	s.mutex.Lock()
+	s.stats.CommitCount++
+	s.stats.LastCommitTime = time.Since(startedAt)
+	s.stats.CommitTime += s.stats.LastCommitTime
+	s.mutex.Unlock()
+	return s.updateSize()
+}
+
+func (s *Store) updateSize() error {
+	return s.runTransaction(false, func(transaction *bbolt.Tx) error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.stats.SizeBytes = transaction.Size()
+		return nil
+	})
+}
