@@ -1,0 +1,17 @@
+//go:build !linux
+
+package burner
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func readThreadClock() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now); err != nil {
+		panic("clock_gettime(CLOCK_THREAD_CPUTIME_ID): " + err.Error())
+	}
+	return time.Duration(now.Nano())
+}

@@ -1,0 +1,217 @@
+// Package pacer runs the verification of dealings in a bounded pool, and gives
+// each job its burn: CPU time on a thread's CPU clock, which is never skipped or
+// shortened.
+//
+// On Linux the burn runs in child processes at idle priority, so the node and a
+// chain node on the same cores go first. When the measured speed projects a late
+// finish, normal-priority children replace them, which needs no privilege. Children
+// hold no secrets, die with the node, and are reaped, so the operating system
+// accounts their CPU time to it. A Pacer without jobs has no goroutine or process.
+package pacer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+// Limits of Config.
+const (
+	MaxBurn     = time.Hour
+	MaxWorkers  = 1024
+	MinCPULimit = 0.01
+)
+
+const (
+	// fullSpeedSlice is the CPU time of one request to a child. It trades one
+	// pipe round trip per slice against the work lost with a child.
+	fullSpeedSlice = 100 * time.Millisecond
+	// limitedSlice spreads the pauses of CPULimit finely enough for a co-tenant's short jobs.
+	limitedSlice = 20 * time.Millisecond
+	// pollInterval is how often an unfinished slice is checked for cancellation and escalation.
+	pollInterval = 250 * time.Millisecond
+	// sliceTimeout is when a child that is stopped or fully starved is replaced.
+	sliceTimeout = time.Minute
+	// childIdleTimeout is how long an unused child waits for the next job.
+	childIdleTimeout = time.Second
+
+	// The speed is measured over 1/windowsPerSlack of the time that the backlog
+	// can lose, within these bounds, so a short burst does not cause escalation.
+	windowsPerSlack = 20
+	minWindow       = 500 * time.Millisecond
+	maxWindow       = 5 * time.Second
+	// escalationPeriod is how long normal priority lasts after the last late projection.
+	escalationPeriod = 2 * time.Minute
+	// minSpeed is the kernel's share for an idle-priority thread beside a busy one.
+	minSpeed      = 0.003
+	maxProjection = 365 * 24 * time.Hour
+
+	warningInterval = 10 * time.Minute
+)
+
+// ErrClosed is returned by Run during and after Close.
+var ErrClosed = errors.New("pacer is closed")
+
+// Config configures a Pacer.
+type Config struct {
+	// Burn is the CPU time per job. With 0 no child process is started.
+	Burn time.Duration
+	// Workers is the number of concurrent jobs; 0 selects the usable cores.
+	Workers int
+	// CPULimit is each worker's duty cycle; 0 selects 1.
+	CPULimit float64
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Backlog describes the remaining work of the caller's ceremony.
+type Backlog struct {
+	// JobCount is the number of unfinished jobs, this one included.
+	JobCount int
+	// FinishBy is when they should be finished. The zero time never escalates.
+	FinishBy time.Time
+}
+
+// Stats is a snapshot of a Pacer's counters.
+type Stats struct {
+	// RunningCount jobs hold a worker, and QueuedCount jobs wait for one.
+	RunningCount, QueuedCount int
+	// CompletedCount is the number of jobs that finished their burn.
+	CompletedCount uint64
+	// BurnCPU is the CPU time burned, by unfinished jobs too.
+	BurnCPU time.Duration
+	// Speed is one worker's CPU time per wall time, as last measured.
+	Speed float64
+	// Escalated reports whether burns now run at normal priority.
+	Escalated bool
+	// EscalationCount is the number of changes from idle to normal priority.
+	EscalationCount uint64
+	// ChildStartCount is the number of child processes started.
+	ChildStartCount uint64
+	// FallbackCount is the number of slices burned in the node for lack of a child.
+	FallbackCount uint64
+}
+
+// Pacer is the worker pool. It is safe for concurrent use.
+type Pacer struct {
+	config Config
+	// workerSlots serves waiters in FIFO order.
+	workerSlots *semaphore.Weighted
+	policy      *policy
+	pool        childPool
+	// lifetime is canceled by Close.
+	lifetime       context.Context
+	cancelLifetime context.CancelFunc
+	warningLimiter rate.Sometimes
+
+	runningCount, burnCPU                                           atomic.Int64
+	completedCount, escalationCount, childStartCount, fallbackCount atomic.Uint64
+}
+
+// New validates config and returns a Pacer.
+func New(config Config) (*Pacer, error) {
+	config.Workers = cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), MaxWorkers))
+	config.CPULimit = cmp.Or(config.CPULimit, 1)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	isValidLimit := config.CPULimit >= MinCPULimit && config.CPULimit <= 1 // False for NaN.
+	switch {
+	case config.Burn < 0 || config.Burn > MaxBurn:
+		return nil, fmt.Errorf("burn is %s, expected 0s to %s", config.Burn, MaxBurn)
+	case config.Workers < 1 || config.Workers > MaxWorkers:
+		return nil, fmt.Errorf("workers is %d, expected 1 to %d", config.Workers, MaxWorkers)
+	case !isValidLimit:
+		return nil, fmt.Errorf("cpu-limit is %g, expected %g to 1", config.CPULimit, MinCPULimit)
+	}
+	pacer := &Pacer{
+		config:         config,
+		workerSlots:    semaphore.NewWeighted(int64(config.Workers)),
+		policy:         newPolicy(config),
+		warningLimiter: rate.Sometimes{Interval: warningInterval},
+	}
+	pacer.lifetime, pacer.cancelLifetime = context.WithCancel(context.Background())
+	return pacer, nil
+}
+
+// Run waits for a worker in FIFO order, calls check on the calling goroutine,
+// and then burns. It returns the CPU time burned, which is at least Config.Burn
+// if the error is nil. It fails only when ctx ends or the Pacer is closed.
+func (p *Pacer) Run(ctx context.Context, backlog Backlog, check func()) (burnCPU time.Duration, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(p.lifetime, func() { cancel(ErrClosed) })()
+	backlog.JobCount = max(backlog.JobCount, 1)
+	defer p.policy.addJob(backlog)()
+
+	if p.workerSlots.Acquire(ctx, 1) != nil {
+		return 0, context.Cause(ctx)
+	}
+	p.runningCount.Add(1)
+	defer p.releaseWorker(backlog)
+	if p.lifetime.Err() != nil {
+		return 0, ErrClosed
+	}
+	check()
+	if burnCPU, err = (&job{pacer: p, backlog: backlog}).runBurn(ctx); err == nil {
+		p.completedCount.Add(1)
+	}
+	return burnCPU, err
+}
+
+// releaseWorker ends the children as soon as a ceremony's last jobs finish, so
+// that their CPU time is accounted by the time the ceremony reports its result.
+func (p *Pacer) releaseWorker(backlog Backlog) {
+	if p.runningCount.Add(-1) == 0 && backlog.JobCount <= p.config.Workers {
+		p.pool.discardUnused()
+	}
+	p.workerSlots.Release(1)
+}
+
+// Close cancels all jobs, and returns when they have ended and every child is reaped.
+func (p *Pacer) Close() error {
+	p.cancelLifetime()
+	slotCount := int64(p.config.Workers)
+	if err := p.workerSlots.Acquire(context.Background(), slotCount); err != nil {
+		return err
+	}
+	defer p.workerSlots.Release(slotCount)
+	p.pool.discardUnused()
+	p.pool.reapers.Wait()
+	return nil
+}
+
+// Workers returns the number of concurrent jobs.
+func (p *Pacer) Workers() int { return p.config.Workers }
+
+// ProjectDuration returns the wall time of jobCount jobs at the measured speed.
+func (p *Pacer) ProjectDuration(jobCount int) time.Duration {
+	return p.policy.projectDuration(jobCount)
+}
+
+// Stats returns the current counters.
+func (p *Pacer) Stats() Stats {
+	runningCount := int(p.runningCount.Load())
+	return Stats{
+		RunningCount:    runningCount,
+		QueuedCount:     max(p.policy.getJobCount()-runningCount, 0),
+		CompletedCount:  p.completedCount.Load(),
+		BurnCPU:         time.Duration(p.burnCPU.Load()),
+		Speed:           p.policy.getSpeed(),
+		Escalated:       p.policy.isEscalated(time.Now()),
+		EscalationCount: p.escalationCount.Load(),
+		ChildStartCount: p.childStartCount.Load(),
+		FallbackCount:   p.fallbackCount.Load(),
+	}
+}
+
+// logWarning is rate-limited, because its causes recur with every slice or child.
+func (p *Pacer) logWarning(message string, err error) {
+	p.warningLimiter.Do(func() { p.config.Logger.Warn(message, "error", err) })
+}

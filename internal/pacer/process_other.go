@@ -1,0 +1,16 @@
+//go:build !linux
+
+package pacer
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"runtime"
+)
+
+var errNoIdlePriority = fmt.Errorf("idle priority on %s: %w", runtime.GOOS, errors.ErrUnsupported)
+
+func buildChildCommand() (*exec.Cmd, error) { return nil, errNoIdlePriority }
+
+func setIdlePriority(int) error { return errNoIdlePriority }
