@@ -14,12 +14,12 @@ const (
 const (
 	// HeartbeatInterval is the longest time for which a connection sends nothing. It trades idle packets against the
 	// time to detect a broken idle connection.
-	HeartbeatInterval = 20 * time.Second
+	HeartbeatInterval = 30 * time.Second
 	// AcknowledgementTimeout closes a connection whose data the peer's kernel does not acknowledge. It also bounds
 	// TCP's retransmission backoff, which would otherwise outlast a partition by up to two minutes.
 	AcknowledgementTimeout = 10 * time.Second
 	// ReceiveTimeout closes a connection whose peer acknowledges data but sends none, such as a paused process.
-	ReceiveTimeout = 45 * time.Second
+	ReceiveTimeout = 60 * time.Second
 	// HandshakeTimeout bounds a whole Dial or Probe, and an inbound handshake.
 	HandshakeTimeout = 10 * time.Second
 

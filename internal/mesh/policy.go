@@ -1,0 +1,43 @@
+package mesh
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const (
+	// HoldTimeout is how long an inbound connection from a validator that is not an expected peer stays open, unread.
+	HoldTimeout = 20 * time.Second
+	// MaxHeldConnections bounds these connections; each validator has at most one.
+	MaxHeldConnections = 512
+
+	// DialBurst and DialsPerSecond are the dial budget of one node.
+	DialBurst      = 256
+	DialsPerSecond = 32
+
+	// The end that is not the preferred dialer adds fallbackDelay to each of its delays. A shorter delay reaches a
+	// member that accepts no connections sooner, and crosses more dials on a slow network.
+	fallbackDelay = 2 * time.Second
+	// A retry follows after a uniformly random delay of at most minBackoff, doubled for each failure up to maxBackoff.
+	minBackoff = 2 * time.Second
+	maxBackoff = 15 * time.Second
+	// A connection that ends sooner counts as a failed dial. This exceeds HoldTimeout and the longest retry delay, so a
+	// peer that keeps closing connections, or two instances that replace each other's, never reset the backoff.
+	minStableDuration = 30 * time.Second
+	// Address changes start at most one dial per minRedialInterval for each peer.
+	minRedialInterval = time.Second
+)
+
+// IsPreferredDialer reports whether self dials peer first. For two different validators it is true in exactly one
+// direction. The hash gives every member about half of its links, which comparing the IDs would not.
+func IsPreferredDialer(self, peer chain.ValidatorID) bool {
+	isLower := self.Compare(peer) < 0
+	lower, higher := self, peer
+	if !isLower {
+		lower, higher = peer, self
+	}
+	pairHash := sha256.Sum256(append(lower[:], higher[:]...))
+	return isLower == (pairHash[0]&1 == 0)
+}
