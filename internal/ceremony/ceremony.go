@@ -173,10 +173,10 @@ func (c *Ceremony) SetCommitLatency(latency time.Duration) {
 	c.commitLatency = latency
 }
 
-// Retire marks the epoch as replaced by a later one. The member still answers its peers, but starts a sync only if it
-// lacks its share.
-func (c *Ceremony) Retire() {
-	c.isRetired = true
+// SetRetired says whether a later epoch has replaced this one. A member of a retired epoch still answers its peers, but
+// starts a sync only if it lacks its share.
+func (c *Ceremony) SetRetired(isRetired bool) {
+	c.isRetired = isRetired
 }
 
 func (c *Ceremony) setClock(now time.Time) {

@@ -95,7 +95,7 @@ func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) error {
 			messages, size = append(messages, message), size+len(message.Body)+len(message.Signature)
 		}
 	}
-	c.output.Cost += size / bytesPerCostUnit
+	c.output.Cost += size / BytesPerCostUnit
 	c.sendMessages([]int{member}, messages, request.GetId())
 	return nil
 }

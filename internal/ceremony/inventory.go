@@ -158,7 +158,7 @@ func (c *Ceremony) sendInventory(member int, request *wire.InventoryRequest) {
 			c.requestInventory(member)
 		}
 	}
-	c.output.Cost += len(inventory.Hashes) / bytesPerCostUnit
+	c.output.Cost += len(inventory.Hashes) / BytesPerCostUnit
 	payload := &wire.CeremonyFrame_Inventory{Inventory: inventory}
 	c.send(Envelope{Recipients: []int{member}, Frame: &wire.CeremonyFrame{Payload: payload}, IsBulk: true})
 }

@@ -14,8 +14,8 @@ import (
 // proposer. A wrong suspicion costs only that member's turn.
 const livenessTimeout = time.Second
 
-// bytesPerCostUnit converts the size of a frame to Output.Cost.
-const bytesPerCostUnit = 1024
+// BytesPerCostUnit converts the size of a frame to Output.Cost.
+const BytesPerCostUnit = 1024
 
 // HandleConnection reports that the connection to a member opened, was replaced, or closed.
 func (c *Ceremony) HandleConnection(now time.Time, member int, isConnected bool) Output {

@@ -1,0 +1,81 @@
+package epochs
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/ceremony"
+)
+
+// Epoch returns the status of an epoch. A state that rests on a certificate is reported only once it is on disk.
+func (m *Manager) Epoch(epoch uint64) (api.Epoch, error) {
+	entry, err := m.findEntry(epoch)
+	if err != nil {
+		return api.Epoch{}, err
+	}
+	durable, err := m.getDurableResult(epoch)
+	if err != nil {
+		return api.Epoch{}, err
+	}
+	status := durable.status
+	if loaded := m.getRunner(entry); loaded != nil {
+		loaded.runLocked(func(r *runner) {
+			if r.machine.Certificate() == nil || r.machine.State() == status.State {
+				status = r.machine.Status()
+				status.ProjectedFinish = r.projectFinish(status)
+			}
+		})
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status.Timeline = slices.Clone(entry.timeline)
+	return status, nil
+}
+
+// projectFinish estimates when this member's verification ends. It returns zero if none is left to do.
+func (r *runner) projectFinish(status api.Epoch) time.Time {
+	jobCount := r.machine.RemainingJobCount()
+	switch status.Phase {
+	case api.PhaseDone, api.PhaseObserving, api.PhaseStandby:
+		return time.Time{}
+	case api.PhaseWaiting, api.PhaseCatchingUp, api.PhaseDealing:
+		jobCount = max(jobCount, status.MemberCount-status.VerifiedCount)
+	}
+	delay := max(0, time.Until(status.CeremonyStart)) + r.manager.config.Pacer.ProjectDuration(jobCount)
+	return time.Now().Add(delay).UTC()
+}
+
+// CatchingUp reports whether a ceremony is waiting to sync with f+1 members before this node may sign.
+func (m *Manager) CatchingUp() bool {
+	return slices.ContainsFunc(m.listRunners(), func(r *runner) bool {
+		return r.durable.Load().status.Phase == api.PhaseCatchingUp
+	})
+}
+
+// Evidence returns the proofs of misbehaviour in an epoch.
+func (m *Manager) Evidence(epoch uint64) ([]api.Evidence, error) {
+	return exportTranscript(m, epoch, (*ceremony.Ceremony).Evidence)
+}
+
+// Transcript returns every signed message that this node holds for an epoch.
+func (m *Manager) Transcript(epoch uint64) ([]api.SignedMessage, error) {
+	return exportTranscript(m, epoch, (*ceremony.Ceremony).Transcript)
+}
+
+func exportTranscript[Item api.Evidence | api.SignedMessage](m *Manager, epoch uint64, export func(*ceremony.Ceremony) []Item) ([]Item, error) {
+	entry, err := m.findEntry(epoch)
+	if err != nil {
+		return nil, err
+	}
+	var items []Item
+	if err := m.useRunner(entry, func(r *runner) { items = export(r.machine) }); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if entry.isPruned {
+		return nil, api.Errorf(api.ErrPruned, "the transcript of epoch %d is pruned: this node retains %d epochs", epoch, m.config.RetainEpochs)
+	}
+	return items, nil
+}
