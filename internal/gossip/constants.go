@@ -1,0 +1,111 @@
+package gossip
+
+import "time"
+
+// Links.
+const (
+	// randomLinkCount is the number of outbound links beside the one to the parent.
+	randomLinkCount = 3
+	maxInboundLinks = 24
+	// MaxLinkCount bounds the open gossip connections of a node.
+	MaxLinkCount = randomLinkCount + 1 + maxInboundLinks
+	// maxInboundLinksPerPeer is 2, so that two instances of one identity do not evict each other in a loop.
+	maxInboundLinksPerPeer = 2
+	referralCount          = 16
+	meanRotationInterval   = 10 * time.Minute
+
+	maxPendingDials = 12
+	// dialHedgeDelay is the time after which an unanswered dial no longer prevents another one for the same purpose.
+	dialHedgeDelay     = 2 * time.Second
+	initialDialBackoff = 20 * time.Millisecond
+	maxDialBackoff     = 5 * time.Second
+	// maxUnreachablePeers is the number of failed peers that are remembered for redial.
+	maxUnreachablePeers = 4
+)
+
+// Push tree.
+const (
+	// parentRankDivisor places the parent of rank r in [r/8, r/4], which gives an inner node 5.5 children on average.
+	// A higher value makes the tree shallower and concentrates the sends on fewer nodes.
+	parentRankDivisor = 8
+	// maxBusyParentAttempts ends the search for an idle parent in a network in which most nodes are busy.
+	maxBusyParentAttempts = 4
+	// A parent is replaced if, in one sync interval, at least minRepairsForReplacement records were fetched from other
+	// peers, and these were over repairRatioForReplacement times as many as the parent delivered.
+	minRepairsForReplacement  = 4
+	repairRatioForReplacement = 4
+)
+
+// Dissemination and repair.
+const (
+	// A node pushes at most once per pushInterval after a burst; above that rate, records share packets.
+	pushInterval = 40 * time.Millisecond
+	pushBurst    = 12
+	// A validator's record changes at most once per changeInterval after a burst.
+	changeInterval = 200 * time.Millisecond
+	changeBurst    = 12
+
+	// announceInterval is the period in which one link outside the tree gets stamps and each batching link gets records.
+	announceInterval = time.Second
+	// announceLag keeps stamps from overtaking the push, which would cause redundant fetches.
+	announceLag = time.Second
+	// repairAnnounceDelay batches the stamps of records that the tree did not deliver.
+	repairAnnounceDelay = 200 * time.Millisecond
+	maxChangeLogLength  = 4096
+	// maxPushedRepairs is the largest fetch that is pushed on. Larger ones are catch-up, which neighbours rarely need.
+	maxPushedRepairs = 8
+
+	fetchTimeout = 2 * time.Second
+	// meanSyncInterval is the period of anti-entropy, of the liveness check and of redials. Most idle bytes are its.
+	meanSyncInterval = 8 * time.Second
+)
+
+// Group commit.
+const (
+	// The pause after a commit is commitPauseFactor times its duration, within these bounds, so that gossip leaves
+	// most of a slow disk to the ceremony.
+	minCommitPause    = time.Second
+	maxCommitPause    = 5 * time.Second
+	commitPauseFactor = 3
+)
+
+// Duplicate instances.
+const (
+	probeRoundTimeout    = 12 * time.Second
+	probePeerCount       = 3
+	standbyProbeInterval = 4 * time.Second
+	// standbyFailedRoundLimit is the number of consecutive unanswered rounds that end standby. It is above 1, so that a
+	// quick restart of the active instance causes no failover.
+	standbyFailedRoundLimit = 2
+	initialOutbidBackoff    = 2 * time.Second
+	maxOutbidBackoff        = 10 * time.Minute
+	proofDomain             = "tuvara/process-proof/v1"
+)
+
+// Limits of one frame. Records of the maximum size and all other lists together fit in the transport's limit.
+const (
+	maxFramePushed   = 32
+	maxFrameFetched  = 64
+	maxFrameStamps   = 512
+	maxFrameRequests = 512
+	maxFrameDigests  = 256
+	maxFrameEpochs   = 32
+)
+
+// Limits of the Service. A cost unit is about the CPU time of one signature verification.
+const (
+	peerCostPerSecond = 1000
+	peerCostBurst     = 20000
+	certificateCost   = 250
+	probeCost         = 500
+	connectionCost    = 50
+	// lookupsPerCostUnit is the number of stamps, requests or hashed table entries that cost one unit.
+	lookupsPerCostUnit = 32
+	bytesPerCostUnit   = 1024
+
+	maxConcurrentProbes  = 4
+	probeTimeout         = 8 * time.Second
+	certificateQueueSize = 64
+	// maxProbeFrames bounds the frames that a probe reads before the proof.
+	maxProbeFrames = 32
+)

@@ -1,0 +1,136 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/addrbook"
+)
+
+// link is the state of one open connection.
+type link struct {
+	id         LinkID
+	peer       chain.ValidatorID
+	isOutbound bool
+	isClosed   bool
+	// localStatus is the last status sent, remoteStatus the last received.
+	localStatus, remoteStatus LinkStatus
+	// isAwaitingReply is set by a ping, and isUnresponsive one sync interval later. Any message clears both.
+	isAwaitingReply, isUnresponsive bool
+	// nextChange is the sequence number of the first logged change that was neither pushed nor announced on the link.
+	nextChange uint64
+	outgoing   *Message // of the current event
+}
+
+// HandleLinkOpened adds an authenticated connection.
+func (m *Machine) HandleLinkOpened(now time.Time, id LinkID, peer chain.ValidatorID, isOutbound bool) Output {
+	m.now = now
+	opened := &link{id: id, peer: peer, isOutbound: isOutbound, nextChange: m.spreading.getLogEnd()}
+	if !isOutbound {
+		m.evictInboundLink(peer)
+	}
+	m.links = append(m.links, opened)
+	m.dialing.markSeedContacted(peer)
+	if own := m.table.Get(m.self); own != nil {
+		m.composeMessage(opened).Pushed = []*addrbook.Entry{own}
+	}
+	if isOutbound {
+		m.completeDial(opened)
+		m.sendSummary(opened)
+		m.composeMessage(opened).Outcomes = slices.Clone(m.certificates.outcomes)
+	}
+	return m.finishEvent()
+}
+
+// HandleLinkClosed removes a connection that failed or that the peer closed. It ignores an unknown id.
+func (m *Machine) HandleLinkClosed(now time.Time, id LinkID) Output {
+	m.now = now
+	if l := m.findLink(id); l != nil {
+		m.dialing.markUnreachable(l.peer)
+		m.removeLink(l)
+	}
+	return m.finishEvent()
+}
+
+// evictInboundLink makes room for a new inbound link of peer. A newcomer is never refused: otherwise malicious
+// validators could occupy every slot, and a full seed could not introduce anybody.
+func (m *Machine) evictInboundLink(peer chain.ValidatorID) {
+	inbound := m.filterLinks(func(l *link) bool { return !l.isOutbound })
+	fromPeer := m.filterLinks(func(l *link) bool { return !l.isOutbound && l.peer == peer })
+	switch {
+	case len(fromPeer) >= maxInboundLinksPerPeer:
+		m.closeLink(fromPeer[0])
+	case len(inbound) >= maxInboundLinks:
+		evicted := inbound[m.random.IntN(len(inbound))]
+		message := m.composeMessage(evicted)
+		for range referralCount {
+			referral := m.drawRecord(0, len(m.table.Registry()), func(entry *addrbook.Entry) bool { return !slices.Contains(message.Fetched, entry) })
+			if referral == nil {
+				break
+			}
+			message.Fetched = append(message.Fetched, referral)
+		}
+		m.closeLink(evicted)
+	}
+}
+
+// closeSurplusLinks closes unresponsive, then the oldest, outbound links above randomLinkCount.
+func (m *Machine) closeSurplusLinks() {
+	for links := m.listRandomLinks(); len(links) > randomLinkCount; links = m.listRandomLinks() {
+		m.closeLink(links[max(0, slices.IndexFunc(links, func(l *link) bool { return l.isUnresponsive }))])
+	}
+}
+
+func (m *Machine) closeLink(l *link) {
+	m.composeMessage(l).Goodbye = true
+	m.removeLink(l)
+}
+
+func (m *Machine) removeLink(removed *link) {
+	removed.isClosed = true
+	m.links = slices.DeleteFunc(m.links, func(l *link) bool { return l == removed })
+	m.output.ClosedLinks = append(m.output.ClosedLinks, removed.id)
+	if m.tree.parent == removed {
+		m.tree.parent = nil
+	}
+	m.scheduleRedial()
+}
+
+func (m *Machine) findLink(id LinkID) *link {
+	for _, l := range m.links {
+		if l.id == id {
+			return l
+		}
+	}
+	return nil
+}
+
+// findResponsiveLink returns the newest link to peer that has not missed a ping, or nil.
+func (m *Machine) findResponsiveLink(peer chain.ValidatorID) *link {
+	for _, l := range slices.Backward(m.links) {
+		if l.peer == peer && !l.isUnresponsive {
+			return l
+		}
+	}
+	return nil
+}
+
+func (m *Machine) filterLinks(isIncluded func(*link) bool) []*link {
+	return slices.DeleteFunc(slices.Clone(m.links), func(l *link) bool { return !isIncluded(l) })
+}
+
+func (m *Machine) listRandomLinks() []*link {
+	return m.filterLinks(func(l *link) bool { return l.isOutbound && l != m.tree.parent })
+}
+
+// selectNextLink advances the round-robin index to the next eligible link. It returns nil if there is none.
+func (m *Machine) selectNextLink(index *int, isEligible func(*link) bool) *link {
+	for range m.links {
+		*index = (*index + 1) % len(m.links)
+		if l := m.links[*index]; isEligible(l) {
+			return l
+		}
+	}
+	return nil
+}

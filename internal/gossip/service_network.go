@@ -1,0 +1,161 @@
+package gossip
+
+import (
+	"context"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/transport"
+)
+
+// applyNetworkOutput sends, closes, dials and probes. The caller holds the mutex.
+func (s *Service) applyNetworkOutput(output *Output) {
+	for _, envelope := range output.Messages {
+		s.sendMessage(s.connections[envelope.Link], envelope.Message)
+	}
+	for _, id := range output.ClosedLinks {
+		s.connections[id].CloseAfterFlush()
+		delete(s.connections, id)
+	}
+	for _, dial := range output.Dials {
+		s.startTask(func(ctx context.Context) { s.dialPeer(ctx, dial) })
+	}
+	for _, probe := range output.Probes {
+		// A request that finds no slot gets no reply, because "nobody answered" would be false.
+		if probe.Requester == 0 || trySend(s.probeSlots, struct{}{}) {
+			s.startTask(func(ctx context.Context) {
+				proof := s.runProbe(ctx, probe)
+				s.handleEvent(func(now time.Time) Output { return s.machine.HandleProbeResult(now, probe, proof) })
+			})
+		}
+	}
+}
+
+func (s *Service) sendMessage(conn *transport.Conn, message *Message) {
+	payloads, err := EncodeMessage(message)
+	if err != nil {
+		s.config.Logger.Error("cannot encode gossip message", "error", err)
+	}
+	for _, payload := range payloads {
+		conn.Send(transport.PriorityControl, payload) // a failure closes conn, which its reader reports
+	}
+}
+
+func (s *Service) acceptConnection(conn *transport.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.earlyTasks) > MaxLinkCount || !s.startTask(func(ctx context.Context) { s.serveConnection(ctx, conn) }) {
+		conn.Close()
+	}
+}
+
+func (s *Service) dialPeer(ctx context.Context, dial Dial) {
+	conn, err := s.config.Transport.Dial(ctx, transport.KindGossip, dial.Peer, dial.Addresses)
+	if err != nil {
+		s.config.Logger.Debug("gossip dial failed", "peer", dial.Peer, "error", err)
+		s.handleEvent(func(now time.Time) Output { return s.machine.HandleDialFailed(now, dial.Peer) })
+		return
+	}
+	s.serveConnection(ctx, conn)
+}
+
+// serveConnection makes conn a link and reads from it until it closes.
+func (s *Service) serveConnection(ctx context.Context, conn *transport.Conn) {
+	defer context.AfterFunc(ctx, conn.Close)()
+	info := conn.Info()
+	var id LinkID
+	var limiter *peerLimiter
+	s.handleEvent(func(now time.Time) Output {
+		s.lastLinkID++
+		id, limiter = s.lastLinkID, s.acquireLimiter(now, info.Peer)
+		s.connections[id] = conn
+		return s.machine.HandleLinkOpened(now, id, info.Peer, info.Outbound)
+	})
+	err := limiter.WaitN(conn.Context(), connectionCost)
+	for err == nil {
+		err = s.receiveFrame(conn, id, limiter)
+	}
+	s.config.Logger.Debug("gossip connection closed", "peer", info.Peer, "error", err)
+	s.handleEvent(func(now time.Time) Output {
+		limiter.connectionCount--
+		return s.machine.HandleLinkClosed(now, id)
+	})
+}
+
+// receiveFrame handles one frame. It first waits for the peer's budget, so TCP flow control slows a flood.
+func (s *Service) receiveFrame(conn *transport.Conn, id LinkID, limiter *peerLimiter) error {
+	payload, err := conn.Receive()
+	if err != nil {
+		return err
+	}
+	message, err := DecodeMessage(payload)
+	if err != nil {
+		return err
+	}
+	if err := limiter.WaitN(conn.Context(), s.estimateCost(message, len(payload))); err != nil {
+		return err
+	}
+	s.handleEvent(func(now time.Time) (output Output) {
+		output, err = s.machine.HandleMessage(now, id, message)
+		return output
+	})
+	return err
+}
+
+// runProbe returns the proof of the process that answers, or nil.
+func (s *Service) runProbe(ctx context.Context, probe Probe) *Proof {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if probe.Requester == 0 {
+		nonce, err := s.config.Transport.Probe(ctx, probe.Peer, probe.Addresses)
+		if err != nil {
+			return nil
+		}
+		return &Proof{Challenge: probe.Challenge, Nonce: Nonce(nonce)}
+	}
+	defer func() { <-s.probeSlots }()
+	conn, err := s.config.Transport.Dial(ctx, transport.KindGossip, probe.Peer, probe.Addresses)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	s.sendMessage(conn, &Message{Challenge: probe.Challenge, Goodbye: true})
+	for range maxProbeFrames {
+		payload, err := conn.Receive()
+		if err != nil {
+			return nil
+		}
+		if message, err := DecodeMessage(payload); err == nil && message.Proof != nil {
+			return message.Proof
+		}
+	}
+	return nil
+}
+
+// runCertificateTasks verifies and serves certificates outside the mutex.
+func (s *Service) runCertificateTasks(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case task := <-s.certificateTasks:
+			if err := s.runCertificateTask(task); err != nil {
+				s.config.Logger.Debug("gossip certificate transfer failed", "epoch", task.Epoch, "error", err)
+			}
+		}
+	}
+}
+
+func (s *Service) runCertificateTask(task CertificateTask) error {
+	if task.Received != nil {
+		return s.config.Certificates.AcceptCertificate(task.Received)
+	}
+	certificate, err := s.config.Certificates.Certificate(task.Epoch)
+	s.mutex.Lock()
+	conn := s.connections[task.Link]
+	s.mutex.Unlock()
+	if err == nil && conn != nil {
+		s.sendMessage(conn, &Message{Certificate: certificate})
+	}
+	return err
+}
