@@ -79,7 +79,10 @@ func (s *Store) readRange(keys keyRange) ([]Record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", s.path, err)
 	}
-	return records, s.waitUntilSynced(keys)
+	if err := s.waitUntilSynced(keys); err != nil {
+		return nil, err
+	}
+	return records, nil
 }
 
 // waitUntilSynced blocks while a commit that changes keys is in progress. bbolt

@@ -67,7 +67,8 @@ type Store struct {
 	directoryLock *os.File
 	// commitSlot is held by the one caller that commits or closes.
 	commitSlot chan struct{}
-	// fault is set when bbolt panics, after which its locks may be held forever.
+	// fault is the first ErrCorrupt after Open. No call enters bbolt after it,
+	// because a panic may have left bbolt's locks held.
 	fault atomic.Pointer[error]
 
 	mutex sync.Mutex
@@ -127,7 +128,9 @@ func (s *Store) catchFault(operation func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
-			s.fault.Store(new(err))
+		}
+		if errors.Is(err, ErrCorrupt) {
+			s.fault.CompareAndSwap(nil, new(err))
 		}
 	}()
 	return operation()

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+// checkDamagedFile requires that Open either returns ErrCorrupt and leaves the
+// file unchanged, or serves exactly the fixture's records, also after a write.
+func checkDamagedFile(t testing.TB, directory string, damaged []byte) (refused bool) {
+	t.Helper()
+	writeDatabaseFile(t, directory, damaged)
+	store, err := Open(directory, testID, testChainID)
+	if err != nil {
+		if !errors.Is(err, ErrCorrupt) || !bytes.Equal(damaged, readDatabaseFile(t, directory)) {
+			t.Fatalf("Open returned %v, expected ErrCorrupt and an unchanged file", err)
+		}
+		return true
+	}
+	defer store.Close()
+	requireNoError(t, store.Write(Record{"new", []byte("key"), make([]byte, 20_000)}))
+	requireFixtureContent(t, store)
+	return false
+}
+
+func TestTruncatedFileIsRefused(t *testing.T) {
+	fixture, directory := readFixture(t), t.TempDir()
+	for size := 0; size < len(fixture); size += pageSize / 2 {
+		if !checkDamagedFile(t, directory, fixture[:size]) {
+			t.Errorf("Open accepted a file truncated to %d of %d bytes", size, len(fixture))
+		}
+	}
+}
+
+func TestOverwrittenPageNeverChangesContent(t *testing.T) {
+	fixture, directory := readFixture(t), t.TempDir()
+	pages := slices.Collect(slices.Chunk(fixture, pageSize))
+	replacements := append(slices.Clone(pages[metaPageCount:]), make([]byte, pageSize), bytes.Repeat([]byte{0xff}, pageSize))
+	refusedCount := 0
+	for index := range pages {
+		for _, replacement := range replacements {
+			// The page ID stays, so an older version of the same leaf is structurally valid.
+			damaged := bytes.Clone(fixture)
+			copy(damaged[index*pageSize+8:], replacement[8:])
+			if checkDamagedFile(t, directory, damaged) {
+				refusedCount++
+			}
+		}
+	}
+	if refusedCount == 0 {
+		t.Error("no damaged file was refused")
+	}
+}
+
+func TestFileWithoutValidMetaPageIsRefused(t *testing.T) {
+	damaged := readFixture(t)
+	clear(damaged[:metaPageCount*pageSize])
+	if !checkDamagedFile(t, t.TempDir(), damaged) {
+		t.Error("Open accepted a file with zeroed meta pages")
+	}
+}
+
+func FuzzOpenDamagedFile(f *testing.F) {
+	fixture := readFixture(f)
+	for page := range len(fixture) / pageSize {
+		// The fields of the page header and of the first entry.
+		for _, offset := range []uint16{0, 8, 10, 12, 16, 20, 24, 28} {
+			f.Add(uint8(page), offset, []byte{1})
+		}
+	}
+	f.Fuzz(func(t *testing.T, page uint8, offset uint16, mask []byte) {
+		damaged := bytes.Clone(fixture)
+		for index, bits := range mask {
+			damaged[(int(page)*pageSize+int(offset)+index)%len(damaged)] ^= bits
+		}
+		checkDamagedFile(t, t.TempDir(), damaged)
+	})
+}
+
+func TestDamageWhileOpenIsAnError(t *testing.T) {
+	fixture := readFixture(t)
+	for name, damaged := range map[string][]byte{
+		"changed value":        bytes.ReplaceAll(fixture, []byte("007,"), []byte("008,")),
+		"zeroed pages":         append(bytes.Clone(fixture[:metaPageCount*pageSize]), make([]byte, len(fixture))...),
+		"truncated":            fixture[:metaPageCount*pageSize],
+		"truncated to nothing": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			writeDatabaseFile(t, directory, fixture)
+			store := openStore(t, directory)
+			writeDatabaseFile(t, directory, damaged)
+			if value, err := store.Get(testBucket, []byte("key-007")); !errors.Is(err, ErrCorrupt) {
+				t.Errorf("Get = %q, %v; expected ErrCorrupt", value, err)
+			}
+			if err := store.Write(Record{testBucket, []byte("key"), []byte("value")}); !errors.Is(err, ErrCorrupt) {
+				t.Errorf("Write returned %v, expected ErrCorrupt", err)
+			}
+			_ = store.Close() // May report the corruption again, but must release the directory.
+			requireNoError(t, os.Remove(filepath.Join(directory, FileName)))
+			openStore(t, directory)
+		})
+	}
+}

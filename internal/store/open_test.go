@@ -1,0 +1,96 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+func readDatabaseFile(t testing.TB, directory string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(directory, FileName))
+	requireNoError(t, err)
+	return content
+}
+
+// requireRefusal checks that Open fails with expectedText and leaves the file unchanged.
+func requireRefusal(t *testing.T, directory string, id chain.ValidatorID, chainID, expectedText string) {
+	t.Helper()
+	before := readDatabaseFile(t, directory)
+	if _, err := Open(directory, id, chainID); err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Fatalf("Open returned %v, expected an error containing %q", err, expectedText)
+	}
+	if !bytes.Equal(before, readDatabaseFile(t, directory)) {
+		t.Fatal("a refused Open changed the database file")
+	}
+}
+
+func TestOpenCreatesPrivateDirectoryAndFile(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "parent", "data")
+	openStore(t, directory)
+	for path, expected := range map[string]fs.FileMode{directory: 0o700, filepath.Join(directory, FileName): 0o600} {
+		info, err := os.Stat(path)
+		requireNoError(t, err)
+		if info.Mode().Perm() != expected {
+			t.Errorf("%s has mode %v, expected %v", path, info.Mode().Perm(), expected)
+		}
+	}
+}
+
+func TestOpenRefusesLockedDirectory(t *testing.T) {
+	directory := t.TempDir()
+	store := openStore(t, directory)
+	if _, err := Open(directory, testID, testChainID); !errors.Is(err, ErrLocked) {
+		t.Fatalf("second Open returned %v, expected ErrLocked", err)
+	}
+	requireNoError(t, store.Close())
+	openStore(t, directory)
+}
+
+func TestOpenRefusesOtherValidatorOrChain(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, openStore(t, directory).Close())
+	requireRefusal(t, directory, chain.ValidatorID{9}, testChainID, testID.String())
+	requireRefusal(t, directory, testID, "other", `chain_id "tuvara-test"`)
+	openStore(t, directory)
+}
+
+func TestOpenRefusesNewerFormatBeforeReportingCorruption(t *testing.T) {
+	directory := t.TempDir()
+	store := openStore(t, directory)
+	requireNoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
+		record := Record{metadataBucket, []byte(formatVersionKey), []byte("2")}
+		return transaction.Bucket([]byte(metadataBucket)).Put(record.Key, encodeValue(record))
+	}))
+	requireNoError(t, store.Close())
+	requireRefusal(t, directory, testID, testChainID, "format version 2")
+}
+
+func TestOpenRefusesPathThatIsNotADirectory(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	requireNoError(t, os.WriteFile(file, nil, 0o600))
+	for _, path := range []string{"", file, filepath.Join(file, "data")} {
+		if _, err := Open(path, testID, testChainID); err == nil {
+			t.Errorf("Open(%q) succeeded, expected an error", path)
+		}
+	}
+}
+
+func TestOpenRecoversFromCrashDuringCreation(t *testing.T) {
+	for _, size := range []int{0, 100, 2 * pageSize, 4 * pageSize} {
+		directory := t.TempDir()
+		requireNoError(t, os.WriteFile(filepath.Join(directory, FileName+temporarySuffix), readFixture(t)[:size], 0o600))
+		requireNoError(t, openStore(t, directory).Write(Record{testBucket, []byte("key"), []byte("value")}))
+		if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 {
+			t.Errorf("directory has %v, %v; expected only %s", entries, err, FileName)
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"go.uber.org/goleak"
+	"pgregory.net/rapid"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const (
+	testChainID        = "tuvara-test"
+	testBucket  Bucket = "records"
+)
+
+var testID = chain.ValidatorID{1, 2, 3}
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func requireNoError(t rapid.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openStore(t testing.TB, directory string) *Store {
+	t.Helper()
+	store, err := Open(directory, testID, testChainID)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = store.Close() }) // Fails in the corruption tests.
+	return store
+}
+
+// readBucket also checks that Scan visits keys in ascending order.
+func readBucket(t rapid.TB, store *Store, bucket Bucket, prefix string) map[string]string {
+	t.Helper()
+	content := map[string]string{}
+	var keys []string
+	requireNoError(t, store.Scan(bucket, []byte(prefix), func(key, value []byte) error {
+		keys = append(keys, string(key))
+		content[string(key)] = string(value)
+		return nil
+	}))
+	if !slices.IsSorted(keys) {
+		t.Fatalf("Scan visited %q, expected ascending order", keys)
+	}
+	return content
+}
+
+func TestStoreMatchesMapModel(t *testing.T) {
+	buckets := []Bucket{"a", "ab"}
+	rapid.Check(t, func(rt *rapid.T) {
+		directory := t.TempDir()
+		store := openStore(t, directory)
+		store.database.NoSync = true // Thousands of commits; durability is tested elsewhere.
+		model := map[Bucket]map[string]string{"a": {}, "ab": {}}
+		drawBucket := func() Bucket { return rapid.SampledFrom(buckets).Draw(rt, "bucket") }
+		rt.Repeat(map[string]func(*rapid.T){
+			"Write": func(rt *rapid.T) {
+				records := make([]Record, rapid.IntRange(0, 30).Draw(rt, "recordCount"))
+				for index := range records {
+					bucket, key := drawBucket(), rapid.StringMatching(`[abc]{1,4}`).Draw(rt, "key")
+					records[index] = Record{Bucket: bucket, Key: []byte(key)}
+					delete(model[bucket], key)
+					if size := rapid.SampledFrom([]int{-1, 0, 1, 300, 9000}).Draw(rt, "size"); size >= 0 {
+						records[index].Value = bytes.Repeat([]byte{byte(index)}, size)
+						model[bucket][key] = string(records[index].Value)
+					}
+				}
+				requireNoError(rt, store.Write(records...))
+			},
+			"DeletePrefix": func(rt *rapid.T) {
+				bucket, prefix := drawBucket(), rapid.StringMatching(`[abc]{0,2}`).Draw(rt, "prefix")
+				requireNoError(rt, store.DeletePrefix(bucket, []byte(prefix)))
+				maps.DeleteFunc(model[bucket], func(key, _ string) bool { return strings.HasPrefix(key, prefix) })
+			},
+			"Read": func(rt *rapid.T) {
+				bucket, prefix := drawBucket(), rapid.StringMatching(`[abc]{0,3}`).Draw(rt, "prefix")
+				value, err := store.Get(bucket, []byte(prefix))
+				if expected, found := model[bucket][prefix]; err != nil || found != (value != nil) || expected != string(value) {
+					rt.Fatalf("Get(%q) = %d bytes, %v; expected %d bytes, found %t", prefix, len(value), err, len(expected), found)
+				}
+				expected := maps.Clone(model[bucket])
+				maps.DeleteFunc(expected, func(key, _ string) bool { return !strings.HasPrefix(key, prefix) })
+				if !maps.Equal(readBucket(rt, store, bucket, prefix), expected) {
+					rt.Fatalf("Scan(%q, %q) differs from the model", bucket, prefix)
+				}
+			},
+		})
+		requireNoError(rt, store.Close())
+		store = openStore(t, directory)
+		for _, bucket := range buckets {
+			if !maps.Equal(readBucket(rt, store, bucket, ""), model[bucket]) {
+				rt.Fatalf("bucket %q differs from the model after reopening", bucket)
+			}
+		}
+		requireNoError(rt, store.Close())
+	})
+}
+
+func TestWritesDuringACommitShareTheNextCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writerCount = 50
+		store := openStore(t, t.TempDir())
+		store.commitSlot <- struct{}{}
+		var writers sync.WaitGroup
+		for index := range writerCount {
+			writers.Go(func() {
+				if err := store.Write(Record{testBucket, fmt.Append(nil, index), []byte("value")}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		<-store.commitSlot
+		writers.Wait()
+		recordCount := len(readBucket(t, store, testBucket, ""))
+		if stats := store.Stats(); stats.CommitCount != 1 || stats.SizeBytes == 0 || recordCount != writerCount {
+			t.Errorf("%+v with %d records, expected 1 commit with %d records", stats, recordCount, writerCount)
+		}
+	})
+}
+
+func TestReadWaitsOnlyForUnsyncedChangesToItsKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, t.TempDir())
+		requireNoError(t, store.Write(Record{testBucket, []byte("new"), []byte("1")}, Record{testBucket, []byte("old"), []byte("2")}))
+		// The state during bbolt's last fdatasync: "new" is visible, and its batch is not done.
+		unsynced := &batch{changes: []change{{keyRange: keyRange{bucket: testBucket, key: []byte("new")}}}, done: make(chan struct{})}
+		store.unsynced = unsynced
+		if value, err := store.Get(testBucket, []byte("old")); err != nil || string(value) != "2" {
+			t.Fatalf("Get of an unchanged key = %q, %v; expected \"2\"", value, err)
+		}
+		results := make(chan error, 2)
+		go func() {
+			value, err := store.Get(testBucket, []byte("new"))
+			if value != nil {
+				t.Errorf("Get returned the unsynced value %q", value)
+			}
+			results <- err
+		}()
+		go func() { results <- store.Scan(testBucket, []byte("n"), func(_, _ []byte) error { return nil }) }()
+		synctest.Wait()
+		if len(results) != 0 {
+			t.Error("a read returned before the commit was synced")
+		}
+		unsynced.err = errors.New("fdatasync failed")
+		close(unsynced.done)
+		for range 2 {
+			if err := <-results; !errors.Is(err, unsynced.err) {
+				t.Errorf("read returned %v, expected the commit's error", err)
+			}
+		}
+	})
+}
+
+func TestUnchangedWriteDoesNotCommit(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	record := Record{testBucket, []byte("key"), []byte("value")}
+	requireNoError(t, store.Write(record))
+	requireNoError(t, store.Write(record, Record{Bucket: "absent", Key: []byte("key")}))
+	requireNoError(t, store.DeletePrefix(testBucket, []byte("other")))
+	if count := store.Stats().CommitCount; count != 1 {
+		t.Errorf("CommitCount = %d, expected 1", count)
+	}
+}
+
+func TestInvalidRecordFailsOnlyItsOwnWrite(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	valid := Record{testBucket, []byte("key"), []byte("value")}
+	for name, invalid := range map[string]Record{
+		"empty bucket":    {"", []byte("key"), nil},
+		"reserved bucket": {metadataBucket, []byte(chainIDKey), []byte("other")},
+		"empty key":       {testBucket, nil, []byte("value")},
+		"long key":        {testBucket, make([]byte, MaxKeySize+1), []byte("value")},
+		"long value":      {testBucket, []byte("key"), make([]byte, MaxValueSize+1)},
+	} {
+		if err := store.Write(valid, invalid); err == nil || len(readBucket(t, store, testBucket, "")) != 0 {
+			t.Errorf("%s: Write returned %v, expected an error and no stored record", name, err)
+		}
+	}
+	requireNoError(t, store.Write(valid))
+}
+
+func TestScanVisitorMayWriteAndStop(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	requireNoError(t, store.Write(Record{testBucket, []byte("a"), []byte("1")}, Record{testBucket, []byte("b"), []byte("2")}))
+	errStop := errors.New("stop")
+	err := store.Scan(testBucket, nil, func(key, _ []byte) error {
+		return errors.Join(store.Write(Record{Bucket: testBucket, Key: key}), errStop)
+	})
+	if content := readBucket(t, store, testBucket, ""); !errors.Is(err, errStop) || !maps.Equal(content, map[string]string{"b": "2"}) {
+		t.Errorf("Scan returned %v and left %v, expected errStop and only key b", err, content)
+	}
+}
+
+func TestOperationsFailAfterClose(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	requireNoError(t, errors.Join(store.Close(), store.Close()))
+	_, readError := store.Get(testBucket, []byte("key"))
+	writeError := store.Write(Record{testBucket, []byte("key"), []byte("value")})
+	if !errors.Is(readError, ErrClosed) || !errors.Is(writeError, ErrClosed) {
+		t.Errorf("Get returned %v and Write returned %v, expected ErrClosed", readError, writeError)
+	}
+}
