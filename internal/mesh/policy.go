@@ -13,8 +13,9 @@ const (
 	// MaxHeldConnections bounds these connections; each validator has at most one.
 	MaxHeldConnections = 512
 
-	// DialBurst and DialsPerSecond are the dial budget of one node.
-	DialBurst      = 256
+	// DialBurst is the capacity of one node's dial budget.
+	DialBurst = 256
+	// DialsPerSecond is the rate at which the dial budget refills.
 	DialsPerSecond = 32
 
 	// The end that is not the preferred dialer adds fallbackDelay to each of its delays. A shorter delay reaches a

@@ -101,6 +101,7 @@ func (c *Conn) Receive() ([]byte, error) {
 		now := time.Now()
 		if !received.isHeartbeat {
 			c.lastReturnAt = now
+			c.transport.counters.framesReceived.Add(1)
 			return received.payload, nil
 		}
 		if now.Sub(c.lastDelayAt) > maxClockSampleDelay {

@@ -133,6 +133,9 @@ func (c *Conn) dequeueFrame() (frame, bool) {
 		return frame{isHeartbeat: true, sentAt: time.Now()}, true
 	}
 	payload, ok := state.queue.pop()
+	if ok {
+		c.transport.counters.framesSent.Add(1)
+	}
 	return frame{payload: payload}, ok
 }
 

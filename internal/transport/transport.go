@@ -52,6 +52,8 @@ type Config struct {
 type Stats struct {
 	// BytesSent and BytesReceived count TCP payload: TLS overhead is included, TCP/IP headers are not.
 	BytesSent, BytesReceived uint64
+	// FramesSent and FramesReceived exclude heartbeats.
+	FramesSent, FramesReceived uint64
 	// WriteCount counts socket writes.
 	WriteCount uint64
 	// DialCount counts calls of Dial and Probe.
@@ -63,7 +65,7 @@ type Stats struct {
 }
 
 type counters struct {
-	bytesSent, bytesReceived, writeCount, dialCount, refusedHandshakeCount atomic.Uint64
+	bytesSent, bytesReceived, framesSent, framesReceived, writeCount, dialCount, refusedHandshakeCount atomic.Uint64
 }
 
 // Transport is one node's listener and dialer. It is safe for concurrent use.
@@ -161,6 +163,8 @@ func (t *Transport) Stats() Stats {
 	return Stats{
 		BytesSent:             t.counters.bytesSent.Load(),
 		BytesReceived:         t.counters.bytesReceived.Load(),
+		FramesSent:            t.counters.framesSent.Load(),
+		FramesReceived:        t.counters.framesReceived.Load(),
 		WriteCount:            t.counters.writeCount.Load(),
 		DialCount:             t.counters.dialCount.Load(),
 		RefusedHandshakeCount: t.counters.refusedHandshakeCount.Load(),
