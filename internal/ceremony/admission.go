@@ -134,7 +134,7 @@ func (c *Ceremony) validateFormat(message *Message) error {
 	if message.Kind < KindDealing || message.Kind > KindAbort {
 		return fmt.Errorf("message kind %d is unknown", message.Kind)
 	}
-	if message.Author < 1 || message.Author > c.memberCount() {
+	if !c.isMember(message.Author) {
 		return fmt.Errorf("%s has author %d, expected 1 to %d", message.Kind, message.Author, c.memberCount())
 	}
 	_, isStatement := message.toStatement()

@@ -251,6 +251,10 @@ func (c *Ceremony) memberCount() int {
 	return len(c.config.Announcement.Members)
 }
 
+func (c *Ceremony) isMember(shareIndex int) bool {
+	return shareIndex >= 1 && shareIndex <= c.memberCount()
+}
+
 func (c *Ceremony) memberID(member int) chain.ValidatorID {
 	return c.config.Announcement.Members[member-1].ID
 }

@@ -69,7 +69,7 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) error {
 }
 
 func (c *Ceremony) isPeer(member int) bool {
-	return c.isParticipant() && member >= 1 && member <= c.memberCount() && member != c.self
+	return c.isParticipant() && c.isMember(member) && member != c.self
 }
 
 func (c *Ceremony) isResponsive(member int) bool {

@@ -76,12 +76,11 @@ func (c *Ceremony) restore(records []Record) error {
 		case strings.HasPrefix(record.Key, verificationPrefix):
 			err = c.restoreResult(record.Value)
 		case strings.HasPrefix(record.Key, certificatePrefix):
-			certificate := &chain.Certificate{}
-			err = certificate.UnmarshalBinary(record.Value)
+			var certificate *chain.Certificate
+			certificate, err = c.decodeStoredCertificate(record.Value)
 			certificates = append(certificates, certificate)
 		case record.Key == summaryKey:
-			c.summary = &wire.StoredSummary{}
-			err = proto.Unmarshal(record.Value, c.summary)
+			err = c.restoreSummary(record.Value)
 		default:
 			return fmt.Errorf("record key %q is unknown", record.Key)
 		}
@@ -131,5 +130,37 @@ func (c *Ceremony) restoreResult(data []byte) error {
 		Dealer: int(stored.GetDealer()), DealingHash: chain.Hash(stored.GetDealingHash()),
 		Share: dkg.Share(stored.GetShare()), Complaint: stored.GetComplaint(),
 	})
+	return nil
+}
+
+func (c *Ceremony) decodeStoredCertificate(data []byte) (*chain.Certificate, error) {
+	certificate := &chain.Certificate{}
+	if err := certificate.UnmarshalBinary(data); err != nil {
+		return nil, err
+	}
+	for _, signature := range certificate.Signatures {
+		if !c.isMember(signature.ShareIndex) {
+			return nil, fmt.Errorf("signer is %d, expected 1 to %d", signature.ShareIndex, c.memberCount())
+		}
+	}
+	return certificate, nil
+}
+
+func (c *Ceremony) restoreSummary(data []byte) error {
+	summary := &wire.StoredSummary{}
+	if err := proto.Unmarshal(data, summary); err != nil {
+		return err
+	}
+	for _, dealer := range slices.Concat(summary.Absent, summary.Qualified, summary.Disqualified) {
+		if !c.isMember(int(dealer)) {
+			return fmt.Errorf("dealer is %d, expected 1 to %d", dealer, c.memberCount())
+		}
+	}
+	hasKey := len(summary.ResultDigest) == hashSize && len(summary.TranscriptHash) == hashSize && len(summary.Commitments) > 0
+	if !hasKey && (summary.ResultDigest != nil || summary.Share != nil) {
+		return fmt.Errorf("result_digest %x, transcript_hash %x and %d commitments do not form a key",
+			summary.ResultDigest, summary.TranscriptHash, len(summary.Commitments))
+	}
+	c.summary = summary
 	return nil
 }

@@ -29,7 +29,7 @@ func (m *Manager) Epoch(epoch uint64) (api.Epoch, error) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	status.Timeline = slices.Clone(entry.timeline)
+	status.Timeline, status.Pruned = slices.Clone(entry.timeline), entry.isPruned
 	return status, nil
 }
 

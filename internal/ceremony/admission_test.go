@@ -1,0 +1,127 @@
+package ceremony
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+func TestInvalidMessageIsNamedAndStoresNothing(t *testing.T) {
+	f := newFixture(t)
+	foreign := Message{Kind: KindAbort, Author: 2}
+	foreign.Sign(chain.Hash{1}, f.keys[1])
+	for expected, message := range map[string]Message{
+		"kind 11 is unknown":                {Kind: 11, Author: 2},
+		"has author 5":                      {Kind: KindAbort, Author: 5},
+		"invalid stage 3":                   {Kind: KindPrevote, Author: 2, Stage: 3},
+		"or round 7":                        {Kind: KindConfirmation, Author: 2, Round: 7},
+		"has subject 01":                    {Kind: KindAbort, Author: 2, Subject: chain.Hash{1}},
+		"malformed body of 100000 bytes":    {Kind: KindDealing, Author: 2, Body: make([]byte, 100_000)},
+		"malformed body of 4 bytes":         {Kind: KindReport, Author: 2, Body: []byte{0, 2, 0, 2}},
+		"malformed body of 96 bytes":        {Kind: KindProposal, Author: 2, Stage: 1, Body: make([]byte, 96)},
+		"member 2 has an invalid signature": foreign,
+	} {
+		output, err := f.HandleFrame(testStart, 2, f.buildBatchFrame(&message))
+		if err == nil || !strings.Contains(err.Error(), expected) || len(output.Records) > 0 {
+			t.Errorf("error is %v with %d records, expected %q and none", err, len(output.Records), expected)
+		}
+	}
+}
+
+func TestOversizedBatchIsRefusedBeforeSignatureChecks(t *testing.T) {
+	f := newFixture(t)
+	messages := slices.Repeat([]*Message{f.signAs(2, Message{Kind: KindAbort})}, MaxBatchLength+1)
+	if output, err := f.HandleFrame(testStart, 2, f.buildBatchFrame(messages...)); err == nil || output.Cost != 0 {
+		t.Fatalf("error is %v at cost %d, expected an error at cost 0", err, output.Cost)
+	}
+}
+
+func TestDealingFloodCostsOneJobAndBoundedState(t *testing.T) {
+	f := newFixture(t)
+	jobCount, cost := 0, 0
+	for index := range 200 {
+		dealing := f.signAs(2, Message{Kind: KindDealing, Body: []byte{byte(index)}})
+		output := f.deliverMessages(dealing, dealing)
+		jobCount, cost = jobCount+len(output.Jobs), cost+output.Cost
+	}
+	if jobCount != 1 || cost != maxOffences+1 {
+		t.Errorf("started %d jobs and %d signature checks, expected 1 and %d", jobCount, cost, maxOffences+1)
+	}
+	f.restart(testStart)
+	if evidence := f.Evidence(); len(evidence) != maxOffences || evidence[0].Offender != f.keys[1].ID() {
+		t.Errorf("evidence after a restart is %v, expected %d offences of member 2", evidence, maxOffences)
+	}
+}
+
+func TestBatchRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		messages := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *Message {
+			return &Message{
+				Kind: Kind(rapid.Uint32().Draw(t, "kind")), Author: rapid.IntRange(0, 1000).Draw(t, "author"),
+				Stage: Stage(rapid.Uint32().Draw(t, "stage")), Round: rapid.Uint32().Draw(t, "round"),
+				Subject: rapid.Make[chain.Hash]().Draw(t, "subject"), Body: rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "body"),
+				Signature: rapid.Make[chain.Signature]().Draw(t, "signature"),
+			}
+		}), 1, 4).Draw(t, "messages")
+		if decoded, err := DecodeBatch(EncodeBatch(messages)); err != nil || !reflect.DeepEqual(decoded, messages) {
+			t.Fatalf("decoded %v with error %v, expected %v", decoded, err, messages)
+		}
+	})
+}
+
+// FuzzHandleFrame signs whatever it decodes, so that inputs reach the code behind the signature check.
+func FuzzHandleFrame(fuzz *testing.F) {
+	seed := newFixture(fuzz)
+	for kind := range kindNames {
+		for stage := range Stage(2) {
+			fuzz.Add(mustMarshal(seed.buildBatchFrame(seed.signAs(2, Message{Kind: kind, Stage: stage}))))
+		}
+	}
+	fuzz.Fuzz(func(t *testing.T, data []byte) {
+		frame := &wire.CeremonyFrame{}
+		if proto.Unmarshal(data, frame) != nil {
+			return
+		}
+		f := newFixture(t)
+		frame.CeremonyId = f.id[:]
+		if messages, err := DecodeBatch(frame.GetBatch()); err == nil && len(messages) > 0 {
+			for index, message := range messages {
+				messages[index] = f.signAs(2+message.Author%3, *message)
+			}
+			frame = f.buildBatchFrame(messages...)
+		}
+		output, _ := f.HandleFrame(testStart, 2, frame)
+		f.storeOutput(output)
+		expected := f.Transcript()
+		f.restart(testStart)
+		if restored := f.Transcript(); !reflect.DeepEqual(restored, expected) {
+			t.Fatalf("restored transcript %v, expected %v", restored, expected)
+		}
+	})
+}
+
+func FuzzRestore(fuzz *testing.F) {
+	f := newFixture(fuzz)
+	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}), f.signAs(3, Message{Kind: KindAbort}))
+	for _, record := range f.records {
+		fuzz.Add(record.Key, record.Value)
+	}
+	fuzz.Fuzz(func(t *testing.T, key string, value []byte) {
+		restored, err := New(f.config, []Record{{key, value}})
+		if err != nil {
+			return
+		}
+		restored.HandleTimer(testStart)
+		if _, hasShare := restored.Share(); hasShare {
+			t.Fatalf("one record gives a certified share: %v", restored.Status())
+		}
+		restored.Status()
+	})
+}
