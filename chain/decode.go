@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"io"
 	"reflect"
-	"strconv"
+	"slices"
 	"strings"
-	"time"
 )
 
 // decodeJSON decodes exactly one JSON object of at most maxBytes. It rejects
@@ -20,6 +19,11 @@ func decodeJSON[Document documentJSON](data []byte, maxBytes int) (*Document, er
 		return nil, fmt.Errorf("JSON text exceeds the limit of %d bytes", maxBytes)
 	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	checker := structureChecker{data: data, decoder: json.NewDecoder(bytes.NewReader(data))}
+	checker.decoder.UseNumber()
+	if err := checker.checkValue(1); err != nil {
+		return nil, err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	var document Document
@@ -40,9 +44,8 @@ type documentJSON interface {
 
 // describeJSONError replaces byte offsets by line numbers and Go types by JSON types.
 func describeJSONError(data []byte, err error) error {
-	findLine := func(offset int64) int { return 1 + bytes.Count(data[:min(int(offset), len(data))], []byte("\n")) }
 	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("invalid JSON on line %d: %w", findLine(syntaxError.Offset), err)
+		return fmt.Errorf("invalid JSON on line %d: %w", findLine(data, syntaxError.Offset), err)
 	}
 	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		field := typeError.Field
@@ -50,7 +53,7 @@ func describeJSONError(data []byte, err error) error {
 			field = "top-level value"
 		}
 		return fmt.Errorf("%s on line %d is a JSON %.*s, expected %s",
-			field, findLine(typeError.Offset), maxQuotedLength, typeError.Value, describeJSONType(typeError.Type))
+			field, findLine(data, typeError.Offset), maxQuotedLength, typeError.Value, describeJSONType(typeError.Type))
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("JSON text ends after %d bytes, expected a complete object", len(data))
@@ -73,70 +76,50 @@ func describeJSONType(goType reflect.Type) string {
 	}
 }
 
-// quoteValue escapes and truncates untrusted text for an error message.
-func quoteValue(text string) string {
-	if len(text) > maxQuotedLength {
-		return strconv.Quote(text[:maxQuotedLength]) + "..."
-	}
-	return strconv.Quote(text)
+func findLine(data []byte, offset int64) int {
+	return 1 + bytes.Count(data[:min(int(offset), len(data))], []byte("\n"))
 }
 
-func parseTime(field, text string) (time.Time, error) {
-	if text == "" {
-		return time.Time{}, fmt.Errorf("%s is missing", field)
-	}
-	// RFC 3339 allows a lower-case "t" and "z"; time.Parse does not.
-	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(strings.TrimSpace(text)))
-	if err != nil {
-		return time.Time{}, fmt.Errorf("%s %s is not an RFC 3339 time such as \"2027-01-31T12:00:00Z\"", field, quoteValue(text))
-	}
-	return parsed, nil
+// structureChecker finds what encoding/json would accept: duplicate fields, of
+// which another parser may read the other one, and arrays that decode to many
+// times their size. It stops at invalid JSON, which Decode then reports.
+type structureChecker struct {
+	data    []byte
+	decoder *json.Decoder
+	invalid bool
 }
 
-func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339Nano) }
-
-func validateTime(field string, value time.Time) error {
-	if year := value.UTC().Year(); year < minYear || year > maxYear {
-		return fmt.Errorf("%s %s is outside the years %d to %d", field, formatTime(value), minYear, maxYear)
-	}
-	return nil
+func (c *structureChecker) readToken() json.Token {
+	token, err := c.decoder.Token()
+	c.invalid = c.invalid || err != nil
+	return token
 }
 
-// parseDuration returns 0, which selects the default, for an absent field.
-func parseDuration(field string, text *string) (time.Duration, error) {
-	if text == nil {
-		return 0, nil
-	}
-	parsed, err := time.ParseDuration(strings.ToLower(strings.TrimSpace(*text)))
-	if err != nil {
-		return 0, fmt.Errorf("%s %s is not a duration such as \"30s\"", field, quoteValue(*text))
-	}
-	return parsed, validateDuration(field, parsed)
-}
-
-// formatDuration is the inverse of parseDuration.
-func formatDuration(value time.Duration) *string {
-	if value == 0 {
+func (c *structureChecker) checkValue(depth int) error {
+	opening, isContainer := c.readToken().(json.Delim)
+	if !isContainer {
 		return nil
 	}
-	return new(value.String())
-}
-
-func validateDuration(field string, value time.Duration) error {
-	if value <= 0 || value > maxDuration {
-		return fmt.Errorf("%s is %s, expected more than 0s and at most %s", field, value, maxDuration)
+	getLine := func() int { return findLine(c.data, c.decoder.InputOffset()) }
+	var names []string
+	for count := 1; !c.invalid && c.decoder.More(); count++ {
+		if opening == '{' {
+			name, _ := c.readToken().(string)
+			if slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(name, other) }) {
+				return fmt.Errorf("field %s on line %d is a duplicate", quoteValue(name), getLine())
+			}
+			names = append(names, name)
+		}
+		if count > MaxValidatorCount {
+			return fmt.Errorf("array on line %d has more than %d entries", getLine(), MaxValidatorCount)
+		}
+		if depth > maxJSONDepth || len(names) > maxJSONFieldCount {
+			return fmt.Errorf("value on line %d has more than %d levels or %d fields", getLine(), maxJSONDepth, maxJSONFieldCount)
+		}
+		if err := c.checkValue(depth + 1); err != nil {
+			return err
+		}
 	}
+	c.readToken()
 	return nil
-}
-
-// parseOptionalInteger returns 0, which selects the default, for an absent
-// field, and rejects an explicit 0.
-func parseOptionalInteger[Integer int | uint32](field string, value *Integer) (Integer, error) {
-	if value == nil {
-		return 0, nil
-	}
-	if *value == 0 {
-		return 0, fmt.Errorf("%s is 0, expected a positive integer; omit the field for its default", field)
-	}
-	return *value, nil
 }

@@ -3,7 +3,7 @@
 //
 // Hashes and signatures cover parsed values, so hex letter case, time zones
 // and JSON layout never change a ceremony ID. Every parser bounds its input,
-// rejects unknown fields, and names the field and value that it rejects.
+// rejects unknown and duplicate fields, and names the field and value at fault.
 //
 // A chain adopts an epoch's key only from [VerifyCertificate].
 package chain

@@ -43,6 +43,9 @@ const (
 	maxYear = 2200
 	// maxDuration keeps a time plus a few configured durations representable.
 	maxDuration = 366 * 24 * time.Hour
+	// maxJSONDepth and maxJSONFieldCount are above what any valid document has.
+	maxJSONDepth      = 8
+	maxJSONFieldCount = 32
 	// maxQuotedLength bounds how much of a rejected value an error repeats.
 	maxQuotedLength = 200
 )
