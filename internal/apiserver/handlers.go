@@ -72,6 +72,22 @@ func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignRepl
 	return api.SignReply(partial), err
 }
 
+func (h handlers) getBeaconInfo(_ *http.Request, epoch uint64) (api.BeaconInfo, error) {
+	return h.node.GetBeaconInfo(epoch)
+}
+
+func (h handlers) getLatestBeaconRound(request *http.Request, epoch uint64) (api.BeaconRound, error) {
+	return h.node.GetLatestBeaconRound(request.Context(), epoch)
+}
+
+func (h handlers) getBeaconRound(request *http.Request, epoch uint64) (api.BeaconRound, error) {
+	round, err := parseNumber("round", request.PathValue("round"))
+	if err != nil {
+		return api.BeaconRound{}, err
+	}
+	return h.node.GetBeaconRound(request.Context(), epoch, round)
+}
+
 func (h handlers) getValidators(*http.Request) (chain.Registry, error) {
 	return h.node.GetValidators(), nil
 }
@@ -91,7 +107,7 @@ func (h handlers) getAddresses(*http.Request) (api.AddressesReply, error) {
 func (h handlers) getAddress(request *http.Request) (api.AddressRecord, error) {
 	id, err := chain.ParseValidatorID(request.PathValue("id"))
 	if err != nil {
-		return api.AddressRecord{}, api.Errorf(api.ErrMalformed, "id: %w", err)
+		return api.AddressRecord{}, api.Errorf(api.ErrMalformed, "%w", err)
 	}
 	return h.node.GetAddress(id)
 }

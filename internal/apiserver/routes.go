@@ -3,7 +3,9 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/semaphore"
@@ -26,6 +28,9 @@ type Node interface {
 	GetEvidence(epoch uint64) ([]api.Evidence, error)
 	GetTranscript(epoch uint64) ([]api.SignedMessage, error)
 	Sign(epoch uint64, message []byte) (beacon.Partial, error)
+	GetBeaconInfo(epoch uint64) (api.BeaconInfo, error)
+	GetLatestBeaconRound(ctx context.Context, epoch uint64) (api.BeaconRound, error)
+	GetBeaconRound(ctx context.Context, epoch, round uint64) (api.BeaconRound, error)
 	PutValidators(registry chain.Registry) error
 	GetValidators() chain.Registry
 	GetAddresses() []api.AddressRecord
@@ -66,6 +71,9 @@ func ListRoutes(config Config) []Route {
 		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitConcurrency(serveEpochJSON(h.getEvidence))},
 		{http.MethodGet, "/v1/epochs/{epoch}/transcript", limitConcurrency(serveEpochJSON(h.getTranscript))},
 		{http.MethodPost, "/v1/epochs/{epoch}/sign", serveEpochJSON(h.signMessage)},
+		{http.MethodGet, "/v1/epochs/{epoch}/beacon/info", serveEpochJSON(h.getBeaconInfo)},
+		{http.MethodGet, "/v1/epochs/{epoch}/beacon/public/latest", serveEpochJSON(h.getLatestBeaconRound)},
+		{http.MethodGet, "/v1/epochs/{epoch}/beacon/public/{round}", serveEpochJSON(h.getBeaconRound)},
 		{http.MethodGet, "/v1/validators", serveJSON(h.getValidators)},
 		{http.MethodPut, "/v1/validators", serveJSON(h.putValidators)},
 		{http.MethodGet, "/v1/addresses", serveJSON(h.getAddresses)},
@@ -97,20 +105,32 @@ func NewMonitoringHandler(config Config) http.Handler {
 	return newRouter(listMonitoringRoutes(config))
 }
 
-// newRouter registers its own 404 and 405 replies, because those of http.ServeMux are plain text.
-func newRouter(routes []Route) http.Handler {
-	router := http.NewServeMux()
-	methodsByPath := map[string][]string{}
-	for _, route := range routes {
-		router.Handle(route.Method+" "+route.Path, route.handler)
-		methodsByPath[route.Path] = append(methodsByPath[route.Path], route.Method)
+// methodRouter selects among the handlers of one path.
+type methodRouter map[string]http.Handler
+
+func (r methodRouter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	handler := r[request.Method]
+	if request.Method == http.MethodHead {
+		handler = r[http.MethodGet]
 	}
-	for path, methods := range methodsByPath {
-		router.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
-			allowed := strings.Join(methods, ", ")
-			writer.Header().Set("Allow", allowed)
-			writeJSON(writer, http.StatusMethodNotAllowed, api.ErrorReply{Error: fmt.Sprintf("method %.80q: expected %s", request.Method, allowed)})
-		})
+	if handler != nil {
+		handler.ServeHTTP(writer, request)
+		return
+	}
+	allowed := strings.Join(slices.Sorted(maps.Keys(r)), ", ")
+	writer.Header().Set("Allow", allowed)
+	writeJSON(writer, http.StatusMethodNotAllowed, api.ErrorReply{Error: fmt.Sprintf("method %.80q: expected %s", request.Method, allowed)})
+}
+
+// newRouter writes its own 404 and 405 replies, because those of http.ServeMux are plain text.
+func newRouter(routes []Route) http.Handler {
+	router, methodsByPath := http.NewServeMux(), map[string]methodRouter{}
+	for _, route := range routes {
+		if methodsByPath[route.Path] == nil {
+			methodsByPath[route.Path] = methodRouter{}
+			router.Handle(route.Path, methodsByPath[route.Path])
+		}
+		methodsByPath[route.Path][route.Method] = route.handler
 	}
 	router.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, api.Errorf(api.ErrNotFound, "path %.80q does not exist", request.URL.Path))

@@ -1,0 +1,102 @@
+package api_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+)
+
+var kinds = []error{
+	api.ErrMalformed, api.ErrUnauthorized, api.ErrForbidden, api.ErrNotFound, api.ErrConflict,
+	api.ErrPruned, api.ErrTooLarge, api.ErrInvalid, api.ErrUnavailable,
+}
+
+func newClient(t *testing.T, handler http.HandlerFunc) *api.Client {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return api.NewClient(server.URL+"/", "")
+}
+
+func TestErrorKindSurvivesHTTP(t *testing.T) {
+	for _, kind := range kinds {
+		sent := fmt.Errorf("epoch 7: %w", api.Errorf(kind, "detail %d", 1))
+		client := newClient(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(api.StatusCode(sent))
+			_ = json.NewEncoder(writer).Encode(api.ErrorReply{Error: sent.Error()})
+		})
+		_, received := client.GetEpoch(t.Context(), 7)
+		if received == nil || received.Error() != "epoch 7: detail 1" {
+			t.Fatalf("kind %q: received error %v", kind, received)
+		}
+		for _, candidate := range kinds {
+			if expected := errors.Is(kind, candidate); errors.Is(received, candidate) != expected || errors.Is(sent, candidate) != expected {
+				t.Errorf("kind %q: errors.Is(%q) is not %t on both sides", kind, candidate, expected)
+			}
+		}
+	}
+}
+
+func TestClientReportsRepliesOfOtherServers(t *testing.T) {
+	for statusCode, expected := range map[int]string{http.StatusOK: "read reply", http.StatusBadGateway: "unexpected HTTP status 502"} {
+		client := newClient(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(statusCode)
+			fmt.Fprint(writer, "<html>")
+		})
+		if _, err := client.GetStatus(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("status %d: error %v, expected %q", statusCode, err, expected)
+		}
+	}
+}
+
+func TestAssessProgress(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	for _, test := range []struct {
+		state                 api.State
+		shareIndex            int
+		elapsed, finishOffset time.Duration
+		onTime                bool
+		expected              string
+	}{
+		{api.StateRunning, 1, -time.Minute, 0, true, "starts in 1m0s"},
+		{api.StateRunning, 1, time.Minute, 7 * time.Minute, true, "in phase verifying with 29m0s left (reason)"},
+		{api.StateRunning, 1, time.Minute, 32 * time.Minute, false, "miss its deadline by 2m0s"},
+		{api.StateRunning, 1, 16 * time.Minute, 0, false, "after half of its timeout"},
+		{api.StateSucceeded, 1, time.Hour, 0, true, "has its share"},
+		{api.StateCertified, 0, time.Hour, 0, true, "not a member"},
+		{api.StateCertified, 1, time.Minute, 0, true, "no share yet"},
+		{api.StateCertified, 1, time.Hour, 0, false, "no share yet"},
+		{api.StateFailed, 1, time.Hour, 0, false, "failed"},
+		{api.StateTimedOut, 1, time.Hour, 0, false, "deadline"},
+	} {
+		summary := api.EpochSummary{
+			State: test.state, Phase: api.PhaseVerifying, Reason: "reason", ShareIndex: test.shareIndex, ProjectedFinish: start.Add(test.finishOffset),
+			CeremonyStart: start, CeremonyDeadline: start.Add(30 * time.Minute), EpochStart: start.Add(30 * time.Minute),
+		}
+		if onTime, sentence := summary.AssessProgress(start.Add(test.elapsed)); onTime != test.onTime || !strings.Contains(sentence, test.expected) {
+			t.Errorf("%+v: got %t, %q", test, onTime, sentence)
+		}
+	}
+}
+
+func FuzzHexBytes(f *testing.F) {
+	for _, seed := range []string{"", "00fF", "0", "zz"} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var decoded api.HexBytes
+		if decoded.UnmarshalText(text) != nil {
+			return
+		}
+		if encoded, _ := decoded.MarshalText(); !bytes.Equal(encoded, bytes.ToLower(text)) {
+			t.Fatalf("%q encodes back as %q", text, encoded)
+		}
+	})
+}

@@ -1,0 +1,645 @@
+openapi: 3.0.3
+info:
+  title: Tuvara node API
+  version: "1"
+  license: {name: Apache-2.0}
+  description: |
+    The API of one node. Keys, hashes, messages and signatures are hex; times are RFC 3339.
+    Replies may gain fields; requests with unknown fields are rejected. No reply contains a secret.
+servers:
+  - url: http://127.0.0.1:7401
+
+paths:
+  /v1/epochs:
+    get:
+      operationId: listEpochs
+      summary: List epochs, highest number first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 32}}
+      responses:
+        "200": {$ref: "#/components/responses/Epochs"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getEpoch
+      summary: Get this node's view of an epoch
+      responses:
+        "200": {$ref: "#/components/responses/Epoch"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: announceEpoch
+      summary: Store a finalized announcement
+      description: Durable and idempotent. Different content for a known epoch, or a network with a schedule, is 409.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Announcement"}}}
+      responses:
+        "200": {$ref: "#/components/responses/CeremonyID"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/announcement:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getAnnouncement
+      summary: Get the stored announcement, with defaults filled in
+      responses:
+        "200": {$ref: "#/components/responses/Announcement"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/certificate:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getCertificate
+      summary: Get the success or failure certificate
+      responses:
+        "200": {$ref: "#/components/responses/Certificate"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/evidence:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getEvidence
+      summary: Get the proofs of misbehaviour
+      responses:
+        "200": {$ref: "#/components/responses/Evidence"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/transcript:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getTranscript
+      summary: Get every signed message that this node holds
+      responses:
+        "200": {$ref: "#/components/responses/Transcript"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Pruned"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/sign:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    post:
+      operationId: signMessage
+      summary: Sign a message with this node's share
+      description: |
+        Signs the ASCII bytes `tuvara/sign/v1:` followed by the SHA-256 of the message, under
+        `BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_`. 409 in standby and unless the state is `succeeded`.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [message], properties: {message: {$ref: "#/components/schemas/Bytes"}}}
+      responses:
+        "200": {$ref: "#/components/responses/PartialSignature"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/info:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getBeaconInfo
+      summary: Get the beacon's parameters in drand's format
+      responses:
+        "200": {$ref: "#/components/responses/BeaconInfo"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/public/latest:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getLatestBeaconRound
+      summary: Get the newest beacon round
+      responses:
+        "200": {$ref: "#/components/responses/BeaconRound"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/public/{round}:
+    parameters:
+      - {$ref: "#/components/parameters/Epoch"}
+      - {name: round, in: path, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+    get:
+      operationId: getBeaconRound
+      summary: Get one beacon round
+      description: Round 1 is at `epoch_start`. A request for the round that is due now waits until it is ready.
+      responses:
+        "200": {$ref: "#/components/responses/BeaconRound"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/validators:
+    get:
+      operationId: getValidators
+      summary: Get the registry, sorted by ID
+      responses:
+        "200": {$ref: "#/components/responses/Registry"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putValidators
+      summary: Replace the registry
+      description: Durable and idempotent. A lower height, other content at the same height, or a network with a schedule is 409.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Registry"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Height"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/addresses:
+    get:
+      operationId: getAddresses
+      summary: Get the address table, this node's record included
+      responses:
+        "200": {$ref: "#/components/responses/AddressRecords"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/addresses/{id}:
+    get:
+      operationId: getAddress
+      summary: Get one validator's address record
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ValidatorID"}}
+      responses:
+        "200": {$ref: "#/components/responses/AddressRecord"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node/addresses:
+    put:
+      operationId: putAddresses
+      summary: Publish this node's addresses until its next start
+      description: Replies when the record is durable. 409 in standby.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [addresses], properties: {addresses: {$ref: "#/components/schemas/Addresses"}}}
+      responses:
+        "200": {$ref: "#/components/responses/AddressRecord"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node/checks:
+    get:
+      operationId: runChecks
+      summary: Run the diagnostics of `tuvara doctor`
+      responses:
+        "200": {$ref: "#/components/responses/Checks"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/peers:
+    get:
+      operationId: getPeers
+      summary: List open connections
+      responses:
+        "200": {$ref: "#/components/responses/Peers"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get this node's status
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: streamEvents
+      summary: Stream state changes
+      parameters:
+        - name: kind
+          in: query
+          description: Repeatable. The default is every kind except `address`.
+          schema: {type: array, items: {$ref: "#/components/schemas/EventKind"}}
+      responses:
+        "200":
+          description: Server-sent events. The event name is the kind, and the data is an `Event`.
+          content: {text/event-stream: {schema: {type: string}}}
+        "422": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /livez:
+    get:
+      operationId: checkLive
+      summary: Check that the process serves requests
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: checkReady
+      summary: Check this node's own readiness
+      description: A failed epoch or an unreachable peer does not make a node unready.
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The content of the node's API token file.}
+
+  parameters:
+    Epoch: {name: epoch, in: path, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+
+  responses:
+    Epoch:
+      description: This node's view of the epoch.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Epoch"}}}
+    Announcement:
+      description: The announcement.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Announcement"}}}
+    Certificate:
+      description: The certificate.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Certificate"}}}
+    BeaconInfo:
+      description: The beacon's parameters.
+      content: {application/json: {schema: {$ref: "#/components/schemas/BeaconInfo"}}}
+    BeaconRound:
+      description: The round.
+      content: {application/json: {schema: {$ref: "#/components/schemas/BeaconRound"}}}
+    Registry:
+      description: The registry.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Registry"}}}
+    AddressRecord:
+      description: The durable record.
+      content: {application/json: {schema: {$ref: "#/components/schemas/AddressRecord"}}}
+    Status:
+      description: The status.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+    Epochs:
+      description: The epochs.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [epochs]
+            properties:
+              epochs: {type: array, items: {$ref: "#/components/schemas/EpochSummary"}}
+    CeremonyID:
+      description: The announcement is on disk.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [ceremony_id]
+            properties:
+              ceremony_id: {$ref: "#/components/schemas/Hash"}
+    Evidence:
+      description: The proofs.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [evidence]
+            properties:
+              evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
+    Transcript:
+      description: The messages.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [messages]
+            properties:
+              messages: {type: array, items: {$ref: "#/components/schemas/SignedMessage"}}
+    PartialSignature:
+      description: The partial signature.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [share_index, signature]
+            properties:
+              share_index: {$ref: "#/components/schemas/Unsigned"}
+              signature: {$ref: "#/components/schemas/BLSSignature"}
+    Height:
+      description: The registry is on disk.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [height]
+            properties:
+              height: {$ref: "#/components/schemas/Unsigned"}
+    AddressRecords:
+      description: The durable records.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [records]
+            properties:
+              records: {type: array, items: {$ref: "#/components/schemas/AddressRecord"}}
+    Checks:
+      description: The results.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [checks]
+            properties:
+              checks: {type: array, items: {$ref: "#/components/schemas/Check"}}
+    Peers:
+      description: The connections.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [peers]
+            properties:
+              peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+    Health:
+      description: The check passed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [ok]
+            properties:
+              ok: {type: boolean}
+    Malformed:
+      description: A parameter does not parse, or the body is not JSON.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Unauthorized:
+      description: The bearer token is missing or wrong.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    NotFound:
+      description: The node does not hold the object.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Conflict:
+      description: The request contradicts the node's state.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Pruned:
+      description: The retention limit has removed the data.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    TooLarge:
+      description: The body exceeds its size limit.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Invalid:
+      description: A field has an invalid value. Nothing was stored.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Unavailable:
+      description: The node is not ready, is stopping or is at a concurrency limit.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Error:
+      description: Any other error, such as 403 for a Host header that is not allowed.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Unsigned: {type: integer, minimum: 0, description: Up to 64 bits.}
+    Time: {type: string, format: date-time}
+    Bytes: {type: string, pattern: "^([0-9a-fA-F]{2})*$"}
+    Hash: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A SHA-256 digest.}
+    ValidatorID: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: An Ed25519 public key.}
+    Point: {type: string, pattern: "^[0-9a-fA-F]{96}$", description: A compressed BLS12-381 G1 point.}
+    Signature: {type: string, pattern: "^[0-9a-fA-F]{128}$", description: An Ed25519 signature.}
+    BLSSignature: {type: string, pattern: "^[0-9a-fA-F]{192}$", description: A compressed BLS12-381 G2 point.}
+    Addresses: {type: array, items: {type: string, example: "validator.example.org:7400"}}
+    State: {type: string, enum: [running, succeeded, failed, timed_out, certified]}
+    Phase:
+      type: string
+      enum: [waiting, catching_up, dealing, dealing_agreement, verifying, reporting, complaint_agreement,
+        recovering, confirming, done, observing, standby]
+    EventKind: {type: string, enum: [epoch, standby, registry, address]}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+    Validator:
+      type: object
+      required: [id, encryption_key]
+      properties:
+        id: {$ref: "#/components/schemas/ValidatorID"}
+        encryption_key: {$ref: "#/components/schemas/Point"}
+    Registry:
+      type: object
+      required: [height, validators]
+      properties:
+        height: {$ref: "#/components/schemas/Unsigned"}
+        validators: {type: array, minItems: 1, maxItems: 50000, items: {$ref: "#/components/schemas/Validator"}}
+    Announcement:
+      type: object
+      required: [members, ceremony_start, ceremony_deadline, epoch_start]
+      properties:
+        epoch: {type: integer, description: "If present in a request, it must equal the epoch in the path."}
+        members: {type: array, minItems: 4, maxItems: 1000, items: {$ref: "#/components/schemas/Validator"}}
+        ceremony_start: {$ref: "#/components/schemas/Time"}
+        ceremony_deadline: {$ref: "#/components/schemas/Time"}
+        epoch_start: {$ref: "#/components/schemas/Time"}
+        threshold: {type: integer, description: "From n-2f (the default) to n-f, where f = (n-1)/3."}
+        protocol_version: {type: integer, default: 1}
+    EpochSummary:
+      type: object
+      required: [epoch, state, phase, reason, ceremony_start, ceremony_deadline, epoch_start, member_count,
+        share_index]
+      properties:
+        epoch: {$ref: "#/components/schemas/Unsigned"}
+        state: {$ref: "#/components/schemas/State"}
+        phase: {$ref: "#/components/schemas/Phase"}
+        reason: {type: string, description: "What the node waits for, or why the ceremony has no key."}
+        projected_finish: {$ref: "#/components/schemas/Time"}
+        ceremony_start: {$ref: "#/components/schemas/Time"}
+        ceremony_deadline: {$ref: "#/components/schemas/Time"}
+        epoch_start: {$ref: "#/components/schemas/Time"}
+        member_count: {$ref: "#/components/schemas/Unsigned"}
+        share_index: {type: integer, description: "From 1; 0 on a node that is not a member."}
+        group_key: {$ref: "#/components/schemas/Point"}
+    Epoch:
+      type: object
+      required: [epoch, state, phase, reason, ceremony_start, ceremony_deadline, epoch_start, member_count,
+        share_index, ceremony_id, waiting_for, threshold, commitments, qualified, absent, disqualified,
+        verified_count, dealing_count, burn_cpu_s, check_s, evidence_count, dealing_round, complaint_round, pruned,
+        members, timeline]
+      properties:
+        epoch: {$ref: "#/components/schemas/Unsigned"}
+        state: {$ref: "#/components/schemas/State"}
+        phase: {$ref: "#/components/schemas/Phase"}
+        reason: {type: string, description: "What the node waits for, or why the ceremony has no key."}
+        projected_finish: {$ref: "#/components/schemas/Time"}
+        ceremony_start: {$ref: "#/components/schemas/Time"}
+        ceremony_deadline: {$ref: "#/components/schemas/Time"}
+        epoch_start: {$ref: "#/components/schemas/Time"}
+        member_count: {$ref: "#/components/schemas/Unsigned"}
+        share_index: {type: integer, description: "From 1; 0 on a node that is not a member."}
+        group_key: {$ref: "#/components/schemas/Point"}
+        ceremony_id: {$ref: "#/components/schemas/Hash"}
+        waiting_for: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
+        threshold: {$ref: "#/components/schemas/Unsigned"}
+        commitments: {type: array, items: {$ref: "#/components/schemas/Point"}}
+        public_share: {$ref: "#/components/schemas/Point"}
+        dealing_hash: {$ref: "#/components/schemas/Hash"}
+        qualified: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
+        absent: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
+        disqualified: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
+        verified_count: {$ref: "#/components/schemas/Unsigned"}
+        dealing_count: {$ref: "#/components/schemas/Unsigned"}
+        burn_cpu_s: {type: number}
+        check_s: {type: number, description: "Time in the checks of dealings, without the burn."}
+        evidence_count: {$ref: "#/components/schemas/Unsigned"}
+        dealing_round: {$ref: "#/components/schemas/Unsigned"}
+        complaint_round: {$ref: "#/components/schemas/Unsigned"}
+        pruned: {type: boolean}
+        members: {type: array, items: {$ref: "#/components/schemas/MemberProgress"}}
+        timeline: {type: array, items: {$ref: "#/components/schemas/PhaseChange"}}
+    MemberProgress:
+      type: object
+      required: [id, connected, dealt, reported, confirmed, aborted]
+      properties:
+        id: {$ref: "#/components/schemas/ValidatorID"}
+        connected: {type: boolean}
+        dealt: {type: boolean}
+        reported: {type: boolean}
+        confirmed: {type: boolean}
+        aborted: {type: boolean}
+    PhaseChange:
+      type: object
+      required: [phase, at]
+      properties:
+        phase: {$ref: "#/components/schemas/Phase"}
+        at: {$ref: "#/components/schemas/Time"}
+    Certificate:
+      type: object
+      required: [epoch, ceremony_id, outcome, signatures]
+      properties:
+        epoch: {$ref: "#/components/schemas/Unsigned"}
+        ceremony_id: {$ref: "#/components/schemas/Hash"}
+        outcome: {type: string, enum: [success, failure]}
+        group_key: {$ref: "#/components/schemas/Point"}
+        commitments: {type: array, items: {$ref: "#/components/schemas/Point"}}
+        transcript_hash: {$ref: "#/components/schemas/Hash"}
+        signatures: {type: array, items: {$ref: "#/components/schemas/MemberSignature"}}
+    MemberSignature:
+      type: object
+      required: [share_index, signature]
+      properties:
+        share_index: {$ref: "#/components/schemas/Unsigned"}
+        signature: {$ref: "#/components/schemas/Signature"}
+    SignedMessage:
+      type: object
+      required: [kind, author, stage, round, body, signature, hash]
+      properties:
+        kind: {type: string, enum: [dealing, complaint, report, reveal, proposal, prevote, precommit, round_change, confirmation, abort]}
+        author: {$ref: "#/components/schemas/ValidatorID"}
+        stage: {$ref: "#/components/schemas/Unsigned"}
+        round: {$ref: "#/components/schemas/Unsigned"}
+        subject: {$ref: "#/components/schemas/Hash"}
+        body: {$ref: "#/components/schemas/Bytes"}
+        signature: {$ref: "#/components/schemas/Signature"}
+        hash: {$ref: "#/components/schemas/Hash"}
+    Evidence:
+      type: object
+      required: [kind, offender, messages]
+      properties:
+        kind: {type: string, enum: [invalid_dealing, false_complaint, conflicting_signatures]}
+        offender: {$ref: "#/components/schemas/ValidatorID"}
+        messages: {type: array, items: {$ref: "#/components/schemas/SignedMessage"}}
+    BeaconInfo:
+      type: object
+      required: [public_key, period, genesis_time, hash, groupHash, schemeID, metadata]
+      properties:
+        public_key: {$ref: "#/components/schemas/Point"}
+        period: {type: integer, description: "Seconds between rounds."}
+        genesis_time: {type: integer, description: "Unix time of round 1."}
+        hash: {$ref: "#/components/schemas/Hash"}
+        groupHash: {$ref: "#/components/schemas/Hash"}
+        schemeID: {type: string, enum: [pedersen-bls-unchained]}
+        metadata: {type: object, required: [beaconID], properties: {beaconID: {type: string}}}
+    BeaconRound:
+      type: object
+      required: [round, randomness, signature]
+      properties:
+        round: {$ref: "#/components/schemas/Unsigned"}
+        randomness: {$ref: "#/components/schemas/Hash"}
+        signature: {$ref: "#/components/schemas/BLSSignature"}
+    AddressRecord:
+      type: object
+      required: [id, version, addresses]
+      properties:
+        id: {$ref: "#/components/schemas/ValidatorID"}
+        version: {$ref: "#/components/schemas/Unsigned"}
+        addresses: {$ref: "#/components/schemas/Addresses"}
+    Peer:
+      type: object
+      required: [id, kind, direction, address, connected_at, rtt_ms]
+      properties:
+        id: {$ref: "#/components/schemas/ValidatorID"}
+        kind: {type: string, enum: [mesh, gossip]}
+        direction: {type: string, enum: [inbound, outbound]}
+        address: {type: string}
+        connected_at: {$ref: "#/components/schemas/Time"}
+        rtt_ms: {type: number}
+    Check:
+      type: object
+      required: [name, result, detail]
+      properties:
+        name: {type: string}
+        result: {type: string, enum: [pass, warn, fail]}
+        detail: {type: string}
+        action: {type: string, description: "What the operator should do."}
+    Status:
+      type: object
+      required: [id, chain_id, version, time, ready, reason, on_time, summary, addresses, record_count,
+        validator_count, registry_height, gossip_peer_count, mesh_peer_count, expected_mesh_peer_count, dial_count,
+        bytes_sent, bytes_received, standby, catching_up, clock_skew_s, active_epoch, announced_epochs, next_epoch]
+      properties:
+        id: {$ref: "#/components/schemas/ValidatorID"}
+        chain_id: {type: string}
+        version: {type: string}
+        time: {$ref: "#/components/schemas/Time"}
+        ready: {type: boolean}
+        reason: {type: string, description: "Why ready is false."}
+        on_time: {type: boolean, description: "False if the node needs attention, or its active or next epoch is late or has no key."}
+        summary: {type: string, description: "Explains on_time."}
+        addresses: {$ref: "#/components/schemas/Addresses"}
+        record_count: {$ref: "#/components/schemas/Unsigned"}
+        validator_count: {$ref: "#/components/schemas/Unsigned"}
+        registry_height: {$ref: "#/components/schemas/Unsigned"}
+        gossip_peer_count: {$ref: "#/components/schemas/Unsigned"}
+        mesh_peer_count: {$ref: "#/components/schemas/Unsigned"}
+        expected_mesh_peer_count: {$ref: "#/components/schemas/Unsigned"}
+        dial_count: {$ref: "#/components/schemas/Unsigned"}
+        bytes_sent: {$ref: "#/components/schemas/Unsigned"}
+        bytes_received: {$ref: "#/components/schemas/Unsigned"}
+        standby: {type: boolean}
+        catching_up: {type: boolean}
+        clock_skew_s: {type: number}
+        active_epoch: {type: integer, nullable: true}
+        announced_epochs: {type: array, items: {$ref: "#/components/schemas/Unsigned"}}
+        next_epoch: {type: integer, nullable: true, description: "The highest announced epoch whose ceremony has started, else the lowest."}
+    Event:
+      type: object
+      required: [kind]
+      properties:
+        kind: {$ref: "#/components/schemas/EventKind"}
+        epoch: {$ref: "#/components/schemas/EpochSummary"}
+        standby: {type: boolean}
+        registry_height: {$ref: "#/components/schemas/Unsigned"}
+        record: {$ref: "#/components/schemas/AddressRecord"}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const maxPrintedMembers = 8
+
+type ceremonyCommand struct {
+	View  viewFlags `embed:""`
+	Epoch *uint64   `placeholder:"N" help:"Epoch to show. Default: the next epoch, else the active one."`
+}
+
+func (c *ceremonyCommand) Run(ctx context.Context, stdout io.Writer) error {
+	return c.View.queryNode(ctx, func(ctx context.Context, client *api.Client) error {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		number := cmp.Or(c.Epoch, status.NextEpoch, status.ActiveEpoch)
+		if number == nil {
+			return errors.New("no epoch is announced: the chain node announces one with PUT /v1/epochs/{epoch}")
+		}
+		epoch, err := client.GetEpoch(ctx, *number)
+		if err != nil {
+			return err
+		}
+		if c.View.JSON {
+			return printReply(stdout, epoch)
+		}
+		onTime, verdict := epoch.Summary().AssessProgress(status.Time)
+		return printView(stdout, onTime, verdict, listCeremonyRows(epoch, status.Time))
+	})
+}
+
+func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {
+	var rows [][]string
+	addRow := func(shown bool, name, value string) {
+		if shown {
+			rows = append(rows, []string{name, value})
+		}
+	}
+	isMember, counts := epoch.ShareIndex > 0, epoch.CountMembers()
+	addRow(true, "Ceremony ID", epoch.CeremonyID.String())
+	addRow(true, "State", fmt.Sprintf("%s, phase %s", epoch.State, epoch.Phase))
+	addRow(len(epoch.WaitingFor) > 0, "Waiting for", formatMembers(epoch.WaitingFor))
+	addRow(true, "Start", formatRelativeTime(epoch.CeremonyStart, now))
+	addRow(epoch.State == api.StateRunning && !epoch.ProjectedFinish.IsZero(), "Projected finish", formatRelativeTime(epoch.ProjectedFinish, now))
+	addRow(true, "Deadline", formatRelativeTime(epoch.CeremonyDeadline, now))
+	addRow(true, "Epoch start", formatRelativeTime(epoch.EpochStart, now))
+	addRow(true, "Committee", fmt.Sprintf("%d members, quorum %d, threshold %d", epoch.MemberCount, epoch.Quorum(), epoch.Threshold))
+	addRow(isMember, "Share index", fmt.Sprint(epoch.ShareIndex))
+	addRow(isMember && !epoch.Pruned, "Members", fmt.Sprintf("%d connected, %d dealt, %d reported, %d confirmed, %d aborted",
+		counts.Connected, counts.Dealt, counts.Reported, counts.Confirmed, counts.Aborted))
+	addRow(isMember, "Verified", fmt.Sprintf("%d of %d dealings, %.1f CPU-seconds of burn", epoch.VerifiedCount, epoch.DealingCount, epoch.BurnCPUSeconds))
+	addRow(len(epoch.Qualified) > 0, "Qualified", fmt.Sprintf("%d dealers", len(epoch.Qualified)))
+	addRow(len(epoch.Absent) > 0, "Absent", formatMembers(epoch.Absent))
+	addRow(len(epoch.Disqualified) > 0, "Disqualified", formatMembers(epoch.Disqualified))
+	addRow(epoch.EvidenceCount > 0, "Evidence", fmt.Sprintf("%d proofs at /v1/epochs/%d/evidence", epoch.EvidenceCount, epoch.Epoch))
+	addRow(epoch.GroupKey != chain.Point{}, "Group key", epoch.GroupKey.String())
+	return rows
+}
+
+// formatMembers returns the short form of the first maxPrintedMembers IDs and the count of the others.
+func formatMembers(ids []chain.ValidatorID) string {
+	var words []string
+	for _, id := range ids[:min(len(ids), maxPrintedMembers)] {
+		words = append(words, id.Short())
+	}
+	if len(ids) > maxPrintedMembers {
+		words = append(words, fmt.Sprintf("and %d more", len(ids)-maxPrintedMembers))
+	}
+	return strings.Join(words, " ")
+}

@@ -1,0 +1,87 @@
+// Command tuvara runs and inspects a validator's node, and starts test networks.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tuvara-chain/tuvara"
+)
+
+const (
+	exitCodeFailure     = 1
+	exitCodeEpochFailed = 3
+
+	defaultAPIAddress = "127.0.0.1:7401"
+)
+
+type commandLine struct {
+	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	Keygen   keygenCommand   `cmd:"" help:"Write a new key file and print its registry entry."`
+	Run      runCommand      `cmd:"" help:"Run one node in the foreground."`
+	Status   statusCommand   `cmd:"" help:"Show whether a running node is on time."`
+	Peers    peersCommand    `cmd:"" help:"List a running node's connections."`
+	Ceremony ceremonyCommand `cmd:"" help:"Show the progress of a ceremony and what it waits for."`
+	Doctor   doctorCommand   `cmd:"" help:"Check a running node's key file, disk, clock, reachability and CPU."`
+	Verify   verifyCommand   `cmd:"" help:"Check a certificate offline. Exit 0: success certificate; 3: failure certificate; 1: invalid."`
+	Devnet   devnetCommand   `cmd:"" help:"Run a whole network on this machine, one process per validator."`
+	Testnet  testnetCommand  `cmd:"" help:"Generate, start and observe a test network on several hosts."`
+}
+
+// exitCodeError ends the process with code. The command has already printed its result.
+type exitCodeError struct{ code int }
+
+func (e exitCodeError) Error() string { return fmt.Sprintf("exit code %d", e.code) }
+
+func main() {
+	ctx, restoreSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal starts a graceful stop; a second one ends the process at once.
+	context.AfterFunc(ctx, restoreSignals)
+	os.Exit(runCommandLine(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// errorWriter is standard error, as a type that kong binds separately from standard output.
+type errorWriter struct{ io.Writer }
+
+// runCommandLine runs the command that arguments select and returns the exit code.
+func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	defaults := tuvara.DefaultConfig()
+	parser := kong.Must(&commandLine{},
+		kong.Name("tuvara"),
+		kong.Description("Address gossip, committee mesh, threshold key ceremony and randomness beacon for a validator."),
+		kong.Writers(stdout, stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.WithHyphenPrefixedParameters(true),
+		kong.BindFor(ctx),
+		kong.BindFor(stdout),
+		kong.Bind(errorWriter{stderr}),
+		kong.Vars{
+			"version":               tuvara.Version(),
+			"default_api":           defaultAPIAddress,
+			"default_burn":          defaults.Burn.String(),
+			"default_cpu_limit":     fmt.Sprint(defaults.CPULimit),
+			"default_retain_epochs": fmt.Sprint(defaults.RetainEpochs),
+		})
+	selected, err := parser.Parse(arguments)
+	if err != nil {
+		fmt.Fprintf(stderr, "tuvara: %s\nRun \"tuvara --help\" for usage.\n", escapeText(err.Error()))
+		return exitCodeFailure
+	}
+	err = selected.Run()
+	if exit, isExit := errors.AsType[exitCodeError](err); isExit {
+		return exit.code
+	}
+	if err != nil {
+		fmt.Fprintf(stderr, "tuvara: %s\n", escapeLines(err.Error()))
+		return exitCodeFailure
+	}
+	return 0
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/tuvara-chain/tuvara"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+type runCommand struct {
+	Key       string   `required:"" env:"TUVARA_KEY" placeholder:"FILE" help:"Key file written by keygen."`
+	Network   string   `required:"" env:"TUVARA_NETWORK" placeholder:"FILE" help:"Network file."`
+	Data      string   `required:"" env:"TUVARA_DATA" placeholder:"DIR" help:"Data directory; created if it does not exist."`
+	Listen    string   `required:"" env:"TUVARA_LISTEN" placeholder:"HOST:PORT" help:"Address for peer connections. If it names one IP, dials use that IP as their source."`
+	Advertise []string `env:"TUVARA_ADVERTISE" placeholder:"HOST:PORT" help:"Address to publish; repeatable. Default: the listen address, if it names one IP."`
+	Seed      []string `env:"TUVARA_SEED" placeholder:"ID@HOST:PORT" help:"Seed in addition to those of the network file; repeatable."`
+
+	API            string   `group:"HTTP" env:"TUVARA_API" default:"${default_api}" placeholder:"HOST:PORT" help:"Address of the HTTP API. Default: ${default}."`
+	APITokenFile   string   `group:"HTTP" env:"TUVARA_API_TOKEN_FILE" placeholder:"FILE" help:"File with the API's bearer token. Default: generated as api-token in the data directory."`
+	APIAllowedHost []string `group:"HTTP" env:"TUVARA_API_ALLOWED_HOST" placeholder:"NAME" help:"DNS name under which the API answers requests without the token; repeatable."`
+	MetricsListen  string   `group:"HTTP" env:"TUVARA_METRICS_LISTEN" placeholder:"HOST:PORT" help:"Also serve /metrics, /livez and /readyz, and nothing else, on this address."`
+
+	Burn         time.Duration `group:"Resources" env:"TUVARA_BURN" default:"${default_burn}" help:"CPU time per dealing."`
+	Workers      int           `group:"Resources" env:"TUVARA_WORKERS" placeholder:"N" help:"Size of the verification pool. Default: the usable cores."`
+	CPULimit     float64       `group:"Resources" env:"TUVARA_CPU_LIMIT" default:"${default_cpu_limit}" help:"Duty cycle of each worker, from 0.01 to 1."`
+	RetainEpochs int           `group:"Resources" env:"TUVARA_RETAIN_EPOCHS" default:"${default_retain_epochs}" help:"Number of epochs whose transcripts are kept."`
+
+	LogLevel  slog.Level `group:"Logging" env:"TUVARA_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	LogFormat string     `group:"Logging" env:"TUVARA_LOG_FORMAT" default:"text" enum:"text,json" help:"text (logfmt) or json."`
+}
+
+func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
+	config, err := c.buildConfig(stderr)
+	if err != nil {
+		return err
+	}
+	node, err := tuvara.Open(config)
+	if err != nil {
+		return err
+	}
+	logger := config.Logger
+	if err := errors.Join(node.Run(ctx), node.Close()); err != nil {
+		logger.Error("node failed", "error", err)
+		return exitCodeError{code: exitCodeFailure}
+	}
+	return nil
+}
+
+func (c *runCommand) buildConfig(stderr io.Writer) (tuvara.Config, error) {
+	config := tuvara.Config{
+		KeyFile:            c.Key,
+		DataDirectory:      c.Data,
+		ListenAddress:      c.Listen,
+		AdvertiseAddresses: c.Advertise,
+		APIAddress:         c.API,
+		APITokenFile:       c.APITokenFile,
+		APIAllowedHosts:    c.APIAllowedHost,
+		MetricsAddress:     c.MetricsListen,
+		Burn:               c.Burn,
+		Workers:            c.Workers,
+		CPULimit:           c.CPULimit,
+		RetainEpochs:       c.RetainEpochs,
+		Logger:             c.buildLogger(stderr),
+	}
+	for _, text := range c.Seed {
+		seed, err := chain.ParseSeed(text)
+		if err != nil {
+			return config, fmt.Errorf("--seed: %w", err)
+		}
+		config.Seeds = append(config.Seeds, seed)
+	}
+	var err error
+	config.Network, err = chain.LoadNetwork(c.Network)
+	return config, err
+}
+
+func (c *runCommand) buildLogger(stderr io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(stderr, options))
+}

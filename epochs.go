@@ -1,0 +1,93 @@
+package tuvara
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const maxListedEpochs = 1000
+
+// AnnounceEpoch stores a finalized announcement durably and returns its ceremony ID. It is idempotent.
+// Different content for a known epoch is [api.ErrConflict], and so is any call on a network with a schedule.
+func (n *Node) AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error) {
+	if announcement == nil {
+		return chain.Hash{}, api.Errorf(api.ErrInvalid, "announcement is nil")
+	}
+	return callService(ctx, n, func(ctx context.Context) (chain.Hash, error) { return n.epochs.Announce(ctx, announcement) })
+}
+
+// GetEpoch returns the node's view of an epoch, or [api.ErrNotFound].
+func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
+	view, err := n.epochs.Epoch(epoch)
+	view.Commitments, view.Members, view.Timeline = copyList(view.Commitments), copyList(view.Members), copyList(view.Timeline)
+	for _, ids := range []*[]chain.ValidatorID{&view.WaitingFor, &view.Qualified, &view.Absent, &view.Disqualified} {
+		*ids = copyList(*ids)
+	}
+	return view, err
+}
+
+// copyList returns a copy that the caller may modify, and that JSON encodes as [] if it is empty.
+func copyList[Item comparable](items []Item) []Item {
+	return append([]Item{}, items...)
+}
+
+// ListEpochs returns up to limit epochs, highest number first. The limit is from 1 to 1000.
+func (n *Node) ListEpochs(limit int) ([]api.EpochSummary, error) {
+	if limit < 1 || limit > maxListedEpochs {
+		return nil, api.Errorf(api.ErrInvalid, "limit is %d, expected 1 to %d", limit, maxListedEpochs)
+	}
+	numbers := n.epochs.EpochNumbers()
+	summaries := []api.EpochSummary{}
+	for _, number := range slices.Backward(numbers[max(0, len(numbers)-limit):]) {
+		epoch, err := n.epochs.Epoch(number)
+		if err != nil {
+			return nil, err
+		}
+		summaries = append(summaries, epoch.Summary())
+	}
+	return summaries, nil
+}
+
+// GetAnnouncement returns the stored announcement of an epoch, with its defaults filled in.
+func (n *Node) GetAnnouncement(epoch uint64) (*chain.Announcement, error) {
+	announcement, err := n.epochs.Announcement(epoch)
+	if err != nil {
+		return nil, err
+	}
+	return announcement.Normalize()
+}
+
+// GetCertificate returns an epoch's success or failure certificate, or [api.ErrNotFound] while the node has none.
+func (n *Node) GetCertificate(epoch uint64) (*chain.Certificate, error) {
+	stored, err := n.epochs.Certificate(epoch)
+	if err != nil {
+		return nil, err
+	}
+	certificate := *stored
+	certificate.Commitments, certificate.Signatures = slices.Clone(stored.Commitments), slices.Clone(stored.Signatures)
+	return &certificate, nil
+}
+
+// GetEvidence returns the proofs of misbehaviour that the node holds for an epoch.
+func (n *Node) GetEvidence(epoch uint64) ([]api.Evidence, error) {
+	return n.epochs.Evidence(epoch)
+}
+
+// GetTranscript returns every signed message that the node holds for an epoch, or [api.ErrPruned].
+func (n *Node) GetTranscript(epoch uint64) ([]api.SignedMessage, error) {
+	return n.epochs.Transcript(epoch)
+}
+
+// Sign returns the node's partial signature on [beacon.UserMessage] of message.
+// It is [api.ErrConflict] in standby and unless the epoch's state is [api.StateSucceeded].
+func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
+	key, err := n.epochs.SigningKey(epoch)
+	if err != nil {
+		return beacon.Partial{}, err
+	}
+	return beacon.Partial{ShareIndex: key.ShareIndex, Signature: beacon.Sign(key.Share, beacon.UserMessage(message))}, nil
+}

@@ -1,0 +1,72 @@
+package apiserver
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAccessControl(t *testing.T) {
+	handler := newAccessControl("secret", []string{"Node.Example:7401"}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for _, test := range []struct {
+		method, host, authorization string
+		expected                    int
+	}{
+		{http.MethodGet, "127.0.0.1:7401", "", http.StatusOK},
+		{http.MethodHead, "[::1]:7401", "", http.StatusOK},
+		{http.MethodGet, "LOCALHOST.", "", http.StatusOK},
+		{http.MethodGet, "node.example:8080", "", http.StatusOK},
+		{http.MethodGet, "other.example:7401", "", http.StatusForbidden},
+		{http.MethodGet, "127.0.0.1.other.example", "", http.StatusForbidden},
+		{http.MethodGet, "localhost.other.example", "Bearer wrong", http.StatusForbidden},
+		{http.MethodGet, "other.example", "Bearer secret", http.StatusOK},
+		{http.MethodPut, "localhost", "Bearer secret", http.StatusOK},
+		{http.MethodPost, "localhost", "bearer  secret", http.StatusOK},
+		{http.MethodPut, "localhost", "", http.StatusUnauthorized},
+		{http.MethodPost, "localhost", "Bearer", http.StatusUnauthorized},
+		{http.MethodPut, "localhost", "Bearer secre", http.StatusUnauthorized},
+		{http.MethodPut, "localhost", "Bearer SECRET", http.StatusUnauthorized},
+		{http.MethodPut, "localhost", "Basic secret", http.StatusUnauthorized},
+	} {
+		request, recorder := httptest.NewRequest(test.method, "/v1/status", nil), httptest.NewRecorder()
+		request.Host = test.host
+		request.Header.Set("Authorization", test.authorization)
+		handler.ServeHTTP(recorder, request)
+		if recorder.Code != test.expected {
+			t.Errorf("%+v: status %d", test, recorder.Code)
+		}
+	}
+}
+
+func TestGeneratedTokenIsPrivateAndStable(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "api-token")
+	created, err := ReadOrCreateToken(path)
+	if err != nil || len(created) < 26 {
+		t.Fatalf("token has %d characters, error %v", len(created), err)
+	}
+	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("token file: %v, error %v, expected mode 0600", info, err)
+	}
+	if reread, err := ReadOrCreateToken(path); err != nil || reread != created {
+		t.Errorf("the second call returned another token, error %v", err)
+	}
+}
+
+func TestReadToken(t *testing.T) {
+	for content, expected := range map[string]string{
+		"secret": "secret", " secret\r\n": "secret",
+		"": "", "\n": "", "secret\nsecret": "", "secret\x00": "", strings.Repeat("secret", maxTokenFileSize): "",
+	} {
+		path := filepath.Join(t.TempDir(), "token")
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		token, err := ReadToken(path)
+		if token != expected || (err != nil) != (expected == "") || (err != nil && strings.Contains(err.Error(), "secret")) {
+			t.Errorf("content %.20q: token %q, error %v", content, token, err)
+		}
+	}
+}

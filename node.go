@@ -1,0 +1,131 @@
+package tuvara
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/beaconservice"
+	"github.com/tuvara-chain/tuvara/internal/epochs"
+	"github.com/tuvara-chain/tuvara/internal/events"
+	"github.com/tuvara-chain/tuvara/internal/gossip"
+	"github.com/tuvara-chain/tuvara/internal/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/mesh"
+	"github.com/tuvara-chain/tuvara/internal/pacer"
+	"github.com/tuvara-chain/tuvara/internal/registry"
+	"github.com/tuvara-chain/tuvara/internal/store"
+	"github.com/tuvara-chain/tuvara/internal/transport"
+)
+
+var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
+
+// Node is one validator's node. Its methods are safe for concurrent use.
+type Node struct {
+	config Config
+	key    *keyfile.Key
+
+	store     *store.Store
+	pacer     *pacer.Pacer
+	transport *transport.Transport
+	registry  *registry.Registry
+	gossip    *gossip.Service
+	mesh      *mesh.Service
+	epochs    *epochs.Manager
+	beacon    *beaconservice.Service
+	events    events.Broker
+	http      httpEndpoints
+	checks    checkCache
+
+	expectedMeshPeerCount atomic.Int64
+
+	// services run concurrently in Run. releases run in reverse order in Close.
+	services []func(context.Context) error
+	releases []func() error
+
+	// lifetime ends with errStopped on request, or with the first error that stops the node.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	started  atomic.Bool
+	// runMutex is held while services run, so that Close waits for them.
+	runMutex sync.Mutex
+}
+
+// Run runs the node until ctx ends or Close is called, and then returns nil.
+// It returns an error if the node stops itself, as it does when a write fails. A Node runs only once.
+func (n *Node) Run(ctx context.Context) error {
+	if n.started.Swap(true) {
+		return errors.New("the node has already been run: open a new one")
+	}
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	defer context.AfterFunc(ctx, func() { n.stop(errStopped) })()
+	var err error
+	if n.lifetime.Err() == nil {
+		err = n.runServices()
+	}
+	if cause := context.Cause(n.lifetime); !errors.Is(cause, errStopped) {
+		return cause
+	}
+	return err
+}
+
+// runServices returns the first error of a service, also of one that fails while it stops.
+func (n *Node) runServices() error {
+	n.config.Logger.Info("node started", "id", n.ID(), "chain_id", n.config.Network.ChainID, "version", Version(),
+		"listen", n.ListenAddress(), "api", n.APIAddress(), "metrics_listen", n.MetricsAddress())
+	var group errgroup.Group
+	for _, runService := range n.services {
+		group.Go(func() error {
+			err := runService(n.lifetime)
+			n.stop(cmp.Or(err, errStopped))
+			return err
+		})
+	}
+	err := group.Wait()
+	n.events.Close()
+	n.config.Logger.Info("node stopped")
+	return err
+}
+
+// Close stops the node, waits for Run to finish and releases the sockets and the data directory.
+// It may be called more than once, and without Run.
+func (n *Node) Close() error {
+	n.stop(errStopped)
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	n.events.Close()
+	var err error
+	for _, release := range slices.Backward(n.releases) {
+		err = errors.Join(err, release())
+	}
+	n.releases = nil
+	return err
+}
+
+// ID returns the validator's identity.
+func (n *Node) ID() chain.ValidatorID { return n.key.ID() }
+
+// ListenAddress returns the bound address for peer connections, with the port that the system chose for port 0.
+func (n *Node) ListenAddress() string { return n.transport.Address() }
+
+// callService runs call with a context that also ends when the node stops, so that no caller waits for a stopped service.
+func callService[Result any](ctx context.Context, n *Node, call func(context.Context) (Result, error)) (result Result, err error) {
+	if n.lifetime.Err() != nil {
+		return result, errStopped
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.lifetime, cancel)()
+	result, err = call(ctx)
+	if n.lifetime.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, gossip.ErrStopped)) {
+		err = errStopped
+	}
+	return result, err
+}

@@ -1,0 +1,210 @@
+package tuvara_test
+
+import (
+	"errors"
+	"io"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/tuvara-chain/tuvara"
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/test/nodetest"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func expectKind(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Errorf("error %v, expected kind %v", err, expected)
+	}
+}
+
+func TestCeremonyGivesEveryNodeTheSameUsableKey(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 5)
+	announcement, message := network.NewAnnouncement(1, 4, time.Hour), []byte("block 7")
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes...)
+
+	observer := network.Nodes[4]
+	observer.WaitForState(t, 1, api.StateCertified)
+	certificate, err := observer.Client.GetCertificate(t.Context(), 1)
+	nodetest.Require(t, err)
+	groupKey, err := chain.VerifyCertificate(network.File.ChainID, announcement, certificate)
+	nodetest.Require(t, err)
+	_, err = observer.Client.Sign(t.Context(), 1, message)
+	expectKind(t, err, api.ErrConflict)
+
+	var partials []beacon.Partial
+	for _, member := range network.Nodes[:4] {
+		if view := member.WaitForState(t, 1, api.StateSucceeded); view.GroupKey != groupKey || len(view.Qualified) != 4 {
+			t.Errorf("member %d has key %s and %d qualified dealers, expected %s and 4", view.ShareIndex, view.GroupKey, len(view.Qualified), groupKey)
+		}
+		partial, err := member.Client.Sign(t.Context(), 1, message)
+		nodetest.Require(t, err)
+		partials = append(partials, partial)
+	}
+	for _, subset := range [][]beacon.Partial{partials[:2], partials[2:]} {
+		signature, err := beacon.Aggregate(subset)
+		nodetest.Require(t, err)
+		nodetest.Require(t, beacon.Verify(groupKey, beacon.UserMessage(message), signature))
+	}
+}
+
+func TestRestartAloneKeepsKeyRegistryAndToken(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 4)
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
+	before, token := network.Nodes[0].WaitForState(t, 1, api.StateSucceeded), network.Nodes[0].Token
+	nodetest.Require(t, network.Nodes[0].Client.PutValidators(t.Context(), chain.Registry{Height: 9, Validators: network.File.Validators[1:]}))
+	for _, node := range network.Nodes {
+		nodetest.Require(t, node.Stop())
+	}
+
+	node := network.StartNode(t, 0)
+	partial, err := node.Client.Sign(t.Context(), 1, nil)
+	nodetest.Require(t, err)
+	nodetest.Require(t, beacon.Verify(before.PublicShare, beacon.UserMessage(nil), partial.Signature))
+	// The node has left the registry, and is ready because it is still a member.
+	if status := node.GetStatus(); status.RegistryHeight != 9 || status.ValidatorCount != 3 || !status.Ready || node.Token != token {
+		t.Errorf("status after the restart: %+v; same token: %t", status, node.Token == token)
+	}
+}
+
+func TestFailedEpochNeedsAttentionButLeavesTheNodeReady(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 4)
+	node, other := network.StartNode(t, 0), network.StartNode(t, 1)
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 4, time.Second), node, other)
+	node.WaitForState(t, 2, api.StateFailed)
+	nodetest.Require(t, node.Client.CheckReady(t.Context()))
+	if status := node.GetStatus(); status.OnTime || !strings.Contains(status.Summary, "epoch 2 failed") {
+		t.Errorf("on_time %t, summary %q", status.OnTime, status.Summary)
+	}
+}
+
+func TestValidatorIsAdmittedOnceRegistered(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 2)
+	registry := chain.Registry{Height: 1, Validators: network.File.Validators}
+	network.File.Validators = network.File.Validators[:1]
+	seed, joiner := network.StartNode(t, 0), network.StartNode(t, 1)
+	expectKind(t, joiner.Client.CheckReady(t.Context()), api.ErrUnavailable)
+	nodetest.WaitUntil(t, "the seed has refused a handshake", func() bool {
+		return scrapeMetrics(t, seed)["tuvara_transport_refused_handshakes_total"] > 0
+	})
+	_, err := seed.Client.GetAddress(t.Context(), joiner.ID())
+	expectKind(t, err, api.ErrNotFound)
+
+	nodetest.Require(t, errors.Join(seed.PutValidators(registry), joiner.PutValidators(registry), joiner.CheckReady()))
+	nodetest.WaitUntil(t, "the seed has the joiner's record", func() bool { return len(seed.GetAddresses()) == 2 })
+}
+
+func TestOlderInstanceStandsByAndTakesOver(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 2)
+	older := network.Nodes[1]
+	changes, err := older.Subscribe(t.Context(), api.EventStandby)
+	nodetest.Require(t, err)
+	network.Configs[1].DataDirectory = t.TempDir()
+	newer := network.StartNode(t, 1)
+
+	nodetest.WaitUntil(t, "the older instance reports standby", func() bool { return len(changes) == 1 })
+	expectKind(t, older.CheckReady(), api.ErrUnavailable)
+	_, err = older.Client.PutAddresses(t.Context(), []string{older.ListenAddress()})
+	expectKind(t, err, api.ErrConflict)
+	nodetest.Require(t, errors.Join(newer.CheckReady(), newer.Stop()))
+
+	nodetest.WaitUntil(t, "the older instance leaves standby", func() bool { return len(changes) == 2 })
+	if entered, left := <-changes, <-changes; !*entered.Standby || *left.Standby || older.CheckReady() != nil {
+		t.Errorf("standby events %t, %t and readiness %v", *entered.Standby, *left.Standby, older.CheckReady())
+	}
+}
+
+func TestScheduleRefusesChainCalls(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 4)
+	network.File.Schedule = &chain.Schedule{GenesisTime: time.Now().Add(time.Hour), Seed: "01", CommitteeSize: 4}
+	client := network.StartNode(t, 0).Client
+	_, err := client.AnnounceEpoch(t.Context(), network.NewAnnouncement(9, 4, time.Hour))
+	expectKind(t, err, api.ErrConflict)
+	expectKind(t, client.PutValidators(t.Context(), chain.Registry{Height: 1, Validators: network.File.Validators}), api.ErrConflict)
+}
+
+func TestEventStreamFollowsChangesAndEndsWithTheNode(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 4)
+	node := network.Nodes[0]
+	stream, err := node.Client.StreamEvents(t.Context(), api.EventEpoch, api.EventRegistry, api.EventAddress)
+	nodetest.Require(t, err)
+	defer stream.Close()
+	readUntil := func(matches func(api.Event) bool) {
+		t.Helper()
+		for event := (api.Event{}); !matches(event); {
+			event, err = stream.Next()
+			nodetest.Require(t, err)
+		}
+	}
+
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
+	readUntil(func(event api.Event) bool {
+		return event.Kind == api.EventEpoch && event.Epoch.State == api.StateSucceeded
+	})
+	record, err := network.Nodes[1].PutAddresses(t.Context(), []string{network.Nodes[1].ListenAddress(), network.Nodes[2].ListenAddress()})
+	nodetest.Require(t, err)
+	readUntil(func(event api.Event) bool { return reflect.DeepEqual(event.Record, &record) })
+	nodetest.Require(t, node.PutValidators(chain.Registry{Height: 3, Validators: network.File.Validators}))
+	readUntil(func(event api.Event) bool { return event.Kind == api.EventRegistry && *event.RegistryHeight == 3 })
+
+	nodetest.Require(t, node.Stop())
+	for err == nil {
+		_, err = stream.Next()
+	}
+	expectKind(t, err, io.EOF)
+}
+
+func TestResultsShareNoMemoryWithTheNode(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 4)
+	node := network.Nodes[0]
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
+	readBytes := func() []*byte {
+		view := node.WaitForState(t, 1, api.StateSucceeded)
+		announcement, announcementError := node.GetAnnouncement(1)
+		certificate, certificateError := node.GetCertificate(1)
+		transcript, transcriptError := node.GetTranscript(1)
+		nodetest.Require(t, errors.Join(announcementError, certificateError, transcriptError))
+		return []*byte{
+			&view.Commitments[0][0], &view.Members[0].ID[0], &view.Qualified[0][0], &announcement.Members[0].ID[0], &certificate.Commitments[0][0],
+			&certificate.Signatures[0].Signature[0], &transcript[0].Body[0], &node.GetValidators().Validators[0].ID[0],
+		}
+	}
+	first, second := readBytes(), readBytes()
+	for index := range first {
+		if first[index] == second[index] {
+			t.Errorf("result %d is the same memory in two calls", index)
+		}
+	}
+}
+
+func TestCloseWithoutRunReleasesEverything(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 4)
+	node, err := tuvara.Open(network.Configs[0])
+	nodetest.Require(t, err)
+	expectKind(t, node.CheckReady(), api.ErrUnavailable)
+	nodetest.Require(t, errors.Join(node.Close(), node.Close(), node.Run(t.Context())))
+	if node.Run(t.Context()) == nil {
+		t.Error("a second Run returned nil")
+	}
+	_, err = node.AnnounceEpoch(t.Context(), network.NewAnnouncement(1, 4, time.Hour))
+	expectKind(t, err, api.ErrUnavailable)
+	expectKind(t, node.PutValidators(node.GetValidators()), api.ErrUnavailable)
+	nodetest.Require(t, network.StartNode(t, 0).CheckReady())
+}

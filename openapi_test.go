@@ -1,0 +1,109 @@
+package tuvara_test
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/apiserver"
+	"github.com/tuvara-chain/tuvara/test/nodetest"
+)
+
+// loadOperations returns the operations of the OpenAPI file by method and path.
+// It closes every object schema, so that a field that the file omits fails validation.
+func loadOperations(t *testing.T) map[string]*routers.Route {
+	document, err := openapi3.NewLoader().LoadFromFile("api/openapi.yaml")
+	nodetest.Require(t, err)
+	nodetest.Require(t, document.Validate(t.Context()))
+	schemas := slices.Collect(maps.Values(document.Components.Schemas))
+	for _, response := range document.Components.Responses {
+		schemas = append(schemas, response.Value.Content["application/json"].Schema)
+	}
+	for _, schema := range schemas {
+		schema.Value.WithoutAdditionalProperties()
+	}
+	operations := map[string]*routers.Route{}
+	for path, item := range document.Paths.Map() {
+		for method, operation := range item.Operations() {
+			operations[method+" "+path] = &routers.Route{Spec: document, Path: path, PathItem: item, Method: method, Operation: operation}
+		}
+	}
+	return operations
+}
+
+func validateExchange(t *testing.T, operation *routers.Route, reply exchange, expectedStatusCode int) {
+	t.Helper()
+	request := reply.request.Clone(t.Context())
+	request.Body, _ = request.GetBody()
+	input := &openapi3filter.RequestValidationInput{Request: request, Route: operation}
+	err := openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: input, Status: reply.statusCode, Header: reply.header, Body: io.NopCloser(strings.NewReader(reply.body)),
+		Options: &openapi3filter.Options{ExcludeResponseBody: reply.header.Get("Content-Type") == "text/event-stream"},
+	})
+	if body := operation.Operation.RequestBody; body != nil {
+		err = errors.Join(err, openapi3filter.ValidateRequestBody(t.Context(), input, body.Value))
+	}
+	if err != nil || reply.statusCode != expectedStatusCode {
+		t.Errorf("%s %s: status %d, expected %d; body %.300s; validation: %v", operation.Method, operation.Path, reply.statusCode, expectedStatusCode, reply.body, err)
+	}
+}
+
+func TestOpenAPIFileListsExactlyTheServedRoutes(t *testing.T) {
+	var served []string
+	for _, route := range apiserver.ListRoutes(apiserver.Config{}) {
+		served = append(served, route.Method+" "+route.Path)
+	}
+	slices.Sort(served)
+	if documented := slices.Sorted(maps.Keys(loadOperations(t))); !slices.Equal(served, documented) {
+		t.Errorf("served %q\ndocumented %q", served, documented)
+	}
+}
+
+func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
+	t.Parallel()
+	network, operations := nodetest.StartNetwork(t, 4), loadOperations(t)
+	node := network.Nodes[0]
+	anonymous := &nodetest.Node{Client: node.Client}
+	announcement := network.NewAnnouncement(1, 4, 10*time.Second)
+	bodies := map[string]string{
+		"PUT /v1/epochs/{epoch}":       encodeJSON(t, announcement),
+		"POST /v1/epochs/{epoch}/sign": `{"message":"00ff"}`,
+		"PUT /v1/validators":           encodeJSON(t, chain.Registry{Height: 1, Validators: network.File.Validators}),
+		"PUT /v1/node/addresses":       `{"addresses":["` + node.ListenAddress() + `"]}`,
+	}
+	parameters := strings.NewReplacer("{epoch}", "1", "{round}", "1", "{id}", node.ID().String())
+	checkCall := func(caller *nodetest.Node, call string, expectedStatusCode int) {
+		t.Helper()
+		validateExchange(t, operations[call], sendRequest(t, caller, node.APIAddress(), parameters.Replace(call), bodies[call]), expectedStatusCode)
+	}
+
+	checkCall(node, "GET /v1/epochs", http.StatusOK)
+	checkCall(node, "GET /v1/status", http.StatusOK)
+	checkCall(node, "GET /v1/epochs/{epoch}", http.StatusNotFound)
+	checkCall(node, "PUT /v1/epochs/{epoch}", http.StatusOK)
+	checkCall(node, "GET /v1/epochs/{epoch}", http.StatusOK)
+	checkCall(node, "POST /v1/epochs/{epoch}/sign", http.StatusConflict)
+
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes...)
+	node.WaitForState(t, 1, api.StateSucceeded)
+	nodetest.WaitUntil(t, "epoch 1 is active", func() bool { return node.GetStatus().ActiveEpoch != nil })
+	for call, operation := range operations {
+		if operation.Operation.Security == nil {
+			checkCall(anonymous, call, http.StatusOK)
+		} else {
+			checkCall(anonymous, call, http.StatusUnauthorized)
+			checkCall(node, call, http.StatusOK)
+		}
+	}
+}
