@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/devnet"
+	"github.com/tuvara-chain/tuvara/internal/devnet/faults"
+	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+)
+
+type devnetCommand struct {
+	Validators int           `placeholder:"N" help:"Number of node processes. Default: 16, or a third more than the committee."`
+	Committee  int           `placeholder:"N" help:"Members per committee. Default: 10, or all validators if there are fewer."`
+	Epochs     int           `default:"2" help:"Number of epochs. Each replaces a third of the committee."`
+	Burn       time.Duration `default:"100ms" help:"CPU time per dealing."`
+	Dir        string        `placeholder:"DIR" help:"New or empty directory that keeps keys, data, logs and the history. Default: a temporary one."`
+	Keep       bool          `help:"After the last epoch, print the API addresses and keep the nodes running until Ctrl-C."`
+	JSON       bool          `help:"Print the result as one JSON object."`
+
+	Offline    int     `group:"Faults" placeholder:"N" help:"Keep this many members of each committee down."`
+	Faults     string  `group:"Faults" placeholder:"SCENARIO[:PHASE]" help:"Run a fault scenario during the first epoch."`
+	ListFaults bool    `group:"Faults" help:"Print the values of --faults and exit."`
+	Seed       uint64  `group:"Faults" default:"1" help:"Seed for the choice and timing of faults and address changes."`
+	Churn      float64 `group:"Faults" placeholder:"RATE" help:"Address changes per second. Default: 10 with --faults, else none."`
+
+	CeremonyTimeout time.Duration `group:"Timing" placeholder:"D" help:"Time from a ceremony's start to its deadline. Default: 1m plus three times its estimated duration."`
+	LeadTime        time.Duration `group:"Timing" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 1s plus the estimated time to connect."`
+	DealingWindow   time.Duration `group:"Timing" placeholder:"D" help:"The network's dealing_window. Default: a sixth of the ceremony timeout, at most 30s."`
+	ComplaintWindow time.Duration `group:"Timing" placeholder:"D" help:"The network's complaint_window. Default: a twelfth of the ceremony timeout, at most 10s."`
+	BeaconPeriod    time.Duration `group:"Timing" default:"30s" help:"The network's beacon_period."`
+}
+
+func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorWriter) error {
+	if c.ListFaults {
+		_, err := fmt.Fprintln(stdout, strings.Join(faults.ListScenarios(), "\n"))
+		return err
+	}
+	config, err := c.buildConfig()
+	if err != nil {
+		return err
+	}
+	if config.Scenario != nil && config.Scenario.NeedsNamespaces {
+		if !faults.IsInNamespaces() {
+			code, err := faults.RerunInNamespaces(ctx, config.Binary, stdout, stderr.Writer)
+			if err != nil {
+				return err
+			}
+			return exitCodeError{code: code}
+		}
+		if err := faults.EnterNamespaces(); err != nil {
+			return err
+		}
+	}
+	progress := observer.NewProgress(stderr.Writer)
+	if c.Keep {
+		return c.runAndKeep(ctx, config, progress, stdout)
+	}
+	report, err := devnet.Run(ctx, config, progress, nil)
+	return printNetworkReport(stdout, networkReport{Report: report}, c.JSON, err)
+}
+
+func (c *devnetCommand) buildConfig() (config devnet.Config, err error) {
+	config = devnet.Config{
+		ValidatorCount: c.Validators, CommitteeSize: c.Committee, EpochCount: c.Epochs, Burn: c.Burn, Directory: c.Dir,
+		OfflineCount: c.Offline, Seed: c.Seed, ChurnRate: c.Churn, CeremonyTimeout: c.CeremonyTimeout, LeadTime: c.LeadTime,
+		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: c.BeaconPeriod,
+	}
+	if c.Faults != "" {
+		if config.Scenario, err = faults.ParseScenario(c.Faults); err != nil {
+			return config, fmt.Errorf("--faults: %w", err)
+		}
+	}
+	if config.Binary, err = os.Executable(); err != nil {
+		return config, err
+	}
+	err = config.Normalize()
+	return config, err
+}
+
+// runAndKeep prints the report while the nodes run. A signal then is the normal way to stop.
+func (c *devnetCommand) runAndKeep(ctx context.Context, config devnet.Config, progress *observer.Progress, stdout io.Writer) error {
+	var reportError error
+	_, err := devnet.Run(ctx, config, progress, func(networkContext context.Context, network *manifest.Manifest, report *observer.Report) error {
+		reportError = printNetworkReport(stdout, networkReport{
+			Report: report, NetworkFile: network.NetworkPath(), APITokenFile: network.TokenPath(), Nodes: network.Nodes,
+		}, c.JSON, nil)
+		progress.Printf("the network keeps running; press Ctrl-C to stop it")
+		<-networkContext.Done()
+		if ctx.Err() == nil {
+			return context.Cause(networkContext) // A node has exited.
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return reportError
+}

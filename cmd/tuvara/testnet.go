@@ -1,0 +1,161 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/devnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/devnet/testnet"
+	"github.com/tuvara-chain/tuvara/internal/history"
+)
+
+type testnetCommand struct {
+	Generate testnetGenerateCommand `cmd:"" help:"Write keys, a network file, an API token and a manifest for a list of hosts."`
+	Start    testnetStartCommand    `cmd:"" help:"Run this host's nodes in the foreground."`
+	Churn    testnetChurnCommand    `cmd:"" help:"Change the addresses of Zipf-distributed validators at a fixed rate."`
+	Observe  testnetObserveCommand  `cmd:"" help:"Announce epochs, record the history and check it. Exit codes are those of devnet."`
+	Check    testnetCheckCommand    `cmd:"" help:"Check recorded histories of one devnet or testnet against the guarantees. Exit 1: a violation."`
+}
+
+type testnetGenerateCommand struct {
+	Hosts            string        `required:"" placeholder:"FILE" help:"File with one \"HOST [NODE_COUNT]\" per line."`
+	Dir              string        `required:"" placeholder:"DIR" help:"New or empty directory for the network."`
+	BasePort         uint16        `default:"7400" help:"First port on each host. Each node uses three."`
+	DedicatedMembers bool          `help:"Form committees only from hosts that run one node."`
+	ChainID          string        `default:"tuvara-testnet" help:"The network's chain_id."`
+	DealingWindow    time.Duration `default:"30s" help:"The network's dealing_window."`
+	ComplaintWindow  time.Duration `default:"10s" help:"The network's complaint_window."`
+	BeaconPeriod     time.Duration `default:"30s" help:"The network's beacon_period."`
+}
+
+func (c *testnetGenerateCommand) Run(stdout io.Writer) error {
+	hosts, err := os.ReadFile(c.Hosts)
+	if err != nil {
+		return fmt.Errorf("--hosts: %w", err)
+	}
+	nodes, err := manifest.ParseHosts(string(hosts), c.BasePort, c.DedicatedMembers)
+	if err != nil {
+		return fmt.Errorf("hosts file %q: %w", c.Hosts, err)
+	}
+	_, err = manifest.Generate(c.Dir, chain.Network{
+		ChainID: c.ChainID, AllowPrivateAddresses: true,
+		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: c.BeaconPeriod,
+	}, nodes)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(stdout, "Generated %d validators in %s. Copy that directory to every host.\n", len(nodes), c.Dir)
+	return err
+}
+
+type testnetStartCommand struct {
+	Dir  string        `required:"" placeholder:"DIR" help:"Directory written by testnet generate."`
+	Host string        `required:"" placeholder:"HOST" help:"This host's name in the hosts file."`
+	Data string        `required:"" placeholder:"DIR" help:"Parent of the nodes' data directories."`
+	Logs string        `placeholder:"DIR" help:"Directory for the nodes' logs. Default: that of --data."`
+	Bind string        `placeholder:"IP" help:"Listen on this IP, such as 0.0.0.0. Default: the address of --host."`
+	Burn time.Duration `default:"${default_burn}" help:"CPU time per dealing."`
+
+	RunFlags []string `arg:"" optional:"" help:"Further flags for tuvara run, after \"--\"."`
+}
+
+func (c *testnetStartCommand) Run(ctx context.Context, stderr errorWriter) (err error) {
+	config := launcher.Config{DataDirectory: c.Data, LogDirectory: cmp.Or(c.Logs, c.Data), Burn: c.Burn, BindHost: c.Bind, ExtraArguments: c.RunFlags}
+	if config.Manifest, err = manifest.Load(c.Dir); err != nil {
+		return err
+	}
+	if config.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	return testnet.RunHost(ctx, config, c.Host, observer.NewProgress(stderr.Writer))
+}
+
+type testnetChurnCommand struct {
+	Dir      string        `required:"" placeholder:"DIR" help:"Directory written by testnet generate."`
+	History  string        `required:"" placeholder:"FILE" help:"New file for the history."`
+	Rate     float64       `default:"10" help:"Address changes per second."`
+	Duration time.Duration `default:"1h" help:"Stop after this time, or at SIGINT or SIGTERM."`
+	Seed     uint64        `default:"1" help:"Seed for the choice of validators."`
+}
+
+func (c *testnetChurnCommand) Run(ctx context.Context, stdout io.Writer, stderr errorWriter) (err error) {
+	if c.Duration <= 0 {
+		return fmt.Errorf("--duration is %s, expected a positive duration", c.Duration)
+	}
+	config := testnet.ChurnConfig{Rate: c.Rate, Seed: c.Seed, HistoryPath: c.History}
+	if config.Manifest, err = manifest.Load(c.Dir); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Calls in flight at the end are canceled, not timed out: a timeout would record the node as unreachable.
+	defer time.AfterFunc(c.Duration, cancel).Stop()
+	report, err := testnet.RunChurn(ctx, config, observer.NewProgress(stderr.Writer))
+	if report.History == nil {
+		return err
+	}
+	return errors.Join(err, json.NewEncoder(stdout).Encode(report))
+}
+
+type testnetObserveCommand struct {
+	Dir    string `required:"" placeholder:"DIR" help:"Directory written by testnet generate."`
+	Output string `required:"" placeholder:"DIR" help:"Directory for the history and each epoch's announcement, host lists and result."`
+	JSON   bool   `help:"Print the result as one JSON object."`
+
+	FirstEpoch      uint64        `group:"Epochs" default:"1" help:"Number of the first epoch; above every epoch announced before."`
+	Epochs          int           `group:"Epochs" default:"1" help:"Number of consecutive epochs."`
+	Committee       int           `group:"Epochs" default:"150" help:"Members per committee."`
+	Rotation        uint          `group:"Epochs" default:"0" help:"Begin with the committee after this many rotations of a third."`
+	Rotate          bool          `group:"Epochs" help:"Replace a third of the committee in each further epoch."`
+	LeadTime        time.Duration `group:"Epochs" default:"30s" help:"Time from the announcement to the ceremony's start."`
+	CeremonyTimeout time.Duration `group:"Epochs" default:"30m" help:"Time from a ceremony's start to its deadline, which is also the epoch's start."`
+
+	Down               []string      `group:"Faults" placeholder:"HOST" help:"Hosts whose nodes are down or may fail. Nothing waits for them."`
+	FailingProposers   int           `group:"Faults" placeholder:"N" help:"The first N proposers of the second agreement may fail. Nothing waits for them."`
+	UnreachableTimeout time.Duration `group:"Faults" default:"2m" help:"Once a certificate exists, stop waiting for a member that has not replied for this long."`
+
+	PollInterval     time.Duration `group:"Observation" default:"10s" help:"Time between two polls of one node."`
+	DiscoveryTimeout time.Duration `group:"Observation" default:"3m" help:"Time limit for complete address tables."`
+	Transcripts      int           `group:"Observation" default:"4" help:"Number of members whose transcripts are checked."`
+}
+
+func (c *testnetObserveCommand) Run(ctx context.Context, stdout io.Writer, stderr errorWriter) error {
+	network, err := manifest.Load(c.Dir)
+	if err != nil {
+		return err
+	}
+	report, err := testnet.Observe(ctx, testnet.ObserveConfig{
+		Manifest: network, OutputDirectory: c.Output, FirstEpoch: c.FirstEpoch, EpochCount: c.Epochs, CommitteeSize: c.Committee,
+		Rotation: c.Rotation, Rotate: c.Rotate, LeadTime: c.LeadTime, CeremonyTimeout: c.CeremonyTimeout,
+		DownHosts: c.Down, FailingProposerCount: c.FailingProposers, UnreachableTimeout: c.UnreachableTimeout,
+		PollInterval: c.PollInterval, DiscoveryTimeout: c.DiscoveryTimeout, TranscriptCount: c.Transcripts,
+	}, observer.NewProgress(stderr.Writer))
+	return printNetworkReport(stdout, networkReport{Report: report}, c.JSON, err)
+}
+
+type testnetCheckCommand struct {
+	History []string `arg:"" help:"History files."`
+	JSON    bool     `help:"Print the result, with every violation, as one JSON object."`
+}
+
+func (c *testnetCheckCommand) Run(stdout io.Writer) error {
+	result, err := history.CheckFiles(c.History...)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = json.NewEncoder(stdout).Encode(result)
+	} else {
+		_, err = fmt.Fprintln(stdout, result)
+	}
+	return errors.Join(err, result.Err())
+}

@@ -1,0 +1,207 @@
+package history
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// reader adds the entries of one file to a record.
+type reader struct {
+	*record
+	fileHeader *Header
+	// previousReplies holds the body that a Repeated call refers to.
+	previousReplies map[replyKey]json.RawMessage
+	// announcementBodies holds the last body parsed for each epoch, which is sent to thousands of nodes.
+	announcementBodies map[uint64]json.RawMessage
+	lastRepliedAt      map[chain.ValidatorID]time.Time
+}
+
+func newRecord() *record {
+	return &record{
+		faults: faultTable{}, epochs: map[uint64]*epochRecord{},
+		tables: series[versionTable]{}, ownRecords: series[api.AddressRecord]{}, meshPeers: series[connectionCounts]{},
+	}
+}
+
+func (r *record) readFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		return err
+	}
+	return r.readEntries(decompressor)
+}
+
+func (r *record) readEntries(input io.Reader) error {
+	fileReader := &reader{
+		record: r, previousReplies: map[replyKey]json.RawMessage{},
+		announcementBodies: map[uint64]json.RawMessage{}, lastRepliedAt: map[chain.ValidatorID]time.Time{},
+	}
+	decoder := json.NewDecoder(input)
+	for entryNumber := 1; ; entryNumber++ {
+		var entry Entry
+		err := decoder.Decode(&entry)
+		if errors.Is(err, io.EOF) && entryNumber > 1 {
+			return nil
+		}
+		if err == nil {
+			err = fileReader.addEntry(entry)
+		}
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", entryNumber, err)
+		}
+	}
+}
+
+func (r *reader) addEntry(entry Entry) error {
+	switch {
+	case entry.Header != nil:
+		if r.chainID != "" && r.chainID != entry.Header.ChainID {
+			return fmt.Errorf("chain_id is %q, but an earlier file has %q", entry.Header.ChainID, r.chainID)
+		}
+		r.fileHeader, r.chainID = entry.Header, entry.Header.ChainID
+	case r.fileHeader == nil:
+		return errors.New("the first entry is not a header")
+	case entry.Fault != nil:
+		r.faults.apply(*entry.Fault)
+	case entry.Call != nil:
+		return r.addCall(entry.Call)
+	default:
+		return errors.New("none of header, call and fault is set")
+	}
+	return nil
+}
+
+func (r *reader) addCall(call *Call) error {
+	r.callCount++
+	if r.fileHeader.ExternalFaults && call.Error != errorCanceled {
+		if call.Error == "" {
+			r.lastRepliedAt[call.Node] = call.End
+		}
+		r.faults.apply(Fault{At: r.lastRepliedAt[call.Node], Kind: faultUnreachable, Nodes: []chain.ValidatorID{call.Node}, Ended: call.Error == ""})
+	}
+	if call.Error != "" {
+		return nil
+	}
+	if call.Repeated {
+		call.Reply = r.previousReplies[call.getReplyKey()]
+	}
+	r.previousReplies[call.getReplyKey()] = call.Reply
+
+	if suffix, ok := strings.CutPrefix(call.Path, "/v1/epochs/"); ok {
+		numberText, resource, _ := strings.Cut(suffix, "/")
+		number, err := strconv.ParseUint(numberText, 10, 64)
+		if err != nil {
+			return fmt.Errorf("path %q has no epoch number", call.Path)
+		}
+		return r.addEpochCall(number, resource, call)
+	}
+	switch call.Path {
+	case "/v1/addresses":
+		return addConverted(r.tables, call, newVersionTable)
+	case "/v1/node/addresses", "/v1/addresses/" + call.Node.String():
+		return addReply(r.ownRecords, call)
+	case "/v1/peers":
+		return addConverted(r.meshPeers, call, countMeshConnections)
+	}
+	return nil
+}
+
+func (r *reader) addEpochCall(number uint64, resource string, call *Call) error {
+	epoch := r.getEpoch(number)
+	switch resource {
+	case "":
+		if call.Method == http.MethodPut {
+			return r.addAnnouncement(number, call)
+		}
+		if views := epoch.views[call.Instance]; call.Repeated && len(views) > 0 && views[len(views)-1].end.Before(call.Start) {
+			epoch.views.add(call, views[len(views)-1].value) // Most polls repeat, and decoding them dominates the check.
+			return nil
+		}
+		return addConverted(epoch.views, call, func(reply api.Epoch) epochView { return newEpochView(call.Node, reply) })
+	case "certificate":
+		return addReply(epoch.certificates, call)
+	case "transcript":
+		return addReply(epoch.transcripts, call)
+	case "evidence":
+		return addReply(epoch.evidence, call)
+	case "sign":
+		var request api.SignRequest
+		if err := json.Unmarshal(call.Request, &request); err != nil {
+			return fmt.Errorf("request to %s: %w", call.Path, err)
+		}
+		return addConverted(epoch.signatures, call, func(reply api.SignReply) partialSignature { return partialSignature{reply, request.Message} })
+	}
+	return nil
+}
+
+func (r *reader) addAnnouncement(number uint64, call *Call) error {
+	if call.Status != http.StatusOK {
+		return nil
+	}
+	epoch := r.getEpoch(number)
+	epoch.announcedAt[call.Node] = call.End
+	if epoch.announcement != nil && bytes.Equal(r.announcementBodies[number], call.Request) {
+		return nil
+	}
+	announcement, err := chain.ParseAnnouncementBody(number, call.Request)
+	if err != nil {
+		return fmt.Errorf("request to %s: %w", call.Path, err)
+	}
+	if epoch.announcement != nil && epoch.announcement.CeremonyID(r.chainID) != announcement.CeremonyID(r.chainID) {
+		return fmt.Errorf("epoch %d was announced with two different contents", number)
+	}
+	epoch.announcement, r.announcementBodies[number] = announcement, call.Request
+	return nil
+}
+
+func addReply[T any](target series[T], call *Call) error {
+	return addConverted(target, call, func(reply T) T { return reply })
+}
+
+func addConverted[Reply, T any](target series[T], call *Call, convert func(Reply) T) error {
+	if call.Status != http.StatusOK {
+		target.add(call, nil)
+		return nil
+	}
+	var reply Reply
+	if err := json.Unmarshal(call.Reply, &reply); err != nil {
+		return fmt.Errorf("reply to %s %s: %w", call.Method, call.Path, err)
+	}
+	target.add(call, new(convert(reply)))
+	return nil
+}
+
+func newVersionTable(reply api.AddressesReply) versionTable {
+	table := make(versionTable, len(reply.Records))
+	for _, addressRecord := range reply.Records {
+		table[addressRecord.ID] = addressRecord.Version
+	}
+	return table
+}
+
+func countMeshConnections(reply api.PeersReply) connectionCounts {
+	counts := connectionCounts{}
+	for _, peer := range reply.Peers {
+		if peer.Kind == api.PeerKindMesh {
+			counts[peer.ID]++
+		}
+	}
+	return counts
+}
