@@ -50,7 +50,9 @@ func (n *Node) checkReachability(ctx context.Context) (api.Check, error) {
 		}
 		ownRecord, _ := n.gossip.Record(n.ID())
 		n.checks.reachability = doctor.CheckReachability(ownRecord.Addresses, askedCount, reachedCount)
-		n.checks.checkedAt = time.Now()
+		if askedCount > 0 {
+			n.checks.checkedAt = time.Now()
+		}
 	}
 	return n.checks.reachability, nil
 }

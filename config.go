@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"time"
 
@@ -101,6 +102,11 @@ func (c Config) validate() error {
 		return fmt.Errorf("Config.CPULimit (--cpu-limit) is %v, expected %v to 1", c.CPULimit, pacer.MinCPULimit)
 	case c.RetainEpochs < 1:
 		return fmt.Errorf("Config.RetainEpochs (--retain-epochs) is %d, expected 1 or more", c.RetainEpochs)
+	}
+	for _, host := range c.APIAllowedHosts {
+		if _, err := chain.NormalizeAddress(net.JoinHostPort(host, "80")); err != nil {
+			return fmt.Errorf("Config.APIAllowedHosts (--api-allowed-host) %q is not a DNS name without scheme and port", host)
+		}
 	}
 	return nil
 }

@@ -51,11 +51,12 @@ func writeStatus(w seriesWriter, status api.Status) {
 }
 
 func writeTransport(w seriesWriter, stats transport.Stats) {
-	writeDirection := func(w seriesWriter, byteCount uint64) {
+	writeDirection := func(w seriesWriter, byteCount, frameCount uint64) {
 		w.writeCounter("transport_bytes_total", "TCP payload of peer connections, with TLS overhead.", float64(byteCount))
+		w.writeCounter("transport_frames_total", "Frames on peer connections.", float64(frameCount))
 	}
-	writeDirection(w.withLabel("direction", "sent"), stats.BytesSent)
-	writeDirection(w.withLabel("direction", "received"), stats.BytesReceived)
+	writeDirection(w.withLabel("direction", "sent"), stats.BytesSent, stats.FramesSent)
+	writeDirection(w.withLabel("direction", "received"), stats.BytesReceived, stats.FramesReceived)
 	w.writeCounter("transport_refused_handshakes_total", "Inbound connections that did not complete a handshake.", float64(stats.RefusedHandshakeCount))
 }
 
