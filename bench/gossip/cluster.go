@@ -18,11 +18,10 @@ const workerThreadLimit = "4"
 // cluster is the coordinator's handle on the nodes of one system. One goroutine uses it.
 type cluster struct {
 	options
-	system         system
-	storeDirectory string
-	random         *rand.Rand
-	processes      []*exec.Cmd
-	workers        []*rpc.Client
+	system    system
+	random    *rand.Rand
+	processes []*exec.Cmd
+	workers   []*rpc.Client
 	// newest holds the newest record of each owner, and changes those of the current workload.
 	newest  []record
 	changes []change
@@ -32,12 +31,8 @@ type cluster struct {
 }
 
 func startCluster(opts options, systemName string) (*cluster, error) {
-	directory, err := os.MkdirTemp(opts.dataDirectory, "gossip-bench-")
-	if err != nil {
-		return nil, err
-	}
 	c := &cluster{
-		options: opts, system: systems[systemName], storeDirectory: directory,
+		options: opts, system: systems[systemName],
 		random: rand.New(rand.NewPCG(opts.randomSeed, 0)), lastOperation: map[int32]chan struct{}{},
 	}
 	for range opts.processCount {
@@ -65,7 +60,7 @@ func (c *cluster) startWorker() error {
 	return nil
 }
 
-// close ends the workers and removes the stores.
+// close ends the workers.
 func (c *cluster) close() (err error) {
 	for _, worker := range c.workers {
 		err = errors.Join(err, worker.Close())
@@ -73,14 +68,13 @@ func (c *cluster) close() (err error) {
 	for _, process := range c.processes {
 		err = errors.Join(err, process.Wait())
 	}
-	return errors.Join(err, os.RemoveAll(c.storeDirectory))
+	return err
 }
 
 // enqueueCall calls a Worker method asynchronously, after all earlier calls for
 // the same node. A slow node therefore cannot lower the offered load.
 func (c *cluster) enqueueCall(method string, request NodeRequest) {
 	owner := request.Record.Owner
-	request.DataDirectory = c.storeDirectory
 	previous, done := c.lastOperation[owner], make(chan struct{})
 	c.lastOperation[owner] = done
 	c.operations.Go(func() error {

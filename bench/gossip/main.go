@@ -9,11 +9,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -59,10 +62,12 @@ func runRole() error {
 	case roleWorker:
 		return serveWorker(opts, os.Getenv(systemVariable))
 	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
 	printHeader()
 	for range opts.repeatCount {
 		for _, systemName := range opts.systems {
-			err = errors.Join(err, runInNamespace(systemName))
+			err = errors.Join(err, runInNamespace(ctx, opts, systemName))
 		}
 	}
 	return err
@@ -85,6 +90,9 @@ func parseOptions() (options, error) {
 
 	if opts.nodeCount < minNodeCount || opts.nodeCount > maxNodeCount {
 		return opts, fmt.Errorf("-nodes is %d, expected %d to %d", opts.nodeCount, minNodeCount, maxNodeCount)
+	}
+	if flag.NArg() > 0 {
+		return opts, fmt.Errorf("unexpected argument %q", flag.Arg(0))
 	}
 	if opts.processCount < 1 {
 		return opts, fmt.Errorf("-processes is %d, expected at least 1", opts.processCount)

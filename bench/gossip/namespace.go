@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 )
 
@@ -13,12 +15,15 @@ ip saddr & 0.0.0.1 == 0.0.0.1 ip daddr & 0.0.0.1 == 0.0.0.0 drop;
 ip saddr & 0.0.0.1 == 0.0.0.0 ip daddr & 0.0.0.1 == 0.0.0.1 drop; }; }`
 
 // runInNamespace runs the coordinator of one system in a new network namespace.
-func runInNamespace(systemName string) error {
-	executable, err := os.Executable()
+// Its PID namespace ends all workers when ctx ends or the coordinator exits.
+func runInNamespace(ctx context.Context, opts options, systemName string) error {
+	storeDirectory, err := os.MkdirTemp(opts.dataDirectory, "gossip-bench-")
 	if err != nil {
 		return err
 	}
-	command := exec.Command("unshare", append([]string{"--map-root-user", "--net", executable}, os.Args[1:]...)...)
+	defer os.RemoveAll(storeDirectory)
+	command := exec.CommandContext(ctx, "unshare",
+		slices.Concat([]string{"--map-root-user", "--net", "--pid", "--kill-child"}, os.Args, []string{"-data", storeDirectory})...)
 	command.Env = append(os.Environ(), roleVariable+"="+roleCoordinator, systemVariable+"="+systemName,
 		"PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr

@@ -34,6 +34,7 @@ type system struct {
 }
 
 var systems = map[string]system{
+	"tuvara":     {startNode: startTuvaraNode, getIdleDuration: getDefaultIdleDuration, isDurable: true},
 	"gossipsub":  {startNode: startGossipsubNode, getIdleDuration: getDefaultIdleDuration, needsPreload: true},
 	"memberlist": {startNode: startMemberlistNode, getIdleDuration: getPushPullPeriod},
 }

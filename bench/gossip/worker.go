@@ -27,16 +27,16 @@ type nodeSlot struct {
 
 // Worker is the RPC service of a process that hosts nodes.
 type Worker struct {
-	system   system
-	registry *registry
-	mutex    sync.Mutex
-	slots    map[int32]*nodeSlot
+	system        system
+	registry      *registry
+	dataDirectory string
+	mutex         sync.Mutex
+	slots         map[int32]*nodeSlot
 }
 
 // NodeRequest addresses the node Record.Owner.
 type NodeRequest struct {
-	Record        record
-	DataDirectory string
+	Record record
 	// Preload fills the table with all initial records before the start.
 	Preload bool
 	// Graceful lets a stopping node announce that it leaves.
@@ -58,7 +58,10 @@ type Report struct {
 
 // serveWorker answers the coordinator until standard input closes.
 func serveWorker(opts options, systemName string) error {
-	worker := &Worker{system: systems[systemName], registry: newRegistry(opts.nodeCount), slots: map[int32]*nodeSlot{}}
+	worker := &Worker{
+		system: systems[systemName], registry: newRegistry(opts.nodeCount),
+		dataDirectory: opts.dataDirectory, slots: map[int32]*nodeSlot{},
+	}
 	if err := rpc.Register(worker); err != nil {
 		return err
 	}
@@ -91,7 +94,7 @@ func (w *Worker) StartNode(request NodeRequest, _ *struct{}) (err error) {
 	slot.startedAt = time.Now()
 	slot.node, err = w.system.startNode(nodeConfig{
 		record: request.Record, registry: w.registry, received: slot.received, durable: slot.durable,
-		dataDirectory: filepath.Join(request.DataDirectory, fmt.Sprint(request.Record.Owner)),
+		dataDirectory: filepath.Join(w.dataDirectory, fmt.Sprint(request.Record.Owner)),
 	})
 	return err
 }
