@@ -52,8 +52,8 @@ func describeJSONError(data []byte, err error) error {
 		if field == "" {
 			field = "top-level value"
 		}
-		return fmt.Errorf("%s on line %d is a JSON %.*s, expected %s",
-			field, findLine(data, typeError.Offset), maxQuotedLength, typeError.Value, describeJSONType(typeError.Type))
+		return fmt.Errorf("%s on line %d is a JSON %.*s, expected %s (at %q)", field, findLine(data, typeError.Offset),
+			maxQuotedLength, typeError.Value, describeJSONType(typeError.Type), findExcerpt(data, typeError.Offset))
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("JSON text ends after %d bytes, expected a complete object", len(data))
@@ -78,6 +78,12 @@ func describeJSONType(goType reflect.Type) string {
 
 func findLine(data []byte, offset int64) int {
 	return 1 + bytes.Count(data[:min(int(offset), len(data))], []byte("\n"))
+}
+
+// findExcerpt returns the end of the line up to offset, where a type error's value ends.
+func findExcerpt(data []byte, offset int64) []byte {
+	data = data[:min(int(offset), len(data))]
+	return bytes.TrimSpace(data[max(bytes.LastIndexByte(data, '\n')+1, len(data)-maxExcerptLength):])
 }
 
 // structureChecker finds what encoding/json would accept: duplicate fields, of

@@ -19,12 +19,15 @@ func parseTime(field, text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, fmt.Errorf("%s is missing", field)
 	}
-	// RFC 3339 allows a lower-case "t" and "z"; time.Parse does not.
-	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(strings.TrimSpace(text)))
-	if err != nil {
-		return time.Time{}, fmt.Errorf("%s %s is not an RFC 3339 time such as \"2027-01-31T12:00:00Z\"", field, quoteValue(text))
+	// RFC 3339 allows lower case, and a space for the "T"; time.Parse does not.
+	// The second layout has the offset that strftime's %z prints.
+	canonical := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700"} {
+		if parsed, err := time.Parse(layout, canonical); err == nil {
+			return parsed, nil
+		}
 	}
-	return parsed, nil
+	return time.Time{}, fmt.Errorf("%s %s is not an RFC 3339 time such as \"2027-01-31T12:00:00Z\"", field, quoteValue(text))
 }
 
 func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339Nano) }

@@ -48,4 +48,6 @@ const (
 	maxJSONFieldCount = 32
 	// maxQuotedLength bounds how much of a rejected value an error repeats.
 	maxQuotedLength = 200
+	// maxExcerptLength bounds the JSON text that a type error repeats.
+	maxExcerptLength = 48
 )

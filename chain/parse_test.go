@@ -54,12 +54,14 @@ func FuzzParseJSON(f *testing.F) {
 func TestSpellingDoesNotChangeTheResult(t *testing.T) {
 	hexPattern := regexp.MustCompile(`[0-9a-f]{64,}|c0ffee|example|45s|success`)
 	variants := map[string]func(string) string{
-		"CRLF":            strings.NewReplacer("\n", "\r\n").Replace,
-		"byte order mark": func(text string) string { return "\ufeff" + text },
-		"upper case":      func(text string) string { return hexPattern.ReplaceAllStringFunc(text, strings.ToUpper) },
-		"padded values":   strings.NewReplacer(`": "`, `": " `, `",`, ` ",`).Replace,
-		"time zone":       strings.NewReplacer("2027-01-01T00:00:00Z", "2026-12-31t18:30:00.000-05:30").Replace,
-		"stated defaults": strings.NewReplacer(`"members"`, `"threshold": 2, "protocol_version": 1, "members"`).Replace,
+		"CRLF":               strings.NewReplacer("\n", "\r\n").Replace,
+		"byte order mark":    func(text string) string { return "\ufeff" + text },
+		"upper case":         func(text string) string { return hexPattern.ReplaceAllStringFunc(text, strings.ToUpper) },
+		"padded values":      strings.NewReplacer(`": "`, `": " `, `",`, ` ",`).Replace,
+		"time zone":          strings.NewReplacer("2027-01-01T00:00:00Z", "2026-12-31t18:30:00.000-05:30").Replace,
+		"strftime offset":    strings.NewReplacer("2027-01-01T00:00:00Z", "2027-01-01 02:00:00+0200").Replace,
+		"null for a default": strings.NewReplacer(`"members"`, `"threshold": null, "members"`).Replace,
+		"stated defaults":    strings.NewReplacer(`"members"`, `"threshold": 2, "protocol_version": 1, "members"`).Replace,
 	}
 	for name, canonicalize := range canonicalizers {
 		expected, err := canonicalize(t, readSample(t, name))
@@ -76,7 +78,7 @@ func TestErrorsNameFieldAndValue(t *testing.T) {
 	for _, test := range []struct{ sample, pattern, replacement, expected string }{
 		{"network", `"chain_id".*`, ``, `chain_id is missing`},
 		{"network", `tuvara-test`, `tuvara\ntest`, `chain_id is "tuvara\ntest"`},
-		{"network", `true`, `"yes"`, `allow_private_addresses on line 3 is a JSON string, expected true or false`},
+		{"network", `true`, `"yes"`, `allow_private_addresses on line 3 is a JSON string, expected true or false (at "\"allow_private_addresses\": \"yes\"")`},
 		{"network", `(?s)"seeds.*?\],`, ``, `seeds is missing`},
 		{"network", `@127`, `127`, `seeds[0]: seed "8a88`},
 		{"network", `@127`, `0@127`, `has 65 characters`},
