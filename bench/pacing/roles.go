@@ -1,0 +1,58 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/pacer/burner"
+)
+
+var coTenants = []string{"none", "bursty", "saturating"}
+
+// runNode echoes heartbeats on the socket that is its standard input while
+// design runs. It prints an empty line at the start, and the elapsed nanoseconds at the end.
+func runNode(design func() error) error {
+	connection, err := net.FileConn(os.Stdin)
+	if err != nil {
+		return err
+	}
+	fmt.Println()
+	startedAt := time.Now()
+	finished := make(chan error, 2)
+	go func() { finished <- echoHeartbeats(connection) }()
+	go func() { finished <- design() }()
+	if err := <-finished; err != nil {
+		return err
+	}
+	fmt.Println(time.Since(startedAt).Nanoseconds())
+	return <-finished
+}
+
+func echoHeartbeats(connection net.Conn) error {
+	for {
+		buffer := make([]byte, heartbeatGarbage)
+		count, err := connection.Read(buffer)
+		if err != nil {
+			return err
+		}
+		if _, err := connection.Write(buffer[:count]); err != nil {
+			return err
+		}
+	}
+}
+
+// runCoTenant prints the wall time of each job until it is killed.
+func runCoTenant(kind string) {
+	for kind != "none" {
+		startedAt := time.Now()
+		burner.BurnCPU(coTenantJob)
+		fmt.Println(time.Since(startedAt))
+		if kind == "bursty" {
+			time.Sleep(burstyPeriod - time.Since(startedAt))
+		}
+	}
+}
