@@ -1,0 +1,71 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func encodeFrames(frames ...frame) []byte {
+	var encoded bytes.Buffer // never fails
+	writer := bufio.NewWriterSize(&encoded, 16)
+	for _, f := range frames {
+		_ = writeFrame(writer, f)
+	}
+	_ = writer.Flush()
+	return encoded.Bytes()
+}
+
+func decodeFrames(source io.Reader) (frames []frame, err error) {
+	reader := frameReader{source: source, maxFrameSize: MaxMeshFrameSize}
+	for {
+		f, err := reader.readFrame()
+		if err != nil {
+			return frames, err
+		}
+		frames = append(frames, f)
+	}
+}
+
+func TestFramesRoundTripAndTruncationYieldsNoPartialFrame(t *testing.T) {
+	frameGenerator := rapid.Custom(func(t *rapid.T) frame {
+		if rapid.Bool().Draw(t, "isHeartbeat") {
+			return frame{isHeartbeat: true, sentAt: time.UnixMicro(rapid.Int64().Draw(t, "sentAt"))}
+		}
+		pattern := rapid.SliceOfN(rapid.Byte(), 0, 7).Draw(t, "pattern")
+		return frame{payload: bytes.Repeat(pattern, rapid.IntRange(1, initialPayloadSize).Draw(t, "repeatCount"))}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		frames := rapid.SliceOfN(frameGenerator, 1, 5).Draw(t, "frames")
+		encoded := encodeFrames(frames...)
+		missingSize := rapid.IntRange(0, len(encoded)).Draw(t, "missingSize")
+		decoded, err := decodeFrames(iotest.HalfReader(bytes.NewReader(encoded[:len(encoded)-missingSize])))
+		isAtEOF := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+		if !isAtEOF || (len(decoded) == len(frames)) != (missingSize == 0) {
+			t.Fatalf("decoded %d of %d frames with %d bytes missing: %v", len(decoded), len(frames), missingSize, err)
+		}
+		for index, f := range decoded {
+			expected := frames[index]
+			if f.isHeartbeat != expected.isHeartbeat || !f.sentAt.Equal(expected.sentAt) || !bytes.Equal(f.payload, expected.payload) {
+				t.Fatalf("frame %d changed", index)
+			}
+		}
+	})
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(encodeFrames(frame{payload: []byte("vote")}, frame{isHeartbeat: true, sentAt: time.UnixMicro(1)}, frame{}))
+	f.Add([]byte{0xff, 0xff, 0xff, 0xfe})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		frames, _ := decodeFrames(bytes.NewReader(input))
+		if encoded := encodeFrames(frames...); !bytes.HasPrefix(input, encoded) {
+			t.Fatalf("decoded frames encode to %x, expected a prefix of %x", encoded, input)
+		}
+	})
+}
