@@ -55,7 +55,7 @@ func (j *job) burnSlice(ctx context.Context, length time.Duration) time.Duration
 		return cpu
 	}
 	j.discardChild()
-	if err == nil {
+	if err == nil || ctx.Err() != nil {
 		return 0
 	}
 	j.pacer.fallbackCount.Add(1)
@@ -77,7 +77,7 @@ func (j *job) burnInChild(ctx context.Context, length time.Duration) (time.Durat
 		}
 		j.recordProgress(0)
 		if ctx.Err() != nil || (!j.process.escalated && j.pacer.policy.isEscalated(time.Now())) {
-			return 0, nil
+			return 0, ctx.Err()
 		}
 	}
 	return 0, fmt.Errorf("process %d did not burn %s within %s", j.process.command.Process.Pid, length, sliceTimeout)

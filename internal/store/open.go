@@ -16,10 +16,10 @@ import (
 
 const (
 	// metadataBucket holds the three keys below, as text.
-	metadataBucket   Bucket = "store.metadata"
-	formatVersionKey        = "format_version"
-	validatorIDKey          = "validator_id"
-	chainIDKey              = "chain_id"
+	metadataBucket   = Bucket("store.metadata")
+	formatVersionKey = "format_version"
+	validatorIDKey   = "validator_id"
+	chainIDKey       = "chain_id"
 
 	temporarySuffix = ".new"
 	// pageSize is fixed so that the file does not depend on the machine.
