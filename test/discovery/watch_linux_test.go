@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/devnet/launcher"
+)
+
+func TestWatchAndCheckPassAfterMassRestart(t *testing.T) {
+	t.Parallel()
+	runLocalNetwork(t, launcher.Config{NodeCount: 9}, func(ctx context.Context, n *localNetwork) error {
+		nodes := n.Manifest.Nodes
+		if _, err := n.startNodes(ctx, nodes); err != nil {
+			return err
+		}
+		changes, err := api.NewClient(nodes[0].APIAddress, "").StreamEvents(ctx, api.EventAddress)
+		if err != nil {
+			return err
+		}
+		watch := watchCommand{
+			Dir: n.directory, Out: t.TempDir(), Duration: 5 * time.Second, Churn: churnRate, Sample: uint(len(nodes)),
+			Committee: 6, FirstEpoch: 1, LeadTime: 200 * time.Millisecond, CeremonyTimeout: 8 * time.Second,
+		}
+		var watching errgroup.Group
+		watching.Go(func() error {
+			defer changes.Close()
+			return watch.Run(ctx, t.Output())
+		})
+		// The first address change shows that the fault window is open.
+		_, changeErr := changes.Next()
+		killedAt := time.Now()
+		n.launcher.Kill(nodes...)
+		startErr := n.launcher.Start(nodes...)
+		interval := fmt.Sprintf("%.3f-%.3f", float64(killedAt.UnixMilli())/1000, float64(time.Now().UnixMilli())/1000)
+		if err := errors.Join(changeErr, startErr, watching.Wait()); err != nil {
+			return err
+		}
+		return (&checkCommand{Out: watch.Out, Fault: []string{interval}}).Run(t.Output())
+	})
+}
