@@ -27,7 +27,10 @@ const (
 
 var (
 	// Generator is the standard generator G. It must not be modified.
-	_, _, Generator, _ = bls.Generators()
+	Generator = func() bls.G1Affine {
+		_, _, generator, _ := bls.Generators()
+		return generator
+	}()
 
 	inverseCofactor = *new(fr.Element).Inverse(new(fr.Element).SetUint64(EffectiveCofactor))
 

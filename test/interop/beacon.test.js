@@ -1,0 +1,104 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { fetchBeacon, HttpCachingChain, HttpChainClient, watch } from "drand-client";
+import { fromHex, joinBytes, sha256, toHex, u32, u64 } from "./bytes.js";
+import { verifyCertificate } from "./certificate.js";
+import { startNetwork, waitUntil } from "./network.js";
+
+const chainId = "tuvara-interop";
+const periodSeconds = 1;
+const ceremonySeconds = 10;
+const firstEpochRoundCount = 4;
+
+const toUnixSeconds = (text) => Date.parse(text) / 1000;
+const formatTime = (unixSeconds) => new Date(unixSeconds * 1000).toISOString();
+
+test("independent libraries verify two epochs of real processes", { timeout: 170_000 }, async (t) => {
+  const nodes = await startNetwork(t, 5, { chain_id: chainId, beacon_period: `${periodSeconds}s` });
+  const ceremonyStart = Math.ceil(Date.now() / 1000) + 1;
+  const firstStart = ceremonyStart + ceremonySeconds;
+  const [first, second] = await Promise.all([
+    runCeremony(nodes, 1, nodes.slice(0, 4), ceremonyStart, firstStart),
+    runCeremony(nodes, 2, nodes.slice(1), ceremonyStart, firstStart + firstEpochRoundCount * periodSeconds),
+  ]);
+  assert.notEqual(first.groupKey, second.groupKey);
+
+  await t.test("@noble/curves verifies a partial signature against the certificate's polynomial", async () => {
+    const reply = await first.members[0].callApi("/v1/epochs/1/sign", "POST", { message: "c0ffee" });
+    assert.equal(reply.share_index, 1);
+    const commitments = first.certificate.commitments.map((commitment) => bls12_381.G1.Point.fromHex(commitment));
+    const publicShare = commitments.reduce((sum, commitment) => sum.add(commitment));
+    const messagePoint = bls12_381.longSignatures.hash(joinBytes("tuvara/sign/v1:", sha256(fromHex("c0ffee"))));
+    assert.ok(bls12_381.longSignatures.verify(fromHex(reply.signature), messagePoint, publicShare));
+  });
+
+  await t.test("drand-client watches rounds across the epoch change", async () => {
+    await watchRounds(nodes[1], first, firstEpochRoundCount);
+    await watchRounds(nodes[1], second, 2);
+    await assert.rejects(fetchBeacon(createClient(nodes[1], first), firstEpochRoundCount + 1), /404/);
+    assert.equal((await createClient(nodes[1], first).latest()).round, firstEpochRoundCount);
+  });
+
+  await t.test("every member serves the same verified rounds", async () => {
+    for (const [epoch, round] of [[first, 1], [first, firstEpochRoundCount], [second, 1]]) {
+      const beacons = await Promise.all(epoch.members.map((node) => fetchBeacon(createClient(node, epoch), round)));
+      assert.equal(new Set(beacons.map((beacon) => beacon.randomness)).size, 1);
+    }
+  });
+
+  await t.test("future rounds and another epoch's rounds are rejected", async () => {
+    const client = createClient(nodes[1], second);
+    await assert.rejects(fetchBeacon(client, 1000), /404/);
+    client.get = (round) => createClient(nodes[1], first).get(round);
+    await assert.rejects(fetchBeacon(client, 1), /not valid/);
+  });
+
+  await t.test("threshold members continue, and a restarted member serves the rounds that it missed", async () => {
+    await Promise.all([nodes[3].killProcess(), nodes[4].killProcess()]);
+    const missedRound = (await fetchBeacon(createClient(nodes[1], second))).round + 1;
+    await watchRounds(nodes[1], second, missedRound + 1);
+    await nodes[4].startProcess();
+    assert.equal((await fetchBeacon(createClient(nodes[4], second), missedRound)).round, missedRound);
+  });
+});
+
+async function runCeremony(nodes, number, members, ceremonyStart, epochStart) {
+  const body = {
+    members: members.map((node) => node.validator),
+    ceremony_start: formatTime(ceremonyStart),
+    ceremony_deadline: formatTime(ceremonyStart + ceremonySeconds),
+    epoch_start: formatTime(epochStart),
+  };
+  await Promise.all(nodes.map((node) => node.callApi(`/v1/epochs/${number}`, "PUT", body)));
+  for (const member of members) {
+    await waitUntil(async () => assert.equal((await member.callApi(`/v1/epochs/${number}`)).state, "succeeded"));
+  }
+  const certificate = await members[0].callApi(`/v1/epochs/${number}/certificate`);
+  const announcement = { ...body, epoch: number };
+  return { announcement, members, certificate, groupKey: verifyCertificate(chainId, announcement, certificate) };
+}
+
+/** Returns a client that is pinned to values computed from the verified certificate, not read from the node. */
+function createClient(node, { announcement, certificate, groupKey }) {
+  const chainHash = sha256(
+    u32(periodSeconds), u64(toUnixSeconds(announcement.epoch_start)),
+    fromHex(groupKey), fromHex(certificate.ceremony_id), `${chainId}-${announcement.epoch}`,
+  );
+  const chainVerificationParams = { chainHash: toHex(chainHash), publicKey: groupKey };
+  const options = { disableBeaconVerification: false, noCache: true, chainVerificationParams };
+  const url = `http://${node.apiAddress}/v1/epochs/${announcement.epoch}/beacon`;
+  return new HttpChainClient(new HttpCachingChain(url, options), options);
+}
+
+/** Follows the beacon up to lastRound. drand-client throws on a round that fails verification. */
+async function watchRounds(node, epoch, lastRound) {
+  const startMs = Date.parse(epoch.announcement.epoch_start);
+  while (Date.now() < startMs) {
+    await sleep(startMs - Date.now());
+  }
+  for await (const beacon of watch(createClient(node, epoch), new AbortController(), { retriesOnFailure: 0 })) {
+    if (beacon.round >= lastRound) return;
+  }
+}

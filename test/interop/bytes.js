@@ -1,0 +1,13 @@
+// The notation of docs/certificate.md and docs/cryptography.md.
+import { createHash } from "node:crypto";
+
+export const fromHex = (text) => Buffer.from(text, "hex");
+export const toHex = (bytes) => Buffer.from(bytes).toString("hex");
+export const toInteger = (bytes) => BigInt(`0x${toHex(bytes)}`);
+export const encodeInteger = (value, byteCount) => fromHex(BigInt(value).toString(16).padStart(2 * byteCount, "0"));
+export const u32 = (value) => encodeInteger(value, 4);
+export const u64 = (value) => encodeInteger(value, 8);
+
+/** Concatenates byte arrays and ASCII strings. */
+export const joinBytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+export const sha256 = (...parts) => createHash("sha256").update(joinBytes(...parts)).digest();

@@ -1,0 +1,26 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import announcement from "../../chain/testdata/announcement.json" with { type: "json" };
+import failure from "../../chain/testdata/failure.json" with { type: "json" };
+import success from "../../chain/testdata/success.json" with { type: "json" };
+import { verifyCertificate } from "./certificate.js";
+
+const chainId = "tuvara-test";
+
+test("the documented certificate vectors verify", () => {
+  assert.equal(verifyCertificate(chainId, announcement, success), success.group_key);
+  assert.equal(verifyCertificate(chainId, announcement, failure), null);
+});
+
+test("modified certificates are rejected", () => {
+  const [first, second] = success.signatures;
+  assert.throws(() => verifyCertificate("another-chain", announcement, success), /ceremony_id/);
+  for (const [change, expectedError] of [
+    [{ transcript_hash: "00".repeat(32) }, /is invalid/],
+    [{ group_key: success.commitments[1] }, /group_key/],
+    [{ signatures: [first, second] }, /expected at least/],
+    [{ signatures: [first, ...success.signatures] }, /repeated/],
+  ]) {
+    assert.throws(() => verifyCertificate(chainId, announcement, { ...success, ...change }), expectedError);
+  }
+});
