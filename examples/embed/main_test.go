@@ -1,0 +1,18 @@
+package main
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"go.uber.org/goleak"
+)
+
+func TestExamplePrintsKeyAndVerifiedSignature(t *testing.T) {
+	defer goleak.VerifyNone(t)
+	var output strings.Builder
+	err := runExample(t.Context(), &output)
+	if expected := regexp.MustCompile(`^group key: \w{96}\nverified signature: \w{192}\n$`); err != nil || !expected.MatchString(output.String()) {
+		t.Errorf("runExample printed %q and returned %v, expected a match for %s", output.String(), err, expected)
+	}
+}
