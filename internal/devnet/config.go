@@ -58,7 +58,7 @@ type Config struct {
 
 // Normalize validates c and fills in the defaults. Errors name the command's flags.
 func (c *Config) Normalize() error {
-	c.ValidatorCount = cmp.Or(c.ValidatorCount, max(defaultValidatorCount, c.CommitteeSize+c.CommitteeSize/3))
+	c.ValidatorCount = cmp.Or(c.ValidatorCount, min(manifest.MaxNodeCount, max(defaultValidatorCount, c.CommitteeSize+c.CommitteeSize/3)))
 	c.CommitteeSize = cmp.Or(c.CommitteeSize, min(defaultCommitteeSize, c.ValidatorCount))
 	if err := c.validate(); err != nil {
 		return err

@@ -20,7 +20,7 @@ type Plan struct {
 	// Members is in share index order.
 	Members []manifest.Node
 	// LeadTime runs from the announcement to ceremony_start, CeremonyTimeout from there to the deadline.
-	// The epoch starts at the deadline.
+	// The epoch starts at the next whole second, because beacon clients compute with whole seconds.
 	LeadTime, CeremonyTimeout time.Duration
 	// Down lists nodes, members or not, that are expected to be down. They receive the announcement if they
 	// return, but nothing waits for them and the reported times exclude them.
@@ -125,7 +125,8 @@ func (o *Observer) newWatch(plan Plan) (*Watch, error) {
 	now := time.Now()
 	start := now.Add(plan.LeadTime).Truncate(time.Millisecond)
 	deadline := start.Add(plan.CeremonyTimeout)
-	draft := chain.Announcement{Epoch: plan.Epoch, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline}
+	epochStart := deadline.Add(time.Second - 1).Truncate(time.Second)
+	draft := chain.Announcement{Epoch: plan.Epoch, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: epochStart}
 	for _, member := range plan.Members {
 		draft.Members = append(draft.Members, member.Validator)
 	}

@@ -1,0 +1,233 @@
+package history
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// violationCase is a history with a violation. If exempt is set, the faults that it adds make the history valid.
+type violationCase struct {
+	guarantee     Guarantee
+	message       string
+	build, exempt func(*builder)
+}
+
+func loseDisk(node int) func(*builder) {
+	return func(b *builder) { b.addFault(FaultDiskLost, 22, 24, node) }
+}
+
+var violationCases = map[string]violationCase{
+	"two group keys": {UniqueKey, "reports group key", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addState(21, nonMember, api.StateCertified, func(e *api.Epoch) { e.GroupKey = b.commitments[1] })
+	}, nil},
+	"two qualified sets": {UniqueKey, "different commitments or qualified", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addState(21, 1, api.StateSucceeded, func(e *api.Epoch) { e.Qualified = []chain.ValidatorID{{1}} })
+	}, nil},
+	"other ceremony ID": {UniqueKey, "ceremony ID", func(b *builder) {
+		b.addState(20, 0, api.StateRunning, func(e *api.Epoch) { e.CeremonyID = chain.Hash{1} })
+	}, nil},
+	"success without commitments": {DurableSuccess, "valid commitments", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded, func(e *api.Epoch) { e.Commitments = nil })
+	}, nil},
+	"share changes": {DurableSuccess, "public share", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addState(30, 0, api.StateSucceeded, func(e *api.Epoch) { e.PublicShare = b.shares[1].PublicShare() })
+	}, nil},
+	"signature with another share": {DurableSuccess, "partial signature", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addSignature(30, 0, b.shares[1])
+	}, nil},
+	"success lost in a restart": {DurableSuccess, "and later running", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addFault(FaultDown, 21, 25, 0)
+		b.addState(30, 0, api.StateRunning)
+	}, loseDisk(0)},
+	"epoch lost in a restart": {DurableSuccess, "and later Not Found", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addCall(30, 0, Call{Path: "/v1/epochs/1", Status: http.StatusNotFound})
+	}, loseDisk(0)},
+	"success without certificate": {DurableSuccess, "no success certificate", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addCall(30, 0, Call{Path: "/v1/epochs/1/certificate", Status: http.StatusNotFound})
+	}, loseDisk(0)},
+	"certificate below the quorum": {DurableSuccess, "invalid success certificate", func(b *builder) {
+		b.addCertificate(30, 0, chain.OutcomeSuccess, 2)
+	}, nil},
+	"no key with f faults": {TimelySuccess, "after the deadline", func(b *builder) {
+		b.addFault(FaultDown, 0, 400, 3)
+		b.addState(deadlineSecond+1, 0, api.StateTimedOut)
+	}, func(b *builder) { b.addFault(FaultCutOff, 20, 30, 2) }},
+	"success and failure": {CleanFailure, "reports failed", func(b *builder) {
+		b.addState(20, nonMember, api.StateCertified)
+		b.addState(deadlineSecond+1, 1, api.StateFailed)
+	}, nil},
+	"success without a quorum": {CleanFailure, "2 members were stopped", func(b *builder) {
+		b.addFault(FaultDown, 1, 400, 2, 3)
+		b.addState(20, 0, api.StateSucceeded)
+	}, nil},
+	"early failure": {CleanFailure, "before the deadline", func(b *builder) { b.addState(deadlineSecond-5, 0, api.StateFailed) }, nil},
+	"running after the deadline": {CleanFailure, "still reports running", func(b *builder) {
+		b.addState(deadlineSecond+11, 0, api.StateRunning)
+	}, func(b *builder) { b.addFault(FaultPaused, 20, deadlineSecond+10, 0) }},
+	"failure certificate with f aborts": {CleanFailure, "invalid failure certificate", func(b *builder) {
+		b.addCertificate(deadlineSecond+1, 0, chain.OutcomeFailure, 1)
+	}, nil},
+	"failure without certificate": {CleanFailure, "served no certificate", func(b *builder) {
+		b.addState(deadlineSecond+1, 0, api.StateFailed)
+		b.addCall(deadlineSecond+2, 0, Call{Path: "/v1/epochs/1/certificate", Status: http.StatusNotFound})
+	}, nil},
+	"confirmation after the deadline": {CleanFailure, "confirmed after", func(b *builder) {
+		b.addState(deadlineSecond+1, 0, api.StateTimedOut)
+		b.addState(deadlineSecond+2, 0, api.StateTimedOut, func(e *api.Epoch) { e.Members[0].Confirmed = true })
+	}, loseDisk(0)},
+	"aborts meet without failure": {CleanFailure, "remains timed_out with 2 aborts", func(b *builder) {
+		for _, second := range []int{deadlineSecond + 1, deadlineSecond + 12} {
+			b.addState(second, 0, api.StateTimedOut, func(e *api.Epoch) { e.Members[0].Aborted, e.Members[1].Aborted = true, true })
+		}
+	}, nil},
+	"two prevotes on different nodes": {ConsistentSigning, "conflicting prevote", func(b *builder) {
+		b.addTranscript(1, api.SignedMessage{Kind: "prevote", Subject: chain.Hash{1}})
+		b.addTranscript(2, api.SignedMessage{Kind: "prevote", Subject: chain.Hash{2}})
+	}, loseDisk(0)},
+	"confirmation and abort": {ConsistentSigning, "conflicting", func(b *builder) {
+		b.addTranscript(1, api.SignedMessage{Kind: "confirmation"})
+		b.addTranscript(2, api.SignedMessage{Kind: "abort"})
+	}, func(b *builder) { b.addFault(FaultDuplicate, 20, 30, 0) }},
+	"conflict in evidence": {ConsistentSigning, "conflicting report", func(b *builder) {
+		b.addEvidence(api.Evidence{Kind: conflictEvidenceKind, Messages: []api.SignedMessage{{Kind: "report"}, {Kind: "report", Body: []byte{1}}}})
+	}, nil},
+	"new dealing after a lost disk": {ConsistentSigning, "conflicting dealing", func(b *builder) {
+		loseDisk(0)(b)
+		b.addTranscript(1, api.SignedMessage{Kind: "dealing", Body: []byte{1}})
+		b.addTranscript(2, api.SignedMessage{Kind: "dealing", Body: []byte{2}})
+	}, nil},
+	"dealing hash changes": {ConsistentSigning, "reports dealing", func(b *builder) {
+		b.addState(20, 0, api.StateRunning)
+		b.addState(30, 0, api.StateRunning, func(e *api.Epoch) { e.DealingHash = chain.Hash{2} })
+	}, nil},
+	"disqualified member": {NoExclusion, "as disqualified", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded, func(e *api.Epoch) { e.Disqualified = []chain.ValidatorID{b.keys[1].ID()} })
+	}, nil},
+	"accused member": {NoExclusion, "invalid_dealing evidence", func(b *builder) { b.addEvidence(api.Evidence{Kind: "invalid_dealing"}) }, nil},
+	"returned member without certificate": {NoExclusion, "still reports running", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addFault(FaultDown, 1, 30, 1)
+		b.addState(91, 1, api.StateRunning)
+	}, func(b *builder) { b.addFault(FaultDown, 25, 90, 0) }},
+	"returned member without share": {NoExclusion, "still reports certified", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addFault(FaultDown, 1, 30, 1)
+		b.addState(400, 1, api.StateCertified)
+	}, func(b *builder) { b.addFault(FaultPaused, 40, 100, 1) }},
+	"older record after a restart": {NewestAddress, "replaced version 6", func(b *builder) {
+		b.addTable(20, 6)
+		b.addFault(FaultDown, 21, 25, 1)
+		b.addTable(30, 5)
+	}, loseDisk(1)},
+	"record disappears": {NewestAddress, "with version 0", func(b *builder) { b.addTable(20, 6); b.addTable(30, 0) }, loseDisk(1)},
+	"own version decreases": {NewestAddress, "replaced version 6", func(b *builder) {
+		b.publishVersion(20, 6)
+		b.publishVersion(30, 5)
+	}, nil},
+	"record not delivered after a heal": {NewestAddress, "holds version 5", func(b *builder) {
+		b.addFault(FaultCutOff, 10, 30, 1)
+		b.publishVersion(20, 6)
+		b.addTable(91, 5)
+	}, func(b *builder) { b.addFault(FaultCutOff, 29, 40, 0) }},
+	"missing connection": {CompleteMesh, "no mesh connection", func(b *builder) { b.addPeers(181, 2, 3) },
+		func(b *builder) { b.addFault(FaultCutOff, 20, 30, 0) }},
+	"two connections": {CompleteMesh, "holds 2 mesh connections", func(b *builder) { b.addPeers(20, 0, 0, 2, 3) }, nil},
+	"connection to a departed member": {CompleteMesh, "after the start of epoch 2", func(b *builder) {
+		b.announceEpoch(100, 2, b.keys[1:])
+		b.addPeers(100+deadlineSecond+11, 0, 2, 3, nonMember)
+	}, func(b *builder) { b.addFault(FaultPaused, 390, 405, 1) }},
+}
+
+func TestCheckerReportsEachViolation(t *testing.T) {
+	for name, testCase := range violationCases {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(t, false)
+			testCase.build(b)
+			result := b.checkHistory()
+			if result.Err() == nil || !slices.ContainsFunc(result.Violations, func(violation Violation) bool {
+				return violation.Guarantee == testCase.guarantee && strings.Contains(violation.Message, testCase.message)
+			}) {
+				t.Fatalf("violations are %v, expected %s with %q", result.Violations, testCase.guarantee, testCase.message)
+			}
+			if testCase.exempt != nil {
+				testCase.exempt(b)
+				requireNoError(t, b.checkHistory().Err())
+			}
+		})
+	}
+}
+
+func buildValidHistory(t testing.TB) *builder {
+	b := newBuilder(t, false)
+	for node := range nonMember {
+		b.addState(15, node, api.StateRunning)
+		b.addState(20, node, api.StateSucceeded)
+		b.addCall(deadlineSecond+20, node, Call{Path: "/v1/epochs/1", Status: http.StatusOK, Repeated: true})
+		b.addCertificate(30, node, chain.OutcomeSuccess, 3)
+		b.addSignature(30, node, b.shares[node])
+		b.addTranscript(node, api.SignedMessage{Kind: "dealing", Body: []byte{1}})
+		b.addTranscript(node, api.SignedMessage{Kind: "prevote", Round: uint32(node), Subject: chain.Hash{byte(node)}})
+		b.addTranscript(node, api.SignedMessage{Kind: "complaint", Subject: chain.Hash{byte(node)}})
+	}
+	b.publishVersion(20, 6)
+	b.addTable(21, 5)
+	b.addTable(90, 6)
+	b.addPeers(181, 0, 2, 3)
+	b.announceEpoch(100, 2, b.keys[1:])
+	b.addPeers(100+deadlineSecond+11, 2, 3, nonMember)
+	return b
+}
+
+func TestValidHistoryExercisesEveryGuarantee(t *testing.T) {
+	result := buildValidHistory(t).checkHistory()
+	requireNoError(t, result.Err())
+	if len(result.AssertionCounts) != 8 {
+		t.Errorf("assertions are %v, expected some for each of G1 to G8", result.AssertionCounts)
+	}
+}
+
+func TestFailedCallsCountAsFaultsOnlyIfFaultsAreExternal(t *testing.T) {
+	for _, testCase := range []struct {
+		externalFaults bool
+		callError      string
+		isValid        bool
+	}{{true, "connection refused", true}, {false, "connection refused", false}, {true, errorCanceled, false}} {
+		b := newBuilder(t, testCase.externalFaults)
+		b.addCall(20, 2, Call{Path: "/v1/epochs/1", Error: testCase.callError})
+		b.addCall(20, 3, Call{Path: "/v1/epochs/1", Error: testCase.callError})
+		b.addState(deadlineSecond+1, 0, api.StateFailed)
+		b.addCertificate(deadlineSecond+2, 0, chain.OutcomeFailure, 2)
+		if err := b.checkHistory().Err(); (err == nil) != testCase.isValid {
+			t.Errorf("%+v: result is %v", testCase, err)
+		}
+	}
+}
+
+func FuzzCheckHistory(f *testing.F) {
+	f.Add(buildValidHistory(f).content.Bytes())
+	f.Fuzz(func(t *testing.T, content []byte) {
+		decoded := newRecord()
+		if decoded.readEntries(bytes.NewReader(content)) != nil {
+			return
+		}
+		result := checkRecord(decoded)
+		for _, violation := range result.Violations {
+			if result.AssertionCounts[violation.Guarantee] == 0 {
+				t.Errorf("violation %v has no assertion", violation)
+			}
+		}
+	})
+}

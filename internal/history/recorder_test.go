@@ -1,0 +1,114 @@
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const testToken = "secret-token"
+
+func startEchoServer(t *testing.T) *httptest.Server {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { _, _ = io.Copy(writer, request.Body) }))
+	t.Cleanup(server.Close)
+	return server
+}
+
+// recordReplies has server return each of replies, and returns the path of the history.
+func recordReplies(t *testing.T, server *httptest.Server, chainID string, replies []string) string {
+	path := filepath.Join(t.TempDir(), "history.jsonl.gz")
+	recorder, err := NewRecorder(path, Header{ChainID: chainID})
+	requireNoError(t, err)
+	client := http.Client{Transport: recorder.WrapTransport(server.Client().Transport, chain.ValidatorID{1}, "node")}
+	for _, reply := range replies {
+		request, err := http.NewRequest(http.MethodPost, server.URL+"/transcript", strings.NewReader(reply))
+		requireNoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		response, err := client.Do(request)
+		requireNoError(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+	}
+	requireNoError(t, recorder.Close())
+	return path
+}
+
+// reconstructReplies reverses the deduplication, as the comments of Call specify it.
+func reconstructReplies(t *testing.T, content string) (replies []string) {
+	var messages []json.RawMessage
+	var previous string
+	for line := range strings.Lines(content) {
+		var entry Entry
+		requireNoError(t, json.Unmarshal([]byte(line), &entry))
+		switch call := entry.Call; {
+		case call == nil:
+		case call.MessageIndexes != nil:
+			var added, whole rawTranscript
+			requireNoError(t, json.Unmarshal(call.Reply, &added))
+			messages = append(messages, added.Messages...)
+			for _, index := range call.MessageIndexes {
+				whole.Messages = append(whole.Messages, messages[index])
+			}
+			replies = append(replies, string(encodeJSON(t, whole)))
+		default:
+			if !call.Repeated && json.Unmarshal(call.Reply, &previous) != nil {
+				previous = string(call.Reply)
+			}
+			replies = append(replies, previous)
+		}
+	}
+	return replies
+}
+
+func TestRecorderLosesNoReplyAndStoresNoToken(t *testing.T) {
+	server := startEchoServer(t)
+	bodies := []string{`{"a":1}`, `{"a":2}`, "plain\ntext", `{"messages":[1,2]}`, `{"messages":[3,2,3]}`, `{"messages":[]}`}
+	rapid.Check(t, func(property *rapid.T) {
+		replies := rapid.SliceOf(rapid.SampledFrom(bodies)).Draw(property, "replies")
+		file, err := os.Open(recordReplies(t, server, testChainID, replies))
+		requireNoError(t, err)
+		defer file.Close()
+		decompressor, err := gzip.NewReader(file)
+		requireNoError(t, err)
+		content, err := io.ReadAll(decompressor)
+		requireNoError(t, err)
+		if recorded := reconstructReplies(t, string(content)); !slices.Equal(recorded, replies) {
+			property.Errorf("recorded %q, expected %q", recorded, replies)
+		}
+		if strings.Contains(string(content), testToken) {
+			property.Error("the history contains the API token")
+		}
+	})
+}
+
+func TestCheckFilesRejectsTruncatedAndForeignFiles(t *testing.T) {
+	server := startEchoServer(t)
+	path := recordReplies(t, server, testChainID, []string{"1", "2"})
+	if result, err := CheckFiles(path, path); err != nil || result.CallCount != 4 {
+		t.Fatalf("result is %v with error %v, expected 4 calls", result, err)
+	}
+	if _, err := NewRecorder(path, Header{}); err == nil {
+		t.Error("NewRecorder overwrote a history")
+	}
+	if _, err := CheckFiles(path, recordReplies(t, server, "other", nil)); err == nil || !strings.Contains(err.Error(), `chain_id is "other"`) {
+		t.Errorf("error for two chains is %v", err)
+	}
+	info, err := os.Stat(path)
+	requireNoError(t, err)
+	requireNoError(t, os.Truncate(path, info.Size()-4))
+	if _, err := CheckFiles(path); err == nil {
+		t.Error("a truncated history was accepted")
+	}
+}

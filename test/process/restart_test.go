@@ -1,0 +1,91 @@
+package process_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+)
+
+func TestKilledMemberReturnsOnNewAddressWithSameDealing(t *testing.T) {
+	t.Parallel()
+	runNetwork(t, 4, 200*time.Millisecond, nil, func(ctx context.Context, network *testNetwork) error {
+		victims, witness := network.nodes[:1], network.nodes[1]
+		// While these two are down there is no quorum, so the kill is mid-ceremony on a machine of any speed.
+		lateMembers := network.nodes[2:]
+		network.Kill(lateMembers)
+		var beforeKill api.Epoch
+		plan := network.planFirstEpoch()
+		plan.InjectFaults = func(ctx context.Context, _ *observer.Watch) (err error) {
+			if _, err = network.waitForEpoch(ctx, witness, 1, func(epoch api.Epoch) bool { return epoch.Members[0].Dealt }); err != nil {
+				return err
+			}
+			if beforeKill, err = network.waitForEpoch(ctx, victims[0], 1, func(epoch api.Epoch) bool { return epoch.DealingHash != chain.Hash{} }); err != nil {
+				return err
+			}
+			network.Kill(victims)
+			network.MoveNode(victims[0])
+			return network.Restart(ctx, network.nodes)
+		}
+		result, err := network.RunEpoch(ctx, plan)
+		if err != nil {
+			return err
+		}
+
+		after := result.Members[0].Epoch
+		if beforeKill.State != api.StateRunning || after.DealingHash != beforeKill.DealingHash {
+			t.Errorf("dealing is %s after the restart, and was %s in state %s", after.DealingHash, beforeKill.DealingHash, beforeKill.State)
+		}
+		if result.Report.SucceededCount != 4 || !result.Report.SignatureVerified || after.GroupKey != result.Members[1].Epoch.GroupKey {
+			t.Errorf("restarted member has key %s; report: %+v", after.GroupKey, result.Report)
+		}
+		if !slices.Contains(after.Qualified, victims[0].ID()) {
+			t.Errorf("qualified is %v, expected it to include the restarted member", after.Qualified)
+		}
+		if err := network.WaitForNewestRecords(ctx, network.nodes); err != nil {
+			return err
+		}
+		record, err := network.Connect(witness).GetAddress(ctx, victims[0].ID())
+		if expected := []string{victims[0].SpareAddress}; !slices.Equal(record.Addresses, expected) {
+			t.Errorf("another member holds addresses %v, expected %v", record.Addresses, expected)
+		}
+		return err
+	})
+}
+
+func TestMemberRestartedAloneKeepsKeyAndShare(t *testing.T) {
+	t.Parallel()
+	runNetwork(t, 4, 0, nil, func(ctx context.Context, network *testNetwork) error {
+		result, err := network.RunEpoch(ctx, network.planFirstEpoch())
+		if err != nil {
+			return err
+		}
+		client, message := network.Connect(network.nodes[0]), []byte("restart")
+		before := result.Members[0].Epoch
+		signatureBefore, err := client.Sign(ctx, 1, message)
+		requireNoError(t, err)
+
+		network.Kill(network.nodes)
+		requireNoError(t, network.Restart(ctx, network.nodes[:1]))
+
+		after, err := client.GetEpoch(ctx, 1)
+		requireNoError(t, err)
+		if after.State != api.StateSucceeded || after.GroupKey != before.GroupKey || after.PublicShare != before.PublicShare {
+			t.Errorf("after the restart: %s, key %s, public share %s; before: key %s, public share %s",
+				after.State, after.GroupKey, after.PublicShare, before.GroupKey, before.PublicShare)
+		}
+		signatureAfter, err := client.Sign(ctx, 1, message)
+		requireNoError(t, err)
+		if signatureAfter != signatureBefore {
+			t.Errorf("partial signature is %v after the restart, and was %v", signatureAfter, signatureBefore)
+		}
+		certificate, err := client.GetCertificate(ctx, 1)
+		requireNoError(t, err)
+		_, err = chain.VerifyCertificate(network.Manifest.ChainID, result.Announcement, certificate)
+		return err
+	})
+}
