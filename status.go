@@ -80,7 +80,7 @@ func (n *Node) setEpochNumbers(status *api.Status) {
 	}
 }
 
-// summarizeStatus lists the node's problems or, if it has none, the progress of its active and next epochs.
+// summarizeStatus lists the node's problems, and then the progress of its active and next epochs.
 func (n *Node) summarizeStatus(status api.Status) (onTime bool, summary string) {
 	var problems, progress []string
 	if !status.Ready {
@@ -91,16 +91,13 @@ func (n *Node) summarizeStatus(status api.Status) (onTime bool, summary string) 
 	for _, number := range []*uint64{status.NextEpoch, status.ActiveEpoch} {
 		if epoch := n.findEpoch(number); epoch == nil {
 			continue
-		} else if onTime, sentence := epoch.Summary().AssessProgress(status.Time); onTime {
+		} else if onTime, sentence := epoch.AssessProgress(status.Time); onTime {
 			progress = append(progress, sentence)
 		} else {
 			problems = append(problems, sentence)
 		}
 	}
-	if len(problems) > 0 {
-		return false, strings.Join(problems, "; ")
-	}
-	return true, cmp.Or(strings.Join(progress, "; "), "no epoch is announced")
+	return len(problems) == 0, cmp.Or(strings.Join(append(problems, progress...), "; "), "no epoch is announced")
 }
 
 // findEpoch returns nil if number is nil or unknown.

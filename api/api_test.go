@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,28 +60,31 @@ func TestClientReportsRepliesOfOtherServers(t *testing.T) {
 func TestAssessProgress(t *testing.T) {
 	start := time.Unix(1_800_000_000, 0)
 	for _, test := range []struct {
-		state                 api.State
-		shareIndex            int
-		elapsed, finishOffset time.Duration
-		onTime                bool
-		expected              string
+		state                      api.State
+		shareIndex, connectedCount int
+		elapsed, finishOffset      time.Duration
+		onTime                     bool
+		expected                   string
 	}{
-		{api.StateRunning, 1, -time.Minute, 0, true, "starts in 1m0s"},
-		{api.StateRunning, 1, time.Minute, 7 * time.Minute, true, "in phase verifying with 29m0s left (reason)"},
-		{api.StateRunning, 1, time.Minute, 32 * time.Minute, false, "miss its deadline by 2m0s"},
-		{api.StateRunning, 1, 16 * time.Minute, 0, false, "after half of its timeout"},
-		{api.StateSucceeded, 1, time.Hour, 0, true, "has its share"},
-		{api.StateCertified, 0, time.Hour, 0, true, "not a member"},
-		{api.StateCertified, 1, time.Minute, 0, true, "no share yet"},
-		{api.StateCertified, 1, time.Hour, 0, false, "no share yet"},
-		{api.StateFailed, 1, time.Hour, 0, false, "failed"},
-		{api.StateTimedOut, 1, time.Hour, 0, false, "deadline"},
+		{api.StateRunning, 1, 3, -time.Minute, 0, true, "starts in 1m0s"},
+		{api.StateRunning, 1, 3, time.Minute, 7 * time.Minute, true, "in phase verifying with 29m0s left (reason)"},
+		{api.StateRunning, 1, 3, time.Minute, 32 * time.Minute, false, "miss its deadline by 2m0s"},
+		{api.StateRunning, 1, 3, 16 * time.Minute, 0, false, "after half of its timeout"},
+		{api.StateRunning, 1, 2, time.Minute, 0, false, "only 2 of a quorum of 3"},
+		{api.StateRunning, 0, 0, time.Minute, 0, true, "29m0s left"},
+		{api.StateSucceeded, 1, 3, time.Hour, 0, true, "has its share"},
+		{api.StateCertified, 0, 3, time.Hour, 0, true, "not a member"},
+		{api.StateCertified, 1, 3, time.Minute, 0, true, "no share yet"},
+		{api.StateCertified, 1, 3, time.Hour, 0, false, "no share yet"},
+		{api.StateFailed, 1, 3, time.Hour, 0, false, "failed"},
+		{api.StateTimedOut, 1, 3, time.Hour, 0, false, "deadline"},
 	} {
-		summary := api.EpochSummary{
+		epoch := api.Epoch{
+			MemberCount: 4, Members: slices.Repeat([]api.MemberProgress{{Connected: true}}, test.connectedCount),
 			State: test.state, Phase: api.PhaseVerifying, Reason: "reason", ShareIndex: test.shareIndex, ProjectedFinish: start.Add(test.finishOffset),
 			CeremonyStart: start, CeremonyDeadline: start.Add(30 * time.Minute), EpochStart: start.Add(30 * time.Minute),
 		}
-		if onTime, sentence := summary.AssessProgress(start.Add(test.elapsed)); onTime != test.onTime || !strings.Contains(sentence, test.expected) {
+		if onTime, sentence := epoch.AssessProgress(start.Add(test.elapsed)); onTime != test.onTime || !strings.Contains(sentence, test.expected) {
 			t.Errorf("%+v: got %t, %q", test, onTime, sentence)
 		}
 	}

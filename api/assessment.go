@@ -7,8 +7,9 @@ import (
 
 // AssessProgress reports whether the ceremony has a key or is projected to get one by its deadline,
 // and says so in one sentence that includes what the node waits for.
-func (e EpochSummary) AssessProgress(now time.Time) (onTime bool, sentence string) {
+func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	timeLeft := max(0, e.CeremonyDeadline.Sub(now)).Round(time.Second)
+	connectedCount := e.CountMembers().Connected
 	switch {
 	case e.State == StateSucceeded:
 		return true, fmt.Sprintf("epoch %d has its key and this node has its share", e.Epoch)
@@ -17,11 +18,13 @@ func (e EpochSummary) AssessProgress(now time.Time) (onTime bool, sentence strin
 	case e.State == StateCertified:
 		onTime, sentence = now.Before(e.EpochStart), "has its key, but this node has no share yet"
 	case e.State == StateFailed:
-		sentence = "failed and has no key"
+		sentence = "failed"
 	case e.State == StateTimedOut:
-		sentence = "passed its deadline without a certificate on this node"
+		sentence = "timed out"
 	case now.Before(e.CeremonyStart):
 		return true, fmt.Sprintf("the ceremony of epoch %d starts in %s", e.Epoch, e.CeremonyStart.Sub(now).Round(time.Second))
+	case e.ShareIndex > 0 && connectedCount < e.Quorum():
+		sentence = fmt.Sprintf("is in phase %s with %s left, and only %d of a quorum of %d members connected", e.Phase, timeLeft, connectedCount, e.Quorum())
 	case e.ProjectedFinish.After(e.CeremonyDeadline):
 		overrun := e.ProjectedFinish.Sub(e.CeremonyDeadline).Round(time.Second)
 		sentence = fmt.Sprintf("is in phase %s and projected to miss its deadline by %s", e.Phase, overrun)

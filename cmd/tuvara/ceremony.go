@@ -37,7 +37,7 @@ func (c *ceremonyCommand) Run(ctx context.Context, stdout io.Writer) error {
 		if c.View.JSON {
 			return printReply(stdout, epoch)
 		}
-		onTime, verdict := epoch.Summary().AssessProgress(status.Time)
+		onTime, verdict := epoch.AssessProgress(status.Time)
 		return printView(stdout, onTime, verdict, listCeremonyRows(epoch, status.Time))
 	})
 }

@@ -32,7 +32,7 @@ func (c *peersCommand) Run(ctx context.Context, stdout io.Writer) error {
 		if err != nil {
 			return err
 		}
-		verdict := fmt.Sprintf("%d of %d mesh peers and %d gossip peers are connected",
+		verdict := fmt.Sprintf("%d of %d mesh peers are connected, and %d gossip connections are open",
 			status.MeshPeerCount, status.ExpectedMeshPeerCount, status.GossipPeerCount)
 		if len(missing) > 0 {
 			verdict += "; not connected to " + formatMembers(missing)

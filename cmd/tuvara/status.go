@@ -41,7 +41,7 @@ func listStatusRows(status api.Status) [][]string {
 		{"Active epoch", activeEpoch},
 		{"Announced epochs", cmp.Or(strings.Trim(fmt.Sprint(status.AnnouncedEpochs), "[]"), "none")},
 		{"Registry", fmt.Sprintf("%d validators at height %d", status.ValidatorCount, status.RegistryHeight)},
-		{"Gossip", fmt.Sprintf("%d peers, %d address records", status.GossipPeerCount, status.RecordCount)},
+		{"Gossip", fmt.Sprintf("%d connections, %d address records", status.GossipPeerCount, status.RecordCount)},
 		{"Mesh", fmt.Sprintf("%d of %d peers, %d dials", status.MeshPeerCount, status.ExpectedMeshPeerCount, status.DialCount)},
 		{"Traffic", fmt.Sprintf("%.2f MiB sent, %.2f MiB received", float64(status.BytesSent)/mebibyte, float64(status.BytesReceived)/mebibyte)},
 		{"Clock skew", fmt.Sprintf("%+.3f s", status.ClockSkewSeconds)},

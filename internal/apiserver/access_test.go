@@ -57,7 +57,7 @@ func TestGeneratedTokenIsPrivateAndStable(t *testing.T) {
 
 func TestReadToken(t *testing.T) {
 	for content, expected := range map[string]string{
-		"secret": "secret", " secret\r\n": "secret",
+		"secret": "secret", "\tsecret\r\n": "secret",
 		"": "", "\n": "", "secret\nsecret": "", "secret\x00": "", strings.Repeat("secret", maxTokenFileSize): "",
 	} {
 		path := filepath.Join(t.TempDir(), "token")

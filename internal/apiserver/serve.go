@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -49,6 +50,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	// Shutdown fails only by timeout, and Close then ends the remaining connections.
 	_ = server.Shutdown(shutdownContext)
 	_ = server.Close()
-	<-served
+	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	bucket    store.Bucket = "registry"
-	recordKey              = "current"
+	recordKey string       = "current"
 )
 
 // Config lists the inputs of Open.

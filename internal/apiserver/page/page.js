@@ -59,7 +59,7 @@ function renderStatus(status) {
   renderFacts("node-facts", {
     "Active epoch": status.active_epoch ?? "none",
     "Mesh peers": `${status.mesh_peer_count} of ${status.expected_mesh_peer_count}`,
-    "Gossip peers": status.gossip_peer_count,
+    "Gossip connections": status.gossip_peer_count,
     "Address records": `${status.record_count} of ${status.validator_count}`,
     "Registry height": status.registry_height,
     "Clock skew": `${Math.round(status.clock_skew_s * 1000)} ms`,
