@@ -120,7 +120,8 @@ func (m *Machine) HandleConnection(now time.Time, connection Connection) Output 
 func (m *Machine) HandleDialFailure(now time.Time, id chain.ValidatorID) Output {
 	if peer := m.peersByID[id]; peer != nil && peer.isDialing {
 		peer.isDialing = false
-		peer.increaseBackoff()
+		// Early retries are wasted: a peer that starts dials this node, and a new address resets the backoff.
+		peer.backoff = maxBackoff
 		peer.scheduleRetry(now, m.random)
 	}
 	return m.finishEvent(now)
@@ -131,7 +132,7 @@ func (m *Machine) HandleDisconnection(now time.Time, connection Connection) Outp
 	if peer := m.peersByID[connection.Peer]; peer != nil && peer.connection != nil && *peer.connection == connection {
 		peer.connection = nil
 		if now.Sub(peer.connectedAt) < minStableDuration {
-			peer.increaseBackoff()
+			peer.backoff = min(2*peer.backoff, maxBackoff)
 		} else {
 			peer.backoff = minBackoff
 		}

@@ -33,8 +33,6 @@ func (p *peerState) isReplacedBy(candidate Connection) bool {
 	return !isCrossed || candidate.Outbound == p.dialsFirst
 }
 
-func (p *peerState) increaseBackoff() { p.backoff = min(2*p.backoff, maxBackoff) }
-
 // scheduleFirstDial resets the backoff, for a new peer or a new address.
 func (p *peerState) scheduleFirstDial(now time.Time, random *rand.Rand) {
 	p.backoff = minBackoff

@@ -21,10 +21,10 @@ const (
 	// The end that is not the preferred dialer adds fallbackDelay to each of its delays. A shorter delay reaches a
 	// member that accepts no connections sooner, and crosses more dials on a slow network.
 	fallbackDelay = 2 * time.Second
-	// A retry follows after a uniformly random delay of at most minBackoff, doubled for each failure up to maxBackoff.
+	// A retry follows after a uniformly random delay of at most the backoff, which lies between these two.
 	minBackoff = 2 * time.Second
 	maxBackoff = 15 * time.Second
-	// A connection that ends sooner counts as a failed dial. This exceeds HoldTimeout and the longest retry delay, so a
+	// A connection that ends sooner doubles the backoff. This exceeds HoldTimeout and the longest retry delay, so a
 	// peer that keeps closing connections, or two instances that replace each other's, never reset the backoff.
 	minStableDuration = 30 * time.Second
 	// Address changes start at most one dial per minRedialInterval for each peer.

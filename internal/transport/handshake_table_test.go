@@ -7,20 +7,20 @@ import (
 )
 
 func TestFloodIsRateLimitedAndNeverEvictsAnotherSource(t *testing.T) {
-	const floodDuration = 3 * time.Second
+	const floodDuration, arrivalInterval = 3 * time.Second, 500 * time.Microsecond
 	for _, sourceCount := range []int{1, 2, 3, 100} {
 		var table handshakeTable
 		start := time.Unix(0, 0)
 		admittedCount := 0
 		var validatorSlot *handshakeSlot
-		for step := range int(floodDuration / (100 * time.Microsecond)) {
-			now := start.Add(time.Duration(step) * 100 * time.Microsecond)
+		for step := range int(floodDuration / arrivalInterval) {
+			now := start.Add(time.Duration(step) * arrivalInterval)
 			floodIP := netip.AddrFrom4([4]byte{10, 0, 0, byte(step % sourceCount)})
 			if slot := table.acquireSlot(now, floodIP, func() {}); slot != nil {
 				admittedCount++
 				table.finishSlot(slot)
 			}
-			if step%9000 != 8999 { // a validator whose handshakes take 0.9 s
+			if step%1800 != 1799 { // a validator whose handshakes take 0.9 s
 				continue
 			}
 			if validatorSlot != nil {

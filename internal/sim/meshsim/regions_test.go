@@ -10,7 +10,7 @@ import (
 
 const benchmarkMemberCount = 150
 
-var regionRoundTripMilliseconds = [3][3]time.Duration{{1, 90, 160}, {90, 1, 240}, {160, 240, 1}}
+var regionRoundTripMilliseconds = [3][3]int{{1, 90, 160}, {90, 1, 240}, {160, 240, 1}}
 
 // BenchmarkThreeRegions reports the worst simulated time to mesh, and the mean dials per new connection, of 150
 // members. CPU time is not simulated.
@@ -48,7 +48,7 @@ func runRegionScenario(b *testing.B, name string, connectionCount int, prepare f
 			c := newCluster(seed, benchmarkMemberCount*4/3, sim.Counters{})
 			c.maxGossipDelay = 3 * time.Second
 			c.network.Conditions.ExtraDelay = func(from, to int) time.Duration {
-				return regionRoundTripMilliseconds[from%3][to%3] * time.Millisecond / 2
+				return time.Duration(regionRoundTripMilliseconds[from%3][to%3]) * time.Millisecond / 2
 			}
 			c.setCommittees(c.validators[:benchmarkMemberCount])
 			c.RunFor(time.Minute)
