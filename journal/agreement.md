@@ -1,0 +1,35 @@
+# Agreement: a round synchronizer in place of nil votes
+
+## Problem
+
+Plain Tendermint leaves a round through a nil prevote and a nil precommit. With the first 49 proposers dead, that is 49
+rounds of two all-to-all broadcasts and two fsyncs each: 49 x 2 x 101 = 9,898 signatures to check and store per member,
+and 98 sequential commits. On a disk that takes a second per commit, the commits alone would exceed the slack of the
+1.20 target (80 s). These are counts, not measurements: the nil-vote variant was not built.
+
+## Decision
+
+Keep Tendermint's locks, which give safety, and move between rounds with one message that names a target round. A member
+skips all suspected proposers at once, and only each member's highest request is stored. The request promises nothing,
+so a member that timed out still votes for a late proposal. The safety argument does not mention how rounds advance;
+`spec/` checks the result.
+
+## Options rejected on paper
+
+- **Lock = highest prevote quorum seen**, whether or not the member precommitted. It is safe and needs no lock state. But
+  malicious members can withhold their prevotes, and complete an old quorum at one honest member just after each new
+  proposal. That member refuses every round. The lock is therefore the own precommit; only catch-up adopts a quorum.
+- **Certificates as message types.** A quorum is `q` ordinary votes in one frame instead, so storage, sync and restart
+  have one kind of object. The cost: a muted equivocator's vote may be needed to complete a quorum. It is admitted once
+  `f+1` others have voted the same way.
+- **Two messages per slot as the only flood limit.** 49 members can hand each honest member different false complaints
+  in each of 101 slots. Honest inventories then never converge, and every sync fetches thousands of refused messages.
+  Members are muted after four offences, and their unneeded messages leave the inventory.
+- **Timeouts that grow with each failure.** 49 silent proposers would inflate them. But a fixed 2 s fails every round
+  when a commit takes longer than that, so the timeout adds three times the measured commit latency.
+- **Proofs inside reports.** 49 cheating dealers would cost every member 49 x 101 proof checks. Complaints are separate
+  messages, and only the first valid one per dealing is checked.
+- **Reports that accuse on others' complaints.** More cheaters would be disqualified, but the report would depend on
+  timing, and a member with an empty disk could sign two different ones.
+- **Signature checks outside the state machine.** They would run in parallel, but a replay would be verified before it
+  is recognized. A member has one core, so the checks are inside, after the hash lookup.
