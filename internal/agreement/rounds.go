@@ -58,7 +58,7 @@ func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
 	}
 	if conditions.Now >= a.computeRoundEnd() {
 		a.timeoutCount++
-	} else if len(a.proposals[round]) > 0 || !a.isSkipped(round, conditions) {
+	} else if !a.hasFailedProposer(round, conditions) {
 		return 0
 	}
 	next := round + 1
@@ -66,6 +66,13 @@ func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
 		next++
 	}
 	return next
+}
+
+// hasFailedProposer ends a round before its timeout. Two proposals split the prevotes, and waiting for them would
+// cost a second timeout.
+func (a *Agreement) hasFailedProposer(round uint32, conditions Conditions) bool {
+	proposalCount := len(a.proposals[round])
+	return proposalCount > 1 || (proposalCount == 0 && a.isSkipped(round, conditions))
 }
 
 // isSkipped applies suspicion only to each member's first turn. In a sparsely connected mesh every proposer is

@@ -103,7 +103,7 @@ func (c *Ceremony) hasPrerequisites(message *Message) bool {
 func (c *Ceremony) isNecessary(message *Message) bool {
 	switch message.Kind {
 	case KindDealing, KindReport:
-		return c.isCandidateItem(message.Hash)
+		return c.isCandidateItem(message.Hash, c.transcript.listByAuthor(message.Kind, message.Author))
 	case KindComplaint:
 		return message.verdict == verdictValid
 	case KindReveal:

@@ -182,11 +182,14 @@ func (c *Ceremony) isValidValue(round *broadcastRound, value chain.Hash) bool {
 	return items != nil && !slices.ContainsFunc(items, func(item *Message) bool { return !round.isValidItem(item) })
 }
 
-// isCandidateItem reports whether a hash belongs to a value that is decided or may be voted for.
-func (c *Ceremony) isCandidateItem(hash chain.Hash) bool {
+// isCandidateItem reports whether a hash belongs to a value that is decided or may be voted for. A value that also
+// names another of authorItems is invalid, so one proposal admits at most one item of a muted member.
+func (c *Ceremony) isCandidateItem(hash chain.Hash, authorItems []*Message) bool {
 	for _, round := range []*broadcastRound{c.dealings, c.reports} {
 		for _, value := range round.agreement.CandidateValues() {
-			if slices.Contains(round.values[value], hash) {
+			hashes := round.values[value]
+			isSecondItem := func(item *Message) bool { return item.Hash != hash && slices.Contains(hashes, item.Hash) }
+			if slices.Contains(hashes, hash) && !slices.ContainsFunc(authorItems, isSecondItem) {
 				return true
 			}
 		}

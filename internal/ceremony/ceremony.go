@@ -97,6 +97,8 @@ type Ceremony struct {
 	isRetired    bool
 	needsCatchUp bool
 	isCaughtUp   bool
+	// hasUnsignedReveal means that another member waits for a reveal which this member may not sign yet.
+	hasUnsignedReveal bool
 
 	output         Output
 	signedMessages []*Message
@@ -174,7 +176,7 @@ func (c *Ceremony) SetCommitLatency(latency time.Duration) {
 }
 
 // SetRetired says whether a later epoch has replaced this one. A member of a retired epoch still answers its peers, but
-// starts a sync only if it lacks its share.
+// starts a sync only if it lacks a certificate or its share, or must catch up to sign a reveal.
 func (c *Ceremony) SetRetired(isRetired bool) {
 	c.isRetired = isRetired
 }

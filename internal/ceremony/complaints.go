@@ -7,8 +7,13 @@ import (
 	"github.com/tuvara-chain/tuvara/dkg"
 )
 
-// accusationSize is the size of one dealer index in a report.
-const accusationSize = 2
+const (
+	// accusationSize is the size of one dealer index in a report.
+	accusationSize = 2
+	// skipReserveDivisor reserves a part of the complaint window for the round change past proposers whose reports
+	// missed it, so that slow members delay the others by less than the window in total.
+	skipReserveDivisor = 10
+)
 
 // recovery collects the valid revealed shares of one qualified dealing that cheated this member.
 type recovery struct {
@@ -21,7 +26,7 @@ func (c *Ceremony) newReportRound() *broadcastRound {
 	return c.newBroadcastRound(broadcastRound{
 		stage:       StageReports,
 		itemKind:    KindReport,
-		window:      c.config.ComplaintWindow,
+		window:      c.config.ComplaintWindow - c.config.ComplaintWindow/skipReserveDivisor,
 		isValidItem: c.isValidReport,
 		isAwaited:   func(member int) bool { return c.isResponsive(member) && c.session.HasValidKey(member) },
 	})
@@ -100,10 +105,13 @@ func (c *Ceremony) revealShares() {
 	if len(c.transcript.proofs) == 0 {
 		return
 	}
+	c.hasUnsignedReveal = false
 	for _, dealing := range c.listQualifiedDealings() {
 		result, isVerified := c.verification.results[dealing.Hash]
 		if c.transcript.proofs[dealing.Hash] != nil && isVerified && len(result.Complaint) == 0 {
-			c.sign(Message{Kind: KindReveal, Subject: dealing.Hash, Body: result.Share[:]})
+			reveal := Message{Kind: KindReveal, Author: c.self, Subject: dealing.Hash, Body: result.Share[:]}
+			c.sign(reveal)
+			c.hasUnsignedReveal = c.hasUnsignedReveal || len(c.transcript.bySlot[reveal.slot()]) == 0
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (c *Ceremony) markRefused(message *Message) {
 }
 
 func (c *Ceremony) isFetchUnnecessary(hash chain.Hash) bool {
-	return c.transcript.byHash[hash] != nil || (c.delivery.refused[hash] && !c.isCandidateItem(hash))
+	return c.transcript.byHash[hash] != nil || (c.delivery.refused[hash] && !c.isCandidateItem(hash, nil))
 }
 
 func (c *Ceremony) startFetches() {

@@ -77,7 +77,11 @@ func newDeliveryState(memberCount int) deliveryState {
 func (c *Ceremony) selectSyncRate() (interval time.Duration, peerCount int) {
 	state, phase := c.State(), c.Phase()
 	switch {
-	case c.isStandby || (c.isRetired && !c.NeedsShare()):
+	case c.isStandby:
+		return 0, 0
+	case c.isRetired && state == api.StateTimedOut && !c.hasUnsignedReveal:
+		return finalSyncInterval, 1
+	case c.isRetired && !c.NeedsShare() && !c.hasUnsignedReveal:
 		return 0, 0
 	case state == api.StateTimedOut || phase == api.PhaseWaiting || phase == api.PhaseVerifying || c.isRetired:
 		return normalSyncInterval, 1
