@@ -15,6 +15,7 @@ const (
 	pathCatchUp              = "path/catch_up"
 	pathDisqualification     = "path/disqualification"
 	pathLockChange           = "path/lock_change"
+	pathMissingLinks         = "fault/permanently_missing_links"
 	pathNoCertificate        = "path/no_certificate"
 	pathRecovery             = "path/recovery"
 	pathRetiredRecovery      = "path/recovery_in_retired_epoch"
@@ -34,7 +35,7 @@ func ListPaths() []string {
 	paths := []string{
 		pathAbort, pathAbsentMemberSucceeds, pathCatchUp, pathDisqualification, pathLockChange, pathNoCertificate,
 		pathRecovery, pathRetiredRecovery, pathRoundChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
-		pathBothCertificates,
+		pathBothCertificates, pathMissingLinks,
 	}
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
 		paths = append(paths, evidencePathPrefix+kind)

@@ -89,6 +89,10 @@ func TestWorstCasesFitTheTimeout(t *testing.T) {
 		"paused_proposers":       failProposersTwice(func(n *node) { n.setPaused(true) }, func(n *node) { n.setPaused(false) }),
 		"silent_proposers":       corruptProposersTwice(silentProposer, withheldVotes),
 		"equivocating_proposers": corruptProposersTwice(equivocatingProposer, withheldVotes),
+		"late_equivocating_proposers": corruptProposersTwice(equivocatingProposer, withheldVotes, strategy{lateProposer.name, func(a attack) {
+			// The proposals arrive just before the first timeout.
+			a.delayProposals(1200*time.Millisecond + a.timing.commitLatency/2)
+		}}),
 	}
 	for name, prepare := range scenarios {
 		for _, commitLatency := range []time.Duration{defaultTiming.commitLatency, time.Second, 3 * time.Second} {

@@ -64,7 +64,8 @@ func (s *simulation) scheduleWhileUnstable(delay time.Duration, action func()) {
 	})
 }
 
-// stabilize ends every fault except offline and malicious members. One instance of each member remains.
+// stabilize ends every fault except offline members, malicious members and some missing links.
+// One instance of each member remains.
 func (s *simulation) stabilize() {
 	s.traceEvent("all transient faults end")
 	s.isStable, s.dropRules = true, nil
@@ -79,6 +80,9 @@ func (s *simulation) stabilize() {
 		n.setPaused(false)
 		n.setStandby(false)
 		n.startProcess()
+	}
+	if s.DrawBool(0.2) {
+		s.removeLinks()
 	}
 	s.refreshAllConnections()
 }

@@ -59,6 +59,23 @@ func blockRandomPairs(target *node, duration time.Duration) {
 	target.scheduleHeal(duration)
 }
 
+// removeLinks blocks random pairs of correct, online members permanently. It keeps a path through all of them, and for
+// each the f+1 links that catch-up needs.
+func (s *simulation) removeLinks() {
+	nodes := s.selectNodes(func(n *node) bool { return n.isCorrect() && !n.isOffline })
+	removedCounts, maxRemovedCount := make([]int, len(nodes)), len(nodes)-1-(s.faultLimit+1)
+	for first := range nodes {
+		for second := first + 2; second < len(nodes); second++ {
+			if max(removedCounts[first], removedCounts[second]) < maxRemovedCount && s.DrawBool(0.6) {
+				s.markReached(pathMissingLinks)
+				s.network.BlockLink(nodes[first].address, nodes[second].address)
+				removedCounts[first]++
+				removedCounts[second]++
+			}
+		}
+	}
+}
+
 func (s *simulation) scheduleHeal(delay time.Duration) {
 	s.refreshAllConnections()
 	s.scheduleWhileUnstable(delay, func() {

@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -57,7 +58,8 @@ func (n *node) delayItem(stage ceremony.Stage) {
 		if isReleased || message.Kind != getItemKind(stage) || message.Author != n.member {
 			return false
 		}
-		item = message
+		// A message replayed from another ceremony is not in the ledger.
+		item = cmp.Or(item, n.ledger.bySignature[message.Signature])
 		return true
 	})
 	n.sendHooks = append(n.sendHooks, func(_ *node, message *ceremony.Message) {
@@ -81,7 +83,7 @@ func getItemKind(stage ceremony.Stage) ceremony.Kind {
 // splitOutcome is the schedule that tests the deadline. Up to f+1 members verify too slowly to confirm, and
 // confirmations reach only some members, so both confirmations and aborts exist.
 func (s *simulation) splitOutcome() {
-	added := drawElement(s.Scheduler, confirmationAndAbort, withheldOutcome)
+	added := drawElement(s.Scheduler, confirmationAndAbort, confirmationAndAbort, withheldOutcome)
 	for _, n := range s.nodes {
 		n.burn = 0
 		if !n.isHonest() {

@@ -70,7 +70,7 @@ func drawTiming(scheduler *sim.Scheduler, memberCount int) timing {
 		burn:            scheduler.DrawDuration(0, 8*time.Second) / time.Duration(memberCount),
 		commitLatency:   drawElement(scheduler, millisecond, 10*millisecond, 50*millisecond, 400*millisecond),
 		minDelay:        millisecond,
-		maxDelay:        drawElement(scheduler, 2*millisecond, 40*millisecond, 120*millisecond, 400*millisecond),
+		maxDelay:        drawElement(scheduler, 2*millisecond, 10*millisecond, 40*millisecond, 120*millisecond, 400*millisecond, 2*time.Second),
 		flushDelay:      drawElement(scheduler, 200*millisecond, 5*time.Second),
 		jobLimit:        1 + scheduler.Rand.IntN(2),
 	}
@@ -166,7 +166,11 @@ func (s *simulation) advanceEpoch() {
 	if s.DrawBool(0.3) {
 		return
 	}
-	s.isRetired = s.DrawBool(0.5)
+	if s.isRetired = s.DrawBool(0.5); s.isRetired {
+		// Members of a retired epoch answer but do not relay, so recovery needs direct links.
+		s.network.Heal()
+		s.refreshAllConnections()
+	}
 	restartRate := drawElement(s.Scheduler, 0, 0, 0.5, 1)
 	for _, n := range s.nodes {
 		n.clock.Step(fullTimeout)

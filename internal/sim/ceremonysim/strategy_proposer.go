@@ -46,13 +46,16 @@ var censoringProposer = strategy{"censoring_proposer", func(a attack) {
 
 // lateProposer delivers its proposal at about the time at which the round ends.
 var lateProposer = strategy{"late_proposer", func(a attack) {
-	a.withholdKind(ceremony.KindProposal)
-	a.observeKind(ceremony.KindProposal, func(proposal *ceremony.Message) {
-		if proposal.Author == a.member {
-			a.After(a.DrawDuration(time.Second, 3*time.Second), func() { a.sendMessages(a.drawMembers(a.quorum), proposal) })
-		}
-	})
+	a.delayProposals(a.DrawDuration(time.Second, 3*time.Second))
 }}
+
+func (a attack) delayProposals(delay time.Duration) {
+	a.rewriteKind(ceremony.KindProposal, func(recipient int, proposal *ceremony.Message) *ceremony.Message {
+		a.markReached(a.path)
+		a.After(delay, func() { a.sendMessages([]int{recipient}, proposal) })
+		return nil
+	})
+}
 
 // rewriteValue replaces the item hashes in the proposals of the member's state machine.
 func (a attack) rewriteValue(rewrite func(recipient int, items [][]byte) [][]byte) {
