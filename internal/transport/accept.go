@@ -7,12 +7,20 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
+var errConnectionRate = fmt.Errorf("validator exceeds %d connections per second", connectionsPerSecond)
+
 func (t *Transport) acceptConnections() {
 	isFailing := false
-	for {
+	limiter := rate.NewLimiter(acceptsPerSecond, acceptsPerSecond)
+	for acceptCount := 0; ; acceptCount++ {
+		if acceptCount%acceptBatchSize == 0 && limiter.WaitN(t.ctx, acceptBatchSize) != nil {
+			return
+		}
 		raw, err := t.listener.Accept()
 		if err == nil {
 			isFailing = false
@@ -66,6 +74,9 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return err
 	}
+	if !t.budget.spendToken(info.Peer) {
+		return errConnectionRate
+	}
 	if info.Kind == KindProbe {
 		return raw.Close()
 	}
@@ -87,6 +98,9 @@ func (t *Transport) admitClient(serverName string, info *ConnInfo) (*tls.Config,
 	isSelf := peer == t.identity.id
 	if !isSelf && !t.config.Admit(peer) {
 		return nil, fmt.Errorf("validator %s is not registered", peer)
+	}
+	if !t.budget.hasToken(peer) {
+		return nil, errConnectionRate
 	}
 	info.Peer = peer
 	config := t.identity.newTLSConfig(info)

@@ -120,6 +120,39 @@ func TestOpenHandshakesAreBoundedAndDoNotBlockValidators(t *testing.T) {
 	}
 }
 
+func TestConnectionsAboveAcceptRateWaitInBacklog(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		network.Latency = time.Microsecond
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		for range 2 * transport.AcceptsPerSecond {
+			dialRawTCP(t, network, transporttest.DeriveIP(spareHostIndex), server).Close()
+		}
+		if count := server.Stats().RefusedHandshakeCount; count != transport.AcceptsPerSecond {
+			t.Errorf("server handled %d connections, expected %d", count, transport.AcceptsPerSecond)
+		}
+		connectNodes(t, client, server, server.Address())
+	})
+}
+
+func TestReconnectLoopSpendsOnlyItsOwnBudget(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		network.Latency = time.Microsecond
+		flooder, server, other := startNode(t, network, 0), startNode(t, network, 1), startNode(t, network, 2)
+		claimsOther := flooder.NewRawTLSConfig()
+		claimsOther.ServerName = other.id.String()
+		for range 2 {
+			for range transport.ConnectionBurst + 8 {
+				_, _ = flooder.Dial(t.Context(), transport.KindGossip, server.id, []string{server.Address()})
+				_ = tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), claimsOther).Handshake()
+			}
+			_, err := other.Probe(t.Context(), server.id, []string{server.Address()})
+			requireNoError(t, err)
+			advanceTime(time.Second)
+		}
+		expectAcceptedCount(t, server, transport.ConnectionBurst+transport.ConnectionsPerSecond)
+	})
+}
+
 func TestOversizedHandshakeIsRefusedEarly(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		config, server := startNode(t, network, 0).NewRawTLSConfig(), startNode(t, network, 1)

@@ -5,6 +5,9 @@ import "crypto/tls"
 const (
 	MaxInboundHandshakes = maxInboundHandshakes
 	MaxHandshakeBytes    = maxHandshakeBytes
+	ConnectionBurst      = connectionBurst
+	ConnectionsPerSecond = connectionsPerSecond
+	AcceptsPerSecond     = acceptsPerSecond
 	DialStagger          = dialStagger
 	MonitorInterval      = monitorInterval
 	FlushTimeout         = flushTimeout

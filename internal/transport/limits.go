@@ -35,9 +35,16 @@ const (
 
 // Handshakes and buffers.
 const (
+	// Even a refusal costs CPU time, so connections above this rate wait in the kernel's backlog.
+	acceptsPerSecond = 2048
+	// Accepting in batches saves a timer for each connection at the limit.
+	acceptBatchSize      = 64
 	maxInboundHandshakes = 512
 	// An inbound handshake occupies its slot for at least this long, which limits the handshake rate.
 	minHandshakeSlotTime = time.Second
+	// The budget of inbound connections, of all kinds, for each validator.
+	connectionBurst      = 32
+	connectionsPerSecond = 4
 	// A handshake receives about 1 KiB; crypto/tls alone would buffer up to 256 KiB for an unauthenticated peer.
 	maxHandshakeBytes = 4 << 10
 	acceptRetryDelay  = 100 * time.Millisecond

@@ -19,6 +19,7 @@ func (t *Transport) monitorConnections() {
 		case <-t.ctx.Done():
 			return
 		case <-ticker.C:
+			t.budget.removeFullLimiters()
 			for _, conn := range t.listConnections() {
 				conn.handleTick()
 			}

@@ -81,19 +81,10 @@ func (c *Conn) startWriter() {
 	}
 }
 
-// runWriter coalesces the queued frames into full TLS records, and exits when the queue is empty.
+// runWriter exits when the queue is empty.
 func (c *Conn) runWriter() {
-	writer, ok := writeBuffers.Get().(*bufio.Writer)
-	if !ok {
-		writer = bufio.NewWriterSize(nil, writeBufferSize)
-	}
-	writer.Reset(c.stream)
-	defer func() {
-		writer.Reset(nil)
-		writeBuffers.Put(writer)
-	}()
 	for {
-		if err := c.writeQueuedFrames(writer); err != nil {
+		if err := c.writeQueuedFrames(); err != nil {
 			c.closeWithCause(err)
 			return
 		}
@@ -111,7 +102,17 @@ func (c *Conn) runWriter() {
 	}
 }
 
-func (c *Conn) writeQueuedFrames(writer *bufio.Writer) error {
+// writeQueuedFrames coalesces the queued frames into full TLS records.
+func (c *Conn) writeQueuedFrames() error {
+	writer, ok := writeBuffers.Get().(*bufio.Writer)
+	if !ok {
+		writer = bufio.NewWriterSize(nil, writeBufferSize)
+	}
+	writer.Reset(c.stream)
+	defer func() {
+		writer.Reset(nil)
+		writeBuffers.Put(writer)
+	}()
 	for {
 		next, ok := c.dequeueFrame()
 		if !ok {

@@ -3,7 +3,7 @@
 // Invariants:
 //   - The peer of a Conn has proven possession of its identity key and uses the same chain ID.
 //   - An open connection loses no frame, and keeps the order within a priority. Any failure closes it.
-//   - Frames, send queues and inbound handshakes are bounded.
+//   - Frames, send queues, inbound handshakes and each validator's connection rate are bounded.
 //   - Unless the configuration allows it, no private IP is dialed, whether given directly or resolved from a name.
 //   - An idle connection has no goroutine and no timer of its own.
 package transport
@@ -74,6 +74,7 @@ type Transport struct {
 	identity   *identity
 	listener   net.Listener
 	handshakes handshakeTable
+	budget     connectionBudget
 	counters   counters
 
 	ctx    context.Context // ends at Close
