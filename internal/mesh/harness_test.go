@@ -41,8 +41,8 @@ type testNode struct {
 	transport *transport.Transport
 	stop      func()
 
-	mutex  sync.Mutex
-	events []string
+	eventMutex sync.Mutex
+	events     []string
 }
 
 func runCluster(t *testing.T, test func(*testing.T, *testCluster)) {
@@ -183,8 +183,8 @@ func (n *testNode) HandleFrame(ctx context.Context, _ chain.ValidatorID, payload
 }
 
 func (n *testNode) recordEvent(event string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.eventMutex.Lock()
+	defer n.eventMutex.Unlock()
 	n.events = append(n.events, event)
 }
 
@@ -201,8 +201,8 @@ func (n *testNode) sendPayloads(t *testing.T, receiver *testNode, payloads ...st
 func (n *testNode) expectEvents(t *testing.T, expected ...string) {
 	t.Helper()
 	synctest.Wait()
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.eventMutex.Lock()
+	defer n.eventMutex.Unlock()
 	if !slices.Equal(n.events, expected) {
 		t.Fatalf("Handler events are %q, expected %q", n.events, expected)
 	}
