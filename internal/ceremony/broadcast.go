@@ -23,10 +23,12 @@ type broadcastRound struct {
 	agreement *agreement.Agreement
 
 	// items holds each member's first valid item.
-	items     map[int]*Message
-	hasQuorum bool
-	windowEnd time.Duration
-	isReady   bool
+	items map[int]*Message
+	// areItemsStale is set when an item arrives, or a proof or decision that can make one valid.
+	areItemsStale bool
+	hasQuorum     bool
+	windowEnd     time.Duration
+	isReady       bool
 
 	// values maps the hash of a proposed value to its item hashes.
 	values map[chain.Hash][]chain.Hash
@@ -96,10 +98,15 @@ func (c *Ceremony) advanceBroadcast(round *broadcastRound) {
 	}
 	if decision, ok := round.agreement.Decision(); ok {
 		round.decision, round.decidedItems = decision, c.resolveValue(round, decision)
+		c.reports.areItemsStale = true
 	}
 }
 
 func (c *Ceremony) collectItems(round *broadcastRound) map[int]*Message {
+	if !round.areItemsStale {
+		return round.items
+	}
+	round.areItemsStale = false
 	for member := 1; member <= c.memberCount(); member++ {
 		if round.items[member] == nil {
 			candidates := c.transcript.listByAuthor(round.itemKind, member)

@@ -43,6 +43,8 @@ type verificationState struct {
 	// unsignedComplaints holds the results whose complaint this process has not published yet.
 	unsignedComplaints []VerifyResult
 	recoveries         map[chain.Hash]*recovery
+	// isAgreedCountCurrent means that the summary counts the agreed dealings, and no result was added since.
+	isAgreedCountCurrent bool
 }
 
 func newVerificationState() verificationState {
@@ -58,6 +60,7 @@ func (v *verificationState) addResult(result VerifyResult) {
 	delete(v.inFlight, result.DealingHash)
 	v.results[result.DealingHash] = result
 	v.startedDealers[result.Dealer] = true
+	v.isAgreedCountCurrent = false
 	if len(result.Complaint) > 0 {
 		v.unsignedComplaints = append(v.unsignedComplaints, result)
 	}
@@ -137,9 +140,12 @@ func (c *Ceremony) startJob(dealing *Message) {
 
 // updateVerifiedCount counts all results until the first decision, and those of the agreed dealings after it.
 func (c *Ceremony) updateVerifiedCount() {
+	if c.verification.isAgreedCountCurrent {
+		return
+	}
 	count := len(c.verification.results)
 	if c.dealings.decidedItems != nil {
-		count = 0
+		count, c.verification.isAgreedCountCurrent = 0, true
 		for _, dealing := range c.dealings.decidedItems {
 			if c.verification.hasResult(dealing) {
 				count++

@@ -107,6 +107,12 @@ func compareHashes(a, b chain.Hash) int {
 func (c *Ceremony) insert(message *Message) {
 	c.transcript.add(message)
 	c.delivery.inventory = nil
+	switch message.Kind {
+	case KindDealing:
+		c.dealings.areItemsStale = true
+	case KindReport, KindComplaint:
+		c.reports.areItemsStale = true
+	}
 	if statement, ok := message.toStatement(); ok {
 		round := c.selectBroadcastRound(message.Stage)
 		round.agreement.Observe(statement)
