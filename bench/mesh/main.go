@@ -21,13 +21,14 @@ const (
 )
 
 type options struct {
-	systems      string
-	memberCount  int
-	repeatCount  int
-	idleDuration time.Duration
-	pingInterval time.Duration
-	timerPerLink bool
-	workerSystem string
+	systems          string
+	memberCount      int
+	repeatCount      int
+	idleDuration     time.Duration
+	pingInterval     time.Duration
+	timerPerLink     bool
+	floodClientCount int
+	workerSystem     string
 }
 
 func main() {
@@ -38,6 +39,7 @@ func main() {
 	flag.DurationVar(&o.idleDuration, "idle", 0, "length of the idle scenario; 0 skips it")
 	flag.DurationVar(&o.pingInterval, "ping", 0, "tuvara: send a frame on every link at this interval, to price shorter heartbeats")
 	flag.BoolVar(&o.timerPerLink, "timer-per-link", false, "with -ping: spread the frames over the interval")
+	flag.IntVar(&o.floodClientCount, "flood", 0, "tuvara: clients that hold handshakes open on one member until the restart")
 	flag.StringVar(&o.workerSystem, "worker", "", "internal: run one member of this system")
 	flag.Parse()
 	log.SetFlags(0)

@@ -46,6 +46,8 @@ func runScenarios(ctx context.Context, o options, system string) error {
 	if err := c.startWorkers(ctx, makeCommittee(0, o.memberCount+third, 0), nil); err != nil {
 		return err
 	}
+	stopFlood := startFlood(ctx, first[o.memberCount-1], o.floodClientCount)
+	defer stopFlood()
 	if err := c.measureScenario("cold", first, settleDuration); err != nil {
 		return err
 	}
@@ -57,6 +59,7 @@ func runScenarios(ctx context.Context, o options, system string) error {
 	if err := c.measureScenario("rotation", second, settleDuration); err != nil {
 		return err
 	}
+	stopFlood()
 	// Each restarted member begins with the old addresses, and learns the new ones when the last member has started.
 	c.stopWorkers()
 	if err := c.startWorkers(ctx, moved, second); err != nil {
