@@ -44,21 +44,39 @@ func (p *process) checkSigningConditions(message *ceremony.Message) {
 	}
 }
 
-// checkCatchUp requires f+1 inventories before a late process signs. One of them is from a correct member, so even a
-// member that lost its disk must not contradict a message that all correct members had stored.
+// checkCatchUp requires f+1 inventories before the first signature of a late process, apart from its dealing.
 func (p *process) checkCatchUp(message *ceremony.Message) {
 	if !p.needsCatchUp || message.Kind == ceremony.KindDealing {
 		return
 	}
+	p.needsCatchUp = false
 	p.markReached(pathCatchUp)
 	if len(p.inventorySenders) <= p.faultLimit {
 		p.reportViolation("G5 catch-up: member %d signed a %s after %d inventories, expected %d",
 			p.member, message.Kind, len(p.inventorySenders), p.faultLimit+1)
 	}
-	earlier := p.ledger.sentBySlot[getSlot(message)]
-	if earlier != nil && p.witnessDisks != nil &&
-		!slices.ContainsFunc(p.witnessDisks, func(disk []ceremony.Record) bool { return !containsMessage(disk, earlier) }) {
-		p.reportViolation("G5 history: member %d contradicted its %s, which every correct member held", p.member, earlier.Kind)
+	if p.witnessDisks != nil {
+		p.checkAdoptedHistory()
+	}
+}
+
+// checkAdoptedHistory runs after the catch-up that follows a rollback. One of the f+1 peers is correct, so the member
+// must have recovered each of its messages that all correct members had stored.
+func (p *process) checkAdoptedHistory() {
+	isHeld := map[chain.Signature]bool{}
+	for _, message := range p.machine.Transcript() {
+		isHeld[message.Signature] = true
+	}
+	// Signing these kinds again cannot cause a conflict.
+	repeatableKinds := []ceremony.Kind{ceremony.KindComplaint, ceremony.KindReveal, ceremony.KindRoundChange}
+	for _, record := range p.witnessDisks[0] {
+		message := decodeRecord(record)
+		if message == nil || message.Author != p.member || isHeld[message.Signature] || slices.Contains(repeatableKinds, message.Kind) {
+			continue
+		}
+		if !slices.ContainsFunc(p.witnessDisks, func(disk []ceremony.Record) bool { return !containsMessage(disk, message) }) {
+			p.reportViolation("G5 history: member %d signs without its %s, which every correct member held", p.member, message.Kind)
+		}
 	}
 }
 
@@ -110,6 +128,7 @@ func (s *simulation) checkAgreement(message *ceremony.Message) {
 		if lock != nil && lock.Subject != message.Subject {
 			s.markReached(pathLockChange)
 		}
+		s.checkPrevoteQuorum(message)
 		s.checkDecision(message)
 	case ceremony.KindConfirmation:
 		if digest := s.ledger.confirmedDigest; digest != (chain.Hash{}) && digest != message.Subject {
@@ -126,16 +145,29 @@ func (s *simulation) checkAgreement(message *ceremony.Message) {
 func (s *simulation) hasPrevoteQuorumSince(firstRound uint32, prevote *ceremony.Message) bool {
 	signed := getStatement(prevote)
 	for signed.round = firstRound; signed.round <= prevote.Round; signed.round++ {
-		if s.isQuorumPossible(signed) {
+		if s.countPossibleSigners(signed) >= s.quorum {
 			return true
 		}
 	}
 	return false
 }
 
+// checkPrevoteQuorum counts the author's own prevote even if it was never sent.
+func (s *simulation) checkPrevoteQuorum(precommit *ceremony.Message) {
+	prevote := *precommit
+	prevote.Kind = ceremony.KindPrevote
+	count := s.countPossibleSigners(getStatement(&prevote))
+	if s.ledger.sentBySlot[getSlot(&prevote)] == nil {
+		count++
+	}
+	if count < s.quorum {
+		s.reportViolation("G1 quorum: member %d precommitted on at most %d prevotes, expected %d", precommit.Author, count, s.quorum)
+	}
+}
+
 // checkDecision fails as soon as the Byzantine members could make two values decided, whether or not they do.
 func (s *simulation) checkDecision(precommit *ceremony.Message) {
-	if !s.isQuorumPossible(getStatement(precommit)) {
+	if s.countPossibleSigners(getStatement(precommit)) < s.quorum {
 		return
 	}
 	if decision, isDecided := s.ledger.decisions[precommit.Stage]; isDecided && decision != precommit.Subject {

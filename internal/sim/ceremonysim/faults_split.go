@@ -81,7 +81,7 @@ func getItemKind(stage ceremony.Stage) ceremony.Kind {
 }
 
 // splitOutcome is the schedule that tests the deadline. Up to f+1 members verify too slowly to confirm, and
-// confirmations reach only some members, so both confirmations and aborts exist.
+// confirmations reach only some members, so both confirmations and aborts exist. A clock may step back after an abort.
 func (s *simulation) splitOutcome() {
 	added := drawElement(s.Scheduler, confirmationAndAbort, confirmationAndAbort, withheldOutcome)
 	for _, n := range s.nodes {
@@ -94,6 +94,11 @@ func (s *simulation) splitOutcome() {
 	for _, member := range slowMembers {
 		s.getNode(member).burn = 3 * shortTimeout / time.Duration(s.quorum)
 	}
+	s.sendHooks = append(s.sendHooks, func(author *node, message *ceremony.Message) {
+		if message.Kind == ceremony.KindAbort && !s.isStable && s.DrawBool(0.5) {
+			author.clock.Step(-maxUnstableTime)
+		}
+	})
 	s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
 		return message.Kind == ceremony.KindConfirmation && slices.Contains(slowMembers, recipient)
 	})

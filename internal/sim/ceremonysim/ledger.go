@@ -87,9 +87,9 @@ func (s *simulation) recordMessage(message *ceremony.Message) {
 	s.RecordBytes(message.Hash[:])
 }
 
-// isQuorumPossible assumes that every Byzantine member signs the statement.
-func (s *simulation) isQuorumPossible(signed statement) bool {
-	return s.ledger.sentCounts[signed]+len(s.ledger.byzantine) >= s.quorum
+// countPossibleSigners assumes that every Byzantine member signs the statement.
+func (s *simulation) countPossibleSigners(signed statement) int {
+	return s.ledger.sentCounts[signed] + len(s.ledger.byzantine)
 }
 
 // decodeRecord returns the message in a record, or nil for another type of record.
