@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,19 +10,26 @@ import (
 	"syscall"
 )
 
-// createDirectory is os.MkdirAll that syncs the parent of each directory that it creates.
+// createDirectory is os.MkdirAll that makes each new ancestor durable. The entry
+// of path itself is synced with the new database, whoever created path.
 func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	parent := filepath.Dir(path)
-	if err := createDirectory(parent); err != nil {
-		return err
+	if _, err := os.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := cmp.Or(createDirectory(parent), syncParent(parent)); err != nil {
+			return err
+		}
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	return os.MkdirAll(path, 0o700)
+}
+
+// syncParent skips a parent that is unreadable or on a read-only file system, as
+// that of a mount point or of another user's directory can be.
+func syncParent(path string) error {
+	err := syncPath(filepath.Dir(path))
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		return nil
 	}
-	return syncPath(parent)
+	return err
 }
 
 func syncPath(path string) error {

@@ -126,7 +126,7 @@ func createDatabase(path string, id chain.ValidatorID, chainID string) error {
 		_, err := applyChanges(transaction, changes)
 		return err
 	})
-	if err := errors.Join(err, database.Close(), syncPath(temporaryPath)); err != nil {
+	if err := errors.Join(err, database.Close(), syncPath(temporaryPath), syncParent(filepath.Dir(path))); err != nil {
 		return fmt.Errorf("create %s: %w", FileName, err)
 	}
 	return os.Rename(temporaryPath, path)

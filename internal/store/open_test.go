@@ -45,6 +45,13 @@ func TestOpenCreatesPrivateDirectoryAndFile(t *testing.T) {
 	}
 }
 
+// Creation turns syncing off, and no other test would notice if it stayed off: SIGKILL keeps the page cache.
+func TestOpenEnablesSyncing(t *testing.T) {
+	if database := openStore(t, t.TempDir()).database; database.NoSync || database.NoGrowSync {
+		t.Errorf("NoSync is %t and NoGrowSync is %t, expected false", database.NoSync, database.NoGrowSync)
+	}
+}
+
 func TestOpenRefusesLockedDirectory(t *testing.T) {
 	directory := t.TempDir()
 	store := openStore(t, directory)
