@@ -27,7 +27,7 @@ type testnetCommand struct {
 }
 
 type testnetGenerateCommand struct {
-	Hosts            string        `required:"" placeholder:"FILE" help:"File with one \"HOST [NODE_COUNT]\" per line."`
+	Hosts            string        `required:"" placeholder:"FILE" help:"File with one \"HOST [COUNT]\" per line."`
 	Dir              string        `required:"" placeholder:"DIR" help:"New or empty directory for the network."`
 	BasePort         uint16        `default:"7400" help:"First port on each host. Each node uses three."`
 	DedicatedMembers bool          `help:"Form committees only from hosts that run one node."`

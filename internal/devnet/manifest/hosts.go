@@ -20,7 +20,7 @@ const (
 )
 
 // ParseHosts returns the nodes of a hosts file, with consecutive ports from basePort on each host. A line
-// is "HOST [NODE_COUNT]"; the count defaults to 1 and "#" starts a comment. With dedicatedMembers, only
+// is "HOST [COUNT]"; the count defaults to 1 and "#" starts a comment. With dedicatedMembers, only
 // nodes that have a host to themselves are eligible for committees.
 func ParseHosts(text string, basePort uint16, dedicatedMembers bool) ([]Node, error) {
 	var nodes []Node
@@ -60,7 +60,7 @@ func ParseHosts(text string, basePort uint16, dedicatedMembers bool) ([]Node, er
 
 func parseHostLine(fields []string, basePort int) (host string, nodeCount int, err error) {
 	if len(fields) > 2 {
-		return "", 0, fmt.Errorf("%q has %d fields, expected HOST [NODE_COUNT]", strings.Join(fields, " "), len(fields))
+		return "", 0, fmt.Errorf("%q has %d fields, expected HOST [COUNT]", strings.Join(fields, " "), len(fields))
 	}
 	if host, err = normalizeHost(fields[0]); err != nil {
 		return "", 0, err

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -67,28 +68,33 @@ func (o *Observer) beginResult(ctx context.Context, plan Plan) *EpochResult {
 }
 
 func (o *Observer) readSnapshot(ctx context.Context, node manifest.Node, readsMetrics bool) (*Snapshot, error) {
-	client := o.Connect(node)
-	status, err := client.GetStatus(ctx)
+	status, err := o.Connect(node).GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if !readsMetrics {
-		return &Snapshot{Status: status}, nil
+	var metrics strings.Builder
+	if readsMetrics {
+		err = o.copyReply(ctx, node, "/metrics", &metrics)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.APIAddress+"/metrics", nil)
+	return &Snapshot{Status: status, Metrics: metrics.String()}, err
+}
+
+// copyReply copies the reply to GET path to destination, without decoding it.
+func (o *Observer) copyReply(ctx context.Context, node manifest.Node, path string, destination io.Writer) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.APIAddress+path, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	response, err := client.HTTPClient.Do(request)
+	response, err := o.Connect(node).HTTPClient.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET /metrics: status %s", response.Status)
+		return fmt.Errorf("GET %s: status %s", path, response.Status)
 	}
-	metrics, err := io.ReadAll(response.Body)
-	return &Snapshot{Status: status, Metrics: string(metrics)}, err
+	_, err = io.Copy(destination, response.Body)
+	return err
 }
 
 // completeResult reads the final state of every reachable member into result and the history, and verifies
@@ -96,7 +102,7 @@ func (o *Observer) readSnapshot(ctx context.Context, node manifest.Node, readsMe
 func (w *Watch) completeResult(ctx context.Context, result *EpochResult, plan Plan, required []manifest.Node) error {
 	result.AnnouncedAt, result.Announcement = w.announcedAt, w.Announcement
 	transcriptMembers := required[:min(len(required), plan.TranscriptCount)]
-	// A transcript has several megabytes, so decoding all at once would exceed the request timeout.
+	// A transcript has several megabytes, so recording all at once would exceed the request timeout.
 	transcriptSlots := make(chan struct{}, min(runtime.GOMAXPROCS(0), maxConcurrentTranscripts))
 	err := ForEach(w.Members, func(index int, member manifest.Node) error {
 		memberResult := &result.Members[index]
@@ -112,7 +118,7 @@ func (w *Watch) completeResult(ctx context.Context, result *EpochResult, plan Pl
 		memberResult.After, err = w.readFinalState(ctx, member, plan.ReadsMetrics)
 		if err == nil && slices.Contains(transcriptMembers, member) {
 			transcriptSlots <- struct{}{}
-			_, err = w.observer.Connect(member).GetTranscript(ctx, plan.Epoch)
+			err = w.observer.copyReply(ctx, member, fmt.Sprintf("/v1/epochs/%d/transcript", plan.Epoch), io.Discard)
 			<-transcriptSlots
 		}
 		return err
