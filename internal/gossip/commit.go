@@ -13,7 +13,7 @@ import (
 type commitState struct {
 	durable   *addrbook.Table
 	staged    map[chain.ValidatorID]*addrbook.Entry
-	stagedOwn *addrbook.Entry
+	stagedOwn *OwnState
 	inFlight  *Commit
 	startedAt time.Time
 	pauseEnd  time.Time
@@ -61,8 +61,8 @@ func (m *Machine) HandleCommitted(now time.Time) Output {
 			m.output.Visible = append(m.output.Visible, entry)
 		}
 	}
-	if commit.Own != nil && commit.Own.Supersedes(m.getHighestRecord(m.self)) {
-		m.admitChange(change{entry: commit.Own})
+	if commit.Own != nil && commit.Own.Record.Supersedes(m.getHighestRecord(m.self)) {
+		m.admitChange(change{entry: commit.Own.Record})
 	}
 	m.scheduleCommit()
 	return m.finishEvent()

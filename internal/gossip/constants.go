@@ -4,17 +4,20 @@ import "time"
 
 // Links.
 const (
-	// randomLinkCount is the number of outbound links beside the one to the parent.
-	randomLinkCount = 3
-	maxInboundLinks = 24
+	// randomLinkCount is the number of outbound links beside the one to the parent. With a third of the validators
+	// silent, 3 leaves about two of 2,000 nodes without an honest neighbour; see journal/gossip-links.md.
+	randomLinkCount = 7
+	// maxAuxiliaryLinks bounds the outbound links to seeds and to peers that were unreachable.
+	maxAuxiliaryLinks = 1
+	maxInboundLinks   = 23
 	// MaxLinkCount bounds the open gossip connections of a node.
-	MaxLinkCount = randomLinkCount + 1 + maxInboundLinks
+	MaxLinkCount = randomLinkCount + 1 + maxAuxiliaryLinks + maxInboundLinks
 	// maxInboundLinksPerPeer is 2, so that two instances of one identity do not evict each other in a loop.
 	maxInboundLinksPerPeer = 2
 	referralCount          = 16
 	meanRotationInterval   = 10 * time.Minute
 
-	maxPendingDials = 12
+	maxPendingDials = 24
 	// dialHedgeDelay is the time after which an unanswered dial no longer prevents another one for the same purpose.
 	dialHedgeDelay     = 2 * time.Second
 	initialDialBackoff = 20 * time.Millisecond
@@ -30,8 +33,10 @@ const (
 	parentRankDivisor = 8
 	// maxBusyParentAttempts ends the search for an idle parent in a network in which most nodes are busy.
 	maxBusyParentAttempts = 4
-	// A parent is replaced if, in one sync interval, at least minRepairsForReplacement records were fetched from other
-	// peers, and these were over repairRatioForReplacement times as many as the parent delivered.
+	// A parent is replaced if, over parentObservationTime, at least minRepairsForReplacement records were fetched from
+	// other peers, and these were over repairRatioForReplacement times as many as the parent delivered. The time
+	// exceeds the burst of fetches after a heal, which says nothing about the parent.
+	parentObservationTime     = 3 * time.Second
 	minRepairsForReplacement  = 4
 	repairRatioForReplacement = 4
 )

@@ -11,7 +11,8 @@ import (
 type dialPurpose uint8
 
 const (
-	purposeRandom dialPurpose = iota
+	purposeNone dialPurpose = iota // of an inbound link
+	purposeRandom
 	purposeParent
 	purposeSeed
 	purposeRedial
@@ -74,9 +75,8 @@ func (m *Machine) HandleDialFailed(now time.Time, peer chain.ValidatorID) Output
 	if d.pending[peer].purpose == purposeSeed {
 		d.seedFailureCount++
 		d.seedTimer.at = m.drawRetryTime(d.seedFailureCount)
-	} else {
-		d.markUnreachable(peer)
 	}
+	d.markUnreachable(peer, d.pending[peer].purpose)
 	delete(d.pending, peer)
 	// A missed ping alone closes nothing, because overload causes it too.
 	for _, l := range m.filterLinks(func(l *link) bool { return l.peer == peer && l.isUnresponsive }) {
@@ -88,16 +88,17 @@ func (m *Machine) HandleDialFailed(now time.Time, peer chain.ValidatorID) Output
 
 func (m *Machine) completeDial(opened *link) {
 	d := &m.dialing
-	purpose := d.pending[opened.peer].purpose
+	opened.purpose = d.pending[opened.peer].purpose
 	delete(d.pending, opened.peer)
 	for _, l := range m.filterLinks(func(l *link) bool { return l.peer == opened.peer && l.isUnresponsive }) {
 		m.closeLink(l)
 	}
-	if purpose == purposeParent && m.needsParent() {
+	if opened.purpose == purposeParent && m.needsParent() {
 		m.setParent(opened)
 	}
-	if purpose == purposeRandom && m.now.After(d.rotateAt) {
+	if opened.purpose == purposeRandom && m.now.After(d.rotateAt) {
 		d.rotateAt = m.drawDeadline(meanRotationInterval)
+		m.closeOldestLinks(0, purposeSeed, purposeRedial)
 	}
 	m.closeSurplusLinks()
 	m.resumeDialing()
@@ -121,7 +122,7 @@ func (m *Machine) resumeDialing() {
 func (m *Machine) needsLinks() bool { return m.countMissingRandomLinks() > 0 || m.needsParent() }
 
 func (m *Machine) countMissingRandomLinks() int {
-	count := randomLinkCount - len(m.listRandomLinks())
+	count := randomLinkCount - len(m.listOutboundLinks(purposeRandom))
 	if m.now.After(m.dialing.rotateAt) {
 		count++
 	}
@@ -180,8 +181,8 @@ func (m *Machine) startDial(peer chain.ValidatorID, purpose dialPurpose) {
 	m.output.Dials = append(m.output.Dials, Dial{Peer: peer, Addresses: m.DialAddresses(peer)})
 }
 
-func (d *dialState) markUnreachable(peer chain.ValidatorID) {
-	if !slices.Contains(d.unreachable, peer) {
+func (d *dialState) markUnreachable(peer chain.ValidatorID, purpose dialPurpose) {
+	if (purpose == purposeRandom || purpose == purposeRedial) && !slices.Contains(d.unreachable, peer) {
 		d.unreachable = append(d.unreachable, peer)
 		d.unreachable = d.unreachable[max(0, len(d.unreachable)-maxUnreachablePeers):]
 	}

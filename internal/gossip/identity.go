@@ -18,7 +18,8 @@ var (
 
 // identityState decides between this process and other holders of its key.
 type identityState struct {
-	addresses []string
+	// addresses differs from advertise, the configured list, after Publish.
+	advertise, addresses []string
 	// own is the last record that this data directory signed or adopted. A higher record in the table is contested.
 	own       *addrbook.Entry
 	isStandby bool
@@ -32,13 +33,17 @@ type identityState struct {
 
 // initIdentity signs a record if the addresses changed. A contested record on disk is probed first: otherwise a
 // replaced machine would outbid its replacement at its second reboot.
-func (m *Machine) initIdentity(addresses []string, storedOwn *addrbook.Entry) error {
-	m.identity = identityState{addresses: addresses, own: storedOwn, nextContestAt: m.now}
+func (m *Machine) initIdentity(addresses []string, stored OwnState) error {
+	m.identity = identityState{advertise: addresses, addresses: addresses, own: stored.Record, nextContestAt: m.now}
 	if m.isContested() {
 		m.identity.timer.armBy(m.now)
 		return nil
 	}
-	return m.claimAddresses(addresses)
+	if slices.Equal(addresses, stored.Advertise) {
+		// This is a reboot and not a move. If it reverts a Publish, a version from the clock would outbid a replacement.
+		return m.claimAddresses(addresses, 0)
+	}
+	return m.claimAddresses(addresses, m.getClockVersion())
 }
 
 // IsStandby reports whether another process of this validator holds a higher record.
@@ -53,7 +58,7 @@ func (m *Machine) Publish(now time.Time, addresses []string) (*addrbook.Entry, O
 		err = ErrStandby
 	}
 	if err == nil {
-		err = m.claimAddresses(normalized)
+		err = m.claimAddresses(normalized, m.getClockVersion())
 	}
 	return m.identity.own, m.finishEvent(), err
 }
@@ -63,15 +68,19 @@ func (m *Machine) isContested() bool {
 	return highest != nil && highest.Supersedes(m.identity.own)
 }
 
+// getClockVersion returns the Unix milliseconds, capped so that a wrong clock cannot use up the versions.
+func (m *Machine) getClockVersion() uint64 {
+	return uint64(min(max(m.now.UnixMilli(), 0), addrbook.MaxVersion/2))
+}
+
 // claimAddresses adopts the highest record of this validator if it lists addresses, and signs a higher one otherwise.
-func (m *Machine) claimAddresses(addresses []string) error {
+func (m *Machine) claimAddresses(addresses []string, minVersion uint64) error {
 	record := m.identity.own
 	if m.isContested() {
 		record = m.getHighestRecord(m.self)
 	}
 	if record == nil || !slices.Equal(record.Addresses, addresses) {
-		// A clock cannot use up the versions: it contributes at most half of their range.
-		version := max(record.Stamp().Version+1, uint64(min(max(m.now.UnixMilli(), 0), addrbook.MaxVersion/2)))
+		version := max(record.Stamp().Version+1, minVersion)
 		if version > addrbook.MaxVersion {
 			return fmt.Errorf("own address record has the maximum version %d: register a new identity key", record.Version)
 		}
@@ -79,7 +88,7 @@ func (m *Machine) claimAddresses(addresses []string) error {
 	}
 	m.identity.addresses, m.identity.contestRound = addresses, nil
 	if record != m.identity.own {
-		m.identity.own, m.commits.stagedOwn = record, record
+		m.identity.own, m.commits.stagedOwn = record, &OwnState{Record: record, Advertise: m.identity.advertise}
 		m.stageRecord(record)
 	}
 	return nil
@@ -134,5 +143,5 @@ func (m *Machine) concludeContest(round *probeRound) {
 	s.isStandby, s.failedRoundCount, s.nextContestAt = false, 0, m.now
 	s.outbidCount++
 	// The only error is a record with the maximum version, which stays contested; Publish reports it to the operator.
-	_ = m.claimAddresses(s.addresses)
+	_ = m.claimAddresses(s.addresses, m.getClockVersion())
 }

@@ -10,10 +10,10 @@ import (
 
 // link is the state of one open connection.
 type link struct {
-	id         LinkID
-	peer       chain.ValidatorID
-	isOutbound bool
-	isClosed   bool
+	id       LinkID
+	peer     chain.ValidatorID
+	purpose  dialPurpose
+	isClosed bool
 	// localStatus is the last status sent, remoteStatus the last received.
 	localStatus, remoteStatus LinkStatus
 	// isAwaitingReply is set by a ping, and isUnresponsive one sync interval later. Any message clears both.
@@ -26,7 +26,7 @@ type link struct {
 // HandleLinkOpened adds an authenticated connection.
 func (m *Machine) HandleLinkOpened(now time.Time, id LinkID, peer chain.ValidatorID, isOutbound bool) Output {
 	m.now = now
-	opened := &link{id: id, peer: peer, isOutbound: isOutbound, nextChange: m.spreading.getLogEnd()}
+	opened := &link{id: id, peer: peer, nextChange: m.spreading.getLogEnd()}
 	if !isOutbound {
 		m.evictInboundLink(peer)
 	}
@@ -47,17 +47,23 @@ func (m *Machine) HandleLinkOpened(now time.Time, id LinkID, peer chain.Validato
 func (m *Machine) HandleLinkClosed(now time.Time, id LinkID) Output {
 	m.now = now
 	if l := m.findLink(id); l != nil {
-		m.dialing.markUnreachable(l.peer)
-		m.removeLink(l)
+		m.removeLostLink(l)
 	}
 	return m.finishEvent()
+}
+
+// removeLostLink also applies to an eviction. Attackers that evict the honest links of all nodes would otherwise end
+// up holding every random link.
+func (m *Machine) removeLostLink(l *link) {
+	m.dialing.markUnreachable(l.peer, l.purpose)
+	m.removeLink(l)
 }
 
 // evictInboundLink makes room for a new inbound link of peer. A newcomer is never refused: otherwise malicious
 // validators could occupy every slot, and a full seed could not introduce anybody.
 func (m *Machine) evictInboundLink(peer chain.ValidatorID) {
-	inbound := m.filterLinks(func(l *link) bool { return !l.isOutbound })
-	fromPeer := m.filterLinks(func(l *link) bool { return !l.isOutbound && l.peer == peer })
+	inbound := m.filterLinks(func(l *link) bool { return l.purpose == purposeNone })
+	fromPeer := m.filterLinks(func(l *link) bool { return l.purpose == purposeNone && l.peer == peer })
 	switch {
 	case len(fromPeer) >= maxInboundLinksPerPeer:
 		m.closeLink(fromPeer[0])
@@ -75,10 +81,18 @@ func (m *Machine) evictInboundLink(peer chain.ValidatorID) {
 	}
 }
 
-// closeSurplusLinks closes unresponsive, then the oldest, outbound links above randomLinkCount.
+// closeSurplusLinks enforces the outbound limits. Only a random dial displaces a random link: a malicious validator can
+// make the node dial it as parent or as unreachable peer.
 func (m *Machine) closeSurplusLinks() {
-	for links := m.listRandomLinks(); len(links) > randomLinkCount; links = m.listRandomLinks() {
-		m.closeLink(links[max(0, slices.IndexFunc(links, func(l *link) bool { return l.isUnresponsive }))])
+	m.closeOldestLinks(randomLinkCount, purposeRandom)
+	m.closeOldestLinks(maxAuxiliaryLinks, purposeSeed, purposeRedial)
+	m.closeOldestLinks(0, purposeParent)
+}
+
+func (m *Machine) closeOldestLinks(keptCount int, purposes ...dialPurpose) {
+	links := m.listOutboundLinks(purposes...)
+	for _, l := range links[:max(0, len(links)-keptCount)] {
+		m.closeLink(l)
 	}
 }
 
@@ -120,8 +134,9 @@ func (m *Machine) filterLinks(isIncluded func(*link) bool) []*link {
 	return slices.DeleteFunc(slices.Clone(m.links), func(l *link) bool { return !isIncluded(l) })
 }
 
-func (m *Machine) listRandomLinks() []*link {
-	return m.filterLinks(func(l *link) bool { return l.isOutbound && l != m.tree.parent })
+// listOutboundLinks returns the links that were dialed for one of purposes, except the one to the parent.
+func (m *Machine) listOutboundLinks(purposes ...dialPurpose) []*link {
+	return m.filterLinks(func(l *link) bool { return slices.Contains(purposes, l.purpose) && l != m.tree.parent })
 }
 
 // selectNextLink advances the round-robin index to the next eligible link. It returns nil if there is none.

@@ -20,8 +20,8 @@ type MachineConfig struct {
 	Registry  addrbook.Registry
 	// Stored holds the entries of all earlier commits, in any order. They are not verified again.
 	Stored []*addrbook.Entry
-	// StoredOwn is the last Commit.Own, or nil.
-	StoredOwn *addrbook.Entry
+	// StoredOwn is the last Commit.Own, if any.
+	StoredOwn OwnState
 	// Random must be unpredictable in production: it draws peers and challenges.
 	Random *rand.Rand
 	// Verify is Rules.Verify; a simulator passes a version whose results its nodes share.
@@ -128,7 +128,7 @@ func (m *Machine) HandleMessage(now time.Time, id LinkID, message *Message) (Out
 	}
 	m.receiveProbeFields(l, message)
 	if message.Goodbye {
-		m.removeLink(l)
+		m.removeLostLink(l)
 		return m.finishEvent(), nil
 	}
 	m.receiveRepairFields(l, message)

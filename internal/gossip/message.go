@@ -91,7 +91,15 @@ type Probe struct {
 type Commit struct {
 	Entries []*addrbook.Entry
 	// Own, if not nil, must be passed as MachineConfig.StoredOwn at the next start.
-	Own *addrbook.Entry
+	Own *OwnState
+}
+
+// OwnState is what a data directory remembers about its own publications.
+type OwnState struct {
+	// Record is the last record that it signed or adopted.
+	Record *addrbook.Entry
+	// Advertise is the normalized MachineConfig.Advertise of the process that did so.
+	Advertise []string
 }
 
 // CertificateTask asks to verify and store Received or, if that is nil, to send the certificate of Epoch on Link.

@@ -57,11 +57,7 @@ func (m *Machine) verifyNewRecords(l *link, entries []*addrbook.Entry, arrival a
 		if err := m.verify(entry); err != nil {
 			return err
 		}
-		if l == m.tree.parent {
-			m.tree.deliveredCount++
-		} else if arrival != arrivalPush {
-			m.tree.repairedCount++
-		}
+		m.observeDelivery(l, arrival)
 		m.admitChange(change{entry: entry, source: l.id, arrival: arrival})
 	}
 	return nil

@@ -27,7 +27,7 @@ type recordLog struct {
 	segmentCount, entryCount int
 }
 
-func (l *recordLog) load() (entries []*addrbook.Entry, own *addrbook.Entry, err error) {
+func (l *recordLog) load() (entries []*addrbook.Entry, own OwnState, err error) {
 	err = l.store.Scan(recordBucket, nil, func(key, value []byte) error {
 		var segment wire.GossipSegment
 		d := decoder{err: proto.Unmarshal(value, &segment)}
@@ -36,7 +36,7 @@ func (l *recordLog) load() (entries []*addrbook.Entry, own *addrbook.Entry, err 
 		case d.err != nil:
 			return fmt.Errorf("%w: bucket %s, key %x: %w", store.ErrCorrupt, recordBucket, key, d.err)
 		case bytes.Equal(key, ownRecordKey) && len(decoded) == 1:
-			own = decoded[0]
+			own = OwnState{Record: decoded[0], Advertise: segment.Advertise}
 		case bytes.Equal(key, formatSegmentKey(l.segmentCount)):
 			entries = append(entries, decoded...)
 			l.segmentCount++
@@ -62,12 +62,14 @@ func (l *recordLog) write(commit *Commit, snapshot []*addrbook.Entry) error {
 		}
 		l.segmentCount, l.entryCount = 0, 0
 	}
-	segments := map[string][]*addrbook.Entry{string(formatSegmentKey(l.segmentCount)): append(snapshot, commit.Entries...)}
-	if commit.Own != nil {
-		segments[string(ownRecordKey)] = []*addrbook.Entry{commit.Own}
+	segments := map[string]*wire.GossipSegment{
+		string(formatSegmentKey(l.segmentCount)): {Records: encodeRecords(append(snapshot, commit.Entries...))},
 	}
-	for key, entries := range segments {
-		value, err := proto.MarshalOptions{}.MarshalAppend([]byte{}, &wire.GossipSegment{Records: encodeRecords(entries)})
+	if commit.Own != nil {
+		segments[string(ownRecordKey)] = &wire.GossipSegment{Records: encodeRecords([]*addrbook.Entry{commit.Own.Record}), Advertise: commit.Own.Advertise}
+	}
+	for key, segment := range segments {
+		value, err := proto.MarshalOptions{}.MarshalAppend([]byte{}, segment) // a nil value would delete the key
 		if err != nil {
 			return err
 		}

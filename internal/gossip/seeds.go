@@ -10,7 +10,7 @@ import (
 // seed whose record they lack, and a seed needs every other seed once: otherwise each could grow a separate network.
 func (m *Machine) dialSeed() {
 	d := &m.dialing
-	isConnected := slices.ContainsFunc(m.links, func(l *link) bool { return l.isOutbound && !l.isUnresponsive })
+	isConnected := slices.ContainsFunc(m.links, func(l *link) bool { return l.purpose != purposeNone && !l.isUnresponsive })
 	needed := slices.DeleteFunc(slices.Clone(d.seeds), func(seed chain.Seed) bool {
 		isKnown := d.contactedSeeds[seed.ID] || (!d.isSeed && m.table.Get(seed.ID) != nil)
 		return (isConnected && isKnown) || !m.canDial(seed.ID)

@@ -2,6 +2,8 @@ package gossip
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/transport"
@@ -106,11 +108,7 @@ func (s *Service) runProbe(ctx context.Context, probe Probe) *Proof {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if probe.Requester == 0 {
-		nonce, err := s.config.Transport.Probe(ctx, probe.Peer, probe.Addresses)
-		if err != nil {
-			return nil
-		}
-		return &Proof{Challenge: probe.Challenge, Nonce: Nonce(nonce)}
+		return s.findOtherInstance(ctx, probe)
 	}
 	defer func() { <-s.probeSlots }()
 	conn, err := s.config.Transport.Dial(ctx, transport.KindGossip, probe.Peer, probe.Addresses)
@@ -130,6 +128,24 @@ func (s *Service) runProbe(ctx context.Context, probe Probe) *Proof {
 		}
 	}
 	return nil
+}
+
+// findOtherInstance probes each address separately, because one that leads back to this process would answer first.
+func (s *Service) findOtherInstance(ctx context.Context, probe Probe) *Proof {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var found atomic.Pointer[Proof]
+	var probes sync.WaitGroup
+	for _, address := range probe.Addresses {
+		probes.Go(func() {
+			if nonce, err := s.config.Transport.Probe(ctx, probe.Peer, []string{address}); err == nil && nonce != s.config.Transport.Nonce() {
+				found.Store(&Proof{Challenge: probe.Challenge, Nonce: Nonce(nonce)})
+				cancel()
+			}
+		})
+	}
+	probes.Wait()
+	return found.Load()
 }
 
 // runCertificateTasks verifies and serves certificates outside the mutex.

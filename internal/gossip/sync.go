@@ -12,11 +12,11 @@ func (m *Machine) runPeriodicSync() {
 	m.pruneChangeLimits()
 	m.checkLiveness()
 	m.evaluateParent()
-	m.redialUnreachablePeer()
-	m.dialing.seedTimer.armBy(m.now)
-	if !m.needsLinks() {
+	if !m.needsLinks() || len(m.dialing.unreachable) == 0 {
 		m.dialing.failureCount = 0
 	}
+	m.redialUnreachablePeer()
+	m.dialing.seedTimer.armBy(m.now)
 	m.resumeDialing()
 
 	l := m.selectNextLink(&m.syncIndex, func(l *link) bool { return !l.isUnresponsive })

@@ -11,12 +11,13 @@ import (
 // cycle, whatever the nodes' registries are, and they span the network once every node but the lowest has a parent.
 type treeState struct {
 	parent *link
-	// isParentNew is true until the parent's first sync interval begins; catch-up before that is not its fault.
+	// isParentNew is true until the parent's first whole sync interval begins.
 	isParentNew    bool
 	isParentFaulty bool
 	attemptCount   int
-	// The counts of new records, in this sync interval, that came from the parent and that were fetched elsewhere.
+	// The counts of new records since firstRepairAt that came from the parent and that were fetched elsewhere.
 	deliveredCount, repairedCount int
+	firstRepairAt                 time.Time
 	isBusy                        bool
 }
 
@@ -63,20 +64,35 @@ func (m *Machine) seekParent() {
 
 func (m *Machine) setParent(l *link) {
 	m.announceBacklog(l)
-	m.tree.parent, m.tree.isParentNew, m.tree.isParentFaulty = l, true, false
+	m.tree.parent, m.tree.isParentNew, m.tree.isParentFaulty, m.tree.repairedCount = l, true, false, 0
 }
 
-// evaluateParent runs once per sync interval, and starts the replacement of a parent that does not forward.
-func (m *Machine) evaluateParent() {
+// observeDelivery counts a new record from l, and starts the replacement of a parent that does not forward.
+func (m *Machine) observeDelivery(l *link, arrival arrival) {
 	t := &m.tree
-	if t.parent != nil {
-		isBypassed := t.repairedCount >= minRepairsForReplacement && t.repairedCount > repairRatioForReplacement*t.deliveredCount
-		t.isParentFaulty = t.parent.isUnresponsive || (isBypassed && !t.isParentNew)
+	switch {
+	case l == t.parent:
+		t.deliveredCount++
+	case arrival == arrivalPush:
+	case t.repairedCount == 0 || m.now.Sub(t.firstRepairAt) > meanSyncInterval:
+		t.firstRepairAt, t.repairedCount, t.deliveredCount = m.now, 1, 0
+	default:
+		t.repairedCount++
+		if t.repairedCount >= minRepairsForReplacement && t.repairedCount > repairRatioForReplacement*t.deliveredCount &&
+			m.now.Sub(t.firstRepairAt) >= parentObservationTime {
+			t.isParentFaulty = true
+		}
+	}
+}
+
+// evaluateParent runs once per sync interval. It ends a search that found no better parent.
+func (m *Machine) evaluateParent() {
+	if t := &m.tree; t.parent != nil {
 		if !t.isParentNew && !t.isParentFaulty && !t.parent.remoteStatus.IsBusy {
 			t.attemptCount = 0
 		}
+		t.isParentNew, t.isParentFaulty = false, t.parent.isUnresponsive
 	}
-	t.isParentNew, t.deliveredCount, t.repairedCount = false, 0, 0
 }
 
 func (m *Machine) receiveStatus(l *link, status LinkStatus) {

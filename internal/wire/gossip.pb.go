@@ -503,8 +503,10 @@ func (x *GossipProof) GetSignature() []byte {
 
 // GossipSegment is one value of the record log on disk.
 type GossipSegment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*GossipRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*GossipRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Only beside the node's own record: the configured addresses of the process that stored it.
+	Advertise     []string `protobuf:"bytes,2,rep,name=advertise,proto3" json:"advertise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (*GossipSegment) Descriptor() ([]byte, []int) {
 func (x *GossipSegment) GetRecords() []*GossipRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *GossipSegment) GetAdvertise() []string {
+	if x != nil {
+		return x.Advertise
 	}
 	return nil
 }
@@ -589,9 +598,10 @@ const file_gossip_proto_rawDesc = "" +
 	"\vGossipProof\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\x06R\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"B\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"`\n" +
 	"\rGossipSegment\x121\n" +
-	"\arecords\x18\x01 \x03(\v2\x17.tuvara.v1.GossipRecordR\arecordsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\arecords\x18\x01 \x03(\v2\x17.tuvara.v1.GossipRecordR\arecords\x12\x1c\n" +
+	"\tadvertise\x18\x02 \x03(\tR\tadvertiseB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_gossip_proto_rawDescOnce sync.Once

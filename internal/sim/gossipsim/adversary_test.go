@@ -26,7 +26,7 @@ func dropPayload(message *gossip.Message) {
 // newWithholder announces the highest possible version of random validators and never delivers a record.
 func newWithholder(w *World) func(*gossip.Message) {
 	return func(message *gossip.Message) {
-		isReply := len(message.Fetched) > 0
+		isReply := len(message.Fetched)+len(message.Requests) > 0 // stamps in a reply would start an endless exchange
 		dropPayload(message)
 		for count := 0; count < 16 && !isReply; count++ {
 			message.Stamps = append(message.Stamps, addrbook.Stamp{Key: addrbook.Key(w.IDs[w.Rand.IntN(len(w.IDs))]), Version: addrbook.MaxVersion})

@@ -14,10 +14,10 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/sim"
 )
 
-// DiskRecord is one stored entry. IsOwn marks a gossip.Commit.Own.
+// DiskRecord is one part of a gossip.Commit; exactly one field is set.
 type DiskRecord struct {
 	Entry *addrbook.Entry
-	IsOwn bool
+	Own   *gossip.OwnState
 }
 
 // Traffic counts what one host did. ByteCount covers sent frames with their TLS, TCP and IP headers and their
@@ -72,8 +72,8 @@ func (h *Host) Start() {
 		Registry: h.registry, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
 	}
 	for _, record := range h.Disk.Snapshot() {
-		if record.IsOwn {
-			config.StoredOwn = record.Entry
+		if record.Own != nil {
+			config.StoredOwn = *record.Own
 		} else {
 			config.Stored = append(config.Stored, record.Entry)
 		}

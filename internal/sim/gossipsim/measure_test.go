@@ -14,7 +14,7 @@ import (
 
 var (
 	measuredValidatorCount = flag.Int("gossipsim.validators", 0, "size of the network in TestMeasure, which 0 skips")
-	measuredSeed           = flag.Uint64("gossipsim.seed", 1, "seed of TestMeasure")
+	worldSeed              = flag.Uint64("gossipsim.seed", 1, "seed of TestMeasure and of the scenario tests")
 )
 
 const (
@@ -214,7 +214,7 @@ func TestMeasure(t *testing.T) {
 		t.Run(workload.name, func(t *testing.T) {
 			t.Parallel()
 			w := NewWorld(Config{
-				Seed: *measuredSeed, ValidatorCount: *measuredValidatorCount, SeedCount: 4,
+				Seed: *worldSeed, ValidatorCount: *measuredValidatorCount, SeedCount: 4,
 				Conditions: RegionConditions(), MaxCommitTime: 10 * time.Millisecond,
 			})
 			startWarmNetwork(w)

@@ -98,7 +98,7 @@ func (p *process) writeCommit(commit *gossip.Commit) {
 		batch = append(batch, DiskRecord{Entry: entry})
 	}
 	if commit.Own != nil {
-		batch = append(batch, DiskRecord{Entry: commit.Own, IsOwn: true})
+		batch = append(batch, DiskRecord{Own: commit.Own})
 	}
 	h.Disk.Write(batch...)
 	h.Traffic.CommitCount++

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/addrbook"
+	"github.com/tuvara-chain/tuvara/internal/gossip"
 	"github.com/tuvara-chain/tuvara/internal/sim"
 )
 
@@ -96,7 +97,8 @@ func (w *World) FillDisks() {
 	}
 	for _, host := range w.Hosts {
 		host.Disk.Restore(records)
-		host.Disk.Write(DiskRecord{Entry: records[host.Validator].Entry, IsOwn: true})
+		own := records[host.Validator].Entry
+		host.Disk.Write(DiskRecord{Own: &gossip.OwnState{Record: own, Advertise: own.Addresses}})
 		host.Disk.Sync()
 	}
 }

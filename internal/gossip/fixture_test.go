@@ -1,0 +1,149 @@
+package gossip
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/addrbook"
+	"github.com/tuvara-chain/tuvara/internal/store"
+	"github.com/tuvara-chain/tuvara/internal/transport"
+	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
+)
+
+var (
+	testRules = addrbook.Rules{ChainID: "test"}
+	testTime  = time.Unix(1_900_000_000, 0)
+	testIDs   = makeList(40, func(index uint64) chain.ValidatorID { return transporttest.DeriveID(int(index)) })
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// waitUntil polls for the 60 s of G7. Its callers run on the fake clock of synctest.
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	t.Helper()
+	for deadline, ticks := time.Now().Add(time.Minute), time.Tick(100*time.Millisecond); !isDone(); {
+		if now := <-ticks; now.After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func signTestRecord(validator int, version uint64) *addrbook.Entry {
+	return testRules.Sign(transporttest.DeriveKey(validator), version, []string{transporttest.DeriveAddress(validator)})
+}
+
+// newLinkedMachine returns the machine of validator 0 with link 1 from validator 1.
+func newLinkedMachine(t *testing.T, stored ...*addrbook.Entry) *Machine {
+	machine, err := NewMachine(testTime, MachineConfig{
+		Key: transporttest.DeriveKey(0), Rules: testRules, Advertise: []string{transporttest.DeriveAddress(0)},
+		Registry: addrbook.NewRegistry(testIDs), Stored: stored, Random: rand.New(rand.NewPCG(1, 1)), Verify: testRules.Verify,
+	})
+	requireNoError(t, err)
+	machine.HandleTimer(testTime)
+	machine.HandleCommitted(testTime)
+	machine.HandleLinkOpened(testTime, 1, testIDs[1], false)
+	return machine
+}
+
+func openStore(t *testing.T, directory string, validator int) *store.Store {
+	database, err := store.Open(directory, testIDs[validator], testRules.ChainID)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, database.Close()) })
+	return database
+}
+
+// testNode is a Service with a real store, and a real transport on an in-memory network. Validator 0 is the seed.
+type testNode struct {
+	*Service
+	certificates *memoryCertificates
+	stop         func()
+	runResult    chan error
+}
+
+func startNode(t *testing.T, network *transporttest.Network, validator, host int, directory string, options ...func(*Config)) *testNode {
+	nodeTransport, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(host)))
+	requireNoError(t, err)
+	node := &testNode{certificates: &memoryCertificates{}, runResult: make(chan error, 1)}
+	config := Config{
+		Key: transporttest.DeriveKey(validator), ChainID: testRules.ChainID, Validators: testIDs,
+		Seeds: []chain.Seed{{ID: testIDs[0], Address: transporttest.DeriveAddress(0)}}, Advertise: []string{transporttest.DeriveAddress(host)},
+		Transport: nodeTransport, Store: openStore(t, directory, validator), Certificates: node.certificates,
+	}
+	for _, option := range options {
+		option(&config)
+	}
+	node.Service, err = NewService(config)
+	requireNoError(t, err)
+	node.certificates.notify = node.NotifyEpochChange
+	ctx, cancel := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	tasks.Go(func() { _ = nodeTransport.Run(ctx) }) // always returns nil
+	tasks.Go(func() { node.runResult <- node.Run(ctx) })
+	node.stop = func() {
+		cancel()
+		tasks.Wait()
+		requireNoError(t, config.Store.Close())
+	}
+	t.Cleanup(node.stop)
+	return node
+}
+
+func startNetwork(t *testing.T, nodeCount int) (*transporttest.Network, []*testNode) {
+	network := &transporttest.Network{Latency: 20 * time.Millisecond}
+	nodes := makeList(nodeCount, func(index uint64) *testNode { return startNode(t, network, int(index), int(index), t.TempDir()) })
+	waitForAll(t, nodes, "the table is full", func(node *testNode) bool { return node.RecordCount() == nodeCount })
+	return network, nodes
+}
+
+func waitForAll(t *testing.T, nodes []*testNode, description string, isDone func(*testNode) bool) {
+	t.Helper()
+	for _, node := range nodes {
+		waitUntil(t, description, func() bool { return isDone(node) })
+	}
+}
+
+func waitForAddress(t *testing.T, nodes []*testNode, validator int, expected string) {
+	t.Helper()
+	waitForAll(t, nodes, "the record lists "+expected, func(node *testNode) bool {
+		record, _ := node.Record(testIDs[validator])
+		return slices.Equal(record.Addresses, []string{expected})
+	})
+}
+
+// memoryCertificates holds the announcement of epoch 1 and accepts any certificate for it.
+type memoryCertificates struct {
+	held   atomic.Pointer[chain.Certificate]
+	notify func()
+}
+
+func (c *memoryCertificates) Outcomes() map[uint64]chain.Outcome {
+	if held := c.held.Load(); held != nil {
+		return map[uint64]chain.Outcome{1: held.Outcome}
+	}
+	return map[uint64]chain.Outcome{1: ""}
+}
+
+func (c *memoryCertificates) Certificate(uint64) (*chain.Certificate, error) {
+	return c.held.Load(), nil
+}
+
+func (c *memoryCertificates) AcceptCertificate(certificate *chain.Certificate) error {
+	c.held.Store(certificate)
+	c.notify()
+	return nil
+}

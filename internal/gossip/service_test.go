@@ -1,0 +1,148 @@
+package gossip
+
+import (
+	"errors"
+	"net/netip"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tuvara-chain/tuvara/internal/addrbook"
+	"github.com/tuvara-chain/tuvara/internal/store"
+	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
+)
+
+func TestRecordsAndCertificatesReachAllNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 8)
+		_, err := nodes[5].Publish(t.Context(), []string{"Node.Example:7400"})
+		requireNoError(t, err)
+		waitForAddress(t, nodes, 5, "node.example:7400")
+		requireNoError(t, nodes[7].certificates.AcceptCertificate(makeCertificate(1)))
+		waitForAll(t, nodes, "the certificate is held", func(node *testNode) bool { return node.certificates.held.Load() != nil })
+		if count := len(nodes[0].Peers()); count == 0 || count > MaxLinkCount {
+			t.Errorf("the seed has %d peers, expected 1 to %d", count, MaxLinkCount)
+		}
+	})
+}
+
+func TestRestartKeepsRecordsAndNeedsNoSeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, nodes := startNetwork(t, 3)
+		directory := t.TempDir()
+		var receivedCount, visibleCount atomic.Int32
+		first := startNode(t, network, 3, 3, directory, func(config *Config) {
+			config.OnAddressChange = func(addrbook.Record) { receivedCount.Add(1) }
+			config.OnRecord = func(addrbook.Record) { visibleCount.Add(1) }
+		})
+		waitUntil(t, "both callbacks report 3 records", func() bool { return receivedCount.Load() == 3 && visibleCount.Load() == 3 })
+		first.stop()
+		nodes[0].stop()
+		second := startNode(t, network, 3, 3, directory)
+		if actual, expected := second.Records(), first.Records(); len(expected) != 4 || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("records after the restart are %v, expected the 4 records %v", actual, expected)
+		}
+		second.stop()
+		startNode(t, network, 3, 100, directory)
+		waitForAddress(t, nodes[1:], 3, transporttest.DeriveAddress(100))
+	})
+}
+
+func TestLowerInstanceStandsByUntilTheOtherStops(t *testing.T) {
+	for name, isBlocked := range map[string]bool{"direct probe": false, "probe through peers": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, nodes := startNetwork(t, 3)
+				network.SetFilter(func(source, target netip.Addr) bool {
+					return isBlocked && source == transporttest.DeriveIP(3) && target == transporttest.DeriveIP(100)
+				})
+				var isStandby atomic.Bool
+				old := startNode(t, network, 3, 3, t.TempDir(), func(config *Config) { config.OnStandby = isStandby.Store })
+				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
+				replacement := startNode(t, network, 3, 100, t.TempDir())
+				waitUntil(t, "the old instance is in standby", isStandby.Load)
+				if _, err := old.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, ErrStandby) || replacement.Standby() {
+					t.Fatalf("Publish in standby returned %v; standby of the replacement: %t", err, replacement.Standby())
+				}
+				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(100))
+				replacement.stop()
+				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
+				waitUntil(t, "the old instance has left standby", func() bool { return !isStandby.Load() })
+			})
+		})
+	}
+}
+
+func TestCheckReachabilityCountsOnlyThisProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 5)
+		for host, expected := range map[int]int{1: probePeerCount, 2: 0, 100: 0} { // own, foreign and unused address
+			_, err := nodes[1].Publish(t.Context(), []string{transporttest.DeriveAddress(host)})
+			requireNoError(t, err)
+			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context())
+			if err != nil || askedCount != probePeerCount || reachedCount != expected {
+				t.Errorf("host %d: %d of %d peers reached the node, error %v, expected %d of %d", host, reachedCount, askedCount, err, expected, probePeerCount)
+			}
+		}
+	})
+}
+
+func TestSetValidatorsFetchesIgnoredRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _ := startNetwork(t, 3)
+		node := startNode(t, network, 3, 3, t.TempDir(), func(config *Config) { config.Validators = testIDs[:2] })
+		waitForAddress(t, []*testNode{node}, 1, transporttest.DeriveAddress(1))
+		if record, isHeld := node.Record(testIDs[2]); isHeld {
+			t.Fatalf("the node holds record %v of an unregistered validator", record)
+		}
+		node.SetValidators(testIDs)
+		waitForAddress(t, []*testNode{node}, 2, transporttest.DeriveAddress(2))
+	})
+}
+
+func TestFailedPublishShowsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 2)
+		node, expected := nodes[1], nodes[1].Records()
+		if _, err := node.Publish(t.Context(), []string{"10.0.0.1:1"}); !errors.Is(err, ErrInvalidAddress) {
+			t.Errorf("Publish of a private address returned %v", err)
+		}
+		requireNoError(t, node.config.Store.Close())
+		if _, err := node.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, ErrStopped) {
+			t.Errorf("Publish with a closed store returned %v", err)
+		}
+		if err := <-node.runResult; !errors.Is(err, store.ErrClosed) {
+			t.Errorf("Run returned %v, expected the write error", err)
+		}
+		if actual := node.Records(); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("records are %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestRecordLogCompactsWithoutLoss(t *testing.T) {
+	log := recordLog{store: openStore(t, t.TempDir(), 0)}
+	table := addrbook.NewTable(nil, nil)
+	own := OwnState{Record: signTestRecord(0, 1), Advertise: []string{"a.example:1"}}
+	commit := &Commit{Entries: []*addrbook.Entry{own.Record}, Own: &own}
+	for version := range uint64(40) {
+		var snapshot []*addrbook.Entry
+		if log.needsCompaction(table.Len()) {
+			snapshot = table.Entries()
+		}
+		requireNoError(t, log.write(commit, snapshot))
+		table = addrbook.NewTable(nil, append(table.Entries(), commit.Entries...))
+
+		log = recordLog{store: log.store}
+		entries, loadedOwn, err := log.load()
+		requireNoError(t, err)
+		if !reflect.DeepEqual(addrbook.NewTable(nil, entries), table) || !reflect.DeepEqual(loadedOwn, own) {
+			t.Fatalf("commit %d: the loaded state differs from the written one", version)
+		}
+		if limit := 2*minCompactedLength + len(testIDs); len(entries) > limit {
+			t.Fatalf("commit %d: the log has %d entries, limit %d", version, len(entries), limit)
+		}
+		commit = &Commit{Entries: makeList(len(testIDs)-1, func(index uint64) *addrbook.Entry { return signTestRecord(int(index)+1, version+1) })}
+	}
+}
