@@ -9,8 +9,6 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-const maxListedEpochs = 1000
-
 // AnnounceEpoch stores a finalized announcement durably and returns its ceremony ID. It is idempotent.
 // Different content for a known epoch is [api.ErrConflict], and so is any call on a network with a schedule.
 func (n *Node) AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error) {
@@ -33,23 +31,6 @@ func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
 // copyList returns a copy that the caller may modify, and that JSON encodes as [] if it is empty.
 func copyList[Item comparable](items []Item) []Item {
 	return append([]Item{}, items...)
-}
-
-// ListEpochs returns up to limit epochs, highest number first. The limit is from 1 to 1000.
-func (n *Node) ListEpochs(limit int) ([]api.EpochSummary, error) {
-	if limit < 1 || limit > maxListedEpochs {
-		return nil, api.Errorf(api.ErrInvalid, "limit is %d, expected 1 to %d", limit, maxListedEpochs)
-	}
-	numbers := n.epochs.EpochNumbers()
-	summaries := []api.EpochSummary{}
-	for _, number := range slices.Backward(numbers[max(0, len(numbers)-limit):]) {
-		epoch, err := n.epochs.Epoch(number)
-		if err != nil {
-			return nil, err
-		}
-		summaries = append(summaries, epoch.Summary())
-	}
-	return summaries, nil
 }
 
 // GetAnnouncement returns the stored announcement of an epoch, with its defaults filled in.

@@ -42,6 +42,7 @@ type Node struct {
 	events    events.Broker
 	http      httpEndpoints
 	checks    checkCache
+	summaries summaryCache
 
 	expectedMeshPeerCount atomic.Int64
 

@@ -89,6 +89,29 @@ func TestFailedEpochNeedsAttentionButLeavesTheNodeReady(t *testing.T) {
 	}
 }
 
+func TestListEpochsFollowsALateCertificate(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 5)
+	first, second := network.StartNode(t, 0), network.StartNode(t, 1)
+	announcement := network.NewAnnouncement(1, 4, time.Second)
+	nodetest.AnnounceEpoch(t, announcement, first, second)
+	first.WaitForState(t, 1, api.StateFailed)
+	nodetest.Require(t, errors.Join(first.Stop(), second.Stop()))
+
+	observer := network.StartNode(t, 4)
+	waitForListedState := func(expected api.State) {
+		nodetest.WaitUntil(t, "epoch 1 is listed as "+string(expected), func() bool {
+			summaries, err := observer.Client.ListEpochs(t.Context(), 5)
+			nodetest.Require(t, err)
+			return len(summaries) == 1 && summaries[0].State == expected
+		})
+	}
+	nodetest.AnnounceEpoch(t, announcement, observer)
+	waitForListedState(api.StateTimedOut)
+	network.StartNode(t, 0)
+	waitForListedState(api.StateFailed)
+}
+
 func TestValidatorIsAdmittedOnceRegistered(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 2)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/addrbook"
 	"github.com/tuvara-chain/tuvara/internal/beaconservice"
@@ -25,7 +26,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config}
+	n := &Node{config: config, summaries: summaryCache{byEpoch: map[uint64]api.EpochSummary{}}}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	steps := []func() error{
 		// These steps can reject config, and write nothing.

@@ -3,6 +3,7 @@ package tuvara
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
 	"google.golang.org/protobuf/proto"
 
@@ -56,9 +57,24 @@ func (n *Node) handleMemberChange(meshPeers, allMembers []chain.ValidatorID) {
 }
 
 func (n *Node) handleEpochChange(epoch api.Epoch) {
+	summary := epoch.Summary()
+	n.summaries.recordChange(summary)
 	n.gossip.NotifyEpochChange()
 	n.beacon.NotifyEpochChange()
-	n.events.Publish(api.Event{Kind: api.EventEpoch, Epoch: new(epoch.Summary())})
+	n.events.Publish(api.Event{Kind: api.EventEpoch, Epoch: &summary})
+	logEpochChange(n.config.Logger, epoch)
+}
+
+func logEpochChange(logger *slog.Logger, epoch api.Epoch) {
+	logger = logger.With("epoch", epoch.Epoch, "state", epoch.State, "phase", epoch.Phase)
+	switch epoch.State {
+	case api.StateRunning:
+		logger.Info("ceremony phase changed", "ceremony_id", epoch.CeremonyID, "reason", epoch.Reason)
+	case api.StateSucceeded, api.StateCertified:
+		logger.Info("epoch has a key", "group_key", epoch.GroupKey, "share_index", epoch.ShareIndex)
+	default:
+		logger.Warn("epoch has no key", "reason", epoch.Reason)
+	}
 }
 
 func (n *Node) handleStandbyChange(standby bool) {

@@ -1,0 +1,94 @@
+package interfaces
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/test/nodetest"
+)
+
+const (
+	// measuredEpoch is active and has succeeded. The epochs below it are the node's history.
+	measuredEpoch      = 1000
+	publisherBatchSize = 100
+)
+
+type networkSize struct {
+	name                                        string
+	validatorCount, memberCount, pastEpochCount int
+	ceremonyTimeout                             time.Duration
+}
+
+// fixture is a member with a full address table, in a committee of which a quorum runs.
+type fixture struct {
+	size    networkSize
+	network *nodetest.Network
+	node    *nodetest.Node
+}
+
+func startFixture(b *testing.B, size networkSize) fixture {
+	network := nodetest.NewNetwork(b, size.validatorCount)
+	network.File.DealingWindow, network.File.BeaconPeriod = time.Second, time.Hour
+	f := fixture{size: size, network: network, node: network.StartNode(b, 0)}
+	runningCount := network.NewAnnouncement(0, size.memberCount, 0).Quorum()
+	f.publishRecordsFrom(b, runningCount)
+	f.announcePastEpochs(b)
+	for index := 1; index < runningCount; index++ {
+		f.restrictRegistry(index, network.File.Validators[:runningCount]...)
+		network.StartNode(b, index)
+	}
+	nodetest.AnnounceEpoch(b, network.NewAnnouncement(measuredEpoch, size.memberCount, size.ceremonyTimeout), network.Nodes[:runningCount]...)
+	f.node.WaitForState(b, measuredEpoch, api.StateSucceeded)
+	nodetest.WaitUntil(b, "the epoch is active and the table is full", func() bool {
+		status := f.node.GetStatus()
+		return status.NextEpoch == nil && status.RecordCount == size.validatorCount
+	})
+	return f
+}
+
+// restrictRegistry keeps a node that is not measured from verifying and holding the whole address table.
+func (f fixture) restrictRegistry(index int, validators ...chain.Validator) {
+	file := *f.network.File
+	file.Validators = validators
+	f.network.Configs[index].Network = &file
+}
+
+// publishRecordsFrom runs each validator from firstIndex on until the measured node holds its record.
+func (f fixture) publishRecordsFrom(b *testing.B, firstIndex int) {
+	validators := f.network.File.Validators
+	for begin := firstIndex; begin < len(validators); begin += publisherBatchSize {
+		end := min(begin+publisherBatchSize, len(validators))
+		for index := begin; index < end; index++ {
+			f.restrictRegistry(index, validators[0], validators[index])
+			f.network.StartNode(b, index)
+		}
+		nodetest.WaitUntil(b, "the records are durable", func() bool { return f.node.GetStatus().RecordCount == 1+end-firstIndex })
+		for index := begin; index < end; index++ {
+			nodetest.Require(b, f.network.Nodes[index].Stop())
+			f.network.Nodes[index] = nil
+		}
+	}
+}
+
+func (f fixture) announcePastEpochs(b *testing.B) {
+	for age := f.size.pastEpochCount; age > 0; age-- {
+		start := time.Now().Add(-time.Duration(age) * time.Hour)
+		nodetest.AnnounceEpoch(b, &chain.Announcement{
+			Epoch: uint64(measuredEpoch - age), Members: f.network.File.Validators[:f.size.memberCount],
+			CeremonyStart: start, CeremonyDeadline: start.Add(time.Minute), EpochStart: start.Add(time.Minute),
+		}, f.node)
+	}
+}
+
+func createJSONFile[Document *chain.Network | *chain.Announcement | *chain.Certificate](b *testing.B, document Document) string {
+	path := filepath.Join(b.TempDir(), "document.json")
+	data, err := json.Marshal(document)
+	nodetest.Require(b, err)
+	nodetest.Require(b, os.WriteFile(path, data, 0o600))
+	return path
+}
