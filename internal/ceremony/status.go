@@ -66,7 +66,8 @@ func (c *Ceremony) countDealings() int {
 	if c.dealings.decidedItems != nil {
 		return len(c.dealings.decidedItems)
 	}
-	return max(len(c.dealings.items), len(c.summary.Qualified)+len(c.summary.Disqualified))
+	// Only the summary is available before the first event, and after pruning.
+	return max(len(c.dealings.items), int(c.summary.VerifiedCount), len(c.summary.Qualified)+len(c.summary.Disqualified))
 }
 
 // RemainingJobCount returns the number of dealings that this member holds and still has to verify.

@@ -84,6 +84,9 @@ func (n *node) startProcess() {
 	n.traceEvent("member %d starts with %d records", n.member, len(records))
 	p := newProcess(n, mustSucceed(ceremony.New(config, records)), config.StartedAt)
 	n.process = p
+	if status := p.machine.Status(); status.VerifiedCount > status.DealingCount {
+		n.reportViolation("status: member %d restored %d results for %d dealings", n.member, status.VerifiedCount, status.DealingCount)
+	}
 	p.machine.SetRetired(n.isRetired)
 	p.handleEvent(p.machine.HandleTimer)
 	n.refreshConnections()
