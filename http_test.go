@@ -174,3 +174,20 @@ func TestMetricsAreDocumentedAndDoNotGrowWithEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestPrunedTranscriptIsGone(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 4)
+	network.Configs[0].RetainEpochs = 1
+	node := network.StartNode(t, 0)
+	for epoch := range uint64(3) {
+		nodetest.AnnounceEpoch(t, network.NewAnnouncement(epoch, 4, time.Millisecond), node)
+	}
+	nodetest.WaitUntil(t, "the transcript of epoch 0 is pruned", func() bool {
+		_, err := node.Client.GetTranscript(t.Context(), 0)
+		return api.StatusCode(err) == http.StatusGone
+	})
+	if view, err := node.Client.GetEpoch(t.Context(), 0); err != nil || !view.Pruned {
+		t.Errorf("pruned is %t, error %v", view.Pruned, err)
+	}
+}
