@@ -26,6 +26,7 @@ type Injector struct {
 	observer *observer.Observer
 	launcher *launcher.Launcher
 	random   *rand.Rand
+	paused   []manifest.Node
 }
 
 // NewInjector returns an injector whose random choices follow seed.
@@ -60,6 +61,7 @@ func (i *Injector) drawDuration(shortest, longest time.Duration) time.Duration {
 func (i *Injector) Kill(nodes []manifest.Node) {
 	i.beginFault(history.FaultDown, nodes)
 	i.launcher.Kill(nodes...)
+	i.paused = manifest.Subtract(i.paused, nodes)
 	i.observer.Recorder.EndFault(history.FaultPaused, manifest.CollectIDs(nodes))
 }
 
@@ -112,16 +114,23 @@ func (i *Injector) moveAddresses(nodes []manifest.Node) {
 func (i *Injector) pause(nodes []manifest.Node) {
 	i.beginFault(history.FaultPaused, nodes)
 	i.launcher.Pause(nodes...)
+	i.paused = append(i.paused, nodes...)
 }
 
 func (i *Injector) resume(nodes []manifest.Node) {
 	i.launcher.Resume(nodes...)
+	i.paused = manifest.Subtract(i.paused, nodes)
 	i.endFault(history.FaultPaused, nodes)
 }
 
 // partition silently drops all packets between different sides. No partition may be in effect. The first
 // side must hold the most members; only its nodes do not count as faulty.
 func (i *Injector) partition(ctx context.Context, sides ...[]manifest.Node) error {
+	// On a busy machine nft takes longer than an agreement, so the nodes are stopped until it has finished.
+	// That is not recorded as a fault, and so excuses nothing.
+	running := manifest.Subtract(i.observer.Manifest.Nodes, i.paused)
+	i.launcher.Pause(running...)
+	defer i.launcher.Resume(running...)
 	i.beginFault(history.FaultCutOff, slices.Concat(sides[1:]...))
 	return applyRuleset(ctx, formatPartitionRuleset(sides))
 }
