@@ -61,12 +61,9 @@ func (m *tuvaraMember) setPeers(peers committee) error {
 }
 
 func (m *tuvaraMember) isComplete() bool {
-	peerCount := len(*m.addresses.Load())
-	if m.transport.Stats().ConnectionCount != peerCount {
-		return false
-	}
+	peers := m.service.Peers()
 	isUnexpected := func(info transport.ConnInfo) bool { return m.getAddresses(info.Peer) == nil }
-	return len(slices.DeleteFunc(m.service.Peers(), isUnexpected)) == peerCount
+	return len(peers) == len(*m.addresses.Load()) && !slices.ContainsFunc(peers, isUnexpected)
 }
 
 func (m *tuvaraMember) getCounts() (dialCount uint64, connectionCount int) {
