@@ -31,6 +31,8 @@ const (
 	// parentRankDivisor places the parent of rank r in [r/8, r/4], which gives an inner node 5.5 children on average.
 	// A higher value makes the tree shallower and concentrates the sends on fewer nodes.
 	parentRankDivisor = 8
+	// parentCandidateCount candidates are dialed at once. The first handshake wins, which prefers a nearby parent.
+	parentCandidateCount = 3
 	// maxBusyParentAttempts ends the search for an idle parent in a network in which most nodes are busy.
 	maxBusyParentAttempts = 4
 	// A parent is replaced if, over parentObservationTime, at least minRepairsForReplacement records were fetched from

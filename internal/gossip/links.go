@@ -66,7 +66,8 @@ func (m *Machine) evictInboundLink(peer chain.ValidatorID) {
 	fromPeer := m.filterLinks(func(l *link) bool { return l.purpose == purposeNone && l.peer == peer })
 	switch {
 	case len(fromPeer) >= maxInboundLinksPerPeer:
-		m.closeLink(fromPeer[0])
+		// The oldest stays, so that one of many instances keeps a link for a whole probe round.
+		m.closeLink(fromPeer[len(fromPeer)-1])
 	case len(inbound) >= maxInboundLinks:
 		evicted := inbound[m.random.IntN(len(inbound))]
 		message := m.composeMessage(evicted)

@@ -46,9 +46,11 @@ func (m *Machine) seekParent() {
 		return m.canDial(entry.Validator) || (existing != nil && existing != m.tree.parent)
 	}
 	var candidate *addrbook.Entry
+	var start, end int
 	for width := (rank/parentRankDivisor + 1) << min(m.tree.attemptCount, parentRankDivisor); candidate == nil; width *= 2 {
-		end := min(rank, rank/parentRankDivisor+width)
-		if candidate = m.drawRecord(max(0, end-width), end, isEligible); candidate == nil && width >= rank {
+		end = min(rank, rank/parentRankDivisor+width)
+		start = max(0, end-width)
+		if candidate = m.drawRecord(start, end, isEligible); candidate == nil && width >= rank {
 			return
 		}
 	}
@@ -57,8 +59,11 @@ func (m *Machine) seekParent() {
 		m.setParent(existing)
 		m.closeSurplusLinks()
 		m.resumeDialing()
-	} else {
+		return
+	}
+	for count := 0; count < parentCandidateCount && candidate != nil; count++ {
 		m.startDial(candidate.Validator, purposeParent)
+		candidate = m.drawRecord(start, end, func(entry *addrbook.Entry) bool { return m.canDial(entry.Validator) })
 	}
 }
 

@@ -76,7 +76,7 @@ func (c *checker) checkReceivedRecords(output *gossip.Output) error {
 			return fmt.Errorf("G7 monotonic: accepted version %d of %s after version %d", entry.Version, entry.Validator.Short(), previous)
 		}
 		if err := c.process.host.world.verified[entry]; err != nil || (!c.verified[entry] && !c.synced[entry]) {
-			return fmt.Errorf("authentic records: accepted version %d of %s, which is neither verified nor its own", entry.Version, entry.Validator.Short())
+			return fmt.Errorf("authentic records: accepted version %d of %s, which is neither verified nor its own synced record", entry.Version, entry.Validator.Short())
 		}
 		c.receivedVersions[entry.Validator] = entry.Version
 	}

@@ -127,14 +127,26 @@ func TestUndialableInstancesBackOff(t *testing.T) {
 	requireAtMost(t, "record count in one hour", len(records), 30)
 }
 
+func TestManyInstancesElectOne(t *testing.T) {
+	w := newCheckedWorld(t, 4)
+	startWarmNetwork(w)
+	stopped := moveHost(w.Hosts[3], nil, time.Hour)
+	waitUntil(t, w, w.CheckActiveInstances)
+	for range 6 { // all are contested, and they evict each other's links
+		moveHost(stopped, nil, 0)
+	}
+	waitUntil(t, w, w.CheckActiveInstances)
+}
+
 func TestForgedProofsCauseNoStandby(t *testing.T) {
 	w := startCheckedNetwork(t)
 	previous := moveHost(w.Hosts[9], nil, 0)
 	waitUntil(t, w, w.CheckActiveInstances)
-	for _, host := range w.Hosts[1:] {
+	for _, host := range w.Hosts {
 		host.Tamper = forgeProof
 	}
 	moveHost(previous, nil, -time.Hour)
+	w.RunFor(5 * time.Second) // until the new host has seen the higher record
 	waitUntil(t, w, w.CheckActiveInstances)
 }
 
