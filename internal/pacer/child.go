@@ -32,7 +32,7 @@ func startChild(escalated bool) (*child, error) {
 	command.Stdout = childOutput
 	requests, err := command.StdinPipe()
 	if err == nil {
-		err = command.Start()
+		err = startCommand(command)
 	}
 	if err != nil {
 		return nil, errors.Join(err, replies.Close())

@@ -33,11 +33,11 @@ const (
 const (
 	// fullSpeedSlice is the CPU time of one request to a child. It trades one
 	// pipe round trip per slice against the work lost with a child.
-	fullSpeedSlice = 100 * time.Millisecond
+	fullSpeedSlice = 250 * time.Millisecond
 	// limitedSlice spreads the pauses of CPULimit finely enough for a co-tenant's short jobs.
 	limitedSlice = 20 * time.Millisecond
 	// pollInterval is how often an unfinished slice is checked for cancellation and escalation.
-	pollInterval = 250 * time.Millisecond
+	pollInterval = 500 * time.Millisecond
 	// sliceTimeout is when a child that is stopped or fully starved is replaced.
 	sliceTimeout = time.Minute
 	// childIdleTimeout is how long an unused child waits for the next job.

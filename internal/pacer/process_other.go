@@ -13,4 +13,6 @@ var errNoIdlePriority = fmt.Errorf("idle priority on %s: %w", runtime.GOOS, erro
 
 func buildChildCommand() (*exec.Cmd, error) { return nil, errNoIdlePriority }
 
+func startCommand(*exec.Cmd) error { return errNoIdlePriority }
+
 func setIdlePriority(int) error { return errNoIdlePriority }
