@@ -2,6 +2,7 @@ package interfaces
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,11 +13,8 @@ import (
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
-const (
-	// measuredEpoch is active and has succeeded. The epochs below it are the node's history.
-	measuredEpoch      = 1000
-	publisherBatchSize = 100
-)
+// measuredEpoch is active and has succeeded. The epochs below it are the node's history.
+const measuredEpoch = 1000
 
 type networkSize struct {
 	name                                        string
@@ -58,20 +56,16 @@ func (f fixture) restrictRegistry(index int, validators ...chain.Validator) {
 	f.network.Configs[index].Network = &file
 }
 
-// publishRecordsFrom runs each validator from firstIndex on until the measured node holds its record.
+// publishRecordsFrom runs each validator from firstIndex on until it has sent its record to the measured node.
 func (f fixture) publishRecordsFrom(b *testing.B, firstIndex int) {
 	validators := f.network.File.Validators
-	for begin := firstIndex; begin < len(validators); begin += publisherBatchSize {
-		end := min(begin+publisherBatchSize, len(validators))
-		for index := begin; index < end; index++ {
-			f.restrictRegistry(index, validators[0], validators[index])
-			f.network.StartNode(b, index)
-		}
-		nodetest.WaitUntil(b, "the records are durable", func() bool { return f.node.GetStatus().RecordCount == 1+end-firstIndex })
-		for index := begin; index < end; index++ {
-			nodetest.Require(b, f.network.Nodes[index].Stop())
-			f.network.Nodes[index] = nil
-		}
+	for index := firstIndex; index < len(validators); index++ {
+		f.restrictRegistry(index, validators[0], validators[index])
+		publisher := f.network.StartNode(b, index)
+		nodetest.WaitUntil(b, "the publisher is connected", func() bool { return len(publisher.GetPeers()) > 0 })
+		// The reachability check is a round trip behind the record on the same connection.
+		nodetest.Require(b, errors.Join(dropResult(publisher.RunChecks(b.Context())), publisher.Stop()))
+		f.network.Nodes[index] = nil
 	}
 }
 
