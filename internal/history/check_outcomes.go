@@ -63,6 +63,23 @@ func (e *epochChecker) checkCleanFailure() {
 		e.checkDeadlineStates(replies)
 		e.checkTimedOut(replies)
 	}
+	e.checkAbortsMeet()
+}
+
+// checkAbortsMeet checks that f+1 fault-free members that did not confirm reach failed: each of them must
+// abort, and they can reach each other.
+func (e *epochChecker) checkAbortsMeet() {
+	start := e.announcement.CeremonyStart
+	timedOut := map[chain.ValidatorID]bool{}
+	for view := range e.views.visitReplies {
+		if view.value.state == api.StateTimedOut && !view.value.hasConfirmed && e.isAnnouncedBefore(view.node, start) &&
+			e.isOverdue(view, e.announcement.CeremonyDeadline, ReactionTimeLimit) && !e.faults.hasFault(view.node, start, view.end) {
+			timedOut[view.node] = true
+		}
+	}
+	if count := e.countMembers(func(member chain.ValidatorID) bool { return timedOut[member] }); count > 0 {
+		e.assert(CleanFailure, count <= e.announcement.FaultLimit(), "%d fault-free members without a confirmation remain timed_out, expected failed", count)
+	}
 }
 
 func (e *epochChecker) checkDeadlineStates(views []observation[epochView]) {

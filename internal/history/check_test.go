@@ -93,6 +93,11 @@ var violationCases = map[string]violationCase{
 			b.addState(second, 0, api.StateTimedOut, func(e *api.Epoch) { e.Members[0].Aborted, e.Members[1].Aborted = true, true })
 		}
 	}, nil},
+	"members never abort": {CleanFailure, "2 fault-free members", func(b *builder) {
+		b.addFault(FaultCutOff, 1, 400, 2, 3)
+		b.addState(deadlineSecond+11, 0, api.StateTimedOut)
+		b.addState(deadlineSecond+11, 1, api.StateTimedOut)
+	}, func(b *builder) { b.addFault(FaultCutOff, 1, 400, 1) }},
 	"two prevotes on different nodes": {ConsistentSigning, "conflicting prevote", func(b *builder) {
 		b.addTranscript(1, api.SignedMessage{Kind: "prevote", Subject: chain.Hash{1}})
 		b.addTranscript(2, api.SignedMessage{Kind: "prevote", Subject: chain.Hash{2}})
