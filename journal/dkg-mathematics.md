@@ -25,10 +25,10 @@ one core of a shared AMD EPYC, 25 times each, at n = 150, t = 52 and share index
 The decoding variants add the omitted operation to the product's code and keep its bytes. The price of uncompressed
 commitments is 2.5 KB more per dealing.
 
-**Wrong guesses.**
+**Wrong guesses and pitfalls.**
 - I expected decompression to cost about half as much as the subgroup check. A square root is 14 µs against 51 µs, so
   sending the ephemeral key uncompressed gains nothing measurable. It stays because the dealing then has one point decoder.
-- I expected a 128-bit challenge to halve the multiplication. GLV already splits a scalar into two 128-bit halves, so it
+- A plain 128-bit challenge does not halve the multiplication. GLV already splits a scalar into two 128-bit halves, so it
   saves only additions. `a + b*lambda` splits into two 64-bit halves and does save the doublings.
 - AVX-512 looked like a risk for the ratio. gnark-crypto's six-word field has no vector code. ADX is what matters:
   with all optional instructions off the ratio goes from 0.13 to 0.19.
