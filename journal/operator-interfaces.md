@@ -58,5 +58,5 @@ and range of five):
 - Registering each path twice in `http.ServeMux`, with a method and without one for a JSON 405, panics:
   `.../public/latest` and `GET .../public/{round}` overlap and neither is more specific. Paths now select a method map.
 - The benchmark first filled the address table with batches of 100 nodes whose only possible peer was the measured one.
-  The set-up took about nine minutes, on tmpfs too, so fsync was a wrong guess. One node at a time takes 30 s. The
+  The set-up took over eight minutes, on tmpfs too, so fsync was a wrong guess. One node at a time takes 30 s. The
   suspected cause, not confirmed, is that the 100 kept evicting each other from that node's inbound connection slots.
