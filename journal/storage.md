@@ -1,0 +1,59 @@
+# Storage
+
+The store must be cheap for 2,000 processes on one disk and for a disk capped at 20 operations per second, and must never return
+unsynced or damaged data. All figures are from a heavily shared 32-core AMD EPYC virtual machine, so they count requests, not time.
+
+## What reading bbolt v1.5.0 changed
+
+| Assumption | Source | Consequence |
+|---|---|---|
+| Readers see only synced commits. | `writeMeta` releases `metalock` before its `fdatasync`. | A read waits if the commit in progress touches its keys. One lock around commits would block every read for a whole commit. |
+| What a restarted process reads is on disk. | After SIGKILL the last meta page may be in the page cache only. | `Open` syncs the file and the directory. |
+| `recover` turns corruption into an error. | `freepages` and `Check` follow page references through the memory map in their own goroutine, and recurse on a cycle. | `Open` first walks the tree with bounds-checked `pread`. |
+| An empty file is refused. | bbolt initializes it as a new database. | Creation uses a temporary name, so an empty file means corruption. |
+| `Batch` is a suitable group commit. | It waits `MaxBatchDelay` before it commits. | The first waiting writer commits for all, with no delay. |
+
+Checksums on records do not detect a missing record or an older version of a leaf page. The sum of all checksums does, and is kept in
+the root page, which every commit rewrites anyway. Flipping one bit in each of the fixture's 65,536 bytes gave 23,265 refusals; every
+other file returned exactly the fixture's records. Opening a 52 MiB database (28 epochs of synthetic transcripts) took 132 to 169 ms with a
+warm page cache. A cold open on a capped disk was not measured.
+
+## Requests per commit
+
+`BenchmarkCommit` on ext4 on a loop device, one run, each change by itself. Cells are requests / KiB.
+
+| Variant | 1 address | 10 addresses | 30 votes | 30 votes, ascending keys | 3 dealings |
+|---|---|---|---|---|---|
+| Chosen: 4 KiB pages, free list not stored | 5.8 / 20 | 14.6 / 60 | 19.8 / 123 | 6.0 / 48 | 8.6 / 143 |
+| Free list stored | 5.9 / 24 | 15.0 / 64 | 20.0 / 127 | 6.9 / 52 | 8.5 / 146 |
+| 16 KiB pages | 5.0 / 64 | 10.8 / 172 | 11.2 / 244 | 6.3 / 88 | 8.8 / 201 |
+| 64 KiB pages | 4.9 / 256 | 7.8 / 590 | 7.5 / 421 | 5.2 / 252 | 7.6 / 411 |
+| Pages filled to 90% | 5.6 / 20 | 12.8 / 53 | 22.7 / 139 | 7.2 / 42 | 8.5 / 142 |
+
+I expected the free list to cost a request. It costs a page, but usually far less than a request.
+
+Larger pages looked like a gain, so I ran real ceremonies (150 members, burn 0, startup included, two runs, per member):
+
+| Variant | Requests | KiB |
+|---|---|---|
+| 4 KiB pages | 155, 151 | 3,829, 3,689 |
+| 8 KiB pages | 131, 151 | 3,985, 4,425 |
+| 16 KiB pages | 148, 147 | 5,647, 5,707 |
+| 4 KiB pages, message keys in arrival order | 124, 127 | 2,834, 2,869 |
+
+The gain from larger pages disappeared and the bytes grew, so pages stay at 4 KiB. Key order matters more. Arrival-order keys were only an
+experiment: the ceremony replaces some records by key, so it would also need an index from message to key.
+
+A write-ahead log in front of bbolt would need one `fdatasync` per commit instead of two. It was not built, because it is a second
+storage engine with its own recovery.
+
+## Checks
+
+On a full tmpfs, a failed creation and a failed 49th write both reported `no space left on device`, and the 48 earlier records reopened.
+No store test cuts power; `strace` shows the syncs in the intended order.
+
+| Seeded bug | Caught by |
+|---|---|
+| Checksum total not compared | `TestOverwrittenPageNeverChangesContent` |
+| Reads do not wait for the sync | `TestReadWaitsOnlyForUnsyncedChangesToItsKeys` |
+| Writes continue after a failed commit | `TestFullDiskFailsAllLaterWritesAndKeepsEarlierOnes` |
