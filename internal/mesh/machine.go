@@ -52,7 +52,9 @@ type Machine struct {
 	dialBudget *rate.Limiter
 	peersByID  map[chain.ValidatorID]*peerState
 	peers      []*peerState // the same states, in a deterministic order
-	output     Output
+	// lastProgressAt is when a preferred dialer's connection was last activated on arrival.
+	lastProgressAt time.Time
+	output         Output
 }
 
 // NewMachine returns a Machine without peers that draws its jitter from random.
@@ -111,6 +113,9 @@ func (m *Machine) HandleConnection(now time.Time, connection Connection) Output 
 		peer.connection, peer.connectedAt = &connection, now
 		if peer.isExpected {
 			m.output.Activated = append(m.output.Activated, connection)
+			if connection.Outbound == peer.dialsFirst {
+				m.lastProgressAt = now
+			}
 		}
 	}
 	return m.finishEvent(now)
@@ -167,6 +172,9 @@ func (m *Machine) handleDeadline(now time.Time, peer *peerState) {
 		return
 	}
 	if !peer.hasBudget {
+		if peer.postponeDial(now, m.lastProgressAt.Add(progressWindow)) {
+			return
+		}
 		if delay := m.dialBudget.ReserveN(now, 1).DelayFrom(now); delay > 0 {
 			peer.hasBudget, peer.nextDialAt = true, now.Add(delay)
 			return

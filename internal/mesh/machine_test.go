@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,23 @@ func TestDialBudgetLimitsRateAndStarvesNoPeer(t *testing.T) {
 		}
 		now = output.WakeAt
 		output = machine.HandleTimer(now)
+	}
+}
+
+func TestFallbackDialIsPostponedWhilePreferredDialsComplete(t *testing.T) {
+	peers := slices.DeleteFunc(makeIDs(16)[1:], func(id chain.ValidatorID) bool {
+		return IsPreferredDialer(chain.ValidatorID{}, id)
+	})[:2]
+	machine := newTestMachine()
+	dialAt := machine.SetPeers(testStartTime, peers[:1]).WakeAt.Add(maxPostponement)
+	machine.SetPeers(testStartTime, peers)
+	now := testStartTime
+	// The second peer reconnects in a loop, which must not postpone the dial to the first without limit.
+	for len(machine.HandleConnection(now, Connection{Peer: peers[1]}).Dials) == 0 && now.Sub(dialAt) < time.Second {
+		now = now.Add(time.Millisecond)
+	}
+	if now.Sub(dialAt).Abs() > 10*time.Millisecond {
+		t.Errorf("no dial until %s, expected one at %s", now, dialAt)
 	}
 }
 

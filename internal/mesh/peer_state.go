@@ -20,6 +20,8 @@ type peerState struct {
 	isDialing  bool
 	lastDialAt time.Time
 	nextDialAt time.Time // zero if no dial is scheduled
+	// postponement is the time that postponeDial has added to nextDialAt.
+	postponement time.Duration
 	// hasBudget is true if the dial at nextDialAt has been charged to the dial budget.
 	hasBudget bool
 	backoff   time.Duration
@@ -57,6 +59,17 @@ func (p *peerState) scheduleDial(at time.Time) {
 	if !p.hasBudget {
 		p.nextDialAt = selectEarlier(p.nextDialAt, at)
 	}
+}
+
+// postponeDial moves a due dial of the end that is not preferred towards until, and reports whether it did.
+func (p *peerState) postponeDial(now, until time.Time) bool {
+	delay := min(until.Sub(now), maxPostponement-p.postponement)
+	if p.dialsFirst || delay <= 0 {
+		return false
+	}
+	p.postponement += delay
+	p.nextDialAt = now.Add(delay)
+	return true
 }
 
 // getDeadline returns the time of the next dial or the end of the hold, or zero.

@@ -21,6 +21,10 @@ const (
 	// The end that is not the preferred dialer adds fallbackDelay to each of its delays. A shorter delay reaches a
 	// member that accepts no connections sooner, and crosses more dials on a slow network.
 	fallbackDelay = 2 * time.Second
+	// While preferred dials keep completing, the missing ones are probably only slow. The other end then postpones its
+	// dial until none has completed for progressWindow, by at most maxPostponement.
+	progressWindow  = time.Second
+	maxPostponement = 4 * time.Second
 	// A retry follows after a uniformly random delay of at most the backoff, which lies between these two.
 	minBackoff = 2 * time.Second
 	maxBackoff = 15 * time.Second
