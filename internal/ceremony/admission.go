@@ -65,7 +65,7 @@ func (c *Ceremony) receiveMessage(message *Message) error {
 			return nil
 		}
 	}
-	c.storeMessage(message)
+	c.storeMessage(messagePrefix, message)
 	c.adopt(message)
 	return nil
 }

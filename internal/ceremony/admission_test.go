@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -57,6 +58,20 @@ func TestDealingFloodCostsOneJobAndBoundedState(t *testing.T) {
 	f.restart(testStart)
 	if evidence := f.Evidence(); len(evidence) != maxOffences || evidence[0].Offender != f.keys[1].ID() {
 		t.Errorf("evidence after a restart is %v, expected %d offences of member 2", evidence, maxOffences)
+	}
+}
+
+func TestEvidenceOutlastsTranscript(t *testing.T) {
+	f := newFixture(t)
+	dealing := f.signAs(2, Message{Kind: KindDealing})
+	f.storeOutput(f.HandleResult(testStart, f.deliverMessages(dealing).Jobs[0].Run()))
+	f.deliverMessages(f.signAs(3, Message{Kind: KindAbort}), f.signAs(3, Message{Kind: KindConfirmation}))
+	expected := f.Evidence()
+	maps.DeleteFunc(f.records, func(key string, _ Record) bool { return strings.HasPrefix(key, TranscriptPrefix) })
+	f.config.IsArchived = true
+	f.restart(testStart)
+	if evidence := f.Evidence(); len(evidence) != 2 || !reflect.DeepEqual(evidence, expected) {
+		t.Fatalf("evidence after pruning is %v, expected the 2 proofs %v", evidence, expected)
 	}
 }
 

@@ -79,13 +79,14 @@ type Ceremony struct {
 	elapsed       time.Duration
 	commitLatency time.Duration
 
-	transcript     transcript
-	dealings       *broadcastRound
-	reports        *broadcastRound
-	verification   verificationState
-	delivery       deliveryState
-	summary        *wire.StoredSummary
-	isSummaryDirty bool
+	transcript          transcript
+	dealings            *broadcastRound
+	reports             *broadcastRound
+	verification        verificationState
+	delivery            deliveryState
+	summary             *wire.StoredSummary
+	isSummaryDirty      bool
+	storedEvidenceCount int
 	// success and failure are the certificates held. Both exist only if more than f members are faulty.
 	success, failure *chain.Certificate
 	successDigest    chain.Hash
@@ -214,6 +215,7 @@ func (c *Ceremony) takeOutput() Output {
 	for messages := range slices.Chunk(c.signedMessages, MaxBatchLength) {
 		c.sendMessages(c.listConnectedMembers(), messages, 0)
 	}
+	c.storeNewEvidence()
 	if c.isSummaryDirty {
 		c.storeRecord(summaryKey, mustMarshal(c.summary))
 	}

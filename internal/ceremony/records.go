@@ -23,6 +23,7 @@ const (
 	messagePrefix      = TranscriptPrefix + "m"
 	verificationPrefix = TranscriptPrefix + "v"
 	certificatePrefix  = ResultPrefix + "c"
+	evidencePrefix     = ResultPrefix + "e"
 	summaryKey         = ResultPrefix + "s"
 )
 
@@ -38,13 +39,23 @@ func (c *Ceremony) storeRecord(key string, value []byte) {
 
 // storeMessage groups keys by kind and stage, so that a commit of votes does not rewrite the pages of dealings. A
 // round change replaces its author's previous one.
-func (c *Ceremony) storeMessage(message *Message) {
+func (c *Ceremony) storeMessage(prefix string, message *Message) {
 	key := []byte{byte(message.Kind), byte(message.Stage), byte(message.Author >> 8), byte(message.Author)}
 	if message.Kind != KindRoundChange {
 		key = append(key, message.Hash[:]...)
 	}
 	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
-	c.storeRecord(messagePrefix+string(key), mustMarshal(stored))
+	c.storeRecord(prefix+string(key), mustMarshal(stored))
+}
+
+// storeNewEvidence copies the messages of each new proof of misbehaviour to records that are never pruned.
+func (c *Ceremony) storeNewEvidence() {
+	for _, item := range c.transcript.evidence[c.storedEvidenceCount:] {
+		for _, message := range item.messages {
+			c.storeMessage(evidencePrefix, message)
+		}
+	}
+	c.storedEvidenceCount = len(c.transcript.evidence)
 }
 
 func (c *Ceremony) storeResult(result VerifyResult) {
@@ -69,7 +80,7 @@ func (c *Ceremony) restore(records []Record) error {
 	for _, record := range records {
 		var err error
 		switch {
-		case strings.HasPrefix(record.Key, messagePrefix):
+		case strings.HasPrefix(record.Key, messagePrefix), strings.HasPrefix(record.Key, evidencePrefix):
 			var message *Message
 			message, err = c.decodeStoredMessage(record.Value)
 			messages = append(messages, message)
@@ -89,7 +100,7 @@ func (c *Ceremony) restore(records []Record) error {
 		}
 	}
 	slices.SortFunc(messages, compareMessages)
-	for _, message := range messages {
+	for _, message := range slices.CompactFunc(messages, func(a, b *Message) bool { return a.Hash == b.Hash }) {
 		if message.verdict != verdictUnchecked && c.transcript.find(KindDealing, message.Subject) == nil {
 			return fmt.Errorf("dealing %s of a stored complaint is missing", message.Subject)
 		}
@@ -98,6 +109,7 @@ func (c *Ceremony) restore(records []Record) error {
 	for _, certificate := range certificates {
 		c.adoptCertificate(certificate)
 	}
+	c.storedEvidenceCount = len(c.transcript.evidence)
 	return nil
 }
 

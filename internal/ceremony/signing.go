@@ -32,7 +32,7 @@ func (c *Ceremony) sign(message Message) bool {
 		return false
 	}
 	message.Sign(c.id, c.config.Key)
-	c.storeMessage(&message)
+	c.storeMessage(messagePrefix, &message)
 	c.output.MustSync = true
 	c.insert(&message)
 	c.signedMessages = append(c.signedMessages, &message)

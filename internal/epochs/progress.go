@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/ceremony"
 )
 
 // Epoch returns the status of an epoch. A state that rests on a certificate is reported only once it is on disk.
@@ -53,23 +52,25 @@ func (m *Manager) CatchingUp() bool {
 	})
 }
 
-// Evidence returns the proofs of misbehaviour in an epoch.
+// Evidence returns the proofs of misbehaviour in an epoch. Pruning keeps them.
 func (m *Manager) Evidence(epoch uint64) ([]api.Evidence, error) {
-	return exportTranscript(m, epoch, (*ceremony.Ceremony).Evidence)
-}
-
-// Transcript returns every signed message that this node holds for an epoch.
-func (m *Manager) Transcript(epoch uint64) ([]api.SignedMessage, error) {
-	return exportTranscript(m, epoch, (*ceremony.Ceremony).Transcript)
-}
-
-func exportTranscript[Item api.Evidence | api.SignedMessage](m *Manager, epoch uint64, export func(*ceremony.Ceremony) []Item) ([]Item, error) {
 	entry, err := m.findEntry(epoch)
 	if err != nil {
 		return nil, err
 	}
-	var items []Item
-	if err := m.useRunner(entry, func(r *runner) { items = export(r.machine) }); err != nil {
+	var evidence []api.Evidence
+	err = m.useRunner(entry, func(r *runner) { evidence = r.machine.Evidence() })
+	return evidence, err
+}
+
+// Transcript returns every signed message that this node holds for an epoch.
+func (m *Manager) Transcript(epoch uint64) ([]api.SignedMessage, error) {
+	entry, err := m.findEntry(epoch)
+	if err != nil {
+		return nil, err
+	}
+	var messages []api.SignedMessage
+	if err := m.useRunner(entry, func(r *runner) { messages = r.machine.Transcript() }); err != nil {
 		return nil, err
 	}
 	m.mutex.Lock()
@@ -77,5 +78,5 @@ func exportTranscript[Item api.Evidence | api.SignedMessage](m *Manager, epoch u
 	if entry.isPruned {
 		return nil, api.Errorf(api.ErrPruned, "the transcript of epoch %d is pruned: this node retains %d epochs", epoch, m.config.RetainEpochs)
 	}
-	return items, nil
+	return messages, nil
 }
