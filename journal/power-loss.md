@@ -1,0 +1,20 @@
+# Testing fsync with real power cuts
+
+SIGKILL keeps the page cache, and a node that has lost its own vote fetches it back from its peers within a second. So
+neither a kill nor a plain restart after a power cut shows a missing fsync. `test/powerloss` records what members have
+received from each other, and checks every author after a restart with all links between them blocked.
+
+Setup: commit `9199ebd`, 13 members on one-core virtual machines in three regions, 200 more validators, 10 address changes
+per second, burn 0. Disks were capped at 20 operations per second, which makes a commit (0.4 s) longer than a message
+delay: a message sent before its sync would be seen and then lost. All 13 lost power together, with unsynced writes dropped.
+
+| Newest event seen before the cut | Its age at the last reply | Recorded | Members that lost nothing | After the heal |
+|---|---|---|---|---|
+| dealing | 161 ms | 13 dealings | 13 | succeeded, 0 violations |
+| prevote | 288 ms | also 1 proposal, 2 prevotes | 13 | the same |
+| confirmation | 81 ms | all votes, 2 confirmations | 13 | the same |
+| confirmation | 6 ms | all votes, 11 confirmations | 13 | the same |
+| reported success | 242 ms | 13 confirmations, 6 successes | 13 | the same |
+
+The third and fourth cut were aimed at a success by the clock, and came early. The fifth was triggered by the first
+`succeeded` reply. The check was not run against a build with a missing fsync; the simulator covers that mutation.
