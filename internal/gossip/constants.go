@@ -22,8 +22,8 @@ const (
 	dialHedgeDelay     = 2 * time.Second
 	initialDialBackoff = 20 * time.Millisecond
 	maxDialBackoff     = 5 * time.Second
-	// maxUnreachablePeers is the number of failed peers that are remembered for redial.
-	maxUnreachablePeers = 4
+	// maxQueuedRedials is the number of failed peers that are remembered for redial.
+	maxQueuedRedials = 4
 )
 
 // Push tree.

@@ -30,9 +30,9 @@ type dialState struct {
 	failureCount int
 	// rotateAt is the time from which the node dials one surplus random link, which replaces the oldest.
 	rotateAt time.Time
-	// unreachable holds the last peers whose dial or link failed, oldest first. Both sides of a long partition refill
-	// their links internally, so these redials are what joins them again.
-	unreachable []chain.ValidatorID
+	// redialQueue holds the last peers whose dial or link failed, oldest first. Both sides of a long partition refill
+	// their links internally, so these redials are what joins them again. An eviction adds random peers.
+	redialQueue []chain.ValidatorID
 
 	seeds            []chain.Seed
 	isSeed           bool
@@ -76,7 +76,7 @@ func (m *Machine) HandleDialFailed(now time.Time, peer chain.ValidatorID) Output
 		d.seedFailureCount++
 		d.seedTimer.at = m.drawRetryTime(d.seedFailureCount)
 	}
-	d.markUnreachable(peer, d.pending[peer].purpose)
+	d.queueRedial(peer, d.pending[peer].purpose)
 	delete(d.pending, peer)
 	// A missed ping alone closes nothing, because overload causes it too.
 	for _, l := range m.filterLinks(func(l *link) bool { return l.peer == peer && l.isUnresponsive }) {
@@ -134,7 +134,7 @@ func (m *Machine) dialMissingLinks() {
 		m.seekParent()
 	}
 	for range m.countMissingRandomLinks() - m.countRecentDials(purposeRandom) {
-		candidate := m.drawRecord(0, len(m.table.Registry()), func(entry *addrbook.Entry) bool { return m.canDial(entry.Validator) })
+		candidate := m.drawDialCandidate()
 		if candidate == nil {
 			break
 		}
@@ -171,6 +171,10 @@ func (m *Machine) drawRecord(start, end int, isEligible func(*addrbook.Entry) bo
 	return nil
 }
 
+func (m *Machine) drawDialCandidate() *addrbook.Entry {
+	return m.drawRecord(0, len(m.table.Registry()), func(entry *addrbook.Entry) bool { return m.canDial(entry.Validator) })
+}
+
 func (m *Machine) canDial(peer chain.ValidatorID) bool {
 	_, isPending := m.dialing.pending[peer]
 	return peer != m.self && !isPending && len(m.dialing.pending) < maxPendingDials && m.findResponsiveLink(peer) == nil
@@ -181,18 +185,18 @@ func (m *Machine) startDial(peer chain.ValidatorID, purpose dialPurpose) {
 	m.output.Dials = append(m.output.Dials, Dial{Peer: peer, Addresses: m.DialAddresses(peer)})
 }
 
-func (d *dialState) markUnreachable(peer chain.ValidatorID, purpose dialPurpose) {
-	if (purpose == purposeRandom || purpose == purposeRedial) && !slices.Contains(d.unreachable, peer) {
-		d.unreachable = append(d.unreachable, peer)
-		d.unreachable = d.unreachable[max(0, len(d.unreachable)-maxUnreachablePeers):]
+func (d *dialState) queueRedial(peer chain.ValidatorID, purpose dialPurpose) {
+	if (purpose == purposeRandom || purpose == purposeRedial) && !slices.Contains(d.redialQueue, peer) {
+		d.redialQueue = append(d.redialQueue, peer)
+		d.redialQueue = d.redialQueue[max(0, len(d.redialQueue)-maxQueuedRedials):]
 	}
 }
 
-// redialUnreachablePeer dials the oldest unreachable peer. A failure appends the peer again.
-func (m *Machine) redialUnreachablePeer() {
-	for d := &m.dialing; len(d.unreachable) > 0 && len(d.pending) < maxPendingDials; {
-		peer := d.unreachable[0]
-		d.unreachable = d.unreachable[1:]
+// startQueuedRedial dials the oldest queued peer. A failure appends the peer again.
+func (m *Machine) startQueuedRedial() {
+	for d := &m.dialing; len(d.redialQueue) > 0 && len(d.pending) < maxPendingDials; {
+		peer := d.redialQueue[0]
+		d.redialQueue = d.redialQueue[1:]
 		if _, isRegistered := m.table.Registry().Rank(peer); isRegistered && m.table.Get(peer) != nil && m.canDial(peer) {
 			m.startDial(peer, purposeRedial)
 			return

@@ -47,15 +47,25 @@ func (m *Machine) HandleLinkOpened(now time.Time, id LinkID, peer chain.Validato
 func (m *Machine) HandleLinkClosed(now time.Time, id LinkID) Output {
 	m.now = now
 	if l := m.findLink(id); l != nil {
-		m.removeLostLink(l)
+		m.dialing.queueRedial(l.peer, l.purpose)
+		m.removeLink(l)
 	}
 	return m.finishEvent()
 }
 
-// removeLostLink also applies to an eviction. Attackers that evict the honest links of all nodes would otherwise end
-// up holding every random link.
-func (m *Machine) removeLostLink(l *link) {
-	m.dialing.markUnreachable(l.peer, l.purpose)
+// handleGoodbye removes a link that the peer closed on purpose, and schedules auxiliary dials. Attackers that evict
+// the honest links of all nodes end up holding every random link; the auxiliary dials continue while they are evicted
+// too, and each runs anti-entropy. They go to random validators: dialing the full peer again would evict without end.
+func (m *Machine) handleGoodbye(l *link) {
+	queueLength := 1
+	if l.purpose == purposeRedial {
+		queueLength = maxQueuedRedials
+	}
+	for range queueLength - len(m.dialing.redialQueue) {
+		if candidate := m.drawDialCandidate(); candidate != nil {
+			m.dialing.queueRedial(candidate.Validator, l.purpose)
+		}
+	}
 	m.removeLink(l)
 }
 

@@ -128,7 +128,7 @@ func (m *Machine) HandleMessage(now time.Time, id LinkID, message *Message) (Out
 	}
 	m.receiveProbeFields(l, message)
 	if message.Goodbye {
-		m.removeLostLink(l)
+		m.handleGoodbye(l)
 		return m.finishEvent(), nil
 	}
 	m.receiveRepairFields(l, message)

@@ -33,7 +33,7 @@ func TestWithheldRecordIsRequestedFromOtherAnnouncers(t *testing.T) {
 	}
 }
 
-func TestEvictingPeerIsRedialedWithoutDisplacingRandomLinks(t *testing.T) {
+func TestEvictionAddsAuxiliaryLinkWithoutDisplacingRandomLinks(t *testing.T) {
 	machine := newLinkedMachine(t, makeList(len(testIDs)-1, func(index uint64) *addrbook.Entry { return signTestRecord(int(index)+1, 1) })...)
 	now, lastID := testTime, LinkID(1)
 	acceptDials := func() {
@@ -57,8 +57,8 @@ func TestEvictingPeerIsRedialedWithoutDisplacingRandomLinks(t *testing.T) {
 	_, err := machine.HandleMessage(now, evicted.id, &Message{Goodbye: true})
 	requireNoError(t, err)
 	acceptDials()
-	if machine.findResponsiveLink(evicted.peer) == nil {
-		t.Error("the evicting peer was not redialed")
+	if links := machine.listOutboundLinks(purposeRedial); len(links) != 1 || links[0].peer == evicted.peer {
+		t.Errorf("auxiliary links are %v, expected one to a peer other than the evicting one", links)
 	}
 	if links := machine.listOutboundLinks(purposeRandom); len(links) != randomLinkCount || !slices.Equal(links[:len(kept)], kept) {
 		t.Errorf("random links are %v, expected %v and a new one", links, kept)

@@ -12,10 +12,10 @@ func (m *Machine) runPeriodicSync() {
 	m.pruneChangeLimits()
 	m.checkLiveness()
 	m.evaluateParent()
-	if !m.needsLinks() || len(m.dialing.unreachable) == 0 {
+	if !m.needsLinks() || len(m.dialing.redialQueue) == 0 {
 		m.dialing.failureCount = 0
 	}
-	m.redialUnreachablePeer()
+	m.startQueuedRedial()
 	m.dialing.seedTimer.armBy(m.now)
 	m.resumeDialing()
 

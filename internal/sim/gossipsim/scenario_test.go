@@ -283,6 +283,11 @@ func TestSeedsAdmitEveryoneWithinLinkBound(t *testing.T) {
 	w.RunFor(time.Second)
 	requireRecords(t, w)
 	waitUntil(t, w, w.CheckActiveInstances)
+	w.RunFor(time.Minute)
+	resetTraffic(w)
+	w.RunFor(time.Minute)
+	busiest := slices.MaxFunc(w.Hosts, func(a, b *Host) int { return a.Traffic.DialCount - b.Traffic.DialCount })
+	requireAtMost(t, "dial count of one host in the second minute", busiest.Traffic.DialCount, 0)
 }
 
 func TestRegistryChangesArriveAtDifferentTimes(t *testing.T) {

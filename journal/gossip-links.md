@@ -1,0 +1,39 @@
+# Gossip links: how many, and who may take a slot
+
+Problem: G7 must hold while a third of the validators forward nothing. That needs an honest link at every node.
+All figures are from the simulator.
+
+## Three random links were too few
+
+The first version had 3 random links and a parent, to keep idle bytes low. With a silent third, a node has no honest
+neighbour with probability (1/3)^4 x e^-2, which is about two of 1,333 honest nodes. The first run at 2,000 validators
+showed the tail: p99 5.2 s, worst 49.5 s. With 7 links the same estimate is 1.4e-6 per node. The price is about 85 bytes
+per change, all of it stamps. `bench/gossipstrategies/three-links.patch` keeps the old setting; the current comparison
+is in `docs/performance/gossip-simulation.md`.
+
+## Reusing a former parent as a random link broke G7
+
+It looked economical to keep the connection when a node changed its parent, and to close the oldest random link
+instead. With the lowest third of the IDs announcing and withholding, nodes changed parents continually, and each
+malicious parent displaced one random link. In 4 of 18 seeds at 150 validators, a node still lacked a record after
+60 s. The default seed passed, so only a sweep over seeds found it.
+
+The whole kind is "an attacker can cause the dial": parents, redials of lost peers, seeds. Each link now remembers why
+it was dialed, and only a random dial displaces a random link. A lost inbound link no longer causes a redial at all.
+
+## A full node evicts instead of refusing
+
+Refusal lets 666 validators occupy every inbound slot, and makes a full seed useless. Eviction has the opposite
+weakness: a flood of connections evicts honest dialers, which draw again until they hit attackers that never evict
+them. The first answer was to redial the evicting peer. That caused a storm without any attacker: in a cold start many
+nodes dial the same few early ones, and each redial evicted another node, which redialed. In the 30 s measured after
+convergence, 2,000 nodes still made 100 dials per second.
+
+An evicted node now makes an auxiliary dial to a random validator, and four more whenever that link is evicted too;
+each runs anti-entropy. This is a mitigation from reasoning and no proof: `TestEvictionFloodEclipsesNobody` also passes
+without it, and the chain ends if four draws in a row are malicious.
+
+## Seeds
+
+Four seeds that start together can each collect a network of their own, in which every node has all its links. Hence a
+node keeps dialing seeds whose record it lacks, and a seed contacts every other seed once.
