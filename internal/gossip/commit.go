@@ -55,7 +55,7 @@ func (m *Machine) HandleCommitted(now time.Time) Output {
 	c := &m.commits
 	commit := c.inFlight
 	c.inFlight = nil
-	c.pauseEnd = now.Add(min(max(commitPauseFactor*now.Sub(c.startedAt), minCommitPause), maxCommitPause))
+	c.pauseEnd = now.Add(min(max(now.Sub(c.startedAt), minCommitPause), maxCommitPause))
 	for _, entry := range commit.Entries {
 		if c.durable.Put(entry) {
 			m.output.Visible = append(m.output.Visible, entry)

@@ -69,11 +69,10 @@ const (
 
 // Group commit.
 const (
-	// The pause after a commit is commitPauseFactor times its duration, within these bounds, so that gossip leaves
-	// most of a slow disk to the ceremony.
-	minCommitPause    = time.Second
-	maxCommitPause    = 5 * time.Second
-	commitPauseFactor = 3
+	// The pause after a commit equals its duration, within these bounds, so that gossip leaves half of a
+	// slow disk to the ceremony.
+	minCommitPause = time.Second
+	maxCommitPause = 5 * time.Second
 )
 
 // Duplicate instances.
