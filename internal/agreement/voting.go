@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -76,6 +77,12 @@ func (a *Agreement) selectPrevote(conditions Conditions) (chain.Hash, bool) {
 		}
 	}
 	return chain.Hash{}, false
+}
+
+// IsBlockedByLock reports whether the current round has a proposal that this member may prevote only with a prevote
+// quorum that it lacks.
+func (a *Agreement) IsBlockedByLock() bool {
+	return slices.ContainsFunc(a.proposals[a.Round()], func(value chain.Hash) bool { return !a.lockPermits(value) })
 }
 
 func (a *Agreement) lockPermits(value chain.Hash) bool {

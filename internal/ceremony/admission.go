@@ -20,7 +20,7 @@ const (
 )
 
 // receiveBatch admits the useful messages of a batch. An honest peer never causes an error.
-func (c *Ceremony) receiveBatch(batch *wire.MessageBatch) error {
+func (c *Ceremony) receiveBatch(sender int, batch *wire.MessageBatch) error {
 	messages, err := DecodeBatch(batch)
 	if err != nil {
 		return err
@@ -32,14 +32,24 @@ func (c *Ceremony) receiveBatch(batch *wire.MessageBatch) error {
 		message.Hash = sha256.Sum256(c.buildSigningBytes(message))
 	}
 	slices.SortFunc(messages, compareMessages)
+	// A muted member's false complaint ends the checks of its complaints in this batch, which bounds the time for one
+	// frame. A later sync fetches a valid one.
+	isFalseComplainer := map[int]bool{}
 	// The second pass admits messages of muted members that the first pass made necessary.
 	for range 2 {
 		for _, message := range messages {
+			if message.Kind == KindComplaint && isFalseComplainer[message.Author] {
+				continue
+			}
 			if err := c.receiveMessage(message); err != nil {
 				return err
 			}
+			if message.verdict == verdictFalse && c.transcript.byHash[message.Hash] == nil {
+				isFalseComplainer[message.Author] = true
+			}
 		}
 	}
+	c.recordDeclined(sender, messages)
 	return nil
 }
 

@@ -15,6 +15,8 @@ const (
 	maxFetchReplySize = 2 << 20
 	// maxRefusedCount bounds deliveryState.refused, which is only a cache.
 	maxRefusedCount = 1 << 15
+	// maxDeclinedPerPeer bounds deliveryState.declined, without letting one peer evict the entries of another.
+	maxDeclinedPerPeer = 2048
 )
 
 type pendingFetch struct {
@@ -37,6 +39,23 @@ func (c *Ceremony) markRefused(message *Message) {
 	c.delivery.refused[message.Hash] = true
 }
 
+// recordDeclined lets catch-up finish although peers advertise messages that this member never admits: those of muted
+// members, and complaints and reveals about their dealings. Votes that only arrived too early are fetched again.
+func (c *Ceremony) recordDeclined(sender int, messages []*Message) {
+	if !c.isCatchingUp() {
+		return
+	}
+	peer := &c.delivery.peers[sender]
+	for _, message := range messages {
+		_, isStatement := message.toStatement()
+		isDeclined := c.transcript.byHash[message.Hash] == nil && (!isStatement || c.transcript.isMuted(message.Author))
+		if isDeclined && !c.delivery.declined[message.Hash] && peer.declinedCount < maxDeclinedPerPeer {
+			c.delivery.declined[message.Hash] = true
+			peer.declinedCount++
+		}
+	}
+}
+
 func (c *Ceremony) isFetchUnnecessary(hash chain.Hash) bool {
 	return c.transcript.byHash[hash] != nil || (c.delivery.refused[hash] && !c.isCandidateItem(hash, nil))
 }
@@ -53,18 +72,19 @@ func (c *Ceremony) startFetches() {
 }
 
 // startFetch requests a peer's missing messages that are not being fetched from another peer, or finishes the sync.
+// An awaited proposer is asked regardless, because the other peer could withhold them until the round has timed out.
 func (c *Ceremony) startFetch(member int) {
 	peer := &c.delivery.peers[member]
 	if peer.fetch != nil {
 		return
 	}
 	var hashes []chain.Hash
-	limit := c.maxFetchLength()
+	limit, isAwaited := c.maxFetchLength(), c.isAwaitedProposer(member)
 	peer.missing = slices.DeleteFunc(peer.missing, func(hash chain.Hash) bool {
-		if c.isFetchUnnecessary(hash) {
+		if c.isFetchUnnecessary(hash) || (!peer.isSynced && c.delivery.declined[hash] && c.isCatchingUp()) {
 			return true
 		}
-		if len(hashes) == limit || c.delivery.fetching[hash] {
+		if len(hashes) == limit || (c.delivery.fetching[hash] && !isAwaited) {
 			return false
 		}
 		hashes, c.delivery.fetching[hash] = append(hashes, hash), true

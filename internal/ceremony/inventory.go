@@ -39,13 +39,15 @@ type deliveryState struct {
 	inventory       []byte
 	inventoryDigest chain.Hash
 
-	// fetching holds the hashes in outstanding fetches, so that no two peers are asked for one message.
+	// fetching holds the hashes in outstanding fetches, which only an awaited proposer is asked for again.
 	fetching    map[chain.Hash]bool
 	lastFetchID uint64
 	// hasFetchWork is set when a peer's missing messages may have become fetchable.
 	hasFetchWork bool
 	// refused holds large or expensive messages of muted members, which are not fetched again.
 	refused map[chain.Hash]bool
+	// declined holds messages that arrived during catch-up and were not admitted. The first sync with a peer skips them.
+	declined map[chain.Hash]bool
 
 	livenessDeadline time.Duration
 }
@@ -56,6 +58,8 @@ type peerState struct {
 	silentAfter time.Duration
 	// isSynced means that one whole sync with this peer has finished since the process started or left standby.
 	isSynced bool
+	// declinedCount is the number of entries that this peer added to deliveryState.declined.
+	declinedCount int
 
 	isInventoryRequested bool
 	nextRetryAt          time.Duration
@@ -70,6 +74,7 @@ func newDeliveryState(memberCount int) deliveryState {
 		peers:    make([]peerState, memberCount+1),
 		fetching: map[chain.Hash]bool{},
 		refused:  map[chain.Hash]bool{},
+		declined: map[chain.Hash]bool{},
 	}
 }
 
@@ -104,7 +109,7 @@ func (c *Ceremony) advanceDelivery() {
 }
 
 // selectSyncPeers takes the next connected members in a shuffled order. It adds the peers that catch-up still needs,
-// and a proposer whose value this member cannot vote for, because only that proposer is sure to hold its items.
+// and the awaited proposers.
 func (c *Ceremony) selectSyncPeers(peerCount int) []int {
 	selected := map[int]bool{}
 	for attempt := 0; attempt < c.memberCount() && len(selected) < peerCount; attempt++ {
@@ -113,16 +118,22 @@ func (c *Ceremony) selectSyncPeers(peerCount int) []int {
 			selected[member] = true
 		}
 	}
-	for _, round := range []*broadcastRound{c.dealings, c.reports} {
-		isIncomplete := func(value chain.Hash) bool { return !c.isValidValue(round, value) }
-		if round.decidedItems == nil && slices.ContainsFunc(round.agreement.CandidateValues(), isIncomplete) {
-			selected[round.agreement.Proposer(round.agreement.Round())] = true
-		}
-	}
 	return c.selectMembers(func(member int) bool {
 		peer := &c.delivery.peers[member]
 		isNeeded := c.isCatchingUp() && !peer.isSynced && !peer.hasWholeInventory && c.elapsed >= peer.nextRetryAt
-		return peer.isConnected && (selected[member] || isNeeded)
+		return peer.isConnected && (selected[member] || isNeeded || c.isAwaitedProposer(member))
+	})
+}
+
+// isAwaitedProposer reports whether member is the proposer of a current round in which this member lacks messages to
+// vote. Only that proposer is sure to hold its value's items, their proofs and the prevote quorum that justifies it.
+func (c *Ceremony) isAwaitedProposer(member int) bool {
+	return slices.ContainsFunc([]*broadcastRound{c.dealings, c.reports}, func(round *broadcastRound) bool {
+		if round.decidedItems != nil || round.agreement.Proposer(round.agreement.Round()) != member {
+			return false
+		}
+		isIncomplete := func(value chain.Hash) bool { return !c.isValidValue(round, value) }
+		return round.agreement.IsBlockedByLock() || slices.ContainsFunc(round.agreement.CandidateValues(), isIncomplete)
 	})
 }
 
@@ -154,6 +165,7 @@ func (c *Ceremony) requestInventory(member int) {
 
 // sendInventory answers a request. A member with a share syncs back if the sender lacks one, to find its complaints.
 func (c *Ceremony) sendInventory(member int, request *wire.InventoryRequest) {
+	needsRebuild := c.delivery.inventory == nil
 	c.updateInventory()
 	inventory := &wire.Inventory{}
 	if !bytes.Equal(request.GetDigest(), c.delivery.inventoryDigest[:]) {
@@ -162,7 +174,9 @@ func (c *Ceremony) sendInventory(member int, request *wire.InventoryRequest) {
 			c.requestInventory(member)
 		}
 	}
-	c.output.Cost += len(inventory.Hashes) / BytesPerCostUnit
+	if needsRebuild || inventory.Hashes != nil {
+		c.output.Cost += len(c.delivery.inventory) / BytesPerCostUnit
+	}
 	payload := &wire.CeremonyFrame_Inventory{Inventory: inventory}
 	c.send(Envelope{Recipients: []int{member}, Frame: &wire.CeremonyFrame{Payload: payload}, IsBulk: true})
 }

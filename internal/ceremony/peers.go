@@ -48,7 +48,7 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) error {
 	c.delivery.peers[sender].silentAfter = 0
 	switch payload := frame.GetPayload().(type) {
 	case *wire.CeremonyFrame_Batch:
-		if err := c.receiveBatch(payload.Batch); err != nil {
+		if err := c.receiveBatch(sender, payload.Batch); err != nil {
 			return err
 		}
 		c.finishFetch(sender, payload.Batch.GetFetchId())
