@@ -53,14 +53,15 @@ func (n *Node) GetCertificate(epoch uint64) (*chain.Certificate, error) {
 	return &certificate, nil
 }
 
-// GetEvidence returns the proofs of misbehaviour that the node holds for an epoch.
+// GetEvidence returns the proofs of misbehaviour that the node holds for an epoch. It waits like [Node.GetTranscript].
 func (n *Node) GetEvidence(epoch uint64) ([]api.Evidence, error) {
-	return n.epochs.Evidence(epoch)
+	return callService(n.lifetime, n, func(ctx context.Context) ([]api.Evidence, error) { return n.epochs.Evidence(ctx, epoch) })
 }
 
 // GetTranscript returns every signed message that the node holds for an epoch, or [api.ErrPruned].
+// It waits until [Node.Run] has synced the node's own messages.
 func (n *Node) GetTranscript(epoch uint64) ([]api.SignedMessage, error) {
-	return n.epochs.Transcript(epoch)
+	return callService(n.lifetime, n, func(ctx context.Context) ([]api.SignedMessage, error) { return n.epochs.Transcript(ctx, epoch) })
 }
 
 // Sign returns the node's partial signature on [beacon.UserMessage] of message.

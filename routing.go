@@ -32,6 +32,9 @@ func (r meshRouter) PeerDisconnected(peer chain.ValidatorID) {
 }
 
 func (r meshRouter) HandleFrame(ctx context.Context, peer chain.ValidatorID, payload []byte) error {
+	if err := r.epochs.AdmitFrame(ctx, peer, len(payload)); err != nil {
+		return err
+	}
 	var frame wire.MeshFrame
 	if err := proto.Unmarshal(payload, &frame); err != nil {
 		return fmt.Errorf("decode mesh frame of %d bytes: %w", len(payload), err)

@@ -60,8 +60,14 @@ func (q *commitQueue) submit(records []store.Record, mustSync bool, effect func(
 
 // sync returns when all queued records are synced and all queued effects have run.
 func (q *commitQueue) sync(ctx context.Context) error {
+	q.submit(nil, true, nil)
+	return q.waitForEffects(ctx)
+}
+
+// waitForEffects returns when all queued effects have run, so after every sync that was requested before.
+func (q *commitQueue) waitForEffects(ctx context.Context) error {
 	done := make(chan struct{})
-	q.submit(nil, true, func() { close(done) })
+	q.submit(nil, false, func() { close(done) })
 	return waitForClose(ctx, done)
 }
 

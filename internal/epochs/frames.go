@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/ceremony"
@@ -49,7 +48,17 @@ func (m *Manager) setConnected(peer chain.ValidatorID, isConnected bool) {
 	}
 }
 
-// HandleFrame passes a frame to its ceremony, then blocks while the peer exceeds its rate limit. A frame for an unknown
+// AdmitFrame blocks while the peer exceeds its rate limit, then charges it for a mesh frame of size bytes. It precedes
+// decoding, whose cost the decoded frame does not show.
+func (m *Manager) AdmitFrame(ctx context.Context, peer chain.ValidatorID, size int) error {
+	if err := m.getLimiter(peer).WaitN(ctx, 0); err != nil {
+		return err
+	}
+	m.chargePeer(peer, size/ceremony.BytesPerCostUnit)
+	return nil
+}
+
+// HandleFrame passes an admitted frame to its ceremony, and charges the peer for the work. A frame for an unknown
 // ceremony is dropped: the sync that follows a late announcement fetches its content.
 func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame *wire.CeremonyFrame) error {
 	if err := m.queue.waitForCapacity(ctx); err != nil {
@@ -58,22 +67,35 @@ func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame
 	var ceremonyID chain.Hash
 	copy(ceremonyID[:], frame.GetCeremonyId())
 	m.mutex.Lock()
-	entry, limiter := m.entriesByID[ceremonyID], m.limiters[peer]
-	if limiter == nil {
-		limiter = rate.NewLimiter(peerCostRate, peerCostBurst)
-		m.limiters[peer] = limiter
-	}
+	entry := m.entriesByID[ceremonyID]
 	isRunnable := entry != nil && !entry.isPruned
 	m.mutex.Unlock()
 
-	cost := 1 + proto.Size(frame)/ceremony.BytesPerCostUnit
+	cost := 1
 	if isRunnable {
 		err := m.useRunner(entry, func(r *runner) { cost += r.handleFrame(peer, frame) })
 		if err != nil {
 			return err
 		}
 	}
-	return limiter.WaitN(ctx, min(cost, peerCostBurst))
+	m.chargePeer(peer, cost)
+	return nil
+}
+
+// chargePeer does not use Limiter.WaitN, which would refund the cost when the peer closes its connection.
+func (m *Manager) chargePeer(peer chain.ValidatorID, cost int) {
+	for ; cost > 0; cost -= peerCostBurst {
+		m.getLimiter(peer).ReserveN(time.Now(), min(cost, peerCostBurst))
+	}
+}
+
+func (m *Manager) getLimiter(peer chain.ValidatorID) *rate.Limiter {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.limiters[peer] == nil {
+		m.limiters[peer] = rate.NewLimiter(peerCostRate, peerCostBurst)
+	}
+	return m.limiters[peer]
 }
 
 // handleFrame returns the cost of the frame. The caller holds the mutex.

@@ -47,10 +47,10 @@ func TestPruningKeepsShareAndCertificate(t *testing.T) {
 		if !after.Pruned || after.GroupKey != before.GroupKey || after.DealingHash != before.DealingHash || keyAfter.Share != keyBefore.Share {
 			t.Errorf("status after pruning is %+v, expected the result of %+v", after, before)
 		}
-		if _, err := node.Transcript(1); !errors.Is(err, api.ErrPruned) {
+		if _, err := node.Transcript(t.Context(), 1); !errors.Is(err, api.ErrPruned) {
 			t.Errorf("error for the transcript of epoch 1 is %v, expected pruned", err)
 		}
-		if messages, err := node.Transcript(2); err != nil || len(messages) == 0 {
+		if messages, err := node.Transcript(t.Context(), 2); err != nil || len(messages) == 0 {
 			t.Errorf("transcript of epoch 2 has %d messages with error %v, expected it to be retained", len(messages), err)
 		}
 	})

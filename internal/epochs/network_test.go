@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"testing"
@@ -116,7 +117,7 @@ func (n *testNetwork) deliverFrames(ctx context.Context, manager *Manager, inbox
 			return
 		case received := <-inbox:
 			var frame wire.MeshFrame
-			err := proto.Unmarshal(received.payload, &frame)
+			err := errors.Join(manager.AdmitFrame(ctx, received.sender, len(received.payload)), proto.Unmarshal(received.payload, &frame))
 			if err == nil {
 				err = manager.HandleFrame(ctx, received.sender, frame.GetCeremony())
 			}

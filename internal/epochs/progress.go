@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -52,25 +53,33 @@ func (m *Manager) CatchingUp() bool {
 	})
 }
 
+// exportMessages calls read, then waits until the own messages that it saw are synced: a client can relay them.
+func (m *Manager) exportMessages(ctx context.Context, entry *entry, read func(*runner)) error {
+	if err := m.useRunner(entry, read); err != nil {
+		return err
+	}
+	return m.queue.waitForEffects(ctx)
+}
+
 // Evidence returns the proofs of misbehaviour in an epoch. Pruning keeps them.
-func (m *Manager) Evidence(epoch uint64) ([]api.Evidence, error) {
+func (m *Manager) Evidence(ctx context.Context, epoch uint64) ([]api.Evidence, error) {
 	entry, err := m.findEntry(epoch)
 	if err != nil {
 		return nil, err
 	}
 	var evidence []api.Evidence
-	err = m.useRunner(entry, func(r *runner) { evidence = r.machine.Evidence() })
+	err = m.exportMessages(ctx, entry, func(r *runner) { evidence = r.machine.Evidence() })
 	return evidence, err
 }
 
 // Transcript returns every signed message that this node holds for an epoch.
-func (m *Manager) Transcript(epoch uint64) ([]api.SignedMessage, error) {
+func (m *Manager) Transcript(ctx context.Context, epoch uint64) ([]api.SignedMessage, error) {
 	entry, err := m.findEntry(epoch)
 	if err != nil {
 		return nil, err
 	}
 	var messages []api.SignedMessage
-	if err := m.useRunner(entry, func(r *runner) { messages = r.machine.Transcript() }); err != nil {
+	if err := m.exportMessages(ctx, entry, func(r *runner) { messages = r.machine.Transcript() }); err != nil {
 		return nil, err
 	}
 	m.mutex.Lock()
