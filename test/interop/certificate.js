@@ -20,7 +20,8 @@ export function verifyCertificate(chainId, announcement, certificate) {
       assert.ok(Number.isInteger(shareIndex) && members[shareIndex - 1], `share_index ${shareIndex} is out of range`);
       const id = fromHex(members[shareIndex - 1].id);
       const message = joinBytes(domain, [0], ceremonyId, id, payload);
-      assert.ok(ed25519.verify(fromHex(signature), message, id, { zip215: false }), `signature ${shareIndex} is invalid`);
+      // ZIP-215 accepts every signature that a node accepts; the strict rule does not.
+      assert.ok(ed25519.verify(fromHex(signature), message, id, { zip215: true }), `signature ${shareIndex} is invalid`);
     }
   };
 
@@ -38,7 +39,7 @@ export function verifyCertificate(chainId, announcement, certificate) {
   return groupKey;
 }
 
-function computeCeremonyId(chainId, announcement, threshold) {
+export function computeCeremonyId(chainId, announcement, threshold) {
   return sha256(
     "tuvara/ceremony/v1", [0], u32(Buffer.byteLength(chainId)), chainId,
     u32(announcement.protocol_version ?? 1), u64(announcement.epoch),

@@ -3,7 +3,8 @@ import { test } from "node:test";
 import announcement from "../../chain/testdata/announcement.json" with { type: "json" };
 import failure from "../../chain/testdata/failure.json" with { type: "json" };
 import success from "../../chain/testdata/success.json" with { type: "json" };
-import { verifyCertificate } from "./certificate.js";
+import { toHex } from "./bytes.js";
+import { computeCeremonyId, verifyCertificate } from "./certificate.js";
 
 const chainId = "tuvara-test";
 
@@ -23,4 +24,17 @@ test("modified certificates are rejected", () => {
   ]) {
     assert.throws(() => verifyCertificate(chainId, announcement, { ...success, ...change }), expectedError);
   }
+});
+
+test("signatures under small-order keys verify, as they do on a node", () => {
+  // The canonical and a non-canonical encoding of the identity point. R = O and S = 0 sign every message under both.
+  const ids = [`01${"00".repeat(31)}`, `ee${"ff".repeat(30)}7f`];
+  const members = announcement.members.map((member, index) => ({ ...member, id: ids[index] ?? member.id }));
+  const modified = { ...announcement, members, threshold: 2 };
+  const certificate = {
+    ...failure,
+    ceremony_id: toHex(computeCeremonyId(chainId, modified, modified.threshold)),
+    signatures: ids.map((_, index) => ({ share_index: index + 1, signature: ids[0] + "00".repeat(32) })),
+  };
+  assert.equal(verifyCertificate(chainId, modified, certificate), null);
 });
