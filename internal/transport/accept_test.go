@@ -87,7 +87,7 @@ func TestInvalidServerIsRefused(t *testing.T) {
 }
 
 func TestOpenHandshakesAreBoundedAndDoNotBlockValidators(t *testing.T) {
-	const strangerCount = 4 * transport.MaxInboundHandshakes
+	const strangerCount = transport.AcceptsPerSecond // more would wait in the backlog
 	for name, scenario := range map[string]struct {
 		getSource func(index int) netip.Addr
 		dialDelay time.Duration

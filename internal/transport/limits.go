@@ -36,7 +36,7 @@ const (
 // Handshakes and buffers.
 const (
 	// Even a refusal costs CPU time, so connections above this rate wait in the kernel's backlog.
-	acceptsPerSecond = 2048
+	acceptsPerSecond = 1024
 	// Accepting in batches saves a timer for each connection at the limit.
 	acceptBatchSize      = 64
 	maxInboundHandshakes = 512
