@@ -121,9 +121,9 @@ func TestMaliciousMinorityCannotRaiseRound(t *testing.T) {
 	member.expectSigned(t, Statement{StepRoundChange, 7, Ballot{Round: 3}})
 }
 
-func TestTimeoutAllowsForCommitLatency(t *testing.T) {
+func TestTimeoutAllowsForLatency(t *testing.T) {
 	member := newTestMember(4, 4)
-	member.conditions.CommitLatency = time.Second
+	member.conditions.Latency = time.Second
 	member.expectSigned(t)
 	member.conditions.Now = 5*time.Second - 1
 	member.expectSigned(t)

@@ -7,8 +7,8 @@ const (
 	// honest proposer, so malicious proposers alone cannot inflate it.
 	baseTimeout         = 2 * time.Second
 	maxTimeoutDoublings = 5
-	// commitsPerTimeout allows for a commit in progress, the sender's own commit, and one for variance.
-	commitsPerTimeout = 3
+	// latenciesPerTimeout allows for a commit in progress, the sender's own commit, and one for variance.
+	latenciesPerTimeout = 3
 	// lockWaitDivisor sets the part of a timeout in which a proposer after round 0 collects prevote quorums.
 	lockWaitDivisor = 4
 )
@@ -29,7 +29,7 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
 	}
 	doublings := min(int(round)/(a.config.FaultLimit+1), maxTimeoutDoublings)
-	a.timer.timeout = baseTimeout<<doublings + commitsPerTimeout*conditions.CommitLatency
+	a.timer.timeout = baseTimeout<<doublings + latenciesPerTimeout*conditions.Latency
 }
 
 func (a *Agreement) computeProposalTime() time.Duration {

@@ -13,8 +13,8 @@ type Conditions struct {
 	Now time.Duration
 	// IsReady is true once this member could propose a value of its own. It gates the timer, never voting.
 	IsReady bool
-	// CommitLatency is the duration of a recent disk commit. Timeouts allow for it.
-	CommitLatency time.Duration
+	// Latency is the measured duration of a disk commit plus a round trip to a quorum. Timeouts allow for it.
+	Latency time.Duration
 	// BuildValue returns a new valid value. It is called only if IsReady.
 	BuildValue func() chain.Hash
 	// IsValid reports whether this member holds the whole value and may vote for it.

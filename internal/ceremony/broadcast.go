@@ -136,12 +136,12 @@ func (c *Ceremony) listAwaitedMembers(round *broadcastRound) []int {
 
 func (c *Ceremony) vote(round *broadcastRound) {
 	conditions := agreement.Conditions{
-		Now:           c.elapsed,
-		IsReady:       round.isReady,
-		CommitLatency: c.commitLatency,
-		BuildValue:    func() chain.Hash { return c.buildValue(round) },
-		IsValid:       func(value chain.Hash) bool { return c.isValidValue(round, value) },
-		IsSuspected:   func(member int) bool { return round.items[member] == nil || !c.isResponsive(member) },
+		Now:         c.elapsed,
+		IsReady:     round.isReady,
+		Latency:     c.commitLatency + c.delivery.quorumLatency,
+		BuildValue:  func() chain.Hash { return c.buildValue(round) },
+		IsValid:     func(value chain.Hash) bool { return c.isValidValue(round, value) },
+		IsSuspected: func(member int) bool { return round.items[member] == nil || !c.isResponsive(member) },
 	}
 	for {
 		statement, ok := round.agreement.Next(conditions)

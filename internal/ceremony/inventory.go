@@ -50,6 +50,10 @@ type deliveryState struct {
 	declined map[chain.Hash]bool
 
 	livenessDeadline time.Duration
+	// livenessReplies holds the members that have answered since livenessStartedAt. It is nil once they are a quorum.
+	livenessReplies   map[int]bool
+	livenessStartedAt time.Duration
+	quorumLatency     time.Duration
 }
 
 type peerState struct {

@@ -14,6 +14,9 @@ import (
 // proposer. A wrong suspicion costs only that member's turn.
 const livenessTimeout = time.Second
 
+// maxQuorumLatency limits the effect on the next timeout of a liveness check that spanned a partition.
+const maxQuorumLatency = 5 * time.Second
+
 // BytesPerCostUnit converts the size of a frame to Output.Cost.
 const BytesPerCostUnit = 1024
 
@@ -61,6 +64,8 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) error {
 	case *wire.CeremonyFrame_LivenessCheck:
 		if !payload.LivenessCheck.GetIsReply() {
 			c.sendLivenessCheck([]int{sender}, true)
+		} else {
+			c.receiveLivenessReply(sender)
 		}
 	default:
 		return errors.New("ceremony frame has no payload")
@@ -85,6 +90,9 @@ func (c *Ceremony) listConnectedMembers() []int {
 // together instead of a round each.
 func (c *Ceremony) checkLiveness() {
 	c.delivery.livenessDeadline = c.elapsed + livenessTimeout
+	if c.delivery.livenessReplies == nil {
+		c.delivery.livenessReplies, c.delivery.livenessStartedAt = map[int]bool{c.self: true}, c.elapsed
+	}
 	members := c.listConnectedMembers()
 	for _, member := range members {
 		if peer := &c.delivery.peers[member]; peer.silentAfter == 0 {
@@ -92,6 +100,20 @@ func (c *Ceremony) checkLiveness() {
 		}
 	}
 	c.sendLivenessCheck(members, false)
+}
+
+// receiveLivenessReply measures how long a quorum takes to answer. Timeouts allow for that, so a committee on
+// overloaded machines does not fail f+1 rounds before they double. Malicious members can raise it only to the latency
+// of the slowest honest member.
+func (c *Ceremony) receiveLivenessReply(sender int) {
+	state := &c.delivery
+	if state.livenessReplies == nil {
+		return
+	}
+	state.livenessReplies[sender] = true
+	if len(state.livenessReplies) >= c.config.Announcement.Quorum() {
+		state.quorumLatency, state.livenessReplies = min(c.elapsed-state.livenessStartedAt, maxQuorumLatency), nil
+	}
 }
 
 func (c *Ceremony) sendLivenessCheck(recipients []int, isReply bool) {
