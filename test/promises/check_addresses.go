@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+)
+
+// checkAddresses compares each table with all earlier tables and acknowledged address changes on the same disk.
+func (c *checker) checkAddresses() {
+	published, repliesByDisk := map[string]bool{}, map[diskID][]reply{}
+	for _, e := range c.entries[kindStart] {
+		published[fmt.Sprint(c.keys[e.Node].ID, []string{e.Path})] = true
+	}
+	for _, e := range c.entries[kindCall] {
+		isChange := e.Path == "/v1/node/addresses"
+		if isChange && e.Status/100 != 4 { // Without a reply, or with 503 from a stopping node, the outcome is unknown.
+			published[fmt.Sprint(c.keys[e.Node].ID, decodeJSON[addressRecord](e.Request).Addresses)] = true
+		}
+		if e.Status == http.StatusOK && (isChange || e.Path == "/v1/addresses") {
+			repliesByDisk[e.getDiskID()] = append(repliesByDisk[e.getDiskID()], reply{entry: e})
+		}
+	}
+	for _, replies := range repliesByDisk {
+		c.checkDiskAddresses(replies, published)
+	}
+}
+
+func (c *checker) checkDiskAddresses(replies []reply, published map[string]bool) {
+	slices.SortStableFunc(replies, func(a, b reply) int { return a.End.Compare(b.End) })
+	tables := make([]addressTable, len(replies))
+	for index, r := range replies {
+		if r.Method == http.MethodPut {
+			tables[index].Records = []addressRecord{decodeJSON[addressRecord](r.Body)}
+			continue
+		}
+		tables[index] = decodeJSON[addressTable](r.Body)
+		current := tables[index].indexByID()
+		var regressed, unpublished string
+		for earlierIndex, earlier := range replies[:index] {
+			for _, record := range tables[earlierIndex].Records {
+				if current[record.ID].Version < record.Version && isBefore(earlier.entry, r) {
+					regressed = fmt.Sprint(record, " became ", current[record.ID])
+				}
+			}
+		}
+		for id, record := range current {
+			if !published[fmt.Sprint(id, record.Addresses)] {
+				unpublished = fmt.Sprint(record, " was never published")
+			}
+		}
+		c.assert(addressOrder, regressed == "", r.entry, regressed)
+		c.assert(addressAuthentic, unpublished == "", r.entry, unpublished)
+	}
+}
+
+func (c *checker) checkGossipLimit() {
+	const maxGossipConnectionCount = 32
+	forEachSuccess(c, "GET /v1/peers", func(r reply, list peerList) {
+		connectionCount := 0
+		for _, peer := range list.Peers {
+			if peer.Kind == "gossip" {
+				connectionCount++
+			}
+		}
+		c.assert(gossipLimit, connectionCount <= maxGossipConnectionCount, r.entry, fmt.Sprint(connectionCount, " gossip connections"))
+	})
+}

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+type storedEpoch struct {
+	diskID
+	epoch int
+}
+
+var stateOutcomes = map[string]string{"succeeded": "success", "certified": "success", "failed": "failure"}
+
+// checkEpochViews also fills c.polynomials, which the other checks read.
+func (c *checker) checkEpochViews() {
+	qualifiedSets, dealingHashes := map[int]string{}, map[string]string{}
+	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
+		a, id := c.announcements[r.epoch], c.keys[r.Node].ID
+		c.assert(noDisqualified, len(view.Disqualified) == 0, r.entry, "an honest dealer is disqualified")
+		if view.DealingHash != "" {
+			c.assert(noConflict, matchesFirst(dealingHashes, fmt.Sprint(id, r.epoch), view.DealingHash), r.entry, "dealing_hash changed")
+		}
+		if view.State != "succeeded" {
+			return
+		}
+		if c.polynomials[r.epoch] == nil {
+			c.polynomials[r.epoch] = derivePolynomial(a, c.keys, view.Qualified)
+		}
+		if !view.Pruned {
+			c.assert(oneKey, matchesFirst(qualifiedSets, r.epoch, encodeJSON(view.Qualified)), r.entry, "qualified sets differ")
+			c.assert(noDisqualified, len(view.Qualified) >= a.getQuorum() && len(view.Qualified)+len(view.Absent) == len(a.Members),
+				r.entry, "expected at least q qualified dealers, and all others absent")
+		}
+		index := a.getShareIndex(id)
+		c.assert(matchingShare, index > 0 && view.ShareIndex == index &&
+			bytes.Equal(view.PublicShare, computePublicKey(evaluatePolynomial(c.polynomials[r.epoch], index))),
+			r.entry, "share_index or public_share differs from the derived one")
+	})
+}
+
+// checkStates checks the states and keys that nodes report, against each other and against the deadline.
+func (c *checker) checkStates() {
+	groupKeys, outcomes, firstSuccesses := map[int]string{}, map[int]string{}, map[storedEpoch]*entry{}
+	firstOutcomes := map[storedEpoch]*entry{}
+	for _, e := range c.entries[kindNoQuorum] {
+		outcomes[e.Announcement.Epoch] = "failure"
+	}
+	checkOutcome := func(r reply, epoch int, outcome string, groupKey hexBytes) {
+		c.assert(oneOutcome, matchesFirst(outcomes, epoch, outcome), r.entry, fmt.Sprintf("epoch %d: unexpected %s", epoch, outcome))
+		if outcome == "success" {
+			c.assert(oneKey, len(groupKey) > 0 && matchesFirst(groupKeys, epoch, string(groupKey)), r.entry, "group_key differs or is missing")
+		}
+	}
+	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
+		for _, view := range list.Epochs {
+			key, outcome := storedEpoch{r.getDiskID(), view.Epoch}, stateOutcomes[view.State]
+			if outcome != "" {
+				checkOutcome(r, view.Epoch, outcome, view.GroupKey)
+				matchesFirst(firstOutcomes, key, r.entry)
+			}
+			if view.State == "succeeded" {
+				matchesFirst(firstSuccesses, key, r.entry)
+			}
+			if isBefore(firstOutcomes[key], r) {
+				c.assert(durableSuccess, view.State == "succeeded" || outcome != "" && !isBefore(firstSuccesses[key], r),
+					r.entry, fmt.Sprintf("epoch %d regressed to %s", view.Epoch, view.State))
+			}
+			c.checkDeadline(r, view)
+		}
+	})
+	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
+		if outcome := stateOutcomes[view.State]; outcome != "" {
+			checkOutcome(r, r.epoch, outcome, view.GroupKey)
+		}
+	})
+	forEachSuccess(c, "GET {epoch}/certificate", func(r reply, body certificate) { checkOutcome(r, r.epoch, body.Outcome, body.GroupKey) })
+	c.checkRepliesAfterSuccess(firstSuccesses)
+}
+
+func isBefore(earlier *entry, r reply) bool { return earlier != nil && earlier.End.Before(r.Start) }
+
+func (c *checker) checkDeadline(r reply, view epochView) {
+	deadline := c.announcements[view.Epoch].Deadline
+	description := fmt.Sprintf("epoch %d is %s, %v after its deadline", view.Epoch, view.State, r.Start.Sub(deadline))
+	switch view.State {
+	case "failed", "timed_out":
+		c.assert(failureDeclared, !r.End.Before(deadline), r.entry, description)
+	case "running":
+		isRecent := func(moment time.Time) bool { return moment.Before(r.End) && r.Start.Sub(moment) < reactionTimeout }
+		c.assert(failureDeclared, r.Start.Sub(deadline) < reactionTimeout ||
+			slices.ContainsFunc(slices.Concat(c.entries[kindStart], c.entries[kindResume]),
+				func(e *entry) bool { return e.Node == r.Node && isRecent(e.End) }), r.entry, description)
+	}
+}
+
+// checkRepliesAfterSuccess expects the same certificate and a usable share for as long as a disk lasts.
+func (c *checker) checkRepliesAfterSuccess(firstSuccesses map[storedEpoch]*entry) {
+	certificates := map[storedEpoch]string{}
+	for _, r := range slices.Concat(c.replies["GET {epoch}/certificate"], c.replies["POST {epoch}/sign"]) {
+		key := storedEpoch{r.getDiskID(), r.epoch}
+		switch {
+		case !isBefore(firstSuccesses[key], r) || r.Status == http.StatusServiceUnavailable:
+		case r.Expected != nil: // A probe has its own expected status.
+		case r.Method == http.MethodGet:
+			c.assert(durableSuccess, r.Status == http.StatusOK && matchesFirst(certificates, key, r.Body), r.entry, "the certificate changed")
+		default:
+			mayStandBy := slices.ContainsFunc(c.keys[r.Node+1:], func(other keyFile) bool { return other.ID == c.keys[r.Node].ID })
+			c.assert(durableSuccess, r.Status == http.StatusOK || mayStandBy && r.Status == http.StatusConflict, r.entry, "no partial signature")
+		}
+	}
+}
+
+func (c *checker) checkCertificates() {
+	verified := map[string]bool{}
+	forEachSuccess(c, "GET {epoch}/certificate", func(r reply, body certificate) {
+		if key := r.Path + r.Body; !verified[key] {
+			verified[key] = true
+			c.assert(validCertificate, verifyCertificate(c.announcements[r.epoch], body), r.entry, "invalid certificate")
+		}
+		if key := r.Path + string(body.computeResultDigest()); !verified[key] {
+			verified[key] = true
+			polynomial := c.polynomials[r.epoch]
+			for degree, commitment := range body.Commitments {
+				c.assert(keyDerivation, degree < len(polynomial) && bytes.Equal(commitment, computePublicKey(polynomial[degree])),
+					r.entry, fmt.Sprintf("commitment %d is not the sum of the qualified dealers'", degree))
+			}
+		}
+	})
+	for node, key := range c.keys {
+		identity := ed25519.NewKeyFromSeed(key.deriveSeed("identity"))
+		c.assert(keyDerivation, ed25519.PublicKey(decodeID(key.ID)).Equal(identity.Public()) &&
+			bytes.Equal(key.EncryptionKey, computePublicKey(key.deriveEncryptionSecret())), &entry{Node: node}, "registry entry differs from the derived one")
+	}
+}
+
+func verifyCertificate(a announcement, body certificate) bool {
+	tag, subject, minSignerCount := "abort", []byte(nil), a.getFaultLimit()+1
+	valid := body.Outcome == "failure" && len(body.GroupKey)+len(body.Commitments)+len(body.TranscriptHash) == 0
+	if body.Outcome == "success" {
+		tag, subject, minSignerCount = "confirmation", body.computeResultDigest(), a.getQuorum()
+		valid = len(body.Commitments) == a.getThreshold() && bytes.Equal(body.GroupKey, body.Commitments[0])
+	}
+	signers := map[int]bool{}
+	for _, signature := range body.Signatures {
+		index := signature.ShareIndex
+		if index < 1 || index > len(a.Members) || signers[index] {
+			return false
+		}
+		signers[index] = true
+		id := decodeID(a.Members[index-1].ID)
+		valid = valid && ed25519.Verify(id, slices.Concat(encodeTag(tag), []byte(body.CeremonyID), id, subject), signature.Signature)
+	}
+	return valid && len(signers) >= minSignerCount && body.Epoch == a.Epoch && bytes.Equal(body.CeremonyID, a.computeCeremonyID())
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+)
+
+type beaconRound struct {
+	Round                 int
+	Randomness, Signature hexBytes
+}
+
+type beaconInfo struct {
+	PublicKey       hexBytes `json:"public_key"`
+	GenesisTime     int64    `json:"genesis_time"`
+	Period          int
+	Hash, GroupHash hexBytes
+	SchemeID        string
+	Metadata        struct{ BeaconID string }
+}
+
+func (c *checker) getGroupKey(epoch int) []byte {
+	return computePublicKey(evaluatePolynomial(c.polynomials[epoch], 0))
+}
+
+func encodeSigningMessage(request string) []byte {
+	return append([]byte("tuvara/sign/v1:"), hashParts(decodeJSON[struct{ Message hexBytes }](request).Message)...)
+}
+
+// checkPartialSignatures compares each with the derived share's signature, and combines every t on one message.
+func (c *checker) checkPartialSignatures() {
+	pending := map[string]map[int][]byte{}
+	forEachSuccess(c, "POST {epoch}/sign", func(r reply, partial indexedSignature) {
+		a, message, key := c.announcements[r.epoch], encodeSigningMessage(r.Request), r.Path+r.Request
+		index := a.getShareIndex(c.keys[r.Node].ID)
+		expected := signMessage(evaluatePolynomial(c.polynomials[r.epoch], index), message)
+		if !c.assert(partialSignature, index > 0 && partial.ShareIndex == index && bytes.Equal(partial.Signature, expected), r.entry, "invalid partial signature") {
+			return
+		}
+		if pending[key] == nil {
+			pending[key] = map[int][]byte{}
+		}
+		if pending[key][index] = partial.Signature; len(pending[key]) == a.getThreshold() {
+			c.assert(partialSignature, verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.entry, "t partial signatures do not combine")
+			delete(pending[key], index)
+			c.assert(partialSignature, !verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.entry, "t-1 partial signatures combine")
+			delete(pending, key)
+		}
+	})
+}
+
+func (c *checker) checkBeaconRounds() {
+	verified := map[string]bool{}
+	forEachSuccess(c, "GET {epoch}/beacon/public/", func(r reply, round beaconRound) {
+		key := r.Path + r.Body
+		verified[key] = verified[key] || bytes.Equal(round.Randomness, hashParts(round.Signature)) &&
+			(strings.HasSuffix(r.Path, "/latest") || r.Path == formatRoundPath(r.epoch, round.Round)) &&
+			verifySignature(c.getGroupKey(r.epoch), hashParts(encodeUint64(int64(round.Round))), round.Signature)
+		c.assert(validBeacon, verified[key], r.entry, "invalid round")
+		dueTime := c.announcements[r.epoch].getRoundTime(round.Round)
+		next, hasNext := c.announcements[r.epoch+1]
+		c.assert(beaconSchedule, round.Round >= 1 && !r.End.Before(dueTime) && (!hasNext || dueTime.Before(next.EpochStart)),
+			r.entry, "the round is served early, or is due after the epoch's end")
+	})
+}
+
+func (c *checker) checkBeaconInfo() {
+	forEachSuccess(c, "GET {epoch}/beacon/info", func(r reply, info beaconInfo) {
+		a := c.announcements[r.epoch]
+		expected := beaconInfo{PublicKey: c.getGroupKey(r.epoch), GenesisTime: a.EpochStart.Unix(), Period: int(beaconPeriod.Seconds()),
+			GroupHash: a.computeCeremonyID(), SchemeID: "pedersen-bls-unchained"}
+		expected.Metadata.BeaconID = fmt.Sprintf("%s-%d", chainID, r.epoch)
+		expected.Hash = hashParts(encodeUint32(expected.Period), encodeUint64(expected.GenesisTime), expected.PublicKey,
+			expected.GroupHash, []byte(expected.Metadata.BeaconID))
+		c.assert(validBeacon, encodeJSON(info) == encodeJSON(expected), r.entry, "expected "+encodeJSON(expected))
+	})
+}

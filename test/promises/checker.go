@@ -1,0 +1,124 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+)
+
+var epochPathPattern = regexp.MustCompile(`^/v1/epochs/(\d+)(/beacon/public/|.*)`)
+
+// diskID identifies a node's data directory between two rollbacks.
+type diskID struct{ node, disk int }
+
+// reply is a call that got a response. epoch is the number in its path, or 0.
+type reply struct {
+	*entry
+	epoch int
+}
+
+func (e *entry) getDiskID() diskID { return diskID{e.Node, e.Disk} }
+
+// checker indexes a record. Two replies are ordered only if one ended before the other started.
+type checker struct {
+	*report
+	keys          []keyFile
+	announcements map[int]announcement
+	entries       map[entryKind][]*entry
+	replies       map[string][]reply   // By method and path, with "{epoch}" for the prefix "/v1/epochs/N".
+	polynomials   map[int][]fr.Element // By epoch; derived from the key files.
+}
+
+func checkRecord(entries []entry) *report {
+	c := &checker{report: &report{assertionCounts: map[promise]int{}, violations: map[promise][]string{}},
+		announcements: map[int]announcement{}, entries: map[entryKind][]*entry{},
+		replies: map[string][]reply{}, polynomials: map[int][]fr.Element{}}
+	for index := range entries {
+		c.indexEntry(&entries[index])
+	}
+	c.checkEpochViews()
+	runParallel([]func(){c.checkGoals, c.checkStates, c.checkCertificates, c.checkTranscripts, c.checkEvidence,
+		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
+		c.checkDurablePuts, c.checkFormats, c.checkSecrets}, func(check func()) { check() })
+	return c.report
+}
+
+func (c *checker) indexEntry(e *entry) {
+	c.entries[e.Kind] = append(c.entries[e.Kind], e)
+	if expected := e.Expected; expected != nil {
+		c.assert(expected.Promise, e.Status == expected.Status && strings.Contains(e.Body, expected.Text), e,
+			fmt.Sprintf("expected status %d and text %q", expected.Status, expected.Text))
+	}
+	switch {
+	case e.Kind == kindSetup:
+		c.keys = e.Validators
+	case e.Kind == kindAnnounce:
+		c.announcements[e.Announcement.Epoch] = *e.Announcement
+	case e.Kind == kindCall && e.Status != 0:
+		route, epoch := e.Method+" "+e.Path, 0
+		if match := epochPathPattern.FindStringSubmatch(e.Path); match != nil {
+			route, epoch = e.Method+" {epoch}"+match[2], must(strconv.Atoi(match[1]))
+			if _, announced := c.announcements[epoch]; !announced {
+				c.assert(statusCodes, e.Status != http.StatusOK, e, "200 for an epoch that was never announced")
+				return
+			}
+		}
+		c.replies[route] = append(c.replies[route], reply{e, epoch})
+	}
+}
+
+// forEachSuccess calls visit with each reply of route that has status 200, and its decoded body.
+func forEachSuccess[T any](c *checker, route string, visit func(reply, T)) {
+	for _, r := range c.replies[route] {
+		var body T
+		if r.Status == http.StatusOK && c.assert(statusCodes, json.Unmarshal([]byte(r.Body), &body) == nil, r.entry, "body does not decode") {
+			visit(r, body)
+		}
+	}
+}
+
+// matchesFirst stores the first value for key, and reports whether value equals it.
+func matchesFirst[K, V comparable](values map[K]V, key K, value V) bool {
+	if _, found := values[key]; !found {
+		values[key] = value
+	}
+	return values[key] == value
+}
+
+func (c *checker) checkGoals() {
+	runParallel(c.entries[kindGoal], func(e *entry) {
+		satisfied, lastReplies := map[int]bool{}, map[int]entry{}
+		for _, call := range c.entries[kindCall] {
+			if call.Path == e.Goal.Path && !satisfied[call.Node] && !call.Start.Before(e.Start) && !call.End.After(e.End) {
+				satisfied[call.Node], lastReplies[call.Node] = e.Goal.isSatisfiedBy(*call, c.keys[call.Node].ID), *call
+			}
+		}
+		for _, node := range e.Goal.Nodes {
+			last := lastReplies[node]
+			last.Node = node
+			c.assert(e.Goal.Promise, satisfied[node], &last, "goal not reached by "+e.End.Format("15:04:05.000"))
+		}
+	})
+}
+
+func (c *checker) checkDurablePuts() {
+	epochPuts, registryPuts := map[diskID][]reply{}, map[diskID]*entry{}
+	forEachSuccess(c, "PUT {epoch}", func(r reply, _ struct{}) { epochPuts[r.getDiskID()] = append(epochPuts[r.getDiskID()], r) })
+	forEachSuccess(c, "PUT /v1/validators", func(r reply, _ struct{}) { matchesFirst(registryPuts, r.getDiskID(), r.entry) })
+	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
+		c.assert(durablePut, !slices.ContainsFunc(epochPuts[r.getDiskID()], func(put reply) bool {
+			return put.End.Before(r.Start) && !slices.ContainsFunc(list.Epochs, func(view epochView) bool { return view.Epoch == put.epoch })
+		}), r.entry, "an acknowledged announcement is missing")
+	})
+	forEachSuccess(c, "GET /v1/status", func(r reply, status nodeStatus) {
+		if put := registryPuts[r.getDiskID()]; put != nil && put.End.Before(r.Start) {
+			c.assert(durablePut, status.RegistryHeight == registryHeight, r.entry, "registry_height differs from the acknowledged one")
+		}
+	})
+}

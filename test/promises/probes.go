@@ -1,0 +1,142 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	registryHeight = 10
+	rejectedEpoch  = 99
+)
+
+func (s *scenario) encodeRegistry(height int, nodes []int) string {
+	return fmt.Sprintf(`{"height":%d,"validators":%s}`, height, encodeJSON(s.listValidators(nodes)))
+}
+
+// probeAPI sends the documented valid and invalid requests to one member of epoch 1 and one non-member.
+func (s *scenario) probeAPI(a announcement) {
+	s.registry = s.encodeRegistry(registryHeight, s.validators)
+	runParallel(s.validators, s.sendChainState)
+	modify := func(epoch int, change func(*announcement)) string {
+		modified := a
+		modified.Epoch, modified.Members = epoch, slices.Clone(a.Members)
+		change(&modified)
+		return encodeJSON(modified)
+	}
+	equivalent := modify(a.Epoch, func(m *announcement) {
+		m.Threshold, m.Deadline = a.getThreshold(), a.Deadline.In(time.FixedZone("", 7200))
+		m.Members[0].ID = strings.ToUpper(m.Members[0].ID)
+	})
+	rejectedPath := formatEpochPath(rejectedEpoch, "")
+	invalid := func(field string) expectation { return expectation{statusCodes, http.StatusUnprocessableEntity, field} }
+	status := func(code int) expectation { return expectation{statusCodes, code, ""} }
+	conflict := expectation{idempotence, http.StatusConflict, ""}
+	probes := []struct {
+		request, body string
+		expected      expectation
+	}{
+		{"PUT /v1/epochs/1", equivalent, expectation{idempotence, http.StatusOK, fmt.Sprintf("%x", a.computeCeremonyID())}},
+		{"PUT /v1/epochs/1", modify(a.Epoch, func(m *announcement) { slices.Reverse(m.Members) }), conflict},
+		{"PUT /v1/validators", s.encodeRegistry(registryHeight, s.order), expectation{idempotence, http.StatusOK, ""}},
+		{"PUT /v1/validators", s.encodeRegistry(registryHeight, s.order[1:]), conflict},
+		{"PUT /v1/validators", s.encodeRegistry(registryHeight-1, s.order), conflict},
+		{"PUT /v1/validators", s.encodeRegistry(registryHeight+1, []int{0, 0}), invalid("validators")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Members = m.Members[:3] }), invalid("members")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Members[1] = m.Members[0] }), invalid("members")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Deadline = m.CeremonyStart }), invalid("ceremony_deadline")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.EpochStart = m.Deadline.Add(-1) }), invalid("epoch_start")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.getThreshold() - 1 }), invalid("threshold")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.getQuorum() + 1 }), invalid("threshold")},
+		{"PUT " + rejectedPath, encodeJSON(a), invalid("epoch")},
+		{"PUT " + rejectedPath, "{", status(http.StatusBadRequest)},
+		{"PUT " + rejectedPath, strings.Repeat(" ", 1<<20) + "{}", status(http.StatusRequestEntityTooLarge)},
+		{"GET " + rejectedPath, "", status(http.StatusNotFound)},
+		{"POST " + rejectedPath + "/sign", signRequest, status(http.StatusNotFound)},
+		{"POST /v1/epochs/1/sign", `{"message":"xyz"}`, invalid("message")},
+		{"POST /v1/epochs/1/sign", `{"message":"00","extra":1}`, invalid("extra")},
+		{"PUT /v1/node/addresses", `{"addresses":[]}`, invalid("addresses")},
+		{"PUT /v1/node/addresses", `{"addresses":["127.2.0.1"]}`, invalid("127.2.0.1")},
+		{"PUT /v1/node/addresses", strings.Repeat(" ", 16<<10) + "{}", status(http.StatusRequestEntityTooLarge)},
+		{"GET /v1/epochs/abc", "", status(http.StatusBadRequest)},
+		{"GET /v1/epochs?limit=1001", "", invalid("limit")},
+		{"GET /v1/addresses/" + strings.Repeat("0", 64), "", status(http.StatusNotFound)},
+		{"GET /v1/events?kind=other", "", invalid("other")},
+		{"GET /v1/node/checks", "", expectation{statusCodes, http.StatusOK, "reachability"}},
+		{"GET /metrics", "", expectation{statusCodes, http.StatusOK, "tuvara_epoch_state"}},
+		{"GET /", "", status(http.StatusOK)},
+		{"GET " + formatRoundPath(1, 0), "", expectation{beaconSchedule, http.StatusNotFound, ""}},
+		{"GET " + formatRoundPath(1, 1000), "", expectation{beaconSchedule, http.StatusNotFound, ""}},
+	}
+	runParallel([]int{s.failoverNode, s.order[s.committeeSize]}, func(node int) {
+		for _, probe := range probes {
+			s.expectReply(node, probe.request, probe.body, probe.expected)
+		}
+		s.probeAccess(node)
+	})
+	addresses := fmt.Sprintf(`{"addresses":[%q,"127.2.0.1:2"]}`, s.getAddress(s.failoverNode))
+	first := s.expectReply(s.failoverNode, "PUT /v1/node/addresses", addresses, status(http.StatusOK))
+	s.expectReply(s.failoverNode, "PUT /v1/node/addresses", addresses, expectation{idempotence, http.StatusOK, first.Body})
+}
+
+func (s *scenario) probeAccess(node int) {
+	p := s.machines[node].process.Load()
+	for path, method := range map[string]string{"/v1/epochs/1": http.MethodPut, "/v1/validators": http.MethodPut,
+		"/v1/node/addresses": http.MethodPut, "/v1/epochs/1/sign": http.MethodPost} {
+		for _, token := range []string{"", "wrong"} {
+			s.sendRequest(&process{api: p.api, token: token, disk: p.disk}, entry{Node: node, Method: method, Path: path,
+				Request: "{}", Expected: &expectation{accessControl, http.StatusUnauthorized, ""}}, "")
+		}
+	}
+	for host, status := range map[string]int{"localhost": http.StatusOK, "other.invalid": http.StatusForbidden} {
+		s.sendRequest(p, entry{Node: node, Method: http.MethodGet, Path: "/v1/status", Expected: &expectation{accessControl, status, ""}}, host)
+	}
+}
+
+func (s *scenario) probeCommands(a announcement, verifyExitCode int) {
+	node := s.failoverNode
+	announcementPath, certificatePath := s.getPath(node, "announcement"), s.getPath(node, "certificate")
+	panicOnError(os.WriteFile(certificatePath, []byte(s.get(node, formatEpochPath(a.Epoch, "/certificate")).Body), 0o600))
+	for _, exitCode := range []int{verifyExitCode, 1} {
+		panicOnError(os.WriteFile(announcementPath, []byte(encodeJSON(a)), 0o600))
+		s.runCommand(expectation{commandLine, exitCode, ""}, "verify", "--network", s.getNetworkPath(), "--announcement", announcementPath, certificatePath)
+		a.EpochStart = a.EpochStart.Add(1) // The certificate is invalid for this announcement.
+	}
+	for _, name := range []string{"status", "peers", "ceremony"} {
+		s.runCommand(expectation{commandLine, 0, ""}, name, "--api", s.machines[node].process.Load().api)
+	}
+	s.runCommand(expectation{commandLine, 1, ""}, "keygen", "--key", s.getPath(node, "key"))
+	s.expectRefusedStart(node, node, "locked by another process")
+}
+
+func (s *scenario) expectRefusedStart(keyNode, dataNode int, message string) {
+	s.runCommand(expectation{startupChecks, 1, message}, s.buildRunArguments(keyNode, dataNode, "127.2.0.1:7400", "127.2.0.1:7401")...)
+}
+
+func (s *scenario) probeStoppedNode() {
+	s.expectRefusedStart(1, 0, "belongs to")
+	for _, size := range []int64{5 * 4096, 0} {
+		panicOnError(os.Truncate(s.getPath(0, "data/tuvara.db"), size))
+		s.expectRefusedStart(0, 0, "database is corrupt")
+	}
+}
+
+// probePruning runs in epoch 4, when epoch 1 is more than retainedEpochCount before the active one.
+func (s *scenario) probePruning(firstMembers []int) {
+	nodes := slices.DeleteFunc(slices.Clone(firstMembers), func(node int) bool { return s.machines[node].disk > 0 })
+	s.waitForGoal(goal{Promise: pruning, Nodes: nodes, Path: "/v1/epochs/1", Text: `"pruned":true`}, time.Now().Add(reactionTimeout))
+	runParallel(nodes, func(node int) {
+		for suffix, status := range map[string]int{"/transcript": http.StatusGone, "/beacon/public/1": http.StatusGone,
+			"/announcement": http.StatusOK, "/certificate": http.StatusOK, "/evidence": http.StatusOK} {
+			s.expectReply(node, "GET "+formatEpochPath(1, suffix), "", expectation{pruning, status, ""})
+		}
+		s.expectReply(node, "POST /v1/epochs/1/sign", signRequest, expectation{pruning, http.StatusOK, ""})
+	})
+	// docs/architecture.md: an epoch is pruned when --retain-epochs later epochs have started.
+	s.expectReply(nodes[0], "GET /v1/epochs/2/transcript", "", expectation{pruning, http.StatusGone, ""})
+	s.expectReply(nodes[0], "GET /v1/epochs/3/transcript", "", expectation{pruning, http.StatusOK, ""})
+}

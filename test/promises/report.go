@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"sync"
+)
+
+type promise string
+
+const (
+	oneKey            promise = "G1 one key per epoch"
+	durableSuccess    promise = "G2 success survives restarts"
+	matchingShare     promise = "G2 share matches the key"
+	successInTime     promise = "G3 success with f faulty members"
+	oneOutcome        promise = "G4 one outcome, no success without quorum"
+	failureDeclared   promise = "G4 failure is declared at the deadline"
+	restartResumes    promise = "G5 restarted members resume"
+	noConflict        promise = "G5 no conflicting signatures"
+	noDisqualified    promise = "G6 no disqualification without proof"
+	shareAfterReturn  promise = "G6 returning members get their shares"
+	addressOrder      promise = "G7 records never regress"
+	addressSpread     promise = "G7 records spread within 60 s"
+	fullMesh          promise = "G8 one connection per pair within 3 min"
+	departedClosed    promise = "G8 connections to departed members close"
+	addressAuthentic  promise = "records hold published addresses"
+	gossipLimit       promise = "at most 32 gossip connections"
+	validCertificate  promise = "certificates verify"
+	certificateSpread promise = "certificates reach all validators"
+	validMessage      promise = "transcript messages verify"
+	keyDerivation     promise = "keys follow the documented derivation"
+	partialSignature  promise = "partial signatures verify and combine"
+	validBeacon       promise = "beacon rounds and info verify"
+	beaconSchedule    promise = "beacon rounds keep the schedule"
+	beaconAvailable   promise = "t members produce beacon rounds"
+	beaconThreshold   promise = "t-1 members produce no round"
+	standby           promise = "standby and failover"
+	statusCodes       promise = "API status codes and reply formats"
+	accessControl     promise = "API token and Host check"
+	idempotence       promise = "PUT is idempotent, conflicts are 409"
+	durablePut        promise = "acknowledged PUTs are durable"
+	pruning           promise = "pruning"
+	noSecrets         promise = "no secrets in replies or logs"
+	fileModes         promise = "file modes"
+	startupChecks     promise = "unusable data directories are refused"
+	commandLine       promise = "commands start and exit as documented"
+	noCrash           promise = "no crash, one JSON line per log event"
+)
+
+var allPromises = []promise{oneKey, durableSuccess, matchingShare, successInTime, oneOutcome, failureDeclared,
+	restartResumes, noConflict, noDisqualified, shareAfterReturn, addressOrder, addressSpread, fullMesh, departedClosed,
+	addressAuthentic, gossipLimit, validCertificate, certificateSpread, validMessage, keyDerivation, partialSignature,
+	validBeacon, beaconSchedule, beaconAvailable, beaconThreshold, standby, statusCodes, accessControl, idempotence,
+	durablePut, pruning, noSecrets, fileModes, startupChecks, commandLine, noCrash}
+
+const printedViolationCount = 5
+
+type report struct {
+	mutex           sync.Mutex
+	assertionCounts map[promise]int
+	violations      map[promise][]string
+}
+
+// assert counts one assertion of p about e, and a violation with the description if condition is false.
+func (r *report) assert(p promise, condition bool, e *entry, description string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.assertionCounts[p]++
+	if !condition {
+		r.violations[p] = append(r.violations[p], fmt.Sprintf("%s node %d %s %.80s: %s (status %d, body %.200q)",
+			e.End.Format("15:04:05.000"), e.Node, e.Method, e.Path, description, e.Status, e.Body))
+	}
+	return condition
+}
+
+// printReport returns an error if a promise has a violation or no assertion.
+func (r *report) printReport(output io.Writer) error {
+	failedCount := 0
+	fmt.Fprintf(output, "%-44s %10s %10s\n", "promise", "assertions", "violations")
+	for _, p := range allPromises {
+		violations := r.violations[p]
+		fmt.Fprintf(output, "%-44s %10d %10d\n", p, r.assertionCounts[p], len(violations))
+		for _, violation := range violations[:min(len(violations), printedViolationCount)] {
+			fmt.Fprintln(output, "    "+violation)
+		}
+		if len(violations) > 0 || r.assertionCounts[p] == 0 {
+			failedCount++
+		}
+	}
+	if failedCount > 0 {
+		return fmt.Errorf("%d of %d promises have a violation or no assertion", failedCount, len(allPromises))
+	}
+	return nil
+}

@@ -1,0 +1,280 @@
+package main
+
+import (
+	"fmt"
+	"log"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	gossipTimeout = 60 * time.Second // Documented in G7.
+	meshTimeout   = 3 * time.Minute  // Documented in G8.
+
+	// The documentation gives no bound for "when it returns", "at the deadline" and "at the epoch change".
+	recoveryTimeout = 60 * time.Second
+	reactionTimeout = 5 * time.Second
+
+	announcementLead      = 6 * time.Second
+	ceremonyTimeout       = 75 * time.Second // For epochs that must succeed; G3 allows 30 minutes.
+	shortCeremonyTimeout  = 15 * time.Second // For epochs that may fail.
+	epochCount            = 4
+	transcriptSampleCount = 6
+)
+
+var ceremonyPhases = []string{"dealing", "dealing_agreement", "verifying", "reporting", "complaint_agreement", "confirming"}
+
+type faultKind int
+
+const (
+	faultPartition faultKind = iota
+	faultEmptyDisk
+	faultOldDisk
+	faultPause
+	faultCrashLoop
+	faultKill
+	faultMove
+	faultAbsent
+	faultKindCount
+)
+
+func (s *scenario) runEpochs() {
+	s.waitForAddresses(s.healNetwork())
+	stopChurn := s.startWorkers(1, churnInterval, s.changeAddress)
+	stopReaders := s.startWorkers(readerCount, readInterval, s.readRandomNode)
+	first, firstMembers := s.runEpochWithinLimit()
+	s.runEpochWithoutQuorum(first, firstMembers)
+	s.runEpochWithSplit()
+	last, members := s.runEpochWithMassRestart()
+	s.runFailover(last)
+	s.waitForEpochStart(last, members)
+	s.probePruning(firstMembers)
+	stopChurn()
+	s.runTotalOutage(last, members)
+	stopReaders()
+	runParallel(s.validators, s.terminateNode)
+	s.probeStoppedNode()
+}
+
+func (s *scenario) selectCommittee(epoch int) []int {
+	offset := (epoch - 1) * (len(s.validators) - s.committeeSize) / (epochCount - 1)
+	return shuffleCopy(s.random, s.order[offset:offset+s.committeeSize])
+}
+
+func (s *scenario) announceEpoch(members []int, timeout time.Duration) announcement {
+	start := time.Now().Add(announcementLead).Round(0)
+	deadline := start.Add(timeout).Truncate(time.Second)
+	a := announcement{Epoch: len(s.announcements) + 1, Members: s.listValidators(members),
+		CeremonyStart: start, Deadline: deadline, EpochStart: deadline}
+	log.Printf("epoch %d announced", a.Epoch)
+	s.appendEntry(entry{Kind: kindAnnounce, Announcement: &a})
+	s.announcements = append(s.announcements, a)
+	runParallel(s.validators, s.sendChainState)
+	return a
+}
+
+// runEpochWithinLimit gives exactly f members a fault, each at a seeded phase.
+func (s *scenario) runEpochWithinLimit() (announcement, []int) {
+	members := s.selectCommittee(1)
+	faulty := shuffleCopy(s.random, members)[:s.faultLimit]
+	a := s.announceEpoch(members, ceremonyTimeout)
+	var group sync.WaitGroup
+	var side []int
+	for index, node := range faulty {
+		kind, phaseIndex := faultKind(index)%faultKindCount, s.random.IntN(len(ceremonyPhases))
+		if kind == faultPartition {
+			side = append(side, node)
+		} else {
+			group.Go(func() { s.injectFault(node, kind, a, phaseIndex) })
+		}
+	}
+	s.waitForPhase(side[0], a, s.random.IntN(len(ceremonyPhases)))
+	s.partitionNodes(side)
+	s.waitForState(successInTime, excludeNodes(members, faulty), a.Epoch, a.Deadline, "succeeded")
+	group.Wait()
+	s.waitForRecovery(a, members, s.healNetwork())
+	s.probeAPI(a)
+	s.probeCommands(a, 0)
+	s.waitForEpochStart(a, members)
+	return a, members
+}
+
+func (s *scenario) injectFault(node int, kind faultKind, a announcement, phaseIndex int) {
+	if kind == faultAbsent {
+		s.killNode(node)
+		return
+	}
+	if kind == faultOldDisk {
+		s.backUpDisk(node)
+	}
+	s.waitForPhase(node, a, phaseIndex)
+	s.get(node, formatEpochPath(a.Epoch, ""))
+	if kind == faultPause {
+		s.pauseNode(node)
+		return
+	}
+	s.killNode(node)
+	switch kind {
+	case faultKill:
+		return
+	case faultEmptyDisk, faultOldDisk:
+		s.replaceDisk(node, kind == faultOldDisk)
+		s.machines[node].moveCount += phaseIndex % 2
+	case faultMove:
+		s.machines[node].moveCount++
+	case faultCrashLoop:
+		for restart := range 3 {
+			s.startNode(node)
+			time.Sleep(time.Duration(restart*(phaseIndex+1)) * 100 * time.Millisecond)
+			s.killNode(node)
+		}
+	}
+	s.startNode(node)
+}
+
+// runEpochWithoutQuorum makes f+1 members unreachable for the whole ceremony. The previous beacon must continue.
+func (s *scenario) runEpochWithoutQuorum(previous announcement, previousMembers []int) {
+	members := s.selectCommittee(2)
+	faulty := shuffleCopy(s.random, members)[:s.faultLimit+1]
+	third := len(faulty) / 3
+	s.partitionNodes(faulty[:third])
+	runParallel(faulty[third:2*third], s.pauseNode)
+	runParallel(faulty[2*third:], s.killNode)
+	a := s.announceEpoch(members, shortCeremonyTimeout)
+	s.appendEntry(entry{Kind: kindNoQuorum, Announcement: &a})
+	s.waitForRound(excludeNodes(previousMembers, faulty), previous, previous.getRoundAt(a.CeremonyStart)+1)
+	time.Sleep(time.Until(a.Deadline))
+	s.waitForState(failureDeclared, faulty[:third], a.Epoch, a.Deadline.Add(reactionTimeout), "timed_out")
+	s.waitForState(failureDeclared, excludeNodes(members, faulty), a.Epoch, a.Deadline.Add(recoveryTimeout), "failed")
+	s.waitForRecovery(a, members, s.healNetwork())
+	s.probeCommands(a, 3)
+	runParallel(s.validators, func(node int) {
+		notFound := expectation{beaconSchedule, http.StatusNotFound, ""}
+		s.expectReply(node, "GET "+formatRoundPath(previous.Epoch, previous.getRoundAt(a.EpochStart.Add(-1))+1), "", notFound)
+		s.expectReply(node, "GET "+formatRoundPath(a.Epoch, 1), "", notFound)
+	})
+}
+
+// runEpochWithSplit leaves neither side a quorum, from a late phase until after the deadline. Any outcome is allowed.
+func (s *scenario) runEpochWithSplit() {
+	members := s.selectCommittee(3)
+	side := shuffleCopy(s.random, members)[:s.faultLimit+1+s.random.IntN(s.faultLimit)]
+	a := s.announceEpoch(members, shortCeremonyTimeout)
+	s.waitForPhase(side[0], a, len(ceremonyPhases)-1-s.random.IntN(2))
+	s.partitionNodes(side)
+	time.Sleep(time.Until(a.Deadline))
+	s.waitForState(failureDeclared, members, a.Epoch, a.Deadline.Add(reactionTimeout), "succeeded", "certified", "failed", "timed_out")
+	s.waitForRecovery(a, members, s.healNetwork())
+}
+
+// runEpochWithMassRestart kills all members during the ceremony, and moves a third. After the success, 2f lose their disks.
+func (s *scenario) runEpochWithMassRestart() (announcement, []int) {
+	members := s.selectCommittee(4)
+	faulty := shuffleCopy(s.random, members)[:2*s.faultLimit]
+	runParallel(faulty[:s.faultLimit], s.backUpDisk)
+	a := s.announceEpoch(members, ceremonyTimeout)
+	s.waitForPhase(members[0], a, 1+s.random.IntN(len(ceremonyPhases)-2))
+	runParallel(members, s.killNode)
+	for _, node := range members[:len(members)/3] {
+		s.machines[node].moveCount += min(node, 1) // Seed 0 stays reachable for nodes with empty disks.
+	}
+	s.healNetwork()
+	s.waitForState(restartResumes, members, a.Epoch, a.Deadline, "succeeded")
+	runParallel(faulty, func(node int) {
+		s.get(node, formatEpochPath(a.Epoch, ""))
+		s.killNode(node)
+		s.replaceDisk(node, slices.Index(faulty, node) < s.faultLimit)
+	})
+	s.announcements = s.announcements[a.Epoch-2:] // A chain repeats only the active and future announcements.
+	s.waitForRecovery(a, members, s.healNetwork())
+	return a, members
+}
+
+// waitForRecovery expects current addresses, a full mesh and, if any node has a certificate, its outcome everywhere.
+func (s *scenario) waitForRecovery(a announcement, members []int, healTime time.Time) {
+	var group sync.WaitGroup
+	group.Go(func() { s.waitForAddresses(healTime) })
+	s.waitForMesh(members, a.CeremonyStart.Add(-announcementLead))
+	group.Wait()
+	states := make([]string, len(s.validators))
+	runParallel(s.validators, func(node int) { states[node] = findEpoch(s.get(node, "/v1/epochs"), a.Epoch).State })
+	deadline := time.Now().Add(recoveryTimeout)
+	if slices.Contains(states, "succeeded") {
+		group.Go(func() { s.waitForState(shareAfterReturn, members, a.Epoch, deadline, "succeeded") })
+		s.waitForState(certificateSpread, excludeNodes(s.validators, members), a.Epoch, deadline, "certified")
+		group.Wait()
+	} else if slices.Contains(states, "failed") {
+		s.waitForState(certificateSpread, s.validators, a.Epoch, deadline, "failed")
+	}
+	s.readEpoch(a.Epoch)
+	runParallel(members[:transcriptSampleCount], func(node int) {
+		s.expectReply(node, "GET "+formatEpochPath(a.Epoch, "/transcript"), "", expectation{pruning, http.StatusOK, "messages"})
+	})
+}
+
+func (s *scenario) readEpoch(epoch int) {
+	runParallel(s.validators, func(node int) {
+		for _, suffix := range []string{"", "/certificate", "/evidence", "/beacon/info"} {
+			s.get(node, formatEpochPath(epoch, suffix))
+		}
+		s.callNode(entry{Node: node, Method: http.MethodPost, Path: formatEpochPath(epoch, "/sign"), Request: signRequest})
+	})
+}
+
+// waitForRound first asks 500 ms before round is due, so that an early reply is recorded.
+func (s *scenario) waitForRound(members []int, a announcement, round int) {
+	time.Sleep(time.Until(a.getRoundTime(round)) - 500*time.Millisecond)
+	s.waitForGoal(goal{Promise: beaconAvailable, Nodes: members, Path: formatRoundPath(a.Epoch, round)}, time.Now().Add(recoveryTimeout))
+}
+
+func (s *scenario) waitForEpochStart(a announcement, members []int) {
+	time.Sleep(time.Until(a.EpochStart))
+	s.waitForGoal(goal{Promise: departedClosed, Nodes: s.validators, Path: "/v1/peers", MeshLimit: s.listIDs(members)},
+		time.Now().Add(reactionTimeout))
+	s.waitForRound(members, a, 1)
+}
+
+// runFailover starts a second instance of one member with an empty disk, and then kills it.
+func (s *scenario) runFailover(a announcement) {
+	spare, original := len(s.validators), s.failoverNode
+	s.startNode(spare)
+	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/v1/status", Text: `"standby":true`}, time.Now().Add(recoveryTimeout))
+	s.expectReply(original, "GET /readyz", "", expectation{standby, http.StatusServiceUnavailable, ""})
+	s.expectReply(original, "POST "+formatEpochPath(a.Epoch, "/sign"), signRequest, expectation{standby, http.StatusConflict, ""})
+	s.expectReply(original, "PUT /v1/node/addresses", `{"addresses":["127.2.0.1:1"]}`, expectation{standby, http.StatusConflict, ""})
+	s.waitForState(standby, []int{spare}, a.Epoch, time.Now().Add(recoveryTimeout), "succeeded")
+	s.get(spare, formatEpochPath(a.Epoch, ""))
+	s.killNode(spare)
+	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/readyz"}, time.Now().Add(recoveryTimeout))
+}
+
+// runTotalOutage reduces the committee to t members, t-1 and none, and restarts every node without connectivity.
+func (s *scenario) runTotalOutage(a announcement, members []int) {
+	survivors := shuffleCopy(s.random, members)[:a.getThreshold()]
+	runParallel(excludeNodes(s.validators, survivors), s.killNode)
+	s.waitForRound(survivors, a, a.getRoundAt(time.Now())+1)
+	s.killNode(survivors[0])
+	missedRound := a.getRoundAt(time.Now()) + 1
+	time.Sleep(time.Until(a.getRoundTime(missedRound)))
+	runParallel(survivors[1:], func(node int) {
+		s.expectReply(node, "GET "+formatRoundPath(a.Epoch, missedRound), "", expectation{beaconThreshold, http.StatusServiceUnavailable, ""})
+	})
+	runParallel(survivors[1:], s.killNode)
+	s.setFirewall(fmt.Sprintf("tcp dport %d drop", peerPort))
+	runParallel(s.validators, s.startNode)
+	s.readEpoch(a.Epoch)
+	healTime := s.healNetwork()
+	var records []addressRecord
+	for _, node := range s.validators {
+		records = append(records, addressRecord{ID: s.keys[node].ID, Addresses: []string{s.getAddress(node)}})
+	}
+	s.waitForGoal(goal{Promise: addressSpread, Nodes: s.validators, Path: "/v1/addresses", Records: records}, healTime.Add(gossipTimeout))
+	s.waitForMesh(members, healTime)
+	s.waitForRound(members, a, missedRound)
+}
+
+func excludeNodes(nodes, excluded []int) []int {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return slices.Contains(excluded, node) })
+}
