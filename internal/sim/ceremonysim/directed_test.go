@@ -100,3 +100,22 @@ func TestFloodLeavesFewMessages(t *testing.T) {
 		return cmp.Or(s.violation, counters.RequireCoverage(1, strategyPathPrefix+flood.name))
 	})
 }
+
+// After a flood, members advertise different offences of the muted flooders, which the others never admit. Catch-up must
+// finish even if fetching those takes longer than the fetch timeout.
+func TestCatchUpAfterFloodOnSlowLinks(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 3}, func(seed uint64, counters sim.Counters) error {
+		s := newStableSimulation(seed, 7, counters)
+		s.network.Conditions = sim.Conditions{MinDelay: 1500 * time.Millisecond, MaxDelay: 2 * time.Second}
+		for _, member := range s.drawMembers(s.faultLimit) {
+			s.getNode(member).makeMalicious(strategy{flood.name, func(a attack) {
+				for recipient := 1; recipient <= a.memberCount; recipient++ {
+					a.At(ceremonyStart, func() { a.sendMessages([]int{recipient}, a.forgeOffences()...) })
+				}
+			}})
+		}
+		s.At(ceremonyStart.Add(2*floodDuration), func() { crashAll(s.nodes[0], time.Second) })
+		s.requireSuccess()
+		return cmp.Or(s.violation, counters.RequireCoverage(1, pathCatchUp))
+	})
+}

@@ -19,10 +19,7 @@ var flood = strategy{"flood", func(a attack) { a.floodMembers(max(2, floodBatchC
 // mutedAuthor signs conflicting confirmations until some members keep only those of its messages that they need.
 // With other strategies, it tests that quorums and values which contain such messages still reach every member.
 var mutedAuthor = strategy{"muted_author", func(a attack) {
-	var messages []*ceremony.Message
-	for range maxSurplusCount + 1 {
-		messages = append(messages, a.forgeRandomMessage(ceremony.KindConfirmation))
-	}
+	messages := a.forgeOffences()
 	recipients := a.drawMembers(drawElement(a.Scheduler, a.drawMember(), a.memberCount))
 	a.At(ceremonyStart.Add(a.DrawDuration(-time.Second, 2*time.Second)), func() { a.sendMessages(recipients, messages...) })
 }}
@@ -44,6 +41,15 @@ var paddedProposal = strategy{"padded_proposal", func(a attack) {
 		a.After(a.timing.maxDelay, func() { a.broadcastMessages(messages...) })
 	})
 }}
+
+// forgeOffences returns enough conflicting messages to make their recipient mute the member.
+func (a attack) forgeOffences() []*ceremony.Message {
+	var messages []*ceremony.Message
+	for range maxSurplusCount + 1 {
+		messages = append(messages, a.forgeRandomMessage(ceremony.KindConfirmation))
+	}
+	return messages
+}
 
 func (a attack) floodMembers(batchCount int) {
 	for range batchCount {
