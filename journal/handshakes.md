@@ -1,0 +1,36 @@
+# Handshakes and their limits
+
+## Two round trips
+
+Both ends need the peer's process nonce and chain ID, and the dialer needs to know that it was admitted. In TLS 1.3 the
+client finishes before the server has seen its certificate, so a hello frame after the handshake would have cost a third
+round trip. Instead the nonce is in the certificate, the chain ID in ALPN, and the dialer's claimed ID in SNI. A test in
+virtual time asserts exactly two round trips. The price is that the dialer's ID is visible on the path.
+
+Staggered attempts on several addresses can both complete, and the two ends could then keep different ones. The client
+certificate callback runs after the server is authenticated and before the client's last flight, so it lets exactly one
+attempt through and makes that one uncancellable. `VerifyConnection` cannot do this job: it runs before the server's
+signature is checked.
+
+## Floods
+
+Figures are from a shared, heavily loaded 32-core machine, with `go test ./test/discovery -run Flood -v
+-discovery.flood=30s` (15 s for the second row). A registered peer reconnects in a loop.
+
+| Design | CPU of the flooded node | Peak RSS |
+|---|---|---|
+| 512 handshake slots, each held for at least 1 s, shared fairly between sources | 35% of a core | 102 MiB |
+| Plus a budget per validator, checked at SNI and charged after authentication | 49% | 23 MiB |
+| Plus at most 2,048 accepts per second | 25% in a first run of 15 s, later 37% and 38% | 24 MiB |
+| **The same at 1,024 per second** | at most 28% over five flood patterns and three runs | at most 39 MiB |
+
+Wrong guesses:
+
+- That bounding handshakes bounds memory. The flood's handshakes succeeded, 250 per second, and nothing bounded the
+  connections that resulted.
+- That refusals are free. The per-validator budget made CPU use worse, because a faster refusal lets the flooder come
+  back sooner. Only a limit on `accept` bounds it.
+
+512 accepts per second also passed. It was not chosen because a full backlog of 4,096 would then delay an honest dialer
+by 8 s of its 10 s timeout. Even 1,024 costs something: beside 2,000 stalling clients, a mesh of 12 formed in 0.6 to 1.1 s,
+against 0.2 to 0.4 s at 2,048.
