@@ -45,7 +45,7 @@ func checkRecord(entries []entry) *report {
 	c.checkEpochViews()
 	runParallel([]func(){c.checkGoals, c.checkStates, c.checkCertificates, c.checkTranscripts, c.checkEvidence,
 		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
-		c.checkDurablePuts, c.checkFormats, c.checkSecrets}, func(check func()) { check() })
+		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets}, func(check func()) { check() })
 	return c.report
 }
 

@@ -179,12 +179,14 @@ func TestDoctoredRecordViolatesItsPromise(t *testing.T) {
 		"status 500":             {statusCodes, []entry{changeEntry(f.buildCall("GET /", `{"error":"x"}`), func(e *entry) { e.Status = 500 })}},
 		"lost announcement":      {durablePut, []entry{f.buildCall("GET /v1/epochs", "{}")}},
 		"lost registry":          {durablePut, []entry{f.buildCall("GET /v1/status", "{}")}},
-		"share in reply":         {noSecrets, []entry{f.buildCall("GET /", fmt.Sprintf("share %x", share.Marshal()))}},
-		"seed in log":            {noSecrets, []entry{{Kind: kindLog, Body: encodeJSON(f.keys[2].Seed)}}},
-		"token in log":           {noSecrets, []entry{{Kind: kindLog, Body: `"0123456789-api-token-of-node-one"`}}},
-		"panic in log":           {noCrash, []entry{{Kind: kindLog, Body: "panic: nil map\n"}}},
-		"readable key file":      {fileModes, []entry{{Kind: kindLocal, Status: 0o644, Expected: &expectation{fileModes, 0o600, ""}}}},
-		"missing error text":     {startupChecks, []entry{{Kind: kindLocal, Status: 1, Expected: &expectation{startupChecks, 1, "locked"}}}},
+		"missing event": {eventStream, []entry{changeEntry(f.buildCall("GET "+eventsPath, ""), func(e *entry) { e.End = e.End.Add(time.Minute) }),
+			f.buildTable(5, "127.1.1.1:7400"), f.buildTable(6, "127.1.1.1:7400")}},
+		"share in reply":     {noSecrets, []entry{f.buildCall("GET /", fmt.Sprintf("share %x", share.Marshal()))}},
+		"seed in log":        {noSecrets, []entry{{Kind: kindLog, Body: encodeJSON(f.keys[2].Seed)}}},
+		"token in log":       {noSecrets, []entry{{Kind: kindLog, Body: `"0123456789-api-token-of-node-one"`}}},
+		"panic in log":       {noCrash, []entry{{Kind: kindLog, Body: "panic: nil map\n"}}},
+		"readable key file":  {fileModes, []entry{{Kind: kindLocal, Status: 0o644, Expected: &expectation{fileModes, 0o600, ""}}}},
+		"missing error text": {startupChecks, []entry{{Kind: kindLocal, Status: 1, Expected: &expectation{startupChecks, 1, "locked"}}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if violations := checkRecord(slices.Concat(valid, test.added)).violations; len(violations[test.violated]) == 0 {

@@ -39,6 +39,7 @@ const (
 	accessControl     promise = "API token and Host check"
 	idempotence       promise = "PUT is idempotent, conflicts are 409"
 	durablePut        promise = "acknowledged PUTs are durable"
+	eventStream       promise = "event streams have no gaps"
 	pruning           promise = "pruning"
 	noSecrets         promise = "no secrets in replies or logs"
 	fileModes         promise = "file modes"
@@ -51,7 +52,7 @@ var allPromises = []promise{oneKey, durableSuccess, matchingShare, successInTime
 	restartResumes, noConflict, noDisqualified, shareAfterReturn, addressOrder, addressSpread, fullMesh, departedClosed,
 	addressAuthentic, gossipLimit, validCertificate, certificateSpread, validMessage, keyDerivation, partialSignature,
 	validBeacon, beaconSchedule, beaconAvailable, beaconThreshold, standby, statusCodes, accessControl, idempotence,
-	durablePut, pruning, noSecrets, fileModes, startupChecks, commandLine, noCrash}
+	durablePut, eventStream, pruning, noSecrets, fileModes, startupChecks, commandLine, noCrash}
 
 const printedViolationCount = 5
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log"
 	"net/http"
@@ -79,6 +80,13 @@ func (s *scenario) announceEpoch(members []int, timeout time.Duration) announcem
 func (s *scenario) runEpochWithinLimit() (announcement, []int) {
 	members := s.selectCommittee(1)
 	faulty := shuffleCopy(s.random, members)[:s.faultLimit]
+	ctx, cancel := context.WithCancel(context.Background())
+	var subscribers sync.WaitGroup
+	defer subscribers.Wait()
+	defer cancel()
+	for _, node := range excludeNodes(s.validators, faulty) {
+		subscribers.Go(func() { s.recordEvents(ctx, node) })
+	}
 	a := s.announceEpoch(members, ceremonyTimeout)
 	var group sync.WaitGroup
 	var side []int
