@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,9 +21,10 @@ const (
 )
 
 type pendingFetch struct {
-	id       uint64
-	hashes   []chain.Hash
-	deadline time.Duration
+	id        uint64
+	hashes    []chain.Hash
+	startedAt time.Duration
+	deadline  time.Duration
 }
 
 func (c *Ceremony) maxFetchLength() int {
@@ -65,9 +67,16 @@ func (c *Ceremony) startFetches() {
 		return
 	}
 	c.delivery.hasFetchWork = false
-	for offset := range c.memberCount() {
-		// The rotating start spreads fetches over the peers, so that one cannot keep a message to itself.
-		c.startFetch(c.dealings.agreement.Proposer(uint32(c.self + c.delivery.syncCursor + offset)))
+	members := make([]int, c.memberCount())
+	for offset := range members {
+		members[offset] = c.dealings.agreement.Proposer(uint32(c.self + c.delivery.syncCursor + offset))
+	}
+	// In the rotating order alone, two peers that withhold replies can pass a message between them forever.
+	slices.SortStableFunc(members, func(a, b int) int {
+		return cmp.Compare(c.delivery.peers[a].totalFetchTime, c.delivery.peers[b].totalFetchTime)
+	})
+	for _, member := range members {
+		c.startFetch(member)
 	}
 }
 
@@ -95,7 +104,9 @@ func (c *Ceremony) startFetch(member int) {
 	}
 	if len(hashes) > 0 {
 		c.delivery.lastFetchID++
-		peer.fetch = &pendingFetch{id: c.delivery.lastFetchID, hashes: hashes, deadline: c.elapsed + fetchTimeout + 4*c.commitLatency}
+		peer.fetch = &pendingFetch{
+			id: c.delivery.lastFetchID, hashes: hashes, startedAt: c.elapsed, deadline: c.elapsed + fetchTimeout + 4*c.commitLatency,
+		}
 		payload := &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Id: peer.fetch.id, Hashes: joinHashes(hashes)}}
 		c.send(Envelope{Recipients: []int{member}, Frame: &wire.CeremonyFrame{Payload: payload}})
 	} else if peer.hasWholeInventory && peer.missing == nil && !peer.isSynced {
@@ -142,5 +153,6 @@ func (c *Ceremony) releaseFetch(peer *peerState) {
 	for _, hash := range peer.fetch.hashes {
 		delete(c.delivery.fetching, hash)
 	}
+	peer.totalFetchTime += c.elapsed - peer.fetch.startedAt
 	peer.fetch, c.delivery.hasFetchWork = nil, true
 }

@@ -71,6 +71,8 @@ type peerState struct {
 	hasWholeInventory bool
 	missing           []chain.Hash
 	fetch             *pendingFetch
+	// totalFetchTime is how long fetches from this peer have been outstanding. Peers with less are asked first.
+	totalFetchTime time.Duration
 }
 
 func newDeliveryState(memberCount int) deliveryState {
