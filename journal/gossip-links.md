@@ -1,15 +1,15 @@
 # Gossip links: how many, and who may take a slot
 
 Problem: G7 must hold while a third of the validators forward nothing. That needs an honest link at every node.
-All figures are from the simulator.
+Figures are from the simulator unless they name machines.
 
 ## Three random links were too few
 
 The first version had 3 random links and a parent, to keep idle bytes low. With a silent third, a node has no honest
 neighbour with probability (1/3)^4 x e^-2, which is about two of 1,333 honest nodes. The first run at 2,000 validators
 showed the tail: p99 5.2 s, worst 49.5 s. With 7 links the same estimate is 1.4e-6 per node. The price is about 85 bytes
-per change, all of it stamps. `bench/gossipstrategies/three-links.patch` keeps the old setting; the current comparison
-is in `docs/performance/gossip-simulation.md`.
+per change, all of it stamps. `bench/gossipstrategies/three-links.patch` keeps the old setting; the comparison
+is in `gossip-dissemination.md`.
 
 ## Reusing a former parent as a random link broke G7
 
@@ -37,3 +37,9 @@ without it, and the chain ends if four draws in a row are malicious.
 
 Four seeds that start together can each collect a network of their own, in which every node has all its links. Hence a
 node keeps dialing seeds whose record it lacks, and a seed contacts every other seed once.
+
+A cold start of 2,000 nodes on 209 machines in three regions took 65 to 75 s, against 3 s in the simulator, which has
+no CPU limit. The seeds shared saturated machines, and that is the suspected main cause. It also exposed a fault: a
+joiner took a slot at the end of the handshake, so in a burst it could be evicted before its record arrived, and the
+seed had few records to refer others to. The service now waits for the first frame before it opens the link.
+`TestFullSeedTakesTheRecordOfEveryJoiner` fails without this. Its gain on real machines is not measured.

@@ -114,4 +114,7 @@ const (
 	certificateQueueSize = 64
 	// maxProbeFrames bounds the frames that a probe reads before the proof.
 	maxProbeFrames = 32
+	// At most maxWaitingConnections inbound connections wait for their first frame, each for firstFrameTimeout.
+	maxWaitingConnections = 256
+	firstFrameTimeout     = 10 * time.Second
 )

@@ -33,7 +33,7 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-// waitUntil polls for the 60 s of G7. Its callers run on the fake clock of synctest.
+// waitUntil polls for the 60 s of G7.
 func waitUntil(t *testing.T, description string, isDone func() bool) {
 	t.Helper()
 	for deadline, ticks := time.Now().Add(time.Minute), time.Tick(100*time.Millisecond); !isDone(); {
@@ -48,7 +48,7 @@ func signTestRecord(validator int, version uint64) *addrbook.Entry {
 }
 
 // newLinkedMachine returns the machine of validator 0 with link 1 from validator 1.
-func newLinkedMachine(t *testing.T, stored ...*addrbook.Entry) *Machine {
+func newLinkedMachine(t testing.TB, stored ...*addrbook.Entry) *Machine {
 	machine, err := NewMachine(testTime, MachineConfig{
 		Key: transporttest.DeriveKey(0), Rules: testRules, Advertise: []string{transporttest.DeriveAddress(0)},
 		Registry: addrbook.NewRegistry(testIDs), Stored: stored, Random: rand.New(rand.NewPCG(1, 1)), Verify: testRules.Verify,

@@ -63,6 +63,7 @@ type Service struct {
 	refreshSignal    chan struct{}
 	stopped          chan struct{}
 	probeSlots       chan struct{}
+	waitingSlots     chan struct{}
 	pendingRegistry  atomic.Pointer[addrbook.Registry]
 	isStandby        atomic.Bool
 	tasks            sync.WaitGroup
@@ -92,7 +93,7 @@ func NewService(config Config) (*Service, error) {
 		commits: make(chan *Commit, 1), certificateTasks: make(chan CertificateTask, certificateQueueSize),
 		refreshSignal: make(chan struct{}, 1), stopped: make(chan struct{}), probeSlots: make(chan struct{}, maxConcurrentProbes),
 		connections: map[LinkID]*transport.Conn{}, limiters: map[chain.ValidatorID]*peerLimiter{},
-		committed: make(chan struct{}), timer: time.NewTimer(0),
+		committed: make(chan struct{}), timer: time.NewTimer(0), waitingSlots: make(chan struct{}, maxWaitingConnections),
 	}
 	stored, storedOwn, err := s.log.load()
 	if err != nil {

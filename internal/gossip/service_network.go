@@ -64,6 +64,18 @@ func (s *Service) dialPeer(ctx context.Context, dial Dial) {
 func (s *Service) serveConnection(ctx context.Context, conn *transport.Conn) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	info := conn.Info()
+	receive := conn.Receive
+	// The dialer's first frame has its record. Waiting for it keeps the joiners of a cold start from evicting each other
+	// before a seed has learned their addresses, which it needs for referrals.
+	if !info.Outbound && trySend(s.waitingSlots, struct{}{}) {
+		timeout := time.AfterFunc(firstFrameTimeout, conn.Close)
+		payload, err := conn.Receive()
+		timeout.Stop()
+		if <-s.waitingSlots; err != nil {
+			return
+		}
+		receive = func() ([]byte, error) { return payload, nil }
+	}
 	var id LinkID
 	var limiter *peerLimiter
 	s.handleEvent(func(now time.Time) Output {
@@ -73,8 +85,11 @@ func (s *Service) serveConnection(ctx context.Context, conn *transport.Conn) {
 		return s.machine.HandleLinkOpened(now, id, info.Peer, info.Outbound)
 	})
 	err := limiter.WaitN(conn.Context(), connectionCost)
-	for err == nil {
-		err = s.receiveFrame(conn, id, limiter)
+	for ; err == nil; receive = conn.Receive {
+		var payload []byte
+		if payload, err = receive(); err == nil {
+			err = s.handleFrame(conn, id, limiter, payload)
+		}
 	}
 	s.config.Logger.Debug("gossip connection closed", "peer", info.Peer, "error", err)
 	s.handleEvent(func(now time.Time) Output {
@@ -83,12 +98,8 @@ func (s *Service) serveConnection(ctx context.Context, conn *transport.Conn) {
 	})
 }
 
-// receiveFrame handles one frame. It first waits for the peer's budget, so TCP flow control slows a flood.
-func (s *Service) receiveFrame(conn *transport.Conn, id LinkID, limiter *peerLimiter) error {
-	payload, err := conn.Receive()
-	if err != nil {
-		return err
-	}
+// handleFrame first waits for the peer's budget, so TCP flow control slows a flood.
+func (s *Service) handleFrame(conn *transport.Conn, id LinkID, limiter *peerLimiter, payload []byte) error {
 	message, err := DecodeMessage(payload)
 	if err != nil {
 		return err
