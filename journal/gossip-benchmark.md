@@ -36,9 +36,15 @@ active owner as lost; leaving such records out would hide the delay of a rate li
   connection budget per validator brought memory down to 23 MiB.
 - **Cheap refusals made that flood more expensive.** The peer then retried as fast as the node accepted, up to 2,048 times per
   second, and the target used 11.4 CPU-seconds in 30 s against the test's limit of 10.5. In an experiment with 512 accepts
-  per second, all five patterns passed, at 4.2 to 9.2 CPU-seconds.
+  per second, all five patterns passed, at 4.2 to 9.2 CPU-seconds. The transport settled on 1,024.
 - **One failure was the test's own.** The history checker reported the flooding peer's conflicting votes as violations of
   G5. The test now marks that peer as malicious in the history; the three honest members are checked as before.
-- **The soak test needs CPU time.** Its ceremonies have 5 s, and normally take under 0.7 s. Two runs missed that deadline, in
-  epochs 3 and 37, each while a network of 2,000 processes ran on the same machine. Both epochs failed cleanly. The
-  limits were left unchanged.
+- **The soak test passed one run of five.** Its ceremonies have 5 s, and normally take under 0.7 s. Four runs missed that
+  deadline, in epochs 3, 37, 38 and 65, while thousands of other processes ran on the machine. Each of those epochs failed
+  cleanly. Epochs 37 and 38 suggested a bug at the window of 32 gossiped outcomes, so two more runs were started 75 s apart,
+  at nice -15 and with unchanged limits. Both passed epoch 38 and slowed at about the same wall time; the first completed
+  72 epochs. In the last two failures the members stayed in `verifying`, which points to starved idle-priority workers. No
+  run on an idle machine has confirmed that.
+- **The benchmark showed a regression.** Between commits ab2f843 and 5b32a95, a cold start went from 10 to 12 s and about 500
+  bytes per record to 18 to 29 s and about 1,000. Idle traffic was 78 bytes per second at 400 nodes before, and 393 at 2,000
+  after. The simulator found a redial storm in that range, which c913189 ends.
