@@ -105,17 +105,24 @@ func (s *Service) wakeLoop() {
 
 func (s *Service) runRounds(ctx context.Context) error {
 	for {
-		// A node without a share sets no timer.
+		// A node without a share sets a timer only for the next epoch change, at which old rounds expire.
 		var timeout <-chan time.Time
 		wakeAt := time.Now().Add(maxTimerInterval)
+		wakeBy := func(deadline time.Time) {
+			wakeAt = minTime(wakeAt, deadline)
+			timeout = time.After(time.Until(wakeAt))
+		}
+		_, announced := s.config.Epochs.Current()
+		for _, announcement := range announced {
+			wakeBy(announcement.EpochStart)
+		}
 		running, expired := s.classifyEpochs()
 		for _, committee := range s.refreshCommittees(running) {
 			next, err := s.advanceCommittee(ctx, committee)
 			if err != nil {
 				return err
 			}
-			wakeAt = minTime(wakeAt, next)
-			timeout = time.After(time.Until(wakeAt))
+			wakeBy(next)
 		}
 		s.archive.expireEpochs(expired)
 		select {

@@ -154,6 +154,20 @@ func TestRoundsStopAtTheNextEpochAndArePruned(t *testing.T) {
 	})
 }
 
+func TestNodeWithoutRunningCommitteePrunesAtTheEpochChange(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.advanceTo(2, time.Second)
+		member.requireRound(1, 1, 0)
+		member.setStandby(true)
+		for epoch := uint64(2); epoch <= 4; epoch++ {
+			network.addEpoch(epoch, network.start.Add(time.Duration(epoch-1)*2*testPeriod))
+		}
+		network.advanceTo(8, 0)
+		requireRoundError(t, member, 1, 1, api.ErrPruned, "epoch 1")
+	})
+}
+
 func TestScheduledEpochEndsWithoutTheNextAnnouncement(t *testing.T) {
 	runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
 		network.config.Schedule = &chain.Schedule{EpochLength: 2*testPeriod + time.Second}
