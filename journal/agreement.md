@@ -26,7 +26,7 @@ so a member that timed out still votes for a late proposal. The safety argument 
   in each of 101 slots. Honest inventories then never converge, and every sync fetches thousands of refused messages.
   Members are muted after four offences, and their unneeded messages leave the inventory.
 - **Timeouts that grow with each failure.** 49 silent proposers would inflate them. But a fixed 2 s fails every round
-  when a commit takes longer than that, so the timeout adds three times the measured commit latency.
+  when a commit takes longer than that, so the timeout adds a multiple of the measured latency.
 - **Proofs inside reports.** 49 cheating dealers would cost every member 49 x 101 proof checks. Complaints are separate
   messages, and only the first valid one per dealing is checked.
 - **Reports that accuse on others' complaints.** More cheaters would be disqualified, but the report would depend on

@@ -125,7 +125,7 @@ func TestTimeoutAllowsForLatency(t *testing.T) {
 	member := newTestMember(4, 4)
 	member.conditions.Latency = time.Second
 	member.expectSigned(t)
-	member.conditions.Now = 5*time.Second - 1
+	member.conditions.Now = 4*time.Second - 1
 	member.expectSigned(t)
 	member.conditions.Now++
 	member.expectSigned(t, Statement{StepRoundChange, 4, Ballot{Round: 1}})

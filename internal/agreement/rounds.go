@@ -7,8 +7,8 @@ const (
 	// honest proposer, so malicious proposers alone cannot inflate it.
 	baseTimeout         = 2 * time.Second
 	maxTimeoutDoublings = 5
-	// latenciesPerTimeout allows for a commit in progress, the sender's own commit, and one for variance.
-	latenciesPerTimeout = 3
+	// latenciesPerTimeout allows for a commit in progress and the sender's own commit.
+	latenciesPerTimeout = 2
 	// lockWaitDivisor sets the part of a timeout in which a proposer after round 0 collects prevote quorums.
 	lockWaitDivisor = 4
 )
