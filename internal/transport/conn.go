@@ -35,8 +35,10 @@ type Conn struct {
 	rtt       atomic.Int64
 	clockSkew atomic.Pointer[time.Duration]
 
-	readMutex sync.Mutex
-	reader    frameReader
+	// readSemaphore guards the reading side. It is held across socket reads, and testing/synctest advances its clock
+	// while a goroutine waits for a channel, but not while one waits for a mutex.
+	readSemaphore chan struct{}
+	reader        frameReader
 	// lastReturnAt is when the caller last left Receive, and lastDelayAt when it last came back late.
 	lastReturnAt, lastDelayAt time.Time
 
@@ -52,13 +54,14 @@ func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*C
 	}
 	info.ConnectedAt = time.Now()
 	c := &Conn{
-		transport:    t,
-		socket:       socket,
-		stream:       stream,
-		info:         info,
-		reader:       frameReader{source: stream, maxFrameSize: kindProperties[info.Kind].maxFrameSize},
-		lastReturnAt: info.ConnectedAt,
-		sendState:    sendState{isHeartbeatDue: true},
+		transport:     t,
+		socket:        socket,
+		stream:        stream,
+		info:          info,
+		readSemaphore: make(chan struct{}, 1),
+		reader:        frameReader{source: stream, maxFrameSize: kindProperties[info.Kind].maxFrameSize},
+		lastReturnAt:  info.ConnectedAt,
+		sendState:     sendState{isHeartbeatDue: true},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.rtt.Store(int64(socket.getRTT()))
@@ -85,8 +88,8 @@ func (c *Conn) Receive() ([]byte, error) {
 	if err := c.checkOpen(); err != nil {
 		return nil, err
 	}
-	c.readMutex.Lock()
-	defer c.readMutex.Unlock()
+	c.lockReader()
+	defer c.unlockReader()
 	if now := time.Now(); now.Sub(c.lastReturnAt) > maxClockSampleDelay {
 		c.lastDelayAt = now
 	}
@@ -109,6 +112,9 @@ func (c *Conn) Receive() ([]byte, error) {
 		}
 	}
 }
+
+func (c *Conn) lockReader()   { c.readSemaphore <- struct{}{} }
+func (c *Conn) unlockReader() { <-c.readSemaphore }
 
 // Close closes the connection and discards the queued frames. It is idempotent and does not wait for the peer.
 func (c *Conn) Close() { c.closeWithCause(ErrClosed) }

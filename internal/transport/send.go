@@ -147,7 +147,7 @@ func (c *Conn) closeGracefully() {
 	if c.stream.CloseWrite() != nil {
 		return
 	}
-	c.readMutex.Lock()
-	defer c.readMutex.Unlock()
+	c.lockReader()
+	defer c.unlockReader()
 	_, _ = io.Copy(io.Discard, c.socket)
 }
