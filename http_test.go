@@ -12,6 +12,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -28,16 +29,16 @@ func sendRequest(t *testing.T, node *nodetest.Node, address, call, body string) 
 	t.Helper()
 	method, path, _ := strings.Cut(call, " ")
 	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+address+path, strings.NewReader(body))
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+node.Token)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := node.Client.HTTPClient.Do(request)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	var reply []byte
 	if response.Header.Get("Content-Type") != "text/event-stream" {
 		reply, err = io.ReadAll(response.Body)
-		nodetest.Require(t, err)
+		require.NoError(t, err)
 	}
 	return exchange{request: request, statusCode: response.StatusCode, header: response.Header, body: string(reply)}
 }
@@ -45,7 +46,7 @@ func sendRequest(t *testing.T, node *nodetest.Node, address, call, body string) 
 func encodeJSON[Body *chain.Announcement | chain.Registry](t *testing.T, body Body) string {
 	t.Helper()
 	data, err := json.Marshal(body)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	return string(data)
 }
 
@@ -56,7 +57,7 @@ func scrapeMetrics(t *testing.T, node *nodetest.Node) map[string]float64 {
 	for line := range strings.Lines(sendRequest(t, node, node.APIAddress(), "GET /metrics", "").body) {
 		if separator := strings.LastIndex(line, " "); !strings.HasPrefix(line, "#") {
 			value, err := strconv.ParseFloat(strings.TrimSpace(line[separator:]), 64)
-			nodetest.Require(t, err)
+			require.NoError(t, err)
 			samples[line[:separator]] = value
 		}
 	}
@@ -118,7 +119,7 @@ func TestAnnouncementSpellingDoesNotChangeTheCeremonyID(t *testing.T) {
 	network := nodetest.NewNetwork(t, 4)
 	node, announcement := network.StartNode(t, 0), network.NewAnnouncement(1, 4, time.Hour)
 	ceremonyID, err := node.AnnounceEpoch(t.Context(), announcement)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	id, start := node.ID().String(), announcement.CeremonyStart
 	variant := strings.NewReplacer(`"epoch":1,`, "", ",", " ,\r\n", id, strings.ToUpper(id),
 		start.UTC().Format(time.RFC3339Nano), start.In(time.FixedZone("", 5*3600)).Format(time.RFC3339Nano)).Replace(encodeJSON(t, announcement))
@@ -164,7 +165,7 @@ func TestMetricsAreDocumentedAndDoNotGrowWithEpochs(t *testing.T) {
 		}
 	}
 	manual, err := os.ReadFile("docs/monitoring.md")
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	for series := range second {
 		if _, existed := first[series]; !existed {
 			t.Errorf("the second epoch added the series %s", series)

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -35,9 +36,9 @@ func TestCeremonyGivesEveryNodeTheSameUsableKey(t *testing.T) {
 	observer := network.Nodes[4]
 	observer.WaitForState(t, 1, api.StateCertified)
 	certificate, err := observer.Client.GetCertificate(t.Context(), 1)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	groupKey, err := chain.VerifyCertificate(network.File.ChainID, announcement, certificate)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	_, err = observer.Client.Sign(t.Context(), 1, message)
 	expectKind(t, err, api.ErrConflict)
 
@@ -47,13 +48,13 @@ func TestCeremonyGivesEveryNodeTheSameUsableKey(t *testing.T) {
 			t.Errorf("member %d has key %s and %d qualified dealers, expected %s and 4", view.ShareIndex, view.GroupKey, len(view.Qualified), groupKey)
 		}
 		partial, err := member.Client.Sign(t.Context(), 1, message)
-		nodetest.Require(t, err)
+		require.NoError(t, err)
 		partials = append(partials, partial)
 	}
 	for _, subset := range [][]beacon.Partial{partials[:2], partials[2:]} {
 		signature, err := beacon.Aggregate(subset)
-		nodetest.Require(t, err)
-		nodetest.Require(t, beacon.Verify(groupKey, beacon.UserMessage(message), signature))
+		require.NoError(t, err)
+		require.NoError(t, beacon.Verify(groupKey, beacon.UserMessage(message), signature))
 	}
 }
 
@@ -62,15 +63,15 @@ func TestRestartAloneKeepsKeyRegistryAndToken(t *testing.T) {
 	network := nodetest.StartNetwork(t, 4)
 	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
 	before, token := network.Nodes[0].WaitForState(t, 1, api.StateSucceeded), network.Nodes[0].Token
-	nodetest.Require(t, network.Nodes[0].Client.PutValidators(t.Context(), chain.Registry{Height: 9, Validators: network.File.Validators[1:]}))
+	require.NoError(t, network.Nodes[0].Client.PutValidators(t.Context(), chain.Registry{Height: 9, Validators: network.File.Validators[1:]}))
 	for _, node := range network.Nodes {
-		nodetest.Require(t, node.Stop())
+		require.NoError(t, node.Stop())
 	}
 
 	node := network.StartNode(t, 0)
 	partial, err := node.Client.Sign(t.Context(), 1, nil)
-	nodetest.Require(t, err)
-	nodetest.Require(t, beacon.Verify(before.PublicShare, beacon.UserMessage(nil), partial.Signature))
+	require.NoError(t, err)
+	require.NoError(t, beacon.Verify(before.PublicShare, beacon.UserMessage(nil), partial.Signature))
 	// The node has left the registry, and is ready because it is still a member.
 	if status := node.GetStatus(); status.RegistryHeight != 9 || status.ValidatorCount != 3 || !status.Ready || node.Token != token {
 		t.Errorf("status after the restart: %+v; same token: %t", status, node.Token == token)
@@ -83,7 +84,7 @@ func TestFailedEpochNeedsAttentionButLeavesTheNodeReady(t *testing.T) {
 	node, other := network.StartNode(t, 0), network.StartNode(t, 1)
 	nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 4, time.Second), node, other)
 	node.WaitForState(t, 2, api.StateFailed)
-	nodetest.Require(t, node.Client.CheckReady(t.Context()))
+	require.NoError(t, node.Client.CheckReady(t.Context()))
 	if status := node.GetStatus(); status.OnTime || !strings.Contains(status.Summary, "epoch 2 failed") {
 		t.Errorf("on_time %t, summary %q", status.OnTime, status.Summary)
 	}
@@ -96,13 +97,13 @@ func TestListEpochsFollowsALateCertificate(t *testing.T) {
 	announcement := network.NewAnnouncement(1, 4, time.Second)
 	nodetest.AnnounceEpoch(t, announcement, first, second)
 	first.WaitForState(t, 1, api.StateFailed)
-	nodetest.Require(t, errors.Join(first.Stop(), second.Stop()))
+	require.NoError(t, errors.Join(first.Stop(), second.Stop()))
 
 	observer := network.StartNode(t, 4)
 	waitForListedState := func(expected api.State) {
 		nodetest.WaitUntil(t, "epoch 1 is listed as "+string(expected), func() bool {
 			summaries, err := observer.Client.ListEpochs(t.Context(), 5)
-			nodetest.Require(t, err)
+			require.NoError(t, err)
 			return len(summaries) == 1 && summaries[0].State == expected
 		})
 	}
@@ -125,7 +126,7 @@ func TestValidatorIsAdmittedOnceRegistered(t *testing.T) {
 	_, err := seed.Client.GetAddress(t.Context(), joiner.ID())
 	expectKind(t, err, api.ErrNotFound)
 
-	nodetest.Require(t, errors.Join(seed.PutValidators(registry), joiner.PutValidators(registry), joiner.CheckReady()))
+	require.NoError(t, errors.Join(seed.PutValidators(registry), joiner.PutValidators(registry), joiner.CheckReady()))
 	nodetest.WaitUntil(t, "the seed has the joiner's record", func() bool { return len(seed.GetAddresses()) == 2 })
 }
 
@@ -134,7 +135,7 @@ func TestOlderInstanceStandsByAndTakesOver(t *testing.T) {
 	network := nodetest.StartNetwork(t, 2)
 	older := network.Nodes[1]
 	changes, err := older.Subscribe(t.Context(), api.EventStandby)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	network.Configs[1].DataDirectory = t.TempDir()
 	newer := network.StartNode(t, 1)
 
@@ -142,7 +143,7 @@ func TestOlderInstanceStandsByAndTakesOver(t *testing.T) {
 	expectKind(t, older.CheckReady(), api.ErrUnavailable)
 	_, err = older.Client.PutAddresses(t.Context(), []string{older.ListenAddress()})
 	expectKind(t, err, api.ErrConflict)
-	nodetest.Require(t, errors.Join(newer.CheckReady(), newer.Stop()))
+	require.NoError(t, errors.Join(newer.CheckReady(), newer.Stop()))
 
 	nodetest.WaitUntil(t, "the older instance leaves standby", func() bool { return len(changes) == 2 })
 	if entered, left := <-changes, <-changes; !*entered.Standby || *left.Standby || older.CheckReady() != nil {
@@ -165,13 +166,13 @@ func TestEventStreamFollowsChangesAndEndsWithTheNode(t *testing.T) {
 	network := nodetest.StartNetwork(t, 4)
 	node := network.Nodes[0]
 	stream, err := node.Client.StreamEvents(t.Context(), api.EventEpoch, api.EventRegistry, api.EventAddress)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
 	readUntil := func(matches func(api.Event) bool) {
 		t.Helper()
 		for event := (api.Event{}); !matches(event); {
 			event, err = stream.Next()
-			nodetest.Require(t, err)
+			require.NoError(t, err)
 		}
 	}
 
@@ -180,12 +181,12 @@ func TestEventStreamFollowsChangesAndEndsWithTheNode(t *testing.T) {
 		return event.Kind == api.EventEpoch && event.Epoch.State == api.StateSucceeded
 	})
 	record, err := network.Nodes[1].PutAddresses(t.Context(), []string{network.Nodes[1].ListenAddress(), network.Nodes[2].ListenAddress()})
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	readUntil(func(event api.Event) bool { return reflect.DeepEqual(event.Record, &record) })
-	nodetest.Require(t, node.PutValidators(chain.Registry{Height: 3, Validators: network.File.Validators}))
+	require.NoError(t, node.PutValidators(chain.Registry{Height: 3, Validators: network.File.Validators}))
 	readUntil(func(event api.Event) bool { return event.Kind == api.EventRegistry && *event.RegistryHeight == 3 })
 
-	nodetest.Require(t, node.Stop())
+	require.NoError(t, node.Stop())
 	for err == nil {
 		_, err = stream.Next()
 	}
@@ -202,7 +203,7 @@ func TestResultsShareNoMemoryWithTheNode(t *testing.T) {
 		announcement, announcementError := node.GetAnnouncement(1)
 		certificate, certificateError := node.GetCertificate(1)
 		transcript, transcriptError := node.GetTranscript(1)
-		nodetest.Require(t, errors.Join(announcementError, certificateError, transcriptError))
+		require.NoError(t, errors.Join(announcementError, certificateError, transcriptError))
 		return []*byte{
 			&view.Commitments[0][0], &view.Members[0].ID[0], &view.Qualified[0][0], &announcement.Members[0].ID[0], &certificate.Commitments[0][0],
 			&certificate.Signatures[0].Signature[0], &transcript[0].Body[0], &node.GetValidators().Validators[0].ID[0],
@@ -220,14 +221,14 @@ func TestCloseWithoutRunReleasesEverything(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 4)
 	node, err := tuvara.Open(network.Configs[0])
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	expectKind(t, node.CheckReady(), api.ErrUnavailable)
-	nodetest.Require(t, errors.Join(node.Close(), node.Close(), node.Run(t.Context())))
+	require.NoError(t, errors.Join(node.Close(), node.Close(), node.Run(t.Context())))
 	if node.Run(t.Context()) == nil {
 		t.Error("a second Run returned nil")
 	}
 	_, err = node.AnnounceEpoch(t.Context(), network.NewAnnouncement(1, 4, time.Hour))
 	expectKind(t, err, api.ErrUnavailable)
 	expectKind(t, node.PutValidators(node.GetValidators()), api.ErrUnavailable)
-	nodetest.Require(t, network.StartNode(t, 0).CheckReady())
+	require.NoError(t, network.StartNode(t, 0).CheckReady())
 }

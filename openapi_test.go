@@ -17,6 +17,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/apiserver"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -24,8 +25,8 @@ import (
 // It closes every object schema, so that a field that the file omits fails validation.
 func loadOperations(t *testing.T) map[string]*routers.Route {
 	document, err := openapi3.NewLoader().LoadFromFile("api/openapi.yaml")
-	nodetest.Require(t, err)
-	nodetest.Require(t, document.Validate(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, document.Validate(t.Context()))
 	schemas := slices.Collect(maps.Values(document.Components.Schemas))
 	for _, response := range document.Components.Responses {
 		schemas = append(schemas, response.Value.Content["application/json"].Schema)

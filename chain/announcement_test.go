@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestCommitteeParameters(t *testing.T) {
 	for memberCount, expected := range map[int][3]int{4: {1, 3, 2}, 6: {1, 5, 4}, 7: {2, 5, 3}, 150: {49, 101, 52}} {
 		announcement, err := buildAnnouncement(memberCount).Normalize()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := [3]int{announcement.FaultLimit(), announcement.Quorum(), announcement.Threshold}; actual != expected {
 			t.Errorf("f, q and t of %d members are %v, expected %v", memberCount, actual, expected)
 		}
@@ -52,7 +53,7 @@ func TestCeremonyIDBindsEveryField(t *testing.T) {
 		"protocol_version":  func(a *chain.Announcement) { a.ProtocolVersion++ },
 	} {
 		normalized, err := original.Normalize()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if normalized.CeremonyID(testChainID) != originalID {
 			t.Fatal("Normalize changed the ceremony ID or returned a shallow copy")
 		}

@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestDocumentedVectors(t *testing.T) {
@@ -26,7 +27,7 @@ func TestDocumentedVectors(t *testing.T) {
 		t.Errorf("failure certificate gives %s, %v; expected ErrEpochFailed", key, err)
 	}
 	page, err := os.ReadFile("../docs/certificate.md")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	author, ceremonyID := announcement.Members[0].ID, announcement.CeremonyID(testChainID)
 	digest := chain.ResultDigest(success.Commitments, success.TranscriptHash)
 	for name, value := range map[string][]byte{
@@ -75,7 +76,7 @@ func TestCertificateNeedsEverySignerAndEveryBit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		memberCount := rapid.IntRange(4, 20).Draw(t, "memberCount")
 		announcement, err := buildAnnouncement(memberCount).Normalize()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		outcome, signerCount := chain.OutcomeFailure, (memberCount+2)/3
 		if rapid.Bool().Draw(t, "success") {
 			outcome, signerCount = chain.OutcomeSuccess, 2*memberCount/3+1
@@ -89,7 +90,7 @@ func TestCertificateNeedsEverySignerAndEveryBit(t *testing.T) {
 		var fromBinary, fromJSON chain.Certificate
 		encoded, binaryError := certificate.MarshalBinary()
 		text, jsonError := json.Marshal(certificate)
-		requireNoError(t, errors.Join(binaryError, jsonError, fromBinary.UnmarshalBinary(encoded), json.Unmarshal(text, &fromJSON)))
+		require.NoError(t, errors.Join(binaryError, jsonError, fromBinary.UnmarshalBinary(encoded), json.Unmarshal(text, &fromJSON)))
 		if !reflect.DeepEqual(&fromBinary, certificate) || !reflect.DeepEqual(&fromJSON, certificate) {
 			t.Fatalf("round trips give %+v and %+v, expected %+v", fromBinary, fromJSON, certificate)
 		}
@@ -135,7 +136,7 @@ func FuzzCertificateBinary(f *testing.F) {
 	signed := map[chain.Outcome][]byte{}
 	for _, outcome := range []chain.Outcome{chain.OutcomeSuccess, chain.OutcomeFailure} {
 		encoded, err := parseSample(f, string(outcome), chain.ParseCertificate).MarshalBinary()
-		requireNoError(f, err)
+		require.NoError(f, err)
 		signed[outcome] = encoded
 		f.Add(encoded)
 	}

@@ -9,21 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const testChainID = "tuvara-test"
 
 var testStart = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-
-func requireNoError(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func checkErrorText(t *testing.T, err error, expected string) {
 	t.Helper()
@@ -35,14 +27,14 @@ func checkErrorText(t *testing.T, err error, expected string) {
 func readSample(t testing.TB, name string) []byte {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join("testdata", name+".json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
 func parseSample[Value chain.Network | chain.Announcement | chain.Certificate](t testing.TB, name string, parse func([]byte) (*Value, error)) *Value {
 	t.Helper()
 	value, err := parse(readSample(t, name))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return value
 }
 

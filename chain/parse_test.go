@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // canonicalizers parse the document kind of each sample and encode the result.
@@ -30,7 +31,7 @@ func newCanonicalizer[Value chain.Network | chain.Registry | chain.Announcement 
 			return nil, err
 		}
 		encoded, err := json.Marshal(value)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if reparsed, err := parse(encoded); err != nil || !reflect.DeepEqual(value, reparsed) {
 			t.Fatalf("%s parses to %+v, %v; expected %+v", encoded, reparsed, err, value)
 		}
@@ -65,7 +66,7 @@ func TestSpellingDoesNotChangeTheResult(t *testing.T) {
 	}
 	for name, canonicalize := range canonicalizers {
 		expected, err := canonicalize(t, readSample(t, name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for variant, rewrite := range variants {
 			if actual, err := canonicalize(t, []byte(rewrite(string(readSample(t, name))))); err != nil || !bytes.Equal(actual, expected) {
 				t.Errorf("%s with %s = %s, %v; expected %s", name, variant, actual, err, expected)
@@ -132,7 +133,7 @@ func TestErrorsNameFieldAndValue(t *testing.T) {
 
 func TestLoadNetworkAppliesDefaults(t *testing.T) {
 	network, err := chain.LoadNetwork(filepath.Join("testdata", "network.json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	members := parseSample(t, "announcement", chain.ParseAnnouncement).Members
 	expected := &chain.Network{
 		ChainID: testChainID, AllowPrivateAddresses: true, Validators: members,

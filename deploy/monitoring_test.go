@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -52,7 +53,7 @@ func TestMonitoringAgainstRealNodes(t *testing.T) {
 	addressByAlert := startFaultyNodes(t)
 	addressByAlert["TuvaraNodeDown"] = stopped.APIAddress()
 	server := startPrometheus(t, append(slices.Compact(slices.Sorted(maps.Values(addressByAlert))), healthyAddress))
-	nodetest.Require(t, stopped.Stop())
+	require.NoError(t, stopped.Stop())
 
 	for alert, address := range addressByAlert {
 		state := "firing"
@@ -80,7 +81,7 @@ func listDashboardQueries(t *testing.T) (queries []string) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	nodetest.Require(t, json.Unmarshal([]byte(readFile(t, "grafana/dashboard.json")), &dashboard))
+	require.NoError(t, json.Unmarshal([]byte(readFile(t, "grafana/dashboard.json")), &dashboard))
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			queries = append(queries, target.Expr)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -25,24 +26,24 @@ type prometheusServer struct{ address string }
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
 // startPrometheus runs the unmodified rules, and the example configuration with other targets and shorter intervals.
 func startPrometheus(t *testing.T, targets []string) prometheusServer {
 	directory := t.TempDir()
-	nodetest.Require(t, os.CopyFS(directory, os.DirFS("prometheus")))
+	require.NoError(t, os.CopyFS(directory, os.DirFS("prometheus")))
 	config := strings.NewReplacer("127.0.0.1:7401", strings.Join(targets, `", "`), "15s", "1s").Replace(readFile(t, "prometheus/prometheus.yml"))
-	nodetest.Require(t, os.WriteFile(filepath.Join(directory, "prometheus.yml"), []byte(config), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "prometheus.yml"), []byte(config), 0o600))
 	logFile, err := os.Create(filepath.Join(directory, "log"))
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	defer logFile.Close()
 
 	command := exec.CommandContext(t.Context(), *prometheusPath,
 		"--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0")
 	command.Dir, command.Stderr = directory, logFile
-	nodetest.Require(t, command.Start())
+	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Wait() // Reports the signal.
 		if t.Failed() {

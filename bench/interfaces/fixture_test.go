@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -64,7 +65,7 @@ func (f fixture) publishRecordsFrom(b *testing.B, firstIndex int) {
 		publisher := f.network.StartNode(b, index)
 		nodetest.WaitUntil(b, "the publisher is connected", func() bool { return len(publisher.GetPeers()) > 0 })
 		// The reachability check is a round trip behind the record on the same connection.
-		nodetest.Require(b, errors.Join(dropResult(publisher.RunChecks(b.Context())), publisher.Stop()))
+		require.NoError(b, errors.Join(dropResult(publisher.RunChecks(b.Context())), publisher.Stop()))
 		f.network.Nodes[index] = nil
 	}
 }
@@ -82,7 +83,7 @@ func (f fixture) announcePastEpochs(b *testing.B) {
 func createJSONFile[Document *chain.Network | *chain.Announcement | *chain.Certificate](b *testing.B, document Document) string {
 	path := filepath.Join(b.TempDir(), "document.json")
 	data, err := json.Marshal(document)
-	nodetest.Require(b, err)
-	nodetest.Require(b, os.WriteFile(path, data, 0o600))
+	require.NoError(b, err)
+	require.NoError(b, os.WriteFile(path, data, 0o600))
 	return path
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -42,9 +43,9 @@ func (f fixture) listReads(b *testing.B) []feature {
 	ctx, node, client, message := b.Context(), f.node, f.node.Client, make([]byte, 32)
 	getEpoch := func() uint64 { return measuredEpoch }
 	announcement, err := node.GetAnnouncement(measuredEpoch)
-	nodetest.Require(b, err)
+	require.NoError(b, err)
 	certificate, err := node.GetCertificate(measuredEpoch)
-	nodetest.Require(b, err)
+	require.NoError(b, err)
 	return []feature{
 		{name: "version", arguments: []string{"--version"}},
 		newNodeFeature("status", node.GetStatus, client.GetStatus, "status"),
@@ -113,7 +114,7 @@ func measureCall(b *testing.B, name string, call func() error) {
 			start := time.Now()
 			err := call()
 			durations = append(durations, time.Since(start))
-			nodetest.Require(b, err)
+			require.NoError(b, err)
 		}
 		slices.Sort(durations)
 		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "median-ms")
@@ -122,7 +123,7 @@ func measureCall(b *testing.B, name string, call func() error) {
 
 func BenchmarkInterfaces(b *testing.B) {
 	binary := filepath.Join(b.TempDir(), "tuvara")
-	nodetest.Require(b, runCommand(exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/tuvara"), "CGO_ENABLED=0"))
+	require.NoError(b, runCommand(exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/tuvara"), "CGO_ENABLED=0"))
 	for _, size := range []networkSize{{"small", 4, 4, 0, 5 * time.Second}, {"large", 2000, 150, 100, time.Minute}} {
 		b.Run(size.name, func(b *testing.B) {
 			f := startFixture(b, size)
@@ -152,7 +153,7 @@ func BenchmarkListEpochs(b *testing.B) {
 	size := networkSize{memberCount: 150, pastEpochCount: 40}
 	network := nodetest.NewNetwork(b, size.memberCount)
 	fixture{size: size, network: network, node: network.StartNode(b, 0)}.announcePastEpochs(b)
-	nodetest.Require(b, network.Nodes[0].Stop())
+	require.NoError(b, network.Nodes[0].Stop())
 	client := network.StartNode(b, 0).Client
 	measureCall(b, "http", func() error { return dropResult(client.ListEpochs(b.Context(), 12)) })
 }

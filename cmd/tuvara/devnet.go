@@ -33,7 +33,7 @@ type devnetCommand struct {
 	LeadTime        time.Duration `group:"Timing" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 1s plus the estimated time to connect."`
 	DealingWindow   time.Duration `group:"Timing" placeholder:"D" help:"The network's dealing_window. Default: a sixth of the ceremony timeout, at most 30s."`
 	ComplaintWindow time.Duration `group:"Timing" placeholder:"D" help:"The network's complaint_window. Default: a twelfth of the ceremony timeout, at most 10s."`
-	BeaconPeriod    time.Duration `group:"Timing" default:"30s" help:"The network's beacon_period."`
+	BeaconPeriod    time.Duration `group:"Timing" default:"${default_beacon_period}" help:"The network's beacon_period."`
 }
 
 func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorWriter) error {

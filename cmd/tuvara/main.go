@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tuvara-chain/tuvara"
+	"github.com/tuvara-chain/tuvara/chain"
 )
 
 const (
@@ -64,11 +65,16 @@ func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.W
 		kong.BindFor(stdout),
 		kong.Bind(errorWriter{stderr}),
 		kong.Vars{
-			"version":               tuvara.Version(),
-			"default_api":           defaultAPIAddress,
-			"default_burn":          defaults.Burn.String(),
-			"default_cpu_limit":     fmt.Sprint(defaults.CPULimit),
-			"default_retain_epochs": fmt.Sprint(defaults.RetainEpochs),
+			"version":                  tuvara.Version(),
+			"default_api":              defaultAPIAddress,
+			"default_burn":             defaults.Burn.String(),
+			"default_cpu_limit":        fmt.Sprint(defaults.CPULimit),
+			"default_retain_epochs":    fmt.Sprint(defaults.RetainEpochs),
+			"default_dealing_window":   chain.DefaultDealingWindow.String(),
+			"default_complaint_window": chain.DefaultComplaintWindow.String(),
+			"default_beacon_period":    chain.DefaultBeaconPeriod.String(),
+			"default_ceremony_timeout": chain.DefaultCeremonyTimeout.String(),
+			"default_committee_size":   fmt.Sprint(chain.DefaultCommitteeSize),
 		})
 	selected, err := parser.Parse(arguments)
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/test/nodetest"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // runMainVariable makes the test binary behave as the tuvara binary.
@@ -41,14 +41,14 @@ func expectCommand(t *testing.T, expectedCode int, expectedText string, argument
 func createFile(t *testing.T, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "input")
-	nodetest.Require(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
 func createJSONFile[Document *chain.Network | *chain.Announcement | *chain.Certificate](t *testing.T, document Document, replacements ...string) string {
 	t.Helper()
 	data, err := json.Marshal(document)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	return createFile(t, strings.NewReplacer(replacements...).Replace(string(data)))
 }
 
@@ -61,9 +61,9 @@ func TestUsageErrorsExitWithOne(t *testing.T) {
 func TestKeygenNeverOverwrites(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
 	var validator chain.Validator
-	nodetest.Require(t, json.Unmarshal([]byte(expectCommand(t, 0, `"encryption_key"`, "keygen", "--key", path)), &validator))
+	require.NoError(t, json.Unmarshal([]byte(expectCommand(t, 0, `"encryption_key"`, "keygen", "--key", path)), &validator))
 	original, err := os.ReadFile(path)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	expectCommand(t, 1, path, "keygen", "--key", path)
 	if current, _ := os.ReadFile(path); string(current) != string(original) {
 		t.Error("the second keygen changed the file")

@@ -43,9 +43,8 @@ func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
 	if err != nil {
 		return err
 	}
-	logger := config.Logger
 	if err := errors.Join(node.Run(ctx), node.Close()); err != nil {
-		logger.Error("node failed", "error", err)
+		config.Logger.Error("node failed", "error", err)
 		return exitCodeError{code: exitCodeFailure}
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/store"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
@@ -33,7 +34,7 @@ func TestRunRejectsBadInputBeforeItCreatesTheDataDirectory(t *testing.T) {
 	network := nodetest.NewNetwork(t, 4)
 	other := network.StartNode(t, 1)
 	keyContent, err := os.ReadFile(network.Configs[0].KeyFile)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	editKey := func(old, replacement string) string {
 		return createFile(t, strings.Replace(string(keyContent), old, replacement, 1))
 	}
@@ -84,10 +85,10 @@ func TestRunRefusesALockedOrForeignDataDirectory(t *testing.T) {
 	network := nodetest.NewNetwork(t, 2)
 	owner := network.StartNode(t, 0)
 	expectCommand(t, 1, "another process", buildRunArguments(t, network)...)
-	nodetest.Require(t, owner.Stop())
+	require.NoError(t, owner.Stop())
 	databasePath := filepath.Join(network.Configs[0].DataDirectory, store.FileName)
 	original, err := os.ReadFile(databasePath)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	expectCommand(t, 1, owner.ID().String(), buildRunArguments(t, network, "--key", network.Configs[1].KeyFile)...)
 	expectCommand(t, 1, "other-chain", buildRunArguments(t, network, "--network", createJSONFile(t, network.File, "tuvara-test", "other-chain"))...)
 	if current, _ := os.ReadFile(databasePath); string(current) != string(original) {
@@ -116,7 +117,7 @@ func startNodeProcess(t *testing.T, network *nodetest.Network, fileSizeLimit str
 		"TUVARA_LISTEN=127.0.0.1:0", "TUVARA_API=127.0.0.1:0", "TUVARA_API_TOKEN_FILE=" + createFile(t, "token\r\n"), "TUVARA_LOG_FORMAT=json",
 	}
 	stderr, err := command.StderrPipe()
-	nodetest.Require(t, errors.Join(err, command.Start()))
+	require.NoError(t, errors.Join(err, command.Start()))
 	t.Cleanup(func() { _ = command.Wait(); http.DefaultClient.CloseIdleConnections() })
 	process := &nodeProcess{command: command, log: bufio.NewScanner(stderr)}
 	process.client = api.NewClient(process.readLogUntil(t, "node started").API, "token")
@@ -141,20 +142,20 @@ func (p *nodeProcess) readLogUntil(t *testing.T, message string) logRecord {
 func TestSIGTERMEndsStreamsAndExitsWithZero(t *testing.T) {
 	process := startNodeProcess(t, nodetest.NewNetwork(t, 1), "1000000")
 	stream, err := process.client.StreamEvents(t.Context())
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	defer stream.Close()
-	nodetest.Require(t, process.command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, process.command.Process.Signal(syscall.SIGTERM))
 	if _, err := stream.Next(); !errors.Is(err, io.EOF) {
 		t.Errorf("the event stream ended with %v, expected EOF", err)
 	}
 	process.readLogUntil(t, "node stopped")
-	nodetest.Require(t, process.command.Wait())
+	require.NoError(t, process.command.Wait())
 }
 
 func TestFailedWriteStopsTheNodeAndKeepsEarlierData(t *testing.T) {
 	network := nodetest.NewNetwork(t, 1)
 	process := startNodeProcess(t, network, "4096")
-	nodetest.Require(t, process.client.PutValidators(t.Context(), chain.Registry{Height: 1, Validators: network.File.Validators}))
+	require.NoError(t, process.client.PutValidators(t.Context(), chain.Registry{Height: 1, Validators: network.File.Validators}))
 	oversized := chain.Registry{Height: 2, Validators: make([]chain.Validator, chain.MaxValidatorCount)}
 	for index := range oversized.Validators {
 		oversized.Validators[index].ID = chain.ValidatorID{1, byte(index), byte(index >> 8)}

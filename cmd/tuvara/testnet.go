@@ -32,9 +32,9 @@ type testnetGenerateCommand struct {
 	BasePort         uint16        `default:"7400" help:"First port on each host. Each node uses three."`
 	DedicatedMembers bool          `help:"Form committees only from hosts that run one node."`
 	ChainID          string        `default:"tuvara-testnet" help:"The network's chain_id."`
-	DealingWindow    time.Duration `default:"30s" help:"The network's dealing_window."`
-	ComplaintWindow  time.Duration `default:"10s" help:"The network's complaint_window."`
-	BeaconPeriod     time.Duration `default:"30s" help:"The network's beacon_period."`
+	DealingWindow    time.Duration `default:"${default_dealing_window}" help:"The network's dealing_window."`
+	ComplaintWindow  time.Duration `default:"${default_complaint_window}" help:"The network's complaint_window."`
+	BeaconPeriod     time.Duration `default:"${default_beacon_period}" help:"The network's beacon_period."`
 }
 
 func (c *testnetGenerateCommand) Run(stdout io.Writer) error {
@@ -113,11 +113,11 @@ type testnetObserveCommand struct {
 
 	FirstEpoch      uint64        `group:"Epochs" default:"1" help:"Number of the first epoch; above every epoch announced before."`
 	Epochs          int           `group:"Epochs" default:"1" help:"Number of consecutive epochs."`
-	Committee       int           `group:"Epochs" default:"150" help:"Members per committee."`
+	Committee       int           `group:"Epochs" default:"${default_committee_size}" help:"Members per committee."`
 	Rotation        uint          `group:"Epochs" default:"0" help:"Begin with the committee after this many rotations of a third."`
 	Rotate          bool          `group:"Epochs" help:"Replace a third of the committee in each further epoch."`
 	LeadTime        time.Duration `group:"Epochs" default:"30s" help:"Time from the announcement to the ceremony's start."`
-	CeremonyTimeout time.Duration `group:"Epochs" default:"30m" help:"Time from a ceremony's start to its deadline, which is also the epoch's start."`
+	CeremonyTimeout time.Duration `group:"Epochs" default:"${default_ceremony_timeout}" help:"Time from a ceremony's start to its deadline, which is also the epoch's start."`
 
 	Down               []string      `group:"Faults" placeholder:"HOST" help:"Hosts whose nodes are down or may fail. Nothing waits for them."`
 	FailingProposers   int           `group:"Faults" placeholder:"N" help:"The first N proposers of the second agreement may fail. Nothing waits for them."`

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -16,7 +17,7 @@ func TestVerifyExitCodes(t *testing.T) {
 		nodetest.AnnounceEpoch(t, announcement, nodes...)
 		nodes[0].WaitForState(t, announcement.Epoch, expected)
 		certificate, err := nodes[0].Client.GetCertificate(t.Context(), announcement.Epoch)
-		nodetest.Require(t, err)
+		require.NoError(t, err)
 		return certificate
 	}
 	first := network.NewAnnouncement(1, 4, time.Hour)

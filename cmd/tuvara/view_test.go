@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -38,7 +39,7 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	expectCommand(t, 0, view.GroupKey.String(), "ceremony", "--epoch", "1")
 	expectCommand(t, 1, "epoch 0", "ceremony", "--epoch", "0")
 
-	nodetest.Require(t, os.Chmod(network.Configs[0].KeyFile, 0o644))
+	require.NoError(t, os.Chmod(network.Configs[0].KeyFile, 0o644))
 	expectCommand(t, 1, "chmod 600", "doctor")
 	expectCommand(t, 1, "PASS  reachability", "doctor")
 	for _, test := range []struct {
@@ -55,7 +56,7 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 
 func TestViewsTimeOutOnASilentServer(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	address := listener.Addr().String()
 	for _, command := range []string{"status", "peers", "ceremony", "doctor"} {

@@ -3,8 +3,6 @@ package beaconservice
 import "time"
 
 const (
-	// defaultRetainEpochs applies when Config.RetainEpochs is 0.
-	defaultRetainEpochs = 28
 	// maxTimerInterval bounds how long a step of the wall clock goes unnoticed.
 	maxTimerInterval = 10 * time.Second
 	// writeQueueSize bounds the rounds that are served but not yet synced.

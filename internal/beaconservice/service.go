@@ -40,7 +40,7 @@ type Config struct {
 	Network *chain.Network
 	Epochs  Epochs
 	Store   *store.Store
-	// RetainEpochs is the number of epochs before the active one whose rounds are kept; 0 means 28.
+	// RetainEpochs is the number of epochs before the active one whose rounds are kept.
 	RetainEpochs int
 	// Send queues an encoded wire.MeshFrame and reports whether the peer is connected. It must not block or call
 	// the Service.
@@ -68,7 +68,6 @@ type Service struct {
 
 // New returns a Service that is idle until Run.
 func New(config Config) *Service {
-	config.RetainEpochs = cmp.Or(config.RetainEpochs, defaultRetainEpochs)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Service{
 		config:              config,

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/devnet/faults"
 	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
@@ -27,10 +28,8 @@ const (
 	// faultRecoveryTime is added to the default ceremony timeout of a fault scenario.
 	faultRecoveryTime = 30 * time.Second
 
-	maxDealingWindow   = 30 * time.Second
-	maxComplaintWindow = 10 * time.Second
-	minPollInterval    = 100 * time.Millisecond
-	maxPollInterval    = 5 * time.Second
+	minPollInterval = 100 * time.Millisecond
+	maxPollInterval = 5 * time.Second
 )
 
 // Config describes one devnet run. Normalize derives each optional field that is zero from the others.
@@ -72,8 +71,8 @@ func (c *Config) Normalize() error {
 		c.ChurnRate = cmp.Or(c.ChurnRate, faultChurnRate)
 	}
 	c.CeremonyTimeout = cmp.Or(c.CeremonyTimeout, timeout.Round(time.Second))
-	c.DealingWindow = cmp.Or(c.DealingWindow, min(maxDealingWindow, c.CeremonyTimeout/6).Round(time.Millisecond))
-	c.ComplaintWindow = cmp.Or(c.ComplaintWindow, min(maxComplaintWindow, c.CeremonyTimeout/12).Round(time.Millisecond))
+	c.DealingWindow = cmp.Or(c.DealingWindow, min(chain.DefaultDealingWindow, c.CeremonyTimeout/6).Round(time.Millisecond))
+	c.ComplaintWindow = cmp.Or(c.ComplaintWindow, min(chain.DefaultComplaintWindow, c.CeremonyTimeout/12).Round(time.Millisecond))
 	return nil
 }
 
@@ -89,8 +88,8 @@ func (c *Config) getPollInterval() time.Duration {
 }
 
 func (c *Config) validate() error {
-	if c.ValidatorCount < manifest.MinCommitteeSize || c.ValidatorCount > manifest.MaxNodeCount {
-		return fmt.Errorf("--validators is %d, expected %d to %d", c.ValidatorCount, manifest.MinCommitteeSize, manifest.MaxNodeCount)
+	if c.ValidatorCount < chain.MinCommitteeSize || c.ValidatorCount > manifest.MaxNodeCount {
+		return fmt.Errorf("--validators is %d, expected %d to %d", c.ValidatorCount, chain.MinCommitteeSize, manifest.MaxNodeCount)
 	}
 	if err := manifest.ValidateCommitteeSize(c.CommitteeSize, c.ValidatorCount); err != nil {
 		return err

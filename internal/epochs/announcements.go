@@ -49,7 +49,7 @@ func (m *Manager) storeAnnouncement(announcement *chain.Announcement) (*entry, e
 		return nil, m.reportFailure(fmt.Errorf("store the announcement of epoch %d: %w", announcement.Epoch, err))
 	}
 	entry := m.addEntry(announcement)
-	signal(m.maintenanceSignal)
+	sendWakeup(m.maintenanceSignal)
 	_, err = m.loadRunnerLocked(entry)
 	return entry, err
 }

@@ -54,7 +54,7 @@ func (q *commitQueue) submit(records []store.Record, mustSync bool, effect func(
 		q.effects = append(q.effects, effect)
 	}
 	if mustSync || effect != nil {
-		signal(q.workSignal)
+		sendWakeup(q.workSignal)
 	}
 }
 

@@ -138,7 +138,7 @@ func (m *Manager) SetStandby(isStandby bool) {
 	for _, runner := range m.listRunners() {
 		runner.handleStandby(isStandby)
 	}
-	signal(m.maintenanceSignal)
+	sendWakeup(m.maintenanceSignal)
 }
 
 func (m *Manager) listRunners() []*runner {
@@ -153,7 +153,8 @@ func (m *Manager) listRunners() []*runner {
 	return runners
 }
 
-func signal(channel chan<- struct{}) {
+// sendWakeup never blocks: wakeups coalesce in the channel's one-element buffer.
+func sendWakeup(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

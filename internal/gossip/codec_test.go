@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/addrbook"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/transport"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -87,7 +88,7 @@ func TestDecodeMessageNamesTheFault(t *testing.T) {
 		"certificate has 1 bytes":      {Certificate: []byte{1}},
 	} {
 		payload, err := proto.Marshal(frame)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _, err := DecodeMessage(payload); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
@@ -104,7 +105,7 @@ func FuzzHandleFrame(f *testing.F) {
 		{Certificate: makeCertificate(1), Challenge: 1, ProbeRequest: 1, Proof: &Proof{}},
 	} {
 		payloads, err := EncodeMessage(message)
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(payloads[0])
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -121,10 +122,10 @@ func FuzzHandleFrame(f *testing.F) {
 		}
 		for _, envelope := range output.Messages {
 			replies, err := EncodeMessage(envelope.Message)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, reply := range replies {
 				_, err := DecodeMessage(reply)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 		}
 	})

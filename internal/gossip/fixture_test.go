@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/addrbook"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/store"
 	"github.com/tuvara-chain/tuvara/internal/transport"
 	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
@@ -25,13 +26,6 @@ var (
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // waitUntil polls for the 60 s of G7.
 func waitUntil(t *testing.T, description string, isDone func() bool) {
@@ -53,7 +47,7 @@ func newLinkedMachine(t testing.TB, stored ...*addrbook.Entry) *Machine {
 		Key: transporttest.DeriveKey(0), Rules: testRules, Advertise: []string{transporttest.DeriveAddress(0)},
 		Registry: addrbook.NewRegistry(testIDs), Stored: stored, Random: rand.New(rand.NewPCG(1, 1)), Verify: testRules.Verify,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	machine.HandleTimer(testTime)
 	machine.HandleCommitted(testTime)
 	machine.HandleLinkOpened(testTime, 1, testIDs[1], false)
@@ -62,8 +56,8 @@ func newLinkedMachine(t testing.TB, stored ...*addrbook.Entry) *Machine {
 
 func openStore(t *testing.T, directory string, validator int) *store.Store {
 	database, err := store.Open(directory, testIDs[validator], testRules.ChainID)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, database.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	return database
 }
 
@@ -77,7 +71,7 @@ type testNode struct {
 
 func startNode(t *testing.T, network *transporttest.Network, validator, host int, directory string, options ...func(*Config)) *testNode {
 	nodeTransport, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(host)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node := &testNode{certificates: &memoryCertificates{}, runResult: make(chan error, 1)}
 	config := Config{
 		Key: transporttest.DeriveKey(validator), ChainID: testRules.ChainID, Validators: testIDs,
@@ -88,7 +82,7 @@ func startNode(t *testing.T, network *transporttest.Network, validator, host int
 		option(&config)
 	}
 	node.Service, err = NewService(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node.certificates.notify = node.NotifyEpochChange
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
@@ -97,7 +91,7 @@ func startNode(t *testing.T, network *transporttest.Network, validator, host int
 	node.stop = func() {
 		cancel()
 		tasks.Wait()
-		requireNoError(t, config.Store.Close())
+		require.NoError(t, config.Store.Close())
 	}
 	t.Cleanup(node.stop)
 	return node

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/addrbook"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/transport"
 	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
 )
@@ -18,11 +19,11 @@ const flooderIndex = 9
 // or a second has passed. That function reports whether validator 0 closed the connection.
 func newFlooder(t *testing.T, network *transporttest.Network) func(messages ...*Message) bool {
 	flooder, err := transport.Listen(network.NewConfig(flooderIndex, transporttest.DeriveIP(flooderIndex)))
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, flooder.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, flooder.Close()) })
 	return func(messages ...*Message) bool {
 		conn, err := flooder.Dial(t.Context(), transport.KindGossip, testIDs[0], []string{transporttest.DeriveAddress(0)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, message := range messages {
 			new(Service).sendMessage(conn, message)
 		}
@@ -82,7 +83,7 @@ func TestFloodLeavesBoundedState(t *testing.T) {
 		}
 		machine.HandleLinkOpened(now, id, testIDs[1+int(step)%(len(testIDs)-1)], false)
 		_, err := machine.HandleMessage(now, id, message)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		lengths := []int{
 			len(machine.links), len(machine.dialing.pending), len(machine.commits.staged), len(machine.records.limits),
 			len(machine.records.waiting), len(machine.records.fetcher.queue), len(machine.spreading.pushQueue) / changeBurst,

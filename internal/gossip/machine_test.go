@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/addrbook"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func listRequestedLinks(output Output) (links []LinkID) {
@@ -24,7 +25,7 @@ func TestWithheldRecordIsRequestedFromOtherAnnouncers(t *testing.T) {
 	var requested []LinkID
 	for _, id := range []LinkID{1, 2, 3} {
 		output, err := machine.HandleMessage(testTime, id, &Message{Stamps: []addrbook.Stamp{signTestRecord(9, 1).Stamp()}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requested = append(requested, listRequestedLinks(output)...)
 	}
 	retried := listRequestedLinks(machine.HandleTimer(testTime.Add(fetchTimeout)))
@@ -47,7 +48,7 @@ func TestEvictionAddsAuxiliaryLinkWithoutDisplacingRandomLinks(t *testing.T) {
 			}
 			for id := range lastID {
 				_, err := machine.HandleMessage(now, id+1, &Message{Pong: true})
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 		}
 	}
@@ -55,7 +56,7 @@ func TestEvictionAddsAuxiliaryLinkWithoutDisplacingRandomLinks(t *testing.T) {
 	evicted := machine.listOutboundLinks(purposeRandom)[0]
 	kept := machine.listOutboundLinks(purposeRandom)[1:]
 	_, err := machine.HandleMessage(now, evicted.id, &Message{Goodbye: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	acceptDials()
 	if links := machine.listOutboundLinks(purposeRedial); len(links) != 1 || links[0].peer == evicted.peer {
 		t.Errorf("auxiliary links are %v, expected one to a peer other than the evicting one", links)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/addrbook"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/store"
 	"github.com/tuvara-chain/tuvara/internal/transport"
 	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
@@ -20,9 +21,9 @@ func TestRecordsAndCertificatesReachAllNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := startNetwork(t, 8)
 		_, err := nodes[5].Publish(t.Context(), []string{"Node.Example:7400"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		waitForAddress(t, nodes, 5, "node.example:7400")
-		requireNoError(t, nodes[7].certificates.AcceptCertificate(makeCertificate(1)))
+		require.NoError(t, nodes[7].certificates.AcceptCertificate(makeCertificate(1)))
 		waitForAll(t, nodes, "the certificate is held", func(node *testNode) bool { return node.certificates.held.Load() != nil })
 		if count := len(nodes[0].Peers()); count == 0 || count > MaxLinkCount {
 			t.Errorf("the seed has %d peers, expected 1 to %d", count, MaxLinkCount)
@@ -82,7 +83,7 @@ func TestCheckReachabilityCountsOnlyThisProcess(t *testing.T) {
 		_, nodes := startNetwork(t, 5)
 		for host, expected := range map[int]int{1: probePeerCount, 2: 0, 100: 0} { // own, foreign and unused address
 			_, err := nodes[1].Publish(t.Context(), []string{transporttest.DeriveAddress(host)})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context())
 			if err != nil || askedCount != probePeerCount || reachedCount != expected {
 				t.Errorf("host %d: %d of %d peers reached the node, error %v, expected %d of %d", host, reachedCount, askedCount, err, expected, probePeerCount)
@@ -111,7 +112,7 @@ func TestFailedPublishShowsNothing(t *testing.T) {
 		if _, err := node.Publish(t.Context(), []string{"10.0.0.1:1"}); !errors.Is(err, ErrInvalidAddress) {
 			t.Errorf("Publish of a private address returned %v", err)
 		}
-		requireNoError(t, node.config.Store.Close())
+		require.NoError(t, node.config.Store.Close())
 		if _, err := node.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, ErrStopped) {
 			t.Errorf("Publish with a closed store returned %v", err)
 		}
@@ -134,12 +135,12 @@ func TestRecordLogCompactsWithoutLoss(t *testing.T) {
 		if log.needsCompaction(table.Len()) {
 			snapshot = table.Entries()
 		}
-		requireNoError(t, log.write(commit, snapshot))
+		require.NoError(t, log.write(commit, snapshot))
 		table = addrbook.NewTable(nil, append(table.Entries(), commit.Entries...))
 
 		log = recordLog{store: log.store}
 		entries, loadedOwn, err := log.load()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !reflect.DeepEqual(addrbook.NewTable(nil, entries), table) || !reflect.DeepEqual(loadedOwn, own) {
 			t.Fatalf("commit %d: the loaded state differs from the written one", version)
 		}
@@ -157,8 +158,8 @@ func TestFullSeedTakesTheRecordOfEveryJoiner(t *testing.T) {
 	t.Cleanup(joiners.Wait)
 	for validator := 1; validator < len(testIDs); validator++ {
 		joiner, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(validator)))
-		requireNoError(t, err)
-		t.Cleanup(func() { requireNoError(t, joiner.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, joiner.Close()) })
 		// Each joiner dials once, and all handshakes end before the first record is sent.
 		joiners.Go(func() {
 			conn, err := joiner.Dial(t.Context(), transport.KindGossip, testIDs[0], []string{transporttest.DeriveAddress(0)})

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const (
@@ -52,30 +53,23 @@ func newBuilder(t testing.TB, externalFaults bool) *builder {
 		encryptionKeys = append(encryptionKeys, member.EncryptionKey)
 	}
 	session, err := dkg.NewSession(b.ceremonyID, b.announcement.Threshold, encryptionKeys)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	dealing := session.Deal(1, [32]byte{1})
 	for node := range nonMember {
 		share, _ := session.VerifyDealing(1, dealing, node+1, b.keys[node].EncryptionSecret())
 		b.shares = append(b.shares, share)
 	}
 	commitments, err := session.AggregateCommitments([][]byte{dealing})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, commitment := range commitments {
 		b.commitments = append(b.commitments, commitment)
 	}
 	return b
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func encodeJSON[T any](t testing.TB, value T) []byte {
 	encoded, err := json.Marshal(value)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 
@@ -106,7 +100,7 @@ func (b *builder) announceEpoch(second int, epoch uint64, members []*keyfile.Key
 		draft.Members = append(draft.Members, key.Validator())
 	}
 	announcement, err := draft.Normalize()
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	for node := range b.keys {
 		b.addCall(second, node, Call{Method: http.MethodPut, Path: fmt.Sprint("/v1/epochs/", epoch), Request: encodeJSON(b.t, announcement), Reply: []byte("{}")})
 	}
@@ -187,6 +181,6 @@ func (b *builder) addPeers(second int, meshPeers ...int) {
 
 func (b *builder) checkHistory() *Result {
 	decoded := newRecord()
-	requireNoError(b.t, decoded.readEntries(bytes.NewReader(b.content.Bytes())))
+	require.NoError(b.t, decoded.readEntries(bytes.NewReader(b.content.Bytes())))
 	return checkRecord(decoded)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // violationCase is a history with a violation. If exempt is set, the faults that it adds make the history valid.
@@ -169,7 +170,7 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 			}
 			if testCase.exempt != nil {
 				testCase.exempt(b)
-				requireNoError(t, b.checkHistory().Err())
+				require.NoError(t, b.checkHistory().Err())
 			}
 		})
 	}
@@ -198,7 +199,7 @@ func buildValidHistory(t testing.TB) *builder {
 
 func TestValidHistoryExercisesEveryGuarantee(t *testing.T) {
 	result := buildValidHistory(t).checkHistory()
-	requireNoError(t, result.Err())
+	require.NoError(t, result.Err())
 	if len(result.AssertionCounts) != 8 {
 		t.Errorf("assertions are %v, expected some for each of G1 to G8", result.AssertionCounts)
 	}

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const testToken = "secret-token"
@@ -29,19 +30,19 @@ func startEchoServer(t *testing.T) *httptest.Server {
 func recordReplies(t *testing.T, server *httptest.Server, chainID string, replies []string) string {
 	path := filepath.Join(t.TempDir(), "history.jsonl.gz")
 	recorder, err := NewRecorder(path, Header{ChainID: chainID})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	client := http.Client{Transport: recorder.WrapTransport(server.Client().Transport, chain.ValidatorID{1}, "node")}
 	for _, reply := range replies {
 		request, err := http.NewRequest(http.MethodPost, server.URL+"/transcript", strings.NewReader(reply))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+testToken)
 		response, err := client.Do(request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = io.Copy(io.Discard, response.Body)
-		requireNoError(t, err)
-		requireNoError(t, response.Body.Close())
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
 	}
-	requireNoError(t, recorder.Close())
+	require.NoError(t, recorder.Close())
 	return path
 }
 
@@ -51,12 +52,12 @@ func reconstructReplies(t *testing.T, content string) (replies []string) {
 	var previous string
 	for line := range strings.Lines(content) {
 		var entry Entry
-		requireNoError(t, json.Unmarshal([]byte(line), &entry))
+		require.NoError(t, json.Unmarshal([]byte(line), &entry))
 		switch call := entry.Call; {
 		case call == nil:
 		case call.MessageIndexes != nil:
 			var added, whole rawTranscript
-			requireNoError(t, json.Unmarshal(call.Reply, &added))
+			require.NoError(t, json.Unmarshal(call.Reply, &added))
 			messages = append(messages, added.Messages...)
 			for _, index := range call.MessageIndexes {
 				whole.Messages = append(whole.Messages, messages[index])
@@ -78,12 +79,12 @@ func TestRecorderLosesNoReplyAndStoresNoToken(t *testing.T) {
 	rapid.Check(t, func(property *rapid.T) {
 		replies := rapid.SliceOf(rapid.SampledFrom(bodies)).Draw(property, "replies")
 		file, err := os.Open(recordReplies(t, server, testChainID, replies))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer file.Close()
 		decompressor, err := gzip.NewReader(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := io.ReadAll(decompressor)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if recorded := reconstructReplies(t, string(content)); !slices.Equal(recorded, replies) {
 			property.Errorf("recorded %q, expected %q", recorded, replies)
 		}
@@ -106,8 +107,8 @@ func TestCheckFilesRejectsTruncatedAndForeignFiles(t *testing.T) {
 		t.Errorf("error for two chains is %v", err)
 	}
 	info, err := os.Stat(path)
-	requireNoError(t, err)
-	requireNoError(t, os.Truncate(path, info.Size()-4))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, info.Size()-4))
 	if _, err := CheckFiles(path); err == nil {
 		t.Error("a truncated history was accepted")
 	}

@@ -12,22 +12,17 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newPacer(t *testing.T, config Config) *Pacer {
 	t.Helper()
 	pacer, err := New(config)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, pacer.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, pacer.Close()) })
 	return pacer
 }
 
@@ -123,7 +118,7 @@ func TestCancelAndCloseInterruptRunningAndQueuedJobs(t *testing.T) {
 		jobs := []<-chan jobResult{startJob(ctx, pacer, Backlog{}), startJob(ctx, pacer, Backlog{})}
 		waitUntil(t, "one job runs and one is queued", func() bool { return pacer.Stats().RunningCount == 1 && pacer.Stats().QueuedCount == 1 })
 		if errors.Is(expected, ErrClosed) {
-			requireNoError(t, pacer.Close())
+			require.NoError(t, pacer.Close())
 		} else {
 			cancel()
 		}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tuvara-chain/tuvara/internal/pacer/burner"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const (
@@ -45,7 +46,7 @@ func readProcessStatus(pid int) (status processStatus, found bool) {
 func listChildren(t *testing.T, parentPID int) (children []processStatus) {
 	t.Helper()
 	entries, err := os.ReadDir("/proc")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, entry := range entries {
 		if pid, err := strconv.Atoi(entry.Name()); err == nil {
 			if status, found := readProcessStatus(pid); found && status.parentPID == parentPID {
@@ -77,7 +78,7 @@ func waitUntilChildrenAreReaped(t *testing.T) {
 func readChildrenCPU(t *testing.T) time.Duration {
 	t.Helper()
 	var usage syscall.Rusage
-	requireNoError(t, syscall.Getrusage(syscall.RUSAGE_CHILDREN, &usage))
+	require.NoError(t, syscall.Getrusage(syscall.RUSAGE_CHILDREN, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -115,7 +116,7 @@ func TestKilledChildIsReplaced(t *testing.T) {
 	pacer := newPacer(t, Config{Burn: MaxBurn, Workers: 1})
 	results := startJob(t.Context(), pacer, Backlog{})
 	killedPID := waitForIdleChild(t, os.Getpid())
-	requireNoError(t, syscall.Kill(killedPID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(killedPID, syscall.SIGKILL))
 	waitUntil(t, "another child runs", func() bool { return waitForIdleChild(t, os.Getpid()) != killedPID })
 	if len(results) != 0 {
 		t.Errorf("Run returned %+v, expected the job to continue", <-results)
@@ -125,9 +126,9 @@ func TestKilledChildIsReplaced(t *testing.T) {
 func TestBurnCompletesWhenNoChildCanStart(t *testing.T) {
 	pacer := newPacer(t, Config{Burn: 20 * time.Millisecond})
 	var previous syscall.Rlimit
-	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &previous))
-	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 0, Max: previous.Max}))
-	defer func() { requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &previous)) }()
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &previous))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 0, Max: previous.Max}))
+	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &previous)) }()
 	requireFullBurn(t, pacer, startJob(t.Context(), pacer, Backlog{}))
 	if stats := pacer.Stats(); stats.ChildStartCount != 0 || stats.FallbackCount != 1 {
 		t.Errorf("Stats = %+v, expected no child and one fallback slice", stats)
@@ -140,11 +141,11 @@ func TestChildDiesWithKilledParent(t *testing.T) {
 		<-startJob(t.Context(), newPacer(t, Config{Burn: MaxBurn}), Backlog{})
 		return
 	}
-	requireNoError(t, parent.Start())
+	require.NoError(t, parent.Start())
 	childPID := waitForIdleChild(t, parent.Process.Pid)
 	// A stopped child cannot see its pipe close, so only the parent-death signal ends it.
-	requireNoError(t, syscall.Kill(childPID, syscall.SIGSTOP))
-	requireNoError(t, parent.Process.Kill())
+	require.NoError(t, syscall.Kill(childPID, syscall.SIGSTOP))
+	require.NoError(t, parent.Process.Kill())
 	_ = parent.Wait() // Reports the signal.
 	waitUntil(t, "the child has exited", func() bool {
 		status, found := readProcessStatus(childPID)
@@ -156,12 +157,12 @@ func TestChildDiesWithKilledParent(t *testing.T) {
 func runAsNobody(t *testing.T, command *exec.Cmd) {
 	t.Helper()
 	program, err := os.ReadFile(command.Path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command.Dir = t.TempDir()
 	command.Path = filepath.Join(command.Dir, "pacer.test")
-	requireNoError(t, os.WriteFile(command.Path, program, 0o700))
+	require.NoError(t, os.WriteFile(command.Path, program, 0o700))
 	for _, path := range []string{command.Path, command.Dir, filepath.Dir(command.Dir)} {
-		requireNoError(t, os.Chmod(path, 0o755))
+		require.NoError(t, os.Chmod(path, 0o755))
 	}
 	command.SysProcAttr.Credential = &syscall.Credential{Uid: nobodyID, Gid: nobodyID}
 }
@@ -199,7 +200,7 @@ func TestStarvedJobEscalatesWithoutRoot(t *testing.T) {
 			burner.BurnCPU(10 * time.Millisecond)
 		}
 	})
-	requireNoError(t, errors.Join(<-pinResult, pinThread()))
+	require.NoError(t, errors.Join(<-pinResult, pinThread()))
 
 	pacer := newPacer(t, Config{Burn: 500 * time.Millisecond, Workers: 1})
 	burnCPU, err := pacer.Run(t.Context(), Backlog{JobCount: 2, FinishBy: time.Now().Add(5 * time.Second)}, func() {})

@@ -9,6 +9,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 var deviceName = flag.String("store.device", "", "Linux block device, such as loop0, that holds only TMPDIR: benchmarks also report its operations")
@@ -16,11 +18,11 @@ var deviceName = flag.String("store.device", "", "Linux block device, such as lo
 // readDeviceCounters returns write requests (flushes included) and KiB written.
 func readDeviceCounters(b *testing.B) (requestCount, kibibytes float64) {
 	content, err := os.ReadFile("/sys/class/block/" + *deviceName + "/stat")
-	requireNoError(b, err)
+	require.NoError(b, err)
 	fields := strings.Fields(string(content))
 	var sectorCount float64
 	_, err = fmt.Sscan(fields[4]+" "+fields[6], &requestCount, &sectorCount)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return requestCount, sectorCount / 2
 }
 
@@ -58,7 +60,7 @@ func BenchmarkCommit(b *testing.B) {
 					records[index] = buildRecord(sequence)
 					sequence++
 				}
-				requireNoError(b, store.Write(records...))
+				require.NoError(b, store.Write(records...))
 			}
 			writeRecords(validatorCount, func(index uint64) Record { return buildHashedRecord("addresses", index, 0, addressSize) })
 			if *deviceName != "" {

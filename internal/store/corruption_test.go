@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // checkDamagedFile requires that Open either returns ErrCorrupt and leaves the
@@ -22,7 +24,7 @@ func checkDamagedFile(t testing.TB, directory string, damaged []byte) (refused b
 		return true
 	}
 	defer store.Close()
-	requireNoError(t, store.Write(Record{"new", []byte("key"), make([]byte, 20_000)}))
+	require.NoError(t, store.Write(Record{"new", []byte("key"), make([]byte, 20_000)}))
 	requireFixtureContent(t, store)
 	return false
 }
@@ -101,7 +103,7 @@ func TestDamageWhileOpenIsAnError(t *testing.T) {
 				t.Errorf("Write returned %v, expected ErrCorrupt", err)
 			}
 			_ = store.Close() // May report the corruption again, but must release the directory.
-			requireNoError(t, os.Remove(filepath.Join(directory, FileName)))
+			require.NoError(t, os.Remove(filepath.Join(directory, FileName)))
 			openStore(t, directory)
 		})
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const writerDirectoryVariable = "STORE_TEST_WRITER_DIRECTORY"
@@ -18,10 +20,10 @@ const writerDirectoryVariable = "STORE_TEST_WRITER_DIRECTORY"
 func runWithFileSizeLimit(t *testing.T, limit uint64, operation func()) {
 	t.Helper()
 	var previous syscall.Rlimit
-	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &previous))
-	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: limit, Max: previous.Max}))
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &previous))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: limit, Max: previous.Max}))
 	operation()
-	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &previous))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &previous))
 }
 
 func TestFullDiskFailsAllLaterWritesAndKeepsEarlierOnes(t *testing.T) {
@@ -41,7 +43,7 @@ func TestFullDiskFailsAllLaterWritesAndKeepsEarlierOnes(t *testing.T) {
 	if value, err := store.Get(testBucket, []byte("key-001")); err != nil || value == nil {
 		t.Errorf("Get of an earlier record = %q, %v; expected its value", value, err)
 	}
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	requireFixtureContent(t, openStore(t, directory))
 }
 
@@ -50,7 +52,7 @@ func writeUntilKilled(t *testing.T, directory string) {
 	store := openStore(t, directory)
 	for sequence := range 100_000 {
 		value := fmt.Appendf(nil, "%*d", 1+sequence*997%9000, sequence)
-		requireNoError(t, store.Write(Record{"first", []byte("key"), value}, Record{"second", []byte("key"), value}))
+		require.NoError(t, store.Write(Record{"first", []byte("key"), value}, Record{"second", []byte("key"), value}))
 		fmt.Println(sequence)
 	}
 }
@@ -65,11 +67,11 @@ func TestKilledWriterLeavesAtomicAcknowledgedWrites(t *testing.T) {
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 		command.Env = append(os.Environ(), writerDirectoryVariable+"="+directory)
 		output, err := command.StdoutPipe()
-		requireNoError(t, err)
-		requireNoError(t, command.Start())
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
 		for lines := bufio.NewScanner(output); lines.Scan(); {
 			if lines.Text() == strconv.Itoa(acknowledged) {
-				requireNoError(t, command.Process.Kill())
+				require.NoError(t, command.Process.Kill())
 			}
 		}
 		_ = command.Wait() // Reports the signal.

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // buildFixtureContent returns the records of testdata/format-1.db.gz: an inline
@@ -30,18 +32,18 @@ func buildFixtureContent() map[Bucket]map[string]string {
 func readFixture(t testing.TB) []byte {
 	t.Helper()
 	file, err := os.Open(filepath.Join("testdata", "format-1.db.gz"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	reader, err := gzip.NewReader(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := io.ReadAll(reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
 func writeDatabaseFile(t testing.TB, directory string, content []byte) {
 	t.Helper()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, FileName), content, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, FileName), content, 0o600))
 }
 
 func requireFixtureContent(t testing.TB, store *Store) {
@@ -58,7 +60,7 @@ func TestFormat1FixtureOpensAndAcceptsWrites(t *testing.T) {
 	writeDatabaseFile(t, directory, readFixture(t))
 	store := openStore(t, directory)
 	requireFixtureContent(t, store)
-	requireNoError(t, store.Write(Record{"new", []byte("key"), make([]byte, 20_000)}))
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Write(Record{"new", []byte("key"), make([]byte, 20_000)}))
+	require.NoError(t, store.Close())
 	requireFixtureContent(t, openStore(t, directory))
 }

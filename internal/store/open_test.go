@@ -12,12 +12,13 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func readDatabaseFile(t testing.TB, directory string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(directory, FileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
@@ -38,7 +39,7 @@ func TestOpenCreatesPrivateDirectoryAndFile(t *testing.T) {
 	openStore(t, directory)
 	for path, expected := range map[string]fs.FileMode{directory: 0o700, filepath.Join(directory, FileName): 0o600} {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Mode().Perm() != expected {
 			t.Errorf("%s has mode %v, expected %v", path, info.Mode().Perm(), expected)
 		}
@@ -58,13 +59,13 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 	if _, err := Open(directory, testID, testChainID); !errors.Is(err, ErrLocked) {
 		t.Fatalf("second Open returned %v, expected ErrLocked", err)
 	}
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	openStore(t, directory)
 }
 
 func TestOpenRefusesOtherValidatorOrChain(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, openStore(t, directory).Close())
+	require.NoError(t, openStore(t, directory).Close())
 	requireRefusal(t, directory, chain.ValidatorID{9}, testChainID, testID.String())
 	requireRefusal(t, directory, testID, "other", `chain_id "tuvara-test"`)
 	openStore(t, directory)
@@ -73,17 +74,17 @@ func TestOpenRefusesOtherValidatorOrChain(t *testing.T) {
 func TestOpenRefusesNewerFormatBeforeReportingCorruption(t *testing.T) {
 	directory := t.TempDir()
 	store := openStore(t, directory)
-	requireNoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
+	require.NoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
 		record := Record{metadataBucket, []byte(formatVersionKey), []byte("2")}
 		return transaction.Bucket([]byte(metadataBucket)).Put(record.Key, encodeValue(record))
 	}))
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	requireRefusal(t, directory, testID, testChainID, "format version 2")
 }
 
 func TestOpenRefusesPathThatIsNotADirectory(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "file")
-	requireNoError(t, os.WriteFile(file, nil, 0o600))
+	require.NoError(t, os.WriteFile(file, nil, 0o600))
 	for _, path := range []string{"", file, filepath.Join(file, "data")} {
 		if _, err := Open(path, testID, testChainID); err == nil {
 			t.Errorf("Open(%q) succeeded, expected an error", path)
@@ -94,8 +95,8 @@ func TestOpenRefusesPathThatIsNotADirectory(t *testing.T) {
 func TestOpenRecoversFromCrashDuringCreation(t *testing.T) {
 	for _, size := range []int{0, 100, 2 * pageSize, 4 * pageSize} {
 		directory := t.TempDir()
-		requireNoError(t, os.WriteFile(filepath.Join(directory, FileName+temporarySuffix), readFixture(t)[:size], 0o600))
-		requireNoError(t, openStore(t, directory).Write(Record{testBucket, []byte("key"), []byte("value")}))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, FileName+temporarySuffix), readFixture(t)[:size], 0o600))
+		require.NoError(t, openStore(t, directory).Write(Record{testBucket, []byte("key"), []byte("value")}))
 		if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 {
 			t.Errorf("directory has %v, %v; expected only %s", entries, err, FileName)
 		}

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const (
@@ -26,17 +27,10 @@ var testID = chain.ValidatorID{1, 2, 3}
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func requireNoError(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openStore(t testing.TB, directory string) *Store {
 	t.Helper()
 	store, err := Open(directory, testID, testChainID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() }) // Fails in the corruption tests.
 	return store
 }
@@ -46,7 +40,7 @@ func readBucket(t rapid.TB, store *Store, bucket Bucket, prefix string) map[stri
 	t.Helper()
 	content := map[string]string{}
 	var keys []string
-	requireNoError(t, store.Scan(bucket, []byte(prefix), func(key, value []byte) error {
+	require.NoError(t, store.Scan(bucket, []byte(prefix), func(key, value []byte) error {
 		keys = append(keys, string(key))
 		content[string(key)] = string(value)
 		return nil
@@ -77,11 +71,11 @@ func TestStoreMatchesMapModel(t *testing.T) {
 						model[bucket][key] = string(records[index].Value)
 					}
 				}
-				requireNoError(rt, store.Write(records...))
+				require.NoError(rt, store.Write(records...))
 			},
 			"DeletePrefix": func(rt *rapid.T) {
 				bucket, prefix := drawBucket(), rapid.StringMatching(`[abc]{0,2}`).Draw(rt, "prefix")
-				requireNoError(rt, store.DeletePrefix(bucket, []byte(prefix)))
+				require.NoError(rt, store.DeletePrefix(bucket, []byte(prefix)))
 				maps.DeleteFunc(model[bucket], func(key, _ string) bool { return strings.HasPrefix(key, prefix) })
 			},
 			"Read": func(rt *rapid.T) {
@@ -97,14 +91,14 @@ func TestStoreMatchesMapModel(t *testing.T) {
 				}
 			},
 		})
-		requireNoError(rt, store.Close())
+		require.NoError(rt, store.Close())
 		store = openStore(t, directory)
 		for _, bucket := range buckets {
 			if !maps.Equal(readBucket(rt, store, bucket, ""), model[bucket]) {
 				rt.Fatalf("bucket %q differs from the model after reopening", bucket)
 			}
 		}
-		requireNoError(rt, store.Close())
+		require.NoError(rt, store.Close())
 	})
 }
 
@@ -134,7 +128,7 @@ func TestWritesDuringACommitShareTheNextCommit(t *testing.T) {
 func TestReadWaitsOnlyForUnsyncedChangesToItsKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openStore(t, t.TempDir())
-		requireNoError(t, store.Write(Record{testBucket, []byte("new"), []byte("1")}, Record{testBucket, []byte("old"), []byte("2")}))
+		require.NoError(t, store.Write(Record{testBucket, []byte("new"), []byte("1")}, Record{testBucket, []byte("old"), []byte("2")}))
 		// The state during bbolt's last fdatasync: "new" is visible, and its batch is not done.
 		unsynced := &batch{changes: []change{{keyRange: keyRange{bucket: testBucket, key: []byte("new")}}}, done: make(chan struct{})}
 		store.unsynced = unsynced
@@ -167,9 +161,9 @@ func TestReadWaitsOnlyForUnsyncedChangesToItsKeys(t *testing.T) {
 func TestUnchangedWriteDoesNotCommit(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	record := Record{testBucket, []byte("key"), []byte("value")}
-	requireNoError(t, store.Write(record))
-	requireNoError(t, store.Write(record, Record{Bucket: "absent", Key: []byte("key")}))
-	requireNoError(t, store.DeletePrefix(testBucket, []byte("other")))
+	require.NoError(t, store.Write(record))
+	require.NoError(t, store.Write(record, Record{Bucket: "absent", Key: []byte("key")}))
+	require.NoError(t, store.DeletePrefix(testBucket, []byte("other")))
 	if count := store.Stats().CommitCount; count != 1 {
 		t.Errorf("CommitCount = %d, expected 1", count)
 	}
@@ -189,12 +183,12 @@ func TestInvalidRecordFailsOnlyItsOwnWrite(t *testing.T) {
 			t.Errorf("%s: Write returned %v, expected an error and no stored record", name, err)
 		}
 	}
-	requireNoError(t, store.Write(valid))
+	require.NoError(t, store.Write(valid))
 }
 
 func TestScanVisitorMayWriteAndStop(t *testing.T) {
 	store := openStore(t, t.TempDir())
-	requireNoError(t, store.Write(Record{testBucket, []byte("a"), []byte("1")}, Record{testBucket, []byte("b"), []byte("2")}))
+	require.NoError(t, store.Write(Record{testBucket, []byte("a"), []byte("1")}, Record{testBucket, []byte("b"), []byte("2")}))
 	errStop := errors.New("stop")
 	err := store.Scan(testBucket, nil, func(key, _ []byte) error {
 		return errors.Join(store.Write(Record{Bucket: testBucket, Key: key}), errStop)
@@ -206,7 +200,7 @@ func TestScanVisitorMayWriteAndStop(t *testing.T) {
 
 func TestOperationsFailAfterClose(t *testing.T) {
 	store := openStore(t, t.TempDir())
-	requireNoError(t, errors.Join(store.Close(), store.Close()))
+	require.NoError(t, errors.Join(store.Close(), store.Close()))
 	_, readError := store.Get(testBucket, []byte("key"))
 	writeError := store.Write(Record{testBucket, []byte("key"), []byte("value")})
 	if !errors.Is(readError, ErrClosed) || !errors.Is(writeError, ErrClosed) {

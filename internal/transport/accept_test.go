@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/transport"
 	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
 )
@@ -71,7 +72,7 @@ func TestInvalidServerIsRefused(t *testing.T) {
 				invalidate(config, startNode(t, network, 2).NewRawTLSConfig())
 				address := transporttest.DeriveAddress(spareHostIndex)
 				listener, err := network.NewHost(transporttest.DeriveIP(spareHostIndex)).Listen(address)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				defer listener.Close()
 				go func() {
 					if raw, err := listener.Accept(); err == nil {
@@ -146,7 +147,7 @@ func TestReconnectLoopSpendsOnlyItsOwnBudget(t *testing.T) {
 				_ = tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), claimsOther).Handshake()
 			}
 			_, err := other.Probe(t.Context(), server.id, []string{server.Address()})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			advanceTime(time.Second)
 		}
 		expectAcceptedCount(t, server, transport.ConnectionBurst+transport.ConnectionsPerSecond)
@@ -175,7 +176,7 @@ func FuzzInboundHandshake(f *testing.F) {
 		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 			server := startNode(t, network, 1)
 			_, err := dialRawTCP(t, network, transporttest.DeriveIP(0), server).Write(input)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			expectAcceptedCount(t, server, 0)
 			if count := server.Stats().RefusedHandshakeCount; count != 1 {
 				t.Errorf("%d handshakes were refused, expected 1", count)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/transport"
 	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
 )
@@ -74,7 +75,7 @@ func TestFrameSizeLimitOfEachKind(t *testing.T) {
 			transport.KindGossip: transport.MaxGossipFrameSize, transport.KindMesh: transport.MaxMeshFrameSize,
 		} {
 			sender, err := client.Dial(t.Context(), kind, server.id, []string{server.Address()})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			payload := strings.Repeat("abc", limit)[:limit]
 			sender.Send(transport.PriorityBulk, []byte(payload))
 			expectFrame(t, <-server.accepted, payload)
@@ -87,7 +88,7 @@ func TestFrameSizeLimitOfEachKind(t *testing.T) {
 func TestOversizedHeaderClosesConnection(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		stream, receiver, _ := startRawConnection(t, network)
-		requireNoError(t, binary.Write(stream, binary.BigEndian, uint32(transport.MaxMeshFrameSize+1)))
+		require.NoError(t, binary.Write(stream, binary.BigEndian, uint32(transport.MaxMeshFrameSize+1)))
 		discardFrames(receiver)
 		expectCloseCause(t, receiver, transport.ErrFrameTooLarge)
 	})
@@ -142,7 +143,7 @@ func TestClockSkewIgnoresHeartbeatsThatWaitedUnread(t *testing.T) {
 		stream, receiver, server := startRawConnection(t, network)
 		sendHeartbeat := func(peerClock time.Time) {
 			_, err := stream.Write(binary.BigEndian.AppendUint64([]byte{255, 255, 255, 255}, uint64(peerClock.UnixMicro())))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			advanceTime(time.Second)
 		}
 		sendHeartbeat(time.Now())
@@ -169,6 +170,19 @@ func TestCloseAfterFlushTimesOutIfPeerDoesNotRead(t *testing.T) {
 		}
 		if payload, err := receiver.Receive(); err == nil {
 			t.Errorf("received a truncated frame of %d bytes", len(payload))
+		}
+	})
+}
+
+func TestCloseAfterFlushEndsPendingReceive(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		sender, _ := startConnection(t, network)
+		go discardFrames(sender)
+		advanceTime(dialDuration)
+		sender.CloseAfterFlush()
+		advanceTime(transport.FlushTimeout)
+		if sender.Context().Err() == nil {
+			t.Error("connection is still open")
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/transport"
 	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
 )
@@ -21,7 +22,7 @@ func TestDialTakesTwoRoundTripsAndDescribesBothEnds(t *testing.T) {
 				Address: server.Address(), ConnectedAt: time.Now().Add(dialDuration),
 			}
 			outbound, err := client.Dial(t.Context(), kind, server.id, []string{server.Address()})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if info := outbound.Info(); info != expected {
 				t.Errorf("outbound info is %+v, expected %+v", info, expected)
 			}

@@ -14,6 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/transport"
 	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
 )
@@ -40,7 +41,7 @@ func runOnVirtualNetwork(t *testing.T, test func(*testing.T, *transporttest.Netw
 func startConfiguredNode(t *testing.T, config transport.Config) *testNode {
 	t.Helper()
 	nodeTransport, err := transport.Listen(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node := &testNode{Transport: nodeTransport, id: chain.ValidatorID(config.Key[32:]), accepted: make(chan *transport.Conn, 64)}
 	for _, kind := range []transport.Kind{transport.KindGossip, transport.KindMesh} {
 		node.Handle(kind, func(conn *transport.Conn) { node.accepted <- conn })
@@ -63,7 +64,7 @@ func startNode(t *testing.T, network *transporttest.Network, index int) *testNod
 func connectNodes(t *testing.T, client, server *testNode, addresses ...string) (outbound, inbound *transport.Conn) {
 	t.Helper()
 	outbound, err := client.Dial(t.Context(), transport.KindMesh, server.id, addresses)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return outbound, <-server.accepted
 }
 
@@ -75,7 +76,7 @@ func startConnection(t *testing.T, network *transporttest.Network) (outbound, in
 func dialRawTCP(t *testing.T, network *transporttest.Network, source netip.Addr, server *testNode) net.Conn {
 	t.Helper()
 	raw, err := network.NewHost(source).Dial(t.Context(), netip.MustParseAddrPort(server.Address()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { raw.Close() })
 	return raw
 }
@@ -85,7 +86,7 @@ func startRawConnection(t *testing.T, network *transporttest.Network) (*tls.Conn
 	t.Helper()
 	client, server := startNode(t, network, 0), startNode(t, network, 1)
 	stream := tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), client.NewRawTLSConfig())
-	requireNoError(t, stream.Handshake())
+	require.NoError(t, stream.Handshake())
 	return stream, <-server.accepted, server
 }
 
@@ -104,13 +105,6 @@ func advanceTime(duration time.Duration) {
 	synctest.Wait()
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func expectError(t *testing.T, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
@@ -127,7 +121,7 @@ func expectCloseCause(t *testing.T, conn *transport.Conn, expected error) {
 func expectFrame(t *testing.T, conn *transport.Conn, expected string) {
 	t.Helper()
 	payload, err := conn.Receive()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if string(payload) != expected {
 		t.Fatalf("received %d bytes %.20q, expected %d bytes %.20q", len(payload), payload, len(expected), expected)
 	}

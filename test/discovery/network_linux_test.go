@@ -18,7 +18,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/devnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
-	"github.com/tuvara-chain/tuvara/test/nodetest"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const (
@@ -54,16 +54,16 @@ type localNetwork struct {
 // by itself, or the history violates a guarantee.
 func runLocalNetwork(t *testing.T, config launcher.Config, drive func(context.Context, *localNetwork) error) {
 	t.Helper()
-	nodetest.Require(t, launcher.CheckLimits(config.NodeCount, min(config.NodeCount, maxCommitteeSize)))
+	require.NoError(t, launcher.CheckLimits(config.NodeCount, min(config.NodeCount, maxCommitteeSize)))
 	nodes, reservation, err := manifest.ReserveLoopback(config.NodeCount)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	defer reservation.Close()
 	directory := t.TempDir()
 	config.Manifest, err = manifest.Generate(directory, chain.Network{
 		ChainID: "tuvara-discovery", AllowPrivateAddresses: true,
 		DealingWindow: 2 * time.Second, ComplaintWindow: time.Second, BeaconPeriod: getBeaconPeriod(config.NodeCount),
 	}, nodes)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 
 	ctx, cancel := context.WithCancelCause(t.Context())
 	defer cancel(nil)
@@ -71,12 +71,12 @@ func runLocalNetwork(t *testing.T, config launcher.Config, drive func(context.Co
 	config.DataDirectory, config.LogDirectory = filepath.Join(directory, "data"), filepath.Join(directory, "logs")
 	config.ExtraArguments = append(config.ExtraArguments, "--workers", "1")
 	processes, err := launcher.New(config)
-	nodetest.Require(t, err)
+	require.NoError(t, err)
 	defer processes.Close()
 	err = runObserver(config.Manifest, directory, t.Output(), func(o *observer.Observer) error {
 		return drive(ctx, &localNetwork{Observer: o, launcher: processes, directory: directory})
 	})
-	nodetest.Require(t, errors.Join(context.Cause(ctx), err))
+	require.NoError(t, errors.Join(context.Cause(ctx), err))
 }
 
 // getBeaconPeriod gives small networks a round per second, and large ones the default period.

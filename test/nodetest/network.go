@@ -17,6 +17,7 @@ import (
 	"github.com/tuvara-chain/tuvara"
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const (
@@ -41,14 +42,6 @@ type Node struct {
 	Token  string
 	// Wait blocks until Run has returned, and returns its result.
 	Wait func() error
-}
-
-// Require fails the test if err is not nil.
-func Require(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // WaitUntil polls condition and fails the test if it does not become true.
@@ -76,7 +69,7 @@ func NewNetwork(t testing.TB, validatorCount int) *Network {
 		config.KeyFile, config.DataDirectory = filepath.Join(directory, "key"), filepath.Join(directory, "data")
 		config.Network, config.ListenAddress, config.APIAddress, config.Burn = network.File, "127.0.0.1:0", "127.0.0.1:0", 0
 		validator, err := tuvara.GenerateKey(config.KeyFile)
-		Require(t, err)
+		require.NoError(t, err)
 		network.File.Validators = append(network.File.Validators, validator)
 		network.Configs = append(network.Configs, config)
 	}
@@ -103,7 +96,7 @@ func (n *Network) StartNode(t testing.TB, index int) *Node {
 		}
 	}
 	opened, err := tuvara.Open(config)
-	Require(t, err)
+	require.NoError(t, err)
 	result := make(chan error, 1)
 	go func() { result <- opened.Run(t.Context()) }()
 	token, err := os.ReadFile(cmp.Or(config.APITokenFile, filepath.Join(config.DataDirectory, "api-token")))
@@ -111,8 +104,8 @@ func (n *Network) StartNode(t testing.TB, index int) *Node {
 	node.Client = api.NewClient(node.APIAddress(), node.Token)
 	node.Client.HTTPClient = &http.Client{Transport: &http.Transport{}}
 	t.Cleanup(func() { _ = node.Stop() })
-	Require(t, err)
-	Require(t, node.Client.CheckLive(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, node.Client.CheckLive(t.Context()))
 	n.Nodes[index] = node
 	return node
 }
@@ -152,6 +145,6 @@ func AnnounceEpoch(t testing.TB, announcement *chain.Announcement, nodes ...*Nod
 	t.Helper()
 	for _, node := range nodes {
 		_, err := node.Client.AnnounceEpoch(t.Context(), announcement)
-		Require(t, err)
+		require.NoError(t, err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // newCommand returns a tuvara command that runs in directory and is killed when the test ends.
@@ -42,7 +43,7 @@ func runCommand(t *testing.T, directory, arguments string, expectedExitCode int)
 func runForReport(t *testing.T, directory, arguments string, expectedExitCode, expectedEpochCount int) (report observer.Report) {
 	t.Helper()
 	stdout, _ := runCommand(t, directory, arguments+" --json", expectedExitCode)
-	requireNoError(t, json.Unmarshal(stdout, &report))
+	require.NoError(t, json.Unmarshal(stdout, &report))
 	if len(report.Epochs) != expectedEpochCount {
 		t.Fatalf("report has %d epochs, expected %d", len(report.Epochs), expectedEpochCount)
 	}
@@ -92,15 +93,15 @@ func TestDevnetLeavesNoProcessBehind(t *testing.T) {
 		t.Run(signal.String(), func(t *testing.T) {
 			command := newCommand(t, t.TempDir(), "devnet --validators 4 --epochs 1 --burn 0s --keep --json")
 			stdout, err := command.StdoutPipe()
-			requireNoError(t, err)
-			requireNoError(t, command.Start())
+			require.NoError(t, err)
+			require.NoError(t, command.Start())
 			var kept manifest.Manifest
-			requireNoError(t, json.NewDecoder(stdout).Decode(&kept))
+			require.NoError(t, json.NewDecoder(stdout).Decode(&kept))
 			if listeningCount := countListening(kept.Nodes); listeningCount != 4 {
 				t.Fatalf("%d nodes listen with --keep, expected 4", listeningCount)
 			}
 
-			requireNoError(t, command.Process.Signal(signal))
+			require.NoError(t, command.Process.Signal(signal))
 			if err := command.Wait(); command.ProcessState.ExitCode() != expectedExitCode {
 				t.Errorf("devnet ended with %v, expected exit code %d", err, expectedExitCode)
 			}
@@ -125,7 +126,7 @@ func waitUntilStopped(t *testing.T, nodes []manifest.Node) {
 		if time.Now().After(deadline) {
 			t.Fatalf("%d nodes still listen", countListening(nodes))
 		}
-		requireNoError(t, observer.Sleep(t.Context(), pollInterval))
+		require.NoError(t, observer.Sleep(t.Context(), pollInterval))
 	}
 }
 
@@ -155,7 +156,7 @@ func TestDevnetRejectsBadFlags(t *testing.T) {
 	}
 	requireEmptyDirectory(t, directory)
 
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "notes"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "notes"), nil, 0o600))
 	if _, stderr := runCommand(t, directory, "devnet --dir .", 1); !strings.Contains(stderr, "is not empty") {
 		t.Errorf("devnet printed %q for a directory in use", stderr)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/devnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const (
@@ -50,17 +51,10 @@ type testNetwork struct {
 	nodes []manifest.Node
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func reserveNodes(t *testing.T, nodeCount int) []manifest.Node {
 	t.Helper()
 	nodes, reservation, err := manifest.ReserveLoopback(nodeCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { reservation.Close() })
 	return nodes
 }
@@ -70,16 +64,16 @@ func runNetwork(t *testing.T, nodeCount int, burn time.Duration, schedule *chain
 	t.Helper()
 	directory := t.TempDir()
 	generated, err := manifest.Generate(directory, chain.Network{ChainID: "process-test", AllowPrivateAddresses: true, Schedule: schedule}, reserveNodes(t, nodeCount))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancelCause(t.Context())
 	defer cancel(nil)
 	processes, err := launcher.New(launcher.Config{
 		Binary: binaryPath, Manifest: generated, DataDirectory: directory, LogDirectory: directory,
 		Burn: burn, NodeCount: nodeCount, ExtraArguments: []string{"--workers", "1"}, OnExit: cancel,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer processes.Close()
-	requireNoError(t, processes.Start(generated.Nodes...))
+	require.NoError(t, processes.Start(generated.Nodes...))
 
 	config := observer.Config{Manifest: generated, Progress: observer.NewProgress(t.Output()), PollInterval: pollInterval}
 	_, err = observer.RunSession(config, filepath.Join(directory, "history.jsonl.gz"), false, func(o *observer.Observer, _ *observer.Report) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestKilledMemberReturnsOnNewAddressWithSameDealing(t *testing.T) {
@@ -67,24 +68,24 @@ func TestMemberRestartedAloneKeepsKeyAndShare(t *testing.T) {
 		client, message := network.Connect(network.nodes[0]), []byte("restart")
 		before := result.Members[0].Epoch
 		signatureBefore, err := client.Sign(ctx, 1, message)
-		requireNoError(t, err)
+		require.NoError(t, err)
 
 		network.Kill(network.nodes)
-		requireNoError(t, network.Restart(ctx, network.nodes[:1]))
+		require.NoError(t, network.Restart(ctx, network.nodes[:1]))
 
 		after, err := client.GetEpoch(ctx, 1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if after.State != api.StateSucceeded || after.GroupKey != before.GroupKey || after.PublicShare != before.PublicShare {
 			t.Errorf("after the restart: %s, key %s, public share %s; before: key %s, public share %s",
 				after.State, after.GroupKey, after.PublicShare, before.GroupKey, before.PublicShare)
 		}
 		signatureAfter, err := client.Sign(ctx, 1, message)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if signatureAfter != signatureBefore {
 			t.Errorf("partial signature is %v after the restart, and was %v", signatureAfter, signatureBefore)
 		}
 		certificate, err := client.GetCertificate(ctx, 1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = chain.VerifyCertificate(network.Manifest.ChainID, result.Announcement, certificate)
 		return err
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
 	"github.com/tuvara-chain/tuvara/internal/devnet/testnet"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
@@ -23,7 +24,7 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 		t.Skip("this system has only one loopback IP")
 	}
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "hosts"), []byte(strings.Join(hosts, "\n")+" 2\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "hosts"), []byte(strings.Join(hosts, "\n")+" 2\n"), 0o600))
 	runCommand(t, directory, "testnet generate --hosts hosts --dir network --base-port 17400 --dedicated-members --dealing-window 200ms", 0)
 	downHost := hosts[1]
 	for _, host := range hosts {
@@ -32,7 +33,7 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 		}
 		command := newCommand(t, directory, "testnet start --dir network --data data --burn 0s --host "+host)
 		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
-		requireNoError(t, command.Start())
+		require.NoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Wait() })
 	}
 
@@ -44,7 +45,7 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 		}
 		readOutput := func(suffix string) []byte {
 			content, err := os.ReadFile(filepath.Join(directory, "output", fmt.Sprintf("epoch-%d-%s", epoch.Epoch, suffix)))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return content
 		}
 		if members, expected := string(readOutput("member-hosts.txt")), strings.Join(hosts[index:index+4], "\n")+"\n"; members != expected {
@@ -54,7 +55,7 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 			t.Errorf("failing hosts are %q, expected %s", failing, downHost)
 		}
 		var result observer.EpochResult
-		requireNoError(t, json.Unmarshal(readOutput("result.json"), &result))
+		require.NoError(t, json.Unmarshal(readOutput("result.json"), &result))
 		member := result.Members[3]
 		if member.Epoch.State != api.StateSucceeded || len(member.Epoch.Timeline) == 0 || member.Before.Metrics == "" || member.After.Metrics == "" {
 			t.Errorf("result of %s is incomplete: %+v", member.Name, member)
@@ -66,7 +67,7 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 	}
 	stdout, _ := runCommand(t, directory, "testnet churn --dir network --history churn.jsonl.gz --rate 20 --duration 3s", 0)
 	var churn testnet.ChurnReport
-	requireNoError(t, json.Unmarshal(stdout, &churn))
+	require.NoError(t, json.Unmarshal(stdout, &churn))
 	if churn.ChangeCount == 0 {
 		t.Errorf("churn changed no address: %s", stdout)
 	}

@@ -7,13 +7,10 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// MinCommitteeSize is the smallest committee that tolerates a fault.
-const MinCommitteeSize = 4
-
 // ValidateCommitteeSize checks that eligibleCount nodes can form a committee of size members.
 func ValidateCommitteeSize(size, eligibleCount int) error {
-	if size < MinCommitteeSize || size > chain.MaxCommitteeSize {
-		return fmt.Errorf("--committee is %d, expected %d to %d", size, MinCommitteeSize, chain.MaxCommitteeSize)
+	if size < chain.MinCommitteeSize || size > chain.MaxCommitteeSize {
+		return fmt.Errorf("--committee is %d, expected %d to %d", size, chain.MinCommitteeSize, chain.MaxCommitteeSize)
 	}
 	if size > eligibleCount {
 		return fmt.Errorf("--committee is %d, but only %d validators are eligible", size, eligibleCount)

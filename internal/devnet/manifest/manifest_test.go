@@ -12,14 +12,8 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireUniqueAddresses(t *testing.T, nodes []Node) {
 	t.Helper()
@@ -36,25 +30,25 @@ func requireUniqueAddresses(t *testing.T, nodes []Node) {
 
 func TestGeneratedNetworkLoadsFromAnotherPath(t *testing.T) {
 	nodes, err := ParseHosts("alpha\nbeta 5", 7400, true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	source, destination := filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "destination")
 	if _, err := Generate(source, chain.Network{AllowPrivateAddresses: true}, nodes); err == nil {
 		t.Fatal("an empty chain ID was accepted")
 	}
 	generated, err := Generate(source, chain.Network{ChainID: "test", AllowPrivateAddresses: true}, nodes)
-	requireNoError(t, err)
-	requireNoError(t, os.Rename(source, destination))
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(source, destination))
 
 	loaded, err := Load(destination)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	network, err := chain.LoadNetwork(loaded.NetworkPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(loaded.Nodes, generated.Nodes) || loaded.Token != generated.Token || len(network.Seeds) != SeedCount {
 		t.Errorf("loaded %+v with seeds %v, generated %+v", loaded, network.Seeds, generated)
 	}
 	for index, node := range loaded.Nodes {
 		key, err := keyfile.Load(loaded.KeyPath(node))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if key.Validator() != network.Validators[index] || node.CommitteeEligible != (index == 0) {
 			t.Errorf("node %d is %+v, and its key belongs to %s", index, node, key.ID())
 		}
@@ -69,9 +63,9 @@ func TestGeneratedNetworkLoadsFromAnotherPath(t *testing.T) {
 
 func TestParseHostsIgnoresCaseSpacingAndComments(t *testing.T) {
 	expected, err := ParseHosts("alpha 1\nbeta 2\n2001:db8::1 1", 7400, false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := ParseHosts("# hosts\r\n ALPHA\r\n\r\nBeta\t2 # two\r\n2001:DB8:0::1\r\n", 7400, false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(actual, expected) || actual[2].PeerAddress != "beta:7403" {
 		t.Errorf("nodes are %+v, expected %+v", actual, expected)
 	}
@@ -105,7 +99,7 @@ func FuzzParseHosts(f *testing.F) {
 
 func TestRotationReplacesOneThird(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		size := rapid.IntRange(MinCommitteeSize, 150).Draw(t, "size")
+		size := rapid.IntRange(chain.MinCommitteeSize, 150).Draw(t, "size")
 		spareCount := rapid.IntRange(0, 100).Draw(t, "spareCount")
 		rotation := rapid.UintMax(1000).Draw(t, "rotation")
 		m := &Manifest{Nodes: []Node{{Name: "ineligible"}}}
@@ -128,7 +122,7 @@ func TestConcurrentReservationsAreDisjoint(t *testing.T) {
 		var all []Node
 		for range 3 {
 			nodes, reservation, err := reserve(20)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			t.Cleanup(func() { reservation.Close() })
 			all = append(all, nodes...)
 		}
