@@ -151,29 +151,30 @@ func TestRecordLogCompactsWithoutLoss(t *testing.T) {
 	}
 }
 
-// This test uses the real clock: an eviction waits for the peer on a mutex, which stops the clock of synctest.
 func TestFullSeedTakesTheRecordOfEveryJoiner(t *testing.T) {
-	network, nodes := startNetwork(t, 1)
-	var joiners sync.WaitGroup
-	t.Cleanup(joiners.Wait)
-	for validator := 1; validator < len(testIDs); validator++ {
-		joiner, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(validator)))
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, joiner.Close()) })
-		// Each joiner dials once, and all handshakes end before the first record is sent.
-		joiners.Go(func() {
-			conn, err := joiner.Dial(t.Context(), transport.KindGossip, testIDs[0], []string{transporttest.DeriveAddress(0)})
-			if err != nil {
-				t.Error(err)
-				return
-			}
-			time.AfterFunc(time.Duration(validator)*10*time.Millisecond+100*time.Millisecond, func() {
-				new(Service).sendMessage(conn, &Message{Pushed: []*addrbook.Entry{signTestRecord(validator, 1)}})
+	synctest.Test(t, func(t *testing.T) {
+		network, nodes := startNetwork(t, 1)
+		var joiners sync.WaitGroup
+		t.Cleanup(joiners.Wait)
+		for validator := 1; validator < len(testIDs); validator++ {
+			joiner, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(validator)))
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, joiner.Close()) })
+			// Each joiner dials once, and all handshakes end before the first record is sent.
+			joiners.Go(func() {
+				conn, err := joiner.Dial(t.Context(), transport.KindGossip, testIDs[0], []string{transporttest.DeriveAddress(0)})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				time.AfterFunc(time.Duration(validator)*10*time.Millisecond+100*time.Millisecond, func() {
+					new(Service).sendMessage(conn, &Message{Pushed: []*addrbook.Entry{signTestRecord(validator, 1)}})
+				})
+				for err == nil {
+					_, err = conn.Receive()
+				}
 			})
-			for err == nil {
-				_, err = conn.Receive()
-			}
-		})
-	}
-	waitUntil(t, "the seed has all records", func() bool { return nodes[0].RecordCount() == len(testIDs) })
+		}
+		waitUntil(t, "the seed has all records", func() bool { return nodes[0].RecordCount() == len(testIDs) })
+	})
 }
