@@ -28,14 +28,7 @@ var (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // waitUntil polls for the 60 s of G7.
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline, ticks := time.Now().Add(time.Minute), time.Tick(100*time.Millisecond); !isDone(); {
-		if now := <-ticks; now.After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+var waitUntil = require.Poller{Interval: 100 * time.Millisecond, Timeout: time.Minute}.WaitUntil
 
 func signTestRecord(validator int, version uint64) *addrbook.Entry {
 	return testRules.Sign(transporttest.DeriveKey(validator), version, []string{transporttest.DeriveAddress(validator)})

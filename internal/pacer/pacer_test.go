@@ -48,17 +48,7 @@ func requireFullBurn(t *testing.T, pacer *Pacer, results <-chan jobResult) {
 }
 
 // waitUntil polls, because the conditions are states of other processes.
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	ticks, timeout := time.Tick(2*time.Millisecond), time.After(5*time.Minute)
-	for !condition() {
-		select {
-		case <-ticks:
-		case <-timeout:
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+var waitUntil = require.Poller{Interval: 2 * time.Millisecond, Timeout: 5 * time.Minute}.WaitUntil
 
 // newOverdueBacklog escalates after minWindow, so a test also finishes on a busy machine.
 func newOverdueBacklog(jobCount int) Backlog {

@@ -45,17 +45,7 @@ type Node struct {
 }
 
 // WaitUntil polls condition and fails the test if it does not become true.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	ticks, timeout := time.Tick(pollInterval), time.After(waitTimeout)
-	for !condition() {
-		select {
-		case <-ticks:
-		case <-timeout:
-			t.Fatalf("timeout after %s waiting until %s", waitTimeout, description)
-		}
-	}
-}
+var WaitUntil = require.Poller{Interval: pollInterval, Timeout: waitTimeout}.WaitUntil
 
 // NewNetwork generates validatorCount keys and starts no node. The burn is 0.
 func NewNetwork(t testing.TB, validatorCount int) *Network {
