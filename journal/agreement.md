@@ -33,3 +33,20 @@ so a member that timed out still votes for a late proposal. The safety argument 
   timing, and a member with an empty disk could sign two different ones.
 - **Signature checks outside the state machine.** They would run in parallel, but a replay would be verified before it
   is recognized. A member has one core, so the checks are inside, after the hash lookup.
+
+## Timeouts that allow for the quorum's latency
+
+On an overloaded machine, agreements of 150 went through 6 to 12 rounds without a decision
+([fault-scenarios.md](fault-scenarios.md)). Since ba8318f the timeout includes the time in which `q` members answered the
+last liveness check. `TestDelayAboveRoundTimeoutCostsFewRounds` gives the gain of that term alone, at the later factor of two
+(ca31bef). It simulates 19 members (`f` = 6) without faults, and the time includes 47.5 s of burn. Three seeds had equal
+rounds and times within 1 s.
+
+| One-way delay | Highest round without the term | With it | Time to key without | With |
+|---|---|---|---|---|
+| 2.5 to 3.1 s | 8 | 2 | 98 s | 62 s |
+| 4 to 5 s | 14 | 2 | 262 s | 73 s |
+| 7 to 8.75 s | 21 | 2 | 622 s | 97 s |
+
+The latency is first measured after a timeout, so the first rounds are still lost. The measurement is capped at 5 s; a delay
+that a 12 s timeout does not cover still waits for the doubling.

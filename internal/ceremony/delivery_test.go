@@ -56,6 +56,29 @@ func TestProposedItemIsFetchedFromProposerWhileAnotherPeerWithholdsIt(t *testing
 	}
 }
 
+// Two peers advertise a message whenever they are asked, and never deliver it. Each may delay it by one fetch timeout,
+// wherever the rotating order of peers starts.
+func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
+	for honest := 2; honest <= 4; honest++ {
+		for cursor := range 4 {
+			f := newFixture(t)
+			f.delivery.syncCursor = cursor
+			hash, start := f.signAs(honest, Message{Kind: KindDealing}).Hash, f.now
+			withholders := f.selectMembers(func(member int) bool { return member != f.self && member != honest })
+			for isRequested := false; !isRequested; {
+				if limit := 2 * (fetchTimeout + urgentSyncInterval); f.now.Sub(start) > limit {
+					t.Errorf("cursor %d: no fetch from member %d within %v while members %v withhold the message", cursor, honest, limit, withholders)
+					break
+				}
+				for _, member := range append(withholders, honest) {
+					isRequested = hasFetchRequest(f.deliverInventory(member, hash), honest, hash) || isRequested
+				}
+				isRequested = isRequested || hasFetchRequest(f.HandleTimer(f.now.Add(urgentSyncInterval)), honest, hash)
+			}
+		}
+	}
+}
+
 func TestInventoryRebuildIsChargedWhenDigestsMatch(t *testing.T) {
 	f := newFixture(t)
 	const roundCount = 320
