@@ -47,8 +47,8 @@ func (p *policy) isEscalated(now time.Time) bool {
 }
 
 // recordProgress adds one worker's sample to the measurement window. When the
-// window is complete it escalates if backlog is projected to finish late, and
-// reports whether that is a change from idle priority.
+// window is complete it escalates if backlog is starved or projected to finish
+// late, and reports whether that is a change from idle priority.
 func (p *policy) recordProgress(now time.Time, backlog Backlog, cpu, wall time.Duration) (escalated bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -64,8 +64,10 @@ func (p *policy) recordProgress(now time.Time, backlog Backlog, cpu, wall time.D
 		return false
 	}
 	p.speed = max(float64(p.windowCPU)/float64(p.windowWall), minSpeed)
+	// At minSpeed a small backlog appears to finish in time, although a starved child may not run for many seconds.
+	isStarved := p.speed == minSpeed
 	p.windowCPU, p.windowWall = 0, 0
-	if backlog.FinishBy.IsZero() || p.scaleBySpeed(work) <= timeLeft {
+	if backlog.FinishBy.IsZero() || (!isStarved && p.scaleBySpeed(work) <= timeLeft) {
 		return false
 	}
 	escalated = !now.Before(p.escalatedUntil)

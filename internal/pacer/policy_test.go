@@ -60,6 +60,14 @@ func TestZeroFinishByNeverEscalates(t *testing.T) {
 	}
 }
 
+func TestStarvedSmallBacklogEscalatesAfterOneWindow(t *testing.T) {
+	policy := newPolicy(Config{Burn: time.Millisecond, Workers: 1, CPULimit: 1})
+	now := time.Unix(0, 0)
+	if !policy.recordProgress(now, Backlog{JobCount: 1, FinishBy: now.Add(2 * time.Second)}, 0, minWindow) {
+		t.Error("policy did not escalate after a window without CPU time")
+	}
+}
+
 func TestOverlappingCeremoniesCountEachOthersJobs(t *testing.T) {
 	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1})
 	now := time.Unix(0, 0)
