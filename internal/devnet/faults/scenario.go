@@ -29,6 +29,8 @@ type Scenario struct {
 	// phase is the phase in which the first fault begins. If it is empty, the seed selects one.
 	phase        api.Phase
 	isPhaseFixed bool
+	// isSplit is true if run begins with a partition, which resumes the members that stepToComplaintAgreement paused.
+	isSplit bool
 	// setUp, if set, runs before the announcement.
 	setUp func(*script, context.Context) error
 	// run begins in phase, and removes every fault before it returns.
@@ -44,14 +46,14 @@ var scenarios = []Scenario{
 	{Name: "cut-off-proposers", NeedsNamespaces: true, phase: api.PhaseReporting, run: failMinority(cutOffOutage, selectFirstProposers)},
 	{Name: "no-quorum", phase: api.PhaseWaiting, isPhaseFixed: true, setUp: killMembers(0), run: (*script).expectCleanFailure},
 	{Name: "no-quorum-40-percent", phase: api.PhaseWaiting, isPhaseFixed: true, setUp: killMembers(40), run: (*script).expectCleanFailure},
-	{Name: "split-quorum", NeedsNamespaces: true, run: splitAndHealEarly(sizeWithQuorum)},
-	{Name: "split-quorum-late", NeedsNamespaces: true, run: splitAndHealLate(sizeWithQuorum)},
-	{Name: "split-below-quorum", NeedsNamespaces: true, run: splitAndHealEarly(sizeBelowQuorum)},
-	{Name: "split-below-quorum-late", NeedsNamespaces: true, run: splitAndHealLate(sizeBelowQuorum)},
-	{Name: "split-halves", NeedsNamespaces: true, run: splitAndHealEarly(sizeEqually(2))},
-	{Name: "split-halves-late", NeedsNamespaces: true, run: splitAndHealLate(sizeEqually(2))},
-	{Name: "split-quarters", NeedsNamespaces: true, run: splitAndHealEarly(sizeEqually(4))},
-	{Name: "split-quarters-late", NeedsNamespaces: true, run: splitAndHealLate(sizeEqually(4))},
+	{Name: "split-quorum", NeedsNamespaces: true, isSplit: true, run: splitAndHealEarly(sizeWithQuorum)},
+	{Name: "split-quorum-late", NeedsNamespaces: true, isSplit: true, run: splitAndHealLate(sizeWithQuorum)},
+	{Name: "split-below-quorum", NeedsNamespaces: true, isSplit: true, run: splitAndHealEarly(sizeBelowQuorum)},
+	{Name: "split-below-quorum-late", NeedsNamespaces: true, isSplit: true, run: splitAndHealLate(sizeBelowQuorum)},
+	{Name: "split-halves", NeedsNamespaces: true, isSplit: true, run: splitAndHealEarly(sizeEqually(2))},
+	{Name: "split-halves-late", NeedsNamespaces: true, isSplit: true, run: splitAndHealLate(sizeEqually(2))},
+	{Name: "split-quarters", NeedsNamespaces: true, isSplit: true, run: splitAndHealEarly(sizeEqually(4))},
+	{Name: "split-quarters-late", NeedsNamespaces: true, isSplit: true, run: splitAndHealLate(sizeEqually(4))},
 	{Name: "kill-all", run: (*script).killAllMembers},
 	{Name: "crash-loop", run: (*script).runCrashLoop},
 	{Name: "old-disk", setUp: (*script).selectVictims, run: (*script).restoreOldDisks},
@@ -126,7 +128,12 @@ func (s *Scenario) Prepare(ctx context.Context, injector *Injector, members []ma
 	}
 	return func(ctx context.Context, watch *observer.Watch) error {
 		state.watch = watch
-		err := watch.WaitForPhase(ctx, members, phase)
+		var err error
+		if s.isSplit && phase == api.PhaseComplaintAgreement {
+			err = state.stepToComplaintAgreement(ctx)
+		} else {
+			err = watch.WaitForPhase(ctx, members, phase)
+		}
 		if err == nil {
 			err = s.run(state, ctx)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
@@ -37,10 +38,27 @@ func (w *Watch) WaitForPhase(ctx context.Context, members []manifest.Node, phase
 	return nil
 }
 
-func (w *Watch) readEventsUntilPhase(ctx context.Context, member manifest.Node, phase api.Phase) error {
-	hasReached := func(epoch api.EpochSummary) bool {
-		return epoch.Epoch == w.Announcement.Epoch && slices.Index(phaseOrder, epoch.Phase) >= slices.Index(phaseOrder, phase)
+// HasReachedPhase asks each of members once, and reports whether one has reached or passed phase.
+func (w *Watch) HasReachedPhase(ctx context.Context, members []manifest.Node, phase api.Phase) (bool, error) {
+	var hasReached atomic.Bool
+	err := ForEach(members, func(_ int, member manifest.Node) error {
+		epoch, err := w.observer.Connect(member).GetEpoch(ctx, w.Announcement.Epoch)
+		if err == nil && w.isAtOrPastPhase(epoch.Summary(), phase) {
+			hasReached.Store(true)
+		}
+		return err
+	})
+	if err != nil {
+		return false, fmt.Errorf("read the phase of %w", err)
 	}
+	return hasReached.Load(), nil
+}
+
+func (w *Watch) isAtOrPastPhase(epoch api.EpochSummary, phase api.Phase) bool {
+	return epoch.Epoch == w.Announcement.Epoch && slices.Index(phaseOrder, epoch.Phase) >= slices.Index(phaseOrder, phase)
+}
+
+func (w *Watch) readEventsUntilPhase(ctx context.Context, member manifest.Node, phase api.Phase) error {
 	client := w.observer.Connect(member)
 	client.HTTPClient.Timeout = 0 // ctx has a deadline.
 	stream, err := client.StreamEvents(ctx, api.EventEpoch)
@@ -48,7 +66,7 @@ func (w *Watch) readEventsUntilPhase(ctx context.Context, member manifest.Node, 
 		return err
 	}
 	defer stream.Close()
-	if epoch, err := client.GetEpoch(ctx, w.Announcement.Epoch); err == nil && hasReached(epoch.Summary()) {
+	if epoch, err := client.GetEpoch(ctx, w.Announcement.Epoch); err == nil && w.isAtOrPastPhase(epoch.Summary(), phase) {
 		return nil
 	}
 	for {
@@ -56,7 +74,7 @@ func (w *Watch) readEventsUntilPhase(ctx context.Context, member manifest.Node, 
 		if err != nil {
 			return err
 		}
-		if event.Epoch != nil && hasReached(*event.Epoch) {
+		if event.Epoch != nil && w.isAtOrPastPhase(*event.Epoch, phase) {
 			return nil
 		}
 	}
