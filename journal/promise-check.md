@@ -104,3 +104,7 @@ liveness goal that involved the three then failed. Run the program in the foregr
 - The crash check accepted death by any signal. It now requires SIGKILL.
 - G2 expected a signature from the deliberately invalid signing requests. Those now only have their own expected status.
 - Two goals shared one deadline but were polled in sequence, so a miss of the first also failed the second.
+
+A separate review found the first correction stricter and the third equally strict: both goals keep their deadline. The
+second exempted every probe, also the read of the certificate after pruning, whose bytes were then not compared. Only probes
+that expect a refusal are exempt now. The two runs above predate that.

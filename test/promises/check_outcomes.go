@@ -105,7 +105,7 @@ func (c *checker) checkRepliesAfterSuccess(firstSuccesses map[storedEpoch]*entry
 		key := storedEpoch{r.getDiskID(), r.epoch}
 		switch {
 		case !isBefore(firstSuccesses[key], r) || r.Status == http.StatusServiceUnavailable:
-		case r.Expected != nil: // A probe has its own expected status.
+		case r.Expected != nil && r.Expected.Status != http.StatusOK: // The probe expects a refusal.
 		case r.Method == http.MethodGet:
 			c.assert(durableSuccess, r.Status == http.StatusOK && matchesFirst(certificates, key, r.Body), r.entry, "the certificate changed")
 		default:

@@ -196,6 +196,16 @@ func TestDoctoredRecordViolatesItsPromise(t *testing.T) {
 	}
 }
 
+func TestCertificateProbeAfterPruningMustKeepItsBytes(t *testing.T) {
+	f := newFixture()
+	record := f.buildValidRecord()
+	probe := f.buildCertificate(func(c *certificate) { slices.Reverse(c.Signatures) })
+	probe.Expected = &expectation{pruning, 200, ""}
+	if violations := checkRecord(append(record, probe)).violations[durableSuccess]; len(violations) != 1 {
+		t.Errorf("violations of %q are %q, expected one", durableSuccess, violations)
+	}
+}
+
 func TestCombinedPartialsEqualTheGroupSignature(t *testing.T) {
 	polynomial, message := newFixture().polynomial, []byte("message")
 	partials := map[int][]byte{}
