@@ -34,3 +34,7 @@ Wrong guesses:
 512 accepts per second also passed. It was not chosen because a full backlog of 4,096 would then delay an honest dialer
 by 8 s of its 10 s timeout. Even 1,024 costs something: beside 2,000 stalling clients, a mesh of 12 formed in 0.6 to 1.1 s,
 against 0.2 to 0.4 s at 2,048.
+
+At 1,024 the request flood still exceeded its limit of 8.0 CPU-seconds in 20 s under load, with 8.5 and 10.1. A profile
+showed `accept` and refused handshakes, so a rate refusal now waits 250 ms; that flood then cost at most 4.9 in two runs.
+This helps only against a peer that waits for its refusal. Parallel dials still cost the full accept rate.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -68,7 +69,14 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 	stream := tls.Server(socket, &tls.Config{
 		SessionTicketsDisabled: true,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return t.admitClient(hello.ServerName, &info)
+			config, err := t.admitClient(hello.ServerName, &info)
+			if errors.Is(err, errConnectionRate) {
+				select {
+				case <-time.After(rateRefusalDelay):
+				case <-ctx.Done():
+				}
+			}
+			return config, err
 		},
 	})
 	if err := stream.HandshakeContext(ctx); err != nil {

@@ -143,7 +143,8 @@ func TestReconnectLoopSpendsOnlyItsOwnBudget(t *testing.T) {
 		claimsOther.ServerName = other.id.String()
 		for range 2 {
 			for range transport.ConnectionBurst + 8 {
-				_, _ = flooder.Dial(t.Context(), transport.KindGossip, server.id, []string{server.Address()})
+				// Waiting for a refusal would let the budget refill.
+				go func() { _, _ = flooder.Dial(t.Context(), transport.KindGossip, server.id, []string{server.Address()}) }()
 				_ = tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), claimsOther).Handshake()
 			}
 			_, err := other.Probe(t.Context(), server.id, []string{server.Address()})
@@ -151,6 +152,21 @@ func TestReconnectLoopSpendsOnlyItsOwnBudget(t *testing.T) {
 			advanceTime(time.Second)
 		}
 		expectAcceptedCount(t, server, transport.ConnectionBurst+transport.ConnectionsPerSecond)
+	})
+}
+
+func TestRateRefusalIsDelayed(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		network.Latency = time.Microsecond
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		for range transport.ConnectionBurst {
+			connectNodes(t, client, server, server.Address())
+		}
+		startedAt := time.Now()
+		_, err := client.Dial(t.Context(), transport.KindMesh, server.id, []string{server.Address()})
+		if elapsed := time.Since(startedAt); err == nil || elapsed < transport.RateRefusalDelay {
+			t.Errorf("Dial returned %v after %s, expected an error after %s", err, elapsed, transport.RateRefusalDelay)
+		}
 	})
 }
 

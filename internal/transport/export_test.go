@@ -7,6 +7,7 @@ const (
 	MaxHandshakeBytes    = maxHandshakeBytes
 	ConnectionBurst      = connectionBurst
 	ConnectionsPerSecond = connectionsPerSecond
+	RateRefusalDelay     = rateRefusalDelay
 	AcceptsPerSecond     = acceptsPerSecond
 	DialStagger          = dialStagger
 	MonitorInterval      = monitorInterval

@@ -45,6 +45,9 @@ const (
 	// The budget of inbound connections, of all kinds, for each validator.
 	connectionBurst      = 32
 	connectionsPerSecond = 4
+	// rateRefusalDelay slows a validator that redials as soon as it is refused. It is below minHandshakeSlotTime, so it
+	// occupies no slot for longer.
+	rateRefusalDelay = time.Second / connectionsPerSecond
 	// A handshake receives about 1 KiB; crypto/tls alone would buffer up to 256 KiB for an unauthenticated peer.
 	maxHandshakeBytes = 4 << 10
 	acceptRetryDelay  = 100 * time.Millisecond
