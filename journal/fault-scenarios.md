@@ -34,7 +34,7 @@ All missed the shortened deadline while the machine was overloaded. Where it was
 3.4 CPU-seconds in a run of over two minutes. 16 runs failed at first. To test that explanation, 14 of them were repeated
 once with the same binary, flags and seed. The machine was still overloaded; 9 passed and 5 failed again.
 
-These 7 cases have never passed at 150, and need a run on an idle machine: `cut-off:verifying`, `split-quorum:verifying`,
+These 7 cases had not passed at 150 by then: `cut-off:verifying`, `split-quorum:verifying`,
 `split-below-quorum:verifying`, `split-below-quorum:dealing_agreement`, `split-halves:dealing_agreement`,
 `split-halves:waiting` and `split-quarters:waiting`.
 
@@ -45,6 +45,49 @@ committee would decide within the real 30 minutes was not tested.
 
 The checker reported G3 for 13 of these runs. For two it also reported address records that took over 60 s (G7); in the
 one examined, most members had given the observer no reply for 90 s.
+
+### After the timeout change
+
+Round timeouts now allow for the quorum's latency ([agreement.md](agreement.md)). The 7 cases ran once at 4bcace1 with their
+original seeds and flags; for the last four the flags were reconstructed from one run's log and history. Three committees
+ran at a time, beside simulations and other tests, at load averages of 250 to 650.
+
+| Case | Seed | Validators, burn, timeout | Result |
+|---|---|---|---|
+| `cut-off:verifying` | 230 | 160, 1 ms, 90 s | Passed, within seconds of the deadline |
+| `split-quorum:verifying` | 231 | The same | Passed |
+| `split-below-quorum:verifying` | 232 | The same | **Failed**: a key exists, but 71 members were late |
+| `split-below-quorum:dealing_agreement` | 139 | 155, 0, 120 s | Passed |
+| `split-halves:dealing_agreement` | 140 | The same | **Failed**: all members report `failed` |
+| `split-halves:waiting` | 154 | The same | Passed |
+| `split-quarters:waiting` | 155 | The same | Passed |
+
+The two failed runs were started in the same second by mistake. A member received 2.2 to 3.2 CPU-seconds in 145 s, and API
+calls took up to 20 s. The partitions began 45 to 50 s into the ceremony, so about 22 s remained after the heal. No agreement
+passed round 2, so the long series of rounds did not recur. No product fault was found in them.
+
+Each was run twice more to test that explanation; these runs do not cancel the failures. With the same binary and no other
+committee, both passed, with keys after 22 s of 90 and 44 s of 120: 2 and 4 s after the heal. With the pacer fix of
+[soak.md](soak.md), which cannot affect seed 140's burn of 0, both passed at load 200.
+
+17 further runs at 150 covered each scenario other than the splits once, at load 70 to 230, and all passed. They used
+4bcace1, all but one with the pacer fix, and seeds 500 to 513 and 300 to 302. With the four splits below, that makes 32
+runs of 28 cases, of which 30 runs passed.
+
+### Splits in the second agreement
+
+An event cannot time these splits (see "What failed"). Since e7fa3fc the injector pauses all members in `reporting`, resumes
+`f` at a time, and reads their phases before the next group runs. Two groups are no quorum, so the agreement cannot outrun the
+observer. The four `-late` splits ran with their earlier seeds, 400 to 403. Before, all members had confirmed in each.
+
+| Sides | Outcome |
+|---|---|
+| 101/49 | 101 confirmed and 49 aborted; all succeeded after the heal |
+| 100/50, 75/75 | Nobody confirmed; both sides failed |
+| Four ways | No key; all failed after the heal |
+
+The splits that heal early use the same code, but were not repeated in these runs. Other faults still follow an event, and
+can be late under overload: seed 140's failed run split during `reporting`, not `dealing_agreement`.
 
 ## The checks can fail
 

@@ -1,0 +1,75 @@
+# Soak test: missed deadlines and disk growth
+
+`TMPDIR=/dev/shm go test ./test/discovery -v -run StayFlat -discovery.epochs=72` runs 24 nodes with a committee of 12, a
+1 ms burn and a 5 s ceremony timeout. Four of its first five runs missed that timeout on a shared, overloaded machine with
+32 cores. The guess was starvation of the idle-priority burn. No limit of the test was changed.
+
+## Causes
+
+1. **The pacer escalated late (fixed in 411de39).** Samples of `/proc` showed idle-priority children that were runnable for
+   up to 19 s without CPU time. The pacer counted no progress as a speed of 0.3%, at which the last few milliseconds of work
+   seemed to finish in time. So it waited until about half the timeout, and times to key clustered at 2.5 to 3.1 s. A window
+   at that speed now always escalates. With the default burn and timeout, it nearly always did before.
+2. **A new child can block in the kernel (not fixed).** Once, after that fix, a normal-priority child stayed in
+   uninterruptible sleep in `execve` (`elf_load`, `vma_prepare`) for 10.6 s, and its member got its share after the deadline.
+   The likely cause is priority inversion: a starved child ahead of it on the mapping lock of a shared file. The lock's owner
+   was not identified. This would explain two of the first four failures, in which verification stopped on at least 10 members at once.
+   The node burns a slice itself after one minute, which suits a 30 minute timeout but not this test's.
+3. **The nodes themselves lacked CPU time.** In the other two failures verification reached 91% and 100% before the deadline,
+   and the protocol steps were slow. No pacing policy helps there.
+
+## Gain of the fix alone
+
+Each run was pinned to 2 cores beside 60 busy loops, with the nodes at nice -15, and stopped after 25 or 26 epochs. All six
+ran at once, on different cores.
+
+| Pacer | Median time to key | Maximum | Epochs above 2 s |
+|---|---|---|---|
+| Before | 2.29, 2.64, 2.64 s | 3.07, 3.12, 3.08 s | 47 of 78 |
+| After | 0.83, 0.91, 2.00 s | 2.05, 10.79, 4.58 s | 14 of 76 |
+
+The worst epochs were after the fix. The 10.79 s is cause 2. In the third run the mesh, which needs no burn, also took
+0.74 s against 0.10 to 0.15 s in the others, so its cores probably had other load.
+
+## Full runs
+
+All ran beside up to three committees of 150.
+
+| Code | Nice | Load average | Result | Epochs above 2 s | Slowest |
+|---|---|---|---|---|---|
+| 4bcace1 | 0 | 250 | **Failed in epoch 6** | | |
+| 4bcace1, with `/proc` sampling | -15 | 140 to 650 | Passed | 14 | 3.27 s |
+| 4bcace1 | -15 | 70 to 240 | Passed | 2 | 2.70 s |
+| 4bcace1 and the fix | -15 | 70 to 240 | Passed | 0 | 1.60 s |
+| 4bcace1 and the fix | 0 | 70 to 240 | Passed | 2 | 4.48 s |
+
+The last three ran at the same time. The old code passed too, so these runs do not show that the fix prevents the failure.
+
+| Mean per node in the last run | Second quarter | Fourth quarter |
+|---|---|---|
+| Connections | 25.9 | 26.0 |
+| File descriptors | 42.4 | 42.3 |
+| Goroutines | 50.2 | 50.5 |
+| Heap goal | 4.19 MB | 4.20 MB |
+| Resident memory | 22.7 MB | 22.9 MB |
+| Allocated disk | 497 kB | 766 kB |
+
+## Disk use is not flat
+
+It grows by 7.5 kB per epoch, because pruning keeps each epoch's announcement and result. Two copies of all databases, 43
+epochs apart, give:
+
+| Records | Bytes per epoch | Bytes of pages per epoch |
+|---|---|---|
+| Announcement | 2,479 | 4,096 |
+| Result: certificate and summary with the share | 1,252 | 3,270 |
+| Pruning marker | 13 | 95 |
+
+Transcripts stayed at 72 kB and beacon rounds at 1.5 kB. Address records did not grow. The kept records grow with the
+committee; that was not measured at 150.
+
+## The flood test's excuse for its flooder
+
+The flood test records `FaultDuplicate` for the flooding member. A separate review of the checker found that this excuses
+only that member's conflicting messages other than dealings. It is one faulty member of four, so G3 still applies to the
+other three, as do G5 and the CPU, memory and disk limits.
