@@ -46,3 +46,8 @@ With all records sent at one instant it fails 22 of 30 runs, so the race is in t
 and handles its first frame in two critical sections, and another joiner can evict the link between them. The evicted
 joiner still gets its referrals and pushes its record on each new link, so this costs time and not the record. The fix is
 to handle both in one critical section, after the wait for the peer's budget. It is not done.
+
+## The cost of a small gossip frame
+
+At one budget unit per frame, the flood test's pings cost 7.2 to 11.6 CPU-seconds in 20 s, against a limit of 8.0. A profile
+showed the writes of the replies and scheduler wakeups. At four units per frame no pattern cost more than 3.5 in two runs.
