@@ -105,6 +105,8 @@ const (
 	certificateCost   = 250
 	probeCost         = 500
 	connectionCost    = 50
+	// frameCost covers the wakeups and the write of a reply, which dominate the cost of a small frame.
+	frameCost = 4
 	// lookupsPerCostUnit is the number of stamps, requests or hashed table entries that cost one unit.
 	lookupsPerCostUnit = 32
 	bytesPerCostUnit   = 1024

@@ -37,7 +37,7 @@ func (s *Service) estimateCost(message *Message, payloadSize int) int {
 			lookupCount += 1 + 2*digest.EstimateCount(recordCount)
 		}
 	}
-	cost := 1 + payloadSize/bytesPerCostUnit + lookupCount/lookupsPerCostUnit + len(message.Pushed) + len(message.Fetched) +
+	cost := frameCost + payloadSize/bytesPerCostUnit + lookupCount/lookupsPerCostUnit + len(message.Pushed) + len(message.Fetched) +
 		len(message.CertificateRequests)*certificateCost
 	if message.Certificate != nil {
 		cost += certificateCost
