@@ -111,3 +111,10 @@ Each bug was seeded alone in a copy, at committee 7.
 - The first runs shared one disk with thousands of other processes, and each protocol step took about 2 s. SIGKILL does
   not test fsync, so the later runs moved to tmpfs.
 - Six runs of 150 in parallel saved no time, because they added to the overload that failed them.
+
+## Every case at 150, one machine per run
+
+At e7fa3fc all 152 cases of `--list-faults` ran once, each alone on an 8-core virtual machine, and all 152 passed. Seeds were
+1001 to 1152, data was on tmpfs, and the flags were `--validators 160 --committee 150 --epochs 1 --burn 1ms --lead-time 10s
+--ceremony-timeout 90s` (two epochs for `no-quorum*` and `handover`). These were new seeds, so they add to the runs above
+and do not replace them.

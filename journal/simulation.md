@@ -95,3 +95,12 @@ All at commit 0680359, before the two `G3 liveness` fixes above, on a heavily sh
 With both fixes the five failed seeds pass, and so do seeds 120,000 to 121,999 (7 more runs with both certificates). A
 changed schedule alone can make a seed pass, so the fetch fix was also enabled at 200 s in the old schedule of seed 29515:
 the blocked member succeeded at 203 s.
+
+## Repeat at ca31bef
+
+Two latencies per timeout instead of three brought the silent proposers with 3 s commits from a missed deadline to
+1,656.8 s, and with 1 s commits from 773.6 s to 726.2 s. That closes the first open item. With 10 ms commits the same case
+rose from 482.6 s to 505.9 s, because timeouts now also allow for the quorum's round trip.
+
+Seeds 0 to 129,999 at sizes 4 to 13 and 0 to 99 at size 150 all passed, with every path reached at least 500 times.
+At e7fa3fc, whose state machines are the same, so did seeds 0 to 2,015 at size 31 and 6,400 seeds of the gossip simulator.

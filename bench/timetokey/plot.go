@@ -63,11 +63,15 @@ func renderPlot(result *observer.EpochResult) []byte {
 	return svg.Bytes()
 }
 
+// findVerification joins the spans before and after a slow member adopts the certificate.
 func findVerification(spans []phaseSpan) phaseSpan {
-	if index := slices.IndexFunc(spans, func(span phaseSpan) bool { return span.phase == api.PhaseVerifying }); index >= 0 {
-		return spans[index]
+	var joined phaseSpan
+	for _, span := range spans {
+		if span.phase == api.PhaseVerifying {
+			joined = phaseSpan{span.phase, cmp.Or(joined.begin, span.begin), span.end}
+		}
 	}
-	return phaseSpan{}
+	return joined
 }
 
 func renderPanel(svg *bytes.Buffer, panelIndex int, title string, rows [][]phaseSpan, begin, end float64) {
