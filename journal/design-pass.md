@@ -51,3 +51,40 @@ to handle both in one critical section, after the wait for the peer's budget. It
 
 At one budget unit per frame, the flood test's pings cost 7.2 to 11.6 CPU-seconds in 20 s, against a limit of 8.0. A profile
 showed the writes of the replies and scheduler wakeups. At four units per frame no pattern cost more than 3.5 in two runs.
+
+## Independent review of two test changes
+
+A model that wrote neither change reviewed both, with mutations in a separate clone.
+
+**3540574, the full-seed test: less strict, and it hides the race above.** The assertion is the same, and the test fails
+20 of 20 runs without the wait for the first frame. But the virtual clock finishes each joiner before the next one sends,
+so the test can no longer reach the interleaving on which it failed. At 49ec83a it passes 20 of 20 runs, and fails 17 of 20
+with simultaneous sends. The product needs the fix, and the test needs a case with simultaneous sends.
+
+The cost is derived from the code, not measured. A node with 23 inbound links discards the evicted dialer's whole first
+frame: its record, summary and outcomes, or a probe's challenge. The joiner has to publish through a referral or redial
+the seed, and the probe counts as unanswered. No stored data is lost. The promise check at that commit spread the records
+of 180 nodes in 1.6 s from a cold start, against the 60 s of G7.
+
+**7fc6427, the budget test: equally strict, and it hides no fault.** Sequential dials would refill the budget during
+each delayed refusal, so the change is needed to keep the exact expected count.
+
+| Mutation | Old test | New test |
+|---|---|---|
+| None, 10 runs | passes | passes |
+| No charge; charging the claimed identity; one budget for all; double rate; burst plus one | detects each | detects each |
+| No `hasToken` check before the handshake | misses | misses; the new `TestRateRefusalIsDelayed` detects it |
+| The result of `spendToken` is ignored | misses | misses |
+
+The last row is a gap in both versions: neither covers concurrent handshakes that all pass `hasToken` for the last token.
+
+## A mesh test that rejects crossed redials
+
+`.ci/run` at 49ec83a passed the builds and linters, and failed in `go test ./...` on `TestHandlerErrorClosesConnection`
+alone. It was not rerun, so the race detector and `.ci/steps` did not run in this check.
+
+The test expects exactly one `connected` event after the disconnection. Both ends redial with unseeded jitter. If the
+dials cross, the preferred dialer's connection can replace the other, and `Handler` documents a second `PeerConnected`
+for that. The test fails 19 of 1,000 runs alone, and 22 of 1,000 before 7fc6427. In 1,000 instrumented runs, all 30 with
+the extra event had a third dial, and every run ended with one connection at each end. The fault is in the test's
+expectation. It was not corrected at that commit.
