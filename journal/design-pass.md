@@ -45,7 +45,9 @@ decoding. `ceremony.Record` is copied into `store.Record` so that the state mach
 With all records sent at one instant it fails 22 of 30 runs, so the race is in the product. `serveConnection` opens the link
 and handles its first frame in two critical sections, and another joiner can evict the link between them. The evicted
 joiner still gets its referrals and pushes its record on each new link, so this costs time and not the record. The fix is
-to handle both in one critical section, after the wait for the peer's budget. It is not done.
+to handle both in one critical section, which `serveConnection` now does when the peer's budget covers the frame. A peer
+over its budget still waits as an evictable link, because the link limits are what bounds such connections. The test now
+also sends simultaneously, 8 times per run: it fails 10 of 10 runs without the fix and passes 40 of 40 with it.
 
 ## The cost of a small gossip frame
 

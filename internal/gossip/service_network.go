@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -65,6 +66,7 @@ func (s *Service) serveConnection(ctx context.Context, conn *transport.Conn) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	info := conn.Info()
 	receive := conn.Receive
+	var firstPayload []byte
 	// The dialer's first frame has its record. Waiting for it keeps the joiners of a cold start from evicting each other
 	// before a seed has learned their addresses, which it needs for referrals.
 	if !info.Outbound && trySend(s.waitingSlots, struct{}{}) {
@@ -74,17 +76,30 @@ func (s *Service) serveConnection(ctx context.Context, conn *transport.Conn) {
 		if <-s.waitingSlots; err != nil {
 			return
 		}
-		receive = func() ([]byte, error) { return payload, nil }
+		firstPayload, receive = payload, func() ([]byte, error) { return payload, nil }
 	}
+	s.mutex.Lock()
+	limiter := s.acquireLimiter(time.Now(), info.Peer)
+	s.mutex.Unlock()
+	firstMessage := s.admitFirstFrame(limiter, firstPayload)
 	var id LinkID
-	var limiter *peerLimiter
+	var err error
+	// One critical section opens the link and handles firstMessage, so that no other joiner evicts the link in between.
 	s.handleEvent(func(now time.Time) Output {
 		s.lastLinkID++
-		id, limiter = s.lastLinkID, s.acquireLimiter(now, info.Peer)
+		id = s.lastLinkID
 		s.connections[id] = conn
-		return s.machine.HandleLinkOpened(now, id, info.Peer, info.Outbound)
+		output := s.machine.HandleLinkOpened(now, id, info.Peer, info.Outbound)
+		if firstMessage != nil {
+			var messageOutput Output
+			messageOutput, err = s.machine.HandleMessage(now, id, firstMessage)
+			output, receive = mergeOutputs(output, messageOutput), conn.Receive
+		}
+		return output
 	})
-	err := limiter.WaitN(conn.Context(), connectionCost)
+	if firstMessage == nil {
+		err = limiter.WaitN(conn.Context(), connectionCost)
+	}
 	for ; err == nil; receive = conn.Receive {
 		var payload []byte
 		if payload, err = receive(); err == nil {
@@ -96,6 +111,35 @@ func (s *Service) serveConnection(ctx context.Context, conn *transport.Conn) {
 		limiter.connectionCount--
 		return s.machine.HandleLinkClosed(now, id)
 	})
+}
+
+// admitFirstFrame decodes payload and charges limiter for it and for the connection. It returns nil if payload is nil,
+// malformed or over the budget. It never waits, because only the link limits bound the connections that wait for budget.
+func (s *Service) admitFirstFrame(limiter *peerLimiter, payload []byte) *Message {
+	if payload == nil || limiter.Tokens() < connectionCost {
+		return nil
+	}
+	message, err := DecodeMessage(payload)
+	if err != nil || !limiter.AllowN(time.Now(), connectionCost+s.estimateCost(message, len(payload))) {
+		return nil
+	}
+	return message
+}
+
+// mergeOutputs returns the effects of two consecutive events.
+func mergeOutputs(first, second Output) Output {
+	return Output{
+		Messages:         append(first.Messages, second.Messages...),
+		ClosedLinks:      append(first.ClosedLinks, second.ClosedLinks...),
+		Dials:            append(first.Dials, second.Dials...),
+		Probes:           append(first.Probes, second.Probes...),
+		CertificateTasks: append(first.CertificateTasks, second.CertificateTasks...),
+		Received:         append(first.Received, second.Received...),
+		Visible:          append(first.Visible, second.Visible...),
+		Commit:           cmp.Or(first.Commit, second.Commit), // only one is in flight
+		Reachability:     cmp.Or(first.Reachability, second.Reachability),
+		WakeAt:           second.WakeAt,
+	}
 }
 
 // handleFrame first waits for the peer's budget, so TCP flow control slows a flood.

@@ -152,6 +152,14 @@ func TestRecordLogCompactsWithoutLoss(t *testing.T) {
 }
 
 func TestFullSeedTakesTheRecordOfEveryJoiner(t *testing.T) {
+	t.Run("sequential sends", func(t *testing.T) { checkFullSeedTakesRecords(t, 10*time.Millisecond) })
+	// The scheduler decides how simultaneous frames interleave, so one run can miss an eviction before a first frame.
+	for range 8 {
+		t.Run("simultaneous sends", func(t *testing.T) { checkFullSeedTakesRecords(t, 0) })
+	}
+}
+
+func checkFullSeedTakesRecords(t *testing.T, sendInterval time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		network, nodes := startNetwork(t, 1)
 		var joiners sync.WaitGroup
@@ -167,7 +175,7 @@ func TestFullSeedTakesTheRecordOfEveryJoiner(t *testing.T) {
 					t.Error(err)
 					return
 				}
-				time.AfterFunc(time.Duration(validator)*10*time.Millisecond+100*time.Millisecond, func() {
+				time.AfterFunc(time.Duration(validator)*sendInterval+100*time.Millisecond, func() {
 					new(Service).sendMessage(conn, &Message{Pushed: []*addrbook.Entry{signTestRecord(validator, 1)}})
 				})
 				for err == nil {
