@@ -199,12 +199,24 @@ func TestHeldConnectionClosesAfterHoldTimeout(t *testing.T) {
 }
 
 func TestHandlerErrorClosesConnection(t *testing.T) {
-	runCluster(t, func(t *testing.T, cluster *testCluster) {
-		sender, receiver := cluster.startConnectedPair()
-		sender.sendPayloads(t, receiver, rejectedPayload, "discarded")
-		advanceTime(time.Minute)
-		receiver.expectEvents(t, "connected", rejectedPayload, "disconnected", "connected")
-	})
+	for name, isSenderRedialing := range map[string]bool{"sender redials": true, "receiver redials": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, cluster *testCluster) {
+				sender, receiver := cluster.startConnectedPair()
+				// The redialing end has no address, because crossed redials may call PeerConnected a second time.
+				if isSenderRedialing {
+					cluster.publishAddresses(sender.id)
+				} else {
+					cluster.publishAddresses(receiver.id)
+				}
+				sender.sendPayloads(t, receiver, rejectedPayload, "discarded")
+				receiver.expectEvents(t, "connected", rejectedPayload, "disconnected")
+				advanceTime(time.Minute)
+				receiver.expectEvents(t, "connected", rejectedPayload, "disconnected", "connected")
+				cluster.waitForMesh(0, sender, receiver)
+			})
+		})
+	}
 }
 
 func TestTwoInstancesCauseNoDialStorm(t *testing.T) {
