@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -38,6 +39,14 @@ type period struct {
 type analysis struct {
 	periods    []*period
 	violations []history.Violation
+	// restartTimes holds the publication time of each record that a restart signed. Any other record was published at
+	// the time that its version states.
+	restartTimes map[recordKey]int64
+}
+
+type recordKey struct {
+	owner   int
+	version int64
 }
 
 func analyzeRecording(recorded *recording, faults []fault) *analysis {
@@ -46,6 +55,7 @@ func analyzeRecording(recorded *recording, faults []fault) *analysis {
 		a.periods[index].end = f.begin
 		a.periods = append(a.periods, &period{start: f.end, end: math.MaxInt64})
 	}
+	a.restartTimes = findRestartRecords(recorded, faults)
 	published := listPublishedVersions(recorded)
 	if len(published) == 0 {
 		a.addViolation(history.NewestAddress, "the recording holds no address change")
@@ -79,6 +89,28 @@ func listPublishedVersions(recorded *recording) map[int][]int64 {
 	return published
 }
 
+// findRestartRecords finds the records with which a restart reverted an address change. Their version is the previous one
+// plus 1, not a time. They count as published at the beginning of the last fault before any node showed them.
+func findRestartRecords(recorded *recording, faults []fault) map[recordKey]int64 {
+	firstShownAt := map[recordKey]int64{}
+	for _, table := range recorded.Tables {
+		for _, update := range table.Updates {
+			key := recordKey{update.Owner, update.Version}
+			firstShownAt[key] = min(cmp.Or(firstShownAt[key], update.At), update.At)
+		}
+	}
+	restartTimes := map[recordKey]int64{}
+	for key, shownAt := range firstShownAt {
+		previousShownAt, hasPrevious := firstShownAt[recordKey{key.owner, key.version - 1}]
+		for _, f := range faults {
+			if hasPrevious && previousShownAt < f.end && f.begin <= shownAt {
+				restartTimes[key] = f.begin
+			}
+		}
+	}
+	return restartTimes
+}
+
 // analyzeTable counts an update as the delivery of its version and of all lower ones.
 func (a *analysis) analyzeTable(table *tableLog, published map[int][]int64) {
 	for _, regression := range table.Regressions {
@@ -103,13 +135,14 @@ func (a *analysis) analyzeTable(table *tableLog, published map[int][]int64) {
 }
 
 func (a *analysis) addDelivery(node string, delivery tableUpdate) {
+	publishedAt := max(delivery.Version, a.restartTimes[recordKey{delivery.Owner, delivery.Version}])
 	for _, p := range a.periods {
-		if delivery.Version >= p.end || delivery.At <= p.start {
+		if publishedAt >= p.end || delivery.At <= p.start {
 			continue
 		}
 		// A delivery that the next fault interrupts counts with the time until that fault.
-		delay := min(delivery.At, p.end) - max(delivery.Version, p.start)
-		if delivery.Version < p.start {
+		delay := min(delivery.At, p.end) - max(publishedAt, p.start)
+		if publishedAt < p.start {
 			p.backlog = append(p.backlog, delay)
 		} else {
 			p.latency = append(p.latency, delay)

@@ -56,3 +56,14 @@ func TestParseFaultsRejectsInvalidIntervals(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartRecordIsTimedFromTheRestart(t *testing.T) {
+	for shownAt, expectedCount := range map[int64]int{111_000: 0, 171_000: 1} {
+		recorded := &recording{Start: 1000, End: 200_000, Tables: []*tableLog{
+			{Node: "a", Updates: []tableUpdate{{0, 2000, 2100}, {0, 2001, shownAt}}},
+		}}
+		if violations := analyzeRecording(recorded, []fault{{100_000, 110_000}}).violations; len(violations) != expectedCount {
+			t.Errorf("a record shown at %d ms gives %v, expected %d violations", shownAt, violations, expectedCount)
+		}
+	}
+}
