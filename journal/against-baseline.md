@@ -29,7 +29,54 @@ The duration of the fault bounds the time from the fault to their success.
 **The ceremony is neither faster nor slower.** The 4% on tmpfs is smaller than the baseline's range. With paused proposers
 both commits have the same two results, 2 s apart, so the medians (14.4 and 12.4 s) show no gain.
 
-## Figures that the idle machine replaced
+## Gossip at 2,000 nodes
+
+```sh
+go -C bench run ./gossip -data /dev/shm -systems tuvara -workloads cold-start,idle,changes -seed SEED
+```
+
+| Figure, seeds 1 to 3 | Baseline | `bf37b6d` |
+|---|---|---|
+| Idle bytes per node per second | 446; 481; 479 | 126; 146; 121 |
+| Idle CPU-seconds of all nodes in 60 s | 67; 71; 73 | 38; 38; 39 |
+| Bytes per node per change | 488; 489; 484 | 459; 455; 452 |
+| Change received, p50 (ms) | 10; 9; 9 | 11; 10; 11 |
+| Change received, p99 (ms) | 20; 18; 18 | **24; 20; 26** |
+| Change received, worst (ms) | 53; 212; 53 | 55; 50; 79 |
+| Change durable, worst (ms) | 1,046; 1,053; 1,050 | 1,055; 1,050; 1,078 |
+| Cold start, durable everywhere (s) | 24.2; 18.2; 19.9 | 18.6; 18.6; 18.6 |
+
+No delivery was lost. Idle traffic fell to about a quarter, and still misses gossipsub's 100. The p99 is 6 ms worse. The
+cause was not isolated: the host delayed the later commit's CPUs more (53 to 171 s per run against 4 to 54 s), but those
+runs also included gossipsub. The cold start did not change. On another machine, 49ec83a took 24.3, 18.3 (on disk) and 21.3 s.
+
+- **Wrong guess: ending the redial storm would meet the idle target.** The simulator predicts 91 bytes per second. The
+  second minute after a cold start had 103, in one run; later minutes were not measured.
+- The machine lacked `nft`, so five runs ended at the partition workload. The time lost left the eviction workload with one
+  run for Tuvara and none for memberlist.
+
+## Each change that aimed at speed
+
+These gains come from the named entries, and were not measured again unless the row says so.
+
+| Commit | Change | Gain alone | Entry |
+|---|---|---|---|
+| ee422ca | Race three parent dials | Simulated regions: p50 from 249-284 to 139-173 ms | [gossip-dissemination](gossip-dissemination.md) |
+| b3cbe46 | Fewer pacer wakeups | CPU time per burn from 1.0046 to 1.0020; context switches from 2,221 to 502 | [pacing](pacing.md) |
+| 5b32a95 | Postpone fallback dials | Overloaded cold start from 7.0-7.5 to 4.3-5.0 s, and from about 20,800 to 12,000 dials. Cost: a restart of all from 4.0-5.4 to 7.6-8.0 s | [mesh-dialing](mesh-dialing.md) |
+| c913189 | End the redial storm | Not measured alone; the likely cause of the idle gain above | [gossip-links](gossip-links.md) |
+| e3a2e73 | Shorter pause between gossip commits | Worst time until durable from 2.5 to 1.8 s; one run each on a loaded machine | [gossip-dissemination](gossip-dissemination.md) |
+| 5482d79 | Fetch from the proposer | Simulated withholding at 150: first decision from 115 s or more to 1.1 s | [review](review.md) |
+| 3c60ead | Rate limit before decoding | Time not measured alone; 3 of a reconnecting peer's 40 frames are processed, not 40 | [review](review.md) |
+| 929b3bf | Halve the accept rate | A flood's cost from 38% to at most 28% of a core. Cost: a flooded mesh of 12 from 0.2-0.4 to 0.6-1.1 s | [handshakes](handshakes.md) |
+| ba8318f, ca31bef | Round timeouts allow for the quorum's latency | Together, with simulated delays of 2.5 to 8.75 s: time to key from 98-622 to 62-97 s | [agreement](agreement.md) |
+| f70770d | Ask the peers with the least fetch time first | Time not measured alone; it unblocks a member in one simulated schedule | [simulation](simulation.md) |
+| 0418ea9 | Take a joiner's record before it needs a slot | Not measured alone | [gossip-links](gossip-links.md) |
+| 411de39 | Always escalate a starved burn | Beside 60 busy loops: median time to key from 2.3-2.6 to 0.8-2.0 s; the worst epoch was slower | [soak](soak.md) |
+| 7fc6427 | Delay rate refusals | A request flood from 8.5-10.1 to at most 4.9 CPU-seconds | [handshakes](handshakes.md) |
+| 49ec83a | Charge a gossip frame four units | A ping flood from 7.2-10.1 to at most 3.5 CPU-seconds | [design-pass](design-pass.md) |
+
+## Superseded figures
 
 The mesh benchmark at a load average of several hundred:
 
@@ -47,3 +94,14 @@ The mesh benchmark at a load average of several hundred:
 
 The load slowed go-libp2p's restart but not Tuvara's, which waits on timers, so it hid part of that miss.
 The DKG ratios on the loaded machine were 0.13, 0.12 and 0.09, with times up to 45% longer.
+
+Gossip at 5b32a95: idle 393 bytes per second; 487 to 492 bytes per change; p99 59, 19 and 19 ms; a cold start in 29.1, 17.6
+and 19.8 s; a restart of all in 8.0, 6.8 and 5.4 s; a partition healed in 3.2, 2.6 and 2.3 s; the worst delivery during
+evictions 281 ms (now 626, one run each). On one disk the p99 was 736 ms, and the worst time until durable 3.8 s.
+
+2,000 processes on a loaded machine: on one disk a change took 4.9 s (p50) and 10.1 s (worst), and a restart 5.6 s. Full
+tables took 9.0 s there, and 68.6 s on tmpfs at a load average of 630. Code and load both differ from the current runs.
+
+Pacing at 3e875ff is in [pacing.md](pacing.md). The product's wall time per burn went from 1.032 to 1.017 at 49ec83a, but
+heartbeats without a burn also went from 0.026 to 0.013, so most of that is the machine. With 2.5 s burns it went from 0.004
+above a plain worker to 0.001 below.
