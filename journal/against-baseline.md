@@ -49,6 +49,7 @@ go -C bench run ./gossip -data /dev/shm -systems tuvara -workloads cold-start,id
 No delivery was lost. Idle traffic fell to about a quarter, and still misses gossipsub's 100. The p99 is 6 ms worse. The
 cause was not isolated: the host delayed the later commit's CPUs more (53 to 171 s per run against 4 to 54 s), but those
 runs also included gossipsub. The cold start did not change. On another machine, 49ec83a took 24.3, 18.3 (on disk) and 21.3 s.
+On a third, 5cc22d9 took 19.3, 19.7 and 16.0 s.
 
 - **Wrong guess: ending the redial storm would meet the idle target.** The simulator predicts 91 bytes per second. The
   second minute after a cold start had 103, in one run; later minutes were not measured.
