@@ -11,7 +11,10 @@ import (
 )
 
 // fault is an interval, in Unix milliseconds, in which any node may be down or cut off.
-type fault struct{ begin, end int64 }
+type fault struct {
+	begin, end int64
+	isRestart  bool
+}
 
 // delays holds durations in milliseconds.
 type delays []int64
@@ -56,7 +59,7 @@ func analyzeRecording(recorded *recording, faults []fault) *analysis {
 		a.periods = append(a.periods, &period{start: f.end, end: math.MaxInt64})
 	}
 	a.restartTimes = findRestartRecords(recorded, faults)
-	published := listPublishedVersions(recorded)
+	published := a.listPublishedVersions(recorded)
 	if len(published) == 0 {
 		a.addViolation(history.NewestAddress, "the recording holds no address change")
 	}
@@ -75,13 +78,17 @@ func (a *analysis) addViolation(guarantee history.Guarantee, message string) {
 	a.violations = append(a.violations, history.Violation{Guarantee: guarantee, Message: message})
 }
 
+func (a *analysis) getPublicationTime(update tableUpdate) int64 {
+	return max(update.Version, a.restartTimes[recordKey{update.Owner, update.Version}])
+}
+
 // listPublishedVersions returns, by owner, the ascending versions from the recorded window that any node showed.
-func listPublishedVersions(recorded *recording) map[int][]int64 {
+func (a *analysis) listPublishedVersions(recorded *recording) map[int][]int64 {
 	published := map[int][]int64{}
 	for _, table := range recorded.Tables {
 		for _, update := range table.Updates {
 			index, isListed := slices.BinarySearch(published[update.Owner], update.Version)
-			if !isListed && update.Version >= recorded.Start && update.Version <= recorded.End {
+			if publishedAt := a.getPublicationTime(update); !isListed && publishedAt >= recorded.Start && publishedAt <= recorded.End {
 				published[update.Owner] = slices.Insert(published[update.Owner], index, update.Version)
 			}
 		}
@@ -90,7 +97,7 @@ func listPublishedVersions(recorded *recording) map[int][]int64 {
 }
 
 // findRestartRecords finds the records with which a restart reverted an address change. Their version is the previous one
-// plus 1, not a time. They count as published at the beginning of the last fault before any node showed them.
+// plus 1, not a time. They count as published at the beginning of the first restart after that change, unless shown earlier.
 func findRestartRecords(recorded *recording, faults []fault) map[recordKey]int64 {
 	firstShownAt := map[recordKey]int64{}
 	for _, table := range recorded.Tables {
@@ -102,10 +109,9 @@ func findRestartRecords(recorded *recording, faults []fault) map[recordKey]int64
 	restartTimes := map[recordKey]int64{}
 	for key, shownAt := range firstShownAt {
 		previousShownAt, hasPrevious := firstShownAt[recordKey{key.owner, key.version - 1}]
-		for _, f := range faults {
-			if hasPrevious && previousShownAt < f.end && f.begin <= shownAt {
-				restartTimes[key] = f.begin
-			}
+		index := slices.IndexFunc(faults, func(f fault) bool { return f.isRestart && key.version <= f.end })
+		if hasPrevious && index >= 0 && previousShownAt < faults[index].end && faults[index].begin <= shownAt {
+			restartTimes[key] = faults[index].begin
 		}
 	}
 	return restartTimes
@@ -135,7 +141,7 @@ func (a *analysis) analyzeTable(table *tableLog, published map[int][]int64) {
 }
 
 func (a *analysis) addDelivery(node string, delivery tableUpdate) {
-	publishedAt := max(delivery.Version, a.restartTimes[recordKey{delivery.Owner, delivery.Version}])
+	publishedAt := a.getPublicationTime(delivery)
 	for _, p := range a.periods {
 		if publishedAt >= p.end || delivery.At <= p.start {
 			continue

@@ -50,7 +50,7 @@ func TestAnalysisReportsViolations(t *testing.T) {
 }
 
 func TestParseFaultsRejectsInvalidIntervals(t *testing.T) {
-	for _, arguments := range [][]string{{"10"}, {"a-b"}, {"20-10"}, {"0-10"}, {"10-201"}, {"10-30", "20-40"}} {
+	for _, arguments := range [][]string{{"10"}, {"a-b"}, {"10-20:pause"}, {"20-10"}, {"0-10"}, {"10-201"}, {"10-30", "20-40"}} {
 		if faults, err := parseFaults(arguments, buildRecording()); err == nil {
 			t.Errorf("parseFaults(%q) returned %v, expected an error", arguments, faults)
 		}
@@ -58,12 +58,28 @@ func TestParseFaultsRejectsInvalidIntervals(t *testing.T) {
 }
 
 func TestRestartRecordIsTimedFromTheRestart(t *testing.T) {
-	for shownAt, expectedCount := range map[int64]int{111_000: 0, 171_000: 1} {
+	for name, test := range map[string]struct {
+		faults                   []string
+		previousVersion, shownAt int64
+		expectedCount            int
+	}{
+		"timely":                     {[]string{"100-110:restart"}, 2000, 111_000, 0},
+		"late":                       {[]string{"100-110:restart"}, 2000, 171_000, 1},
+		"shown before the restart":   {[]string{"100-110:restart"}, 2000, 99_000, 1},
+		"partition only":             {[]string{"100-110"}, 2000, 111_000, 1},
+		"late until a partition":     {[]string{"10-20:restart", "100-110"}, 2000, 111_000, 1},
+		"late until another restart": {[]string{"10-20:restart", "100-110:restart"}, 2000, 111_000, 1},
+		"change before the window":   {[]string{"100-110:restart"}, 500, 171_000, 1},
+	} {
 		recorded := &recording{Start: 1000, End: 200_000, Tables: []*tableLog{
-			{Node: "a", Updates: []tableUpdate{{0, 2000, 2100}, {0, 2001, shownAt}}},
+			{Node: "a", Updates: []tableUpdate{{1, 2000, 2100}, {0, test.previousVersion, 2100}, {0, test.previousVersion + 1, test.shownAt}}},
 		}}
-		if violations := analyzeRecording(recorded, []fault{{100_000, 110_000}}).violations; len(violations) != expectedCount {
-			t.Errorf("a record shown at %d ms gives %v, expected %d violations", shownAt, violations, expectedCount)
+		faults, err := parseFaults(test.faults, recorded)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if violations := analyzeRecording(recorded, faults).violations; len(violations) != test.expectedCount {
+			t.Errorf("%s: violations are %v, expected %d", name, violations, test.expectedCount)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 type checkCommand struct {
 	Out   string   `required:"" help:"Output directory of watch."`
-	Fault []string `placeholder:"BEGIN-END" help:"Unix times in seconds of one fault, such as a partition and its heal. Repeatable, in time order."`
+	Fault []string `placeholder:"BEGIN-END[:restart]" help:"Unix times in seconds of one fault, such as a partition and its heal. Append :restart if nodes restarted. Repeatable, in time order."`
 }
 
 // Run prints the convergence times, and returns an error if the record violates a guarantee.
@@ -45,12 +45,13 @@ func parseFaults(arguments []string, recorded *recording) ([]fault, error) {
 	var faults []fault
 	earliest := recorded.Start
 	for _, argument := range arguments {
-		beginText, endText, _ := strings.Cut(argument, "-")
+		interval, isRestart := strings.CutSuffix(argument, ":restart")
+		beginText, endText, _ := strings.Cut(interval, "-")
 		begin, beginErr := strconv.ParseFloat(beginText, 64)
 		end, endErr := strconv.ParseFloat(endText, 64)
-		parsed := fault{begin: int64(math.Round(begin * 1000)), end: int64(math.Round(end * 1000))}
+		parsed := fault{begin: int64(math.Round(begin * 1000)), end: int64(math.Round(end * 1000)), isRestart: isRestart}
 		if errors.Join(beginErr, endErr) != nil || parsed.begin < earliest || parsed.end < parsed.begin || parsed.end > recorded.End {
-			return nil, fmt.Errorf("--fault is %q, expected BEGIN-END with %.3f <= BEGIN <= END <= %.3f",
+			return nil, fmt.Errorf("--fault is %q, expected BEGIN-END[:restart] with %.3f <= BEGIN <= END <= %.3f",
 				argument, float64(earliest)/1000, float64(recorded.End)/1000)
 		}
 		faults, earliest = append(faults, parsed), parsed.end

@@ -38,7 +38,7 @@ func TestWatchAndCheckPassAfterMassRestart(t *testing.T) {
 		killedAt := time.Now()
 		n.launcher.Kill(nodes...)
 		startErr := n.launcher.Start(nodes...)
-		interval := fmt.Sprintf("%.3f-%.3f", float64(killedAt.UnixMilli())/1000, float64(time.Now().UnixMilli())/1000)
+		interval := fmt.Sprintf("%.3f-%.3f:restart", float64(killedAt.UnixMilli())/1000, float64(time.Now().UnixMilli())/1000)
 		if err := errors.Join(changeErr, startErr, watching.Wait()); err != nil {
 			return err
 		}
