@@ -41,7 +41,8 @@ func captureResult(announcement *chain.Announcement, machine *ceremony.Ceremony)
 }
 
 func (e *entry) setResult(durable *result) {
-	e.needsShare = durable.needsShare
+	// A member without a certificate lacks its share too, and syncs only while the epoch is loaded.
+	e.needsShare = durable.needsShare || (durable.status.ShareIndex != 0 && durable.certificate == nil)
 	if durable.certificate != nil {
 		e.outcome = durable.certificate.Outcome
 	}
