@@ -32,7 +32,8 @@ and 60 s, chosen before the first run. The 60 s start when the mesh is complete.
 All runs had committee 150, on a shared 32-core machine: seed 1 at 6934ab8 and seed 2 at c68ca2b, at load 100 to 800, and
 seed 4 at 49ec83a, at load 10 at its start and 53 at its end. Seed 4 ran once, from a fresh clone, by a model that wrote
 neither the product nor the check, and had no violation. So did seed 5, at 7816a58 and load 21 to 39. Its split of epoch 3
-ended in failure, which G4 allows, so 150 assertions count under certificates instead of G6. The numbers are assertions.
+ended in failure, which G4 allows, so 150 assertions count under certificates instead of G6. Seed 6 ran once at e53a22d, the last
+product change, with the unchanged check, and had no violation of any of the 37 promises. The numbers are assertions.
 
 | Promise | Evidence | Seed 1 | Seed 2 | Seed 4 | Seed 5 |
 |---|---|---|---|---|---|

@@ -18,9 +18,14 @@ burn might help, and was not tried, because a record must be durable within 2 s.
 Not waiting for the reports of members that miss a 1 s liveness check would save up to 9 s when members pause. It was
 rejected: failure detection would then influence who is disqualified.
 
+The run without faults was closest to its target, so it was repeated twice at the end: 470.9 and 487.9 s, the second a miss.
+The median verification had risen from 417 to 426 and 428 s, while the node's median CPU time rose only from 4.2 to 4.8 s. The
+beacon was running by then, and the members made about 13,000 dials per run, probably to lost machines of earlier committees.
+Whether the hosts had slowed was not tested: the floor should have been measured again.
+
 ## Runs that did not go as planned
 
-- The provider took back five machines during the series. In the first run with 49 paused proposers, one of the other 101
+- The provider took back eight machines during the series. In the first run with 49 paused proposers, one of the other 101
   was lost. The remaining 100 waited in the second agreement for five minutes, as they must, and succeeded within about 10 s
   of the resumption: 769.4 s, no violation. With 50 faulty members this is outside G3, so the scenario was run again.
 - Two members were already lost when the cut-off run began, one of them among the first 48 proposers. Only those 48 were
