@@ -8,7 +8,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/doctor"
+	"github.com/tuvara-chain/tuvara/internal/operator/doctor"
 )
 
 // checkInterval limits how often an API call without the token can make peers probe this node.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/keyfile"
-	"github.com/tuvara-chain/tuvara/internal/pacer"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 )
 
 // Config holds a node's settings. Start from [DefaultConfig].

@@ -2,11 +2,13 @@ package tuvara
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
 // AnnounceEpoch stores a finalized announcement durably and returns its ceremony ID. It is idempotent.
@@ -72,4 +74,64 @@ func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
 		return beacon.Partial{}, err
 	}
 	return beacon.Partial{ShareIndex: key.ShareIndex, Signature: beacon.Sign(key.Share, beacon.UserMessage(message))}, nil
+}
+
+func (n *Node) openEpochs() (err error) {
+	n.epochs, err = epochs.Open(epochs.Config{
+		Key:          n.key,
+		Network:      n.config.Network,
+		Store:        n.store,
+		Pacer:        n.pacer,
+		RetainEpochs: n.config.RetainEpochs,
+		Logger:       n.config.Logger,
+		Send:         n.sendMeshFrame,
+		OnMembers:    n.handleMemberChange,
+		OnChange:     n.handleEpochChange,
+	})
+	if err == nil {
+		n.services = append(n.services, n.epochs.Run)
+	}
+	return err
+}
+
+// admitStoredMembers admits members that have left the registry before the first connection is accepted.
+func (n *Node) admitStoredMembers() {
+	active, announcements := n.epochs.Current()
+	var members []chain.ValidatorID
+	for _, announcement := range append([]*chain.Announcement{active}, announcements...) {
+		if announcement == nil {
+			continue
+		}
+		for _, member := range announcement.Members {
+			members = append(members, member.ID)
+		}
+	}
+	n.registry.SetMembers(members)
+}
+
+func (n *Node) handleMemberChange(meshPeers, allMembers []chain.ValidatorID) {
+	n.registry.SetMembers(allMembers)
+	n.mesh.SetPeers(meshPeers)
+	n.expectedMeshPeerCount.Store(int64(len(meshPeers)))
+}
+
+func (n *Node) handleEpochChange(epoch api.Epoch) {
+	summary := epoch.Summary()
+	n.summaries.recordChange(summary)
+	n.gossip.NotifyEpochChange()
+	n.beacon.NotifyEpochChange()
+	n.events.Publish(api.Event{Kind: api.EventEpoch, Epoch: &summary})
+	logEpochChange(n.config.Logger, epoch)
+}
+
+func logEpochChange(logger *slog.Logger, epoch api.Epoch) {
+	logger = logger.With("epoch", epoch.Epoch, "state", epoch.State, "phase", epoch.Phase)
+	switch epoch.State {
+	case api.StateRunning:
+		logger.Info("ceremony phase changed", "ceremony_id", epoch.CeremonyID, "reason", epoch.Reason)
+	case api.StateSucceeded, api.StateCertified:
+		logger.Info("epoch has a key", "group_key", epoch.GroupKey, "share_index", epoch.ShareIndex)
+	default:
+		logger.Warn("epoch has no key", "reason", epoch.Reason)
+	}
 }

@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"path/filepath"
 
-	"github.com/tuvara-chain/tuvara/internal/apiserver"
-	"github.com/tuvara-chain/tuvara/internal/doctor"
-	"github.com/tuvara-chain/tuvara/internal/metrics"
+	"github.com/tuvara-chain/tuvara/internal/operator/apiserver"
+	"github.com/tuvara-chain/tuvara/internal/operator/doctor"
+	"github.com/tuvara-chain/tuvara/internal/operator/metrics"
 )
 
 const defaultTokenFileName = "api-token"

@@ -12,16 +12,17 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/beaconservice"
-	"github.com/tuvara-chain/tuvara/internal/epochs"
-	"github.com/tuvara-chain/tuvara/internal/events"
-	"github.com/tuvara-chain/tuvara/internal/gossip"
-	"github.com/tuvara-chain/tuvara/internal/keyfile"
-	"github.com/tuvara-chain/tuvara/internal/mesh"
-	"github.com/tuvara-chain/tuvara/internal/pacer"
-	"github.com/tuvara-chain/tuvara/internal/registry"
-	"github.com/tuvara-chain/tuvara/internal/store"
-	"github.com/tuvara-chain/tuvara/internal/transport"
+	"github.com/tuvara-chain/tuvara/internal/operator/events"
+	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
+	"github.com/tuvara-chain/tuvara/internal/service/registry"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
@@ -30,13 +31,14 @@ var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
 type Node struct {
 	config Config
 	key    *keyfile.Key
+	clock  clock.Clock
 
 	store     *store.Store
 	pacer     *pacer.Pacer
 	transport *transport.Transport
 	registry  *registry.Registry
-	gossip    *gossip.Service
-	mesh      *mesh.Service
+	gossip    *gossipservice.Service
+	mesh      *meshservice.Service
 	epochs    *epochs.Manager
 	beacon    *beaconservice.Service
 	events    events.Broker
@@ -125,7 +127,7 @@ func callService[Result any](ctx context.Context, n *Node, call func(context.Con
 	defer cancel()
 	defer context.AfterFunc(n.lifetime, cancel)()
 	result, err = call(ctx)
-	if n.lifetime.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, gossip.ErrStopped)) {
+	if n.lifetime.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, gossipservice.ErrStopped)) {
 		err = errStopped
 	}
 	return result, err

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/beaconservice"
-	"github.com/tuvara-chain/tuvara/internal/epochs"
-	"github.com/tuvara-chain/tuvara/internal/store"
-	"github.com/tuvara-chain/tuvara/internal/transport"
+	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 func TestMeshFrameIsChargedForItsEncodedSize(t *testing.T) {

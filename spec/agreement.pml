@@ -1,5 +1,5 @@
 /*
- * Voting rules of internal/agreement for n = 4, f = 1, q = 3, with two values and restarts.
+ * Voting rules of internal/protocol/agreement for n = 4, f = 1, q = 3, with two values and restarts.
  *
  * The model allows a superset of the behaviours of the implementation:
  *  - The network is the set of votes sent. A member may act on any subset at any time, which covers delay,

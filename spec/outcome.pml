@@ -1,5 +1,5 @@
 /*
- * Confirmation and abort in internal/ceremony for n = 4, f = 1, q = 3.
+ * Confirmation and abort in internal/protocol/ceremony for n = 4, f = 1, q = 3.
  *
  * agreement.pml shows that honest members compute one key. Here each member signs, syncs and sends in separate
  * steps, and may crash between any two. Its clock passes the deadline at any time. Each member may also suffer

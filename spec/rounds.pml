@@ -1,5 +1,5 @@
 /*
- * Round synchronizer of internal/agreement for n = 4, f = 1, q = 3.
+ * Round synchronizer of internal/protocol/agreement for n = 4, f = 1, q = 3.
  *
  * A member keeps the highest round that each member requested. Its round is the q-th highest request. It requests
  * a later round on a timeout or a suspected proposer, and joins the (f+1)-th highest request. The malicious member

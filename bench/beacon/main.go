@@ -17,7 +17,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/pacer/burner"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer/burner"
 )
 
 type result struct {

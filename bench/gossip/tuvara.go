@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/addrbook"
-	"github.com/tuvara-chain/tuvara/internal/gossip"
-	"github.com/tuvara-chain/tuvara/internal/store"
-	"github.com/tuvara-chain/tuvara/internal/transport"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 const chainID = "gossip-benchmark"
@@ -21,7 +21,7 @@ type tuvaraNode struct {
 	nodeConfig
 	store      *store.Store
 	transport  *transport.Transport
-	service    *gossip.Service
+	service    *gossipservice.Service
 	cancel     context.CancelFunc
 	goroutines errgroup.Group
 }
@@ -42,7 +42,7 @@ func startTuvaraNode(config nodeConfig) (_ node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close())
 	}
-	if n.service, err = gossip.NewService(n.buildServiceConfig()); err != nil {
+	if n.service, err = gossipservice.NewService(n.buildServiceConfig()); err != nil {
 		return nil, errors.Join(err, n.transport.Close(), n.store.Close())
 	}
 	// The service has synced the node's own record, and reports it through no callback.
@@ -55,12 +55,12 @@ func startTuvaraNode(config nodeConfig) (_ node, err error) {
 	return n, nil
 }
 
-func (n *tuvaraNode) buildServiceConfig() gossip.Config {
-	config := gossip.Config{
+func (n *tuvaraNode) buildServiceConfig() gossipservice.Config {
+	config := gossipservice.Config{
 		Key: n.registry.keys[n.record.Owner], ChainID: chainID, AllowPrivateAddresses: true,
 		Advertise: n.record.formatAddresses(), Transport: n.transport, Store: n.store,
-		OnAddressChange: func(r addrbook.Record) { n.received.observeRecord(n.convertRecord(r), time.Now()) },
-		OnRecord:        func(r addrbook.Record) { n.durable.observeRecord(n.convertRecord(r), time.Now()) },
+		OnAddressChange: func(r addresstable.Record) { n.received.observeRecord(n.convertRecord(r), time.Now()) },
+		OnRecord:        func(r addresstable.Record) { n.durable.observeRecord(n.convertRecord(r), time.Now()) },
 	}
 	for owner := range n.registry.keys {
 		id := n.getValidatorID(int32(owner))
@@ -76,7 +76,7 @@ func (n *tuvaraNode) getValidatorID(owner int32) chain.ValidatorID {
 	return chain.ValidatorID(n.registry.getPublicKey(owner))
 }
 
-func (n *tuvaraNode) convertRecord(r addrbook.Record) record {
+func (n *tuvaraNode) convertRecord(r addresstable.Record) record {
 	return parseAddresses(n.registry.ownerByKey[string(r.Validator[:])], r.Addresses)
 }
 

@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
 // startFlood runs clientCount keyless clients against one of this benchmark's members. Each claims a registered ID, makes

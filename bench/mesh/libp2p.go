@@ -17,8 +17,8 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	manet "github.com/multiformats/go-multiaddr/net"
 
-	"github.com/tuvara-chain/tuvara/internal/mesh"
-	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
 // go-libp2p leaves redialing to the application. These give it a full-jitter backoff.

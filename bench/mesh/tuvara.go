@@ -9,15 +9,15 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/mesh"
-	"github.com/tuvara-chain/tuvara/internal/transport"
-	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
+	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
 type tuvaraMember struct {
 	config    memberConfig
 	transport *transport.Transport
-	service   *mesh.Service
+	service   *meshservice.Service
 	addresses atomic.Pointer[map[chain.ValidatorID][]string]
 }
 
@@ -32,7 +32,7 @@ func startTuvaraMember(config memberConfig) (member, error) {
 	}
 	m := &tuvaraMember{config: config, transport: memberTransport}
 	m.addresses.Store(&map[chain.ValidatorID][]string{})
-	m.service = mesh.NewService(mesh.Config{
+	m.service = meshservice.NewService(meshservice.Config{
 		Self: config.registry[config.index], Transport: memberTransport, Addresses: m.getAddresses, Handler: m,
 	})
 	go func() { log.Fatalln("transport stopped:", memberTransport.Run(context.Background())) }()

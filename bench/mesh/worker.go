@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/transport/transporttest"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
 // member is one validator's mesh in the system under test. It runs until its process is killed.

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tuvara-chain/tuvara/internal/pacer"
-	"github.com/tuvara-chain/tuvara/internal/pacer/burner"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer/burner"
 )
 
 // designs each return when all jobs are done. "no-burn" is the control for delays.

@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/pacer/burner"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer/burner"
 )
 
 var coTenants = []string{"none", "bursty", "saturating"}

@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 const mebibyte = 1 << 20

@@ -8,7 +8,7 @@ import (
 	"log"
 	"os"
 
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 func main() {

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 // Plot geometry, in pixels.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/devnet"
-	"github.com/tuvara-chain/tuvara/internal/devnet/faults"
-	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/testnet/devnet"
+	"github.com/tuvara-chain/tuvara/internal/testnet/faults"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 type devnetCommand struct {

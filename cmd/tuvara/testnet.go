@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/devnet/launcher"
-	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
-	"github.com/tuvara-chain/tuvara/internal/devnet/testnet"
-	"github.com/tuvara-chain/tuvara/internal/history"
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/multihost"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 type testnetCommand struct {
@@ -76,7 +76,7 @@ func (c *testnetStartCommand) Run(ctx context.Context, stderr errorWriter) (err 
 	if config.Binary, err = os.Executable(); err != nil {
 		return err
 	}
-	return testnet.RunHost(ctx, config, c.Host, observer.NewProgress(stderr.Writer))
+	return multihost.RunHost(ctx, config, c.Host, observer.NewProgress(stderr.Writer))
 }
 
 type testnetChurnCommand struct {
@@ -91,7 +91,7 @@ func (c *testnetChurnCommand) Run(ctx context.Context, stdout io.Writer, stderr 
 	if c.Duration <= 0 {
 		return fmt.Errorf("--duration is %s, expected a positive duration", c.Duration)
 	}
-	config := testnet.ChurnConfig{Rate: c.Rate, Seed: c.Seed, HistoryPath: c.History}
+	config := multihost.ChurnConfig{Rate: c.Rate, Seed: c.Seed, HistoryPath: c.History}
 	if config.Manifest, err = manifest.Load(c.Dir); err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (c *testnetChurnCommand) Run(ctx context.Context, stdout io.Writer, stderr 
 	defer cancel()
 	// Calls in flight at the end are canceled, not timed out: a timeout would record the node as unreachable.
 	defer time.AfterFunc(c.Duration, cancel).Stop()
-	report, err := testnet.RunChurn(ctx, config, observer.NewProgress(stderr.Writer))
+	report, err := multihost.RunChurn(ctx, config, observer.NewProgress(stderr.Writer))
 	if report.History == nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (c *testnetObserveCommand) Run(ctx context.Context, stdout io.Writer, stder
 	if err != nil {
 		return err
 	}
-	report, err := testnet.Observe(ctx, testnet.ObserveConfig{
+	report, err := multihost.Observe(ctx, multihost.ObserveConfig{
 		Manifest: network, OutputDirectory: c.Output, FirstEpoch: c.FirstEpoch, EpochCount: c.Epochs, CommitteeSize: c.Committee,
 		Rotation: c.Rotation, Rotate: c.Rotate, LeadTime: c.LeadTime, CeremonyTimeout: c.CeremonyTimeout,
 		DownHosts: c.Down, FailingProposerCount: c.FailingProposers, UnreachableTimeout: c.UnreachableTimeout,

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tuvara-chain/tuvara/internal/history"
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 )
 
 // fault is an interval, in Unix milliseconds, in which any node may be down or cut off.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tuvara-chain/tuvara/internal/history"
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 )
 
 var testFaults = []fault{{begin: 10_000, end: 100_000}}

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tuvara-chain/tuvara/internal/history"
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 )
 
 type checkCommand struct {

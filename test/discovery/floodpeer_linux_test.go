@@ -11,13 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/addrbook"
-	"github.com/tuvara-chain/tuvara/internal/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
-	"github.com/tuvara-chain/tuvara/internal/gossip"
-	"github.com/tuvara-chain/tuvara/internal/keyfile"
-	"github.com/tuvara-chain/tuvara/internal/transport"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -52,7 +52,7 @@ type floodLoad struct{ connectionCount, frameCount, byteCount int }
 type floodPeer struct {
 	key          *keyfile.Key
 	transport    *transport.Transport
-	rules        addrbook.Rules
+	rules        addresstable.Rules
 	announcement *chain.Announcement
 	ceremonyID   chain.Hash
 	target       manifest.Node
@@ -70,7 +70,7 @@ func startFloodPeer(tasks *observer.Background, network *manifest.Manifest, sour
 		return nil, err
 	}
 	p := &floodPeer{
-		key: key, rules: addrbook.Rules{ChainID: network.ChainID, AllowPrivateAddresses: true}, target: target,
+		key: key, rules: addresstable.Rules{ChainID: network.ChainID, AllowPrivateAddresses: true}, target: target,
 		announcement: announcement, ceremonyID: announcement.CeremonyID(network.ChainID), reconnects: pattern.reconnects,
 	}
 	p.transport, err = transport.Listen(transport.Config{
@@ -122,23 +122,23 @@ func encodeGossipFrame(message *gossip.Message) []byte {
 
 func (p *floodPeer) buildRecord(frameIndex int) []byte {
 	entry := p.rules.Sign(p.key.Identity(), uint64(frameIndex+1), []string{p.transport.Address()})
-	return encodeGossipFrame(&gossip.Message{Pushed: []*addrbook.Entry{entry}})
+	return encodeGossipFrame(&gossip.Message{Pushed: []*addresstable.Entry{entry}})
 }
 
 func (p *floodPeer) buildRecordRequests(int) []byte {
-	requests := slices.Repeat([]uint64{addrbook.Key(p.target.ID())}, floodListLength)
-	return encodeGossipFrame(&gossip.Message{Requests: requests, Digests: []addrbook.Digest{{}}})
+	requests := slices.Repeat([]uint64{addresstable.Key(p.target.ID())}, floodListLength)
+	return encodeGossipFrame(&gossip.Message{Requests: requests, Digests: []addresstable.Digest{{}}})
 }
 
 func (p *floodPeer) buildPing(int) []byte { return encodeGossipFrame(&gossip.Message{Ping: true}) }
 
 // buildFalseStamps announces records of all members that do not exist.
 func (p *floodPeer) buildFalseStamps(frameIndex int) []byte {
-	stamps := make([]addrbook.Stamp, floodListLength)
+	stamps := make([]addresstable.Stamp, floodListLength)
 	for index := range stamps {
 		owner := p.announcement.Members[index%len(p.announcement.Members)].ID
 		version := time.Now().Add(time.Hour).UnixMilli() + int64(frameIndex*floodListLength+index)
-		stamps[index] = addrbook.Stamp{Key: addrbook.Key(owner), Version: uint64(version), HashPrefix: rand.Uint64()}
+		stamps[index] = addresstable.Stamp{Key: addresstable.Key(owner), Version: uint64(version), HashPrefix: rand.Uint64()}
 	}
 	return encodeGossipFrame(&gossip.Message{Stamps: stamps})
 }

@@ -15,10 +15,10 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/devnet/launcher"
-	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"github.com/tuvara-chain/tuvara/internal/devnet/launcher"
-	"github.com/tuvara-chain/tuvara/internal/devnet/manifest"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
-	"github.com/tuvara-chain/tuvara/internal/store"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 var soakEpochCount = flag.Int("discovery.epochs", 0, "number of epochs in TestResourcesStayFlat, at least 48; 0 skips it")

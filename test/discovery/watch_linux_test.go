@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/devnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 )
 
 func TestWatchAndCheckPassAfterMassRestart(t *testing.T) {

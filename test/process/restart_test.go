@@ -8,8 +8,8 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 func TestKilledMemberReturnsOnNewAddressWithSameDealing(t *testing.T) {

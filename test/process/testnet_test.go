@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/devnet/observer"
-	"github.com/tuvara-chain/tuvara/internal/devnet/testnet"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/multihost"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
@@ -66,7 +66,7 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 		t.Errorf("observe printed %q for a used epoch number", stderr)
 	}
 	stdout, _ := runCommand(t, directory, "testnet churn --dir network --history churn.jsonl.gz --rate 20 --duration 3s", 0)
-	var churn testnet.ChurnReport
+	var churn multihost.ChurnReport
 	require.NoError(t, json.Unmarshal(stdout, &churn))
 	if churn.ChangeCount == 0 {
 		t.Errorf("churn changed no address: %s", stdout)

@@ -1,0 +1,105 @@
+package metrics
+
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+)
+
+var states = []api.State{api.StateRunning, api.StateSucceeded, api.StateFailed, api.StateTimedOut, api.StateCertified}
+
+// Snapshot is the state of a node at one scrape.
+type Snapshot struct {
+	Status api.Status
+	// ActiveEpoch and NextEpoch are nil if there is no such epoch.
+	ActiveEpoch, NextEpoch *api.Epoch
+	Store                  store.Stats
+	Pacer                  pacer.Stats
+	Transport              transport.Stats
+	DiskFreeBytes          uint64
+	WorkerCount            int
+}
+
+func (s Snapshot) writeSeries(w seriesWriter) {
+	writeStatus(w, s.Status)
+	writeTransport(w, s.Transport)
+	writeStore(w, s.Store)
+	w.writeGauge("disk_free_bytes", "Free space on the file system of the data directory.", float64(s.DiskFreeBytes))
+	w.writeGauge("pacer_workers", "Size of the verification pool.", float64(s.WorkerCount))
+	writePacer(w, s.Pacer)
+	writeEpoch(w.withLabel("slot", "active"), s.ActiveEpoch)
+	writeEpoch(w.withLabel("slot", "next"), s.NextEpoch)
+}
+
+func writeStatus(w seriesWriter, status api.Status) {
+	w.withLabel("version", status.Version).writeGauge("build_info", "Always 1; the label holds the version.", 1)
+	w.writeFlag("ready", "1 if /readyz replies 200.", status.Ready)
+	w.writeFlag("on_time", "0 if the node needs attention, or its active or next epoch is late or has no key.", status.OnTime)
+	w.writeFlag("standby", "1 while another process runs with the same identity.", status.Standby)
+	w.writeFlag("catching_up", "1 while the node syncs with other members before it signs.", status.CatchingUp)
+	w.writeGauge("clock_skew_seconds", "Median difference between the node's clock and those of its peers.", status.ClockSkewSeconds)
+	w.writeGauge("registry_height", "Height of the validator registry.", float64(status.RegistryHeight))
+	w.writeGauge("validators", "Validators in the registry.", float64(status.ValidatorCount))
+	w.writeGauge("address_records", "Durable address records.", float64(status.RecordCount))
+	w.withLabel("kind", "mesh").writeGauge("peers", "Open connections.", float64(status.MeshPeerCount))
+	w.withLabel("kind", "gossip").writeGauge("peers", "Open connections.", float64(status.GossipPeerCount))
+	w.writeGauge("mesh_expected_peers", "Other members of the node's active and announced committees.", float64(status.ExpectedMeshPeerCount))
+	w.writeCounter("mesh_dials_total", "Mesh dials.", float64(status.DialCount))
+}
+
+func writeTransport(w seriesWriter, stats transport.Stats) {
+	writeDirection := func(w seriesWriter, byteCount, frameCount uint64) {
+		w.writeCounter("transport_bytes_total", "TCP payload of peer connections, with TLS overhead.", float64(byteCount))
+		w.writeCounter("transport_frames_total", "Frames on peer connections.", float64(frameCount))
+	}
+	writeDirection(w.withLabel("direction", "sent"), stats.BytesSent, stats.FramesSent)
+	writeDirection(w.withLabel("direction", "received"), stats.BytesReceived, stats.FramesReceived)
+	w.writeCounter("transport_refused_handshakes_total", "Inbound connections that did not complete a handshake.", float64(stats.RefusedHandshakeCount))
+}
+
+func writeStore(w seriesWriter, stats store.Stats) {
+	w.writeCounter("store_commits_total", "Synced database commits.", float64(stats.CommitCount))
+	w.writeCounter("store_commit_seconds_total", "Time spent in database commits.", stats.CommitTime.Seconds())
+	w.writeGauge("store_size_bytes", "Used part of the database file.", float64(stats.SizeBytes))
+}
+
+func writePacer(w seriesWriter, stats pacer.Stats) {
+	w.writeGauge("pacer_running_jobs", "Verification jobs that hold a worker.", float64(stats.RunningCount))
+	w.writeGauge("pacer_queued_jobs", "Verification jobs that wait for a worker.", float64(stats.QueuedCount))
+	w.writeCounter("pacer_jobs_total", "Completed verification jobs.", float64(stats.CompletedCount))
+	w.writeCounter("pacer_burn_cpu_seconds_total", "CPU time burned.", stats.BurnCPU.Seconds())
+	w.writeGauge("pacer_speed_ratio", "CPU time per wall time of one worker, as last measured.", stats.Speed)
+	w.writeFlag("pacer_escalated", "1 while the burn runs at normal instead of idle priority.", stats.Escalated)
+	w.writeCounter("pacer_fallbacks_total", "Burn slices that ran inside the node because no child process was available.", float64(stats.FallbackCount))
+}
+
+func writeEpoch(w seriesWriter, epoch *api.Epoch) {
+	if epoch == nil {
+		return
+	}
+	w.writeGauge("epoch_number", "Number of the epoch in this slot.", float64(epoch.Epoch))
+	for _, state := range states {
+		w.withLabel("state", string(state)).writeFlag("epoch_state", "1 for the epoch's state, 0 for the others.", epoch.State == state)
+	}
+	w.withLabel("phase", string(epoch.Phase)).writeGauge("epoch_phase", "Always 1; the label holds the node's phase.", 1)
+	w.writeFlag("epoch_is_member", "1 if the node is a member of the committee.", epoch.ShareIndex > 0)
+	w.writeGauge("epoch_members", "Size of the committee.", float64(epoch.MemberCount))
+	w.writeGauge("epoch_quorum", "Confirmations that a success certificate needs.", float64(epoch.Quorum()))
+	w.writeGauge("epoch_connected_members", "Members that this member is connected to, itself included.", float64(epoch.CountMembers().Connected))
+	w.writeGauge("epoch_dealings", "Dealings to verify.", float64(epoch.DealingCount))
+	w.writeGauge("epoch_verified_dealings", "Dealings verified.", float64(epoch.VerifiedCount))
+	w.writeGauge("epoch_disqualified_members", "Dealers disqualified by proof.", float64(len(epoch.Disqualified)))
+	w.writeGauge("epoch_evidence", "Stored proofs of misbehaviour.", float64(epoch.EvidenceCount))
+	writeTime(w, "epoch_ceremony_start_timestamp_seconds", "Start of the ceremony.", epoch.CeremonyStart)
+	writeTime(w, "epoch_deadline_timestamp_seconds", "Deadline of the ceremony.", epoch.CeremonyDeadline)
+	writeTime(w, "epoch_projected_finish_timestamp_seconds", "Projected end of verification; absent without a projection.", epoch.ProjectedFinish)
+}
+
+func writeTime(w seriesWriter, name, help string, value time.Time) {
+	if !value.IsZero() {
+		w.writeGauge(name, help, float64(value.UnixMilli())/1000)
+	}
+}

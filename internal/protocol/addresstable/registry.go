@@ -1,0 +1,38 @@
+package addresstable
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// Registry is an immutable set of validators in ascending order. A validator's index in it is its rank.
+type Registry []chain.ValidatorID
+
+// NewRegistry returns a sorted copy of ids without duplicates.
+func NewRegistry(ids []chain.ValidatorID) Registry {
+	sorted := slices.Clone(ids)
+	slices.SortFunc(sorted, chain.ValidatorID.Compare)
+	return slices.Compact(sorted)
+}
+
+// Rank returns the number of validators below id, and whether id is registered.
+func (r Registry) Rank(id chain.ValidatorID) (rank int, isRegistered bool) {
+	rank = r.findFirstRank(Key(id))
+	for rank < len(r) && r[rank] != id && r[rank].Compare(id) < 0 {
+		rank++ // validators that share the key
+	}
+	return rank, rank < len(r) && r[rank] == id
+}
+
+// findFirstRank returns the number of validators whose key is below key.
+func (r Registry) findFirstRank(key uint64) int {
+	return sort.Search(len(r), func(rank int) bool { return Key(r[rank]) >= key })
+}
+
+// findRanks returns the half-open interval of ranks whose keys lie in keys.
+func (r Registry) findRanks(keys KeyRange) (start, end int) {
+	lastKey := keys.LastKey()
+	return r.findFirstRank(keys.FirstKey), sort.Search(len(r), func(rank int) bool { return Key(r[rank]) > lastKey })
+}

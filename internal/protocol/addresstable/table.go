@@ -1,0 +1,93 @@
+package addresstable
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// Table holds the highest entry of each validator. Methods that take keys or stamps consider registered validators
+// only. A Table is not safe for concurrent use.
+type Table struct {
+	registry     Registry
+	registered   []*Entry // by rank; nil where no record is known
+	unregistered map[chain.ValidatorID]*Entry
+	entryCount   int
+}
+
+// NewTable returns a table with the highest of entries for each validator.
+func NewTable(registry Registry, entries []*Entry) *Table {
+	table := &Table{registry: registry, registered: make([]*Entry, len(registry)), unregistered: map[chain.ValidatorID]*Entry{}}
+	for _, entry := range entries {
+		table.Put(entry)
+	}
+	return table
+}
+
+// Registry returns the current registry.
+func (t *Table) Registry() Registry { return t.registry }
+
+// SetRegistry replaces the registry and keeps every entry.
+func (t *Table) SetRegistry(registry Registry) { *t = *NewTable(registry, t.Entries()) }
+
+// Len returns the number of entries.
+func (t *Table) Len() int { return t.entryCount }
+
+// Get returns the entry of id, or nil.
+func (t *Table) Get(id chain.ValidatorID) *Entry {
+	if rank, isRegistered := t.registry.Rank(id); isRegistered {
+		return t.registered[rank]
+	}
+	return t.unregistered[id]
+}
+
+// GetByRank returns the entry of the registered validator with the given rank, or nil.
+func (t *Table) GetByRank(rank int) *Entry { return t.registered[rank] }
+
+// Put stores a verified entry if it supersedes the stored one, and reports whether it did.
+func (t *Table) Put(entry *Entry) bool {
+	previous := t.Get(entry.Validator)
+	if !entry.Supersedes(previous) {
+		return false
+	}
+	if previous == nil {
+		t.entryCount++
+	}
+	if rank, isRegistered := t.registry.Rank(entry.Validator); isRegistered {
+		t.registered[rank] = entry
+	} else {
+		t.unregistered[entry.Validator] = entry
+	}
+	return true
+}
+
+// Entries returns all entries in ascending order of validator.
+func (t *Table) Entries() []*Entry {
+	entries := t.List(KeyRange{})
+	if len(t.unregistered) > 0 {
+		entries = slices.AppendSeq(entries, maps.Values(t.unregistered))
+		SortEntries(entries)
+	}
+	return entries
+}
+
+// SortEntries sorts entries in ascending order of validator.
+func SortEntries(entries []*Entry) {
+	slices.SortFunc(entries, func(a, b *Entry) int { return a.Validator.Compare(b.Validator) })
+}
+
+// List returns the entries in keys, in ascending order of validator.
+func (t *Table) List(keys KeyRange) []*Entry {
+	return slices.DeleteFunc(slices.Clone(t.getSlots(keys)), func(entry *Entry) bool { return entry == nil })
+}
+
+// Lacks reports whether stamp supersedes the entry of a validator with its key.
+func (t *Table) Lacks(stamp Stamp) bool {
+	return slices.ContainsFunc(t.getSlots(SingleKey(stamp.Key)), func(entry *Entry) bool { return stamp.Supersedes(entry.Stamp()) })
+}
+
+func (t *Table) getSlots(keys KeyRange) []*Entry {
+	start, end := t.registry.findRanks(keys)
+	return t.registered[start:end]
+}

@@ -1,0 +1,88 @@
+package ceremony
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+var testStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// fixture is member 1 of a committee of 4 whose other members the test plays.
+type fixture struct {
+	*Ceremony
+	t       testing.TB
+	keys    []*keyfile.Key
+	records map[string]Record
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{t: t, records: map[string]Record{}}
+	announcement := &chain.Announcement{
+		Epoch: 1, CeremonyStart: testStart, CeremonyDeadline: testStart.Add(time.Minute), EpochStart: testStart.Add(time.Hour),
+	}
+	for index := range 4 {
+		f.keys = append(f.keys, keyfile.FromSeed([32]byte{byte(index)}))
+		announcement.Members = append(announcement.Members, f.keys[index].Validator())
+	}
+	announcement, err := announcement.Normalize()
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Ceremony = &Ceremony{config: Config{ChainID: "test", Announcement: announcement, Key: f.keys[0], JobLimit: 100}}
+	f.restart(testStart.Add(-time.Second))
+	f.storeOutput(f.HandleTimer(testStart))
+	return f
+}
+
+func (f *fixture) restart(now time.Time) {
+	config := f.config
+	config.StartedAt = now
+	var err error
+	if f.Ceremony, err = New(config, slices.Collect(maps.Values(f.records))); err != nil {
+		f.t.Fatal(err)
+	}
+	for member := 2; member <= 4; member++ {
+		f.storeOutput(f.HandleConnection(now, member, true))
+	}
+}
+
+func (f *fixture) storeOutput(output Output) {
+	for _, record := range output.Records {
+		f.records[record.Key] = record
+	}
+}
+
+func (f *fixture) signAs(author int, message Message) *Message {
+	message.Author = author
+	message.Sign(f.id, f.keys[author-1])
+	return &message
+}
+
+func (f *fixture) buildBatchFrame(messages ...*Message) *wire.CeremonyFrame {
+	return &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_Batch{Batch: EncodeBatch(messages)}}
+}
+
+func (f *fixture) deliverFrame(sender int, frame *wire.CeremonyFrame) Output {
+	f.t.Helper()
+	output, err := f.HandleFrame(f.now, sender, frame)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.storeOutput(output)
+	return output
+}
+
+func (f *fixture) deliverMessages(messages ...*Message) Output {
+	f.t.Helper()
+	return f.deliverFrame(2, f.buildBatchFrame(messages...))
+}
+
+func (f *fixture) finishSync(member int) {
+	f.deliverFrame(member, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_Inventory{}})
+}

@@ -1,0 +1,148 @@
+package gossip
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// maxFrameFields bounds the top-level protobuf fields of a frame: the items of the unpacked lists and the rest.
+const maxFrameFields = maxFramePushed + maxFrameFetched + maxFrameDigests + maxFrameEpochs + 16
+
+// DecodeMessage parses the payload of one frame and checks lengths and limits. It verifies no signature.
+func DecodeMessage(payload []byte) (*Message, error) {
+	if err := checkFieldCount(payload); err != nil {
+		return nil, err
+	}
+	var frame wire.GossipFrame
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, &frame); err != nil {
+		return nil, fmt.Errorf("decode gossip frame: %w", err)
+	}
+	var d decoder
+	d.checkCount("pushed", len(frame.Pushed), maxFramePushed)
+	d.checkCount("fetched", len(frame.Fetched), maxFrameFetched)
+	d.checkCount("stamps", len(frame.Stamps), 3*maxFrameStamps)
+	d.checkCount("requests", len(frame.Requests), maxFrameRequests)
+	d.checkCount("digests", len(frame.Digests), maxFrameDigests)
+	d.checkCount("outcomes", len(frame.Outcomes), maxFrameEpochs)
+	d.checkCount("certificate_requests", len(frame.CertificateRequests), maxFrameEpochs)
+	if d.err != nil {
+		return nil, d.err
+	}
+	message := &Message{
+		Pushed: d.decodeRecords(frame.Pushed), Fetched: d.decodeRecords(frame.Fetched),
+		Stamps: d.decodeStamps(frame.Stamps), Requests: frame.Requests, Digests: d.decodeDigests(frame.Digests),
+		Outcomes: d.decodeOutcomes(frame.Outcomes), CertificateRequests: frame.CertificateRequests,
+		Ping: frame.Ping, Pong: frame.Pong, Goodbye: frame.Goodbye, ProbeRequest: frame.ProbeRequest, Challenge: frame.Challenge,
+	}
+	if status := frame.Status; status != nil {
+		message.Status = &LinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching}
+	}
+	if proof := frame.Proof; proof != nil {
+		message.Proof = &Proof{Challenge: proof.Challenge}
+		d.copyBytes("proof.nonce", message.Proof.Nonce[:], proof.Nonce)
+		d.copyBytes("proof.signature", message.Proof.Signature[:], proof.Signature)
+	}
+	if len(frame.Certificate) > 0 {
+		message.Certificate = &chain.Certificate{}
+		d.setError(message.Certificate.UnmarshalBinary(frame.Certificate))
+	}
+	if d.err != nil {
+		return nil, d.err
+	}
+	return message, nil
+}
+
+// checkFieldCount runs before proto.Unmarshal, which would allocate a struct for each of 100,000 empty records.
+func checkFieldCount(payload []byte) error {
+	for fieldCount := 0; len(payload) > 0; fieldCount++ {
+		if fieldCount == maxFrameFields {
+			return fmt.Errorf("gossip frame has over %d fields", maxFrameFields)
+		}
+		_, _, length := protowire.ConsumeField(payload)
+		if length < 0 {
+			return fmt.Errorf("decode gossip frame: %w", protowire.ParseError(length))
+		}
+		payload = payload[length:]
+	}
+	return nil
+}
+
+// decoder converts wire types and keeps the first error.
+type decoder struct{ err error }
+
+func (d *decoder) setError(err error) {
+	if d.err == nil {
+		d.err = err
+	}
+}
+
+func (d *decoder) checkCount(field string, count, limit int) {
+	if count > limit {
+		d.setError(fmt.Errorf("gossip field %s has %d items, limit %d", field, count, limit))
+	}
+}
+
+func (d *decoder) copyBytes(field string, destination, source []byte) {
+	if copy(destination, source); len(source) != len(destination) {
+		d.setError(fmt.Errorf("gossip field %s has %d bytes, expected %d", field, len(source), len(destination)))
+	}
+}
+
+func (d *decoder) decodeRecords(records []*wire.GossipRecord) (entries []*addresstable.Entry) {
+	for _, encoded := range records {
+		record := addresstable.Record{Version: encoded.Version, Addresses: encoded.Addresses}
+		d.checkCount("record.addresses", len(record.Addresses), addresstable.MaxAddressCount)
+		d.copyBytes("record.validator", record.Validator[:], encoded.Validator)
+		d.copyBytes("record.signature", record.Signature[:], encoded.Signature)
+		entries = append(entries, addresstable.NewEntry(record))
+	}
+	return entries
+}
+
+func (d *decoder) decodeStamps(values []uint64) (stamps []addresstable.Stamp) {
+	if len(values)%3 != 0 {
+		d.setError(fmt.Errorf("gossip field stamps has %d values, expected a multiple of 3", len(values)))
+	}
+	for ; len(values) >= 3; values = values[3:] {
+		stamps = append(stamps, addresstable.Stamp{Key: values[0], Version: values[1], HashPrefix: values[2]})
+	}
+	return stamps
+}
+
+// decodeDigests requires disjoint ranges, so that one frame makes the receiver hash its table at most twice.
+func (d *decoder) decodeDigests(encodedDigests []*wire.GossipDigest) (digests []addresstable.Digest) {
+	for index, encoded := range encodedDigests {
+		digest := addresstable.Digest{KeyRange: addresstable.KeyRange{FirstKey: encoded.FirstKey, Depth: encoded.Depth}, Count: encoded.Count}
+		d.copyBytes("digest.hash", digest.Hash[:], encoded.Hash)
+		if !digest.IsValid() || (index > 0 && digest.FirstKey <= digests[index-1].LastKey()) {
+			d.setError(fmt.Errorf("gossip field digests[%d] has first_key %#x and depth %d, expected an aligned range after the previous one",
+				index, digest.FirstKey, digest.Depth))
+		}
+		digests = append(digests, digest)
+	}
+	return digests
+}
+
+func (d *decoder) decodeOutcomes(encodedOutcomes []*wire.GossipOutcome) (outcomes []EpochOutcome) {
+	for _, encoded := range encodedOutcomes {
+		if encoded.Rank >= uint32(len(rankedOutcomes)) {
+			d.setError(fmt.Errorf("gossip field outcome.rank is %d, expected 0 to %d", encoded.Rank, len(rankedOutcomes)-1))
+			return nil
+		}
+		outcomes = append(outcomes, EpochOutcome{Epoch: encoded.Epoch, Outcome: rankedOutcomes[encoded.Rank]})
+	}
+	return outcomes
+}
+
+// DecodeRecords returns the entries of records, without verifying their signatures.
+func DecodeRecords(records []*wire.GossipRecord) ([]*addresstable.Entry, error) {
+	var d decoder
+	entries := d.decodeRecords(records)
+	return entries, d.err
+}

@@ -1,0 +1,69 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+)
+
+// fetcher requests each announced item from one peer. If the item is still lacking after fetchTimeout, it requests it
+// from all other peers that announced it, so that a peer cannot censor an item by announcing and withholding it.
+type fetcher struct {
+	isLacking func(addresstable.Stamp) bool
+	request   func(l *link, key uint64)
+
+	byKey map[uint64]*fetch
+	queue []*fetch // by deadline
+	timer timer
+}
+
+type offer struct {
+	link  *link
+	stamp addresstable.Stamp
+}
+
+type fetch struct {
+	requested    offer
+	alternatives []offer // at most one per open link
+	deadline     time.Time
+}
+
+func (f *fetcher) handleOffer(now time.Time, l *link, stamp addresstable.Stamp) {
+	if !f.isLacking(stamp) {
+		return
+	}
+	pending := f.byKey[stamp.Key]
+	if pending != nil && !pending.requested.link.isClosed && f.isLacking(pending.requested.stamp) {
+		pending.alternatives = slices.DeleteFunc(pending.alternatives, func(o offer) bool { return o.link == l || o.link.isClosed })
+		pending.alternatives = append(pending.alternatives, offer{link: l, stamp: stamp})
+		return
+	}
+	if pending == nil {
+		if f.byKey == nil {
+			f.byKey = map[uint64]*fetch{}
+		}
+		pending = &fetch{deadline: now.Add(fetchTimeout)}
+		f.byKey[stamp.Key], f.queue = pending, append(f.queue, pending)
+		f.timer.armBy(pending.deadline)
+	}
+	pending.requested = offer{link: l, stamp: stamp}
+	f.request(l, stamp.Key)
+}
+
+func (f *fetcher) retryExpired(now time.Time) {
+	for ; len(f.queue) > 0; f.queue = f.queue[1:] {
+		oldest := f.queue[0]
+		if oldest.deadline.After(now) {
+			f.timer.armBy(oldest.deadline)
+			return
+		}
+		delete(f.byKey, oldest.requested.stamp.Key)
+		for _, alternative := range oldest.alternatives {
+			if !alternative.link.isClosed && f.isLacking(alternative.stamp) {
+				f.request(alternative.link, alternative.stamp.Key)
+			}
+		}
+	}
+	f.byKey, f.queue = nil, nil // releases the memory of a catch-up
+}

@@ -1,0 +1,27 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+)
+
+var testTime = time.Unix(1_900_000_000, 0)
+
+// newLinkedMachine returns the machine of validator 0 with link 1 from validator 1.
+func newLinkedMachine(t testing.TB, stored ...*addresstable.Entry) *Machine {
+	machine, err := NewMachine(testTime, MachineConfig{
+		Key: transporttest.DeriveKey(0), Rules: gossiptest.Rules, Advertise: []string{transporttest.DeriveAddress(0)},
+		Registry: addresstable.NewRegistry(gossiptest.IDs), Stored: stored, Random: rand.New(rand.NewPCG(1, 1)), Verify: gossiptest.Rules.Verify,
+	})
+	require.NoError(t, err)
+	machine.HandleTimer(testTime)
+	machine.HandleCommitted(testTime)
+	machine.HandleLinkOpened(testTime, 1, gossiptest.IDs[1], false)
+	return machine
+}

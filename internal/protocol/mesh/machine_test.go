@@ -1,0 +1,197 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+)
+
+var testStartTime = time.Unix(1_900_000_000, 0)
+
+func makeIDs(count int) []chain.ValidatorID {
+	ids := make([]chain.ValidatorID, count)
+	for index := range ids {
+		ids[index] = chain.ValidatorID{byte(index >> 8), byte(index)}
+	}
+	return ids
+}
+
+// newTestMachine returns the Machine of the first of makeIDs.
+func newTestMachine() *Machine { return NewMachine(chain.ValidatorID{}, rand.New(rand.NewPCG(1, 2))) }
+
+func TestEachPairHasOnePreferredDialerAndLoadIsEven(t *testing.T) {
+	ids := makeIDs(150)
+	for _, self := range ids {
+		dialCount := 0
+		for _, peer := range ids {
+			if peer != self && IsPreferredDialer(self, peer) == IsPreferredDialer(peer, self) {
+				t.Fatalf("%s and %s disagree on the preferred dialer", self, peer)
+			}
+			if IsPreferredDialer(self, peer) {
+				dialCount++
+			}
+		}
+		if dialCount < 50 || dialCount > 100 {
+			t.Errorf("%s dials %d peers, expected about 75", self, dialCount)
+		}
+	}
+}
+
+func TestDialBudgetLimitsRateAndStarvesNoPeer(t *testing.T) {
+	ids := makeIDs(chain.MaxCommitteeSize)
+	machine := newTestMachine()
+	isDialed := map[chain.ValidatorID]bool{}
+	dialCount := 0
+	output := machine.SetPeers(testStartTime, ids)
+	for now := testStartTime; len(isDialed) < len(ids)-1; {
+		for pending := output.Dials; len(pending) > 0; pending = append(pending[1:], output.Dials...) {
+			isDialed[pending[0]] = true
+			dialCount++
+			pending = append(pending, machine.HandleDialFailure(now, pending[0]).Dials...)
+			output = machine.HandleAddressChange(now, pending[0])
+		}
+		elapsed := now.Sub(testStartTime)
+		if limit := DialBurst + 1 + int(elapsed.Seconds()*DialsPerSecond); dialCount > limit || elapsed > time.Minute {
+			t.Fatalf("%d dials (limit %d) reached %d peers in %s", dialCount, limit, len(isDialed), elapsed)
+		}
+		now = output.WakeAt
+		output = machine.HandleTimer(now)
+	}
+}
+
+func TestFallbackDialIsPostponedWhilePreferredDialsComplete(t *testing.T) {
+	peers := slices.DeleteFunc(makeIDs(16)[1:], func(id chain.ValidatorID) bool {
+		return IsPreferredDialer(chain.ValidatorID{}, id)
+	})[:2]
+	machine := newTestMachine()
+	dialAt := machine.SetPeers(testStartTime, peers[:1]).WakeAt.Add(maxPostponement)
+	machine.SetPeers(testStartTime, peers)
+	now := testStartTime
+	// The second peer reconnects in a loop, which must not postpone the dial to the first without limit.
+	for len(machine.HandleConnection(now, Connection{Peer: peers[1]}).Dials) == 0 && now.Sub(dialAt) < time.Second {
+		now = now.Add(time.Millisecond)
+	}
+	if now.Sub(dialAt).Abs() > 10*time.Millisecond {
+		t.Errorf("no dial until %s, expected one at %s", now, dialAt)
+	}
+}
+
+func TestAddressFloodStartsOneDialPerInterval(t *testing.T) {
+	ids := makeIDs(8)
+	machine := newTestMachine()
+	machine.SetPeers(testStartTime, ids)
+	dialCounts := map[chain.ValidatorID]int{}
+	for elapsed := time.Duration(0); elapsed < 10*MinRedialInterval; elapsed += time.Millisecond {
+		for _, id := range ids {
+			for _, dialed := range machine.HandleAddressChange(testStartTime.Add(elapsed), id).Dials {
+				dialCounts[dialed]++
+			}
+		}
+	}
+	for _, id := range ids[1:] {
+		if dialCounts[id] < 1 || dialCounts[id] > 10 {
+			t.Errorf("%s was dialed %d times, expected 1 to 10", id.Short(), dialCounts[id])
+		}
+	}
+}
+
+func TestHeldConnectionsAreBoundedAndLeaveRoomForPeers(t *testing.T) {
+	ids := makeIDs(MaxHeldConnections + 3)
+	peer, excess := ids[len(ids)-1], ids[len(ids)-2]
+	machine := newTestMachine()
+	machine.SetPeers(testStartTime, []chain.ValidatorID{peer})
+	for _, id := range ids[1:] {
+		output := machine.HandleConnection(testStartTime, Connection{Peer: id})
+		if (len(output.Closed) == 1) != (id == excess) || (len(output.Activated) == 1) != (id == peer) {
+			t.Fatalf("connection from %s gives %+v", id.Short(), output)
+		}
+	}
+	if count := len(machine.HandleTimer(testStartTime.Add(HoldTimeout)).Closed); count != MaxHeldConnections {
+		t.Errorf("%d held connections were closed, expected %d", count, MaxHeldConnections)
+	}
+}
+
+// checkArbitraryEvents feeds a Machine events in any order, stale ones included. Each connection must be closed exactly
+// once, and an expected peer must always be connected, being dialed, or due for a dial.
+func checkArbitraryEvents(t *rapid.T) {
+	ids := makeIDs(4)
+	peerGenerator := rapid.SampledFrom(ids[1:])
+	machine, now := newTestMachine(), testStartTime
+	connections := []Connection{{}}
+	isOpen, isDialing := map[Connection]bool{}, map[chain.ValidatorID]bool{}
+	var expectedPeers []chain.ValidatorID
+
+	checkOutput := func(output Output) {
+		for _, id := range output.CancelledDials {
+			isDialing[id] = false
+		}
+		for _, id := range output.Dials {
+			if isDialing[id] {
+				t.Fatalf("second dial to %s", id.Short())
+			}
+			isDialing[id] = true
+		}
+		for _, connection := range output.Closed {
+			if !isOpen[connection] {
+				t.Fatalf("connection %d is closed twice", connection.ID)
+			}
+			delete(isOpen, connection)
+		}
+		isConnected := map[chain.ValidatorID]bool{}
+		for connection := range isOpen {
+			isConnected[connection.Peer] = true
+		}
+		if len(isConnected) != len(isOpen) {
+			t.Fatalf("%d connections are open to %d peers", len(isOpen), len(isConnected))
+		}
+		isDialDue := output.WakeAt.After(now) && output.WakeAt.Sub(now) <= FallbackDelay+MaxBackoff
+		for _, id := range expectedPeers {
+			if !isConnected[id] && !isDialing[id] && !isDialDue {
+				t.Fatalf("no connection, dial or timer for %s", id.Short())
+			}
+		}
+	}
+	t.Repeat(map[string]func(*rapid.T){
+		"SetPeers": func(t *rapid.T) {
+			expectedPeers = rapid.SliceOf(peerGenerator).Draw(t, "peers")
+			checkOutput(machine.SetPeers(now, expectedPeers))
+		},
+		"HandleConnection": func(t *rapid.T) {
+			connection := Connection{
+				ID: uint64(len(connections)), Peer: peerGenerator.Draw(t, "peer"), Outbound: rapid.Bool().Draw(t, "outbound"),
+				Nonce: transport.ProcessNonce{rapid.ByteMax(1).Draw(t, "nonce")},
+			}
+			connections, isOpen[connection] = append(connections, connection), true
+			checkOutput(machine.HandleConnection(now, connection))
+		},
+		"HandleDisconnection": func(t *rapid.T) {
+			connection := rapid.SampledFrom(connections).Draw(t, "connection")
+			delete(isOpen, connection)
+			checkOutput(machine.HandleDisconnection(now, connection))
+		},
+		"HandleDialFailure": func(t *rapid.T) {
+			id := peerGenerator.Draw(t, "peer")
+			isDialing[id] = false
+			checkOutput(machine.HandleDialFailure(now, id))
+		},
+		"HandleAddressChange": func(t *rapid.T) { checkOutput(machine.HandleAddressChange(now, peerGenerator.Draw(t, "peer"))) },
+		"HandleTimer":         func(*rapid.T) { checkOutput(machine.HandleTimer(now)) },
+		"AdvanceTime":         func(t *rapid.T) { now = now.Add(time.Duration(rapid.IntRange(1, 40).Draw(t, "seconds")) * time.Second) },
+	})
+	expectedPeers = nil
+	output := machine.SetPeers(now.Add(HoldTimeout), nil)
+	checkOutput(output)
+	if len(isOpen) != 0 || len(machine.peersByID) != 0 || !output.WakeAt.IsZero() {
+		t.Fatalf("without peers, %d connections, %d states and timer %s remain", len(isOpen), len(machine.peersByID), output.WakeAt)
+	}
+}
+
+func TestMachineInvariantsHoldForArbitraryEvents(t *testing.T) { rapid.Check(t, checkArbitraryEvents) }
+
+func FuzzMachineEvents(f *testing.F) { f.Fuzz(rapid.MakeFuzz(checkArbitraryEvents)) }

@@ -1,0 +1,278 @@
+package beaconservice
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.uber.org/goleak"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const (
+	testMemberCount = 7
+	testThreshold   = 3
+	testPeriod      = 30 * time.Second
+	testLinkDelay   = 120 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testNetwork connects services through delayed in-memory links inside a synctest bubble.
+type testNetwork struct {
+	t       *testing.T
+	config  *chain.Network
+	members []*testMember
+	// start is the time of round 1 of epoch 1.
+	start      time.Time
+	deliveries sync.WaitGroup
+
+	// mutex guards sentFrames and the mutable fields of the members.
+	mutex      sync.Mutex
+	sentFrames []*wire.BeaconFrame
+}
+
+// testMember is one node. It implements Epochs.
+type testMember struct {
+	network   *testNetwork
+	id        chain.ValidatorID
+	store     *store.Store
+	keys      map[uint64]epochs.SigningKey
+	isStandby bool
+	service   *Service
+	stop      func()
+}
+
+// runNetwork calls test with epoch 1 announced to start in one minute, and the first runningCount members started.
+func runNetwork(t *testing.T, runningCount int, test func(*testing.T, *testNetwork)) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &testNetwork{
+			t: t, config: &chain.Network{ChainID: "test", BeaconPeriod: testPeriod}, start: time.Now().Add(time.Minute),
+		}
+		for position := range testMemberCount {
+			member := &testMember{network: network, id: chain.ValidatorID{byte(position + 1)}, keys: map[uint64]epochs.SigningKey{}}
+			network.members = append(network.members, member)
+		}
+		defer network.shutDown()
+		network.addEpoch(1, network.start)
+		network.startMembers(network.members[:runningCount]...)
+		test(t, network)
+	})
+}
+
+func (n *testNetwork) shutDown() {
+	n.stopMembers(n.members...)
+	n.deliveries.Wait()
+	for _, member := range n.members {
+		if member.store != nil {
+			member.store.Close()
+		}
+	}
+}
+
+func (n *testNetwork) addEpoch(epoch uint64, start time.Time) {
+	committee := dkgtest.NewCommittee(start.String(), testMemberCount, testThreshold)
+	committee.Dealings = committee.Dealings[:1]
+	announcement := &chain.Announcement{Epoch: epoch, EpochStart: start, Threshold: testThreshold}
+	certificate := &chain.Certificate{Epoch: epoch, CeremonyID: chain.Hash{byte(epoch)}, Outcome: chain.OutcomeSuccess}
+	for _, commitment := range committee.ComputeCommitments() {
+		certificate.Commitments = append(certificate.Commitments, commitment)
+	}
+	certificate.GroupKey = certificate.Commitments[0]
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for position, member := range n.members {
+		announcement.Members = append(announcement.Members, chain.Validator{ID: member.id})
+		member.keys[epoch] = epochs.SigningKey{
+			Announcement: announcement, Certificate: certificate, ShareIndex: position + 1, Share: committee.ComputeShare(position + 1),
+		}
+		if member.service != nil {
+			member.service.NotifyEpochChange()
+		}
+	}
+}
+
+func (n *testNetwork) startMembers(members ...*testMember) {
+	for _, member := range members {
+		if member.store == nil {
+			var err error
+			if member.store, err = store.Open(n.t.TempDir(), member.id, n.config.ChainID); err != nil {
+				n.t.Fatal(err)
+			}
+		}
+		service := New(Config{
+			Self: member.id, Network: n.config, Epochs: member, Store: member.store, RetainEpochs: 2, Send: member.sendFrame,
+		})
+		ctx, cancel := context.WithCancel(context.Background())
+		result := make(chan error, 1)
+		member.stop = sync.OnceFunc(func() {
+			member.setService(nil)
+			cancel()
+			if err := <-result; err != nil {
+				n.t.Errorf("Run: %v", err)
+			}
+		})
+		member.setService(service)
+		go func() { result <- service.Run(ctx) }()
+	}
+	synctest.Wait()
+}
+
+func (n *testNetwork) stopMembers(members ...*testMember) {
+	for _, member := range members {
+		if member.stop != nil {
+			member.stop()
+		}
+	}
+}
+
+// advanceTo moves the fake clock to offset after the time of a round of epoch 1.
+func (n *testNetwork) advanceTo(round int, offset time.Duration) {
+	<-time.After(time.Until(n.start.Add(time.Duration(round-1)*testPeriod + offset)))
+	synctest.Wait()
+}
+
+func (n *testNetwork) takeSentFrames() []*wire.BeaconFrame {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	frames := n.sentFrames
+	n.sentFrames = nil
+	return frames
+}
+
+func (n *testNetwork) decodeFrame(payload []byte) *wire.BeaconFrame {
+	var frame wire.MeshFrame
+	if err := proto.Unmarshal(payload, &frame); err != nil {
+		n.t.Error(err)
+	}
+	return frame.GetBeacon()
+}
+
+// sendFrame also checks, in every test, that no frame leaves before its round's time.
+func (m *testMember) sendFrame(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
+	n := m.network
+	frame := n.decodeFrame(payload)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	elapsed := time.Since(m.keys[frame.GetEpoch()].Announcement.EpochStart)
+	if elapsed < 0 || frame.GetRound() == 0 || frame.GetRound() > uint64(elapsed/testPeriod)+1 {
+		n.t.Errorf("frame for round %d was sent %s after the epoch's start", frame.GetRound(), elapsed)
+	}
+	n.sentFrames = append(n.sentFrames, frame)
+	receiver := n.members[peer[0]-1].service
+	if receiver != nil {
+		n.deliveries.Go(func() {
+			<-time.After(testLinkDelay)
+			if err := receiver.HandleFrame(context.Background(), m.id, frame); err != nil {
+				n.t.Errorf("HandleFrame: %v", err)
+			}
+		})
+	}
+	return receiver != nil
+}
+
+// injectFrame delivers payload from sender without a delay.
+func (m *testMember) injectFrame(sender *testMember, payload []byte) {
+	if err := m.service.HandleFrame(context.Background(), sender.id, m.network.decodeFrame(payload)); err != nil {
+		m.network.t.Errorf("HandleFrame: %v", err)
+	}
+}
+
+func (m *testMember) signRound(round uint64) beacon.Signature {
+	key, _ := m.getKey(1)
+	return beacon.Sign(key.Share, beacon.RoundMessage(round))
+}
+
+// requireRound checks that the member serves a valid round within maxWait.
+func (m *testMember) requireRound(epoch, round uint64, maxWait time.Duration) {
+	t := m.network.t
+	t.Helper()
+	requestedAt := time.Now()
+	reply, err := m.service.Round(t.Context(), epoch, round)
+	if err != nil {
+		t.Fatalf("member %d: %v", m.id[0], err)
+	}
+	certificate, _ := m.Certificate(epoch)
+	if err := reply.Verify(certificate.GroupKey); err != nil || reply.Round != round || time.Since(requestedAt) > maxWait {
+		t.Fatalf("member %d served round %d after %s (%v), expected round %d within %s",
+			m.id[0], reply.Round, time.Since(requestedAt), err, round, maxWait)
+	}
+}
+
+func (m *testMember) setService(service *Service) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	m.service = service
+}
+
+func (m *testMember) setStandby(isStandby bool) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	m.isStandby = isStandby
+}
+
+func (m *testMember) getKey(epoch uint64) (epochs.SigningKey, error) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	if key, ok := m.keys[epoch]; ok {
+		return key, nil
+	}
+	return epochs.SigningKey{}, api.ErrNotFound
+}
+
+func (m *testMember) SigningKey(epoch uint64) (epochs.SigningKey, error) {
+	m.network.mutex.Lock()
+	isStandby := m.isStandby
+	m.network.mutex.Unlock()
+	if isStandby {
+		return epochs.SigningKey{}, api.ErrConflict
+	}
+	return m.getKey(epoch)
+}
+
+func (m *testMember) Announcement(epoch uint64) (*chain.Announcement, error) {
+	key, err := m.getKey(epoch)
+	return key.Announcement, err
+}
+
+func (m *testMember) Certificate(epoch uint64) (*chain.Certificate, error) {
+	key, err := m.getKey(epoch)
+	return key.Certificate, err
+}
+
+func (m *testMember) EpochNumbers() []uint64 {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	return slices.Sorted(maps.Keys(m.keys))
+}
+
+func (m *testMember) EpochEnd(epoch uint64) (time.Time, bool) {
+	if next, err := m.Announcement(epoch + 1); err == nil {
+		return next.EpochStart, true
+	}
+	return time.Time{}, false
+}
+
+func (m *testMember) Current() (active *chain.Announcement, announced []*chain.Announcement) {
+	for _, epoch := range m.EpochNumbers() {
+		if announcement, _ := m.Announcement(epoch); announcement.EpochStart.After(time.Now()) {
+			announced = append(announced, announcement)
+		} else {
+			active = announcement
+		}
+	}
+	return active, announced
+}

@@ -1,0 +1,234 @@
+package beaconservice
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+)
+
+func requireRoundError(t *testing.T, member *testMember, epoch, round uint64, kind error, text string) {
+	t.Helper()
+	if _, err := member.service.Round(t.Context(), epoch, round); !errors.Is(err, kind) || !strings.Contains(err.Error(), text) {
+		t.Fatalf("epoch %d round %d: error is %v, expected %q containing %q", epoch, round, err, kind, text)
+	}
+}
+
+func requireLatest(t *testing.T, member *testMember, epoch, expected uint64) {
+	t.Helper()
+	if reply, err := member.service.Latest(t.Context(), epoch); err != nil || reply.Round != expected {
+		t.Fatalf("latest round is %d (%v), expected %d", reply.Round, err, expected)
+	}
+}
+
+func TestRoundTakesOneFramePerLinkAndOneLinkDelay(t *testing.T) {
+	runNetwork(t, testMemberCount, func(t *testing.T, network *testNetwork) {
+		for round := 1; round <= 3; round++ {
+			network.advanceTo(round, testLinkDelay)
+			for _, member := range network.members {
+				member.requireRound(1, uint64(round), 0)
+				requireLatest(t, member, 1, uint64(round))
+			}
+		}
+		if count, expected := len(network.takeSentFrames()), 3*testMemberCount*(testMemberCount-1); count != expected {
+			t.Fatalf("%d frames were sent, expected %d", count, expected)
+		}
+	})
+}
+
+func TestRoundNeedsExactlyThresholdMembers(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member, returning := network.members[0], network.members[1]
+		network.advanceTo(1, -time.Second)
+		member.requireRound(1, 1, time.Second+testLinkDelay)
+
+		network.stopMembers(returning)
+		network.advanceTo(2, 0)
+		requireRoundError(t, member, 1, 2, api.ErrUnavailable, "holds 2 of 3 partial signatures")
+		requireLatest(t, member, 1, 1)
+
+		network.startMembers(returning)
+		member.requireRound(1, 2, testLinkDelay)
+	})
+}
+
+func TestRoundsOutsideTheScheduleAreRefused(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		requireRoundError(t, member, 1, 0, api.ErrNotFound, "round is 0")
+		requireRoundError(t, member, 1, 1, api.ErrNotFound, "not due until")
+		requireRoundError(t, member, 1, math.MaxInt64/uint64(testPeriod), api.ErrNotFound, "not due until")
+		requireRoundError(t, member, 1, math.MaxUint64, api.ErrNotFound, "after the end")
+		requireRoundError(t, member, 9, 1, api.ErrNotFound, "")
+		if _, err := member.service.Latest(t.Context(), 1); !errors.Is(err, api.ErrNotFound) {
+			t.Fatalf("Latest before the epoch's start: %v", err)
+		}
+	})
+}
+
+func TestPartialsFromClocksAheadAreKeptButNotServedEarly(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.advanceTo(1, -time.Second)
+		for _, sender := range network.members[1:] {
+			member.injectFrame(sender, encodePartial(1, 1, sender.signRound(1)))
+			member.injectFrame(sender, encodeRequest(1, 1))
+		}
+		member.requireRound(1, 1, time.Second)
+		if time.Now().Before(network.start) {
+			t.Fatal("round 1 was served before the epoch's start")
+		}
+	})
+}
+
+func TestRestartedMemberBackfillsAndKeepsRounds(t *testing.T) {
+	runNetwork(t, 4, func(_ *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.advanceTo(1, time.Second)
+		network.stopMembers(member)
+		network.advanceTo(12, time.Second)
+		network.startMembers(member)
+		member.requireRound(1, 11, 2*testLinkDelay)
+
+		network.advanceTo(12, 5*time.Second)
+		network.stopMembers(network.members...)
+		network.startMembers(member)
+		for round := uint64(1); round <= 12; round++ {
+			member.requireRound(1, round, 0)
+		}
+	})
+}
+
+func TestRoundsMissedByAllMembersAreProducedLater(t *testing.T) {
+	runNetwork(t, 0, func(_ *testing.T, network *testNetwork) {
+		network.addEpoch(2, network.start.Add(20*testPeriod))
+		network.advanceTo(21, time.Second)
+		network.startMembers(network.members[:testThreshold]...)
+		network.members[0].requireRound(1, 19, 2*testLinkDelay)
+		network.advanceTo(21, 10*time.Second)
+		for round := uint64(1); round <= 20; round++ {
+			network.members[1].requireRound(1, round, 0)
+		}
+	})
+}
+
+func TestNewConnectionIsAskedForMissingRounds(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		network.advanceTo(1, 20*time.Second)
+		network.takeSentFrames()
+		network.members[0].service.PeerConnected(chain.ValidatorID{0xff})
+		network.members[0].service.PeerConnected(network.members[1].id)
+		if frames := network.takeSentFrames(); len(frames) != 1 || frames[0].GetRequest() == nil {
+			t.Fatalf("sent frames are %v, expected one request", frames)
+		}
+	})
+}
+
+func TestRoundsStopAtTheNextEpochAndArePruned(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		for epoch := uint64(2); epoch <= 4; epoch++ {
+			network.addEpoch(epoch, network.start.Add(time.Duration(epoch-1)*2*testPeriod))
+		}
+		network.advanceTo(3, -time.Second)
+		network.takeSentFrames()
+		member.requireRound(2, 1, time.Second+testLinkDelay)
+		network.advanceTo(5, time.Second)
+		member.injectFrame(network.members[1], encodeRequest(2, 3))
+		for _, frame := range network.takeSentFrames() {
+			if frame.GetRound() > 2 {
+				t.Fatalf("frame %v is after the end of its epoch", frame)
+			}
+		}
+		requireRoundError(t, member, 1, 3, api.ErrNotFound, "last round is 2")
+		requireLatest(t, member, 1, 2)
+
+		network.advanceTo(7, time.Second)
+		requireRoundError(t, member, 1, 2, api.ErrPruned, "epoch 1")
+		member.requireRound(2, 2, 0)
+	})
+}
+
+func TestNodeWithoutRunningCommitteePrunesAtTheEpochChange(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.advanceTo(2, time.Second)
+		member.requireRound(1, 1, 0)
+		member.setStandby(true)
+		for epoch := uint64(2); epoch <= 4; epoch++ {
+			network.addEpoch(epoch, network.start.Add(time.Duration(epoch-1)*2*testPeriod))
+		}
+		network.advanceTo(8, 0)
+		requireRoundError(t, member, 1, 1, api.ErrPruned, "epoch 1")
+	})
+}
+
+func TestScheduledEpochEndsWithoutTheNextAnnouncement(t *testing.T) {
+	runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
+		network.config.Schedule = &chain.Schedule{EpochLength: 2*testPeriod + time.Second}
+		network.advanceTo(9, 0)
+		network.startMembers(network.members[:testThreshold]...)
+		requireLatest(t, network.members[0], 1, 3)
+		requireRoundError(t, network.members[0], 1, 4, api.ErrNotFound, "last round is 3")
+	})
+}
+
+func TestStandbyMemberSignsNothing(t *testing.T) {
+	runNetwork(t, 4, func(t *testing.T, network *testNetwork) {
+		member := network.members[4]
+		network.advanceTo(9, time.Second)
+		network.stopMembers(network.members...)
+		network.startMembers(member)
+		member.setStandby(true)
+		network.takeSentFrames()
+		member.injectFrame(network.members[0], encodeRequest(1, 8))
+		network.advanceTo(10, time.Second)
+		if frames := network.takeSentFrames(); len(frames) != 0 {
+			t.Fatalf("sent frames are %v, expected none", frames)
+		}
+		requireRoundError(t, member, 1, 10, api.ErrConflict, "only a member with a share")
+
+		network.startMembers(network.members[:4]...)
+		member.setStandby(false)
+		member.service.NotifyEpochChange()
+		network.advanceTo(10, 5*time.Second)
+		member.requireRound(1, 10, 0)
+	})
+}
+
+func TestRunStopsWhenTheStoreFails(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		config := member.service.config
+		network.stopMembers(member)
+		member.store.Close()
+		if err := New(config).Run(t.Context()); !errors.Is(err, store.ErrClosed) {
+			t.Fatalf("Run returned %v, expected %v", err, store.ErrClosed)
+		}
+	})
+}
+
+func TestInfoRequiresSuccessCertificate(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		member.setStandby(true)
+		certificate, _ := member.Certificate(1)
+		expected := api.BeaconInfo{
+			PublicKey: certificate.GroupKey, Period: 30, GenesisTime: network.start.Unix(), GroupHash: certificate.CeremonyID,
+			SchemeID: "pedersen-bls-unchained", Metadata: api.BeaconMetadata{BeaconID: "test-1"},
+		}
+		expected.Hash = computeChainHash(expected)
+		if info, err := member.service.Info(1); err != nil || info != expected {
+			t.Fatalf("info is %+v (%v), expected %+v", info, err, expected)
+		}
+		certificate.Outcome = chain.OutcomeFailure
+		if _, err := member.service.Info(1); !errors.Is(err, api.ErrNotFound) {
+			t.Fatalf("Info of a failed epoch: %v", err)
+		}
+	})
+}

@@ -1,0 +1,190 @@
+package gossipservice
+
+import (
+	"errors"
+	"net/netip"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+)
+
+func TestRecordsAndCertificatesReachAllNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 8)
+		_, err := nodes[5].Publish(t.Context(), []string{"Node.Example:7400"})
+		require.NoError(t, err)
+		waitForAddress(t, nodes, 5, "node.example:7400")
+		require.NoError(t, nodes[7].certificates.AcceptCertificate(gossiptest.MakeCertificate(1)))
+		waitForAll(t, nodes, "the certificate is held", func(node *testNode) bool { return node.certificates.held.Load() != nil })
+		if count := len(nodes[0].Peers()); count == 0 || count > gossip.MaxLinkCount {
+			t.Errorf("the seed has %d peers, expected 1 to %d", count, gossip.MaxLinkCount)
+		}
+	})
+}
+
+func TestRestartKeepsRecordsAndNeedsNoSeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, nodes := startNetwork(t, 3)
+		directory := t.TempDir()
+		var receivedCount, visibleCount atomic.Int32
+		first := startNode(t, network, 3, 3, directory, func(config *Config) {
+			config.OnAddressChange = func(addresstable.Record) { receivedCount.Add(1) }
+			config.OnRecord = func(addresstable.Record) { visibleCount.Add(1) }
+		})
+		waitUntil(t, "both callbacks report 3 records", func() bool { return receivedCount.Load() == 3 && visibleCount.Load() == 3 })
+		first.stop()
+		nodes[0].stop()
+		second := startNode(t, network, 3, 3, directory)
+		if actual, expected := second.Records(), first.Records(); len(expected) != 4 || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("records after the restart are %v, expected the 4 records %v", actual, expected)
+		}
+		second.stop()
+		startNode(t, network, 3, 100, directory)
+		waitForAddress(t, nodes[1:], 3, transporttest.DeriveAddress(100))
+	})
+}
+
+func TestLowerInstanceStandsByUntilTheOtherStops(t *testing.T) {
+	for name, isBlocked := range map[string]bool{"direct probe": false, "probe through peers": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, nodes := startNetwork(t, 3)
+				network.SetFilter(func(source, target netip.Addr) bool {
+					return isBlocked && source == transporttest.DeriveIP(3) && target == transporttest.DeriveIP(100)
+				})
+				var isStandby atomic.Bool
+				old := startNode(t, network, 3, 3, t.TempDir(), func(config *Config) { config.OnStandby = isStandby.Store })
+				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
+				replacement := startNode(t, network, 3, 100, t.TempDir())
+				waitUntil(t, "the old instance is in standby", isStandby.Load)
+				if _, err := old.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, gossip.ErrStandby) || replacement.Standby() {
+					t.Fatalf("Publish in standby returned %v; standby of the replacement: %t", err, replacement.Standby())
+				}
+				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(100))
+				replacement.stop()
+				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
+				waitUntil(t, "the old instance has left standby", func() bool { return !isStandby.Load() })
+			})
+		})
+	}
+}
+
+func TestCheckReachabilityCountsOnlyThisProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 5)
+		for host, expected := range map[int]int{1: gossip.ProbePeerCount, 2: 0, 100: 0} { // own, foreign and unused address
+			_, err := nodes[1].Publish(t.Context(), []string{transporttest.DeriveAddress(host)})
+			require.NoError(t, err)
+			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context())
+			if err != nil || askedCount != gossip.ProbePeerCount || reachedCount != expected {
+				t.Errorf("host %d: %d of %d peers reached the node, error %v, expected %d of %d", host, reachedCount, askedCount, err, expected, gossip.ProbePeerCount)
+			}
+		}
+	})
+}
+
+func TestSetValidatorsFetchesIgnoredRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _ := startNetwork(t, 3)
+		node := startNode(t, network, 3, 3, t.TempDir(), func(config *Config) { config.Validators = gossiptest.IDs[:2] })
+		waitForAddress(t, []*testNode{node}, 1, transporttest.DeriveAddress(1))
+		if record, isHeld := node.Record(gossiptest.IDs[2]); isHeld {
+			t.Fatalf("the node holds record %v of an unregistered validator", record)
+		}
+		node.SetValidators(gossiptest.IDs)
+		waitForAddress(t, []*testNode{node}, 2, transporttest.DeriveAddress(2))
+	})
+}
+
+func TestFailedPublishShowsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 2)
+		node, expected := nodes[1], nodes[1].Records()
+		if _, err := node.Publish(t.Context(), []string{"10.0.0.1:1"}); !errors.Is(err, gossip.ErrInvalidAddress) {
+			t.Errorf("Publish of a private address returned %v", err)
+		}
+		require.NoError(t, node.config.Store.Close())
+		if _, err := node.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, ErrStopped) {
+			t.Errorf("Publish with a closed store returned %v", err)
+		}
+		if err := <-node.runResult; !errors.Is(err, store.ErrClosed) {
+			t.Errorf("Run returned %v, expected the write error", err)
+		}
+		if actual := node.Records(); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("records are %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestRecordLogCompactsWithoutLoss(t *testing.T) {
+	log := recordLog{store: openStore(t, t.TempDir(), 0)}
+	table := addresstable.NewTable(nil, nil)
+	own := gossip.OwnState{Record: gossiptest.SignRecord(0, 1), Advertise: []string{"a.example:1"}}
+	commit := &gossip.Commit{Entries: []*addresstable.Entry{own.Record}, Own: &own}
+	for version := range uint64(40) {
+		var snapshot []*addresstable.Entry
+		if log.needsCompaction(table.Len()) {
+			snapshot = table.Entries()
+		}
+		require.NoError(t, log.write(commit, snapshot))
+		table = addresstable.NewTable(nil, append(table.Entries(), commit.Entries...))
+
+		log = recordLog{store: log.store}
+		entries, loadedOwn, err := log.load()
+		require.NoError(t, err)
+		if !reflect.DeepEqual(addresstable.NewTable(nil, entries), table) || !reflect.DeepEqual(loadedOwn, own) {
+			t.Fatalf("commit %d: the loaded state differs from the written one", version)
+		}
+		if limit := 2*minCompactedLength + len(gossiptest.IDs); len(entries) > limit {
+			t.Fatalf("commit %d: the log has %d entries, limit %d", version, len(entries), limit)
+		}
+		commit = &gossip.Commit{Entries: gossiptest.MakeList(len(gossiptest.IDs)-1, func(index uint64) *addresstable.Entry { return gossiptest.SignRecord(int(index)+1, version+1) })}
+	}
+}
+
+func TestFullSeedTakesTheRecordOfEveryJoiner(t *testing.T) {
+	t.Run("sequential sends", func(t *testing.T) { checkFullSeedTakesRecords(t, 10*time.Millisecond) })
+	// The scheduler decides how simultaneous frames interleave, so one run can miss an eviction before a first frame.
+	for range 8 {
+		t.Run("simultaneous sends", func(t *testing.T) { checkFullSeedTakesRecords(t, 0) })
+	}
+}
+
+func checkFullSeedTakesRecords(t *testing.T, sendInterval time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		network, nodes := startNetwork(t, 1)
+		var joiners sync.WaitGroup
+		t.Cleanup(joiners.Wait)
+		for validator := 1; validator < len(gossiptest.IDs); validator++ {
+			joiner, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(validator)))
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, joiner.Close()) })
+			// Each joiner dials once, and all handshakes end before the first record is sent.
+			joiners.Go(func() {
+				conn, err := joiner.Dial(t.Context(), transport.KindGossip, gossiptest.IDs[0], []string{transporttest.DeriveAddress(0)})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				time.AfterFunc(time.Duration(validator)*sendInterval+100*time.Millisecond, func() {
+					new(Service).sendMessage(conn, &gossip.Message{Pushed: []*addresstable.Entry{gossiptest.SignRecord(validator, 1)}})
+				})
+				for err == nil {
+					_, err = conn.Receive()
+				}
+			})
+		}
+		waitUntil(t, "the seed has all records", func() bool { return nodes[0].RecordCount() == len(gossiptest.IDs) })
+	})
+}

@@ -1,0 +1,223 @@
+// Package meshservice runs the mesh state machine on the transport.
+package meshservice
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+)
+
+// Config configures a Service.
+type Config struct {
+	Self      chain.ValidatorID
+	Transport *transport.Transport
+	// Addresses returns a validator's current addresses. It is called concurrently, before each dial, without a lock.
+	Addresses func(chain.ValidatorID) []string
+	Handler   Handler
+	// Logger defaults to no output.
+	Logger *slog.Logger
+}
+
+// Service runs a Machine on a transport. Its methods are safe for concurrent use. Except for Run, they neither block
+// nor call the Handler, and may be called before Run and from the Handler.
+type Service struct {
+	config    Config
+	dialCount atomic.Uint64
+	tasks     sync.WaitGroup
+	timer     *time.Timer
+
+	mutex                sync.Mutex
+	isStarted, isStopped bool
+	initialPeers         []chain.ValidatorID // set before Run
+	machine              *mesh.Machine
+	lastConnectionID     uint64
+	connections          map[mesh.Connection]*transport.Conn // active and held
+	sessions             map[chain.ValidatorID]*session
+	dialCancellations    map[chain.ValidatorID]context.CancelFunc
+}
+
+// NewService registers the Service as the transport's receiver of mesh connections. Call it before the transport runs.
+func NewService(config Config) *Service {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Service{
+		config:            config,
+		timer:             time.NewTimer(0),
+		machine:           mesh.NewMachine(config.Self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		connections:       map[mesh.Connection]*transport.Conn{},
+		sessions:          map[chain.ValidatorID]*session{},
+		dialCancellations: map[chain.ValidatorID]context.CancelFunc{},
+	}
+	config.Transport.Handle(transport.KindMesh, s.addConnection)
+	return s
+}
+
+// Run maintains the mesh until ctx ends. It then closes every connection, waits for the Handler, and returns nil.
+func (s *Service) Run(ctx context.Context) error {
+	s.handleEvent(func(now time.Time) mesh.Output {
+		s.isStarted = true
+		return s.machine.SetPeers(now, s.initialPeers)
+	})
+	for {
+		select {
+		case <-s.timer.C:
+			s.handleEvent(s.machine.HandleTimer)
+		case <-ctx.Done():
+			s.stopTasks()
+			s.tasks.Wait()
+			return nil
+		}
+	}
+}
+
+// SetPeers replaces the set of expected peers. The own ID and duplicates are ignored.
+func (s *Service) SetPeers(peers []chain.ValidatorID) {
+	s.handleEvent(func(now time.Time) mesh.Output {
+		if !s.isStarted {
+			s.initialPeers = slices.Clone(peers)
+			return mesh.Output{}
+		}
+		return s.machine.SetPeers(now, peers)
+	})
+}
+
+// NotifyAddressChange reports that Config.Addresses has a new result for a validator.
+func (s *Service) NotifyAddressChange(id chain.ValidatorID) {
+	s.handleEvent(func(now time.Time) mesh.Output { return s.machine.HandleAddressChange(now, id) })
+}
+
+// Send queues a frame for peer, and returns false if there is no connection. Frames queued on a connection that ends
+// are lost; Handler.PeerConnected announces its successor.
+func (s *Service) Send(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
+	var conn *transport.Conn
+	s.mutex.Lock()
+	if session := s.sessions[peer]; session != nil {
+		conn = s.connections[session.connection]
+	}
+	s.mutex.Unlock()
+	return conn != nil && conn.Send(priority, payload)
+}
+
+// Peers describes the connections to expected peers, ordered by peer.
+func (s *Service) Peers() []transport.ConnInfo {
+	s.mutex.Lock()
+	peers := make([]transport.ConnInfo, 0, len(s.sessions))
+	for _, session := range s.sessions {
+		if conn := s.connections[session.connection]; conn != nil {
+			peers = append(peers, conn.Info())
+		}
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(peers, func(a, b transport.ConnInfo) int { return a.Peer.Compare(b.Peer) })
+	return peers
+}
+
+// DialCount returns the number of dials started, whatever their result.
+func (s *Service) DialCount() uint64 { return s.dialCount.Load() }
+
+// handleEvent calls event under the mutex and applies its output. It returns false if the Service has stopped.
+func (s *Service) handleEvent(event func(now time.Time) mesh.Output) bool {
+	s.mutex.Lock()
+	if s.isStopped {
+		s.mutex.Unlock()
+		return false
+	}
+	closed := s.applyOutput(event(time.Now()))
+	s.mutex.Unlock()
+	// Closing a socket waits until its reader has been scheduled, which must not delay Send.
+	for _, conn := range closed {
+		conn.Close()
+	}
+	return true
+}
+
+// applyOutput requires the mutex, and returns the connections that the caller must close.
+func (s *Service) applyOutput(output mesh.Output) (closed []*transport.Conn) {
+	for _, peer := range output.CancelledDials {
+		s.cancelDial(peer)
+	}
+	for _, peer := range output.Dials {
+		ctx, cancel := context.WithCancel(context.Background())
+		s.dialCancellations[peer] = cancel
+		s.tasks.Go(func() { s.dialPeer(ctx, peer) })
+	}
+	for _, connection := range output.Closed {
+		closed = append(closed, s.connections[connection])
+		delete(s.connections, connection)
+	}
+	for _, connection := range output.Activated {
+		s.activateConnection(connection)
+	}
+	for _, connection := range output.Heartbeats {
+		if conn := s.connections[connection]; conn != nil { // its hold may have ended in the same event
+			conn.SendHeartbeat()
+		}
+	}
+	if output.WakeAt.IsZero() {
+		s.timer.Stop()
+	} else {
+		s.timer.Reset(time.Until(output.WakeAt))
+	}
+	return closed
+}
+
+// cancelDial requires the mutex.
+func (s *Service) cancelDial(peer chain.ValidatorID) {
+	s.dialCancellations[peer]()
+	delete(s.dialCancellations, peer)
+}
+
+func (s *Service) dialPeer(ctx context.Context, peer chain.ValidatorID) {
+	if addresses := s.config.Addresses(peer); len(addresses) > 0 {
+		s.dialCount.Add(1)
+		conn, err := s.config.Transport.Dial(ctx, transport.KindMesh, peer, addresses)
+		if err == nil {
+			s.addConnection(conn)
+			return
+		}
+		s.config.Logger.Debug("mesh dial failed", "error", err)
+	}
+	s.handleEvent(func(now time.Time) mesh.Output {
+		if ctx.Err() != nil {
+			return s.machine.HandleTimer(now)
+		}
+		s.cancelDial(peer)
+		return s.machine.HandleDialFailure(now, peer)
+	})
+}
+
+func (s *Service) addConnection(conn *transport.Conn) {
+	info := conn.Info()
+	isAdded := s.handleEvent(func(now time.Time) mesh.Output {
+		s.lastConnectionID++
+		connection := mesh.Connection{ID: s.lastConnectionID, Peer: info.Peer, Nonce: info.Nonce, Outbound: info.Outbound}
+		s.connections[connection] = conn
+		return s.machine.HandleConnection(now, connection)
+	})
+	if !isAdded {
+		conn.Close()
+	}
+}
+
+func (s *Service) stopTasks() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopped = true
+	s.timer.Stop()
+	for peer := range s.dialCancellations {
+		s.cancelDial(peer)
+	}
+	for _, conn := range s.connections {
+		conn.Close()
+	}
+	clear(s.connections)
+}

@@ -1,0 +1,97 @@
+package registry
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+)
+
+func makeRegistry(height uint64, firstBytes ...byte) chain.Registry {
+	registry := chain.Registry{Height: height}
+	for _, firstByte := range firstBytes {
+		registry.Validators = append(registry.Validators, chain.Validator{ID: chain.ValidatorID{firstByte}})
+	}
+	return registry
+}
+
+// fixture is a Registry with validators 1 and 2 at height 0, and a record of its callbacks.
+type fixture struct {
+	*Registry
+	lastAdmitted []chain.ValidatorID
+	heights      []uint64
+}
+
+func openFixture(t *testing.T, directory string) *fixture {
+	t.Helper()
+	database, err := store.Open(directory, chain.ValidatorID{1}, "test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = database.Close() })
+	f := &fixture{}
+	f.Registry, err = Open(Config{
+		Store: database, Genesis: makeRegistry(0, 2, 1).Validators,
+		OnAdmitted: func(ids []chain.ValidatorID) { f.lastAdmitted = ids },
+		OnHeight:   func(height uint64) { f.heights = append(f.heights, height) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func TestOnlyAHigherValidRegistryIsStored(t *testing.T) {
+	directory := t.TempDir()
+	f := openFixture(t, directory)
+	for index, step := range []struct {
+		registry chain.Registry
+		expected error
+	}{
+		{makeRegistry(0, 1, 2), nil},
+		{makeRegistry(0, 1, 3), api.ErrConflict},
+		{makeRegistry(5, 3, 1), nil},
+		{makeRegistry(5, 1, 3), nil},
+		{makeRegistry(5, 1, 4), api.ErrConflict},
+		{makeRegistry(4, 1, 3), api.ErrConflict},
+		{makeRegistry(6, 1, 1), api.ErrInvalid},
+		{makeRegistry(6), api.ErrInvalid},
+	} {
+		if err := f.Replace(step.registry); !errors.Is(err, step.expected) {
+			t.Fatalf("step %d: error %v, expected %v", index, err, step.expected)
+		}
+	}
+	if !slices.Equal(f.heights, []uint64{5}) {
+		t.Errorf("OnHeight received %v, expected [5]", f.heights)
+	}
+	_ = f.config.Store.Close()
+	if reopened := openFixture(t, directory).Current(); reopened.Height != 5 || !slices.Equal(reopened.Validators, makeRegistry(5, 1, 3).Validators) {
+		t.Errorf("reopened registry is %v", reopened)
+	}
+}
+
+func TestMemberStaysAdmittedAfterLeavingTheRegistry(t *testing.T) {
+	f := openFixture(t, t.TempDir())
+	f.SetMembers([]chain.ValidatorID{{2}})
+	if err := f.Replace(makeRegistry(1, 3)); err != nil {
+		t.Fatal(err)
+	}
+	if f.IsAdmitted(chain.ValidatorID{1}) || !f.IsAdmitted(chain.ValidatorID{2}) || !slices.Equal(f.lastAdmitted, []chain.ValidatorID{{2}, {3}}) {
+		t.Errorf("admitted %v, expected validators 2 and 3", f.lastAdmitted)
+	}
+	f.SetMembers(nil)
+	if f.IsAdmitted(chain.ValidatorID{2}) || !slices.Equal(f.lastAdmitted, []chain.ValidatorID{{3}}) {
+		t.Errorf("admitted %v after the epoch ended, expected validator 3", f.lastAdmitted)
+	}
+}
+
+func TestFailedWriteHasNoEffect(t *testing.T) {
+	f := openFixture(t, t.TempDir())
+	_ = f.config.Store.Close()
+	if err := f.Replace(makeRegistry(1, 3)); err == nil || f.Current().Height != 0 || f.IsAdmitted(chain.ValidatorID{3}) || f.heights != nil {
+		t.Errorf("error %v, registry %v", err, f.Current())
+	}
+}

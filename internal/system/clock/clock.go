@@ -1,0 +1,43 @@
+// Package clock is the services' only source of the time of day, so that tests and simulators can step it.
+package clock
+
+import "time"
+
+// Reading is one reading of both clocks. It converts to the state machines' timing.Instant.
+type Reading struct {
+	// Wall is the time of day. It has no monotonic reading, so comparisons follow a step of the clock.
+	Wall time.Time
+	// Monotonic is the time since the process started. It never decreases.
+	Monotonic time.Duration
+}
+
+// Timer is the part of [time.Timer] that [Clock.AfterFunc] offers.
+type Timer interface {
+	Reset(delay time.Duration) bool
+	Stop() bool
+}
+
+// Clock reads the time and runs timers on the monotonic clock.
+type Clock interface {
+	Now() Reading
+	AfterFunc(delay time.Duration, callback func()) Timer
+}
+
+// System is the operating system's Clock.
+type System struct {
+	origin time.Time
+}
+
+// NewSystem returns a Clock whose monotonic time starts now.
+func NewSystem() System { return System{origin: time.Now()} }
+
+// Now implements [Clock].
+func (s System) Now() Reading {
+	now := time.Now()
+	return Reading{Wall: now.Round(0), Monotonic: now.Sub(s.origin)}
+}
+
+// AfterFunc implements [Clock].
+func (System) AfterFunc(delay time.Duration, callback func()) Timer {
+	return time.AfterFunc(delay, callback)
+}

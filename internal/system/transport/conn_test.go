@@ -1,0 +1,188 @@
+package transport_test
+
+import (
+	"encoding/binary"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+)
+
+// largePayload exceeds the socket buffer, so its writer blocks until the peer reads.
+var largePayload = strings.Repeat("0123456789abcdef", 32<<10)
+
+func TestControlFramesOvertakeQueuedBulkFrames(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		sender, receiver := startConnection(t, network)
+		sender.Send(transport.PriorityBulk, []byte(largePayload))
+		synctest.Wait()
+		for _, suffix := range []string{"1", "2"} {
+			sender.Send(transport.PriorityBulk, []byte("bulk"+suffix))
+			sender.Send(transport.PriorityControl, []byte("control"+suffix))
+		}
+		sender.Send(transport.PriorityBulk, nil)
+		for _, expected := range []string{largePayload, "control1", "control2", "bulk1", "bulk2", ""} {
+			expectFrame(t, receiver, expected)
+		}
+	})
+}
+
+func TestQueuedFramesShareWrites(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		const frameCount = 1000
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		sender, receiver := connectNodes(t, client, server, server.Address())
+		handshakeWriteCount := client.Stats().WriteCount
+		sender.Send(transport.PriorityBulk, []byte(largePayload))
+		for range frameCount {
+			sender.Send(transport.PriorityBulk, []byte("vote"))
+		}
+		go discardFrames(receiver)
+		advanceTime(time.Second)
+		if count := server.Stats().FramesReceived; count != frameCount+1 || count != client.Stats().FramesSent {
+			t.Errorf("%d frames were sent and %d received, expected %d", client.Stats().FramesSent, count, frameCount+1)
+		}
+		if count := client.Stats().WriteCount - handshakeWriteCount; count != 34 {
+			t.Errorf("%d writes, expected 33 for the large frame with its header and 1 for the others", count)
+		}
+	})
+}
+
+func TestFullQueueClosesConnection(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		sender, _ := startConnection(t, network)
+		payload := []byte(largePayload)
+		queuedSize := 0
+		for sender.Send(transport.PriorityBulk, payload) {
+			queuedSize += len(payload)
+		}
+		if queuedSize < transport.MaxMeshQueueSize-len(payload) || queuedSize > transport.MaxMeshQueueSize {
+			t.Errorf("Send accepted %d bytes, expected about %d", queuedSize, transport.MaxMeshQueueSize)
+		}
+		expectCloseCause(t, sender, transport.ErrQueueFull)
+	})
+}
+
+func TestFrameSizeLimitOfEachKind(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		for kind, limit := range map[transport.Kind]int{
+			transport.KindGossip: transport.MaxGossipFrameSize, transport.KindMesh: transport.MaxMeshFrameSize,
+		} {
+			sender, err := client.Dial(t.Context(), kind, server.id, []string{server.Address()})
+			require.NoError(t, err)
+			payload := strings.Repeat("abc", limit)[:limit]
+			sender.Send(transport.PriorityBulk, []byte(payload))
+			expectFrame(t, <-server.accepted, payload)
+			sender.Send(transport.PriorityBulk, []byte(payload+"x"))
+			expectCloseCause(t, sender, transport.ErrFrameTooLarge)
+		}
+	})
+}
+
+func TestOversizedHeaderClosesConnection(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		stream, receiver, _ := startRawConnection(t, network)
+		require.NoError(t, binary.Write(stream, binary.BigEndian, uint32(transport.MaxMeshFrameSize+1)))
+		discardFrames(receiver)
+		expectCloseCause(t, receiver, transport.ErrFrameTooLarge)
+	})
+}
+
+func TestIdleConnectionSendsOneHeartbeatPerInterval(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		outbound, inbound := connectNodes(t, client, server, server.Address())
+		go discardFrames(outbound)
+		go discardFrames(inbound)
+		handshakeWriteCount := client.Stats().WriteCount
+		advanceTime(100 * transport.HeartbeatInterval)
+		expectCloseCause(t, outbound, nil)
+		if count := client.Stats().WriteCount - handshakeWriteCount; count != 100 {
+			t.Errorf("%d writes on an idle connection, expected 100", count)
+		}
+		for range 100 {
+			outbound.Send(transport.PriorityControl, nil)
+			advanceTime(transport.HeartbeatInterval / 2)
+		}
+		if count := client.Stats().WriteCount - handshakeWriteCount - 100; count != 100 {
+			t.Errorf("%d writes for 100 frames, expected no separate heartbeat", count)
+		}
+	})
+}
+
+func TestSilentPeerTimesOutOnlyDuringReceive(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		_, receiver, _ := startRawConnection(t, network)
+		advanceTime(10 * transport.ReceiveTimeout)
+		go discardFrames(receiver)
+		advanceTime(transport.ReceiveTimeout - transport.MonitorInterval)
+		expectCloseCause(t, receiver, nil)
+		advanceTime(transport.MonitorInterval)
+		expectCloseCause(t, receiver, transport.ErrReceiveTimeout)
+	})
+}
+
+func TestHeartbeatDetectsBrokenIdleConnection(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		outbound, _ := startConnection(t, network)
+		go discardFrames(outbound)
+		network.IsolateHost(transporttest.DeriveIP(1))
+		advanceTime(transport.HeartbeatInterval + transport.AcknowledgementTimeout)
+		expectCloseCause(t, outbound, syscall.ETIMEDOUT)
+	})
+}
+
+func TestClockSkewIgnoresHeartbeatsThatWaitedUnread(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		stream, receiver, server := startRawConnection(t, network)
+		sendHeartbeat := func(peerClock time.Time) {
+			_, err := stream.Write(binary.BigEndian.AppendUint64([]byte{255, 255, 255, 255}, uint64(peerClock.UnixMicro())))
+			require.NoError(t, err)
+			advanceTime(time.Second)
+		}
+		sendHeartbeat(time.Now())
+		go discardFrames(receiver)
+		advanceTime(time.Second)
+		if skew := server.ClockSkew(); skew != 0 {
+			t.Errorf("skew is %s after an unread heartbeat, expected 0", skew)
+		}
+		sendHeartbeat(time.Now().Add(-time.Minute))
+		if skew := server.ClockSkew(); (skew - time.Minute).Abs() > testLatency {
+			t.Errorf("skew is %s, expected 1m", skew)
+		}
+	})
+}
+
+func TestCloseAfterFlushTimesOutIfPeerDoesNotRead(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		sender, receiver := startConnection(t, network)
+		sender.Send(transport.PriorityBulk, []byte(largePayload))
+		sender.CloseAfterFlush()
+		advanceTime(transport.FlushTimeout)
+		if sender.Context().Err() == nil {
+			t.Error("connection is still open")
+		}
+		if payload, err := receiver.Receive(); err == nil {
+			t.Errorf("received a truncated frame of %d bytes", len(payload))
+		}
+	})
+}
+
+func TestCloseAfterFlushEndsPendingReceive(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		sender, _ := startConnection(t, network)
+		go discardFrames(sender)
+		advanceTime(dialDuration)
+		sender.CloseAfterFlush()
+		advanceTime(transport.FlushTimeout)
+		if sender.Context().Err() == nil {
+			t.Error("connection is still open")
+		}
+	})
+}

@@ -1,0 +1,154 @@
+package transport_test
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+)
+
+func TestDialTakesTwoRoundTripsAndDescribesBothEnds(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		for _, kind := range []transport.Kind{transport.KindGossip, transport.KindMesh} {
+			expected := transport.ConnInfo{
+				Peer: server.id, Nonce: server.Nonce(), Kind: kind, Outbound: true,
+				Address: server.Address(), ConnectedAt: time.Now().Add(dialDuration),
+			}
+			outbound, err := client.Dial(t.Context(), kind, server.id, []string{server.Address()})
+			require.NoError(t, err)
+			if info := outbound.Info(); info != expected {
+				t.Errorf("outbound info is %+v, expected %+v", info, expected)
+			}
+			info := (<-server.accepted).Info()
+			if info.Peer != client.id || info.Nonce != client.Nonce() || info.Kind != kind || info.Outbound {
+				t.Errorf("inbound info %+v does not describe the client's %s connection", info, kind)
+			}
+		}
+	})
+}
+
+func TestDialSkipsUnusableAddresses(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		client, server, other := startNode(t, network, 0), startNode(t, network, 1), startNode(t, network, 2)
+		network.IsolateHost(transporttest.DeriveIP(spareHostIndex))
+		for address, expectedMessage := range map[string]string{
+			transporttest.DeriveAddress(spareHostIndex): "deadline exceeded",
+			transporttest.DeriveAddress(3):              "connection refused",
+			other.Address():                             "wrong identity: peer is " + other.id.String(),
+			client.Address():                            "handshake refused",
+			"unknown.test:7400":                         "no such host",
+			"203.0.113.2:70000":                         "out of range",
+			"":                                          "missing port",
+		} {
+			_, err := client.Dial(t.Context(), transport.KindMesh, server.id, []string{address})
+			if err == nil || !strings.Contains(err.Error(), expectedMessage) || !strings.Contains(err.Error(), address) {
+				t.Errorf("error is %v, expected %q and the address %q", err, expectedMessage, address)
+			}
+			start := time.Now()
+			outbound, _ := connectNodes(t, client, server, address, server.Address())
+			if elapsed := outbound.Info().ConnectedAt.Sub(start); elapsed > transport.DialStagger+dialDuration {
+				t.Errorf("dial with first address %q took %s of virtual time", address, elapsed)
+			}
+		}
+		expectAcceptedCount(t, other, 0)
+		expectAcceptedCount(t, client, 0)
+	})
+}
+
+func TestPeerAcceptsExactlyTheConnectionThatDialReturns(t *testing.T) {
+	for timeout := testLatency; timeout < 2*time.Second; timeout += testLatency {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			client, server := startNode(t, network, 0), startNode(t, network, 1)
+			// The second IP of the name and the second address start, and are authenticated, at the same instant.
+			network.IsolateHost(transporttest.DeriveIP(spareHostIndex))
+			network.SetName("server.test", transporttest.DeriveIP(spareHostIndex), transporttest.DeriveIP(1))
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			outbound, err := client.Dial(ctx, transport.KindMesh, server.id, []string{"server.test:7400", server.Address()})
+			if err != nil {
+				expectError(t, err, context.DeadlineExceeded)
+				expectAcceptedCount(t, server, 0)
+				return
+			}
+			expectAcceptedCount(t, server, 1)
+			outbound.Send(transport.PriorityControl, []byte("frame"))
+			expectFrame(t, <-server.accepted, "frame")
+		})
+	}
+}
+
+func TestDialResolvesNameEachTime(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		client := startNode(t, network, 0)
+		for _, ip := range []netip.Addr{transporttest.DeriveIP(1), netip.MustParseAddr("2001:db8::1")} {
+			server := startConfiguredNode(t, network.NewConfig(1, ip))
+			network.SetName("server.test", ip)
+			if outbound, _ := connectNodes(t, client, server, "server.test:7400"); outbound.Info().Nonce != server.Nonce() {
+				t.Errorf("connected to %s, expected %s", outbound.Info().Address, ip)
+			}
+		}
+	})
+}
+
+func TestPrivateAddressesAreNeverDialed(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		var privateIPs []netip.Addr
+		for _, text := range []string{"127.0.0.1", "10.1.2.3", "192.168.0.9", "0.0.0.0", "::1", "fd00::1", "fe80::1%eth0", "::ffff:10.1.2.3"} {
+			ip := netip.MustParseAddr(text)
+			privateIPs = append(privateIPs, ip)
+			network.SetName("server.test", ip)
+			for _, address := range []string{netip.AddrPortFrom(ip, 7400).String(), "server.test:7400"} {
+				_, err := client.Dial(t.Context(), transport.KindGossip, server.id, []string{address})
+				expectError(t, err, transport.ErrPrivateAddress)
+				_, err = client.Probe(t.Context(), server.id, []string{address})
+				expectError(t, err, transport.ErrPrivateAddress)
+			}
+		}
+		network.SetName("server.test", append(privateIPs, transporttest.DeriveIP(1))...)
+		connectNodes(t, client, server, "server.test:7400")
+		expected := []netip.AddrPort{netip.MustParseAddrPort(server.Address())}
+		if targets := network.DialedTargets(); !slices.Equal(targets, expected) {
+			t.Errorf("dialed %v, expected %v", targets, expected)
+		}
+	})
+}
+
+func TestProbeDistinguishesInstancesOfOneIdentity(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		first, other := startNode(t, network, 0), startNode(t, network, 1)
+		second := startConfiguredNode(t, network.NewConfig(0, transporttest.DeriveIP(spareHostIndex)))
+		if first.Nonce() == second.Nonce() {
+			t.Fatalf("both instances have nonce %s", first.Nonce())
+		}
+		for _, target := range []*testNode{first, second, other} {
+			nonce, err := first.Probe(t.Context(), target.id, []string{target.Address()})
+			if err != nil || nonce != target.Nonce() {
+				t.Errorf("Probe(%s) = %s, %v, expected %s", target.Address(), nonce, err, target.Nonce())
+			}
+			expectAcceptedCount(t, target, 0)
+		}
+		if _, err := first.Dial(t.Context(), transport.KindMesh, first.id, []string{second.Address()}); err == nil {
+			t.Error("Dial to the own identity succeeded")
+		}
+	})
+}
+
+func TestCloseEndsConnectionsAndDials(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		outbound, _ := connectNodes(t, client, server, server.Address())
+		time.AfterFunc(testLatency, func() { client.Close() })
+		_, err := client.Dial(t.Context(), transport.KindMesh, server.id, []string{server.Address()})
+		expectError(t, err, context.Canceled)
+		_, err = outbound.Receive()
+		expectError(t, err, transport.ErrClosed)
+	})
+}

@@ -1,0 +1,187 @@
+// Package devnet runs a whole network on one machine, one `tuvara run` process per validator.
+//
+// It only starts processes, announces epochs, injects faults and observes: it relays no message and takes
+// no decision for the nodes. Its subpackages are shared with the multi-host testnet.
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/testnet/faults"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+)
+
+const (
+	chainID          = "tuvara-devnet"
+	historyFileName  = "history.jsonl.gz"
+	discoveryTimeout = 3 * time.Minute
+	// sampledTranscriptCount is the number of transcripts read per epoch unless a scenario runs; then all are read.
+	sampledTranscriptCount = 2
+	// tableSamplePeriod limits the reads of address tables during churn to one record per period.
+	tableSamplePeriod = 250 * time.Microsecond
+)
+
+// KeepFunc is called after the last epoch, while the nodes still run. They stop when it returns.
+// ctx ends if a node exits.
+type KeepFunc func(ctx context.Context, network *manifest.Manifest, report *observer.Report) error
+
+// Run runs the network that config, which must be normalized, describes. keep may be nil. The report is nil
+// if no node was started. Broken guarantees are errors; an epoch that fails cleanly is not.
+func Run(ctx context.Context, config Config, progress *observer.Progress, keep KeepFunc) (report *observer.Report, err error) {
+	memberCount := min(config.ValidatorCount, config.CommitteeSize+config.CommitteeSize/3)
+	if err := launcher.CheckLimits(config.ValidatorCount, memberCount); err != nil {
+		return nil, err
+	}
+	isTemporary := config.Directory == ""
+	if isTemporary {
+		if config.Directory, err = os.MkdirTemp("", "tuvara-devnet-"); err != nil {
+			return nil, err
+		}
+	}
+	report, err = (&run{Config: config, progress: progress}).execute(ctx, keep)
+	if err != nil && report != nil && ctx.Err() == nil {
+		return report, fmt.Errorf("%w\nlogs and history are in %s", err, config.Directory)
+	}
+	if isTemporary {
+		err = errors.Join(err, os.RemoveAll(config.Directory))
+	}
+	return report, err
+}
+
+type run struct {
+	Config
+	progress *observer.Progress
+	network  *manifest.Manifest
+	launcher *launcher.Launcher
+	// pastMembers lists the members of all committees so far.
+	pastMembers []manifest.Node
+}
+
+func (r *run) execute(ctx context.Context, keep KeepFunc) (*observer.Report, error) {
+	nodes, reservation, err := manifest.ReserveLoopback(r.ValidatorCount)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Close()
+	r.network, err = manifest.Generate(r.Directory, chain.Network{
+		ChainID: chainID, AllowPrivateAddresses: true,
+		DealingWindow: r.DealingWindow, ComplaintWindow: r.ComplaintWindow, BeaconPeriod: r.BeaconPeriod,
+	}, nodes)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r.launcher, err = launcher.New(launcher.Config{
+		Binary: r.Binary, Manifest: r.network, Burn: r.Burn, NodeCount: r.ValidatorCount, OnExit: cancel,
+		DataDirectory: filepath.Join(r.Directory, "data"), LogDirectory: filepath.Join(r.Directory, "logs"),
+		ExtraArguments: []string{"--workers", "1"},
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer r.launcher.Close()
+	r.progress.Printf("starting %d nodes in %s", r.ValidatorCount, r.Directory)
+	if err := r.launcher.StartSeedsFirst(ctx, r.network.Nodes); err != nil {
+		return nil, err
+	}
+
+	observerConfig := observer.Config{Manifest: r.network, Progress: r.progress, PollInterval: r.getPollInterval()}
+	report, err := observer.RunSession(observerConfig, filepath.Join(r.Directory, historyFileName), false,
+		func(o *observer.Observer, report *observer.Report) error { return r.drive(ctx, o, report) })
+	if err == nil && keep != nil {
+		return report, keep(ctx, r.network, report)
+	}
+	r.launcher.Close()
+	report.MemberCPUSeconds = r.summarizeMemberCPU()
+	return report, err
+}
+
+func (r *run) drive(ctx context.Context, o *observer.Observer, report *observer.Report) (err error) {
+	if report.TimeToTablesSeconds, err = o.WaitForTables(ctx, r.network.Nodes, discoveryTimeout); err != nil {
+		return err
+	}
+	churn := observer.NewBackground(ctx)
+	defer churn.Stop()
+	if r.ChurnRate > 0 {
+		churn.Go(func(ctx context.Context) { o.Churn(ctx, r.ChurnRate, r.Seed) })
+		interval := max(time.Second, tableSamplePeriod*time.Duration(r.ValidatorCount*r.ValidatorCount))
+		churn.Go(func(ctx context.Context) { o.SampleTables(ctx, r.network.Nodes, interval) })
+	}
+	injector := faults.NewInjector(o, r.launcher, r.Seed)
+	var result *observer.EpochResult
+	for epochIndex := range r.EpochCount {
+		plan, err := r.prepareEpoch(ctx, injector, epochIndex)
+		if err != nil {
+			return err
+		}
+		if result, err = o.RunEpoch(ctx, plan); result != nil {
+			report.Epochs = append(report.Epochs, result.Report)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	running := slices.DeleteFunc(slices.Clone(r.network.Nodes), r.isStopped)
+	if r.Scenario != nil && r.Scenario.ChecksHandover {
+		if err := o.RecordHandover(ctx, result.Announcement, running); err != nil {
+			return err
+		}
+	}
+	churn.Stop()
+	if r.ChurnRate > 0 {
+		return cmp.Or(o.WaitForNewestRecords(ctx, running), context.Cause(ctx))
+	}
+	return context.Cause(ctx)
+}
+
+func (r *run) isStopped(node manifest.Node) bool { return !r.launcher.IsRunning(node) }
+
+func (r *run) prepareEpoch(ctx context.Context, injector *faults.Injector, epochIndex int) (observer.Plan, error) {
+	members, err := r.network.SelectCommittee(r.CommitteeSize, uint(epochIndex))
+	if err != nil {
+		return observer.Plan{}, err
+	}
+	plan := observer.Plan{
+		Epoch: uint64(epochIndex + 1), Members: members, LeadTime: r.LeadTime, CeremonyTimeout: r.CeremonyTimeout,
+		TranscriptCount: sampledTranscriptCount,
+	}
+	r.pastMembers = append(r.pastMembers, manifest.Subtract(members, r.pastMembers)...)
+	switch {
+	case r.Scenario != nil && epochIndex == 0:
+		plan.TranscriptCount = len(members)
+		plan.InjectFaults, err = r.Scenario.Prepare(ctx, injector, members)
+	case r.OfflineCount > 0:
+		plan.Down = r.selectOffline(members)
+		injector.Kill(plan.Down)
+		err = injector.Restart(ctx, manifest.Subtract(r.network.Nodes, plan.Down))
+	}
+	return plan, err
+}
+
+// selectOffline prefers members that are already down, then those that stay longest, to minimize restarts.
+func (r *run) selectOffline(members []manifest.Node) []manifest.Node {
+	running := slices.DeleteFunc(slices.Clone(members), r.isStopped)
+	return slices.Concat(running, manifest.Subtract(members, running))[len(members)-r.OfflineCount:]
+}
+
+func (r *run) summarizeMemberCPU() *observer.Range {
+	var seconds []float64
+	for _, member := range r.pastMembers {
+		seconds = append(seconds, observer.ToSeconds(r.launcher.CPUTime(member)))
+	}
+	if len(seconds) == 0 {
+		return nil
+	}
+	return &observer.Range{Min: slices.Min(seconds), Max: slices.Max(seconds)}
+}

@@ -1,0 +1,267 @@
+// Package launcher runs nodes of a test network as `tuvara run` processes on this machine.
+//
+// No node outlives the launcher's process, even if that process receives SIGKILL. The launcher starts and
+// signals processes; it never connects to one.
+package launcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+)
+
+const (
+	// shutdownTimeout is the time between SIGTERM and SIGKILL in Close.
+	shutdownTimeout = 8 * time.Second
+	// logTailSize is the number of log bytes quoted in the error for an unexpected exit.
+	logTailSize = 2000
+)
+
+// Config sets how nodes are started.
+type Config struct {
+	// Binary is the path of the tuvara executable.
+	Binary   string
+	Manifest *manifest.Manifest
+	// DataDirectory gets one subdirectory per instance, LogDirectory one file.
+	DataDirectory, LogDirectory string
+	Burn                        time.Duration
+	// NodeCount is the number of nodes that share this machine. Each gets an equal part of the cores as
+	// GOMAXPROCS: at the default, 2,000 Go runtimes would exhaust the kernel's thread IDs.
+	NodeCount int
+	// BindHost, if set, replaces the host of the peer and API listen addresses.
+	BindHost string
+	// ExtraArguments are appended to every `tuvara run` command.
+	ExtraArguments []string
+	// OnExit is called when a process exits without a call of Kill or Close, unless Instance.MayExit is set.
+	OnExit func(error)
+}
+
+// Instance is one process to start. Two instances with different names and one KeyPath run one identity twice.
+type Instance struct {
+	manifest.Node
+	// KeyPath overrides the key file that Node.Name selects.
+	KeyPath string
+	// MayExit marks an exit as expected, as it is on a full or corrupt disk.
+	MayExit bool
+}
+
+type process struct {
+	command  *exec.Cmd
+	isKilled bool
+	exited   chan struct{}
+}
+
+// Launcher owns a set of node processes, addressed by node name. It is safe for concurrent use.
+type Launcher struct {
+	config   Config
+	watchdog *watchdog
+	waiters  sync.WaitGroup
+
+	mutex     sync.Mutex
+	processes map[string]*process
+	cpuTimes  map[string]time.Duration
+	isClosed  bool
+}
+
+// New returns a launcher with no node running. The caller must call Close.
+func New(config Config) (*Launcher, error) {
+	if config.Burn < 0 {
+		return nil, fmt.Errorf("--burn is %s, expected at least 0s", config.Burn)
+	}
+	if err := errors.Join(os.MkdirAll(config.DataDirectory, 0o700), os.MkdirAll(config.LogDirectory, 0o755)); err != nil {
+		return nil, err
+	}
+	watchdog, err := startWatchdog()
+	if err != nil {
+		return nil, err
+	}
+	return &Launcher{config: config, watchdog: watchdog, processes: map[string]*process{}, cpuTimes: map[string]time.Duration{}}, nil
+}
+
+// DataPath returns node's data directory.
+func (l *Launcher) DataPath(node manifest.Node) string {
+	return filepath.Join(l.config.DataDirectory, node.Name)
+}
+
+// LogPath returns the file to which every process of node appends its log.
+func (l *Launcher) LogPath(node manifest.Node) string {
+	return filepath.Join(l.config.LogDirectory, node.Name+".log")
+}
+
+// Start starts each of nodes that is not running. It does not wait for their APIs.
+func (l *Launcher) Start(nodes ...manifest.Node) error {
+	for _, node := range nodes {
+		if err := l.StartInstance(Instance{Node: node}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// StartSeedsFirst starts nodes like Start, beginning with the network's seeds. It stops early if ctx ends.
+func (l *Launcher) StartSeedsFirst(ctx context.Context, nodes []manifest.Node) error {
+	nonSeeds := manifest.Subtract(nodes, l.config.Manifest.SelectSeeds())
+	for _, node := range slices.Concat(manifest.Subtract(nodes, nonSeeds), nonSeeds) {
+		if err := errors.Join(l.Start(node), context.Cause(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// StartInstance starts instance, unless a process with its name is running.
+func (l *Launcher) StartInstance(instance Instance) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return fmt.Errorf("start %s: the launcher is closed", instance.Name)
+	}
+	if l.processes[instance.Name] != nil {
+		return nil
+	}
+	logFile, err := os.OpenFile(l.LogPath(instance.Node), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := l.buildCommand(instance)
+	command.Stderr = logFile
+	stdout, err := command.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", instance.Name, err)
+	}
+	started := &process{command: command, exited: make(chan struct{})}
+	l.processes[instance.Name] = started
+	l.waiters.Go(func() { l.waitForExit(instance, started, stdout) })
+	return nil
+}
+
+func (l *Launcher) buildCommand(instance Instance) *exec.Cmd {
+	keyPath := instance.KeyPath
+	if keyPath == "" {
+		keyPath = l.config.Manifest.KeyPath(instance.Node)
+	}
+	command := exec.Command(l.config.Binary, append([]string{
+		"run",
+		"--key", keyPath,
+		"--network", l.config.Manifest.NetworkPath(),
+		"--data", l.DataPath(instance.Node),
+		"--listen", l.toListenAddress(instance.PeerAddress),
+		"--advertise", instance.PeerAddress,
+		"--api", l.toListenAddress(instance.APIAddress),
+		"--api-token-file", l.config.Manifest.TokenPath(),
+		"--burn", l.config.Burn.String(),
+	}, l.config.ExtraArguments...)...)
+	// TUVARA_ variables configure the operator's real node, such as its seeds, and must not reach a test node.
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "TUVARA_") })
+	if l.config.NodeCount > 1 {
+		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(divideCores(l.config.NodeCount)))
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: l.watchdog.groupID}
+	return command
+}
+
+// divideCores returns the GOMAXPROCS value for each of nodeCount nodes on this machine.
+func divideCores(nodeCount int) int { return max(1, runtime.GOMAXPROCS(0)/nodeCount) }
+
+func (l *Launcher) toListenAddress(address string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil && l.config.BindHost != "" {
+		return net.JoinHostPort(l.config.BindHost, port)
+	}
+	return address
+}
+
+func (l *Launcher) waitForExit(instance Instance, running *process, stdout io.Reader) {
+	// Wait blocks an OS thread per process. Reading the pipe to its end first waits in the network poller.
+	_, _ = io.Copy(io.Discard, stdout)
+	_ = running.command.Wait()
+	state := running.command.ProcessState
+
+	l.mutex.Lock()
+	delete(l.processes, instance.Name)
+	l.cpuTimes[instance.Name] += state.UserTime() + state.SystemTime()
+	isExpected := running.isKilled || l.isClosed || instance.MayExit
+	l.mutex.Unlock()
+	close(running.exited)
+
+	if !isExpected {
+		log, _ := os.ReadFile(l.LogPath(instance.Node))
+		l.config.OnExit(fmt.Errorf("%s exited unexpectedly (%s); its log ends with:\n%s",
+			instance.Name, state, log[max(0, len(log)-logTailSize):]))
+	}
+}
+
+// IsRunning reports whether node has a process, paused or not.
+func (l *Launcher) IsRunning(node manifest.Node) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.processes[node.Name] != nil
+}
+
+// CPUTime returns the CPU time that the operating system accounted to node's exited processes.
+func (l *Launcher) CPUTime(node manifest.Node) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.cpuTimes[node.Name]
+}
+
+// Kill sends SIGKILL to nodes and waits until they have exited.
+func (l *Launcher) Kill(nodes ...manifest.Node) {
+	for _, killed := range l.sendSignal(syscall.SIGKILL, nodes) {
+		<-killed.exited
+	}
+}
+
+// Pause sends SIGSTOP to nodes.
+func (l *Launcher) Pause(nodes ...manifest.Node) { l.sendSignal(syscall.SIGSTOP, nodes) }
+
+// Resume sends SIGCONT to nodes.
+func (l *Launcher) Resume(nodes ...manifest.Node) { l.sendSignal(syscall.SIGCONT, nodes) }
+
+func (l *Launcher) sendSignal(signal syscall.Signal, nodes []manifest.Node) (signaled []*process) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, node := range nodes {
+		if running := l.processes[node.Name]; running != nil {
+			running.isKilled = running.isKilled || signal == syscall.SIGKILL
+			_ = running.command.Process.Signal(signal) // Fails only if the process has exited.
+			signaled = append(signaled, running)
+		}
+	}
+	return signaled
+}
+
+// Close stops every node, with SIGTERM and after shutdownTimeout with SIGKILL, and waits for their exits.
+// Later calls do nothing.
+func (l *Launcher) Close() {
+	l.mutex.Lock()
+	wasClosed := l.isClosed
+	l.isClosed = true
+	l.mutex.Unlock()
+	if wasClosed {
+		return
+	}
+	l.watchdog.signalGroup(syscall.SIGTERM)
+	l.watchdog.signalGroup(syscall.SIGCONT)
+	timer := time.AfterFunc(shutdownTimeout, l.watchdog.killGroup)
+	l.waiters.Wait()
+	timer.Stop()
+	l.watchdog.killGroup()
+}

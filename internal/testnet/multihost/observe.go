@@ -1,0 +1,139 @@
+package multihost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+)
+
+// ObserveConfig describes a series of epochs on a running network.
+type ObserveConfig struct {
+	Manifest        *manifest.Manifest
+	OutputDirectory string
+	FirstEpoch      uint64
+	EpochCount      int
+	CommitteeSize   int
+	// Rotation is the number of rotations applied to the first committee. Rotate adds one for each further epoch.
+	Rotation uint
+	Rotate   bool
+	// DownHosts run nodes that are down or may fail at any time.
+	DownHosts []string
+	// FailingProposerCount is the number of first proposers of the second agreement that may fail.
+	FailingProposerCount int
+	TranscriptCount      int
+
+	LeadTime, CeremonyTimeout                          time.Duration
+	PollInterval, DiscoveryTimeout, UnreachableTimeout time.Duration
+}
+
+func (c *ObserveConfig) validate() error {
+	_, err := c.Manifest.SelectCommittee(c.CommitteeSize, c.Rotation)
+	switch {
+	case err != nil:
+		return err
+	case c.EpochCount < 1:
+		return fmt.Errorf("--epochs is %d, expected at least 1", c.EpochCount)
+	case c.FailingProposerCount < 0 || c.FailingProposerCount >= c.CommitteeSize:
+		return fmt.Errorf("--failing-proposers is %d, expected 0 to %d", c.FailingProposerCount, c.CommitteeSize-1)
+	case c.TranscriptCount < 0:
+		return fmt.Errorf("--transcripts is %d, expected at least 0", c.TranscriptCount)
+	}
+	requirePositive := func(flag string, value time.Duration) error {
+		if value <= 0 {
+			return fmt.Errorf("%s is %s, expected a positive duration", flag, value)
+		}
+		return nil
+	}
+	return errors.Join(
+		requirePositive("--lead-time", c.LeadTime), requirePositive("--ceremony-timeout", c.CeremonyTimeout),
+		requirePositive("--poll-interval", c.PollInterval), requirePositive("--discovery-timeout", c.DiscoveryTimeout),
+		requirePositive("--unreachable-timeout", c.UnreachableTimeout),
+	)
+}
+
+func (c *ObserveConfig) formatOutputPath(epoch uint64, suffix string) string {
+	return filepath.Join(c.OutputDirectory, fmt.Sprintf("epoch-%d-%s", epoch, suffix))
+}
+
+// Observe runs the epochs, writes their details into config.OutputDirectory and checks the history. The
+// report is nil if config is invalid.
+func Observe(ctx context.Context, config ObserveConfig, progress *observer.Progress) (*observer.Report, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	down, err := config.Manifest.SelectByHost(config.DownHosts...)
+	if err != nil {
+		return nil, fmt.Errorf("--down: %w", err)
+	}
+	if err := os.MkdirAll(config.OutputDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	observerConfig := observer.Config{Manifest: config.Manifest, Progress: progress, PollInterval: config.PollInterval}
+	return observer.RunSession(observerConfig, config.formatOutputPath(config.FirstEpoch, "history.jsonl.gz"), true,
+		func(o *observer.Observer, report *observer.Report) (err error) {
+			o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(down))
+			running := manifest.Subtract(config.Manifest.Nodes, down)
+			if report.TimeToTablesSeconds, err = o.WaitForTables(ctx, running, config.DiscoveryTimeout); err != nil {
+				return err
+			}
+			for epochIndex := range config.EpochCount {
+				result, err := config.runEpoch(ctx, o, epochIndex, down)
+				if result != nil {
+					report.Epochs = append(report.Epochs, result.Report)
+					err = errors.Join(err, manifest.WriteJSON(config.formatOutputPath(result.Report.Epoch, "result.json"), result))
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+}
+
+func (c *ObserveConfig) runEpoch(ctx context.Context, o *observer.Observer, epochIndex int, down []manifest.Node) (*observer.EpochResult, error) {
+	rotation := c.Rotation
+	if c.Rotate {
+		rotation += uint(epochIndex)
+	}
+	members, err := c.Manifest.SelectCommittee(c.CommitteeSize, rotation)
+	if err != nil {
+		return nil, err
+	}
+	var failing []manifest.Node
+	defer func() {
+		o.Recorder.EndFault(history.FaultExternal, manifest.CollectIDs(manifest.Subtract(failing, down)))
+	}()
+	return o.RunEpoch(ctx, observer.Plan{
+		Epoch: c.FirstEpoch + uint64(epochIndex), Members: members, LeadTime: c.LeadTime, CeremonyTimeout: c.CeremonyTimeout,
+		Down: down, UnreachableTimeout: c.UnreachableTimeout, TranscriptCount: c.TranscriptCount, ReadsMetrics: true,
+		SelectFailing: func(announcement *chain.Announcement) ([]manifest.Node, error) {
+			failing = o.OrderByProposer(announcement, members)[:c.FailingProposerCount]
+			o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(failing))
+			healthy := manifest.Subtract(members, slices.Concat(failing, down))
+			return failing, errors.Join(
+				manifest.WriteJSON(c.formatOutputPath(announcement.Epoch, "announcement.json"), announcement),
+				writeHosts(c.formatOutputPath(announcement.Epoch, "member-hosts.txt"), members),
+				writeHosts(c.formatOutputPath(announcement.Epoch, "failing-hosts.txt"), manifest.Subtract(members, healthy)),
+			)
+		},
+	})
+}
+
+// writeHosts writes the host of each of nodes on its own line.
+func writeHosts(path string, nodes []manifest.Node) error {
+	var lines strings.Builder
+	for _, node := range nodes {
+		fmt.Fprintln(&lines, node.Host)
+	}
+	return os.WriteFile(path, []byte(lines.String()), 0o644)
+}

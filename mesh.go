@@ -1,0 +1,74 @@
+package tuvara
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/meshservice"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+)
+
+func (n *Node) openTransport() (err error) {
+	n.transport, err = transport.Listen(transport.Config{
+		Key:                   n.key.Identity(),
+		ChainID:               n.config.Network.ChainID,
+		ListenAddress:         n.config.ListenAddress,
+		AllowPrivateAddresses: n.config.Network.AllowPrivateAddresses,
+		Admit:                 func(id chain.ValidatorID) bool { return n.registry.IsAdmitted(id) },
+		Logger:                n.config.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("Config.ListenAddress (--listen) %q: %w", n.config.ListenAddress, err)
+	}
+	n.releases = append(n.releases, n.transport.Close)
+	n.services = append(n.services, n.transport.Run)
+	return nil
+}
+
+func (n *Node) openMesh() error {
+	n.mesh = meshservice.NewService(meshservice.Config{
+		Self:      n.ID(),
+		Transport: n.transport,
+		Addresses: n.gossip.DialAddresses,
+		Handler:   meshRouter{epochs: n.epochs, beacon: n.beacon},
+		Logger:    n.config.Logger,
+	})
+	n.services = append(n.services, n.mesh.Run)
+	return nil
+}
+
+func (n *Node) sendMeshFrame(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
+	return n.mesh.Send(peer, priority, payload)
+}
+
+// GetPeers returns the open connections, sorted by kind and then by ID.
+func (n *Node) GetPeers() []api.Peer {
+	peers := []api.Peer{}
+	for _, connection := range slices.Concat(n.gossip.Peers(), n.mesh.Peers()) {
+		peers = append(peers, convertConnection(connection))
+	}
+	slices.SortFunc(peers, func(a, b api.Peer) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), a.ID.Compare(b.ID)) })
+	return peers
+}
+
+func convertConnection(connection transport.ConnInfo) api.Peer {
+	peer := api.Peer{
+		ID:              connection.Peer,
+		Kind:            api.PeerKindGossip,
+		Direction:       api.DirectionInbound,
+		Address:         connection.Address,
+		ConnectedAt:     connection.ConnectedAt.UTC(),
+		RTTMilliseconds: float64(connection.RTT) / float64(time.Millisecond),
+	}
+	if connection.Kind == transport.KindMesh {
+		peer.Kind = api.PeerKindMesh
+	}
+	if connection.Outbound {
+		peer.Direction = api.DirectionOutbound
+	}
+	return peer
+}

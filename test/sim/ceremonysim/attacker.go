@@ -1,0 +1,166 @@
+package ceremonysim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// strategy is one malicious behaviour. Its path is reached when an honest member receives a message that it forged,
+// or when it withholds something.
+type strategy struct {
+	name    string
+	install func(a attack)
+}
+
+// strategyGroups are drawn with equal probability. A group holds the variants of one kind of attack.
+var strategyGroups = [][]strategy{
+	{badShareForOne, badShareForMany}, {badShareForSlow}, listMalformedDealings(), listFalseComplaints(),
+	{torsionCommitments, rogueKey, copiedEphemeralKey}, {twoDealings}, {withheldDealing}, listReplays(),
+	{equivocatingProposer}, {censoringProposer}, {silentProposer, lateProposer}, {doubleVotes}, {confirmationAndAbort, withheldOutcome},
+	{withheldVotes, selectiveDelivery}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {mutedAuthor},
+	{withheldFetchReplies, falseInventories},
+}
+
+var strategies = slices.Concat(strategyGroups...)
+
+func (s *simulation) drawStrategy() strategy {
+	return drawElement(s.Scheduler, drawElement(s.Scheduler, strategyGroups...)...)
+}
+
+// attacker stands between a malicious member's state machine and the network.
+type attacker struct {
+	*node
+	// dealing, if not nil, is what the state machine finds on its disk as its own dealing.
+	dealing *ceremony.Message
+	// messageRewriters return a replacement for one of the member's own messages, or nil to drop it.
+	messageRewriters []func(recipient int, message *ceremony.Message) *ceremony.Message
+	// frameRewriters do the same for whole frames.
+	frameRewriters []func(frame *wire.CeremonyFrame) *wire.CeremonyFrame
+}
+
+// attack is one strategy of one attacker.
+type attack struct {
+	*attacker
+	path string
+}
+
+// makeMalicious must be called before the run starts.
+func (n *node) makeMalicious(selected ...strategy) {
+	n.attacker, n.ledger.byzantine[n.member] = &attacker{node: n}, true
+	for _, strategy := range selected {
+		n.attacker.addStrategy(strategy)
+	}
+	n.At(ceremonyStart, func() {
+		if n.attacker.dealing != nil {
+			outgoing := n.buildPacket([]*ceremony.Message{n.attacker.dealing}, 0)
+			for recipient := 1; recipient <= n.memberCount; recipient++ {
+				n.attacker.interceptPacket(recipient, outgoing)
+			}
+		}
+	})
+}
+
+func (a *attacker) addStrategy(added strategy) {
+	a.traceEvent("member %d uses strategy %s", a.member, added.name)
+	added.install(attack{a, strategyPathPrefix + added.name})
+}
+
+func (s *simulation) isForged(message *ceremony.Message) bool {
+	return s.forgedPaths[message.Signature] != ""
+}
+
+func (a *attacker) interceptPacket(recipient int, outgoing packet) {
+	var messages []*ceremony.Message
+	for _, message := range outgoing.messages {
+		for _, rewrite := range a.messageRewriters {
+			if message != nil && message.Author == a.member {
+				message = rewrite(recipient, message)
+			}
+		}
+		if message != nil {
+			messages = append(messages, message)
+		}
+	}
+	if !slices.Equal(messages, outgoing.messages) {
+		outgoing = a.buildPacket(messages, outgoing.frame.GetBatch().GetFetchId())
+	}
+	for _, rewrite := range a.frameRewriters {
+		if outgoing.frame = rewrite(outgoing.frame); outgoing.frame == nil {
+			return
+		}
+	}
+	a.process.sendPacket(recipient, outgoing)
+}
+
+// forgeMessage signs a message that the state machine would not sign.
+func (a attack) forgeMessage(message ceremony.Message) *ceremony.Message {
+	message.Author = a.member
+	message.Sign(a.ceremonyID, a.keys[a.member])
+	if known := a.ledger.bySignature[message.Signature]; known != nil {
+		return known
+	}
+	a.recordMessage(&message)
+	a.forgedPaths[message.Signature] = a.path
+	return &message
+}
+
+// forgeInvalidDealing also permits the member's disqualification.
+func (a attack) forgeInvalidDealing(body []byte) *ceremony.Message {
+	a.ledger.faultyDealers[a.member] = true
+	return a.forgeMessage(ceremony.Message{Kind: ceremony.KindDealing, Body: body})
+}
+
+// computeDealing returns a member's honest dealing. Using another member's models an attacker that deals last.
+func (c *committee) computeDealing(member int) []byte {
+	return c.session.Deal(member, c.keys[member].DealingSeed())
+}
+
+func (a attack) sendMessages(recipients []int, messages ...*ceremony.Message) {
+	outgoing := a.buildPacket(messages, 0)
+	for _, recipient := range recipients {
+		a.process.sendPacket(recipient, outgoing)
+	}
+}
+
+func (a attack) broadcastMessages(messages ...*ceremony.Message) {
+	a.sendMessages(a.drawMembers(a.memberCount), messages...)
+}
+
+// sendToSubset sends to a random set of members, at once or within a few timeouts.
+func (a attack) sendToSubset(messages ...*ceremony.Message) {
+	delay := a.DrawDuration(0, drawElement(a.Scheduler, 0, time.Second, 8*time.Second))
+	a.After(delay, func() { a.sendMessages(a.drawMembers(a.drawMember()), messages...) })
+}
+
+// rewriteKind applies rewrite to the member's own messages of one kind, also in fetch replies.
+func (a attack) rewriteKind(kind ceremony.Kind, rewrite func(recipient int, message *ceremony.Message) *ceremony.Message) {
+	a.messageRewriters = append(a.messageRewriters, func(recipient int, message *ceremony.Message) *ceremony.Message {
+		if message.Kind != kind {
+			return message
+		}
+		return rewrite(recipient, message)
+	})
+}
+
+// withholdKind sends the member's own messages of one kind only to the given recipients.
+func (a attack) withholdKind(kind ceremony.Kind, recipients ...int) {
+	a.rewriteKind(kind, func(recipient int, message *ceremony.Message) *ceremony.Message {
+		if slices.Contains(recipients, recipient) {
+			return message
+		}
+		a.markReached(a.path)
+		return nil
+	})
+}
+
+// observeKind calls react when any state machine first sends a message of one kind: the attacker sees every link.
+func (a attack) observeKind(kind ceremony.Kind, react func(message *ceremony.Message)) {
+	a.sendHooks = append(a.sendHooks, func(_ *node, message *ceremony.Message) {
+		if message.Kind == kind && !a.isForged(message) {
+			react(message)
+		}
+	})
+}

@@ -1,0 +1,79 @@
+package ceremonysim
+
+import (
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+)
+
+// Coverage paths. Faults and strategies add their names to their prefixes.
+const (
+	pathAbort                = "path/abort"
+	pathAbsentMemberSucceeds = "path/absent_member_succeeds"
+	pathBothCertificates     = "path/both_certificates"
+	pathCatchUp              = "path/catch_up"
+	pathDisqualification     = "path/disqualification"
+	pathLockChange           = "path/lock_change"
+	pathMissingLinks         = "fault/permanently_missing_links"
+	pathNoCertificate        = "path/no_certificate"
+	pathRecovery             = "path/recovery"
+	pathRetiredRecovery      = "path/recovery_in_retired_epoch"
+	pathRoundChange          = "path/round_change"
+	pathStandby              = "path/standby"
+	pathSuccessAfterDeadline = "path/success_after_deadline"
+	pathUnsyncedDataLost     = "path/unsynced_data_lost"
+
+	evidencePathPrefix = "evidence/"
+	faultPathPrefix    = "fault/"
+	statePathPrefix    = "state/"
+	strategyPathPrefix = "strategy/"
+)
+
+// ListPaths returns every fault, strategy and rare path that [RunSeed] counts. A count is a number of runs.
+func ListPaths() []string {
+	paths := []string{
+		pathAbort, pathAbsentMemberSucceeds, pathCatchUp, pathDisqualification, pathLockChange, pathNoCertificate,
+		pathRecovery, pathRetiredRecovery, pathRoundChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
+		pathBothCertificates, pathMissingLinks,
+	}
+	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
+		paths = append(paths, evidencePathPrefix+kind)
+	}
+	for _, state := range []api.State{api.StateSucceeded, api.StateFailed, api.StateTimedOut, api.StateCertified} {
+		paths = append(paths, statePathPrefix+string(state))
+	}
+	for _, point := range crashPoints {
+		paths = append(paths, string(point))
+	}
+	for _, fault := range slices.Concat(transientFaults, byzantineFaults, []fault{lateAnnouncement}) {
+		paths = append(paths, faultPathPrefix+fault.name)
+	}
+	for _, strategy := range strategies {
+		paths = append(paths, strategyPathPrefix+strategy.name)
+	}
+	return append(paths, pathCopiedKey, pathInvalidKey, strategyPathPrefix+newBadShareForOffline(nil).name)
+}
+
+func (n *node) markSuccessPaths(status api.Epoch) {
+	if slices.Contains(status.Absent, n.keys[n.member].ID()) {
+		n.markReached(pathAbsentMemberSucceeds)
+	}
+	if n.clock.Now().After(n.announcement.CeremonyDeadline) {
+		n.markReached(pathSuccessAfterDeadline)
+	}
+	for _, id := range status.Qualified {
+		dealer := n.getNode(n.announcement.ShareIndex(id))
+		if dealer.isHonest() || dealer.attacker.dealing == nil {
+			continue
+		}
+		complaint := slot{statement{kind: ceremony.KindComplaint, subject: dealer.attacker.dealing.Hash}, n.member}
+		reveal := statement{kind: ceremony.KindReveal, subject: complaint.subject}
+		if n.ledger.sentBySlot[complaint] != nil && n.ledger.sentCounts[reveal] > 0 {
+			n.markReached(pathRecovery)
+			if n.isRetired {
+				n.markReached(pathRetiredRecovery)
+			}
+		}
+	}
+}

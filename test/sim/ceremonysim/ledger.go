@@ -1,0 +1,124 @@
+package ceremonysim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const (
+	hashSize = len(chain.Hash{})
+	// messageKeyPrefix starts the key of a stored message in the storage format.
+	messageKeyPrefix = ceremony.TranscriptPrefix + "m"
+)
+
+// ledger is the global record of what members signed and sent. No state machine reads it.
+type ledger struct {
+	// byzantine holds the members that are malicious, may lose their disk, or may run twice.
+	byzantine map[int]bool
+	// faultyDealers holds the members that signed an invalid dealing.
+	faultyDealers map[int]bool
+
+	bySignature map[chain.Signature]*ceremony.Message
+	byHash      map[chain.Hash]*ceremony.Message
+	isSent      map[*ceremony.Message]bool
+	// sentBySlot holds the first message that an honest member sent in each slot.
+	sentBySlot map[slot]*ceremony.Message
+
+	// The remaining fields cover the messages that correct members sent.
+	sentCounts map[statement]int
+	locks      map[slot]*ceremony.Message
+	// decisions holds the value that the Byzantine members could complete a precommit quorum for.
+	decisions       map[ceremony.Stage]chain.Hash
+	confirmedDigest chain.Hash
+	// highestRound is the highest round in a message that an honest member signed.
+	highestRound uint32
+}
+
+// statement is the content of a message apart from its author and body.
+type statement struct {
+	kind    ceremony.Kind
+	stage   ceremony.Stage
+	round   uint32
+	subject chain.Hash
+}
+
+// slot identifies a message that a correct member signs at most once.
+type slot struct {
+	statement
+	author int
+}
+
+func newLedger() ledger {
+	return ledger{
+		byzantine: map[int]bool{}, faultyDealers: map[int]bool{},
+		bySignature: map[chain.Signature]*ceremony.Message{}, byHash: map[chain.Hash]*ceremony.Message{},
+		isSent: map[*ceremony.Message]bool{}, sentBySlot: map[slot]*ceremony.Message{},
+		sentCounts: map[statement]int{}, locks: map[slot]*ceremony.Message{}, decisions: map[ceremony.Stage]chain.Hash{},
+	}
+}
+
+func getStatement(message *ceremony.Message) statement {
+	return statement{message.Kind, message.Stage, message.Round, message.Subject}
+}
+
+// getSlot gives a confirmation and an abort of one author the same slot.
+func getSlot(message *ceremony.Message) slot {
+	key := slot{statement{kind: message.Kind, stage: message.Stage, round: message.Round}, message.Author}
+	switch message.Kind {
+	case ceremony.KindComplaint, ceremony.KindReveal:
+		key.subject = message.Subject
+	case ceremony.KindAbort:
+		key.kind = ceremony.KindConfirmation
+	}
+	return key
+}
+
+func (s *simulation) recordMessage(message *ceremony.Message) {
+	message.Hash = sha256.Sum256(message.SigningBytes(s.ceremonyID, s.keys[message.Author].ID()))
+	s.ledger.bySignature[message.Signature], s.ledger.byHash[message.Hash] = message, message
+	s.RecordBytes(message.Hash[:])
+}
+
+// countPossibleSigners assumes that every Byzantine member signs the statement.
+func (s *simulation) countPossibleSigners(signed statement) int {
+	return s.ledger.sentCounts[signed] + len(s.ledger.byzantine)
+}
+
+// decodeRecord returns the message in a record, or nil for another type of record.
+func decodeRecord(record ceremony.Record) *ceremony.Message {
+	if !strings.HasPrefix(record.Key, messageKeyPrefix) {
+		return nil
+	}
+	var stored wire.StoredMessage
+	signed := mustSucceed(&stored, proto.Unmarshal(record.Value, &stored)).GetMessage()
+	message := &ceremony.Message{
+		Kind: ceremony.Kind(signed.GetKind()), Author: int(signed.GetAuthor()), Stage: ceremony.Stage(signed.GetStage()),
+		Round: signed.GetRound(), Body: signed.GetBody(), Signature: chain.Signature(signed.GetSignature()),
+	}
+	copy(message.Subject[:], signed.GetSubject())
+	return message
+}
+
+// encodeRecord returns the stored form of a dealing.
+func encodeRecord(dealing *ceremony.Message) ceremony.Record {
+	return ceremony.Record{Key: messageKeyPrefix, Value: mustSucceed(proto.Marshal(&wire.StoredMessage{Message: &wire.SignedMessage{
+		Kind: uint32(dealing.Kind), Author: uint32(dealing.Author), Body: dealing.Body, Signature: dealing.Signature[:],
+	}}))}
+}
+
+func containsMessage(records []ceremony.Record, message *ceremony.Message) bool {
+	for _, record := range slices.Backward(records) {
+		if bytes.Contains(record.Value, message.Signature[:]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,70 @@
+package ceremonysim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"go.uber.org/goleak"
+
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+var (
+	traceFlag    = flag.Bool("sim.trace", false, "print every fault, signature and report; use it with one seed")
+	coverageFlag = flag.Int("sim.coverage", 0, "require that each fault, strategy and rare path is reached in this many runs")
+	largeFlag    = flag.Bool("sim.large", false, "run the tests with 150 members")
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func selectTraceOutput() io.Writer {
+	if *traceFlag {
+		return os.Stdout
+	}
+	return nil
+}
+
+// selectSmallSize returns a size from 4 to 13.
+func selectSmallSize(seed uint64) int { return 4 + int(seed%10) }
+
+func runRandomScenarios(t *testing.T, seedCount uint64, selectSize func(seed uint64) int) {
+	counters := sim.RunSeeds(t, sim.SeedRange{Count: seedCount}, func(seed uint64, counters sim.Counters) error {
+		counters["runs"]++
+		_, err := RunSeed(seed, selectSize(seed), counters, selectTraceOutput())
+		return err
+	})
+	t.Logf("runs that reached each path:\n%v", counters)
+	if err := counters.RequireCoverage(*coverageFlag, ListPaths()...); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRandomScenariosSize4To13(t *testing.T) { runRandomScenarios(t, 60, selectSmallSize) }
+
+func TestRandomScenariosSize31(t *testing.T) {
+	runRandomScenarios(t, 2, func(uint64) int { return 31 })
+}
+
+func TestRandomScenariosSize150(t *testing.T) {
+	if !*largeFlag && !sim.HasSeedOverride() {
+		t.Skip("needs -sim.large or -sim.seeds")
+	}
+	runRandomScenarios(t, 2, func(uint64) int { return 150 })
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 15}, func(seed uint64, _ sim.Counters) error {
+		var traces [2]strings.Builder
+		first, firstErr := RunSeed(seed, selectSmallSize(seed), sim.Counters{}, &traces[0])
+		second, secondErr := RunSeed(seed, selectSmallSize(seed), sim.Counters{}, &traces[1])
+		if first != second || traces[0].String() != traces[1].String() {
+			return fmt.Errorf("replay: fingerprints %x and %x, traces of %d and %d bytes", first, second, traces[0].Len(), traces[1].Len())
+		}
+		return cmp.Or(firstErr, secondErr)
+	})
+}

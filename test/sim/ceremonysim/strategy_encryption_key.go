@@ -1,0 +1,45 @@
+package ceremonysim
+
+import (
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// keyFault selects the encryption key that member 1 registers. It is part of the announcement, so it belongs to the
+// committee and not to an attacker.
+type keyFault int
+
+const (
+	ownKey keyFault = iota
+	// copiedKey is the key of member 2.
+	copiedKey
+	// firstInvalidKey and the values after it select from dkgtest.ListInvalidEncryptionKeys.
+	firstInvalidKey
+)
+
+const (
+	pathCopiedKey  = strategyPathPrefix + "copied_encryption_key"
+	pathInvalidKey = strategyPathPrefix + "invalid_encryption_key"
+)
+
+func drawInvalidKey(scheduler *sim.Scheduler) keyFault {
+	return firstInvalidKey + keyFault(scheduler.Rand.IntN(len(dkgtest.ListInvalidEncryptionKeys())))
+}
+
+func (f keyFault) applyTo(members []chain.Validator) {
+	if f == copiedKey {
+		members[0].EncryptionKey = members[1].EncryptionKey
+	} else if f >= firstInvalidKey {
+		members[0].EncryptionKey = dkgtest.ListInvalidEncryptionKeys()[f-firstInvalidKey]
+	}
+}
+
+func (f keyFault) getPath() string {
+	if f == copiedKey {
+		return pathCopiedKey
+	}
+	return pathInvalidKey
+}
+
+func (c *committee) hasFaultyKey(member int) bool { return member == 1 && c.keyFault != ownKey }

@@ -1,0 +1,23 @@
+package ceremonysim
+
+import (
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+)
+
+// twoDealings sends a second dealing, valid or not, to a random set of members.
+var twoDealings = strategy{"two_dealings", func(a attack) {
+	second := a.forgeMessage(ceremony.Message{Kind: ceremony.KindDealing, Body: a.session.Deal(a.member, a.drawHash())})
+	if a.DrawBool(0.5) {
+		second = a.forgeInvalidDealing(dkgtest.CorruptShares(a.session, second.Body, a.drawMembers(a.drawMember())...))
+	}
+	recipients := a.drawMembers(1 + a.Rand.IntN(a.memberCount-1))
+	a.rewriteKind(ceremony.KindDealing, func(recipient int, first *ceremony.Message) *ceremony.Message {
+		if slices.Contains(recipients, recipient) {
+			return second
+		}
+		return first
+	})
+}}

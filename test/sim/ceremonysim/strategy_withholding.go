@@ -1,0 +1,31 @@
+package ceremonysim
+
+import "github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+
+// withheldDealing gives the dealing to at most one member, even when the member's own proposal names it.
+var withheldDealing = strategy{"withheld_dealing", func(a attack) {
+	a.withholdKind(ceremony.KindDealing, a.drawMembers(a.Rand.IntN(2))...)
+}}
+
+// withheldVotes makes every quorum depend on all other members.
+var withheldVotes = strategy{"withheld_votes", func(a attack) {
+	for _, kind := range []ceremony.Kind{ceremony.KindRoundChange, ceremony.KindPrevote, ceremony.KindPrecommit, ceremony.KindConfirmation} {
+		a.withholdKind(kind)
+	}
+}}
+
+// withheldOutcome takes part in both agreements, but helps neither certificate.
+var withheldOutcome = strategy{"withheld_outcome", func(a attack) {
+	a.withholdKind(ceremony.KindConfirmation)
+	a.withholdKind(ceremony.KindAbort)
+}}
+
+// selectiveDelivery sends each kind of message to another small set of members.
+var selectiveDelivery = strategy{"selective_delivery", func(a attack) {
+	for kind := ceremony.KindDealing; kind <= ceremony.KindAbort; kind++ {
+		a.withholdKind(kind, a.drawMembers(1+a.Rand.IntN(a.faultLimit+1))...)
+	}
+}}
+
+// silentProposer deals, reports and answers liveness checks, so only a timeout ends its round.
+var silentProposer = strategy{"silent_proposer", func(a attack) { a.withholdKind(ceremony.KindProposal) }}

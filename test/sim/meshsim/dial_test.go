@@ -1,0 +1,82 @@
+package meshsim
+
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+)
+
+// dial models Transport.Dial: a round trip for TCP and one for TLS, after which it cannot be cancelled.
+type dial struct {
+	dialer   *process
+	peer     chain.ValidatorID
+	host     int
+	deadline time.Time
+}
+
+func (p *process) startDial(peer chain.ValidatorID) {
+	c := p.cluster
+	record, hasAddress := p.records[peer]
+	d := &dial{dialer: p, peer: peer, host: record.host, deadline: c.Now().Add(transport.HandshakeTimeout)}
+	p.dials[peer] = d
+	if !hasAddress {
+		p.scheduleTask(0, func() { d.fail("no address") })
+		return
+	}
+	c.counters["dial"]++
+	d.runRoundTrip(func(server *process) {
+		if !server.isRunning {
+			d.fail("connection refused")
+			return
+		}
+		d.runRoundTrip(d.finishHandshake)
+	})
+}
+
+// runRoundTrip calls next with the process on the target host once packets pass in both directions.
+func (d *dial) runRoundTrip(next func(server *process)) {
+	p, c := d.dialer, d.dialer.cluster
+	p.scheduleTask(c.network.DrawDelay(p.host, d.host)+c.network.DrawDelay(d.host, p.host), func() {
+		server := c.processByHost[d.host]
+		isSilent := server.validator.isDialOutOnly || server.pausedUntil.After(c.Now())
+		switch {
+		case p.dials[d.peer] != d: // cancelled
+		case c.Now().After(d.deadline):
+			d.fail("dial timeout")
+		case isSilent || !c.canExchange(p.host, d.host) || c.DrawBool(c.lossRate):
+			c.After(retransmissionInterval, func() { d.runRoundTrip(next) })
+		default:
+			next(server)
+		}
+	})
+}
+
+func (d *dial) finishHandshake(server *process) {
+	p := d.dialer
+	if !server.isRunning || server.validator.id != d.peer {
+		d.fail("handshake failed")
+		return
+	}
+	outbound := &socket{owner: p, connection: mesh.Connection{Outbound: true}}
+	inbound := &socket{owner: server, remote: outbound}
+	outbound.remote = inbound
+	outbound.sendSegment(func() {
+		server.scheduleTask(server.drawSchedulingDelay(), func() { server.reportSocket(inbound) })
+	})
+	p.scheduleTask(p.drawSchedulingDelay(), func() {
+		if p.dials[d.peer] != d {
+			p.cluster.counters["cancelled dial succeeded"]++
+		}
+		p.reportSocket(outbound)
+	})
+}
+
+func (d *dial) fail(reason string) {
+	if p := d.dialer; p.dials[d.peer] == d {
+		p.cluster.counters[reason]++
+		delete(p.dials, d.peer)
+		p.applyOutput(p.machine.HandleDialFailure(p.cluster.Now(), d.peer))
+	}
+}
