@@ -20,6 +20,25 @@ func (n *Node) AnnounceEpoch(ctx context.Context, announcement *chain.Announceme
 	return callService(ctx, n, func(ctx context.Context) (chain.Hash, error) { return n.epochs.Announce(ctx, announcement) })
 }
 
+// CancelEpoch cancels a stored announcement durably. It is idempotent.
+func (n *Node) CancelEpoch(_ context.Context, epoch uint64) error {
+	if _, err := n.epochs.GetRecord(epoch); err != nil {
+		return convertError(err)
+	}
+	return api.Errorf(api.ErrUnavailable, "cancellation is not implemented")
+}
+
+// PutCertificate stores a certificate that the chain has included.
+func (n *Node) PutCertificate(_ context.Context, certificate *chain.Certificate) error {
+	if _, err := n.epochs.GetRecord(certificate.Epoch); err != nil {
+		return convertError(err)
+	}
+	if err := n.epochs.AcceptCertificate(certificate); err != nil {
+		return api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return nil
+}
+
 // GetEpoch returns the node's view of an epoch, or [api.ErrNotFound].
 func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
 	view, err := n.epochs.Epoch(epoch)

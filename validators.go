@@ -6,23 +6,33 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/service/registry"
 )
 
 // PutValidators replaces the registry durably. It is idempotent, and the order of validators is not significant.
 // A lower height, other content at the same height, or a network with a schedule is [api.ErrConflict].
 func (n *Node) PutValidators(registry chain.Registry) error {
+	return n.replaceRegistry(registry, n.registry.Replace)
+}
+
+// ForceValidators is [Node.PutValidators] for any height. It repairs a registry that was stored with a mistaken one.
+func (n *Node) ForceValidators(registry chain.Registry) error {
+	return n.replaceRegistry(registry, n.registry.ForceReplace)
+}
+
+func (n *Node) replaceRegistry(registry chain.Registry, replace func(chain.Registry) error) error {
 	if n.config.Network.Schedule != nil {
 		return api.Errorf(api.ErrConflict, "the network file has a schedule, which fixes the registry")
 	}
 	if n.lifetime.Err() != nil {
 		return errStopped
 	}
-	err := n.registry.Replace(registry)
-	if err != nil && !errors.Is(err, api.ErrInvalid) && !errors.Is(err, api.ErrConflict) {
+	err := replace(registry)
+	if err != nil && !errors.Is(err, errorkind.Invalid) && !errors.Is(err, errorkind.Conflict) {
 		n.stop(err)
 	}
-	return err
+	return convertError(err)
 }
 
 // GetValidators returns the registry, sorted by ID.

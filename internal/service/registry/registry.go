@@ -1,7 +1,7 @@
 // Package registry keeps the durable validator registry and decides which identities may connect.
 //
-// The height never decreases, and a registry is on disk before it takes effect. The admitted set is the registry
-// plus the members of the active and announced epochs, whom a registry change must not disconnect.
+// A registry is on disk before it takes effect, and its height decreases only when that is forced. The admitted set is
+// the registry plus the members of the active and announced epochs, whom a registry change must not disconnect.
 package registry
 
 import (
@@ -10,8 +10,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -23,7 +23,7 @@ const (
 // Config lists the inputs of Open.
 type Config struct {
 	Store *store.Store
-	// Genesis is the registry at height 0. A stored registry has a greater height and replaces it.
+	// Genesis is the registry at height 0. A stored registry replaces it.
 	Genesis []chain.Validator
 	// OnAdmitted receives the whole admitted set after each change, in order. It must not block or call the Registry.
 	OnAdmitted func([]chain.ValidatorID)
@@ -41,6 +41,8 @@ type Registry struct {
 	current  chain.Registry // sorted by ID
 	members  []chain.ValidatorID
 	admitted []chain.ValidatorID // sorted
+	// formerMembers is sorted.
+	formerMembers []chain.ValidatorID
 }
 
 // Open loads the stored registry, if there is one. It calls no callback.
@@ -59,21 +61,37 @@ func Open(config Config) (*Registry, error) {
 }
 
 // Replace stores next and then admits its validators. The order of validators is not significant.
-// An error that is neither api.ErrInvalid nor api.ErrConflict is a failed write.
+// An error without an [errorkind.Kind] is a failed write.
 func (r *Registry) Replace(next chain.Registry) error {
+	return r.storeRegistry(next, func(currentHeight uint64) error {
+		switch {
+		case next.Height < currentHeight:
+			return errorkind.Conflict.Errorf("height %d is below the registry's height %d; force=true replaces a mistaken height", next.Height, currentHeight)
+		case next.Height == currentHeight:
+			return errorkind.Conflict.Errorf("height %d is already stored with different validators", next.Height)
+		}
+		return nil
+	})
+}
+
+// ForceReplace is [Registry.Replace] for any height.
+func (r *Registry) ForceReplace(next chain.Registry) error {
+	return r.storeRegistry(next, func(uint64) error { return nil })
+}
+
+// storeRegistry calls checkHeight unless next equals the current registry.
+func (r *Registry) storeRegistry(next chain.Registry, checkHeight func(currentHeight uint64) error) error {
 	if err := next.Validate(); err != nil {
-		return api.Errorf(api.ErrInvalid, "%w", err)
+		return errorkind.Invalid.Errorf("%w", err)
 	}
 	next = sortByID(next)
 	r.replaceMutex.Lock()
 	defer r.replaceMutex.Unlock()
-	switch {
-	case next.Height < r.current.Height:
-		return api.Errorf(api.ErrConflict, "height %d is below the registry's height %d", next.Height, r.current.Height)
-	case next.Height == r.current.Height && slices.Equal(next.Validators, r.current.Validators):
+	if next.Height == r.current.Height && slices.Equal(next.Validators, r.current.Validators) {
 		return nil
-	case next.Height == r.current.Height:
-		return api.Errorf(api.ErrConflict, "height %d is already stored with different validators", next.Height)
+	}
+	if err := checkHeight(r.current.Height); err != nil {
+		return err
 	}
 	data, err := json.Marshal(next)
 	if err == nil {
@@ -102,7 +120,23 @@ func (r *Registry) applyChange(change func()) {
 	}
 }
 
-// IsAdmitted reports whether id may connect.
+// SetFormerMembers replaces the members of the retired epochs that this node retains.
+func (r *Registry) SetFormerMembers(members []chain.ValidatorID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.formerMembers = mergeIDs(nil, members)
+}
+
+// IsFormerMember reports whether id may open a mesh connection for its late share or for unsigned rounds, also if it is
+// not admitted.
+func (r *Registry) IsFormerMember(id chain.ValidatorID) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	_, found := slices.BinarySearchFunc(r.formerMembers, id, chain.ValidatorID.Compare)
+	return found
+}
+
+// IsAdmitted reports whether id may open any kind of connection.
 func (r *Registry) IsAdmitted(id chain.ValidatorID) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()

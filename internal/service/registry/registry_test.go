@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -52,13 +52,13 @@ func TestOnlyAHigherValidRegistryIsStored(t *testing.T) {
 		expected error
 	}{
 		{makeRegistry(0, 1, 2), nil},
-		{makeRegistry(0, 1, 3), api.ErrConflict},
+		{makeRegistry(0, 1, 3), errorkind.Conflict},
 		{makeRegistry(5, 3, 1), nil},
 		{makeRegistry(5, 1, 3), nil},
-		{makeRegistry(5, 1, 4), api.ErrConflict},
-		{makeRegistry(4, 1, 3), api.ErrConflict},
-		{makeRegistry(6, 1, 1), api.ErrInvalid},
-		{makeRegistry(6), api.ErrInvalid},
+		{makeRegistry(5, 1, 4), errorkind.Conflict},
+		{makeRegistry(4, 1, 3), errorkind.Conflict},
+		{makeRegistry(6, 1, 1), errorkind.Invalid},
+		{makeRegistry(6), errorkind.Invalid},
 	} {
 		if err := f.Replace(step.registry); !errors.Is(err, step.expected) {
 			t.Fatalf("step %d: error %v, expected %v", index, err, step.expected)
