@@ -12,7 +12,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -53,14 +52,9 @@ func Generate(path string) (*Key, error) {
 	return key, nil
 }
 
-// Load reads the key file at path.
+// Load reads the key file at path with [ReadSecretFile].
 func Load(path string) (*Key, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("read key file: %w", err)
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
+	data, err := ReadSecretFile(path, maxFileSize+1)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
@@ -83,7 +77,8 @@ func parseKey(data []byte) (*Key, error) {
 		return nil, fmt.Errorf("version %d is newer than the supported version %d; upgrade tuvara",
 			content.Version, formatVersion)
 	}
-	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && typeError.Field != "" {
+	var typeError *json.UnmarshalTypeError
+	if errors.As(err, &typeError) && typeError.Field != "" {
 		return nil, fmt.Errorf("%s is not a valid %s", typeError.Field, typeError.Type)
 	}
 	if err != nil {
