@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/strictjson"
 )
 
 // Announcement is the chain's finalized description of one epoch.
@@ -35,7 +37,7 @@ type announcementJSON struct {
 // ParseAnnouncement decodes the body of PUT /v1/epochs/{epoch} with an added
 // "epoch" field. The result is normalized.
 func ParseAnnouncement(data []byte) (*Announcement, error) {
-	document, err := decodeJSON[announcementJSON](data, MaxEpochBytes)
+	document, err := strictjson.Decode[announcementJSON](data, MaxEpochBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +50,7 @@ func ParseAnnouncement(data []byte) (*Announcement, error) {
 // ParseAnnouncementBody decodes the body of PUT /v1/epochs/{epoch}. An "epoch"
 // field is optional and must equal epoch. The result is normalized.
 func ParseAnnouncementBody(epoch uint64, data []byte) (*Announcement, error) {
-	document, err := decodeJSON[announcementJSON](data, MaxEpochBytes)
+	document, err := strictjson.Decode[announcementJSON](data, MaxEpochBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +59,9 @@ func ParseAnnouncementBody(epoch uint64, data []byte) (*Announcement, error) {
 	}
 	return document.parseFields(epoch)
 }
+
+// UnmarshalJSON is [ParseAnnouncement] for encoding/json.
+func (a *Announcement) UnmarshalJSON(data []byte) error { return parseInto(a, data, ParseAnnouncement) }
 
 func (d *announcementJSON) parseFields(epoch uint64) (announcement *Announcement, err error) {
 	announcement = &Announcement{Epoch: epoch}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tuvara-chain/tuvara/internal/strictjson"
 )
 
 type certificateJSON struct {
@@ -27,7 +29,7 @@ type memberSignatureJSON struct {
 // ParseCertificate decodes a certificate's JSON form and sorts its signatures.
 // It checks no signature: call [VerifyCertificate] on the result.
 func ParseCertificate(data []byte) (*Certificate, error) {
-	document, err := decodeJSON[certificateJSON](data, MaxEpochBytes)
+	document, err := strictjson.Decode[certificateJSON](data, MaxEpochBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -101,10 +103,4 @@ func (c Certificate) MarshalJSON() ([]byte, error) {
 }
 
 // UnmarshalJSON is [ParseCertificate] for encoding/json.
-func (c *Certificate) UnmarshalJSON(data []byte) error {
-	parsed, err := ParseCertificate(data)
-	if err == nil {
-		*c = *parsed
-	}
-	return err
-}
+func (c *Certificate) UnmarshalJSON(data []byte) error { return parseInto(c, data, ParseCertificate) }

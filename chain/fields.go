@@ -7,6 +7,15 @@ import (
 	"time"
 )
 
+// parseInto implements json.Unmarshaler with parse. An error leaves destination unchanged.
+func parseInto[Document any](destination *Document, data []byte, parse func([]byte) (*Document, error)) error {
+	parsed, err := parse(data)
+	if err == nil {
+		*destination = *parsed
+	}
+	return err
+}
+
 // quoteValue escapes and truncates untrusted text for an error message.
 func quoteValue(text string) string {
 	if len(text) > maxQuotedLength {

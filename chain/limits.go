@@ -1,6 +1,10 @@
 package chain
 
-import "time"
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/strictjson"
+)
 
 // Limits on input. Parsers and validation reject anything outside them.
 const (
@@ -8,8 +12,8 @@ const (
 	MinCommitteeSize = 4
 	// MaxCommitteeSize bounds the members of one epoch.
 	MaxCommitteeSize = 1000
-	// MaxValidatorCount bounds a registry.
-	MaxValidatorCount = 50_000
+	// MaxValidatorCount bounds a registry: 50,000.
+	MaxValidatorCount = strictjson.MaxArrayLength
 	// MaxSeedCount bounds the seeds of a network file.
 	MaxSeedCount = MaxValidatorCount
 	// MaxChainIDLength bounds a chain ID, in bytes.
@@ -43,11 +47,6 @@ const (
 	maxYear = 2200
 	// maxDuration keeps a time plus a few configured durations representable.
 	maxDuration = 366 * 24 * time.Hour
-	// maxJSONDepth and maxJSONFieldCount are above what any valid document has.
-	maxJSONDepth      = 8
-	maxJSONFieldCount = 32
 	// maxQuotedLength bounds how much of a rejected value an error repeats.
 	maxQuotedLength = 200
-	// maxExcerptLength bounds the JSON text that a type error repeats.
-	maxExcerptLength = 48
 )

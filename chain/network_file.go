@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"strings"
+
+	"github.com/tuvara-chain/tuvara/internal/strictjson"
 )
 
 type networkJSON struct {
@@ -49,7 +51,7 @@ func LoadNetwork(path string) (*Network, error) {
 
 // ParseNetwork decodes a network file. The result is normalized.
 func ParseNetwork(data []byte) (*Network, error) {
-	document, err := decodeJSON[networkJSON](data, MaxRegistryBytes)
+	document, err := strictjson.Decode[networkJSON](data, MaxRegistryBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -139,10 +141,4 @@ func (n Network) MarshalJSON() ([]byte, error) {
 }
 
 // UnmarshalJSON is [ParseNetwork] for encoding/json.
-func (n *Network) UnmarshalJSON(data []byte) error {
-	parsed, err := ParseNetwork(data)
-	if err == nil {
-		*n = *parsed
-	}
-	return err
-}
+func (n *Network) UnmarshalJSON(data []byte) error { return parseInto(n, data, ParseNetwork) }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/tuvara-chain/tuvara/internal/strictjson"
 )
 
 // Validator is one registry entry, as printed by "tuvara keygen".
@@ -30,7 +32,7 @@ type registryJSON struct {
 
 // ParseRegistry decodes and validates the body of PUT /v1/validators.
 func ParseRegistry(data []byte) (*Registry, error) {
-	document, err := decodeJSON[registryJSON](data, MaxRegistryBytes)
+	document, err := strictjson.Decode[registryJSON](data, MaxRegistryBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +48,9 @@ func ParseRegistry(data []byte) (*Registry, error) {
 	}
 	return registry, nil
 }
+
+// UnmarshalJSON is [ParseRegistry] for encoding/json.
+func (r *Registry) UnmarshalJSON(data []byte) error { return parseInto(r, data, ParseRegistry) }
 
 // Validate checks that the registry has 1 to MaxValidatorCount distinct IDs.
 func (r *Registry) Validate() error {

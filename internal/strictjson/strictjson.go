@@ -1,4 +1,9 @@
-package chain
+// Package strictjson decodes the JSON documents that people and chain nodes write: files and request bodies.
+//
+// Invariants: a field is never dropped or overwritten silently, memory is proportional to the input, and every error
+// names the field or line at fault. ASCII letter case in field names and a UTF-8 byte order mark do not matter. Errors
+// quote the input, so the package is not for secrets. It imports only the standard library.
+package strictjson
 
 import (
 	"bytes"
@@ -9,16 +14,33 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
-// decodeJSON decodes exactly one JSON object of at most maxBytes. It rejects
+const (
+	// MaxArrayLength bounds every array in a document.
+	MaxArrayLength = 50_000
+	// maxDepth and maxFieldCount are above what any valid document has.
+	maxDepth      = 8
+	maxFieldCount = 32
+	// maxQuotedLength bounds how much of a rejected value an error repeats.
+	maxQuotedLength = 200
+	// maxExcerptLength bounds the JSON text that a type error repeats.
+	maxExcerptLength = 48
+)
+
+// Decode decodes exactly one JSON object of at most maxBytes. It rejects
 // unknown fields, because a misspelled optional field would otherwise take its
 // default on one node and change that node's ceremony ID.
-func decodeJSON[Document documentJSON](data []byte, maxBytes int) (*Document, error) {
+func Decode[Document any](data []byte, maxBytes int) (*Document, error) {
 	if len(data) > maxBytes {
 		return nil, fmt.Errorf("JSON text exceeds the limit of %d bytes", maxBytes)
 	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	if err := checkEncoding(data); err != nil {
+		return nil, err
+	}
 	checker := structureChecker{data: data, decoder: json.NewDecoder(bytes.NewReader(data))}
 	checker.decoder.UseNumber()
 	if err := checker.checkValue(1); err != nil {
@@ -31,23 +53,31 @@ func decodeJSON[Document documentJSON](data []byte, maxBytes int) (*Document, er
 		return nil, describeJSONError(data, err)
 	}
 	if rest := bytes.TrimSpace(data[decoder.InputOffset():]); len(rest) > 0 {
-		return nil, fmt.Errorf("unexpected text %s after the JSON object", quoteValue(string(rest)))
+		return nil, fmt.Errorf("unexpected text %.*q after the JSON object", maxQuotedLength, rest)
 	}
 	return &document, nil
 }
 
-// documentJSON lists the JSON layouts. They hold keys, times and durations as
-// strings, so that a parse error can name the field and the list index.
-type documentJSON interface {
-	registryJSON | networkJSON | announcementJSON | certificateJSON
+// checkEncoding rejects the bytes that encoding/json would replace by U+FFFD.
+func checkEncoding(data []byte) error {
+	lineNumber := 1
+	for line := range bytes.Lines(data) {
+		if !utf8.Valid(line) {
+			return fmt.Errorf("line %d is not valid UTF-8; save the JSON text as UTF-8", lineNumber)
+		}
+		lineNumber++
+	}
+	return nil
 }
 
 // describeJSONError replaces byte offsets by line numbers and Go types by JSON types.
 func describeJSONError(data []byte, err error) error {
-	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+	var syntaxError *json.SyntaxError
+	if errors.As(err, &syntaxError) {
 		return fmt.Errorf("invalid JSON on line %d: %w", findLine(data, syntaxError.Offset), err)
 	}
-	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+	var typeError *json.UnmarshalTypeError
+	if errors.As(err, &typeError) {
 		field := typeError.Field
 		if field == "" {
 			field = "top-level value"
@@ -111,16 +141,20 @@ func (c *structureChecker) checkValue(depth int) error {
 	for count := 1; !c.invalid && c.decoder.More(); count++ {
 		if opening == '{' {
 			name, _ := c.readToken().(string)
+			if strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
+				// encoding/json folds U+017F to "s" and U+212A to "k".
+				return fmt.Errorf("unknown field %+.*q on line %d: field names are ASCII", maxQuotedLength, name, getLine())
+			}
 			if slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(name, other) }) {
-				return fmt.Errorf("field %s on line %d is a duplicate", quoteValue(name), getLine())
+				return fmt.Errorf("field %.*q on line %d is a duplicate", maxQuotedLength, name, getLine())
 			}
 			names = append(names, name)
 		}
-		if count > MaxValidatorCount {
-			return fmt.Errorf("array on line %d has more than %d entries", getLine(), MaxValidatorCount)
+		if count > MaxArrayLength {
+			return fmt.Errorf("array on line %d has more than %d entries", getLine(), MaxArrayLength)
 		}
-		if depth > maxJSONDepth || len(names) > maxJSONFieldCount {
-			return fmt.Errorf("value on line %d has more than %d levels or %d fields", getLine(), maxJSONDepth, maxJSONFieldCount)
+		if depth > maxDepth || len(names) > maxFieldCount {
+			return fmt.Errorf("value on line %d has more than %d levels or %d fields", getLine(), maxDepth, maxFieldCount)
 		}
 		if err := c.checkValue(depth + 1); err != nil {
 			return err
