@@ -44,9 +44,12 @@ type GossipFrame struct {
 	// The sender closes the connection on purpose.
 	Goodbye bool `protobuf:"varint,12,opt,name=goodbye,proto3" json:"goodbye,omitempty"`
 	// Asks the receiver to dial the sender's advertised addresses and send this value as challenge.
-	ProbeRequest  uint64       `protobuf:"fixed64,13,opt,name=probe_request,json=probeRequest,proto3" json:"probe_request,omitempty"`
-	Challenge     uint64       `protobuf:"fixed64,14,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Proof         *GossipProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
+	ProbeRequest uint64       `protobuf:"fixed64,13,opt,name=probe_request,json=probeRequest,proto3" json:"probe_request,omitempty"`
+	Challenge    uint64       `protobuf:"fixed64,14,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Proof        *GossipProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The service that topic_payload is for. A frame with a topic has no other field.
+	Topic         uint32 `protobuf:"varint,16,opt,name=topic,proto3" json:"topic,omitempty"`
+	TopicPayload  []byte `protobuf:"bytes,17,opt,name=topic_payload,json=topicPayload,proto3" json:"topic_payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +185,20 @@ func (x *GossipFrame) GetChallenge() uint64 {
 func (x *GossipFrame) GetProof() *GossipProof {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *GossipFrame) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
+}
+
+func (x *GossipFrame) GetTopicPayload() []byte {
+	if x != nil {
+		return x.TopicPayload
 	}
 	return nil
 }
@@ -559,7 +576,7 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\ttuvara.v1\"\xcb\x04\n" +
+	"\fgossip.proto\x12\ttuvara.v1\"\x86\x05\n" +
 	"\vGossipFrame\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.tuvara.v1.GossipLinkStatusR\x06status\x12/\n" +
 	"\x06pushed\x18\x02 \x03(\v2\x17.tuvara.v1.GossipRecordR\x06pushed\x121\n" +
@@ -576,7 +593,9 @@ const file_gossip_proto_rawDesc = "" +
 	"\agoodbye\x18\f \x01(\bR\agoodbye\x12#\n" +
 	"\rprobe_request\x18\r \x01(\x06R\fprobeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x0e \x01(\x06R\tchallenge\x12,\n" +
-	"\x05proof\x18\x0f \x01(\v2\x16.tuvara.v1.GossipProofR\x05proof\"g\n" +
+	"\x05proof\x18\x0f \x01(\v2\x16.tuvara.v1.GossipProofR\x05proof\x12\x14\n" +
+	"\x05topic\x18\x10 \x01(\rR\x05topic\x12#\n" +
+	"\rtopic_payload\x18\x11 \x01(\fR\ftopicPayload\"g\n" +
 	"\x10GossipLinkStatus\x12\x19\n" +
 	"\bis_child\x18\x01 \x01(\bR\aisChild\x12\x17\n" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12\x1f\n" +

@@ -39,6 +39,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		Stamps: d.decodeStamps(frame.Stamps), Requests: frame.Requests, Digests: d.decodeDigests(frame.Digests),
 		Outcomes: d.decodeOutcomes(frame.Outcomes), CertificateRequests: frame.CertificateRequests,
 		Ping: frame.Ping, Pong: frame.Pong, Goodbye: frame.Goodbye, ProbeRequest: frame.ProbeRequest, Challenge: frame.Challenge,
+		Topic: Topic(frame.Topic), TopicPayload: frame.TopicPayload,
 	}
 	if status := frame.Status; status != nil {
 		message.Status = &LinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching}

@@ -60,6 +60,7 @@ func takeItems[Item any](items *[]Item, limit int) []Item {
 func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 	frame.Ping, frame.Pong, frame.Goodbye = message.Ping, message.Pong, message.Goodbye
 	frame.ProbeRequest, frame.Challenge = message.ProbeRequest, message.Challenge
+	frame.Topic, frame.TopicPayload = uint32(message.Topic), message.TopicPayload
 	if status := message.Status; status != nil {
 		frame.Status = &wire.GossipLinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching}
 	}

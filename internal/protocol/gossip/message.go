@@ -26,7 +26,19 @@ type Message struct {
 	Ping, Pong, Goodbye     bool
 	ProbeRequest, Challenge uint64
 	Proof                   *Proof
+	// Topic, if not 0, marks a message for another service, which the Machine does not handle.
+	Topic        Topic
+	TopicPayload []byte
 }
+
+// Topic identifies a service that sends its own payloads on gossip links.
+type Topic uint32
+
+// The topics. Their values are part of the wire format.
+const (
+	TopicBeacon Topic = 1
+	TopicHealth Topic = 2
+)
 
 // LinkStatus is the role of one end of a link.
 type LinkStatus struct{ IsChild, IsBusy, IsBatching bool }

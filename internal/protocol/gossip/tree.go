@@ -28,6 +28,12 @@ func (m *Machine) SetBusy(now time.Time, isBusy bool) Output {
 	return m.finishEvent()
 }
 
+// IsTreeLink reports whether link id leads to the node's parent or to one of its children.
+func (m *Machine) IsTreeLink(id LinkID) bool {
+	l := m.findLink(id)
+	return l != nil && m.isTreeLink(l)
+}
+
 func (m *Machine) isTreeLink(l *link) bool { return l == m.tree.parent || l.remoteStatus.IsChild }
 
 func (m *Machine) needsParent() bool {

@@ -61,6 +61,8 @@ type Service struct {
 	config Config
 	log    recordLog // used by one goroutine at a time
 
+	topics map[gossip.Topic]TopicHandler // constant from Run on
+
 	commits          chan *gossip.Commit
 	certificateTasks chan gossip.CertificateTask
 	refreshSignal    chan struct{}
@@ -96,6 +98,7 @@ func NewService(config Config) (*Service, error) {
 		commits: make(chan *gossip.Commit, 1), certificateTasks: make(chan gossip.CertificateTask, certificateQueueSize),
 		refreshSignal: make(chan struct{}, 1), stopped: make(chan struct{}), probeSlots: make(chan struct{}, maxConcurrentProbes),
 		connections: map[gossip.LinkID]*transport.Conn{}, limiters: map[chain.ValidatorID]*peerLimiter{},
+		topics:    map[gossip.Topic]TopicHandler{},
 		committed: make(chan struct{}), timer: time.NewTimer(0), waitingSlots: make(chan struct{}, maxWaitingConnections),
 	}
 	stored, storedOwn, err := s.log.load()

@@ -98,6 +98,10 @@ func (s *Service) serveConnection(ctx context.Context, conn *transport.Conn) {
 		}
 		return output
 	})
+	for _, handler := range s.topics {
+		handler.HandleLinkOpened(s.describeLink(id, conn))
+		defer handler.HandleLinkClosed(Link{ID: id, Peer: info.Peer, IsOutbound: info.Outbound})
+	}
 	if firstMessage == nil {
 		err = limiter.WaitN(conn.Context(), connectionCost)
 	}
@@ -151,6 +155,9 @@ func (s *Service) handleFrame(conn *transport.Conn, id gossip.LinkID, limiter *p
 	}
 	if err := limiter.WaitN(conn.Context(), s.estimateCost(message, len(payload))); err != nil {
 		return err
+	}
+	if handler := s.topics[message.Topic]; handler != nil {
+		handler.HandlePayload(s.describeLink(id, conn), message.TopicPayload)
 	}
 	s.handleEvent(func(now time.Time) (output gossip.Output) {
 		output, err = s.machine.HandleMessage(now, id, message)

@@ -1,0 +1,56 @@
+package gossipservice
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+)
+
+// Link describes a gossip link that carries topics. A peer can have several.
+type Link struct {
+	ID   gossip.LinkID
+	Peer chain.ValidatorID
+	// IsOutbound is true if this node chose the peer. IsTree is true if the link is in the push tree now.
+	IsOutbound, IsTree bool
+}
+
+// TopicHandler receives the events of one topic. The calls for one link are ordered, those for different links are
+// concurrent, and none holds a lock of the Service. A call that blocks delays the link's later frames.
+type TopicHandler interface {
+	HandleLinkOpened(link Link)
+	HandleLinkClosed(link Link)
+	HandlePayload(link Link, payload []byte)
+}
+
+// RegisterTopic sets the handler of topic. Call it before Run.
+func (s *Service) RegisterTopic(topic gossip.Topic, handler TopicHandler) { s.topics[topic] = handler }
+
+// SendTopic queues payload on link id without blocking. It does nothing if the link is closed.
+func (s *Service) SendTopic(id gossip.LinkID, topic gossip.Topic, payload []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if conn := s.connections[id]; conn != nil {
+		s.sendMessage(conn, &gossip.Message{Topic: topic, TopicPayload: payload})
+	}
+}
+
+// ListLinks returns the open links that carry topics, oldest first.
+func (s *Service) ListLinks() (links []Link) {
+	s.mutex.Lock()
+	connections := maps.Clone(s.connections)
+	s.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(connections)) {
+		links = append(links, s.describeLink(id, connections[id]))
+	}
+	return links
+}
+
+func (s *Service) describeLink(id gossip.LinkID, conn *transport.Conn) Link {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	info := conn.Info()
+	return Link{ID: id, Peer: info.Peer, IsOutbound: info.Outbound, IsTree: s.machine.IsTreeLink(id)}
+}
