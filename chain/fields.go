@@ -65,7 +65,8 @@ func formatDuration(value time.Duration) *string {
 	if value == 0 {
 		return nil
 	}
-	return new(value.String())
+	text := value.String()
+	return &text
 }
 
 func validateDuration(field string, value time.Duration) error {

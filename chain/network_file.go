@@ -129,10 +129,11 @@ func (n Network) MarshalJSON() ([]byte, error) {
 		document.Seeds[index] = seed.String()
 	}
 	if schedule := n.Schedule; schedule != nil {
+		committeeSize := cmp.Or(schedule.CommitteeSize, DefaultCommitteeSize)
 		document.Schedule = &scheduleJSON{
 			GenesisTime:     formatTime(schedule.GenesisTime),
 			Seed:            schedule.Seed,
-			CommitteeSize:   new(cmp.Or(schedule.CommitteeSize, DefaultCommitteeSize)),
+			CommitteeSize:   &committeeSize,
 			EpochLength:     formatDuration(schedule.EpochLength),
 			CeremonyTimeout: formatDuration(schedule.CeremonyTimeout),
 		}

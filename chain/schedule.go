@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -74,6 +75,24 @@ func (n *Network) ScheduledAnnouncements(now time.Time) (announcements []*Announ
 	}
 	upcoming := schedule.buildAnnouncement(activeEpoch+1, shuffled)
 	return append(announcements, upcoming), upcoming.EpochStart
+}
+
+// DeriveAnnouncement returns the normalized announcement that the schedule gives
+// epoch, which may be untrusted. The network must be valid.
+func (n *Network) DeriveAnnouncement(epoch uint64) (*Announcement, error) {
+	if n.Schedule == nil {
+		return nil, errors.New("the network file has no schedule")
+	}
+	schedule := n.Schedule.applyDefaults()
+	lastStart := time.Date(maxYear+1, time.January, 1, 0, 0, 0, -1, time.UTC).Add(-schedule.CeremonyTimeout)
+	var lastEpoch uint64
+	if span := lastStart.Sub(schedule.GenesisTime); span >= 0 {
+		lastEpoch = uint64(span/schedule.EpochLength) + 1
+	}
+	if epoch < 1 || epoch > lastEpoch {
+		return nil, fmt.Errorf("epoch is %d, expected 1 to %d, the schedule's last epoch in the year %d", epoch, lastEpoch, maxYear)
+	}
+	return schedule.buildAnnouncement(epoch, shuffleValidators(n.Validators, schedule.Seed)), nil
 }
 
 func (s *Schedule) buildAnnouncement(epoch uint64, shuffled []Validator) *Announcement {

@@ -1,6 +1,8 @@
 package chain_test
 
 import (
+	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -63,4 +65,26 @@ func TestScheduleVectors(t *testing.T) {
 	if announcements, next := new(chain.Network).ScheduledAnnouncements(testStart); announcements != nil || !next.IsZero() {
 		t.Errorf("a network without a schedule gives %v and %s, expected nil and the zero time", announcements, next)
 	}
+}
+
+func TestDeriveAnnouncementMatchesTheScheduleAndBoundsTheEpoch(t *testing.T) {
+	network := &chain.Network{Validators: buildValidators(9), Schedule: &chain.Schedule{GenesisTime: testStart, CommitteeSize: 4}}
+	lastDay := time.Date(2200, time.December, 31, 13, 0, 0, 0, time.UTC)
+	var lastEpoch uint64
+	for _, now := range []time.Time{testStart, testStart.Add(100 * time.Hour), lastDay} {
+		scheduled, _ := network.ScheduledAnnouncements(now)
+		for _, expected := range scheduled {
+			derived, err := network.DeriveAnnouncement(expected.Epoch)
+			if err != nil || derived.CeremonyID(testChainID) != expected.CeremonyID(testChainID) {
+				t.Fatalf("epoch %d is %v (%v), expected %v", expected.Epoch, derived, err, expected)
+			}
+			lastEpoch = expected.Epoch
+		}
+	}
+	for _, epoch := range []uint64{0, lastEpoch + 1, 1 << 63, math.MaxUint64} {
+		_, err := network.DeriveAnnouncement(epoch)
+		checkErrorText(t, err, fmt.Sprintf("epoch is %d, expected 1 to %d", epoch, lastEpoch))
+	}
+	_, err := new(chain.Network).DeriveAnnouncement(1)
+	checkErrorText(t, err, "no schedule")
 }
