@@ -77,7 +77,10 @@ func TestBadRequestNamesTheValueAndStoresNothing(t *testing.T) {
 		expected   string
 	}{
 		{"GET /v2/status", "", 404, `"/v2/status"`},
-		{"DELETE /v1/epochs/1", "", 405, "expected GET, PUT"},
+		{"POST /v1/epochs/1", "", 405, "expected DELETE, GET, PUT"},
+		{"DELETE /v1/epochs/1", "", 404, "epoch 1"},
+		{"PUT /v1/epochs/1/certificate", "{", 400, "not JSON"},
+		{"PUT /v1/validators?force=yes", registry, 400, `force "yes"`},
 		{"GET /v1/epochs/-1", "", 400, `epoch "-1"`},
 		{"GET /v1/epochs/18446744073709551616", "", 400, `epoch "18446744073709551616"`},
 		{"GET /v1/epochs/7/certificate", "", 404, "epoch 7"},

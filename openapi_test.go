@@ -92,6 +92,8 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	checkCall(node, "GET /v1/epochs", http.StatusOK)
 	checkCall(node, "GET /v1/status", http.StatusOK)
 	checkCall(node, "GET /v1/epochs/{epoch}", http.StatusNotFound)
+	checkCall(node, "DELETE /v1/epochs/{epoch}", http.StatusNotFound)
+	delete(operations, "DELETE /v1/epochs/{epoch}")
 	checkCall(node, "PUT /v1/epochs/{epoch}", http.StatusOK)
 	checkCall(node, "GET /v1/epochs/{epoch}", http.StatusOK)
 	checkCall(node, "POST /v1/epochs/{epoch}/sign", http.StatusConflict)
@@ -99,8 +101,10 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	nodetest.AnnounceEpoch(t, announcement, network.Nodes...)
 	node.WaitForState(t, 1, api.StateSucceeded)
 	nodetest.WaitUntil(t, "epoch 1 is active", func() bool { return node.GetStatus().ActiveEpoch != nil })
-	for call, operation := range operations {
-		if operation.Operation.Security == nil {
+	bodies["PUT /v1/epochs/{epoch}/certificate"] = sendRequest(t, node, node.APIAddress(), "GET /v1/epochs/1/certificate", "").body
+	// The descending order cancels the epoch last.
+	for _, call := range slices.Backward(slices.Sorted(maps.Keys(operations))) {
+		if operations[call].Operation.Security == nil {
 			checkCall(anonymous, call, http.StatusOK)
 		} else {
 			checkCall(anonymous, call, http.StatusUnauthorized)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -37,6 +38,27 @@ type BeaconRound struct {
 	Signature  beacon.Signature `json:"signature"`
 }
 
+// Round is a beacon round with its epoch and its due time.
+type Round struct {
+	Epoch uint64    `json:"epoch"`
+	Round uint64    `json:"round"`
+	Time  time.Time `json:"time"`
+	// Randomness is the SHA-256 of Signature.
+	Randomness chain.Hash       `json:"randomness"`
+	Signature  beacon.Signature `json:"signature"`
+}
+
+// BeaconHealth compares an epoch's newest round with the one that is due, in drand's format.
+type BeaconHealth struct {
+	Current  uint64 `json:"current"`
+	Expected uint64 `json:"expected"`
+}
+
+// Verify checks the signature and the randomness against the group key of the round's epoch. It does not check Time.
+func (r Round) Verify(groupKey chain.Point) error {
+	return BeaconRound{Round: r.Round, Randomness: r.Randomness, Signature: r.Signature}.Verify(groupKey)
+}
+
 // Verify checks the signature and the randomness against the group key of a verified certificate.
 func (r BeaconRound) Verify(groupKey chain.Point) error {
 	if expected := chain.Hash(r.Signature.Randomness()); r.Randomness != expected {
@@ -58,7 +80,23 @@ func (c *Client) GetLatestBeaconRound(ctx context.Context, epoch uint64) (Beacon
 	return getJSON[BeaconRound](ctx, c, formatEpochPath(epoch, "/beacon/public/latest"))
 }
 
-// GetBeaconRound returns one round, and waits for it if it is due. It does not verify the round.
+// GetBeaconRound returns one round, and waits for it if it is due. Round 0 is the newest. It does not verify the round.
 func (c *Client) GetBeaconRound(ctx context.Context, epoch, round uint64) (BeaconRound, error) {
 	return getJSON[BeaconRound](ctx, c, formatEpochPath(epoch, fmt.Sprintf("/beacon/public/%d", round)))
+}
+
+// GetLatestRound returns the active epoch's newest round. It does not verify the round.
+// It is ErrUnavailable if there is none, or if it is more than two periods old.
+func (c *Client) GetLatestRound(ctx context.Context) (Round, error) {
+	return getJSON[Round](ctx, c, "/v1/beacon/latest")
+}
+
+// ListBeaconChains returns the chain hashes below an epoch's drand base URL, of which there is one.
+func (c *Client) ListBeaconChains(ctx context.Context, epoch uint64) ([]chain.Hash, error) {
+	return getJSON[[]chain.Hash](ctx, c, formatEpochPath(epoch, "/beacon/chains"))
+}
+
+// GetBeaconHealth returns an epoch's newest and due rounds. It is ErrUnavailable if they differ by more than one.
+func (c *Client) GetBeaconHealth(ctx context.Context, epoch uint64) (BeaconHealth, error) {
+	return getJSON[BeaconHealth](ctx, c, formatEpochPath(epoch, "/beacon/health"))
 }

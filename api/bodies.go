@@ -5,9 +5,14 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// AnnounceReply is the reply to PUT /v1/epochs/{epoch}.
+// AnnounceReply is the reply to PUT /v1/epochs/{epoch} and PUT /v1/epochs/{epoch}/certificate.
 type AnnounceReply struct {
 	CeremonyID chain.Hash `json:"ceremony_id"`
+}
+
+// CancelReply is the reply to DELETE /v1/epochs/{epoch}.
+type CancelReply struct {
+	Cancelled bool `json:"cancelled"`
 }
 
 // EpochsReply is the reply to GET /v1/epochs.

@@ -21,6 +21,23 @@ func (c *Client) AnnounceEpoch(ctx context.Context, announcement *chain.Announce
 	return reply.CeremonyID, err
 }
 
+// CancelEpoch cancels a stored announcement durably. It is idempotent.
+// An unknown epoch is ErrNotFound, and any call on a network with a schedule is ErrConflict.
+func (c *Client) CancelEpoch(ctx context.Context, epoch uint64) error {
+	_, err := fetchReply[CancelReply](ctx, c, http.MethodDelete, formatEpochPath(epoch, ""), nil)
+	return err
+}
+
+// PutCertificate stores a certificate that the chain has included. It is idempotent.
+// A certificate that does not verify against the stored announcement is ErrInvalid.
+func (c *Client) PutCertificate(ctx context.Context, certificate *chain.Certificate) error {
+	if certificate == nil {
+		return Errorf(ErrInvalid, "certificate is nil")
+	}
+	_, err := sendJSON[AnnounceReply](ctx, c, http.MethodPut, formatEpochPath(certificate.Epoch, "/certificate"), certificate)
+	return err
+}
+
 // GetEpoch returns the node's view of an epoch, or ErrNotFound.
 func (c *Client) GetEpoch(ctx context.Context, epoch uint64) (Epoch, error) {
 	return getJSON[Epoch](ctx, c, formatEpochPath(epoch, ""))
@@ -69,6 +86,12 @@ func (c *Client) Sign(ctx context.Context, epoch uint64, message []byte) (beacon
 // PutValidators replaces the registry durably. A lower height, or other content at the same height, is ErrConflict.
 func (c *Client) PutValidators(ctx context.Context, registry chain.Registry) error {
 	_, err := sendJSON[ValidatorsReply](ctx, c, http.MethodPut, "/v1/validators", registry)
+	return err
+}
+
+// ForceValidators is PutValidators for any height. It repairs a registry that was stored with a mistaken one.
+func (c *Client) ForceValidators(ctx context.Context, registry chain.Registry) error {
+	_, err := sendJSON[ValidatorsReply](ctx, c, http.MethodPut, "/v1/validators?force=true", registry)
 	return err
 }
 

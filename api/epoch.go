@@ -93,6 +93,8 @@ type Epoch struct {
 	// DealingRound and ComplaintRound are the current rounds of the two agreements, from 0.
 	DealingRound   uint32 `json:"dealing_round"`
 	ComplaintRound uint32 `json:"complaint_round"`
+	// Cancelled is true once the chain has given up the epoch. State, key and share stay as they are.
+	Cancelled bool `json:"cancelled"`
 	// Pruned is true once the transcript has been deleted.
 	Pruned bool `json:"pruned"`
 	// Members is in share index order.
@@ -114,6 +116,7 @@ type EpochSummary struct {
 	MemberCount      int         `json:"member_count"`
 	ShareIndex       int         `json:"share_index"`
 	GroupKey         chain.Point `json:"group_key,omitzero"`
+	Cancelled        bool        `json:"cancelled"`
 }
 
 // Summary returns the fixed-size part of e.
@@ -121,7 +124,7 @@ func (e Epoch) Summary() EpochSummary {
 	return EpochSummary{
 		Epoch: e.Epoch, State: e.State, Phase: e.Phase, Reason: e.Reason, ProjectedFinish: e.ProjectedFinish,
 		CeremonyStart: e.CeremonyStart, CeremonyDeadline: e.CeremonyDeadline, EpochStart: e.EpochStart,
-		MemberCount: e.MemberCount, ShareIndex: e.ShareIndex, GroupKey: e.GroupKey,
+		MemberCount: e.MemberCount, ShareIndex: e.ShareIndex, GroupKey: e.GroupKey, Cancelled: e.Cancelled,
 	}
 }
 

@@ -65,7 +65,8 @@ func StatusCode(err error) int {
 	if err == nil {
 		return http.StatusOK
 	}
-	if withStatus, ok := errors.AsType[*statusError](err); ok {
+	var withStatus *statusError
+	if errors.As(err, &withStatus) {
 		return withStatus.statusCode
 	}
 	for statusCode, kind := range kindByStatusCode {

@@ -12,6 +12,8 @@ const (
 	EventRegistry EventKind = "registry"
 	// EventAddress reports a new durable address record. It is sent only to subscribers that name it.
 	EventAddress EventKind = "address"
+	// EventRound reports a new verified beacon round. It is sent only to subscribers that name it.
+	EventRound EventKind = "round"
 )
 
 // Event is one state change. Only the field that belongs to Kind is set.
@@ -21,4 +23,5 @@ type Event struct {
 	Standby        *bool          `json:"standby,omitempty"`
 	RegistryHeight *uint64        `json:"registry_height,omitempty"`
 	Record         *AddressRecord `json:"record,omitempty"`
+	Round          *Round         `json:"round,omitempty"`
 }

@@ -47,6 +47,17 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelEpoch
+      summary: Cancel the stored announcement
+      description: Durable and idempotent. The epoch signs nothing more; its state, key and share stay. 409 with a schedule.
+      security: [{token: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Cancelled"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/announcement:
     parameters: [{$ref: "#/components/parameters/Epoch"}]
     get:
@@ -64,6 +75,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Certificate"}
         "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putCertificate
+      summary: Store a certificate that the chain has included
+      description: Durable and idempotent. 422 if it does not verify against the stored announcement.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Certificate"}}}
+      responses:
+        "200": {$ref: "#/components/responses/CeremonyID"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/evidence:
     parameters: [{$ref: "#/components/parameters/Epoch"}]
@@ -149,6 +176,8 @@ paths:
       operationId: putValidators
       summary: Replace the registry
       description: Durable and idempotent. A lower height, other content at the same height, or a network with a schedule is 409.
+      parameters:
+        - {name: force, in: query, description: "Accept any height, to repair a mistaken one.", schema: {type: boolean, default: false}}
       security: [{token: []}]
       requestBody:
         required: true
@@ -226,7 +255,7 @@ paths:
       parameters:
         - name: kind
           in: query
-          description: Repeatable. The default is every kind except `address`.
+          description: Repeatable. The default is every kind except `address` and `round`.
           schema: {type: array, items: {$ref: "#/components/schemas/EventKind"}}
       responses:
         "200":
@@ -303,7 +332,7 @@ components:
             properties:
               epochs: {type: array, items: {$ref: "#/components/schemas/EpochSummary"}}
     CeremonyID:
-      description: The announcement is on disk.
+      description: The announcement or certificate is on disk.
       content:
         application/json:
           schema:
@@ -311,6 +340,15 @@ components:
             required: [ceremony_id]
             properties:
               ceremony_id: {$ref: "#/components/schemas/Hash"}
+    Cancelled:
+      description: The cancellation is on disk.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [cancelled]
+            properties:
+              cancelled: {type: boolean}
     Evidence:
       description: The proofs.
       content:
@@ -427,7 +465,7 @@ components:
       type: string
       enum: [waiting, catching_up, dealing, dealing_agreement, verifying, reporting, complaint_agreement,
         recovering, confirming, done, observing, standby]
-    EventKind: {type: string, enum: [epoch, standby, registry, address]}
+    EventKind: {type: string, enum: [epoch, standby, registry, address, round]}
     Error:
       type: object
       required: [error]
@@ -459,7 +497,7 @@ components:
     EpochSummary:
       type: object
       required: [epoch, state, phase, reason, ceremony_start, ceremony_deadline, epoch_start, member_count,
-        share_index]
+        share_index, cancelled]
       properties:
         epoch: {$ref: "#/components/schemas/Unsigned"}
         state: {$ref: "#/components/schemas/State"}
@@ -471,13 +509,14 @@ components:
         epoch_start: {$ref: "#/components/schemas/Time"}
         member_count: {$ref: "#/components/schemas/Unsigned"}
         share_index: {type: integer, description: "From 1; 0 on a node that is not a member."}
+        cancelled: {type: boolean}
         group_key: {$ref: "#/components/schemas/Point"}
     Epoch:
       type: object
       required: [epoch, state, phase, reason, ceremony_start, ceremony_deadline, epoch_start, member_count,
         share_index, ceremony_id, waiting_for, threshold, commitments, qualified, absent, disqualified,
         verified_count, dealing_count, burn_cpu_s, check_s, evidence_count, dealing_round, complaint_round, pruned,
-        members, timeline]
+        members, timeline, cancelled]
       properties:
         epoch: {$ref: "#/components/schemas/Unsigned"}
         state: {$ref: "#/components/schemas/State"}
@@ -489,6 +528,7 @@ components:
         epoch_start: {$ref: "#/components/schemas/Time"}
         member_count: {$ref: "#/components/schemas/Unsigned"}
         share_index: {type: integer, description: "From 1; 0 on a node that is not a member."}
+        cancelled: {type: boolean}
         group_key: {$ref: "#/components/schemas/Point"}
         ceremony_id: {$ref: "#/components/schemas/Hash"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
@@ -579,6 +619,15 @@ components:
         round: {$ref: "#/components/schemas/Unsigned"}
         randomness: {$ref: "#/components/schemas/Hash"}
         signature: {$ref: "#/components/schemas/BLSSignature"}
+    Round:
+      type: object
+      required: [epoch, round, time, randomness, signature]
+      properties:
+        epoch: {$ref: "#/components/schemas/Unsigned"}
+        round: {$ref: "#/components/schemas/Unsigned"}
+        time: {$ref: "#/components/schemas/Time"}
+        randomness: {$ref: "#/components/schemas/Hash"}
+        signature: {$ref: "#/components/schemas/BLSSignature"}
     AddressRecord:
       type: object
       required: [id, version, addresses]
@@ -643,3 +692,4 @@ components:
         standby: {type: boolean}
         registry_height: {$ref: "#/components/schemas/Unsigned"}
         record: {$ref: "#/components/schemas/AddressRecord"}
+        round: {$ref: "#/components/schemas/Round"}

@@ -82,7 +82,8 @@ func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.W
 		return exitCodeFailure
 	}
 	err = selected.Run()
-	if exit, isExit := errors.AsType[exitCodeError](err); isExit {
+	var exit exitCodeError
+	if errors.As(err, &exit) {
 		return exit.code
 	}
 	if err != nil {

@@ -30,7 +30,8 @@ func (f viewFlags) queryNode(ctx context.Context, query func(context.Context, *a
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
 	err := query(ctx, api.NewClient(f.API, ""))
-	if requestError, isRequestError := errors.AsType[*url.Error](err); isRequestError {
+	var requestError *url.Error
+	if errors.As(err, &requestError) {
 		return fmt.Errorf("no reply from --api %q: %w; check that `tuvara run` is running with that address", f.API, requestError.Err)
 	}
 	return err

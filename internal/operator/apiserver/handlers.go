@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"strconv"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -43,6 +44,21 @@ func (h handlers) announceEpoch(request *http.Request, epoch uint64) (api.Announ
 	}
 	ceremonyID, err := h.node.AnnounceEpoch(request.Context(), announcement)
 	return api.AnnounceReply{CeremonyID: ceremonyID}, err
+}
+
+func (h handlers) cancelEpoch(request *http.Request, epoch uint64) (api.CancelReply, error) {
+	return api.CancelReply{Cancelled: true}, h.node.CancelEpoch(request.Context(), epoch)
+}
+
+func (h handlers) putCertificate(request *http.Request, epoch uint64) (api.AnnounceReply, error) {
+	certificate, err := parseBody(request, chain.MaxEpochBytes, chain.ParseCertificate)
+	if err != nil {
+		return api.AnnounceReply{}, err
+	}
+	if certificate.Epoch != epoch {
+		return api.AnnounceReply{}, api.Errorf(api.ErrInvalid, "epoch is %d in the certificate, expected %d as in the path", certificate.Epoch, epoch)
+	}
+	return api.AnnounceReply{CeremonyID: certificate.CeremonyID}, h.node.PutCertificate(request.Context(), certificate)
 }
 
 func (h handlers) getAnnouncement(_ *http.Request, epoch uint64) (*chain.Announcement, error) {
@@ -93,11 +109,21 @@ func (h handlers) getValidators(*http.Request) (chain.Registry, error) {
 }
 
 func (h handlers) putValidators(request *http.Request) (api.ValidatorsReply, error) {
+	replaceRegistry := h.node.PutValidators
+	if query := request.URL.Query(); query.Has("force") {
+		isForced, err := strconv.ParseBool(query.Get("force"))
+		if err != nil {
+			return api.ValidatorsReply{}, api.Errorf(api.ErrMalformed, "force %.80q: expected true or false", query.Get("force"))
+		}
+		if isForced {
+			replaceRegistry = h.node.ForceValidators
+		}
+	}
 	registry, err := parseBody(request, chain.MaxRegistryBytes, chain.ParseRegistry)
 	if err != nil {
 		return api.ValidatorsReply{}, err
 	}
-	return api.ValidatorsReply{Height: registry.Height}, h.node.PutValidators(*registry)
+	return api.ValidatorsReply{Height: registry.Height}, replaceRegistry(*registry)
 }
 
 func (h handlers) getAddresses(*http.Request) (api.AddressesReply, error) {

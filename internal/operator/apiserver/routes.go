@@ -21,6 +21,8 @@ const maxConcurrentExports = 2
 // Node is the part of tuvara.Node that the routes call.
 type Node interface {
 	AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error)
+	CancelEpoch(ctx context.Context, epoch uint64) error
+	PutCertificate(ctx context.Context, certificate *chain.Certificate) error
 	GetEpoch(epoch uint64) (api.Epoch, error)
 	ListEpochs(limit int) ([]api.EpochSummary, error)
 	GetAnnouncement(epoch uint64) (*chain.Announcement, error)
@@ -32,6 +34,7 @@ type Node interface {
 	GetLatestBeaconRound(ctx context.Context, epoch uint64) (api.BeaconRound, error)
 	GetBeaconRound(ctx context.Context, epoch, round uint64) (api.BeaconRound, error)
 	PutValidators(registry chain.Registry) error
+	ForceValidators(registry chain.Registry) error
 	GetValidators() chain.Registry
 	GetAddresses() []api.AddressRecord
 	GetAddress(id chain.ValidatorID) (api.AddressRecord, error)
@@ -66,8 +69,10 @@ func ListRoutes(config Config) []Route {
 		{http.MethodGet, "/v1/epochs", serveJSON(h.listEpochs)},
 		{http.MethodGet, "/v1/epochs/{epoch}", serveEpochJSON(h.getEpoch)},
 		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
+		{http.MethodDelete, "/v1/epochs/{epoch}", serveEpochJSON(h.cancelEpoch)},
 		{http.MethodGet, "/v1/epochs/{epoch}/announcement", serveEpochJSON(h.getAnnouncement)},
 		{http.MethodGet, "/v1/epochs/{epoch}/certificate", serveEpochJSON(h.getCertificate)},
+		{http.MethodPut, "/v1/epochs/{epoch}/certificate", serveEpochJSON(h.putCertificate)},
 		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitConcurrency(serveEpochJSON(h.getEvidence))},
 		{http.MethodGet, "/v1/epochs/{epoch}/transcript", limitConcurrency(serveEpochJSON(h.getTranscript))},
 		{http.MethodPost, "/v1/epochs/{epoch}/sign", serveEpochJSON(h.signMessage)},

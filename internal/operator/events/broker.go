@@ -34,12 +34,12 @@ type Broker struct {
 	closed      bool
 }
 
-// Subscribe returns a channel of the later events of the given kinds, by default all except api.EventAddress.
+// Subscribe returns a channel of the later events of the given kinds, or of defaultKinds.
 // The channel closes when ctx ends, the broker closes or the queue overflows.
 func (b *Broker) Subscribe(ctx context.Context, kinds []api.EventKind) (<-chan api.Event, error) {
 	for _, kind := range kinds {
-		if kind != api.EventAddress && !slices.Contains(defaultKinds, kind) {
-			return nil, api.Errorf(api.ErrInvalid, "kind %.80q: expected epoch, standby, registry or address", kind)
+		if kind != api.EventAddress && kind != api.EventRound && !slices.Contains(defaultKinds, kind) {
+			return nil, api.Errorf(api.ErrInvalid, "kind %.80q: expected epoch, standby, registry, address or round", kind)
 		}
 	}
 	if len(kinds) == 0 {
