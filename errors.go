@@ -17,7 +17,8 @@ var apiErrorByKind = map[errorkind.Kind]error{
 
 // convertError gives a service's error its kind from package api. It returns nil and errors without a kind unchanged.
 func convertError(err error) error {
-	if classified, ok := errors.AsType[*errorkind.Error](err); ok {
+	var classified *errorkind.Error
+	if errors.As(err, &classified) {
 		return api.Errorf(apiErrorByKind[classified.Kind], "%w", err)
 	}
 	return err
