@@ -164,8 +164,13 @@ type StoredSummary struct {
 	// The digest that confirmations of these commitments and this transcript sign.
 	ResultDigest []byte `protobuf:"bytes,11,opt,name=result_digest,json=resultDigest,proto3" json:"result_digest,omitempty"`
 	// This member's secret share of the group key.
-	Share         []byte `protobuf:"bytes,12,opt,name=share,proto3" json:"share,omitempty"`
-	PublicShare   []byte `protobuf:"bytes,13,opt,name=public_share,json=publicShare,proto3" json:"public_share,omitempty"`
+	Share       []byte `protobuf:"bytes,12,opt,name=share,proto3" json:"share,omitempty"`
+	PublicShare []byte `protobuf:"bytes,13,opt,name=public_share,json=publicShare,proto3" json:"public_share,omitempty"`
+	// Bitmaps of the members whose message of a kind this node has held. Bit i%8 of byte i/8 is share index i+1.
+	Dealt         []byte `protobuf:"bytes,14,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	Reported      []byte `protobuf:"bytes,15,opt,name=reported,proto3" json:"reported,omitempty"`
+	Confirmed     []byte `protobuf:"bytes,16,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Aborted       []byte `protobuf:"bytes,17,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +296,34 @@ func (x *StoredSummary) GetPublicShare() []byte {
 	return nil
 }
 
+func (x *StoredSummary) GetDealt() []byte {
+	if x != nil {
+		return x.Dealt
+	}
+	return nil
+}
+
+func (x *StoredSummary) GetReported() []byte {
+	if x != nil {
+		return x.Reported
+	}
+	return nil
+}
+
+func (x *StoredSummary) GetConfirmed() []byte {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
+func (x *StoredSummary) GetAborted() []byte {
+	if x != nil {
+		return x.Aborted
+	}
+	return nil
+}
+
 var File_ceremony_storage_proto protoreflect.FileDescriptor
 
 const file_ceremony_storage_proto_rawDesc = "" +
@@ -304,7 +337,7 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\x06dealer\x18\x01 \x01(\rR\x06dealer\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\fR\x05share\x12\x1c\n" +
-	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\xd8\x03\n" +
+	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\xc2\x04\n" +
 	"\rStoredSummary\x12\x1b\n" +
 	"\tmay_abort\x18\x01 \x01(\bR\bmayAbort\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12%\n" +
@@ -319,7 +352,11 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	" \x01(\fR\x0etranscriptHash\x12#\n" +
 	"\rresult_digest\x18\v \x01(\fR\fresultDigest\x12\x14\n" +
 	"\x05share\x18\f \x01(\fR\x05share\x12!\n" +
-	"\fpublic_share\x18\r \x01(\fR\vpublicShareB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\fpublic_share\x18\r \x01(\fR\vpublicShare\x12\x14\n" +
+	"\x05dealt\x18\x0e \x01(\fR\x05dealt\x12\x1a\n" +
+	"\breported\x18\x0f \x01(\fR\breported\x12\x1c\n" +
+	"\tconfirmed\x18\x10 \x01(\fR\tconfirmed\x12\x18\n" +
+	"\aaborted\x18\x11 \x01(\fR\aabortedB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_ceremony_storage_proto_rawDescOnce sync.Once

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
@@ -15,8 +16,9 @@ const (
 	maxRound = 1 << 24
 	// dealingSizeSlack lets a dealing with a few extra commitments be proven faulty. A larger one is dropped.
 	dealingSizeSlack = 1024
-	// complaintCheckCost is the cost of checking a complaint, in signature checks.
-	complaintCheckCost = 16
+
+	signatureCheckCost = 100 * time.Microsecond
+	complaintCheckCost = 16 * signatureCheckCost
 )
 
 // receiveBatch admits the useful messages of a batch. An honest peer never causes an error.
@@ -63,7 +65,7 @@ func (c *Ceremony) receiveMessage(message *Message) error {
 		c.markRefused(message)
 		return nil
 	}
-	c.output.Cost++
+	c.output.Cost += signatureCheckCost
 	author := c.memberID(message.Author)
 	if !c.config.VerifySignature(author[:], c.buildSigningBytes(message), message.Signature[:]) {
 		return fmt.Errorf("%s of member %d has an invalid signature %s", message.Kind, message.Author, message.Signature)

@@ -29,7 +29,7 @@ func TestInvalidMessageIsNamedAndStoresNothing(t *testing.T) {
 		"malformed body of 96 bytes":        {Kind: KindProposal, Author: 2, Stage: 1, Body: make([]byte, 96)},
 		"member 2 has an invalid signature": foreign,
 	} {
-		output, err := f.HandleFrame(testStart, 2, f.buildBatchFrame(&message))
+		output, err := f.HandleFrame(toInstant(testStart), 2, f.buildBatchFrame(&message))
 		if err == nil || !strings.Contains(err.Error(), expected) || len(output.Records) > 0 {
 			t.Errorf("error is %v with %d records, expected %q and none", err, len(output.Records), expected)
 		}
@@ -39,7 +39,7 @@ func TestInvalidMessageIsNamedAndStoresNothing(t *testing.T) {
 func TestOversizedBatchIsRefusedBeforeSignatureChecks(t *testing.T) {
 	f := newFixture(t)
 	messages := slices.Repeat([]*Message{f.signAs(2, Message{Kind: KindAbort})}, MaxBatchLength+1)
-	if output, err := f.HandleFrame(testStart, 2, f.buildBatchFrame(messages...)); err == nil || output.Cost != 0 {
+	if output, err := f.HandleFrame(toInstant(testStart), 2, f.buildBatchFrame(messages...)); err == nil || output.Cost != 0 {
 		t.Fatalf("error is %v at cost %d, expected an error at cost 0", err, output.Cost)
 	}
 }
@@ -50,7 +50,7 @@ func TestDealingFloodCostsOneJobAndBoundedState(t *testing.T) {
 	for index := range 200 {
 		dealing := f.signAs(2, Message{Kind: KindDealing, Body: []byte{byte(index)}})
 		output := f.deliverMessages(dealing, dealing)
-		jobCount, cost = jobCount+len(output.Jobs), cost+output.Cost
+		jobCount, cost = jobCount+len(output.Jobs), cost+int(output.Cost/signatureCheckCost)
 	}
 	if jobCount != 1 || cost != maxOffences+1 {
 		t.Errorf("started %d jobs and %d signature checks, expected 1 and %d", jobCount, cost, maxOffences+1)
@@ -64,7 +64,7 @@ func TestDealingFloodCostsOneJobAndBoundedState(t *testing.T) {
 func TestEvidenceOutlastsTranscript(t *testing.T) {
 	f := newFixture(t)
 	dealing := f.signAs(2, Message{Kind: KindDealing})
-	f.storeOutput(f.HandleResult(testStart, f.deliverMessages(dealing).Jobs[0].Run()))
+	f.storeOutput(f.HandleResult(toInstant(testStart), f.deliverMessages(dealing).Jobs[0].Run()))
 	f.deliverMessages(f.signAs(3, Message{Kind: KindAbort}), f.signAs(3, Message{Kind: KindConfirmation}))
 	expected := f.Evidence()
 	maps.DeleteFunc(f.records, func(key string, _ Record) bool { return strings.HasPrefix(key, TranscriptPrefix) })
@@ -112,7 +112,7 @@ func FuzzHandleFrame(fuzz *testing.F) {
 			}
 			frame = f.buildBatchFrame(messages...)
 		}
-		output, _ := f.HandleFrame(testStart, 2, frame)
+		output, _ := f.HandleFrame(toInstant(testStart), 2, frame)
 		f.storeOutput(output)
 		expected := f.Transcript()
 		f.restart(testStart)
@@ -133,7 +133,7 @@ func FuzzRestore(fuzz *testing.F) {
 		if err != nil {
 			return
 		}
-		restored.HandleTimer(testStart)
+		restored.HandleTimer(toInstant(testStart))
 		if _, hasShare := restored.Share(); hasShare {
 			t.Fatalf("one record gives a certified share: %v", restored.Status())
 		}

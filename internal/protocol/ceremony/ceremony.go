@@ -18,24 +18,37 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
+
+// Key is this node's long-term secrets.
+type Key interface {
+	Validator() chain.Validator
+	Identity() ed25519.PrivateKey
+	EncryptionSecret() *dkg.EncryptionSecret
+	DealingSeed() [32]byte
+}
 
 // Config fixes a ceremony and this node's part in it.
 type Config struct {
 	ChainID string
 	// Announcement must be normalized. If Key is not among its members, the ceremony only follows certificates.
 	Announcement    *chain.Announcement
-	Key             *keyfile.Key
+	Key             Key
 	DealingWindow   time.Duration
 	ComplaintWindow time.Duration
 	// JobLimit is the largest number of verification jobs in flight.
 	JobLimit int
-	// StartedAt is when this process started or last left standby.
-	StartedAt time.Time
-	// IsArchived means that the records exclude the transcript. The ceremony then reports its result and adopts
-	// certificates, but never signs.
+	// StartedAt is the monotonic time at which this process started or last left standby.
+	StartedAt time.Duration
+	// GetClockOffset returns a connected member's wall clock minus this node's as of now, if it is known. It may be nil.
+	GetClockOffset func(member int) (time.Duration, bool)
+	// IsBacklogged reports whether the send queue to a member is so long that its requests get no answer. It may be nil.
+	IsBacklogged func(member int) bool
+	// IsArchived means that the epoch is pruned or cancelled, or that the caller only reads it. The records then
+	// need not include the transcript. The ceremony reports its result and adopts certificates, but never signs,
+	// verifies or sends.
 	IsArchived bool
 	// VerifySignature defaults to ed25519.Verify. A simulation of many members passes a memoized version.
 	VerifySignature func(publicKey ed25519.PublicKey, message, signature []byte) bool
@@ -51,10 +64,12 @@ type Output struct {
 	Envelopes []Envelope
 	// Jobs may start at once. Each costs one full burn, and ends with a call of HandleResult.
 	Jobs []VerifyJob
-	// WakeAt is when to call HandleTimer. It replaces the previous value; zero means never.
-	WakeAt time.Time
-	// Cost is the work that a frame caused, in signature checks, for the sender's rate limit.
-	Cost int
+	// CancelledJobs holds the DealingHash of running jobs that the key does not use. The caller stops them.
+	CancelledJobs []chain.Hash
+	// WakeAt is the monotonic time at which to call HandleTimer. It replaces the previous value; zero means never.
+	WakeAt time.Duration
+	// Cost is the estimated CPU time that a frame caused after decoding, for the sender's budget.
+	Cost time.Duration
 }
 
 // Envelope is a frame for some connected members.
@@ -112,15 +127,15 @@ func New(config Config, records []Record) (*Ceremony, error) {
 		config.VerifySignature = ed25519.Verify
 	}
 	announcement := config.Announcement
-	isEarlyProcess := config.StartedAt.Before(announcement.CeremonyStart)
 	c := &Ceremony{
-		config:       config,
-		id:           announcement.CeremonyID(config.ChainID),
-		self:         announcement.ShareIndex(config.Key.ID()),
-		transcript:   newTranscript(),
-		verification: newVerificationState(),
-		delivery:     newDeliveryState(len(announcement.Members)),
-		needsCatchUp: !isEarlyProcess,
+		config:         config,
+		id:             announcement.CeremonyID(config.ChainID),
+		self:           announcement.ShareIndex(config.Key.Validator().ID),
+		transcript:     newTranscript(),
+		verification:   newVerificationState(),
+		delivery:       newDeliveryState(len(announcement.Members)),
+		summary:        &wire.StoredSummary{},
+		isSummaryDirty: true,
 	}
 	encryptionKeys := make([][48]byte, len(announcement.Members))
 	for index, member := range announcement.Members {
@@ -140,10 +155,6 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	if err := c.restore(records); err != nil {
 		return nil, fmt.Errorf("restore epoch %d: %w", announcement.Epoch, err)
 	}
-	if c.summary == nil {
-		// A later process may run on an empty disk, and this member may have confirmed before.
-		c.summary, c.isSummaryDirty = &wire.StoredSummary{MayAbort: isEarlyProcess}, true
-	}
 	return c, nil
 }
 
@@ -153,21 +164,28 @@ func (c *Ceremony) ID() chain.Hash {
 }
 
 // HandleTimer advances the clock. It may be called at any time.
-func (c *Ceremony) HandleTimer(now time.Time) Output {
+func (c *Ceremony) HandleTimer(now timing.Instant) Output {
 	c.setClock(now)
 	return c.advance()
 }
 
 // HandleStandby enters or leaves standby, in which the member signs nothing. After standby it catches up, because
 // another instance has signed under its identity.
-func (c *Ceremony) HandleStandby(now time.Time, isStandby bool) Output {
+func (c *Ceremony) HandleStandby(now timing.Instant, isStandby bool) Output {
 	c.setClock(now)
 	if c.isStandby && !isStandby {
-		c.needsCatchUp = c.needsCatchUp || c.isStarted || !now.Before(c.config.Announcement.CeremonyStart)
+		c.needsCatchUp = c.needsCatchUp || c.isStarted || !now.Wall.Before(c.config.Announcement.CeremonyStart)
 		c.isCaughtUp = false
 		c.resetSyncs()
 	}
 	c.isStandby = isStandby
+	return c.advance()
+}
+
+// HandleCancellation archives the ceremony for good. The caller stops all jobs, and sets IsArchived from then on.
+func (c *Ceremony) HandleCancellation(now timing.Instant) Output {
+	c.setClock(now)
+	c.config.IsArchived, c.isSummaryDirty = true, true
 	return c.advance()
 }
 
@@ -182,11 +200,14 @@ func (c *Ceremony) SetRetired(isRetired bool) {
 	c.isRetired = isRetired
 }
 
-func (c *Ceremony) setClock(now time.Time) {
-	if !c.now.IsZero() {
-		c.elapsed += max(0, now.Sub(c.now))
+func (c *Ceremony) setClock(now timing.Instant) {
+	if c.now.IsZero() {
+		isEarlyProcess := now.ConvertToWall(c.config.StartedAt).Before(c.config.Announcement.CeremonyStart)
+		c.needsCatchUp = c.needsCatchUp || !isEarlyProcess
+		// A later process may run on an empty disk, and this member may have confirmed before.
+		c.summary.MayAbort = c.summary.MayAbort || (c.isSummaryDirty && isEarlyProcess)
 	}
-	c.now = now
+	c.now, c.elapsed = now.Wall, now.Monotonic
 }
 
 // advance takes every step that the current state permits, in protocol order, and returns the event's effects.
@@ -225,7 +246,7 @@ func (c *Ceremony) takeOutput() Output {
 	return output
 }
 
-func (c *Ceremony) computeWakeTime() time.Time {
+func (c *Ceremony) computeWakeTime() time.Duration {
 	announcement := c.config.Announcement
 	delays := []time.Duration{announcement.CeremonyStart.Sub(c.now), announcement.CeremonyDeadline.Sub(c.now)}
 	if c.isParticipant() {
@@ -242,9 +263,9 @@ func (c *Ceremony) computeWakeTime() time.Time {
 	}
 	delays = slices.DeleteFunc(delays, func(delay time.Duration) bool { return delay <= 0 })
 	if len(delays) == 0 {
-		return time.Time{}
+		return 0
 	}
-	return c.now.Add(slices.Min(delays))
+	return c.elapsed + slices.Min(delays)
 }
 
 func (c *Ceremony) isParticipant() bool {

@@ -3,13 +3,13 @@ package ceremony
 import (
 	"crypto/sha256"
 	"slices"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 // HandleCertificate adopts a certificate that the caller has verified against the announcement.
-func (c *Ceremony) HandleCertificate(now time.Time, certificate *chain.Certificate) Output {
+func (c *Ceremony) HandleCertificate(now timing.Instant, certificate *chain.Certificate) Output {
 	c.setClock(now)
 	if c.adoptCertificate(certificate) {
 		c.storeCertificate(certificate)

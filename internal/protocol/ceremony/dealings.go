@@ -5,6 +5,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 // VerifyJob is the check of one dealing. It is safe to run concurrently with the ceremony.
@@ -94,7 +95,7 @@ func (c *Ceremony) deal() {
 }
 
 // HandleResult takes the result of a job from Output.Jobs.
-func (c *Ceremony) HandleResult(now time.Time, result VerifyResult) Output {
+func (c *Ceremony) HandleResult(now timing.Instant, result VerifyResult) Output {
 	c.setClock(now)
 	if c.verification.inFlight[result.DealingHash] {
 		c.verification.addResult(result)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -73,7 +74,7 @@ func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
 				for _, member := range append(withholders, honest) {
 					isRequested = hasFetchRequest(f.deliverInventory(member, hash), honest, hash) || isRequested
 				}
-				isRequested = isRequested || hasFetchRequest(f.HandleTimer(f.now.Add(urgentSyncInterval)), honest, hash)
+				isRequested = isRequested || hasFetchRequest(f.HandleTimer(toInstant(f.now.Add(urgentSyncInterval))), honest, hash)
 			}
 		}
 	}
@@ -95,7 +96,7 @@ func TestInventoryRebuildIsChargedWhenDigestsMatch(t *testing.T) {
 
 	payload := &wire.CeremonyFrame_InventoryRequest{InventoryRequest: &wire.InventoryRequest{Digest: digest[:]}}
 	output := f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload})
-	if expected := roundCount * hashSize / BytesPerCostUnit; output.Cost < expected {
+	if expected := time.Duration(roundCount*hashSize) * byteCost; output.Cost < expected {
 		t.Errorf("cost of sorting %d hashes is %d, expected at least %d", roundCount, output.Cost, expected)
 	}
 }
@@ -109,7 +110,7 @@ func TestBatchChecksOneFalseComplaintPerMutedMember(t *testing.T) {
 		complaints = append(complaints, f.signAs(2,
 			Message{Kind: KindComplaint, Subject: chain.Hash(f.summary.DealingHash), Body: []byte{byte(index), byte(index >> 8)}}))
 	}
-	if cost, limit := f.deliverMessages(complaints...).Cost, (maxOffences+1)*(1+complaintCheckCost); cost > limit {
+	if cost, limit := f.deliverMessages(complaints...).Cost, (maxOffences+1)*(signatureCheckCost+complaintCheckCost); cost > limit {
 		t.Errorf("cost of %d false complaints is %d, expected at most %d", len(complaints), cost, limit)
 	}
 

@@ -2,8 +2,6 @@ package ceremony
 
 import (
 	"slices"
-
-	"github.com/tuvara-chain/tuvara/api"
 )
 
 // maxOffences is how many conflicting signatures and false complaints are kept per member. After that the member is
@@ -63,10 +61,10 @@ func (t *transcript) isMuted(member int) bool {
 }
 
 // Evidence returns every proof of misbehaviour that this node holds.
-func (c *Ceremony) Evidence() []api.Evidence {
-	exported := make([]api.Evidence, len(c.transcript.evidence))
+func (c *Ceremony) Evidence() []Evidence {
+	exported := make([]Evidence, len(c.transcript.evidence))
 	for index, item := range c.transcript.evidence {
-		exported[index] = api.Evidence{
+		exported[index] = Evidence{
 			Kind: item.kind, Offender: c.memberID(item.offender), Messages: c.exportMessages(item.messages),
 		}
 	}
@@ -74,14 +72,14 @@ func (c *Ceremony) Evidence() []api.Evidence {
 }
 
 // Transcript returns every signed message that this node holds.
-func (c *Ceremony) Transcript() []api.SignedMessage {
+func (c *Ceremony) Transcript() []SignedMessage {
 	return c.exportMessages(c.transcript.listAll())
 }
 
-func (c *Ceremony) exportMessages(messages []*Message) []api.SignedMessage {
-	exported := make([]api.SignedMessage, len(messages))
+func (c *Ceremony) exportMessages(messages []*Message) []SignedMessage {
+	exported := make([]SignedMessage, len(messages))
 	for index, message := range messages {
-		exported[index] = api.SignedMessage{
+		exported[index] = SignedMessage{
 			Kind: message.Kind.String(), Author: c.memberID(message.Author), Stage: uint32(message.Stage),
 			Round: message.Round, Subject: message.Subject, Body: slices.Clone(message.Body),
 			Signature: message.Signature, Hash: message.Hash,

@@ -126,7 +126,7 @@ func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) error {
 			messages, size = append(messages, message), size+len(message.Body)+len(message.Signature)
 		}
 	}
-	c.output.Cost += size / BytesPerCostUnit
+	c.output.Cost += time.Duration(size) * byteCost
 	c.sendMessages([]int{member}, messages, request.GetId())
 	return nil
 }

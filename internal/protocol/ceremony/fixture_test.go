@@ -7,11 +7,16 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 var testStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func toInstant(wall time.Time) timing.Instant {
+	return timing.Instant{Wall: wall, Monotonic: time.Hour + wall.Sub(testStart)}
+}
 
 // fixture is member 1 of a committee of 4 whose other members the test plays.
 type fixture struct {
@@ -36,19 +41,19 @@ func newFixture(t testing.TB) *fixture {
 	}
 	f.Ceremony = &Ceremony{config: Config{ChainID: "test", Announcement: announcement, Key: f.keys[0], JobLimit: 100}}
 	f.restart(testStart.Add(-time.Second))
-	f.storeOutput(f.HandleTimer(testStart))
+	f.storeOutput(f.HandleTimer(toInstant(testStart)))
 	return f
 }
 
 func (f *fixture) restart(now time.Time) {
 	config := f.config
-	config.StartedAt = now
+	config.StartedAt = toInstant(now).Monotonic
 	var err error
 	if f.Ceremony, err = New(config, slices.Collect(maps.Values(f.records))); err != nil {
 		f.t.Fatal(err)
 	}
 	for member := 2; member <= 4; member++ {
-		f.storeOutput(f.HandleConnection(now, member, true))
+		f.storeOutput(f.HandleConnection(toInstant(now), member, 1))
 	}
 }
 
@@ -70,7 +75,7 @@ func (f *fixture) buildBatchFrame(messages ...*Message) *wire.CeremonyFrame {
 
 func (f *fixture) deliverFrame(sender int, frame *wire.CeremonyFrame) Output {
 	f.t.Helper()
-	output, err := f.HandleFrame(f.now, sender, frame)
+	output, err := f.HandleFrame(toInstant(f.now), sender, frame)
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -90,13 +89,13 @@ func (c *Ceremony) selectSyncRate() (interval time.Duration, peerCount int) {
 	switch {
 	case c.isStandby:
 		return 0, 0
-	case c.isRetired && state == api.StateTimedOut && !c.hasUnsignedReveal:
+	case c.isRetired && state == StateTimedOut && !c.hasUnsignedReveal:
 		return finalSyncInterval, 1
 	case c.isRetired && !c.NeedsShare() && !c.hasUnsignedReveal:
 		return 0, 0
-	case state == api.StateTimedOut || phase == api.PhaseWaiting || phase == api.PhaseVerifying || c.isRetired:
+	case state == StateTimedOut || phase == PhaseWaiting || phase == PhaseVerifying || c.isRetired:
 		return normalSyncInterval, 1
-	case phase == api.PhaseDone:
+	case phase == PhaseDone:
 		return finalSyncInterval, 1
 	default:
 		return urgentSyncInterval, urgentSyncPeerCount
@@ -181,7 +180,7 @@ func (c *Ceremony) sendInventory(member int, request *wire.InventoryRequest) {
 		}
 	}
 	if needsRebuild || inventory.Hashes != nil {
-		c.output.Cost += len(c.delivery.inventory) / BytesPerCostUnit
+		c.output.Cost += time.Duration(len(c.delivery.inventory)) * byteCost
 	}
 	payload := &wire.CeremonyFrame_Inventory{Inventory: inventory}
 	c.send(Envelope{Recipients: []int{member}, Frame: &wire.CeremonyFrame{Payload: payload}, IsBulk: true})

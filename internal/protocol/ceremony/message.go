@@ -11,7 +11,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
-	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -96,8 +95,8 @@ func (m *Message) SigningBytes(ceremonyID chain.Hash, author chain.ValidatorID) 
 }
 
 // Sign sets Signature and Hash.
-func (m *Message) Sign(ceremonyID chain.Hash, key *keyfile.Key) {
-	signingBytes := m.SigningBytes(ceremonyID, key.ID())
+func (m *Message) Sign(ceremonyID chain.Hash, key Key) {
+	signingBytes := m.SigningBytes(ceremonyID, key.Validator().ID)
 	m.Hash = sha256.Sum256(signingBytes)
 	m.Signature = chain.Signature(ed25519.Sign(key.Identity(), signingBytes))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -17,11 +18,13 @@ const livenessTimeout = time.Second
 // maxQuorumLatency limits the effect on the next timeout of a liveness check that spanned a partition.
 const maxQuorumLatency = 5 * time.Second
 
-// BytesPerCostUnit converts the size of a frame to Output.Cost.
-const BytesPerCostUnit = 1024
+// byteCost is the cost of sorting or encoding one byte.
+const byteCost = 100 * time.Nanosecond
 
-// HandleConnection reports that the connection to a member opened, was replaced, or closed.
-func (c *Ceremony) HandleConnection(now time.Time, member int, isConnected bool) Output {
+// HandleConnection reports that the connection to a member opened, was replaced, or closed. version is the
+// connection's protocol version, 1 or 2, or 0 if it closed.
+func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Output {
+	isConnected := version != 0
 	c.setClock(now)
 	if c.isPeer(member) {
 		peer := &c.delivery.peers[member]
@@ -35,7 +38,7 @@ func (c *Ceremony) HandleConnection(now time.Time, member int, isConnected bool)
 }
 
 // HandleFrame processes a frame from a member. An error means that the sender is faulty; the Output is valid even then.
-func (c *Ceremony) HandleFrame(now time.Time, sender int, frame *wire.CeremonyFrame) (Output, error) {
+func (c *Ceremony) HandleFrame(now timing.Instant, sender int, frame *wire.CeremonyFrame) (Output, error) {
 	c.setClock(now)
 	err := c.dispatchFrame(sender, frame)
 	return c.advance(), err

@@ -173,6 +173,6 @@ func (c *Ceremony) restoreSummary(data []byte) error {
 		return fmt.Errorf("result_digest %x, transcript_hash %x and %d commitments do not form a key",
 			summary.ResultDigest, summary.TranscriptHash, len(summary.Commitments))
 	}
-	c.summary = summary
+	c.summary, c.isSummaryDirty = summary, false
 	return nil
 }

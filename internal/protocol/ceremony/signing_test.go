@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
@@ -36,7 +35,7 @@ func TestRestartedMemberAbortsOnlyAfterCatchUp(t *testing.T) {
 	}
 	f.finishSync(3)
 	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}))
-	if f.State() != api.StateFailed {
+	if f.State() != StateFailed {
 		t.Fatalf("state is %s, expected failed", f.State())
 	}
 }
@@ -47,14 +46,14 @@ func TestMemberWithEmptyDiskNeverAborts(t *testing.T) {
 	f.restart(testStart.Add(time.Minute))
 	f.finishSync(2)
 	f.finishSync(3)
-	if f.hasSigned(KindAbort) || f.State() != api.StateTimedOut {
+	if f.hasSigned(KindAbort) || f.State() != StateTimedOut {
 		t.Fatalf("state is %s with transcript %v, expected timed_out without an abort", f.State(), f.Transcript())
 	}
 }
 
 func TestAbortOutlastsBackwardClockStep(t *testing.T) {
 	f := newFixture(t)
-	output := f.HandleTimer(testStart.Add(time.Minute))
+	output := f.HandleTimer(toInstant(testStart.Add(time.Minute)))
 	f.storeOutput(output)
 	f.restart(testStart)
 	f.finishSync(2)
@@ -66,8 +65,8 @@ func TestAbortOutlastsBackwardClockStep(t *testing.T) {
 
 func TestStandbySignsNothing(t *testing.T) {
 	f := newFixture(t)
-	f.HandleStandby(testStart, true)
-	if output := f.HandleTimer(testStart.Add(time.Minute)); len(output.Envelopes) > 0 || f.hasSigned(KindAbort) {
+	f.HandleStandby(toInstant(testStart), true)
+	if output := f.HandleTimer(toInstant(testStart.Add(time.Minute))); len(output.Envelopes) > 0 || f.hasSigned(KindAbort) {
 		t.Fatalf("output in standby is %v, expected no frame and no abort", output)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
@@ -15,49 +14,49 @@ import (
 //	timed_out -> failed, certified, succeeded (and running, if the clock steps back before an abort)
 //	certified -> succeeded
 //	failed    -> certified, succeeded (only if members both confirmed and aborted)
-func (c *Ceremony) State() api.State {
+func (c *Ceremony) State() State {
 	_, hasShare := c.Share()
 	switch {
 	case hasShare:
-		return api.StateSucceeded
+		return StateSucceeded
 	case c.success != nil:
-		return api.StateCertified
+		return StateCertified
 	case c.failure != nil:
-		return api.StateFailed
+		return StateFailed
 	case c.isExpired():
-		return api.StateTimedOut
+		return StateTimedOut
 	default:
-		return api.StateRunning
+		return StateRunning
 	}
 }
 
 // Phase returns the first step that this member has not finished.
-func (c *Ceremony) Phase() api.Phase {
+func (c *Ceremony) Phase() Phase {
 	switch state := c.State(); {
-	case state != api.StateRunning && (!c.NeedsShare() || c.config.IsArchived):
-		return api.PhaseDone
+	case state != StateRunning && (!c.NeedsShare() || c.config.IsArchived):
+		return PhaseDone
 	case c.self == 0:
-		return api.PhaseObserving
+		return PhaseObserving
 	case c.isStandby:
-		return api.PhaseStandby
+		return PhaseStandby
 	case !c.isStarted:
-		return api.PhaseWaiting
+		return PhaseWaiting
 	case c.isCatchingUp():
-		return api.PhaseCatchingUp
+		return PhaseCatchingUp
 	case c.dealings.decidedItems == nil && !c.dealings.isReady:
-		return api.PhaseDealing
+		return PhaseDealing
 	case c.dealings.decidedItems == nil:
-		return api.PhaseDealingAgreement
+		return PhaseDealingAgreement
 	case !c.isVerified() && c.keyError == nil:
-		return api.PhaseVerifying
+		return PhaseVerifying
 	case c.reports.decidedItems == nil && !c.reports.isReady:
-		return api.PhaseReporting
+		return PhaseReporting
 	case c.reports.decidedItems == nil:
-		return api.PhaseComplaintAgreement
+		return PhaseComplaintAgreement
 	case c.summary.Share == nil && c.keyError == nil:
-		return api.PhaseRecovering
+		return PhaseRecovering
 	default:
-		return api.PhaseConfirming
+		return PhaseConfirming
 	}
 }
 
@@ -76,37 +75,34 @@ func (c *Ceremony) RemainingJobCount() int {
 }
 
 // Status describes the ceremony as of the last event. It contains no secret.
-func (c *Ceremony) Status() api.Epoch {
-	announcement := c.config.Announcement
+func (c *Ceremony) Status() Status {
 	reason, awaited := c.explainStatus()
-	status := api.Epoch{
-		Epoch: announcement.Epoch, CeremonyID: c.id, State: c.State(), Phase: c.Phase(),
+	status := Status{
+		CeremonyID: c.id, State: c.State(), Phase: c.Phase(),
 		Reason: reason, WaitingFor: listIDs(c, awaited),
-		CeremonyStart: announcement.CeremonyStart, CeremonyDeadline: announcement.CeremonyDeadline,
-		EpochStart: announcement.EpochStart, MemberCount: c.memberCount(), Threshold: announcement.Threshold,
 		ShareIndex: c.self, Qualified: listIDs(c, c.summary.Qualified), Absent: listIDs(c, c.summary.Absent),
 		Disqualified:  listIDs(c, c.summary.Disqualified),
 		VerifiedCount: int(c.summary.VerifiedCount), DealingCount: c.countDealings(),
-		BurnCPUSeconds: time.Duration(c.summary.BurnCpuNanoseconds).Seconds(),
-		CheckSeconds:   time.Duration(c.summary.CheckNanoseconds).Seconds(),
-		EvidenceCount:  len(c.transcript.evidence),
-		DealingRound:   c.dealings.agreement.Round(), ComplaintRound: c.reports.agreement.Round(),
-		Members: make([]api.MemberProgress, c.memberCount()),
+		BurnCPU:       time.Duration(c.summary.BurnCpuNanoseconds),
+		CheckTime:     time.Duration(c.summary.CheckNanoseconds),
+		EvidenceCount: len(c.transcript.evidence),
+		DealingRound:  c.dealings.agreement.Round(), ComplaintRound: c.reports.agreement.Round(),
+		Members: make([]MemberProgress, c.memberCount()),
 	}
 	copy(status.DealingHash[:], c.summary.DealingHash)
 	if c.success != nil {
 		status.GroupKey, status.Commitments = c.success.GroupKey, slices.Clone(c.success.Commitments)
 	}
-	if status.State == api.StateSucceeded {
+	if status.State == StateSucceeded {
 		copy(status.PublicShare[:], c.summary.PublicShare)
 	}
 	for index := range status.Members {
 		member := index + 1
-		status.Members[index] = api.MemberProgress{
+		status.Members[index] = MemberProgress{
 			ID: c.memberID(member), Connected: c.isResponsive(member),
-			Dealt:    c.hasMessage(KindDealing, member) || slices.Contains(c.summary.Qualified, uint32(member)),
-			Reported: c.hasMessage(KindReport, member), Confirmed: c.hasMessage(KindConfirmation, member),
-			Aborted: c.hasMessage(KindAbort, member),
+			Dealt:    hasParticipant(c.summary, KindDealing, member) || slices.Contains(c.summary.Qualified, uint32(member)),
+			Reported: hasParticipant(c.summary, KindReport, member), Confirmed: hasParticipant(c.summary, KindConfirmation, member),
+			Aborted: hasParticipant(c.summary, KindAbort, member),
 		}
 	}
 	return status
@@ -116,34 +112,34 @@ func (c *Ceremony) Status() api.Epoch {
 func (c *Ceremony) explainStatus() (string, []int) {
 	quorum, faultLimit := c.config.Announcement.Quorum(), c.config.Announcement.FaultLimit()
 	switch state := c.State(); {
-	case state == api.StateSucceeded:
+	case state == StateSucceeded:
 		return "", nil
-	case state == api.StateFailed:
+	case state == StateFailed:
 		return fmt.Sprintf("at least %d members aborted at the deadline, so the epoch has no key", faultLimit+1), nil
 	case c.keyError != nil:
 		return "this node gets no share: " + c.keyError.Error(), nil
-	case state == api.StateTimedOut:
+	case state == StateTimedOut:
 		return "the deadline passed without a certificate; one can still arrive", nil
 	case c.self == 0:
 		return "this node is not a member of the committee", nil
 	}
 	switch c.Phase() {
-	case api.PhaseStandby:
+	case PhaseStandby:
 		return "another instance of this validator is running", nil
-	case api.PhaseWaiting:
+	case PhaseWaiting:
 		return "waiting for ceremony_start", c.selectMembers(func(member int) bool { return !c.isResponsive(member) })
-	case api.PhaseCatchingUp:
+	case PhaseCatchingUp:
 		return fmt.Sprintf("synced with %d of the %d members required after a start", c.delivery.syncedCount, faultLimit+1),
 			c.selectMembers(func(member int) bool { return member != c.self && !c.delivery.peers[member].isSynced })
-	case api.PhaseDealing, api.PhaseDealingAgreement:
+	case PhaseDealing, PhaseDealingAgreement:
 		return c.explainBroadcast(c.dealings)
-	case api.PhaseVerifying:
+	case PhaseVerifying:
 		return fmt.Sprintf("verified %d of %d dealings", c.summary.VerifiedCount, c.countDealings()), nil
-	case api.PhaseReporting, api.PhaseComplaintAgreement:
+	case PhaseReporting, PhaseComplaintAgreement:
 		return c.explainBroadcast(c.reports)
-	case api.PhaseRecovering:
+	case PhaseRecovering:
 		return "a qualified dealer sent an invalid share; waiting for other members to reveal theirs", nil
-	case api.PhaseConfirming:
+	case PhaseConfirming:
 		awaited := c.selectMembers(func(member int) bool { return !c.hasMessage(KindConfirmation, member) })
 		return fmt.Sprintf("holding %d of the %d confirmations required", c.memberCount()-len(awaited), quorum), awaited
 	default:

@@ -107,6 +107,9 @@ func compareHashes(a, b chain.Hash) int {
 func (c *Ceremony) insert(message *Message) {
 	c.transcript.add(message)
 	c.delivery.inventory = nil
+	if addParticipant(c.summary, message) && !c.now.IsZero() {
+		c.isSummaryDirty = true
+	}
 	switch message.Kind {
 	case KindDealing:
 		c.dealings.areItemsStale = true

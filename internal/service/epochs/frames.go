@@ -8,12 +8,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// The rate limit per peer, in the units of ceremony.Output.Cost: about 0.1 ms of CPU each.
+// The rate limit per peer, in units of costUnit.
 const (
+	costUnit         = 100 * time.Microsecond
+	bytesPerCostUnit = 1024
 	// peerCostRate lets a flooding peer use about 1% of a core.
 	peerCostRate = 100
 	// peerCostBurst covers a whole transcript of a committee of 300.
@@ -35,7 +36,9 @@ func (m *Manager) PeerDisconnected(peer chain.ValidatorID) {
 
 func (m *Manager) setConnected(peer chain.ValidatorID, isConnected bool) {
 	m.mutex.Lock()
+	version := 0
 	if isConnected {
+		version = 1
 		m.connected[peer] = true
 	} else {
 		delete(m.connected, peer)
@@ -43,7 +46,7 @@ func (m *Manager) setConnected(peer chain.ValidatorID, isConnected bool) {
 	m.mutex.Unlock()
 	for _, loaded := range m.listRunners() {
 		if member := loaded.announcement.ShareIndex(peer); member != 0 {
-			loaded.runLocked(func(r *runner) { r.apply(r.machine.HandleConnection(time.Now(), member, isConnected)) })
+			loaded.runLocked(func(r *runner) { r.apply(r.machine.HandleConnection(r.manager.readClock(), member, version)) })
 		}
 	}
 }
@@ -54,7 +57,7 @@ func (m *Manager) AdmitFrame(ctx context.Context, peer chain.ValidatorID, size i
 	if err := m.getLimiter(peer).WaitN(ctx, 0); err != nil {
 		return err
 	}
-	m.chargePeer(peer, size/ceremony.BytesPerCostUnit)
+	m.chargePeer(peer, size/bytesPerCostUnit)
 	return nil
 }
 
@@ -100,15 +103,15 @@ func (m *Manager) getLimiter(peer chain.ValidatorID) *rate.Limiter {
 
 // handleFrame returns the cost of the frame. The caller holds the mutex.
 func (r *runner) handleFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) int {
-	output, err := r.machine.HandleFrame(time.Now(), r.announcement.ShareIndex(peer), frame)
+	output, err := r.machine.HandleFrame(r.manager.readClock(), r.announcement.ShareIndex(peer), frame)
 	r.apply(output)
 	if err == nil {
-		return output.Cost
+		return int(output.Cost / costUnit)
 	}
 	r.manager.invalidFrameLog.Do(func() {
 		r.manager.config.Logger.Warn("dropped an invalid ceremony frame", "epoch", r.entry.number, "peer", peer, "error", err)
 	})
-	return output.Cost + invalidFrameCost
+	return int(output.Cost/costUnit) + invalidFrameCost
 }
 
 // removeIdleLimiters keeps a limiter across reconnections until it has refilled.

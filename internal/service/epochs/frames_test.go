@@ -22,7 +22,7 @@ func TestReconnectingDoesNotResetRateLimit(t *testing.T) {
 			}
 			ctx, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(connectionLifetime, cancel)
-			if node.AdmitFrame(ctx, peer.ID(), frameCost*ceremony.BytesPerCostUnit) == nil {
+			if node.AdmitFrame(ctx, peer.ID(), frameCost*bytesPerCostUnit) == nil {
 				_ = node.HandleFrame(ctx, peer.ID(), frame)
 			}
 			<-ctx.Done()

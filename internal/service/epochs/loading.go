@@ -64,9 +64,9 @@ func (m *Manager) loadRunnerLocked(entry *entry) (*runner, error) {
 		}
 	}
 	m.mutex.Unlock()
-	loaded.apply(machine.HandleStandby(time.Now(), isStandby))
+	loaded.apply(machine.HandleStandby(m.readClock(), isStandby))
 	for _, member := range connectedMembers {
-		loaded.apply(machine.HandleConnection(time.Now(), member, true))
+		loaded.apply(machine.HandleConnection(m.readClock(), member, 1))
 	}
 	return loaded, nil
 }

@@ -20,7 +20,9 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -64,6 +66,7 @@ type entry struct {
 // Manager is safe for concurrent use.
 type Manager struct {
 	config Config
+	clock  clock.Clock
 	write  func(...store.Record) error
 	queue  *commitqueue.Queue
 	// maintenanceSignal wakes the maintenance loop.
@@ -84,7 +87,7 @@ type Manager struct {
 	limiters    map[chain.ValidatorID]*rate.Limiter
 	isStandby   bool
 	// startedAt is when the process started or last left standby.
-	startedAt time.Time
+	startedAt time.Duration
 
 	invalidFrameLog rate.Sometimes
 }
@@ -99,7 +102,7 @@ func Open(config Config) (*Manager, error) {
 		entriesByID:       map[chain.Hash]*entry{},
 		connected:         map[chain.ValidatorID]bool{},
 		limiters:          map[chain.ValidatorID]*rate.Limiter{},
-		startedAt:         time.Now(),
+		clock:             clock.NewSystem(),
 		invalidFrameLog:   rate.Sometimes{Interval: invalidFrameLogInterval},
 	}
 	m.queue = commitqueue.New(func(records ...store.Record) error { return m.write(records...) })
@@ -134,7 +137,7 @@ func (m *Manager) Run(ctx context.Context) error {
 func (m *Manager) SetStandby(isStandby bool) {
 	m.mutex.Lock()
 	if m.isStandby && !isStandby {
-		m.startedAt = time.Now()
+		m.startedAt = m.readClock().Monotonic
 	}
 	m.isStandby = isStandby
 	m.mutex.Unlock()
@@ -142,6 +145,10 @@ func (m *Manager) SetStandby(isStandby bool) {
 		runner.handleStandby(isStandby)
 	}
 	sendWakeup(m.maintenanceSignal)
+}
+
+func (m *Manager) readClock() timing.Instant {
+	return timing.Instant(m.clock.Now())
 }
 
 func (m *Manager) listRunners() []*runner {

@@ -21,8 +21,8 @@ func (m *Manager) Epoch(epoch uint64) (api.Epoch, error) {
 	status := durable.status
 	if loaded := m.getRunner(entry); loaded != nil {
 		loaded.runLocked(func(r *runner) {
-			if r.machine.Certificate() == nil || r.machine.State() == status.State {
-				status = r.machine.Status()
+			if r.machine.Certificate() == nil || api.State(r.machine.State()) == status.State {
+				status = convertStatus(r.announcement, r.machine.Status())
 				status.ProjectedFinish = r.projectFinish(status)
 			}
 		})
@@ -68,7 +68,7 @@ func (m *Manager) Evidence(ctx context.Context, epoch uint64) ([]api.Evidence, e
 		return nil, err
 	}
 	var evidence []api.Evidence
-	err = m.exportMessages(ctx, entry, func(r *runner) { evidence = r.machine.Evidence() })
+	err = m.exportMessages(ctx, entry, func(r *runner) { evidence = convertEvidence(r.machine.Evidence()) })
 	return evidence, err
 }
 
@@ -79,7 +79,7 @@ func (m *Manager) Transcript(ctx context.Context, epoch uint64) ([]api.SignedMes
 		return nil, err
 	}
 	var messages []api.SignedMessage
-	if err := m.exportMessages(ctx, entry, func(r *runner) { messages = r.machine.Transcript() }); err != nil {
+	if err := m.exportMessages(ctx, entry, func(r *runner) { messages = convertMessages(r.machine.Transcript()) }); err != nil {
 		return nil, err
 	}
 	m.mutex.Lock()

@@ -37,7 +37,7 @@ type SigningKey struct {
 
 func captureResult(announcement *chain.Announcement, machine *ceremony.Ceremony) *result {
 	share, _ := machine.Share()
-	return &result{announcement, machine.Status(), machine.Certificate(), share, machine.NeedsShare()}
+	return &result{announcement, convertStatus(announcement, machine.Status()), machine.Certificate(), share, machine.NeedsShare()}
 }
 
 func (e *entry) setResult(durable *result) {
@@ -129,5 +129,5 @@ func (m *Manager) AcceptCertificate(certificate *chain.Certificate) error {
 	if err != nil && !errors.Is(err, chain.ErrEpochFailed) {
 		return err
 	}
-	return m.useRunner(entry, func(r *runner) { r.apply(r.machine.HandleCertificate(time.Now(), certificate)) })
+	return m.useRunner(entry, func(r *runner) { r.apply(r.machine.HandleCertificate(r.manager.readClock(), certificate)) })
 }

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
@@ -33,8 +32,8 @@ type runner struct {
 	timer     *time.Timer
 	isStopped bool
 	// state and phase are the last ones submitted for publication.
-	state api.State
-	phase api.Phase
+	state ceremony.State
+	phase ceremony.Phase
 }
 
 func newRunner(manager *Manager, entry *entry, announcement *chain.Announcement, machine *ceremony.Ceremony) *runner {
@@ -42,7 +41,7 @@ func newRunner(manager *Manager, entry *entry, announcement *chain.Announcement,
 	r.durable.Store(captureResult(announcement, machine))
 	r.jobContext, r.cancelJobs = context.WithCancel(context.Background())
 	r.timer = time.AfterFunc(maxTimerDelay, func() {
-		r.runLocked(func(r *runner) { r.apply(r.machine.HandleTimer(time.Now())) })
+		r.runLocked(func(r *runner) { r.apply(r.machine.HandleTimer(r.manager.readClock())) })
 	})
 	return r
 }
@@ -68,7 +67,7 @@ func (r *runner) stop() {
 }
 
 func (r *runner) handleStandby(isStandby bool) {
-	r.runLocked(func(r *runner) { r.apply(r.machine.HandleStandby(time.Now(), isStandby)) })
+	r.runLocked(func(r *runner) { r.apply(r.machine.HandleStandby(r.manager.readClock(), isStandby)) })
 }
 
 func (r *runner) setRetired(isRetired bool) {
@@ -99,8 +98,8 @@ func (r *runner) apply(output ceremony.Output) {
 		r.startJob(job)
 	}
 	delay := maxTimerDelay
-	if !output.WakeAt.IsZero() {
-		delay = min(delay, time.Until(output.WakeAt))
+	if output.WakeAt != 0 {
+		delay = min(delay, output.WakeAt-r.manager.readClock().Monotonic)
 	}
 	r.timer.Reset(delay)
 }
@@ -132,7 +131,7 @@ func (r *runner) startJob(job ceremony.VerifyJob) {
 		})
 		if err == nil {
 			verified.BurnCPU = burnCPU
-			r.runLocked(func(r *runner) { r.apply(r.machine.HandleResult(time.Now(), verified)) })
+			r.runLocked(func(r *runner) { r.apply(r.machine.HandleResult(r.manager.readClock(), verified)) })
 		} else if r.jobContext.Err() == nil {
 			_ = r.manager.reportFailure(fmt.Errorf("verify the dealing of member %d in epoch %d: %w", job.Dealer, r.entry.number, err))
 		}

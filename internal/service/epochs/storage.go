@@ -3,7 +3,6 @@ package epochs
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
@@ -73,7 +72,7 @@ func (m *Manager) readResult(entry *entry) (*result, error) {
 	if err != nil {
 		return nil, err
 	}
-	machine.HandleTimer(time.Now())
+	machine.HandleTimer(m.readClock())
 	return captureResult(announcement, machine), nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
@@ -16,16 +15,16 @@ const (
 	observationTime = time.Minute
 )
 
-func (n *node) isPending(expected api.State) bool {
+func (n *node) isPending(expected ceremony.State) bool {
 	return n.isHonest() && !n.isOffline && (n.process == nil || n.lastReport.status.State != expected)
 }
 
 // hasState reports whether all transient faults have ended and every honest, online node reports the expected state.
-func (s *simulation) hasState(expected api.State) bool {
+func (s *simulation) hasState(expected ceremony.State) bool {
 	return s.isStable && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isPending(expected) })
 }
 
-func (s *simulation) requireState(checkName string, expected api.State, deadline time.Time) {
+func (s *simulation) requireState(checkName string, expected ceremony.State, deadline time.Time) {
 	if s.runUntil(deadline, func() bool { return s.hasState(expected) }) {
 		return
 	}
@@ -39,7 +38,7 @@ func (s *simulation) requireState(checkName string, expected api.State, deadline
 
 // requireSuccess checks G3.
 func (s *simulation) requireSuccess() {
-	s.requireState("G3 liveness", api.StateSucceeded, s.announcement.CeremonyDeadline)
+	s.requireState("G3 liveness", ceremony.StateSucceeded, s.announcement.CeremonyDeadline)
 }
 
 // requireLateShares checks the second half of G6: offline members get their shares when they return.
@@ -48,7 +47,7 @@ func (s *simulation) requireLateShares(offline []*node) {
 		n.isOffline = false
 		n.startProcess()
 	}
-	s.requireState("G6 late share", api.StateSucceeded, s.computeAdoptionDeadline())
+	s.requireState("G6 late share", ceremony.StateSucceeded, s.computeAdoptionDeadline())
 }
 
 // requireCommonOutcome checks G4 after faults beyond the limit: once the network is stable, a certificate that an
@@ -58,13 +57,13 @@ func (s *simulation) requireCommonOutcome() {
 	s.runUntil(s.Now().Add(observationTime), func() bool { return s.findOutcome() != "" })
 	if s.findOutcome() == chain.OutcomeFailure {
 		// A double signer may still complete a success certificate, which outranks the failure.
-		s.runUntil(s.computeAdoptionDeadline(), func() bool { return s.hasState(api.StateFailed) || s.findOutcome() == chain.OutcomeSuccess })
+		s.runUntil(s.computeAdoptionDeadline(), func() bool { return s.hasState(ceremony.StateFailed) || s.findOutcome() == chain.OutcomeSuccess })
 	}
 	switch s.findOutcome() {
 	case chain.OutcomeSuccess:
-		s.requireState("G4 adoption", api.StateSucceeded, s.computeAdoptionDeadline())
+		s.requireState("G4 adoption", ceremony.StateSucceeded, s.computeAdoptionDeadline())
 	case chain.OutcomeFailure:
-		s.requireState("G4 adoption", api.StateFailed, s.Now())
+		s.requireState("G4 adoption", ceremony.StateFailed, s.Now())
 	default:
 		s.markReached(pathNoCertificate)
 	}

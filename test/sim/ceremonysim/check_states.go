@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
@@ -12,7 +11,7 @@ import (
 
 // report is what a node shows to its clients.
 type report struct {
-	status      api.Epoch
+	status      ceremony.Status
 	certificate *chain.Certificate
 	share       dkg.Share
 }
@@ -31,14 +30,14 @@ func buildReport(machine *ceremony.Ceremony) report {
 
 // containsResult reports whether r has the certificate of other, and its share if other has one.
 func (r report) containsResult(other report) bool {
-	return r.certificate != nil && (other.status.State != api.StateSucceeded || r.share == other.share) &&
+	return r.certificate != nil && (other.status.State != ceremony.StateSucceeded || r.share == other.share) &&
 		bytes.Equal(mustSucceed(r.certificate.MarshalBinary()), mustSucceed(other.certificate.MarshalBinary()))
 }
 
 // observeState runs after every event of an honest process.
 func (p *process) observeState() {
 	state, deadline := p.machine.State(), p.announcement.CeremonyDeadline
-	if state == api.StateRunning && (!p.clock.Now().Before(deadline) || p.wakeAt.IsZero() || p.wakeAt.After(deadline)) {
+	if state == ceremony.StateRunning && (!p.clock.Now().Before(deadline) || p.wakeAt == 0 || p.readClock().ConvertToWall(p.wakeAt).After(deadline)) {
 		p.reportViolation("G4 declaration: member %d would be running after the deadline; its timer is at %v", p.member, p.wakeAt)
 	}
 	if state != p.state {
@@ -54,8 +53,8 @@ func (n *node) publishReport(current report) {
 	n.traceEvent("member %d reports %s", n.member, state)
 	n.markReached(statePathPrefix + string(state))
 	// Success outranks failure; checkExclusion limits that to runs with a double signer.
-	hasKey := state == api.StateSucceeded || state == api.StateCertified
-	if previous.status.State == api.StateSucceeded || (previous.status.State == api.StateFailed && !hasKey) {
+	hasKey := state == ceremony.StateSucceeded || state == ceremony.StateCertified
+	if previous.status.State == ceremony.StateSucceeded || (previous.status.State == ceremony.StateFailed && !hasKey) {
 		if !current.containsResult(previous) {
 			n.reportViolation("G2 finality: the result of member %d changed; it was %s and is %s", n.member, previous.status.State, state)
 		}
@@ -71,12 +70,12 @@ func (n *node) publishReport(current report) {
 		n.reportViolation("G2 durability: member %d reports %s, but its disk gives %s", n.member, state, durable.status.State)
 	}
 	n.checkCertificate(current.certificate)
-	if state == api.StateSucceeded && n.violation == nil {
+	if state == ceremony.StateSucceeded && n.violation == nil {
 		n.checkSuccess(current)
 	}
 }
 
-func (n *node) checkDisqualified(status api.Epoch) {
+func (n *node) checkDisqualified(status ceremony.Status) {
 	for _, id := range status.Disqualified {
 		n.markReached(pathDisqualification)
 		if dealer := n.announcement.ShareIndex(id); !n.ledger.faultyDealers[dealer] {

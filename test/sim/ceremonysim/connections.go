@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -75,7 +76,11 @@ func (p *process) scheduleConnectionUpdate(member int) {
 func (p *process) setPeer(member int, peer *process) {
 	if p.peers[member] != peer {
 		p.peers[member] = peer
-		p.applyOutput(p.machine.HandleConnection(p.clock.Now(), member, peer != nil))
+		version := 0
+		if peer != nil {
+			version = 2
+		}
+		p.applyOutput(p.machine.HandleConnection(p.readClock(), member, version))
 	}
 }
 
@@ -129,7 +134,7 @@ func (p *process) receivePacket(sender *process, incoming packet) {
 			}
 		}
 	}
-	output, err := p.machine.HandleFrame(p.clock.Now(), sender.member, incoming.frame)
+	output, err := p.machine.HandleFrame(p.readClock(), sender.member, incoming.frame)
 	if err != nil && sender.isHonest() {
 		p.reportViolation("honest frame: member %d refused a frame of member %d: %v", p.member, sender.member, err)
 	}
@@ -141,7 +146,7 @@ func (n *node) gossipCertificate(certificate *chain.Certificate) {
 	for _, other := range n.nodes {
 		n.network.Send(n.address, other.address, func() {
 			peer := other.process
-			peer.handleEvent(func(now time.Time) ceremony.Output { return peer.machine.HandleCertificate(now, certificate) })
+			peer.handleEvent(func(now timing.Instant) ceremony.Output { return peer.machine.HandleCertificate(now, certificate) })
 		})
 	}
 }

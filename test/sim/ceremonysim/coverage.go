@@ -3,7 +3,6 @@ package ceremonysim
 import (
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
@@ -40,7 +39,7 @@ func ListPaths() []string {
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
 		paths = append(paths, evidencePathPrefix+kind)
 	}
-	for _, state := range []api.State{api.StateSucceeded, api.StateFailed, api.StateTimedOut, api.StateCertified} {
+	for _, state := range []ceremony.State{ceremony.StateSucceeded, ceremony.StateFailed, ceremony.StateTimedOut, ceremony.StateCertified} {
 		paths = append(paths, statePathPrefix+string(state))
 	}
 	for _, point := range crashPoints {
@@ -55,7 +54,7 @@ func ListPaths() []string {
 	return append(paths, pathCopiedKey, pathInvalidKey, strategyPathPrefix+newBadShareForOffline(nil).name)
 }
 
-func (n *node) markSuccessPaths(status api.Epoch) {
+func (n *node) markSuccessPaths(status ceremony.Status) {
 	if slices.Contains(status.Absent, n.keys[n.member].ID()) {
 		n.markReached(pathAbsentMemberSucceeds)
 	}

@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
 // defaultTiming has the product's default windows and burn.
-var defaultTiming = timing{
+var defaultTiming = durations{
 	dealingWindow: 30 * time.Second, complaintWindow: 10 * time.Second, burn: 2500 * time.Millisecond,
 	commitLatency: 10 * time.Millisecond, flushDelay: 200 * time.Millisecond,
 	minDelay: time.Millisecond, maxDelay: 5 * time.Millisecond, jobLimit: 1,
@@ -47,7 +46,7 @@ func TestDealerOfOneBadShareIsDisqualifiedEverywhere(t *testing.T) {
 }
 
 func TestOutcomeWithOfflineMembers(t *testing.T) {
-	for extraCount, expected := range []api.State{api.StateSucceeded, api.StateFailed} {
+	for extraCount, expected := range []ceremony.State{ceremony.StateSucceeded, ceremony.StateFailed} {
 		sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 			s := newStableSimulation(seed, selectSmallSize(seed), counters)
 			for _, member := range s.drawMembers(s.faultLimit + extraCount) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -125,7 +124,7 @@ func TestSlowMembersDelayOthersByAtMostComplaintWindow(t *testing.T) {
 			}
 			others := s.selectNodes(func(n *node) bool { return !slices.Contains(slowMembers, n.member) })
 			s.runUntil(s.announcement.CeremonyDeadline, func() bool {
-				return !slices.ContainsFunc(others, func(n *node) bool { return n.lastReport.status.State != api.StateSucceeded })
+				return !slices.ContainsFunc(others, func(n *node) bool { return n.lastReport.status.State != ceremony.StateSucceeded })
 			})
 			durations = append(durations, s.Now().Sub(ceremonyStart))
 			if s.requireSuccess(); s.violation != nil {

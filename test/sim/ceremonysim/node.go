@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -51,11 +52,15 @@ func (n *node) isHonest() bool { return n.attacker == nil }
 // isCorrect reports whether the node's member is not Byzantine.
 func (n *node) isCorrect() bool { return !n.ledger.byzantine[n.member] }
 
+func (n *node) readClock() timing.Instant {
+	return timing.Instant{Wall: n.clock.Now(), Monotonic: n.Now().Sub(sim.StartTime)}
+}
+
 func (n *node) buildConfig() ceremony.Config {
 	return ceremony.Config{
 		ChainID: chainID, Announcement: n.announcement, Key: n.keys[n.member],
 		DealingWindow: n.timing.dealingWindow, ComplaintWindow: n.timing.complaintWindow,
-		JobLimit: n.timing.jobLimit, StartedAt: n.clock.Now(), VerifySignature: n.verifySignature,
+		JobLimit: n.timing.jobLimit, StartedAt: n.readClock().Monotonic, VerifySignature: n.verifySignature,
 	}
 }
 
@@ -76,13 +81,13 @@ func (n *node) startProcess() {
 	}
 	config, records := n.buildConfig(), n.readRecords("")
 	if n.isAnnouncedLate {
-		config.StartedAt, n.isAnnouncedLate = sim.StartTime, false
+		config.StartedAt, n.isAnnouncedLate = 0, false
 	}
 	if !n.isHonest() && n.attacker.dealing != nil {
 		records = append(records, encodeRecord(n.attacker.dealing))
 	}
 	n.traceEvent("member %d starts with %d records", n.member, len(records))
-	p := newProcess(n, mustSucceed(ceremony.New(config, records)), config.StartedAt)
+	p := newProcess(n, mustSucceed(ceremony.New(config, records)), n.readClock().ConvertToWall(config.StartedAt))
 	n.process = p
 	if status := p.machine.Status(); status.VerifiedCount > status.DealingCount {
 		n.reportViolation("status: member %d restored %d results for %d dealings", n.member, status.VerifiedCount, status.DealingCount)
@@ -130,8 +135,8 @@ func (n *node) setStandby(isStandby bool) {
 	if p == nil {
 		return
 	}
-	p.handleEvent(func(now time.Time) ceremony.Output {
-		if p.isStandby && !isStandby && !now.Before(ceremonyStart) {
+	p.handleEvent(func(now timing.Instant) ceremony.Output {
+		if p.isStandby && !isStandby && !now.Wall.Before(ceremonyStart) {
 			p.needsCatchUp, p.inventorySenders = true, map[int]bool{}
 			n.markReached(pathStandby)
 		}

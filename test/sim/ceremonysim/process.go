@@ -3,8 +3,8 @@ package ceremonysim
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -22,8 +22,8 @@ type process struct {
 	isStandby bool
 	backlog   []func()
 	timer     *sim.Event
-	wakeAt    time.Time
-	state     api.State
+	wakeAt    time.Duration
+	state     ceremony.State
 
 	// runningCommit is nil while the disk is idle.
 	runningCommit *commit
@@ -59,8 +59,8 @@ func (p *process) scheduleAction(delay time.Duration, action func()) *sim.Event 
 	return p.After(delay, func() { p.runAction(action) })
 }
 
-func (p *process) handleEvent(event func(now time.Time) ceremony.Output) {
-	p.runAction(func() { p.applyOutput(event(p.clock.Now())) })
+func (p *process) handleEvent(event func(now timing.Instant) ceremony.Output) {
+	p.runAction(func() { p.applyOutput(event(p.readClock())) })
 }
 
 func (p *process) applyOutput(output ceremony.Output) {
@@ -83,14 +83,14 @@ func (p *process) applyOutput(output ceremony.Output) {
 	p.startCommit()
 }
 
-func (p *process) setTimer(wakeAt time.Time) {
-	if wakeAt.Equal(p.wakeAt) {
+func (p *process) setTimer(wakeAt time.Duration) {
+	if wakeAt == p.wakeAt {
 		return
 	}
 	p.timer.Cancel()
-	if p.wakeAt = wakeAt; !wakeAt.IsZero() {
-		p.timer = p.scheduleAction(wakeAt.Sub(p.clock.Now()), func() {
-			p.wakeAt = time.Time{}
+	if p.wakeAt = wakeAt; wakeAt != 0 {
+		p.timer = p.scheduleAction(wakeAt-p.readClock().Monotonic, func() {
+			p.wakeAt = 0
 			p.handleEvent(p.machine.HandleTimer)
 		})
 	}
@@ -100,7 +100,7 @@ func (p *process) startJob(job ceremony.VerifyJob) {
 	if p.jobCounts[job.Dealer]++; p.jobCounts[job.Dealer] > maxJobsPerDealer {
 		p.reportViolation("burn limit: member %d verifies dealer %d more than %d times", p.member, job.Dealer, maxJobsPerDealer)
 	}
-	p.scheduleAction(p.burn, func() { p.applyOutput(p.machine.HandleResult(p.clock.Now(), p.runJob(job))) })
+	p.scheduleAction(p.burn, func() { p.applyOutput(p.machine.HandleResult(p.readClock(), p.runJob(job))) })
 }
 
 // runJob does not cache forged dealings, whose number across runs has no bound.

@@ -62,9 +62,9 @@ func drawCommitteeSpec(scheduler *sim.Scheduler, memberCount int) committeeSpec 
 	return spec
 }
 
-func drawTiming(scheduler *sim.Scheduler, memberCount int) timing {
+func drawTiming(scheduler *sim.Scheduler, memberCount int) durations {
 	const millisecond = time.Millisecond
-	return timing{
+	return durations{
 		dealingWindow:   drawElement(scheduler, 300*millisecond, time.Second, 3*time.Second, 30*time.Second),
 		complaintWindow: drawElement(scheduler, 300*millisecond, time.Second, 10*time.Second),
 		burn:            scheduler.DrawDuration(0, 8*time.Second) / time.Duration(memberCount),

@@ -12,8 +12,8 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// timing holds the durations of a run without faults.
-type timing struct {
+// durations holds the durations of a run without faults.
+type durations struct {
 	dealingWindow, complaintWindow time.Duration
 	burn, commitLatency            time.Duration
 	minDelay, maxDelay             time.Duration
@@ -26,7 +26,7 @@ type timing struct {
 type simulation struct {
 	*sim.Scheduler
 	*committee
-	timing  timing
+	timing  durations
 	network *sim.Network
 	// nodes holds member i at index i-1, followed by second instances.
 	nodes []*node
@@ -53,7 +53,7 @@ type simulation struct {
 	violation        error
 }
 
-func newSimulation(scheduler *sim.Scheduler, spec committeeSpec, timing timing, counters sim.Counters) *simulation {
+func newSimulation(scheduler *sim.Scheduler, spec committeeSpec, timing durations, counters sim.Counters) *simulation {
 	s := &simulation{
 		Scheduler:        scheduler,
 		committee:        committees.getOrCompute(spec, func() *committee { return newCommittee(spec) }),
