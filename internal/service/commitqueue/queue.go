@@ -9,56 +9,105 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 const (
-	// lazyCommitDelay is how long records that can be fetched or computed again wait for a commit to share.
-	lazyCommitDelay = 200 * time.Millisecond
+	// DefaultLazyDelay is how long records that can be fetched or computed again wait for a commit to share.
+	DefaultLazyDelay = 200 * time.Millisecond
 	// maxQueuedEffects is the backlog at which frames are no longer read, which bounds memory while the disk stalls.
 	maxQueuedEffects = 4096
 )
 
 // Queue writes records in order and runs each effect after the records that it depends on are synced. State
 // machines keep processing events meanwhile, so one commit covers everything that arrived during the previous one.
+//
+// A node calls Run. A simulator instead calls Flush whenever HasWork is true, and suspends it inside the write.
 type Queue struct {
+	clock      clock.Clock
 	write      func(...store.Record) error
 	workSignal chan struct{}
-	lazyTimer  *time.Timer
 	// latency is the duration of the last commit, in nanoseconds.
 	latency atomic.Int64
+	// writeError belongs to Flush.
+	writeError error
 
 	mutex    sync.Mutex
 	records  []store.Record
 	effects  []func()
 	mustSync bool
+	// isFlushing means that Flush has taken a requested sync or an effect, and has not finished it.
+	isFlushing bool
+	// lazyTimer sets isLazyCommitDue at the monotonic time lazyDeadline. It is nil while no record waits for it.
+	lazyTimer       clock.Timer
+	lazyDeadline    time.Duration
+	isLazyCommitDue bool
 	// taken is closed when the queued effects are taken.
 	taken chan struct{}
 }
 
-// New returns a Queue that commits with write.
-func New(write func(...store.Record) error) *Queue {
-	return &Queue{
-		write: write, workSignal: make(chan struct{}, 1), lazyTimer: time.NewTimer(0), taken: make(chan struct{}),
-	}
+// New returns a Queue that commits with write, which must return only when the records are synced.
+func New(clock clock.Clock, write func(...store.Record) error) *Queue {
+	return &Queue{clock: clock, write: write, workSignal: make(chan struct{}, 1), taken: make(chan struct{})}
 }
 
 // Submit queues records and an optional effect. With mustSync, this and all later effects wait until these and all
-// earlier records are synced.
+// earlier records are synced. Without it, the records wait up to DefaultLazyDelay.
 func (q *Queue) Submit(records []store.Record, mustSync bool, effect func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.records) == 0 && len(records) > 0 {
-		q.lazyTimer.Reset(lazyCommitDelay)
-	}
-	q.records = append(q.records, records...)
 	q.mustSync = q.mustSync || mustSync
+	q.addRecords(records, DefaultLazyDelay)
 	if effect != nil {
 		q.effects = append(q.effects, effect)
 	}
 	if mustSync || effect != nil {
-		sendWakeup(q.workSignal)
+		q.sendWakeup()
 	}
+}
+
+// SubmitLazy queues records that no effect depends on. They join the next commit, which starts within maxDelay.
+func (q *Queue) SubmitLazy(records []store.Record, maxDelay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.addRecords(records, maxDelay)
+}
+
+func (q *Queue) addRecords(records []store.Record, maxDelay time.Duration) {
+	q.records = append(q.records, records...)
+	if len(records) == 0 || q.mustSync {
+		return
+	}
+	deadline := q.clock.Now().Monotonic + maxDelay
+	if q.lazyTimer == nil {
+		q.lazyTimer, q.lazyDeadline = q.clock.AfterFunc(maxDelay, q.requestLazyCommit), deadline
+	} else if deadline < q.lazyDeadline {
+		q.lazyDeadline = deadline
+		q.lazyTimer.Reset(maxDelay)
+	}
+}
+
+func (q *Queue) requestLazyCommit() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isLazyCommitDue = true
+	q.sendWakeup()
+}
+
+// IsSynced reports whether every sync and effect that was submitted has finished. The caller may then run an effect
+// itself, which saves a wakeup and does not wait for a lazy commit.
+func (q *Queue) IsSynced() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !q.mustSync && !q.isFlushing && len(q.effects) == 0
+}
+
+// HasWork reports whether Flush(false) would write a record or run an effect.
+func (q *Queue) HasWork() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.mustSync || q.isLazyCommitDue || len(q.effects) > 0
 }
 
 // Sync returns when all queued records are synced and all queued effects have run.
@@ -88,43 +137,55 @@ func (q *Queue) WaitForCapacity(ctx context.Context) error {
 // Run commits until ctx ends or a write fails.
 func (q *Queue) Run(ctx context.Context) error {
 	for {
-		isLazyCommitDue := false
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-q.workSignal:
-		case <-q.lazyTimer.C:
-			isLazyCommitDue = true
 		}
-		if err := q.Flush(isLazyCommitDue); err != nil {
+		if err := q.Flush(false); err != nil {
 			return err
 		}
 	}
 }
 
-// Flush runs the queued effects. It first writes the queued records if a sync is required or forced.
+// Flush runs the queued effects. It first writes the queued records if a sync is required, due or forced. Calls must
+// not overlap. After a failed write, every call returns that error and runs nothing.
 func (q *Queue) Flush(forceSync bool) error {
-	q.mutex.Lock()
-	var records []store.Record
-	if q.mustSync || forceSync {
-		records, q.records, q.mustSync = q.records, nil, false
+	if q.writeError != nil {
+		return q.writeError
 	}
-	effects := q.effects
-	close(q.taken)
-	q.effects, q.taken = nil, make(chan struct{})
-	q.mutex.Unlock()
-
+	records, effects := q.takeWork(forceSync)
 	if len(records) > 0 {
-		startedAt := time.Now()
+		startedAt := q.clock.Now().Monotonic
 		if err := q.write(records...); err != nil {
-			return fmt.Errorf("store ceremony state: %w", err)
+			q.writeError = fmt.Errorf("commit %d records: %w", len(records), err)
+			return q.writeError
 		}
-		q.latency.Store(int64(time.Since(startedAt)))
+		q.latency.Store(int64(q.clock.Now().Monotonic - startedAt))
 	}
 	for _, effect := range effects {
 		effect()
 	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isFlushing = false
 	return nil
+}
+
+func (q *Queue) takeWork(forceSync bool) (records []store.Record, effects []func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isFlushing = q.mustSync || len(q.effects) > 0
+	if q.mustSync || q.isLazyCommitDue || forceSync {
+		if q.lazyTimer != nil {
+			q.lazyTimer.Stop()
+		}
+		records, q.records = q.records, nil
+		q.mustSync, q.isLazyCommitDue, q.lazyTimer = false, false, nil
+	}
+	close(q.taken)
+	effects, q.effects, q.taken = q.effects, nil, make(chan struct{})
+	return records, effects
 }
 
 func waitForClose(ctx context.Context, channel <-chan struct{}) error {
@@ -140,9 +201,9 @@ func waitForClose(ctx context.Context, channel <-chan struct{}) error {
 func (q *Queue) GetLatency() time.Duration { return time.Duration(q.latency.Load()) }
 
 // sendWakeup never blocks: wakeups coalesce in the channel's one-element buffer.
-func sendWakeup(channel chan<- struct{}) {
+func (q *Queue) sendWakeup() {
 	select {
-	case channel <- struct{}{}:
+	case q.workSignal <- struct{}{}:
 	default:
 	}
 }

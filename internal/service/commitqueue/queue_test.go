@@ -5,7 +5,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -14,7 +16,7 @@ var oneRecord = []store.Record{{}}
 func TestEffectWaitsForEarlierSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		commitSizes := make(chan int)
-		queue := New(func(records ...store.Record) error {
+		queue := New(clock.NewSystem(), func(records ...store.Record) error {
 			commitSizes <- len(records)
 			return nil
 		})
@@ -43,9 +45,49 @@ func TestEffectWaitsForEarlierSync(t *testing.T) {
 
 func TestFailedWriteStopsQueueWithoutEffects(t *testing.T) {
 	errDiskFull := errors.New("disk full")
-	queue := New(func(...store.Record) error { return errDiskFull })
+	queue := New(clock.NewSystem(), func(...store.Record) error { return errDiskFull })
 	queue.Submit(oneRecord, true, func() { t.Error("the effect ran although its record was not written") })
 	if err := queue.Run(t.Context()); !errors.Is(err, errDiskFull) {
 		t.Fatalf("error is %v, expected %v", err, errDiskFull)
+	}
+	queue.Submit(nil, false, func() { t.Error("a later effect ran although an earlier record was not written") })
+	if err := queue.Flush(true); !errors.Is(err, errDiskFull) || queue.IsSynced() {
+		t.Fatalf("after the failure, Flush returns %v and IsSynced %v; expected %v and false", err, queue.IsSynced(), errDiskFull)
+	}
+}
+
+func TestLazyRecordsShareOneCommitAtEarliestDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		commitSizes, system := make(chan int), clock.NewSystem()
+		queue := New(system, func(records ...store.Record) error {
+			commitSizes <- len(records)
+			return nil
+		})
+		go func() { _ = queue.Run(t.Context()) }()
+		for _, maxDelay := range []time.Duration{time.Minute, time.Second, time.Hour} {
+			queue.SubmitLazy(oneRecord, maxDelay)
+		}
+		if size, elapsed := <-commitSizes, system.Now().Monotonic; size != 3 || elapsed != time.Second {
+			t.Errorf("commit has %d records after %v, expected 3 after 1s", size, elapsed)
+		}
+	})
+}
+
+func TestIsSyncedWaitsOnlyForRequestedSyncs(t *testing.T) {
+	for _, mustSync := range []bool{false, true} {
+		var queue *Queue
+		queue = New(clock.NewSystem(), func(...store.Record) error {
+			if queue.IsSynced() == mustSync {
+				t.Errorf("IsSynced is %v during a commit with mustSync %v", queue.IsSynced(), mustSync)
+			}
+			return nil
+		})
+		queue.Submit(oneRecord, mustSync, nil)
+		if queue.IsSynced() == mustSync {
+			t.Errorf("IsSynced is %v before a commit with mustSync %v", queue.IsSynced(), mustSync)
+		}
+		if err := queue.Flush(true); err != nil || !queue.IsSynced() {
+			t.Errorf("Flush returns %v and then IsSynced %v, expected nil and true", err, queue.IsSynced())
+		}
 	}
 }

@@ -105,7 +105,7 @@ func Open(config Config) (*Manager, error) {
 		clock:             clock.NewSystem(),
 		invalidFrameLog:   rate.Sometimes{Interval: invalidFrameLogInterval},
 	}
-	m.queue = commitqueue.New(func(records ...store.Record) error { return m.write(records...) })
+	m.queue = commitqueue.New(clock.NewSystem(), func(records ...store.Record) error { return m.write(records...) })
 	if err := m.readEntries(); err != nil {
 		return nil, err
 	}
