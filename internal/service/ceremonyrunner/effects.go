@@ -1,0 +1,105 @@
+package ceremonyrunner
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const (
+	// lazyCommitsPerVerification spaces the commits of received messages and results over the whole verification. A
+	// crash therefore repeats at most 1/50 of it, and at most maxLazyDelay.
+	lazyCommitsPerVerification = 50
+	maxLazyDelay               = 10 * time.Second
+	// maxUnsentBytes is the size of a member's frames that wait for a sync, above which its requests get no answer.
+	maxUnsentBytes = 256 << 10
+)
+
+// applyOutput carries out one event's effects. The caller holds the mutex.
+func (r *Runner) applyOutput(output ceremony.Output) {
+	r.storeRecords(output.Records, output.MustSync)
+	for _, envelope := range output.Envelopes {
+		r.sendEnvelope(envelope)
+	}
+	if r.machine.State() != r.submitted.Status.State || r.machine.Phase() != r.submitted.Status.Phase {
+		result := r.captureResult()
+		r.submitted = result
+		r.runtime.config.Queue.Submit(nil, false, func() { r.publishResult(result) })
+	}
+	r.runtime.workers.updateRunner(r, r.describeDemand(), output.Jobs, output.CancelledJobs)
+	r.armTimer(output.WakeAt)
+}
+
+func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {
+	config := &r.runtime.config
+	stored := make([]store.Record, len(records))
+	for index, record := range records {
+		stored[index] = store.Record{Bucket: Bucket, Key: BuildKey(r.announcement.Epoch, record.Key), Value: record.Value}
+	}
+	if mustSync {
+		config.Queue.Submit(stored, true, nil)
+	} else if len(stored) > 0 {
+		delay := config.Pacer.ProjectDuration(len(r.announcement.Members)) / lazyCommitsPerVerification
+		config.Queue.SubmitLazy(stored, min(max(delay, commitqueue.DefaultLazyDelay), maxLazyDelay))
+	}
+}
+
+func (r *Runner) sendEnvelope(envelope ceremony.Envelope) {
+	config := &r.runtime.config
+	payload, err := proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: envelope.Frame}})
+	if err != nil {
+		config.OnFailure(fmt.Errorf("encode a frame of epoch %d: %w", r.announcement.Epoch, err))
+		return
+	}
+	priority, recipients := transport.PriorityControl, envelope.Recipients
+	if envelope.IsBulk {
+		priority = transport.PriorityBulk
+	}
+	send := func() {
+		for _, member := range recipients {
+			config.Send(r.getMemberID(member), priority, payload)
+		}
+	}
+	if envelope.IsImmediate || config.Queue.IsSynced() {
+		send()
+		return
+	}
+	r.addUnsentBytes(recipients, len(payload))
+	config.Queue.Submit(nil, false, func() {
+		send()
+		r.addUnsentBytes(recipients, -len(payload))
+	})
+}
+
+func (r *Runner) addUnsentBytes(members []int, size int) {
+	for _, member := range members {
+		r.unsentBytes[member].Add(int64(size))
+	}
+}
+
+func (r *Runner) isBacklogged(member int) bool {
+	return r.unsentBytes[member].Load() > maxUnsentBytes || r.runtime.config.IsBacklogged(r.getMemberID(member))
+}
+
+func (r *Runner) publishResult(result *Result) {
+	r.durable.Store(result)
+	r.onPublish(result)
+}
+
+func (r *Runner) armTimer(wakeAt time.Duration) {
+	switch wakeAt {
+	case r.wakeAt:
+	case 0:
+		r.timer.Stop()
+	default:
+		r.timer.Reset(wakeAt - r.readClock().Monotonic)
+	}
+	r.wakeAt = wakeAt
+}

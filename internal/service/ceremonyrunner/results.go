@@ -1,0 +1,87 @@
+package ceremonyrunner
+
+import (
+	"context"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+)
+
+// Result is an immutable snapshot of a ceremony.
+type Result struct {
+	Announcement *chain.Announcement
+	Status       ceremony.Status
+	// Certificate is nil while the ceremony has no outcome.
+	Certificate *chain.Certificate
+	// Share is set in the state succeeded.
+	Share dkg.Share
+	// NeedsShare means that this member holds the success certificate, and can still obtain its share.
+	NeedsShare bool
+}
+
+func (r *Runner) captureResult() *Result {
+	share, _ := r.machine.Share()
+	return &Result{r.announcement, r.machine.Status(), r.machine.Certificate(), share, r.machine.NeedsShare()}
+}
+
+// GetResult returns the result as of loading or of the last publication. Its records are synced.
+func (r *Runner) GetResult() *Result { return r.durable.Load() }
+
+// GetStatus returns the current status, except that a state which rests on a certificate appears only once it is on
+// disk. projectedFinish estimates the end of this member's verification, after that of all epochs which go first. It is
+// zero if nothing is left to verify.
+func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if durable := r.GetResult().Status; r.machine.Certificate() != nil && r.machine.State() != durable.State {
+		return durable, time.Time{}
+	}
+	if r.isRunning && r.isTakingPart() {
+		now := r.readClock().Wall
+		duration := r.runtime.config.Pacer.ProjectDuration(r.runtime.workers.countJobsUntilFinish(r, now))
+		projectedFinish = now.Add(max(0, r.announcement.CeremonyStart.Sub(now)) + duration).UTC()
+	}
+	return r.machine.Status(), projectedFinish
+}
+
+func (r *Runner) isTakingPart() bool {
+	phase := r.submitted.Status.Phase
+	return phase != ceremony.PhaseDone && phase != ceremony.PhaseObserving && phase != ceremony.PhaseStandby
+}
+
+// describeDemand counts the dealings that have yet to arrive too.
+func (r *Runner) describeDemand() demand {
+	described := demand{announcement: r.announcement, hasOutcome: r.machine.Certificate() != nil, isActive: r.role.IsActive}
+	switch phase := r.submitted.Status.Phase; {
+	case phase == ceremony.PhaseWaiting || phase == ceremony.PhaseCatchingUp || phase == ceremony.PhaseDealing:
+		described.jobCount = max(r.machine.RemainingJobCount(), len(r.announcement.Members)-r.submitted.Status.VerifiedCount)
+	case r.isTakingPart():
+		described.jobCount = r.machine.RemainingJobCount()
+	}
+	return described
+}
+
+// ListEvidence returns the proofs of misbehaviour. Pruning keeps them.
+func (r *Runner) ListEvidence(ctx context.Context) ([]ceremony.Evidence, error) {
+	return exportSynced(ctx, r, r.machine.Evidence)
+}
+
+// ListTranscript returns every signed message that the ceremony holds.
+func (r *Runner) ListTranscript(ctx context.Context) ([]ceremony.SignedMessage, error) {
+	return exportSynced(ctx, r, r.machine.Transcript)
+}
+
+// exportSynced calls read, then waits until the own messages that it saw are synced: a client can relay them.
+func exportSynced[Item any](ctx context.Context, r *Runner, read func() []Item) ([]Item, error) {
+	r.mutex.Lock()
+	items, hasStarted := read(), r.timer != nil
+	r.mutex.Unlock()
+	if queue := r.runtime.config.Queue; hasStarted && !queue.IsSynced() {
+		if err := queue.WaitForEffects(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}

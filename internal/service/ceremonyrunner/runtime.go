@@ -1,0 +1,152 @@
+// Package ceremonyrunner connects ceremony state machines to the clock, disk, mesh and pacer. It is the only code that
+// orders a ceremony's writes, syncs, sends and publications, and the simulator runs it unchanged.
+//
+// Invariants:
+//   - No frame leaves, and no result is visible, before the records that it depends on are synced.
+//   - Loading and reading a ceremony have no side effect.
+//   - Every started ceremony sees every change of a connection and of standby, in order.
+//   - No worker is idle while a ceremony has a job.
+//
+// The lock order is Runtime.mutex, Runner.mutex, then workerPool.mutex or the commit queue's mutex.
+package ceremonyrunner
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+)
+
+const invalidFrameLogInterval = time.Minute
+
+// Store reads the records that the commit queue has written.
+type Store interface {
+	Scan(bucket store.Bucket, prefix []byte, visit func(key, value []byte) error) error
+}
+
+// Pacer checks and burns. The Runtime makes at most Workers concurrent calls of Run.
+type Pacer interface {
+	Workers() int
+	Run(ctx context.Context, backlog pacer.Backlog, check func()) (burnCPU time.Duration, err error)
+	ProjectDuration(jobCount int) time.Duration
+}
+
+// Config holds a Runtime's dependencies. The functions must not block or call the Runtime.
+type Config struct {
+	Network *chain.Network
+	Key     ceremony.Key
+	Clock   clock.Clock
+	Store   Store
+	Queue   *commitqueue.Queue
+	Pacer   Pacer
+	Logger  *slog.Logger
+	// Send queues a mesh frame, and reports whether the peer is connected.
+	Send func(chain.ValidatorID, transport.Priority, []byte) bool
+	// Charge takes the CPU time that a peer's frame caused from its budget.
+	Charge func(chain.ValidatorID, time.Duration)
+	// IsBacklogged reports whether the send queue to a peer is long.
+	IsBacklogged func(chain.ValidatorID) bool
+	// GetClockOffset returns a connected peer's wall clock minus this node's.
+	GetClockOffset func(chain.ValidatorID) (time.Duration, bool)
+	// OnFailure receives an error after which the node must stop.
+	OnFailure func(error)
+
+	// StartTask runs a job concurrently. It defaults to a goroutine; a simulator passes a coroutine.
+	StartTask func(func())
+	// NewCeremony defaults to ceremony.New. A simulator wraps it to memoize signature checks and observe the machine.
+	NewCeremony func(ceremony.Config, []ceremony.Record) (*ceremony.Ceremony, error)
+	// RunCheck defaults to ceremony.VerifyJob.Run. A simulator memoizes it.
+	RunCheck func(ceremony.VerifyJob) ceremony.VerifyResult
+}
+
+// Runtime holds what the ceremonies of one process share. It is safe for concurrent use.
+type Runtime struct {
+	config          Config
+	workers         workerPool
+	tasks           sync.WaitGroup
+	invalidFrameLog rate.Sometimes
+
+	mutex sync.Mutex
+	// runners are started and not stopped.
+	runners []*Runner
+	// versions holds the protocol version of each open mesh connection.
+	versions  map[chain.ValidatorID]int
+	isStandby bool
+	isClosed  bool
+	// startedAt is the monotonic time at which the process started or last left standby.
+	startedAt time.Duration
+}
+
+// New returns a Runtime without ceremonies.
+func New(config Config) *Runtime {
+	r := &Runtime{
+		config:          config,
+		invalidFrameLog: rate.Sometimes{Interval: invalidFrameLogInterval},
+		versions:        map[chain.ValidatorID]int{},
+		startedAt:       config.Clock.Now().Monotonic,
+	}
+	if config.StartTask == nil {
+		r.config.StartTask = r.tasks.Go
+	}
+	if config.NewCeremony == nil {
+		r.config.NewCeremony = ceremony.New
+	}
+	if config.RunCheck == nil {
+		r.config.RunCheck = ceremony.VerifyJob.Run
+	}
+	r.workers.config = &r.config
+	return r
+}
+
+// HandleConnection reports that the mesh connection to peer opened or was replaced, or with version 0 that it closed.
+func (r *Runtime) HandleConnection(peer chain.ValidatorID, version int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if version == 0 {
+		delete(r.versions, peer)
+	} else {
+		r.versions[peer] = version
+	}
+	for _, runner := range r.runners {
+		if member := runner.shareIndexes[peer]; member != 0 {
+			runner.handleEvent(func(now timing.Instant) ceremony.Output { return runner.machine.HandleConnection(now, member, version) })
+		}
+	}
+}
+
+// SetStandby makes every ceremony stop signing, or catch up and continue.
+func (r *Runtime) SetStandby(isStandby bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStandby && !isStandby {
+		r.startedAt = r.config.Clock.Now().Monotonic
+	}
+	r.isStandby = isStandby
+	for _, runner := range r.runners {
+		runner.handleEvent(func(now timing.Instant) ceremony.Output { return runner.machine.HandleStandby(now, isStandby) })
+	}
+}
+
+// Close stops every runner, prevents further starts, and waits for the jobs. The caller then flushes the queue.
+func (r *Runtime) Close() {
+	r.mutex.Lock()
+	r.isClosed = true
+	runners := slices.Clone(r.runners)
+	r.mutex.Unlock()
+	for _, runner := range runners {
+		runner.Stop()
+	}
+	r.tasks.Wait()
+}
