@@ -78,6 +78,8 @@ type Backlog struct {
 	JobCount int
 	// FinishBy is when they should be finished. The zero time never escalates.
 	FinishBy time.Time
+	// FinishWithin is the time from the call of Run until they should be finished. It is negative if they are overdue.
+	FinishWithin time.Duration
 }
 
 // Stats is a snapshot of a Pacer's counters.
@@ -147,6 +149,9 @@ func (p *Pacer) Run(ctx context.Context, backlog Backlog, check func()) (burnCPU
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.lifetime, func() { cancel(ErrClosed) })()
+	if backlog.FinishWithin != 0 {
+		backlog.FinishBy = time.Now().Add(backlog.FinishWithin).Round(time.Second)
+	}
 	backlog.JobCount = max(backlog.JobCount, 1)
 	defer p.policy.addJob(backlog)()
 
@@ -193,6 +198,11 @@ func (p *Pacer) Workers() int { return p.config.Workers }
 // ProjectDuration returns the wall time of jobCount jobs at the measured speed.
 func (p *Pacer) ProjectDuration(jobCount int) time.Duration {
 	return p.policy.projectDuration(jobCount)
+}
+
+// ProjectMinimumDuration returns the wall time of jobCount jobs if no other program competes for the CPU.
+func (p *Pacer) ProjectMinimumDuration(jobCount int) time.Duration {
+	return time.Duration(float64(p.policy.computeWork(jobCount)) / p.config.CPULimit)
 }
 
 // Stats returns the current counters.

@@ -83,3 +83,12 @@ func TestKilledWriterLeavesAtomicAcknowledgedWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteToDeletedFileFails(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	require.NoError(t, store.CheckFile())
+	require.NoError(t, os.Remove(store.path))
+	if err := store.Write(Record{testBucket, []byte("key"), []byte("value")}); err == nil || !strings.Contains(err.Error(), "was deleted") {
+		t.Errorf("Write returned %v, expected an error that names the deletion", err)
+	}
+}

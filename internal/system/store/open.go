@@ -84,6 +84,9 @@ func (s *Store) openDatabase(id chain.ValidatorID, chainID string) error {
 	if err := s.directoryLock.Sync(); err != nil {
 		return err
 	}
+	if s.fileIdentity, err = os.Stat(s.path); err != nil {
+		return err
+	}
 	s.database, err = openBolt(s.path, true)
 	return err
 }

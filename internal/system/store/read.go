@@ -41,7 +41,8 @@ func (r keyRange) iterateEntries(transaction *bbolt.Tx) iter.Seq2[[]byte, []byte
 
 // Get returns a copy of the value of key, or nil if it is absent.
 func (s *Store) Get(bucket Bucket, key []byte) ([]byte, error) {
-	records, err := s.readRange(keyRange{bucket: bucket, key: key})
+	keys := keyRange{bucket: bucket, key: key}
+	records, err := s.readEntries(keys, keys.iterateEntries)
 	if err != nil || len(records) == 0 {
 		return nil, err
 	}
@@ -52,7 +53,8 @@ func (s *Store) Get(bucket Bucket, key []byte) ([]byte, error) {
 // calls visit for each in key order until it returns an error. visit may keep
 // the slices and may call any method of the Store.
 func (s *Store) Scan(bucket Bucket, prefix []byte, visit func(key, value []byte) error) error {
-	records, err := s.readRange(keyRange{bucket: bucket, key: prefix, isPrefix: true})
+	keys := keyRange{bucket: bucket, key: prefix, isPrefix: true}
+	records, err := s.readEntries(keys, keys.iterateEntries)
 	if err != nil {
 		return err
 	}
@@ -64,10 +66,46 @@ func (s *Store) Scan(bucket Bucket, prefix []byte, visit func(key, value []byte)
 	return nil
 }
 
-func (s *Store) readRange(keys keyRange) ([]Record, error) {
+// Order is a direction in the order of keys.
+type Order bool
+
+// The directions.
+const (
+	Ascending  Order = false
+	Descending Order = true
+)
+
+// ReadPage returns up to limit records whose keys follow after in order. With a nil after it begins at that order's first key.
+func (s *Store) ReadPage(bucket Bucket, after []byte, limit int, order Order) ([]Record, error) {
+	return s.readEntries(keyRange{bucket: bucket, isPrefix: true}, func(transaction *bbolt.Tx) iter.Seq2[[]byte, []byte] {
+		return func(yield func(key, stored []byte) bool) {
+			entries := transaction.Bucket([]byte(bucket))
+			if entries == nil {
+				return
+			}
+			cursor := entries.Cursor()
+			advance := cursor.Next
+			key, stored := cursor.Seek(after)
+			if order == Descending {
+				advance = cursor.Prev
+			}
+			if order == Descending && (after == nil || key == nil) {
+				key, stored = cursor.Last()
+			} else if order == Descending || bytes.Equal(key, after) {
+				key, stored = advance()
+			}
+			for count := 0; count < limit && key != nil && yield(key, stored); count++ {
+				key, stored = advance()
+			}
+		}
+	})
+}
+
+// readEntries verifies and copies the entries that iterate yields, which must lie in keys.
+func (s *Store) readEntries(keys keyRange, iterate func(*bbolt.Tx) iter.Seq2[[]byte, []byte]) ([]Record, error) {
 	var records []Record
 	err := s.runTransaction(false, func(transaction *bbolt.Tx) error {
-		for key, stored := range keys.iterateEntries(transaction) {
+		for key, stored := range iterate(transaction) {
 			value, err := decodeValue(keys.bucket, key, stored)
 			if err != nil {
 				return err

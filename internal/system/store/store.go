@@ -12,6 +12,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"runtime/debug"
 	"sync"
@@ -56,6 +57,8 @@ type Stats struct {
 	CommitCount uint64
 	// CommitTime is the total duration of all commits, LastCommitTime that of the latest.
 	CommitTime, LastCommitTime time.Duration
+	// RunningCommitTime is the age of the commit in progress, or 0.
+	RunningCommitTime time.Duration
 	// SizeBytes is the used part of the file, reusable pages included.
 	SizeBytes int64
 }
@@ -65,6 +68,7 @@ type Store struct {
 	path          string
 	database      *bbolt.DB
 	directoryLock *os.File
+	fileIdentity  os.FileInfo
 	// commitSlot is held by the one caller that commits or closes.
 	commitSlot chan struct{}
 	// fault is the first ErrCorrupt after Open. No call enters bbolt after it,
@@ -84,7 +88,21 @@ type Store struct {
 func (s *Store) Stats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.stats
+	stats := s.stats
+	if s.unsynced != nil {
+		stats.RunningCommitTime = time.Since(s.unsynced.startedAt)
+	}
+	return stats
+}
+
+// CheckFile returns an error if the database's path no longer names the open file. A restart would not find what is
+// written to such a file, so every commit fails then.
+func (s *Store) CheckFile() error {
+	current, err := os.Stat(s.path)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && !os.SameFile(current, s.fileIdentity)) {
+		return fmt.Errorf("%s was deleted, moved or replaced while the node had it open", FileName)
+	}
+	return err
 }
 
 // Close waits for the commit in progress and releases the data directory.

@@ -207,3 +207,25 @@ func TestOperationsFailAfterClose(t *testing.T) {
 		t.Errorf("Get returned %v and Write returned %v, expected ErrClosed", readError, writeError)
 	}
 }
+
+func TestReadPageFollowsTheCursorInBothOrders(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	for _, key := range []string{"b", "d", "f"} {
+		require.NoError(t, store.Write(Record{testBucket, []byte(key), []byte(key)}))
+	}
+	for order, expectedPages := range map[Order]map[string]string{
+		Ascending:  {"": "bd", "a": "bd", "b": "df", "c": "df", "e": "f", "f": "", "g": ""},
+		Descending: {"": "fd", "a": "", "b": "", "c": "b", "e": "db", "f": "db", "g": "fd"},
+	} {
+		for after, expected := range expectedPages {
+			records, err := store.ReadPage(testBucket, append([]byte(nil), after...), 2, order)
+			var actual string
+			for _, record := range records {
+				actual += string(record.Value)
+			}
+			if err != nil || actual != expected {
+				t.Errorf("ReadPage after %q with descending=%v returned %q, %v; expected %q", after, order, actual, err, expected)
+			}
+		}
+	}
+}

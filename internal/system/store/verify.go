@@ -56,7 +56,7 @@ func readRoot(file *os.File) (rootPage uint64, usedSize int64, err error) {
 		return 0, 0, err
 	}
 	database, err := bbolt.Open(file.Name(), 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout})
-	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError || errors.Is(err, bolterrors.ErrTimeout) {
+	if errors.As(err, new(syscall.Errno)) || errors.Is(err, bolterrors.ErrTimeout) {
 		return 0, 0, fmt.Errorf("lock and map %s: %w", FileName, err)
 	} else if err != nil {
 		return 0, 0, fmt.Errorf("%w: meta pages: %w", ErrCorrupt, err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -15,9 +16,10 @@ type change struct {
 
 // batch is the changes that share one commit. err is set before done is closed.
 type batch struct {
-	changes []change
-	done    chan struct{}
-	err     error
+	changes   []change
+	done      chan struct{}
+	err       error
+	startedAt time.Time
 }
 
 // Write applies records atomically and in order, and returns when they are
@@ -85,7 +87,7 @@ func (s *Store) commitPending() error {
 	if err != nil {
 		return err
 	}
-	if err := s.commitChanges(changes); err != nil {
+	if err := cmp.Or(s.commitChanges(changes), s.CheckFile()); err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)
 	}
 	s.mutex.Lock()
@@ -105,7 +107,7 @@ func (s *Store) takePending() ([]change, error) {
 	if s.unsynced != nil {
 		return nil, s.unsynced.err
 	}
-	s.unsynced = taken
+	s.unsynced, taken.startedAt = taken, time.Now()
 	return taken.changes, nil
 }
 
