@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/devnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/faults"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
@@ -46,14 +47,14 @@ func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorW
 		return err
 	}
 	if config.Scenario != nil && config.Scenario.NeedsNamespaces {
-		if !faults.IsInNamespaces() {
-			code, err := faults.RerunInNamespaces(ctx, config.Binary, stdout, stderr.Writer)
+		if !namespace.IsInside() {
+			code, err := namespace.Rerun(ctx, os.Args[1:], stdout, stderr.Writer)
 			if err != nil {
 				return err
 			}
 			return exitCodeError{code: code}
 		}
-		if err := faults.EnterNamespaces(); err != nil {
+		if err := namespace.Enter(); err != nil {
 			return err
 		}
 	}

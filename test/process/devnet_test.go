@@ -15,15 +15,16 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 // newCommand returns a tuvara command that runs in directory and is killed when the test ends.
 func newCommand(t *testing.T, directory, arguments string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), localnet.Timeout)
 	t.Cleanup(cancel)
-	command := exec.CommandContext(ctx, binaryPath, strings.Fields(arguments)...)
+	command := exec.CommandContext(ctx, localnet.BuildBinary(t), strings.Fields(arguments)...)
 	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory)
 	return command
 }
@@ -122,11 +123,11 @@ func countListening(nodes []manifest.Node) (count int) {
 
 func waitUntilStopped(t *testing.T, nodes []manifest.Node) {
 	t.Helper()
-	for deadline := time.Now().Add(testTimeout); countListening(nodes) > 0; {
+	for deadline := time.Now().Add(localnet.Timeout); countListening(nodes) > 0; {
 		if time.Now().After(deadline) {
 			t.Fatalf("%d nodes still listen", countListening(nodes))
 		}
-		require.NoError(t, observer.Sleep(t.Context(), pollInterval))
+		require.NoError(t, observer.Sleep(t.Context(), localnet.DefaultPollInterval))
 	}
 }
 

@@ -9,28 +9,29 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 func TestKilledMemberReturnsOnNewAddressWithSameDealing(t *testing.T) {
 	t.Parallel()
-	runNetwork(t, 4, 200*time.Millisecond, nil, func(ctx context.Context, network *testNetwork) error {
-		victims, witness := network.nodes[:1], network.nodes[1]
+	localnet.Run(t, localnet.Options{NodeCount: 4, Burn: 200 * time.Millisecond}, func(ctx context.Context, network *localnet.Network) error {
+		victims, witness := network.Nodes[:1], network.Nodes[1]
 		// While these two are down there is no quorum, so the kill is mid-ceremony on a machine of any speed.
-		lateMembers := network.nodes[2:]
+		lateMembers := network.Nodes[2:]
 		network.Kill(lateMembers)
 		var beforeKill api.Epoch
-		plan := network.planFirstEpoch()
+		plan := planFirstEpoch(network)
 		plan.InjectFaults = func(ctx context.Context, _ *observer.Watch) (err error) {
-			if _, err = network.waitForEpoch(ctx, witness, 1, func(epoch api.Epoch) bool { return epoch.Members[0].Dealt }); err != nil {
+			if _, err = network.WaitForEpoch(ctx, witness, 1, func(epoch api.Epoch) bool { return epoch.Members[0].Dealt }); err != nil {
 				return err
 			}
-			if beforeKill, err = network.waitForEpoch(ctx, victims[0], 1, func(epoch api.Epoch) bool { return epoch.DealingHash != chain.Hash{} }); err != nil {
+			if beforeKill, err = network.WaitForEpoch(ctx, victims[0], 1, func(epoch api.Epoch) bool { return epoch.DealingHash != chain.Hash{} }); err != nil {
 				return err
 			}
 			network.Kill(victims)
 			network.MoveNode(victims[0])
-			return network.Restart(ctx, network.nodes)
+			return network.Restart(ctx, network.Nodes)
 		}
 		result, err := network.RunEpoch(ctx, plan)
 		if err != nil {
@@ -47,7 +48,7 @@ func TestKilledMemberReturnsOnNewAddressWithSameDealing(t *testing.T) {
 		if !slices.Contains(after.Qualified, victims[0].ID()) {
 			t.Errorf("qualified is %v, expected it to include the restarted member", after.Qualified)
 		}
-		if err := network.WaitForNewestRecords(ctx, network.nodes); err != nil {
+		if err := network.WaitForNewestRecords(ctx, network.Nodes); err != nil {
 			return err
 		}
 		record, err := network.Connect(witness).GetAddress(ctx, victims[0].ID())
@@ -60,18 +61,18 @@ func TestKilledMemberReturnsOnNewAddressWithSameDealing(t *testing.T) {
 
 func TestMemberRestartedAloneKeepsKeyAndShare(t *testing.T) {
 	t.Parallel()
-	runNetwork(t, 4, 0, nil, func(ctx context.Context, network *testNetwork) error {
-		result, err := network.RunEpoch(ctx, network.planFirstEpoch())
+	localnet.Run(t, localnet.Options{NodeCount: 4}, func(ctx context.Context, network *localnet.Network) error {
+		result, err := network.RunEpoch(ctx, planFirstEpoch(network))
 		if err != nil {
 			return err
 		}
-		client, message := network.Connect(network.nodes[0]), []byte("restart")
+		client, message := network.Connect(network.Nodes[0]), []byte("restart")
 		before := result.Members[0].Epoch
 		signatureBefore, err := client.Sign(ctx, 1, message)
 		require.NoError(t, err)
 
-		network.Kill(network.nodes)
-		require.NoError(t, network.Restart(ctx, network.nodes[:1]))
+		network.Kill(network.Nodes)
+		require.NoError(t, network.Restart(ctx, network.Nodes[:1]))
 
 		after, err := client.GetEpoch(ctx, 1)
 		require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/multihost"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
@@ -17,7 +18,7 @@ import (
 func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 	t.Parallel()
 	var hosts []string
-	for _, node := range reserveNodes(t, 6) {
+	for _, node := range localnet.ReserveNodes(t, 6) {
 		hosts = append(hosts, node.Host)
 	}
 	if hosts[0] == hosts[1] {

@@ -12,6 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
@@ -39,17 +40,20 @@ func (i *Injector) loseDisks(nodes []manifest.Node, change func(directory string
 	return i.forEachDisk(nodes, change)
 }
 
+// EraseDisks kills nodes and deletes their data directories. The fault ends with their restart.
+func (i *Injector) EraseDisks(nodes []manifest.Node) error { return i.loseDisks(nodes, os.RemoveAll) }
+
 // replaceDisks restarts f members with empty disks, during the ceremony and again after their success.
 func (s *script) replaceDisks(ctx context.Context) error { return s.loseDisksTwice(ctx, os.RemoveAll) }
 
 // restoreOldDisks backs up the disks of f members, lets them continue, and rolls them back twice: when the
 // first member is confirming, and after their success.
 func (s *script) restoreOldDisks(ctx context.Context) error {
-	s.pause(s.victims)
+	s.Pause(s.victims)
 	if err := s.forEachDisk(s.victims, backUpDirectory); err != nil {
 		return err
 	}
-	s.resume(s.victims)
+	s.Resume(s.victims)
 	if err := s.watch.WaitForPhase(ctx, s.members, api.PhaseConfirming); err != nil {
 		return err
 	}
@@ -130,7 +134,7 @@ func checkNoPanic(logPath string) error {
 func (s *script) mountSmallDisks(ctx context.Context) error {
 	s.victims = selectRandomMinority(s)
 	sizeBytes := baseDiskSize + diskSizePerMemberPair*len(s.members)*len(s.members)
-	if err := s.moveVictimData(func(directory string) error { return mountSmallDisk(directory, sizeBytes) }); err != nil {
+	if err := s.moveVictimData(func(directory string) error { return namespace.MountSmallDisk(directory, sizeBytes) }); err != nil {
 		return err
 	}
 	if err := s.startProcesses(s.victims, true); err != nil {
@@ -155,17 +159,17 @@ func (s *script) moveVictimData(remount func(directory string) error) error {
 // resume from the same files, with nothing lost, on a larger disk.
 func (s *script) fillDisks(ctx context.Context) error {
 	s.beginFault(history.FaultDiskFull, s.victims)
-	s.pause(s.victims) // The victims stay in their phase until all disks are full.
+	s.Pause(s.victims) // The victims stay in their phase until all disks are full.
 	if err := observer.ForEach(s.victims, func(_ int, victim manifest.Node) error { return fillDirectory(s.launcher.DataPath(victim)) }); err != nil {
 		return fmt.Errorf("fill the disk of %w", err)
 	}
-	s.resume(s.victims)
+	s.Resume(s.victims)
 	exited, err := s.waitForSuccessOrExit(ctx)
 	if err != nil {
 		return err
 	}
 	s.observer.Progress.Printf("%d of %d members could not write and exited", len(exited), len(s.victims))
-	if err := s.moveVictimData(unmountSmallDisk); err != nil {
+	if err := s.moveVictimData(namespace.UnmountSmallDisk); err != nil {
 		return err
 	}
 	s.endFault(history.FaultDiskFull, s.victims)

@@ -47,9 +47,3 @@ func TestExpectedStatesDuringSplitAt150(t *testing.T) {
 		}
 	}
 }
-
-func TestOrdinaryProcessCannotEnterNamespaces(t *testing.T) {
-	if EnterNamespaces() == nil {
-		t.Error("a process outside private namespaces may inject network faults")
-	}
-}

@@ -63,7 +63,7 @@ func corruptDirectory(directory string, random *rand.Rand) error {
 	})
 }
 
-// fillDirectory writes a file until the file system of directory, which mountSmallDisk created, is full.
+// fillDirectory writes a file until the file system of directory, which namespace.MountSmallDisk created, is full.
 func fillDirectory(directory string) error {
 	file, err := os.Create(filepath.Join(directory, fillerFileName))
 	if err != nil {

@@ -9,12 +9,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
@@ -111,40 +113,64 @@ func (i *Injector) moveAddresses(nodes []manifest.Node) {
 	}
 }
 
-func (i *Injector) pause(nodes []manifest.Node) {
+// Pause sends SIGSTOP to nodes.
+func (i *Injector) Pause(nodes []manifest.Node) {
 	i.beginFault(history.FaultPaused, nodes)
 	i.launcher.Pause(nodes...)
 	i.paused = append(i.paused, nodes...)
 }
 
-func (i *Injector) resume(nodes []manifest.Node) {
+// Resume sends SIGCONT to nodes.
+func (i *Injector) Resume(nodes []manifest.Node) {
 	i.launcher.Resume(nodes...)
 	i.paused = manifest.Subtract(i.paused, nodes)
 	i.endFault(history.FaultPaused, nodes)
 }
 
-// partition silently drops all packets between different sides. No partition may be in effect. The first
+// Partition silently drops all packets between different sides. No partition may be in effect. The first
 // side must hold the most members; only its nodes do not count as faulty.
-func (i *Injector) partition(ctx context.Context, sides ...[]manifest.Node) error {
+func (i *Injector) Partition(ctx context.Context, sides ...[]manifest.Node) error {
 	// On a busy machine nft takes longer than an agreement, so the nodes are stopped until it has finished.
 	// That is not recorded as a fault, and so excuses nothing.
 	running := manifest.Subtract(i.observer.Manifest.Nodes, i.paused)
 	i.launcher.Pause(running...)
 	defer i.launcher.Resume(running...)
 	i.beginFault(history.FaultCutOff, slices.Concat(sides[1:]...))
-	return applyRuleset(ctx, formatPartitionRuleset(sides))
+	// The observer's packets come from 127.0.0.1, which is on no side.
+	ips := make([][]string, len(sides))
+	for index, side := range sides {
+		for _, node := range side {
+			for _, address := range []string{node.PeerAddress, node.SpareAddress} {
+				ip, _, _ := net.SplitHostPort(address) // Generated addresses are valid.
+				ips[index] = append(ips[index], ip)
+			}
+		}
+	}
+	return namespace.Partition(ctx, ips...)
 }
 
-// cutOff separates each of nodes from every other node.
-func (i *Injector) cutOff(ctx context.Context, nodes []manifest.Node) error {
+// CutOff separates each of nodes from every other node.
+func (i *Injector) CutOff(ctx context.Context, nodes []manifest.Node) error {
 	others := manifest.Subtract(i.observer.Manifest.Nodes, nodes)
-	return i.partition(ctx, slices.AppendSeq([][]manifest.Node{others}, slices.Chunk(nodes, 1))...)
+	return i.Partition(ctx, slices.AppendSeq([][]manifest.Node{others}, slices.Chunk(nodes, 1))...)
 }
 
-func (i *Injector) heal(ctx context.Context) error {
-	if err := applyRuleset(ctx, clearRuleset); err != nil {
+// Heal ends the partition.
+func (i *Injector) Heal(ctx context.Context) error {
+	if err := namespace.Heal(ctx); err != nil {
 		return err
 	}
 	i.endFault(history.FaultCutOff, i.observer.Manifest.Nodes)
 	return nil
+}
+
+// SetClockOffset steps the wall clocks of nodes, running or not, to the true time plus offset. 0 ends the fault. It has
+// an effect only on the executable of localnet.BuildBinaryWithClockOffset.
+func (i *Injector) SetClockOffset(nodes []manifest.Node, offset time.Duration) error {
+	if offset != 0 {
+		i.beginFault(history.FaultWrongClock, nodes)
+	} else {
+		defer i.endFault(history.FaultWrongClock, nodes)
+	}
+	return observer.ForEach(nodes, func(_ int, node manifest.Node) error { return i.launcher.SetClockOffset(node, offset) })
 }

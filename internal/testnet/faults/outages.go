@@ -30,12 +30,12 @@ var (
 		},
 	}
 	pauseOutage = outage{
-		begin: func(_ context.Context, i *Injector, nodes []manifest.Node) error { i.pause(nodes); return nil },
-		end:   func(_ context.Context, i *Injector, nodes []manifest.Node) error { i.resume(nodes); return nil },
+		begin: func(_ context.Context, i *Injector, nodes []manifest.Node) error { i.Pause(nodes); return nil },
+		end:   func(_ context.Context, i *Injector, nodes []manifest.Node) error { i.Resume(nodes); return nil },
 	}
 	cutOffOutage = outage{
-		begin: func(ctx context.Context, i *Injector, nodes []manifest.Node) error { return i.cutOff(ctx, nodes) },
-		end:   func(ctx context.Context, i *Injector, _ []manifest.Node) error { return i.heal(ctx) },
+		begin: func(ctx context.Context, i *Injector, nodes []manifest.Node) error { return i.CutOff(ctx, nodes) },
+		end:   func(ctx context.Context, i *Injector, _ []manifest.Node) error { return i.Heal(ctx) },
 	}
 )
 

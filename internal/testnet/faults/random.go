@@ -34,8 +34,8 @@ func (s *script) runRandomSchedule(ctx context.Context) error {
 			return err
 		}
 	}
-	s.resume(nodes)
-	if err := s.heal(ctx); err != nil {
+	s.Resume(nodes)
+	if err := s.Heal(ctx); err != nil {
 		return err
 	}
 	if err := s.Restart(ctx, nodes); err != nil {
@@ -50,16 +50,16 @@ func (s *script) addRandomFault(ctx context.Context, nodes []manifest.Node) erro
 		s.Kill(nodes)
 		s.moveAddresses(nodes[:len(nodes)/3])
 	case 1:
-		s.pause(nodes)
+		s.Pause(nodes)
 	case 2:
 		return s.loseDisks(s.selectRandom(s.victims, 1+s.random.IntN(len(s.victims))), os.RemoveAll)
 	case 3:
-		if err := s.heal(ctx); err != nil {
+		if err := s.Heal(ctx); err != nil {
 			return err
 		}
-		return s.cutOff(ctx, nodes)
+		return s.CutOff(ctx, nodes)
 	default:
-		if err := s.heal(ctx); err != nil {
+		if err := s.Heal(ctx); err != nil {
 			return err
 		}
 		sizings := []sizeFunc{sizeWithQuorum, sizeBelowQuorum, sizeEqually(2), sizeEqually(3), sizeEqually(4)}
@@ -77,9 +77,9 @@ func (s *script) removeRandomFault(ctx context.Context, nodes []manifest.Node) e
 	case 0:
 		return s.Restart(ctx, nodes)
 	case 1:
-		s.resume(nodes)
+		s.Resume(nodes)
 		return nil
 	default:
-		return s.heal(ctx)
+		return s.Heal(ctx)
 	}
 }

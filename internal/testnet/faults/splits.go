@@ -48,7 +48,7 @@ func (s *script) split(ctx context.Context, sizeSides sizeFunc) ([][]manifest.No
 		sides[index%len(sides)] = append(sides[index%len(sides)], node)
 	}
 	s.observer.Progress.Printf("splitting the committee into %v", sizes)
-	return memberSides, s.partition(ctx, sides...)
+	return memberSides, s.Partition(ctx, sides...)
 }
 
 // splitBriefly holds a split for a random eighth to third of the ceremony timeout.
@@ -59,7 +59,7 @@ func (s *script) splitBriefly(ctx context.Context, sizeSides sizeFunc) error {
 	if err := observer.Sleep(ctx, s.drawDuration(s.getCeremonyTimeout()/8, s.getCeremonyTimeout()/3)); err != nil {
 		return err
 	}
-	return s.heal(ctx)
+	return s.Heal(ctx)
 }
 
 // splitAndHealEarly expects every member to succeed by the deadline after a split that heals well before it.
@@ -104,7 +104,7 @@ func splitAndHealLate(sizeSides sizeFunc) func(*script, context.Context) error {
 				return err
 			}
 		}
-		if err := s.heal(ctx); err != nil {
+		if err := s.Heal(ctx); err != nil {
 			return err
 		}
 		return s.expectOutcomeAfterHeal(ctx, total)

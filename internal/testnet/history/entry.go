@@ -68,6 +68,8 @@ const (
 	FaultDiskLost FaultKind = "disk_lost"
 	// FaultDuplicate means that a second instance runs with the node's identity.
 	FaultDuplicate FaultKind = "duplicate"
+	// FaultWrongClock means that the node's wall clock has an offset.
+	FaultWrongClock FaultKind = "wrong_clock"
 	// FaultExternal means that another program may kill, pause or cut off the node.
 	FaultExternal FaultKind = "external"
 )

@@ -184,7 +184,8 @@ func addConverted[Reply, T any](target series[T], call *Call, convert func(Reply
 	if err := json.Unmarshal(call.Reply, &reply); err != nil {
 		return fmt.Errorf("reply to %s %s: %w", call.Method, call.Path, err)
 	}
-	target.add(call, new(convert(reply)))
+	converted := convert(reply)
+	target.add(call, &converted)
 	return nil
 }
 

@@ -5,6 +5,7 @@
 package launcher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/process"
 )
 
 const (
@@ -59,7 +61,18 @@ type Instance struct {
 	MayExit bool
 }
 
-type process struct {
+// Overrides changes how the processes of one node are started. Every field is optional.
+type Overrides struct {
+	Binary string
+	// CommandPrefix is a program, such as taskset or nsenter, that executes the node in its own process.
+	CommandPrefix []string
+	// ListenAddress, AdvertiseAddress and APIListenAddress replace the flags that the manifest gives.
+	ListenAddress, AdvertiseAddress, APIListenAddress string
+	// Arguments and Environment are appended, so a flag that takes one value replaces the launcher's.
+	Arguments, Environment []string
+}
+
+type nodeProcess struct {
 	command  *exec.Cmd
 	isKilled bool
 	exited   chan struct{}
@@ -67,12 +80,13 @@ type process struct {
 
 // Launcher owns a set of node processes, addressed by node name. It is safe for concurrent use.
 type Launcher struct {
-	config   Config
-	watchdog *watchdog
-	waiters  sync.WaitGroup
+	config  Config
+	group   *process.Group
+	waiters sync.WaitGroup
 
 	mutex     sync.Mutex
-	processes map[string]*process
+	processes map[string]*nodeProcess
+	overrides map[string]Overrides
 	cpuTimes  map[string]time.Duration
 	isClosed  bool
 }
@@ -85,11 +99,14 @@ func New(config Config) (*Launcher, error) {
 	if err := errors.Join(os.MkdirAll(config.DataDirectory, 0o700), os.MkdirAll(config.LogDirectory, 0o755)); err != nil {
 		return nil, err
 	}
-	watchdog, err := startWatchdog()
+	group, err := process.NewGroup()
 	if err != nil {
 		return nil, err
 	}
-	return &Launcher{config: config, watchdog: watchdog, processes: map[string]*process{}, cpuTimes: map[string]time.Duration{}}, nil
+	return &Launcher{
+		config: config, group: group,
+		processes: map[string]*nodeProcess{}, overrides: map[string]Overrides{}, cpuTimes: map[string]time.Duration{},
+	}, nil
 }
 
 // DataPath returns node's data directory.
@@ -100,6 +117,19 @@ func (l *Launcher) DataPath(node manifest.Node) string {
 // LogPath returns the file to which every process of node appends its log.
 func (l *Launcher) LogPath(node manifest.Node) string {
 	return filepath.Join(l.config.LogDirectory, node.Name+".log")
+}
+
+// ReadLogTail returns the last size bytes of node's log.
+func (l *Launcher) ReadLogTail(node manifest.Node, size int) []byte {
+	log, _ := os.ReadFile(l.LogPath(node)) // A node that never ran has no log.
+	return log[max(0, len(log)-size):]
+}
+
+// SetOverrides applies from node's next start.
+func (l *Launcher) SetOverrides(node manifest.Node, overrides Overrides) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.overrides[node.Name] = overrides
 }
 
 // Start starts each of nodes that is not running. It does not wait for their APIs.
@@ -133,6 +163,9 @@ func (l *Launcher) StartInstance(instance Instance) error {
 	if l.processes[instance.Name] != nil {
 		return nil
 	}
+	if err := l.writeClockFile(instance.Node, nil); err != nil {
+		return err
+	}
 	logFile, err := os.OpenFile(l.LogPath(instance.Node), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
@@ -144,37 +177,35 @@ func (l *Launcher) StartInstance(instance Instance) error {
 	if err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	if err := l.group.Start(command); err != nil {
 		return fmt.Errorf("start %s: %w", instance.Name, err)
 	}
-	started := &process{command: command, exited: make(chan struct{})}
+	started := &nodeProcess{command: command, exited: make(chan struct{})}
 	l.processes[instance.Name] = started
 	l.waiters.Go(func() { l.waitForExit(instance, started, stdout) })
 	return nil
 }
 
 func (l *Launcher) buildCommand(instance Instance) *exec.Cmd {
-	keyPath := instance.KeyPath
-	if keyPath == "" {
-		keyPath = l.config.Manifest.KeyPath(instance.Node)
-	}
-	command := exec.Command(l.config.Binary, append([]string{
-		"run",
-		"--key", keyPath,
+	overrides := l.overrides[instance.Name]
+	arguments := slices.Concat(overrides.CommandPrefix, []string{
+		cmp.Or(overrides.Binary, l.config.Binary), "run",
+		"--key", cmp.Or(instance.KeyPath, l.config.Manifest.KeyPath(instance.Node)),
 		"--network", l.config.Manifest.NetworkPath(),
 		"--data", l.DataPath(instance.Node),
-		"--listen", l.toListenAddress(instance.PeerAddress),
-		"--advertise", instance.PeerAddress,
-		"--api", l.toListenAddress(instance.APIAddress),
+		"--listen", cmp.Or(overrides.ListenAddress, l.toListenAddress(instance.PeerAddress)),
+		"--advertise", cmp.Or(overrides.AdvertiseAddress, instance.PeerAddress),
+		"--api", cmp.Or(overrides.APIListenAddress, l.toListenAddress(instance.APIAddress)),
 		"--api-token-file", l.config.Manifest.TokenPath(),
 		"--burn", l.config.Burn.String(),
-	}, l.config.ExtraArguments...)...)
+	}, l.config.ExtraArguments, overrides.Arguments)
+	command := exec.Command(arguments[0], arguments[1:]...)
 	// TUVARA_ variables configure the operator's real node, such as its seeds, and must not reach a test node.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "TUVARA_") })
 	if l.config.NodeCount > 1 {
 		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(divideCores(l.config.NodeCount)))
 	}
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: l.watchdog.groupID}
+	command.Env = slices.Concat(command.Env, []string{ClockOffsetVariable + "=" + l.getClockPath(instance.Node)}, overrides.Environment)
 	return command
 }
 
@@ -188,7 +219,7 @@ func (l *Launcher) toListenAddress(address string) string {
 	return address
 }
 
-func (l *Launcher) waitForExit(instance Instance, running *process, stdout io.Reader) {
+func (l *Launcher) waitForExit(instance Instance, running *nodeProcess, stdout io.Reader) {
 	// Wait blocks an OS thread per process. Reading the pipe to its end first waits in the network poller.
 	_, _ = io.Copy(io.Discard, stdout)
 	_ = running.command.Wait()
@@ -202,17 +233,22 @@ func (l *Launcher) waitForExit(instance Instance, running *process, stdout io.Re
 	close(running.exited)
 
 	if !isExpected {
-		log, _ := os.ReadFile(l.LogPath(instance.Node))
 		l.config.OnExit(fmt.Errorf("%s exited unexpectedly (%s); its log ends with:\n%s",
-			instance.Name, state, log[max(0, len(log)-logTailSize):]))
+			instance.Name, state, l.ReadLogTail(instance.Node, logTailSize)))
 	}
 }
 
 // IsRunning reports whether node has a process, paused or not.
-func (l *Launcher) IsRunning(node manifest.Node) bool {
+func (l *Launcher) IsRunning(node manifest.Node) bool { return l.GetProcessID(node) != 0 }
+
+// GetProcessID returns the ID of node's process, or 0 if it has none.
+func (l *Launcher) GetProcessID(node manifest.Node) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.processes[node.Name] != nil
+	if running := l.processes[node.Name]; running != nil {
+		return running.command.Process.Pid
+	}
+	return 0
 }
 
 // CPUTime returns the CPU time that the operating system accounted to node's exited processes.
@@ -235,7 +271,7 @@ func (l *Launcher) Pause(nodes ...manifest.Node) { l.sendSignal(syscall.SIGSTOP,
 // Resume sends SIGCONT to nodes.
 func (l *Launcher) Resume(nodes ...manifest.Node) { l.sendSignal(syscall.SIGCONT, nodes) }
 
-func (l *Launcher) sendSignal(signal syscall.Signal, nodes []manifest.Node) (signaled []*process) {
+func (l *Launcher) sendSignal(signal syscall.Signal, nodes []manifest.Node) (signaled []*nodeProcess) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, node := range nodes {
@@ -258,10 +294,10 @@ func (l *Launcher) Close() {
 	if wasClosed {
 		return
 	}
-	l.watchdog.signalGroup(syscall.SIGTERM)
-	l.watchdog.signalGroup(syscall.SIGCONT)
-	timer := time.AfterFunc(shutdownTimeout, l.watchdog.killGroup)
+	l.group.Signal(syscall.SIGTERM)
+	l.group.Signal(syscall.SIGCONT)
+	timer := time.AfterFunc(shutdownTimeout, l.group.Kill)
 	l.waiters.Wait()
 	timer.Stop()
-	l.watchdog.killGroup()
+	l.group.Kill()
 }

@@ -67,7 +67,7 @@ func TestKillIsNotReported(t *testing.T) {
 func TestWatchdogKillsPausedNodeAndItsChildren(t *testing.T) {
 	l, exits := startScript(t, "sleep 600 & wait")
 	l.Pause(testNode)
-	l.watchdog.killGroup()
+	l.group.Kill()
 	if err := <-exits; !strings.Contains(err.Error(), "killed") {
 		t.Errorf("exit is %v, expected SIGKILL", err)
 	}

@@ -1,4 +1,4 @@
-package faults
+package namespace
 
 import (
 	"context"
@@ -15,22 +15,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// namespaceVariable is set in the process that RerunInNamespaces starts.
+// namespaceVariable is set in the process that Rerun starts.
 const namespaceVariable = "TUVARA_DEVNET_NAMESPACES"
 
-// IsInNamespaces reports whether RerunInNamespaces started this process.
-func IsInNamespaces() bool { return os.Getenv(namespaceVariable) != "" }
+// toolDirectory holds nft and ip, and is not on an ordinary user's PATH.
+const toolDirectory = "/usr/sbin"
 
-// RerunInNamespaces runs this process's command line again in new network and mount namespaces, and returns
+// IsInside reports whether Rerun started this process.
+func IsInside() bool { return os.Getenv(namespaceVariable) != "" }
+
+// Rerun runs this program again, with arguments, in new network and mount namespaces, and returns
 // its exit code. An ordinary user gets the required capabilities from a new user namespace.
-func RerunInNamespaces(ctx context.Context, binary string, stdout, stderr io.Writer) (int, error) {
-	if _, err := findNFT(); err != nil {
+func Rerun(ctx context.Context, arguments []string, stdout, stderr io.Writer) (int, error) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		if _, err := exec.LookPath(toolDirectory + "/nft"); err != nil {
+			return 0, fmt.Errorf("%w: %w; install the nftables package", ErrUnavailable, err)
+		}
+	}
+	executable, err := os.Executable()
+	if err != nil {
 		return 0, err
 	}
-	command := exec.CommandContext(ctx, binary, os.Args[1:]...)
+	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	command.Stdout, command.Stderr = stdout, stderr
-	command.Env = append(os.Environ(), namespaceVariable+"=1")
+	command.Env = append(os.Environ(), namespaceVariable+"=1", "PATH="+os.Getenv("PATH")+":"+toolDirectory)
 	// With Unshareflags, Go also makes all mounts private. In its own process group the child receives
 	// Ctrl-C once, from Cancel.
 	command.SysProcAttr = &syscall.SysProcAttr{
@@ -44,20 +53,20 @@ func RerunInNamespaces(ctx context.Context, binary string, stdout, stderr io.Wri
 	runtime.LockOSThread() // Pdeathsig is sent when the starting thread exits.
 	defer runtime.UnlockOSThread()
 	if err := command.Start(); err != nil {
-		return 0, fmt.Errorf("create a network namespace: %w; run as root, or enable unprivileged user namespaces", err)
+		return 0, fmt.Errorf("%w: %w; run as root, or enable unprivileged user namespaces", ErrUnavailable, err)
 	}
 	if err := command.Wait(); command.ProcessState.ExitCode() < 0 {
-		return 0, fmt.Errorf("devnet in the network namespace: %w", err)
+		return 0, fmt.Errorf("process in the network namespace: %w", err)
 	}
 	return command.ProcessState.ExitCode(), nil
 }
 
-// EnterNamespaces brings up the loopback interface of the new network namespace, on its first call. It fails
+// Enter brings up the loopback interface of the new network namespace, on its first call. It fails
 // if any interface is up already, so that no fault is ever injected into a network that is in use.
-func EnterNamespaces() error { return enterNamespacesOnce() }
+func Enter() error { return enterNamespacesOnce() }
 
 var enterNamespacesOnce = sync.OnceValue(func() error {
-	if !IsInNamespaces() {
+	if !IsInside() {
 		return errors.New("the process is not in private network and mount namespaces")
 	}
 	interfaces, err := net.Interfaces()
@@ -86,14 +95,15 @@ func enableLoopback() error {
 	return os.NewSyscallError("enable interface lo", unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request))
 }
 
-// mountSmallDisk mounts an empty file system of sizeBytes at directory.
-func mountSmallDisk(directory string, sizeBytes int) error {
-	if err := EnterNamespaces(); err != nil {
+// MountSmallDisk mounts an empty file system of sizeBytes at directory.
+func MountSmallDisk(directory string, sizeBytes int) error {
+	if err := Enter(); err != nil {
 		return err
 	}
 	return os.NewSyscallError("mount "+directory, unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprintf("size=%d,mode=700", sizeBytes)))
 }
 
-func unmountSmallDisk(directory string) error {
+// UnmountSmallDisk removes the file system that MountSmallDisk mounted at directory.
+func UnmountSmallDisk(directory string) error {
 	return os.NewSyscallError("unmount "+directory, unix.Unmount(directory, unix.MNT_DETACH))
 }

@@ -1,26 +1,28 @@
 //go:build !linux
 
-package faults
+package namespace
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"io"
 )
 
-var errNoNamespaces = errors.New("this fault scenario needs the network and mount namespaces of Linux")
+var errNoNamespaces = fmt.Errorf("%w: this system is not Linux", ErrUnavailable)
 
-// IsInNamespaces is false on this system.
-func IsInNamespaces() bool { return false }
+// IsInside is false on this system.
+func IsInside() bool { return false }
 
-// RerunInNamespaces fails on this system.
-func RerunInNamespaces(context.Context, string, io.Writer, io.Writer) (int, error) {
+// Rerun fails on this system.
+func Rerun(context.Context, []string, io.Writer, io.Writer) (int, error) {
 	return 0, errNoNamespaces
 }
 
-// EnterNamespaces fails on this system.
-func EnterNamespaces() error { return errNoNamespaces }
+// Enter fails on this system.
+func Enter() error { return errNoNamespaces }
 
-func mountSmallDisk(string, int) error { return errNoNamespaces }
+// MountSmallDisk fails on this system.
+func MountSmallDisk(string, int) error { return errNoNamespaces }
 
-func unmountSmallDisk(string) error { return errNoNamespaces }
+// UnmountSmallDisk fails on this system.
+func UnmountSmallDisk(string) error { return errNoNamespaces }
