@@ -12,13 +12,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"math/big"
 
 	"github.com/consensys/gnark-crypto/ecc"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
 const (
@@ -74,16 +74,7 @@ func UserMessage(message []byte) []byte {
 
 // Sign returns the deterministic partial signature of message, which comes from RoundMessage or UserMessage.
 func Sign(share dkg.Share, message []byte) Signature {
-	// Scalar multiplication takes variable time, so the share is split into two fresh random factors.
-	var blinding, quotient fr.Element
-	for blinding.IsZero() {
-		blinding.MustSetRandom()
-	}
-	quotient.SetBytes(share[:]).Div(&quotient, &blinding)
-	point := hashToPoint(message)
-	point.ScalarMultiplication(&point, blinding.BigInt(new(big.Int)))
-	point.ScalarMultiplication(&point, quotient.BigInt(new(big.Int)))
-	return point.Bytes()
+	return secret.ReduceScalar(share).SignPoint(hashToPoint(message))
 }
 
 // Verify checks a group signature against the group key, or a partial signature against a public share.
@@ -128,7 +119,7 @@ func Aggregate(partials []Partial) (Signature, error) {
 		}
 		indexes[position] = partial.ShareIndex
 	}
-	coefficients, err := dkg.ComputeLagrangeCoefficients(indexes, 0)
+	coefficients, err := curve.ComputeLagrangeCoefficients(indexes, 0)
 	if err != nil {
 		return Signature{}, err
 	}

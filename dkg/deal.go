@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
 	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
 	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
 // Deal returns the dealing of the member with share index dealer. All randomness derives from the secret seed, the
@@ -18,19 +18,18 @@ func (s *Session) Deal(dealer int, seed [32]byte) []byte {
 	encoded := make([]byte, s.DealingSize())
 	fields, _ := layout.SplitDealing(encoded, s.threshold, len(s.keys)) // The length is correct by construction.
 
-	coefficients := make([]fr.Element, s.threshold)
+	coefficients := make([]secret.Scalar, s.threshold)
 	commitments := make([]bls.G1Affine, s.threshold)
 	for degree := range coefficients {
 		coefficients[degree] = s.deriveScalar(coefficientDomain, seed, dealer, degree)
-		commitments[degree] = curve.ToAffine(curve.MultiplyGenerator(coefficients[degree]))
+		commitments[degree] = coefficients[degree].MultiplyToPublic(curve.Generator)
 		*fields.Commitment(degree) = commitments[degree].RawBytes()
 	}
-	constantTermWitness := fr.NewElement(curve.EffectiveCofactor)
-	constantTermWitness.Mul(&constantTermWitness, &coefficients[0])
+	constantTermWitness := secret.NewScalar(curve.EffectiveCofactor).Multiply(coefficients[0])
 	copy(fields.ConstantTermProof, s.newConstantTermStatement(dealer, commitments[0]).Prove(constantTermWitness))
 
 	ephemeralSecret := s.deriveScalar(ephemeralSecretDomain, seed, dealer)
-	ephemeralKey := curve.ToAffine(curve.MultiplyGenerator(ephemeralSecret))
+	ephemeralKey := ephemeralSecret.MultiplyToPublic(curve.Generator)
 	copy(fields.EphemeralKey, ephemeralKey.Marshal())
 	copy(fields.EphemeralKeyProof, s.newEphemeralKeyStatement(dealer, ephemeralKey).Prove(ephemeralSecret))
 
@@ -39,15 +38,15 @@ func (s *Session) Deal(dealer int, seed [32]byte) []byte {
 		if err != nil {
 			continue // The ciphertext stays zero: anyone could compute the pad of a low-order key.
 		}
-		sharedPoint := curve.ToAffine(curve.Multiply(key, ephemeralSecret))
+		sharedPoint := ephemeralSecret.ComputeSharedPoint(key)
 		share := evaluateShare(coefficients, recipient)
 		*fields.Ciphertext(recipient) = s.applyPad(share, dealer, recipient, ephemeralKey, sharedPoint)
 	}
 	return encoded
 }
 
-func (s *Session) deriveScalar(domain string, seed [32]byte, indexes ...int) fr.Element {
-	return curve.HashToScalar(domain, slices.Concat(seed[:], proof.EncodeContext(s.ceremonyID, indexes...)))
+func (s *Session) deriveScalar(domain string, seed [32]byte, indexes ...int) secret.Scalar {
+	return secret.HashToScalar(domain, slices.Concat(seed[:], proof.EncodeContext(s.ceremonyID, indexes...)))
 }
 
 // newConstantTermStatement states knowledge of the logarithm of h * commitment, which has no torsion component.
@@ -60,11 +59,11 @@ func (s *Session) newEphemeralKeyStatement(dealer int, ephemeralKey bls.G1Affine
 	return proof.NewKnowledgeStatement(proof.EphemeralKeyDomain, s.ceremonyID, dealer, ephemeralKey)
 }
 
-func evaluateShare(coefficients []fr.Element, index int) Share {
-	var value fr.Element
-	point := fr.NewElement(uint64(index))
+func evaluateShare(coefficients []secret.Scalar, index int) Share {
+	var value secret.Scalar
+	point := secret.NewScalar(uint64(index))
 	for degree := len(coefficients) - 1; degree >= 0; degree-- {
-		value.Mul(&value, &point).Add(&value, &coefficients[degree])
+		value = value.Multiply(point).Add(coefficients[degree])
 	}
 	return value.Bytes()
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
 func drawCommittee(t *rapid.T) *dkgtest.Committee {
@@ -103,8 +104,8 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 		"share index is 5":           session.VerifyComplaint(5, dealing, 1, []byte{1}),
 		"share index is 6":           getError(session.RecoverShare(6, map[int]dkg.Share{1: {}, 2: {}})),
 		"share index is 7":           getError(session.RecoverShare(1, map[int]dkg.Share{7: {}, 2: {}})),
-		"share index is -1":          getError(dkg.ComputeLagrangeCoefficients([]int{-1}, 0)),
-		"index 2 occurs more":        getError(dkg.ComputeLagrangeCoefficients([]int{2, 3, 2}, 0)),
+		"share index is -1":          getError(curve.ComputeLagrangeCoefficients([]int{-1}, 0)),
+		"index 2 occurs more":        getError(curve.ComputeLagrangeCoefficients([]int{2, 3, 2}, 0)),
 		"share 1 does not match":     session.VerifyShare(dealing, 1, dkg.Share{}),
 		"share 1 is not below":       session.VerifyShare(dealing, 1, aboveOrder),
 		"share 2 is not below":       getError(session.RecoverShare(1, map[int]dkg.Share{2: aboveOrder, 3: {}})),

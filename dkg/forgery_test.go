@@ -6,11 +6,11 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
 	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
 	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
 // These tests forge proofs that do verify, so each fails if its one subgroup or identity check is removed.
@@ -22,12 +22,12 @@ var orderThreePoint = bls.G1Affine{Y: fp.NewElement(2)}
 
 func newSingleMemberSession(t *testing.T) (*Session, *EncryptionSecret) {
 	t.Helper()
-	secret := DeriveEncryptionSecret([32]byte{})
-	session, err := NewSession([32]byte{}, 1, [][48]byte{secret.PublicKey()})
+	encryptionSecret := DeriveEncryptionSecret([32]byte{})
+	session, err := NewSession([32]byte{}, 1, [][48]byte{encryptionSecret.PublicKey()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return session, secret
+	return session, encryptionSecret
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {
@@ -38,7 +38,7 @@ func requireErrorText(t *testing.T, err error, expected string) {
 }
 
 func TestForgedComplaintWithTorsionIsRejected(t *testing.T) {
-	session, secret := newSingleMemberSession(t)
+	session, encryptionSecret := newSingleMemberSession(t)
 	forgeryCount := 0
 	for attempt := range byte(forgeryAttemptCount) {
 		dealing := session.Deal(1, [32]byte{attempt})
@@ -46,10 +46,10 @@ func TestForgedComplaintWithTorsionIsRejected(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		sharedPoint := curve.MultiplyBlinded(checked.ephemeralKey, secret.scalar)
+		sharedPoint := encryptionSecret.scalar.MultiplyToPublic(checked.ephemeralKey)
 		sharedPoint.Add(&sharedPoint, &orderThreePoint)
-		statement := proof.NewComplaintStatement(session.ceremonyID, 1, 1, secret.publicKey, checked.ephemeralKey, sharedPoint)
-		if forged := statement.Prove(secret.scalar); statement.Verify(forged) {
+		statement := proof.NewComplaintStatement(session.ceremonyID, 1, 1, encryptionSecret.publicKey, checked.ephemeralKey, sharedPoint)
+		if forged := statement.Prove(encryptionSecret.scalar); statement.Verify(forged) {
 			forgeryCount++
 			complaint := layout.EncodeShareComplaint(sharedPoint.Bytes(), forged)
 			requireErrorText(t, session.VerifyComplaint(1, dealing, 1, complaint), "subgroup")
@@ -70,8 +70,8 @@ func TestEphemeralKeyWithValidProofMustBeNonIdentitySubgroupPoint(t *testing.T) 
 	}
 	forgeryCount := 0
 	for logarithm := range uint64(forgeryAttemptCount) {
-		witness := fr.NewElement(logarithm)
-		ephemeralKey, expected := curve.ToAffine(curve.MultiplyGenerator(witness)), "identity"
+		witness := secret.NewScalar(logarithm)
+		ephemeralKey, expected := witness.MultiplyToPublic(curve.Generator), "identity"
 		if logarithm > 0 {
 			ephemeralKey.Add(&ephemeralKey, &orderThreePoint)
 			expected = "subgroup"

@@ -6,7 +6,7 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
 // AggregateCommitments returns the public polynomial of the qualified dealings as compressed subgroup points, constant

@@ -13,8 +13,8 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
 	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
+	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
 // Session holds the public parameters of one ceremony.

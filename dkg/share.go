@@ -7,9 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
-
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
 const redactedText = "[redacted]"
@@ -31,13 +30,13 @@ func (Share) MarshalJSON() ([]byte, error) {
 
 // PublicShare returns share * G as a compressed G1 point.
 func (share Share) PublicShare() [48]byte {
-	point := curve.MultiplyBlinded(curve.Generator, *new(fr.Element).SetBytes(share[:]))
+	point := secret.ReduceScalar(share).MultiplyToPublic(curve.Generator)
 	return point.Bytes()
 }
 
-func (share Share) decodeScalar(index int) (fr.Element, error) {
-	var scalar fr.Element
-	if scalar.SetBytesCanonical(share[:]) != nil {
+func (share Share) decodeScalar(index int) (secret.Scalar, error) {
+	scalar, isCanonical := secret.DecodeScalar(share)
+	if !isCanonical {
 		return scalar, fmt.Errorf("share %d is not below the group order", index)
 	}
 	return scalar, nil
@@ -45,9 +44,9 @@ func (share Share) decodeScalar(index int) (fr.Element, error) {
 
 // SumShares adds one member's shares from all qualified dealers, which gives its share of the group key.
 func SumShares(shares []Share) Share {
-	var sum, term fr.Element
+	var sum secret.Scalar
 	for _, share := range shares {
-		sum.Add(&sum, term.SetBytes(share[:]))
+		sum = sum.Add(secret.ReduceScalar(share))
 	}
 	return sum.Bytes()
 }
@@ -63,46 +62,17 @@ func (s *Session) RecoverShare(index int, revealed map[int]Share) (Share, error)
 		return Share{}, fmt.Errorf("%d shares are revealed, expected at least %d", len(indexes), s.threshold)
 	}
 	indexes = indexes[:s.threshold]
-	coefficients, err := ComputeLagrangeCoefficients(indexes, index)
+	coefficients, err := curve.ComputeLagrangeCoefficients(indexes, index)
 	if err != nil {
 		return Share{}, err
 	}
-	var sum fr.Element
+	var sum secret.Scalar
 	for position, revealer := range indexes {
 		term, err := revealed[revealer].decodeScalar(revealer)
 		if err != nil {
 			return Share{}, err
 		}
-		sum.Add(&sum, term.Mul(&term, &coefficients[position]))
+		sum = sum.Add(term.Multiply(secret.ReduceScalar(coefficients[position].Bytes())))
 	}
 	return sum.Bytes(), nil
-}
-
-// ComputeLagrangeCoefficients returns the weights that interpolate a polynomial at target from its values at the
-// distinct, positive indexes.
-func ComputeLagrangeCoefficients(indexes []int, target int) ([]fr.Element, error) {
-	points := make([]fr.Element, len(indexes))
-	for position, index := range indexes {
-		if index < 1 {
-			return nil, fmt.Errorf("share index is %d, expected at least 1", index)
-		}
-		points[position].SetInt64(int64(index))
-	}
-	var targetPoint, factor fr.Element
-	targetPoint.SetInt64(int64(target))
-	coefficients := make([]fr.Element, len(points))
-	for position := range points {
-		numerator, denominator := fr.One(), fr.One()
-		for other := range points {
-			if other != position {
-				numerator.Mul(&numerator, factor.Sub(&targetPoint, &points[other]))
-				denominator.Mul(&denominator, factor.Sub(&points[position], &points[other]))
-			}
-		}
-		if denominator.IsZero() {
-			return nil, fmt.Errorf("share index %d occurs more than once", indexes[position])
-		}
-		coefficients[position].Div(&numerator, &denominator)
-	}
-	return coefficients, nil
 }

@@ -7,9 +7,9 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
 	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
 	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
+	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
 // MaxComplaintSize is the size in bytes of the largest valid complaint.
@@ -26,10 +26,10 @@ type checkedDealing struct {
 // VerifyDealing fully checks a dealing for one recipient. It returns either the recipient's share, or a non-empty,
 // deterministic complaint that VerifyComplaint accepts.
 //
-// secret must belong to the recipient's key in the session; with another secret the complaint is invalid. It panics
+// encryptionSecret must belong to the recipient's key in the session; otherwise the complaint is invalid. It panics
 // if dealer or recipient is out of range.
 func (s *Session) VerifyDealing(
-	dealer int, dealing []byte, recipient int, secret *EncryptionSecret,
+	dealer int, dealing []byte, recipient int, encryptionSecret *EncryptionSecret,
 ) (share Share, complaint []byte) {
 	s.requireIndexes(dealer, recipient)
 	checked, err := s.checkDealing(dealer, dealing)
@@ -37,13 +37,14 @@ func (s *Session) VerifyDealing(
 		// Without a valid proof the ephemeral key may be another dealer's, so no Diffie-Hellman value is published.
 		return Share{}, []byte{layout.KindMalformedDealing}
 	}
-	sharedPoint := curve.MultiplyBlinded(checked.ephemeralKey, secret.scalar)
+	sharedPoint := encryptionSecret.scalar.ComputeSharedPoint(checked.ephemeralKey)
 	if share, err = s.decryptShare(checked, dealer, recipient, sharedPoint); err == nil {
 		return share, nil
 	}
+	revealedPoint, _ := curve.DecodeSubgroupPoint(sharedPoint) // It is a multiple of a subgroup point.
 	statement := proof.NewComplaintStatement(
-		s.ceremonyID, dealer, recipient, secret.publicKey, checked.ephemeralKey, sharedPoint)
-	return Share{}, layout.EncodeShareComplaint(sharedPoint.Bytes(), statement.Prove(secret.scalar))
+		s.ceremonyID, dealer, recipient, encryptionSecret.publicKey, checked.ephemeralKey, revealedPoint)
+	return Share{}, layout.EncodeShareComplaint(sharedPoint, statement.Prove(encryptionSecret.scalar))
 }
 
 // VerifyComplaint returns nil if complaint proves that dealing is faulty. It needs no secret.
@@ -96,7 +97,7 @@ func (s *Session) verifyShareComplaint(dealer int, dealing []byte, complainer in
 	if !statement.Verify(sharedPointProof) {
 		return errors.New("proof of the Diffie-Hellman value is invalid")
 	}
-	if _, err := s.decryptShare(checked, dealer, complainer, sharedPoint); err == nil {
+	if _, err := s.decryptShare(checked, dealer, complainer, encodedSharedPoint); err == nil {
 		return errors.New("the share matches the commitments")
 	}
 	return nil
@@ -135,7 +136,7 @@ func (s *Session) decodeCommitments(dealing []byte) (layout.Dealing, []bls.G1Aff
 }
 
 // decryptShare returns an error if the plaintext is not a valid share.
-func (s *Session) decryptShare(dealing *checkedDealing, dealer, recipient int, sharedPoint bls.G1Affine) (Share, error) {
+func (s *Session) decryptShare(dealing *checkedDealing, dealer, recipient int, sharedPoint [48]byte) (Share, error) {
 	share := s.applyPad(*dealing.fields.Ciphertext(recipient), dealer, recipient, dealing.ephemeralKey, sharedPoint)
 	return share, checkShareEquation(dealing.commitments, recipient, share)
 }
@@ -147,8 +148,9 @@ func checkShareEquation(commitments []bls.G1Affine, index int, share Share) erro
 		return err
 	}
 	difference := curve.EvaluatePolynomial(commitments, index)
-	publicShare := curve.MultiplyGenerator(scalar)
-	difference.SubAssign(&publicShare)
+	// The product is public: the commitments determine it for a valid share, and a complaint reveals an invalid share.
+	publicShare := scalar.MultiplyToPublic(curve.Generator)
+	difference.AddMixed(publicShare.Neg(&publicShare))
 	if !difference.ClearCofactor(&difference).Z.IsZero() {
 		return fmt.Errorf("share %d does not match the commitments", index)
 	}

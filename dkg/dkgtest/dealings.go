@@ -13,8 +13,8 @@ import (
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
 	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
+	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
 // DealingFault is a fault that anyone can see in a dealing, and that disqualifies the dealer.
@@ -90,7 +90,7 @@ func CorruptShares(session *dkg.Session, dealing []byte, victims ...int) []byte 
 func AddTorsion(session *dkg.Session, dealing []byte) []byte {
 	modified, fields := cloneDealing(session, dealing)
 	for degree := range session.Threshold() {
-		addToEncodedPoint(fields.Commitment(degree)[:], NewTorsionPoint(uint64(degree)))
+		addToEncodedPoint(fields.Commitment(degree)[:], newTorsionPoint(uint64(degree)))
 	}
 	return modified
 }

@@ -6,7 +6,7 @@ import (
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
 const compressedFlag = 0x80
@@ -21,8 +21,8 @@ func ListInvalidEncryptionKeys() [][48]byte {
 	return [][48]byte{{47: 1}, offCurve, identity.Bytes(), orderThreePoint.Bytes(), outsideSubgroup.Bytes()}
 }
 
-// NewTorsionPoint maps seed to a point on the curve whose order divides the cofactor.
-func NewTorsionPoint(seed uint64) bls.G1Affine {
+// newTorsionPoint maps seed to a point on the curve whose order divides the cofactor.
+func newTorsionPoint(seed uint64) bls.G1Affine {
 	return curve.ToAffine(bls.GeneratePointNotInG1(fp.NewElement(seed)))
 }
 

@@ -11,7 +11,8 @@ import (
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
 const (
@@ -33,17 +34,17 @@ type Statement struct {
 
 // Prove returns a deterministic proof. The nonce hashes the witness and the whole statement, so no nonce answers two
 // challenges.
-func (s Statement) Prove(witness fr.Element) []byte {
-	transcript := s.encode()
-	nonce := curve.HashToScalar(nonceDomain, slices.Concat(witness.Marshal(), transcript))
+func (s Statement) Prove(witness secret.Scalar) []byte {
+	transcript, encodedWitness := s.encode(), witness.Bytes()
+	nonce := secret.HashToScalar(nonceDomain, slices.Concat(encodedWitness[:], transcript))
 	for _, base := range s.Bases {
 		// A few leaked bits of many nonces reveal the witness.
-		transcript = appendPoint(transcript, curve.MultiplyBlinded(base, nonce))
+		transcript = appendPoint(transcript, nonce.MultiplyToPublic(base))
 	}
 	challenge := computeChallenge(transcript)
-	response := curve.ExpandShortScalar(challenge)
-	response.Mul(&response, &witness).Add(&response, &nonce)
-	return slices.Concat(challenge[:], response.Marshal())
+	challengeScalar := curve.ExpandShortScalar(challenge)
+	response := secret.ReduceScalar(challengeScalar.Bytes()).Multiply(witness).Add(nonce).Bytes()
+	return slices.Concat(challenge[:], response[:])
 }
 
 // Verify reports whether encoded is a canonical, valid proof of the statement.

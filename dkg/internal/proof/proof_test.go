@@ -9,20 +9,22 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"pgregory.net/rapid"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
-func newTestStatement(seed []byte) (Statement, fr.Element) {
-	witness := curve.HashToScalar("witness", seed)
-	base := curve.ToAffine(curve.MultiplyGenerator(curve.HashToScalar("base", seed)))
-	key, sharedPoint := curve.MultiplyBlinded(curve.Generator, witness), curve.MultiplyBlinded(base, witness)
+func newTestStatement(seed []byte) (Statement, secret.Scalar) {
+	witness := secret.HashToScalar("witness", seed)
+	base := secret.HashToScalar("base", seed).MultiplyToPublic(curve.Generator)
+	key, sharedPoint := witness.MultiplyToPublic(curve.Generator), witness.MultiplyToPublic(base)
 	return NewComplaintStatement([32]byte{1}, 2, 3, key, base, sharedPoint), witness
 }
 
-func extractNonce(encoded []byte, witness fr.Element) fr.Element {
+func extractNonce(encoded []byte, witness secret.Scalar) fr.Element {
+	encodedWitness := witness.Bytes()
 	term := curve.ExpandShortScalar([curve.ShortScalarSize]byte(encoded))
 	response := new(fr.Element).SetBytes(encoded[curve.ShortScalarSize:])
-	return *response.Sub(response, term.Mul(&term, &witness))
+	return *response.Sub(response, term.Mul(&term, new(fr.Element).SetBytes(encodedWitness[:])))
 }
 
 func TestOnlyUnmodifiedProofVerifies(t *testing.T) {

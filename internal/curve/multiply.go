@@ -1,11 +1,9 @@
 package curve
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"math/big"
 	"math/bits"
-	"sync"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -19,10 +17,6 @@ const (
 	curveSeed = 0xd201000000010000
 	// EffectiveCofactor is h: G1Jac.ClearCofactor multiplies by it.
 	EffectiveCofactor = curveSeed + 1
-
-	// The generator table has one window for each hexadecimal digit of a scalar.
-	windowCount = 2 * ScalarSize
-	windowSize  = 16
 )
 
 var (
@@ -39,59 +33,11 @@ var (
 		new(fr.Element).SetUint64(curveSeed-1), new(fr.Element).SetUint64(curveSeed+1))
 )
 
-// loadGeneratorTable returns digit * 16^window * G at index window*windowSize + digit (96 KiB).
-var loadGeneratorTable = sync.OnceValue(func() []bls.G1Affine {
-	table := make([]bls.G1Jac, 0, windowCount*windowSize)
-	base := Generator
-	for range windowCount {
-		var multiple bls.G1Jac
-		for range windowSize {
-			table = append(table, multiple)
-			multiple.AddMixed(&base)
-		}
-		base = ToAffine(multiple)
-	}
-	return bls.BatchJacobianToAffineG1(table)
-})
-
-// MultiplyGenerator returns scalar * G in variable time.
-func MultiplyGenerator(scalar fr.Element) bls.G1Jac {
-	table := loadGeneratorTable()
-	var product bls.G1Jac
-	for position, digits := range scalar.Bytes() {
-		lowWindow := 2 * (ScalarSize - 1 - position)
-		product.AddMixed(&table[lowWindow*windowSize+int(digits%windowSize)])
-		product.AddMixed(&table[(lowWindow+1)*windowSize+int(digits/windowSize)])
-	}
-	return product
-}
-
 // Multiply returns scalar * point in variable time. point must be in the subgroup.
 func Multiply(point bls.G1Affine, scalar fr.Element) bls.G1Jac {
-	if point == Generator {
-		return MultiplyGenerator(scalar)
-	}
 	var product bls.G1Jac
 	product.FromAffine(&point)
 	return *product.ScalarMultiplication(&product, scalar.BigInt(new(big.Int)))
-}
-
-// MultiplyBlinded returns secret * point, computed as (secret/b) * (b * point) for a fresh random b, so that neither
-// variable-time multiplication sees the same scalar twice. point must be in the subgroup.
-func MultiplyBlinded(point bls.G1Affine, secret fr.Element) bls.G1Affine {
-	var blinding, quotient fr.Element
-	for blinding.IsZero() {
-		var random [ShortScalarSize]byte
-		rand.Read(random[:])
-		blinding = ExpandShortScalar(random)
-	}
-	quotient.Div(&secret, &blinding)
-
-	var product bls.G1Jac
-	product.FromAffine(&point)
-	product.ScalarMultiplication(&product, blinding.BigInt(new(big.Int)))
-	product.ScalarMultiplication(&product, quotient.BigInt(new(big.Int)))
-	return ToAffine(product)
 }
 
 // ExpandShortScalar maps two big-endian 64-bit integers a, b to a + b*lambda. The map is injective because

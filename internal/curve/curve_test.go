@@ -1,6 +1,7 @@
 package curve
 
 import (
+	"crypto/sha256"
 	"math/big"
 	"testing"
 
@@ -31,7 +32,8 @@ func drawScalar(t *rapid.T) fr.Element {
 	var scalar fr.Element
 	scalar.SetInt64(rapid.Int64().Draw(t, "scalar"))
 	if rapid.Bool().Draw(t, "isHashed") {
-		return HashToScalar("test", scalar.Marshal())
+		digest := sha256.Sum256(scalar.Marshal())
+		scalar.SetBytes(digest[:])
 	}
 	return scalar
 }
@@ -53,7 +55,7 @@ func TestMultiplicationsMatchReference(t *testing.T) {
 		scalar := drawScalar(t)
 		for _, point := range []bls.G1Affine{Generator, drawSubgroupPoint(t)} {
 			expected := multiplyByBits(point, scalar.BigInt(new(big.Int)))
-			if ToAffine(Multiply(point, scalar)) != expected || MultiplyBlinded(point, scalar) != expected {
+			if ToAffine(Multiply(point, scalar)) != expected {
 				t.Fatalf("product of %s and %s differs from the reference", &point, &scalar)
 			}
 		}

@@ -1,7 +1,9 @@
-// Package curve composes gnark-crypto's BLS12-381 G1 operations into the decoders and multiplications of the DKG.
+// Package curve composes gnark-crypto's BLS12-381 operations into the decoders, multiplications and interpolation of
+// the DKG and the beacon.
 //
-// Invariant: only MultiplyByIndex, EvaluatePolynomial and ProjectToSubgroup accept points outside the prime-order
-// subgroup. The other multiplications use the GLV endomorphism, which gives wrong results there.
+// Invariants: every argument is public, because the operations take variable time; package secret is for the rest.
+// Only MultiplyByIndex, EvaluatePolynomial and ProjectToSubgroup accept points outside the prime-order subgroup.
+// Multiply uses the GLV endomorphism, which gives wrong results there.
 package curve
 
 import (
@@ -75,16 +77,6 @@ func DecodeCompressedKey(encoded [CompressedSize]byte) (bls.G1Affine, error) {
 		return point, errIdentity
 	}
 	return point, err
-}
-
-// HashToScalar is RFC 9380's hash_to_field for the scalar field, with expand_message_xmd over SHA-256.
-func HashToScalar(domain string, message []byte) fr.Element {
-	scalars, err := fr.Hash(message, []byte(domain), 1)
-	if err != nil {
-		// Only a domain tag above 255 bytes fails, and all tags are constants.
-		panic(fmt.Sprintf("hash to scalar with domain %q: %v", domain, err))
-	}
-	return scalars[0]
 }
 
 // ToAffine normalizes point with one field inversion.

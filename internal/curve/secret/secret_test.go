@@ -1,0 +1,58 @@
+package secret
+
+import (
+	"math/big"
+	"testing"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+	"pgregory.net/rapid"
+
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+// drawEncoding returns any 32 bytes, or an integer near 0, the group order or twice the group order.
+func drawEncoding(t *rapid.T) (encoded [curve.ScalarSize]byte) {
+	if rapid.Bool().Draw(t, "isArbitrary") {
+		return rapid.Make[[curve.ScalarSize]byte]().Draw(t, "encoded")
+	}
+	value := new(big.Int).Mul(fr.Modulus(), big.NewInt(rapid.Int64Range(0, 2).Draw(t, "multiple")))
+	value.Add(value, big.NewInt(rapid.Int64Range(-1, 1).Draw(t, "offset"))).FillBytes(encoded[:])
+	return encoded
+}
+
+func TestFieldOperationsMatchGnark(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		encoded := drawEncoding(t)
+		var expected fr.Element
+		scalar, isCanonical := DecodeScalar(encoded)
+		if err := expected.SetBytesCanonical(encoded[:]); isCanonical != (err == nil) {
+			t.Fatalf("isCanonical is %t, but gnark-crypto returns %v", isCanonical, err)
+		}
+		expectedHashes, err := fr.Hash(encoded[:], []byte("test"), 1)
+		require.NoError(t, err)
+		expected.SetBytes(encoded[:]).Mul(&expected, &expectedHashes[0]).Add(&expected, &expectedHashes[0])
+		hash := HashToScalar("test", encoded[:])
+		if actual := scalar.Multiply(hash).Add(hash).Bytes(); actual != expected.Bytes() {
+			t.Fatalf("result is %x, expected %x", actual, expected.Bytes())
+		}
+	})
+}
+
+func TestPointMultiplicationsMatchGnark(t *testing.T) {
+	_, _, _, messagePoint := bls.Generators()
+	rapid.Check(t, func(t *rapid.T) {
+		encoded := drawEncoding(t)
+		scalar, integer := ReduceScalar(encoded), new(fr.Element).SetBytes(encoded[:]).BigInt(new(big.Int))
+		for _, base := range []bls.G1Affine{curve.Generator, *new(bls.G1Affine).Double(&curve.Generator)} {
+			expected := new(bls.G1Affine).ScalarMultiplication(&base, integer)
+			if scalar.MultiplyToPublic(base) != *expected || scalar.ComputeSharedPoint(base) != expected.Bytes() {
+				t.Fatalf("%x * %s differs from %s", encoded, &base, expected)
+			}
+		}
+		if expected := new(bls.G2Affine).ScalarMultiplication(&messagePoint, integer); scalar.SignPoint(messagePoint) != expected.Bytes() {
+			t.Fatalf("signature under %x differs from %s", encoded, expected)
+		}
+	})
+}
