@@ -46,7 +46,7 @@ func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {
 	if mustSync {
 		config.Queue.Submit(stored, true, nil)
 	} else if len(stored) > 0 {
-		delay := config.Pacer.ProjectDuration(len(r.announcement.Members)) / lazyCommitsPerVerification
+		delay := config.Verifier.ProjectDuration(len(r.announcement.Members)) / lazyCommitsPerVerification
 		config.Queue.SubmitLazy(stored, min(max(delay, commitqueue.DefaultLazyDelay), maxLazyDelay))
 	}
 }

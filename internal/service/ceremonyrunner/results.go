@@ -40,7 +40,7 @@ func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time)
 	}
 	if r.isRunning && r.isTakingPart() {
 		now := r.readClock().Wall
-		duration := r.runtime.config.Pacer.ProjectDuration(r.runtime.workers.countJobsUntilFinish(r, now))
+		duration := r.runtime.config.Verifier.ProjectDuration(r.runtime.workers.countJobsUntilFinish(r, now))
 		projectedFinish = now.Add(max(0, r.announcement.CeremonyStart.Sub(now)) + duration).UTC()
 	}
 	return r.machine.Status(), projectedFinish

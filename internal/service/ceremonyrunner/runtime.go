@@ -22,7 +22,6 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
-	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -36,11 +35,13 @@ type Store interface {
 	Scan(bucket store.Bucket, prefix []byte, visit func(key, value []byte) error) error
 }
 
-// Pacer checks and burns. The Runtime makes at most Workers concurrent calls of Run.
-type Pacer interface {
-	Workers() int
-	Run(ctx context.Context, backlog pacer.Backlog, check func()) (burnCPU time.Duration, err error)
-	ProjectDuration(jobCount int) time.Duration
+// Queue is a [commitqueue.Queue]. A simulator wraps it to see each record at the moment of its event.
+type Queue interface {
+	Submit(records []store.Record, mustSync bool, effect func())
+	SubmitLazy(records []store.Record, maxDelay time.Duration)
+	IsSynced() bool
+	WaitForEffects(ctx context.Context) error
+	GetLatency() time.Duration
 }
 
 // Config holds a Runtime's dependencies. The functions must not block or call the Runtime.
@@ -49,8 +50,8 @@ type Config struct {
 	Key     ceremony.Key
 	Clock   clock.Clock
 	Store   Store
-	Queue   *commitqueue.Queue
-	Pacer   Pacer
+	Queue   Queue
+	Pacer   *pacer.Pacer
 	Logger  *slog.Logger
 	// Send queues a mesh frame, and reports whether the peer is connected.
 	Send func(chain.ValidatorID, transport.Priority, []byte) bool
@@ -63,19 +64,17 @@ type Config struct {
 	// OnFailure receives an error after which the node must stop.
 	OnFailure func(error)
 
-	// StartTask runs a job concurrently. It defaults to a goroutine; a simulator passes a coroutine.
-	StartTask func(func())
+	// Verifier defaults to one that runs each job on a goroutine, with Pacer.
+	Verifier Verifier
 	// NewCeremony defaults to ceremony.New. A simulator wraps it to memoize signature checks and observe the machine.
 	NewCeremony func(ceremony.Config, []ceremony.Record) (*ceremony.Ceremony, error)
-	// RunCheck defaults to ceremony.VerifyJob.Run. A simulator memoizes it.
-	RunCheck func(ceremony.VerifyJob) ceremony.VerifyResult
 }
 
 // Runtime holds what the ceremonies of one process share. It is safe for concurrent use.
 type Runtime struct {
 	config          Config
 	workers         workerPool
-	tasks           sync.WaitGroup
+	jobs            sync.WaitGroup
 	invalidFrameLog rate.Sometimes
 
 	mutex sync.Mutex
@@ -97,14 +96,11 @@ func New(config Config) *Runtime {
 		versions:        map[chain.ValidatorID]int{},
 		startedAt:       config.Clock.Now().Monotonic,
 	}
-	if config.StartTask == nil {
-		r.config.StartTask = r.tasks.Go
+	if config.Verifier == nil {
+		r.config.Verifier = pacedVerifier{Pacer: config.Pacer, clock: config.Clock, jobs: &r.jobs}
 	}
 	if config.NewCeremony == nil {
 		r.config.NewCeremony = ceremony.New
-	}
-	if config.RunCheck == nil {
-		r.config.RunCheck = ceremony.VerifyJob.Run
 	}
 	r.workers.config = &r.config
 	return r
@@ -121,7 +117,11 @@ func (r *Runtime) HandleConnection(peer chain.ValidatorID, version int) {
 	}
 	for _, runner := range r.runners {
 		if member := runner.shareIndexes[peer]; member != 0 {
-			runner.handleEvent(func(now timing.Instant) ceremony.Output { return runner.machine.HandleConnection(now, member, version) })
+			runner.handleEvent(func(now timing.Instant) ceremony.Output {
+				output := runner.machine.HandleConnection(now, member, version)
+				r.config.Charge(peer, output.Cost)
+				return output
+			})
 		}
 	}
 }
@@ -148,5 +148,5 @@ func (r *Runtime) Close() {
 	for _, runner := range runners {
 		runner.Stop()
 	}
-	r.tasks.Wait()
+	r.jobs.Wait()
 }

@@ -1,7 +1,9 @@
 package ceremonyrunner
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -33,11 +35,8 @@ type jobQueue struct {
 
 type job struct {
 	ceremony.VerifyJob
-	queue *jobQueue
-	// The remaining fields are set when a worker takes the job.
-	context context.Context
-	cancel  context.CancelFunc
-	backlog pacer.Backlog
+	// cancel is nil until a worker takes the job.
+	cancel func()
 }
 
 func (j *job) isWaiting() bool { return j.cancel == nil }
@@ -63,11 +62,10 @@ func (p *workerPool) updateRunner(runner *Runner, current demand, added []ceremo
 	queue.demand = current
 	queue.removeJobs(func(job *job) bool { return slices.Contains(cancelled, job.DealingHash) })
 	for _, verifyJob := range added {
-		queue.jobs = append(queue.jobs, &job{VerifyJob: verifyJob, queue: queue})
-		if p.busyCount < p.config.Pacer.Workers() {
-			p.busyCount++
-			p.config.StartTask(p.runWorker)
-		}
+		queue.jobs = append(queue.jobs, &job{VerifyJob: verifyJob})
+	}
+	if len(added) > 0 {
+		p.startJobs()
 	}
 }
 
@@ -105,54 +103,40 @@ func (p *workerPool) countJobs(now time.Time, own demand, isSelected func(demand
 	return count
 }
 
-func (p *workerPool) runWorker() {
-	for job := p.takeJob(nil); job != nil; job = p.takeJob(job) {
-		p.runJob(job)
-	}
-}
-
-// takeJob ends the worker's finished job, if any. It returns the next one, or else nil and releases the worker.
-func (p *workerPool) takeJob(finished *job) *job {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if finished != nil {
-		finished.queue.removeJobs(func(job *job) bool { return job == finished })
-	}
+// startJobs gives each free worker a job of the first ceremony that has one. The caller holds the mutex.
+func (p *workerPool) startJobs() {
 	now := p.config.Clock.Now().Wall
 	slices.SortFunc(p.queues, func(first, second *jobQueue) int { return compareDemands(now, first.demand, second.demand) })
 	for _, queue := range p.queues {
-		if index := slices.IndexFunc(queue.jobs, (*job).isWaiting); index >= 0 {
-			next := queue.jobs[index]
-			next.context, next.cancel = context.WithCancel(context.Background())
-			next.backlog = p.describeBacklog(now, queue.demand)
-			return next
+		for _, job := range queue.jobs {
+			if job.isWaiting() && p.busyCount < p.config.Verifier.Workers() {
+				p.busyCount++
+				finish := func(result ceremony.VerifyResult, err error) { p.finishJob(queue, job, result, err) }
+				job.cancel = p.config.Verifier.StartJob(job.VerifyJob, p.describeBacklog(now, queue.demand), finish)
+			}
 		}
 	}
-	p.busyCount--
-	return nil
 }
 
 // describeBacklog aims at half of the ceremony timeout. It counts the undecided ceremonies that wait for this one.
 func (p *workerPool) describeBacklog(now time.Time, own demand) pacer.Backlog {
 	start, deadline := own.announcement.CeremonyStart, own.announcement.CeremonyDeadline
 	return pacer.Backlog{
-		JobCount: p.countJobs(now, own, func(other demand) bool { return other.isUndecided(now) }),
-		FinishBy: start.Add(deadline.Sub(start) / 2),
+		JobCount:     p.countJobs(now, own, func(other demand) bool { return other.isUndecided(now) }),
+		FinishWithin: cmp.Or(start.Add(deadline.Sub(start)/2).Sub(now), -1),
 	}
 }
 
-func (p *workerPool) runJob(job *job) {
-	var result ceremony.VerifyResult
-	burnCPU, err := p.config.Pacer.Run(job.context, job.backlog, func() {
-		startedAt := p.config.Clock.Now().Monotonic
-		result = p.config.RunCheck(job.VerifyJob)
-		result.CheckTime = p.config.Clock.Now().Monotonic - startedAt
-	})
-	runner := job.queue.runner
+func (p *workerPool) finishJob(queue *jobQueue, finished *job, result ceremony.VerifyResult, err error) {
+	runner := queue.runner
 	if err == nil {
-		result.BurnCPU = burnCPU
 		runner.handleEvent(func(now timing.Instant) ceremony.Output { return runner.machine.HandleResult(now, result) })
-	} else if job.context.Err() == nil {
-		p.config.OnFailure(fmt.Errorf("verify the dealing of member %d in epoch %d: %w", job.Dealer, runner.announcement.Epoch, err))
+	} else if !errors.Is(err, context.Canceled) {
+		p.config.OnFailure(fmt.Errorf("verify the dealing of member %d in epoch %d: %w", finished.Dealer, runner.announcement.Epoch, err))
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queue.removeJobs(func(job *job) bool { return job == finished })
+	p.busyCount--
+	p.startJobs()
 }

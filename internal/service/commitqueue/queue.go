@@ -23,14 +23,14 @@ const (
 // Queue writes records in order and runs each effect after the records that it depends on are synced. State
 // machines keep processing events meanwhile, so one commit covers everything that arrived during the previous one.
 //
-// A node calls Run. A simulator instead calls Flush whenever HasWork is true, and suspends it inside the write.
+// A node calls Run. A simulator instead calls StartFlush whenever HasWork is true.
 type Queue struct {
 	clock      clock.Clock
 	write      func(...store.Record) error
 	workSignal chan struct{}
 	// latency is the duration of the last commit, in nanoseconds.
 	latency atomic.Int64
-	// writeError belongs to Flush.
+	// writeError belongs to the running flush.
 	writeError error
 
 	mutex    sync.Mutex
@@ -148,28 +148,41 @@ func (q *Queue) Run(ctx context.Context) error {
 	}
 }
 
-// Flush runs the queued effects. It first writes the queued records if a sync is required, due or forced. Calls must
+// Flush runs the queued effects. It first writes the queued records if a sync is required, due or forced. Flushes must
 // not overlap. After a failed write, every call returns that error and runs nothing.
 func (q *Queue) Flush(forceSync bool) error {
+	q.StartFlush(forceSync, func(records []store.Record, finish func(error)) { finish(q.write(records...)) })
+	return q.writeError
+}
+
+// StartFlush is Flush with an asynchronous write. If it calls startWrite, the flush lasts until that calls finish.
+func (q *Queue) StartFlush(forceSync bool, startWrite func(records []store.Record, finish func(error))) {
 	if q.writeError != nil {
-		return q.writeError
+		return
 	}
 	records, effects := q.takeWork(forceSync)
-	if len(records) > 0 {
-		startedAt := q.clock.Now().Monotonic
-		if err := q.write(records...); err != nil {
+	if len(records) == 0 {
+		q.runEffects(effects)
+		return
+	}
+	startedAt := q.clock.Now().Monotonic
+	startWrite(records, func(err error) {
+		if err != nil {
 			q.writeError = fmt.Errorf("commit %d records: %w", len(records), err)
-			return q.writeError
+			return
 		}
 		q.latency.Store(int64(q.clock.Now().Monotonic - startedAt))
-	}
+		q.runEffects(effects)
+	})
+}
+
+func (q *Queue) runEffects(effects []func()) {
 	for _, effect := range effects {
 		effect()
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isFlushing = false
-	return nil
 }
 
 func (q *Queue) takeWork(forceSync bool) (records []store.Record, effects []func()) {
