@@ -26,12 +26,13 @@ func ReadSecretFile(path string, maxBytes int64) ([]byte, error) {
 	}
 	if mode := info.Mode(); mode.IsRegular() && mode&otherUsersAccess != 0 {
 		return nil, fmt.Errorf("%q has mode %04o, so every user on this machine has access to the secret; run: chmod o-rwx %s",
-			path, mode.Perm(), quoteShellArgument(path))
+			path, mode.Perm(), QuoteShellArgument(path))
 	}
 	return io.ReadAll(io.LimitReader(file, maxBytes))
 }
 
-func quoteShellArgument(path string) string {
+// QuoteShellArgument returns path as one operand of a POSIX shell command.
+func QuoteShellArgument(path string) string {
 	if strings.HasPrefix(path, "-") {
 		path = "./" + path
 	}
