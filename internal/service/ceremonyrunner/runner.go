@@ -115,8 +115,10 @@ func (r *Runner) HandleFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) 
 		output, err := r.machine.HandleFrame(now, r.shareIndexes[peer], frame)
 		if err != nil {
 			output.Cost += invalidFrameCost
+			r.runtime.invalidFrameCount.Add(1)
 			r.runtime.invalidFrameLog.Do(func() {
-				r.runtime.config.Logger.Warn("dropped an invalid ceremony frame", "epoch", r.announcement.Epoch, "peer", peer, "error", err)
+				r.runtime.config.Logger.Warn("dropped an invalid ceremony frame", "epoch", r.announcement.Epoch, "peer", peer, "error", err,
+					"total_count", r.runtime.CountInvalidFrames())
 			})
 		}
 		r.runtime.config.Charge(peer, output.Cost)

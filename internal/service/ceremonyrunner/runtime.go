@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -72,10 +73,11 @@ type Config struct {
 
 // Runtime holds what the ceremonies of one process share. It is safe for concurrent use.
 type Runtime struct {
-	config          Config
-	workers         workerPool
-	jobs            sync.WaitGroup
-	invalidFrameLog rate.Sometimes
+	config            Config
+	workers           workerPool
+	jobs              sync.WaitGroup
+	invalidFrameLog   rate.Sometimes
+	invalidFrameCount atomic.Uint64
 
 	mutex sync.Mutex
 	// runners are started and not stopped.
@@ -138,6 +140,9 @@ func (r *Runtime) SetStandby(isStandby bool) {
 		runner.handleEvent(func(now timing.Instant) ceremony.Output { return runner.machine.HandleStandby(now, isStandby) })
 	}
 }
+
+// CountInvalidFrames returns the number of frames so far that no honest member would have sent.
+func (r *Runtime) CountInvalidFrames() uint64 { return r.invalidFrameCount.Load() }
 
 // Close stops every runner, prevents further starts, and waits for the jobs. The caller then flushes the queue.
 func (r *Runtime) Close() {

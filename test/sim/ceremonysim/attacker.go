@@ -35,6 +35,8 @@ type attacker struct {
 	*node
 	// dealing, if not nil, is what the state machine finds on its disk as its own dealing.
 	dealing *ceremony.Message
+	// clockError is added to the time of day that the member tells its peers.
+	clockError time.Duration
 	// messageRewriters return a replacement for one of the member's own messages, or nil to drop it.
 	messageRewriters []func(recipient int, message *ceremony.Message) *ceremony.Message
 	// frameRewriters do the same for whole frames.
@@ -68,8 +70,8 @@ func (a *attacker) addStrategy(added strategy) {
 	added.install(attack{a, strategyPathPrefix + added.name})
 }
 
-func (s *simulation) isForged(message *ceremony.Message) bool {
-	return s.forgedPaths[message.Signature] != ""
+func (e *epoch) isForged(message *ceremony.Message) bool {
+	return e.forgedPaths[message.Signature] != ""
 }
 
 func (a *attacker) interceptPacket(recipient int, outgoing packet) {

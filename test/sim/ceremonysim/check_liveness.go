@@ -15,9 +15,19 @@ const (
 	observationTime = time.Minute
 )
 
-func (n *node) isPending(expected ceremony.State) bool {
-	return n.isHonest() && !n.isOffline && (n.process == nil || n.lastReport.status.State != expected)
+// findPendingEpoch returns an epoch in which an honest, online node does not report the expected state, or nil. The
+// node is expected to succeed in all epochs but the main one.
+func (n *node) findPendingEpoch(expected ceremony.State) *epoch {
+	for _, announced := range n.epochs {
+		if n.isHonest() && !n.isOffline && (n.process == nil || n.getEpochReport(announced).Status.State != expected) {
+			return announced
+		}
+		expected = ceremony.StateSucceeded
+	}
+	return nil
 }
+
+func (n *node) isPending(expected ceremony.State) bool { return n.findPendingEpoch(expected) != nil }
 
 // hasState reports whether all transient faults have ended and every honest, online node reports the expected state.
 func (s *simulation) hasState(expected ceremony.State) bool {
@@ -29,9 +39,10 @@ func (s *simulation) requireState(checkName string, expected ceremony.State, dea
 		return
 	}
 	for _, n := range s.selectNodes(func(n *node) bool { return n.isPending(expected) }) {
-		status := n.process.machine.Status()
+		pending := n.findPendingEpoch(expected)
+		status := n.process.findParticipant(pending).machine.Status()
 		s.traceEvent("member %d is %s in phase %s: %s", n.member, status.State, status.Phase, status.Reason)
-		s.reportViolation("%s: member %d is %s in phase %s (%s), expected %s",
+		pending.reportViolation("%s: member %d is %s in phase %s (%s), expected %s",
 			checkName, n.member, status.State, status.Phase, status.Reason, expected)
 	}
 }
@@ -44,8 +55,7 @@ func (s *simulation) requireSuccess() {
 // requireLateShares checks the second half of G6: offline members get their shares when they return.
 func (s *simulation) requireLateShares(offline []*node) {
 	for _, n := range offline {
-		n.isOffline = false
-		n.startProcess()
+		n.bringOnline()
 	}
 	s.requireState("G6 late share", ceremony.StateSucceeded, s.computeAdoptionDeadline())
 }
@@ -72,7 +82,7 @@ func (s *simulation) requireCommonOutcome() {
 func (s *simulation) findOutcome() chain.Outcome {
 	isHeld := func(outcome chain.Outcome) bool {
 		return slices.ContainsFunc(s.nodes, func(n *node) bool {
-			return n.process != nil && n.lastReport.certificate != nil && n.lastReport.certificate.Outcome == outcome
+			return n.process != nil && n.getReport().Certificate != nil && n.getReport().Certificate.Outcome == outcome
 		})
 	}
 	confirmationCount := s.ledger.sentCounts[statement{kind: ceremony.KindConfirmation, subject: s.ledger.confirmedDigest}]

@@ -2,15 +2,25 @@ package ceremonysim
 
 import (
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// checkRecords finds the messages that an event signed: they are stored, and not yet in the ledger.
-func (p *process) checkRecords(records []ceremony.Record) {
+func (p *process) checkRecords(records []store.Record) {
+	for _, participant := range p.participants {
+		participant.checkNewMessages(records)
+	}
+}
+
+// checkNewMessages finds the messages that an event signed: they are stored, and not yet in the ledger.
+func (p *participant) checkNewMessages(records []store.Record) {
 	for _, record := range records {
-		message := decodeRecord(record)
+		message := p.decodeRecord(record)
 		if message == nil || p.ledger.bySignature[message.Signature] != nil {
 			continue
 		}
@@ -28,7 +38,7 @@ func (p *process) checkRecords(records []ceremony.Record) {
 	}
 }
 
-func (p *process) checkSigningConditions(message *ceremony.Message) {
+func (p *participant) checkSigningConditions(message *ceremony.Message) {
 	isPastDeadline := !p.clock.Now().Before(p.announcement.CeremonyDeadline)
 	switch {
 	case p.isStandby:
@@ -44,25 +54,36 @@ func (p *process) checkSigningConditions(message *ceremony.Message) {
 	}
 }
 
-// checkCatchUp requires f+1 inventories before the first signature of a late process, apart from its dealing.
-func (p *process) checkCatchUp(message *ceremony.Message) {
-	if !p.needsCatchUp || message.Kind == ceremony.KindDealing {
+func (p *participant) resetCatchUp() {
+	p.hasSignedSinceStart, p.inventoryTimes = false, map[int]time.Time{}
+}
+
+// checkCatchUp requires f+1 inventories before the first signature of a late process, apart from its dealing. A process
+// is late if it became active after ceremony_start both in true time and by its current clock.
+func (p *participant) checkCatchUp(message *ceremony.Message) {
+	if p.hasSignedSinceStart || message.Kind == ceremony.KindDealing {
 		return
 	}
-	p.needsCatchUp = false
+	if p.hasSignedSinceStart = true; p.isEarly(p.activeSince) {
+		return
+	}
 	p.markReached(pathCatchUp)
-	if len(p.inventorySenders) <= p.faultLimit {
+	if len(p.inventoryTimes) <= p.faultLimit {
 		p.reportViolation("G5 catch-up: member %d signed a %s after %d inventories, expected %d",
-			p.member, message.Kind, len(p.inventorySenders), p.faultLimit+1)
+			p.member, message.Kind, len(p.inventoryTimes), p.faultLimit+1)
 	}
 	if p.witnessDisks != nil {
 		p.checkAdoptedHistory()
 	}
 }
 
+func (p *participant) isEarly(trueTime time.Time) bool {
+	return trueTime.Add(min(0, p.clock.Skew())).Before(p.announcement.CeremonyStart)
+}
+
 // checkAdoptedHistory runs after the catch-up that follows a rollback. One of the f+1 peers is correct, so the member
 // must have recovered each of its messages that all correct members had stored.
-func (p *process) checkAdoptedHistory() {
+func (p *participant) checkAdoptedHistory() {
 	isHeld := map[chain.Signature]bool{}
 	for _, message := range p.machine.Transcript() {
 		isHeld[message.Signature] = true
@@ -70,18 +91,18 @@ func (p *process) checkAdoptedHistory() {
 	// Signing these kinds again cannot cause a conflict.
 	repeatableKinds := []ceremony.Kind{ceremony.KindComplaint, ceremony.KindReveal, ceremony.KindRoundChange}
 	for _, record := range p.witnessDisks[0] {
-		message := decodeRecord(record)
+		message := p.decodeRecord(record)
 		if message == nil || message.Author != p.member || isHeld[message.Signature] || slices.Contains(repeatableKinds, message.Kind) {
 			continue
 		}
-		if !slices.ContainsFunc(p.witnessDisks, func(disk []ceremony.Record) bool { return !containsMessage(disk, message) }) {
+		if !slices.ContainsFunc(p.witnessDisks, func(disk []store.Record) bool { return !containsMessage(disk, message) }) {
 			p.reportViolation("G5 history: member %d signs without its %s, which every correct member held", p.member, message.Kind)
 		}
 	}
 }
 
 // checkSend runs whenever one of the process's own messages leaves it.
-func (p *process) checkSend(message *ceremony.Message) {
+func (p *participant) checkSend(message *ceremony.Message) {
 	if p.ledger.isSent[message] {
 		return
 	}
@@ -102,50 +123,66 @@ func (p *process) checkSend(message *ceremony.Message) {
 }
 
 // checkConflict excuses a member that lost its disk or runs twice, except for its dealing.
-func (p *process) checkConflict(message *ceremony.Message) {
-	switch earlier := p.ledger.sentBySlot[getSlot(message)]; {
+func (e *epoch) checkConflict(message *ceremony.Message) {
+	switch earlier := e.ledger.sentBySlot[getSlot(message)]; {
 	case earlier == nil:
-		p.ledger.sentBySlot[getSlot(message)] = message
-	case p.isCorrect() || message.Kind == ceremony.KindDealing:
-		p.reportViolation("G5 conflict: member %d sent a %s that conflicts with its %s (stage %d, round %d)",
-			p.member, message.Kind, earlier.Kind, message.Stage, message.Round)
+		e.ledger.sentBySlot[getSlot(message)] = message
+	case !e.ledger.mayConflict(message.Author) || message.Kind == ceremony.KindDealing:
+		e.reportViolation("G5 conflict: member %d sent a %s that conflicts with its %s (stage %d, round %d)",
+			message.Author, message.Kind, earlier.Kind, message.Stage, message.Round)
+	}
+}
+
+// version1FieldCounts holds the highest field number of each message of protocol version 1.
+var version1FieldCounts = map[protoreflect.Name]protoreflect.FieldNumber{
+	"CeremonyFrame": 6, "MessageBatch": 2, "InventoryRequest": 2, "Inventory": 1, "FetchRequest": 2, "LivenessCheck": 1,
+}
+
+// checkVersion1Fields runs for each frame on a version 1 connection, whose other end would drop a newer field.
+func (p *participant) checkVersion1Fields(message protoreflect.Message) {
+	for field, value := range message.Range {
+		if field.Number() > version1FieldCounts[message.Descriptor().Name()] {
+			p.reportViolation("compatibility: member %d sent %s on a version 1 connection", p.member, field.FullName())
+		} else if field.Message() != nil {
+			p.checkVersion1Fields(value.Message())
+		}
 	}
 }
 
 // checkAgreement checks G1, and the voting rules that imply it, for a message of a correct member.
-func (s *simulation) checkAgreement(message *ceremony.Message) {
+func (e *epoch) checkAgreement(message *ceremony.Message) {
 	lockSlot := slot{statement{stage: message.Stage}, message.Author}
-	lock := s.ledger.locks[lockSlot]
+	lock := e.ledger.locks[lockSlot]
 	switch message.Kind {
 	case ceremony.KindPrevote:
-		if lock != nil && lock.Round < message.Round && lock.Subject != message.Subject && !s.hasPrevoteQuorumSince(lock.Round, message) {
-			s.reportViolation("G1 lock: member %d prevoted in round %d against its lock of round %d", message.Author, message.Round, lock.Round)
+		if lock != nil && lock.Round < message.Round && lock.Subject != message.Subject && !e.hasPrevoteQuorumSince(lock.Round, message) {
+			e.reportViolation("G1 lock: member %d prevoted in round %d against its lock of round %d", message.Author, message.Round, lock.Round)
 		}
 	case ceremony.KindPrecommit:
 		if lock == nil || lock.Round < message.Round {
-			s.ledger.locks[lockSlot] = message
+			e.ledger.locks[lockSlot] = message
 		}
 		if lock != nil && lock.Subject != message.Subject {
-			s.markReached(pathLockChange)
+			e.markReached(pathLockChange)
 		}
-		s.checkPrevoteQuorum(message)
-		s.checkDecision(message)
+		e.checkPrevoteQuorum(message)
+		e.checkDecision(message)
 	case ceremony.KindConfirmation:
-		if digest := s.ledger.confirmedDigest; digest != (chain.Hash{}) && digest != message.Subject {
-			s.reportViolation("G1 confirmation: member %d confirmed %s, another member %s", message.Author, message.Subject, digest)
+		if digest := e.ledger.confirmedDigest; digest != (chain.Hash{}) && digest != message.Subject {
+			e.reportViolation("G1 confirmation: member %d confirmed %s, another member %s", message.Author, message.Subject, digest)
 		}
-		s.ledger.confirmedDigest = message.Subject
+		e.ledger.confirmedDigest = message.Subject
 	case ceremony.KindRoundChange:
-		s.markReached(pathRoundChange)
+		e.markReached(pathRoundChange)
 	case ceremony.KindAbort:
-		s.markReached(pathAbort)
+		e.markReached(pathAbort)
 	}
 }
 
-func (s *simulation) hasPrevoteQuorumSince(firstRound uint32, prevote *ceremony.Message) bool {
+func (e *epoch) hasPrevoteQuorumSince(firstRound uint32, prevote *ceremony.Message) bool {
 	signed := getStatement(prevote)
 	for signed.round = firstRound; signed.round <= prevote.Round; signed.round++ {
-		if s.countPossibleSigners(signed) >= s.quorum {
+		if e.countPossibleSigners(signed) >= e.quorum {
 			return true
 		}
 	}
@@ -153,25 +190,25 @@ func (s *simulation) hasPrevoteQuorumSince(firstRound uint32, prevote *ceremony.
 }
 
 // checkPrevoteQuorum counts the author's own prevote even if it was never sent.
-func (s *simulation) checkPrevoteQuorum(precommit *ceremony.Message) {
+func (e *epoch) checkPrevoteQuorum(precommit *ceremony.Message) {
 	prevote := *precommit
 	prevote.Kind = ceremony.KindPrevote
-	count := s.countPossibleSigners(getStatement(&prevote))
-	if s.ledger.sentBySlot[getSlot(&prevote)] == nil {
+	count := e.countPossibleSigners(getStatement(&prevote))
+	if e.ledger.sentBySlot[getSlot(&prevote)] == nil {
 		count++
 	}
-	if count < s.quorum {
-		s.reportViolation("G1 quorum: member %d precommitted on at most %d prevotes, expected %d", precommit.Author, count, s.quorum)
+	if count < e.quorum {
+		e.reportViolation("G1 quorum: member %d precommitted on at most %d prevotes, expected %d", precommit.Author, count, e.quorum)
 	}
 }
 
 // checkDecision fails as soon as the Byzantine members could make two values decided, whether or not they do.
-func (s *simulation) checkDecision(precommit *ceremony.Message) {
-	if s.countPossibleSigners(getStatement(precommit)) < s.quorum {
+func (e *epoch) checkDecision(precommit *ceremony.Message) {
+	if e.countPossibleSigners(getStatement(precommit)) < e.quorum {
 		return
 	}
-	if decision, isDecided := s.ledger.decisions[precommit.Stage]; isDecided && decision != precommit.Subject {
-		s.reportViolation("G1 decision: stage %d has precommit quorums for %s and %s", precommit.Stage, decision, precommit.Subject)
+	if decision, isDecided := e.ledger.decisions[precommit.Stage]; isDecided && decision != precommit.Subject {
+		e.reportViolation("G1 decision: stage %d has precommit quorums for %s and %s", precommit.Stage, decision, precommit.Subject)
 	}
-	s.ledger.decisions[precommit.Stage] = precommit.Subject
+	e.ledger.decisions[precommit.Stage] = precommit.Subject
 }

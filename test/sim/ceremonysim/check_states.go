@@ -3,18 +3,14 @@ package ceremonysim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/test/sim"
 )
-
-// report is what a node shows to its clients.
-type report struct {
-	status      ceremony.Status
-	certificate *chain.Certificate
-	share       dkg.Share
-}
 
 // outcome holds the first results that any honest node reported.
 type outcome struct {
@@ -23,114 +19,124 @@ type outcome struct {
 	qualified    []chain.ValidatorID
 }
 
-func buildReport(machine *ceremony.Ceremony) report {
-	share, _ := machine.Share()
-	return report{machine.Status(), machine.Certificate(), share}
+// containsResult reports whether result has the certificate of other, and its share if other has one.
+func containsResult(result, other *ceremonyrunner.Result) bool {
+	return result.Certificate != nil && (other.Status.State != ceremony.StateSucceeded || result.Share == other.Share) &&
+		bytes.Equal(mustSucceed(result.Certificate.MarshalBinary()), mustSucceed(other.Certificate.MarshalBinary()))
 }
 
-// containsResult reports whether r has the certificate of other, and its share if other has one.
-func (r report) containsResult(other report) bool {
-	return r.certificate != nil && (other.status.State != ceremony.StateSucceeded || r.share == other.share) &&
-		bytes.Equal(mustSucceed(r.certificate.MarshalBinary()), mustSucceed(other.certificate.MarshalBinary()))
+// scheduleDeclarationCheck requires that the member stops running at its deadline, but no earlier than after minDelay.
+func (p *participant) scheduleDeclarationCheck(minDelay time.Duration) {
+	deadline := p.announcement.CeremonyDeadline
+	p.declarationCheck.Cancel()
+	var check *sim.Event
+	check = p.scheduleAction(max(minDelay, deadline.Sub(p.clock.Now()))+time.Millisecond, func() {
+		if check == p.declarationCheck && p.machine.State() == ceremony.StateRunning {
+			p.reportViolation("G4 declaration: member %d is running %v after its deadline", p.member, p.clock.Now().Sub(deadline))
+		}
+	})
+	p.declarationCheck = check
 }
 
-// observeState runs after every event of an honest process.
-func (p *process) observeState() {
-	state, deadline := p.machine.State(), p.announcement.CeremonyDeadline
-	if state == ceremony.StateRunning && (!p.clock.Now().Before(deadline) || p.wakeAt == 0 || p.readClock().ConvertToWall(p.wakeAt).After(deadline)) {
-		p.reportViolation("G4 declaration: member %d would be running after the deadline; its timer is at %v", p.member, p.wakeAt)
+// publishReport receives what the runtime shows to clients: the result after loading, and each publication.
+func (p *participant) publishReport(current *ceremonyrunner.Result) {
+	if !p.isHonest() {
+		return
 	}
-	if state != p.state {
-		p.state = state
-		current := buildReport(p.machine)
-		p.runAfterSync(func() { p.publishReport(current) })
-	}
-}
-
-func (n *node) publishReport(current report) {
-	previous, state := n.lastReport, current.status.State
-	n.lastReport = current
-	n.traceEvent("member %d reports %s", n.member, state)
-	n.markReached(statePathPrefix + string(state))
+	previous, state := p.getEpochReport(p.epoch), current.Status.State
+	p.reports[p.epoch] = current
+	p.traceEvent("member %d reports %s in phase %s of epoch %d", p.member, state, current.Status.Phase, p.announcement.Epoch)
+	p.markReached(statePathPrefix + string(state))
 	// Success outranks failure; checkExclusion limits that to runs with a double signer.
 	hasKey := state == ceremony.StateSucceeded || state == ceremony.StateCertified
-	if previous.status.State == ceremony.StateSucceeded || (previous.status.State == ceremony.StateFailed && !hasKey) {
-		if !current.containsResult(previous) {
-			n.reportViolation("G2 finality: the result of member %d changed; it was %s and is %s", n.member, previous.status.State, state)
+	if previous.Status.State == ceremony.StateSucceeded || (previous.Status.State == ceremony.StateFailed && !hasKey) {
+		if !containsResult(current, previous) {
+			p.reportViolation("G2 finality: the result of member %d changed; it was %s and is %s", p.member, previous.Status.State, state)
 		}
 		return
 	}
-	n.checkDisqualified(current.status)
-	if current.certificate == nil {
+	p.checkDisqualified(current.Status)
+	if current.Certificate == nil || state == previous.Status.State {
 		return
 	}
-	config := n.buildConfig()
-	config.IsArchived = true
-	if durable := buildReport(mustSucceed(ceremony.New(config, n.readRecords(ceremony.ResultPrefix)))); !durable.containsResult(current) {
-		n.reportViolation("G2 durability: member %d reports %s, but its disk gives %s", n.member, state, durable.status.State)
+	if !containsResult(p.readDurableResult(), current) {
+		p.reportViolation("G2 durability: member %d reports %s, but its disk lacks the certificate or the share", p.member, state)
 	}
-	n.checkCertificate(current.certificate)
-	if state == ceremony.StateSucceeded && n.violation == nil {
-		n.checkSuccess(current)
+	p.checkCertificate(current.Certificate)
+	if state == ceremony.StateSucceeded && p.violation == nil {
+		p.checkSuccess(current)
 	}
 }
 
-func (n *node) checkDisqualified(status ceremony.Status) {
+func (p *participant) checkRestoredResult(restored *ceremonyrunner.Result) {
+	if status := restored.Status; status.VerifiedCount > status.DealingCount {
+		p.reportViolation("status: member %d restored %d results for %d dealings", p.member, status.VerifiedCount, status.DealingCount)
+	}
+	p.publishReport(restored)
+}
+
+// readDurableResult returns what a new process would report from the result records alone.
+func (p *participant) readDurableResult() *ceremonyrunner.Result {
+	reader := ceremonyrunner.New(p.buildConfig(sim.NewProcessClock(p.clock, nil)))
+	return mustSucceed(reader.Load(p.announcement, true)).GetResult()
+}
+
+func (p *participant) checkDisqualified(status ceremony.Status) {
 	for _, id := range status.Disqualified {
-		n.markReached(pathDisqualification)
-		if dealer := n.announcement.ShareIndex(id); !n.ledger.faultyDealers[dealer] {
-			n.reportViolation("G6 proof: member %d disqualified member %d, whose dealing is valid", n.member, dealer)
+		p.markReached(pathDisqualification)
+		if dealer := p.announcement.ShareIndex(id); !p.ledger.faultyDealers[dealer] {
+			p.reportViolation("G6 proof: member %d disqualified member %d, whose dealing is valid", p.member, dealer)
 		}
 	}
 }
 
-func (n *node) checkCertificate(certificate *chain.Certificate) {
-	requiredCount := n.quorum
+func (p *participant) checkCertificate(certificate *chain.Certificate) {
+	requiredCount := p.quorum
 	if certificate.Outcome == chain.OutcomeFailure {
-		requiredCount = n.faultLimit + 1
+		requiredCount = p.faultLimit + 1
 	}
-	if count := n.countSigners(certificate); count < requiredCount {
-		n.reportViolation("G4 certificate: the %s certificate of member %d has %d signers, expected %d",
-			certificate.Outcome, n.member, count, requiredCount)
+	if count := p.countSigners(certificate); count < requiredCount {
+		p.reportViolation("G4 certificate: the %s certificate of member %d has %d signers, expected %d",
+			certificate.Outcome, p.member, count, requiredCount)
 	}
-	switch first := n.outcome.certificates[certificate.Outcome]; {
+	switch first := p.outcome.certificates[certificate.Outcome]; {
 	case first == nil:
-		n.outcome.certificates[certificate.Outcome] = certificate
-		n.checkExclusion()
-		if n.hasGossip {
-			n.gossipCertificate(certificate)
+		p.outcome.certificates[certificate.Outcome] = certificate
+		p.checkExclusion()
+		if p.hasGossip {
+			p.gossipCertificate(certificate)
 		}
 	case first.GroupKey != certificate.GroupKey || !slices.Equal(first.Commitments, certificate.Commitments):
-		n.reportViolation("G1 key: member %d has group key %s, another member %s", n.member, certificate.GroupKey, first.GroupKey)
+		p.reportViolation("G1 key: member %d has group key %s, another member %s", p.member, certificate.GroupKey, first.GroupKey)
 	}
 }
 
 // checkExclusion permits both certificates only if every member that signed both is Byzantine. Their sizes imply that
 // there is such a member.
-func (s *simulation) checkExclusion() {
-	success, failure := s.outcome.certificates[chain.OutcomeSuccess], s.outcome.certificates[chain.OutcomeFailure]
+func (e *epoch) checkExclusion() {
+	success, failure := e.outcome.certificates[chain.OutcomeSuccess], e.outcome.certificates[chain.OutcomeFailure]
 	if success == nil || failure == nil {
 		return
 	}
-	s.markReached(pathBothCertificates)
+	e.markReached(pathBothCertificates)
 	signatureCounts := map[int]int{}
 	for _, signature := range slices.Concat(success.Signatures, failure.Signatures) {
 		signer := signature.ShareIndex
-		if signatureCounts[signer]++; signatureCounts[signer] > 1 && !s.ledger.byzantine[signer] {
-			s.reportViolation("G4 exclusion: correct member %d is in both certificates", signer)
+		if signatureCounts[signer]++; signatureCounts[signer] > 1 && !e.ledger.byzantine[signer] {
+			e.reportViolation("G4 exclusion: correct member %d is in both certificates", signer)
 		}
 	}
 }
 
 // countSigners counts the members of a certificate that did sign its content.
-func (s *simulation) countSigners(certificate *chain.Certificate) int {
+func (e *epoch) countSigners(certificate *chain.Certificate) int {
 	expected := statement{kind: ceremony.KindAbort}
 	if certificate.Outcome == chain.OutcomeSuccess {
 		expected = statement{kind: ceremony.KindConfirmation, subject: chain.ResultDigest(certificate.Commitments, certificate.TranscriptHash)}
 	}
 	signers := map[int]bool{}
 	for _, signature := range certificate.Signatures {
-		message := s.ledger.bySignature[signature.Signature]
+		message := e.ledger.bySignature[signature.Signature]
 		if message != nil && message.Author == signature.ShareIndex && getStatement(message) == expected {
 			signers[message.Author] = true
 		}
@@ -138,17 +144,17 @@ func (s *simulation) countSigners(certificate *chain.Certificate) int {
 	return len(signers)
 }
 
-func (n *node) checkSuccess(current report) {
-	if n.outcome.polynomial == nil {
-		mustSucceed(chain.VerifyCertificate(chainID, n.announcement, current.certificate))
-		n.outcome.polynomial = mustSucceed(dkg.ParsePolynomial(current.certificate.Commitments))
-		n.outcome.qualified = current.status.Qualified
+func (p *participant) checkSuccess(current *ceremonyrunner.Result) {
+	if p.outcome.polynomial == nil {
+		mustSucceed(chain.VerifyCertificate(p.chainID, p.announcement, current.Certificate))
+		p.outcome.polynomial = mustSucceed(dkg.ParsePolynomial(current.Certificate.Commitments))
+		p.outcome.qualified = current.Status.Qualified
 	}
-	if current.share.PublicShare() != n.outcome.polynomial.PublicShare(n.member) {
-		n.reportViolation("G2 share: the share of member %d does not match the certified polynomial", n.member)
+	if current.Share.PublicShare() != p.outcome.polynomial.PublicShare(p.member) {
+		p.reportViolation("G2 share: the share of member %d does not match the certified polynomial", p.member)
 	}
-	if !slices.Equal(current.status.Qualified, n.outcome.qualified) {
-		n.reportViolation("G1 qualified set: member %d has %v, another member %v", n.member, current.status.Qualified, n.outcome.qualified)
+	if !slices.Equal(current.Status.Qualified, p.outcome.qualified) {
+		p.reportViolation("G1 qualified set: member %d has %v, another member %v", p.member, current.Status.Qualified, p.outcome.qualified)
 	}
-	n.markSuccessPaths(current.status)
+	p.markSuccessPaths(current.Status)
 }

@@ -16,25 +16,31 @@ const (
 // the size of its transcript does not depend on how much they sent.
 func (s *simulation) checkTranscripts() {
 	for _, n := range s.selectNodes(func(n *node) bool { return n.isCorrect() && n.process != nil }) {
-		n.checkDisqualified(n.process.machine.Status())
-		for _, evidence := range n.process.machine.Evidence() {
-			s.markReached(evidencePathPrefix + evidence.Kind)
-			if offender := s.announcement.ShareIndex(evidence.Offender); !s.ledger.byzantine[offender] {
-				s.reportViolation("G6 evidence: member %d holds %s evidence against correct member %d", n.member, evidence.Kind, offender)
-			}
+		for _, p := range n.process.participants {
+			p.checkDisqualified(p.machine.Status())
+			p.checkEvidence()
+			p.checkTranscriptSize()
 		}
-		n.checkTranscriptSize()
 	}
 }
 
-func (n *node) checkTranscriptSize() {
-	transcript := n.process.machine.Transcript()
+func (p *participant) checkEvidence() {
+	for _, evidence := range p.machine.Evidence() {
+		p.markReached(evidencePathPrefix + evidence.Kind)
+		if offender := p.shareIndexes[evidence.Offender]; !p.ledger.mayConflict(offender) {
+			p.reportViolation("G6 evidence: member %d holds %s evidence against honest member %d", p.member, evidence.Kind, offender)
+		}
+	}
+}
+
+func (p *participant) checkTranscriptSize() {
+	transcript := p.machine.Transcript()
 	kindCounts := map[string]int{}
 	for _, message := range transcript {
 		kindCounts[message.Kind]++
 	}
 	// Each of the two stages accepts round 0 to one round after the highest requested one.
-	voteLimit := 2 * int(n.ledger.highestRound+2) * maxSupportedCount
+	voteLimit := 2 * int(p.ledger.highestRound+2) * maxSupportedCount
 	itemLimit := 1 + kindCounts[ceremony.KindProposal.String()]
 	dealingCount := kindCounts[ceremony.KindDealing.String()]
 	limits := map[ceremony.Kind]int{
@@ -49,10 +55,10 @@ func (n *node) checkTranscriptSize() {
 	}
 	counts := map[source]int{}
 	for _, message := range transcript {
-		key := source{n.ledger.byHash[message.Hash].Kind, message.Author}
+		key := source{p.ledger.byHash[message.Hash].Kind, message.Author}
 		if counts[key]++; counts[key] > limits[key.kind]+maxSurplusCount {
-			n.reportViolation("bounded state: member %d holds more than %d %s messages of member %d",
-				n.member, counts[key]-1, key.kind, n.announcement.ShareIndex(key.author))
+			p.reportViolation("bounded state: member %d holds more than %d %s messages of member %d",
+				p.member, counts[key]-1, key.kind, p.announcement.ShareIndex(key.author))
 		}
 	}
 }

@@ -3,19 +3,11 @@ package ceremonysim
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// commit is a group of outputs that share one sync.
-type commit struct {
-	batches  [][]ceremony.Record
-	mustSync bool
-	isDue    bool
-	// actions are the sends and reports that wait for the sync.
-	actions []func()
-}
-
-// crashPoint is a position within a commit. Its value is its coverage path.
+// crashPoint is a step of a commit, and the coverage path of a crash there.
 type crashPoint string
 
 const (
@@ -34,48 +26,39 @@ type plannedCrash struct {
 	downtime  time.Duration
 }
 
-func (p *process) queueRecords(records []ceremony.Record, mustSync bool) {
-	next := p.nextCommit
-	next.mustSync = next.mustSync || mustSync
-	if len(records) == 0 {
+// observedQueue shows the checks each record at the moment of its event.
+type observedQueue struct {
+	*commitqueue.Queue
+	process *process
+}
+
+func (q observedQueue) Submit(records []store.Record, mustSync bool, effect func()) {
+	q.process.checkRecords(records)
+	q.Queue.Submit(records, mustSync, effect)
+}
+
+func (q observedQueue) SubmitLazy(records []store.Record, maxDelay time.Duration) {
+	q.process.checkRecords(records)
+	q.Queue.SubmitLazy(records, maxDelay)
+}
+
+// flushQueue takes the place of the goroutine of commitqueue.Queue.Run.
+func (p *process) flushQueue() {
+	for p.isRunning() && !p.isCommitting && p.queue.HasWork() {
+		p.queue.StartFlush(false, p.startWrite)
+	}
+}
+
+func (p *process) startWrite(records []store.Record, finish func(error)) {
+	if p.crashAt(crashBeforeWrite) {
 		return
 	}
-	if next.batches = append(next.batches, records); len(next.batches) == 1 && !mustSync {
-		p.scheduleAction(p.timing.flushDelay, func() {
-			next.isDue = true
-			p.startCommit()
-		})
-	}
+	p.isCommitting = true
+	p.disk.Write(records...)
+	p.scheduleAction(p.DrawDuration(p.timing.commitLatency*3/4, p.timing.commitLatency*5/4), func() { p.finishWrite(finish) })
 }
 
-func (p *process) runAfterSync(action func()) {
-	switch {
-	case p.nextCommit.mustSync:
-		p.nextCommit.actions = append(p.nextCommit.actions, action)
-	case p.runningCommit != nil:
-		p.runningCommit.actions = append(p.runningCommit.actions, action)
-	default:
-		action()
-	}
-}
-
-func (p *process) startCommit() {
-	next := p.nextCommit
-	if p.runningCommit != nil || (!next.mustSync && !next.isDue) || p.crashAt(crashBeforeWrite) {
-		return
-	}
-	p.runningCommit, p.nextCommit = next, &commit{}
-	for _, batch := range next.batches {
-		p.disk.Write(batch...)
-	}
-	latency := p.DrawDuration(p.timing.commitLatency*3/4, p.timing.commitLatency*5/4)
-	p.scheduleAction(latency, func() {
-		p.machine.SetCommitLatency(latency)
-		p.finishCommit()
-	})
-}
-
-func (p *process) finishCommit() {
+func (p *process) finishWrite(finish func(error)) {
 	if p.crashAt(crashBeforeSync) {
 		return
 	}
@@ -85,20 +68,14 @@ func (p *process) finishCommit() {
 	}
 	if p.isCrashDue(crashDuringSend) {
 		for _, member := range p.drawMembers(p.drawMember()) {
-			p.peers[member] = nil
+			p.connections[member].peer = nil
 		}
 	}
-	for _, action := range p.runningCommit.actions {
-		action()
-	}
-	if p.crashAt(crashDuringSend) {
-		return
-	}
-	if p.plannedCrash != nil {
+	finish(nil)
+	p.isCommitting = false
+	if !p.crashAt(crashDuringSend) && p.plannedCrash != nil {
 		p.plannedCrash.skipCount--
 	}
-	p.runningCommit = nil
-	p.startCommit()
 }
 
 func (p *process) isCrashDue(point crashPoint) bool {

@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	chainID = "tuvara-simulation"
+	simulatedChainID = "tuvara-simulation"
 	// fullTimeout is the ceremony timeout for which G3 is stated.
 	fullTimeout = 30 * time.Minute
 )
 
-// ceremonyStart leaves time for the mesh to connect.
-var ceremonyStart = sim.StartTime.Add(2 * time.Second)
+// ceremonyStart is the true time at which the main ceremony starts. It leaves time for earlier epochs.
+var ceremonyStart = sim.StartTime.Add(24 * time.Hour)
 
 // committeeSpec determines a ceremony ID. Runs with equal values share a committee.
 type committeeSpec struct {
@@ -28,6 +28,9 @@ type committeeSpec struct {
 	threshold int
 	timeout   time.Duration
 	keyFault  keyFault
+	// epochIndex is 0 for the main epoch, and startOffset the time from its ceremony_start to this one.
+	epochIndex  int
+	startOffset time.Duration
 }
 
 // committee is safe for concurrent use.
@@ -35,6 +38,8 @@ type committee struct {
 	committeeSpec
 	// faultLimit and quorum are computed here, so that the checks do not inherit a mistake of the product.
 	faultLimit, quorum int
+	chainID            string
+	shareIndexes       map[chain.ValidatorID]int
 	announcement       *chain.Announcement
 	ceremonyID         chain.Hash
 	session            *dkg.Session
@@ -51,24 +56,37 @@ type resultKey struct {
 
 var committees memo[committeeSpec, *committee]
 
-func newCommittee(spec committeeSpec) *committee {
-	c := &committee{committeeSpec: spec, faultLimit: (spec.memberCount - 1) / 3, keys: make([]*keyfile.Key, spec.memberCount+1)}
-	c.quorum = spec.memberCount - c.faultLimit
-	members := make([]chain.Validator, spec.memberCount)
-	for index := range members {
-		c.keys[index+1] = keyfile.FromSeed(dkgtest.DeriveSeed(chainID, "key", index+1))
-		members[index] = c.keys[index+1].Validator()
+func getCommittee(spec committeeSpec) *committee {
+	return committees.getOrCompute(spec, func() *committee {
+		keys, members := make([]*keyfile.Key, spec.memberCount), make([]chain.Validator, spec.memberCount)
+		for index := range members {
+			keys[index] = keyfile.FromSeed(dkgtest.DeriveSeed(simulatedChainID, "key", index+1))
+			members[index] = keys[index].Validator()
+		}
+		spec.keyFault.applyTo(members)
+		start := ceremonyStart.Add(spec.startOffset)
+		announcement := chain.Announcement{
+			Epoch: uint64(1 + spec.epochIndex), Members: members, Threshold: spec.threshold,
+			CeremonyStart: start, CeremonyDeadline: start.Add(spec.timeout), EpochStart: start.Add(spec.timeout),
+		}
+		return newCommittee(spec, simulatedChainID, mustSucceed(announcement.Normalize()), keys)
+	})
+}
+
+func newCommittee(spec committeeSpec, chainID string, announcement *chain.Announcement, keys []*keyfile.Key) *committee {
+	c := &committee{
+		committeeSpec: spec, faultLimit: (spec.memberCount - 1) / 3, chainID: chainID, announcement: announcement,
+		ceremonyID: announcement.CeremonyID(chainID), keys: append([]*keyfile.Key{nil}, keys...), shareIndexes: map[chain.ValidatorID]int{},
 	}
-	spec.keyFault.applyTo(members)
-	deadline := ceremonyStart.Add(spec.timeout)
-	announcement := chain.Announcement{
-		Epoch: 1, Members: members, Threshold: spec.threshold,
-		CeremonyStart: ceremonyStart, CeremonyDeadline: deadline, EpochStart: deadline,
+	c.quorum, c.session = spec.memberCount-c.faultLimit, c.newSession(c.ceremonyID)
+	for index, member := range announcement.Members {
+		c.shareIndexes[member.ID] = index + 1
 	}
-	c.announcement = mustSucceed(announcement.Normalize())
-	c.ceremonyID = c.announcement.CeremonyID(chainID)
-	c.session = c.newSession(c.ceremonyID)
 	return c
+}
+
+func (c *committee) getMemberID(member int) chain.ValidatorID {
+	return c.announcement.Members[member-1].ID
 }
 
 func (c *committee) newSession(ceremonyID chain.Hash) *dkg.Session {

@@ -1,28 +1,22 @@
 package ceremonysim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
-	"github.com/tuvara-chain/tuvara/internal/wire"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 )
 
 // heartbeatTimeout is how long a connection to a paused or unreachable peer appears to be open.
 const heartbeatTimeout = 20 * time.Second
 
-// packet is a frame with the messages of its batch, if it has one.
-type packet struct {
-	frame    *wire.CeremonyFrame
-	messages []*ceremony.Message
-}
-
-func (s *simulation) buildPacket(messages []*ceremony.Message, fetchID uint64) packet {
-	batch := ceremony.EncodeBatch(messages)
-	batch.FetchId = fetchID
-	return packet{&wire.CeremonyFrame{CeremonyId: s.ceremonyID[:], Payload: &wire.CeremonyFrame_Batch{Batch: batch}}, messages}
+// connection is one process's end of a mesh connection.
+type connection struct {
+	// peer is the process at the other end, if this end considers the connection open and that process is simulated.
+	peer *process
+	// version is 0 while the connection is closed.
+	version int
+	inbox
 }
 
 // refreshConnections lets both ends of the node's connections notice a change of its state.
@@ -62,7 +56,7 @@ func (p *process) scheduleConnectionUpdate(member int) {
 	if p == nil || member == p.member {
 		return
 	}
-	current, selected := p.peers[member], p.selectPeer(member)
+	current, selected := p.connections[member].peer, p.selectPeer(member)
 	if current == selected {
 		return
 	}
@@ -74,79 +68,32 @@ func (p *process) scheduleConnectionUpdate(member int) {
 }
 
 func (p *process) setPeer(member int, peer *process) {
-	if p.peers[member] != peer {
-		p.peers[member] = peer
-		version := 0
-		if peer != nil {
-			version = 2
-		}
-		p.applyOutput(p.machine.HandleConnection(p.readClock(), member, version))
-	}
-}
-
-func (p *process) sendEnvelope(envelope ceremony.Envelope) {
-	outgoing := packet{envelope.Frame, mustSucceed(ceremony.DecodeBatch(envelope.Frame.GetBatch()))}
-	for _, message := range outgoing.messages {
-		if message.Author == p.member {
-			p.checkSend(p.ledger.bySignature[message.Signature])
-		}
-	}
-	for _, recipient := range envelope.Recipients {
-		if p.isHonest() {
-			p.sendPacket(recipient, outgoing)
-		} else {
-			p.attacker.interceptPacket(recipient, outgoing)
-		}
-	}
-}
-
-// sendPacket uses datagrams, so the ceremony gets weaker guarantees than from a real connection.
-func (p *process) sendPacket(recipient int, outgoing packet) {
-	if p == nil || p.peers[recipient] == nil {
+	if p.connections[member].peer == peer {
 		return
 	}
-	for _, rule := range p.dropRules {
-		if isDropped := func(message *ceremony.Message) bool { return rule(recipient, message) }; slices.ContainsFunc(outgoing.messages, isDropped) {
-			// The remaining messages no longer complete a fetch.
-			outgoing = p.buildPacket(slices.DeleteFunc(slices.Clone(outgoing.messages), isDropped), 0)
-		}
+	p.connections[member] = connection{peer: peer}
+	if peer == nil {
+		p.setVersion(member, 0)
+	} else {
+		p.budgets.Charge(p.getMemberID(member), budget.ConnectionCost)
+		p.setVersion(member, min(p.version, peer.version))
 	}
-	peer := p.peers[recipient]
-	p.network.Send(p.address, peer.address, func() {
-		peer.runAction(func() { peer.receivePacket(p, outgoing) })
-	})
 }
 
-func (p *process) receivePacket(sender *process, incoming packet) {
-	if p.peers[sender.member] != sender && p.selectPeer(sender.member) == sender {
-		p.setPeer(sender.member, sender)
-	}
-	if p.peers[sender.member] == nil || !p.isRunning() {
-		return
-	}
-	if incoming.frame.GetInventory() != nil {
-		p.inventorySenders[sender.member] = true
-	}
-	if p.isHonest() && !sender.isHonest() {
-		for _, message := range incoming.messages {
-			if p.isForged(message) {
-				p.markReached(p.forgedPaths[message.Signature])
-			}
-		}
-	}
-	output, err := p.machine.HandleFrame(p.readClock(), sender.member, incoming.frame)
-	if err != nil && sender.isHonest() {
-		p.reportViolation("honest frame: member %d refused a frame of member %d: %v", p.member, sender.member, err)
-	}
-	p.applyOutput(output)
+func (p *process) setVersion(member, version int) {
+	p.connections[member].version = version
+	p.runtime.HandleConnection(p.getMemberID(member), version)
 }
 
-// gossipCertificate passes a certificate to every reachable node, as the gossip layer does.
-func (n *node) gossipCertificate(certificate *chain.Certificate) {
-	for _, other := range n.nodes {
-		n.network.Send(n.address, other.address, func() {
-			peer := other.process
-			peer.handleEvent(func(now timing.Instant) ceremony.Output { return peer.machine.HandleCertificate(now, certificate) })
-		})
+// getClockOffset is right at once after a local step, and within maxOffsetDelay after a remote one.
+func (p *process) getClockOffset(id chain.ValidatorID) (time.Duration, bool) {
+	peer := p.connections[p.shareIndexes[id]].peer
+	if peer == nil {
+		return 0, false
 	}
+	offset := peer.observedSkew - p.clock.Skew()
+	if !peer.isHonest() {
+		offset += peer.attacker.clockError
+	}
+	return offset, true
 }

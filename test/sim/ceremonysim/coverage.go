@@ -11,6 +11,7 @@ const (
 	pathAbort                = "path/abort"
 	pathAbsentMemberSucceeds = "path/absent_member_succeeds"
 	pathBothCertificates     = "path/both_certificates"
+	pathBudgetExhausted      = "path/budget_exhausted"
 	pathCatchUp              = "path/catch_up"
 	pathDisqualification     = "path/disqualification"
 	pathLockChange           = "path/lock_change"
@@ -22,6 +23,8 @@ const (
 	pathStandby              = "path/standby"
 	pathSuccessAfterDeadline = "path/success_after_deadline"
 	pathUnsyncedDataLost     = "path/unsynced_data_lost"
+	pathVersion1             = "path/version_1_connections"
+	pathWorkerContention     = "path/worker_contention"
 
 	evidencePathPrefix = "evidence/"
 	faultPathPrefix    = "fault/"
@@ -34,7 +37,7 @@ func ListPaths() []string {
 	paths := []string{
 		pathAbort, pathAbsentMemberSucceeds, pathCatchUp, pathDisqualification, pathLockChange, pathNoCertificate,
 		pathRecovery, pathRetiredRecovery, pathRoundChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
-		pathBothCertificates, pathMissingLinks,
+		pathBothCertificates, pathMissingLinks, pathBudgetExhausted, pathVersion1, pathWorkerContention,
 	}
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
 		paths = append(paths, evidencePathPrefix+kind)
@@ -54,24 +57,24 @@ func ListPaths() []string {
 	return append(paths, pathCopiedKey, pathInvalidKey, strategyPathPrefix+newBadShareForOffline(nil).name)
 }
 
-func (n *node) markSuccessPaths(status ceremony.Status) {
-	if slices.Contains(status.Absent, n.keys[n.member].ID()) {
-		n.markReached(pathAbsentMemberSucceeds)
+func (p *participant) markSuccessPaths(status ceremony.Status) {
+	if slices.Contains(status.Absent, p.keys[p.member].ID()) {
+		p.markReached(pathAbsentMemberSucceeds)
 	}
-	if n.clock.Now().After(n.announcement.CeremonyDeadline) {
-		n.markReached(pathSuccessAfterDeadline)
+	if p.clock.Now().After(p.announcement.CeremonyDeadline) {
+		p.markReached(pathSuccessAfterDeadline)
 	}
 	for _, id := range status.Qualified {
-		dealer := n.getNode(n.announcement.ShareIndex(id))
+		dealer := p.getNode(p.announcement.ShareIndex(id))
 		if dealer.isHonest() || dealer.attacker.dealing == nil {
 			continue
 		}
-		complaint := slot{statement{kind: ceremony.KindComplaint, subject: dealer.attacker.dealing.Hash}, n.member}
+		complaint := slot{statement{kind: ceremony.KindComplaint, subject: dealer.attacker.dealing.Hash}, p.member}
 		reveal := statement{kind: ceremony.KindReveal, subject: complaint.subject}
-		if n.ledger.sentBySlot[complaint] != nil && n.ledger.sentCounts[reveal] > 0 {
-			n.markReached(pathRecovery)
-			if n.isRetired {
-				n.markReached(pathRetiredRecovery)
+		if p.ledger.sentBySlot[complaint] != nil && p.ledger.sentCounts[reveal] > 0 {
+			p.markReached(pathRecovery)
+			if p.role.IsRetired {
+				p.markReached(pathRetiredRecovery)
 			}
 		}
 	}

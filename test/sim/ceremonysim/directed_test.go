@@ -8,18 +8,20 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
 // defaultTiming has the product's default windows and burn.
 var defaultTiming = durations{
 	dealingWindow: 30 * time.Second, complaintWindow: 10 * time.Second, burn: 2500 * time.Millisecond,
-	commitLatency: 10 * time.Millisecond, flushDelay: 200 * time.Millisecond,
-	minDelay: time.Millisecond, maxDelay: 5 * time.Millisecond, jobLimit: 1,
+	commitLatency: 10 * time.Millisecond, leadTime: defaultLeadTime,
+	minDelay: time.Millisecond, maxDelay: 5 * time.Millisecond, workerCount: 1,
 }
 
 func newStableSimulation(seed uint64, memberCount int, counters sim.Counters) *simulation {
-	s := newSimulation(sim.NewScheduler(seed), committeeSpec{memberCount: memberCount, timeout: fullTimeout}, defaultTiming, counters)
+	s := newSimulation(sim.NewScheduler(seed), getCommittee(committeeSpec{memberCount: memberCount, timeout: fullTimeout}), defaultTiming, counters)
 	s.isStable, s.trace = true, selectTraceOutput()
 	return s
 }
@@ -32,7 +34,7 @@ func TestDealerOfOneBadShareIsDisqualifiedEverywhere(t *testing.T) {
 		s.getNode(dealer).makeMalicious(strategy{badShareForOne.name, func(a attack) { a.corruptShares(victims) }})
 		s.requireSuccess()
 		for _, n := range s.selectNodes((*node).isHonest) {
-			status, evidence := n.lastReport.status, n.process.machine.Evidence()
+			status, evidence := n.getReport().Status, n.getMachine().Evidence()
 			if !slices.Equal(status.Disqualified, []chain.ValidatorID{dealerID}) || len(status.Qualified) != s.memberCount-1 {
 				s.reportViolation("member %d disqualified %v and qualified %d dealers, expected all but %s qualified",
 					n.member, status.Disqualified, len(status.Qualified), dealerID)
@@ -89,8 +91,8 @@ func TestFloodLeavesFewMessages(t *testing.T) {
 		s.requireSuccess()
 		s.checkTranscripts()
 		for _, n := range s.selectNodes((*node).isHonest) {
-			kept := slices.DeleteFunc(n.readRecords(messageKeyPrefix), func(record ceremony.Record) bool {
-				return decodeRecord(record).Author != flooder.member
+			kept := slices.DeleteFunc(n.readRecords(ceremonyrunner.BuildKey(1, messageKeyPrefix)), func(record store.Record) bool {
+				return s.decodeRecord(record).Author != flooder.member
 			})
 			if len(kept) > maxKeptCount {
 				s.reportViolation("member %d stored %d of %d forged messages, expected at most %d", n.member, len(kept), len(s.forgedPaths), maxKeptCount)

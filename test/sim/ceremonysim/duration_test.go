@@ -124,7 +124,7 @@ func TestSlowMembersDelayOthersByAtMostComplaintWindow(t *testing.T) {
 			}
 			others := s.selectNodes(func(n *node) bool { return !slices.Contains(slowMembers, n.member) })
 			s.runUntil(s.announcement.CeremonyDeadline, func() bool {
-				return !slices.ContainsFunc(others, func(n *node) bool { return n.lastReport.status.State != ceremony.StateSucceeded })
+				return !slices.ContainsFunc(others, func(n *node) bool { return n.getReport().Status.State != ceremony.StateSucceeded })
 			})
 			durations = append(durations, s.Now().Sub(ceremonyStart))
 			if s.requireSuccess(); s.violation != nil {

@@ -3,7 +3,7 @@ package ceremonysim
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -35,15 +35,15 @@ var byzantineFaults = []fault{
 	{"old_disk", restoreOldDisk},
 	{"empty_disk", func(target *node, downtime time.Duration) { target.rollBackDisk(nil, downtime) }},
 	{"two_instances", startSecondInstance},
-	{"clock_step_past_deadline", func(target *node, _ time.Duration) { target.clock.Step(2 * fullTimeout) }},
+	{"clock_step_past_deadline", func(target *node, _ time.Duration) { target.stepClock(2 * fullTimeout) }},
 }
 
 // lateAnnouncement must be injected before the run starts.
 var lateAnnouncement = fault{"late_announcement", func(target *node, delay time.Duration) {
-	target.isOffline, target.isAnnouncedLate = true, true
+	target.lacksAnnouncements = true
 	target.At(ceremonyStart.Add(delay), func() {
-		target.isOffline = false
-		target.startProcess()
+		target.lacksAnnouncements = false
+		target.loadEpochs()
 	})
 }}
 
@@ -76,7 +76,7 @@ func (s *simulation) stabilize() {
 	}
 	for _, n := range s.nodes {
 		n.plannedCrash = nil
-		n.clock.Step(s.DrawDuration(-time.Second, time.Second) - n.clock.Skew())
+		n.stepClock(s.DrawDuration(-time.Second, time.Second) - n.clock.Skew())
 		n.setPaused(false)
 		n.setStandby(false)
 		n.startProcess()
@@ -108,7 +108,7 @@ func enterStandby(target *node, duration time.Duration) {
 }
 
 func stepClock(target *node, size time.Duration) {
-	target.clock.Step(drawElement(target.Scheduler, size, -size, -2*fullTimeout))
+	target.stepClock(drawElement(target.Scheduler, size, -size, -2*fullTimeout))
 }
 
 func restoreOldDisk(target *node, age time.Duration) {
@@ -116,10 +116,11 @@ func restoreOldDisk(target *node, age time.Duration) {
 	target.scheduleWhileUnstable(age/4, func() { target.rollBackDisk(snapshot, target.DrawDuration(0, time.Second)) })
 }
 
-func (n *node) rollBackDisk(snapshot []ceremony.Record, downtime time.Duration) {
+func (n *node) rollBackDisk(snapshot []store.Record, downtime time.Duration) {
 	n.restartAfter(downtime)
 	n.disk.Restore(snapshot)
-	n.lastReport, n.witnessDisks = report{}, nil
+	clear(n.reports)
+	n.witnessDisks = nil
 	for _, witness := range n.selectNodes((*node).isCorrect) {
 		n.witnessDisks = append(n.witnessDisks, witness.disk.Snapshot())
 	}

@@ -96,7 +96,7 @@ func (s *simulation) splitOutcome() {
 	}
 	s.sendHooks = append(s.sendHooks, func(author *node, message *ceremony.Message) {
 		if message.Kind == ceremony.KindAbort && !s.isStable && s.DrawBool(0.5) {
-			author.clock.Step(-maxUnstableTime)
+			author.stepClock(-maxUnstableTime)
 		}
 	})
 	s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -23,6 +24,8 @@ const (
 type ledger struct {
 	// byzantine holds the members that are malicious, may lose their disk, or may run twice.
 	byzantine map[int]bool
+	// followsRunbook holds the Byzantine members whose failover must leave no evidence.
+	followsRunbook map[int]bool
 	// faultyDealers holds the members that signed an invalid dealing.
 	faultyDealers map[int]bool
 
@@ -58,11 +61,15 @@ type slot struct {
 
 func newLedger() ledger {
 	return ledger{
-		byzantine: map[int]bool{}, faultyDealers: map[int]bool{},
+		byzantine: map[int]bool{}, followsRunbook: map[int]bool{}, faultyDealers: map[int]bool{},
 		bySignature: map[chain.Signature]*ceremony.Message{}, byHash: map[chain.Hash]*ceremony.Message{},
 		isSent: map[*ceremony.Message]bool{}, sentBySlot: map[slot]*ceremony.Message{},
 		sentCounts: map[statement]int{}, locks: map[slot]*ceremony.Message{}, decisions: map[ceremony.Stage]chain.Hash{},
 	}
+}
+
+func (l *ledger) mayConflict(member int) bool {
+	return l.byzantine[member] && !l.followsRunbook[member]
 }
 
 func getStatement(message *ceremony.Message) statement {
@@ -81,20 +88,20 @@ func getSlot(message *ceremony.Message) slot {
 	return key
 }
 
-func (s *simulation) recordMessage(message *ceremony.Message) {
-	message.Hash = sha256.Sum256(message.SigningBytes(s.ceremonyID, s.keys[message.Author].ID()))
-	s.ledger.bySignature[message.Signature], s.ledger.byHash[message.Hash] = message, message
-	s.RecordBytes(message.Hash[:])
+func (e *epoch) recordMessage(message *ceremony.Message) {
+	message.Hash = sha256.Sum256(message.SigningBytes(e.ceremonyID, e.getMemberID(message.Author)))
+	e.ledger.bySignature[message.Signature], e.ledger.byHash[message.Hash] = message, message
+	e.RecordBytes(message.Hash[:])
 }
 
 // countPossibleSigners assumes that every Byzantine member signs the statement.
-func (s *simulation) countPossibleSigners(signed statement) int {
-	return s.ledger.sentCounts[signed] + len(s.ledger.byzantine)
+func (e *epoch) countPossibleSigners(signed statement) int {
+	return e.ledger.sentCounts[signed] + len(e.ledger.byzantine)
 }
 
-// decodeRecord returns the message in a record, or nil for another type of record.
-func decodeRecord(record ceremony.Record) *ceremony.Message {
-	if !strings.HasPrefix(record.Key, messageKeyPrefix) {
+// decodeRecord returns the message in a record, or nil for another epoch or type of record.
+func (c *committee) decodeRecord(record store.Record) *ceremony.Message {
+	if !bytes.HasPrefix(record.Key, ceremonyrunner.BuildKey(c.announcement.Epoch, messageKeyPrefix)) {
 		return nil
 	}
 	var stored wire.StoredMessage
@@ -114,7 +121,7 @@ func encodeRecord(dealing *ceremony.Message) ceremony.Record {
 	}}))}
 }
 
-func containsMessage(records []ceremony.Record, message *ceremony.Message) bool {
+func containsMessage(records []store.Record, message *ceremony.Message) bool {
 	for _, record := range slices.Backward(records) {
 		if bytes.Contains(record.Value, message.Signature[:]) {
 			return true

@@ -1,15 +1,20 @@
 package ceremonysim
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
+
+// maxOffsetDelay is how long peers may take to notice a step of a node's clock.
+const maxOffsetDelay = 5 * time.Second
 
 // node is one machine. It outlives its processes.
 type node struct {
@@ -17,9 +22,13 @@ type node struct {
 	// address identifies the node in the network model.
 	address int
 	member  int
+	// version is the highest protocol version that the node offers.
+	version int
 	clock   *sim.Clock
-	disk    *sim.Disk[ceremony.Record]
-	burn    time.Duration
+	// observedSkew is the skew of the clock as peers know it.
+	observedSkew time.Duration
+	disk         *sim.Disk[store.Record]
+	burn         time.Duration
 	// process is nil while the node is down.
 	process *process
 	// attacker is nil unless the member is malicious.
@@ -27,19 +36,22 @@ type node struct {
 
 	// isOffline prevents starts.
 	isOffline bool
-	// isAnnouncedLate makes the next start that of a ceremony in a process which has run since the beginning.
-	isAnnouncedLate bool
-	plannedCrash    *plannedCrash
-	// lastReport is what the node's API last showed. The loss of the disk resets it.
-	lastReport report
+	// lacksAnnouncements means that the chain node has not sent any epoch yet.
+	lacksAnnouncements bool
+	plannedCrash       *plannedCrash
+	// reports holds what the node's API last showed. The loss of the disk resets it.
+	reports map[*epoch]*ceremonyrunner.Result
+	// diskCreatedAt is the true time at which a process last started on an empty disk.
+	diskCreatedAt time.Time
 	// witnessDisks holds the disks of all correct members at the time of this node's last rollback.
-	witnessDisks [][]ceremony.Record
+	witnessDisks [][]store.Record
 }
 
 func (s *simulation) addNode(member int) *node {
 	n := &node{
-		simulation: s, address: len(s.nodes), member: member, burn: s.timing.burn,
-		clock: sim.NewClock(s.Scheduler, 0), disk: sim.NewDisk[ceremony.Record](s.Scheduler),
+		simulation: s, address: len(s.nodes), member: member, version: 2, burn: s.timing.burn,
+		clock: sim.NewClock(s.Scheduler, s.announcement.CeremonyStart.Sub(ceremonyStart)), disk: sim.NewDisk[store.Record](s.Scheduler),
+		reports: map[*epoch]*ceremonyrunner.Result{},
 	}
 	s.nodes = append(s.nodes, n)
 	s.instances[member] = append(s.instances[member], n)
@@ -52,49 +64,64 @@ func (n *node) isHonest() bool { return n.attacker == nil }
 // isCorrect reports whether the node's member is not Byzantine.
 func (n *node) isCorrect() bool { return !n.ledger.byzantine[n.member] }
 
-func (n *node) readClock() timing.Instant {
-	return timing.Instant{Wall: n.clock.Now(), Monotonic: n.Now().Sub(sim.StartTime)}
+var emptyReport = &ceremonyrunner.Result{}
+
+// getReport returns the last report of the main epoch.
+func (n *node) getReport() *ceremonyrunner.Result { return n.getEpochReport(n.epoch) }
+
+func (n *node) getEpochReport(reported *epoch) *ceremonyrunner.Result {
+	return cmp.Or(n.reports[reported], emptyReport)
 }
 
-func (n *node) buildConfig() ceremony.Config {
-	return ceremony.Config{
-		ChainID: chainID, Announcement: n.announcement, Key: n.keys[n.member],
-		DealingWindow: n.timing.dealingWindow, ComplaintWindow: n.timing.complaintWindow,
-		JobLimit: n.timing.jobLimit, StartedAt: n.readClock().Monotonic, VerifySignature: n.verifySignature,
+// getMachine returns the running state machine of the main epoch, which the caller may only read.
+func (n *node) getMachine() *ceremony.Ceremony { return n.process.findParticipant(n.epoch).machine }
+
+// Scan implements [ceremonyrunner.Store] on the durable records.
+func (n *node) Scan(_ store.Bucket, prefix []byte, visit func(key, value []byte) error) error {
+	for _, record := range n.readRecords(prefix) {
+		if err := visit(record.Key, record.Value); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // readRecords returns the newest durable record of each key with the prefix, in key order.
-func (n *node) readRecords(prefix string) []ceremony.Record {
-	newest := map[string]ceremony.Record{}
+func (n *node) readRecords(prefix []byte) []store.Record {
+	newest := map[string]store.Record{}
 	for _, record := range n.disk.Snapshot() {
-		if strings.HasPrefix(record.Key, prefix) {
-			newest[record.Key] = record
+		if bytes.HasPrefix(record.Key, prefix) {
+			newest[string(record.Key)] = record
 		}
 	}
-	return slices.SortedFunc(maps.Values(newest), func(a, b ceremony.Record) int { return strings.Compare(a.Key, b.Key) })
+	return slices.SortedFunc(maps.Values(newest), func(a, b store.Record) int { return bytes.Compare(a.Key, b.Key) })
 }
 
-func (n *node) startProcess() {
+func (n *node) startProcess() { n.startProcessWith(false) }
+
+func (n *node) startProcessWith(isStandby bool) {
 	if n.process != nil || n.isOffline {
 		return
 	}
-	config, records := n.buildConfig(), n.readRecords("")
-	if n.isAnnouncedLate {
-		config.StartedAt, n.isAnnouncedLate = 0, false
+	recordCount := len(n.disk.Snapshot())
+	n.traceEvent("member %d starts with %d records", n.member, recordCount)
+	if recordCount == 0 {
+		n.diskCreatedAt = n.Now()
 	}
-	if !n.isHonest() && n.attacker.dealing != nil {
-		records = append(records, encodeRecord(n.attacker.dealing))
-	}
-	n.traceEvent("member %d starts with %d records", n.member, len(records))
-	p := newProcess(n, mustSucceed(ceremony.New(config, records)), n.readClock().ConvertToWall(config.StartedAt))
-	n.process = p
-	if status := p.machine.Status(); status.VerifiedCount > status.DealingCount {
-		n.reportViolation("status: member %d restored %d results for %d dealings", n.member, status.VerifiedCount, status.DealingCount)
-	}
-	p.machine.SetRetired(n.isRetired)
-	p.handleEvent(p.machine.HandleTimer)
-	n.refreshConnections()
+	n.process, n.observedSkew = newProcess(n), n.clock.Skew()
+	n.setStandby(isStandby)
+	n.loadEpochs()
+}
+
+func (n *node) loadEpochs() {
+	p := n.process
+	p.runAction(func() {
+		for _, announced := range n.epochs {
+			if !n.lacksAnnouncements && p.findParticipant(announced) == nil {
+				p.startParticipant(announced)
+			}
+		}
+	})
 }
 
 // crashProcess cuts the power.
@@ -115,6 +142,16 @@ func (n *node) restartAfter(downtime time.Duration) {
 	n.After(downtime, n.startProcess)
 }
 
+func (n *node) takeOffline() {
+	n.isOffline = true
+	n.crashProcess()
+}
+
+func (n *node) bringOnline() {
+	n.isOffline = false
+	n.startProcess()
+}
+
 // setPaused freezes the process, or lets it handle the events that arrived meanwhile.
 func (n *node) setPaused(isPaused bool) {
 	p := n.process
@@ -122,26 +159,40 @@ func (n *node) setPaused(isPaused bool) {
 		return
 	}
 	n.traceEvent("member %d paused: %v", n.member, isPaused)
-	backlog := p.backlog
-	p.isPaused, p.backlog = isPaused, nil
-	for _, action := range backlog {
-		p.runAction(action)
+	if isPaused {
+		p.pausedAt = n.Now()
+	} else {
+		p.recordDisruption(n.Now().Sub(p.pausedAt))
 	}
+	p.isPaused = isPaused
+	p.runBacklog()
 	n.refreshConnections()
 }
 
 func (n *node) setStandby(isStandby bool) {
 	p := n.process
-	if p == nil {
-		return
-	}
-	p.handleEvent(func(now timing.Instant) ceremony.Output {
-		if p.isStandby && !isStandby && !now.Wall.Before(ceremonyStart) {
-			p.needsCatchUp, p.inventorySenders = true, map[int]bool{}
+	p.runAction(func() {
+		if p.isStandby && !isStandby {
 			n.markReached(pathStandby)
+			p.activeSince = n.Now()
+			for _, participant := range p.participants {
+				participant.resetCatchUp()
+			}
 		}
 		p.isStandby = isStandby
 		n.refreshConnections()
-		return p.machine.HandleStandby(now, isStandby)
+		p.runtime.SetStandby(isStandby)
 	})
+}
+
+func (n *node) stepClock(delta time.Duration) {
+	n.traceEvent("the clock of member %d steps by %v", n.member, delta)
+	n.clock.Step(delta)
+	n.After(n.DrawDuration(0, maxOffsetDelay), func() { n.observedSkew = n.clock.Skew() })
+	if p := n.process; p != nil {
+		p.recordDisruption(delta.Abs())
+		for _, participant := range p.participants {
+			participant.scheduleDeclarationCheck(maxStepDetectionDelay)
+		}
+	}
 }

@@ -1,112 +1,133 @@
 package ceremonysim
 
 import (
+	"log/slog"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// maxJobsPerDealer allows for a dealer's first dealing and its agreed one.
-const maxJobsPerDealer = 2
-
-// process is the runtime of one state machine. It orders writes, sends and reports as internal/service/epochs does.
+// process runs the production runtime, commit queue and budgets on a simulated clock, disk, network and CPU.
 type process struct {
 	*node
-	machine *ceremony.Ceremony
-	// peers holds, by share index, the process at the other end of each connection that this process considers open.
-	peers []*process
+	runtime      *ceremonyrunner.Runtime
+	queue        *commitqueue.Queue
+	budgets      *budget.Table
+	participants []*participant
+	// connections is indexed by share index.
+	connections []connection
 
-	isPaused  bool
-	isStandby bool
-	backlog   []func()
-	timer     *sim.Event
-	wakeAt    time.Duration
-	state     ceremony.State
+	isPaused     bool
+	isStandby    bool
+	isCommitting bool
+	// isBusy means that an action is running, so production code may hold a lock.
+	isBusy  bool
+	backlog []func()
 
-	// runningCommit is nil while the disk is idle.
-	runningCommit *commit
-	nextCommit    *commit
-
-	// The checks keep these independently of the state machine.
-	needsCatchUp     bool
-	inventorySenders map[int]bool
-	jobCounts        map[int]int
+	// The checks keep these true times independently of the state machine. activeSince is the start of the process or
+	// the end of standby, and disruptedAt the start of the process, the end of a pause or a clock step.
+	activeSince, disruptedAt, pausedAt time.Time
 }
 
-func newProcess(n *node, machine *ceremony.Ceremony, startedAt time.Time) *process {
-	return &process{
-		node: n, machine: machine, peers: make([]*process, n.memberCount+1), nextCommit: &commit{},
-		needsCatchUp: !startedAt.Before(ceremonyStart), inventorySenders: map[int]bool{}, jobCounts: map[int]int{},
+// participant is one process's part in one epoch.
+type participant struct {
+	*process
+	*epoch
+	runner  *ceremonyrunner.Runner
+	machine *ceremony.Ceremony
+
+	// The checks keep the remaining fields independently of the state machine.
+	hasSignedSinceStart bool
+	// inventoryTimes holds the true time of each member's last inventory since activeSince.
+	inventoryTimes   map[int]time.Time
+	burnCounts       map[int]int
+	runningJobCount  int
+	declarationCheck *sim.Event
+}
+
+func newProcess(n *node) *process {
+	p := &process{node: n, connections: make([]connection, n.memberCount+1), activeSince: n.Now(), disruptedAt: n.Now()}
+	clock := sim.NewProcessClock(n.clock, p.runAction)
+	p.queue, p.budgets = commitqueue.New(clock, nil), budget.NewTable(func() time.Duration { return clock.Now().Monotonic })
+	config := p.buildConfig(clock)
+	config.NewCeremony = p.newCeremony
+	p.runtime = ceremonyrunner.New(config)
+	return p
+}
+
+func (p *process) buildConfig(clock *sim.ProcessClock) ceremonyrunner.Config {
+	n := p.node
+	return ceremonyrunner.Config{
+		Network: &chain.Network{ChainID: n.chainID, DealingWindow: n.timing.dealingWindow, ComplaintWindow: n.timing.complaintWindow},
+		Key:     n.keys[n.member], Clock: clock, Store: n, Queue: observedQueue{p.queue, p}, Verifier: verifier{p},
+		Send: p.sendPayload, Charge: p.budgets.Charge, GetClockOffset: p.getClockOffset,
+		IsBacklogged: func(peer chain.ValidatorID) bool { return p.isBacklogged(n.shareIndexes[peer]) },
+		Logger:       slog.New(slog.DiscardHandler),
+		OnFailure:    func(err error) { n.reportViolation("runtime: member %d failed: %v", n.member, err) },
 	}
 }
+
+func (p *process) startParticipant(announced *epoch) {
+	started := &participant{process: p, epoch: announced, burnCounts: map[int]int{}}
+	started.resetCatchUp()
+	p.participants = append(p.participants, started)
+	started.runner = mustSucceed(p.runtime.Load(announced.announcement, false))
+	started.checkRestoredResult(started.runner.GetResult())
+	started.runner.Start(announced.role, started.publishReport)
+	started.scheduleDeclarationCheck(0)
+}
+
+// newCeremony creates the state machine of the participant that is being loaded.
+func (p *process) newCeremony(config ceremony.Config, records []ceremony.Record) (_ *ceremony.Ceremony, err error) {
+	loading := p.participants[len(p.participants)-1]
+	if loading.isAttacking() && p.attacker.dealing != nil {
+		records = append(records, encodeRecord(p.attacker.dealing))
+	}
+	config.VerifySignature = p.verifySignature
+	loading.machine, err = ceremony.New(config, records)
+	return loading.machine, err
+}
+
+// findParticipant returns nil if the process is nil or has not loaded the epoch.
+func (p *process) findParticipant(sought *epoch) *participant {
+	if p == nil || sought == nil || sought.epochIndex >= len(p.participants) {
+		return nil
+	}
+	return p.participants[sought.epochIndex]
+}
+
+func (p *participant) isAttacking() bool { return !p.isHonest() && p.epochIndex == 0 }
 
 func (p *process) isRunning() bool { return p != nil && p.process == p }
 
-// runAction runs action now, after a pause, or never if the process has crashed.
+// runAction runs action now, after a pause or the running action, or never if the process has crashed.
 func (p *process) runAction(action func()) {
-	switch {
-	case !p.isRunning():
-	case p.isPaused:
+	if p.isRunning() {
 		p.backlog = append(p.backlog, action)
-	default:
-		action()
+		p.runBacklog()
 	}
+}
+
+func (p *process) runBacklog() {
+	if p.isBusy {
+		return
+	}
+	p.isBusy = true
+	for p.isRunning() && !p.isPaused && len(p.backlog) > 0 {
+		action := p.backlog[0]
+		p.backlog = p.backlog[1:]
+		action()
+		p.flushQueue()
+		p.checkIdleWorkers()
+	}
+	p.isBusy = false
 }
 
 func (p *process) scheduleAction(delay time.Duration, action func()) *sim.Event {
 	return p.After(delay, func() { p.runAction(action) })
-}
-
-func (p *process) handleEvent(event func(now timing.Instant) ceremony.Output) {
-	p.runAction(func() { p.applyOutput(event(p.readClock())) })
-}
-
-func (p *process) applyOutput(output ceremony.Output) {
-	p.checkRecords(output.Records)
-	p.queueRecords(output.Records, output.MustSync)
-	for _, envelope := range output.Envelopes {
-		if envelope.IsImmediate {
-			p.sendEnvelope(envelope)
-		} else {
-			p.runAfterSync(func() { p.sendEnvelope(envelope) })
-		}
-	}
-	for _, job := range output.Jobs {
-		p.startJob(job)
-	}
-	p.setTimer(output.WakeAt)
-	if p.isHonest() {
-		p.observeState()
-	}
-	p.startCommit()
-}
-
-func (p *process) setTimer(wakeAt time.Duration) {
-	if wakeAt == p.wakeAt {
-		return
-	}
-	p.timer.Cancel()
-	if p.wakeAt = wakeAt; wakeAt != 0 {
-		p.timer = p.scheduleAction(wakeAt-p.readClock().Monotonic, func() {
-			p.wakeAt = 0
-			p.handleEvent(p.machine.HandleTimer)
-		})
-	}
-}
-
-func (p *process) startJob(job ceremony.VerifyJob) {
-	if p.jobCounts[job.Dealer]++; p.jobCounts[job.Dealer] > maxJobsPerDealer {
-		p.reportViolation("burn limit: member %d verifies dealer %d more than %d times", p.member, job.Dealer, maxJobsPerDealer)
-	}
-	p.scheduleAction(p.burn, func() { p.applyOutput(p.machine.HandleResult(p.readClock(), p.runJob(job))) })
-}
-
-// runJob does not cache forged dealings, whose number across runs has no bound.
-func (p *process) runJob(job ceremony.VerifyJob) ceremony.VerifyResult {
-	if p.isForged(p.ledger.byHash[job.DealingHash]) {
-		return job.Run()
-	}
-	return p.results.getOrCompute(resultKey{job.DealingHash, p.member}, job.Run)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -15,15 +16,19 @@ const (
 	maxUnstableTime       = time.Minute
 	maxTransientFaults    = 8
 	maxCombinedStrategies = 4
+	// maxOverlappingSize is the largest committee that gets several epochs, which bounds the memory of a run.
+	maxOverlappingSize = 31
 )
 
 // RunSeed simulates the random scenario of a seed, adds the paths that it reaches to counters, and returns the run's
 // fingerprint and first violation. If trace is not nil, it receives one line for each fault, signature and report.
 func RunSeed(seed uint64, memberCount int, counters sim.Counters, trace io.Writer) (fingerprint uint64, err error) {
 	scheduler := sim.NewScheduler(seed)
-	s := newSimulation(scheduler, drawCommitteeSpec(scheduler, memberCount), drawTiming(scheduler, memberCount), counters)
+	s := newSimulation(scheduler, getCommittee(drawCommitteeSpec(scheduler, memberCount)), drawTiming(scheduler, memberCount), counters)
 	s.trace, s.hasGossip = trace, s.DrawBool(0.3)
 	s.traceEvent("committee %+v, timing %+v", s.committeeSpec, s.timing)
+	s.planVersions()
+	s.planOverlappingEpochs()
 
 	unstableTime := s.DrawDuration(time.Second, maxUnstableTime)
 	offline := s.planFaultyMembers(unstableTime)
@@ -71,8 +76,28 @@ func drawTiming(scheduler *sim.Scheduler, memberCount int) durations {
 		commitLatency:   drawElement(scheduler, millisecond, 10*millisecond, 50*millisecond, 400*millisecond),
 		minDelay:        millisecond,
 		maxDelay:        drawElement(scheduler, 2*millisecond, 10*millisecond, 40*millisecond, 120*millisecond, 400*millisecond, 2*time.Second),
-		flushDelay:      drawElement(scheduler, 200*millisecond, 5*time.Second),
-		jobLimit:        1 + scheduler.Rand.IntN(2),
+		leadTime:        defaultLeadTime,
+		workerCount:     1 + scheduler.Rand.IntN(2),
+	}
+}
+
+// planVersions may leave some members, or all, at protocol version 1.
+func (s *simulation) planVersions() {
+	rate := drawElement(s.Scheduler, 0, 0, 0, 0.2, 0.6, 1)
+	for _, n := range s.nodes {
+		if s.DrawBool(rate) {
+			n.version = 1
+			s.markReached(pathVersion1)
+		}
+	}
+}
+
+// planOverlappingEpochs may add ceremonies that compete with the main one, with an earlier or a later deadline.
+func (s *simulation) planOverlappingEpochs() {
+	if s.timeout == fullTimeout && s.memberCount <= maxOverlappingSize && s.DrawBool(0.15) {
+		for range 1 + s.Rand.IntN(2) {
+			s.addEpoch(drawElement(s.Scheduler, -time.Second, 3*time.Second), fullTimeout)
+		}
 	}
 }
 
@@ -108,11 +133,6 @@ func (s *simulation) planFaultyMembers(unstableTime time.Duration) (offline []*n
 	return offline
 }
 
-func (n *node) takeOffline() {
-	n.isOffline = true
-	n.crashProcess()
-}
-
 // drawFaultyMembers prefers the worst case: f members that are the first proposers of a stage.
 func (s *simulation) drawFaultyMembers() []int {
 	members := s.drawMembers(s.memberCount)
@@ -131,7 +151,7 @@ func (s *simulation) drawFaultyMembers() []int {
 func (s *simulation) planTransientFaults(unstableTime time.Duration, offline []*node) {
 	maxSkew := drawElement(s.Scheduler, 0, 100*time.Millisecond, 5*time.Second)
 	for _, n := range s.nodes {
-		n.clock.Step(s.DrawDuration(-maxSkew, maxSkew))
+		n.stepClock(s.DrawDuration(-maxSkew, maxSkew))
 	}
 	if n := s.getNode(s.drawMember()); s.DrawBool(0.15) && n.isCorrect() && !slices.Contains(offline, n) {
 		s.injectFault(lateAnnouncement, n, s.DrawDuration(0, unstableTime))
@@ -166,17 +186,15 @@ func (s *simulation) advanceEpoch() {
 	if s.DrawBool(0.3) {
 		return
 	}
-	if s.isRetired = s.DrawBool(0.5); s.isRetired {
+	if s.DrawBool(0.5) {
+		s.setRole(s.epoch, ceremonyrunner.Role{IsRetired: true})
 		// Members of a retired epoch answer but do not relay, so recovery needs direct links.
 		s.network.Heal()
 		s.refreshAllConnections()
 	}
 	restartRate := drawElement(s.Scheduler, 0, 0, 0.5, 1)
 	for _, n := range s.nodes {
-		n.clock.Step(fullTimeout)
-		if n.process != nil {
-			n.process.machine.SetRetired(s.isRetired)
-		}
+		n.stepClock(fullTimeout)
 		if s.DrawBool(restartRate) {
 			n.restartAfter(0)
 		}

@@ -2,8 +2,6 @@ package ceremonysim
 
 import (
 	"crypto/ed25519"
-	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -17,56 +15,55 @@ type durations struct {
 	dealingWindow, complaintWindow time.Duration
 	burn, commitLatency            time.Duration
 	minDelay, maxDelay             time.Duration
-	// flushDelay is how long records that need no sync stay in memory.
-	flushDelay time.Duration
-	jobLimit   int
+	// leadTime is how long before ceremony_start the nodes start.
+	leadTime    time.Duration
+	workerCount int
 }
 
-// simulation is one run of one ceremony.
+// defaultLeadTime lets the mesh connect.
+const defaultLeadTime = 2 * time.Second
+
+// simulation is one run. Faults and strategies aim at its main epoch, which it embeds.
 type simulation struct {
-	*sim.Scheduler
-	*committee
+	*epoch
+	// epochs starts with the main epoch.
+	epochs  []*epoch
 	timing  durations
 	network *sim.Network
 	// nodes holds member i at index i-1, followed by second instances.
 	nodes []*node
 	// instances lists the nodes of each share index.
 	instances map[int][]*node
-	ledger    ledger
-	outcome   outcome
+	// remote is set if the honest members are real processes.
+	remote RemoteMesh
 
-	// sendHooks run when a signed message first leaves its author.
-	sendHooks []func(author *node, message *ceremony.Message)
-	// dropRules make the network lose every matching message, whoever relays it.
-	dropRules []func(recipient int, message *ceremony.Message) bool
 	// isStable is set once all transient faults have ended.
 	isStable bool
 	// hasGossip makes nodes also pass certificates outside the ceremony's own frames.
 	hasGossip bool
-	isRetired bool
+	// victim is the member on which colluding attackers concentrate.
+	victim int
+	// floodLength is the largest number of frames that one flood sends in a floodInterval.
+	floodLength int
+	// fillerDealings holds the malformed dealings that colluding attackers refer to, for the victim and for all others.
+	fillerDealings [2][]*ceremony.Message
 
-	// forgedPaths maps each forged message to the coverage path that its delivery reaches.
-	forgedPaths      map[chain.Signature]string
-	signatureResults map[string]bool
-	counters         sim.Counters
-	trace            io.Writer
-	violation        error
+	// longestHonestWait is the longest time for which a frame of an honest member waited for that member's budget.
+	longestHonestWait time.Duration
+	signatureResults  map[string]bool
+	lastPayload       []byte
+	lastPacket        packet
 }
 
-func newSimulation(scheduler *sim.Scheduler, spec committeeSpec, timing durations, counters sim.Counters) *simulation {
+func newSimulation(scheduler *sim.Scheduler, members *committee, timing durations, counters sim.Counters) *simulation {
+	scheduler.RunFor(ceremonyStart.Add(-timing.leadTime).Sub(scheduler.Now()))
+	main := newEpoch(&recorder{Scheduler: scheduler, counters: counters}, members)
 	s := &simulation{
-		Scheduler:        scheduler,
-		committee:        committees.getOrCompute(spec, func() *committee { return newCommittee(spec) }),
-		timing:           timing,
-		network:          sim.NewNetwork(scheduler, sim.Conditions{MinDelay: timing.minDelay, MaxDelay: timing.maxDelay}),
-		instances:        map[int][]*node{},
-		ledger:           newLedger(),
-		outcome:          outcome{certificates: map[chain.Outcome]*chain.Certificate{}},
-		forgedPaths:      map[chain.Signature]string{},
-		signatureResults: map[string]bool{},
-		counters:         counters,
+		epoch: main, epochs: []*epoch{main}, timing: timing, floodLength: 1,
+		network:   sim.NewNetwork(scheduler, sim.Conditions{MinDelay: timing.minDelay, MaxDelay: timing.maxDelay}),
+		instances: map[int][]*node{}, signatureResults: map[string]bool{},
 	}
-	for member := 1; member <= spec.memberCount; member++ {
+	for member := 1; member <= members.memberCount; member++ {
 		s.After(0, s.addNode(member).startProcess)
 	}
 	return s
@@ -82,28 +79,6 @@ func (s *simulation) selectNodes(condition func(*node) bool) []*node {
 // runUntil runs events until isDone, a violation or the deadline, and returns false in the last case.
 func (s *simulation) runUntil(deadline time.Time, isDone func() bool) bool {
 	return s.RunUntil(deadline, func() bool { return s.violation != nil || isDone() })
-}
-
-// reportViolation ends the run. The message starts with the name of the check.
-func (s *simulation) reportViolation(format string, arguments ...any) {
-	if s.violation == nil {
-		s.violation = fmt.Errorf("%s (n = %d, %v after ceremony_start)",
-			fmt.Sprintf(format, arguments...), s.memberCount, s.Now().Sub(ceremonyStart))
-	}
-}
-
-// markReached counts a path at most once per run.
-func (s *simulation) markReached(path string) {
-	if s.counters[path] == 0 {
-		s.counters[path] = 1
-		s.traceEvent("reached %s", path)
-	}
-}
-
-func (s *simulation) traceEvent(format string, arguments ...any) {
-	if s.trace != nil {
-		fmt.Fprintf(s.trace, "%10.4f %s\n", s.Now().Sub(ceremonyStart).Seconds(), fmt.Sprintf(format, arguments...))
-	}
 }
 
 // verifySignature is ed25519.Verify, computed once per run for equal arguments.

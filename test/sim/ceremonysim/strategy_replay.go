@@ -11,7 +11,7 @@ func listReplays() []strategy {
 		{"replay_from_another_epoch", func(a attack) {
 			other := *a.announcement
 			other.Epoch++
-			a.replayCeremony(other.CeremonyID(chainID))
+			a.replayCeremony(other.CeremonyID(a.chainID))
 		}},
 		{"replay_from_another_chain", func(a attack) { a.replayCeremony(a.announcement.CeremonyID("another-chain")) }},
 	}

@@ -1,0 +1,166 @@
+package ceremonysim
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// remoteFloodLength is the largest number of frames per recipient in one floodInterval of a real flood.
+const remoteFloodLength = 2000
+
+// RemoteMesh carries the frames of malicious members to real processes. Both are identified by share indexes.
+type RemoteMesh interface {
+	Send(sender, recipient int, payload []byte)
+	IsBacklogged(sender, recipient int) bool
+	// Reconnect replaces the connection.
+	Reconnect(sender, recipient int)
+}
+
+// CoalitionConfig describes the malicious members of one real ceremony.
+type CoalitionConfig struct {
+	Network      *chain.Network
+	Announcement *chain.Announcement
+	// Keys holds the keys of all members in order. Those of honest members only provide their messages of other
+	// ceremonies, and their dealings in advance.
+	Keys []*keyfile.Key
+	// Strategies holds the names of the strategies of each malicious member.
+	Strategies map[int][]string
+	// Victim is the honest member that floods aim at.
+	Victim int
+	Seed   uint64
+	Mesh   RemoteMesh
+}
+
+// Coalition is a simulation that follows the real time and runs only malicious members. All other members are real
+// processes, so the strategies that the simulator uses also run against those. It is not safe for concurrent use.
+type Coalition struct {
+	simulation *simulation
+	checks     sync.WaitGroup
+}
+
+// ListStrategies returns the names of all strategies.
+func ListStrategies() []string {
+	var names []string
+	for _, listed := range strategies {
+		names = append(names, listed.name)
+	}
+	return names
+}
+
+// NewCoalition starts the malicious members, without connections to real processes. The caller must call Close.
+func NewCoalition(config CoalitionConfig) (*Coalition, error) {
+	timing := durations{
+		dealingWindow: config.Network.DealingWindow, complaintWindow: config.Network.ComplaintWindow,
+		leadTime: max(time.Until(config.Announcement.CeremonyStart), defaultLeadTime), maxDelay: time.Millisecond, workerCount: 1,
+	}
+	spec := committeeSpec{memberCount: len(config.Keys)}
+	members := newCommittee(spec, config.Network.ChainID, config.Announcement, config.Keys)
+	s := newSimulation(sim.NewScheduler(config.Seed), members, timing, sim.Counters{})
+	s.isStable, s.remote, s.victim, s.floodLength = true, config.Mesh, config.Victim, remoteFloodLength
+	for _, n := range s.nodes {
+		names, isMalicious := config.Strategies[n.member]
+		if n.isOffline = !isMalicious; isMalicious {
+			n.makeMalicious()
+		}
+		for _, name := range names {
+			index := slices.Index(ListStrategies(), name)
+			if index < 0 {
+				return nil, fmt.Errorf("strategy %q of member %d is unknown", name, n.member)
+			}
+			n.attacker.addStrategy(strategies[index])
+		}
+	}
+	// A strategy cannot slow down a real process, and must not slow down the coalition.
+	for _, n := range s.nodes {
+		n.burn = 0
+	}
+	s.RunFor(0)
+	return &Coalition{simulation: s}, nil
+}
+
+// Advance runs everything that is due at the real time now.
+func (c *Coalition) Advance(now time.Time) {
+	s := c.simulation
+	s.RunFor(max(0, ceremonyStart.Add(now.Sub(s.announcement.CeremonyStart)).Sub(s.Now())))
+}
+
+// HandleConnection reports a malicious member's connection to a real process. Version 0 means that it closed.
+func (c *Coalition) HandleConnection(member, peer, version int) {
+	p := c.simulation.getNode(member).process
+	p.runAction(func() { p.setVersion(peer, version) })
+}
+
+// HandleFrame passes a mesh frame of a real process to a malicious member. All strategies see its messages.
+func (c *Coalition) HandleFrame(member, sender int, payload []byte) {
+	s := c.simulation
+	incoming := s.decodePayload(payload)
+	if s.findEpoch(incoming.frame) == nil {
+		return
+	}
+	for _, message := range incoming.messages {
+		if s.ledger.bySignature[message.Signature] == nil {
+			s.recordMessage(message)
+			s.checkConflict(message)
+			c.precomputeChecks(message)
+			for _, hook := range s.sendHooks {
+				hook(s.getNode(message.Author), message)
+			}
+		}
+	}
+	p := s.getNode(member).process.findParticipant(s.epoch)
+	p.runAction(func() { p.handlePacket(s.getNode(sender), incoming) })
+}
+
+// precomputeChecks verifies a dealing for all malicious members on other cores, so that they keep up with real ones.
+func (c *Coalition) precomputeChecks(dealing *ceremony.Message) {
+	if dealing.Kind != ceremony.KindDealing {
+		return
+	}
+	s := c.simulation
+	c.checks.Go(func() {
+		for _, n := range s.selectNodes(func(n *node) bool { return !n.isHonest() }) {
+			s.results.getOrCompute(resultKey{dealing.Hash, n.member}, func() ceremony.VerifyResult {
+				share, complaint := s.session.VerifyDealing(dealing.Author, dealing.Body, n.member, s.keys[n.member].EncryptionSecret())
+				return ceremony.VerifyResult{Dealer: dealing.Author, DealingHash: dealing.Hash, Share: share, Complaint: complaint}
+			})
+		}
+	})
+}
+
+// HasUsed reports whether a strategy has sent a forged message or frame to a real process, or withheld something.
+func (c *Coalition) HasUsed(strategyName string) bool {
+	return c.simulation.counters[strategyPathPrefix+strategyName] > 0
+}
+
+// HasInvalidDealing reports whether a member may be disqualified.
+func (c *Coalition) HasInvalidDealing(member int) bool {
+	return c.simulation.ledger.faultyDealers[member]
+}
+
+// Close returns an error if a real process sent an invalid frame or signed conflicting messages.
+func (c *Coalition) Close() error {
+	c.checks.Wait()
+	return c.simulation.violation
+}
+
+func (s *simulation) isRemote(member int) bool {
+	return s.remote != nil && s.getNode(member).isHonest()
+}
+
+func (p *process) sendToRemote(recipient int, outgoing packet) {
+	if p.connections[recipient].version != 0 {
+		p.markForgedPaths(outgoing)
+		payload := mustSucceed(proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: outgoing.frame}}))
+		p.remote.Send(p.member, recipient, payload)
+	}
+}

@@ -1,0 +1,89 @@
+package ceremonysim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
+)
+
+// maxBurnsPerDealer allows for a dealer's first dealing and its agreed one.
+const maxBurnsPerDealer = 2
+
+// verifier implements ceremonyrunner.Verifier. A burn takes simulated time, and the check takes none.
+type verifier struct{ *process }
+
+func (v verifier) Workers() int { return v.timing.workerCount }
+
+func (v verifier) ProjectDuration(jobCount int) time.Duration {
+	return time.Duration((jobCount+v.Workers()-1)/v.Workers()) * v.burn
+}
+
+func (v verifier) StartJob(job ceremony.VerifyJob, _ pacer.Backlog, finish func(ceremony.VerifyResult, error)) func() {
+	owner := v.participants[slices.IndexFunc(v.participants, func(p *participant) bool { return p.ledger.byHash[job.DealingHash] != nil })]
+	owner.checkJobOrder()
+	owner.runningJobCount++
+	isFinished := false
+	finishOnce := func(err error) {
+		if isFinished {
+			return
+		}
+		isFinished = true
+		owner.runningJobCount--
+		if err != nil {
+			finish(ceremony.VerifyResult{}, err)
+		} else {
+			finish(owner.completeJob(job), nil)
+		}
+	}
+	v.scheduleAction(v.burn, func() { finishOnce(nil) })
+	return func() { v.runAction(func() { finishOnce(context.Canceled) }) }
+}
+
+// completeJob does not cache forged dealings, whose number across runs has no bound.
+func (p *participant) completeJob(job ceremony.VerifyJob) (result ceremony.VerifyResult) {
+	if p.burnCounts[job.Dealer]++; p.burnCounts[job.Dealer] > maxBurnsPerDealer {
+		p.reportViolation("burn limit: member %d verifies dealer %d more than %d times", p.member, job.Dealer, maxBurnsPerDealer)
+	}
+	if p.isForged(p.ledger.byHash[job.DealingHash]) {
+		result = job.Run()
+	} else {
+		result = p.results.getOrCompute(resultKey{job.DealingHash, p.member}, job.Run)
+	}
+	result.BurnCPU = p.burn
+	return result
+}
+
+// hasWaitingJob reports whether an agreed dealing has neither a result nor a worker.
+func (p *participant) hasWaitingJob() bool {
+	return p.machine.RemainingJobCount() > p.runningJobCount && p.machine.Phase() == ceremony.PhaseVerifying
+}
+
+func (p *process) checkIdleWorkers() {
+	idleCount := p.timing.workerCount
+	for _, participant := range p.participants {
+		idleCount -= participant.runningJobCount
+	}
+	if idleCount < 0 || (idleCount > 0 && slices.ContainsFunc(p.participants, (*participant).hasWaitingJob)) {
+		p.reportViolation("workers: member %d has %d idle workers and a dealing to verify", p.member, idleCount)
+	}
+}
+
+// checkJobOrder runs when the participant gets a worker. No running ceremony with an earlier deadline may wait for one,
+// and a late share may not go before any running ceremony.
+func (p *participant) checkJobOrder() {
+	isUndecided := func(p *participant) bool {
+		return p.machine.Certificate() == nil && p.clock.Now().Before(p.announcement.CeremonyDeadline)
+	}
+	for _, other := range p.participants {
+		if other == p || !other.hasWaitingJob() {
+			continue
+		}
+		p.markReached(pathWorkerContention)
+		if isUndecided(other) && (!isUndecided(p) || other.announcement.CeremonyDeadline.Before(p.announcement.CeremonyDeadline)) {
+			p.reportViolation("job order: member %d burns while epoch %d waits for a worker", p.member, other.announcement.Epoch)
+		}
+	}
+}
