@@ -26,6 +26,7 @@ type Config struct {
 	// ListenAddress is the HOST:PORT for peer connections. If it names one IP, dials use that IP as their source.
 	ListenAddress string
 	// AdvertiseAddresses are published to the other validators. The default is ListenAddress, if it names one IP.
+	// "auto" or "auto:PORT" publishes the IP that peers observe, and follows its changes.
 	AdvertiseAddresses []string
 	// Seeds are added to those of Network.
 	Seeds []chain.Seed
@@ -33,6 +34,7 @@ type Config struct {
 	// APIAddress is the HOST:PORT of the HTTP API, which is off if this is empty.
 	APIAddress string
 	// APITokenFile holds the bearer token. The default is a generated file named api-token in DataDirectory.
+	// A file that other users can access, or a token below 16 characters, is refused.
 	APITokenFile string
 	// APIAllowedHosts are DNS names under which the API answers requests without the token. It always answers
 	// under IP addresses, localhost and the host of APIAddress. Refusing other names prevents DNS rebinding.
@@ -69,6 +71,15 @@ func GenerateKey(path string) (chain.Validator, error) {
 	return key.Validator(), nil
 }
 
+// ReadIdentity returns the registry entry of an existing key file.
+func ReadIdentity(path string) (chain.Validator, error) {
+	key, err := keyfile.Load(path)
+	if err != nil {
+		return chain.Validator{}, err
+	}
+	return key.Validator(), nil
+}
+
 // normalize returns a validated copy whose Network includes Seeds.
 func (c Config) normalize() (Config, error) {
 	if err := c.validate(); err != nil {
@@ -81,6 +92,9 @@ func (c Config) normalize() (Config, error) {
 		return Config{}, fmt.Errorf("Config.Network (--network): %w", err)
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	for _, warning := range c.Network.ListWarnings() {
+		c.Logger.Warn("suspicious value in the network file", "warning", warning)
+	}
 	return c, nil
 }
 

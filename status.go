@@ -12,7 +12,7 @@ import (
 // Subscribe returns a channel of the later state changes of the given kinds, by default all except [api.EventAddress]
 // and [api.EventRound].
 // The channel closes when ctx ends, when the node stops, or when 4096 events are undelivered: the caller then
-// subscribes again and reads the current state. A node has at most 64 subscribers, which must not modify the events.
+// subscribes again and reads the current state. A node has at most 128 subscribers, which must not modify the events.
 func (n *Node) Subscribe(ctx context.Context, kinds ...api.EventKind) (<-chan api.Event, error) {
 	return n.events.Subscribe(ctx, kinds)
 }

@@ -28,12 +28,13 @@ type Client struct {
 }
 
 // NewClient returns a client for the node at address, which is HOST:PORT or a URL.
-// Only calls that change the node or sign need the token; it may be empty otherwise.
+// Only calls that change the node or sign need the token; it may be empty otherwise, or the whole token file.
 func NewClient(address, token string) *Client {
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}
-	return &Client{HTTPClient: http.DefaultClient, baseURL: strings.TrimRight(address, "/"), token: strings.TrimSpace(token)}
+	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
+	return &Client{HTTPClient: http.DefaultClient, baseURL: strings.TrimRight(address, "/"), token: token}
 }
 
 // sendRequest returns a response with status 200, whose body the caller must close, or the node's error.

@@ -27,6 +27,7 @@ type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
 	Keygen   keygenCommand   `cmd:"" help:"Write a new key file and print its registry entry."`
+	Identity identityCommand `cmd:"" help:"Print the registry entry of a key file."`
 	Run      runCommand      `cmd:"" help:"Run one node in the foreground."`
 	Status   statusCommand   `cmd:"" help:"Show whether a running node is on time."`
 	Peers    peersCommand    `cmd:"" help:"List a running node's connections."`
@@ -52,15 +53,15 @@ func main() {
 // errorWriter is standard error, as a type that kong binds separately from standard output.
 type errorWriter struct{ io.Writer }
 
-// runCommandLine runs the command that arguments select and returns the exit code.
-func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+func newParser(ctx context.Context, commands *commandLine, stdout, stderr io.Writer) *kong.Kong {
 	defaults := tuvara.DefaultConfig()
-	parser := kong.Must(&commandLine{},
+	parser := kong.Must(commands,
 		kong.Name("tuvara"),
 		kong.Description("Address gossip, committee mesh, threshold key ceremony and randomness beacon for a validator."),
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.WithHyphenPrefixedParameters(true),
+		kong.Resolvers(kong.ResolverFunc(resolveEnvironment)),
 		kong.BindFor(ctx),
 		kong.BindFor(stdout),
 		kong.Bind(errorWriter{stderr}),
@@ -76,7 +77,13 @@ func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.W
 			"default_ceremony_timeout": chain.DefaultCeremonyTimeout.String(),
 			"default_committee_size":   fmt.Sprint(chain.DefaultCommitteeSize),
 		})
-	selected, err := parser.Parse(arguments)
+	detachEnvironment(parser.Model.Node)
+	return parser
+}
+
+// runCommandLine runs the command that arguments select and returns the exit code.
+func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	selected, err := newParser(ctx, &commandLine{}, stdout, stderr).Parse(arguments)
 	if err != nil {
 		fmt.Fprintf(stderr, "tuvara: %s\nRun \"tuvara --help\" for usage.\n", escapeText(err.Error()))
 		return exitCodeFailure

@@ -73,3 +73,12 @@ func TestKeygenNeverOverwrites(t *testing.T) {
 	}
 	expectCommand(t, 1, "no such file or directory", "keygen", "--key", filepath.Join(t.TempDir(), "missing", "key"))
 }
+
+func TestIdentityPrintsWhatKeygenPrinted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	expectCommand(t, 1, path, "identity", "--key", path)
+	entry := expectCommand(t, 0, `"id"`, "keygen", "--key", path)
+	if printed := expectCommand(t, 0, "", "identity", "--key", path); printed != entry {
+		t.Errorf("identity printed %q, expected %q", printed, entry)
+	}
+}

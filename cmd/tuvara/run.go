@@ -17,7 +17,7 @@ type runCommand struct {
 	Network   string   `required:"" env:"TUVARA_NETWORK" placeholder:"FILE" help:"Network file."`
 	Data      string   `required:"" env:"TUVARA_DATA" placeholder:"DIR" help:"Data directory; created if it does not exist."`
 	Listen    string   `required:"" env:"TUVARA_LISTEN" placeholder:"HOST:PORT" help:"Address for peer connections. If it names one IP, dials use that IP as their source."`
-	Advertise []string `env:"TUVARA_ADVERTISE" placeholder:"HOST:PORT" help:"Address to publish; repeatable. Default: the listen address, if it names one IP."`
+	Advertise []string `env:"TUVARA_ADVERTISE" placeholder:"HOST:PORT" help:"Address to publish; repeatable. auto[:PORT] publishes the IP that peers observe and follows its changes. Default: the listen address, if it names one IP."`
 	Seed      []string `env:"TUVARA_SEED" placeholder:"ID@HOST:PORT" help:"Seed in addition to those of the network file; repeatable."`
 
 	API            string   `group:"HTTP" env:"TUVARA_API" default:"${default_api}" placeholder:"HOST:PORT" help:"Address of the HTTP API. Default: ${default}."`
@@ -55,10 +55,10 @@ func (c *runCommand) buildConfig(stderr io.Writer) (tuvara.Config, error) {
 		KeyFile:            c.Key,
 		DataDirectory:      c.Data,
 		ListenAddress:      c.Listen,
-		AdvertiseAddresses: c.Advertise,
+		AdvertiseAddresses: trimValues(c.Advertise),
 		APIAddress:         c.API,
 		APITokenFile:       c.APITokenFile,
-		APIAllowedHosts:    c.APIAllowedHost,
+		APIAllowedHosts:    trimValues(c.APIAllowedHost),
 		MetricsAddress:     c.MetricsListen,
 		Burn:               c.Burn,
 		Workers:            c.Workers,
@@ -66,7 +66,7 @@ func (c *runCommand) buildConfig(stderr io.Writer) (tuvara.Config, error) {
 		RetainEpochs:       c.RetainEpochs,
 		Logger:             c.buildLogger(stderr),
 	}
-	for _, text := range c.Seed {
+	for _, text := range trimValues(c.Seed) {
 		seed, err := chain.ParseSeed(text)
 		if err != nil {
 			return config, fmt.Errorf("--seed: %w", err)

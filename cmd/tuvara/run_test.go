@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -110,17 +111,17 @@ type nodeProcess struct {
 }
 
 func startNodeProcess(t *testing.T, network *nodetest.Network, fileSizeLimit string) *nodeProcess {
-	config := network.Configs[0]
+	config, token := network.Configs[0], rand.Text()
 	command := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -f "$1" && exec "$0" run`, os.Args[0], fileSizeLimit)
 	command.Env = []string{
 		runMainVariable + "=1", "TUVARA_KEY=" + config.KeyFile, "TUVARA_NETWORK=" + createJSONFile(t, network.File), "TUVARA_DATA=" + config.DataDirectory,
-		"TUVARA_LISTEN=127.0.0.1:0", "TUVARA_API=127.0.0.1:0", "TUVARA_API_TOKEN_FILE=" + createFile(t, "token\r\n"), "TUVARA_LOG_FORMAT=json",
+		"TUVARA_LISTEN=127.0.0.1:0", "TUVARA_API=127.0.0.1:0", "TUVARA_API_TOKEN_FILE=" + createFile(t, token+"\r\n"), "TUVARA_LOG_FORMAT=json",
 	}
 	stderr, err := command.StderrPipe()
 	require.NoError(t, errors.Join(err, command.Start()))
 	t.Cleanup(func() { _ = command.Wait(); http.DefaultClient.CloseIdleConnections() })
 	process := &nodeProcess{command: command, log: bufio.NewScanner(stderr)}
-	process.client = api.NewClient(process.readLogUntil(t, "node started").API, "token")
+	process.client = api.NewClient(process.readLogUntil(t, "node started").API, token)
 	return process
 }
 

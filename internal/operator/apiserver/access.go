@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"net/http"
@@ -35,18 +36,25 @@ func (c *accessControl) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
-	hasToken := c.hasToken(request)
 	switch {
-	case !hasToken && request.Method != http.MethodGet && request.Method != http.MethodHead:
+	case c.hasToken(request):
+		protectConnection(request)
+		c.next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), authorizedKey{}, true)))
+	case request.Method != http.MethodGet && request.Method != http.MethodHead:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writeError(writer, api.Errorf(api.ErrUnauthorized, "header Authorization: expected \"Bearer\" and the content of the node's API token file"))
-	case !hasToken && !c.isAllowedHost(request.Host):
+	case !c.isAllowedHost(request.Host):
 		writeError(writer, api.Errorf(api.ErrForbidden,
 			"header Host %.80q is not allowed: use an IP address, send the API token or start the node with --api-allowed-host", request.Host))
 	default:
 		c.next.ServeHTTP(writer, request)
 	}
 }
+
+type authorizedKey struct{}
+
+// isAuthorized reports whether request has presented the token.
+func isAuthorized(request *http.Request) bool { return request.Context().Value(authorizedKey{}) != nil }
 
 // hasToken compares hashes, so that the time taken reveals neither the token's content nor its length.
 func (c *accessControl) hasToken(request *http.Request) bool {

@@ -1,12 +1,16 @@
 package apiserver
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestAccessControl(t *testing.T) {
@@ -56,17 +60,29 @@ func TestGeneratedTokenIsPrivateAndStable(t *testing.T) {
 }
 
 func TestReadToken(t *testing.T) {
-	for content, expected := range map[string]string{
-		"secret": "secret", "\tsecret\r\n": "secret",
-		"": "", "\n": "", "secret\nsecret": "", "secret\x00": "", strings.Repeat("secret", maxTokenFileSize): "",
+	const valid = "secret-5f1c9a07be"
+	for _, test := range []struct {
+		content       string
+		mode          os.FileMode
+		expectedError string
+	}{
+		{valid, 0o600, ""},
+		{"\t" + valid + "\r\n", 0o440, ""},
+		{"\ufeff" + valid + "\r\n", 0o640, ""},
+		{valid, 0o644, "run: chmod"},
+		{"", 0o600, "guessable"},
+		{"secret", 0o600, "run: openssl rand"},
+		{strings.Repeat("ab", 16), 0o600, "guessable"},
+		{valid + "\n" + valid, 0o600, "one line"},
+		{valid + "\x00", 0o600, "printable ASCII"},
+		{strings.Repeat(valid, maxTokenFileSize), 0o600, "1024 bytes"},
 	} {
 		path := filepath.Join(t.TempDir(), "token")
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(os.WriteFile(path, []byte(test.content), 0o600), os.Chmod(path, test.mode)))
 		token, err := ReadToken(path)
-		if token != expected || (err != nil) != (expected == "") || (err != nil && strings.Contains(err.Error(), "secret")) {
-			t.Errorf("content %.20q: token %q, error %v", content, token, err)
+		message := fmt.Sprint(err)
+		if (token == valid) != (test.expectedError == "") || !strings.Contains(message, test.expectedError) || strings.Contains(message, valid) {
+			t.Errorf("content %.20q, mode %04o: token %q, error %v, expected %q", test.content, test.mode, token, err, test.expectedError)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/strictjson"
 )
 
 // serveJSON adapts a function that returns a reply or an error to an http.Handler.
@@ -93,24 +94,7 @@ func parseBody[Value any](request *http.Request, sizeLimit int64, parse func([]b
 	}
 }
 
-// parseOnlyField reads a body that is a JSON object with exactly the field name.
-func parseOnlyField[Value any](request *http.Request, sizeLimit int64, name string) (Value, error) {
-	return parseBody(request, sizeLimit, func(body []byte) (value Value, err error) {
-		var fields map[string]*json.RawMessage
-		if err := json.Unmarshal(body, &fields); err != nil {
-			return value, fmt.Errorf("expected an object with the field %q: %w", name, err)
-		}
-		for field := range fields {
-			if field != name {
-				return value, fmt.Errorf("unknown field %.80q, expected %q", field, name)
-			}
-		}
-		if fields[name] == nil {
-			return value, fmt.Errorf("%s: missing", name)
-		}
-		if err := json.Unmarshal(*fields[name], &value); err != nil {
-			return value, fmt.Errorf("%s: %w", name, err)
-		}
-		return value, nil
-	})
+// decodeBody reads a JSON object of at most sizeLimit bytes that has only the fields of Body.
+func decodeBody[Body api.SignRequest | api.AddressesRequest](request *http.Request, sizeLimit int) (*Body, error) {
+	return parseBody(request, int64(sizeLimit), func(body []byte) (*Body, error) { return strictjson.Decode[Body](body, sizeLimit) })
 }

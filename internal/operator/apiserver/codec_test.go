@@ -18,7 +18,11 @@ import (
 const testSizeLimit = 1024
 
 func parseMessage(body io.Reader) (api.HexBytes, error) {
-	return parseOnlyField[api.HexBytes](httptest.NewRequest(http.MethodPost, "/", body), testSizeLimit, "message")
+	decoded, err := decodeBody[api.SignRequest](httptest.NewRequest(http.MethodPost, "/", body), testSizeLimit)
+	if err != nil {
+		return nil, err
+	}
+	return decoded.Message, nil
 }
 
 func TestOversizedBodyIsNotRead(t *testing.T) {
@@ -31,7 +35,7 @@ func TestOversizedBodyIsNotRead(t *testing.T) {
 	}
 }
 
-func TestParseOnlyFieldIgnoresLayout(t *testing.T) {
+func TestDecodeBodyIgnoresLayout(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		message := rapid.SliceOfN(rapid.Byte(), 0, 256).Draw(t, "message")
 		body, _ := json.MarshalIndent(api.SignRequest{Message: message}, "", rapid.StringMatching(`[ \t\r]{0,8}`).Draw(t, "indent"))
@@ -41,13 +45,13 @@ func TestParseOnlyFieldIgnoresLayout(t *testing.T) {
 	})
 }
 
-func FuzzParseOnlyField(f *testing.F) {
+func FuzzDecodeBody(f *testing.F) {
 	for _, seed := range []string{`{"message":"00"}`, `{"message":null}`, `{"message":1}`, `{"other":""}`, `null`, `[]`, `{}{}`, ``} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		message, err := parseMessage(bytes.NewReader(body))
-		if api.StatusCode(err) == http.StatusInternalServerError || (err == nil && (message == nil || !json.Valid(body))) {
+		if api.StatusCode(err) == http.StatusInternalServerError || (err == nil && !json.Valid(bytes.TrimPrefix(body, []byte("\ufeff")))) {
 			t.Fatalf("body %q: message %x, error %v", body, message, err)
 		}
 	})

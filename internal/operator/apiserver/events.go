@@ -25,6 +25,8 @@ func (h handlers) streamEvents(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	writer.Header().Set("Content-Type", "text/event-stream")
+	// nginx buffers a proxied reply unless it has this header.
+	writer.Header().Set("X-Accel-Buffering", "no")
 	if request.Method == http.MethodHead {
 		return
 	}

@@ -80,11 +80,14 @@ func (h handlers) getTranscript(_ *http.Request, epoch uint64) (api.TranscriptRe
 }
 
 func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignReply, error) {
-	message, err := parseOnlyField[api.HexBytes](request, maxSignBodySize, "message")
+	body, err := decodeBody[api.SignRequest](request, maxSignBodySize)
 	if err != nil {
 		return api.SignReply{}, err
 	}
-	partial, err := h.node.Sign(epoch, message)
+	if body.Message == nil {
+		return api.SignReply{}, api.Errorf(api.ErrInvalid, "message: missing")
+	}
+	partial, err := h.node.Sign(epoch, body.Message)
 	return api.SignReply(partial), err
 }
 
@@ -139,11 +142,11 @@ func (h handlers) getAddress(request *http.Request) (api.AddressRecord, error) {
 }
 
 func (h handlers) putAddresses(request *http.Request) (api.AddressRecord, error) {
-	addresses, err := parseOnlyField[[]string](request, maxAddressesBodySize, "addresses")
+	body, err := decodeBody[api.AddressesRequest](request, maxAddressesBodySize)
 	if err != nil {
 		return api.AddressRecord{}, err
 	}
-	return h.node.PutAddresses(request.Context(), addresses)
+	return h.node.PutAddresses(request.Context(), body.Addresses)
 }
 
 func (h handlers) runChecks(request *http.Request) (api.ChecksReply, error) {

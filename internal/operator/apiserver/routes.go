@@ -8,15 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 )
-
-// maxConcurrentExports bounds the memory of each route whose reply can have many megabytes.
-const maxConcurrentExports = 2
 
 // Node is the part of tuvara.Node that the routes call.
 type Node interface {
@@ -66,28 +61,28 @@ type Route struct {
 func ListRoutes(config Config) []Route {
 	h := handlers{config.Node}
 	return append(listMonitoringRoutes(config), []Route{
-		{http.MethodGet, "/v1/epochs", serveJSON(h.listEpochs)},
-		{http.MethodGet, "/v1/epochs/{epoch}", serveEpochJSON(h.getEpoch)},
+		{http.MethodGet, "/v1/epochs", limitMemory(serveJSON(h.listEpochs))},
+		{http.MethodGet, "/v1/epochs/{epoch}", limitMemory(serveEpochJSON(h.getEpoch))},
 		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
 		{http.MethodDelete, "/v1/epochs/{epoch}", serveEpochJSON(h.cancelEpoch)},
-		{http.MethodGet, "/v1/epochs/{epoch}/announcement", serveEpochJSON(h.getAnnouncement)},
-		{http.MethodGet, "/v1/epochs/{epoch}/certificate", serveEpochJSON(h.getCertificate)},
+		{http.MethodGet, "/v1/epochs/{epoch}/announcement", limitMemory(serveEpochJSON(h.getAnnouncement))},
+		{http.MethodGet, "/v1/epochs/{epoch}/certificate", limitMemory(serveEpochJSON(h.getCertificate))},
 		{http.MethodPut, "/v1/epochs/{epoch}/certificate", serveEpochJSON(h.putCertificate)},
-		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitConcurrency(serveEpochJSON(h.getEvidence))},
-		{http.MethodGet, "/v1/epochs/{epoch}/transcript", limitConcurrency(serveEpochJSON(h.getTranscript))},
+		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitMemory(serveEpochJSON(h.getEvidence))},
+		{http.MethodGet, "/v1/epochs/{epoch}/transcript", limitMemory(serveEpochJSON(h.getTranscript))},
 		{http.MethodPost, "/v1/epochs/{epoch}/sign", serveEpochJSON(h.signMessage)},
 		{http.MethodGet, "/v1/epochs/{epoch}/beacon/info", serveEpochJSON(h.getBeaconInfo)},
 		{http.MethodGet, "/v1/epochs/{epoch}/beacon/public/latest", serveEpochJSON(h.getLatestBeaconRound)},
 		{http.MethodGet, "/v1/epochs/{epoch}/beacon/public/{round}", serveEpochJSON(h.getBeaconRound)},
-		{http.MethodGet, "/v1/validators", serveJSON(h.getValidators)},
+		{http.MethodGet, "/v1/validators", limitMemory(serveJSON(h.getValidators))},
 		{http.MethodPut, "/v1/validators", serveJSON(h.putValidators)},
-		{http.MethodGet, "/v1/addresses", serveJSON(h.getAddresses)},
+		{http.MethodGet, "/v1/addresses", limitMemory(serveJSON(h.getAddresses))},
 		{http.MethodGet, "/v1/addresses/{id}", serveJSON(h.getAddress)},
 		{http.MethodPut, "/v1/node/addresses", serveJSON(h.putAddresses)},
 		{http.MethodGet, "/v1/node/checks", serveJSON(h.runChecks)},
-		{http.MethodGet, "/v1/peers", serveJSON(h.getPeers)},
+		{http.MethodGet, "/v1/peers", limitMemory(serveJSON(h.getPeers))},
 		{http.MethodGet, "/v1/status", serveJSON(h.getStatus)},
-		{http.MethodGet, "/v1/events", http.HandlerFunc(h.streamEvents)},
+		{http.MethodGet, "/v1/events", limitAnonymousStreams(http.HandlerFunc(h.streamEvents))},
 	}...)
 }
 
@@ -96,7 +91,7 @@ func listMonitoringRoutes(config Config) []Route {
 	return []Route{
 		{http.MethodGet, "/livez", serveJSON(h.checkLive)},
 		{http.MethodGet, "/readyz", serveJSON(h.checkReady)},
-		{http.MethodGet, "/metrics", limitWriteTime(config.Metrics)},
+		{http.MethodGet, "/metrics", limitMemory(limitWriteTime(config.Metrics))},
 	}
 }
 
@@ -141,23 +136,4 @@ func newRouter(routes []Route) http.Handler {
 		writeError(writer, api.Errorf(api.ErrNotFound, "path %.80q does not exist", request.URL.Path))
 	})
 	return router
-}
-
-func limitConcurrency(next http.Handler) http.Handler {
-	slots := semaphore.NewWeighted(maxConcurrentExports)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := slots.Acquire(request.Context(), 1); err != nil {
-			writeError(writer, err)
-			return
-		}
-		defer slots.Release(1)
-		next.ServeHTTP(writer, request)
-	})
-}
-
-func limitWriteTime(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		startWriteTimeout(writer)
-		next.ServeHTTP(writer, request)
-	})
 }

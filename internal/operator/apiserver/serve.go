@@ -8,14 +8,10 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 const (
-	// maxConnections keeps HTTP clients from using the file descriptors that peer connections need.
-	maxConnections = 512
-	maxHeaderSize  = 16 << 10
+	maxHeaderSize = 16 << 10
 
 	readHeaderTimeout = 10 * time.Second
 	readTimeout       = 30 * time.Second
@@ -28,6 +24,7 @@ const (
 // Serve answers requests on listener until ctx ends. It then cancels the requests in flight,
 // gives them shutdownTimeout to reply and closes the listener.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	var connections connectionTable
 	server := &http.Server{
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderSize,
@@ -35,10 +32,12 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		ReadTimeout:       readTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       connections.addConnection,
+		ConnState:         connections.recordState,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	served := make(chan error, 1)
-	go func() { served <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	go func() { served <- server.Serve(listener) }()
 	select {
 	case err := <-served:
 		_ = server.Close()

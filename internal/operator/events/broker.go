@@ -14,7 +14,7 @@ import (
 
 const (
 	// MaxSubscribers limits concurrent subscriptions.
-	MaxSubscribers = 64
+	MaxSubscribers = 128
 	// QueueLength is the number of undelivered events at which a subscriber is closed.
 	QueueLength = 4096
 )

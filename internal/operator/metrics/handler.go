@@ -14,10 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-const (
-	namePrefix           = "tuvara_"
-	maxConcurrentScrapes = 8
-)
+const namePrefix = "tuvara_"
 
 // NewHandler serves the metrics of the snapshot that takeSnapshot returns, and those of the process and the Go runtime.
 func NewHandler(takeSnapshot func() Snapshot) http.Handler {
@@ -28,7 +25,7 @@ func NewHandler(takeSnapshot func() Snapshot) http.Handler {
 			collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 			collectors.NewGoCollector(),
 		)
-		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes, DisableCompression: true})
+		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { getHandler().ServeHTTP(writer, request) })
 }

@@ -1,0 +1,123 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxConnections keeps HTTP clients from using the file descriptors that peer connections need.
+	maxConnections = 512
+	// minConnectionLifetime is the time that a client has to present the token, or to complete a health check, while the
+	// table is full. It also limits evictions to maxConnections per minConnectionLifetime.
+	minConnectionLifetime = 250 * time.Millisecond
+	// sendBufferSize bounds the kernel memory of a client that does not read.
+	sendBufferSize = 128 << 10
+)
+
+// evictionRank orders connections for eviction, lowest first.
+type evictionRank int
+
+const (
+	rankIdle evictionRank = iota
+	rankBusy
+	rankAuthorized
+)
+
+type connectionKey struct{}
+
+// connection is one entry of a connectionTable.
+type connection struct {
+	socket         net.Conn
+	acceptedAt     time.Time
+	cancelRequests context.CancelFunc
+	isIdle         bool
+	isAuthorized   atomic.Bool
+}
+
+func (c *connection) getRank() evictionRank {
+	switch {
+	case c.isAuthorized.Load():
+		return rankAuthorized
+	case c.isIdle:
+		return rankIdle
+	}
+	return rankBusy
+}
+
+// connectionTable bounds a server's connections without refusing any: only its request shows whether a new connection
+// belongs to the chain node, so it replaces the oldest connection of the lowest rank.
+type connectionTable struct {
+	mutex sync.Mutex
+	// connections is in accept order.
+	connections []*connection
+}
+
+// addConnection implements [http.Server.ConnContext]. It blocks the accept loop until there is room.
+func (t *connectionTable) addConnection(ctx context.Context, socket net.Conn) context.Context {
+	for delay := t.evictConnection(); delay > 0; delay = t.evictConnection() {
+		time.Sleep(delay)
+	}
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+		_ = tcpSocket.SetWriteBuffer(sendBufferSize) // Fails only on a closed socket.
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	added := &connection{socket: socket, acceptedAt: time.Now(), cancelRequests: cancel}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.connections = append(t.connections, added)
+	return context.WithValue(ctx, connectionKey{}, added)
+}
+
+// evictConnection returns 0 once there is room for one connection, or else the time after which to call it again.
+func (t *connectionTable) evictConnection() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.connections) < maxConnections {
+		return 0
+	}
+	evicted := slices.MinFunc(t.connections, func(a, b *connection) int { return cmp.Compare(a.getRank(), b.getRank()) })
+	if !evicted.isIdle {
+		if delay := minConnectionLifetime - time.Since(evicted.acceptedAt); delay > 0 {
+			return delay
+		}
+		// Without a reset, the kernel would keep the unsent part of the reply.
+		if tcpSocket, isTCP := evicted.socket.(*net.TCPConn); isTCP {
+			_ = tcpSocket.SetLinger(0)
+		}
+	}
+	_ = evicted.socket.Close()
+	t.removeConnection(slices.Index(t.connections, evicted))
+	return 0
+}
+
+func (t *connectionTable) removeConnection(index int) {
+	t.connections[index].cancelRequests()
+	t.connections = slices.Delete(t.connections, index, index+1)
+}
+
+// recordState implements [http.Server.ConnState].
+func (t *connectionTable) recordState(socket net.Conn, state http.ConnState) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch index := slices.IndexFunc(t.connections, func(c *connection) bool { return c.socket == socket }); {
+	case index < 0:
+	case state == http.StateClosed:
+		t.removeConnection(index)
+	default:
+		t.connections[index].isIdle = state == http.StateIdle
+	}
+}
+
+// protectConnection makes the connection of request the last to be evicted.
+func protectConnection(request *http.Request) {
+	if served, found := request.Context().Value(connectionKey{}).(*connection); found {
+		served.isAuthorized.Store(true)
+	}
+}
