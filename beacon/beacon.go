@@ -51,6 +51,12 @@ func (s *Signature) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Validate checks that s is the canonical encoding of a point in G2.
+func (s Signature) Validate() error {
+	_, err := decodeSignature(s)
+	return err
+}
+
 // Randomness returns the random value of a round with this group signature.
 func (s Signature) Randomness() [32]byte { return sha256.Sum256(s[:]) }
 

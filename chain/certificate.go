@@ -70,16 +70,16 @@ func (c *Certificate) verify(chainID string, announcement *Announcement) error {
 		return fmt.Errorf("ceremony_id is %s, expected %s for this announcement on chain %s", c.CeremonyID, expected, quoteValue(chainID))
 	}
 	if c.Outcome == OutcomeFailure {
-		return c.verifySignatures(announcement.Members, announcement.FaultLimit()+1, AbortDomain, nil)
+		return c.verifySignatures(announcement.Members, announcement.FaultLimit()+1, SignedMessage{Kind: KindAbort})
 	}
 	if len(c.Commitments) != announcement.Threshold {
 		return fmt.Errorf("commitments has %d entries, expected the threshold %d", len(c.Commitments), announcement.Threshold)
 	}
 	digest := ResultDigest(c.Commitments, c.TranscriptHash)
-	return c.verifySignatures(announcement.Members, announcement.Quorum(), ConfirmationDomain, digest[:])
+	return c.verifySignatures(announcement.Members, announcement.Quorum(), SignedMessage{Kind: KindConfirmation, Subject: digest})
 }
 
-func (c *Certificate) verifySignatures(members []Validator, requiredCount int, domain string, payload []byte) error {
+func (c *Certificate) verifySignatures(members []Validator, requiredCount int, message SignedMessage) error {
 	if len(c.Signatures) < requiredCount {
 		return fmt.Errorf("signatures has %d entries, expected at least %d for outcome %q", len(c.Signatures), requiredCount, c.Outcome)
 	}
@@ -87,9 +87,9 @@ func (c *Certificate) verifySignatures(members []Validator, requiredCount int, d
 		if entry.ShareIndex > len(members) {
 			return fmt.Errorf("signatures has share_index %d, expected 1 to %d", entry.ShareIndex, len(members))
 		}
-		author := members[entry.ShareIndex-1].ID
-		if !ed25519.Verify(author[:], SigningBytes(domain, c.CeremonyID, author, payload), entry.Signature[:]) {
-			return fmt.Errorf("signature of share_index %d (member %s) does not verify", entry.ShareIndex, author)
+		message.Author = members[entry.ShareIndex-1].ID
+		if !ed25519.Verify(message.Author[:], message.SigningBytes(c.CeremonyID), entry.Signature[:]) {
+			return fmt.Errorf("signature of share_index %d (member %s) does not verify", entry.ShareIndex, message.Author)
 		}
 	}
 	return nil

@@ -23,7 +23,8 @@ type binaryHeader struct {
 	SignatureCount  uint16
 }
 
-// MarshalBinary returns the canonical compact form that nodes store and gossip.
+// MarshalBinary returns the canonical form, which nodes store and gossip and a
+// chain includes in a block.
 func (c *Certificate) MarshalBinary() ([]byte, error) {
 	if err := c.validate(); err != nil {
 		return nil, err

@@ -28,6 +28,9 @@ type memberSignatureJSON struct {
 
 // ParseCertificate decodes a certificate's JSON form and sorts its signatures.
 // It checks no signature: call [VerifyCertificate] on the result.
+//
+// It accepts the spellings that people type, on which JSON libraries disagree, so
+// it must not decide consensus. Put [Certificate.MarshalBinary] into blocks.
 func ParseCertificate(data []byte) (*Certificate, error) {
 	document, err := strictjson.Decode[certificateJSON](data, MaxEpochBytes)
 	if err != nil {

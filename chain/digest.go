@@ -24,8 +24,7 @@ const (
 // Threshold or ProtocolVersion hashes like its default.
 func (a *Announcement) CeremonyID(chainID string) Hash {
 	a = a.applyDefaults()
-	data := binary.BigEndian.AppendUint32(nil, uint32(len(chainID)))
-	data = append(data, chainID...)
+	data := encodeString(chainID)
 	data = binary.BigEndian.AppendUint32(data, a.ProtocolVersion)
 	data = binary.BigEndian.AppendUint64(data, a.Epoch)
 	for _, instant := range []time.Time{a.CeremonyStart, a.CeremonyDeadline, a.EpochStart} {
@@ -54,6 +53,11 @@ func ResultDigest(commitments []Point, transcriptHash Hash) Hash {
 		data = append(data, commitment[:]...)
 	}
 	return sha256.Sum256(joinUnderDomain(resultDomain, data, transcriptHash[:]))
+}
+
+// encodeString returns the length of text as a big-endian 32-bit integer, then text.
+func encodeString(text string) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...)
 }
 
 // joinUnderDomain concatenates domain, a zero byte and parts.

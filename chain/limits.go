@@ -22,7 +22,7 @@ const (
 	MaxAddressLength = 260
 	// MaxRegistryBytes bounds the JSON text of a registry or a network file.
 	MaxRegistryBytes = 16 << 20
-	// MaxEpochBytes bounds the JSON text of an announcement or a certificate.
+	// MaxEpochBytes bounds the JSON text of an announcement or a certificate, and binary evidence.
 	MaxEpochBytes = 1 << 20
 )
 

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,7 +38,7 @@ func (n *Network) Normalize() (*Network, error) {
 		BeaconPeriod:          cmp.Or(n.BeaconPeriod, DefaultBeaconPeriod),
 	}
 	err := cmp.Or(
-		validateChainID(network.ChainID),
+		validateIdentifier("chain_id", network.ChainID, MaxChainIDLength),
 		validateValidators("validators", network.Validators, 1, MaxValidatorCount),
 		validateDuration("dealing_window", network.DealingWindow),
 		validateDuration("complaint_window", network.ComplaintWindow),
@@ -62,14 +61,14 @@ func (n *Network) Normalize() (*Network, error) {
 	return network, nil
 }
 
-// validateChainID allows only visible ASCII, so that two chain IDs that look
+// validateIdentifier allows only visible ASCII, so that two identifiers that look
 // the same are the same.
-func validateChainID(chainID string) error {
-	if chainID == "" {
-		return errors.New("chain_id is missing or empty")
+func validateIdentifier(field, text string, maxLength int) error {
+	if text == "" {
+		return fmt.Errorf("%s is missing or empty", field)
 	}
-	if len(chainID) > MaxChainIDLength || strings.ContainsFunc(chainID, func(r rune) bool { return r <= ' ' || r > '~' }) {
-		return fmt.Errorf("chain_id is %s, expected 1 to %d printable ASCII characters without spaces", quoteValue(chainID), MaxChainIDLength)
+	if len(text) > maxLength || strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return fmt.Errorf("%s is %s, expected 1 to %d printable ASCII characters without spaces", field, quoteValue(text), maxLength)
 	}
 	return nil
 }

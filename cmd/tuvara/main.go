@@ -28,6 +28,7 @@ type commandLine struct {
 
 	Keygen   keygenCommand   `cmd:"" help:"Write a new key file and print its registry entry."`
 	Identity identityCommand `cmd:"" help:"Print the registry entry of a key file."`
+	Register registerCommand `cmd:"" help:"Print a key file's registration, with proof of possession, for a chain and an operator."`
 	Run      runCommand      `cmd:"" help:"Run one node in the foreground."`
 	Status   statusCommand   `cmd:"" help:"Show whether a running node is on time."`
 	Peers    peersCommand    `cmd:"" help:"List a running node's connections."`

@@ -8,11 +8,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
-// Domain tags of the three proofs.
+// Domain tags of the four proofs.
 const (
 	ConstantTermDomain = "tuvara/dkg/constant-term-proof/v1"
 	EphemeralKeyDomain = "tuvara/dkg/ephemeral-key-proof/v1"
 	complaintDomain    = "tuvara/dkg/complaint-proof/v1"
+	possessionDomain   = "tuvara/dkg/possession-proof/v1"
 )
 
 // EncodeContext returns ceremonyID followed by each index as a big-endian 32-bit integer.
@@ -32,6 +33,11 @@ func NewKnowledgeStatement(domain string, ceremonyID [32]byte, dealer int, image
 		Bases:   []bls.G1Affine{curve.Generator},
 		Images:  []bls.G1Affine{image},
 	}
+}
+
+// NewPossessionStatement states that the author of context knows the secret of encryptionKey.
+func NewPossessionStatement(context [32]byte, encryptionKey bls.G1Affine) Statement {
+	return Statement{Domain: possessionDomain, Context: context[:], Bases: []bls.G1Affine{curve.Generator}, Images: []bls.G1Affine{encryptionKey}}
 }
 
 // NewComplaintStatement states that sharedPoint is the Diffie-Hellman value of encryptionKey and ephemeralKey.

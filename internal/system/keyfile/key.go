@@ -56,6 +56,19 @@ func (k *Key) EncryptionSecret() *dkg.EncryptionSecret { return k.encryptionSecr
 // DealingSeed returns the seed for dkg.Session.Deal.
 func (k *Key) DealingSeed() [32]byte { return k.dealingSeed }
 
+// SignRegistration returns the binary form of this key's [chain.Registration] for operator on the chain chainID.
+func (k *Key) SignRegistration(chainID, operator string) ([]byte, error) {
+	statement, err := chain.RegistrationSigningBytes(chainID, operator, k.validator)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Registration{
+		Validator:          k.validator,
+		EncryptionKeyProof: k.encryptionSecret.ProvePossession(sha256.Sum256(statement)),
+		Signature:          chain.Signature(ed25519.Sign(k.identity, statement)),
+	}.MarshalBinary()
+}
+
 // Format prints only the public ID, for every verb.
 func (k Key) Format(state fmt.State, _ rune) {
 	fmt.Fprintf(state, "key of validator %s", k.validator.ID)
