@@ -53,14 +53,14 @@ func runIdleThread() error {
 
 // runIdleChild is the product.
 func runIdleChild() error {
-	pool, err := pacer.New(pacer.Config{Burn: *burn, Workers: 1})
+	pool, err := pacer.New(pacer.Config{Burn: *burn})
 	if err != nil {
 		return err
 	}
 	defer pool.Close()
 	finishBy := time.Now().Add(getTimeout() / 2)
 	for remaining := *jobCount; remaining > 0; remaining-- {
-		if _, err := pool.Run(context.Background(), pacer.Backlog{JobCount: remaining, FinishBy: finishBy}, func() {}); err != nil {
+		if _, err := pool.Run(context.Background(), pacer.Backlog{JobCount: remaining, FinishWithin: time.Until(finishBy)}, func() {}); err != nil {
 			return err
 		}
 	}

@@ -34,6 +34,7 @@ var (
 	coreCount         = flag.Int("cores", 1, "trials that run at once, each on its own core")
 	designList        = flag.String("designs", "no-burn,unpaced,one-worker,idle-thread,idle-child", "designs to compare")
 	tenantList        = flag.String("co-tenants", "none,bursty,saturating", "co-tenants to run beside")
+	placement         = flag.String("placement", "core", "what the two share: core, quota (one CPU, from an ancestor cgroup) or core-across-cgroups; the last two need root")
 	role              = flag.String("role", "", "internal: the design or co-tenant that this process runs")
 )
 

@@ -33,7 +33,7 @@ func selectCores(count int) (chan int, error) {
 }
 
 func buildRoleCommand(role string) *exec.Cmd {
-	command := exec.Command("/proc/self/exe", append([]string{"-role", role}, os.Args[1:]...)...)
+	command := exec.Command(os.Args[0], append([]string{"-role", role}, os.Args[1:]...)...)
 	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command

@@ -21,6 +21,7 @@ var columns = []struct {
 	{"Heartbeat p99, ms", "%.1f", func(r result) float64 { return computePercentile(r.heartbeats, 0.99) }},
 	{"Heartbeat max, ms", "%.0f", func(r result) float64 { return computePercentile(r.heartbeats, 1) }},
 	{"200 ms job p50, ms", "%.0f", func(r result) float64 { return computePercentile(r.coTenantJobs, 0.5) }},
+	{"200 ms job p90, ms", "%.0f", func(r result) float64 { return computePercentile(r.coTenantJobs, 0.9) }},
 	{"200 ms job max, ms", "%.0f", func(r result) float64 { return computePercentile(r.coTenantJobs, 1) }},
 }
 

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"time"
@@ -52,7 +53,8 @@ func runCoTenant(kind string) {
 		burner.BurnCPU(coTenantJob)
 		fmt.Println(time.Since(startedAt))
 		if kind == "bursty" {
-			time.Sleep(burstyPeriod - time.Since(startedAt))
+			// The jitter keeps the jobs from starting at one phase of a quota's period.
+			time.Sleep(burstyPeriod - quotaPeriod/2 + rand.N(quotaPeriod) - time.Since(startedAt))
 		}
 	}
 }

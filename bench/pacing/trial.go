@@ -13,6 +13,7 @@ import (
 type trial struct {
 	design, coTenant string
 	core             int
+	groups           cgroups
 }
 
 type result struct {
@@ -24,10 +25,14 @@ type result struct {
 }
 
 func (t trial) run() (measured result, err error) {
+	if t.groups, err = createGroups(t.core); err != nil {
+		return result{}, err
+	}
+	defer t.groups.remove()
 	var output strings.Builder
 	coTenant := buildRoleCommand(t.coTenant)
 	coTenant.Stdout = &output
-	if err := startPinned(coTenant, t.core); err != nil {
+	if err := t.groups.start(coTenant, coTenantGroup, t.core); err != nil {
 		return result{}, err
 	}
 	measured, err = t.measureNode()
@@ -57,7 +62,7 @@ func (t trial) measureNode() (measured result, err error) {
 	if err != nil {
 		return result{}, err
 	}
-	if err := errors.Join(startPinned(node, t.core), nodeEnd.Close()); err != nil {
+	if err := errors.Join(t.groups.start(node, nodeGroup, t.core), nodeEnd.Close()); err != nil {
 		return result{}, err
 	}
 	defer func() {

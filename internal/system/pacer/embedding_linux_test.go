@@ -17,7 +17,7 @@ func TestChildServesRequestsBeforePackageOSIsInitialized(t *testing.T) {
 	request := burner.EncodeMessage(time.Millisecond)
 	var trace strings.Builder
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^$")
-	command.Env = []string{burner.ChildEnvironment, "GODEBUG=inittrace=1"}
+	command.Env = []string{burner.CompetingEnvironment, "GODEBUG=inittrace=1"}
 	command.Stdin, command.Stderr = bytes.NewReader(request[:]), &trace
 	reply, err := command.Output()
 	if err != nil || len(reply) != len(request) || burner.DecodeMessage(burner.Message(reply)) < time.Millisecond {

@@ -14,18 +14,15 @@ import (
 // reported counts, so an interrupted slice lengthens the burn and never shortens it.
 type job struct {
 	pacer   *Pacer
-	backlog Backlog
+	goal    goal
 	process *child
-	// sampledAt is the end of the wall time already given to the policy.
-	sampledAt time.Time
+	// sampledAt is the end of the wall time already given to the policy, and sampledCPU that part of the slice.
+	sampledAt  time.Time
+	sampledCPU time.Duration
 }
 
 func (j *job) runBurn(ctx context.Context) (burned time.Duration, err error) {
 	config := j.pacer.config
-	sliceLength := fullSpeedSlice
-	if config.CPULimit < 1 {
-		sliceLength = limitedSlice
-	}
 	j.process, j.sampledAt = j.pacer.pool.takeChild(), time.Now()
 	defer j.releaseChild()
 	for burned < config.Burn {
@@ -33,25 +30,34 @@ func (j *job) runBurn(ctx context.Context) (burned time.Duration, err error) {
 			return burned, err
 		}
 		startedAt := time.Now()
-		cpu := j.burnSlice(ctx, min(sliceLength, config.Burn-burned))
-		burned += cpu
-		if config.CPULimit < 1 {
+		var cpu, pause time.Duration
+		if !j.pacer.policy.isEscalated(startedAt) {
+			pause = j.pacer.quotas.computePause(startedAt)
+		}
+		if pause == 0 {
+			cpu = j.burnSlice(ctx, min(j.pacer.getSliceLength(), config.Burn-burned))
+			pause = time.Duration(float64(cpu)/config.CPULimit) - time.Since(startedAt)
+		}
+		if pause > 0 {
 			select {
-			case <-time.After(time.Duration(float64(cpu)/config.CPULimit) - time.Since(startedAt)):
+			case <-time.After(pause):
 			case <-ctx.Done():
 			}
 		}
+		burned += cpu
+		j.pacer.burnCPU.Add(int64(cpu))
 		j.recordProgress(cpu)
+		j.sampledCPU = 0
 	}
 	return burned, nil
 }
 
 // burnSlice returns 0 if the slice was canceled or the priority changed. If the
-// child fails or cannot start, this process burns the slice, so a job always
+// child fails or cannot start, this process burns a short slice, so a job always
 // makes progress; the next slice starts a new child.
 func (j *job) burnSlice(ctx context.Context, length time.Duration) time.Duration {
 	cpu, err := j.burnInChild(ctx, length)
-	if cpu > 0 {
+	if err == nil && cpu > 0 {
 		return cpu
 	}
 	j.discardChild()
@@ -60,42 +66,48 @@ func (j *job) burnSlice(ctx context.Context, length time.Duration) time.Duration
 	}
 	j.pacer.fallbackCount.Add(1)
 	j.pacer.logWarning("burn process unavailable, burning in the node at normal priority", err)
-	return burner.BurnCPU(length)
+	return burner.BurnCPU(min(length, fallbackSlice))
 }
 
 func (j *job) burnInChild(ctx context.Context, length time.Duration) (time.Duration, error) {
-	if err := j.ensureChild(); err != nil {
+	if err := j.ensureChild(ctx); err != nil {
 		return 0, err
 	}
+	initialCPU := readProcessCPU(j.process.Pid)
 	if err := j.process.sendRequest(length); err != nil {
 		return 0, err
 	}
-	for range sliceTimeout / pollInterval {
-		cpu, err := j.process.receiveReply(pollInterval)
+	for stalledFor := time.Duration(0); stalledFor < stallTimeout; {
+		window := j.pacer.policy.computeWindow(time.Now(), j.goal)
+		cpu, err := j.process.receiveReply(ctx, window)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return cpu, err
 		}
-		j.recordProgress(0)
-		if ctx.Err() != nil || (!j.process.escalated && j.pacer.policy.isEscalated(time.Now())) {
-			return 0, ctx.Err()
+		stalledFor += window
+		if cpu = readProcessCPU(j.process.Pid) - initialCPU; cpu > j.sampledCPU {
+			stalledFor = 0
+		}
+		j.recordProgress(cpu)
+		if !j.process.escalated && j.pacer.policy.isRestartFaster(time.Now(), cpu, length) {
+			return 0, nil
 		}
 	}
-	return 0, fmt.Errorf("process %d did not burn %s within %s", j.process.command.Process.Pid, length, sliceTimeout)
+	return 0, fmt.Errorf("process %d got no CPU time within %s", j.process.Pid, stallTimeout)
 }
 
 // ensureChild gives the job a child of the current priority.
-func (j *job) ensureChild() (err error) {
+func (j *job) ensureChild(ctx context.Context) (err error) {
 	escalated := j.pacer.policy.isEscalated(time.Now())
 	if j.process != nil && j.process.escalated == escalated {
 		return nil
 	}
 	j.discardChild()
-	if j.process, err = startChild(escalated); err != nil {
+	if j.process, err = startChild(ctx, escalated); err != nil {
 		return err
 	}
 	j.pacer.childStartCount.Add(1)
 	if !escalated {
-		if err := setIdlePriority(j.process.command.Process.Pid); err != nil {
+		if err := setIdlePriority(j.process.Pid); err != nil {
 			j.pacer.logWarning("sched_setattr failed, burning at normal priority", err)
 		}
 	}
@@ -115,13 +127,14 @@ func (j *job) releaseChild() {
 	}
 }
 
-func (j *job) recordProgress(cpu time.Duration) {
+// recordProgress tells the policy that the current slice has had sliceCPU so far.
+func (j *job) recordProgress(sliceCPU time.Duration) {
 	now, pacer := time.Now(), j.pacer
-	pacer.burnCPU.Add(int64(cpu))
-	if pacer.policy.recordProgress(now, j.backlog, cpu, now.Sub(j.sampledAt)) {
+	sliceCPU = max(sliceCPU, j.sampledCPU)
+	if pacer.policy.recordProgress(now, j.goal, sliceCPU-j.sampledCPU, now.Sub(j.sampledAt)) {
 		pacer.escalationCount.Add(1)
 		pacer.config.Logger.Warn("verification is projected to finish late, escalating to normal priority",
-			"job_count", j.backlog.JobCount, "finish_by", j.backlog.FinishBy, "speed", pacer.policy.getSpeed())
+			"job_count", j.goal.jobCount, "time_left", j.goal.finishBy.Sub(now), "speed", pacer.policy.getSpeed())
 	}
-	j.sampledAt = now
+	j.sampledAt, j.sampledCPU = now, sliceCPU
 }

@@ -3,7 +3,8 @@
 // shortened.
 //
 // On Linux the burn runs in child processes at idle priority, so the node and a
-// chain node on the same cores go first. When the measured speed projects a late
+// chain node on the same cores go first. The burn also pauses for a chain node in another
+// cgroup, or under the same CPU quota. When the measured speed projects a late
 // finish, normal-priority children replace them, which needs no privilege. Children
 // hold no secrets, die with the node, and are reaped, so the operating system
 // accounts their CPU time to it. A Pacer without jobs has no goroutine or process.
@@ -15,12 +16,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/tuvara-chain/tuvara/internal/system/cgroup"
 )
 
 // Limits of Config.
@@ -31,15 +35,12 @@ const (
 )
 
 const (
-	// fullSpeedSlice is the CPU time of one request to a child. It trades one
-	// pipe round trip per slice against the work lost with a child.
-	fullSpeedSlice = 250 * time.Millisecond
+	// fallbackSlice is how long the node burns by itself before it tries another child.
+	fallbackSlice = 250 * time.Millisecond
 	// limitedSlice spreads the pauses of CPULimit finely enough for a co-tenant's short jobs.
 	limitedSlice = 20 * time.Millisecond
-	// pollInterval is how often an unfinished slice is checked for cancellation and escalation.
-	pollInterval = 500 * time.Millisecond
-	// sliceTimeout is when a child that is stopped or fully starved is replaced.
-	sliceTimeout = time.Minute
+	// stallTimeout is when a child that is stopped or fully starved is replaced.
+	stallTimeout = time.Minute
 	// childIdleTimeout is how long an unused child waits for the next job.
 	childIdleTimeout = time.Second
 
@@ -50,6 +51,8 @@ const (
 	maxWindow       = 5 * time.Second
 	// escalationPeriod is how long normal priority lasts after the last late projection.
 	escalationPeriod = 2 * time.Minute
+	// escalatedSpeed is the share of a normal-priority thread beside a busy one.
+	escalatedSpeed = 0.5
 	// minSpeed is the kernel's share for an idle-priority thread beside a busy one.
 	minSpeed      = 0.003
 	maxProjection = 365 * 24 * time.Hour
@@ -74,7 +77,7 @@ type Config struct {
 
 // Backlog describes the remaining work of the caller's ceremony.
 type Backlog struct {
-	// JobCount is the number of unfinished jobs, this one included.
+	// JobCount is the number of unfinished jobs, this one and those of other ceremonies that go first included.
 	JobCount int
 	// FinishBy is when they should be finished. The zero time never escalates.
 	FinishBy time.Time
@@ -109,18 +112,28 @@ type Pacer struct {
 	workerSlots *semaphore.Weighted
 	policy      *policy
 	pool        childPool
+	quotas      quotaGates
+	// cores is the CPU time per wall time that the affinity mask and the quotas allow.
+	cores float64
 	// lifetime is canceled by Close.
 	lifetime       context.Context
 	cancelLifetime context.CancelFunc
 	warningLimiter rate.Sometimes
 
-	runningCount, burnCPU                                           atomic.Int64
+	jobCount, burnCPU                                               atomic.Int64
 	completedCount, escalationCount, childStartCount, fallbackCount atomic.Uint64
 }
 
 // New validates config and returns a Pacer.
 func New(config Config) (*Pacer, error) {
-	config.Workers = cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), MaxWorkers))
+	cores := float64(runtime.NumCPU())
+	var quotas quotaGates
+	for _, quota := range cgroup.System.ListCPUQuotas() {
+		if quota.Cores < float64(runtime.NumCPU()) {
+			cores, quotas = min(cores, quota.Cores), append(quotas, &quotaGate{cores: quota.Cores, readUsage: quota.ReadUsage})
+		}
+	}
+	config.Workers = cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), int(math.Ceil(cores)), MaxWorkers))
 	config.CPULimit = cmp.Or(config.CPULimit, 1)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	isValidLimit := config.CPULimit >= MinCPULimit && config.CPULimit <= 1 // False for NaN.
@@ -136,6 +149,8 @@ func New(config Config) (*Pacer, error) {
 		config:         config,
 		workerSlots:    semaphore.NewWeighted(int64(config.Workers)),
 		policy:         newPolicy(config),
+		quotas:         quotas,
+		cores:          cores,
 		warningLimiter: rate.Sometimes{Interval: warningInterval},
 	}
 	pacer.lifetime, pacer.cancelLifetime = context.WithCancel(context.Background())
@@ -149,22 +164,23 @@ func (p *Pacer) Run(ctx context.Context, backlog Backlog, check func()) (burnCPU
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.lifetime, func() { cancel(ErrClosed) })()
+	goal := goal{jobCount: max(backlog.JobCount, 1), finishBy: backlog.FinishBy}
 	if backlog.FinishWithin != 0 {
-		backlog.FinishBy = time.Now().Add(backlog.FinishWithin).Round(time.Second)
+		goal.finishBy = time.Now().Add(backlog.FinishWithin)
 	}
-	backlog.JobCount = max(backlog.JobCount, 1)
-	defer p.policy.addJob(backlog)()
+	p.jobCount.Add(1)
+	defer p.jobCount.Add(-1)
 
 	if p.workerSlots.Acquire(ctx, 1) != nil {
 		return 0, context.Cause(ctx)
 	}
-	p.runningCount.Add(1)
+	p.policy.runningCount.Add(1)
 	defer p.releaseWorker(backlog)
 	if p.lifetime.Err() != nil {
 		return 0, ErrClosed
 	}
 	check()
-	if burnCPU, err = (&job{pacer: p, backlog: backlog}).runBurn(ctx); err == nil {
+	if burnCPU, err = (&job{pacer: p, goal: goal}).runBurn(ctx); err == nil {
 		p.completedCount.Add(1)
 	}
 	return burnCPU, err
@@ -173,7 +189,7 @@ func (p *Pacer) Run(ctx context.Context, backlog Backlog, check func()) (burnCPU
 // releaseWorker ends the children as soon as a ceremony's last jobs finish, so
 // that their CPU time is accounted by the time the ceremony reports its result.
 func (p *Pacer) releaseWorker(backlog Backlog) {
-	if p.runningCount.Add(-1) == 0 && backlog.JobCount <= p.config.Workers {
+	if p.policy.runningCount.Add(-1) == 0 && backlog.JobCount <= p.config.Workers {
 		p.pool.discardUnused()
 	}
 	p.workerSlots.Release(1)
@@ -202,15 +218,26 @@ func (p *Pacer) ProjectDuration(jobCount int) time.Duration {
 
 // ProjectMinimumDuration returns the wall time of jobCount jobs if no other program competes for the CPU.
 func (p *Pacer) ProjectMinimumDuration(jobCount int) time.Duration {
-	return time.Duration(float64(p.policy.computeWork(jobCount)) / p.config.CPULimit)
+	return time.Duration(float64(p.policy.computeWork(jobCount)) / min(p.config.CPULimit, p.cores/float64(p.config.Workers)))
+}
+
+// getSliceLength returns the CPU time of one request to a child. Without a limit to apply, the node sleeps through a whole burn.
+func (p *Pacer) getSliceLength() time.Duration {
+	switch {
+	case len(p.quotas) > 0:
+		return quotaSlice
+	case p.config.CPULimit < 1:
+		return limitedSlice
+	}
+	return p.config.Burn
 }
 
 // Stats returns the current counters.
 func (p *Pacer) Stats() Stats {
-	runningCount := int(p.runningCount.Load())
+	runningCount := int(p.policy.runningCount.Load())
 	return Stats{
 		RunningCount:    runningCount,
-		QueuedCount:     max(p.policy.getJobCount()-runningCount, 0),
+		QueuedCount:     max(int(p.jobCount.Load())-runningCount, 0),
 		CompletedCount:  p.completedCount.Load(),
 		BurnCPU:         time.Duration(p.burnCPU.Load()),
 		Speed:           p.policy.getSpeed(),

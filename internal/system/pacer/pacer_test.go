@@ -52,7 +52,7 @@ var waitUntil = require.Poller{Interval: 2 * time.Millisecond, Timeout: 5 * time
 
 // newOverdueBacklog escalates after minWindow, so a test also finishes on a busy machine.
 func newOverdueBacklog(jobCount int) Backlog {
-	return Backlog{JobCount: jobCount, FinishBy: time.Unix(1, 0)}
+	return Backlog{JobCount: jobCount, FinishWithin: -time.Second}
 }
 
 func TestNewRejectsInvalidConfig(t *testing.T) {

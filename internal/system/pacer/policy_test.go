@@ -20,7 +20,7 @@ func simulateCeremony(getSpeed func(elapsed time.Duration, escalated bool) float
 		}
 		cpu := time.Duration(float64(step) * getSpeed(elapsed, escalated))
 		remaining, elapsed = remaining-cpu, elapsed+step
-		backlog := Backlog{JobCount: 1 + int(remaining/productionBurn), FinishBy: start.Add(15 * time.Minute)}
+		backlog := goal{jobCount: 1 + int(remaining/productionBurn), finishBy: start.Add(15 * time.Minute)}
 		policy.recordProgress(start.Add(elapsed), backlog, cpu, step)
 	}
 	return elapsed, escalatedTime
@@ -55,7 +55,7 @@ func TestEscalationFollowsTheCoTenant(t *testing.T) {
 
 func TestZeroFinishByNeverEscalates(t *testing.T) {
 	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1})
-	if policy.recordProgress(time.Unix(0, 0), Backlog{JobCount: 150}, 0, time.Hour) {
+	if policy.recordProgress(time.Unix(0, 0), goal{jobCount: 150}, 0, time.Hour) {
 		t.Error("policy escalated without a FinishBy")
 	}
 }
@@ -63,21 +63,18 @@ func TestZeroFinishByNeverEscalates(t *testing.T) {
 func TestStarvedSmallBacklogEscalatesAfterOneWindow(t *testing.T) {
 	policy := newPolicy(Config{Burn: time.Millisecond, Workers: 1, CPULimit: 1})
 	now := time.Unix(0, 0)
-	if !policy.recordProgress(now, Backlog{JobCount: 1, FinishBy: now.Add(2 * time.Second)}, 0, minWindow) {
+	if !policy.recordProgress(now, goal{jobCount: 1, finishBy: now.Add(2 * time.Second)}, 0, minWindow) {
 		t.Error("policy did not escalate after a window without CPU time")
 	}
 }
 
-func TestOverlappingCeremoniesCountEachOthersJobs(t *testing.T) {
+func TestJobsOfOtherCeremoniesCauseEscalation(t *testing.T) {
 	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1})
 	now := time.Unix(0, 0)
-	backlog := Backlog{JobCount: 150, FinishBy: now.Add(15 * time.Minute)}
-	defer policy.addJob(backlog)()
-	if policy.recordProgress(now, backlog, 7*time.Second, 10*time.Second) {
+	if policy.recordProgress(now, goal{150, now.Add(15 * time.Minute)}, 7*time.Second, 10*time.Second) {
 		t.Error("policy escalated for one ceremony at speed 0.7")
 	}
-	defer policy.addJob(Backlog{JobCount: 150, FinishBy: now.Add(16 * time.Minute)})()
-	if !policy.recordProgress(now, backlog, 7*time.Second, 10*time.Second) {
+	if !policy.recordProgress(now, goal{300, now.Add(15 * time.Minute)}, 7*time.Second, 10*time.Second) {
 		t.Error("policy did not escalate for two ceremonies at speed 0.7")
 	}
 }
@@ -87,7 +84,7 @@ func TestProjectionUsesWorkersLimitAndMeasuredSpeed(t *testing.T) {
 	if projected := pacer.ProjectDuration(9); projected != 6*time.Second {
 		t.Errorf("ProjectDuration(9) = %s before any job, expected 6s", projected)
 	}
-	pacer.policy.recordProgress(time.Unix(0, 0), Backlog{JobCount: 9}, 2*time.Second, 8*time.Second)
+	pacer.policy.recordProgress(time.Unix(0, 0), goal{jobCount: 9}, 2*time.Second, 8*time.Second)
 	if projected := pacer.ProjectDuration(9); projected != 12*time.Second {
 		t.Errorf("ProjectDuration(9) = %s at speed 0.25, expected 12s", projected)
 	}

@@ -1,7 +1,6 @@
 package pacer
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -186,6 +185,7 @@ func TestStarvedJobEscalatesWithoutRoot(t *testing.T) {
 		if os.Geteuid() == 0 {
 			runAsNobody(t, command)
 		}
+		require.NoError(t, pinThread())
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("unprivileged subprocess: %v\n%s", err, output)
 		}
@@ -193,23 +193,37 @@ func TestStarvedJobEscalatesWithoutRoot(t *testing.T) {
 	}
 	var coTenant sync.WaitGroup
 	t.Cleanup(coTenant.Wait)
-	pinResult := make(chan error)
+	runtime.GOMAXPROCS(2) // The co-tenant must not occupy the only P.
 	coTenant.Go(func() {
-		pinResult <- pinThread()
 		for t.Context().Err() == nil {
 			burner.BurnCPU(10 * time.Millisecond)
 		}
 	})
-	require.NoError(t, errors.Join(<-pinResult, pinThread()))
 
 	pacer := newPacer(t, Config{Burn: 500 * time.Millisecond, Workers: 1})
-	burnCPU, err := pacer.Run(t.Context(), Backlog{JobCount: 2, FinishBy: time.Now().Add(5 * time.Second)}, func() {})
+	burnCPU, err := pacer.Run(t.Context(), Backlog{JobCount: 2, FinishWithin: 5 * time.Second}, func() {})
 	if stats := pacer.Stats(); err != nil || burnCPU < pacer.config.Burn || stats.EscalationCount != 1 || stats.FallbackCount != 0 {
 		t.Fatalf("Run = %s, %v with %+v; expected a full burn in children with one escalation", burnCPU, err, stats)
 	}
 	lastChild := pacer.pool.takeChild()
 	defer pacer.pool.discardChild(lastChild)
-	if status, _ := readProcessStatus(lastChild.command.Process.Pid); status.state == "" || status.policy != unix.SCHED_NORMAL {
+	if status, _ := readProcessStatus(lastChild.Pid); status.state == "" || status.policy != unix.SCHED_NORMAL {
 		t.Errorf("the child that finished the job has %+v, expected SCHED_NORMAL", status)
+	}
+}
+
+func TestChildSurvivesTheExitOfTheCallersThread(t *testing.T) {
+	pacer := newPacer(t, Config{Burn: time.Millisecond, Workers: 1})
+	for range 5 {
+		results := make(chan jobResult, 1)
+		go func() {
+			runtime.LockOSThread() // The thread exits with this goroutine.
+			burnCPU, err := pacer.Run(t.Context(), newOverdueBacklog(100), func() {})
+			results <- jobResult{burnCPU, err}
+		}()
+		requireFullBurn(t, pacer, results)
+	}
+	if stats := pacer.Stats(); stats.FallbackCount != 0 {
+		t.Errorf("Stats = %+v, expected no child to be lost", stats)
 	}
 }

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"os/exec"
 	"runtime"
+	"time"
 )
 
 var errNoIdlePriority = fmt.Errorf("idle priority on %s: %w", runtime.GOOS, errors.ErrUnsupported)
 
-func buildChildCommand() (*exec.Cmd, error) { return nil, errNoIdlePriority }
+func buildChildCommand(bool) (*exec.Cmd, error) { return nil, errNoIdlePriority }
 
-func startCommand(*exec.Cmd) error { return errNoIdlePriority }
+func setTimerSlack() {}
+
+func readProcessCPU(int) time.Duration { return 0 }
 
 func setIdlePriority(int) error { return errNoIdlePriority }

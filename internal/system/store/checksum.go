@@ -24,7 +24,7 @@ func encodeValue(record Record) []byte {
 
 // decodeValue verifies a stored form and returns the value inside it.
 func decodeValue(bucket Bucket, key, stored []byte) ([]byte, error) {
-	if len(stored) < checksumSize || readChecksum(stored) != uint64(computeChecksum(bucket, key, stored[checksumSize:])) {
+	if !hasValidChecksum(bucket, key, stored) {
 		return nil, fmt.Errorf("%w: checksum mismatch in bucket %.64q at key %.64x", ErrCorrupt, bucket, key)
 	}
 	return stored[checksumSize:], nil
@@ -36,4 +36,8 @@ func readChecksum(stored []byte) uint64 {
 		return 0
 	}
 	return uint64(binary.BigEndian.Uint32(stored))
+}
+
+func hasValidChecksum(bucket Bucket, key, stored []byte) bool {
+	return len(stored) >= checksumSize && readChecksum(stored) == uint64(computeChecksum(bucket, key, stored[checksumSize:]))
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
+// metaPageCount is the number of pages at the start of the file that hold no records.
+const metaPageCount = 2
+
 // checkDamagedFile requires that Open either returns ErrCorrupt and leaves the
 // file unchanged, or serves exactly the fixture's records, also after a write.
 func checkDamagedFile(t testing.TB, directory string, damaged []byte) (refused bool) {

@@ -62,3 +62,23 @@ func lockDirectory(path string) (*os.File, error) {
 func unlockDirectory(directory *os.File) error {
 	return errors.Join(syscall.Flock(int(directory.Fd()), syscall.LOCK_UN), directory.Close())
 }
+
+// restrictMode makes the database private to its owner. A directory's group keeps its right to read, which it may need
+// for the API token. A mount point that belongs to another user keeps its mode; the files in it are still restricted.
+func restrictMode(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	denied := fs.FileMode(0o077)
+	if info.IsDir() {
+		denied = 0o027
+	}
+	if info.Mode()&denied == 0 {
+		return nil
+	}
+	if err := os.Chmod(path, info.Mode()&^denied); err != nil && !info.IsDir() && info.Mode()&0o007 != 0 {
+		return fmt.Errorf("%s has mode %#o and holds secret shares: %w; run `chmod 600` on it as its owner", FileName, info.Mode().Perm(), err)
+	}
+	return nil
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -81,7 +82,7 @@ func (s *Store) openDatabase(id chain.ValidatorID, chainID string) error {
 		return err
 	}
 	// Also for an existing file: its creator may have been killed just after the rename.
-	if err := s.directoryLock.Sync(); err != nil {
+	if err := errors.Join(restrictMode(filepath.Dir(s.path)), restrictMode(s.path), s.directoryLock.Sync()); err != nil {
 		return err
 	}
 	if s.fileIdentity, err = os.Stat(s.path); err != nil {
@@ -107,6 +108,10 @@ func openBolt(path string, syncCommits bool) (*bbolt.DB, error) {
 		return nil, fmt.Errorf("open %s: %w", filepath.Base(path), err)
 	}
 	database.AllocSize = growthStep
+	// Rebuilding the free list has mapped the whole file, which would count as the node's resident memory.
+	if info, err := os.Stat(path); err == nil {
+		_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, database.Info().Data, uintptr(info.Size()), syscall.MADV_DONTNEED)
+	}
 	return database, nil
 }
 
@@ -138,9 +143,10 @@ func createDatabase(path string, id chain.ValidatorID, chainID string) error {
 // checkDatabase verifies an existing file and its owner, then syncs it: a killed
 // process may have left its last commit in the page cache only.
 func checkDatabase(path string, id chain.ValidatorID, chainID string) error {
-	metadata, err := verifyFile(path)
+	report := checkFile(path)
+	metadata, err := report.Metadata, report.getError()
 	// A newer format may fail this release's verification, so its version takes precedence.
-	if version, found := metadata[formatVersionKey]; found && version != strconv.Itoa(FormatVersion) {
+	if version, found := metadata[formatVersionKey]; found && !isSupportedFormat(version) {
 		return fmt.Errorf("%s has format version %.16s, but this release supports only %d; upgrade tuvara", FileName, version, FormatVersion)
 	}
 	switch {
@@ -155,3 +161,5 @@ func checkDatabase(path string, id chain.ValidatorID, chainID string) error {
 	}
 	return syncPath(path)
 }
+
+func isSupportedFormat(version string) bool { return version == strconv.Itoa(FormatVersion) }

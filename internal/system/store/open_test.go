@@ -102,3 +102,16 @@ func TestOpenRecoversFromCrashDuringCreation(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenRestrictsExistingModes(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, FileName)
+	writeDatabaseFile(t, directory, readFixture(t))
+	require.NoError(t, errors.Join(os.Chmod(directory, 0o777), os.Chmod(path, 0o644)))
+	openStore(t, directory)
+	for path, expected := range map[string]os.FileMode{directory: 0o750, path: 0o600} {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != expected {
+			t.Errorf("Stat(%s) = %v, %v; expected mode %v", path, info, err, expected)
+		}
+	}
+}

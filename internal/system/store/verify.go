@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"syscall"
+	"unsafe"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
@@ -15,90 +17,112 @@ import (
 // prefetchSize is the length of one sequential read that fills the page cache.
 const prefetchSize = 1 << 20
 
-// verifier walks a database file with bounds-checked reads. bbolt's own check is
-// unsuitable: it follows page references through the memory map in a separate
-// goroutine, where a damaged reference or a cycle ends the process.
-type verifier struct {
-	pages    pageReader
-	metadata map[string]string
-	// recordError is the first checksum mismatch. The walk continues past it to find the format version.
-	recordError                  error
-	expectedTotal, checksumTotal uint64
-}
-
-// verifyFile checks the tree structure, every record's checksum and the checksum
-// total. It returns the metadata records that it found, also with an error.
-func verifyFile(path string) (metadata map[string]string, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+// verifyFile checks the tree structure, every record's checksum and the checksum total. It stops after the metadata if
+// that names another format, which this release cannot judge.
+func verifyFile(path string) checkReport {
+	report := checkReport{Metadata: map[string]string{}}
+	// With the map size of Open, a reference past the end of the file faults here if it would fault there.
+	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout, InitialMmapSize: initialMapSize})
+	if err == nil {
+		defer database.Close()
+		err = database.View(func(transaction *bbolt.Tx) error { return verifyContent(transaction, report.Metadata) })
 	}
-	defer file.Close()
-	rootPage, usedSize, err := readRoot(file)
-	if err != nil {
-		return nil, err
-	}
-	if err := prefetchFile(file, usedSize); err != nil {
-		return nil, err
-	}
-	walk := verifier{pages: pageReader{file: file, visited: make([]bool, usedSize/pageSize)}, metadata: map[string]string{}}
-	err = walk.pages.walkTree(rootPage, walk.verifyBucket)
-	if err = cmp.Or(err, walk.recordError); err == nil && walk.checksumTotal != walk.expectedTotal {
-		err = fmt.Errorf("%w: checksum total is %d, expected %d, so a record is missing or stale", ErrCorrupt, walk.checksumTotal, walk.expectedTotal)
-	}
-	return walk.metadata, err
-}
-
-// readRoot lets bbolt choose between its two checksummed meta pages. A read-only
-// open touches no other page.
-func readRoot(file *os.File) (rootPage uint64, usedSize int64, err error) {
-	if err := prefetchFile(file, metaPageCount*pageSize); err != nil {
-		return 0, 0, err
-	}
-	database, err := bbolt.Open(file.Name(), 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout})
-	if errors.As(err, new(syscall.Errno)) || errors.Is(err, bolterrors.ErrTimeout) {
-		return 0, 0, fmt.Errorf("lock and map %s: %w", FileName, err)
+	// bbolt tries to initialize an empty file, which a read-only descriptor refuses.
+	isSystemError := errors.As(err, new(syscall.Errno)) && !errors.Is(err, syscall.EBADF)
+	if isSystemError || errors.Is(err, bolterrors.ErrTimeout) {
+		report.Failure = fmt.Sprintf("read %s: %v", FileName, err)
 	} else if err != nil {
-		return 0, 0, fmt.Errorf("%w: meta pages: %w", ErrCorrupt, err)
+		report.Damage = err.Error()
 	}
-	err = database.View(func(transaction *bbolt.Tx) error {
-		rootPage, usedSize = uint64(transaction.Cursor().Bucket().Root()), transaction.Size()
+	return report
+}
+
+func verifyContent(transaction *bbolt.Tx, metadata map[string]string) error {
+	if err := prefetchFile(transaction.DB().Path(), transaction.Size()); err != nil {
+		return err
+	}
+	for key, stored := range (keyRange{bucket: metadataBucket, isPrefix: true}).iterateEntries(transaction) {
+		if value, err := decodeValue(metadataBucket, key, stored); err == nil {
+			metadata[string(key)] = string(value)
+		}
+	}
+	if version, found := metadata[formatVersionKey]; found && !isSupportedFormat(version) {
 		return nil
+	}
+	var structureError error
+	for err := range transaction.Check() {
+		structureError = cmp.Or(structureError, err)
+	}
+	if err := cmp.Or(structureError, verifyPageExtents(transaction)); err != nil {
+		return err
+	}
+	var total, expectedTotal uint64
+	err := transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+		if bucket == nil {
+			return fmt.Errorf("root entry %.64q is not a bucket", name)
+		}
+		if Bucket(name) == metadataBucket {
+			expectedTotal = bucket.Sequence()
+		}
+		return bucket.ForEach(func(key, stored []byte) error {
+			total += readChecksum(stored)
+			if !hasValidChecksum(Bucket(name), key, stored) || !bytes.HasPrefix(bucket.Get(key), stored[:checksumSize]) || endsInFreePage(transaction, stored) {
+				return fmt.Errorf("key %.64x in bucket %.64q has a checksum mismatch or is outside the page tree", key, name)
+			}
+			return nil
+		})
 	})
-	return rootPage, usedSize, errors.Join(err, database.Close())
+	if err == nil && total != expectedTotal {
+		return fmt.Errorf("checksum total is %d, expected %d, so a record is missing or stale", total, expectedTotal)
+	}
+	return err
+}
+
+// verifyPageExtents finds a page that extends past the end of the file, which bbolt's check accepts.
+func verifyPageExtents(transaction *bbolt.Tx) error {
+	id := 0
+	for ; ; id++ {
+		page, err := transaction.Page(id)
+		if err != nil {
+			return err
+		}
+		if page == nil {
+			break
+		}
+		if page.Type == "leaf" || page.Type == "branch" {
+			id += page.OverflowCount
+		}
+	}
+	if pageCount := transaction.Size() / pageSize; int64(id) != pageCount {
+		return fmt.Errorf("the last page ends at page %d of %d", id, pageCount)
+	}
+	return nil
+}
+
+// endsInFreePage finds a value whose page declares too small a length. bbolt's check accepts that, and a later commit
+// would overwrite the end of the value.
+func endsInFreePage(transaction *bbolt.Tx, stored []byte) bool {
+	offset := uintptr(unsafe.Pointer(&stored[len(stored)-1])) - transaction.DB().Info().Data
+	page, _ := transaction.Page(int(offset / pageSize)) // It is nil for a value that bbolt has copied from the memory map.
+	return page != nil && page.Type == "free"
 }
 
 // prefetchFile reads the first size bytes sequentially. That detects truncation,
 // and takes far fewer disk operations than a tree walk on a cold page cache.
-func prefetchFile(file *os.File, size int64) error {
+func prefetchFile(path string, size int64) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	buffer := make([]byte, min(size, prefetchSize))
 	for offset := int64(0); offset < size; offset += prefetchSize {
 		count, err := file.ReadAt(buffer[:min(size-offset, prefetchSize)], offset)
 		if errors.Is(err, io.EOF) {
-			return fmt.Errorf("%w: file is truncated to %d bytes, expected at least %d", ErrCorrupt, offset+int64(count), size)
+			return fmt.Errorf("file is truncated to %d bytes, expected at least %d", offset+int64(count), size)
 		} else if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (v *verifier) verifyBucket(entry pageEntry) error {
-	bucket := Bucket(entry.key)
-	sequence, err := v.pages.walkBucket(entry, func(record pageEntry) error {
-		if record.flags != 0 {
-			return fmt.Errorf("%w: key %.64x in bucket %.64q has flags %#x, expected 0", ErrCorrupt, record.key, bucket, record.flags)
-		}
-		value, err := decodeValue(bucket, record.key, record.value)
-		if err == nil && bucket == metadataBucket {
-			v.metadata[string(record.key)] = string(value)
-		}
-		v.recordError = cmp.Or(v.recordError, err)
-		v.checksumTotal += readChecksum(record.value)
-		return nil
-	})
-	if bucket == metadataBucket {
-		v.expectedTotal = sequence
-	}
-	return err
 }

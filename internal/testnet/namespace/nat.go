@@ -13,8 +13,10 @@ const (
 	// The next hop towards Root has these addresses on every link.
 	gatewayIPv4, gatewayIPv6 = "169.254.0.1", "fe80::1"
 
-	// PrivateIPv4 and PrivateIPv6 are the addresses of every host behind a NAT.
-	PrivateIPv4, PrivateIPv6 = "192.168.0.2", "fd00::2"
+	// PrivateIPv4 is the address of every host behind a NAT.
+	PrivateIPv4 = "192.168.0.2"
+	// PrivateIPv6 is its other address.
+	PrivateIPv6 = "fd00::2"
 
 	routerChains = `chain prerouting {
 type nat hook prerouting priority dstnat;

@@ -2,8 +2,8 @@
 // of the pacer.
 //
 // On Linux any program that links this package becomes such a child when it is
-// started with [ChildEnvironment]. There the package must import nothing beyond
-// runtime, syscall, time and unsafe: Go then initializes it before package os,
+// started with [YieldingEnvironment]. There the package must import nothing beyond
+// runtime, sync/atomic, syscall, time and unsafe: Go then initializes it before package os,
 // so no init function of the host program that uses os runs in the child.
 package burner
 

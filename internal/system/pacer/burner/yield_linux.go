@@ -1,0 +1,84 @@
+package burner
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+const (
+	// yieldQuantum is the CPU time between two checks for a preemption.
+	yieldQuantum = 250 * time.Microsecond
+	// minPreemption is shorter than a time slice of the scheduler, and longer than the handling of a packet.
+	minPreemption = 600 * time.Microsecond
+	// The core is contended after contendedCount preemptions that are at most maxPreemptionGap of CPU time apart.
+	contendedCount   = 2
+	maxPreemptionGap = 15 * time.Millisecond
+	// A pause lasts until the machine has a free core, or else for pausePollCount intervals. The burn that follows
+	// costs a co-tenant that still runs about one time slice.
+	pausePollInterval = 10 * time.Millisecond
+	pausePollCount    = 8
+)
+
+// yielder burns only while no other process needs the core. Idle priority achieves that within one scheduling group,
+// but between groups the kernel alternates, so a chain node in another cgroup or session would lose half of the core.
+// That alternation shows as frequent preemptions.
+type yielder struct {
+	preemptionCount int
+	sincePreemption time.Duration
+}
+
+func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
+	previousCPU, previousWall := readThreadClock(), time.Now()
+	for burned < duration && !isInputClosed.Load() {
+		BurnCPU(min(yieldQuantum, duration-burned))
+		cpu, wall := readThreadClock(), time.Now()
+		burned += cpu - previousCPU
+		if y.recordQuantum(cpu-previousCPU, wall.Sub(previousWall)) && burned < duration {
+			waitForFreeCore()
+			cpu, wall = readThreadClock(), time.Now()
+		}
+		previousCPU, previousWall = cpu, wall
+	}
+	return burned
+}
+
+// recordQuantum reports whether the quantum shows that the core is contended.
+func (y *yielder) recordQuantum(cpu, wall time.Duration) bool {
+	if y.sincePreemption += cpu; y.sincePreemption > maxPreemptionGap {
+		y.preemptionCount = 0
+	}
+	if wall-cpu < minPreemption {
+		return false
+	}
+	y.preemptionCount, y.sincePreemption = y.preemptionCount+1, 0
+	return y.preemptionCount >= contendedCount
+}
+
+// waitForFreeCore returns at once if nothing else is runnable, as after the node's own work or a hypervisor's steal time.
+func waitForFreeCore() {
+	for poll := 0; poll < pausePollCount && readRunnableCount() > runtime.NumCPU(); poll++ {
+		interval := syscall.NsecToTimespec(int64(pausePollInterval))
+		_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0) // A signal only shortens the pause.
+	}
+}
+
+// readRunnableCount returns the machine's runnable threads, this one included, or 0 if /proc/loadavg is unreadable.
+func readRunnableCount() (count int) {
+	var buffer [64]byte
+	file, _ := syscall.Open("/proc/loadavg", syscall.O_RDONLY, 0)
+	_, _ = syscall.Read(file, buffer[:])
+	_ = syscall.Close(file)
+	for _, character := range buffer { // The count is the number before the slash.
+		switch character {
+		case '/':
+			return count
+		case ' ':
+			count = 0
+		default:
+			count = 10*count + int(character-'0')
+		}
+	}
+	return 0
+}

@@ -1,0 +1,34 @@
+package burner
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyRepeatedPreemptionIsContention(t *testing.T) {
+	for _, test := range []struct {
+		name                string
+		runTime, preemption time.Duration
+		expected            bool
+	}{
+		{"alternating time slices", 3 * time.Millisecond, 3 * time.Millisecond, true},
+		{"a packet every millisecond", time.Millisecond, 100 * time.Microsecond, false},
+		{"a job of higher priority", 800 * time.Millisecond, 200 * time.Millisecond, false},
+	} {
+		var detector yielder
+		var isContended bool
+		for range 10 {
+			detector.recordQuantum(test.runTime, test.runTime)
+			isContended = detector.recordQuantum(yieldQuantum, yieldQuantum+test.preemption)
+		}
+		if isContended != test.expected {
+			t.Errorf("%s: contended is %v", test.name, isContended)
+		}
+	}
+}
+
+func TestRunnableCountIncludesTheCaller(t *testing.T) {
+	if count := readRunnableCount(); count < 1 {
+		t.Errorf("runnable count is %d, expected at least 1", count)
+	}
+}
