@@ -19,6 +19,8 @@ func (n *Node) openTransport() (err error) {
 		ListenAddress:         n.config.ListenAddress,
 		AllowPrivateAddresses: n.config.Network.AllowPrivateAddresses,
 		Admit:                 func(id chain.ValidatorID) bool { return n.registry.IsAdmitted(id) },
+		AdmitMesh:             func(id chain.ValidatorID) bool { return n.registry.IsFormerMember(id) },
+		Clock:                 n.clock,
 		Logger:                n.config.Logger,
 	})
 	if err != nil {
@@ -34,7 +36,7 @@ func (n *Node) openMesh() error {
 		Self:      n.ID(),
 		Transport: n.transport,
 		Addresses: n.gossip.DialAddresses,
-		Handler:   meshRouter{epochs: n.epochs, beacon: n.beacon},
+		Handler:   meshservice.Router{Ceremonies: n.epochs, Beacon: n.beacon, Charge: n.transport.Charge},
 		Logger:    n.config.Logger,
 	})
 	n.services = append(n.services, n.mesh.Run)
@@ -64,7 +66,7 @@ func convertConnection(connection transport.ConnInfo) api.Peer {
 		ConnectedAt:     connection.ConnectedAt.UTC(),
 		RTTMilliseconds: float64(connection.RTT) / float64(time.Millisecond),
 	}
-	if connection.Kind == transport.KindMesh {
+	if connection.Kind != transport.KindGossip {
 		peer.Kind = api.PeerKindMesh
 	}
 	if connection.Outbound {

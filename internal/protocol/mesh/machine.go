@@ -1,10 +1,11 @@
-// Package mesh keeps one direct connection to each expected peer. Machine is the policy, a deterministic state machine
-// without I/O; Service runs it on a transport.
+// Package mesh keeps one direct connection to each expected peer, and to each validator with a lease. Machine is the
+// policy, a deterministic state machine without I/O; package meshservice runs it on a transport.
 //
 // Invariants:
 //   - A peer has at most one connection and at most one dial in progress.
 //   - Both ends of crossed dials keep the same connection.
-//   - Only the connections of expected peers are read. Others are held unread for at most HoldTimeout.
+//   - A connection is read only if this node needs the peer or the connection is transient. Others are held unread for
+//     at most HoldTimeout.
 //   - Dials stay within the dial budget, whatever peers and address records do.
 package mesh
 
@@ -16,23 +17,27 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
+
+// Nonce identifies one process of a validator.
+type Nonce [16]byte
 
 // Connection identifies an authenticated connection.
 type Connection struct {
 	// ID is chosen by the caller and unique within a Machine.
 	ID       uint64
 	Peer     chain.ValidatorID
-	Nonce    transport.ProcessNonce
+	Nonce    Nonce
 	Outbound bool
+	// IsTransient is true if the dialer has a lease on the other end, and does not expect it.
+	IsTransient bool
 }
 
 // Output lists the effects of one event. The caller applies them in the order of the fields.
 type Output struct {
 	// CancelledDials must not be reported as failed. One that succeeds anyway is reported as usual.
 	CancelledDials []chain.ValidatorID
-	// Dials end in HandleConnection or HandleDialFailure.
+	// Dials end in HandleConnection or HandleDialFailure. They are transient unless Machine.IsExpected.
 	Dials []chain.ValidatorID
 	// Closed connections need not be reported to HandleDisconnection.
 	Closed []Connection
@@ -47,49 +52,85 @@ type Output struct {
 // Machine decides which peers to dial and which connections to keep. It is not safe for concurrent use. The times
 // passed to it must come from a monotonic clock.
 type Machine struct {
-	self       chain.ValidatorID
-	random     *rand.Rand
-	dialBudget *rate.Limiter
-	peersByID  map[chain.ValidatorID]*peerState
-	peers      []*peerState // the same states, in a deterministic order
-	// lastProgressAt is when a preferred dialer's connection was last activated on arrival.
-	lastProgressAt time.Time
-	output         Output
+	self      chain.ValidatorID
+	random    *rand.Rand
+	scheduler dialScheduler
+	peersByID map[chain.ValidatorID]*peerState
+	peers     []*peerState // the same states, in a deterministic order
+	output    Output
 }
 
 // NewMachine returns a Machine without peers that draws its jitter from random.
 func NewMachine(self chain.ValidatorID, random *rand.Rand) *Machine {
 	return &Machine{
-		self:       self,
-		random:     random,
-		dialBudget: rate.NewLimiter(DialsPerSecond, DialBurst),
-		peersByID:  map[chain.ValidatorID]*peerState{},
+		self:      self,
+		random:    random,
+		scheduler: dialScheduler{budget: rate.NewLimiter(DialsPerSecond, DialBurst), dialTime: initialDialTime},
+		peersByID: map[chain.ValidatorID]*peerState{},
 	}
 }
 
+// IsExpected reports whether the last call of SetPeers listed id.
+func (m *Machine) IsExpected(id chain.ValidatorID) bool {
+	peer := m.peersByID[id]
+	return peer != nil && peer.isExpected
+}
+
 // SetPeers replaces the set of expected peers. The own ID and duplicates are ignored.
-func (m *Machine) SetPeers(now time.Time, peers []chain.ValidatorID) Output {
-	isListed := make(map[chain.ValidatorID]bool, len(peers))
-	for _, id := range peers {
+func (m *Machine) SetPeers(now time.Time, ids []chain.ValidatorID) Output {
+	isListed := make(map[chain.ValidatorID]bool, len(ids))
+	for _, id := range ids {
 		isListed[id] = true
 		if id != m.self {
-			m.expectPeer(now, id)
+			m.requirePeer(now, id).isExpected = true
 		}
 	}
 	for _, peer := range m.peers {
 		if peer.isExpected && !isListed[peer.id] {
-			peer.isExpected = false
-			m.stopDialing(peer)
-			m.closeConnection(peer)
+			if peer.isExpected = false; !peer.isNeeded() {
+				m.stopDialing(peer)
+				m.closeConnection(peer)
+			}
 		}
 	}
 	return m.finishEvent(now)
 }
 
-// HandleAddressChange resets the backoff of a disconnected peer. The next dial replaces one still in progress.
+// RequestConnections keeps connections to further validators for LeaseDuration from now.
+func (m *Machine) RequestConnections(now time.Time, ids []chain.ValidatorID) Output {
+	for _, id := range ids {
+		if id != m.self {
+			m.requirePeer(now, id).leasedUntil = now.Add(LeaseDuration)
+		}
+	}
+	return m.finishEvent(now)
+}
+
+// RedialPeers dials those of ids that are needed and have no connection, regardless of their backoff.
+func (m *Machine) RedialPeers(now time.Time, ids []chain.ValidatorID) Output {
+	for _, id := range ids {
+		if peer := m.peersByID[id]; peer != nil && peer.connection == nil {
+			peer.addDirectEvidence(now)
+		}
+	}
+	return m.finishEvent(now)
+}
+
+// HandleAddressChange takes a validator's new address record. A dial to its old address is replaced. A connection may
+// have broken with the old address, so it gets a heartbeat; for the own ID all connections do.
 func (m *Machine) HandleAddressChange(now time.Time, id chain.ValidatorID) Output {
-	if peer := m.peersByID[id]; peer != nil && peer.connection == nil {
-		peer.scheduleFirstDial(now, m.random)
+	peer := m.peersByID[id]
+	switch {
+	case id == m.self:
+		for _, peer := range m.peers {
+			m.checkConnection(now, peer)
+		}
+	case peer == nil:
+	case peer.connection != nil:
+		m.checkConnection(now, peer)
+	default:
+		peer.hasNewAddress = true
+		peer.addDirectEvidence(now)
 	}
 	return m.finishEvent(now)
 }
@@ -97,25 +138,23 @@ func (m *Machine) HandleAddressChange(now time.Time, id chain.ValidatorID) Outpu
 // HandleConnection takes a new inbound or outbound connection.
 func (m *Machine) HandleConnection(now time.Time, connection Connection) Output {
 	peer := m.peersByID[connection.Peer]
-	if peer == nil && !connection.Outbound && m.countHeldConnections() < MaxHeldConnections {
+	if peer == nil {
 		peer = m.addPeer(connection.Peer)
 	}
 	switch {
-	case peer == nil:
-		m.output.Closed = append(m.output.Closed, connection)
 	case peer.connection != nil && !peer.isReplacedBy(connection):
 		m.output.Closed = append(m.output.Closed, connection)
 		// The peer may have dialed because it lost the current connection.
 		m.output.Heartbeats = append(m.output.Heartbeats, *peer.connection)
+	case !peer.isNeeded() && !m.admitUnneeded(connection):
+		m.output.Closed = append(m.output.Closed, connection)
 	default:
+		m.recordEvidence(now, peer, connection)
 		m.stopDialing(peer)
 		m.closeConnection(peer)
-		peer.connection, peer.connectedAt = &connection, now
-		if peer.isExpected {
-			m.output.Activated = append(m.output.Activated, connection)
-			if connection.Outbound == peer.dialsFirst {
-				m.lastProgressAt = now
-			}
+		peer.connection, peer.connectedAt, peer.lastNonce = &connection, now, connection.Nonce
+		if peer.isNeeded() || connection.IsTransient {
+			m.activateConnection(peer)
 		}
 	}
 	return m.finishEvent(now)
@@ -124,10 +163,12 @@ func (m *Machine) HandleConnection(now time.Time, connection Connection) Output 
 // HandleDialFailure takes the failure of the dial in progress.
 func (m *Machine) HandleDialFailure(now time.Time, id chain.ValidatorID) Output {
 	if peer := m.peersByID[id]; peer != nil && peer.isDialing {
-		peer.isDialing = false
-		// Early retries are wasted: a peer that starts dials this node, and a new address resets the backoff.
-		peer.backoff = MaxBackoff
-		peer.scheduleRetry(now, m.random)
+		peer.isDialing, peer.isLost = false, true
+		limit := MaxBackoff
+		if peer.isExpected {
+			limit = min(limit, time.Duration(countPeers(m.peers).lost)*BackoffPerLostPeer)
+		}
+		peer.scheduleRetry(now, min(backoffFactor*peer.backoff, limit), m.random)
 	}
 	return m.finishEvent(now)
 }
@@ -135,93 +176,151 @@ func (m *Machine) HandleDialFailure(now time.Time, id chain.ValidatorID) Output 
 // HandleDisconnection takes the end of a connection.
 func (m *Machine) HandleDisconnection(now time.Time, connection Connection) Output {
 	if peer := m.peersByID[connection.Peer]; peer != nil && peer.connection != nil && *peer.connection == connection {
-		peer.connection = nil
+		peer.connection, peer.isActive = nil, false
+		backoff := MinBackoff
 		if now.Sub(peer.connectedAt) < minStableDuration {
-			peer.backoff = min(2*peer.backoff, MaxBackoff)
-		} else {
-			peer.backoff = MinBackoff
+			backoff = min(backoffFactor*peer.backoff, BackoffPerLostPeer)
 		}
-		peer.scheduleRetry(now, m.random)
+		peer.scheduleRetry(now, backoff, m.random)
 	}
 	return m.finishEvent(now)
 }
 
-// HandleTimer starts the dials and ends the holds that are due. It may be called at any time.
+// HandleTimer starts the dials, and ends the leases and holds, that are due. It may be called at any time.
 func (m *Machine) HandleTimer(now time.Time) Output { return m.finishEvent(now) }
 
 func (m *Machine) finishEvent(now time.Time) Output {
+	var expiry time.Time
 	m.peers = slices.DeleteFunc(m.peers, func(peer *peerState) bool {
-		if deadline := peer.getDeadline(); !deadline.IsZero() && !deadline.After(now) {
-			m.handleDeadline(now, peer)
-		}
-		if !peer.isExpected && peer.connection == nil {
+		m.expirePeer(now, peer)
+		if !peer.isNeeded() && peer.connection == nil {
 			delete(m.peersByID, peer.id)
 			return true
 		}
-		m.output.WakeAt = selectEarlier(m.output.WakeAt, peer.getDeadline())
+		expiry = selectEarlier(expiry, peer.getExpiry())
 		return false
 	})
+	due, wakeAt := m.scheduler.selectDials(now, m.peers)
+	for _, peer := range due {
+		m.cancelDial(peer)
+		peer.isDialing, peer.isRetrying, peer.lastDialAt = true, peer.evidenceAt.IsZero() || peer.evidenceAt.After(now), now
+		peer.hasNewAddress, peer.evidenceAt, peer.retryAt = false, time.Time{}, time.Time{}
+		m.output.Dials = append(m.output.Dials, peer.id)
+	}
 	output := m.output
+	output.WakeAt = selectEarlier(expiry, wakeAt)
 	m.output = Output{}
 	return output
 }
 
-func (m *Machine) handleDeadline(now time.Time, peer *peerState) {
-	if !peer.isExpected {
-		m.closeConnection(peer)
+func (m *Machine) expirePeer(now time.Time, peer *peerState) {
+	if expiry := peer.getExpiry(); expiry.IsZero() || expiry.After(now) {
 		return
 	}
-	if !peer.hasBudget {
-		if peer.postponeDial(now, m.lastProgressAt.Add(progressWindow)) {
-			return
-		}
-		if delay := m.dialBudget.ReserveN(now, 1).DelayFrom(now); delay > 0 {
-			peer.hasBudget, peer.nextDialAt = true, now.Add(delay)
-			return
-		}
+	if peer.leasedUntil = (time.Time{}); peer.isExpected {
+		return
 	}
 	m.stopDialing(peer)
-	peer.isDialing, peer.lastDialAt = true, now
-	m.output.Dials = append(m.output.Dials, peer.id)
+	if !peer.isRequester() || !peer.getExpiry().After(now) {
+		m.closeConnection(peer)
+	}
 }
 
+// recordEvidence updates the dial schedule for a connection that peer is about to get. A retry that succeeds, or a lost
+// process that dials again, shows that a path has healed, so the other lost peers are dialed. A new process that dials
+// shows only that it has started.
+func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Connection) {
+	isOwnDial := connection.Outbound && peer.isDialing
+	// A retry's duration can include the rest of an outage.
+	if isOwnDial && !peer.isRetrying {
+		m.scheduler.recordDialTime(now.Sub(peer.lastDialAt))
+	}
+	if !connection.Outbound && !peer.dialsFirst && peer.isExpected {
+		m.scheduler.lastProgressAt = now
+	}
+	hasHealed := isOwnDial && peer.isRetrying || !connection.Outbound && peer.isLost && connection.Nonce == peer.lastNonce
+	if peer.isLost {
+		peer.backoff = MinBackoff
+	}
+	if !hasHealed || now.Sub(m.scheduler.lastHealAt) < ProbeInterval {
+		return
+	}
+	m.scheduler.lastHealAt = now
+	for _, other := range m.peers {
+		if other.isNeeded() && other.connection == nil && !other.isUnstable() && other.evidenceAt.IsZero() {
+			other.addEvidence(selectLater(now, other.lastDialAt.Add(other.healDelay)))
+			other.healDelay = min(max(MinRedialInterval, backoffFactor*other.healDelay), MaxBackoff)
+		}
+	}
+}
+
+// admitUnneeded reports whether a connection of a validator that this node does not need stays open.
+func (m *Machine) admitUnneeded(connection Connection) bool {
+	if connection.Outbound {
+		return false
+	}
+	var others []*peerState
+	for _, peer := range m.peers {
+		if !peer.isNeeded() && peer.id != connection.Peer && peer.isRequester() == connection.IsTransient {
+			others = append(others, peer)
+		}
+	}
+	if connection.IsTransient && len(others) >= MaxTransientConnections {
+		m.closeConnection(slices.MinFunc(others, func(a, b *peerState) int { return a.connectedAt.Compare(b.connectedAt) }))
+	}
+	return connection.IsTransient || len(others) < MaxHeldConnections
+}
+
+// addPeer inserts the state at a random index, so that the members do not all dial the same peer first.
 func (m *Machine) addPeer(id chain.ValidatorID) *peerState {
 	peer := &peerState{id: id, dialsFirst: IsPreferredDialer(m.self, id), backoff: MinBackoff}
 	m.peersByID[id] = peer
-	m.peers = append(m.peers, peer)
+	m.peers = slices.Insert(m.peers, m.random.IntN(len(m.peers)+1), peer)
 	return peer
 }
 
-func (m *Machine) expectPeer(now time.Time, id chain.ValidatorID) {
+// requirePeer returns the state of a validator that the caller then marks as expected or leased.
+func (m *Machine) requirePeer(now time.Time, id chain.ValidatorID) *peerState {
 	peer := m.peersByID[id]
 	if peer == nil {
 		peer = m.addPeer(id)
-		peer.scheduleFirstDial(now, m.random)
-	} else if !peer.isExpected {
-		m.output.Activated = append(m.output.Activated, *peer.connection)
+		peer.addEvidence(now)
+	} else if peer.connection != nil && !peer.isActive {
+		m.activateConnection(peer)
 	}
-	peer.isExpected = true
+	return peer
+}
+
+func (m *Machine) activateConnection(peer *peerState) {
+	peer.isActive = true
+	m.output.Activated = append(m.output.Activated, *peer.connection)
+}
+
+func (m *Machine) checkConnection(now time.Time, peer *peerState) {
+	if peer.isActive && !peer.nextDirectEvidenceAt.After(now) {
+		peer.nextDirectEvidenceAt = now.Add(MinRedialInterval)
+		m.output.Heartbeats = append(m.output.Heartbeats, *peer.connection)
+	}
+}
+
+func (m *Machine) cancelDial(peer *peerState) {
+	if peer.isDialing {
+		peer.isDialing = false
+		m.output.CancelledDials = append(m.output.CancelledDials, peer.id)
+	}
 }
 
 func (m *Machine) stopDialing(peer *peerState) {
-	if peer.isDialing {
-		m.output.CancelledDials = append(m.output.CancelledDials, peer.id)
-	}
-	peer.isDialing, peer.hasBudget, peer.nextDialAt = false, false, time.Time{}
+	m.cancelDial(peer)
+	peer.isLost, peer.healDelay, peer.evidenceAt, peer.retryAt = false, 0, time.Time{}, time.Time{}
 }
 
 func (m *Machine) closeConnection(peer *peerState) {
-	if peer.connection != nil {
-		m.output.Closed = append(m.output.Closed, *peer.connection)
-		peer.connection = nil
+	if peer.connection == nil {
+		return
 	}
-}
-
-func (m *Machine) countHeldConnections() (count int) {
-	for _, peer := range m.peers {
-		if !peer.isExpected {
-			count++
-		}
-	}
-	return count
+	m.output.Closed = append(m.output.Closed, *peer.connection)
+	// A lease can end in the event that activates its connection.
+	m.output.Activated = slices.DeleteFunc(m.output.Activated, func(activated Connection) bool { return activated == *peer.connection })
+	peer.connection, peer.isActive = nil, false
 }

@@ -9,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 var testStartTime = time.Unix(1_900_000_000, 0)
@@ -70,7 +69,7 @@ func TestFallbackDialIsPostponedWhilePreferredDialsComplete(t *testing.T) {
 		return IsPreferredDialer(chain.ValidatorID{}, id)
 	})[:2]
 	machine := newTestMachine()
-	dialAt := machine.SetPeers(testStartTime, peers[:1]).WakeAt.Add(maxPostponement)
+	dialAt := machine.SetPeers(testStartTime, peers[:1]).WakeAt.Add(maxPostponement + 4*initialDialTime)
 	machine.SetPeers(testStartTime, peers)
 	now := testStartTime
 	// The second peer reconnects in a loop, which must not postpone the dial to the first without limit.
@@ -87,7 +86,7 @@ func TestAddressFloodStartsOneDialPerInterval(t *testing.T) {
 	machine := newTestMachine()
 	machine.SetPeers(testStartTime, ids)
 	dialCounts := map[chain.ValidatorID]int{}
-	for elapsed := time.Duration(0); elapsed < 10*MinRedialInterval; elapsed += time.Millisecond {
+	for elapsed := time.Duration(0); elapsed < 100*MinRedialInterval; elapsed += 10 * time.Millisecond {
 		for _, id := range ids {
 			for _, dialed := range machine.HandleAddressChange(testStartTime.Add(elapsed), id).Dials {
 				dialCounts[dialed]++
@@ -95,8 +94,8 @@ func TestAddressFloodStartsOneDialPerInterval(t *testing.T) {
 		}
 	}
 	for _, id := range ids[1:] {
-		if dialCounts[id] < 1 || dialCounts[id] > 10 {
-			t.Errorf("%s was dialed %d times, expected 1 to 10", id.Short(), dialCounts[id])
+		if dialCounts[id] < 1 || dialCounts[id] > 100 {
+			t.Errorf("%s was dialed %d times, expected 1 to 100", id.Short(), dialCounts[id])
 		}
 	}
 }
@@ -150,7 +149,7 @@ func checkArbitraryEvents(t *rapid.T) {
 		if len(isConnected) != len(isOpen) {
 			t.Fatalf("%d connections are open to %d peers", len(isOpen), len(isConnected))
 		}
-		isDialDue := output.WakeAt.After(now) && output.WakeAt.Sub(now) <= FallbackDelay+MaxBackoff
+		isDialDue := output.WakeAt.After(now) && output.WakeAt.Sub(now) <= maxFallbackDelay+MaxBackoff
 		for _, id := range expectedPeers {
 			if !isConnected[id] && !isDialing[id] && !isDialDue {
 				t.Fatalf("no connection, dial or timer for %s", id.Short())
@@ -165,7 +164,7 @@ func checkArbitraryEvents(t *rapid.T) {
 		"HandleConnection": func(t *rapid.T) {
 			connection := Connection{
 				ID: uint64(len(connections)), Peer: peerGenerator.Draw(t, "peer"), Outbound: rapid.Bool().Draw(t, "outbound"),
-				Nonce: transport.ProcessNonce{rapid.ByteMax(1).Draw(t, "nonce")},
+				Nonce: Nonce{rapid.ByteMax(1).Draw(t, "nonce")},
 			}
 			connections, isOpen[connection] = append(connections, connection), true
 			checkOutput(machine.HandleConnection(now, connection))

@@ -7,25 +7,46 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// peerState describes an expected peer, or another validator whose connection is held.
+// peerState describes a validator that this node needs, or that has a connection to it.
 type peerState struct {
-	id         chain.ValidatorID
-	isExpected bool
+	id          chain.ValidatorID
+	isExpected  bool
+	leasedUntil time.Time // zero without a lease
 	// dialsFirst is true if this node is the pair's preferred dialer.
 	dialsFirst bool
 
 	connection  *Connection
+	isActive    bool
 	connectedAt time.Time
+	// lastNonce is that of the current or the last connection.
+	lastNonce Nonce
 
 	isDialing  bool
 	lastDialAt time.Time
-	nextDialAt time.Time // zero if no dial is scheduled
-	// postponement is the time that postponeDial has added to nextDialAt.
-	postponement time.Duration
-	// hasBudget is true if the dial at nextDialAt has been charged to the dial budget.
-	hasBudget bool
-	backoff   time.Duration
+	// hasNewAddress lets the next dial replace the one in progress.
+	hasNewAddress bool
+	// isRetrying is true if the last dial had no evidence.
+	isRetrying bool
+	// isLost is true from a failed dial until the next connection.
+	isLost bool
+	// evidenceAt, if not zero, is when a dial is due because the peer is probably reachable. Otherwise retryAt applies.
+	evidenceAt, retryAt time.Time
+	backoff             time.Duration
+	// nextDirectEvidenceAt limits the rate of evidence about this peer itself.
+	nextDirectEvidenceAt time.Time
+	// healDelay is the time after lastDialAt before another peer's return counts as evidence. It grows with each use.
+	healDelay time.Duration
 }
+
+func (p *peerState) isNeeded() bool { return p.isExpected || !p.leasedUntil.IsZero() }
+
+// isRequester reports whether the connection is open for the peer's lease.
+func (p *peerState) isRequester() bool {
+	return p.connection != nil && p.connection.IsTransient && !p.connection.Outbound
+}
+
+// isUnstable reports whether the peer answers dials, but its last connection ended early.
+func (p *peerState) isUnstable() bool { return !p.isLost && p.backoff > MinBackoff }
 
 // isReplacedBy reports whether candidate replaces the current connection. For crossed dials both ends choose the
 // preferred dialer's connection, in whichever order they see the two. In every other case the dialer has abandoned the
@@ -35,54 +56,44 @@ func (p *peerState) isReplacedBy(candidate Connection) bool {
 	return !isCrossed || candidate.Outbound == p.dialsFirst
 }
 
-// scheduleFirstDial resets the backoff, for a new peer or a new address.
-func (p *peerState) scheduleFirstDial(now time.Time, random *rand.Rand) {
-	p.backoff = MinBackoff
-	if !p.dialsFirst {
-		p.scheduleRetry(now, random)
-		return
-	}
-	p.scheduleDial(now.Add(max(0, MinRedialInterval-now.Sub(p.lastDialAt))))
-}
+// addEvidence never postpones a dial.
+func (p *peerState) addEvidence(dialAt time.Time) { p.evidenceAt = selectEarlier(p.evidenceAt, dialAt) }
 
-// scheduleRetry uses full jitter, which prevents synchronized retries after a mass restart.
-func (p *peerState) scheduleRetry(now time.Time, random *rand.Rand) {
-	delay := time.Duration(random.Int64N(int64(p.backoff)))
-	if !p.dialsFirst {
-		delay += FallbackDelay
-	}
-	p.scheduleDial(now.Add(delay))
-}
-
-// scheduleDial never postpones a scheduled dial, and never moves one ahead of its turn in the dial budget.
-func (p *peerState) scheduleDial(at time.Time) {
-	if !p.hasBudget {
-		p.nextDialAt = selectEarlier(p.nextDialAt, at)
+// addDirectEvidence makes a dial due at once, but at most once per MinRedialInterval.
+func (p *peerState) addDirectEvidence(now time.Time) {
+	dialAt := selectLater(now, p.nextDirectEvidenceAt)
+	if p.evidenceAt.IsZero() || p.evidenceAt.After(dialAt) {
+		p.evidenceAt, p.nextDirectEvidenceAt = dialAt, dialAt.Add(MinRedialInterval)
 	}
 }
 
-// postponeDial moves a due dial of the end that is not preferred towards until, and reports whether it did.
-func (p *peerState) postponeDial(now, until time.Time) bool {
-	delay := min(until.Sub(now), maxPostponement-p.postponement)
-	if p.dialsFirst || delay <= 0 {
-		return false
-	}
-	p.postponement += delay
-	p.nextDialAt = now.Add(delay)
-	return true
+// scheduleRetry draws the delay from the upper half of backoff. The jitter prevents synchronized retries.
+func (p *peerState) scheduleRetry(now time.Time, backoff time.Duration, random *rand.Rand) {
+	p.backoff = backoff
+	p.retryAt = now.Add(backoff - time.Duration(random.Int64N(int64(backoff/2))))
 }
 
-// getDeadline returns the time of the next dial or the end of the hold, or zero.
-func (p *peerState) getDeadline() time.Time {
-	if !p.isExpected {
-		return p.connectedAt.Add(HoldTimeout)
+// getExpiry returns the end of the lease, or of a connection that this node does not need, or zero.
+func (p *peerState) getExpiry() time.Time {
+	switch {
+	case p.isNeeded():
+		return p.leasedUntil
+	case p.isRequester():
+		return p.connectedAt.Add(TransientTimeout)
 	}
-	return p.nextDialAt
+	return p.connectedAt.Add(HoldTimeout)
 }
 
 // selectEarlier treats the zero time as never.
 func selectEarlier(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func selectLater(a, b time.Time) time.Time {
+	if b.After(a) {
 		return b
 	}
 	return a

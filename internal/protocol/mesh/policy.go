@@ -7,33 +7,61 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
+// Validators that are not expected peers. Each has at most one connection.
 const (
-	// HoldTimeout is how long an inbound connection from a validator that is not an expected peer stays open, unread.
+	// HoldTimeout is how long such a validator's inbound mesh connection stays open, unread.
 	HoldTimeout = 20 * time.Second
-	// MaxHeldConnections bounds these connections; each validator has at most one.
+	// MaxHeldConnections bounds these connections. Further ones are closed.
 	MaxHeldConnections = 512
+	// LeaseDuration is how long one call of RequestConnections lasts.
+	LeaseDuration = 30 * time.Second
+	// TransientTimeout is how long a transient connection stays open for the other end alone.
+	TransientTimeout = 10 * time.Minute
+	// MaxTransientConnections bounds these connections. A further one evicts the oldest.
+	MaxTransientConnections = 160
+)
 
-	// DialBurst is the capacity of one node's dial budget.
-	DialBurst = 256
+// Limits of one node's dials.
+const (
+	// DialBurst is the capacity of the dial budget.
+	DialBurst = chain.MaxCommitteeSize
 	// DialsPerSecond is the rate at which the dial budget refills.
 	DialsPerSecond = 32
-
-	// FallbackDelay is added to each delay of the end that is not the preferred dialer. A shorter delay reaches a
-	// member that accepts no connections sooner, and crosses more dials on a slow network.
-	FallbackDelay = 2 * time.Second
-	// While preferred dials keep completing, the missing ones are probably only slow. The other end then postpones its
-	// dial until none has completed for progressWindow, by at most maxPostponement.
-	progressWindow  = time.Second
-	maxPostponement = 4 * time.Second
-	// MinBackoff is the first backoff. A retry follows after a uniformly random delay of at most the backoff.
-	MinBackoff = 2 * time.Second
-	// MaxBackoff is the longest backoff.
-	MaxBackoff = 15 * time.Second
-	// A connection that ends sooner doubles the backoff. This exceeds HoldTimeout and the longest retry delay, so a
-	// peer that keeps closing connections, or two instances that replace each other's, never reset the backoff.
-	minStableDuration = 30 * time.Second
-	// MinRedialInterval separates the dials that address changes start for one peer.
+	// MaxConcurrentDials bounds the recent dials in progress. A dial stops counting after minDialSlotTime plus a multiple
+	// of the measured dial time, so that silent addresses do not delay the other peers.
+	MaxConcurrentDials = 96
+	minDialSlotTime    = 500 * time.Millisecond
+	// MinRedialInterval separates the dials, and the heartbeats, that evidence starts for one peer.
 	MinRedialInterval = time.Second
+)
+
+// The delay of the end that is not the preferred dialer; see dialScheduler.getFallbackTime.
+const (
+	minFallbackDelay = 100 * time.Millisecond
+	// FallbackDelay is added while none of this node's own preferred dials has succeeded.
+	FallbackDelay   = 2 * time.Second
+	maxPostponement = 4 * time.Second
+	// maxFallbackDelay applies while preferred dials to more than a third of the peers are in progress.
+	maxFallbackDelay = time.Minute
+	// initialDialTime, two round trips between continents, applies until a dial has succeeded.
+	initialDialTime = 500 * time.Millisecond
+	maxDialTime     = 10 * time.Second
+)
+
+// Retries.
+const (
+	// MinBackoff bounds the delay after a stable connection has ended. Each failure multiplies it by backoffFactor.
+	MinBackoff    = 500 * time.Millisecond
+	backoffFactor = 4
+	// BackoffPerLostPeer times the number of lost peers bounds the backoff, so that a node's rate of retries is constant.
+	BackoffPerLostPeer = 15 * time.Second
+	// MaxBackoff lets a retry complete within the three minutes of G8.
+	MaxBackoff = 2 * time.Minute
+	// ProbeInterval separates all retries of a node that has lost more than a third of its expected peers.
+	ProbeInterval = 3 * time.Second
+	// A connection that ends sooner counts as a failure. This exceeds HoldTimeout and BackoffPerLostPeer, so a peer that
+	// keeps closing connections, or two instances that replace each other's, never reset the backoff.
+	minStableDuration = 30 * time.Second
 )
 
 // IsPreferredDialer reports whether self dials peer first. For two different validators it is true in exactly one

@@ -34,14 +34,14 @@ type Service struct {
 	tasks     sync.WaitGroup
 	timer     *time.Timer
 
-	mutex                sync.Mutex
-	isStarted, isStopped bool
-	initialPeers         []chain.ValidatorID // set before Run
-	machine              *mesh.Machine
-	lastConnectionID     uint64
-	connections          map[mesh.Connection]*transport.Conn // active and held
-	sessions             map[chain.ValidatorID]*session
-	dialCancellations    map[chain.ValidatorID]context.CancelFunc
+	mutex                         sync.Mutex
+	isStarted, isStopped          bool
+	initialPeers, initialRequests []chain.ValidatorID // set before Run
+	machine                       *mesh.Machine
+	lastConnectionID              uint64
+	connections                   map[mesh.Connection]*transport.Conn // active and held
+	sessions                      map[chain.ValidatorID]*session
+	dialCancellations             map[chain.ValidatorID]context.CancelFunc
 }
 
 // NewService registers the Service as the transport's receiver of mesh connections. Call it before the transport runs.
@@ -58,6 +58,7 @@ func NewService(config Config) *Service {
 		dialCancellations: map[chain.ValidatorID]context.CancelFunc{},
 	}
 	config.Transport.Handle(transport.KindMesh, s.addConnection)
+	config.Transport.Handle(transport.KindTransient, s.addConnection)
 	return s
 }
 
@@ -67,6 +68,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.isStarted = true
 		return s.machine.SetPeers(now, s.initialPeers)
 	})
+	s.RequestConnections(s.initialRequests)
 	for {
 		select {
 		case <-s.timer.C:
@@ -90,6 +92,24 @@ func (s *Service) SetPeers(peers []chain.ValidatorID) {
 	})
 }
 
+// RequestConnections connects to validators that need not be expected peers, for mesh.LeaseDuration from now. The
+// caller repeats it while it needs them. Both ends report such a connection to their Handler. It needs
+// transport.Version2 at the other end.
+func (s *Service) RequestConnections(peers []chain.ValidatorID) {
+	s.handleEvent(func(now time.Time) mesh.Output {
+		if !s.isStarted {
+			s.initialRequests = append(s.initialRequests, peers...)
+			return mesh.Output{}
+		}
+		return s.machine.RequestConnections(now, peers)
+	})
+}
+
+// RedialPeers dials those of peers that are expected and disconnected, regardless of their backoff.
+func (s *Service) RedialPeers(peers []chain.ValidatorID) {
+	s.handleEvent(func(now time.Time) mesh.Output { return s.machine.RedialPeers(now, peers) })
+}
+
 // NotifyAddressChange reports that Config.Addresses has a new result for a validator.
 func (s *Service) NotifyAddressChange(id chain.ValidatorID) {
 	s.handleEvent(func(now time.Time) mesh.Output { return s.machine.HandleAddressChange(now, id) })
@@ -98,21 +118,33 @@ func (s *Service) NotifyAddressChange(id chain.ValidatorID) {
 // Send queues a frame for peer, and returns false if there is no connection. Frames queued on a connection that ends
 // are lost; Handler.PeerConnected announces its successor.
 func (s *Service) Send(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
-	var conn *transport.Conn
-	s.mutex.Lock()
-	if session := s.sessions[peer]; session != nil {
-		conn = s.connections[session.connection]
-	}
-	s.mutex.Unlock()
+	conn := s.getConnection(peer)
 	return conn != nil && conn.Send(priority, payload)
+}
+
+// GetVersion returns the protocol version of the connection to peer, or 0 if there is none.
+func (s *Service) GetVersion(peer chain.ValidatorID) int {
+	if conn := s.getConnection(peer); conn != nil {
+		return conn.Info().Version
+	}
+	return 0
+}
+
+func (s *Service) getConnection(peer chain.ValidatorID) *transport.Conn {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if session := s.sessions[peer]; session != nil {
+		return s.connections[session.connection]
+	}
+	return nil
 }
 
 // Peers describes the connections to expected peers, ordered by peer.
 func (s *Service) Peers() []transport.ConnInfo {
 	s.mutex.Lock()
 	peers := make([]transport.ConnInfo, 0, len(s.sessions))
-	for _, session := range s.sessions {
-		if conn := s.connections[session.connection]; conn != nil {
+	for peer, session := range s.sessions {
+		if conn := s.connections[session.connection]; conn != nil && s.machine.IsExpected(peer) {
 			peers = append(peers, conn.Info())
 		}
 	}
@@ -148,7 +180,11 @@ func (s *Service) applyOutput(output mesh.Output) (closed []*transport.Conn) {
 	for _, peer := range output.Dials {
 		ctx, cancel := context.WithCancel(context.Background())
 		s.dialCancellations[peer] = cancel
-		s.tasks.Go(func() { s.dialPeer(ctx, peer) })
+		kind := transport.KindTransient
+		if s.machine.IsExpected(peer) {
+			kind = transport.KindMesh
+		}
+		s.tasks.Go(func() { s.dialPeer(ctx, kind, peer) })
 	}
 	for _, connection := range output.Closed {
 		closed = append(closed, s.connections[connection])
@@ -176,10 +212,10 @@ func (s *Service) cancelDial(peer chain.ValidatorID) {
 	delete(s.dialCancellations, peer)
 }
 
-func (s *Service) dialPeer(ctx context.Context, peer chain.ValidatorID) {
+func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.ValidatorID) {
 	if addresses := s.config.Addresses(peer); len(addresses) > 0 {
 		s.dialCount.Add(1)
-		conn, err := s.config.Transport.Dial(ctx, transport.KindMesh, peer, addresses)
+		conn, err := s.config.Transport.Dial(ctx, kind, peer, addresses)
 		if err == nil {
 			s.addConnection(conn)
 			return
@@ -199,7 +235,10 @@ func (s *Service) addConnection(conn *transport.Conn) {
 	info := conn.Info()
 	isAdded := s.handleEvent(func(now time.Time) mesh.Output {
 		s.lastConnectionID++
-		connection := mesh.Connection{ID: s.lastConnectionID, Peer: info.Peer, Nonce: info.Nonce, Outbound: info.Outbound}
+		connection := mesh.Connection{
+			ID: s.lastConnectionID, Peer: info.Peer, Nonce: mesh.Nonce(info.Nonce),
+			Outbound: info.Outbound, IsTransient: info.Kind == transport.KindTransient,
+		}
 		s.connections[connection] = conn
 		return s.machine.HandleConnection(now, connection)
 	})

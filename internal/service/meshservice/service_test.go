@@ -164,7 +164,7 @@ func TestMeshFollowsDNSNameToNewIP(t *testing.T) {
 		announceCommittee(preferred, moved)
 		advanceTime(5 * time.Minute)
 		cluster.network.SetName("validator.test", transporttest.DeriveIP(spareHostIndex))
-		cluster.waitForMesh(mesh.MaxBackoff+time.Second, preferred, moved)
+		cluster.waitForMesh(mesh.BackoffPerLostPeer+time.Second, preferred, moved)
 	})
 }
 
@@ -228,13 +228,13 @@ func TestTwoInstancesCauseNoDialStorm(t *testing.T) {
 		second := cluster.startUnpublishedNode(preferredIndex, spareHostIndex)
 		announceCommittee(second, peer)
 		advanceTime(duration)
-		// Each dial displaces the other instance, which retries after mesh.MaxBackoff/2 on average.
-		if count, limit := cluster.countDials(), int(duration/(mesh.MaxBackoff/3)); count > limit {
+		// Each dial displaces the other instance, which retries after at least mesh.BackoffPerLostPeer/2.
+		if count, limit := cluster.countDials(), int(duration/(mesh.BackoffPerLostPeer/3)); count > limit {
 			t.Errorf("%d dials in %s, expected at most %d", count, duration, limit)
 		}
 
 		first.SetPeers(nil) // standby
-		cluster.waitForMesh(mesh.MaxBackoff+time.Second, second, peer)
+		cluster.waitForMesh(mesh.BackoffPerLostPeer+time.Second, second, peer)
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
-// Handler receives the events of expected peers. Calls for one peer are serialized and ordered; calls for different
+// Handler receives the events of expected peers and transient connections. Calls for one peer are serialized and ordered; calls for different
 // peers are concurrent.
 type Handler interface {
 	// PeerConnected is called for every connection, so again, without PeerDisconnected, when one replaces another.

@@ -11,9 +11,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 )
 
-var errConnectionRate = fmt.Errorf("validator exceeds %d connections per second", connectionsPerSecond)
+var errBudgetExhausted = errors.New("validator has exhausted its budget")
 
 func (t *Transport) acceptConnections() {
 	isFailing := false
@@ -69,8 +70,8 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 	stream := tls.Server(socket, &tls.Config{
 		SessionTicketsDisabled: true,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			config, err := t.admitClient(hello.ServerName, &info)
-			if errors.Is(err, errConnectionRate) {
+			config, err := t.admitClient(hello, &info)
+			if errors.Is(err, errBudgetExhausted) {
 				select {
 				case <-time.After(rateRefusalDelay):
 				case <-ctx.Done():
@@ -82,9 +83,7 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return err
 	}
-	if !t.budget.spendToken(info.Peer) {
-		return errConnectionRate
-	}
+	t.Charge(info.Peer, budget.ConnectionCost)
 	if info.Kind == KindProbe {
 		return raw.Close()
 	}
@@ -98,24 +97,36 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 
 // admitClient decides on the identity that the client claims in SNI, which its certificate must then match. In TLS 1.3
 // a client finishes before the server has seen its certificate, so a later refusal would cost Dial a round trip.
-func (t *Transport) admitClient(serverName string, info *ConnInfo) (*tls.Config, error) {
-	peer, err := chain.ParseValidatorID(serverName)
+func (t *Transport) admitClient(hello *tls.ClientHelloInfo, info *ConnInfo) (*tls.Config, error) {
+	peer, err := chain.ParseValidatorID(hello.ServerName)
 	if err != nil {
 		return nil, fmt.Errorf("TLS server name: %w", err)
 	}
-	isSelf := peer == t.identity.id
-	if !isSelf && !t.config.Admit(peer) {
-		return nil, fmt.Errorf("validator %s is not registered", peer)
+	kind, isKnown := t.identity.selectKind(hello.SupportedProtos)
+	if !isKnown {
+		// crypto/tls then sends the alert no_application_protocol, from which the dialer learns that the chain IDs differ.
+		return &tls.Config{MinVersion: tls.VersionTLS13, NextProtos: t.identity.protocolNames[KindProbe]}, nil
 	}
-	if !t.budget.hasToken(peer) {
-		return nil, errConnectionRate
+	if !t.isAdmitted(peer, kind) {
+		return nil, fmt.Errorf("validator %s is not admitted for a %s connection", peer, kind)
+	}
+	// The identity is not yet proven, so nothing is charged.
+	if t.budgets.GetDelay(peer) > 0 {
+		return nil, errBudgetExhausted
 	}
 	info.Peer = peer
 	config := t.identity.newTLSConfig(info)
-	for kind := range kindCount {
-		if kind == KindProbe || !isSelf && t.getHandler(kind) != nil {
-			config.NextProtos = append(config.NextProtos, t.identity.protocols[kind])
-		}
-	}
+	config.NextProtos = t.identity.protocolNames[kind]
 	return config, nil
+}
+
+func (t *Transport) isAdmitted(peer chain.ValidatorID, kind Kind) bool {
+	if peer == t.identity.id {
+		return kind == KindProbe
+	}
+	if kind != KindProbe && t.getHandler(kind) == nil {
+		return false
+	}
+	isMesh := kind == KindMesh || kind == KindTransient
+	return t.config.Admit(peer) || isMesh && t.config.AdmitMesh != nil && t.config.AdmitMesh(peer)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
@@ -137,31 +138,29 @@ func TestConnectionsAboveAcceptRateWaitInBacklog(t *testing.T) {
 
 func TestReconnectLoopSpendsOnlyItsOwnBudget(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		const affordableCount = 10
 		network.Latency = time.Microsecond
 		flooder, server, other := startNode(t, network, 0), startNode(t, network, 1), startNode(t, network, 2)
+		server.Charge(other.id, budget.PeerBurst+budget.SharedBurst-budget.ConnectionCost/2)
+		server.Charge(flooder.id, budget.PeerBurst-affordableCount*budget.ConnectionCost)
 		claimsOther := flooder.NewRawTLSConfig()
 		claimsOther.ServerName = other.id.String()
-		for range 2 {
-			for range transport.ConnectionBurst + 8 {
-				// Waiting for a refusal would let the budget refill.
-				go func() { _, _ = flooder.Dial(t.Context(), transport.KindGossip, server.id, []string{server.Address()}) }()
-				_ = tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), claimsOther).Handshake()
-			}
-			_, err := other.Probe(t.Context(), server.id, []string{server.Address()})
-			require.NoError(t, err)
-			advanceTime(time.Second)
+		for range 2 * affordableCount {
+			// Waiting for a refusal would let the budget refill.
+			go func() { _, _ = flooder.Dial(t.Context(), transport.KindGossip, server.id, []string{server.Address()}) }()
+			_ = tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), claimsOther).Handshake()
 		}
-		expectAcceptedCount(t, server, transport.ConnectionBurst+transport.ConnectionsPerSecond)
+		_, err := other.Probe(t.Context(), server.id, []string{server.Address()})
+		require.NoError(t, err)
+		expectAcceptedCount(t, server, affordableCount+1) // the last one causes the debt
 	})
 }
 
-func TestRateRefusalIsDelayed(t *testing.T) {
+func TestRefusalOfDebtorIsDelayed(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		network.Latency = time.Microsecond
 		client, server := startNode(t, network, 0), startNode(t, network, 1)
-		for range transport.ConnectionBurst {
-			connectNodes(t, client, server, server.Address())
-		}
+		server.Charge(client.id, 2*budget.SharedBurst)
 		startedAt := time.Now()
 		_, err := client.Dial(t.Context(), transport.KindMesh, server.id, []string{server.Address()})
 		if elapsed := time.Since(startedAt); err == nil || elapsed < transport.RateRefusalDelay {

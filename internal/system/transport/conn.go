@@ -3,8 +3,10 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -12,9 +14,11 @@ import (
 
 // ConnInfo describes a connection.
 type ConnInfo struct {
-	Peer     chain.ValidatorID
-	Nonce    ProcessNonce
-	Kind     Kind
+	Peer  chain.ValidatorID
+	Nonce ProcessNonce
+	Kind  Kind
+	// Version is the highest protocol version that both ends speak.
+	Version  int
 	Outbound bool
 	// Address is the remote IP and port of the socket.
 	Address     string
@@ -33,17 +37,20 @@ type Conn struct {
 	cancel    context.CancelCauseFunc
 
 	rtt       atomic.Int64
-	clockSkew atomic.Pointer[time.Duration]
+	peerClock peerClock
 
 	// readSemaphore guards the reading side. It is held across socket reads, and testing/synctest advances its clock
 	// while a goroutine waits for a channel, but not while one waits for a mutex.
-	readSemaphore chan struct{}
-	reader        frameReader
-	// lastReturnAt is when the caller last left Receive, and lastDelayAt when it last came back late.
-	lastReturnAt, lastDelayAt time.Time
+	readSemaphore         chan struct{}
+	reader                frameReader
+	releaseLargeFrameSlot func()
+	// largeFrameTicks is 1 plus the monitor ticks for which a large frame has been arriving, or 0.
+	largeFrameTicks atomic.Int32
 
 	sendMutex sync.Mutex
 	sendState sendState
+	// backlog is the number of unsent bytes above BacklogSize.
+	backlog atomic.Int64
 }
 
 func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*Conn, error) {
@@ -52,22 +59,24 @@ func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*C
 		// ReceiveTimeout still detects a broken connection.
 		t.config.Logger.Debug("cannot set the TCP acknowledgement timeout", "error", err)
 	}
-	info.ConnectedAt = time.Now()
+	info.ConnectedAt = t.config.Clock.Now().Wall
 	c := &Conn{
 		transport:     t,
 		socket:        socket,
 		stream:        stream,
 		info:          info,
 		readSemaphore: make(chan struct{}, 1),
-		reader:        frameReader{source: stream, maxFrameSize: kindProperties[info.Kind].maxFrameSize},
-		lastReturnAt:  info.ConnectedAt,
-		sendState:     sendState{isHeartbeatDue: true},
+		reader:        frameReader{source: stream, version: info.Version, maxFrameSize: kindProperties[info.Kind].maxFrameSize},
+		peerClock:     peerClock{version: info.Version},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.rtt.Store(int64(socket.getRTT()))
 	if !t.addConnection(c) {
 		c.Close()
 		return nil, ErrClosed
+	}
+	if info.Kind != KindProbe {
+		c.SendHeartbeat()
 	}
 	return c, nil
 }
@@ -82,40 +91,6 @@ func (c *Conn) Info() ConnInfo {
 // Context returns a context that ends when the connection closes; its cause is the reason.
 func (c *Conn) Context() context.Context { return c.ctx }
 
-// Receive blocks until the next frame arrives and returns its payload, which the caller owns. After an error the
-// connection is closed or closing. Time spent outside Receive does not count towards ReceiveTimeout.
-func (c *Conn) Receive() ([]byte, error) {
-	if err := c.checkOpen(); err != nil {
-		return nil, err
-	}
-	c.lockReader()
-	defer c.unlockReader()
-	if now := time.Now(); now.Sub(c.lastReturnAt) > maxClockSampleDelay {
-		c.lastDelayAt = now
-	}
-	for {
-		received, err := c.reader.readFrame()
-		if err != nil {
-			c.closeWithCause(err)
-		}
-		if err := c.checkOpen(); err != nil {
-			return nil, err
-		}
-		now := time.Now()
-		if !received.isHeartbeat {
-			c.lastReturnAt = now
-			c.transport.counters.framesReceived.Add(1)
-			return received.payload, nil
-		}
-		if now.Sub(c.lastDelayAt) > maxClockSampleDelay {
-			c.clockSkew.Store(new(now.Sub(received.sentAt.Add(c.Info().RTT / 2))))
-		}
-	}
-}
-
-func (c *Conn) lockReader()   { c.readSemaphore <- struct{}{} }
-func (c *Conn) unlockReader() { <-c.readSemaphore }
-
 // Close closes the connection and discards the queued frames. It is idempotent and does not wait for the peer.
 func (c *Conn) Close() { c.closeWithCause(ErrClosed) }
 
@@ -123,10 +98,14 @@ func (c *Conn) closeWithCause(cause error) {
 	c.cancel(cause)
 	// Frames are self-delimiting, so TLS's close_notify, which can block, is not needed to detect truncation.
 	c.socket.Close()
-	c.transport.removeConnection(c)
+	cause = context.Cause(c.ctx)
+	if c.transport.removeConnection(c) && (errors.Is(cause, ErrReceiveTimeout) || errors.Is(cause, syscall.ETIMEDOUT)) {
+		c.transport.counters.timeoutCount.Add(1)
+	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	c.sendState.queue = sendQueue{}
+	c.sendState.queue, c.sendState.writingSize = sendQueue{}, 0
+	c.updateBacklog()
 }
 
 func (c *Conn) checkOpen() error {

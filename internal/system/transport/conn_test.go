@@ -138,27 +138,6 @@ func TestHeartbeatDetectsBrokenIdleConnection(t *testing.T) {
 	})
 }
 
-func TestClockSkewIgnoresHeartbeatsThatWaitedUnread(t *testing.T) {
-	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
-		stream, receiver, server := startRawConnection(t, network)
-		sendHeartbeat := func(peerClock time.Time) {
-			_, err := stream.Write(binary.BigEndian.AppendUint64([]byte{255, 255, 255, 255}, uint64(peerClock.UnixMicro())))
-			require.NoError(t, err)
-			advanceTime(time.Second)
-		}
-		sendHeartbeat(time.Now())
-		go discardFrames(receiver)
-		advanceTime(time.Second)
-		if skew := server.ClockSkew(); skew != 0 {
-			t.Errorf("skew is %s after an unread heartbeat, expected 0", skew)
-		}
-		sendHeartbeat(time.Now().Add(-time.Minute))
-		if skew := server.ClockSkew(); (skew - time.Minute).Abs() > testLatency {
-			t.Errorf("skew is %s, expected 1m", skew)
-		}
-	})
-}
-
 func TestCloseAfterFlushTimesOutIfPeerDoesNotRead(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		sender, receiver := startConnection(t, network)

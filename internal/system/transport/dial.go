@@ -17,8 +17,8 @@ import (
 // Dial connects to peer at the first of addresses where it answers, within HandshakeTimeout. The peer accepts at most
 // one connection per call, and none if Dial returns because ctx ended.
 func (t *Transport) Dial(ctx context.Context, kind Kind, peer chain.ValidatorID, addresses []string) (*Conn, error) {
-	if kind != KindGossip && kind != KindMesh {
-		return nil, fmt.Errorf("dial %s: kind is %s, expected gossip or mesh", peer.Short(), kind)
+	if kind == KindProbe || kind >= kindCount {
+		return nil, fmt.Errorf("dial %s: kind is %s, expected gossip, mesh or transient", peer.Short(), kind)
 	}
 	if peer == t.identity.id {
 		return nil, fmt.Errorf("dial %s: peer is this node's own identity", peer.Short())
@@ -44,6 +44,9 @@ func (t *Transport) dialPeer(ctx context.Context, kind Kind, peer chain.Validato
 	defer context.AfterFunc(t.ctx, cancel)()
 	dial := &peerDial{transport: t, kind: kind, peer: peer}
 	conn, err := raceAttempts(ctx, addresses, dial.dialAddress)
+	if kind != KindTransient { // which a Version1 peer of the same chain does not know
+		t.foreignChains.recordDial(t.config.Clock.Now().Monotonic, peer, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", peer.Short(), err)
 	}
@@ -111,7 +114,7 @@ func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn
 	info := ConnInfo{Peer: d.peer, Outbound: true, Address: target.String()}
 	config := t.identity.newTLSConfig(&info)
 	config.ServerName = t.identity.id.String()
-	config.NextProtos = []string{t.identity.protocols[d.kind]}
+	config.NextProtos = t.identity.protocolNames[d.kind]
 	// crypto/tls calls this after it has authenticated the server, and before the flight that completes the server's
 	// handshake. One attempt passes, and cannot be cancelled afterwards. Otherwise the peer could replace a connection
 	// that this node keeps with one that it discards.
@@ -131,12 +134,17 @@ func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn
 }
 
 func explainHandshakeError(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		err = ctx.Err()
-	} else if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
-		return fmt.Errorf("handshake refused (is this validator in the peer's registry, with the same chain_id?): %w", err)
+	const alertNoApplicationProtocol = tls.AlertError(120)
+	var alert *net.OpError
+	switch {
+	case ctx.Err() != nil:
+		return fmt.Errorf("handshake: %w", context.Cause(ctx))
+	case !errors.As(err, &alert) || alert.Op != "remote error":
+		return fmt.Errorf("handshake: %w", err)
+	case alert.Err.Error() == alertNoApplicationProtocol.Error(): // a received alert has an unexported type
+		return fmt.Errorf("handshake refused: %w", ErrUnknownProtocol)
 	}
-	return fmt.Errorf("handshake: %w", err)
+	return fmt.Errorf("handshake refused (is this validator in the peer's registry?): %w", err)
 }
 
 // raceAttempts starts one attempt per candidate, the next one after dialStagger or a failure, until one succeeds. It

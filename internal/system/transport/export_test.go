@@ -1,12 +1,13 @@
 package transport
 
-import "crypto/tls"
+import (
+	"crypto/tls"
+	"slices"
+)
 
 const (
 	MaxInboundHandshakes = maxInboundHandshakes
 	MaxHandshakeBytes    = maxHandshakeBytes
-	ConnectionBurst      = connectionBurst
-	ConnectionsPerSecond = connectionsPerSecond
 	RateRefusalDelay     = rateRefusalDelay
 	AcceptsPerSecond     = acceptsPerSecond
 	DialStagger          = dialStagger
@@ -19,7 +20,7 @@ func (t *Transport) NewRawTLSConfig() *tls.Config {
 	return &tls.Config{
 		Certificates:       []tls.Certificate{t.identity.certificate},
 		ServerName:         t.identity.id.String(),
-		NextProtos:         []string{t.identity.protocols[KindMesh]},
+		NextProtos:         slices.Clone(t.identity.protocolNames[KindMesh]),
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 	}

@@ -5,33 +5,41 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
-	"slices"
 	"time"
 )
 
-// A frame is a big-endian 32-bit payload length and the payload. A heartbeat is heartbeatHeader and the sender's clock
-// as big-endian 64-bit Unix microseconds.
+// A data frame is a big-endian 32-bit payload length and the payload. A heartbeat is its negated kind as a 32-bit
+// header, and the sender's wall clock as big-endian 64-bit Unix microseconds.
 const (
-	headerSize      = 4
-	timestampSize   = 8
-	heartbeatHeader = math.MaxUint32
+	headerSize    = 4
+	timestampSize = 8
+)
+
+type frameKind uint32
+
+// Every kind but frameData is a heartbeat. frameClockRequest and frameClockReply need Version2.
+const (
+	frameData frameKind = iota
+	frameHeartbeat
+	frameClockReply
+	frameClockRequest
+	frameKindCount
 )
 
 type frame struct {
-	payload     []byte
-	isHeartbeat bool
-	sentAt      time.Time // of a heartbeat
+	kind    frameKind
+	payload []byte
+	sentAt  time.Time // of a heartbeat
 }
 
 // writeFrame returns the writer's first error, which bufio.Writer retains.
 func writeFrame(writer *bufio.Writer, f frame) error {
 	header := writer.AvailableBuffer()
-	if f.isHeartbeat {
-		header = binary.BigEndian.AppendUint32(header, heartbeatHeader)
-		header = binary.BigEndian.AppendUint64(header, uint64(f.sentAt.UnixMicro()))
-	} else {
+	if f.kind == frameData {
 		header = binary.BigEndian.AppendUint32(header, uint32(len(f.payload)))
+	} else {
+		header = binary.BigEndian.AppendUint32(header, uint32(-f.kind))
+		header = binary.BigEndian.AppendUint64(header, uint64(f.sentAt.UnixMicro()))
 	}
 	_, _ = writer.Write(header)
 	_, err := writer.Write(f.payload)
@@ -39,34 +47,36 @@ func writeFrame(writer *bufio.Writer, f frame) error {
 }
 
 type frameReader struct {
-	source       io.Reader
-	maxFrameSize int
-	buffer       [timestampSize]byte
+	source                io.Reader
+	version, maxFrameSize int
+	buffer                [timestampSize]byte
 }
 
-func (r *frameReader) readFrame() (frame, error) {
+// readFrame calls admit with the number of bytes that follow the header, before it reads them.
+func (r *frameReader) readFrame(admit func(size int) error) (frame, error) {
 	if _, err := io.ReadFull(r.source, r.buffer[:headerSize]); err != nil {
 		return frame{}, err
 	}
 	header := binary.BigEndian.Uint32(r.buffer[:])
-	if header == heartbeatHeader {
+	if kind := frameKind(-header); kind == frameHeartbeat || r.version >= Version2 && kind != frameData && kind < frameKindCount {
+		if err := admit(timestampSize); err != nil {
+			return frame{}, err
+		}
 		if _, err := io.ReadFull(r.source, r.buffer[:]); err != nil {
 			return frame{}, fmt.Errorf("read heartbeat: %w", err)
 		}
-		return frame{isHeartbeat: true, sentAt: time.UnixMicro(int64(binary.BigEndian.Uint64(r.buffer[:])))}, nil
+		return frame{kind: kind, sentAt: time.UnixMicro(int64(binary.BigEndian.Uint64(r.buffer[:])))}, nil
 	}
 	if err := checkFrameSize(int64(header), r.maxFrameSize); err != nil {
 		return frame{}, err
 	}
 	size := int(header)
-	payload := []byte{}
-	for len(payload) < size {
-		offset := len(payload)
-		end := min(size, max(initialPayloadSize, 4*offset))
-		payload = slices.Grow(payload, end-offset)[:end]
-		if _, err := io.ReadFull(r.source, payload[offset:]); err != nil {
-			return frame{}, fmt.Errorf("read payload of %d bytes: %w", size, err)
-		}
+	if err := admit(size); err != nil {
+		return frame{}, err
+	}
+	payload := make([]byte, size)
+	if _, err := io.ReadFull(r.source, payload); err != nil {
+		return frame{}, fmt.Errorf("read payload of %d bytes: %w", size, err)
 	}
 	return frame{payload: payload}, nil
 }

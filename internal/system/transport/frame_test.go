@@ -23,9 +23,9 @@ func encodeFrames(frames ...frame) []byte {
 }
 
 func decodeFrames(source io.Reader) (frames []frame, err error) {
-	reader := frameReader{source: source, maxFrameSize: MaxMeshFrameSize}
+	reader := frameReader{source: source, version: Version2, maxFrameSize: MaxMeshFrameSize}
 	for {
-		f, err := reader.readFrame()
+		f, err := reader.readFrame(func(int) error { return nil })
 		if err != nil {
 			return frames, err
 		}
@@ -35,11 +35,11 @@ func decodeFrames(source io.Reader) (frames []frame, err error) {
 
 func TestFramesRoundTripAndTruncationYieldsNoPartialFrame(t *testing.T) {
 	frameGenerator := rapid.Custom(func(t *rapid.T) frame {
-		if rapid.Bool().Draw(t, "isHeartbeat") {
-			return frame{isHeartbeat: true, sentAt: time.UnixMicro(rapid.Int64().Draw(t, "sentAt"))}
+		if kind := frameKind(rapid.Uint32Max(uint32(frameKindCount)-1).Draw(t, "kind")); kind != frameData {
+			return frame{kind: kind, sentAt: time.UnixMicro(rapid.Int64().Draw(t, "sentAt"))}
 		}
 		pattern := rapid.SliceOfN(rapid.Byte(), 0, 7).Draw(t, "pattern")
-		return frame{payload: bytes.Repeat(pattern, rapid.IntRange(1, initialPayloadSize).Draw(t, "repeatCount"))}
+		return frame{payload: bytes.Repeat(pattern, rapid.IntRange(1, 64<<10).Draw(t, "repeatCount"))}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		frames := rapid.SliceOfN(frameGenerator, 1, 5).Draw(t, "frames")
@@ -52,7 +52,7 @@ func TestFramesRoundTripAndTruncationYieldsNoPartialFrame(t *testing.T) {
 		}
 		for index, f := range decoded {
 			expected := frames[index]
-			if f.isHeartbeat != expected.isHeartbeat || !f.sentAt.Equal(expected.sentAt) || !bytes.Equal(f.payload, expected.payload) {
+			if f.kind != expected.kind || !f.sentAt.Equal(expected.sentAt) || !bytes.Equal(f.payload, expected.payload) {
 				t.Fatalf("frame %d changed", index)
 			}
 		}
@@ -60,7 +60,7 @@ func TestFramesRoundTripAndTruncationYieldsNoPartialFrame(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(encodeFrames(frame{payload: []byte("vote")}, frame{isHeartbeat: true, sentAt: time.UnixMicro(1)}, frame{}))
+	f.Add(encodeFrames(frame{payload: []byte("vote")}, frame{kind: frameHeartbeat, sentAt: time.UnixMicro(1)}, frame{}))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xfe})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frames, _ := decodeFrames(bytes.NewReader(input))

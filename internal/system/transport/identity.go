@@ -9,7 +9,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
@@ -26,14 +25,21 @@ type identity struct {
 	id          chain.ValidatorID
 	nonce       ProcessNonce
 	certificate tls.Certificate
-	protocols   []string // indexed by Kind
+	// protocolNames has the ALPN names of each kind, highest version first.
+	protocolNames [kindCount][]string
+	protocols     map[string]protocol
+}
+
+type protocol struct {
+	kind    Kind
+	version int
 }
 
 func newIdentity(key ed25519.PrivateKey, chainID string) (*identity, error) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("identity key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 	}
-	local := &identity{id: chain.ValidatorID(key.Public().(ed25519.PublicKey))}
+	local := &identity{id: chain.ValidatorID(key.Public().(ed25519.PublicKey)), protocols: map[string]protocol{}}
 	rand.Read(local.nonce[:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), SubjectKeyId: local.nonce[:]}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
@@ -43,18 +49,23 @@ func newIdentity(key ed25519.PrivateKey, chainID string) (*identity, error) {
 	local.certificate = tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
 	chainHash := sha256.Sum256([]byte(chainID))
 	for kind := range kindCount {
-		local.protocols = append(local.protocols, fmt.Sprintf("tuvara/1/%s/%x", kind, chainHash[:16]))
+		for version := Version2; version >= kindProperties[kind].minVersion; version-- {
+			name := fmt.Sprintf("tuvara/%d/%s/%x", version, kind, chainHash[:16])
+			local.protocolNames[kind] = append(local.protocolNames[kind], name)
+			local.protocols[name] = protocol{kind, version}
+		}
 	}
 	return local, nil
 }
 
 // newTLSConfig returns the settings that both ends share. The handshake fails unless the peer's key is info.Peer;
-// it sets info.Nonce and info.Kind, which are authentic only once the handshake has succeeded.
+// it sets info.Nonce, info.Kind and info.Version, which are authentic only once the handshake has succeeded.
 func (local *identity) newTLSConfig(info *ConnInfo) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// Frames need authenticity, not long-term secrecy, so the slower post-quantum hybrid adds nothing.
-		CurvePreferences: []tls.CurveID{tls.X25519},
+		// FIPS 140 mode forbids X25519, and uses P-256.
+		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256},
 		Certificates:     []tls.Certificate{local.certificate},
 		// Key pinning replaces chain verification. crypto/tls still checks the peer's signature on the handshake.
 		InsecureSkipVerify:          true,
@@ -66,9 +77,9 @@ func (local *identity) newTLSConfig(info *ConnInfo) *tls.Config {
 }
 
 func (local *identity) verifyPeer(state tls.ConnectionState, info *ConnInfo) error {
-	kindIndex := slices.Index(local.protocols, state.NegotiatedProtocol)
-	if kindIndex < 0 {
-		return fmt.Errorf("ALPN protocol is %q, expected one of %q", state.NegotiatedProtocol, local.protocols)
+	negotiated, ok := local.protocols[state.NegotiatedProtocol]
+	if !ok {
+		return fmt.Errorf("ALPN protocol is %q, expected one of %q", state.NegotiatedProtocol, local.protocolNames)
 	}
 	if len(state.PeerCertificates) != 1 {
 		return fmt.Errorf("peer sent %d certificates, expected 1", len(state.PeerCertificates))
@@ -85,6 +96,16 @@ func (local *identity) verifyPeer(state tls.ConnectionState, info *ConnInfo) err
 		return fmt.Errorf("process nonce has %d bytes, expected %d", len(certificate.SubjectKeyId), len(info.Nonce))
 	}
 	info.Nonce = ProcessNonce(certificate.SubjectKeyId)
-	info.Kind = Kind(kindIndex)
+	info.Kind, info.Version = negotiated.kind, negotiated.version
 	return nil
+}
+
+// selectKind returns the kind of the first of the offered ALPN names that this process knows.
+func (local *identity) selectKind(offered []string) (Kind, bool) {
+	for _, name := range offered {
+		if known, ok := local.protocols[name]; ok {
+			return known.kind, true
+		}
+	}
+	return 0, false
 }

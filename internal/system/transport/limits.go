@@ -5,9 +5,17 @@ import "time"
 // Size limits in bytes. A queue limit counts each frame as its payload plus queueEntryOverhead.
 const (
 	MaxMeshFrameSize   = 4 << 20
-	MaxMeshQueueSize   = 32 << 20
+	MaxMeshQueueSize   = 8 << 20
 	MaxGossipFrameSize = 256 << 10
 	MaxGossipQueueSize = 4 << 20
+
+	// LargeFrameSize is the payload size above which a received frame needs one of largeFrameSlotCount slots.
+	LargeFrameSize      = 512 << 10
+	largeFrameSlotCount = 4
+	// BacklogSize is the unsent size above which a connection is backlogged.
+	BacklogSize = 128 << 10
+	// maxTotalBacklog bounds the sum, over all connections, of the unsent bytes above BacklogSize.
+	maxTotalBacklog = 32 << 20
 )
 
 // Failure detection.
@@ -28,9 +36,13 @@ const (
 	receiveTicks    = int32(ReceiveTimeout / monitorInterval)
 	// A busy connection adds a heartbeat to a write after this many ticks, to refresh the peer's clock sample.
 	clockSampleTicks = 12
-	// A heartbeat is no clock sample if the caller spent longer than this outside Receive before it.
-	maxClockSampleDelay = 50 * time.Millisecond
-	flushTimeout        = 5 * time.Second
+	// While no slot is free, a large frame must arrive within this many ticks.
+	largeFrameTicks = 2
+	// clockTolerance is the smallest change of a clock that counts as a step.
+	clockTolerance = 100 * time.Millisecond
+	// maxClockOffset keeps sums of a peer's claimed offset and other durations from overflowing.
+	maxClockOffset = 100 * 365 * 24 * time.Hour
+	flushTimeout   = 5 * time.Second
 )
 
 // Handshakes and buffers.
@@ -42,12 +54,9 @@ const (
 	maxInboundHandshakes = 512
 	// An inbound handshake occupies its slot for at least this long, which limits the handshake rate.
 	minHandshakeSlotTime = time.Second
-	// The budget of inbound connections, of all kinds, for each validator.
-	connectionBurst      = 32
-	connectionsPerSecond = 4
 	// rateRefusalDelay slows a validator that redials as soon as it is refused. It is below minHandshakeSlotTime, so it
 	// occupies no slot for longer.
-	rateRefusalDelay = time.Second / connectionsPerSecond
+	rateRefusalDelay = 250 * time.Millisecond
 	// A handshake receives about 1 KiB; crypto/tls alone would buffer up to 256 KiB for an unauthenticated peer.
 	maxHandshakeBytes = 4 << 10
 	acceptRetryDelay  = 100 * time.Millisecond
@@ -57,6 +66,4 @@ const (
 	queueEntryOverhead = 32
 	// One full TLS record.
 	writeBufferSize = 16 << 10
-	// A larger payload buffer grows as the bytes arrive, so that a header alone cannot allocate a whole frame.
-	initialPayloadSize = 64 << 10
 )

@@ -45,7 +45,7 @@ func TestIPv4ListenerDialsIPv6Peer(t *testing.T) {
 }
 
 func TestCloseAfterFlushDeliversFramesDespiteUnreadInput(t *testing.T) {
-	const frameCount = 16
+	const frameCount = 15
 	client, server := startLoopbackNode(t, 0, "127.0.0.1:0"), startLoopbackNode(t, 1, "127.0.0.1:0")
 	receiver, sender := connectNodes(t, client, server, server.Address())
 	receiver.Send(transport.PriorityBulk, []byte("never read"))

@@ -1,12 +1,7 @@
 package transport
 
 import (
-	"fmt"
-	"maps"
-	"slices"
 	"time"
-
-	"github.com/tuvara-chain/tuvara/chain"
 )
 
 // monitorConnections drives the heartbeats and receive timeouts of all connections. It counts ticks instead of elapsed
@@ -19,7 +14,7 @@ func (t *Transport) monitorConnections() {
 		case <-t.ctx.Done():
 			return
 		case <-ticker.C:
-			t.budget.removeFullLimiters()
+			t.readClock()
 			for _, conn := range t.listConnections() {
 				conn.handleTick()
 			}
@@ -28,8 +23,8 @@ func (t *Transport) monitorConnections() {
 }
 
 func (c *Conn) handleTick() {
-	if c.socket.isReading.Load() && c.socket.readTicks.Add(1) >= receiveTicks {
-		c.closeWithCause(fmt.Errorf("%w: no data for %s", ErrReceiveTimeout, ReceiveTimeout))
+	if err := c.checkReceiveProgress(); err != nil {
+		c.closeWithCause(err)
 		return
 	}
 	c.sendMutex.Lock()
@@ -39,24 +34,10 @@ func (c *Conn) handleTick() {
 	state.ticksSinceHeartbeat++
 	isIdle := state.ticksSinceWrite >= heartbeatTicks
 	if isIdle || state.ticksSinceHeartbeat >= clockSampleTicks {
-		state.isHeartbeatDue = true
+		state.isDue[frameHeartbeat] = true
 		c.rtt.Store(int64(c.socket.getRTT()))
 	}
 	if isIdle {
 		c.startWriter()
 	}
-}
-
-// ClockSkew returns the local clock minus the median of the connected validators' clocks, or 0 without a sample.
-func (t *Transport) ClockSkew() time.Duration {
-	skewByPeer := map[chain.ValidatorID]time.Duration{}
-	for _, conn := range t.listConnections() {
-		if skew := conn.clockSkew.Load(); skew != nil {
-			skewByPeer[conn.info.Peer] = *skew
-		}
-	}
-	if len(skewByPeer) == 0 {
-		return 0
-	}
-	return slices.Sorted(maps.Values(skewByPeer))[len(skewByPeer)/2]
 }

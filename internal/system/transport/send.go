@@ -2,10 +2,15 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 )
 
 // writeBuffers is shared, so that an idle connection holds no write buffer.
@@ -14,8 +19,10 @@ var writeBuffers sync.Pool
 // sendState is guarded by Conn.sendMutex.
 type sendState struct {
 	queue sendQueue
-	// isHeartbeatDue adds a heartbeat to the next write.
-	isHeartbeatDue  bool
+	// writingSize is the size of the payload that the writer has taken from queue.
+	writingSize int
+	// isDue adds a heartbeat of that kind to the next write.
+	isDue           [frameKindCount]bool
 	isWriterRunning bool
 	isFlushing      bool
 
@@ -27,18 +34,61 @@ type sendState struct {
 func (c *Conn) Send(priority Priority, payload []byte) bool {
 	isQueued, err := c.enqueueFrame(priority, payload)
 	if err != nil {
-		c.transport.config.Logger.Warn("closing connection",
-			"peer", c.info.Peer.Short(), "kind", c.info.Kind.String(), "error", err)
-		c.closeWithCause(err)
+		c.closeWithWarning(err)
+	}
+	if isQueued {
+		c.transport.Charge(c.info.Peer, budget.EstimateFrameCost(len(payload)))
+		c.transport.limitTotalBacklog()
 	}
 	return isQueued
 }
 
+func (c *Conn) closeWithWarning(cause error) {
+	c.transport.closeWarning.Do(func() {
+		c.transport.config.Logger.Warn("closing connection", "peer", c.info.Peer.Short(), "kind", c.info.Kind.String(), "error", cause)
+	})
+	c.closeWithCause(cause)
+}
+
+// IsBacklogged reports whether a connection to peer has more than BacklogSize unsent bytes. A caller must then answer
+// none of peer's requests, so that a peer that reads slowly occupies the memory of one reply.
+func (t *Transport) IsBacklogged(peer chain.ValidatorID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.connections[peer], func(conn *Conn) bool { return conn.backlog.Load() > 0 })
+}
+
+// limitTotalBacklog closes the connection with the largest backlog if the sum exceeds maxTotalBacklog.
+func (t *Transport) limitTotalBacklog() {
+	total := t.totalBacklog.Load()
+	if total <= maxTotalBacklog {
+		return
+	}
+	if connections := t.listConnections(); len(connections) > 0 {
+		largest := slices.MaxFunc(connections, func(a, b *Conn) int { return cmp.Compare(a.backlog.Load(), b.backlog.Load()) })
+		largest.closeWithWarning(fmt.Errorf("%w: all backlogs have %d bytes, limit is %d", ErrQueueFull, total, maxTotalBacklog))
+	}
+}
+
+// updateBacklog requires sendMutex.
+func (c *Conn) updateBacklog() {
+	backlog := int64(max(0, c.sendState.queue.size+c.sendState.writingSize-BacklogSize))
+	if previous := c.backlog.Swap(backlog); previous != backlog {
+		c.transport.totalBacklog.Add(backlog - previous)
+	}
+}
+
 // SendHeartbeat writes a heartbeat now. If the peer has lost the connection, its reset closes this end too.
-func (c *Conn) SendHeartbeat() {
+func (c *Conn) SendHeartbeat() { c.sendClockFrame(frameHeartbeat) }
+
+// sendClockFrame writes a heartbeat of the given kind, or a plain one in Version1.
+func (c *Conn) sendClockFrame(kind frameKind) {
+	if c.info.Version == Version1 {
+		kind = frameHeartbeat
+	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	c.sendState.isHeartbeatDue = true
+	c.sendState.isDue[kind] = true
 	c.startWriter()
 }
 
@@ -67,6 +117,7 @@ func (c *Conn) enqueueFrame(priority Priority, payload []byte) (isQueued bool, e
 	}
 	queue := &c.sendState.queue
 	queue.push(priority, payload)
+	c.updateBacklog()
 	if queue.size > limits.maxQueueSize {
 		return false, fmt.Errorf("%w: %d bytes, limit is %d", ErrQueueFull, queue.size, limits.maxQueueSize)
 	}
@@ -89,7 +140,8 @@ func (c *Conn) runWriter() {
 			return
 		}
 		c.sendMutex.Lock()
-		isEmpty, isFlushing := c.sendState.queue.size == 0, c.sendState.isFlushing
+		isEmpty := c.sendState.queue.size == 0 && !slices.Contains(c.sendState.isDue[:], true)
+		isFlushing := c.sendState.isFlushing
 		c.sendState.isWriterRunning = !isEmpty || isFlushing
 		c.sendMutex.Unlock()
 		if !isEmpty {
@@ -129,11 +181,13 @@ func (c *Conn) dequeueFrame() (frame, bool) {
 	defer c.sendMutex.Unlock()
 	state := &c.sendState
 	state.ticksSinceWrite = 0
-	if state.isHeartbeatDue {
-		state.isHeartbeatDue, state.ticksSinceHeartbeat = false, 0
-		return frame{isHeartbeat: true, sentAt: time.Now()}, true
+	if kind := slices.Index(state.isDue[:], true); kind >= 0 {
+		state.isDue[kind], state.ticksSinceHeartbeat = false, 0
+		return frame{kind: frameKind(kind), sentAt: c.transport.config.Clock.Now().Wall}, true
 	}
 	payload, ok := state.queue.pop()
+	state.writingSize = len(payload)
+	c.updateBacklog()
 	if ok {
 		c.transport.counters.framesSent.Add(1)
 	}

@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
 
 func TestSystemSocketsLimitRetransmissionsAndSendNoKeepAlives(t *testing.T) {
@@ -22,9 +25,9 @@ func TestSystemSocketsLimitRetransmissionsAndSendNoKeepAlives(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	owner := &Transport{ctx: t.Context(), connections: map[*Conn]struct{}{}}
+	owner := &Transport{ctx: t.Context(), config: Config{Clock: clock.NewSystem()}, connections: map[chain.ValidatorID][]*Conn{}}
 	for _, socket := range []*socket{{Conn: outbound}, {Conn: inbound}} {
-		conn, err := owner.newConn(socket, nil, ConnInfo{})
+		conn, err := owner.newConn(socket, nil, ConnInfo{Kind: KindProbe})
 		if err != nil {
 			t.Fatal(err)
 		}

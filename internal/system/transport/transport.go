@@ -3,7 +3,8 @@
 // Invariants:
 //   - The peer of a Conn has proven possession of its identity key and uses the same chain ID.
 //   - An open connection loses no frame, and keeps the order within a priority. Any failure closes it.
-//   - Frames, send queues, inbound handshakes and each validator's connection rate are bounded.
+//   - Frames, send queues and inbound handshakes are bounded, per connection and in total.
+//   - Every inbound connection, and every frame in either direction, is charged to the validator's one budget.
 //   - Unless the configuration allows it, no private IP is dialed, whether given directly or resolved from a name.
 //   - An idle connection has no goroutine and no timer of its own.
 package transport
@@ -14,23 +15,28 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
 
 // Errors that the methods of Transport and Conn wrap.
 var (
-	ErrClosed         = errors.New("closed locally")
-	ErrQueueFull      = errors.New("send queue is full")
-	ErrFrameTooLarge  = errors.New("frame is too large")
-	ErrReceiveTimeout = errors.New("receive timeout")
-	ErrPrivateAddress = errors.New("private addresses are not allowed")
-	ErrWrongIdentity  = errors.New("wrong identity")
+	ErrClosed          = errors.New("closed locally")
+	ErrQueueFull       = errors.New("send queue is full")
+	ErrFrameTooLarge   = errors.New("frame is too large")
+	ErrReceiveTimeout  = errors.New("receive timeout")
+	ErrPrivateAddress  = errors.New("private addresses are not allowed")
+	ErrUnknownProtocol = errors.New("the peer has another chain_id, or does not know this kind of connection")
+	ErrWrongIdentity   = errors.New("wrong identity")
 )
 
 // Config configures a Transport.
@@ -42,6 +48,10 @@ type Config struct {
 	AllowPrivateAddresses bool
 	// Admit reports whether a validator may connect to this node. It is called concurrently and must not block.
 	Admit func(chain.ValidatorID) bool
+	// AdmitMesh, if not nil, is like Admit for further validators, which may open only mesh and transient connections.
+	AdmitMesh func(chain.ValidatorID) bool
+	// Clock defaults to the operating system's.
+	Clock clock.Clock
 	// Logger defaults to no output.
 	Logger *slog.Logger
 	// Network defaults to the operating system's sockets and resolver.
@@ -60,30 +70,43 @@ type Stats struct {
 	DialCount uint64
 	// RefusedHandshakeCount counts inbound TCP connections that did not complete a handshake.
 	RefusedHandshakeCount uint64
+	// ThrottleCount counts the waits of Conn.Receive for a validator's budget.
+	ThrottleCount uint64
+	// TimeoutCount counts the connections that AcknowledgementTimeout or ErrReceiveTimeout ended.
+	TimeoutCount uint64
 	// ConnectionCount is the number of open connections.
 	ConnectionCount int
 }
 
 type counters struct {
 	bytesSent, bytesReceived, framesSent, framesReceived, writeCount, dialCount, refusedHandshakeCount atomic.Uint64
+	throttleCount, timeoutCount                                                                        atomic.Uint64
 }
 
 // Transport is one node's listener and dialer. It is safe for concurrent use.
 type Transport struct {
-	config     Config
-	identity   *identity
-	listener   net.Listener
-	handshakes handshakeTable
-	budget     connectionBudget
-	counters   counters
+	config        Config
+	identity      *identity
+	listener      net.Listener
+	handshakes    handshakeTable
+	budgets       *budget.Table
+	counters      counters
+	foreignChains foreignChainTable
+
+	largeFrameSlots chan struct{}
+	totalBacklog    atomic.Int64
+	closeWarning    rate.Sometimes
+	// announcedClockOrigin is the result of getClockOrigin that the peers know, in Unix microseconds.
+	announcedClockOrigin atomic.Int64
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelCauseFunc
 	tasks  sync.WaitGroup
 
-	mutex       sync.Mutex
-	handlers    map[Kind]func(*Conn)
-	connections map[*Conn]struct{}
+	mutex           sync.Mutex
+	handlers        map[Kind]func(*Conn)
+	connections     map[chain.ValidatorID][]*Conn // oldest first
+	connectionCount int
 }
 
 // Listen binds the listen address. Connections are accepted, and heartbeats sent, only during Run.
@@ -93,6 +116,9 @@ func Listen(config Config) (*Transport, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Clock == nil {
+		config.Clock = clock.NewSystem()
 	}
 	if config.Network == nil {
 		config.Network = &systemNetwork{}
@@ -106,12 +132,16 @@ func Listen(config Config) (*Transport, error) {
 		return nil, fmt.Errorf("listen address %q: %w", config.ListenAddress, err)
 	}
 	t := &Transport{
-		config:      config,
-		identity:    identity,
-		listener:    listener,
-		handlers:    map[Kind]func(*Conn){},
-		connections: map[*Conn]struct{}{},
+		config:          config,
+		identity:        identity,
+		listener:        listener,
+		handlers:        map[Kind]func(*Conn){},
+		connections:     map[chain.ValidatorID][]*Conn{},
+		budgets:         budget.NewTable(func() time.Duration { return config.Clock.Now().Monotonic }),
+		largeFrameSlots: make(chan struct{}, largeFrameSlotCount),
+		closeWarning:    rate.Sometimes{Interval: time.Minute},
 	}
+	t.readClock()
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	return t, nil
 }
@@ -157,6 +187,9 @@ func (t *Transport) Address() string { return t.listener.Addr().String() }
 // Nonce returns the value that peers see as ConnInfo.Nonce.
 func (t *Transport) Nonce() ProcessNonce { return t.identity.nonce }
 
+// Charge adds the estimated CPU time of work that peer caused to its budget. It never blocks.
+func (t *Transport) Charge(peer chain.ValidatorID, cost time.Duration) { t.budgets.Charge(peer, cost) }
+
 // Stats returns the current counters.
 func (t *Transport) Stats() Stats {
 	t.mutex.Lock()
@@ -169,7 +202,9 @@ func (t *Transport) Stats() Stats {
 		WriteCount:            t.counters.writeCount.Load(),
 		DialCount:             t.counters.dialCount.Load(),
 		RefusedHandshakeCount: t.counters.refusedHandshakeCount.Load(),
-		ConnectionCount:       len(t.connections),
+		ThrottleCount:         t.counters.throttleCount.Load(),
+		TimeoutCount:          t.counters.timeoutCount.Load(),
+		ConnectionCount:       t.connectionCount,
 	}
 }
 
@@ -196,18 +231,33 @@ func (t *Transport) addConnection(conn *Conn) bool {
 	if t.ctx.Err() != nil {
 		return false
 	}
-	t.connections[conn] = struct{}{}
+	t.connections[conn.info.Peer] = append(t.connections[conn.info.Peer], conn)
+	t.connectionCount++
 	return true
 }
 
-func (t *Transport) removeConnection(conn *Conn) {
+// removeConnection returns false if conn has already been removed.
+func (t *Transport) removeConnection(conn *Conn) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.connections, conn)
+	peer := conn.info.Peer
+	index := slices.Index(t.connections[peer], conn)
+	if index < 0 {
+		return false
+	}
+	if t.connections[peer] = slices.Delete(t.connections[peer], index, index+1); len(t.connections[peer]) == 0 {
+		delete(t.connections, peer)
+	}
+	t.connectionCount--
+	return true
 }
 
 func (t *Transport) listConnections() []*Conn {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Collect(maps.Keys(t.connections))
+	list := make([]*Conn, 0, t.connectionCount)
+	for _, connections := range t.connections {
+		list = append(list, connections...)
+	}
+	return list
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -15,7 +14,7 @@ type process struct {
 	cluster     *cluster
 	validator   *validator
 	host        int
-	nonce       transport.ProcessNonce
+	nonce       mesh.Nonce
 	isRunning   bool
 	pausedUntil time.Time
 

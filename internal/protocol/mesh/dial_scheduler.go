@@ -1,0 +1,138 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// dialScheduler decides when each needed peer without a connection is dialed.
+//
+// A dial with evidence starts at once: the peer is new, has a new address, or another lost peer answers again. A retry
+// waits for the peer's backoff. A node that has lost more than a third of its peers is probably cut off, so one peer
+// tells as much as all of them: it ignores the backoffs and retries one peer per ProbeInterval. In any partition all
+// sides but one are in that state, so a heal is noticed within that interval.
+type dialScheduler struct {
+	budget                  *rate.Limiter
+	nextProbeAt, lastHealAt time.Time
+	// lastProgressAt is when a preferred dialer's inbound connection last arrived.
+	lastProgressAt time.Time
+	// dialTime is the median of recentDialTimes, the durations of the last successful dials.
+	dialTime        time.Duration
+	recentDialTimes []time.Duration
+}
+
+// peerCounts summarizes the expected peers.
+type peerCounts struct {
+	total, lost int
+	// These count the peers of which this node is the preferred dialer. A pending one is unconnected and not lost.
+	preferred, unconnected, pending int
+}
+
+func countPeers(peers []*peerState) (counts peerCounts) {
+	for _, peer := range peers {
+		if !peer.isExpected {
+			continue
+		}
+		counts.total++
+		if peer.isLost {
+			counts.lost++
+		}
+		if !peer.dialsFirst {
+			continue
+		}
+		counts.preferred++
+		if peer.connection == nil {
+			counts.unconnected++
+			if !peer.isLost && (peer.isDialing || !peer.evidenceAt.IsZero()) {
+				counts.pending++
+			}
+		}
+	}
+	return counts
+}
+
+func (s *dialScheduler) recordDialTime(duration time.Duration) {
+	const sampleCount = 9
+	s.recentDialTimes = append(s.recentDialTimes[max(0, len(s.recentDialTimes)+1-sampleCount):], min(duration, maxDialTime))
+	s.dialTime = slices.Sorted(slices.Values(s.recentDialTimes))[(len(s.recentDialTimes)-1)/2]
+}
+
+// selectDials returns the peers to dial now, and when to ask again or zero.
+func (s *dialScheduler) selectDials(now time.Time, peers []*peerState) (due []*peerState, wakeAt time.Time) {
+	due, wakeAt = s.listDuePeers(now, peers)
+	if len(due) == 0 {
+		return nil, wakeAt
+	}
+	slotTime := minDialSlotTime + 4*s.dialTime
+	slotCount, slotFreedAt := MaxConcurrentDials, now.Add(slotTime)
+	for _, peer := range peers {
+		if !peer.isDialing {
+			continue
+		}
+		if freedAt := peer.lastDialAt.Add(slotTime); freedAt.After(now) {
+			slotCount, slotFreedAt = slotCount-1, selectEarlier(slotFreedAt, freedAt)
+		}
+	}
+	tokenCount := int(s.budget.TokensAt(now))
+	if count := max(0, min(slotCount, tokenCount)); count < len(due) {
+		if tokenCount < slotCount {
+			slotFreedAt = now.Add(time.Second / DialsPerSecond)
+		}
+		slices.SortStableFunc(due, func(a, b *peerState) int { return a.lastDialAt.Compare(b.lastDialAt) })
+		due, wakeAt = due[:count], selectEarlier(wakeAt, slotFreedAt)
+	}
+	s.budget.AllowN(now, len(due))
+	return due, wakeAt
+}
+
+func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*peerState, wakeAt time.Time) {
+	counts := countPeers(peers)
+	isCutOff := 3*counts.lost > counts.total
+	var probed *peerState
+	for _, peer := range peers {
+		if !peer.isNeeded() || peer.connection != nil || peer.isDialing && !peer.hasNewAddress {
+			continue
+		}
+		dialAt := peer.evidenceAt
+		if !isCutOff || peer.isUnstable() {
+			dialAt = selectEarlier(dialAt, peer.retryAt)
+		} else if !peer.retryAt.IsZero() && (probed == nil || peer.lastDialAt.Before(probed.lastDialAt)) {
+			probed = peer
+		}
+		if !peer.dialsFirst && !dialAt.IsZero() {
+			dialAt = s.getFallbackTime(dialAt, counts)
+		}
+		if dialAt.IsZero() || dialAt.After(now) {
+			wakeAt = selectEarlier(wakeAt, dialAt)
+		} else {
+			due = append(due, peer)
+		}
+	}
+	if probed == nil {
+		return due, wakeAt
+	}
+	probeAt := selectLater(s.nextProbeAt, probed.lastDialAt.Add(ProbeInterval))
+	if !probeAt.After(now) {
+		s.nextProbeAt = now.Add(ProbeInterval)
+		if probeAt = s.nextProbeAt; !slices.Contains(due, probed) {
+			due = append(due, probed)
+		}
+	}
+	return due, selectEarlier(wakeAt, probeAt)
+}
+
+// getFallbackTime returns when the end that is not preferred starts a dial that the preferred end would start at
+// dialAt. The fallback reaches a peer that has backed off, or that cannot
+// connect to this node. It is wasted if the peer is only slow or has not started yet. This node's own preferred dials
+// are a sample of that, so the delay grows with their duration and with the share of them that has not succeeded.
+func (s *dialScheduler) getFallbackTime(dialAt time.Time, counts peerCounts) time.Time {
+	if 3*counts.pending > counts.total {
+		return dialAt.Add(maxFallbackDelay)
+	}
+	postponement := min(max(0, s.lastProgressAt.Sub(dialAt)), maxPostponement+4*s.dialTime)
+	share := float64(counts.unconnected) / float64(counts.preferred+1)
+	// A connection reaches the accepting end half a round trip after the dialer has it.
+	return dialAt.Add(postponement + minFallbackDelay + s.dialTime*3/2 + time.Duration(share*share*float64(FallbackDelay)))
+}

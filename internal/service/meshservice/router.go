@@ -1,0 +1,55 @@
+package meshservice
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// unusableFrameCost is charged, beyond the transport's charge, for a frame that is malformed or has no known payload.
+const unusableFrameCost = time.Millisecond
+
+// Receiver is a service that handles one payload type of wire.MeshFrame. Its methods are called like Handler's.
+type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame] interface {
+	PeerConnected(chain.ValidatorID)
+	HandleFrame(ctx context.Context, peer chain.ValidatorID, frame *Frame) error
+}
+
+// Router is the Handler that decodes each mesh frame and passes it to the service that it belongs to.
+type Router struct {
+	Ceremonies interface {
+		Receiver[wire.CeremonyFrame]
+		PeerDisconnected(chain.ValidatorID)
+	}
+	Beacon Receiver[wire.BeaconFrame]
+	Charge func(peer chain.ValidatorID, cost time.Duration)
+}
+
+// PeerConnected implements Handler.
+func (r Router) PeerConnected(peer chain.ValidatorID) {
+	r.Ceremonies.PeerConnected(peer)
+	r.Beacon.PeerConnected(peer)
+}
+
+// PeerDisconnected implements Handler.
+func (r Router) PeerDisconnected(peer chain.ValidatorID) { r.Ceremonies.PeerDisconnected(peer) }
+
+// HandleFrame implements Handler. It ignores an unknown payload, which a later version may have added.
+func (r Router) HandleFrame(ctx context.Context, peer chain.ValidatorID, payload []byte) error {
+	var frame wire.MeshFrame
+	if err := wire.Unmarshal(payload, &frame); err != nil {
+		r.Charge(peer, unusableFrameCost)
+		return fmt.Errorf("decode mesh frame of %d bytes: %w", len(payload), err)
+	}
+	switch content := frame.Payload.(type) {
+	case *wire.MeshFrame_Ceremony:
+		return r.Ceremonies.HandleFrame(ctx, peer, content.Ceremony)
+	case *wire.MeshFrame_Beacon:
+		return r.Beacon.HandleFrame(ctx, peer, content.Beacon)
+	}
+	r.Charge(peer, unusableFrameCost)
+	return nil
+}

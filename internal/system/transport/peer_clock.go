@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
+)
+
+// peerClock estimates the wall clock at the other end of a connection. The estimate advances with the local monotonic
+// clock, so a local step does not affect it.
+//
+// A heartbeat is a lower bound of the peer's clock: one that waited in a queue, or for a paused process, looks like a
+// clock that stepped back. So the estimate moves forward at once, but back only after a confirmation. In Version2 that
+// is the reply to a request, whose round trip bounds the error. In Version1 it is a later heartbeat.
+type peerClock struct {
+	version int
+
+	mutex sync.Mutex
+	// origin is the peer's wall clock at local monotonic time 0.
+	origin    time.Time
+	hasSample bool
+	// isConfirmed is false while origin rests only on heartbeats that are behind the local clock.
+	isConfirmed bool
+	// isInDoubt is true from doubtedAt until the confirmation.
+	isInDoubt bool
+	doubtedAt time.Duration
+}
+
+// addSample takes a heartbeat that arrived at now, and reports whether the caller must send a frameClockRequest.
+func (p *peerClock) addSample(now clock.Reading, heartbeat frame, rtt time.Duration) (needsRequest bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	sample, expected := heartbeat.sentAt.Add(rtt/2-now.Monotonic), p.origin
+	if !p.isConfirmed {
+		expected = getClockOrigin(now)
+		p.origin, p.hasSample = sample, true
+	}
+	lag, doubtDuration := expected.Sub(sample), now.Monotonic-p.doubtedAt
+	isReply := p.isInDoubt && heartbeat.kind == frameClockReply
+	switch {
+	case lag <= clockTolerance:
+	case isReply && lag <= doubtDuration-rtt:
+		sample = expected
+	case isReply:
+		// The sample is too low by at most the excess round trip.
+		needsRequest = doubtDuration-rtt > clockTolerance
+	case p.version == Version1 && (lag > ReceiveTimeout || p.isInDoubt && doubtDuration >= monitorInterval):
+	case p.isInDoubt:
+		return false
+	default:
+		p.isInDoubt, p.doubtedAt = true, now.Monotonic
+		return p.version >= Version2
+	}
+	p.origin, p.isConfirmed = sample, true
+	p.isInDoubt, p.doubtedAt = needsRequest, now.Monotonic
+	return needsRequest
+}
+
+func (p *peerClock) getOffset(now clock.Reading) (time.Duration, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(max(p.origin.Sub(getClockOrigin(now)), -maxClockOffset), maxClockOffset), p.hasSample
+}
+
+// getClockOrigin returns the wall clock at monotonic time 0, which changes when the wall clock steps.
+func getClockOrigin(now clock.Reading) time.Time { return now.Wall.Add(-now.Monotonic) }
+
+func (c *Conn) handleHeartbeat(heartbeat frame) {
+	if heartbeat.kind == frameClockRequest {
+		c.sendClockFrame(frameClockReply)
+	}
+	if c.peerClock.addSample(c.transport.config.Clock.Now(), heartbeat, c.Info().RTT) {
+		c.sendClockFrame(frameClockRequest)
+	}
+}
+
+// readClock returns the current time. After a step it sends the new time to every peer, and asks for theirs, because
+// a suspended machine's monotonic clock stops, which looks like a step.
+func (t *Transport) readClock() clock.Reading {
+	now := t.config.Clock.Now()
+	origin, announced := getClockOrigin(now).UnixMicro(), t.announcedClockOrigin.Load()
+	step := time.Duration(origin-announced) * time.Microsecond
+	if step.Abs() > clockTolerance && t.announcedClockOrigin.CompareAndSwap(announced, origin) {
+		for _, conn := range t.listConnections() {
+			conn.sendClockFrame(frameClockRequest)
+		}
+	}
+	return now
+}
+
+// GetClockOffset returns peer's wall clock minus the local one, now. It returns false unless peer has sent a heartbeat
+// on an open connection, as it does before its first frame.
+func (t *Transport) GetClockOffset(peer chain.ValidatorID) (time.Duration, bool) {
+	now := t.readClock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return selectClockOffset(now, t.connections[peer])
+}
+
+// ListClockOffsets returns the result of GetClockOffset for each validator that has one, in ascending order.
+func (t *Transport) ListClockOffsets() []time.Duration {
+	now := t.readClock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	offsets := make([]time.Duration, 0, len(t.connections))
+	for _, connections := range t.connections {
+		if offset, ok := selectClockOffset(now, connections); ok {
+			offsets = append(offsets, offset)
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}
+
+// ClockSkew returns the local clock minus the median of the connected validators' clocks, or 0 without a sample.
+func (t *Transport) ClockSkew() time.Duration {
+	offsets := t.ListClockOffsets()
+	if len(offsets) == 0 {
+		return 0
+	}
+	return -offsets[(len(offsets)-1)/2]
+}
+
+// selectClockOffset prefers the newest connection, because an older one may belong to a process that has ended.
+func selectClockOffset(now clock.Reading, connections []*Conn) (time.Duration, bool) {
+	for _, conn := range slices.Backward(connections) {
+		if offset, ok := conn.peerClock.getOffset(now); ok {
+			return offset, true
+		}
+	}
+	return 0, false
+}

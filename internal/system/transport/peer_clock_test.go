@@ -1,0 +1,132 @@
+package transport_test
+
+import (
+	"encoding/binary"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+)
+
+type steppedClock struct {
+	clock.System
+	wallOffset, monotonicOffset atomic.Int64
+}
+
+func (c *steppedClock) Now() clock.Reading {
+	now := c.System.Now()
+	return clock.Reading{
+		Wall:      now.Wall.Add(time.Duration(c.wallOffset.Load())),
+		Monotonic: now.Monotonic + time.Duration(c.monotonicOffset.Load()),
+	}
+}
+
+func startClockNode(t *testing.T, network *transporttest.Network, index int, offset time.Duration) (*testNode, *steppedClock) {
+	config, nodeClock := network.NewConfig(index, transporttest.DeriveIP(index)), &steppedClock{System: clock.NewSystem()}
+	nodeClock.wallOffset.Store(int64(offset))
+	config.Clock = nodeClock
+	return startConfiguredNode(t, config), nodeClock
+}
+
+// expectClockOffset allows an error of testLatency, because the virtual network has no kernel round-trip estimate.
+func expectClockOffset(t *testing.T, node *testNode, peer chain.ValidatorID, expected time.Duration) {
+	t.Helper()
+	if offset, ok := node.GetClockOffset(peer); !ok || (offset-expected).Abs() > testLatency {
+		t.Fatalf("GetClockOffset returned %s, %t, expected %s", offset, ok, expected)
+	}
+	if skew := node.ClockSkew(); (skew + expected).Abs() > testLatency {
+		t.Fatalf("ClockSkew returned %s, expected %s", skew, -expected)
+	}
+}
+
+func TestClockOffsetFollowsLocalAndRemoteSteps(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		stepped, steppedClock := startClockNode(t, network, 0, 3*time.Hour)
+		peer := startNode(t, network, 1)
+		outbound, inbound := connectNodes(t, stepped, peer, peer.Address())
+		inbound.Send(transport.PriorityControl, []byte("first"))
+		expectFrame(t, outbound, "first")
+		expectClockOffset(t, stepped, peer.id, -3*time.Hour)
+		go discardFrames(outbound)
+		go discardFrames(inbound)
+		for _, offset := range []time.Duration{0, 2 * time.Hour, -10 * time.Minute, time.Second, 0} {
+			steppedClock.wallOffset.Store(int64(offset))
+			advanceTime(transport.MonitorInterval + 3*testLatency)
+			expectClockOffset(t, peer, stepped.id, offset)
+			steppedClock.wallOffset.Add(int64(time.Minute))
+			expectClockOffset(t, stepped, peer.id, -offset-time.Minute)
+		}
+		outbound.Close()
+		if _, ok := stepped.GetClockOffset(peer.id); ok || len(stepped.ListClockOffsets()) != 0 {
+			t.Error("a disconnected peer has a clock offset")
+		}
+	})
+}
+
+func TestClockOffsetIgnoresHeartbeatsThatWaitedUnread(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		paused, peer := startNode(t, network, 0), startNode(t, network, 1)
+		outbound, inbound := connectNodes(t, paused, peer, peer.Address())
+		go discardFrames(inbound)
+		for _, pause := range []time.Duration{0, 5 * time.Minute, time.Minute, time.Second} {
+			advanceTime(pause)
+			inbound.Send(transport.PriorityControl, []byte("frame"))
+			expectFrame(t, outbound, "frame")
+			expectClockOffset(t, paused, peer.id, 0)
+		}
+	})
+}
+
+func TestClockOffsetRecoversAfterSuspension(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		const suspension = 20 * time.Second
+		suspended, suspendedClock := startClockNode(t, network, 0, 0)
+		peer := startNode(t, network, 1)
+		outbound, inbound := connectNodes(t, suspended, peer, peer.Address())
+		go discardFrames(outbound)
+		go discardFrames(inbound)
+		advanceTime(suspension + time.Second)
+		suspendedClock.monotonicOffset.Store(int64(-suspension))
+		advanceTime(transport.MonitorInterval)
+		expectClockOffset(t, suspended, peer.id, 0)
+		expectClockOffset(t, peer, suspended.id, 0)
+	})
+}
+
+func TestVersion1PeerGetsOnlyPlainHeartbeatsAndHasClockOffset(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		stream, receiver, server := startRawConnection(t, network)
+		if version := receiver.Info().Version; version != transport.Version1 {
+			t.Fatalf("version is %d, expected 1", version)
+		}
+		go discardFrames(receiver)
+		for _, step := range []struct{ sent, expected time.Duration }{
+			{0, 0}, {-20 * time.Second, 0}, {0, 0}, // one late heartbeat
+			{time.Hour, time.Hour}, {0, 0},
+			{-20 * time.Second, 0}, {-20 * time.Second, -20 * time.Second},
+		} {
+			_, err := stream.Write(encodeHeartbeat(time.Now().Add(step.sent)))
+			require.NoError(t, err)
+			advanceTime(transport.HeartbeatInterval)
+			expectClockOffset(t, server, receiver.Info().Peer, step.expected)
+			var received struct {
+				Header uint32
+				Time   uint64
+			}
+			require.NoError(t, binary.Read(stream, binary.BigEndian, &received))
+			if received.Header != math.MaxUint32 {
+				t.Fatalf("header is %#x, expected a plain heartbeat", received.Header)
+			}
+		}
+	})
+}
+
+func encodeHeartbeat(sentAt time.Time) []byte {
+	return binary.BigEndian.AppendUint64([]byte{255, 255, 255, 255}, uint64(sentAt.UnixMicro()))
+}
