@@ -20,6 +20,7 @@ func (n *Node) openTransport() (err error) {
 		AllowPrivateAddresses: n.config.Network.AllowPrivateAddresses,
 		Admit:                 func(id chain.ValidatorID) bool { return n.registry.IsAdmitted(id) },
 		AdmitMesh:             func(id chain.ValidatorID) bool { return n.registry.IsFormerMember(id) },
+		IsBusy:                func() bool { return n.pacer.Stats().RunningCount > 0 },
 		Clock:                 n.clock,
 		Logger:                n.config.Logger,
 	})

@@ -43,7 +43,7 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) startInboundHandshake(raw net.Conn) {
-	ctx, cancel := context.WithTimeout(t.ctx, HandshakeTimeout)
+	ctx, cancel := t.startTimeout(t.ctx, HandshakeTimeout)
 	refuse := func() {
 		cancel()
 		t.counters.refusedHandshakeCount.Add(1)
@@ -66,7 +66,7 @@ func (t *Transport) startInboundHandshake(raw net.Conn) {
 // serveHandshake authenticates an inbound connection and passes it to the handler of its kind.
 func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 	info := ConnInfo{Address: raw.RemoteAddr().String()}
-	socket := &socket{Conn: raw, counters: &t.counters}
+	socket := t.newSocket(raw)
 	stream := tls.Server(socket, &tls.Config{
 		SessionTicketsDisabled: true,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {

@@ -19,7 +19,13 @@ import (
 func TestDialReportsRefusal(t *testing.T) {
 	for name, modifyServer := range map[string]func(*transport.Config){
 		"unregistered": func(config *transport.Config) { config.Admit = func(chain.ValidatorID) bool { return false } },
-		"other chain":  func(config *transport.Config) { config.ChainID = "other" },
+		"unregistered on another chain": func(config *transport.Config) {
+			config.ChainID, config.Admit = "other", func(chain.ValidatorID) bool { return false }
+		},
+		"admitted only to the mesh": func(config *transport.Config) {
+			config.Admit, config.AdmitMesh = func(chain.ValidatorID) bool { return false }, config.Admit
+		},
+		"other chain": func(config *transport.Config) { config.ChainID = "other" },
 	} {
 		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 			config := network.NewConfig(1, transporttest.DeriveIP(1))
@@ -29,7 +35,14 @@ func TestDialReportsRefusal(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), "handshake refused") {
 				t.Errorf("%s: error is %v, expected a refusal", name, err)
 			}
+			if count := client.CountForeignChainPeers(); (count == 1) != (config.ChainID != "test") {
+				t.Errorf("%s: CountForeignChainPeers returned %d", name, count)
+			}
 			expectAcceptedCount(t, server, 0)
+			advanceTime(2 * time.Minute)
+			if count := client.CountForeignChainPeers(); count != 0 {
+				t.Errorf("%s: CountForeignChainPeers returned %d after two minutes, expected 0", name, count)
+			}
 		})
 	}
 }

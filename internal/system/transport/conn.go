@@ -38,6 +38,8 @@ type Conn struct {
 
 	rtt       atomic.Int64
 	peerClock peerClock
+	// suspendedTicks is the number of monitor ticks that remain of the last frameSuspension.
+	suspendedTicks atomic.Int32
 
 	// readSemaphore guards the reading side. It is held across socket reads, and testing/synctest advances its clock
 	// while a goroutine waits for a channel, but not while one waits for a mutex.
@@ -55,10 +57,6 @@ type Conn struct {
 
 func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*Conn, error) {
 	socket.isAuthenticated = true
-	if err := socket.limitRetransmissions(); err != nil {
-		// ReceiveTimeout still detects a broken connection.
-		t.config.Logger.Debug("cannot set the TCP acknowledgement timeout", "error", err)
-	}
 	info.ConnectedAt = t.config.Clock.Now().Wall
 	c := &Conn{
 		transport:     t,
@@ -100,7 +98,7 @@ func (c *Conn) closeWithCause(cause error) {
 	c.socket.Close()
 	cause = context.Cause(c.ctx)
 	if c.transport.removeConnection(c) && (errors.Is(cause, ErrReceiveTimeout) || errors.Is(cause, syscall.ETIMEDOUT)) {
-		c.transport.counters.timeoutCount.Add(1)
+		c.transport.handleTimeout()
 	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()

@@ -165,3 +165,46 @@ func TestCloseAfterFlushEndsPendingReceive(t *testing.T) {
 		}
 	})
 }
+
+func startBusyNode(t *testing.T, network *transporttest.Network, index int) *testNode {
+	config := network.NewConfig(index, transporttest.DeriveIP(index))
+	config.IsBusy = func() bool { return true }
+	return startConfiguredNode(t, config)
+}
+
+func TestBusyNodeSuspendsHeartbeatsOfBothEnds(t *testing.T) {
+	for _, startPeer := range []func(*testing.T, *transporttest.Network, int) *testNode{startNode, startBusyNode} {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			const suspensionCount = 100
+			busy := startBusyNode(t, network, 0)
+			advanceTime(time.Second)
+			peer := startPeer(t, network, 1)
+			outbound, inbound := connectNodes(t, busy, peer, peer.Address())
+			go discardFrames(outbound)
+			go discardFrames(inbound)
+			advanceTime(suspensionCount * transport.SuspensionDuration)
+			expectCloseCause(t, outbound, nil)
+			if count := busy.Stats().WriteCount + peer.Stats().WriteCount; count > 2*suspensionCount {
+				t.Errorf("%d writes, expected at most %d", count, 2*suspensionCount)
+			}
+		})
+	}
+}
+
+func TestOneTimeoutChecksSuspendedConnections(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		busy, peer := startBusyNode(t, network, 0), startNode(t, network, 1)
+		for _, kind := range []transport.Kind{transport.KindMesh, transport.KindGossip} {
+			outbound, err := busy.Dial(t.Context(), kind, peer.id, []string{peer.Address()})
+			require.NoError(t, err)
+			go discardFrames(outbound)
+			go discardFrames(<-peer.accepted)
+		}
+		advanceTime(transport.HeartbeatInterval)
+		network.IsolateHost(transporttest.DeriveIP(0))
+		advanceTime(transport.HeartbeatInterval + 2*transport.AcknowledgementTimeout)
+		if stats := busy.Stats(); stats.ConnectionCount != 0 || stats.TimeoutCount != 2 {
+			t.Errorf("%d connections are open and %d timed out, expected 0 and 2", stats.ConnectionCount, stats.TimeoutCount)
+		}
+	})
+}

@@ -7,15 +7,15 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// Dial connects to peer at the first of addresses where it answers, within HandshakeTimeout. The peer accepts at most
-// one connection per call, and none if Dial returns because ctx ended.
+// Dial connects to peer at the first of addresses where it answers. The peer accepts at most one connection per call,
+// and none if Dial returns because ctx ended.
 func (t *Transport) Dial(ctx context.Context, kind Kind, peer chain.ValidatorID, addresses []string) (*Conn, error) {
 	if kind == KindProbe || kind >= kindCount {
 		return nil, fmt.Errorf("dial %s: kind is %s, expected gossip, mesh or transient", peer.Short(), kind)
@@ -39,7 +39,7 @@ func (t *Transport) Probe(ctx context.Context, peer chain.ValidatorID, addresses
 
 func (t *Transport) dialPeer(ctx context.Context, kind Kind, peer chain.ValidatorID, addresses []string) (*Conn, error) {
 	t.counters.dialCount.Add(1)
-	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
 	dial := &peerDial{transport: t, kind: kind, peer: peer}
@@ -73,41 +73,30 @@ func (d *peerDial) dialAddress(ctx context.Context, address string) (*Conn, erro
 	return conn, nil
 }
 
-// resolveAddress returns the permitted targets of HOST:PORT. Names are resolved on every dial, and the checked IPs are
-// the ones dialed, so a second DNS answer cannot bypass the check.
-func (t *Transport) resolveAddress(ctx context.Context, address string) ([]netip.AddrPort, error) {
-	host, portText, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
+// connectTarget opens a TCP connection. A host without an IPv4 route tries its NAT64 (RFC 8305, section 7.1).
+func (t *Transport) connectTarget(ctx context.Context, target netip.AddrPort) (net.Conn, error) {
+	connectContext, cancel := t.startTimeout(ctx, ConnectTimeout)
+	defer cancel()
+	raw, err := t.config.Network.Dial(connectContext, target)
+	if err != nil && connectContext.Err() != nil {
+		return nil, fmt.Errorf("connect to %s: %w", target, context.Cause(connectContext))
 	}
-	port, err := strconv.ParseUint(portText, 10, 16)
-	if err != nil {
-		return nil, fmt.Errorf("port: %w", err)
-	}
-	var ips []netip.Addr
-	if ip, err := netip.ParseAddr(host); err == nil {
-		ips = []netip.Addr{ip}
-	} else if ips, err = t.config.Network.LookupIP(ctx, host); err != nil {
-		return nil, err
-	}
-	var targets []netip.AddrPort
-	for _, ip := range ips {
-		if ip = ip.Unmap(); t.config.AllowPrivateAddresses || chain.IsPublicIP(ip) {
-			targets = append(targets, netip.AddrPortFrom(ip, uint16(port)))
+	if errors.Is(err, syscall.ENETUNREACH) && target.Addr().Is4() && chain.IsPublicIP(target.Addr()) {
+		if translated, ok := t.translateToNAT64(ctx, target.Addr()); ok {
+			return t.connectTarget(ctx, netip.AddrPortFrom(translated, target.Port()))
 		}
 	}
-	if len(targets) == 0 {
-		return nil, fmt.Errorf("%w: %v", ErrPrivateAddress, ips)
-	}
-	return targets[:min(len(targets), maxIPsPerName)], nil
+	return raw, err
 }
 
 func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn, error) {
 	t := d.transport
-	raw, err := t.config.Network.Dial(ctx, target)
+	raw, err := t.connectTarget(ctx, target)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := t.startTimeout(ctx, HandshakeTimeout)
+	defer cancel()
 	stopCancellation := context.AfterFunc(ctx, func() { raw.Close() })
 	defer stopCancellation()
 
@@ -124,7 +113,7 @@ func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn
 		}
 		return &t.identity.certificate, nil
 	}
-	socket := &socket{Conn: raw, counters: &t.counters}
+	socket := t.newSocket(raw)
 	stream := tls.Client(socket, config)
 	if err := stream.Handshake(); err != nil {
 		raw.Close()
@@ -148,7 +137,8 @@ func explainHandshakeError(ctx context.Context, err error) error {
 }
 
 // raceAttempts starts one attempt per candidate, the next one after dialStagger or a failure, until one succeeds. It
-// returns after all started attempts have ended.
+// returns after all started attempts have ended. The race in net.Dialer ends with the TCP handshake, so it would accept
+// an address that another validator has taken over.
 func raceAttempts[Candidate string | netip.AddrPort](
 	ctx context.Context, candidates []Candidate, attempt func(context.Context, Candidate) (*Conn, error),
 ) (*Conn, error) {

@@ -2,13 +2,17 @@ package transport_test
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
@@ -101,7 +105,7 @@ func TestPrivateAddressesAreNeverDialed(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		client, server := startNode(t, network, 0), startNode(t, network, 1)
 		var privateIPs []netip.Addr
-		for _, text := range []string{"127.0.0.1", "10.1.2.3", "192.168.0.9", "0.0.0.0", "::1", "fd00::1", "fe80::1%eth0", "::ffff:10.1.2.3"} {
+		for _, text := range []string{"127.0.0.1", "10.1.2.3", "192.168.0.9", "0.0.0.0", "::1", "fd00::1", "fe80::1%eth0", "::ffff:10.1.2.3", "64:ff9b::10.1.2.3", "64:ff9b::127.0.0.1", "64:ff9b:1::192.168.0.9"} {
 			ip := netip.MustParseAddr(text)
 			privateIPs = append(privateIPs, ip)
 			network.SetName("server.test", ip)
@@ -151,4 +155,84 @@ func TestCloseEndsConnectionsAndDials(t *testing.T) {
 		_, err = outbound.Receive()
 		expectError(t, err, transport.ErrClosed)
 	})
+}
+
+func TestSlowLookupDoesNotShortenConnectTimeout(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		network.LookupDelay, network.Latency = 2*transport.ConnectTimeout, transport.ConnectTimeout/3
+		client, server := startNode(t, network, 0), startNode(t, network, 1)
+		network.SetName("server.test", transporttest.DeriveIP(1))
+		connectNodes(t, client, server, "server.test:7400")
+	})
+}
+
+func TestBrokenAddressFamilyCostsOneStagger(t *testing.T) {
+	for brokenIP, workingIP := range map[string]string{"2001:db8::1": "198.51.100.1", "198.51.100.1": "2001:db8::1"} {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			broken, working := netip.MustParseAddr(brokenIP), netip.MustParseAddr(workingIP)
+			client, server := startNode(t, network, 0), startConfiguredNode(t, network.NewConfig(1, working))
+			network.IsolateHost(broken)
+			network.SetName("server.test", append(slices.Repeat([]netip.Addr{broken}, 8), working)...)
+			start := time.Now()
+			outbound, _ := connectNodes(t, client, server, "server.test:7400")
+			if elapsed, expected := outbound.Info().ConnectedAt.Sub(start), transport.DialStagger+dialDuration; elapsed != expected {
+				t.Errorf("dial to %s took %s, expected %s", working, elapsed, expected)
+			}
+		})
+	}
+}
+
+// ipv6OnlyHost has no IPv4 route, and reaches IPv4 addresses through a NAT64 with the given prefix.
+type ipv6OnlyHost struct {
+	transport.Network
+	prefix netip.Prefix
+}
+
+func (h ipv6OnlyHost) Dial(ctx context.Context, target netip.AddrPort) (net.Conn, error) {
+	if !h.prefix.Contains(target.Addr()) {
+		return nil, syscall.ENETUNREACH
+	}
+	return h.Network.Dial(ctx, netip.AddrPortFrom(netip.AddrFrom4([4]byte(target.Addr().AsSlice()[12:])), target.Port()))
+}
+
+func TestIPv6OnlyHostDialsThroughNAT64(t *testing.T) {
+	for _, prefix := range []string{"64:ff9b::", "64:ff9b:1::", "2001:db8:64::"} {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			config := network.NewConfig(0, transporttest.DeriveIP(0))
+			config.Network = ipv6OnlyHost{config.Network, netip.MustParsePrefix(prefix + "/96")}
+			client, server := startConfiguredNode(t, config), startNode(t, network, 1)
+			network.SetName("server.test", netip.MustParseAddr(prefix+transporttest.DeriveIP(1).String()))
+			connectNodes(t, client, server, "server.test:7400")
+
+			_, err := client.Dial(t.Context(), transport.KindMesh, server.id, []string{server.Address()})
+			expectError(t, err, syscall.ENETUNREACH)
+			network.SetName("ipv4only.arpa.", netip.MustParseAddr("192.0.0.170"), netip.MustParseAddr(prefix+"192.0.0.170"))
+			connectNodes(t, client, server, server.Address())
+		})
+	}
+}
+
+// laggingClock runs every timer late, as an overloaded process does.
+type laggingClock struct {
+	clock.System
+	lag time.Duration
+}
+
+func (c laggingClock) AfterFunc(delay time.Duration, callback func()) clock.Timer {
+	return c.System.AfterFunc(delay+c.lag, callback)
+}
+
+func TestHandshakeTimeoutFollowsMeasuredLag(t *testing.T) {
+	for lag, isAccepted := range map[time.Duration]bool{0: false, 500 * time.Millisecond: false, 3 * time.Second: true} {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			config := network.NewConfig(1, transporttest.DeriveIP(1))
+			config.Clock = laggingClock{clock.NewSystem(), lag}
+			client, server := startNode(t, network, 0), startConfiguredNode(t, config)
+			raw := dialRawTCP(t, network, transporttest.DeriveIP(0), server)
+			advanceTime(transport.HandshakeTimeout + 20*time.Second)
+			if err := tls.Client(raw, client.NewRawTLSConfig()).Handshake(); (err == nil) != isAccepted {
+				t.Errorf("with a lag of %s, a late handshake returned %v", lag, err)
+			}
+		})
+	}
 }

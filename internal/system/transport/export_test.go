@@ -12,6 +12,8 @@ const (
 	AcceptsPerSecond     = acceptsPerSecond
 	DialStagger          = dialStagger
 	MonitorInterval      = monitorInterval
+	LargeFrameSlotCount  = largeFrameSlotCount
+	MaxTotalBacklog      = maxTotalBacklog
 	FlushTimeout         = flushTimeout
 )
 

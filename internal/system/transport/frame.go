@@ -17,12 +17,13 @@ const (
 
 type frameKind uint32
 
-// Every kind but frameData is a heartbeat. frameClockRequest and frameClockReply need Version2.
+// Every kind but frameData is a heartbeat. Those after frameHeartbeat need Version2.
 const (
 	frameData frameKind = iota
 	frameHeartbeat
 	frameClockReply
 	frameClockRequest
+	frameSuspension
 	frameKindCount
 )
 

@@ -28,11 +28,12 @@ const (
 	AcknowledgementTimeout = 10 * time.Second
 	// ReceiveTimeout closes a connection whose peer acknowledges data but sends none, such as a paused process.
 	ReceiveTimeout = 60 * time.Second
-	// HandshakeTimeout bounds a whole Dial or Probe, and an inbound handshake.
-	HandshakeTimeout = 10 * time.Second
+	// SuspensionDuration is how long a busy node's heartbeat postpones HeartbeatInterval and ReceiveTimeout at both ends.
+	SuspensionDuration = 2 * time.Minute
 
 	monitorInterval = 5 * time.Second
 	heartbeatTicks  = int32(HeartbeatInterval / monitorInterval)
+	suspensionTicks = int32(SuspensionDuration / monitorInterval)
 	receiveTicks    = int32(ReceiveTimeout / monitorInterval)
 	// A busy connection adds a heartbeat to a write after this many ticks, to refresh the peer's clock sample.
 	clockSampleTicks = 12
@@ -43,6 +44,20 @@ const (
 	// maxClockOffset keeps sums of a peer's claimed offset and other durations from overflowing.
 	maxClockOffset = 100 * 365 * 24 * time.Hour
 	flushTimeout   = 5 * time.Second
+)
+
+// The steps of a dial. Each has its own timeout, which grows by lagFactor times the lag of the process's timers.
+const (
+	// LookupTimeout lets the resolver pass two dead name servers, at its default of 5 s each, for two names.
+	LookupTimeout = 30 * time.Second
+	// ConnectTimeout bounds the TCP handshake, which needs no CPU time of the peer's process.
+	ConnectTimeout = 10 * time.Second
+	// HandshakeTimeout bounds the TLS handshake at either end. It is long because the peer may be the overloaded end.
+	HandshakeTimeout = 30 * time.Second
+
+	lagFactor   = 8
+	maxLag      = 10 * time.Second
+	lagHalfLife = 15 * time.Second
 )
 
 // Handshakes and buffers.
@@ -60,7 +75,7 @@ const (
 	// A handshake receives about 1 KiB; crypto/tls alone would buffer up to 256 KiB for an unauthenticated peer.
 	maxHandshakeBytes = 4 << 10
 	acceptRetryDelay  = 100 * time.Millisecond
-	dialStagger       = 300 * time.Millisecond
+	dialStagger       = 250 * time.Millisecond // RFC 8305, section 5
 	maxIPsPerName     = 4
 
 	queueEntryOverhead = 32

@@ -1,30 +1,41 @@
 package transport
 
-import (
-	"time"
-)
+import "time"
 
 // monitorConnections drives the heartbeats and receive timeouts of all connections. It counts ticks instead of elapsed
-// time: a Ticker drops the ticks that a stalled process misses, so a local stall never times out a peer.
+// time, so a local stall never times out a peer.
 func (t *Transport) monitorConnections() {
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(monitorInterval)
+	defer timer.Stop()
 	for {
+		dueAt := t.config.Clock.Now().Monotonic + monitorInterval
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-ticker.C:
-			t.readClock()
-			for _, conn := range t.listConnections() {
-				conn.handleTick()
-			}
+		case <-timer.C:
 		}
+		now := t.readClock().Monotonic
+		t.lag.addSample(now, now-dueAt)
+		isBusy := t.config.IsBusy != nil && t.config.IsBusy()
+		for _, conn := range t.listConnections() {
+			conn.handleTick(isBusy)
+		}
+		timer.Reset(monitorInterval)
 	}
 }
 
-func (c *Conn) handleTick() {
-	if err := c.checkReceiveProgress(); err != nil {
+// handleTick sends a heartbeat on an idle connection. On a busy node's mesh connection that is a frameSuspension, which
+// stops the timers of both ends for SuspensionDuration.
+func (c *Conn) handleTick(isBusy bool) {
+	isSuspended := c.suspendedTicks.Load() > 0
+	if isSuspended {
+		c.suspendedTicks.Add(-1)
+	}
+	if err := c.checkReceiveProgress(isSuspended); err != nil {
 		c.closeWithCause(err)
+		return
+	}
+	if isSuspended {
 		return
 	}
 	c.sendMutex.Lock()
@@ -33,11 +44,28 @@ func (c *Conn) handleTick() {
 	state.ticksSinceWrite++
 	state.ticksSinceHeartbeat++
 	isIdle := state.ticksSinceWrite >= heartbeatTicks
-	if isIdle || state.ticksSinceHeartbeat >= clockSampleTicks {
-		state.isDue[frameHeartbeat] = true
-		c.rtt.Store(int64(c.socket.getRTT()))
+	if !isIdle && state.ticksSinceHeartbeat < clockSampleTicks {
+		return
 	}
-	if isIdle {
+	c.rtt.Store(int64(c.socket.getRTT()))
+	kind := frameHeartbeat
+	if isIdle && isBusy && c.info.Kind == KindMesh && c.info.Version >= Version2 {
+		kind = frameSuspension
+		c.suspendedTicks.Store(suspensionTicks)
+	}
+	if state.isDue[kind] = true; isIdle {
 		c.startWriter()
+	}
+}
+
+// handleTimeout checks all connections after one has timed out, because the cause may be this node's own link or
+// address. It does so at most once per HeartbeatInterval.
+func (t *Transport) handleTimeout() {
+	t.counters.timeoutCount.Add(1)
+	now, checkAt := t.config.Clock.Now().Monotonic, t.nextCheckAt.Load()
+	if now >= time.Duration(checkAt) && t.nextCheckAt.CompareAndSwap(checkAt, int64(now+HeartbeatInterval)) {
+		for _, conn := range t.listConnections() {
+			conn.SendHeartbeat()
+		}
 	}
 }

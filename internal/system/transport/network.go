@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+
+	"github.com/tuvara-chain/tuvara/chain"
 )
 
 // Network provides the sockets and name resolution of one Transport. Package transporttest has an in-memory one.
@@ -36,13 +38,20 @@ func (n *systemNetwork) Listen(address string) (net.Listener, error) {
 
 func (n *systemNetwork) Dial(ctx context.Context, target netip.AddrPort) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: keepAliveDisabled}
-	if !n.listenIP.IsUnspecified() && n.listenIP.Is4() == target.Addr().Is4() {
+	if isUsableSource(n.listenIP, target.Addr()) {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(n.listenIP, 0))
 		dialer.Control = func(_, _ string, raw syscall.RawConn) error {
 			return raw.Control(func(descriptor uintptr) { deferPortAllocation(int(descriptor)) })
 		}
 	}
 	return dialer.DialContext(ctx, "tcp", target.String())
+}
+
+// isUsableSource reports whether the listen IP has the family and the scope of target. Otherwise it probably has no
+// route there, as behind a local proxy or a tunnel, and the kernel selects the source address.
+func isUsableSource(source, target netip.Addr) bool {
+	return !source.IsUnspecified() && source.Is4() == target.Is4() && source.IsLoopback() == target.IsLoopback() &&
+		chain.IsPublicIP(source) == chain.IsPublicIP(extractNAT64Target(target))
 }
 
 func (*systemNetwork) LookupIP(ctx context.Context, name string) ([]netip.Addr, error) {

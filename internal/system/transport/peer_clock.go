@@ -69,8 +69,11 @@ func (p *peerClock) getOffset(now clock.Reading) (time.Duration, bool) {
 func getClockOrigin(now clock.Reading) time.Time { return now.Wall.Add(-now.Monotonic) }
 
 func (c *Conn) handleHeartbeat(heartbeat frame) {
-	if heartbeat.kind == frameClockRequest {
+	switch heartbeat.kind {
+	case frameClockRequest:
 		c.sendClockFrame(frameClockReply)
+	case frameSuspension:
+		c.suspendedTicks.Store(suspensionTicks)
 	}
 	if c.peerClock.addSample(c.transport.config.Clock.Now(), heartbeat, c.Info().RTT) {
 		c.sendClockFrame(frameClockRequest)

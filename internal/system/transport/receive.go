@@ -78,8 +78,8 @@ func (c *Conn) acquireLargeFrameSlot() error {
 }
 
 // checkReceiveProgress is called once per monitor tick.
-func (c *Conn) checkReceiveProgress() error {
-	if c.socket.isReading.Load() && c.socket.readTicks.Add(1) >= receiveTicks {
+func (c *Conn) checkReceiveProgress(isSuspended bool) error {
+	if !isSuspended && c.socket.isReading.Load() && c.socket.readTicks.Add(1) >= receiveTicks {
 		return fmt.Errorf("%w: no data for %s", ErrReceiveTimeout, ReceiveTimeout)
 	}
 	ticks := c.largeFrameTicks.Load()

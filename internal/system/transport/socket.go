@@ -21,6 +21,17 @@ type socket struct {
 	readTicks atomic.Int32
 }
 
+func (t *Transport) newSocket(raw net.Conn) *socket {
+	s := &socket{Conn: raw, counters: &t.counters}
+	s.useDescriptor(func(descriptor int) {
+		if err := setAcknowledgementTimeout(descriptor, AcknowledgementTimeout); err != nil {
+			// ReceiveTimeout still detects a broken connection.
+			t.config.Logger.Debug("cannot set the TCP acknowledgement timeout", "error", err)
+		}
+	})
+	return s
+}
+
 func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.isAuthenticated {
 		if s.handshakeBytes == maxHandshakeBytes {
@@ -55,11 +66,6 @@ func (s *socket) useDescriptor(operation func(descriptor int)) {
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) { operation(int(descriptor)) }) // fails only after Close
 	}
-}
-
-func (s *socket) limitRetransmissions() (err error) {
-	s.useDescriptor(func(descriptor int) { err = setAcknowledgementTimeout(descriptor, AcknowledgementTimeout) })
-	return err
 }
 
 // getRTT returns the kernel's round-trip estimate, or 0 if it has none.

@@ -26,7 +26,7 @@ func TestSystemSocketsLimitRetransmissionsAndSendNoKeepAlives(t *testing.T) {
 		t.Fatal(err)
 	}
 	owner := &Transport{ctx: t.Context(), config: Config{Clock: clock.NewSystem()}, connections: map[chain.ValidatorID][]*Conn{}}
-	for _, socket := range []*socket{{Conn: outbound}, {Conn: inbound}} {
+	for _, socket := range []*socket{owner.newSocket(outbound), owner.newSocket(inbound)} {
 		conn, err := owner.newConn(socket, nil, ConnInfo{Kind: KindProbe})
 		if err != nil {
 			t.Fatal(err)

@@ -50,6 +50,8 @@ type Config struct {
 	Admit func(chain.ValidatorID) bool
 	// AdmitMesh, if not nil, is like Admit for further validators, which may open only mesh and transient connections.
 	AdmitMesh func(chain.ValidatorID) bool
+	// IsBusy, if not nil, reports whether the node needs all its CPU time, and should suspend its mesh heartbeats.
+	IsBusy func() bool
 	// Clock defaults to the operating system's.
 	Clock clock.Clock
 	// Logger defaults to no output.
@@ -98,6 +100,9 @@ type Transport struct {
 	closeWarning    rate.Sometimes
 	// announcedClockOrigin is the result of getClockOrigin that the peers know, in Unix microseconds.
 	announcedClockOrigin atomic.Int64
+	// nextCheckAt is the monotonic time from which handleTimeout sends heartbeats again.
+	nextCheckAt atomic.Int64
+	lag         lagMeter
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelCauseFunc

@@ -19,7 +19,7 @@ type dial struct {
 func (p *process) startDial(peer chain.ValidatorID) {
 	c := p.cluster
 	record, hasAddress := p.records[peer]
-	d := &dial{dialer: p, peer: peer, host: record.host, deadline: c.Now().Add(transport.HandshakeTimeout)}
+	d := &dial{dialer: p, peer: peer, host: record.host, deadline: c.Now().Add(transport.ConnectTimeout)}
 	p.dials[peer] = d
 	if !hasAddress {
 		p.scheduleTask(0, func() { d.fail("no address") })

@@ -28,6 +28,8 @@ const (
 type Network struct {
 	// Latency is the one-way delay. Set it before the first use.
 	Latency time.Duration
+	// LookupDelay is the duration of a DNS lookup. Set it before the first use.
+	LookupDelay time.Duration
 
 	mutex         sync.Mutex // also guards every socket
 	listeners     map[netip.AddrPort]*listener
@@ -78,7 +80,10 @@ type host struct {
 	ip      netip.Addr
 }
 
-func (h *host) LookupIP(_ context.Context, name string) ([]netip.Addr, error) {
+func (h *host) LookupIP(ctx context.Context, name string) ([]netip.Addr, error) {
+	if err := sleep(ctx, h.network.LookupDelay); err != nil {
+		return nil, err
+	}
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
 	if ips := h.network.ipsByName[name]; len(ips) > 0 {
@@ -112,14 +117,21 @@ func (h *host) Dial(ctx context.Context, target netip.AddrPort) (net.Conn, error
 	source := netip.AddrPortFrom(h.ip, uint16(len(n.dialedTargets))|firstEphemeralPort)
 	n.mutex.Unlock()
 	for delay := 2 * n.Latency; ; delay = retransmissionInterval {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(delay):
+		if err := sleep(ctx, delay); err != nil {
+			return nil, err
 		}
 		if conn, err := n.connectSockets(source, target); conn != nil || err != nil {
 			return conn, err
 		}
+	}
+}
+
+func sleep(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(delay):
+		return nil
 	}
 }
 

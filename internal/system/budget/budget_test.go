@@ -1,0 +1,111 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const timeStep = 10 * time.Millisecond
+
+var honestPeer = chain.ValidatorID{31: 1}
+
+type fixture struct {
+	*Table
+	now time.Duration
+}
+
+func newFixture() *fixture {
+	f := &fixture{}
+	f.Table = NewTable(func() time.Duration { return f.now })
+	return f
+}
+
+// runFlood lets peerCount peers spend all that they can, calls step once per timeStep, and returns each peer's cost.
+func (f *fixture) runFlood(peerCount int, duration time.Duration, step func()) []time.Duration {
+	costs := make([]time.Duration, peerCount)
+	for end := f.now + duration; f.now < end; f.now += timeStep {
+		for index := range costs {
+			for peer := (chain.ValidatorID{byte(index)}); f.GetDelay(peer) == 0; costs[index] += time.Millisecond {
+				f.Charge(peer, time.Millisecond)
+			}
+		}
+		step()
+	}
+	return costs
+}
+
+func TestFloodingPeersGetEqualBoundedShares(t *testing.T) {
+	const peerCount, seconds = 49, 100
+	f := newFixture()
+	var burst time.Duration
+	for _, cost := range f.runFlood(peerCount, timeStep, func() {}) {
+		burst += cost
+	}
+	if limit := SharedBurst + peerCount*(PeerBurst+time.Millisecond); burst > limit {
+		t.Errorf("the burst cost %s, expected at most %s", burst, limit)
+	}
+	const share = seconds * (PeerRate + SharedRate/peerCount)
+	var total time.Duration
+	for index, cost := range f.runFlood(peerCount, seconds*time.Second, func() {}) {
+		if total += cost; cost < share*9/10 {
+			t.Errorf("peer %d spent %s, expected about %s", index, cost, share)
+		}
+	}
+	if limit := peerCount * (share + time.Millisecond); total > limit {
+		t.Errorf("the flood cost %s, expected at most %s", total, limit)
+	}
+}
+
+func TestFloodLeavesOtherPeersTheirAllowance(t *testing.T) {
+	f := newFixture()
+	cost := PeerBurst
+	f.runFlood(49, 3*sweepInterval, func() {
+		f.Charge(honestPeer, cost)
+		if delay := f.GetDelay(honestPeer); delay != 0 {
+			t.Fatalf("at %s the delay is %s, expected 0", f.now, delay)
+		}
+		cost = computeRefill(PeerRate, timeStep)
+	})
+}
+
+// One peer serves the transcript of the largest committee and the records of the largest registry, at one instant.
+func TestLargestHonestTransferIsNotDelayed(t *testing.T) {
+	const dealingSize, votesPerMember, voteSize, recordsPerFrame, recordSize = 128 << 10, 12, 200, 64, 200
+	f := newFixture()
+	f.Charge(honestPeer, chain.MaxCommitteeSize*(EstimateFrameCost(dealingSize)+votesPerMember*EstimateFrameCost(voteSize)))
+	f.Charge(honestPeer, chain.MaxValidatorCount/recordsPerFrame*2*EstimateFrameCost(recordsPerFrame*recordSize))
+	if delay := f.GetDelay(honestPeer); delay != 0 {
+		t.Errorf("delay is %s, expected 0", delay)
+	}
+}
+
+func TestDebtOutlastsSweepsAndFullAccountsAreRemoved(t *testing.T) {
+	f := newFixture()
+	f.Charge(honestPeer, time.Minute)
+	delay := f.GetDelay(honestPeer)
+	if f.now += delay - time.Second; delay < sweepInterval || f.GetDelay(honestPeer) == 0 {
+		t.Errorf("the debt ended before its delay of %s", delay)
+	}
+	if f.now += time.Hour; f.GetDelay(honestPeer) != 0 || len(f.accounts) != 0 || len(f.debtors) != 0 {
+		t.Errorf("%d accounts and %d debtors remain, expected none", len(f.accounts), len(f.debtors))
+	}
+}
+
+func TestPoolEnforcesQuotaAndCapacity(t *testing.T) {
+	pool, first, second := NewPool(3, 2), chain.ValidatorID{1}, chain.ValidatorID{2}
+	expectAcquire := func(peer chain.ValidatorID, expected bool) {
+		t.Helper()
+		if pool.TryAcquire(peer) != expected {
+			t.Fatalf("TryAcquire(%s) did not return %t", peer.Short(), expected)
+		}
+	}
+	expectAcquire(first, true)
+	expectAcquire(first, true)
+	expectAcquire(first, false)
+	expectAcquire(second, true)
+	expectAcquire(second, false)
+	pool.Release(first)
+	expectAcquire(second, true)
+}

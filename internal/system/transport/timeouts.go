@@ -1,0 +1,47 @@
+package transport
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+// lagMeter measures how late this process's timers run, which is how long any of its goroutines waits for a CPU.
+type lagMeter struct {
+	mutex  sync.Mutex
+	peak   time.Duration
+	peakAt time.Duration
+}
+
+// addSample returns the highest recent lag, which halves every lagHalfLife.
+func (m *lagMeter) addSample(now, lag time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	decayed := time.Duration(float64(m.peak) * math.Exp2(-float64(max(0, now-m.peakAt))/float64(lagHalfLife)))
+	m.peak, m.peakAt = max(decayed, min(lag, maxLag)), now
+	return m.peak
+}
+
+// startTimeout returns a context that ends with the cause context.DeadlineExceeded after timeout plus lagFactor times the
+// measured lag. An overloaded process thus finishes its handshakes late, instead of repeating them.
+func (t *Transport) startTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	deadline := t.config.Clock.Now().Monotonic + timeout
+	var checkDeadline func(dueAt time.Duration)
+	checkDeadline = func(dueAt time.Duration) {
+		now := t.config.Clock.Now().Monotonic
+		remaining := deadline + lagFactor*t.lag.addSample(now, now-dueAt) - now
+		if remaining <= 0 || ctx.Err() != nil {
+			cancel(context.DeadlineExceeded)
+			return
+		}
+		delay := min(remaining, monitorInterval)
+		t.config.Clock.AfterFunc(delay, func() { checkDeadline(now + delay) })
+	}
+	timer := t.config.Clock.AfterFunc(timeout, func() { checkDeadline(deadline) })
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
