@@ -93,11 +93,13 @@ func splitAndHealLate(sizeSides sizeFunc) func(*script, context.Context) error {
 			return err
 		}
 		total := countSignatures(s.watch, s.members)
-		if total.undecidedCount > 0 {
-			return fmt.Errorf("%d members have neither confirmed nor aborted after the deadline, and hold no certificate", total.undecidedCount)
-		}
 		for _, side := range sides {
 			counts := countSignatures(s.watch, side)
+			// A member aborts only after it has synced with f others.
+			if canAbort := len(side) > s.faultLimit; (canAbort && counts.undecidedCount > 0) || (!canAbort && counts.abortedCount > 0) {
+				return fmt.Errorf("on a side of %d members, %d have aborted and %d are undecided after the deadline; f is %d",
+					len(side), counts.abortedCount, counts.undecidedCount, s.faultLimit)
+			}
 			expected := selectStatesDuringSplit(counts, total, len(s.members), s.faultLimit)
 			s.observer.Progress.Printf("side of %d: %d confirmed, %d aborted; expecting %v", len(side), counts.confirmedCount, counts.abortedCount, expected)
 			if err := s.watch.WaitForStates(ctx, side, time.Now(), expected...); err != nil {
@@ -156,7 +158,7 @@ func (s *script) expectOutcomeAfterHeal(ctx context.Context, total signatureCoun
 	switch {
 	case total.confirmedCount >= s.watch.Announcement.Quorum():
 		return s.expectCatchUp(ctx)
-	case total.abortedCount > s.faultLimit:
+	case total.abortedCount+total.undecidedCount > s.faultLimit:
 		return s.expectFailureEverywhere(ctx)
 	default:
 		return s.watch.WaitForStates(ctx, s.members, time.Now(), api.StateTimedOut)

@@ -184,3 +184,37 @@ func (b *builder) checkHistory() *Result {
 	require.NoError(b.t, decoded.readEntries(bytes.NewReader(b.content.Bytes())))
 	return checkRecord(decoded)
 }
+
+// describeSuccessor returns a view of epoch 2, which is announced at second 100.
+func (b *builder) describeSuccessor(state api.State) api.Epoch {
+	epoch := api.Epoch{Epoch: 2, CeremonyID: b.announceEpoch(100, 2, b.keys[1:]).CeremonyID(testChainID), State: state}
+	if state == api.StateCertified {
+		epoch.GroupKey = b.commitments[1]
+	}
+	return epoch
+}
+
+// addFailedSuccessor gives nodes 0 and 1 their shares of epoch 1, and lets epoch 2 fail at second 400.
+func (b *builder) addFailedSuccessor() {
+	b.addState(20, 0, api.StateSucceeded)
+	b.addState(20, 1, api.StateSucceeded)
+	b.addState(20, nonMember, api.StateCertified)
+	b.addBeaconInfo(30)
+	b.addFault(FaultDown, 110, 130, 2, 3)
+	b.addCall(401, 1, Call{Path: "/v1/epochs/2", Reply: encodeJSON(b.t, b.describeSuccessor(api.StateFailed))})
+}
+
+func (b *builder) addBeaconInfo(period int64) {
+	info := api.BeaconInfo{PublicKey: b.commitments[0], Period: period, GenesisTime: b.announcement.EpochStart.Unix()}
+	b.addCall(21, 0, Call{Path: "/v1/epochs/1/beacon/info", Reply: encodeJSON(b.t, info)})
+}
+
+func (b *builder) signRound(number uint64) api.BeaconRound {
+	var partials []beacon.Partial
+	for index, share := range b.shares[:b.announcement.Threshold] {
+		partials = append(partials, beacon.Partial{ShareIndex: index + 1, Signature: beacon.Sign(share, beacon.RoundMessage(number))})
+	}
+	signature, err := beacon.Aggregate(partials)
+	require.NoError(b.t, err)
+	return api.BeaconRound{Round: number, Randomness: signature.Randomness(), Signature: signature}
+}

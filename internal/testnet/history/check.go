@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
 )
 
 // The time limits that the checker enforces. A recording must continue for that long before it can show
@@ -18,13 +20,15 @@ const (
 	MeshTimeLimit = 3 * time.Minute
 	// ReactionTimeLimit is the time that a node may take to act on a deadline or an epoch change.
 	ReactionTimeLimit = 10 * time.Second
+	// AbortDelay is how long a member redials after a start, a pause or a clock step before it may abort.
+	AbortDelay = 20 * time.Second
 
 	clockTolerance = time.Second
 	// maxListedViolations limits the length of the error that Result.Err returns.
 	maxListedViolations = 20
 )
 
-// Guarantee names one of the eight guarantees.
+// Guarantee names one of the ten guarantees.
 type Guarantee string
 
 // The guarantees, as docs/guarantees.md states them.
@@ -37,7 +41,13 @@ const (
 	NoExclusion       Guarantee = "G6"
 	NewestAddress     Guarantee = "G7"
 	CompleteMesh      Guarantee = "G8"
+	LiveBeacon        Guarantee = "G9"
+	StableRounds      Guarantee = "G10"
 )
+
+func compareGuarantees(a, b Guarantee) int {
+	return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+}
 
 // Violation is one contradiction between a history and a guarantee.
 type Violation struct {
@@ -68,7 +78,7 @@ func (r *Result) Err() error {
 // String summarizes the result in one line.
 func (r *Result) String() string {
 	var counts []string
-	for _, guarantee := range slices.Sorted(maps.Keys(r.AssertionCounts)) {
+	for _, guarantee := range slices.SortedFunc(maps.Keys(r.AssertionCounts), compareGuarantees) {
 		counts = append(counts, fmt.Sprintf("%s %d", guarantee, r.AssertionCounts[guarantee]))
 	}
 	return fmt.Sprintf("history: %d API calls, %d violations (assertions: %s)", r.CallCount, len(r.Violations), strings.Join(counts, ", "))
@@ -96,21 +106,26 @@ func checkRecord(decoded *record) *Result {
 	c := &checker{record: decoded, assertionCounts: map[Guarantee]int{}, violations: map[Violation]bool{}}
 	maps.DeleteFunc(c.epochs, func(_ uint64, epoch *epochRecord) bool { return epoch.announcement == nil })
 	for _, epoch := range c.epochs {
-		e := &epochChecker{checker: c, epochRecord: epoch}
+		e := &epochChecker{checker: c, epochRecord: epoch, validRounds: map[api.BeaconRound]bool{}}
+		for view := range epoch.views.visitReplies {
+			epoch.noteView(c.faults, view)
+		}
 		e.checkUniqueKey()
 		e.checkDurableSuccess()
 		e.checkTimelySuccess()
 		e.checkCleanFailure()
 		e.checkConsistentSigning()
 		e.checkNoExclusion()
+		e.checkStableRounds()
 	}
 	c.checkAddressOrder()
 	c.checkAddressDelivery()
 	c.checkMesh()
+	c.checkLiveBeacon()
 
 	result := &Result{CallCount: c.callCount, AssertionCounts: c.assertionCounts, Violations: slices.AppendSeq([]Violation{}, maps.Keys(c.violations))}
 	slices.SortFunc(result.Violations, func(a, b Violation) int {
-		return cmp.Or(cmp.Compare(a.Guarantee, b.Guarantee), cmp.Compare(a.Message, b.Message))
+		return cmp.Or(compareGuarantees(a.Guarantee, b.Guarantee), cmp.Compare(a.Message, b.Message))
 	})
 	return result
 }
@@ -123,10 +138,11 @@ func (c *checker) assert(guarantee Guarantee, holds bool, format string, argumen
 	}
 }
 
-// epochChecker checks G1 to G6 for one epoch.
+// epochChecker checks G1 to G6 and G10 for one epoch.
 type epochChecker struct {
 	*checker
 	*epochRecord
+	validRounds map[api.BeaconRound]bool
 }
 
 func (e *epochChecker) assert(guarantee Guarantee, holds bool, format string, arguments ...any) {

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -77,13 +76,15 @@ func (c *checker) checkMesh() {
 
 func (c *checker) checkMembersConnected(peers observation[connectionCounts]) {
 	windowStart := peers.start.Add(-MeshTimeLimit)
-	epochs, _ := c.findLiveEpochs(peers.end.Add(clockTolerance))
-	for _, epoch := range epochs {
-		if epoch.announcement.ShareIndex(peers.node) == 0 || !epoch.isAnnouncedBefore(peers.node, windowStart) {
+	windowEnd := peers.end.Add(clockTolerance)
+	for _, epoch := range c.epochs {
+		if epoch.announcement.ShareIndex(peers.node) == 0 || !epoch.isAnnouncedBefore(peers.node, windowStart) ||
+			!c.requiresMesh(epoch, peers.node, windowStart, windowEnd) {
 			continue
 		}
 		for _, member := range epoch.announcement.Members {
-			if member.ID != peers.node && epoch.isAnnouncedBefore(member.ID, windowStart) && c.areFaultFree(member.ID, peers.node, windowStart, peers.end) {
+			if member.ID != peers.node && epoch.isAnnouncedBefore(member.ID, windowStart) && c.areFaultFree(member.ID, peers.node, windowStart, peers.end) &&
+				c.requiresMesh(epoch, member.ID, windowStart, windowEnd) {
 				c.assert(CompleteMesh, (*peers.value)[member.ID] > 0, "%s has no mesh connection to %s after %s in epoch %d",
 					peers.instance, member.ID, MeshTimeLimit, epoch.announcement.Epoch)
 			}
@@ -93,28 +94,16 @@ func (c *checker) checkMembersConnected(peers observation[connectionCounts]) {
 
 func (c *checker) checkDepartedClosed(peers observation[connectionCounts]) {
 	windowStart := peers.start.Add(-ReactionTimeLimit)
-	epochs, active := c.findLiveEpochs(windowStart)
-	if active == nil || !active.isAnnouncedBefore(peers.node, windowStart) || c.faults.hasFault(peers.node, windowStart, peers.end) {
+	active, later := c.findEligibleEpoch(peers.node, windowStart, peers.end)
+	if active == nil || c.faults.hasFault(peers.node, windowStart, peers.end) {
 		return
 	}
 	for peer := range *peers.value {
-		sharesCommittee := slices.ContainsFunc(epochs, func(epoch *epochRecord) bool {
+		sharesCommittee := slices.ContainsFunc(append(later, active), func(epoch *epochRecord) bool {
 			return epoch.announcement.ShareIndex(peer) > 0 && epoch.announcement.ShareIndex(peers.node) > 0
 		})
 		c.assert(CompleteMesh, sharesCommittee, "%s still holds a mesh connection to %s after the start of epoch %d", peers.instance, peer, active.announcement.Epoch)
 	}
-}
-
-// findLiveEpochs returns the epoch that is active at the given time, if the history has one, and a list of it and all later epochs.
-func (c *checker) findLiveEpochs(at time.Time) (live []*epochRecord, active *epochRecord) {
-	for _, number := range slices.Backward(slices.Sorted(maps.Keys(c.epochs))) {
-		epoch := c.epochs[number]
-		live = append(live, epoch)
-		if !epoch.announcement.EpochStart.After(at) {
-			return live, epoch
-		}
-	}
-	return live, nil
 }
 
 func (e *epochRecord) isAnnouncedBefore(node chain.ValidatorID, at time.Time) bool {

@@ -17,7 +17,7 @@ func (e *epochChecker) checkTimelySuccess() {
 		announcedAt, isAnnounced := e.announcedAt[member]
 		return !isAnnounced || announcedAt.After(start.Add(deadline.Sub(start)/2)) || e.faults.hasFault(member, start, deadline)
 	}
-	if e.countMembers(isFaulty) > e.announcement.FaultLimit() {
+	if e.countMembers(isFaulty) > e.announcement.FaultLimit() || e.mayBeCancelledAt(deadline) {
 		return
 	}
 	for view := range e.views.visitReplies {
@@ -73,7 +73,8 @@ func (e *epochChecker) checkAbortsMeet() {
 	timedOut := map[chain.ValidatorID]bool{}
 	for view := range e.views.visitReplies {
 		if view.value.state == api.StateTimedOut && !view.value.hasConfirmed && e.isAnnouncedBefore(view.node, start) &&
-			e.isOverdue(view, e.announcement.CeremonyDeadline, ReactionTimeLimit) && !e.faults.hasFault(view.node, start, view.end) {
+			e.isOverdue(view, e.announcement.CeremonyDeadline, ReactionTimeLimit) && e.isOverdue(view, start, AbortDelay+ReactionTimeLimit) &&
+			!e.mayBeCancelledAt(view.end) && !e.faults.hasFault(view.node, start, view.end) {
 			timedOut[view.node] = true
 		}
 	}
@@ -86,7 +87,7 @@ func (e *epochChecker) checkDeadlineStates(views []observation[epochView]) {
 	deadline := e.announcement.CeremonyDeadline
 	for _, view := range views {
 		state := view.value.state
-		if state == api.StateFailed || state == api.StateTimedOut {
+		if state == api.StateFailed || (state == api.StateTimedOut && !e.hasWrongClock(view)) {
 			e.assert(CleanFailure, view.end.After(deadline.Add(-clockTolerance)), "%s reports %s before the deadline", view.instance, state)
 		}
 		if e.isOverdue(view, deadline, ReactionTimeLimit) {
@@ -111,7 +112,7 @@ func (e *epochChecker) checkTimedOut(views []observation[epochView]) {
 		if timedOutUnconfirmed && !e.faults.mayLackOwnVotes(view.node, e.announcement.CeremonyStart) {
 			e.assert(CleanFailure, !view.value.hasConfirmed, "%s confirmed after it reported timed_out", view.instance)
 		}
-		if view.value.state != api.StateTimedOut {
+		if view.value.state != api.StateTimedOut || e.hasWrongClock(view) {
 			continue
 		}
 		timedOutUnconfirmed = timedOutUnconfirmed || !view.value.hasConfirmed
@@ -122,6 +123,11 @@ func (e *epochChecker) checkTimedOut(views []observation[epochView]) {
 		e.assert(CleanFailure, !isCertifiable || !e.isOverdue(view, certifiableSince, ReactionTimeLimit),
 			"%s remains timed_out with %d aborts and %d confirmations", view.instance, view.value.abortedCount, view.value.confirmedCount)
 	}
+}
+
+// hasWrongClock reports whether view may show a timed_out that the return of the clock reverses.
+func (e *epochChecker) hasWrongClock(view observation[epochView]) bool {
+	return e.faults.hasFault(view.node, view.start.Add(-ReactionTimeLimit), view.end, FaultWrongClock)
 }
 
 // isOverdue reports whether view was requested more than limit after since, and its node had no fault within limit.
@@ -142,7 +148,7 @@ func (e *epochChecker) checkNoExclusion() {
 	ceremonyTimeout := e.announcement.CeremonyDeadline.Sub(e.announcement.CeremonyStart)
 	for view := range e.views.visitReplies {
 		e.assert(NoExclusion, len(view.value.disqualified) == 0, "%s reports %v as disqualified", view.instance, view.value.disqualified)
-		if !hasSuccess || view.value.state == api.StateSucceeded || e.announcement.ShareIndex(view.node) == 0 {
+		if !hasSuccess || view.value.state == api.StateSucceeded || e.announcement.ShareIndex(view.node) == 0 || e.mayBeCancelledAt(view.end) {
 			continue
 		}
 		limit := GossipTimeLimit

@@ -153,8 +153,37 @@ var violationCases = map[string]violationCase{
 	"two connections": {CompleteMesh, "holds 2 mesh connections", func(b *builder) { b.addPeers(20, 0, 0, 2, 3) }, nil},
 	"connection to a departed member": {CompleteMesh, "after the start of epoch 2", func(b *builder) {
 		b.announceEpoch(100, 2, b.keys[1:])
+		b.addCall(120, 1, Call{Path: "/v1/epochs/2", Reply: encodeJSON(b.t, b.describeSuccessor(api.StateCertified))})
 		b.addPeers(100+deadlineSecond+11, 0, 2, 3, nonMember)
 	}, func(b *builder) { b.addFault(FaultPaused, 390, 405, 1) }},
+	"active committee leaves after a failed epoch": {CompleteMesh, "in epoch 1", func(b *builder) {
+		b.addFailedSuccessor()
+		b.addPeers(500, 2, 3, nonMember)
+	}, func(b *builder) {
+		b.addCall(490, 1, Call{Method: http.MethodDelete, Path: "/v1/epochs/1", Reply: []byte("{}")})
+	}},
+	"beacon stops after a failed epoch": {LiveBeacon, "no current round", func(b *builder) {
+		b.addFailedSuccessor()
+		b.addCall(500, nonMember, Call{Path: "/v1/beacon/latest", Status: http.StatusServiceUnavailable})
+	}, func(b *builder) { b.addFault(FaultDown, 480, 490, 0) }},
+	"non-member lacks a round": {LiveBeacon, "does not serve round 6", func(b *builder) {
+		b.addFailedSuccessor()
+		b.addCall(500, nonMember, Call{Path: "/v1/epochs/1/beacon/public/6", Status: http.StatusNotFound})
+	}, func(b *builder) { b.addFault(FaultCutOff, 440, 460, nonMember) }},
+	"invalid round": {StableRounds, "invalid value", func(b *builder) {
+		b.addFailedSuccessor()
+		round := b.signRound(2)
+		round.Round = 1
+		b.addCall(301, 0, Call{Path: "/v1/epochs/1/beacon/public/1", Reply: encodeJSON(b.t, round)})
+	}, nil},
+	"served round disappears": {StableRounds, "later did not know it", func(b *builder) {
+		b.addCall(301, nonMember, Call{Path: "/v1/epochs/1/beacon/public/1", Reply: encodeJSON(b.t, b.signRound(1))})
+		b.addCall(305, nonMember, Call{Path: "/v1/epochs/1/beacon/public/1", Status: http.StatusNotFound})
+	}, func(b *builder) { b.addFault(FaultDiskLost, 302, 303, nonMember) }},
+	"period changes": {StableRounds, "beacon parameters", func(b *builder) {
+		b.addBeaconInfo(30)
+		b.addBeaconInfo(4)
+	}, nil},
 }
 
 func TestCheckerReportsEachViolation(t *testing.T) {

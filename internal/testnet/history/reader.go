@@ -32,6 +32,7 @@ func newRecord() *record {
 	return &record{
 		faults: faultTable{}, epochs: map[uint64]*epochRecord{},
 		tables: series[versionTable]{}, ownRecords: series[api.AddressRecord]{}, meshPeers: series[connectionCounts]{},
+		latestRounds: series[api.Round]{},
 	}
 }
 
@@ -117,6 +118,8 @@ func (r *reader) addCall(call *Call) error {
 		return addConverted(r.tables, call, newVersionTable)
 	case "/v1/node/addresses", "/v1/addresses/" + call.Node.String():
 		return addReply(r.ownRecords, call)
+	case "/v1/beacon/latest":
+		return addReply(r.latestRounds, call)
 	case "/v1/peers":
 		return addConverted(r.meshPeers, call, countMeshConnections)
 	}
@@ -125,8 +128,22 @@ func (r *reader) addCall(call *Call) error {
 
 func (r *reader) addEpochCall(number uint64, resource string, call *Call) error {
 	epoch := r.getEpoch(number)
+	if round, err := strconv.ParseUint(strings.TrimPrefix(resource, "beacon/public/"), 10, 64); err == nil && round > 0 {
+		if epoch.rounds[round] == nil {
+			epoch.rounds[round] = series[api.BeaconRound]{}
+		}
+		return addReply(epoch.rounds[round], call)
+	}
 	switch resource {
+	case "beacon/info":
+		return addReply(epoch.beaconInfos, call)
 	case "":
+		if call.Method == http.MethodDelete {
+			if call.Status < http.StatusBadRequest && !epoch.mayBeCancelledAt(call.Start) {
+				epoch.cancelledAt = call.Start
+			}
+			return nil
+		}
 		if call.Method == http.MethodPut {
 			return r.addAnnouncement(number, call)
 		}

@@ -94,6 +94,15 @@ type epochRecord struct {
 	signatures   series[partialSignature]
 	transcripts  series[api.TranscriptReply]
 	evidence     series[api.EvidenceReply]
+	beaconInfos  series[api.BeaconInfo]
+	rounds       map[uint64]series[api.BeaconRound]
+	// cancelledAt is when the first cancellation was sent to any node.
+	cancelledAt time.Time
+
+	// These fields summarize views. keyHeldAt is when each node first showed groupKey.
+	groupKey  chain.Point
+	keyHeldAt map[chain.ValidatorID]time.Time
+	hasEnded  bool
 }
 
 // findEarliest returns the earliest reply of any instance that reports one of states.
@@ -124,8 +133,9 @@ type record struct {
 	epochs    map[uint64]*epochRecord
 	tables    series[versionTable]
 	// ownRecords are the replies in which a node shows its own address record.
-	ownRecords series[api.AddressRecord]
-	meshPeers  series[connectionCounts]
+	ownRecords   series[api.AddressRecord]
+	meshPeers    series[connectionCounts]
+	latestRounds series[api.Round]
 }
 
 func (r *record) getEpoch(number uint64) *epochRecord {
@@ -133,6 +143,7 @@ func (r *record) getEpoch(number uint64) *epochRecord {
 		r.epochs[number] = &epochRecord{
 			announcedAt: map[chain.ValidatorID]time.Time{}, views: series[epochView]{}, certificates: series[chain.Certificate]{},
 			signatures: series[partialSignature]{}, transcripts: series[api.TranscriptReply]{}, evidence: series[api.EvidenceReply]{},
+			beaconInfos: series[api.BeaconInfo]{}, rounds: map[uint64]series[api.BeaconRound]{}, keyHeldAt: map[chain.ValidatorID]time.Time{},
 		}
 	}
 	return r.epochs[number]

@@ -47,6 +47,8 @@ type EpochReport struct {
 	TimeToMeshSeconds float64 `json:"time_to_mesh_s"`
 	TimeToKeySeconds  float64 `json:"time_to_key_s"`
 	DialCount         uint64  `json:"dial_count"`
+	// RoundCount is the number of beacon rounds that were read and verified.
+	RoundCount uint64 `json:"round_count"`
 }
 
 // String summarizes the epoch in one line.

@@ -1,0 +1,119 @@
+package history
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// checkStableRounds checks G10: a served round is valid, which makes it unique, and is not reported as unknown later.
+// The parameters that give its due time never change.
+func (e *epochChecker) checkStableRounds() {
+	first := e.findBeaconInfo()
+	for info := range e.beaconInfos.visitReplies {
+		isEqual := *info.value == *first && first.GenesisTime == e.announcement.EpochStart.Unix()
+		e.assert(StableRounds, isEqual, "%s serves beacon parameters %+v, expected %+v from epoch_start", info.instance, *info.value, *first)
+	}
+	for number, replies := range e.rounds {
+		for reply := range replies.visitReplies {
+			e.assertValidRound(reply.instance, number, *reply.value)
+			for _, later := range replies[reply.instance] {
+				if isOnSameDisk(e.faults, reply, later) {
+					e.assert(StableRounds, later.status != http.StatusNotFound, "%s served round %d, and later did not know it", reply.instance, number)
+				}
+			}
+		}
+	}
+	for reply := range e.latestRounds.visitReplies {
+		if round := reply.value; round.Epoch == e.announcement.Epoch {
+			e.assertValidRound(reply.instance, round.Round, api.BeaconRound{Round: round.Round, Randomness: round.Randomness, Signature: round.Signature})
+			dueAt, isKnown := e.computeDueTime(round.Round)
+			e.assert(StableRounds, !isKnown || round.Time.Sub(dueAt).Abs() < time.Second, "%s gives round %d the time %s, expected %s", reply.instance, round.Round, round.Time, dueAt)
+		}
+	}
+}
+
+func (e *epochChecker) assertValidRound(instance string, number uint64, round api.BeaconRound) {
+	if e.groupKey == (chain.Point{}) {
+		return
+	}
+	if !e.validRounds[round] {
+		e.validRounds[round] = round.Verify(e.groupKey) == nil
+	}
+	e.assert(StableRounds, e.validRounds[round] && round.Round == number, "%s serves an invalid value for round %d", instance, number)
+}
+
+func (e *epochRecord) findBeaconInfo() *api.BeaconInfo {
+	for info := range e.beaconInfos.visitReplies {
+		return info.value
+	}
+	return nil
+}
+
+func (e *epochRecord) computeDueTime(round uint64) (time.Time, bool) {
+	info := e.findBeaconInfo()
+	if info == nil {
+		return time.Time{}, false
+	}
+	return e.announcement.EpochStart.Add(time.Duration(int64(round-1)*info.Period) * time.Second), true
+}
+
+// checkLiveBeacon checks G9 on each request for the latest round, and for a round of an epoch that was active.
+func (c *checker) checkLiveBeacon() {
+	for _, replies := range c.latestRounds {
+		for _, reply := range replies {
+			c.checkLatestRound(reply)
+		}
+	}
+	for _, epoch := range c.epochs {
+		for number, instances := range epoch.rounds {
+			dueAt, isKnown := epoch.computeDueTime(number)
+			for _, replies := range instances {
+				for _, reply := range replies {
+					isDecided := reply.value != nil || (reply.status != http.StatusGone && reply.start.Sub(dueAt) > ReactionTimeLimit)
+					if isKnown && isDecided && c.findRunningBeacon(reply.node, dueAt, dueAt, reply.end) == epoch {
+						c.assert(LiveBeacon, reply.value != nil, "%s does not serve round %d of epoch %d (status %d)", reply.instance, number, epoch.announcement.Epoch, reply.status)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (c *checker) checkLatestRound(reply observation[api.Round]) {
+	active := c.findRunningBeacon(reply.node, reply.start.Add(-ReactionTimeLimit), reply.end.Add(clockTolerance), reply.end)
+	if active == nil {
+		return
+	}
+	isCurrent := reply.value != nil && reply.value.Epoch == active.announcement.Epoch
+	if info := active.findBeaconInfo(); isCurrent && info != nil {
+		isCurrent = reply.start.Sub(reply.value.Time) <= time.Duration(2*info.Period)*time.Second+clockTolerance
+	}
+	c.assert(LiveBeacon, isCurrent, "%s serves no current round of the active epoch %d (status %d)", reply.instance, active.announcement.Epoch, reply.status)
+}
+
+// findRunningBeacon returns the epoch that was certainly active on node from start to end. It returns nil unless node and
+// a threshold of that epoch's share holders were fault-free for long enough before start, and until repliedAt.
+func (c *checker) findRunningBeacon(node chain.ValidatorID, start, end, repliedAt time.Time) *epochRecord {
+	active, later := c.findEligibleEpoch(node, start, repliedAt)
+	connectedSince := start.Add(-GossipTimeLimit)
+	if active == nil || c.faults.hasFault(node, connectedSince, repliedAt) || slices.ContainsFunc(later, func(epoch *epochRecord) bool {
+		return !epoch.announcement.EpochStart.After(end) && !epoch.isKeyless()
+	}) {
+		return nil
+	}
+	signerCount := 0
+	for _, views := range active.views {
+		success, hasShare := findFirst(views, api.StateSucceeded)
+		if hasShare && success.end.Before(start) && !c.faults.hasFault(success.node, connectedSince, repliedAt) &&
+			!c.faults.hasFault(success.node, success.end, repliedAt, FaultDiskLost) {
+			if signerCount++; signerCount == active.announcement.Threshold {
+				return active
+			}
+		}
+	}
+	return nil
+}
