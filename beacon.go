@@ -2,36 +2,150 @@ package tuvara
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	bls "github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
+
+// GetLatestRound returns the active epoch's newest verified round.
+// It is [api.ErrUnavailable] if there is none, or if it is more than two periods old.
+func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
+	round, err := callService(ctx, n, n.beacon.GetLatestRound)
+	if err != nil {
+		return api.Round{}, err
+	}
+	return convertRound(round), nil
+}
 
 // GetBeaconInfo returns the parameters of an epoch's beacon. It is [api.ErrNotFound] without a success certificate.
 func (n *Node) GetBeaconInfo(epoch uint64) (api.BeaconInfo, error) {
-	return n.beacon.Info(epoch)
+	schedule, err := n.beacon.GetSchedule(epoch)
+	if err != nil {
+		return api.BeaconInfo{}, convertError(err)
+	}
+	certificate, err := n.GetCertificate(epoch)
+	if err != nil {
+		return api.BeaconInfo{}, err
+	}
+	info := api.BeaconInfo{
+		PublicKey:   certificate.GroupKey,
+		Period:      int64(schedule.Period / time.Second),
+		GenesisTime: schedule.Start.Unix(),
+		GroupHash:   certificate.CeremonyID,
+		SchemeID:    bls.SchemeID,
+		Metadata:    api.BeaconMetadata{BeaconID: fmt.Sprintf("%s-%d", n.config.Network.ChainID, epoch)},
+	}
+	info.Hash = computeChainHash(info)
+	return info, nil
 }
 
-// GetLatestBeaconRound returns the newest verified round of an epoch of which the node is a member.
+// computeChainHash returns the hash by which drand clients pin a chain.
+func computeChainHash(info api.BeaconInfo) chain.Hash {
+	times := binary.BigEndian.AppendUint32(nil, uint32(info.Period))
+	times = binary.BigEndian.AppendUint64(times, uint64(info.GenesisTime))
+	return sha256.Sum256(slices.Concat(times, info.PublicKey[:], info.GroupHash[:], []byte(info.Metadata.BeaconID)))
+}
+
+// GetLatestBeaconRound returns the newest verified round of an epoch.
 func (n *Node) GetLatestBeaconRound(ctx context.Context, epoch uint64) (api.BeaconRound, error) {
-	return callService(ctx, n, func(ctx context.Context) (api.BeaconRound, error) { return n.beacon.Latest(ctx, epoch) })
+	return n.GetBeaconRound(ctx, epoch, 0)
 }
 
 // GetBeaconRound returns one verified round, and waits for it if it is due. A later round is [api.ErrNotFound].
+// Round 0 is the newest.
 func (n *Node) GetBeaconRound(ctx context.Context, epoch, round uint64) (api.BeaconRound, error) {
-	return callService(ctx, n, func(ctx context.Context) (api.BeaconRound, error) { return n.beacon.Round(ctx, epoch, round) })
+	found, err := callService(ctx, n, func(ctx context.Context) (beacon.Round, error) {
+		if round == 0 {
+			return n.beacon.GetNewestRound(ctx, epoch)
+		}
+		return n.beacon.GetRound(ctx, beacon.Key{Epoch: epoch, Round: round})
+	})
+	if err != nil {
+		return api.BeaconRound{}, err
+	}
+	return api.BeaconRound{Round: found.Round, Randomness: found.Signature.Randomness(), Signature: found.Signature}, nil
+}
+
+func convertRound(round beacon.Round) api.Round {
+	return api.Round{
+		Epoch: round.Epoch, Round: round.Round, Time: round.DueAt.UTC(),
+		Randomness: round.Signature.Randomness(), Signature: round.Signature,
+	}
 }
 
 func (n *Node) openBeacon() error {
 	n.beacon = beaconservice.New(beaconservice.Config{
-		Self:         n.ID(),
-		Network:      n.config.Network,
-		Epochs:       n.epochs,
-		Store:        n.store,
-		RetainEpochs: n.config.RetainEpochs,
-		Send:         n.sendMeshFrame,
-		Logger:       n.config.Logger,
+		Self:    n.ID(),
+		Clock:   n.clock,
+		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Epochs:  n.epochs,
+		Store:   n.store,
+		Network: beaconNetwork{n.transport, n},
+		NewKeys: beacon.NewBLSKeys,
+		OnRound: n.publishRound,
+		Logger:  n.config.Logger,
 	})
 	n.services = append(n.services, n.beacon.Run)
 	return nil
+}
+
+func (n *Node) connectBeacon() error {
+	n.gossip.RegisterTopic(gossip.TopicBeacon, beaconNetwork{n.transport, n})
+	return nil
+}
+
+func (n *Node) publishRound(round beacon.Round) {
+	converted := convertRound(round)
+	n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})
+}
+
+// beaconNetwork connects the beacon to the mesh and to its gossip topic.
+type beaconNetwork struct {
+	*transport.Transport
+	node *Node
+}
+
+func (b beaconNetwork) Send(route beacon.Route, payload []byte) {
+	if route.IsMesh {
+		b.node.mesh.Send(route.Peer, transport.PriorityControl, payload)
+	} else {
+		b.node.gossip.SendTopic(route.LinkID, gossip.TopicBeacon, payload)
+	}
+}
+
+func (b beaconNetwork) ListLinks() (links []beacon.Link) {
+	for _, link := range b.node.gossip.ListLinks() {
+		links = append(links, beacon.Link{ID: link.ID, Peer: link.Peer, IsOutbound: link.IsOutbound, IsTree: link.IsTree})
+	}
+	return links
+}
+
+func (b beaconNetwork) IsMeshVersion2(peer chain.ValidatorID) bool {
+	return b.node.mesh.GetVersion(peer) >= transport.Version2
+}
+
+func (b beaconNetwork) RequestConnections(peers []chain.ValidatorID) {
+	b.node.mesh.RequestConnections(peers)
+}
+
+func (b beaconNetwork) HandleLinkOpened(link gossipservice.Link) {
+	b.node.beacon.HandleLinkOpened(beacon.Route{Peer: link.Peer, LinkID: link.ID})
+}
+
+func (beaconNetwork) HandleLinkClosed(gossipservice.Link) {}
+
+func (b beaconNetwork) HandlePayload(link gossipservice.Link, payload []byte) {
+	b.node.beacon.HandleGossipPayload(beacon.Route{Peer: link.Peer, LinkID: link.ID}, payload)
 }

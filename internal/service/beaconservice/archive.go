@@ -1,153 +1,100 @@
 package beaconservice
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
-	"slices"
+	"maps"
 	"sync"
 
-	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 // roundBucket maps the big-endian epoch and round to the group signature.
 const roundBucket store.Bucket = "beacon_rounds"
 
-type roundKey struct{ epoch, round uint64 }
+// Store is the part of *store.Store that the beacon uses.
+type Store interface {
+	Get(bucket store.Bucket, key []byte) ([]byte, error)
+	Scan(bucket store.Bucket, prefix []byte, visit func(key, value []byte) error) error
+	Write(records ...store.Record) error
+	DeletePrefix(bucket store.Bucket, prefix []byte) error
+}
 
 func encodeEpochPrefix(epoch uint64) []byte { return binary.BigEndian.AppendUint64(nil, epoch) }
 
-func (k roundKey) encode() []byte {
-	return binary.BigEndian.AppendUint64(encodeEpochPrefix(k.epoch), k.round)
+func encodeKey(key beacon.Key) []byte {
+	return binary.BigEndian.AppendUint64(encodeEpochPrefix(key.Epoch), key.Round)
 }
 
-// archive holds verified group signatures. It writes them in the background, so fsync adds nothing to a round's latency.
+func readRoundSet(database Store, epoch uint64) (*beacon.RoundSet, error) {
+	rounds, prefix := &beacon.RoundSet{}, encodeEpochPrefix(epoch)
+	return rounds, database.Scan(roundBucket, prefix, func(key, _ []byte) error {
+		rounds.Add(binary.BigEndian.Uint64(key[len(prefix):]))
+		return nil
+	})
+}
+
+// archive holds verified group signatures: in memory until they are synced, and then on disk.
 type archive struct {
-	store       *store.Store
-	writeQueue  chan roundKey
-	deleteQueue chan []uint64
-	// nextEpochToDelete is used only by runWriter.
-	nextEpochToDelete uint64
+	store Store
+	queue *commitqueue.Queue
 
 	mutex    sync.Mutex
-	unsynced map[roundKey]beacon.Signature
+	unsynced map[beacon.Key]beacon.Signature
 }
 
-func newArchive(database *store.Store) *archive {
-	return &archive{
-		store:       database,
-		writeQueue:  make(chan roundKey, writeQueueSize),
-		deleteQueue: make(chan []uint64, 1),
-		unsynced:    map[roundKey]beacon.Signature{},
-	}
+func newArchive(source clock.Clock, database Store) *archive {
+	return &archive{store: database, queue: commitqueue.New(source, database.Write), unsynced: map[beacon.Key]beacon.Signature{}}
 }
 
-// putSignature makes a round readable at once. It blocks while the write queue is full.
-func (a *archive) putSignature(ctx context.Context, key roundKey, signature beacon.Signature) {
+func (a *archive) putRound(round beacon.Round) {
 	a.mutex.Lock()
-	a.unsynced[key] = signature
+	// An epoch that a clock step dropped and reloaded can output a round again.
+	_, isQueued := a.unsynced[round.Key]
+	a.unsynced[round.Key] = round.Signature
 	a.mutex.Unlock()
-	select {
-	case a.writeQueue <- key:
-	case <-ctx.Done():
+	if isQueued {
+		return
 	}
+	key := encodeKey(round.Key)
+	a.queue.Submit([]store.Record{{Bucket: roundBucket, Key: key, Value: round.Signature[:]}}, true, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		// The write may have followed deleteRounds.
+		if _, isRetained := a.unsynced[round.Key]; !isRetained {
+			a.queue.Submit([]store.Record{{Bucket: roundBucket, Key: key}}, false, nil)
+		}
+		delete(a.unsynced, round.Key)
+	})
 }
 
-func (a *archive) getSignature(key roundKey) (signature beacon.Signature, found bool, err error) {
+func (a *archive) getSignature(key beacon.Key) (signature beacon.Signature, found bool, err error) {
 	a.mutex.Lock()
 	signature, found = a.unsynced[key]
 	a.mutex.Unlock()
 	if found {
 		return signature, true, nil
 	}
-	value, err := a.store.Get(roundBucket, key.encode())
+	value, err := a.store.Get(roundBucket, encodeKey(key))
 	if err != nil || value == nil {
 		return signature, false, err
 	}
 	if len(value) != len(signature) {
 		return signature, false, fmt.Errorf("%w: round %d of epoch %d has %d bytes, expected %d",
-			store.ErrCorrupt, key.round, key.epoch, len(value), len(signature))
+			store.ErrCorrupt, key.Round, key.Epoch, len(value), len(signature))
 	}
 	return beacon.Signature(value), true, nil
 }
 
-// findNewestRound returns the epoch's highest archived round up to maxRound, or 0.
-func (a *archive) findNewestRound(epoch, maxRound uint64) (uint64, error) {
-	var newest uint64
+func (a *archive) deleteRounds(epoch uint64) error {
 	a.mutex.Lock()
-	for key := range a.unsynced {
-		if key.epoch == epoch && key.round <= maxRound {
-			newest = max(newest, key.round)
-		}
-	}
+	maps.DeleteFunc(a.unsynced, func(key beacon.Key, _ beacon.Signature) bool { return key.Epoch == epoch })
 	a.mutex.Unlock()
-	prefix := encodeEpochPrefix(epoch)
-	err := a.store.Scan(roundBucket, prefix, func(key, _ []byte) error {
-		if round := binary.BigEndian.Uint64(key[len(prefix):]); round <= maxRound {
-			newest = max(newest, round)
-		}
-		return nil
-	})
-	return newest, err
-}
-
-// expireEpochs schedules the deletion of the given epochs, which are in ascending order, in place of an earlier list.
-// It does not block, and has one calling goroutine.
-func (a *archive) expireEpochs(epochs []uint64) {
-	select {
-	case <-a.deleteQueue:
-	default:
-	}
-	a.deleteQueue <- epochs
-}
-
-func (a *archive) deleteEpochs(epochs []uint64) error {
-	start, _ := slices.BinarySearch(epochs, a.nextEpochToDelete)
-	for _, epoch := range epochs[start:] {
-		if err := a.store.DeletePrefix(roundBucket, encodeEpochPrefix(epoch)); err != nil {
-			return fmt.Errorf("delete beacon rounds of epoch %d: %w", epoch, err)
-		}
-		a.nextEpochToDelete = epoch + 1
-	}
-	return nil
-}
-
-// runWriter syncs queued rounds and deletions until ctx ends or a write fails.
-func (a *archive) runWriter(ctx context.Context) error {
-	var err error
-	for err == nil {
-		select {
-		case <-ctx.Done():
-			return a.writeRounds()
-		case key := <-a.writeQueue:
-			err = a.writeRounds(key)
-		case epochs := <-a.deleteQueue:
-			err = a.deleteEpochs(epochs)
-		}
-	}
-	return err
-}
-
-// writeRounds syncs keys and the rest of the write queue in one commit.
-func (a *archive) writeRounds(keys ...roundKey) error {
-	for range len(a.writeQueue) {
-		keys = append(keys, <-a.writeQueue)
-	}
-	records := make([]store.Record, len(keys))
-	a.mutex.Lock()
-	for position, key := range keys {
-		signature := a.unsynced[key]
-		records[position] = store.Record{Bucket: roundBucket, Key: key.encode(), Value: signature[:]}
-	}
-	a.mutex.Unlock()
-	if err := a.store.Write(records...); err != nil {
-		return fmt.Errorf("store %d beacon rounds: %w", len(records), err)
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, key := range keys {
-		delete(a.unsynced, key)
+	if err := a.store.DeletePrefix(roundBucket, encodeEpochPrefix(epoch)); err != nil {
+		return fmt.Errorf("delete beacon rounds of epoch %d: %w", epoch, err)
 	}
 	return nil
 }

@@ -2,7 +2,7 @@ package beaconservice
 
 import (
 	"context"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -12,13 +12,15 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/beacon"
+	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -34,7 +36,6 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // testNetwork connects services through delayed in-memory links inside a synctest bubble.
 type testNetwork struct {
 	t       *testing.T
-	config  *chain.Network
 	members []*testMember
 	// start is the time of round 1 of epoch 1.
 	start      time.Time
@@ -45,25 +46,27 @@ type testNetwork struct {
 	sentFrames []*wire.BeaconFrame
 }
 
-// testMember is one node. It implements Epochs.
+// testMember is one node. It implements Epochs, and Network with a mesh only.
 type testMember struct {
-	network   *testNetwork
-	id        chain.ValidatorID
-	store     *store.Store
-	keys      map[uint64]epochs.SigningKey
-	isStandby bool
-	service   *Service
-	stop      func()
+	network                             *testNetwork
+	id                                  chain.ValidatorID
+	store                               *store.Store
+	keys                                map[uint64]epochs.SigningKey
+	isStandby, isBacklogged, isVersion1 bool
+	charges                             map[chain.ValidatorID]time.Duration
+	service                             *Service
+	stop                                func()
 }
 
 // runNetwork calls test with epoch 1 announced to start in one minute, and the first runningCount members started.
 func runNetwork(t *testing.T, runningCount int, test func(*testing.T, *testNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
 		network := &testNetwork{
-			t: t, config: &chain.Network{ChainID: "test", BeaconPeriod: testPeriod}, start: time.Now().Add(time.Minute),
+			t: t, start: time.Now().Add(time.Minute),
 		}
 		for position := range testMemberCount {
 			member := &testMember{network: network, id: chain.ValidatorID{byte(position + 1)}, keys: map[uint64]epochs.SigningKey{}}
+			member.charges = map[chain.ValidatorID]time.Duration{}
 			network.members = append(network.members, member)
 		}
 		defer network.shutDown()
@@ -109,26 +112,39 @@ func (n *testNetwork) startMembers(members ...*testMember) {
 	for _, member := range members {
 		if member.store == nil {
 			var err error
-			if member.store, err = store.Open(n.t.TempDir(), member.id, n.config.ChainID); err != nil {
+			if member.store, err = store.Open(n.t.TempDir(), member.id, "test"); err != nil {
 				n.t.Fatal(err)
 			}
 		}
 		service := New(Config{
-			Self: member.id, Network: n.config, Epochs: member, Store: member.store, RetainEpochs: 2, Send: member.sendFrame,
+			Self: member.id, Clock: clock.NewSystem(), Rand: rand.New(rand.NewPCG(1, 1)), Epochs: member, Store: member.store,
+			Network: member, NewKeys: beacon.NewBLSKeys, OnRound: func(beacon.Round) {},
 		})
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
 		member.stop = sync.OnceFunc(func() {
 			member.setService(nil)
+			for _, peer := range n.listRunningMembers() {
+				peer.service.PeerDisconnected(member.id)
+			}
 			cancel()
 			if err := <-result; err != nil {
 				n.t.Errorf("Run: %v", err)
 			}
 		})
+		peers := n.listRunningMembers()
 		member.setService(service)
+		for _, peer := range peers {
+			service.PeerConnected(peer.id)
+			peer.service.PeerConnected(member.id)
+		}
 		go func() { result <- service.Run(ctx) }()
 	}
 	synctest.Wait()
+}
+
+func (n *testNetwork) listRunningMembers() []*testMember {
+	return slices.DeleteFunc(slices.Clone(n.members), func(member *testMember) bool { return member.service == nil })
 }
 
 func (n *testNetwork) stopMembers(members ...*testMember) {
@@ -161,8 +177,8 @@ func (n *testNetwork) decodeFrame(payload []byte) *wire.BeaconFrame {
 	return frame.GetBeacon()
 }
 
-// sendFrame also checks, in every test, that no frame leaves before its round's time.
-func (m *testMember) sendFrame(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
+// Send also checks, in every test, that no frame leaves before its round's time.
+func (m *testMember) Send(route beacon.Route, payload []byte) {
 	n := m.network
 	frame := n.decodeFrame(payload)
 	n.mutex.Lock()
@@ -172,7 +188,7 @@ func (m *testMember) sendFrame(peer chain.ValidatorID, _ transport.Priority, pay
 		n.t.Errorf("frame for round %d was sent %s after the epoch's start", frame.GetRound(), elapsed)
 	}
 	n.sentFrames = append(n.sentFrames, frame)
-	receiver := n.members[peer[0]-1].service
+	receiver := n.members[route.Peer[0]-1].service
 	if receiver != nil {
 		n.deliveries.Go(func() {
 			<-time.After(testLinkDelay)
@@ -181,7 +197,35 @@ func (m *testMember) sendFrame(peer chain.ValidatorID, _ transport.Priority, pay
 			}
 		})
 	}
-	return receiver != nil
+}
+
+func (*testMember) ListLinks() []beacon.Link                               { return nil }
+func (*testMember) RequestConnections([]chain.ValidatorID)                 {}
+func (*testMember) GetClockOffset(chain.ValidatorID) (time.Duration, bool) { return 0, true }
+func (m *testMember) IsBacklogged(chain.ValidatorID) bool                  { return m.isBacklogged }
+
+func (m *testMember) IsMeshVersion2(peer chain.ValidatorID) bool {
+	return !m.network.members[peer[0]-1].isVersion1
+}
+
+func (m *testMember) Charge(peer chain.ValidatorID, cost time.Duration) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	m.charges[peer] += cost
+}
+
+func (m *testMember) getCharge(peer *testMember) time.Duration {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	return m.charges[peer.id]
+}
+
+func encodeFrame(kind beacon.Kind, epoch, round uint64, signature beacon.Signature) []byte {
+	return EncodeMessage(beacon.Message{Key: beacon.Key{Epoch: epoch, Round: round}, Kind: kind, Signature: signature}, true)
+}
+
+func encodeRequest(epoch, round uint64) []byte {
+	return encodeFrame(beacon.KindRequest, epoch, round, beacon.Signature{})
 }
 
 // injectFrame delivers payload from sender without a delay.
@@ -193,7 +237,7 @@ func (m *testMember) injectFrame(sender *testMember, payload []byte) {
 
 func (m *testMember) signRound(round uint64) beacon.Signature {
 	key, _ := m.getKey(1)
-	return beacon.Sign(key.Share, beacon.RoundMessage(round))
+	return bls.Sign(key.Share, bls.RoundMessage(round))
 }
 
 // requireRound checks that the member serves a valid round within maxWait.
@@ -201,12 +245,12 @@ func (m *testMember) requireRound(epoch, round uint64, maxWait time.Duration) {
 	t := m.network.t
 	t.Helper()
 	requestedAt := time.Now()
-	reply, err := m.service.Round(t.Context(), epoch, round)
+	reply, err := m.service.GetRound(t.Context(), beacon.Key{Epoch: epoch, Round: round})
 	if err != nil {
 		t.Fatalf("member %d: %v", m.id[0], err)
 	}
-	certificate, _ := m.Certificate(epoch)
-	if err := reply.Verify(certificate.GroupKey); err != nil || reply.Round != round || time.Since(requestedAt) > maxWait {
+	certificate, _ := m.GetCertificate(epoch)
+	if err := bls.Verify(certificate.GroupKey, bls.RoundMessage(round), reply.Signature); err != nil || reply.Round != round || time.Since(requestedAt) > maxWait {
 		t.Fatalf("member %d served round %d after %s (%v), expected round %d within %s",
 			m.id[0], reply.Round, time.Since(requestedAt), err, round, maxWait)
 	}
@@ -230,49 +274,49 @@ func (m *testMember) getKey(epoch uint64) (epochs.SigningKey, error) {
 	if key, ok := m.keys[epoch]; ok {
 		return key, nil
 	}
-	return epochs.SigningKey{}, api.ErrNotFound
+	return epochs.SigningKey{}, errorkind.NotFound
 }
 
-func (m *testMember) SigningKey(epoch uint64) (epochs.SigningKey, error) {
+func (m *testMember) GetSigningKey(epoch uint64) (epochs.SigningKey, error) {
 	m.network.mutex.Lock()
 	isStandby := m.isStandby
 	m.network.mutex.Unlock()
 	if isStandby {
-		return epochs.SigningKey{}, api.ErrConflict
+		return epochs.SigningKey{}, errorkind.Conflict
 	}
 	return m.getKey(epoch)
 }
 
-func (m *testMember) Announcement(epoch uint64) (*chain.Announcement, error) {
+func (m *testMember) GetAnnouncement(epoch uint64) (*chain.Announcement, error) {
 	key, err := m.getKey(epoch)
 	return key.Announcement, err
 }
 
-func (m *testMember) Certificate(epoch uint64) (*chain.Certificate, error) {
+func (m *testMember) GetCertificate(epoch uint64) (*chain.Certificate, error) {
 	key, err := m.getKey(epoch)
 	return key.Certificate, err
 }
 
-func (m *testMember) EpochNumbers() []uint64 {
+func convertKey(key epochs.SigningKey) handover.Epoch {
+	epoch := handover.NewEpoch(key.Announcement, testPeriod)
+	epoch.Outcome = key.Certificate.Outcome
+	return epoch
+}
+
+func (m *testMember) GetRecord(epoch uint64) (epochs.Record, error) {
+	key, err := m.getKey(epoch)
+	if err != nil {
+		return epochs.Record{}, err
+	}
+	return epochs.Record{Epoch: convertKey(key)}, nil
+}
+
+func (m *testMember) GetSnapshot() *epochs.Snapshot {
 	m.network.mutex.Lock()
 	defer m.network.mutex.Unlock()
-	return slices.Sorted(maps.Keys(m.keys))
-}
-
-func (m *testMember) EpochEnd(epoch uint64) (time.Time, bool) {
-	if next, err := m.Announcement(epoch + 1); err == nil {
-		return next.EpochStart, true
+	snapshot := &epochs.Snapshot{RetainCount: 2, IsStandby: m.isStandby}
+	for _, key := range m.keys {
+		snapshot.Epochs = append(snapshot.Epochs, convertKey(key))
 	}
-	return time.Time{}, false
-}
-
-func (m *testMember) Current() (active *chain.Announcement, announced []*chain.Announcement) {
-	for _, epoch := range m.EpochNumbers() {
-		if announcement, _ := m.Announcement(epoch); announcement.EpochStart.After(time.Now()) {
-			announced = append(announced, announcement)
-		} else {
-			active = announcement
-		}
-	}
-	return active, announced
+	return snapshot
 }

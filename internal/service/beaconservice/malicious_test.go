@@ -2,42 +2,36 @@ package beaconservice
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/beacon"
+	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
-
-// countState returns the sizes of the member's state for epoch 1.
-func countState(member *testMember) (pendingCount, faultyCount int) {
-	member.service.mutex.Lock()
-	defer member.service.mutex.Unlock()
-	return len(member.service.committees[1].pending), len(member.service.committees[1].faulty)
-}
 
 func TestInvalidSignaturesAreIgnored(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member, malicious := network.members[0], network.members[testThreshold:]
 		for round := uint64(1); round <= 2; round++ {
 			network.advanceTo(int(round), -time.Second)
-			member.injectFrame(malicious[0], encodePartial(1, round, malicious[0].signRound(round+1)))
-			member.injectFrame(malicious[1], encodePartial(1, round, network.members[1].signRound(round)))
-			member.injectFrame(malicious[2], encodePartial(1, round, beacon.Signature{0xff}))
-			member.injectFrame(malicious[3], encodeGroupSignature(1, round, malicious[3].signRound(round)))
-			member.injectFrame(&testMember{id: chain.ValidatorID{0xff}}, encodePartial(1, round, beacon.Signature{}))
+			member.injectFrame(malicious[0], encodeFrame(beacon.KindPartial, 1, round, malicious[0].signRound(round+1)))
+			member.injectFrame(malicious[1], encodeFrame(beacon.KindPartial, 1, round, network.members[1].signRound(round)))
+			member.injectFrame(malicious[2], encodeFrame(beacon.KindPartial, 1, round, beacon.Signature{0xff}))
+			member.injectFrame(malicious[3], encodeFrame(beacon.KindRound, 1, round, malicious[3].signRound(round)))
+			member.injectFrame(&testMember{id: chain.ValidatorID{0xff}}, encodeFrame(beacon.KindPartial, 1, round, beacon.Signature{}))
 			member.requireRound(1, round, time.Second+testLinkDelay)
-			if _, faultyCount := countState(member); faultyCount != len(malicious) {
-				t.Fatalf("%d members are excluded, expected %d", faultyCount, len(malicious))
+			if status, _ := member.service.GetStatus(); status.ExcludedCount != len(malicious) {
+				t.Fatalf("%d members are excluded, expected %d", status.ExcludedCount, len(malicious))
 			}
 		}
 	})
@@ -53,71 +47,84 @@ func TestSignatureOfWrongLengthClosesConnection(t *testing.T) {
 	})
 }
 
-func TestFloodingMemberIsRateLimitedAndDelaysNobody(t *testing.T) {
-	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
-		const roundCount = 3000
-		member, flooder := network.members[0], network.members[6]
-		floodStart := time.Now()
-		var flood sync.WaitGroup
-		flood.Go(func() {
-			for round := range uint64(roundCount) {
-				member.injectFrame(flooder, encodePartial(1, round+3, beacon.Signature{}))
-				member.injectFrame(flooder, encodeRequest(1, round%4))
-				if pendingCount, _ := countState(member); pendingCount > 2 {
-					t.Errorf("%d rounds are pending, expected at most 2", pendingCount)
-				}
+func TestInvalidEarlyAndRepeatedRoundsAreCharged(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		encodeRound := func(round uint64) []byte {
+			var partials []beacon.Partial
+			for index, signer := range network.members {
+				partials = append(partials, beacon.Partial{ShareIndex: index + 1, Signature: signer.signRound(round)})
 			}
-		})
-		network.advanceTo(1, -time.Second)
-		member.requireRound(1, 1, time.Second+testLinkDelay)
-		flood.Wait()
-		if elapsed, expected := time.Since(floodStart), (2*roundCount-peerFrameBurst)*time.Second/peerFrameRate; elapsed < expected {
-			t.Fatalf("the flood was processed in %s, expected at least %s", elapsed, expected)
+			signature, _ := bls.Aggregate(partials)
+			return encodeFrame(beacon.KindRound, 1, round, signature)
 		}
+		network.advanceTo(1, 0)
+		for index, step := range []struct {
+			name      string
+			payload   []byte
+			isCharged bool
+		}{
+			{"invalid", encodeFrame(beacon.KindRound, 1, 1, member.signRound(1)), true},
+			{"new", encodeRound(1), false},
+			{"repeated", encodeRound(1), true},
+			{"next", encodeRound(2), true},
+			{"future", encodeRound(3), true},
+		} {
+			sender := network.members[1+index]
+			member.injectFrame(sender, step.payload)
+			synctest.Wait()
+			if charge := member.getCharge(sender); (charge > 0) != step.isCharged {
+				t.Errorf("the %s round cost its sender %s", step.name, charge)
+			}
+		}
+		requireRoundError(t, member, 1, 2, errorkind.NotFound, "not due until")
+		network.advanceTo(2, 0)
+		member.requireRound(1, 2, 0)
 	})
 }
 
 func TestRequestsForMissedRoundsCauseBoundedWork(t *testing.T) {
 	runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
-		member := network.members[0]
+		const requestCount, peerQuota, fetchLimit = 500, 64, 32
+		member, peer := network.members[0], network.members[1]
 		network.advanceTo(1000, time.Second)
 		network.startMembers(member)
-		network.takeSentFrames()
-		for round := range uint64(peerFrameBurst) {
-			member.injectFrame(network.members[1], encodeRequest(1, 100+round))
-		}
-		if replyCount := len(network.takeSentFrames()); replyCount != replySigningBurst {
-			t.Errorf("%d rounds were signed on request, expected %d", replyCount, replySigningBurst)
+		member.service.PeerConnected(peer.id)
+		for _, expected := range []uint64{0, peerQuota} {
+			member.isBacklogged = expected == 0
+			for round := range uint64(requestCount) {
+				member.injectFrame(peer, encodeRequest(1, 100+round))
+			}
+			synctest.Wait()
+			replies := slices.DeleteFunc(network.takeSentFrames(), func(frame *wire.BeaconFrame) bool {
+				return frame.GetPartialSignature() == nil || frame.GetRound() == 1000
+			})
+			if uint64(len(replies)) != expected {
+				t.Errorf("%d rounds were signed on request, expected %d", len(replies), expected)
+			}
 		}
 
-		const clientCount = 500
 		var clients sync.WaitGroup
-		var refusedCount atomic.Int64
-		for round := range uint64(clientCount) {
+		for round := range uint64(requestCount) {
 			clients.Go(func() {
-				if _, err := member.service.Round(t.Context(), 1, 100+round); errors.Is(err, api.ErrUnavailable) {
-					refusedCount.Add(1)
+				if _, err := member.service.GetRound(t.Context(), beacon.Key{Epoch: 1, Round: 100 + round}); !errors.Is(err, errorkind.Unavailable) {
+					t.Errorf("error is %v, expected %v", err, errorkind.Unavailable)
 				}
 			})
 		}
 		synctest.Wait()
-		expected := clientCount - clientFetchBurst - clientFetchRate*int64(roundWaitTimeout/time.Second)
-		if refusedCount.Load() != expected {
-			t.Errorf("%d clients were refused at once, expected %d", refusedCount.Load(), expected)
+		if frameCount := len(network.takeSentFrames()); frameCount != fetchLimit {
+			t.Errorf("%d rounds are fetched, expected %d", frameCount, fetchLimit)
 		}
 		clients.Wait()
-		network.advanceTo(1001, time.Second)
-		if pendingCount, _ := countState(member); pendingCount != backfillWindow+1 {
-			t.Errorf("%d rounds stay pending, expected %d", pendingCount, backfillWindow+1)
-		}
 	})
 }
 
 // FuzzHandleFrame checks that no frame from one member delays or changes a round, or causes an early signature.
 func FuzzHandleFrame(f *testing.F) {
 	f.Add(encodeRequest(1, 2))
-	f.Add(encodePartial(1, 1, beacon.Sign(dkg.Share{1}, nil)))
-	f.Add(encodeGroupSignature(1, 1, beacon.Signature{0xc0}))
+	f.Add(encodeFrame(beacon.KindPartial, 1, 1, bls.Sign(dkg.Share{1}, nil)))
+	f.Add(encodeFrame(beacon.KindRound, 1, 1, beacon.Signature{0xc0}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var frame wire.MeshFrame
 		if proto.Unmarshal(payload, &frame) != nil || frame.GetBeacon() == nil {

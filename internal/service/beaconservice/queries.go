@@ -1,179 +1,213 @@
 package beaconservice
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"fmt"
-	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
-// Info returns the parameters of an epoch's beacon. Every node that holds the success certificate can answer.
-func (s *Service) Info(epoch uint64) (api.BeaconInfo, error) {
-	certificate, schedule, err := s.findBeacon(epoch)
-	if err != nil {
-		return api.BeaconInfo{}, err
-	}
-	info := api.BeaconInfo{
-		PublicKey:   certificate.GroupKey,
-		Period:      int64(schedule.period / time.Second),
-		GenesisTime: schedule.start.Unix(),
-		GroupHash:   certificate.CeremonyID,
-		SchemeID:    beacon.SchemeID,
-		Metadata:    api.BeaconMetadata{BeaconID: fmt.Sprintf("%s-%d", s.config.Network.ChainID, epoch)},
-	}
-	info.Hash = computeChainHash(info)
-	return info, nil
-}
+const (
+	// earlyRequestTolerance is how long before a round's time a request waits instead of failing. It covers a client's
+	// clock error and the fraction of a second that genesis_time omits.
+	earlyRequestTolerance = time.Second
+	// latestWaitTimeout is how long a request for the newest round waits for the one that is due.
+	latestWaitTimeout = time.Second
+	// unscheduledWaitTimeout bounds the wait for a round after the epoch's end, which peers hold only if the end has moved.
+	unscheduledWaitTimeout = 2 * time.Second
+	// pollInterval is how often a waiting request repeats a fetch that the machine did not start.
+	pollInterval = time.Second
+)
 
-// Latest returns the current round, or the newest archived one if the current round is not ready within a second.
-func (s *Service) Latest(ctx context.Context, epoch uint64) (api.BeaconRound, error) {
-	_, schedule, err := s.findBeacon(epoch)
-	if err != nil {
-		return api.BeaconRound{}, err
-	}
-	round := max(schedule.currentRound(time.Now()), 1)
-	shortContext, cancel := context.WithTimeout(ctx, latestWaitTimeout)
-	defer cancel()
-	if reply, err := s.serveRound(shortContext, schedule, roundKey{epoch, round}); err == nil {
-		return reply, nil
-	}
-	newest, err := s.archive.findNewestRound(epoch, round)
-	if err != nil {
-		return api.BeaconRound{}, err
-	}
-	if newest != 0 {
-		round = newest
-	}
-	return s.serveRound(ctx, schedule, roundKey{epoch, round})
-}
+type (
+	// Status describes an epoch's beacon on this node.
+	Status = beacon.Status
+	// Counters count events since the start of the process.
+	Counters = beacon.Counters
+)
 
-// Round returns one round. If the round is due, or will be within a second, it waits up to 10 s for it, fetching it
-// from peers if necessary, and then fails with api.ErrUnavailable. A later round is api.ErrNotFound.
-func (s *Service) Round(ctx context.Context, epoch, round uint64) (api.BeaconRound, error) {
-	_, schedule, err := s.findBeacon(epoch)
-	if err != nil {
-		return api.BeaconRound{}, err
-	}
-	return s.serveRound(ctx, schedule, roundKey{epoch, round})
-}
-
-func (s *Service) findBeacon(epoch uint64) (*chain.Certificate, roundSchedule, error) {
-	announcement, err := s.config.Epochs.Announcement(epoch)
-	if err != nil {
-		return nil, roundSchedule{}, err
-	}
-	certificate, err := s.config.Epochs.Certificate(epoch)
-	if err != nil {
-		return nil, roundSchedule{}, fmt.Errorf("no beacon: %w", err)
-	}
-	if certificate.Outcome != chain.OutcomeSuccess {
-		return nil, roundSchedule{}, api.Errorf(api.ErrNotFound, "no beacon: the ceremony of epoch %d failed", epoch)
-	}
-	return certificate, s.newSchedule(announcement), nil
-}
-
-func (s *Service) serveRound(ctx context.Context, schedule roundSchedule, key roundKey) (api.BeaconRound, error) {
+// GetSchedule returns the due times of an epoch's rounds. It is errorkind.NotFound without a success certificate.
+func (s *Service) GetSchedule(epoch uint64) (beacon.Schedule, error) {
+	record, err := s.config.Epochs.GetRecord(epoch)
 	switch {
-	case key.round == 0:
-		return api.BeaconRound{}, api.Errorf(api.ErrNotFound, "round is 0, expected at least 1")
-	case !schedule.hasRound(key.round):
-		return api.BeaconRound{}, api.Errorf(api.ErrNotFound,
-			"round %d is after the end of epoch %d, whose last round is %d", key.round, key.epoch, schedule.lastRound)
-	case time.Until(schedule.roundTime(key.round)) > earlyRequestTolerance:
-		return api.BeaconRound{}, api.Errorf(api.ErrNotFound, "round %d of epoch %d is not due until %s",
-			key.round, key.epoch, schedule.roundTime(key.round).Format(time.RFC3339))
+	case err != nil:
+	case record.Outcome == chain.OutcomeFailure:
+		err = errorkind.NotFound.Errorf("no beacon: the ceremony of epoch %d failed", epoch)
+	case !record.HasKey():
+		err = errorkind.NotFound.Errorf("no beacon: this node has no certificate for epoch %d", epoch)
 	}
-	signature, err := s.waitForSignature(ctx, key)
-	if err != nil {
-		return api.BeaconRound{}, err
-	}
-	return api.BeaconRound{Round: key.round, Randomness: signature.Randomness(), Signature: signature}, nil
+	return beacon.Schedule{Start: record.Start, Period: record.BeaconPeriod}, err
 }
 
-func (s *Service) waitForSignature(ctx context.Context, key roundKey) (beacon.Signature, error) {
-	ctx, cancel := context.WithTimeout(ctx, roundWaitTimeout)
-	defer cancel()
-	for {
-		if signature, found, err := s.archive.getSignature(key); found || err != nil {
-			return signature, err
-		}
-		c, err := s.findRunningCommittee(key)
-		if err != nil {
-			return beacon.Signature{}, err
-		}
-		if err := s.waitUntilRoundCloses(ctx, c, key.round); err != nil {
-			return beacon.Signature{}, err
-		}
+// GetStatus returns the status of the active epoch, if there is one.
+func (s *Service) GetStatus() (Status, bool) {
+	active, found := s.config.Epochs.GetSnapshot().ComputePlan(s.config.Clock.Now().Wall).FindActive()
+	if !found {
+		return Status{}, false
 	}
+	return s.findStatus(active.Number)
 }
 
-// findRunningCommittee returns the committee that can produce a round that is not archived, or why there is none.
-func (s *Service) findRunningCommittee(key roundKey) (*committee, error) {
-	running, expired := s.classifyEpochs()
-	if slices.Contains(expired, key.epoch) {
-		return nil, api.Errorf(api.ErrPruned, "the beacon rounds of epoch %d are pruned", key.epoch)
+// GetEpochStatus returns the status of an epoch whose rounds are kept.
+func (s *Service) GetEpochStatus(epoch uint64) (Status, error) {
+	if status, found := s.findStatus(epoch); found {
+		return status, nil
 	}
-	if !slices.Contains(running, key.epoch) {
-		return nil, api.Errorf(api.ErrNotFound,
-			"this node did not store round %d of the past epoch %d; ask another of its members", key.round, key.epoch)
+	if _, err := s.GetSchedule(epoch); err != nil {
+		return Status{}, err
 	}
-	c, err := s.loadCommittee(key.epoch)
-	if err != nil {
-		return nil, fmt.Errorf("only a member with a share serves beacon rounds: %w", err)
+	// A snapshot is visible just before its notification.
+	s.epochs.isStale.Store(true)
+	if status, found := s.findStatus(epoch); found {
+		return status, nil
 	}
-	return c, nil
+	return Status{}, errorkind.Pruned.Errorf("the beacon rounds of epoch %d are pruned", epoch)
 }
 
-// waitUntilRoundCloses keeps a round pending until it completes, is dropped or ctx ends.
-func (s *Service) waitUntilRoundCloses(ctx context.Context, c *committee, round uint64) error {
-	s.mutex.Lock()
-	isFetch := c.pending[round] == nil && round < c.schedule.currentRound(time.Now())
-	s.mutex.Unlock()
-	if isFetch && s.clientFetchLimiter.Wait(ctx) != nil {
-		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d must be fetched, and the limit of %d fetches per second is reached",
-			round, c.epoch, clientFetchRate)
-	}
-	pending, err := s.openAwaitedRound(c, round)
-	if pending == nil {
-		return err
-	}
-	select {
-	case <-pending.closed:
-		return nil
-	case <-ctx.Done():
-		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: this node holds %d of %d partial signatures",
-			round, c.epoch, len(s.copySignatures(pending.partials)), c.key.Announcement.Threshold)
-	}
-}
-
-// openAwaitedRound returns nil if the round has completed, or the committee was dropped, in the meantime.
-func (s *Service) openAwaitedRound(c *committee, round uint64) (*pendingRound, error) {
+func (s *Service) findStatus(epoch uint64) (Status, bool) {
+	s.refreshEpochs()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.committees[c.epoch] != c {
-		return nil, nil
-	}
-	if !c.schedule.hasRound(round) {
-		return nil, api.Errorf(api.ErrNotFound, "epoch %d ended before round %d", c.epoch, round)
-	}
-	pending, err := s.openRound(c, round)
-	if pending != nil {
-		pending.awaitedUntil = time.Now().Add(roundWaitTimeout)
-		s.wakeLoop()
-	}
-	return pending, err
+	return s.machine.GetStatus(s.config.Clock.Now().Wall, epoch)
 }
 
-// computeChainHash returns the hash by which drand clients pin a chain.
-func computeChainHash(info api.BeaconInfo) chain.Hash {
-	times := binary.BigEndian.AppendUint32(nil, uint32(info.Period))
-	times = binary.BigEndian.AppendUint64(times, uint64(info.GenesisTime))
-	return sha256.Sum256(slices.Concat(
-		times, info.PublicKey[:], info.GroupHash[:], []byte(info.Metadata.BeaconID)))
+// GetLatestRound returns the active epoch's newest round. It is errorkind.Unavailable if there is none, or if it is more
+// than two periods old.
+func (s *Service) GetLatestRound(ctx context.Context) (beacon.Round, error) {
+	status, found := s.GetStatus()
+	if found {
+		s.waitForDueRound(ctx, status)
+		status, found = s.GetStatus()
+	}
+	switch {
+	case !found:
+		return beacon.Round{}, errorkind.Unavailable.Errorf("no epoch is active: this node has no success certificate of an epoch that has started")
+	case status.NewestRound == 0:
+		return beacon.Round{}, errorkind.Unavailable.Errorf("this node has no round of the active epoch %d yet", status.Epoch)
+	case status.IsStalled(s.config.Clock.Now().Wall):
+		return beacon.Round{}, errorkind.Unavailable.Errorf("the newest round, %d of epoch %d, was due at %s, more than two periods of %s ago",
+			status.NewestRound, status.Epoch, status.NewestDueAt.UTC().Format(time.RFC3339), status.Period)
+	}
+	return s.GetRound(ctx, beacon.Key{Epoch: status.Epoch, Round: status.NewestRound})
+}
+
+// GetNewestRound returns an epoch's newest round, after a short wait for the one that is due. If the node has none, it
+// waits like GetRound.
+func (s *Service) GetNewestRound(ctx context.Context, epoch uint64) (beacon.Round, error) {
+	status, err := s.GetEpochStatus(epoch)
+	if err != nil {
+		return beacon.Round{}, err
+	}
+	s.waitForDueRound(ctx, status)
+	if status, err = s.GetEpochStatus(epoch); err != nil {
+		return beacon.Round{}, err
+	}
+	return s.GetRound(ctx, beacon.Key{Epoch: epoch, Round: cmp.Or(status.NewestRound, status.DueRound, 1)})
+}
+
+func (s *Service) waitForDueRound(ctx context.Context, status Status) {
+	s.waitUntil(ctx, latestWaitTimeout, func() bool {
+		current, found := s.findStatus(status.Epoch)
+		return !found || current.NewestRound >= status.DueRound
+	})
+}
+
+// GetRound returns a round that this node holds, whatever the clock and the later epochs say. It waits for another one
+// that is due, or will be within a second, and fetches it from peers if necessary.
+func (s *Service) GetRound(ctx context.Context, key beacon.Key) (beacon.Round, error) {
+	round, found, err := s.FindRound(key)
+	if found || err != nil {
+		return round, err
+	}
+	status, err := s.GetEpochStatus(key.Epoch)
+	if err != nil {
+		return round, err
+	}
+	timeout := beacon.FetchTimeout
+	if key.Round > status.LastRound {
+		timeout = unscheduledWaitTimeout
+	}
+	isEarly, isFetched := round.DueAt.Sub(s.config.Clock.Now().Wall) > earlyRequestTolerance, true
+	if !isEarly {
+		s.waitUntil(ctx, timeout, func() bool {
+			isFetched = s.FetchRound(key)
+			round, found, err = s.FindRound(key)
+			return found || err != nil
+		})
+	}
+	switch {
+	case found || err != nil:
+		return round, err
+	case !isFetched:
+		return round, errorkind.Unavailable.Errorf("round %d of epoch %d must be fetched, and too many others are being fetched", key.Round, key.Epoch)
+	case ctx.Err() != nil:
+		return round, errorkind.Unavailable.Errorf("wait for round %d of epoch %d: %w", key.Round, key.Epoch, ctx.Err())
+	}
+	return round, s.explainMissingRound(round, isEarly)
+}
+
+func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
+	status, err := s.GetEpochStatus(round.Epoch)
+	switch {
+	case err != nil:
+		return err
+	case status.LastRound == 0:
+		return errorkind.NotFound.Errorf("epoch %d has no round %d: it is cancelled, or another epoch starts at the same time", round.Epoch, round.Round)
+	case round.Round > status.LastRound:
+		return errorkind.NotFound.Errorf("round %d is after the end of epoch %d, whose last round is %d", round.Round, round.Epoch, status.LastRound)
+	case isEarly:
+		return errorkind.NotFound.Errorf("round %d of epoch %d is not due until %s", round.Round, round.Epoch, round.DueAt.UTC().Format(time.RFC3339))
+	case !status.IsSigner:
+		return errorkind.Unavailable.Errorf("round %d of epoch %d is not ready: no peer has sent it", round.Round, round.Epoch)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return errorkind.Unavailable.Errorf("round %d of epoch %d is not ready: this node holds %d of %d partial signatures",
+		round.Round, round.Epoch, s.machine.CountPartials(round.Key), status.Threshold)
+}
+
+// FindRound returns a round without waiting. Its key and due time are set also if this node lacks it.
+func (s *Service) FindRound(key beacon.Key) (round beacon.Round, found bool, err error) {
+	schedule, err := s.GetSchedule(key.Epoch)
+	if err != nil {
+		return round, false, err
+	}
+	round = beacon.Round{Key: key, DueAt: schedule.GetDueTime(key.Round)}
+	round.Signature, found, err = s.archive.getSignature(key)
+	return round, found, err
+}
+
+// FetchRound requests a round from peers without waiting. It returns false if too many are being fetched.
+func (s *Service) FetchRound(key beacon.Key) (isAccepted bool) {
+	s.handleEvent(func(now timing.Instant) (output beacon.Output) {
+		output, isAccepted = s.machine.FetchRound(now, key)
+		return output
+	})
+	return isAccepted
+}
+
+// waitUntil evaluates isDone after each new round and each pollInterval, until it holds, ctx ends or timeout passes.
+func (s *Service) waitUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
+	deadline := s.config.Clock.Now().Monotonic + timeout
+	for {
+		s.mutex.Lock()
+		changed := s.changed
+		s.mutex.Unlock()
+		remaining := deadline - s.config.Clock.Now().Monotonic
+		if isDone() || remaining <= 0 || ctx.Err() != nil {
+			return
+		}
+		elapsed := make(chan struct{})
+		timer := s.config.Clock.AfterFunc(min(remaining, pollInterval), func() { close(elapsed) })
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-elapsed:
+		}
+		timer.Stop()
+	}
 }

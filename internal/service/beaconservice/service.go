@@ -1,141 +1,187 @@
-// Package beaconservice produces and serves each epoch's random beacon. At a round's time every member sends its
-// partial signature to all others, and each member aggregates the first threshold that it holds. Missed rounds are
-// requested from peers.
+// Package beaconservice runs the beacon state machine: it stores and serves the rounds, sends the messages, and runs the
+// cryptography one job at a time, outside its lock.
 //
-// Invariants: no round is signed or served before its time on this node's clock, or past the epoch's known end; every
-// served round has passed verification under the group key; memory and CPU are bounded whatever peers and clients send.
-// A round is served before it is synced, because peers can recompute the same signature.
+// A round is served before it is synced, so a slow disk delays no round. After a crash it is fetched again.
 package beaconservice
 
 import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
-
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/service/epochs"
-	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
-
-// Epochs is the part of *epochs.Manager that the beacon reads.
-type Epochs interface {
-	Current() (active *chain.Announcement, announced []*chain.Announcement)
-	EpochNumbers() []uint64
-	EpochEnd(epoch uint64) (time.Time, bool)
-	Announcement(epoch uint64) (*chain.Announcement, error)
-	Certificate(epoch uint64) (*chain.Certificate, error)
-	SigningKey(epoch uint64) (epochs.SigningKey, error)
-}
 
 // Config holds the dependencies of a Service.
 type Config struct {
 	Self    chain.ValidatorID
-	Network *chain.Network
+	Clock   clock.Clock
+	Rand    *rand.Rand
 	Epochs  Epochs
-	Store   *store.Store
-	// RetainEpochs is the number of epochs before the active one whose rounds are kept.
-	RetainEpochs int
-	// Send queues an encoded wire.MeshFrame and reports whether the peer is connected. It must not block or call
-	// the Service.
-	Send   func(chain.ValidatorID, transport.Priority, []byte) bool
-	Logger *slog.Logger
+	Store   Store
+	Network Network
+	// NewKeys is beacon.NewBLSKeys outside the simulator.
+	NewKeys func(*chain.Certificate, dkg.Share) beacon.Keys
+	// OnRound is called for each new round, when it can be read. It must not block or call the Service.
+	OnRound func(beacon.Round)
+	Logger  *slog.Logger
 }
 
 // Service runs the beacon of one node. Its methods are safe for concurrent use, also before Run.
 type Service struct {
 	config  Config
 	archive *archive
+	epochs  *epochLoader
 
-	replySigningLimiter *rate.Limiter
-	clientFetchLimiter  *rate.Limiter
-	wakeSignal          chan struct{}
-	// hasCurrentEpochs is false while an epoch may have gained a signing key since the last refresh.
-	hasCurrentEpochs atomic.Bool
-
-	// mutex guards the maps and the mutable fields of their values. It is not held during cryptography or a call
-	// to Epochs.
-	mutex        sync.Mutex
-	committees   map[uint64]*committee
-	peerLimiters map[chain.ValidatorID]*rate.Limiter
+	// mutex guards the remaining fields. It is not held during cryptography or disk access.
+	mutex   sync.Mutex
+	machine *beacon.Machine
+	// timer is nil unless the Service is running.
+	timer        clock.Timer
+	wakeAt       time.Duration
+	isJobRunning bool
+	// changed is closed and replaced when a round arrives.
+	changed chan struct{}
 }
 
-// New returns a Service that is idle until Run.
+// New returns a Service that signs and verifies nothing until Run or Start.
 func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Service{
-		config:              config,
-		archive:             newArchive(config.Store),
-		replySigningLimiter: rate.NewLimiter(replySigningRate, replySigningBurst),
-		clientFetchLimiter:  rate.NewLimiter(clientFetchRate, clientFetchBurst),
-		wakeSignal:          make(chan struct{}, 1),
-		committees:          map[uint64]*committee{},
-		peerLimiters:        map[chain.ValidatorID]*rate.Limiter{},
+		config: config, archive: newArchive(config.Clock, config.Store), epochs: newEpochLoader(config), changed: make(chan struct{}),
+		machine: beacon.NewMachine(beacon.Config{
+			Self: config.Self, Rand: config.Rand, ListLinks: config.Network.ListLinks, GetClockOffset: config.Network.GetClockOffset,
+		}),
 	}
 }
 
-// Run produces rounds until ctx ends, and then returns nil. It returns an error if the store fails. Call it once.
+// Run produces and stores rounds until ctx ends, and then returns nil. It returns an error if a write fails.
 func (s *Service) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.archive.runWriter(ctx) })
-	group.Go(func() error { return s.runRounds(ctx) })
-	return group.Wait()
+	s.Start()
+	err := s.archive.queue.Run(ctx)
+	s.mutex.Lock()
+	s.timer.Stop()
+	s.timer = nil
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.Flush()
 }
 
-// NotifyEpochChange must be called after an epoch is announced or changes state, and after standby starts or ends.
-// It does not block.
+// Start is Run for a caller without goroutines, which calls Flush itself.
+func (s *Service) Start() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.timer = s.config.Clock.AfterFunc(0, s.handleTimer)
+}
+
+// Flush syncs the rounds that have arrived.
+func (s *Service) Flush() error { return s.archive.queue.Flush(true) }
+
+// NotifyEpochChange must be called after each change of the epochs' snapshot, roles or shares. Every later event sees
+// the change. It takes no lock.
 func (s *Service) NotifyEpochChange() {
-	s.hasCurrentEpochs.Store(false)
-	s.wakeLoop()
-}
-
-func (s *Service) wakeLoop() {
-	select {
-	case s.wakeSignal <- struct{}{}:
-	default:
+	if !s.epochs.isStale.Swap(true) {
+		s.config.Clock.AfterFunc(0, s.handleTimer)
 	}
 }
 
-func (s *Service) runRounds(ctx context.Context) error {
-	for {
-		// A node without a share sets a timer only for the next epoch change, at which old rounds expire.
-		var timeout <-chan time.Time
-		wakeAt := time.Now().Add(maxTimerInterval)
-		wakeBy := func(deadline time.Time) {
-			wakeAt = minTime(wakeAt, deadline)
-			timeout = time.After(time.Until(wakeAt))
-		}
-		_, announced := s.config.Epochs.Current()
-		for _, announcement := range announced {
-			wakeBy(announcement.EpochStart)
-		}
-		running, expired := s.classifyEpochs()
-		for _, committee := range s.refreshCommittees(running) {
-			next, err := s.advanceCommittee(ctx, committee)
-			if err != nil {
-				return err
-			}
-			wakeBy(next)
-		}
-		s.archive.expireEpochs(expired)
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.wakeSignal:
-		case <-timeout:
-		}
+// DeleteRounds durably deletes the rounds of an epoch that has left retention.
+func (s *Service) DeleteRounds(epoch uint64) error {
+	s.epochs.isStale.Store(true)
+	s.refreshEpochs()
+	return s.archive.deleteRounds(epoch)
+}
+
+// GetCounters returns the machine's counters.
+func (s *Service) GetCounters() Counters {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.GetCounters()
+}
+
+func (s *Service) handleTimer() {
+	s.mutex.Lock()
+	isRunning := s.timer != nil
+	s.wakeAt = -1
+	s.mutex.Unlock()
+	if isRunning {
+		s.handleEvent(s.machine.HandleTimer)
 	}
 }
 
-func minTime(first, second time.Time) time.Time {
-	if second.Before(first) {
-		return second
+func (s *Service) refreshEpochs() {
+	s.epochs.refresh(func(epochs []beacon.Epoch) {
+		s.stepMachine(func(now timing.Instant) beacon.Output { return s.machine.SetEpochs(now, epochs) })
+	})
+}
+
+func (s *Service) handleEvent(handle func(timing.Instant) beacon.Output) {
+	s.refreshEpochs()
+	s.stepMachine(handle)
+}
+
+// stepMachine passes one event to the machine and applies its output.
+func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
+	s.mutex.Lock()
+	now := timing.Instant(s.config.Clock.Now())
+	output := handle(now)
+	for _, envelope := range output.Messages {
+		s.sendEnvelope(envelope)
 	}
-	return first
+	for _, round := range output.Rounds {
+		s.archive.putRound(round)
+		s.config.OnRound(round)
+		close(s.changed)
+		s.changed = make(chan struct{})
+	}
+	if s.timer != nil {
+		if output.WakeAt != s.wakeAt {
+			s.wakeAt = output.WakeAt
+			s.timer.Reset(s.wakeAt - now.Monotonic)
+		}
+		s.startJob()
+	}
+	s.mutex.Unlock()
+
+	for _, charge := range output.Charges {
+		s.config.Network.Charge(charge.Peer, charge.Cost)
+	}
+	for _, violation := range output.Violations {
+		s.config.Logger.Warn("ignoring a peer that sent an invalid beacon signature",
+			"epoch", violation.Epoch, "round", violation.Round, "peer", violation.Peer)
+	}
+	if len(output.Dials) > 0 {
+		s.config.Network.RequestConnections(output.Dials)
+	}
+	for _, reply := range output.StoredReplies {
+		s.sendStoredReply(reply)
+	}
+}
+
+// startJob requires the mutex.
+func (s *Service) startJob() {
+	if s.isJobRunning {
+		return
+	}
+	job := s.machine.TakeJob()
+	if job == nil {
+		return
+	}
+	s.isJobRunning = true
+	s.config.Clock.AfterFunc(0, func() {
+		job.Run()
+		s.handleEvent(func(now timing.Instant) beacon.Output {
+			s.isJobRunning = false
+			return s.machine.HandleJob(now, job)
+		})
+	})
 }

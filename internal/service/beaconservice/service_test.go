@@ -7,35 +7,37 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 func requireRoundError(t *testing.T, member *testMember, epoch, round uint64, kind error, text string) {
 	t.Helper()
-	if _, err := member.service.Round(t.Context(), epoch, round); !errors.Is(err, kind) || !strings.Contains(err.Error(), text) {
+	if _, err := member.service.GetRound(t.Context(), beacon.Key{Epoch: epoch, Round: round}); !errors.Is(err, kind) || !strings.Contains(err.Error(), text) {
 		t.Fatalf("epoch %d round %d: error is %v, expected %q containing %q", epoch, round, err, kind, text)
 	}
 }
 
 func requireLatest(t *testing.T, member *testMember, epoch, expected uint64) {
 	t.Helper()
-	if reply, err := member.service.Latest(t.Context(), epoch); err != nil || reply.Round != expected {
+	if reply, err := member.service.GetNewestRound(t.Context(), epoch); err != nil || reply.Round != expected {
 		t.Fatalf("latest round is %d (%v), expected %d", reply.Round, err, expected)
 	}
 }
 
-func TestRoundTakesOneFramePerLinkAndOneLinkDelay(t *testing.T) {
+func TestRoundTakesOneRoundTripThroughThreeCollectors(t *testing.T) {
 	runNetwork(t, testMemberCount, func(t *testing.T, network *testNetwork) {
 		for round := 1; round <= 3; round++ {
-			network.advanceTo(round, testLinkDelay)
+			network.advanceTo(round, 2*testLinkDelay)
 			for _, member := range network.members {
 				member.requireRound(1, uint64(round), 0)
 				requireLatest(t, member, 1, uint64(round))
 			}
 		}
-		if count, expected := len(network.takeSentFrames()), 3*testMemberCount*(testMemberCount-1); count != expected {
+		if count, expected := len(network.takeSentFrames()), 3*3*2*(testMemberCount-1); count != expected {
 			t.Fatalf("%d frames were sent, expected %d", count, expected)
 		}
 	})
@@ -49,7 +51,7 @@ func TestRoundNeedsExactlyThresholdMembers(t *testing.T) {
 
 		network.stopMembers(returning)
 		network.advanceTo(2, 0)
-		requireRoundError(t, member, 1, 2, api.ErrUnavailable, "holds 2 of 3 partial signatures")
+		requireRoundError(t, member, 1, 2, errorkind.Unavailable, "holds 2 of 3 partial signatures")
 		requireLatest(t, member, 1, 1)
 
 		network.startMembers(returning)
@@ -60,13 +62,12 @@ func TestRoundNeedsExactlyThresholdMembers(t *testing.T) {
 func TestRoundsOutsideTheScheduleAreRefused(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		requireRoundError(t, member, 1, 0, api.ErrNotFound, "round is 0")
-		requireRoundError(t, member, 1, 1, api.ErrNotFound, "not due until")
-		requireRoundError(t, member, 1, math.MaxInt64/uint64(testPeriod), api.ErrNotFound, "not due until")
-		requireRoundError(t, member, 1, math.MaxUint64, api.ErrNotFound, "after the end")
-		requireRoundError(t, member, 9, 1, api.ErrNotFound, "")
-		if _, err := member.service.Latest(t.Context(), 1); !errors.Is(err, api.ErrNotFound) {
-			t.Fatalf("Latest before the epoch's start: %v", err)
+		requireRoundError(t, member, 1, 1, errorkind.NotFound, "not due until")
+		requireRoundError(t, member, 1, math.MaxInt64/uint64(testPeriod), errorkind.NotFound, "not due until")
+		requireRoundError(t, member, 1, math.MaxUint64, errorkind.NotFound, "not due until")
+		requireRoundError(t, member, 9, 1, errorkind.NotFound, "")
+		if _, err := member.service.GetNewestRound(t.Context(), 1); !errors.Is(err, errorkind.NotFound) {
+			t.Fatalf("GetNewestRound before the epoch's start: %v", err)
 		}
 	})
 }
@@ -76,7 +77,7 @@ func TestPartialsFromClocksAheadAreKeptButNotServedEarly(t *testing.T) {
 		member := network.members[0]
 		network.advanceTo(1, -time.Second)
 		for _, sender := range network.members[1:] {
-			member.injectFrame(sender, encodePartial(1, 1, sender.signRound(1)))
+			member.injectFrame(sender, encodeFrame(beacon.KindPartial, 1, 1, sender.signRound(1)))
 			member.injectFrame(sender, encodeRequest(1, 1))
 		}
 		member.requireRound(1, 1, time.Second)
@@ -121,7 +122,7 @@ func TestNewConnectionIsAskedForMissingRounds(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
 		network.advanceTo(1, 20*time.Second)
 		network.takeSentFrames()
-		network.members[0].service.PeerConnected(chain.ValidatorID{0xff})
+		network.members[0].service.PeerConnected(chain.ValidatorID{1, 0xff})
 		network.members[0].service.PeerConnected(network.members[1].id)
 		if frames := network.takeSentFrames(); len(frames) != 1 || frames[0].GetRequest() == nil {
 			t.Fatalf("sent frames are %v, expected one request", frames)
@@ -145,36 +146,35 @@ func TestRoundsStopAtTheNextEpochAndArePruned(t *testing.T) {
 				t.Fatalf("frame %v is after the end of its epoch", frame)
 			}
 		}
-		requireRoundError(t, member, 1, 3, api.ErrNotFound, "last round is 2")
+		requireRoundError(t, member, 1, 3, errorkind.NotFound, "last round is 2")
 		requireLatest(t, member, 1, 2)
 
 		network.advanceTo(7, time.Second)
-		requireRoundError(t, member, 1, 2, api.ErrPruned, "epoch 1")
+		member.requireRound(1, 2, 0)
+		require.NoError(t, member.service.DeleteRounds(1))
+		requireRoundError(t, member, 1, 2, errorkind.Pruned, "epoch 1")
 		member.requireRound(2, 2, 0)
 	})
 }
 
-func TestNodeWithoutRunningCommitteePrunesAtTheEpochChange(t *testing.T) {
+func TestLatestRoundIsAtMostTwoPeriodsOld(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
-		member := network.members[0]
-		network.advanceTo(2, time.Second)
-		member.requireRound(1, 1, 0)
-		member.setStandby(true)
-		for epoch := uint64(2); epoch <= 4; epoch++ {
-			network.addEpoch(epoch, network.start.Add(time.Duration(epoch-1)*2*testPeriod))
+		requireResult := func(expected beacon.Key, expectedErr error) {
+			t.Helper()
+			if round, err := network.members[0].service.GetLatestRound(t.Context()); round.Key != expected || !errors.Is(err, expectedErr) {
+				t.Fatalf("the latest round is %v (%v), expected %v (%v)", round.Key, err, expected, expectedErr)
+			}
 		}
-		network.advanceTo(8, 0)
-		requireRoundError(t, member, 1, 1, api.ErrPruned, "epoch 1")
-	})
-}
-
-func TestScheduledEpochEndsWithoutTheNextAnnouncement(t *testing.T) {
-	runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
-		network.config.Schedule = &chain.Schedule{EpochLength: 2*testPeriod + time.Second}
-		network.advanceTo(9, 0)
-		network.startMembers(network.members[:testThreshold]...)
-		requireLatest(t, network.members[0], 1, 3)
-		requireRoundError(t, network.members[0], 1, 4, api.ErrNotFound, "last round is 3")
+		network.addEpoch(2, network.start.Add(testPeriod))
+		requireResult(beacon.Key{}, errorkind.Unavailable)
+		network.advanceTo(1, 0)
+		requireResult(beacon.Key{Epoch: 1, Round: 1}, nil)
+		network.advanceTo(2, 0)
+		requireResult(beacon.Key{Epoch: 2, Round: 1}, nil)
+		network.stopMembers(network.members[1])
+		network.advanceTo(4, -latestWaitTimeout)
+		requireResult(beacon.Key{Epoch: 2, Round: 1}, nil)
+		requireResult(beacon.Key{}, errorkind.Unavailable)
 	})
 }
 
@@ -185,50 +185,72 @@ func TestStandbyMemberSignsNothing(t *testing.T) {
 		network.stopMembers(network.members...)
 		network.startMembers(member)
 		member.setStandby(true)
+		member.service.NotifyEpochChange()
+		member.service.PeerConnected(network.members[0].id)
 		network.takeSentFrames()
 		member.injectFrame(network.members[0], encodeRequest(1, 8))
 		network.advanceTo(10, time.Second)
-		if frames := network.takeSentFrames(); len(frames) != 0 {
-			t.Fatalf("sent frames are %v, expected none", frames)
+		for _, frame := range network.takeSentFrames() {
+			if frame.GetPartialSignature() != nil {
+				t.Fatalf("frame %v was sent in standby", frame)
+			}
 		}
-		requireRoundError(t, member, 1, 10, api.ErrConflict, "only a member with a share")
+		requireRoundError(t, member, 1, 10, errorkind.Unavailable, "no peer has sent it")
 
 		network.startMembers(network.members[:4]...)
 		member.setStandby(false)
 		member.service.NotifyEpochChange()
-		network.advanceTo(10, 5*time.Second)
+		network.advanceTo(10, 15*time.Second)
 		member.requireRound(1, 10, 0)
 	})
 }
 
-func TestRunStopsWhenTheStoreFails(t *testing.T) {
+// stalledStore fails each write when failure is closed, and blocks it until then.
+type stalledStore struct {
+	*store.Store
+	failure chan struct{}
+}
+
+func (s stalledStore) Write(...store.Record) error {
+	<-s.failure
+	return store.ErrClosed
+}
+
+func TestStalledDiskDelaysNoRoundAndAFailedWriteStopsRun(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		config := member.service.config
+		config, disk := member.service.config, stalledStore{member.store, make(chan struct{})}
 		network.stopMembers(member)
-		member.store.Close()
-		if err := New(config).Run(t.Context()); !errors.Is(err, store.ErrClosed) {
+		config.Store = disk
+		member.setService(New(config))
+		result := make(chan error)
+		go func() { result <- member.service.Run(t.Context()) }()
+		for _, peer := range network.members[1:testThreshold] {
+			member.service.PeerConnected(peer.id)
+			peer.service.PeerConnected(member.id)
+		}
+		network.advanceTo(3, testLinkDelay)
+		for round := uint64(1); round <= 3; round++ {
+			member.requireRound(1, round, 0)
+		}
+		close(disk.failure)
+		if err := <-result; !errors.Is(err, store.ErrClosed) {
 			t.Fatalf("Run returned %v, expected %v", err, store.ErrClosed)
 		}
 	})
 }
 
-func TestInfoRequiresSuccessCertificate(t *testing.T) {
+func TestScheduleRequiresSuccessCertificate(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		member.setStandby(true)
-		certificate, _ := member.Certificate(1)
-		expected := api.BeaconInfo{
-			PublicKey: certificate.GroupKey, Period: 30, GenesisTime: network.start.Unix(), GroupHash: certificate.CeremonyID,
-			SchemeID: "pedersen-bls-unchained", Metadata: api.BeaconMetadata{BeaconID: "test-1"},
+		expected := beacon.Schedule{Start: network.start, Period: testPeriod}
+		if schedule, err := member.service.GetSchedule(1); err != nil || schedule != expected {
+			t.Fatalf("schedule is %+v (%v), expected %+v", schedule, err, expected)
 		}
-		expected.Hash = computeChainHash(expected)
-		if info, err := member.service.Info(1); err != nil || info != expected {
-			t.Fatalf("info is %+v (%v), expected %+v", info, err, expected)
-		}
+		certificate, _ := member.GetCertificate(1)
 		certificate.Outcome = chain.OutcomeFailure
-		if _, err := member.service.Info(1); !errors.Is(err, api.ErrNotFound) {
-			t.Fatalf("Info of a failed epoch: %v", err)
+		if _, err := member.service.GetSchedule(1); !errors.Is(err, errorkind.NotFound) {
+			t.Fatalf("GetSchedule of a failed epoch: %v", err)
 		}
 	})
 }

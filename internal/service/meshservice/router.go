@@ -15,17 +15,15 @@ const unusableFrameCost = time.Millisecond
 // Receiver is a service that handles one payload type of wire.MeshFrame. Its methods are called like Handler's.
 type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame] interface {
 	PeerConnected(chain.ValidatorID)
+	PeerDisconnected(chain.ValidatorID)
 	HandleFrame(ctx context.Context, peer chain.ValidatorID, frame *Frame) error
 }
 
 // Router is the Handler that decodes each mesh frame and passes it to the service that it belongs to.
 type Router struct {
-	Ceremonies interface {
-		Receiver[wire.CeremonyFrame]
-		PeerDisconnected(chain.ValidatorID)
-	}
-	Beacon Receiver[wire.BeaconFrame]
-	Charge func(peer chain.ValidatorID, cost time.Duration)
+	Ceremonies Receiver[wire.CeremonyFrame]
+	Beacon     Receiver[wire.BeaconFrame]
+	Charge     func(peer chain.ValidatorID, cost time.Duration)
 }
 
 // PeerConnected implements Handler.
@@ -35,7 +33,10 @@ func (r Router) PeerConnected(peer chain.ValidatorID) {
 }
 
 // PeerDisconnected implements Handler.
-func (r Router) PeerDisconnected(peer chain.ValidatorID) { r.Ceremonies.PeerDisconnected(peer) }
+func (r Router) PeerDisconnected(peer chain.ValidatorID) {
+	r.Ceremonies.PeerDisconnected(peer)
+	r.Beacon.PeerDisconnected(peer)
+}
 
 // HandleFrame implements Handler. It ignores an unknown payload, which a later version may have added.
 func (r Router) HandleFrame(ctx context.Context, peer chain.ValidatorID, payload []byte) error {

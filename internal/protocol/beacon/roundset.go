@@ -1,0 +1,69 @@
+package beacon
+
+import (
+	"cmp"
+	"slices"
+)
+
+// RoundSet holds an epoch's round numbers as intervals. The zero value is empty.
+type RoundSet struct {
+	// intervals ascend, and a gap separates each two.
+	intervals []interval
+}
+
+type interval struct{ first, last uint64 }
+
+// findInterval returns the index of the first interval that does not end before round.
+func (s *RoundSet) findInterval(round uint64) int {
+	index, _ := slices.BinarySearchFunc(s.intervals, round, func(i interval, round uint64) int { return cmp.Compare(i.last, round) })
+	return index
+}
+
+// Contains reports whether round is in the set.
+func (s *RoundSet) Contains(round uint64) bool {
+	index := s.findInterval(round)
+	return index < len(s.intervals) && s.intervals[index].first <= round
+}
+
+// Add inserts round, which is at least 1.
+func (s *RoundSet) Add(round uint64) {
+	merged, start := interval{round, round}, s.findInterval(round-1)
+	end := start
+	for ; end < len(s.intervals) && s.intervals[end].first-1 <= round; end++ {
+		merged = interval{min(merged.first, s.intervals[end].first), max(merged.last, s.intervals[end].last)}
+	}
+	s.intervals = slices.Replace(s.intervals, start, end, merged)
+}
+
+// FindNewest returns the highest round up to last, or 0.
+func (s *RoundSet) FindNewest(last uint64) uint64 {
+	if s.Contains(last) {
+		return last
+	}
+	if index := s.findInterval(last); index > 0 {
+		return s.intervals[index-1].last
+	}
+	return 0
+}
+
+// CountMissing returns how many of the rounds from 1 to last are not in the set.
+func (s *RoundSet) CountMissing(last uint64) uint64 {
+	count := last
+	for _, i := range s.intervals {
+		if i.first <= last {
+			count -= min(i.last, last) - i.first + 1
+		}
+	}
+	return count
+}
+
+// FindMissing returns the round that is not in the set and has index such rounds below it.
+func (s *RoundSet) FindMissing(index uint64) uint64 {
+	round := index + 1
+	for _, i := range s.intervals {
+		if i.first <= round {
+			round += i.last - i.first + 1
+		}
+	}
+	return round
+}

@@ -1,0 +1,106 @@
+package beaconservice
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+)
+
+// Epochs is the part of *epochs.Manager that the beacon reads.
+type Epochs interface {
+	GetSnapshot() *epochs.Snapshot
+	GetRecord(epoch uint64) (epochs.Record, error)
+	GetAnnouncement(epoch uint64) (*chain.Announcement, error)
+	GetCertificate(epoch uint64) (*chain.Certificate, error)
+	GetSigningKey(epoch uint64) (epochs.SigningKey, error)
+}
+
+// epochLoader derives the machine's epochs from the handover plan. It reads each epoch's keys and rounds once.
+type epochLoader struct {
+	config  Config
+	isStale atomic.Bool
+
+	// mutex makes every event wait for a refresh that is in progress.
+	mutex  sync.Mutex
+	loaded map[uint64]beacon.Epoch
+}
+
+func newEpochLoader(config Config) *epochLoader {
+	loader := &epochLoader{config: config}
+	loader.isStale.Store(true)
+	return loader
+}
+
+// refresh calls setEpochs if the epochs are stale. An epoch that cannot be read is left out until the next change.
+func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isStale.Swap(false) {
+		return
+	}
+	snapshot := l.config.Epochs.GetSnapshot()
+	var list []beacon.Epoch
+	loaded := map[uint64]beacon.Epoch{}
+	for _, planned := range snapshot.ComputePlan(l.config.Clock.Now().Wall).Epochs {
+		if !planned.HasKey() || !planned.KeepsRounds {
+			continue
+		}
+		epoch, err := l.loadEpoch(planned, snapshot.IsStandby)
+		if err == nil {
+			list, loaded[epoch.Number] = append(list, epoch), epoch
+		} else if !errors.Is(err, errorkind.Pruned) {
+			l.config.Logger.Error("cannot load the beacon of an epoch", "epoch", planned.Number, "error", err)
+		}
+	}
+	l.loaded = loaded
+	setEpochs(list)
+}
+
+func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (epoch beacon.Epoch, err error) {
+	epoch, isLoaded := l.loaded[planned.Number]
+	if !isLoaded {
+		if epoch, err = l.readEpoch(planned); err != nil {
+			return epoch, err
+		}
+	}
+	epoch.PlannedEpoch = planned
+	if isStandby || planned.IsCancelled {
+		epoch.ShareIndex = 0
+	} else if epoch.ShareIndex == 0 && epoch.Announcement.ShareIndex(l.config.Self) != 0 {
+		key, err := l.config.Epochs.GetSigningKey(planned.Number)
+		if err == nil {
+			epoch.ShareIndex, epoch.Keys = key.ShareIndex, l.config.NewKeys(key.Certificate, key.Share)
+		} else if !errors.Is(err, errorkind.Conflict) {
+			return epoch, err
+		}
+	}
+	return epoch, nil
+}
+
+func (l *epochLoader) readEpoch(planned handover.PlannedEpoch) (epoch beacon.Epoch, err error) {
+	record, err := l.config.Epochs.GetRecord(planned.Number)
+	if err != nil {
+		return epoch, err
+	}
+	// Cancellations can make a pruned epoch active again.
+	if record.AreRoundsPruned && !planned.IsActive {
+		return epoch, errorkind.Pruned
+	}
+	certificate, err := l.config.Epochs.GetCertificate(planned.Number)
+	if err != nil {
+		return epoch, err
+	}
+	if epoch.Announcement, err = l.config.Epochs.GetAnnouncement(planned.Number); err != nil {
+		return epoch, err
+	}
+	epoch.Keys = l.config.NewKeys(certificate, dkg.Share{})
+	epoch.Rounds, err = readRoundSet(l.config.Store, planned.Number)
+	return epoch, err
+}

@@ -1,0 +1,105 @@
+package beaconservice
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// malformedPayloadCost is charged where an error cannot close the connection.
+const malformedPayloadCost = 10 * time.Millisecond
+
+// Network is the mesh, gossip's beacon topic and the peers' budgets. No method blocks or calls the Service.
+type Network interface {
+	// Send queues a wire.MeshFrame on a mesh route, or a wire.BeaconFrame on a gossip route.
+	Send(route beacon.Route, payload []byte)
+	ListLinks() []beacon.Link
+	IsMeshVersion2(peer chain.ValidatorID) bool
+	RequestConnections(peers []chain.ValidatorID)
+	GetClockOffset(peer chain.ValidatorID) (time.Duration, bool)
+	Charge(peer chain.ValidatorID, cost time.Duration)
+	IsBacklogged(peer chain.ValidatorID) bool
+}
+
+// PeerConnected reports a new mesh connection.
+func (s *Service) PeerConnected(peer chain.ValidatorID) {
+	route, isVersion2 := beacon.Route{Peer: peer, IsMesh: true}, s.config.Network.IsMeshVersion2(peer)
+	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleConnected(now, route, isVersion2) })
+}
+
+// PeerDisconnected reports the end of the mesh connection to peer.
+func (s *Service) PeerDisconnected(peer chain.ValidatorID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.machine.HandleMeshDisconnected(peer)
+}
+
+// HandleFrame processes a mesh frame. An error means that the frame is malformed.
+func (s *Service) HandleFrame(_ context.Context, peer chain.ValidatorID, frame *wire.BeaconFrame) error {
+	return s.receiveFrame(beacon.Route{Peer: peer, IsMesh: true}, frame)
+}
+
+// HandleLinkOpened reports a new gossip link.
+func (s *Service) HandleLinkOpened(route beacon.Route) {
+	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleConnected(now, route, true) })
+}
+
+func (s *Service) receiveFrame(from beacon.Route, frame *wire.BeaconFrame) error {
+	message, err := beacon.DecodeMessage(frame)
+	if err != nil || (message.Kind == beacon.KindRequest && s.config.Network.IsBacklogged(from.Peer)) {
+		return err
+	}
+	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleMessage(now, from, message) })
+	return nil
+}
+
+// HandleGossipPayload processes a payload of gossip's beacon topic.
+func (s *Service) HandleGossipPayload(from beacon.Route, payload []byte) {
+	var frame wire.BeaconFrame
+	if wire.Unmarshal(payload, &frame) != nil || s.receiveFrame(from, &frame) != nil {
+		s.config.Network.Charge(from.Peer, malformedPayloadCost)
+	}
+}
+
+// EncodeMessage returns the payload of message on a mesh route or on a gossip route.
+func EncodeMessage(message beacon.Message, isMesh bool) []byte {
+	frame := message.EncodeFrame()
+	var outer proto.Message = frame
+	if isMesh {
+		outer = &wire.MeshFrame{Payload: &wire.MeshFrame_Beacon{Beacon: frame}}
+	}
+	payload, err := proto.Marshal(outer)
+	if err != nil {
+		// Marshal fails only for invalid UTF-8 or missing required fields, and these messages have neither.
+		panic(fmt.Sprintf("encode beacon frame: %v", err))
+	}
+	return payload
+}
+
+func (s *Service) sendEnvelope(envelope beacon.Envelope) {
+	payloads := map[bool][]byte{}
+	for _, route := range envelope.Routes {
+		if payloads[route.IsMesh] == nil {
+			payloads[route.IsMesh] = EncodeMessage(envelope.Message, route.IsMesh)
+		}
+		s.config.Network.Send(route, payloads[route.IsMesh])
+	}
+}
+
+func (s *Service) sendStoredReply(reply beacon.Envelope) {
+	signature, found, err := s.archive.getSignature(reply.Message.Key)
+	if err != nil {
+		s.config.Logger.Error("cannot read a beacon round", "epoch", reply.Message.Epoch, "round", reply.Message.Round, "error", err)
+	}
+	if found {
+		reply.Message.Signature = signature
+		s.sendEnvelope(reply)
+	}
+}

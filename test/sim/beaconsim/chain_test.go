@@ -1,0 +1,127 @@
+package beaconsim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// maxReplayDelay bounds the time from a change of the chain's state until a running node has stored it.
+const maxReplayDelay = 1500 * time.Millisecond
+
+// chainEpoch is the chain's state of one epoch.
+type chainEpoch struct {
+	handover.Epoch
+	announcement *chain.Announcement
+	members      []*node
+}
+
+func (e *chainEpoch) getKey(round uint64) beacon.Key {
+	return beacon.Key{Epoch: e.Number, Round: round}
+}
+
+func (e *chainEpoch) getDueTime(round uint64) time.Time {
+	return e.Start.Add(time.Duration(round-1) * e.BeaconPeriod)
+}
+
+func (e *chainEpoch) countDueRounds(now time.Time) uint64 {
+	return uint64(max(0, now.Sub(e.Start)+e.BeaconPeriod) / e.BeaconPeriod)
+}
+
+// announceEpoch announces an epoch whose ceremony ends at its start.
+func (w *world) announceEpoch(number uint64, members []*node, start time.Time, period time.Duration) *chainEpoch {
+	announcement := &chain.Announcement{
+		Epoch: number, CeremonyStart: start.Add(-time.Minute), CeremonyDeadline: start, EpochStart: start,
+		Threshold: len(members) - 2*((len(members)-1)/3),
+	}
+	for _, member := range members {
+		announcement.Members = append(announcement.Members, chain.Validator{ID: member.id})
+	}
+	epoch := &chainEpoch{handover.NewEpoch(announcement, period), announcement, members}
+	w.epochs = append(w.epochs, epoch)
+	w.logEvent(fmt.Sprintf("epoch %d from %v with period %v", number, start.Sub(sim.StartTime), period), members)
+	w.publishChain()
+	w.watchRound(epoch, epoch.countDueRounds(w.Now())+1)
+	return epoch
+}
+
+func (w *world) certifyEpoch(epoch *chainEpoch, outcome chain.Outcome) {
+	epoch.Outcome = outcome
+	w.logEvent(fmt.Sprintf("epoch %d: %s", epoch.Number, outcome), nil)
+	w.publishChain()
+}
+
+func (w *world) cancelEpoch(epoch *chainEpoch) {
+	epoch.IsCancelled = true
+	w.logEvent(fmt.Sprintf("epoch %d: cancelled", epoch.Number), nil)
+	w.publishChain()
+}
+
+func (w *world) publishChain() {
+	for _, n := range w.nodes {
+		n.scheduleReplay()
+	}
+}
+
+func (w *world) findEpoch(number uint64) *chainEpoch {
+	return w.epochs[slices.IndexFunc(w.epochs, func(e *chainEpoch) bool { return e.Number == number })]
+}
+
+func (n *node) scheduleReplay() {
+	n.world.After(n.world.DrawDuration(0, maxReplayDelay), func() {
+		if n.process == nil || n.isChainDown {
+			return
+		}
+		for _, epoch := range n.world.epochs {
+			n.disk.epochs[epoch.Number] = epochs.Record{Epoch: epoch.Epoch, AreRoundsPruned: n.disk.epochs[epoch.Number].AreRoundsPruned}
+		}
+		previous, _ := n.process.plan.FindActive()
+		n.process.applyPlan()
+		if active, found := n.process.plan.FindActive(); found && n.disk.epochs[previous.Number].IsCancelled {
+			n.resumedAt[active.Number] = n.world.Now()
+			n.world.counters["predecessor resumed"]++
+		}
+	})
+}
+
+// The remaining methods implement beaconservice.Epochs.
+
+func (n *node) GetSnapshot() *epochs.Snapshot {
+	snapshot := &epochs.Snapshot{RetainCount: n.world.retainCount, IsStandby: n.isStandby}
+	for record := range maps.Values(n.disk.epochs) {
+		snapshot.Epochs = append(snapshot.Epochs, record.Epoch)
+	}
+	return snapshot
+}
+
+func (n *node) GetRecord(number uint64) (epochs.Record, error) {
+	if record, found := n.disk.epochs[number]; found {
+		return record, nil
+	}
+	return epochs.Record{}, errorkind.NotFound
+}
+
+func (n *node) GetAnnouncement(number uint64) (*chain.Announcement, error) {
+	return n.world.findEpoch(number).announcement, nil
+}
+
+func (*node) GetCertificate(number uint64) (*chain.Certificate, error) {
+	return &chain.Certificate{Epoch: number, Outcome: chain.OutcomeSuccess}, nil
+}
+
+// GetSigningKey does not refuse a cancelled epoch or standby, so that the beacon's own guards are tested.
+func (n *node) GetSigningKey(number uint64) (epochs.SigningKey, error) {
+	announcement := n.world.findEpoch(number).announcement
+	certificate, err := n.GetCertificate(number)
+	shareIndex := announcement.ShareIndex(n.id)
+	return epochs.SigningKey{Announcement: announcement, Certificate: certificate, ShareIndex: shareIndex, Share: dkg.Share{1}}, err
+}

@@ -1,0 +1,285 @@
+package beaconsim
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+)
+
+const (
+	// deliveryTimeout is G9's limit for a round whose members and receivers were undisturbed since settleTime before it.
+	deliveryTimeout = 10 * time.Second
+	settleTime      = 2 * time.Second
+	// repairTimeout exceeds the longest backoff.
+	repairTimeout = 6 * time.Minute
+)
+
+func isEligible(epoch handover.Epoch) bool {
+	return epoch.Outcome == chain.OutcomeSuccess && !epoch.IsCancelled
+}
+
+// countSuccessors counts the node's epochs that follow epoch, have started at wall, and match.
+func (n *node) countSuccessors(epoch handover.Epoch, wall time.Time, matches func(handover.Epoch) bool) (count int) {
+	for _, other := range n.disk.epochs {
+		isLater := other.Start.After(epoch.Start) || (other.Start.Equal(epoch.Start) && other.Number > epoch.Number)
+		if isLater && !other.Start.After(wall) && matches(other.Epoch) {
+			count++
+		}
+	}
+	return count
+}
+
+// isActiveAt reports whether the epoch is the last eligible one that has started at wall, by the node's records.
+func (n *node) isActiveAt(number uint64, wall time.Time) bool {
+	epoch := n.disk.epochs[number].Epoch
+	return isEligible(epoch) && !epoch.Start.After(wall) && n.countSuccessors(epoch, wall, isEligible) == 0
+}
+
+// hasMesh is G8's rule for the committees that stay connected.
+func (n *node) hasMesh(epoch handover.Epoch) bool {
+	wall := n.clock.Now()
+	isSuperseded := n.countSuccessors(epoch, wall, func(other handover.Epoch) bool { return !other.IsCancelled }) > 0
+	return n.isActiveAt(epoch.Number, wall) || (!epoch.IsCancelled && (wall.Before(epoch.CeremonyDeadline) || !isSuperseded))
+}
+
+func (w *world) checkPlan(n *node, plan handover.Plan) {
+	for number, record := range n.disk.epochs {
+		planned, _ := plan.FindEpoch(number)
+		if isActive, hasMesh := n.isActiveAt(number, n.clock.Now()), n.hasMesh(record.Epoch); planned.IsActive != isActive || planned.HasMesh != hasMesh {
+			w.reportViolation(n, "G8: epoch %d is planned as %+v, expected IsActive %t and HasMesh %t", number, planned, isActive, hasMesh)
+		}
+	}
+}
+
+func (w *world) checkPruning(n *node, epoch handover.Epoch) {
+	if !epoch.HasKey() {
+		return
+	}
+	w.counters["rounds pruned"]++
+	if count := n.countSuccessors(epoch, n.clock.Now(), isEligible); count <= w.retainCount {
+		w.reportViolation(n, "G10: epoch %d is pruned after %d eligible epochs, expected more than %d", epoch.Number, count, w.retainCount)
+	}
+}
+
+func (w *world) checkValue(n *node, round beacon.Round) {
+	if round.Signature != computeSignature(round.Key, 0) || !round.DueAt.Equal(w.findEpoch(round.Epoch).getDueTime(round.Round)) {
+		w.reportViolation(n, "G10: round %v has a wrong value or due time", round.Key)
+	}
+}
+
+func (w *world) checkNewRound(n *node, round beacon.Round) {
+	w.checkValue(n, round)
+	if n.clock.Now().Before(round.DueAt) {
+		w.reportViolation(n, "round %v is served before it is due on the node's clock", round.Key)
+	}
+	if n.process.held[round.Key] && !n.disk.epochs[round.Epoch].AreRoundsPruned {
+		w.reportViolation(n, "round %v has a second event", round.Key)
+	}
+	if !n.isActiveAt(round.Epoch, round.DueAt) {
+		w.counters["round of an inactive epoch received"]++
+	}
+}
+
+func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Message) {
+	if message.Kind == beacon.KindRound && message.Signature != computeSignature(message.Key, 0) {
+		w.reportViolation(n, "an invalid round %v is forwarded", message.Key)
+	}
+	if message.Kind != beacon.KindPartial {
+		return
+	}
+	epoch := w.findEpoch(message.Epoch)
+	dueAt := epoch.getDueTime(message.Round)
+	switch {
+	case !route.IsMesh || epoch.announcement.ShareIndex(route.Peer) == 0:
+		w.reportViolation(n, "a partial signature of %v is sent outside the committee's mesh", message.Key)
+	case n.isStandby:
+		w.reportViolation(n, "round %v is signed in standby", message.Key)
+	case !n.isActiveAt(message.Epoch, dueAt):
+		w.reportViolation(n, "round %v is signed, but its epoch is cancelled or had ended", message.Key)
+	case n.clock.Now().Before(dueAt):
+		w.reportViolation(n, "round %v is signed before it is due on the node's clock", message.Key)
+	case w.Now().Add(maxClockError).Before(dueAt) && !n.process.hasMajorityAhead(epoch):
+		w.reportViolation(n, "round %v is signed before it is due on the median clock", message.Key)
+	}
+	if !n.hasMesh(n.disk.epochs[message.Epoch].Epoch) {
+		w.counters["round signed after the epoch's end"]++
+	}
+	if n.clock.Skew() > maxClockError {
+		w.counters["round signed with a clock ahead"]++
+	}
+}
+
+// hasMajorityAhead reports whether most clocks are ahead among the connected members, or among them and the outbound links.
+func (p *process) hasMajorityAhead(epoch *chainEpoch) bool {
+	for _, includesLinks := range []bool{false, true} {
+		voters := map[*node]bool{p.node: true}
+		for route, s := range p.sockets {
+			if peer := s.remote.process.node; (route.IsMesh && slices.Contains(epoch.members, peer)) ||
+				(includesLinks && !route.IsMesh && s.connection.ends[0] == p.node) {
+				voters[peer] = true
+			}
+		}
+		if 2*countNodes(slices.Collect(maps.Keys(voters)), func(n *node) bool { return n.clock.Skew() > maxClockError }) > max(len(voters), 2) {
+			return true
+		}
+	}
+	return false
+}
+
+func countNodes(nodes []*node, matches func(*node) bool) int { return len(filterNodes(nodes, matches)) }
+
+func filterNodes(nodes []*node, matches func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !matches(n) })
+}
+
+// watchRound checks G9 for round and all later ones.
+func (w *world) watchRound(epoch *chainEpoch, round uint64) {
+	dueAt := epoch.getDueTime(round)
+	w.At(dueAt.Add(-settleTime), func() {
+		w.watchRound(epoch, round+1)
+		expectsRound := func(n *node) bool {
+			return n.isActiveAt(epoch.Number, dueAt) && !n.disk.epochs[epoch.Number].AreRoundsPruned
+		}
+		expecting := filterNodes(w.listHonestRunningNodes(), expectsRound)
+		if len(expecting) == 0 {
+			return
+		}
+		settledAt := w.Now()
+		w.At(dueAt.Add(deliveryTimeout), func() {
+			for side := 0; side < 2 && w.networkFaultAt.Before(settledAt); side++ {
+				w.checkDelivery(epoch, round, filterNodes(expecting, func(n *node) bool {
+					return n.side == side && expectsRound(n) && n.resumedAt[epoch.Number].Before(settledAt) &&
+						n.disturbedAt.Before(settledAt) && n.clock.Skew().Abs() <= maxClockError
+				}))
+			}
+		})
+	})
+}
+
+// checkDelivery requires the round on each of nodes that has a path through nodes to a threshold of members.
+func (w *world) checkDelivery(epoch *chainEpoch, round uint64, nodes []*node) {
+	reached := filterNodes(nodes, func(n *node) bool { return !n.isStandby && slices.Contains(epoch.members, n) })
+	// Members whose clocks are behind hold back the median if they are half of the connected ones.
+	suspectCount := countNodes(epoch.members, func(n *node) bool {
+		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.steppedAt) < deliveryTimeout+settleTime
+	})
+	if len(reached) < epoch.announcement.Threshold || suspectCount >= len(reached) {
+		return
+	}
+	w.counters["delivery checked"]++
+	if len(reached) == epoch.announcement.Threshold {
+		w.counters["delivery checked with exactly the threshold"]++
+	}
+	if reached[0].countSuccessors(epoch.Epoch, epoch.getDueTime(round), func(handover.Epoch) bool { return true }) > 0 {
+		w.counters["delivery checked after an ineligible epoch's start"]++
+	}
+	unreached := map[*node]bool{}
+	for _, n := range nodes {
+		unreached[n] = true
+	}
+	for index := 0; index < len(reached); index++ {
+		n := reached[index]
+		if !n.hasRound(epoch.getKey(round)) {
+			w.reportViolation(n, "G9: round %v is missing %s after its time", epoch.getKey(round), deliveryTimeout)
+		}
+		for _, link := range n.process.links {
+			if peer := w.findNode(link.Peer); unreached[peer] {
+				unreached[peer], reached = false, append(reached, peer)
+			}
+		}
+	}
+}
+
+// checkHeldRounds checks that a running process keeps serving its rounds.
+func (w *world) checkHeldRounds() {
+	for _, n := range w.listHonestRunningNodes() {
+		for key := range n.process.held {
+			if !n.disk.epochs[key.Epoch].AreRoundsPruned && !n.hasRound(key) {
+				w.reportViolation(n, "G10: round %v was served and is gone", key)
+			}
+		}
+	}
+}
+
+// findMissingRound returns a round up to wall that an honest node lacks although its epoch was active at its time. It
+// skips an epoch that a node has pruned, because that can leave too few members or no path.
+func (w *world) findMissingRound(wall time.Time) (*node, beacon.Key) {
+	nodes := w.listHonestRunningNodes()
+	for _, epoch := range w.epochs {
+		if slices.ContainsFunc(nodes, func(n *node) bool { return n.disk.epochs[epoch.Number].AreRoundsPruned }) {
+			continue
+		}
+		for _, n := range nodes {
+			for round := uint64(1); round <= epoch.countDueRounds(wall) && n.isActiveAt(epoch.Number, epoch.getDueTime(round)); round++ {
+				if key := epoch.getKey(round); !n.process.held[key] && !n.hasRound(key) {
+					return n, key
+				}
+			}
+		}
+	}
+	return nil, beacon.Key{}
+}
+
+// waitForAllRounds requires that every honest running node gets every round that is due now within timeout.
+func (w *world) waitForAllRounds(timeout time.Duration) error {
+	startedAt := w.Now()
+	for w.run(time.Second) == nil {
+		n, key := w.findMissingRound(startedAt)
+		if n == nil {
+			break
+		}
+		if w.Now().Sub(startedAt) >= timeout {
+			w.reportViolation(n, "G9: round %v is still missing after %s", key, timeout)
+		}
+	}
+	return w.err
+}
+
+// checkLostRounds requires that a client gets each due round that a node served before a crash, if a neighbour holds it.
+func (w *world) checkLostRounds() {
+	for _, n := range w.listHonestRunningNodes() {
+		for _, key := range slices.SortedFunc(maps.Keys(n.served), func(a, b beacon.Key) int {
+			return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(b.Round, a.Round))
+		}) {
+			isHolder := func(link beacon.Link) bool {
+				peer := w.findNode(link.Peer)
+				return !peer.isMalicious && !peer.disk.epochs[key.Epoch].AreRoundsPruned && peer.hasRound(key)
+			}
+			isEarly := w.findEpoch(key.Epoch).getDueTime(key.Round).After(n.clock.Now())
+			if isEarly || n.disk.epochs[key.Epoch].AreRoundsPruned || n.hasRound(key) || !slices.ContainsFunc(n.process.links, isHolder) {
+				continue
+			}
+			w.counters["lost round of an inactive epoch fetched"]++
+			n.process.service.FetchRound(key)
+			if !w.RunUntil(w.Now().Add(beacon.FetchTimeout), func() bool { return n.process.held[key] }) {
+				w.reportViolation(n, "G10: round %v was served before a crash and is not fetched again", key)
+			}
+		}
+	}
+}
+
+// checkMeshConnections requires that honest nodes hold connections only within the committees that have a mesh. It
+// allows short-lived ones for an epoch that lacks rounds, which happens if some of its members have pruned it.
+func (w *world) checkMeshConnections() {
+	for _, c := range w.mesh {
+		a, b := c.ends[0], c.ends[1]
+		isExpected, isAllowed := false, a.isMalicious || b.isMalicious
+		for _, epoch := range w.epochs {
+			if slices.Contains(epoch.members, a) && slices.Contains(epoch.members, b) {
+				isExpected = isExpected || a.hasMesh(epoch.Epoch)
+				isAllowed = isAllowed || slices.ContainsFunc(c.ends[:], func(n *node) bool {
+					status, _ := n.process.service.GetEpochStatus(epoch.Number)
+					return status.MissingCount > 0 && !n.hasMesh(epoch.Epoch)
+				})
+			}
+		}
+		if !isAllowed && c.isOpen() != isExpected {
+			w.reportViolation(a, "G8: the mesh connection to node %d is open: %t, expected %t", b.index, c.isOpen(), isExpected)
+		}
+	}
+}

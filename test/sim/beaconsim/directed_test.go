@@ -1,0 +1,193 @@
+package beaconsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+const longestRoundTrip = 240 * time.Millisecond
+
+// newLinkedWorld returns a world whose last memberCount nodes, which are leaves of the tree, form the committee.
+func newLinkedWorld(nodeCount, memberCount int) (w *world, members []*node) {
+	w = newWorld(1, sim.Counters{}, nodeCount)
+	members = w.nodes[nodeCount-memberCount:]
+	w.drawLinks(randomLinkCount, members)
+	return w, members
+}
+
+// requireDelay runs through the next roundCount rounds, and checks that each of nodes serves them within maxDelay.
+func (w *world) requireDelay(t *testing.T, epoch *chainEpoch, roundCount uint64, nodes []*node, maxDelay time.Duration) {
+	t.Helper()
+	firstRound := epoch.countDueRounds(w.Now()) + 1
+	for round := firstRound; round < firstRound+roundCount; round++ {
+		require.NoError(t, w.run(epoch.getDueTime(round).Add(maxDelay).Sub(w.Now())))
+		for _, n := range nodes {
+			if !n.hasRound(epoch.getKey(round)) {
+				t.Fatalf("node %d lacks round %d after %s", n.index, round, maxDelay)
+			}
+		}
+	}
+}
+
+func sumCounters(nodes []*node) (total beacon.Counters) {
+	for _, n := range nodes {
+		counters := n.process.service.GetCounters()
+		total.Aggregated += counters.Aggregated
+		total.Requests += counters.Requests
+		total.Signed += counters.Signed
+	}
+	return total
+}
+
+func TestHealthyRoundNeedsNoRequest(t *testing.T) {
+	const roundCount = 10
+	w, members := newLinkedWorld(100, 31)
+	epoch := w.startEpoch(members, defaultPeriod)
+	w.requireDelay(t, epoch, roundCount/2, members, longestRoundTrip+50*time.Millisecond)
+	w.requireDelay(t, epoch, roundCount/2, w.nodes, 500*time.Millisecond)
+	if total := sumCounters(w.nodes); total.Requests > 0 || total.Aggregated > 3*roundCount {
+		t.Fatalf("counters are %+v, expected no request and at most 3 aggregations per round", total)
+	}
+}
+
+func TestThresholdMembersSufficeWhenTheOthersAreSilent(t *testing.T) {
+	w, members := newLinkedWorld(60, 40)
+	for _, n := range members[14:] {
+		w.corruptNode(n, silence, time.Hour)
+	}
+	w.requireDelay(t, w.startEpoch(members, 2*time.Second), 1000, members[:14], 1500*time.Millisecond)
+}
+
+func TestReserveCollectorsReplaceSilentOnes(t *testing.T) {
+	w, members := newLinkedWorld(60, 40)
+	for _, n := range members[27:] {
+		w.corruptNode(n, silence, time.Hour)
+	}
+	w.requireDelay(t, w.startEpoch(members, 2*time.Second), 200, members[:27], 550*time.Millisecond+longestRoundTrip)
+}
+
+func TestRoundsPassASilentTree(t *testing.T) {
+	w, members := newLinkedWorld(200, 16)
+	for _, n := range w.nodes[:51] {
+		w.corruptNode(n, invalidRounds, defaultPeriod)
+	}
+	w.requireDelay(t, w.startEpoch(members, defaultPeriod), 10, w.listHonestRunningNodes(), 5*time.Second)
+}
+
+func TestClocksAheadSignOnTime(t *testing.T) {
+	w, members := newLinkedWorld(10, 10)
+	for _, n := range members[:3] {
+		w.corruptNode(n, earlyRequests, time.Second)
+	}
+	for _, n := range members[3:7] {
+		n.stepClock(2 * time.Hour)
+	}
+	// Three members are below the threshold, so each round needs a signature from a clock that is ahead.
+	w.requireDelay(t, w.startEpoch(members, defaultPeriod), 10, members[3:], time.Second)
+}
+
+func TestHaltedEpochIsCompletedAfterItsEnd(t *testing.T) {
+	w, members := newLinkedWorld(30, 12)
+	first := w.startEpoch(members, time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	applyToEach(members[:7], (*node).crash, nil)
+	w.startEpoch(w.nodes[:12], time.Second)
+	require.NoError(t, w.run(10*time.Minute))
+	if n, key := w.findMissingRound(w.Now()); n == nil || key.Epoch != first.Number {
+		t.Fatal("five members produced rounds with a threshold of six")
+	}
+	applyToEach(members[:4], (*node).start, nil)
+	require.NoError(t, w.waitForAllRounds(45*time.Second))
+	applyToEach(members[4:7], (*node).start, nil)
+	require.NoError(t, w.run(2*leaseDuration))
+	w.checkMeshConnections()
+	require.NoError(t, w.err)
+}
+
+func TestHealRepairsMissedRoundsWithoutWaitingForTheBackoff(t *testing.T) {
+	w, members := newLinkedWorld(100, 16)
+	w.startEpoch(members, defaultPeriod)
+	w.partition(w.nodes[:50])
+	require.NoError(t, w.run(20*time.Minute))
+	w.startEpoch(members, defaultPeriod)
+	require.NoError(t, w.run(20*time.Minute))
+	w.partition(nil)
+	require.NoError(t, w.waitForAllRounds(15*time.Second))
+}
+
+func TestMemberWithoutTheNextAnnouncementBacksOff(t *testing.T) {
+	w, members := newLinkedWorld(150, 150)
+	w.startEpoch(members, defaultPeriod)
+	members[0].isChainDown = true
+	w.startEpoch(members, defaultPeriod)
+	for _, maxFrameCount := range []uint64{4000, 1000} {
+		before := sumCounters(members[:1]).Requests
+		require.NoError(t, w.run(400*time.Second))
+		frameCount := sumCounters(members[:1]).Requests - before
+		if t.Logf("%d requests in 400 s", frameCount); frameCount > maxFrameCount {
+			t.Errorf("expected at most %d requests", maxFrameCount)
+		}
+	}
+}
+
+func TestServedRoundsSurviveAnEpochThatStartsInThePast(t *testing.T) {
+	w, members := newLinkedWorld(12, 7)
+	first := w.startEpoch(members, time.Second)
+	require.NoError(t, w.run(time.Minute))
+	w.certifyEpoch(w.announceEpoch(2, members, first.getDueTime(5), time.Second), chain.OutcomeSuccess)
+	reader := w.nodes[0]
+	reader.crash()
+	reader.disk = newDisk()
+	reader.start()
+	require.NoError(t, w.run(time.Minute))
+	w.checkHeldRounds()
+	w.checkLostRounds()
+	require.NoError(t, w.err)
+	if !reader.hasRound(first.getKey(60)) {
+		t.Fatal("round 60 of epoch 1 was not fetched again")
+	}
+}
+
+func TestRequestFloodStaysWithinTheBudgets(t *testing.T) {
+	const duration = time.Minute
+	w, members := newLinkedWorld(20, 10)
+	// The victim is the only running honest member of an earlier epoch, so the rounds of that epoch stay incomplete.
+	victim, flooders := members[0], members[1:4]
+	applyToEach(w.nodes[4:10], (*node).crash, nil)
+	w.certifyEpoch(w.announceEpoch(1, slices.Concat(w.nodes[4:10], members[:4]), w.Now().Add(-6*time.Hour), time.Second), chain.OutcomeSuccess)
+	for _, n := range flooders {
+		w.corruptNode(n, earlyRequests, 5*time.Millisecond)
+	}
+	epoch := w.startEpoch(members, 5*time.Second)
+	w.requireDelay(t, epoch, uint64(duration/epoch.BeaconPeriod), []*node{victim}, time.Second)
+
+	flooderCount := time.Duration(len(flooders))
+	limit := budget.SharedBurst + flooderCount*budget.PeerBurst + (budget.SharedRate+flooderCount*budget.PeerRate)*(w.Elapsed()/time.Second) //nolint:durationcheck // The factors are counts.
+	if victim.usage.cpuTime > limit || w.counters["malicious sender throttled"] == 0 {
+		t.Errorf("the victim used %s of CPU time, expected at most %s; counters:\n%s", victim.usage.cpuTime, limit, w.counters)
+	}
+	if count := w.counters["honest sender throttled"]; count > 0 {
+		t.Errorf("honest senders were throttled %d times", count)
+	}
+}
+
+// BenchmarkRecovery reports the simulated time until every node has the rounds of a six-hour halt.
+func BenchmarkRecovery(b *testing.B) {
+	for b.Loop() {
+		w, members := newLinkedWorld(*validatorCount, *committeeSize)
+		w.certifyEpoch(w.announceEpoch(1, members, w.Now().Add(-6*time.Hour), defaultPeriod), chain.OutcomeSuccess)
+		require.NoError(b, w.run(maxReplayDelay))
+		require.NoError(b, w.waitForAllRounds(time.Hour))
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(w.Elapsed().Seconds(), "s")
+		b.ReportMetric(members[0].usage.cpuTime.Seconds(), "member-cpu-s")
+		b.ReportMetric(float64(members[0].usage.frameCount), "member-frames")
+	}
+}

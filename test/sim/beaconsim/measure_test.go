@@ -1,0 +1,93 @@
+package beaconsim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+const defaultPeriod = 30 * time.Second
+
+var (
+	validatorCount = flag.Int("beaconsim.validators", 2000, "number of validators in BenchmarkRounds")
+	committeeSize  = flag.Int("beaconsim.committee", 150, "committee size in BenchmarkRounds")
+	roundCount     = flag.Uint64("beaconsim.rounds", 100, "number of rounds per seed in BenchmarkRounds")
+)
+
+// startEpoch announces an epoch that succeeds, and runs until its start.
+func (w *world) startEpoch(members []*node, period time.Duration) *chainEpoch {
+	epoch := w.announceEpoch(uint64(len(w.epochs)+1), members, w.Now().Add(leadTime), period)
+	w.certifyEpoch(epoch, chain.OutcomeSuccess)
+	w.RunFor(leadTime - 2*maxClockError)
+	return epoch
+}
+
+// group collects the figures of the honest members or the honest non-members.
+type group struct {
+	delays []time.Duration
+	total  usage
+}
+
+func (g *group) reportMetrics(b *testing.B, name string) {
+	slices.Sort(g.delays)
+	for _, percent := range []int{50, 99, 100} {
+		b.ReportMetric(float64(g.delays[(len(g.delays)*percent-1)/100].Milliseconds()), fmt.Sprintf("%s-p%d-ms", name, percent))
+	}
+	count := float64(len(g.delays))
+	b.ReportMetric(float64(g.total.frameCount)/count, name+"-frames")
+	b.ReportMetric(float64(g.total.wireBytes)/count, name+"-bytes")
+	b.ReportMetric(g.total.cpuTime.Seconds()*1000/count, name+"-cpu-ms")
+}
+
+// BenchmarkRounds reports the simulated delay of a round across three regions, and its mean cost per node in both
+// directions. Each iteration has its own seed.
+func BenchmarkRounds(b *testing.B) {
+	corruptEach := func(w *world, nodes []*node, s strategy) {
+		for _, n := range nodes {
+			w.corruptNode(n, s, defaultPeriod)
+		}
+	}
+	for _, scenario := range []struct {
+		name string
+		// faulty holds f members.
+		prepare func(w *world, faulty, nonMembers []*node)
+	}{
+		{"healthy", func(*world, []*node, []*node) {}},
+		{"members_down", func(_ *world, faulty, _ []*node) { applyToEach(faulty, (*node).crash, nil) }},
+		{"invalid_partials", func(w *world, faulty, _ []*node) { corruptEach(w, faulty, invalidPartials) }},
+		{"silent_third", func(w *world, faulty, nonMembers []*node) {
+			corruptEach(w, slices.Concat(faulty, filterNodes(nonMembers, func(*node) bool { return w.DrawBool(1.0 / 3) })), silence)
+		}},
+		{"silent_tree", func(w *world, _, nonMembers []*node) {
+			corruptEach(w, filterNodes(nonMembers, func(n *node) bool { return n.index <= len(w.nodes)/4 }), silence)
+		}},
+	} {
+		b.Run(scenario.name, func(b *testing.B) {
+			groups := map[bool]*group{true: {}, false: {}}
+			for seed := uint64(1); b.Loop(); seed++ {
+				w := newWorld(seed, sim.Counters{}, *validatorCount)
+				members := w.drawNodes(*committeeSize)
+				w.drawLinks(randomLinkCount, members)
+				scenario.prepare(w, members[:(len(members)-1)/3], filterNodes(w.nodes, func(n *node) bool { return !slices.Contains(members, n) }))
+				epoch := w.startEpoch(members, defaultPeriod)
+				require.NoError(b, w.run(time.Duration(*roundCount)*defaultPeriod))
+				for _, n := range w.listHonestRunningNodes() {
+					g := groups[slices.Contains(members, n)]
+					for key, servedAt := range n.served {
+						g.delays = append(g.delays, servedAt.Sub(epoch.getDueTime(key.Round)))
+					}
+					g.total = usage{g.total.frameCount + n.usage.frameCount, g.total.wireBytes + n.usage.wireBytes, g.total.cpuTime + n.usage.cpuTime}
+				}
+			}
+			b.ReportMetric(0, "ns/op")
+			groups[true].reportMetrics(b, "member")
+			groups[false].reportMetrics(b, "other")
+		})
+	}
+}

@@ -1,0 +1,223 @@
+package beaconsim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// node is one validator's machine with one core.
+type node struct {
+	world *world
+	index int
+	id    chain.ValidatorID
+	clock *sim.Clock
+	disk  disk
+	// process is nil while the node is down.
+	process *process
+	// A malicious node drops its service's frames. Its strategy sends others.
+	isMalicious, isChainDown, isStandby bool
+	side                                int
+	// disturbedAt is the time of the node's last start, stop, clock step or change of standby.
+	disturbedAt, steppedAt time.Time
+	// resumedAt holds for each epoch when a cancellation made it active again.
+	resumedAt map[uint64]time.Time
+
+	busyUntil time.Duration
+	usage     usage
+	// served holds every round that the node has served, with the time of the first.
+	served map[beacon.Key]time.Time
+}
+
+// usage counts frames and bytes in both directions.
+type usage struct {
+	frameCount, wireBytes int
+	cpuTime               time.Duration
+}
+
+// disk holds the synced state. It implements beaconservice.Store for one bucket.
+type disk struct {
+	epochs map[uint64]epochs.Record
+	rounds map[string][]byte
+}
+
+func newDisk() disk { return disk{map[uint64]epochs.Record{}, map[string][]byte{}} }
+
+func (d disk) clone() disk { return disk{maps.Clone(d.epochs), maps.Clone(d.rounds)} }
+
+func (d disk) Get(_ store.Bucket, key []byte) ([]byte, error) { return d.rounds[string(key)], nil }
+
+func (d disk) Scan(_ store.Bucket, prefix []byte, visit func(key, value []byte) error) error {
+	for _, key := range slices.Sorted(maps.Keys(d.rounds)) {
+		if strings.HasPrefix(key, string(prefix)) {
+			if err := visit([]byte(key), d.rounds[key]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d disk) Write(records ...store.Record) error {
+	for _, record := range records {
+		if d.rounds[string(record.Key)] = record.Value; record.Value == nil {
+			delete(d.rounds, string(record.Key))
+		}
+	}
+	return nil
+}
+
+func (d disk) DeletePrefix(_ store.Bucket, prefix []byte) error {
+	maps.DeleteFunc(d.rounds, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
+	return nil
+}
+
+// process is one run of a node. It implements beaconservice.Network.
+type process struct {
+	node    *node
+	clock   *sim.ProcessClock
+	service *beaconservice.Service
+	budgets *budget.Table
+	plan    handover.Plan
+	// meshPeers holds the expected peers, by index.
+	meshPeers []bool
+	sockets   map[beacon.Route]*socket
+	links     []beacon.Link
+	// held lists the rounds that this process has output.
+	held map[beacon.Key]bool
+}
+
+func (n *node) String() string {
+	return fmt.Sprintf("%d (skew %v)", n.index, n.clock.Skew().Round(100*time.Millisecond))
+}
+
+func (n *node) start() {
+	w := n.world
+	p := &process{node: n, sockets: map[beacon.Route]*socket{}, held: map[beacon.Key]bool{}}
+	p.clock = sim.NewProcessClock(n.clock, p.dispatchTimer)
+	p.budgets = budget.NewTable(w.Elapsed)
+	p.service = beaconservice.New(beaconservice.Config{
+		Self: n.id, Clock: p.clock, Rand: w.Rand, Epochs: n, Store: n.disk, Network: p, OnRound: p.handleRound,
+		NewKeys: func(certificate *chain.Certificate, share dkg.Share) beacon.Keys {
+			keys := hashKeys{node: n, epoch: w.findEpoch(certificate.Epoch), shareIndex: -1}
+			if share != (dkg.Share{}) {
+				keys.shareIndex = keys.epoch.announcement.ShareIndex(n.id)
+			}
+			return keys
+		},
+	})
+	n.process, n.disturbedAt = p, w.Now()
+	p.service.Start()
+	p.applyPlan()
+	n.scheduleReplay()
+}
+
+// crash loses the rounds that are not synced. Peers notice at their next reconciliation.
+func (n *node) crash() {
+	n.process, n.disturbedAt = nil, n.world.Now()
+}
+
+func (n *node) stepClock(delta time.Duration) {
+	n.clock.Step(delta)
+	n.disturbedAt, n.steppedAt = n.world.Now(), n.world.Now()
+}
+
+func (n *node) setStandby(isStandby bool) {
+	n.isStandby, n.disturbedAt = isStandby, n.world.Now()
+	if n.process != nil {
+		n.process.plan = handover.Plan{}
+		n.process.applyPlan()
+	}
+}
+
+func (n *node) useCPU(duration time.Duration) {
+	n.usage.cpuTime += duration
+	n.busyUntil = max(n.busyUntil, n.world.Elapsed()) + duration
+}
+
+func (n *node) getCPUBacklog() time.Duration { return max(0, n.busyUntil-n.world.Elapsed()) }
+
+func (n *node) hasRound(key beacon.Key) bool {
+	round, found, _ := n.process.service.FindRound(key)
+	if found {
+		n.world.checkValue(n, round)
+	}
+	return found
+}
+
+// dispatchTimer runs callback when the core is free.
+func (p *process) dispatchTimer(callback func()) {
+	if backlog := p.node.getCPUBacklog(); backlog > 0 {
+		p.node.world.After(backlog, func() { p.dispatchTimer(callback) })
+	} else if p.node.process == p {
+		callback()
+	}
+}
+
+func (p *process) handleRound(round beacon.Round) {
+	n, w := p.node, p.node.world
+	w.checkNewRound(n, round)
+	p.held[round.Key] = true
+	if _, isServed := n.served[round.Key]; isServed {
+		w.counters["round fetched again"]++
+	} else {
+		n.served[round.Key] = w.Now().Add(n.getCPUBacklog())
+	}
+	p.clock.AfterFunc(w.DrawDuration(0, w.maxCommitTime), func() { w.reportError(n, p.service.Flush()) })
+}
+
+// applyPlan does what the epoch manager does: it follows the plan, and prunes by the plan at the median time.
+func (p *process) applyPlan() {
+	n := p.node
+	plan := n.GetSnapshot().ComputePlan(n.clock.Now())
+	if p.meshPeers == nil || !slices.Equal(plan.Epochs, p.plan.Epochs) {
+		p.plan, p.meshPeers = plan, make([]bool, len(n.world.nodes))
+		for _, planned := range plan.Epochs {
+			if members := n.world.findEpoch(planned.Number).members; planned.HasMesh && !n.isStandby && slices.Contains(members, n) {
+				for _, member := range members {
+					if member != n {
+						p.meshPeers[member.index] = true
+						n.world.getMeshConnection(n.index, member.index)
+					}
+				}
+			}
+		}
+		p.service.NotifyEpochChange()
+	}
+	n.world.checkPlan(n, plan)
+	if len(p.links) > 0 && len(n.disk.epochs) > n.world.retainCount {
+		p.pruneRounds()
+	}
+}
+
+func (p *process) pruneRounds() {
+	n := p.node
+	var offsets []time.Duration
+	for _, link := range p.links {
+		offset, _ := p.GetClockOffset(link.Peer)
+		offsets = append(offsets, offset)
+	}
+	plan := n.GetSnapshot().ComputePlan(timing.Instant(p.clock.Now()).ComputeConfirmedWall(offsets))
+	for _, epoch := range n.world.epochs {
+		record, isKnown := n.disk.epochs[epoch.Number]
+		if planned, _ := plan.FindEpoch(epoch.Number); isKnown && !planned.KeepsRounds && !record.AreRoundsPruned {
+			n.world.checkPruning(n, record.Epoch)
+			n.world.reportError(n, p.service.DeleteRounds(epoch.Number))
+			record.AreRoundsPruned = true
+			n.disk.epochs[epoch.Number] = record
+		}
+	}
+}
