@@ -8,55 +8,56 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
-// AnnounceEpoch stores a finalized announcement durably and returns its ceremony ID. It is idempotent.
-// Different content for a known epoch is [api.ErrConflict], and so is any call on a network with a schedule.
+// AnnounceEpoch stores a finalized announcement durably and returns its ceremony ID. It is idempotent, and does not undo
+// a cancellation. Different content for a known epoch is [api.ErrConflict], and so is any call on a network with a schedule.
 func (n *Node) AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error) {
 	if announcement == nil {
 		return chain.Hash{}, api.Errorf(api.ErrInvalid, "announcement is nil")
 	}
-	return callService(ctx, n, func(ctx context.Context) (chain.Hash, error) { return n.epochs.Announce(ctx, announcement) })
+	return callService(ctx, n, func(context.Context) (chain.Hash, error) { return n.epochs.Announce(announcement) })
 }
 
-// CancelEpoch cancels a stored announcement durably. It is idempotent.
-func (n *Node) CancelEpoch(_ context.Context, epoch uint64) error {
-	if _, err := n.epochs.GetRecord(epoch); err != nil {
-		return convertError(err)
-	}
-	return api.Errorf(api.ErrUnavailable, "cancellation is not implemented")
+// CancelEpoch cancels a stored announcement durably. The epoch signs nothing more, and if it was active, its predecessor
+// resumes. It is idempotent. An unknown epoch is [api.ErrNotFound], and any call on a network with a schedule is
+// [api.ErrConflict].
+func (n *Node) CancelEpoch(ctx context.Context, epoch uint64) error {
+	_, err := callService(ctx, n, func(ctx context.Context) (struct{}, error) { return struct{}{}, n.epochs.Cancel(ctx, epoch) })
+	return err
 }
 
-// PutCertificate stores a certificate that the chain has included.
-func (n *Node) PutCertificate(_ context.Context, certificate *chain.Certificate) error {
-	if _, err := n.epochs.GetRecord(certificate.Epoch); err != nil {
-		return convertError(err)
+// PutCertificate durably stores a certificate that the chain has included. It is idempotent. An unknown epoch is
+// [api.ErrNotFound], and a certificate that does not verify against the stored announcement is [api.ErrInvalid].
+func (n *Node) PutCertificate(ctx context.Context, certificate *chain.Certificate) error {
+	if certificate == nil {
+		return api.Errorf(api.ErrInvalid, "certificate is nil")
 	}
-	if err := n.epochs.AcceptCertificate(certificate); err != nil {
-		return api.Errorf(api.ErrInvalid, "%w", err)
-	}
-	return nil
+	_, err := callService(ctx, n, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, n.epochs.PutCertificate(ctx, copyCertificate(certificate))
+	})
+	return err
+}
+
+// readEpoch calls read unless the node has stopped.
+func readEpoch[Result any](n *Node, epoch uint64, read func(uint64) (Result, error)) (Result, error) {
+	return callService(n.lifetime, n, func(context.Context) (Result, error) { return read(epoch) })
 }
 
 // GetEpoch returns the node's view of an epoch, or [api.ErrNotFound].
 func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
-	view, err := n.epochs.Epoch(epoch)
-	view.Commitments, view.Members, view.Timeline = copyList(view.Commitments), copyList(view.Members), copyList(view.Timeline)
-	for _, ids := range []*[]chain.ValidatorID{&view.WaitingFor, &view.Qualified, &view.Absent, &view.Disqualified} {
-		*ids = copyList(*ids)
+	view, err := readEpoch(n, epoch, n.epochs.GetView)
+	if err != nil {
+		return api.Epoch{}, err
 	}
-	return view, err
-}
-
-// copyList returns a copy that the caller may modify, and that JSON encodes as [] if it is empty.
-func copyList[Item comparable](items []Item) []Item {
-	return append([]Item{}, items...)
+	return convertView(view), nil
 }
 
 // GetAnnouncement returns the stored announcement of an epoch, with its defaults filled in.
 func (n *Node) GetAnnouncement(epoch uint64) (*chain.Announcement, error) {
-	announcement, err := n.epochs.Announcement(epoch)
+	announcement, err := readEpoch(n, epoch, n.epochs.GetAnnouncement)
 	if err != nil {
 		return nil, err
 	}
@@ -65,30 +66,40 @@ func (n *Node) GetAnnouncement(epoch uint64) (*chain.Announcement, error) {
 
 // GetCertificate returns an epoch's success or failure certificate, or [api.ErrNotFound] while the node has none.
 func (n *Node) GetCertificate(epoch uint64) (*chain.Certificate, error) {
-	stored, err := n.epochs.Certificate(epoch)
+	stored, err := readEpoch(n, epoch, n.epochs.GetCertificate)
 	if err != nil {
 		return nil, err
 	}
-	certificate := *stored
-	certificate.Commitments, certificate.Signatures = slices.Clone(stored.Commitments), slices.Clone(stored.Signatures)
-	return &certificate, nil
+	return copyCertificate(stored), nil
+}
+
+func copyCertificate(original *chain.Certificate) *chain.Certificate {
+	certificate := *original
+	certificate.Commitments, certificate.Signatures = slices.Clone(original.Commitments), slices.Clone(original.Signatures)
+	return &certificate
 }
 
 // GetEvidence returns the proofs of misbehaviour that the node holds for an epoch. It waits like [Node.GetTranscript].
 func (n *Node) GetEvidence(epoch uint64) ([]api.Evidence, error) {
-	return callService(n.lifetime, n, func(ctx context.Context) ([]api.Evidence, error) { return n.epochs.Evidence(ctx, epoch) })
+	return callService(n.lifetime, n, func(ctx context.Context) ([]api.Evidence, error) {
+		evidence, err := n.epochs.ListEvidence(ctx, epoch)
+		return convertEvidence(evidence), err
+	})
 }
 
 // GetTranscript returns every signed message that the node holds for an epoch, or [api.ErrPruned].
-// It waits until [Node.Run] has synced the node's own messages.
+// It waits until the node's own messages are synced.
 func (n *Node) GetTranscript(epoch uint64) ([]api.SignedMessage, error) {
-	return callService(n.lifetime, n, func(ctx context.Context) ([]api.SignedMessage, error) { return n.epochs.Transcript(ctx, epoch) })
+	return callService(n.lifetime, n, func(ctx context.Context) ([]api.SignedMessage, error) {
+		messages, err := n.epochs.ListTranscript(ctx, epoch)
+		return convertMessages(messages), err
+	})
 }
 
 // Sign returns the node's partial signature on [beacon.UserMessage] of message.
-// It is [api.ErrConflict] in standby and unless the epoch's state is [api.StateSucceeded].
+// It is [api.ErrConflict] in standby, for a cancelled epoch, and unless the epoch's state is [api.StateSucceeded].
 func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
-	key, err := n.epochs.SigningKey(epoch)
+	key, err := readEpoch(n, epoch, n.epochs.GetSigningKey)
 	if err != nil {
 		return beacon.Partial{}, err
 	}
@@ -97,60 +108,70 @@ func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
 
 func (n *Node) openEpochs() (err error) {
 	n.epochs, err = epochs.Open(epochs.Config{
-		Key:          n.key,
-		Network:      n.config.Network,
-		Store:        n.store,
-		Pacer:        n.pacer,
-		RetainEpochs: n.config.RetainEpochs,
-		Logger:       n.config.Logger,
-		Send:         n.sendMeshFrame,
-		OnMembers:    n.handleMemberChange,
-		OnChange:     n.handleEpochChange,
+		Self: n.ID(),
+		Ceremonies: ceremonyrunner.Config{
+			Network: n.config.Network, Key: n.key, Clock: n.clock, Pacer: n.pacer, Logger: n.config.Logger,
+			Send: n.sendMeshFrame, Charge: n.transport.Charge, IsBacklogged: n.transport.IsBacklogged, GetClockOffset: n.transport.GetClockOffset,
+		},
+		Store:              n.store,
+		RetainEpochs:       n.config.RetainEpochs,
+		ListClockOffsets:   n.transport.ListClockOffsets,
+		GetVersion:         func(peer chain.ValidatorID) int { return n.mesh.GetVersion(peer) },
+		RedialPeers:        func(peers []chain.ValidatorID) { n.mesh.RedialPeers(peers) },
+		RequestConnections: func(peers []chain.ValidatorID) { n.mesh.RequestConnections(peers) },
+		DeleteRounds:       func(uint64) error { return nil },
+		OnMembers:          n.handleMemberChange,
+		OnPlanChange:       n.handlePlanChange,
+		OnEpochChange:      n.handleEpochChange,
 	})
 	if err == nil {
 		n.services = append(n.services, n.epochs.Run)
+		n.releases = append(n.releases, func() error {
+			n.epochs.Close()
+			return nil
+		})
 	}
 	return err
 }
 
-// admitStoredMembers admits members that have left the registry before the first connection is accepted.
-func (n *Node) admitStoredMembers() {
-	active, announcements := n.epochs.Current()
-	var members []chain.ValidatorID
-	for _, announcement := range append([]*chain.Announcement{active}, announcements...) {
-		if announcement == nil {
-			continue
-		}
-		for _, member := range announcement.Members {
-			members = append(members, member.ID)
-		}
-	}
-	n.registry.SetMembers(members)
+// admitMembers lets members connect that have left the registry.
+func (n *Node) admitMembers(members epochs.MemberSets) {
+	n.registry.SetFormerMembers(members.Former)
+	n.registry.SetMembers(members.Current)
 }
 
-func (n *Node) handleMemberChange(meshPeers, allMembers []chain.ValidatorID) {
-	n.registry.SetMembers(allMembers)
-	n.mesh.SetPeers(meshPeers)
-	n.expectedMeshPeerCount.Store(int64(len(meshPeers)))
+func (n *Node) handleMemberChange(members epochs.MemberSets) {
+	n.admitMembers(members)
+	n.mesh.SetPeers(members.MeshPeers)
+	n.expectedMeshPeerCount.Store(int64(len(members.MeshPeers)))
 }
 
-func (n *Node) handleEpochChange(epoch api.Epoch) {
-	summary := epoch.Summary()
-	n.summaries.recordChange(summary)
+func (n *Node) handlePlanChange() {
 	n.gossip.NotifyEpochChange()
 	n.beacon.NotifyEpochChange()
+}
+
+func (n *Node) handleEpochChange(view epochs.View) {
+	epoch := convertView(view)
+	summary := epoch.Summary()
+	n.summaries.reset()
 	n.events.Publish(api.Event{Kind: api.EventEpoch, Epoch: &summary})
 	logEpochChange(n.config.Logger, epoch)
 }
 
 func logEpochChange(logger *slog.Logger, epoch api.Epoch) {
 	logger = logger.With("epoch", epoch.Epoch, "state", epoch.State, "phase", epoch.Phase)
-	switch epoch.State {
-	case api.StateRunning:
+	switch {
+	case epoch.Cancelled:
+		logger.Info("epoch is cancelled")
+	case epoch.State == api.StateRunning:
 		logger.Info("ceremony phase changed", "ceremony_id", epoch.CeremonyID, "reason", epoch.Reason)
-	case api.StateSucceeded, api.StateCertified:
-		logger.Info("epoch has a key", "group_key", epoch.GroupKey, "share_index", epoch.ShareIndex)
-	default:
+	case epoch.State == api.StateTimedOut:
+		// Every epoch that is announced after its deadline, as after a failover, passes through this state.
+		logger.Info("waiting for the epoch's certificate", "reason", epoch.Reason)
+	case epoch.State == api.StateFailed:
 		logger.Warn("epoch has no key", "reason", epoch.Reason)
+	default:
+		logger.Info("epoch has a key", "group_key", epoch.GroupKey, "share_index", epoch.ShareIndex)
 	}
 }

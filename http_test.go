@@ -183,10 +183,12 @@ func TestPrunedTranscriptIsGone(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 4)
 	network.Configs[0].RetainEpochs = 1
-	node := network.StartNode(t, 0)
-	for epoch := range uint64(3) {
-		nodetest.AnnounceEpoch(t, network.NewAnnouncement(epoch, 4, time.Millisecond), node)
+	for index := range network.Nodes {
+		network.StartNode(t, index)
 	}
+	node := network.Nodes[0]
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(0, 4, time.Millisecond), node)
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, 15*time.Second), network.Nodes...)
 	nodetest.WaitUntil(t, "the transcript of epoch 0 is pruned", func() bool {
 		_, err := node.Client.GetTranscript(t.Context(), 0)
 		return api.StatusCode(err) == http.StatusGone

@@ -3,7 +3,6 @@ package tuvara
 import (
 	"context"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
@@ -17,7 +16,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, clock: clock.NewSystem(), summaries: summaryCache{byEpoch: map[uint64]api.EpochSummary{}}}
+	n := &Node{config: config, clock: clock.NewSystem()}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	steps := []func() error{
 		// These steps can reject config, and write nothing.
@@ -31,7 +30,7 @@ func Open(config Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	n.admitStoredMembers()
+	n.admitMembers(n.epochs.GetMembers())
 	return n, nil
 }
 

@@ -104,7 +104,7 @@ func (n *Node) summarizeStatus(status api.Status) (onTime bool, summary string) 
 // findEpoch returns nil if number is nil or unknown.
 func (n *Node) findEpoch(number *uint64) *api.Epoch {
 	if number != nil {
-		if epoch, err := n.epochs.Epoch(*number); err == nil {
+		if epoch, err := n.GetEpoch(*number); err == nil {
 			return &epoch
 		}
 	}

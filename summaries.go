@@ -1,60 +1,70 @@
 package tuvara
 
 import (
-	"slices"
+	"context"
 	"sync"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
 const maxListedEpochs = 1000
 
-// ListEpochs returns up to limit epochs, highest number first. The limit is from 1 to 1000.
+// ListEpochs returns up to limit epochs in descending order of epoch_start, then of number. The limit is from 1 to 1000.
 func (n *Node) ListEpochs(limit int) ([]api.EpochSummary, error) {
 	if limit < 1 || limit > maxListedEpochs {
 		return nil, api.Errorf(api.ErrInvalid, "limit is %d, expected 1 to %d", limit, maxListedEpochs)
 	}
-	numbers := n.epochs.EpochNumbers()
-	summaries := []api.EpochSummary{}
-	for _, number := range slices.Backward(numbers[max(0, len(numbers)-limit):]) {
-		summary, err := n.summaries.getSummary(number, n.epochs.Epoch)
-		if err != nil {
+	records, err := callService(n.lifetime, n, func(context.Context) ([]epochs.Record, error) { return n.epochs.ListRecords(limit) })
+	if err != nil {
+		return nil, err
+	}
+	summaries, now := make([]api.EpochSummary, len(records)), n.clock.Now().Wall
+	for index, record := range records {
+		key := summaryKey{record, now.Before(record.CeremonyDeadline)}
+		if summaries[index], err = n.summaries.getSummary(key, n.GetEpoch); err != nil {
 			return nil, err
 		}
-		summaries = append(summaries, summary)
 	}
 	return summaries, nil
 }
 
-// summaryCache answers for finished ceremonies, which otherwise must be decoded from disk on every poll of the
-// status page (journal/operator-interfaces.md). It holds one small entry per epoch.
-type summaryCache struct {
-	mutex   sync.Mutex
-	byEpoch map[uint64]api.EpochSummary
+// summaryKey holds what the summary of a finished ceremony depends on, apart from the changes that cause an event.
+type summaryKey struct {
+	epochs.Record
+	isBeforeDeadline bool
 }
 
-func (c *summaryCache) recordChange(summary api.EpochSummary) {
+// summaryCache answers for finished ceremonies, which otherwise must be decoded from disk on every poll of the status
+// page (journal/operator-interfaces.md). Every epoch event replaces it, which bounds it by the longest listing.
+type summaryCache struct {
+	mutex sync.Mutex
+	byKey map[summaryKey]api.EpochSummary
+}
+
+func (c *summaryCache) reset() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.byEpoch[summary.Epoch] = summary
+	c.byKey = nil
 }
 
-func (c *summaryCache) getSummary(number uint64, readEpoch func(uint64) (api.Epoch, error)) (api.EpochSummary, error) {
+func (c *summaryCache) getSummary(key summaryKey, readEpoch func(uint64) (api.Epoch, error)) (api.EpochSummary, error) {
 	c.mutex.Lock()
-	cached := c.byEpoch[number]
+	if c.byKey == nil {
+		c.byKey = map[summaryKey]api.EpochSummary{}
+	}
+	// After a reset during the read, the result goes to the discarded map.
+	byKey := c.byKey
+	cached, isCached := byKey[key]
 	c.mutex.Unlock()
-	if cached.Phase == api.PhaseDone {
+	if isCached {
 		return cached, nil
 	}
-	epoch, err := readEpoch(number)
-	if err != nil {
-		return api.EpochSummary{}, err
+	epoch, err := readEpoch(key.Number)
+	if err == nil && epoch.Phase == api.PhaseDone {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		byKey[key] = epoch.Summary()
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// An entry that recordChange wrote in the meantime may be newer than epoch.
-	if _, exists := c.byEpoch[number]; !exists {
-		c.byEpoch[number] = epoch.Summary()
-	}
-	return epoch.Summary(), nil
+	return epoch.Summary(), err
 }

@@ -1,160 +1,116 @@
 package epochs
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"slices"
+	"strconv"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// Announce stores a finalized announcement and starts its ceremony. It is idempotent.
-func (m *Manager) Announce(_ context.Context, announcement *chain.Announcement) (chain.Hash, error) {
-	if m.config.Network.Schedule != nil {
-		return chain.Hash{}, api.Errorf(api.ErrConflict, "the network file has a schedule, so epochs cannot be announced")
+// Announce stores a finalized announcement. It is idempotent, also for a cancelled epoch.
+func (m *Manager) Announce(announcement *chain.Announcement) (chain.Hash, error) {
+	if m.network.Schedule != nil {
+		return chain.Hash{}, errorkind.Conflict.Errorf("the network file has a schedule, so epochs cannot be announced")
 	}
 	announcement, err := announcement.Normalize()
 	if err != nil {
-		return chain.Hash{}, api.Errorf(api.ErrInvalid, "%w", err)
+		return chain.Hash{}, errorkind.Invalid.Errorf("%w", err)
 	}
-	entry, err := m.storeAnnouncement(announcement)
-	if err != nil {
+	if err := m.storeAnnouncement(announcement); err != nil {
 		return chain.Hash{}, err
 	}
-	if ceremonyID := announcement.CeremonyID(m.config.Network.ChainID); ceremonyID != entry.ceremonyID {
-		return chain.Hash{}, api.Errorf(api.ErrConflict,
+	record, err := m.GetRecord(announcement.Epoch)
+	if ceremonyID := announcement.CeremonyID(m.network.ChainID); err == nil && ceremonyID != record.CeremonyID {
+		return chain.Hash{}, errorkind.Conflict.Errorf(
 			"epoch %d is already announced with other content: its ceremony_id is %s, this announcement's is %s",
-			entry.number, entry.ceremonyID, ceremonyID)
+			record.Number, record.CeremonyID, ceremonyID)
 	}
-	return entry.ceremonyID, nil
+	return record.CeremonyID, err
 }
 
-// storeAnnouncement returns the existing entry if the epoch is known, whatever its content.
-func (m *Manager) storeAnnouncement(announcement *chain.Announcement) (*entry, error) {
-	m.loadMutex.Lock()
-	defer m.loadMutex.Unlock()
-	if entry, err := m.findEntry(announcement.Epoch); err == nil {
-		return entry, nil
-	}
-	data, err := json.Marshal(announcement)
-	if err == nil {
-		err = m.config.Store.Write(store.Record{Bucket: announcementBucket, Key: buildKey(announcement.Epoch, ""), Value: data})
-	}
-	if err != nil {
-		return nil, m.reportFailure(fmt.Errorf("store the announcement of epoch %d: %w", announcement.Epoch, err))
-	}
-	entry := m.addEntry(announcement)
-	sendWakeup(m.maintenanceSignal)
-	_, err = m.loadRunnerLocked(entry)
-	return entry, err
-}
-
-// followSchedule stores the announcements that are due, and returns when the next one is.
-func (m *Manager) followSchedule(now time.Time) (time.Time, error) {
-	announcements, next := m.config.Network.ScheduledAnnouncements(now)
-	for _, announcement := range announcements {
-		if _, err := m.storeAnnouncement(announcement); err != nil {
-			return time.Time{}, err
+// storeAnnouncement does nothing if the epoch's number is known, whatever its content.
+func (m *Manager) storeAnnouncement(announcement *chain.Announcement) error {
+	_, err, _ := m.announcing.Do(strconv.FormatUint(announcement.Epoch, 10), func() (any, error) {
+		if _, err := m.GetRecord(announcement.Epoch); !errors.Is(err, errorkind.NotFound) {
+			return nil, err
 		}
-	}
-	return next, nil
-}
-
-func (m *Manager) addEntry(announcement *chain.Announcement) *entry {
-	added := &entry{
-		number: announcement.Epoch, ceremonyID: announcement.CeremonyID(m.config.Network.ChainID),
-		deadline: announcement.CeremonyDeadline, epochStart: announcement.EpochStart,
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	index, _ := m.searchEntries(added.number)
-	m.entries = slices.Insert(m.entries, index, added)
-	m.entriesByID[added.ceremonyID] = added
-	return added
-}
-
-func (m *Manager) searchEntries(epoch uint64) (int, bool) {
-	return slices.BinarySearchFunc(m.entries, epoch, func(entry *entry, epoch uint64) int {
-		return cmp.Compare(entry.number, epoch)
+		stored, err := m.writeAnnouncement(announcement)
+		if err != nil {
+			return nil, fmt.Errorf("store the announcement of epoch %d: %w", announcement.Epoch, err)
+		}
+		return nil, m.useEntry(stored.Epoch, stored, func(added *entry) error {
+			m.mutex.Lock()
+			if added.timeline == nil {
+				added.addPhaseChange(m.readClock().Wall)
+			}
+			m.mutex.Unlock()
+			m.notifyEpochChange(added)
+			m.storageSignal.send()
+			return nil
+		})
 	})
+	return err
 }
 
-func (m *Manager) findEntry(epoch uint64) (*entry, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	index, isKnown := m.searchEntries(epoch)
-	if !isKnown {
-		return nil, api.Errorf(api.ErrNotFound, "epoch %d is not announced", epoch)
+// writeAnnouncement returns the announcement that the epoch has on disk. That is another one if a release without the
+// index stored it, below a number that was already indexed.
+func (m *Manager) writeAnnouncement(announcement *chain.Announcement) (*chain.Announcement, error) {
+	var records []store.Record
+	stored, err := m.catalog.readAnnouncement(announcement.Epoch)
+	if err == nil {
+		records, err = m.buildIndexRecords(stored)
+	} else if errors.Is(err, errorkind.NotFound) {
+		encoded := store.Record{Bucket: announcementBucket, Key: encodeNumber(announcement.Epoch)}
+		encoded.Value, err = json.Marshal(announcement)
+		stored, records = announcement, append(m.buildRecord(announcement).encodeDescriptor(), encoded)
 	}
-	return m.entries[index], nil
-}
-
-// findActiveIndex returns the index of the latest entry that has started, or -1. The caller holds the mutex.
-func (m *Manager) findActiveIndex(now time.Time) int {
-	index := len(m.entries) - 1
-	for index >= 0 && m.entries[index].epochStart.After(now) {
-		index--
-	}
-	return index
-}
-
-// Announcement returns a stored announcement, which the caller must not modify.
-func (m *Manager) Announcement(epoch uint64) (*chain.Announcement, error) {
-	entry, err := m.findEntry(epoch)
 	if err != nil {
 		return nil, err
 	}
-	if runner := m.getRunner(entry); runner != nil {
-		return runner.announcement, nil
-	}
-	return m.readAnnouncement(epoch)
+	return stored, m.writeRecords(records...)
 }
 
-// EpochNumbers returns the numbers of all stored epochs in ascending order.
-func (m *Manager) EpochNumbers() []uint64 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	numbers := make([]uint64, len(m.entries))
-	for index, entry := range m.entries {
-		numbers[index] = entry.number
-	}
-	return numbers
+// buildRecord freezes the network's beacon period with a new announcement.
+func (m *Manager) buildRecord(announcement *chain.Announcement) Record {
+	return m.catalog.buildRecord(handover.NewEpoch(announcement, m.network.BeaconPeriod), announcement.CeremonyID(m.network.ChainID))
 }
 
-// Current returns the active epoch's announcement, or nil, and those of the later epochs in ascending order.
-func (m *Manager) Current() (active *chain.Announcement, announced []*chain.Announcement) {
-	m.mutex.Lock()
-	activeIndex := m.findActiveIndex(time.Now())
-	entries := slices.Clone(m.entries[max(activeIndex, 0):])
-	m.mutex.Unlock()
-	for index, entry := range entries {
-		switch announcement, err := m.Announcement(entry.number); {
-		case err != nil:
-			_ = m.reportFailure(err)
-		case index == 0 && activeIndex >= 0:
-			active = announcement
-		default:
-			announced = append(announced, announcement)
+// followSchedule stores the announcements that are due, and returns when the next one is, or zero without a schedule.
+func (m *Manager) followSchedule(now time.Time) (time.Time, error) {
+	announcements, nextAt := m.network.ScheduledAnnouncements(now)
+	for _, announcement := range announcements {
+		if err := m.storeAnnouncement(announcement); err != nil {
+			return time.Time{}, err
 		}
 	}
-	return active, announced
+	return nextAt, nil
 }
 
-// EpochEnd returns the earliest epoch_start of a later epoch, if one is announced.
-func (m *Manager) EpochEnd(epoch uint64) (time.Time, bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	var end time.Time
-	index, _ := m.searchEntries(epoch)
-	for _, entry := range m.entries[index:] {
-		if entry.number > epoch && (end.IsZero() || entry.epochStart.Before(end)) {
-			end = entry.epochStart
-		}
+// Cancel cancels an epoch durably. It is idempotent. When it returns, the epoch's ceremony has sent its last frame.
+func (m *Manager) Cancel(ctx context.Context, number uint64) error {
+	if m.network.Schedule != nil {
+		return errorkind.Conflict.Errorf("the network file has a schedule, so epochs cannot be cancelled")
 	}
-	return end, !end.IsZero()
+	return m.useEntry(number, nil, func(cancelled *entry) error {
+		if record := cancelled.record.Load(); !record.IsCancelled {
+			if err := m.writeRecords(record.encodeMarker(tagCancelled)); err != nil {
+				return fmt.Errorf("store the cancellation of epoch %d: %w", number, err)
+			}
+		}
+		isFirst := m.updateRecord(cancelled, func(record *Record) { record.IsCancelled = true })
+		unloading := m.unloadRunner(cancelled)
+		m.isWindowStale.Store(true)
+		m.notifyChange()
+		if isFirst {
+			m.config.OnEpochChange(m.buildView(cancelled))
+		}
+		return unloading.waitUntilUnloaded(ctx)
+	})
 }

@@ -1,124 +1,99 @@
 package epochs
 
 import (
+	"cmp"
 	"context"
-	"maps"
+	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// The rate limit per peer, in units of costUnit.
 const (
-	costUnit         = 100 * time.Microsecond
-	bytesPerCostUnit = 1024
-	// peerCostRate lets a flooding peer use about 1% of a core.
-	peerCostRate = 100
-	// peerCostBurst covers a whole transcript of a committee of 300.
-	peerCostBurst    = 10_000
-	invalidFrameCost = 500
-
-	invalidFrameLogInterval = time.Minute
+	// maxServedEpochs bounds the retired epochs whose transcripts are in memory because a member asked for them.
+	maxServedEpochs = 4
+	// servingInterval is how long such an epoch stays loaded after the last frame. If more than maxServedEpochs are
+	// requested, they are served in rotation for this long each, so no member's requests can exclude another's.
+	servingInterval = 10 * time.Second
 )
 
 // PeerConnected tells the ceremonies that a mesh connection opened or was replaced.
 func (m *Manager) PeerConnected(peer chain.ValidatorID) {
-	m.setConnected(peer, true)
+	m.runtime.HandleConnection(peer, m.config.GetVersion(peer))
 }
 
 // PeerDisconnected tells the ceremonies that a mesh connection closed.
-func (m *Manager) PeerDisconnected(peer chain.ValidatorID) {
-	m.setConnected(peer, false)
-}
+func (m *Manager) PeerDisconnected(peer chain.ValidatorID) { m.runtime.HandleConnection(peer, 0) }
 
-func (m *Manager) setConnected(peer chain.ValidatorID, isConnected bool) {
-	m.mutex.Lock()
-	version := 0
-	if isConnected {
-		version = 1
-		m.connected[peer] = true
-	} else {
-		delete(m.connected, peer)
-	}
-	m.mutex.Unlock()
-	for _, loaded := range m.listRunners() {
-		if member := loaded.announcement.ShareIndex(peer); member != 0 {
-			loaded.runLocked(func(r *runner) { r.apply(r.machine.HandleConnection(r.manager.readClock(), member, version)) })
-		}
-	}
-}
-
-// AdmitFrame blocks while the peer exceeds its rate limit, then charges it for a mesh frame of size bytes. It precedes
-// decoding, whose cost the decoded frame does not show.
-func (m *Manager) AdmitFrame(ctx context.Context, peer chain.ValidatorID, size int) error {
-	if err := m.getLimiter(peer).WaitN(ctx, 0); err != nil {
-		return err
-	}
-	m.chargePeer(peer, size/bytesPerCostUnit)
-	return nil
-}
-
-// HandleFrame passes an admitted frame to its ceremony, and charges the peer for the work. A frame for an unknown
-// ceremony is dropped: the sync that follows a late announcement fetches its content.
+// HandleFrame passes a frame to its ceremony. It drops a frame for a ceremony that is unknown or cannot be loaded now:
+// a later sync fetches its content.
 func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame *wire.CeremonyFrame) error {
 	if err := m.queue.WaitForCapacity(ctx); err != nil {
 		return err
 	}
 	var ceremonyID chain.Hash
 	copy(ceremonyID[:], frame.GetCeremonyId())
-	m.mutex.Lock()
-	entry := m.entriesByID[ceremonyID]
-	isRunnable := entry != nil && !entry.isPruned
-	m.mutex.Unlock()
+	now := m.readClock()
+	requested := m.noteRequest(ceremonyID, peer, now)
+	if requested == nil {
+		return nil
+	}
+	if runner := requested.slot.getRunner(); runner != nil {
+		runner.HandleFrame(peer, frame)
+		return nil
+	}
+	planned, _ := m.GetSnapshot().ComputePlan(now.Wall).FindEpoch(requested.announcement.Epoch)
+	if !planned.HasMesh && !m.reserveServingPosition(requested) {
+		return nil
+	}
+	return m.useEntry(requested.announcement.Epoch, requested.announcement, func(used *entry) error {
+		runner, err := m.startRunner(used)
+		if err == nil {
+			runner.HandleFrame(peer, frame)
+		}
+		return err
+	})
+}
 
-	cost := 1
-	if isRunnable {
-		err := m.useRunner(entry, func(r *runner) { cost += r.handleFrame(peer, frame) })
-		if err != nil {
-			return err
+// noteRequest returns the entry of a ceremony that this node and peer take part in, or nil.
+func (m *Manager) noteRequest(ceremonyID chain.Hash, peer chain.ValidatorID, now timing.Instant) *entry {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	requested := m.entriesByID[ceremonyID]
+	if requested == nil || m.isArchived(requested) || !requested.isMember() || requested.announcement.ShareIndex(peer) == 0 {
+		return nil
+	}
+	requested.requestedUntil = now.Monotonic + servingInterval
+	return requested
+}
+
+func (m *Manager) reserveServingPosition(requested *entry) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	servingCount := 0
+	for _, other := range m.entries {
+		if other.isServing {
+			servingCount++
 		}
 	}
-	m.chargePeer(peer, cost)
-	return nil
+	requested.isServing = requested.isServing || servingCount < maxServedEpochs
+	return requested.isServing
 }
 
-// chargePeer does not use Limiter.WaitN, which would refund the cost when the peer closes its connection.
-func (m *Manager) chargePeer(peer chain.ValidatorID, cost int) {
-	for ; cost > 0; cost -= peerCostBurst {
-		m.getLimiter(peer).ReserveN(time.Now(), min(cost, peerCostBurst))
-	}
-}
-
-func (m *Manager) getLimiter(peer chain.ValidatorID) *rate.Limiter {
+// assignServingPositions returns those of candidates that stay loaded for other members.
+func (m *Manager) assignServingPositions(candidates []*entry, now timing.Instant) []*entry {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.limiters[peer] == nil {
-		m.limiters[peer] = rate.NewLimiter(peerCostRate, peerCostBurst)
+	served := slices.DeleteFunc(candidates, func(candidate *entry) bool { return candidate.requestedUntil <= now.Monotonic })
+	if len(served) > maxServedEpochs {
+		slices.SortFunc(served, func(a, b *entry) int { return cmp.Compare(a.announcement.Epoch, b.announcement.Epoch) })
+		offset := int(now.Monotonic/servingInterval) * maxServedEpochs % len(served)
+		served = slices.Concat(served[offset:], served[:offset])[:maxServedEpochs]
 	}
-	return m.limiters[peer]
-}
-
-// handleFrame returns the cost of the frame. The caller holds the mutex.
-func (r *runner) handleFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) int {
-	output, err := r.machine.HandleFrame(r.manager.readClock(), r.announcement.ShareIndex(peer), frame)
-	r.apply(output)
-	if err == nil {
-		return int(output.Cost / costUnit)
+	for _, other := range m.entries {
+		other.isServing = slices.Contains(served, other)
 	}
-	r.manager.invalidFrameLog.Do(func() {
-		r.manager.config.Logger.Warn("dropped an invalid ceremony frame", "epoch", r.entry.number, "peer", peer, "error", err)
-	})
-	return int(output.Cost/costUnit) + invalidFrameCost
-}
-
-// removeIdleLimiters keeps a limiter across reconnections until it has refilled.
-func (m *Manager) removeIdleLimiters() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	maps.DeleteFunc(m.limiters, func(peer chain.ValidatorID, limiter *rate.Limiter) bool {
-		return !m.connected[peer] && limiter.Tokens() >= peerCostBurst
-	})
+	return served
 }

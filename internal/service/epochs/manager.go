@@ -1,172 +1,217 @@
-// Package epochs runs a node's ceremonies: it stores announcements, connects each ceremony state machine to the clock,
-// disk, mesh and pacer, and retires and prunes old epochs.
+// Package epochs keeps a node's epochs. It stores their announcements, cancellations and certificates, and carries out
+// the plan of package handover: which ceremonies run, who is in the mesh, and what is pruned.
 //
 // Invariants:
-//   - No frame leaves, and no result is reported, before the records that it depends on are synced.
-//   - A stored announcement never changes, and a pruned epoch never runs again.
-//   - Only active, announced and recently requested epochs have their transcript in memory.
+//   - A stored announcement and its beacon period never change, and a cancelled or pruned epoch never signs again.
+//   - A change is on disk before a read or a callback shows it, and a read changes nothing.
+//   - Only the epochs of the current plan are in memory, and only those that are in use have their transcript there.
+//   - No lock is held across a sync, and no ceremony signs, verifies or sends outside Run.
 //
-// The lock order is Manager.loadMutex, runner.mutex, Manager.mutex, commitqueue.Queue.mutex.
+// The lock order is runnerSlot.mutex, then those of package ceremonyrunner. Manager.mutex is held with no other lock.
 package epochs
 
 import (
 	"context"
-	"log/slog"
+	"errors"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/singleflight"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
-	"github.com/tuvara-chain/tuvara/internal/system/clock"
-	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
-	"github.com/tuvara-chain/tuvara/internal/system/pacer"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
-// Config connects a Manager to the rest of the node. The callbacks must not block.
+// Config connects a Manager to the rest of the node. The callbacks must not block, except for DeleteRounds.
 type Config struct {
-	Key     *keyfile.Key
-	Network *chain.Network
-	Store   *store.Store
-	Pacer   *pacer.Pacer
-	// RetainEpochs is the number of started epochs, the active one included, whose transcripts are kept.
+	Self chain.ValidatorID
+	// Ceremonies holds the dependencies of the ceremonies. Open sets its Store, Queue and OnFailure.
+	Ceremonies ceremonyrunner.Config
+	Store      Store
+	// RetainEpochs is the retainCount of [handover.ComputePlan].
 	RetainEpochs int
-	Logger       *slog.Logger
-	// Send queues a mesh frame, and reports whether the peer is connected.
-	Send func(chain.ValidatorID, transport.Priority, []byte) bool
-	// OnMembers receives the members of all active and announced epochs, and those that share one with this node.
-	OnMembers func(meshPeers, allMembers []chain.ValidatorID)
-	// OnChange receives an epoch's status after its state or phase has changed and is on disk.
-	OnChange func(api.Epoch)
-}
-
-// entry is what stays in memory for every stored epoch.
-type entry struct {
-	number     uint64
-	ceremonyID chain.Hash
-	deadline   time.Time
-	epochStart time.Time
-
-	// Manager.mutex guards the remaining fields.
-	isPruned   bool
-	isRetired  bool
-	outcome    chain.Outcome
-	needsShare bool
-	timeline   []api.PhaseChange
-	runner     *runner
-	lastUsedAt time.Time
+	// ListClockOffsets returns each connected peer's wall clock minus this node's.
+	ListClockOffsets func() []time.Duration
+	// GetVersion returns the protocol version of the mesh connection to a peer.
+	GetVersion func(chain.ValidatorID) int
+	// RequestConnections opens short-lived mesh connections, and RedialPeers ends the backoff of expected ones.
+	RequestConnections, RedialPeers func([]chain.ValidatorID)
+	// DeleteRounds deletes an epoch's beacon rounds durably.
+	DeleteRounds func(epoch uint64) error
+	// OnMembers receives the first member sets during Run, and then each change.
+	OnMembers func(MemberSets)
+	// OnPlanChange is called after a change of the snapshot, of an epoch's role or result, and after a step of the clock.
+	OnPlanChange func()
+	// OnEpochChange receives an epoch when it is announced or cancelled, and when its state or phase has changed.
+	OnEpochChange func(View)
 }
 
 // Manager is safe for concurrent use.
 type Manager struct {
-	config Config
-	clock  clock.Clock
-	write  func(...store.Record) error
-	queue  *commitqueue.Queue
-	// maintenanceSignal wakes the maintenance loop.
-	maintenanceSignal chan struct{}
-	// failures holds the first error that must stop Run.
-	failures chan error
-	jobs     sync.WaitGroup
+	config  Config
+	network *chain.Network
+	catalog catalog
+	queue   *commitqueue.Queue
+	runtime *ceremonyrunner.Runtime
 
-	// loadMutex serializes the announcing, loading, unloading and pruning of epochs.
-	loadMutex sync.Mutex
-	isStopped bool
+	// lifetime ends with errStopped in Close, or with the first storage error.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	close    func() error
+	// isRunning is false before Run, when only archived ceremonies start.
+	isRunning atomic.Bool
 
-	mutex sync.Mutex
-	// entries ascend by epoch number.
-	entries     []*entry
+	planSignal, storageSignal signal
+	// announcing lets one caller store an epoch number, and gives concurrent callers its result.
+	announcing singleflight.Group
+	snapshot   atomic.Pointer[Snapshot]
+	// isWindowStale means that an epoch which is not in memory may have a role again.
+	isWindowStale atomic.Bool
+
+	mutex       sync.Mutex
+	entries     map[uint64]*entry
 	entriesByID map[chain.Hash]*entry
-	connected   map[chain.ValidatorID]bool
-	limiters    map[chain.ValidatorID]*rate.Limiter
 	isStandby   bool
-	// startedAt is when the process started or last left standby.
-	startedAt time.Duration
-
-	invalidFrameLog rate.Sometimes
+	// evictionCount lets a reader of the disk detect that an entry came and went meanwhile.
+	evictionCount uint64
 }
 
-// Open restores the stored epochs. Nothing is written or sent before Run.
+var errStopped = errorkind.Unavailable.Errorf("the node has stopped")
+
+// Open indexes the epochs of an older release and reads those that have a role. The caller must call Close.
 func Open(config Config) (*Manager, error) {
 	m := &Manager{
-		config:            config,
-		write:             config.Store.Write,
-		maintenanceSignal: make(chan struct{}, 1),
-		failures:          make(chan error, 1),
-		entriesByID:       map[chain.Hash]*entry{},
-		connected:         map[chain.ValidatorID]bool{},
-		limiters:          map[chain.ValidatorID]*rate.Limiter{},
-		clock:             clock.NewSystem(),
-		invalidFrameLog:   rate.Sometimes{Interval: invalidFrameLogInterval},
+		config: config, network: config.Ceremonies.Network,
+		catalog:    catalog{store: config.Store, schedule: config.Ceremonies.Network.Schedule},
+		queue:      commitqueue.New(config.Ceremonies.Clock, config.Store.Write),
+		planSignal: newSignal(), storageSignal: newSignal(),
+		entries: map[uint64]*entry{}, entriesByID: map[chain.Hash]*entry{},
 	}
-	m.queue = commitqueue.New(clock.NewSystem(), func(records ...store.Record) error { return m.write(records...) })
-	if err := m.readEntries(); err != nil {
+	m.lifetime, m.stop = context.WithCancelCause(context.Background())
+	config.Ceremonies.Store, config.Ceremonies.Queue, config.Ceremonies.OnFailure = config.Store, m.queue, m.stop
+	m.runtime = ceremonyrunner.New(config.Ceremonies)
+	m.publishSnapshot()
+
+	var committer sync.WaitGroup
+	committer.Go(func() { m.stop(m.queue.Run(m.lifetime)) })
+	m.close = sync.OnceValue(func() error {
+		m.stop(errStopped)
+		m.runtime.Close()
+		committer.Wait()
+		if cause := context.Cause(m.lifetime); !errors.Is(cause, errStopped) {
+			return cause
+		}
+		// This saves the verification results that were waiting for a commit.
+		return m.queue.Flush(true)
+	})
+	err := m.indexOlderEpochs()
+	if err == nil {
+		err = m.loadWindow(m.readClock().Wall)
+	}
+	if err != nil {
+		m.Close()
 		return nil, err
 	}
 	return m, nil
 }
 
-// Run drives the ceremonies until ctx ends or the store fails.
+// Run drives the ceremonies until ctx ends or the store fails, and then closes the Manager.
 func (m *Manager) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.queue.Run(ctx) })
-	group.Go(func() error { return m.runMaintenance(ctx) })
-	err := group.Wait()
+	defer context.AfterFunc(ctx, func() { m.stop(errStopped) })()
+	m.isRunning.Store(true)
+	var loops sync.WaitGroup
+	// The loops are separate so that a stalled disk delays no handover.
+	loops.Go(func() { m.runLoop(m.planSignal, (&planner{manager: m}).applyPlan) })
+	loops.Go(func() { m.runLoop(m.storageSignal, m.maintainStorage) })
+	loops.Wait()
+	return m.close()
+}
 
-	m.loadMutex.Lock()
-	m.isStopped = true
-	m.loadMutex.Unlock()
-	for _, runner := range m.listRunners() {
-		runner.stop()
+// Close stops the Manager. It may be called more than once, and without Run, which reports the errors.
+func (m *Manager) Close() { _ = m.close() }
+
+// runLoop calls step until the Manager stops: at once, after each wakeup, and after the delay that it returns.
+func (m *Manager) runLoop(wakeups signal, step func(timing.Instant) (time.Duration, error)) {
+	timer := m.config.Ceremonies.Clock.AfterFunc(0, wakeups.send)
+	defer timer.Stop()
+	for {
+		select {
+		case <-m.lifetime.Done():
+			return
+		case <-wakeups:
+		}
+		delay, err := step(m.readClock())
+		if err != nil {
+			m.stop(err)
+			return
+		}
+		timer.Reset(delay)
 	}
-	m.jobs.Wait()
+}
+
+// maintainStorage follows the schedule and prunes. The planner requests it whenever the plan changes or the clock steps.
+func (m *Manager) maintainStorage(now timing.Instant) (time.Duration, error) {
+	nextAt, err := m.followSchedule(now.Wall)
+	if err == nil {
+		err = m.resumeActiveRounds(now.Wall)
+	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	// This saves the verification results that were waiting for a commit.
-	return m.queue.Flush(true)
+	isComplete, err := m.pruneEpochs(now)
+	delay := time.Duration(math.MaxInt64)
+	if !isComplete {
+		delay = pruningRetryInterval
+	}
+	if !nextAt.IsZero() {
+		delay = min(delay, nextAt.Sub(m.readClock().Wall))
+	}
+	return delay, err
 }
 
 // SetStandby makes every ceremony stop signing, or catch up and continue.
 func (m *Manager) SetStandby(isStandby bool) {
+	m.runtime.SetStandby(isStandby)
 	m.mutex.Lock()
-	if m.isStandby && !isStandby {
-		m.startedAt = m.readClock().Monotonic
-	}
 	m.isStandby = isStandby
+	m.publishSnapshot()
 	m.mutex.Unlock()
-	for _, runner := range m.listRunners() {
-		runner.handleStandby(isStandby)
+	m.notifyChange()
+}
+
+func (m *Manager) notifyChange() {
+	m.planSignal.send()
+	m.config.OnPlanChange()
+}
+
+// writeRecords returns when records are synced. A failure stops the Manager.
+func (m *Manager) writeRecords(records ...store.Record) error {
+	if m.lifetime.Err() != nil {
+		return errStopped
 	}
-	sendWakeup(m.maintenanceSignal)
-}
-
-func (m *Manager) readClock() timing.Instant {
-	return timing.Instant(m.clock.Now())
-}
-
-func (m *Manager) listRunners() []*runner {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	var runners []*runner
-	for _, entry := range m.entries {
-		if entry.runner != nil {
-			runners = append(runners, entry.runner)
-		}
+	err := m.config.Store.Write(records...)
+	if err != nil {
+		m.stop(err)
 	}
-	return runners
+	return err
 }
 
-// sendWakeup never blocks: wakeups coalesce in the channel's one-element buffer.
-func sendWakeup(channel chan<- struct{}) {
+func (m *Manager) readClock() timing.Instant { return timing.Instant(m.config.Ceremonies.Clock.Now()) }
+
+// signal wakes a loop. Wakeups coalesce in its one-element buffer.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) send() {
 	select {
-	case channel <- struct{}{}:
+	case s <- struct{}{}:
 	default:
 	}
 }

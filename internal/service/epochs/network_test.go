@@ -4,15 +4,21 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -30,65 +36,142 @@ type testFrame struct {
 	payload []byte
 }
 
+// steppedClock adds an offset, in nanoseconds, to the wall clock.
+type steppedClock struct {
+	clock.System
+	offset *atomic.Int64
+}
+
+func (c steppedClock) Now() clock.Reading {
+	reading := c.System.Now()
+	reading.Wall = reading.Wall.Add(time.Duration(c.offset.Load()))
+	return reading
+}
+
+// hookedStore counts the records that are read by key or page, and lets a test block or fail writes.
+type hookedStore struct {
+	*store.Store
+	node *testNode
+}
+
+func (s hookedStore) Write(records ...store.Record) error {
+	if hook := s.node.beforeWrite.Load(); hook != nil {
+		if err := (*hook)(); err != nil {
+			return err
+		}
+	}
+	return s.Store.Write(records...)
+}
+
+func (s hookedStore) Get(bucket store.Bucket, key []byte) ([]byte, error) {
+	s.node.readCount.Add(1)
+	return s.Store.Get(bucket, key)
+}
+
+func (s hookedStore) ReadPage(bucket store.Bucket, after []byte, limit int, order store.Order) ([]store.Record, error) {
+	page, err := s.Store.ReadPage(bucket, after, limit, order)
+	s.node.readCount.Add(int64(len(page)))
+	return page, err
+}
+
 type testNode struct {
 	*Manager
 	key       *keyfile.Key
 	directory string
 	stop      func()
+
+	clockOffset, readCount, eventCount, sentCount, requestCount atomic.Int64
+	beforeWrite                                                 atomic.Pointer[func() error]
+	members                                                     atomic.Pointer[MemberSets]
+	deletedRounds                                               sync.Map
+	isIsolated                                                  atomic.Bool
 }
 
 // testNetwork connects managers with real stores through channels, inside a synctest bubble, which also fails the
-// test on a leaked goroutine. The last node is never a member.
+// test on a leaked goroutine. All nodes are connected, and only the first testMemberCount are members by default.
 type testNetwork struct {
 	t       *testing.T
+	file    chain.Network
 	nodes   []*testNode
 	mutex   sync.Mutex
 	inboxes map[chain.ValidatorID]chan testFrame
 }
 
 func runWithNetwork(t *testing.T, test func(*testing.T, *testNetwork)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := &testNetwork{t: t, inboxes: map[chain.ValidatorID]chan testFrame{}}
+		network := &testNetwork{
+			t: t, inboxes: map[chain.ValidatorID]chan testFrame{},
+			file: chain.Network{ChainID: "test", DealingWindow: time.Second, ComplaintWindow: time.Second, BeaconPeriod: time.Second},
+		}
 		for index := range testMemberCount + 1 {
-			node := &testNode{key: keyfile.FromSeed([32]byte{byte(index)}), directory: t.TempDir()}
-			network.nodes = append(network.nodes, node)
-			network.startNode(node)
+			node := &testNode{key: keyfile.FromSeed([32]byte{byte(index)}), directory: t.TempDir(), stop: func() {}}
+			network.nodes, network.file.Validators = append(network.nodes, node), append(network.file.Validators, node.key.Validator())
+			network.restartNode(node)
 			t.Cleanup(func() { node.stop() })
 		}
 		test(t, network)
 	})
 }
 
-func requireValue[Value comparable](value Value, err error) Value {
+func requireValue[Value any](value Value, err error) Value {
 	if err != nil {
 		panic(err)
 	}
 	return value
 }
 
-func (n *testNetwork) startNode(node *testNode) {
-	id, logger := node.key.ID(), slog.New(slog.DiscardHandler)
-	database := requireValue(store.Open(node.directory, id, "test"))
+// openNode stops node, and opens its manager again without running it.
+func (n *testNetwork) openNode(node *testNode) error {
+	node.stop()
+	id, logger, file := node.key.ID(), slog.New(slog.DiscardHandler), n.file
+	database := requireValue(store.Open(node.directory, id, file.ChainID))
 	workers := requireValue(pacer.New(pacer.Config{Workers: 1, CPULimit: 1, Logger: logger}))
-	manager := requireValue(Open(Config{
-		Key: node.key, Store: database, Pacer: workers, RetainEpochs: testRetainEpochs, Logger: logger,
-		Network:   &chain.Network{ChainID: "test", DealingWindow: time.Second, ComplaintWindow: time.Second},
-		OnMembers: func(_, _ []chain.ValidatorID) {},
-		OnChange:  func(api.Epoch) {},
-		Send: func(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
-			n.mutex.Lock()
-			defer n.mutex.Unlock()
-			select {
-			case n.inboxes[peer] <- testFrame{id, payload}:
-				return true
-			default:
-				return false
-			}
+	getOffset := func() time.Duration { return -time.Duration(node.clockOffset.Load()) }
+	manager, err := Open(Config{
+		Self: id, Store: hookedStore{database, node}, RetainEpochs: testRetainEpochs,
+		Ceremonies: ceremonyrunner.Config{
+			Key: node.key, Pacer: workers, Logger: logger, Network: &file, Clock: steppedClock{clock.NewSystem(), &node.clockOffset},
+			Charge:         func(chain.ValidatorID, time.Duration) {},
+			IsBacklogged:   func(chain.ValidatorID) bool { return false },
+			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
+			Send: func(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
+				node.sentCount.Add(1)
+				return n.sendFrame(peer, testFrame{id, payload})
+			},
 		},
-	}))
-	inbox := make(chan testFrame, 1024)
+		ListClockOffsets: func() []time.Duration {
+			if node.isIsolated.Load() {
+				return nil
+			}
+			return []time.Duration{getOffset(), getOffset()}
+		},
+		GetVersion:         func(chain.ValidatorID) int { return transport.Version2 },
+		RequestConnections: func([]chain.ValidatorID) { node.requestCount.Add(1) },
+		RedialPeers:        func([]chain.ValidatorID) {},
+		DeleteRounds: func(epoch uint64) error {
+			node.deletedRounds.Store(epoch, true)
+			return nil
+		},
+		OnMembers:     func(members MemberSets) { node.members.Store(&members) },
+		OnPlanChange:  func() {},
+		OnEpochChange: func(View) { node.eventCount.Add(1) },
+	})
+	node.Manager, node.stop = manager, sync.OnceFunc(func() {
+		if manager != nil {
+			manager.Close()
+		}
+		workers.Close()
+		database.Close()
+	})
+	return err
+}
+
+func (n *testNetwork) restartNode(node *testNode) {
+	require.NoError(n.t, n.openNode(node))
+	manager, closeNode, inbox := node.Manager, node.stop, make(chan testFrame, 1024)
 	n.mutex.Lock()
-	n.inboxes[id] = inbox
+	n.inboxes[node.key.ID()] = inbox
 	n.mutex.Unlock()
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
@@ -98,15 +181,26 @@ func (n *testNetwork) startNode(node *testNode) {
 		}
 	})
 	group.Go(func() { n.deliverFrames(ctx, manager, inbox) })
-	node.Manager, node.stop = manager, sync.OnceFunc(func() {
+	node.stop = func() {
 		cancel()
 		group.Wait()
-		workers.Close()
-		database.Close()
-	})
+		closeNode()
+	}
 	for _, peer := range n.nodes {
 		manager.PeerConnected(peer.key.ID())
-		peer.PeerConnected(id)
+		peer.PeerConnected(node.key.ID())
+	}
+	synctest.Wait()
+}
+
+func (n *testNetwork) sendFrame(peer chain.ValidatorID, frame testFrame) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	select {
+	case n.inboxes[peer] <- frame:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -117,7 +211,7 @@ func (n *testNetwork) deliverFrames(ctx context.Context, manager *Manager, inbox
 			return
 		case received := <-inbox:
 			var frame wire.MeshFrame
-			err := errors.Join(manager.AdmitFrame(ctx, received.sender, len(received.payload)), proto.Unmarshal(received.payload, &frame))
+			err := proto.Unmarshal(received.payload, &frame)
 			if err == nil {
 				err = manager.HandleFrame(ctx, received.sender, frame.GetCeremony())
 			}
@@ -128,32 +222,67 @@ func (n *testNetwork) deliverFrames(ctx context.Context, manager *Manager, inbox
 	}
 }
 
-// announceEpoch announces a ceremony that starts in a second, and an epoch that starts in a minute.
-func (n *testNetwork) announceEpoch(epoch uint64, recipients []*testNode) *chain.Announcement {
+// newAnnouncement returns a ceremony that starts in a second, of an epoch that starts in a minute.
+func (n *testNetwork) newAnnouncement(epoch uint64) *chain.Announcement {
 	now := time.Now()
-	announcement := &chain.Announcement{
-		Epoch: epoch, CeremonyStart: now.Add(time.Second), CeremonyDeadline: now.Add(time.Minute), EpochStart: now.Add(time.Minute),
+	return &chain.Announcement{
+		Epoch: epoch, Members: n.file.Validators[:testMemberCount],
+		CeremonyStart: now.Add(time.Second), CeremonyDeadline: now.Add(time.Minute), EpochStart: now.Add(time.Minute),
 	}
-	for _, node := range n.nodes[:testMemberCount] {
-		announcement.Members = append(announcement.Members, node.key.Validator())
-	}
+}
+
+func announceTo(recipients []*testNode, announcement *chain.Announcement) *chain.Announcement {
 	for _, node := range recipients {
-		requireValue(node.Announce(n.t.Context(), announcement))
+		requireValue(node.Announce(announcement))
 	}
 	return announcement
 }
 
-// advancePastEpochStart moves the fake clock until the last announced epoch is active and the previous one unloaded.
-func advancePastEpochStart() {
-	<-time.After(2 * time.Minute)
+// runEpoch announces an epoch, and advances the clock until it has started and the previous one is unloaded.
+func (n *testNetwork) runEpoch(epoch uint64, recipients []*testNode) *chain.Announcement {
+	defer advanceClock(2 * time.Minute)
+	return announceTo(recipients, n.newAnnouncement(epoch))
+}
+
+func advanceClock(duration time.Duration) {
+	<-time.After(duration)
 	synctest.Wait()
 }
 
-func expectState(t *testing.T, node *testNode, epoch uint64, expected api.State) api.Epoch {
-	t.Helper()
-	status, err := node.Epoch(epoch)
-	if err != nil || status.State != expected {
-		t.Fatalf("epoch %d is %s (%s) with error %v, expected %s", epoch, status.State, status.Reason, err, expected)
+// blockWrites stalls the node's disk until the returned function is called.
+func (node *testNode) blockWrites() (unblock func()) {
+	allowed := make(chan struct{})
+	hook := func() error {
+		<-allowed
+		return nil
 	}
-	return status
+	node.beforeWrite.Store(&hook)
+	return func() { close(allowed) }
+}
+
+func (node *testNode) countRunners() int {
+	return len(slices.DeleteFunc(node.listEntries(), func(entry *entry) bool { return entry.slot.getRunner() == nil }))
+}
+
+func expectState(t *testing.T, node *testNode, epoch uint64, expected ceremony.State) View {
+	t.Helper()
+	view, err := node.GetView(epoch)
+	if err != nil || view.Status.State != expected {
+		t.Fatalf("epoch %d is %s (%s) with error %v, expected %s", epoch, view.Status.State, view.Status.Reason, err, expected)
+	}
+	return view
+}
+
+func expectActive(t *testing.T, node *testNode, expected uint64) {
+	t.Helper()
+	if active, _ := node.GetSnapshot().ComputePlan(time.Now()).FindActive(); active.Number != expected {
+		t.Fatalf("the active epoch is %d, expected %d", active.Number, expected)
+	}
+}
+
+func expectKind(t *testing.T, err error, expected errorkind.Kind) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Errorf("error is %v, expected kind %q", err, expected)
+	}
 }

@@ -44,6 +44,18 @@ func openFixture(t *testing.T, directory string) *fixture {
 	return f
 }
 
+func TestForcedRegistryMayHaveAnyHeightButMustBeValid(t *testing.T) {
+	f := openFixture(t, t.TempDir())
+	err := errors.Join(f.Replace(makeRegistry(900, 1)), f.ForceReplace(makeRegistry(5, 2)), f.ForceReplace(makeRegistry(5, 3)),
+		f.ForceReplace(makeRegistry(5, 3)), f.Replace(makeRegistry(6, 3)))
+	if expected := []uint64{900, 5, 5, 6}; err != nil || !slices.Equal(f.heights, expected) {
+		t.Errorf("stored heights are %v with error %v, expected %v", f.heights, err, expected)
+	}
+	if err := f.ForceReplace(makeRegistry(1, 1, 1)); !errors.Is(err, errorkind.Invalid) {
+		t.Errorf("error for a duplicate validator is %v, expected invalid input", err)
+	}
+}
+
 func TestOnlyAHigherValidRegistryIsStored(t *testing.T) {
 	directory := t.TempDir()
 	f := openFixture(t, directory)

@@ -1,0 +1,61 @@
+package tuvara
+
+import (
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+)
+
+// convertView returns a view that shares no memory with the node.
+func convertView(view epochs.View) api.Epoch {
+	status := view.Status
+	epoch := api.Epoch{
+		Epoch: view.Number, CeremonyID: view.CeremonyID, State: api.State(status.State), Phase: api.Phase(status.Phase),
+		Reason: status.Reason, WaitingFor: copyList(status.WaitingFor), ProjectedFinish: view.ProjectedFinish,
+		CeremonyStart: view.CeremonyStart, CeremonyDeadline: view.CeremonyDeadline, EpochStart: view.Start,
+		MemberCount: len(status.Members), Threshold: view.Announcement.Threshold,
+		GroupKey: status.GroupKey, Commitments: copyList(status.Commitments),
+		ShareIndex: status.ShareIndex, PublicShare: status.PublicShare, DealingHash: status.DealingHash,
+		Qualified: copyList(status.Qualified), Absent: copyList(status.Absent), Disqualified: copyList(status.Disqualified),
+		VerifiedCount: status.VerifiedCount, DealingCount: status.DealingCount,
+		BurnCPUSeconds: status.BurnCPU.Seconds(), CheckSeconds: status.CheckTime.Seconds(),
+		EvidenceCount: status.EvidenceCount, DealingRound: status.DealingRound, ComplaintRound: status.ComplaintRound,
+		Pruned: view.IsTranscriptPruned, Cancelled: view.IsCancelled,
+		Members: make([]api.MemberProgress, len(status.Members)), Timeline: make([]api.PhaseChange, len(view.Timeline)),
+	}
+	for index, member := range status.Members {
+		epoch.Members[index] = api.MemberProgress(member)
+	}
+	for index, change := range view.Timeline {
+		epoch.Timeline[index] = api.PhaseChange{Phase: api.Phase(change.Phase), At: change.At}
+	}
+	if view.IsCancelled {
+		epoch.Phase, epoch.Reason, epoch.WaitingFor = api.PhaseDone, "the chain has cancelled this epoch", []chain.ValidatorID{}
+	}
+	return epoch
+}
+
+// copyList returns a copy that the caller may modify, and that JSON encodes as [] if it is empty.
+func copyList[Item comparable](items []Item) []Item {
+	return append([]Item{}, items...)
+}
+
+func convertEvidence(evidence []ceremony.Evidence) []api.Evidence {
+	converted := make([]api.Evidence, len(evidence))
+	for index, item := range evidence {
+		converted[index] = api.Evidence{Kind: item.Kind, Offender: item.Offender, Messages: convertMessages(item.Messages)}
+	}
+	return converted
+}
+
+func convertMessages(messages []ceremony.SignedMessage) []api.SignedMessage {
+	converted := make([]api.SignedMessage, len(messages))
+	for index, message := range messages {
+		converted[index] = api.SignedMessage{
+			Kind: message.Kind, Author: message.Author, Stage: message.Stage, Round: message.Round,
+			Subject: message.Subject, Body: message.Body, Signature: message.Signature, Hash: message.Hash,
+		}
+	}
+	return converted
+}

@@ -1,0 +1,81 @@
+package epochs
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+)
+
+// GetOutcomes returns the durable outcome of each epoch in gossip's window. It is empty without a certificate.
+func (m *Manager) GetOutcomes() map[uint64]chain.Outcome {
+	outcomes := map[uint64]chain.Outcome{}
+	for _, planned := range m.GetSnapshot().ComputePlan(m.readClock().Wall).Epochs {
+		if planned.IsGossiped {
+			outcomes[planned.Number] = planned.Outcome
+		}
+	}
+	return outcomes
+}
+
+// LacksSuccessCertificate reports whether AcceptCertificate would adopt a valid success certificate of the epoch.
+func (m *Manager) LacksSuccessCertificate(number uint64) bool {
+	record, err := m.GetRecord(number)
+	return (err == nil && !record.HasKey()) || m.isDerivable(err)
+}
+
+// isDerivable reports whether the error of a lookup means that the schedule can supply the epoch.
+func (m *Manager) isDerivable(err error) bool {
+	return m.network.Schedule != nil && errors.Is(err, errorkind.NotFound)
+}
+
+// AcceptCertificate verifies a peer's certificate against this node's own announcement, and queues it for the disk.
+func (m *Manager) AcceptCertificate(certificate *chain.Certificate) error {
+	return m.adoptCertificate(m.lifetime, certificate)
+}
+
+// PutCertificate is AcceptCertificate for the chain: it returns when the certificate is on disk and in effect.
+func (m *Manager) PutCertificate(ctx context.Context, certificate *chain.Certificate) error {
+	if err := m.adoptCertificate(ctx, certificate); err != nil {
+		return err
+	}
+	if err := m.queue.WaitForEffects(ctx); err != nil {
+		return err
+	}
+	// The publication has queued the index marker.
+	return m.queue.Sync(ctx)
+}
+
+func (m *Manager) adoptCertificate(ctx context.Context, certificate *chain.Certificate) error {
+	announcement, err := m.GetAnnouncement(certificate.Epoch)
+	if m.isDerivable(err) {
+		if announcement, err = m.network.DeriveAnnouncement(certificate.Epoch); err != nil {
+			return errorkind.Invalid.Errorf("%w", err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := chain.VerifyCertificate(m.network.ChainID, announcement, certificate); err != nil && !errors.Is(err, chain.ErrEpochFailed) {
+		return errorkind.Invalid.Errorf("%w", err)
+	}
+	if err := m.storeAnnouncement(announcement); err != nil {
+		return err
+	}
+	return m.useEntry(announcement.Epoch, announcement, func(certified *entry) error {
+		for m.lifetime.Err() == nil {
+			if outcome := certified.record.Load().Outcome; outcome == certificate.Outcome {
+				return nil
+			}
+			runner, err := m.startRunner(certified)
+			if err != nil || runner.HandleCertificate(certificate) {
+				return err
+			}
+			if err := runner.waitUntilUnloaded(ctx); err != nil {
+				return err
+			}
+		}
+		return errStopped
+	})
+}

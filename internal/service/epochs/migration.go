@@ -1,0 +1,99 @@
+package epochs
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+)
+
+const (
+	// migrationBatchSize is the number of epochs that one commit adds to the index.
+	migrationBatchSize = 64
+	// olderRoundBucket is where releases without the index keep beacon rounds, by big-endian epoch and round.
+	olderRoundBucket store.Bucket = "beacon_rounds"
+)
+
+// indexOlderEpochs indexes the announcements that a release without the index has stored, and freezes the current
+// beacon_period with them. It works in ascending order of numbers, so it resumes after the highest indexed one.
+func (m *Manager) indexOlderEpochs() error {
+	if err := m.checkOlderBeaconPeriod(); err != nil {
+		return err
+	}
+	page, err := m.config.Store.ReadPage(positionBucket, nil, 1, store.Descending)
+	var after []byte
+	for err == nil {
+		if len(page) > 0 {
+			after = page[len(page)-1].Key
+		}
+		if page, err = m.config.Store.ReadPage(announcementBucket, after, migrationBatchSize, store.Ascending); len(page) == 0 {
+			break
+		}
+		err = m.indexAnnouncements(page)
+	}
+	return err
+}
+
+// checkOlderBeaconPeriod refuses to freeze a period under which a round that is already public would not be due yet.
+func (m *Manager) checkOlderBeaconPeriod() error {
+	newest, err := m.config.Store.ReadPage(olderRoundBucket, nil, 1, store.Descending)
+	if err != nil || len(newest) == 0 {
+		return err
+	}
+	number, round := binary.BigEndian.Uint64(newest[0].Key), binary.BigEndian.Uint64(newest[0].Key[8:])
+	if _, err := m.catalog.readRecord(number); !errors.Is(err, errorkind.NotFound) {
+		return err
+	}
+	announcement, err := m.catalog.readAnnouncement(number)
+	if err != nil {
+		return err
+	}
+	period := m.network.BeaconPeriod
+	if dueAt := announcement.EpochStart.Add(time.Duration(round-1) * period); dueAt.After(m.readClock().Wall) {
+		return fmt.Errorf("round %d of epoch %d is stored, but with beacon_period %s it is not due until %s: correct the clock, "+
+			"or start once with the beacon_period that the previous release used", round, number, period, dueAt.Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (m *Manager) indexAnnouncements(page []store.Record) error {
+	var records []store.Record
+	for _, stored := range page {
+		announcement, err := chain.ParseAnnouncement(stored.Value)
+		if err != nil {
+			return fmt.Errorf("stored announcement %x: %w", stored.Key, err)
+		}
+		added, err := m.buildIndexRecords(announcement)
+		if err != nil {
+			return fmt.Errorf("index epoch %d: %w", announcement.Epoch, err)
+		}
+		records = append(records, added...)
+	}
+	m.config.Ceremonies.Logger.Info("indexing the epochs of an older release", "epoch_count", len(page))
+	return m.writeRecords(records...)
+}
+
+// buildIndexRecords also copies who took part from the transcript to the summary, which outlives it.
+func (m *Manager) buildIndexRecords(announcement *chain.Announcement) ([]store.Record, error) {
+	prunedMarker, err := m.config.Store.Get(prunedBucket, encodeNumber(announcement.Epoch))
+	if err != nil {
+		return nil, err
+	}
+	runner, err := m.runtime.Load(announcement, prunedMarker != nil)
+	if err != nil {
+		return nil, err
+	}
+	record, result := m.buildRecord(announcement), runner.GetResult()
+	records := record.encodeDescriptor()
+	if result.Certificate != nil {
+		records = append(records, record.encodeMarker(tagByOutcome[result.Certificate.Outcome]))
+	}
+	if prunedMarker != nil {
+		return append(records, record.encodeMarker(tagTranscriptPruned)), nil
+	}
+	return append(records, runner.ExportSummary()...), nil
+}

@@ -1,0 +1,192 @@
+package epochs
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
+
+const (
+	// planInterval bounds how late a step of the wall clock is noticed.
+	planInterval = time.Second
+	// minClockStep is the smallest difference between the progress of the two clocks that counts as a step.
+	minClockStep = 100 * time.Millisecond
+	// connectionRequestInterval is the time between two requests for connections to the members of a retired epoch.
+	connectionRequestInterval = 10 * time.Second
+	// redialLeadTime is how long before ceremony_start the disconnected members are dialed once more.
+	redialLeadTime = 2 * time.Second
+)
+
+// MemberSets lists the members of a node's epochs, each in ascending order.
+type MemberSets struct {
+	// Current holds the members of all epochs with a mesh, and MeshPeers those that share one with this node.
+	Current, MeshPeers []chain.ValidatorID
+	// Former holds this node's fellow members of retired epochs, who may return for a share or for unsigned rounds.
+	Former []chain.ValidatorID
+}
+
+// planner makes the runners and the mesh follow the plan. One goroutine owns it.
+type planner struct {
+	manager *Manager
+	// plan and isStandby were last applied at appliedAt.
+	plan      handover.Plan
+	isStandby bool
+	appliedAt timing.Instant
+	// requestTimes holds the monotonic time of the last connection request for each retired epoch that needs its members.
+	requestTimes map[uint64]time.Duration
+}
+
+// applyPlan returns the delay until its next call.
+func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
+	m := p.manager
+	// The first call counts as a step, because the clock may have been another in Open.
+	hasStepped := hasClockStepped(p.appliedAt, now)
+	if m.isWindowStale.Swap(false) || hasStepped {
+		if err := m.loadWindow(now.Wall); err != nil {
+			return 0, err
+		}
+	}
+	// An entry that is listed first is in the snapshot, so a new one is not mistaken for one without a role.
+	entries, snapshot := m.listEntries(), m.GetSnapshot()
+	plan := snapshot.ComputePlan(now.Wall)
+	hasChanged := hasStepped || snapshot.IsStandby != p.isStandby || !slices.Equal(plan.Epochs, p.plan.Epochs)
+	previousWall := p.appliedAt.Wall
+	p.plan, p.isStandby, p.appliedAt = plan, snapshot.IsStandby, now
+	if hasChanged {
+		m.config.OnMembers(m.collectMembers(plan, p.isStandby))
+		m.config.OnPlanChange()
+		m.storageSignal.send()
+	}
+	if err := p.updateRunners(entries, hasChanged); err != nil {
+		return 0, err
+	}
+	p.requestConnections(entries)
+	p.redialMembers(previousWall)
+	m.evictEntries(now.Wall)
+	if plan.NextChangeAt.IsZero() {
+		return planInterval, nil
+	}
+	return min(planInterval, plan.NextChangeAt.Sub(m.readClock().Wall)), nil
+}
+
+func hasClockStepped(before, after timing.Instant) bool {
+	return after.Wall.Sub(before.ConvertToWall(after.Monotonic)).Abs() >= minClockStep || after.Wall.Before(before.Wall)
+}
+
+// updateRunners starts the ceremonies that this node needs, and unloads those that no member needs.
+func (p *planner) updateRunners(entries []*entry, hasPlanChanged bool) error {
+	m := p.manager
+	var optional []*entry
+	for _, entry := range entries {
+		planned, _ := p.plan.FindEpoch(entry.announcement.Epoch)
+		if runner := entry.slot.getRunner(); runner != nil && runner.isArchived != m.isArchived(entry) {
+			m.unloadRunner(entry)
+		} else if runner != nil && hasPlanChanged {
+			runner.SetRole(convertRole(planned))
+		}
+		// A member without a certificate may still assemble one from the other members' signatures.
+		if planned.HasMesh || (p.isRetained(entry, planned) && (planned.Outcome == "" || entry.needsMembers())) {
+			if _, err := m.startRunner(entry); err != nil {
+				return err
+			}
+		} else {
+			optional = append(optional, entry)
+		}
+	}
+	served := m.assignServingPositions(slices.DeleteFunc(slices.Clone(optional), m.isArchived), p.appliedAt)
+	for _, entry := range optional {
+		if !slices.Contains(served, entry) {
+			m.unloadRunner(entry)
+		}
+	}
+	return nil
+}
+
+// isRetained reports whether an epoch is retired, and this member can still take part in its ceremony.
+func (p *planner) isRetained(entry *entry, planned handover.PlannedEpoch) bool {
+	return entry.isMember() && planned.KeepsTranscript && !planned.HasMesh && !planned.Start.After(p.appliedAt.Wall) && !p.manager.isArchived(entry)
+}
+
+// needsMembers reports whether this member lacks its share, or must catch up to reveal another member's.
+func (e *entry) needsMembers() bool {
+	return e.result.Load().NeedsShare
+}
+
+// requestConnections connects to the members of the retired epochs that need them.
+func (p *planner) requestConnections(entries []*entry) {
+	previousTimes := p.requestTimes
+	p.requestTimes = map[uint64]time.Duration{}
+	var peers []chain.ValidatorID
+	for _, entry := range entries {
+		planned, _ := p.plan.FindEpoch(entry.announcement.Epoch)
+		if p.isStandby || !p.isRetained(entry, planned) || !entry.needsMembers() {
+			continue
+		}
+		requestedAt, isRequested := previousTimes[planned.Number]
+		if !isRequested || p.appliedAt.Monotonic-requestedAt >= connectionRequestInterval {
+			requestedAt, peers = p.appliedAt.Monotonic, appendMemberIDs(peers, entry.announcement)
+		}
+		p.requestTimes[planned.Number] = requestedAt
+	}
+	if len(peers) > 0 {
+		p.manager.config.RequestConnections(p.manager.listOthers(peers))
+	}
+}
+
+// redialMembers dials a committee's disconnected members at the two moments when a long backoff would decide the outcome:
+// before the ceremony, which leaves them out, and at its deadline, after which this member may abort.
+func (p *planner) redialMembers(previousWall time.Time) {
+	hasJustPassed := func(moment time.Time) bool { return moment.After(previousWall) && !moment.After(p.appliedAt.Wall) }
+	for _, planned := range p.plan.Epochs {
+		isDue := hasJustPassed(planned.CeremonyStart.Add(-redialLeadTime)) || hasJustPassed(planned.CeremonyDeadline)
+		if !isDue || !planned.HasMesh || planned.Outcome != "" {
+			continue
+		}
+		if entry := p.manager.findEntry(planned.Number); entry != nil && entry.isMember() {
+			p.manager.config.RedialPeers(p.manager.listOthers(appendMemberIDs(nil, entry.announcement)))
+		}
+	}
+}
+
+// GetMembers returns the current member sets.
+func (m *Manager) GetMembers() MemberSets {
+	snapshot := m.GetSnapshot()
+	return m.collectMembers(snapshot.ComputePlan(m.readClock().Wall), snapshot.IsStandby)
+}
+
+func (m *Manager) collectMembers(plan handover.Plan, isStandby bool) MemberSets {
+	var sets MemberSets
+	for _, planned := range plan.Epochs {
+		switch entry := m.findEntry(planned.Number); {
+		case entry == nil:
+		case planned.HasMesh:
+			sets.Current = appendMemberIDs(sets.Current, entry.announcement)
+			if entry.isMember() && !isStandby {
+				sets.MeshPeers = appendMemberIDs(sets.MeshPeers, entry.announcement)
+			}
+		case entry.isMember() && planned.IsEligible() && planned.KeepsRounds:
+			sets.Former = appendMemberIDs(sets.Former, entry.announcement)
+		}
+	}
+	return MemberSets{Current: sortUnique(sets.Current), MeshPeers: m.listOthers(sets.MeshPeers), Former: m.listOthers(sets.Former)}
+}
+
+func appendMemberIDs(ids []chain.ValidatorID, announcement *chain.Announcement) []chain.ValidatorID {
+	for _, member := range announcement.Members {
+		ids = append(ids, member.ID)
+	}
+	return ids
+}
+
+func sortUnique(ids []chain.ValidatorID) []chain.ValidatorID {
+	slices.SortFunc(ids, chain.ValidatorID.Compare)
+	return slices.Compact(ids)
+}
+
+// listOthers returns ids in ascending order, without duplicates and without this node.
+func (m *Manager) listOthers(ids []chain.ValidatorID) []chain.ValidatorID {
+	return slices.DeleteFunc(sortUnique(ids), func(id chain.ValidatorID) bool { return id == m.config.Self })
+}

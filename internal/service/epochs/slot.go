@@ -1,0 +1,124 @@
+package epochs
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+)
+
+// maxTimelineLength bounds an epoch's timeline when a node keeps entering and leaving standby.
+const maxTimelineLength = 64
+
+// runnerSlot is the one owner of an epoch's started runner. It is empty, running or unloading. A new runner starts only
+// after the records of the previous one are on disk, so it knows everything that this member has signed.
+type runnerSlot struct {
+	mutex sync.Mutex
+	// started is nil in an empty slot, and is replaced under the mutex.
+	started atomic.Pointer[startedRunner]
+}
+
+type startedRunner struct {
+	*ceremonyrunner.Runner
+	isArchived bool
+	// unloaded is nil while the runner is running, and is closed when the slot is empty again.
+	unloaded chan struct{}
+}
+
+// getRunner returns the running or unloading runner, or nil.
+func (s *runnerSlot) getRunner() *startedRunner { return s.started.Load() }
+
+// startRunner loads and starts the epoch's ceremony if the slot is empty, and returns the slot's runner. The caller is
+// the planner, or keeps the entry in use.
+func (m *Manager) startRunner(entry *entry) (*startedRunner, error) {
+	entry.slot.mutex.Lock()
+	defer entry.slot.mutex.Unlock()
+	if started := entry.slot.getRunner(); started != nil {
+		return started, nil
+	}
+	isArchived := m.isArchived(entry)
+	runner, err := m.runtime.Load(entry.announcement, isArchived)
+	if err != nil {
+		m.stop(err)
+		return nil, err
+	}
+	planned, _ := m.GetSnapshot().ComputePlan(m.readClock().Wall).FindEpoch(entry.announcement.Epoch)
+	runner.Start(convertRole(planned), func(result *ceremonyrunner.Result) { m.publishResult(entry, result) })
+	started := &startedRunner{Runner: runner, isArchived: isArchived}
+	entry.slot.started.Store(started)
+	return started, nil
+}
+
+func convertRole(planned handover.PlannedEpoch) ceremonyrunner.Role {
+	return ceremonyrunner.Role{IsRetired: !planned.HasMesh, IsActive: planned.IsActive}
+}
+
+// isArchived reports whether the epoch's ceremony may only adopt certificates.
+func (m *Manager) isArchived(entry *entry) bool {
+	record := entry.record.Load()
+	return record.IsCancelled || record.IsTranscriptPruned || !m.isRunning.Load()
+}
+
+// unloadRunner stops the slot's runner, and returns it or nil. The slot is empty once the queued effects have run.
+func (m *Manager) unloadRunner(entry *entry) *startedRunner {
+	entry.slot.mutex.Lock()
+	defer entry.slot.mutex.Unlock()
+	started := entry.slot.getRunner()
+	if started == nil || started.unloaded != nil {
+		return started
+	}
+	// Cancel queues the summary, from which the epoch's view is read from now on.
+	started.Cancel()
+	started.Stop()
+	unloading := &startedRunner{started.Runner, started.isArchived, make(chan struct{})}
+	entry.slot.started.Store(unloading)
+	m.queue.Submit(nil, true, func() {
+		// Nothing else replaces an unloading runner, so this needs no mutex.
+		entry.slot.started.Store(nil)
+		close(unloading.unloaded)
+		m.planSignal.send()
+	})
+	return unloading
+}
+
+// waitUntilUnloaded returns at once for nil and for a running runner.
+func (r *startedRunner) waitUntilUnloaded(ctx context.Context) error {
+	if r == nil || r.unloaded == nil {
+		return nil
+	}
+	select {
+	case <-r.unloaded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// publishResult makes a result visible. The commit queue calls it after the result's records are synced.
+func (m *Manager) publishResult(entry *entry, result *ceremonyrunner.Result) {
+	previous := entry.result.Swap(result).Status
+	// A ceremony that is loaded again passes through states that were already published.
+	if previous.State == result.Status.State && previous.Phase == result.Status.Phase {
+		return
+	}
+	m.mutex.Lock()
+	entry.addPhaseChange(m.readClock().Wall)
+	m.mutex.Unlock()
+	m.indexOutcome(entry)
+	m.notifyEpochChange(entry)
+}
+
+// addPhaseChange appends the result's phase to the timeline. The caller holds Manager.mutex.
+func (e *entry) addPhaseChange(now time.Time) {
+	kept := e.timeline[max(0, len(e.timeline)+1-maxTimelineLength):]
+	e.timeline = slices.Concat(kept, []PhaseChange{{Phase: e.result.Load().Status.Phase, At: now.UTC()}})
+}
+
+func (m *Manager) notifyEpochChange(entry *entry) {
+	m.notifyChange()
+	m.config.OnEpochChange(m.buildView(entry))
+}

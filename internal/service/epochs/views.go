@@ -1,0 +1,183 @@
+package epochs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+)
+
+// View is one node's view of one epoch. It contains no secret. The caller must not modify its slices.
+type View struct {
+	Record
+	Announcement *chain.Announcement
+	Status       ceremony.Status
+	// ProjectedFinish estimates the end of this member's verification. It is zero if none is left to do.
+	ProjectedFinish time.Time
+	// Timeline lists the phase changes of the current process.
+	Timeline []PhaseChange
+}
+
+// PhaseChange records when a phase became durable.
+type PhaseChange struct {
+	Phase ceremony.Phase
+	At    time.Time
+}
+
+// SigningKey is a member's part of an epoch's threshold key.
+type SigningKey struct {
+	Announcement *chain.Announcement
+	Certificate  *chain.Certificate
+	ShareIndex   int
+	Share        dkg.Share
+}
+
+// lookUpEntry returns an epoch's entry for reading, and leaves the window as it is.
+func (m *Manager) lookUpEntry(number uint64) (*entry, error) {
+	if found := m.findEntry(number); found != nil {
+		return found, nil
+	}
+	return m.readEntry(number, nil)
+}
+
+// GetRecord returns the record of any stored epoch.
+func (m *Manager) GetRecord(number uint64) (Record, error) {
+	if found := m.findEntry(number); found != nil {
+		return *found.record.Load(), nil
+	}
+	return m.catalog.readRecord(number)
+}
+
+// ListRecords returns the last limit epochs in descending order. limit must be positive.
+func (m *Manager) ListRecords(limit int) (records []Record, err error) {
+	err = m.catalog.visitDescending(nil, indexPageSize, func(record Record) bool {
+		records = append(records, record)
+		return len(records) < limit
+	})
+	return records, err
+}
+
+// GetAnnouncement returns a stored announcement, which the caller must not modify.
+func (m *Manager) GetAnnouncement(number uint64) (*chain.Announcement, error) {
+	if found := m.findEntry(number); found != nil {
+		return found.announcement, nil
+	}
+	return m.catalog.readAnnouncement(number)
+}
+
+// GetCertificate returns the epoch's certificate, which the caller must not modify.
+func (m *Manager) GetCertificate(number uint64) (*chain.Certificate, error) {
+	found, err := m.lookUpEntry(number)
+	if err != nil {
+		return nil, err
+	}
+	if certificate := found.result.Load().Certificate; certificate != nil {
+		return certificate, nil
+	}
+	return nil, errorkind.NotFound.Errorf("this node has no certificate for epoch %d", number)
+}
+
+// GetSigningKey returns this member's share of a succeeded epoch, if it may sign with it.
+func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
+	found, err := m.lookUpEntry(number)
+	if err != nil {
+		return SigningKey{}, err
+	}
+	switch result := found.result.Load(); {
+	case found.record.Load().IsCancelled:
+		return SigningKey{}, errorkind.Conflict.Errorf("epoch %d is cancelled and signs nothing", number)
+	case result.Status.State != ceremony.StateSucceeded:
+		return SigningKey{}, errorkind.Conflict.Errorf("epoch %d is in state %s, but signing requires succeeded", number, result.Status.State)
+	case m.GetSnapshot().IsStandby:
+		return SigningKey{}, errorkind.Conflict.Errorf("this node is in standby and signs nothing")
+	default:
+		return SigningKey{found.announcement, result.Certificate, result.Status.ShareIndex, result.Share}, nil
+	}
+}
+
+// buildView returns the view of the last published result.
+func (m *Manager) buildView(entry *entry) View {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return View{Record: *entry.record.Load(), Announcement: entry.announcement, Status: entry.result.Load().Status, Timeline: entry.timeline}
+}
+
+// GetView returns the current view of an epoch. A state that rests on a certificate appears only once it is published.
+func (m *Manager) GetView(number uint64) (View, error) {
+	found, err := m.lookUpEntry(number)
+	if err != nil {
+		return View{}, err
+	}
+	runner, err := m.loadForReading(found, true)
+	if err != nil {
+		return View{}, err
+	}
+	status, projectedFinish := runner.GetStatus()
+	view := m.buildView(found)
+	if status.State == view.Status.State || (!hasCertificate(status.State) && !hasCertificate(view.Status.State)) {
+		view.Status, view.ProjectedFinish = status, projectedFinish
+	}
+	return view, nil
+}
+
+func hasCertificate(state ceremony.State) bool {
+	return state != ceremony.StateRunning && state != ceremony.StateTimedOut
+}
+
+// loadForReading returns the started runner if it holds enough, and otherwise a private one that is never started.
+func (m *Manager) loadForReading(entry *entry, isArchiveEnough bool) (*ceremonyrunner.Runner, error) {
+	if started := entry.slot.getRunner(); started != nil && (isArchiveEnough || !started.isArchived) {
+		return started.Runner, nil
+	}
+	return m.runtime.Load(entry.announcement, isArchiveEnough)
+}
+
+// ListEvidence returns the proofs of misbehaviour in an epoch. Pruning keeps them.
+func (m *Manager) ListEvidence(ctx context.Context, number uint64) ([]ceremony.Evidence, error) {
+	found, err := m.lookUpEntry(number)
+	if err != nil {
+		return nil, err
+	}
+	runner, err := m.loadForReading(found, true)
+	if err != nil {
+		return nil, err
+	}
+	return runner.ListEvidence(ctx)
+}
+
+// ListTranscript returns every signed message that this node holds for an epoch.
+func (m *Manager) ListTranscript(ctx context.Context, number uint64) ([]ceremony.SignedMessage, error) {
+	found, err := m.lookUpEntry(number)
+	if err != nil {
+		return nil, err
+	}
+	runner, err := m.loadForReading(found, found.record.Load().IsTranscriptPruned)
+	if err != nil {
+		return nil, err
+	}
+	// The record is read after the transcript, which pruning may have deleted meanwhile.
+	if record, err := m.GetRecord(number); err != nil {
+		return nil, err
+	} else if record.IsTranscriptPruned {
+		return nil, errorkind.Pruned.Errorf("the transcript of epoch %d is pruned: this node retains %d epochs", number, m.config.RetainEpochs)
+	}
+	return runner.ListTranscript(ctx)
+}
+
+// CatchingUp reports whether a running ceremony must sync with f+1 members before this node may vote. A late share does
+// not count: the node can take part in every new ceremony without it.
+func (m *Manager) CatchingUp() bool {
+	return slices.ContainsFunc(m.listEntries(), func(entry *entry) bool {
+		runner := entry.slot.getRunner()
+		if runner == nil {
+			return false
+		}
+		status := runner.GetResult().Status
+		return status.State == ceremony.StateRunning && status.Phase == ceremony.PhaseCatchingUp
+	})
+}
