@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"github.com/tuvara-chain/tuvara/internal/operator/apiserver"
-	"github.com/tuvara-chain/tuvara/internal/operator/doctor"
 	"github.com/tuvara-chain/tuvara/internal/operator/metrics"
 )
 
@@ -76,6 +75,7 @@ func (n *Node) addHTTPServices() (err error) {
 	}
 	config := apiserver.Config{
 		Node:         n,
+		Clock:        n.clock,
 		Metrics:      metrics.NewHandler(n.collectMetrics),
 		Token:        n.http.token,
 		AllowedHosts: append([]string{n.config.APIAddress}, n.config.APIAllowedHosts...),
@@ -94,15 +94,18 @@ func (n *Node) addHTTPService(listener net.Listener, handler http.Handler) {
 func (n *Node) collectMetrics() metrics.Snapshot {
 	status := n.GetStatus()
 	snapshot := metrics.Snapshot{
-		Status:      status,
-		ActiveEpoch: n.findEpoch(status.ActiveEpoch),
-		NextEpoch:   n.findEpoch(status.NextEpoch),
-		Store:       n.store.Stats(),
-		Pacer:       n.pacer.Stats(),
-		Transport:   n.transport.Stats(),
-		WorkerCount: n.pacer.Workers(),
+		Status:         status,
+		ActiveEpoch:    n.findEpoch(status.ActiveEpoch),
+		NextEpoch:      n.findEpoch(status.NextEpoch),
+		Store:          n.store.Stats(),
+		Pacer:          n.pacer.Stats(),
+		Transport:      n.transport.Stats(),
+		WorkerCount:    n.pacer.Workers(),
+		DiskFreeBytes:  n.health.disk.Load().FreeBytes,
+		BeaconCounters: n.beacon.GetCounters(),
 	}
-	// A data directory that cannot be examined is reported as full, which raises the same alert.
-	snapshot.DiskFreeBytes, _ = doctor.ReadFreeBytes(n.config.DataDirectory)
+	if beacon, found := n.beacon.GetStatus(); found {
+		snapshot.Beacon = &beacon
+	}
 	return snapshot
 }

@@ -197,3 +197,35 @@ func TestPrunedTranscriptIsGone(t *testing.T) {
 		t.Errorf("pruned is %t, error %v", view.Pruned, err)
 	}
 }
+
+func TestDrandRoutesHaveCacheAndCORSHeaders(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 5)
+	network.File.BeaconPeriod = time.Hour
+	for index := range network.Nodes {
+		network.StartNode(t, index)
+	}
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, 10*time.Second), network.Nodes...)
+	node := network.Nodes[4]
+	nodetest.WaitUntil(t, "the non-member has a round", func() bool { return node.GetStatus().LatestRound != nil })
+	hashes, err := node.Client.ListBeaconChains(t.Context(), 1)
+	require.NoError(t, err)
+	base := "/v1/epochs/1/beacon/" + hashes[0].String()
+	for _, test := range []struct{ path, expectedBody, expectedCaching, expectedOrigin string }{
+		{base + "/info", hashes[0].String(), "immutable", "*"},
+		{base + "/public/1", `"round":1,`, "immutable", "*"},
+		{base + "/public/0", `"round":1,`, "public, max-age=35", "*"},
+		{base + "/public/latest", `"round":1,`, "public, max-age=35", "*"},
+		{base + "/public/2", `"error"`, "no-store", "*"},
+		{base + "/health", `{"current":1,"expected":1}`, "no-store", "*"},
+		{"/v1/epochs/1/beacon/00/public/1", `chain hash is \"00\"`, "no-store", "*"},
+		{"/v1/beacon/latest", `{"epoch":1,"round":1,`, "no-store", "*"},
+		{"/v1/status", `"latest_round"`, "no-store", ""},
+	} {
+		reply := sendRequest(t, node, node.APIAddress(), "GET "+test.path, "")
+		if !strings.Contains(reply.body, test.expectedBody) || !strings.Contains(reply.header.Get("Cache-Control"), test.expectedCaching) ||
+			reply.header.Get("Access-Control-Allow-Origin") != test.expectedOrigin {
+			t.Errorf("%+v: body %s, header %v", test, reply.body, reply.header)
+		}
+	}
+}

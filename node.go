@@ -43,7 +43,7 @@ type Node struct {
 	beacon    *beaconservice.Service
 	events    events.Broker
 	http      httpEndpoints
-	checks    checkCache
+	health    healthMonitor
 	summaries summaryCache
 
 	expectedMeshPeerCount atomic.Int64

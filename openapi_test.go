@@ -83,9 +83,10 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 		"PUT /v1/validators":           encodeJSON(t, chain.Registry{Height: 1, Validators: network.File.Validators}),
 		"PUT /v1/node/addresses":       `{"addresses":["` + node.ListenAddress() + `"]}`,
 	}
-	parameters := strings.NewReplacer("{epoch}", "1", "{round}", "1", "{id}", node.ID().String())
+	var info api.BeaconInfo
 	checkCall := func(caller *nodetest.Node, call string, expectedStatusCode int) {
 		t.Helper()
+		parameters := strings.NewReplacer("{epoch}", "1", "{round}", "1", "{id}", node.ID().String(), "{chain_hash}", info.Hash.String())
 		validateExchange(t, operations[call], sendRequest(t, caller, node.APIAddress(), parameters.Replace(call), bodies[call]), expectedStatusCode)
 	}
 
@@ -93,14 +94,15 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	checkCall(node, "GET /v1/status", http.StatusOK)
 	checkCall(node, "GET /v1/epochs/{epoch}", http.StatusNotFound)
 	checkCall(node, "DELETE /v1/epochs/{epoch}", http.StatusNotFound)
-	delete(operations, "DELETE /v1/epochs/{epoch}")
 	checkCall(node, "PUT /v1/epochs/{epoch}", http.StatusOK)
 	checkCall(node, "GET /v1/epochs/{epoch}", http.StatusOK)
 	checkCall(node, "POST /v1/epochs/{epoch}/sign", http.StatusConflict)
 
 	nodetest.AnnounceEpoch(t, announcement, network.Nodes...)
 	node.WaitForState(t, 1, api.StateSucceeded)
-	nodetest.WaitUntil(t, "epoch 1 is active", func() bool { return node.GetStatus().ActiveEpoch != nil })
+	nodetest.WaitUntil(t, "epoch 1 has a round", func() bool { return node.GetStatus().LatestRound != nil })
+	info, err := node.GetBeaconInfo(1)
+	require.NoError(t, err)
 	bodies["PUT /v1/epochs/{epoch}/certificate"] = sendRequest(t, node, node.APIAddress(), "GET /v1/epochs/1/certificate", "").body
 	// The descending order cancels the epoch last.
 	for _, call := range slices.Backward(slices.Sorted(maps.Keys(operations))) {

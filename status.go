@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"context"
 	"strings"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 )
 
 // Subscribe returns a channel of the later state changes of the given kinds, by default all except [api.EventAddress]
@@ -25,27 +26,34 @@ func (n *Node) CheckReady() error {
 		return errStopped
 	case !n.started.Load():
 		return api.Errorf(api.ErrUnavailable, "the node has not started")
-	case n.gossip.Standby():
-		return api.Errorf(api.ErrUnavailable, "this node is in standby, because another process runs with the same identity")
-	case !n.registry.IsAdmitted(n.ID()):
-		return api.Errorf(api.ErrUnavailable, "validator %s is not in the registry, so peers refuse its connections", n.ID())
-	case n.epochs.CatchingUp():
-		return api.Errorf(api.ErrUnavailable, "this node is catching up with the other members of a ceremony")
+	}
+	if reason := health.FindUnreadyReason(collectReadinessFacts(n)); reason != "" {
+		return api.Errorf(api.ErrUnavailable, "%s", reason)
 	}
 	return nil
+}
+
+// GetBeaconHealth returns an epoch's newest and due rounds, and also [api.ErrUnavailable] if they differ by more than one.
+func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
+	beacon, err := n.beacon.GetEpochStatus(epoch)
+	if err == nil && beacon.NewestRound+1 < beacon.DueRound {
+		err = api.Errorf(api.ErrUnavailable, "the newest round of epoch %d is %d, expected %d", epoch, beacon.NewestRound, beacon.DueRound)
+	}
+	return api.BeaconHealth{Current: beacon.NewestRound, Expected: beacon.DueRound}, convertError(err)
 }
 
 // GetStatus returns the node's status.
 func (n *Node) GetStatus() api.Status {
 	registry, traffic := n.registry.Current(), n.transport.Stats()
-	ownRecord, _ := n.gossip.Record(n.ID())
+	facts, conditions := n.evaluateHealth()
 	status := api.Status{
 		ID:                    n.ID(),
 		ChainID:               n.config.Network.ChainID,
 		Version:               Version(),
-		Time:                  time.Now().UTC(),
+		Time:                  facts.Now.Wall.UTC(),
+		Conditions:            conditions,
 		Ready:                 true,
-		Addresses:             append([]string{}, ownRecord.Addresses...),
+		Addresses:             append([]string{}, facts.Reachability.Addresses...),
 		RecordCount:           n.gossip.RecordCount(),
 		ValidatorCount:        len(registry.Validators),
 		RegistryHeight:        registry.Height,
@@ -55,50 +63,59 @@ func (n *Node) GetStatus() api.Status {
 		DialCount:             n.mesh.DialCount(),
 		BytesSent:             traffic.BytesSent,
 		BytesReceived:         traffic.BytesReceived,
-		Standby:               n.gossip.Standby(),
-		CatchingUp:            n.epochs.CatchingUp(),
-		ClockSkewSeconds:      n.transport.ClockSkew().Seconds(),
+		Standby:               facts.IsStandby,
+		CatchingUp:            facts.IsCatchingUp,
+		ClockSkewSeconds:      facts.ClockSkew.Seconds(),
 	}
 	if err := n.CheckReady(); err != nil {
 		status.Ready, status.Reason = false, err.Error()
 	}
-	n.setEpochNumbers(&status)
-	status.OnTime, status.Summary = n.summarizeStatus(status)
+	if beacon, found := n.beacon.GetStatus(); found && beacon.NewestRound > 0 {
+		status.LatestRound = &api.RoundSummary{Round: beacon.NewestRound, Time: beacon.NewestDueAt.UTC()}
+	}
+	setEpochNumbers(&status, facts.Plan)
+	status.OnTime, status.Summary = status.Ready && len(conditions) == 0, summarizeStatus(status, facts)
 	return status
 }
 
-func (n *Node) setEpochNumbers(status *api.Status) {
-	active, announced := n.epochs.Current()
-	if active != nil {
-		status.ActiveEpoch = new(active.Epoch)
+func setEpochNumbers(status *api.Status, plan handover.Plan) {
+	if active, found := plan.FindActive(); found {
+		status.ActiveEpoch = &active.Number
 	}
-	status.AnnouncedEpochs = make([]uint64, len(announced))
-	for index, announcement := range announced {
-		status.AnnouncedEpochs[index] = announcement.Epoch
-		if index == 0 || !status.Time.Before(announcement.CeremonyStart) {
-			status.NextEpoch = new(announcement.Epoch)
+	status.AnnouncedEpochs = []uint64{}
+	for index, announced := range plan.ListAnnounced() {
+		status.AnnouncedEpochs = append(status.AnnouncedEpochs, announced.Number)
+		if index == 0 || !status.Time.Before(announced.CeremonyStart) {
+			status.NextEpoch = &announced.Number
 		}
 	}
 }
 
-// summarizeStatus lists the node's problems, and then the progress of its active and next epochs.
-func (n *Node) summarizeStatus(status api.Status) (onTime bool, summary string) {
-	var problems, progress []string
-	if !status.Ready {
-		problems = append(problems, status.Reason)
-	} else if status.GossipPeerCount == 0 && status.ValidatorCount > 1 {
-		problems = append(problems, "this node has no gossip peer: check its seeds and its firewall")
+// summarizeStatus lists the node's problems or, if it has none, the progress of its next and active epochs.
+func summarizeStatus(status api.Status, facts *health.Facts) string {
+	var sentences []string
+	for _, condition := range status.Conditions {
+		sentences = append(sentences, condition.Message)
 	}
-	for _, number := range []*uint64{status.NextEpoch, status.ActiveEpoch} {
-		if epoch := n.findEpoch(number); epoch == nil {
-			continue
-		} else if onTime, sentence := epoch.AssessProgress(status.Time); onTime {
-			progress = append(progress, sentence)
-		} else {
-			problems = append(problems, sentence)
+	if problems := cmp.Or(strings.Join(sentences, "; "), status.Reason); problems != "" {
+		return problems
+	}
+	if status.GossipPeerCount == 0 && status.ValidatorCount > 1 {
+		sentences = append(sentences, "this node has no gossip peer yet")
+	}
+	addProgress := func(epoch api.Epoch) {
+		_, sentence := epoch.AssessProgress(status.Time)
+		sentences = append(sentences, sentence)
+	}
+	for _, epoch := range facts.Announced {
+		if epoch.Epoch == *status.NextEpoch {
+			addProgress(epoch)
 		}
 	}
-	return len(problems) == 0, cmp.Or(strings.Join(append(problems, progress...), "; "), "no epoch is announced")
+	if facts.Active != nil {
+		addProgress(*facts.Active)
+	}
+	return cmp.Or(strings.Join(sentences, "; "), "no epoch is announced")
 }
 
 // findEpoch returns nil if number is nil or unknown.

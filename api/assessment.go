@@ -9,8 +9,13 @@ import (
 // and says so in one sentence that includes what the node waits for.
 func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	timeLeft := max(0, e.CeremonyDeadline.Sub(now)).Round(time.Second)
-	connectedCount := e.CountMembers().Connected
+	var quorumClause string
+	if e.LacksQuorum() {
+		quorumClause = fmt.Sprintf(", and only %d of a quorum of %d members are connected", e.CountMembers().Connected, e.Quorum())
+	}
 	switch {
+	case e.Cancelled:
+		return true, fmt.Sprintf("epoch %d is cancelled", e.Epoch)
 	case e.State == StateSucceeded:
 		return true, fmt.Sprintf("epoch %d has its key and this node has its share", e.Epoch)
 	case e.State == StateCertified && e.ShareIndex == 0:
@@ -22,9 +27,12 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	case e.State == StateTimedOut:
 		sentence = "timed out"
 	case now.Before(e.CeremonyStart):
-		return true, fmt.Sprintf("the ceremony of epoch %d starts in %s", e.Epoch, e.CeremonyStart.Sub(now).Round(time.Second))
-	case e.ShareIndex > 0 && connectedCount < e.Quorum():
-		sentence = fmt.Sprintf("is in phase %s with %s left, and only %d of a quorum of %d members connected", e.Phase, timeLeft, connectedCount, e.Quorum())
+		return quorumClause == "", fmt.Sprintf("the ceremony of epoch %d starts in %s%s", e.Epoch, e.CeremonyStart.Sub(now).Round(time.Second), quorumClause)
+	case e.ShareIndex == 0:
+		// A node outside the committee sees no progress before the certificate.
+		return true, fmt.Sprintf("the ceremony of epoch %d has %s left; this node is not a member", e.Epoch, timeLeft)
+	case quorumClause != "":
+		sentence = fmt.Sprintf("is in phase %s with %s left%s", e.Phase, timeLeft, quorumClause)
 	case e.ProjectedFinish.After(e.CeremonyDeadline):
 		overrun := e.ProjectedFinish.Sub(e.CeremonyDeadline).Round(time.Second)
 		sentence = fmt.Sprintf("is in phase %s and projected to miss its deadline by %s", e.Phase, overrun)
@@ -37,6 +45,11 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 		sentence += " (" + e.Reason + ")"
 	}
 	return onTime, fmt.Sprintf("epoch %d %s", e.Epoch, sentence)
+}
+
+// LacksQuorum reports whether this node is a member of a coming or running ceremony, and reaches less than a quorum.
+func (e Epoch) LacksQuorum() bool {
+	return e.ShareIndex > 0 && e.State == StateRunning && !e.Cancelled && e.CountMembers().Connected < e.Quorum()
 }
 
 // MemberCounts counts the members for which each field of MemberProgress is true.

@@ -48,6 +48,12 @@ type Round struct {
 	Signature  beacon.Signature `json:"signature"`
 }
 
+// RoundSummary is a round's number and due time.
+type RoundSummary struct {
+	Round uint64    `json:"round"`
+	Time  time.Time `json:"time"`
+}
+
 // BeaconHealth compares an epoch's newest round with the one that is due, in drand's format.
 type BeaconHealth struct {
 	Current  uint64 `json:"current"`

@@ -43,7 +43,7 @@ func (c *Client) GetEpoch(ctx context.Context, epoch uint64) (Epoch, error) {
 	return getJSON[Epoch](ctx, c, formatEpochPath(epoch, ""))
 }
 
-// ListEpochs returns up to limit epochs, highest number first.
+// ListEpochs returns up to limit epochs, latest epoch_start first.
 func (c *Client) ListEpochs(ctx context.Context, limit int) ([]EpochSummary, error) {
 	reply, err := getJSON[EpochsReply](ctx, c, fmt.Sprintf("/v1/epochs?limit=%d", limit))
 	return reply.Epochs, err

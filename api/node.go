@@ -16,10 +16,14 @@ type Status struct {
 	// Ready is the answer of /readyz; Reason says why it is false.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason"`
-	// OnTime is false if the node needs attention, or an active or announced epoch is late or has no key.
+	// OnTime is true if the node is ready and has no condition.
 	OnTime bool `json:"on_time"`
 	// Summary explains OnTime in one sentence.
 	Summary string `json:"summary"`
+	// Conditions are those of GET /v1/health.
+	Conditions []Condition `json:"conditions"`
+	// LatestRound is the active epoch's newest round, however old, or nil.
+	LatestRound *RoundSummary `json:"latest_round,omitempty"`
 	// Addresses are those of the node's own address record.
 	Addresses []string `json:"addresses"`
 	// RecordCount is the size of the address table, the node's own record included.
@@ -39,10 +43,10 @@ type Status struct {
 	CatchingUp bool `json:"catching_up"`
 	// ClockSkewSeconds is the median difference between the node's clock and those of its peers.
 	ClockSkewSeconds float64 `json:"clock_skew_s"`
-	// ActiveEpoch is nil before the first epoch starts.
+	// ActiveEpoch is the last epoch that has started, has a key and is not cancelled, or nil.
 	ActiveEpoch     *uint64  `json:"active_epoch"`
 	AnnouncedEpochs []uint64 `json:"announced_epochs"`
-	// NextEpoch is the highest announced epoch whose ceremony has started, else the lowest announced one, else nil.
+	// NextEpoch is the last announced epoch whose ceremony has started, else the first announced one, else nil.
 	NextEpoch *uint64 `json:"next_epoch"`
 }
 

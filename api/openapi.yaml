@@ -13,7 +13,7 @@ paths:
   /v1/epochs:
     get:
       operationId: listEpochs
-      summary: List epochs, highest number first
+      summary: List epochs, latest epoch_start first
       parameters:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 32}}
       responses:
@@ -118,7 +118,7 @@ paths:
       summary: Sign a message with this node's share
       description: |
         Signs the ASCII bytes `tuvara/sign/v1:` followed by the SHA-256 of the message, under
-        `BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_`. 409 in standby and unless the state is `succeeded`.
+        `BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_`. 409 in standby, after a cancellation, and unless the state is `succeeded`.
       security: [{token: []}]
       requestBody:
         required: true
@@ -134,6 +134,24 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/beacon/latest:
+    get:
+      operationId: getLatestRound
+      summary: Get the active epoch's newest round
+      description: 503 if there is none, or it is more than two periods old.
+      responses:
+        "200": {$ref: "#/components/responses/Round"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/chains:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: listBeaconChains
+      summary: List the beacon's one chain hash
+      responses:
+        "200": {$ref: "#/components/responses/BeaconChains"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/info:
     parameters: [{$ref: "#/components/parameters/Epoch"}]
     get:
@@ -142,6 +160,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconInfo"}
         "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/health:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    get:
+      operationId: getBeaconHealth
+      summary: Get the newest and the due round numbers
+      responses:
+        "200": {$ref: "#/components/responses/BeaconHealth"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/BeaconHealth"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/public/latest:
     parameters: [{$ref: "#/components/parameters/Epoch"}]
@@ -153,17 +181,56 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/public/{round}:
-    parameters:
-      - {$ref: "#/components/parameters/Epoch"}
-      - {name: round, in: path, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+    parameters: [{$ref: "#/components/parameters/Epoch"}, {$ref: "#/components/parameters/Round"}]
     get:
       operationId: getBeaconRound
       summary: Get one beacon round
-      description: Round 1 is at `epoch_start`. A request for the round that is due now waits until it is ready.
       responses:
         "200": {$ref: "#/components/responses/BeaconRound"}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Pruned"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/{chain_hash}/info:
+    parameters: [{$ref: "#/components/parameters/Epoch"}, {$ref: "#/components/parameters/ChainHash"}]
+    get:
+      operationId: getBeaconInfoByHash
+      summary: Get the beacon's parameters in drand's format, if the chain hash matches
+      responses:
+        "200": {$ref: "#/components/responses/BeaconInfo"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/{chain_hash}/health:
+    parameters: [{$ref: "#/components/parameters/Epoch"}, {$ref: "#/components/parameters/ChainHash"}]
+    get:
+      operationId: getBeaconHealthByHash
+      summary: Get the newest and the due round numbers, if the chain hash matches
+      responses:
+        "200": {$ref: "#/components/responses/BeaconHealth"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/BeaconHealth"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/{chain_hash}/public/latest:
+    parameters: [{$ref: "#/components/parameters/Epoch"}, {$ref: "#/components/parameters/ChainHash"}]
+    get:
+      operationId: getLatestBeaconRoundByHash
+      summary: Get the newest beacon round, if the chain hash matches
+      responses:
+        "200": {$ref: "#/components/responses/BeaconRound"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/beacon/{chain_hash}/public/{round}:
+    parameters: [{$ref: "#/components/parameters/Epoch"}, {$ref: "#/components/parameters/ChainHash"}, {$ref: "#/components/parameters/Round"}]
+    get:
+      operationId: getBeaconRoundByHash
+      summary: Get one beacon round, if the chain hash matches
+      responses:
+        "200": {$ref: "#/components/responses/BeaconRound"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Pruned"}
+        "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /v1/validators:
     get:
@@ -248,6 +315,13 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: List the health conditions that hold now
+      responses:
+        "200": {$ref: "#/components/responses/Conditions"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       operationId: streamEvents
@@ -296,8 +370,27 @@ components:
 
   parameters:
     Epoch: {name: epoch, in: path, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+    ChainHash: {name: chain_hash, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+    Round:
+      name: round
+      in: path
+      required: true
+      description: Round 1 is at `epoch_start`, and 0 is the newest. A request for a round that is due waits until it is ready.
+      schema: {$ref: "#/components/schemas/Unsigned"}
 
   responses:
+    Round:
+      description: The round, with its epoch and due time.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Round"}}}
+    BeaconChains:
+      description: The chain hashes.
+      content: {application/json: {schema: {$ref: "#/components/schemas/BeaconChains"}}}
+    BeaconHealth:
+      description: The round numbers. The status is 503 if they differ by more than one.
+      content: {application/json: {schema: {$ref: "#/components/schemas/BeaconHealth"}}}
+    Conditions:
+      description: The conditions, causes first. A healthy node has none.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Conditions"}}}
     Epoch:
       description: This node's view of the epoch.
       content: {application/json: {schema: {$ref: "#/components/schemas/Epoch"}}}
@@ -645,6 +738,34 @@ components:
         address: {type: string}
         connected_at: {$ref: "#/components/schemas/Time"}
         rtt_ms: {type: number}
+    RoundSummary:
+      type: object
+      required: [round, time]
+      properties:
+        round: {$ref: "#/components/schemas/Unsigned"}
+        time: {$ref: "#/components/schemas/Time"}
+    BeaconChains: {type: array, items: {$ref: "#/components/schemas/Hash"}}
+    BeaconHealth:
+      type: object
+      required: [current, expected]
+      properties:
+        current: {$ref: "#/components/schemas/Unsigned"}
+        expected: {$ref: "#/components/schemas/Unsigned"}
+        error: {type: string}
+    Conditions:
+      type: object
+      required: [conditions]
+      properties:
+        conditions: {type: array, items: {$ref: "#/components/schemas/Condition"}}
+    Condition:
+      type: object
+      required: [code, severity, message, action, since]
+      properties:
+        code: {type: string, example: beacon_stalled, description: "Listed in docs/monitoring.md. Later versions may add codes."}
+        severity: {type: string, enum: [warning, critical]}
+        message: {type: string}
+        action: {type: string, description: "What the operator should do."}
+        since: {$ref: "#/components/schemas/Time"}
     Check:
       type: object
       required: [name, result, detail]
@@ -655,7 +776,7 @@ components:
         action: {type: string, description: "What the operator should do."}
     Status:
       type: object
-      required: [id, chain_id, version, time, ready, reason, on_time, summary, addresses, record_count,
+      required: [id, chain_id, version, time, ready, reason, on_time, summary, conditions, addresses, record_count,
         validator_count, registry_height, gossip_peer_count, mesh_peer_count, expected_mesh_peer_count, dial_count,
         bytes_sent, bytes_received, standby, catching_up, clock_skew_s, active_epoch, announced_epochs, next_epoch]
       properties:
@@ -665,8 +786,10 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         ready: {type: boolean}
         reason: {type: string, description: "Why ready is false."}
-        on_time: {type: boolean, description: "False if the node needs attention, or its active or next epoch is late or has no key."}
+        on_time: {type: boolean, description: "True if the node is ready and has no condition."}
         summary: {type: string, description: "Explains on_time."}
+        conditions: {type: array, items: {$ref: "#/components/schemas/Condition"}}
+        latest_round: {$ref: "#/components/schemas/RoundSummary"}
         addresses: {$ref: "#/components/schemas/Addresses"}
         record_count: {$ref: "#/components/schemas/Unsigned"}
         validator_count: {$ref: "#/components/schemas/Unsigned"}
@@ -680,9 +803,9 @@ components:
         standby: {type: boolean}
         catching_up: {type: boolean}
         clock_skew_s: {type: number}
-        active_epoch: {type: integer, nullable: true}
+        active_epoch: {type: integer, nullable: true, description: "The last epoch that has started, has a key and is not cancelled."}
         announced_epochs: {type: array, items: {$ref: "#/components/schemas/Unsigned"}}
-        next_epoch: {type: integer, nullable: true, description: "The highest announced epoch whose ceremony has started, else the lowest."}
+        next_epoch: {type: integer, nullable: true, description: "The last announced epoch whose ceremony has started, else the first."}
     Event:
       type: object
       required: [kind]

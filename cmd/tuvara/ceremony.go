@@ -54,7 +54,8 @@ func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {
 	addRow(true, "State", fmt.Sprintf("%s, phase %s", epoch.State, epoch.Phase))
 	addRow(len(epoch.WaitingFor) > 0, "Waiting for", formatMembers(epoch.WaitingFor))
 	addRow(true, "Start", formatRelativeTime(epoch.CeremonyStart, now))
-	addRow(epoch.State == api.StateRunning && !epoch.ProjectedFinish.IsZero(), "Projected finish", formatRelativeTime(epoch.ProjectedFinish, now))
+	addRow(epoch.State == api.StateRunning && !epoch.ProjectedFinish.IsZero() && !epoch.LacksQuorum() && !epoch.Cancelled,
+		"Projected finish", formatRelativeTime(epoch.ProjectedFinish, now))
 	addRow(true, "Deadline", formatRelativeTime(epoch.CeremonyDeadline, now))
 	addRow(true, "Epoch start", formatRelativeTime(epoch.EpochStart, now))
 	addRow(true, "Committee", fmt.Sprintf("%d members, quorum %d, threshold %d", epoch.MemberCount, epoch.Quorum(), epoch.Threshold))
@@ -63,11 +64,26 @@ func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {
 		counts.Connected, counts.Dealt, counts.Reported, counts.Confirmed, counts.Aborted))
 	addRow(isMember, "Verified", fmt.Sprintf("%d of %d dealings, %.1f CPU-seconds of burn", epoch.VerifiedCount, epoch.DealingCount, epoch.BurnCPUSeconds))
 	addRow(len(epoch.Qualified) > 0, "Qualified", fmt.Sprintf("%d dealers", len(epoch.Qualified)))
-	addRow(len(epoch.Absent) > 0, "Absent", formatMembers(epoch.Absent))
+	absent := listAbsentMembers(epoch)
+	addRow(len(absent) > 0, "Absent", formatMembers(absent))
 	addRow(len(epoch.Disqualified) > 0, "Disqualified", formatMembers(epoch.Disqualified))
 	addRow(epoch.EvidenceCount > 0, "Evidence", fmt.Sprintf("%d proofs at /v1/epochs/%d/evidence", epoch.EvidenceCount, epoch.Epoch))
 	addRow(epoch.GroupKey != chain.Point{}, "Group key", epoch.GroupKey.String())
 	return rows
+}
+
+// listAbsentMembers returns the dealers that the key leaves out or, if the ceremony ended without a key, the members
+// of which this node holds no message.
+func listAbsentMembers(epoch api.Epoch) (absent []chain.ValidatorID) {
+	if epoch.ShareIndex == 0 || (epoch.State != api.StateFailed && epoch.State != api.StateTimedOut) {
+		return epoch.Absent
+	}
+	for _, member := range epoch.Members {
+		if !member.Dealt && !member.Reported && !member.Confirmed && !member.Aborted {
+			absent = append(absent, member.ID)
+		}
+	}
+	return absent
 }
 
 // formatMembers returns the short form of the first maxPrintedMembers IDs and the count of the others.

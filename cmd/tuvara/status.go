@@ -33,17 +33,28 @@ func listStatusRows(status api.Status) [][]string {
 	if status.ActiveEpoch != nil {
 		activeEpoch = fmt.Sprint(*status.ActiveEpoch)
 	}
-	return [][]string{
+	latestRound := "none"
+	if round := status.LatestRound; round != nil {
+		latestRound = fmt.Sprintf("%d, due at %s", round.Round, formatRelativeTime(round.Time, status.Time))
+	}
+	var rows [][]string
+	for _, condition := range status.Conditions {
+		rows = append(rows,
+			[]string{strings.ToUpper(string(condition.Severity)), fmt.Sprintf("%s since %s", condition.Code, formatRelativeTime(condition.Since, status.Time))},
+			[]string{"", condition.Action})
+	}
+	return append(rows, [][]string{
 		{"Validator", status.ID.String()},
 		{"Chain", status.ChainID},
 		{"Version", status.Version},
 		{"Addresses", strings.Join(status.Addresses, ", ")},
 		{"Active epoch", activeEpoch},
+		{"Latest round", latestRound},
 		{"Announced epochs", cmp.Or(strings.Trim(fmt.Sprint(status.AnnouncedEpochs), "[]"), "none")},
 		{"Registry", fmt.Sprintf("%d validators at height %d", status.ValidatorCount, status.RegistryHeight)},
 		{"Gossip", fmt.Sprintf("%d connections, %d address records", status.GossipPeerCount, status.RecordCount)},
 		{"Mesh", fmt.Sprintf("%d of %d peers, %d dials", status.MeshPeerCount, status.ExpectedMeshPeerCount, status.DialCount)},
 		{"Traffic", fmt.Sprintf("%.2f MiB sent, %.2f MiB received", float64(status.BytesSent)/mebibyte, float64(status.BytesReceived)/mebibyte)},
 		{"Clock skew", fmt.Sprintf("%+.3f s", status.ClockSkewSeconds)},
-	}
+	}...)
 }

@@ -19,7 +19,7 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	network.File.DealingWindow = time.Hour
 	node := network.StartNode(t, 0)
 	t.Setenv("TUVARA_API", node.APIAddress())
-	expectCommand(t, 0, "ATTENTION: this node has no gossip peer", "status")
+	expectCommand(t, 0, "this node has no gossip peer", "status")
 	expectCommand(t, 1, "no epoch is announced", "ceremony")
 	expectCommand(t, 1, "--seed", "doctor")
 

@@ -91,20 +91,8 @@ func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignRepl
 	return api.SignReply(partial), err
 }
 
-func (h handlers) getBeaconInfo(_ *http.Request, epoch uint64) (api.BeaconInfo, error) {
-	return h.node.GetBeaconInfo(epoch)
-}
-
-func (h handlers) getLatestBeaconRound(request *http.Request, epoch uint64) (api.BeaconRound, error) {
-	return h.node.GetLatestBeaconRound(request.Context(), epoch)
-}
-
-func (h handlers) getBeaconRound(request *http.Request, epoch uint64) (api.BeaconRound, error) {
-	round, err := parseNumber("round", request.PathValue("round"))
-	if err != nil {
-		return api.BeaconRound{}, err
-	}
-	return h.node.GetBeaconRound(request.Context(), epoch, round)
+func (h handlers) getLatestRound(request *http.Request) (api.Round, error) {
+	return h.node.GetLatestRound(request.Context())
 }
 
 func (h handlers) getValidators(*http.Request) (chain.Registry, error) {
@@ -160,6 +148,10 @@ func (h handlers) getPeers(*http.Request) (api.PeersReply, error) {
 
 func (h handlers) getStatus(*http.Request) (api.Status, error) {
 	return h.node.GetStatus(), nil
+}
+
+func (h handlers) getHealth(*http.Request) (api.Health, error) {
+	return h.node.GetHealth(), nil
 }
 
 func (h handlers) checkLive(*http.Request) (api.HealthReply, error) {

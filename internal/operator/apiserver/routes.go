@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
 
 // Node is the part of tuvara.Node that the routes call.
@@ -25,6 +26,8 @@ type Node interface {
 	GetEvidence(epoch uint64) ([]api.Evidence, error)
 	GetTranscript(epoch uint64) ([]api.SignedMessage, error)
 	Sign(epoch uint64, message []byte) (beacon.Partial, error)
+	GetLatestRound(ctx context.Context) (api.Round, error)
+	GetBeaconHealth(epoch uint64) (api.BeaconHealth, error)
 	GetBeaconInfo(epoch uint64) (api.BeaconInfo, error)
 	GetLatestBeaconRound(ctx context.Context, epoch uint64) (api.BeaconRound, error)
 	GetBeaconRound(ctx context.Context, epoch, round uint64) (api.BeaconRound, error)
@@ -36,6 +39,7 @@ type Node interface {
 	PutAddresses(ctx context.Context, addresses []string) (api.AddressRecord, error)
 	GetPeers() []api.Peer
 	GetStatus() api.Status
+	GetHealth() api.Health
 	CheckReady() error
 	RunChecks(ctx context.Context) ([]api.Check, error)
 	Subscribe(ctx context.Context, kinds ...api.EventKind) (<-chan api.Event, error)
@@ -44,6 +48,7 @@ type Node interface {
 // Config lists the inputs of the handlers.
 type Config struct {
 	Node    Node
+	Clock   clock.Clock
 	Metrics http.Handler
 	Token   string
 	// AllowedHosts are the DNS names, besides localhost, that a request without the token may have in its Host header.
@@ -60,7 +65,7 @@ type Route struct {
 // ListRoutes returns every operation of the API.
 func ListRoutes(config Config) []Route {
 	h := handlers{config.Node}
-	return append(listMonitoringRoutes(config), []Route{
+	return slices.Concat(listMonitoringRoutes(config), listBeaconRoutes(config), []Route{
 		{http.MethodGet, "/v1/epochs", limitMemory(serveJSON(h.listEpochs))},
 		{http.MethodGet, "/v1/epochs/{epoch}", limitMemory(serveEpochJSON(h.getEpoch))},
 		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
@@ -71,9 +76,6 @@ func ListRoutes(config Config) []Route {
 		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitMemory(serveEpochJSON(h.getEvidence))},
 		{http.MethodGet, "/v1/epochs/{epoch}/transcript", limitMemory(serveEpochJSON(h.getTranscript))},
 		{http.MethodPost, "/v1/epochs/{epoch}/sign", serveEpochJSON(h.signMessage)},
-		{http.MethodGet, "/v1/epochs/{epoch}/beacon/info", serveEpochJSON(h.getBeaconInfo)},
-		{http.MethodGet, "/v1/epochs/{epoch}/beacon/public/latest", serveEpochJSON(h.getLatestBeaconRound)},
-		{http.MethodGet, "/v1/epochs/{epoch}/beacon/public/{round}", serveEpochJSON(h.getBeaconRound)},
 		{http.MethodGet, "/v1/validators", limitMemory(serveJSON(h.getValidators))},
 		{http.MethodPut, "/v1/validators", serveJSON(h.putValidators)},
 		{http.MethodGet, "/v1/addresses", limitMemory(serveJSON(h.getAddresses))},
@@ -82,8 +84,9 @@ func ListRoutes(config Config) []Route {
 		{http.MethodGet, "/v1/node/checks", serveJSON(h.runChecks)},
 		{http.MethodGet, "/v1/peers", limitMemory(serveJSON(h.getPeers))},
 		{http.MethodGet, "/v1/status", serveJSON(h.getStatus)},
+		{http.MethodGet, "/v1/health", serveJSON(h.getHealth)},
 		{http.MethodGet, "/v1/events", limitAnonymousStreams(http.HandlerFunc(h.streamEvents))},
-	}...)
+	})
 }
 
 func listMonitoringRoutes(config Config) []Route {
@@ -124,15 +127,23 @@ func (r methodRouter) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 
 // newRouter writes its own 404 and 405 replies, because those of http.ServeMux are plain text.
 func newRouter(routes []Route) http.Handler {
-	router, methodsByPath := http.NewServeMux(), map[string]methodRouter{}
+	// One ServeMux refuses {chain_hash}/info beside public/{round}, because both match public/info.
+	router, fallback, methodsByPath := http.NewServeMux(), http.NewServeMux(), map[string]methodRouter{}
+	router.Handle("/", fallback)
 	for _, route := range routes {
 		if methodsByPath[route.Path] == nil {
 			methodsByPath[route.Path] = methodRouter{}
-			router.Handle(route.Path, methodsByPath[route.Path])
 		}
 		methodsByPath[route.Path][route.Method] = route.handler
 	}
-	router.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+	for path, methods := range methodsByPath {
+		if strings.HasPrefix(path, drandChainPath) {
+			fallback.Handle(path, methods)
+		} else {
+			router.Handle(path, methods)
+		}
+	}
+	fallback.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, api.Errorf(api.ErrNotFound, "path %.80q does not exist", request.URL.Path))
 	})
 	return router

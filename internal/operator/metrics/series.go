@@ -1,9 +1,12 @@
 package metrics
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
+	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
@@ -16,15 +19,20 @@ type Snapshot struct {
 	Status api.Status
 	// ActiveEpoch and NextEpoch are nil if there is no such epoch.
 	ActiveEpoch, NextEpoch *api.Epoch
-	Store                  store.Stats
-	Pacer                  pacer.Stats
-	Transport              transport.Stats
-	DiskFreeBytes          uint64
-	WorkerCount            int
+	// Beacon is nil without an active epoch.
+	Beacon         *beaconservice.Status
+	BeaconCounters beaconservice.Counters
+	Store          store.Stats
+	Pacer          pacer.Stats
+	Transport      transport.Stats
+	DiskFreeBytes  uint64
+	WorkerCount    int
 }
 
 func (s Snapshot) writeSeries(w seriesWriter) {
 	writeStatus(w, s.Status)
+	writeConditions(w, s.Status.Conditions)
+	writeBeacon(w, s.Beacon, s.BeaconCounters)
 	writeTransport(w, s.Transport)
 	writeStore(w, s.Store)
 	w.writeGauge("disk_free_bytes", "Free space on the file system of the data directory.", float64(s.DiskFreeBytes))
@@ -37,7 +45,7 @@ func (s Snapshot) writeSeries(w seriesWriter) {
 func writeStatus(w seriesWriter, status api.Status) {
 	w.withLabel("version", status.Version).writeGauge("build_info", "Always 1; the label holds the version.", 1)
 	w.writeFlag("ready", "1 if /readyz replies 200.", status.Ready)
-	w.writeFlag("on_time", "0 if the node needs attention, or its active or next epoch is late or has no key.", status.OnTime)
+	w.writeFlag("on_time", "1 if the node is ready and has no health condition.", status.OnTime)
 	w.writeFlag("standby", "1 while another process runs with the same identity.", status.Standby)
 	w.writeFlag("catching_up", "1 while the node syncs with other members before it signs.", status.CatchingUp)
 	w.writeGauge("clock_skew_seconds", "Median difference between the node's clock and those of its peers.", status.ClockSkewSeconds)
@@ -48,6 +56,32 @@ func writeStatus(w seriesWriter, status api.Status) {
 	w.withLabel("kind", "gossip").writeGauge("peers", "Open connections.", float64(status.GossipPeerCount))
 	w.writeGauge("mesh_expected_peers", "Other members of the node's active and announced committees.", float64(status.ExpectedMeshPeerCount))
 	w.writeCounter("mesh_dials_total", "Mesh dials.", float64(status.DialCount))
+}
+
+func writeConditions(w seriesWriter, conditions []api.Condition) {
+	for _, code := range health.ListCodes() {
+		holds := slices.ContainsFunc(conditions, func(condition api.Condition) bool { return condition.Code == code })
+		w.withLabel("code", string(code)).writeFlag("health_condition", "1 while /v1/health lists the condition.", holds)
+	}
+}
+
+func writeBeacon(w seriesWriter, status *beaconservice.Status, counters beaconservice.Counters) {
+	const roundsHelp = "Rounds that this node aggregated, or received from a peer."
+	w.withLabel("source", "aggregated").writeCounter("beacon_rounds_total", roundsHelp, float64(counters.Aggregated))
+	w.withLabel("source", "received").writeCounter("beacon_rounds_total", roundsHelp, float64(counters.Received))
+	w.writeCounter("beacon_partial_signatures_total", "Partial signatures that this node made.", float64(counters.Signed))
+	w.writeCounter("beacon_invalid_signatures_total", "Invalid signatures from peers.", float64(counters.InvalidSignatures))
+	w.writeCounter("beacon_requests_total", "Requests to peers for missing rounds.", float64(counters.Requests))
+	if status == nil {
+		return
+	}
+	w.writeGauge("beacon_period_seconds", "Time between the active epoch's rounds.", status.Period.Seconds())
+	w.writeGauge("beacon_round", "Newest round of the active epoch; 0 if there is none.", float64(status.NewestRound))
+	w.writeGauge("beacon_due_round", "Highest round of the active epoch that is due.", float64(status.DueRound))
+	if status.NewestRound > 0 {
+		writeTime(w, "beacon_round_timestamp_seconds", "Due time of the newest round.", status.NewestDueAt)
+		w.writeGauge("beacon_round_delay_seconds", "Time from the last round's due time until this node held it.", counters.LastRoundDelay.Seconds())
+	}
 }
 
 func writeTransport(w seriesWriter, stats transport.Stats) {
@@ -63,6 +97,7 @@ func writeTransport(w seriesWriter, stats transport.Stats) {
 func writeStore(w seriesWriter, stats store.Stats) {
 	w.writeCounter("store_commits_total", "Synced database commits.", float64(stats.CommitCount))
 	w.writeCounter("store_commit_seconds_total", "Time spent in database commits.", stats.CommitTime.Seconds())
+	w.writeGauge("store_running_commit_seconds", "Age of the running commit; 0 if there is none.", stats.RunningCommitTime.Seconds())
 	w.writeGauge("store_size_bytes", "Used part of the database file.", float64(stats.SizeBytes))
 }
 

@@ -1,0 +1,194 @@
+package tuvara
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+)
+
+// healthInterval trades wakeups against the time until a condition that nobody asks for is logged.
+const healthInterval = 5 * time.Second
+
+// healthMonitor holds the state behind the health conditions.
+type healthMonitor struct {
+	exchange *health.Exchange
+	prober   *health.Prober
+	// disk is refreshed in the background, because a hung file system must not block a reader.
+	disk atomic.Pointer[health.Disk]
+
+	// mutex is held from the collection of facts to their evaluation, so that tracker gets them in order.
+	mutex   sync.Mutex
+	tracker *health.Tracker
+}
+
+// GetHealth returns the conditions that hold now. A healthy node has none.
+func (n *Node) GetHealth() api.Health {
+	_, conditions := n.evaluateHealth()
+	return api.Health{Conditions: conditions}
+}
+
+// RunChecks diagnoses the node's readiness, key file, disk space, clock, reachability and CPU capacity, and adds one
+// check per other health condition. It asks a few peers to probe the advertised addresses, which can take several seconds.
+func (n *Node) RunChecks(ctx context.Context) ([]api.Check, error) {
+	return callService(ctx, n, func(ctx context.Context) ([]api.Check, error) {
+		if facts, _ := n.evaluateHealth(); !facts.IsStandby {
+			if err := n.health.prober.ProbeAddresses(ctx); err != nil {
+				return nil, err
+			}
+		}
+		facts, conditions := n.evaluateHealth()
+		return health.Diagnose(*facts, conditions, n.config.KeyFile), nil
+	})
+}
+
+func (n *Node) openHealth() error {
+	n.health.tracker = health.NewTracker(n.config.Logger)
+	n.health.prober = health.NewProber(n.clock, n.gossip.CheckReachability)
+	n.health.exchange = health.NewExchange(func(link gossip.LinkID, payload []byte) { n.gossip.SendTopic(link, gossip.TopicHealth, payload) })
+	n.gossip.RegisterTopic(gossip.TopicHealth, n.health.exchange)
+	n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
+	n.services = append(n.services, n.monitorHealth)
+	return nil
+}
+
+func (n *Node) monitorHealth(ctx context.Context) error {
+	ticker := time.NewTicker(healthInterval)
+	defer ticker.Stop()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for {
+		if facts, _ := n.evaluateHealth(); !facts.IsStandby && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {
+			probes.Go(func() { _ = n.health.prober.ProbeAddresses(ctx) }) // Fails only when the node stops.
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
+		}
+	}
+}
+
+func (n *Node) evaluateHealth() (*health.Facts, []api.Condition) {
+	n.health.mutex.Lock()
+	defer n.health.mutex.Unlock()
+	facts := &health.Facts{ReadinessFacts: collectReadinessFacts(n), Now: n.clock.Now(), Network: n.config.Network}
+	collector := factCollector{node: n, facts: facts}
+	collector.addEpochs()
+	collector.addRegistration()
+	collector.addLoad()
+	collector.addConnectivity()
+	collector.addDisagreements()
+	if beacon, found := n.beacon.GetStatus(); found {
+		facts.Beacon = health.Beacon{IsStalled: beacon.IsStalled(facts.Now.Wall), NewestRound: beacon.NewestRound, DueRound: beacon.DueRound}
+	}
+	return facts, n.health.tracker.EvaluateFacts(facts)
+}
+
+func collectReadinessFacts(n *Node) health.ReadinessFacts {
+	return health.ReadinessFacts{
+		ID: n.ID(), IsStandby: n.gossip.Standby(), IsAdmitted: n.registry.IsAdmitted(n.ID()), IsCatchingUp: n.epochs.CatchingUp(),
+		RunningCommitTime: n.store.Stats().RunningCommitTime, Disk: *n.health.disk.Load(),
+	}
+}
+
+// factCollector fills facts from the node's services. No step waits for a commit.
+type factCollector struct {
+	node  *Node
+	facts *health.Facts
+	// views are the active epoch and the announced ones that start first, in ascending order.
+	views []api.Epoch
+}
+
+func (c *factCollector) addEpochs() {
+	c.facts.Plan = c.node.epochs.GetSnapshot().ComputePlan(c.facts.Now.Wall)
+	for _, planned := range c.facts.Plan.Epochs {
+		if !planned.HasMesh || len(c.views) == health.MaxReportedEpochs {
+			continue
+		}
+		view := c.node.findEpoch(&planned.Number)
+		if view == nil {
+			continue
+		}
+		if c.views = append(c.views, *view); planned.IsActive {
+			c.facts.Active = view
+		} else {
+			c.facts.Announced = append(c.facts.Announced, *view)
+		}
+	}
+}
+
+func (c *factCollector) addRegistration() {
+	own, validators := c.node.key.Validator(), c.node.registry.Current().Validators
+	c.facts.ValidatorCount = len(validators)
+	index, found := slices.BinarySearchFunc(validators, own, func(a, b chain.Validator) int { return a.ID.Compare(b.ID) })
+	if found && validators[index].EncryptionKey != own.EncryptionKey {
+		c.facts.WrongKeySource = "the registry"
+		return
+	}
+	for _, view := range c.views {
+		if view.ShareIndex == 0 {
+			continue
+		}
+		announcement, err := c.node.epochs.GetAnnouncement(view.Epoch)
+		if err == nil && announcement.Members[view.ShareIndex-1].EncryptionKey != own.EncryptionKey {
+			c.facts.WrongKeySource = fmt.Sprintf("the announcement of epoch %d", view.Epoch)
+		}
+	}
+}
+
+// addLoad takes this member's next ceremony, else the last announced one, else the network's defaults.
+func (c *factCollector) addLoad() {
+	load := health.Load{DealingCount: min(c.facts.ValidatorCount, chain.DefaultCommitteeSize), Timeout: chain.DefaultCeremonyTimeout}
+	if schedule := c.facts.Network.Schedule; schedule != nil {
+		load = health.Load{DealingCount: schedule.CommitteeSize, Timeout: schedule.CeremonyTimeout}
+	}
+	for _, view := range c.views {
+		if !load.IsPending {
+			load.DealingCount, load.Timeout = view.MemberCount, view.CeremonyDeadline.Sub(view.CeremonyStart)
+			load.IsPending = view.ShareIndex > 0 && view.State == api.StateRunning
+		}
+	}
+	load.Duration = c.node.pacer.ProjectMinimumDuration(load.DealingCount)
+	c.facts.Load = load
+}
+
+func (c *factCollector) addConnectivity() {
+	triggers, peers := health.ProbeTriggers{TimeoutCount: c.node.transport.Stats().TimeoutCount}, map[chain.ValidatorID]bool{}
+	for _, link := range c.node.gossip.Peers() {
+		peers[link.Peer], triggers.HasInboundLink = true, triggers.HasInboundLink || !link.Outbound
+	}
+	for _, view := range c.facts.Announced {
+		if view.ShareIndex > 0 {
+			triggers.NextCeremonyStart = view.CeremonyStart
+		}
+	}
+	ownRecord, _ := c.node.gossip.Record(c.node.ID())
+	c.facts.Reachability = c.node.health.prober.UpdateInputs(ownRecord.Addresses, triggers)
+	c.facts.GossipPeerCount, c.facts.ForeignChainPeerCount = len(peers), c.node.transport.CountForeignChainPeers()
+	c.facts.ClockSkew = c.node.transport.ClockSkew()
+}
+
+func (c *factCollector) addDisagreements() {
+	var records []epochs.Record
+	for _, view := range c.views {
+		if record, err := c.node.epochs.GetRecord(view.Epoch); err == nil {
+			records = append(records, record)
+		}
+	}
+	c.node.health.exchange.PublishReport(c.facts.Network.BeaconPeriod, records)
+	active, _ := c.facts.Plan.FindActive()
+	c.facts.Disagreements = c.node.health.exchange.CompareReports(active.Start, func(number uint64) bool {
+		_, err := c.node.epochs.GetRecord(number)
+		return err == nil
+	})
+}

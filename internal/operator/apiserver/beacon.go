@@ -1,0 +1,147 @@
+package apiserver
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
+)
+
+const (
+	drandBasePath      = "/v1/epochs/{epoch}/beacon"
+	drandChainPath     = drandBasePath + "/{chain_hash}"
+	immutableDirective = "public, max-age=604800, immutable"
+)
+
+// drandHandlers serve drand's HTTP API, version 1, below each epoch's base path.
+type drandHandlers struct {
+	node  Node
+	clock clock.Clock
+}
+
+// drandRequest is a request for an existing beacon.
+type drandRequest struct {
+	*http.Request
+	epoch uint64
+	info  api.BeaconInfo
+}
+
+func listBeaconRoutes(config Config) []Route {
+	h := drandHandlers{node: config.Node, clock: config.Clock}
+	routes := []Route{
+		{http.MethodGet, "/v1/beacon/latest", serveJSON(handlers{config.Node}.getLatestRound)},
+		{http.MethodGet, drandBasePath + "/chains", h.serveBeacon(h.serveChains)},
+	}
+	for _, base := range []string{drandBasePath, drandChainPath} {
+		routes = append(routes, []Route{
+			{http.MethodGet, base + "/info", h.serveBeacon(h.serveInfo)},
+			{http.MethodGet, base + "/health", h.serveBeacon(h.serveHealth)},
+			{http.MethodGet, base + "/public/latest", h.serveBeacon(h.serveLatestRound)},
+			{http.MethodGet, base + "/public/{round}", h.serveBeacon(h.serveRound)},
+		}...)
+	}
+	for index := range routes {
+		routes[index].handler = allowAnyOrigin(routes[index].handler)
+	}
+	return routes
+}
+
+// allowAnyOrigin lets web pages read a route. Only the beacon, which is public by design, has it.
+func allowAnyOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func (h drandHandlers) serveBeacon(serve func(http.ResponseWriter, drandRequest) error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		resolved, err := h.resolveBeacon(request)
+		if err == nil {
+			err = serve(writer, resolved)
+		}
+		if err != nil {
+			writeError(writer, err)
+		}
+	})
+}
+
+func (h drandHandlers) resolveBeacon(request *http.Request) (drandRequest, error) {
+	epoch, err := parseNumber("epoch", request.PathValue("epoch"))
+	if err != nil {
+		return drandRequest{}, err
+	}
+	info, err := h.node.GetBeaconInfo(epoch)
+	if hash := request.PathValue("chain_hash"); err == nil && hash != "" && !strings.EqualFold(hash, info.Hash.String()) {
+		err = api.Errorf(api.ErrNotFound, "chain hash is %.80q, expected %s for epoch %d", hash, info.Hash, epoch)
+	}
+	return drandRequest{Request: request, epoch: epoch, info: info}, err
+}
+
+func (drandHandlers) serveChains(writer http.ResponseWriter, request drandRequest) error {
+	writeJSON(writer, http.StatusOK, []chain.Hash{request.info.Hash})
+	return nil
+}
+
+func (drandHandlers) serveInfo(writer http.ResponseWriter, request drandRequest) error {
+	setCacheHeaders(writer, immutableDirective, request.getDueTime(1))
+	writeJSON(writer, http.StatusOK, request.info)
+	return nil
+}
+
+// serveHealth includes the round numbers in an error reply too, as drand does.
+func (h drandHandlers) serveHealth(writer http.ResponseWriter, request drandRequest) error {
+	health, err := h.node.GetBeaconHealth(request.epoch)
+	reply := struct {
+		api.BeaconHealth
+		Error string `json:"error,omitempty"`
+	}{BeaconHealth: health}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	writeJSON(writer, api.StatusCode(err), reply)
+	return nil
+}
+
+func (h drandHandlers) serveLatestRound(writer http.ResponseWriter, request drandRequest) error {
+	round, err := h.node.GetLatestBeaconRound(request.Context(), request.epoch)
+	if err != nil {
+		return err
+	}
+	expiresAt := request.getDueTime(round.Round + 1)
+	lifetime := max(0, expiresAt.Sub(h.clock.Now().Wall))
+	setCacheHeaders(writer, fmt.Sprintf("public, max-age=%d", min(int64(lifetime/time.Second), request.info.Period)), request.getDueTime(round.Round))
+	writer.Header().Set("Expires", expiresAt.Format(http.TimeFormat))
+	writeJSON(writer, http.StatusOK, round)
+	return nil
+}
+
+func (h drandHandlers) serveRound(writer http.ResponseWriter, request drandRequest) error {
+	number, err := parseNumber("round", request.PathValue("round"))
+	if err != nil {
+		return err
+	}
+	if number == 0 {
+		return h.serveLatestRound(writer, request)
+	}
+	round, err := h.node.GetBeaconRound(request.Context(), request.epoch, number)
+	if err != nil {
+		return err
+	}
+	setCacheHeaders(writer, immutableDirective, request.getDueTime(number))
+	writeJSON(writer, http.StatusOK, round)
+	return nil
+}
+
+func (r drandRequest) getDueTime(round uint64) time.Time {
+	return time.Unix(r.info.GenesisTime+int64(round-1)*r.info.Period, 0).UTC()
+}
+
+func setCacheHeaders(writer http.ResponseWriter, directive string, modifiedAt time.Time) {
+	writer.Header().Set("Cache-Control", directive)
+	writer.Header().Set("Last-Modified", modifiedAt.Format(http.TimeFormat))
+}

@@ -1,0 +1,183 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const (
+	maxCommitTime = 15 * time.Second
+
+	// The database grows in steps of up to 16 MiB, and the first write that fails stops the node.
+	warningFreeBytes  = 1 << 30
+	criticalFreeBytes = 256 << 20
+
+	// Clock skew delays this node's beacon partial signatures by the same time. Beyond the default
+	// dealing window, its dealing misses the agreed set.
+	warningClockSkew  = time.Second
+	criticalClockSkew = 10 * time.Second
+	// minClockPeerCount is the smallest number of clocks whose median one peer cannot choose.
+	minClockPeerCount = 3
+)
+
+func reportIf(holds bool, format string, arguments ...any) finding {
+	if !holds {
+		return finding{}
+	}
+	return finding{message: fmt.Sprintf(format, arguments...)}
+}
+
+func detectMissingDatabase(f *Facts) finding {
+	return reportIf(f.Disk.Err != nil, "nothing that this node stores will survive a restart: %v", f.Disk.Err)
+}
+
+func detectStalledDisk(f *Facts) finding {
+	return reportIf(f.RunningCommitTime > maxCommitTime, "a database commit has been running for %s", f.RunningCommitTime.Round(time.Second))
+}
+
+func describeDiskSpace(f *Facts) string {
+	return fmt.Sprintf("%.2f GiB are free in the data directory", float64(f.Disk.FreeBytes)/(1<<30))
+}
+
+func detectLowDiskSpace(f *Facts) finding {
+	if f.Disk.FreeBytes >= warningFreeBytes {
+		return finding{}
+	}
+	return finding{message: describeDiskSpace(f), isCritical: f.Disk.FreeBytes < criticalFreeBytes}
+}
+
+func detectStandby(f *Facts) finding {
+	return reportIf(f.IsStandby, "this node is in standby, because another process runs with the same identity")
+}
+
+func detectNetworkMismatch(f *Facts) finding {
+	// A node without any peer has a problem anyway, so a single refusal may name its cause.
+	if count := f.ForeignChainPeerCount; count > f.GossipPeerCount {
+		return finding{message: fmt.Sprintf("chain_id is %q here, and differs on %d of %d peers", f.Network.ChainID, count, count+f.GossipPeerCount)}
+	}
+	other := f.Disagreements.BeaconPeriod
+	return reportIf(other.PeerCount > 0, "beacon_period is %s here, and %s on %d peers", f.Network.BeaconPeriod, other.Value, other.PeerCount)
+}
+
+func detectMissingRegistration(f *Facts) finding {
+	return reportIf(!f.IsAdmitted, "validator %s is not in the registry, so peers refuse its connections", f.ID)
+}
+
+func detectWrongEncryptionKey(f *Facts) finding {
+	return reportIf(f.WrongKeySource != "", "%s lists an encryption_key that is not this node's, so it cannot decrypt its shares", f.WrongKeySource)
+}
+
+func detectUnreachableAddress(f *Facts) finding {
+	if f.Reachability.FailureCount >= minProbeFailures {
+		return finding{isCertain: true, message: "peers cannot connect to, or exchange full-size frames with, " + strings.Join(f.Reachability.Addresses, ", ")}
+	}
+	return reportIf(len(f.Reachability.Addresses) == 0 && f.GossipPeerCount >= minWitnessCount,
+		"this node has published no address, because peers cannot connect to the IP that they observe")
+}
+
+func detectMissingPeers(f *Facts) finding {
+	return reportIf(f.GossipPeerCount == 0 && (f.ValidatorCount > 1 || f.IsDiagnosis), "this node has no gossip peer")
+}
+
+func describeClockSkew(f *Facts) string {
+	return fmt.Sprintf("the clock differs from the median of the peers by %s", f.ClockSkew.Abs().Round(time.Millisecond))
+}
+
+func detectClockSkew(f *Facts) finding {
+	if f.ClockSkew.Abs() <= warningClockSkew || (f.GossipPeerCount < minClockPeerCount && !f.IsDiagnosis) {
+		return finding{}
+	}
+	return finding{message: describeClockSkew(f), isCritical: f.ClockSkew.Abs() > criticalClockSkew}
+}
+
+func detectAnnouncementMismatch(f *Facts) finding {
+	if other := f.Disagreements.CeremonyID; other.PeerCount > 0 {
+		return finding{message: fmt.Sprintf("%d peers have another ceremony ID for epoch %d", other.PeerCount, other.Value)}
+	}
+	other := f.Disagreements.EpochPeriod
+	return reportIf(other.PeerCount > 0, "%d peers stored epoch %d with another beacon_period", other.PeerCount, other.Value)
+}
+
+func detectMissingAnnouncement(f *Facts) finding {
+	missing := f.Disagreements.MissingEpoch
+	return reportIf(missing.PeerCount > 0, "%d peers hold epoch %d, which was not announced to this node", missing.PeerCount, missing.Value)
+}
+
+func detectUnreachableQuorum(f *Facts) finding {
+	epoch := f.findAnnounced(func(epoch *api.Epoch) bool { return epoch.LacksQuorum() })
+	if epoch == nil {
+		return finding{}
+	}
+	return finding{message: fmt.Sprintf("this node reaches %d of the %d members of epoch %d, itself included; the ceremony needs %d",
+		epoch.CountMembers().Connected, epoch.MemberCount, epoch.Epoch, epoch.Quorum())}
+}
+
+func describeLoad(f *Facts) string {
+	return fmt.Sprintf("verifying %d dealings is projected to take %s of the %s timeout", f.Load.DealingCount, f.Load.Duration.Round(time.Millisecond), f.Load.Timeout)
+}
+
+// detectInsufficientCPU warns above half of the timeout, where the pacer competes with the chain node.
+func detectInsufficientCPU(f *Facts) finding {
+	if f.Load.Duration <= f.Load.Timeout/2 || (!f.Load.IsPending && !f.IsDiagnosis) {
+		return finding{}
+	}
+	return finding{message: describeLoad(f), isCritical: f.Load.Duration >= f.Load.Timeout}
+}
+
+func detectCatchUp(f *Facts) finding {
+	return reportIf(f.IsCatchingUp, "this node is catching up with the other members of a ceremony")
+}
+
+func detectLateCeremony(f *Facts) finding {
+	for _, epoch := range f.Announced {
+		if onTime, sentence := epoch.AssessProgress(f.Now.Wall); !onTime && epoch.State == api.StateRunning {
+			return finding{message: sentence, isCritical: epoch.ProjectedFinish.After(epoch.CeremonyDeadline)}
+		}
+	}
+	return finding{}
+}
+
+// detectEpochWithoutKey reads the plan, because a later epoch without a key retires an earlier one.
+func detectEpochWithoutKey(f *Facts) finding {
+	consequence := "there is no beacon"
+	if f.Active != nil {
+		consequence = fmt.Sprintf("epoch %d stays active", f.Active.Epoch)
+	}
+	for _, epoch := range slices.Backward(f.Plan.Epochs) {
+		switch {
+		case epoch.IsActive:
+			return finding{}
+		case epoch.IsCancelled || epoch.HasKey():
+		case epoch.Outcome == chain.OutcomeFailure:
+			// A node that catches up can get a retired epoch's certificate before that of its successor.
+			return finding{isCertain: epoch.HasMesh, message: fmt.Sprintf("epoch %d failed; %s until a later epoch starts with a key", epoch.Number, consequence)}
+		case !f.Now.Wall.Before(epoch.CeremonyDeadline):
+			return finding{message: fmt.Sprintf("epoch %d timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
+		}
+	}
+	return finding{}
+}
+
+func detectMissingShare(f *Facts) finding {
+	if f.Active == nil {
+		return finding{}
+	}
+	return reportIf(f.Active.ShareIndex > 0 && f.Active.State != api.StateSucceeded,
+		"this node is a member of the active epoch %d and has no share yet", f.Active.Epoch)
+}
+
+func detectStalledBeacon(f *Facts) finding {
+	if f.Active == nil || !f.Beacon.IsStalled {
+		return finding{}
+	}
+	message := fmt.Sprintf("the beacon of epoch %d is %d rounds behind", f.Active.Epoch, f.Beacon.DueRound-f.Beacon.NewestRound)
+	if f.Active.ShareIndex > 0 {
+		message += fmt.Sprintf("; %d members are connected and a round needs %d", f.Active.CountMembers().Connected, f.Active.Threshold)
+	}
+	return finding{message: message}
+}

@@ -1,0 +1,125 @@
+package health
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
+)
+
+// A probe costs three handshakes, as many bytes as minutes of idle gossip. So it runs on a trigger, and rarely without.
+const (
+	// firstProbeDelay lets the links of a start or an address change settle.
+	firstProbeDelay = 10 * time.Second
+	// minProbeInterval also limits how often an API call without the token can make peers probe this node.
+	minProbeInterval       = 5 * time.Second
+	triggeredProbeInterval = 20 * time.Second
+	idleProbeInterval      = time.Hour
+
+	minProbeFailures = 2
+)
+
+// Reachability is the result of the probes of Addresses.
+type Reachability struct {
+	Addresses []string
+	// ReachedCount of the AskedCount peers that answered the last probe reached this process.
+	AskedCount, ReachedCount int
+	// FailureCount counts the failed probes since the last one that reached this process.
+	FailureCount int
+}
+
+// ProbeTriggers are the values whose change suggests that reachability has changed, or is about to matter.
+type ProbeTriggers struct {
+	// TimeoutCount counts the connections that have timed out.
+	TimeoutCount uint64
+	// NextCeremonyStart is that of the last announced epoch of which this node is a member, or zero.
+	NextCeremonyStart time.Time
+	HasInboundLink    bool
+}
+
+// Prober decides when peers probe this node's addresses, and keeps the result. It is safe for concurrent use.
+type Prober struct {
+	clock    clock.Clock
+	askPeers func(context.Context) (askedCount, reachedCount int, err error)
+	// slot is held during a probe.
+	slot *semaphore.Weighted
+
+	mutex  sync.Mutex
+	result Reachability
+	// probedTriggers are the triggers at the start of the last probe.
+	triggers, probedTriggers ProbeTriggers
+	// changedAt is when the addresses changed. probedAt is the end of their last probe, or 0.
+	changedAt, probedAt time.Duration
+}
+
+// NewProber returns a Prober that probes with askPeers.
+func NewProber(clock clock.Clock, askPeers func(context.Context) (askedCount, reachedCount int, err error)) *Prober {
+	return &Prober{clock: clock, askPeers: askPeers, slot: semaphore.NewWeighted(1)}
+}
+
+// UpdateInputs records the node's published addresses and triggers, and returns what is known about those addresses.
+func (p *Prober) UpdateInputs(addresses []string, triggers ProbeTriggers) Reachability {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !slices.Equal(addresses, p.result.Addresses) {
+		p.result, p.changedAt, p.probedAt = Reachability{Addresses: addresses}, p.clock.Now().Monotonic, 0
+	}
+	p.triggers = triggers
+	return p.result
+}
+
+// IsProbeDue reports whether the node should call ProbeAddresses now.
+func (p *Prober) IsProbeDue() bool {
+	if !p.slot.TryAcquire(1) {
+		return false
+	}
+	defer p.slot.Release(1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now, interval := p.clock.Now().Monotonic, idleProbeInterval
+	switch {
+	case p.probedAt == 0:
+		return now-p.changedAt >= firstProbeDelay
+	case p.result.FailureCount > 0 && p.result.FailureCount < minProbeFailures:
+		interval = minProbeInterval
+	case p.result.ReachedCount == 0, p.triggers.TimeoutCount > p.probedTriggers.TimeoutCount,
+		p.triggers.NextCeremonyStart.After(p.probedTriggers.NextCeremonyStart), p.probedTriggers.HasInboundLink && !p.triggers.HasInboundLink:
+		interval = triggeredProbeInterval
+	}
+	return now-p.probedAt >= interval
+}
+
+// ProbeAddresses asks peers to connect to this node, unless they have just done so.
+func (p *Prober) ProbeAddresses(ctx context.Context) error {
+	if err := p.slot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.slot.Release(1)
+	p.mutex.Lock()
+	isFresh := p.result.AskedCount > 0 && p.clock.Now().Monotonic-p.probedAt < minProbeInterval
+	addresses, triggers := p.result.Addresses, p.triggers
+	p.mutex.Unlock()
+	if isFresh {
+		return nil
+	}
+	askedCount, reachedCount, err := p.askPeers(ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err != nil || !slices.Equal(addresses, p.result.Addresses) {
+		return err
+	}
+	// A path that drops large packets also stalls the links that would carry the answers, and those then time out.
+	hasLostLinks := p.triggers.TimeoutCount >= p.probedTriggers.TimeoutCount+minWitnessCount
+	if reachedCount > 0 {
+		p.result.FailureCount = 0
+	} else if askedCount >= minWitnessCount || hasLostLinks {
+		p.result.FailureCount++
+	}
+	p.result.AskedCount, p.result.ReachedCount = askedCount, reachedCount
+	p.probedAt, p.probedTriggers = p.clock.Now().Monotonic, triggers
+	return nil
+}

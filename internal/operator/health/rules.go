@@ -1,0 +1,153 @@
+package health
+
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+)
+
+// rule declares one condition.
+type rule struct {
+	code     api.ConditionCode
+	severity api.Severity
+	// delay exceeds the time for which a normal start or handover shows the problem. With the time to notice the problem,
+	// it stays below one minute.
+	delay time.Duration
+	// blocksReadiness applies at once, without delay and causes. detect must then read only ReadinessFacts.
+	blocksReadiness bool
+	// causes are earlier rules that hide this one while they hold.
+	causes []api.ConditionCode
+	detect func(*Facts) finding
+	action string
+}
+
+// finding is a problem that holds now. The zero value means that there is none.
+type finding struct {
+	message string
+	// isCritical raises a rule's severity, and isCertain skips its delay.
+	isCritical, isCertain bool
+}
+
+const unreachableAction = "Open the TCP port in the firewall, forward it through any NAT, or correct --advertise. " +
+	"If connections open and then time out, lower the interface's MTU."
+
+var rules = []rule{
+	{
+		code: api.ConditionDatabaseMissing, severity: api.SeverityCritical, blocksReadiness: true, detect: detectMissingDatabase,
+		action: "Check that the data directory is still mounted, then restart the node and let the chain node replay its calls.",
+	},
+	{
+		code: api.ConditionDiskStalled, severity: api.SeverityCritical, blocksReadiness: true, detect: detectStalledDisk,
+		action: "Check the data directory's disk with `dmesg` and `iostat -x`. Fail over if it does not recover.",
+	},
+	{
+		code: api.ConditionDiskSpaceLow, severity: api.SeverityWarning, detect: detectLowDiskSpace,
+		causes: []api.ConditionCode{api.ConditionDatabaseMissing},
+		action: "Free disk space or lower --retain-epochs. The node stops when a write fails.",
+	},
+	{
+		code: api.ConditionStandby, severity: api.SeverityWarning, delay: 15 * time.Second, blocksReadiness: true, detect: detectStandby,
+		action: "Stop the other process if this one should be active; this one then takes over.",
+	},
+	{
+		code: api.ConditionNetworkMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectNetworkMismatch,
+		action: "Restart the node with the chain's network file.",
+	},
+	{
+		code: api.ConditionNotRegistered, severity: api.SeverityCritical, delay: 15 * time.Second, blocksReadiness: true, detect: detectMissingRegistration,
+		causes: []api.ConditionCode{api.ConditionNetworkMismatch},
+		action: "Register the validator on the chain, and check that the chain node calls PUT /v1/validators.",
+	},
+	{
+		code: api.ConditionEncryptionKeyMismatch, severity: api.SeverityCritical, detect: detectWrongEncryptionKey,
+		action: "Register the entry that `tuvara identity --key FILE` prints.",
+	},
+	{
+		code: api.ConditionAddressUnreachable, severity: api.SeverityCritical, delay: 45 * time.Second, detect: detectUnreachableAddress,
+		causes: []api.ConditionCode{api.ConditionDiskStalled, api.ConditionStandby, api.ConditionNotRegistered},
+		action: unreachableAction,
+	},
+	{
+		code: api.ConditionNoGossipPeers, severity: api.SeverityCritical, delay: 15 * time.Second, detect: detectMissingPeers,
+		causes: []api.ConditionCode{api.ConditionNetworkMismatch, api.ConditionNotRegistered},
+		action: "Check that outbound TCP is allowed, and pass a running validator with --seed.",
+	},
+	{
+		code: api.ConditionClockSkew, severity: api.SeverityWarning, delay: 30 * time.Second, detect: detectClockSkew,
+		action: "Enable time synchronization, for example with `timedatectl set-ntp true`.",
+	},
+	{
+		code: api.ConditionAnnouncementMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectAnnouncementMismatch,
+		causes: []api.ConditionCode{api.ConditionNetworkMismatch},
+		action: "Correct the chain node or the network file. A stored announcement never changes: " +
+			"to join this epoch, restart the node with an empty data directory.",
+	},
+	{
+		code: api.ConditionAnnouncementMissing, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectMissingAnnouncement,
+		causes: []api.ConditionCode{api.ConditionDiskStalled},
+		action: "Check that the chain node runs, is synced and has this node's API address and token.",
+	},
+	{
+		code: api.ConditionQuorumUnreachable, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectUnreachableQuorum,
+		causes: []api.ConditionCode{
+			api.ConditionStandby, api.ConditionNetworkMismatch, api.ConditionAddressUnreachable, api.ConditionAnnouncementMismatch,
+		},
+		action: "Run `tuvara peers` for the missing members. Check this node's network, then contact their operators.",
+	},
+	{
+		code: api.ConditionCPUInsufficient, severity: api.SeverityWarning, delay: 20 * time.Second, detect: detectInsufficientCPU,
+		action: "Raise --workers or --cpu-limit, or give the node more CPU.",
+	},
+	{
+		code: api.ConditionCatchingUp, severity: api.SeverityWarning, delay: 45 * time.Second, blocksReadiness: true, detect: detectCatchUp,
+		causes: []api.ConditionCode{
+			api.ConditionDiskStalled, api.ConditionAddressUnreachable, api.ConditionAnnouncementMismatch, api.ConditionQuorumUnreachable,
+		},
+		action: "Run `tuvara ceremony` to see which members have not answered.",
+	},
+	{
+		code: api.ConditionCeremonyLate, severity: api.SeverityWarning, delay: 20 * time.Second, detect: detectLateCeremony,
+		causes: []api.ConditionCode{
+			api.ConditionDiskStalled, api.ConditionStandby, api.ConditionEncryptionKeyMismatch, api.ConditionAddressUnreachable,
+			api.ConditionAnnouncementMismatch, api.ConditionQuorumUnreachable, api.ConditionCatchingUp,
+		},
+		action: "Run `tuvara ceremony` to see what it waits for. If it is verification, free CPU time.",
+	},
+	{
+		code: api.ConditionEpochWithoutKey, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectEpochWithoutKey,
+		causes: []api.ConditionCode{api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionAnnouncementMismatch},
+		action: "Run `tuvara ceremony` on a member to see who was absent. The chain must cancel the epoch and announce another; " +
+			"with a schedule, the next epoch replaces it.",
+	},
+	{
+		code: api.ConditionShareMissing, severity: api.SeverityWarning, delay: 45 * time.Second, detect: detectMissingShare,
+		causes: []api.ConditionCode{
+			api.ConditionDiskStalled, api.ConditionStandby, api.ConditionEncryptionKeyMismatch, api.ConditionAddressUnreachable,
+		},
+		action: "Keep the node running: it gets the share once it has verified the dealings. `tuvara ceremony` shows the progress.",
+	},
+	{
+		code: api.ConditionBeaconStalled, severity: api.SeverityCritical, delay: 15 * time.Second, detect: detectStalledBeacon,
+		causes: []api.ConditionCode{
+			api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionAnnouncementMismatch, api.ConditionAnnouncementMissing,
+		},
+		action: "Run `tuvara peers`. If this node is connected, too few members are signing: contact their operators.",
+	},
+}
+
+// ListCodes returns the code of every condition.
+func ListCodes() []api.ConditionCode {
+	codes := make([]api.ConditionCode, len(rules))
+	for index, rule := range rules {
+		codes[index] = rule.code
+	}
+	return codes
+}
+
+func (r rule) newCondition(found finding, since time.Time) api.Condition {
+	condition := api.Condition{Code: r.code, Severity: r.severity, Message: found.message, Action: r.action, Since: since.UTC()}
+	if found.isCritical {
+		condition.Severity = api.SeverityCritical
+	}
+	return condition
+}

@@ -1,0 +1,102 @@
+package health
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+)
+
+// Tracker applies the rules' delays and causes to successive facts, and logs each change of the list.
+// It is not safe for concurrent use.
+type Tracker struct {
+	logger   *slog.Logger
+	problems map[api.ConditionCode]*problem
+	listed   []api.Condition
+}
+
+// problem is a finding that has held at every evaluation from since on.
+type problem struct {
+	since time.Time
+	// confirmAt is the monotonic time at which the delay ends.
+	confirmAt time.Duration
+	isHidden  bool
+}
+
+// NewTracker returns a Tracker without conditions.
+func NewTracker(logger *slog.Logger) *Tracker {
+	return &Tracker{logger: logger, problems: map[api.ConditionCode]*problem{}}
+}
+
+// EvaluateFacts returns the conditions that hold, causes first.
+func (t *Tracker) EvaluateFacts(facts *Facts) []api.Condition {
+	conditions := []api.Condition{}
+	for _, rule := range rules {
+		found := rule.detect(facts)
+		if found.message == "" {
+			delete(t.problems, rule.code)
+			continue
+		}
+		current := t.problems[rule.code]
+		if current == nil {
+			current = &problem{since: facts.Now.Wall, confirmAt: facts.Now.Monotonic + rule.delay}
+			t.problems[rule.code] = current
+		}
+		current.isHidden = slices.ContainsFunc(rule.causes, func(code api.ConditionCode) bool {
+			cause := t.problems[code]
+			return cause != nil && (cause.isHidden || facts.Now.Monotonic >= cause.confirmAt)
+		})
+		if current.isHidden {
+			// A symptom outlasts its cause, so its delay starts when the cause ends.
+			current.confirmAt = facts.Now.Monotonic + rule.delay
+			continue
+		}
+		if found.isCertain {
+			current.confirmAt = facts.Now.Monotonic
+		}
+		if facts.Now.Monotonic >= current.confirmAt {
+			conditions = append(conditions, rule.newCondition(found, current.since))
+		}
+	}
+	t.logChanges(conditions)
+	t.listed = slices.Clone(conditions)
+	return conditions
+}
+
+func (t *Tracker) logChanges(conditions []api.Condition) {
+	for _, condition := range conditions {
+		if findCondition(t.listed, condition.Code) == nil {
+			t.logger.Warn("health condition raised", "code", condition.Code, "severity", condition.Severity, "message", condition.Message, "action", condition.Action)
+		}
+	}
+	for _, condition := range t.listed {
+		if findCondition(conditions, condition.Code) == nil {
+			t.logger.Info("health condition cleared", "code", condition.Code)
+		}
+	}
+}
+
+// findCondition returns the first of conditions that has one of codes, or nil.
+func findCondition(conditions []api.Condition, codes ...api.ConditionCode) *api.Condition {
+	for index := range conditions {
+		if slices.Contains(codes, conditions[index].Code) {
+			return &conditions[index]
+		}
+	}
+	return nil
+}
+
+// FindUnreadyReason returns why the node cannot take part in a ceremony, or "" if it can.
+func FindUnreadyReason(readiness ReadinessFacts) string {
+	facts := &Facts{ReadinessFacts: readiness}
+	for _, rule := range rules {
+		if !rule.blocksReadiness {
+			continue
+		}
+		if found := rule.detect(facts); found.message != "" {
+			return found.message
+		}
+	}
+	return ""
+}
