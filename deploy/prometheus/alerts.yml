@@ -1,6 +1,134 @@
 groups:
   - name: tuvara
     rules:
+      # The node delays its health conditions and hides their symptoms, so these rules need no "for".
+      - alert: TuvaraDatabaseMissing
+        expr: tuvara_health_condition{code="database_missing"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The database file was deleted or replaced under the running node.
+          action: Check the mount of the data directory, and restart the node.
+
+      - alert: TuvaraDiskStalled
+        expr: tuvara_health_condition{code="disk_stalled"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A database commit does not finish.
+          action: Check the disk with dmesg and iostat, or fail over.
+
+      - alert: TuvaraDiskSpaceLow
+        expr: tuvara_health_condition{code="disk_space_low"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The data directory has less than 1 GiB free.
+          action: Free disk space. The node stops when a write fails.
+
+      - alert: TuvaraStandby
+        expr: tuvara_health_condition{code="standby"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Another process runs with the same key file.
+          action: Stop one of the two processes.
+
+      - alert: TuvaraNetworkMismatch
+        expr: tuvara_health_condition{code="network_mismatch"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Peers have another chain_id or beacon_period.
+          action: Restart the node with the chain's network file.
+
+      - alert: TuvaraNotRegistered
+        expr: tuvara_health_condition{code="not_registered"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The validator is not in the registry.
+          action: Check the registration and the chain node.
+
+      - alert: TuvaraEncryptionKeyMismatch
+        expr: tuvara_health_condition{code="encryption_key_mismatch"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The chain lists another encryption key for this validator.
+          action: Register the entry that tuvara identity prints.
+
+      - alert: TuvaraAddressUnreachable
+        expr: tuvara_health_condition{code="address_unreachable"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Peers cannot use the advertised address.
+          action: Check the firewall, the port forward, --advertise and the MTU.
+
+      - alert: TuvaraNoGossipPeers
+        expr: tuvara_health_condition{code="no_gossip_peers"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node has no gossip connection.
+          action: Check the seeds, the firewall and the registry entry.
+
+      - alert: TuvaraClockSkew
+        expr: tuvara_health_condition{code="clock_skew"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The clock differs from those of the peers by more than a second.
+          action: Check time synchronization with timedatectl.
+
+      - alert: TuvaraAnnouncementMismatch
+        expr: tuvara_health_condition{code="announcement_mismatch"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Peers hold another announcement of an epoch.
+          action: Run tuvara status, and correct the chain node.
+
+      - alert: TuvaraAnnouncementMissing
+        expr: tuvara_health_condition{code="announcement_missing"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Peers hold an epoch that this node lacks.
+          action: Check that the chain node runs and is synced.
+
+      - alert: TuvaraQuorumUnreachable
+        expr: tuvara_health_condition{code="quorum_unreachable"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: This member is connected to less than a quorum of its committee.
+          action: Run tuvara doctor and tuvara peers, and check the firewall.
+
+      - alert: TuvaraCPUInsufficient
+        expr: tuvara_health_condition{code="cpu_insufficient"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Verification needs more than half of the ceremony timeout.
+          action: Raise --workers or --cpu-limit, or add a core.
+
+      - alert: TuvaraCeremonyLate
+        expr: tuvara_health_condition{code="ceremony_late"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A ceremony is projected to miss its deadline, or has used half of its timeout.
+          action: Run tuvara ceremony to see what it waits for.
+
+      - alert: TuvaraEpochWithoutKey
+        expr: tuvara_health_condition{code="epoch_without_key"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A ceremony ended without a key on this node.
+          action: Run tuvara ceremony for the reason and the missing members.
+
+      - alert: TuvaraShareMissing
+        expr: tuvara_health_condition{code="share_missing"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: This member has no share of the active epoch.
+          action: Run tuvara ceremony for the progress.
+
+      - alert: TuvaraBeaconStalled
+        expr: tuvara_health_condition{code="beacon_stalled"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The newest beacon round is more than two periods old.
+          action: Run tuvara status and tuvara peers.
+
+      # These rules need the scrape result or a history.
       - alert: TuvaraNodeDown
         expr: up{job="tuvara"} == 0
         for: 1m
@@ -9,42 +137,6 @@ groups:
           summary: The node does not answer scrapes.
           action: Read its last log lines with journalctl -u tuvara.
 
-      - alert: TuvaraEpochWithoutKey
-        expr: tuvara_epoch_state{state=~"failed|timed_out"} == 1
-        labels: {severity: critical}
-        annotations:
-          summary: A ceremony ended without a key on this node.
-          action: Run tuvara ceremony for the reason and the missing members.
-
-      - alert: TuvaraCeremonyLate
-        expr: >-
-          tuvara_epoch_projected_finish_timestamp_seconds > tuvara_epoch_deadline_timestamp_seconds
-          and ignoring (state) tuvara_epoch_state{state="running"} == 1
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: Verification is projected to finish after the deadline.
-          action: Free CPU time, or raise --workers or --cpu-limit.
-
-      - alert: TuvaraQuorumUnreachable
-        expr: >-
-          tuvara_epoch_connected_members < tuvara_epoch_quorum
-          and tuvara_epoch_is_member == 1
-          and ignoring (state) tuvara_epoch_state{state="running"} == 1
-        for: 3m
-        labels: {severity: critical}
-        annotations:
-          summary: This member is connected to less than a quorum of its committee.
-          action: Run tuvara doctor and tuvara peers, and check the firewall.
-
-      - alert: TuvaraStandby
-        expr: tuvara_standby == 1
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: Another process runs with the same key file.
-          action: Stop one of the two processes.
-
       - alert: TuvaraNotReady
         expr: tuvara_ready == 0
         for: 5m
@@ -52,30 +144,6 @@ groups:
         annotations:
           summary: The node cannot take part in a ceremony.
           action: Run tuvara status for the reason.
-
-      - alert: TuvaraNoGossipPeers
-        expr: tuvara_peers{kind="gossip"} == 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The node has no gossip connection.
-          action: Check the seeds, the firewall and the registry entry.
-
-      - alert: TuvaraClockSkew
-        expr: abs(tuvara_clock_skew_seconds) > 2
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The clock differs from those of the peers by more than 2 seconds.
-          action: Check time synchronization with timedatectl.
-
-      - alert: TuvaraDiskSpaceLow
-        expr: tuvara_disk_free_bytes < 2 ^ 30
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The data directory has less than 1 GiB free.
-          action: Free disk space. The node stops when a write fails.
 
       - alert: TuvaraSlowDisk
         expr: rate(tuvara_store_commit_seconds_total[5m]) / rate(tuvara_store_commits_total[5m]) > 2

@@ -15,9 +15,9 @@ export class Network {
   constructor(chainID, validatorCount) {
     this.validators = Array.from({ length: validatorCount }, (_, index) =>
       JSON.parse(execFileSync("tuvara", ["keygen", "--key", `${index}.key`], { cwd: this.#directory })));
-    const file = { chain_id: chainID, allow_private_addresses: true, validators: this.validators, seeds: [], dealing_window: "1h" };
+    const file = { chain_id: chainID, allow_private_addresses: true, validators: this.validators, seeds: [], dealing_window: "1h", beacon_period: "5s" };
     writeFileSync(join(this.#directory, "network.json"), JSON.stringify(file));
-    writeFileSync(join(this.#directory, "token"), this.#token);
+    writeFileSync(join(this.#directory, "token"), this.#token, { mode: 0o600 });
   }
 
   async startNextNode() {
@@ -39,10 +39,18 @@ export class Network {
     return { epoch, members: this.validators, ceremony_start: new Date(), ceremony_deadline: deadline, epoch_start: deadline };
   }
 
-  async announceEpoch({ epoch, ...body }, nodes = this.nodes) {
+  announceEpoch({ epoch, ...body }, nodes = this.nodes) {
+    return this.#sendEpochRequest("PUT", epoch, body, nodes);
+  }
+
+  cancelEpoch(epoch, nodes = this.nodes) {
+    return this.#sendEpochRequest("DELETE", epoch, undefined, nodes);
+  }
+
+  async #sendEpochRequest(method, epoch, body, nodes) {
     await Promise.all(nodes.map(async (node) => {
       const response = await fetch(`http://${node.api}/v1/epochs/${epoch}`,
-        { method: "PUT", headers: { Authorization: `Bearer ${this.#token}` }, body: JSON.stringify(body) });
+        { method, headers: { Authorization: `Bearer ${this.#token}` }, body: JSON.stringify(body) });
       assert.ok(response.ok, await response.text());
     }));
   }

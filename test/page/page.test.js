@@ -17,62 +17,79 @@ test("the status page follows a running node", async (t) => {
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim() });
   t.after(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 1200, height: 700 } });
+  page.setDefaultTimeout(120_000);
   const browserErrors = [];
   page.on("pageerror", (error) => browserErrors.push(error.message));
   page.on("console", (message) => message.type() === "error" && browserErrors.push(message.text()));
 
   const waitForText = (selector, text) => page.locator(selector, { hasText: text }).waitFor();
   const countMembers = (selector) => page.locator(`#members ${selector}`).count();
-  const saveScreenshot = (name) => process.env.SCREENSHOT_DIRECTORY &&
-    page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: true, caret: "initial" });
+  const checkLayout = async (name) => {
+    for (const [width, colorScheme] of [[390, "dark"], [1200, "light"]]) {
+      await page.setViewportSize({ width, height: 700 });
+      await page.emulateMedia({ colorScheme });
+      assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+      if (!process.env.SCREENSHOT_DIRECTORY) continue;
+      await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}-${width}.png`), fullPage: true, caret: "initial" });
+    }
+  };
   const startNodesUpTo = async (nodeCount) => {
     while (network.nodes.length < nodeCount) await network.startNextNode();
   };
 
   await t.test("shows a node without peers, and the chain ID as text", async () => {
     await page.goto(`http://${(await network.startNextNode()).api}/`);
-    await waitForText("#verdict.attention", "no gossip peer");
+    await waitForText("#verdict", "no gossip peer");
     await waitForText("#identity", chainID);
-    await saveScreenshot("alone");
+    await checkLayout("alone");
   });
 
-  await t.test("shows a failed epoch and its aborts", async () => {
+  await t.test("shows a failed epoch with its absent members and the next step", async () => {
     const abortCount = Math.floor((memberCount - 1) / 3) + 1;
     await startNodesUpTo(abortCount);
     await network.announceEpoch(network.createAnnouncement(1, 5000));
-    await waitForText("#verdict.attention", "epoch 1 failed");
+    await waitForText("#ceremony-next", "cannot finish");
+    assert.doesNotMatch(await page.locator("#ceremony-facts").innerText(), /Projected/);
+    await checkLayout("no-quorum");
+    await waitForText("#conditions .critical", "Epoch 1 failed");
+    await waitForText("#ceremony-next", "announces another");
+    assert.deepEqual(await page.locator("#member-lists .absent li").allInnerTexts(), network.validators.slice(abortCount).map(({ id }) => id));
     assert.equal(await countMembers(".aborted"), abortCount);
-    await saveScreenshot("failed");
+    await checkLayout("failed");
+    await network.cancelEpoch(1);
+    await page.locator("#verdict.ok").waitFor();
+    await waitForText("#epochs", "cancelled");
   });
 
   await startNodesUpTo(memberCount - 1);
-  const announcement = network.createAnnouncement(2, 300_000);
+  const announcement = network.createAnnouncement(2, 15_000 + 500 * memberCount);
   await t.test("marks the member that a ceremony waits for", async () => {
     await network.announceEpoch(announcement);
     await page.locator("#members .dealt").nth(memberCount - 2).waitFor();
     assert.deepEqual(await page.locator("#members .awaited.disconnected").allTextContents(), [`${memberCount}`]);
-    await waitForText(".progress", "of 5m0s");
-    await saveScreenshot("running");
+    await waitForText("#member-lists", network.validators.at(-1).id);
+    await checkLayout("running");
   });
 
-  await t.test("shows the group key without a reload", async () => {
+  await t.test("shows the group key and the latest round without a reload", async () => {
     await network.announceEpoch(announcement, [await network.startNextNode()]);
     await waitForText("#ceremony-state", "succeeded");
     const certificate = await (await fetch(`http://${network.nodes[0].api}/v1/epochs/2/certificate`)).json();
     await waitForText("#ceremony-facts", certificate.group_key);
     assert.ok(await countMembers(".confirmed") >= certificate.signatures.length);
-    await saveScreenshot("succeeded");
+    await waitForText("#node-facts", /Latest round\d+, \d+s old/);
+    await checkLayout("succeeded");
   });
 
-  await t.test("opens any epoch from the list, and fits a phone", async () => {
+  await t.test("opens any epoch from the list, and says that it stays there", async () => {
     await network.announceEpoch(network.createAnnouncement(largestEpoch, 600_000), network.nodes.slice(0, 1));
     await waitForText("#ceremony-title", `Epoch ${largestEpoch}`);
-    await page.getByRole("link", { name: "2", exact: true }).click();
+    await page.getByRole("link", { name: "2 (active)", exact: true }).click();
     await waitForText("#ceremony-title", "Epoch 2");
-    await page.setViewportSize({ width: 390, height: 700 });
-    await page.emulateMedia({ colorScheme: "dark" });
-    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
-    await saveScreenshot("phone");
+    await waitForText("#pinned", "stays on epoch 2");
+    await checkLayout("pinned");
+    await page.getByRole("link", { name: "Follow the current epoch" }).click();
+    await waitForText("#ceremony-title", `Epoch ${largestEpoch}`);
     assert.deepEqual(browserErrors, []);
   });
 
@@ -81,6 +98,6 @@ test("the status page follows a running node", async (t) => {
     await waitForText("#ceremony-error", "epoch 9");
     await network.nodes[0].stop();
     await waitForText("#verdict.attention", "No reply");
-    await saveScreenshot("stopped");
+    await checkLayout("stopped");
   });
 });
