@@ -1,0 +1,80 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+)
+
+func newRecord(number uint64, ceremonyID byte, period time.Duration) epochs.Record {
+	return epochs.Record{Epoch: handover.Epoch{Number: number, Start: time.Unix(int64(number), 0), BeaconPeriod: period}, CeremonyID: chain.Hash{ceremonyID}}
+}
+
+func newPublishedExchange(period time.Duration, records ...epochs.Record) *Exchange {
+	exchange := NewExchange(func(gossip.LinkID, []byte) {})
+	exchange.PublishReport(period, records)
+	return exchange
+}
+
+func addReport(exchange *Exchange, peer byte, isOutbound bool, payload []byte) {
+	link := gossipservice.Link{ID: gossip.LinkID(len(exchange.links) + 1), Peer: chain.ValidatorID{peer}, IsOutbound: isOutbound}
+	exchange.HandleLinkOpened(link)
+	exchange.HandlePayload(link, payload)
+}
+
+func compareReports(exchange *Exchange) Disagreements {
+	return exchange.CompareReports(time.Unix(2, 0), func(uint64) bool { return false })
+}
+
+func TestDisagreementNeedsTwoPeersAndMoreThanAThird(t *testing.T) {
+	// The report repeats epoch 4, and has epoch 1, which precedes the active one.
+	differing := newPublishedExchange(time.Minute, newRecord(1, 0, 0), newRecord(2, 9, 0), newRecord(3, 0, time.Minute), newRecord(4, 0, 0), newRecord(4, 0, 0))
+	for _, test := range []struct{ agreeingCount, differingOutboundCount, differingInboundCount, expectedCount int }{
+		{0, 1, 0, 0}, {1, 1, 1, 2}, {4, 2, 0, 0}, {5, 3, 0, 3}, {4, 0, 20, 0},
+	} {
+		exchange := newPublishedExchange(time.Second, newRecord(2, 0, 0), newRecord(3, 0, 0))
+		for peer := range test.agreeingCount {
+			addReport(exchange, byte(100+peer), true, exchange.payload)
+		}
+		for peer := range test.differingOutboundCount + test.differingInboundCount {
+			addReport(exchange, byte(peer), peer < test.differingOutboundCount, differing.payload)
+			addReport(exchange, byte(peer), false, differing.payload)
+		}
+		var expected Disagreements
+		if count := test.expectedCount; count > 0 {
+			expected = Disagreements{Claim[time.Duration]{time.Minute, count}, Claim[uint64]{4, count}, Claim[uint64]{2, count}, Claim[uint64]{3, count}}
+		}
+		if found := compareReports(exchange); found != expected {
+			t.Errorf("%+v: found %+v", test, found)
+		}
+	}
+}
+
+func TestUnchangedReportIsSentOncePerLink(t *testing.T) {
+	sendCount := 0
+	exchange := NewExchange(func(gossip.LinkID, []byte) { sendCount++ })
+	for peer := range byte(3) {
+		addReport(exchange, peer, true, nil)
+		exchange.PublishReport(time.Second, nil)
+	}
+	if sendCount != 3 {
+		t.Errorf("sent %d reports, expected 3", sendCount)
+	}
+}
+
+func FuzzOnePeerRaisesNothing(f *testing.F) {
+	f.Add(newPublishedExchange(time.Minute, newRecord(2, 9, 0), newRecord(2, 9, 0), newRecord(4, 0, 0)).payload)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		exchange := newPublishedExchange(time.Second, newRecord(2, 0, 0))
+		addReport(exchange, 1, true, payload)
+		addReport(exchange, 1, false, payload)
+		if found := compareReports(exchange); found != (Disagreements{}) {
+			t.Fatalf("payload %x: found %+v", payload, found)
+		}
+	})
+}

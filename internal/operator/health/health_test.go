@@ -1,0 +1,160 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
+)
+
+func newHealthyFacts() *Facts {
+	return &Facts{
+		ReadinessFacts: ReadinessFacts{IsAdmitted: true, Disk: Disk{FreeBytes: 10 << 30}},
+		Now:            clock.Reading{Wall: time.Unix(1_800_000_000, 0)}, Network: &chain.Network{ChainID: "test"},
+		ValidatorCount: 10, GossipPeerCount: 8, Reachability: Reachability{Addresses: []string{"node:1"}, AskedCount: 3, ReachedCount: 3},
+		Load: Load{DealingCount: 150, Duration: 375 * time.Second, Timeout: 30 * time.Minute},
+	}
+}
+
+func expectCodesAfter(t *testing.T, tracker *Tracker, facts *Facts, duration time.Duration, expected ...api.ConditionCode) {
+	t.Helper()
+	tracker.EvaluateFacts(facts)
+	facts.Now.Monotonic += duration
+	var codes []api.ConditionCode
+	for _, condition := range tracker.EvaluateFacts(facts) {
+		codes = append(codes, condition.Code)
+	}
+	if !slices.Equal(codes, expected) {
+		t.Errorf("codes at %s are %q, expected %q", facts.Now.Monotonic, codes, expected)
+	}
+}
+
+func TestEveryRuleFollowsItsCausesAndIsDocumented(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/monitoring.md")
+	require.NoError(t, err)
+	for index, rule := range rules {
+		for _, cause := range rule.causes {
+			if !slices.Contains(ListCodes()[:index], cause) {
+				t.Errorf("%s precedes its cause %s", rule.code, cause)
+			}
+		}
+		if row := fmt.Sprintf("| `%s` | %s | %d s |", rule.code, rule.severity, rule.delay/time.Second); !strings.Contains(string(manual), row) {
+			t.Errorf("docs/monitoring.md lacks the row %s", row)
+		}
+	}
+}
+
+func TestCauseHidesItsSymptomUntilThatHadTimeToClear(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	facts.Active, facts.Beacon.IsStalled = &api.Epoch{}, true
+	expectCodesAfter(t, tracker, facts, time.Second)
+	facts.Now.Wall = facts.Now.Wall.Add(time.Hour)
+	expectCodesAfter(t, tracker, facts, time.Second)
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionBeaconStalled)
+	facts.RunningCommitTime = time.Minute
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionDiskStalled)
+	facts.RunningCommitTime = 0
+	expectCodesAfter(t, tracker, facts, time.Second)
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionBeaconStalled)
+	facts.Beacon.IsStalled = false
+	expectCodesAfter(t, tracker, facts, 0)
+}
+
+func TestFailedEpochCountsUntilItIsCancelledOrALaterOneIsActive(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	failed := handover.Epoch{Number: 1, Start: facts.Now.Wall.Add(-time.Hour), Outcome: chain.OutcomeFailure}
+	retry := handover.Epoch{Number: 2, Start: facts.Now.Wall.Add(time.Hour), Outcome: chain.OutcomeSuccess}
+	facts.Plan = handover.ComputePlan([]handover.Epoch{failed, retry}, facts.Now.Wall, 28)
+	expectCodesAfter(t, tracker, facts, 0, api.ConditionEpochWithoutKey)
+	facts.Plan = handover.ComputePlan([]handover.Epoch{failed, retry}, retry.Start, 28)
+	expectCodesAfter(t, tracker, facts, time.Minute)
+	failed.IsCancelled = true
+	facts.Plan = handover.ComputePlan([]handover.Epoch{failed}, facts.Now.Wall, 28)
+	expectCodesAfter(t, tracker, facts, time.Minute)
+}
+
+func TestDiagnose(t *testing.T) {
+	keyPath := filepath.Join(t.TempDir(), "key")
+	for _, test := range []struct {
+		edit               func(*Facts)
+		expectedResult     api.CheckResult
+		name, expectedText string
+	}{
+		{func(*Facts) {}, api.CheckPassed, "reachability", "3 of 3"},
+		{func(f *Facts) { f.IsStandby = true }, api.CheckWarning, "readiness", "Stop the other"},
+		{func(f *Facts) { f.IsCatchingUp = true }, api.CheckWarning, "readiness", "catching up"},
+		{func(f *Facts) { f.IsAdmitted = false }, api.CheckFailed, "readiness", "Register"},
+		{func(*Facts) { _ = os.Chmod(keyPath, 0o640) }, api.CheckWarning, "key_file", "chmod"},
+		{func(*Facts) { _ = os.Chmod(keyPath, 0o660) }, api.CheckFailed, "key_file", "chmod"},
+		{func(*Facts) { _ = os.Remove(keyPath) }, api.CheckFailed, "key_file", "backup"},
+		{func(f *Facts) { f.Disk.FreeBytes = 1 << 29 }, api.CheckWarning, "disk_space", "0.50 GiB"},
+		{func(f *Facts) { f.Disk.FreeBytes = 1 << 20 }, api.CheckFailed, "disk_space", "Free disk space"},
+		{func(f *Facts) { f.Disk = *ExamineDisk(keyPath+"-missing", nil) }, api.CheckFailed, "disk_space", "mounted"},
+		{func(f *Facts) { f.ClockSkew = 2 * time.Second }, api.CheckWarning, "clock", "2s"},
+		{func(f *Facts) { f.ClockSkew, f.GossipPeerCount = -time.Minute, 1 }, api.CheckFailed, "clock", "timedatectl"},
+		{func(f *Facts) { f.Reachability.ReachedCount = 1 }, api.CheckWarning, "reachability", "firewall"},
+		{func(f *Facts) { f.Reachability.ReachedCount = 0 }, api.CheckFailed, "reachability", "firewall"},
+		{func(f *Facts) { f.GossipPeerCount = 0 }, api.CheckFailed, "reachability", "--seed"},
+		{func(f *Facts) { f.GossipPeerCount, f.ForeignChainPeerCount = 0, 1 }, api.CheckFailed, "reachability", "network file"},
+		{func(f *Facts) { f.Load.Duration = 20 * time.Minute }, api.CheckWarning, "cpu", "--workers"},
+		{func(f *Facts) { f.Load.Duration = 31 * time.Minute }, api.CheckFailed, "cpu", "--workers"},
+		{func(f *Facts) { f.WrongKeySource = "the registry" }, api.CheckFailed, "encryption_key_mismatch", "tuvara identity"},
+	} {
+		require.NoError(t, errors.Join(os.WriteFile(keyPath, nil, 0o600), os.Chmod(keyPath, 0o600)))
+		facts := newHealthyFacts()
+		test.edit(facts)
+		checks := Diagnose(*facts, NewTracker(slog.New(slog.DiscardHandler)).EvaluateFacts(facts), keyPath)
+		if !slices.ContainsFunc(checks, func(check api.Check) bool {
+			return check.Name == test.name && check.Result == test.expectedResult && strings.Contains(check.Detail+check.Action, test.expectedText)
+		}) {
+			t.Errorf("checks are %+v, expected %s %s with %q", checks, test.name, test.expectedResult, test.expectedText)
+		}
+	}
+}
+
+func TestProberRunsOnTriggersAndNeedsTwoFailuresOfTwoPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var triggers ProbeTriggers
+		askedCount, reachedCount, probeCount := 3, 1, 0
+		prober := NewProber(clock.NewSystem(), func(context.Context) (int, int, error) {
+			probeCount++
+			return askedCount, reachedCount, nil
+		})
+		expectProbes := func(duration time.Duration, expectedCount int, expectsFailure bool) {
+			t.Helper()
+			probeCount = 0
+			for range duration / time.Second {
+				<-time.After(time.Second)
+				if prober.UpdateInputs([]string{"node:1"}, triggers); prober.IsProbeDue() {
+					require.NoError(t, prober.ProbeAddresses(t.Context()))
+				}
+			}
+			if probeCount != expectedCount || (prober.result.FailureCount >= minProbeFailures) != expectsFailure {
+				t.Errorf("%d probes with result %+v, expected %d and failure %t", probeCount, prober.result, expectedCount, expectsFailure)
+			}
+		}
+		expectProbes(90*time.Minute, 2, false)
+		triggers.NextCeremonyStart = time.Now()
+		expectProbes(time.Minute, 1, false)
+		askedCount, reachedCount, triggers.TimeoutCount = 1, 0, 1
+		expectProbes(time.Minute, 3, false)
+		askedCount = 2
+		expectProbes(time.Second, 1, false)
+		expectProbes(minProbeInterval, 1, true)
+		reachedCount = 2
+		expectProbes(time.Minute, 1, false)
+	})
+}

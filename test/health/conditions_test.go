@@ -1,0 +1,266 @@
+package health_test
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
+)
+
+// Each scenario causes a fault, checks the subject's conditions and repairs the fault.
+func TestConditionAppearsAndClears(t *testing.T) {
+	prepareTest(t)
+	for name, scenario := range map[string]struct {
+		run                         func(*network)
+		needsNamespaces, stepsClock bool
+	}{
+		"stalled-beacon":    {run: stallBeacon},
+		"failed-epoch":      {run: failEpoch},
+		"no-quorum":         {run: stopMembersBeforeCeremony},
+		"chain-node-down":   {run: withholdAnnouncement},
+		"other-ceremony":    {run: shiftAnnouncement},
+		"chain-id":          {run: func(n *network) { editNetworkFile(n, func(file *chain.Network) { file.ChainID = "other" }) }},
+		"beacon-period":     {run: func(n *network) { editNetworkFile(n, func(file *chain.Network) { file.BeaconPeriod *= 2 }) }},
+		"registry":          {run: registerWrongEntries},
+		"closed-port":       {run: advertiseClosedPort},
+		"deleted-database":  {run: deleteDatabase},
+		"failover":          {run: startSecondInstance},
+		"no-peers":          {run: stopAllPeers},
+		"slow-cpu":          {run: raiseBurn},
+		"late-share":        {run: delayShare},
+		"hung-sync":         {run: delaySyncs, needsNamespaces: true},
+		"small-disk":        {run: shrinkDisk, needsNamespaces: true},
+		"large-packet-loss": {run: dropLargePackets, needsNamespaces: true},
+		"clock":             {run: stepClock, stepsClock: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := localnet.Options{NodeCount: 5}
+			if scenario.stepsClock {
+				options.Binary = localnet.BuildBinaryWithClockOffset(t)
+			}
+			runScenario := func() {
+				runNetwork(t, options, func(n *network) {
+					scenario.run(n)
+					repairedAt := time.Now()
+					for _, node := range n.Nodes {
+						n.waitForCodes(node)
+					}
+					t.Logf("cleared after %s", time.Since(repairedAt).Round(time.Second))
+				})
+			}
+			if scenario.needsNamespaces {
+				localnet.RunInNamespaces(t, runScenario)
+			} else {
+				runScenario()
+			}
+		})
+	}
+}
+
+func stallBeacon(n *network) {
+	n.startBeacon(n.others, n.Nodes)
+	n.Launcher.Kill(n.others[1:]...)
+	n.expectConditions(api.ConditionBeaconStalled)
+	n.waitForCodes(n.others[0], api.ConditionBeaconStalled)
+	if _, err := n.newClient(n.subject).GetBeaconHealth(n.t.Context(), 1); !errors.Is(err, api.ErrUnavailable) {
+		n.t.Errorf("drand's health route returned %v, expected status 503", err)
+	}
+	n.startNodes(n.others...)
+}
+
+func failEpoch(n *network) {
+	running := n.Nodes[2:]
+	n.Launcher.Kill(n.Nodes[:2]...)
+	announcement := newAnnouncement(1, n.Nodes, 0, 3*time.Second)
+	n.announceEpoch(announcement, running...)
+	n.expectConditions(api.ConditionEpochWithoutKey)
+	for _, node := range running {
+		require.NoError(n.t, n.newClient(node).CancelEpoch(n.t.Context(), 1))
+	}
+	n.startNodes(n.Nodes...)
+}
+
+func stopMembersBeforeCeremony(n *network) {
+	n.announceEpoch(newAnnouncement(1, n.Nodes, 2*time.Hour, time.Hour), n.Nodes...)
+	n.Launcher.Kill(n.Nodes[:2]...)
+	n.expectConditions(api.ConditionQuorumUnreachable)
+	n.startNodes(n.Nodes...)
+}
+
+func withholdAnnouncement(n *network) {
+	announcement := newAnnouncement(1, n.Nodes, time.Hour, time.Hour)
+	n.announceEpoch(announcement, n.others...)
+	n.announceEpoch(newAnnouncement(2, n.others, 2*time.Hour, time.Hour), n.subject)
+	n.expectConditions(api.ConditionAnnouncementMissing)
+	n.expectNoConditionLogged(n.others)
+	n.announceEpoch(announcement, n.subject)
+}
+
+func shiftAnnouncement(n *network) {
+	announcement := newAnnouncement(1, n.Nodes, time.Hour, time.Hour)
+	n.announceEpoch(announcement, n.others...)
+	n.announceEpoch(newAnnouncement(1, n.Nodes, time.Hour+time.Second, time.Hour), n.subject)
+	n.expectConditions(api.ConditionAnnouncementMismatch)
+	n.expectNoConditionLogged(n.others)
+	n.Launcher.Kill(n.subject)
+	require.NoError(n.t, os.RemoveAll(n.Launcher.DataPath(n.subject)))
+	n.startNodes(n.subject)
+	n.announceEpoch(announcement, n.subject)
+}
+
+func editNetworkFile(n *network, edit func(*chain.Network)) {
+	file, err := chain.LoadNetwork(n.files.NetworkPath())
+	require.NoError(n.t, err)
+	edit(file)
+	path := filepath.Join(n.Directory, "edited-network.json")
+	require.NoError(n.t, manifest.WriteJSON(path, file))
+	n.restartNode(n.subject, "--network", path, "--data", filepath.Join(n.Directory, "edited-data"))
+	n.expectConditions(api.ConditionNetworkMismatch)
+	n.expectNoConditionLogged(n.others)
+	n.restartNode(n.subject)
+}
+
+func registerWrongEntries(n *network) {
+	client, ctx := n.newClient(n.subject), n.t.Context()
+	announcement := newAnnouncement(1, n.Nodes[1:], time.Hour, time.Hour)
+	announcement.Members[3].EncryptionKey = n.Nodes[0].Validator.EncryptionKey
+	require.NoError(n.t, client.PutValidators(ctx, chain.Registry{Height: 1, Validators: announcement.Members}))
+	n.expectConditions(api.ConditionEncryptionKeyMismatch)
+	require.NoError(n.t, client.PutValidators(ctx, chain.Registry{Height: 2, Validators: listValidators(n.others)}))
+	n.expectConditions(api.ConditionNotRegistered)
+	require.NoError(n.t, client.ForceValidators(ctx, chain.Registry{Height: 1, Validators: listValidators(n.Nodes)}))
+	n.announceEpoch(announcement, n.subject)
+	n.waitForCodes(n.subject, api.ConditionEncryptionKeyMismatch)
+	require.NoError(n.t, client.CancelEpoch(ctx, 1))
+}
+
+func advertiseClosedPort(n *network) {
+	_, err := n.newClient(n.subject).PutAddresses(n.t.Context(), []string{n.subject.SpareAddress})
+	require.NoError(n.t, err)
+	n.expectConditions(api.ConditionAddressUnreachable)
+	_, err = n.newClient(n.subject).PutAddresses(n.t.Context(), []string{n.subject.PeerAddress})
+	require.NoError(n.t, err)
+}
+
+func dropLargePackets(n *network) {
+	ctx, ip := n.t.Context(), netip.MustParseAddrPort(n.subject.PeerAddress).Addr().String()
+	require.NoError(n.t, namespace.Root.SetInputRules(ctx, "ip daddr "+ip+" meta length > 1450 drop", "ip saddr "+ip+" meta length > 1450 drop"))
+	n.announceEpoch(newAnnouncement(1, n.Nodes, time.Hour, time.Hour), n.Nodes...)
+	n.expectConditions(api.ConditionAddressUnreachable)
+	n.expectNoConditionLogged(n.others)
+	require.NoError(n.t, namespace.Root.SetInputRules(ctx))
+}
+
+// deleteDatabase uses a node without peers, because the first commit to a deleted file stops the node.
+func deleteDatabase(n *network) {
+	n.Launcher.Kill(n.others...)
+	require.NoError(n.t, os.Remove(filepath.Join(n.Launcher.DataPath(n.subject), store.FileName)))
+	n.expectConditions(api.ConditionDatabaseMissing, api.ConditionNoGossipPeers)
+	expectUnready(n)
+	n.restartNode(n.subject)
+	n.startNodes(n.others...)
+}
+
+func expectUnready(n *network) {
+	if err := n.newClient(n.subject).CheckReady(n.t.Context()); !errors.Is(err, api.ErrUnavailable) {
+		n.t.Errorf("/readyz returned %v, expected status 503", err)
+	}
+}
+
+func startSecondInstance(n *network) {
+	spare := localnet.ReserveNodes(n.t, 1)[0]
+	spare.Name = "spare"
+	announcement := n.startBeacon(n.Nodes, n.Nodes)
+	require.NoError(n.t, n.Launcher.StartInstance(launcher.Instance{Node: spare, KeyPath: n.files.KeyPath(n.subject)}))
+	n.waitForCodes(spare)
+	n.announceEpoch(announcement, spare)
+	n.expectConditions(api.ConditionStandby)
+	expectUnready(n)
+	n.expectNoConditionLogged([]manifest.Node{spare})
+	n.Launcher.Kill(spare)
+}
+
+func stopAllPeers(n *network) {
+	n.Launcher.Kill(n.others...)
+	n.expectConditions(api.ConditionNoGossipPeers)
+	n.startNodes(n.others...)
+}
+
+func raiseBurn(n *network) {
+	n.restartNode(n.subject, "--burn", "1m", "--cpu-limit", "0.01")
+	n.Launcher.Kill(n.Nodes[0])
+	announcement := newAnnouncement(1, n.Nodes, 0, 10*time.Minute)
+	n.announceEpoch(announcement, n.Nodes[1:]...)
+	n.expectConditions(api.ConditionCPUInsufficient, api.ConditionCeremonyLate)
+	n.restartNode(n.subject)
+	n.startNodes(n.Nodes[0])
+	n.announceEpoch(announcement, n.Nodes[0])
+}
+
+// delayShare also checks the dashboard, because its subject has every series: a condition, a beacon and two epochs.
+func delayShare(n *network) {
+	n.restartNode(n.subject, "--burn", "1s", "--cpu-limit", "0.01")
+	n.startBeacon(n.Nodes, n.Nodes)
+	n.announceEpoch(newAnnouncement(2, n.Nodes, time.Hour, time.Hour), n.Nodes...)
+	n.expectConditions(api.ConditionShareMissing)
+	n.prometheus.checkQueries(n.t, n.subject)
+	n.restartNode(n.subject)
+}
+
+// delaySyncs attaches strace, for which the user namespace gives the capability.
+func delaySyncs(n *network) {
+	n.startBeacon(n.Nodes, n.Nodes)
+	tracer := exec.CommandContext(n.t.Context(), "strace", "-qq", "-f", "-o", os.DevNull, "-e", "trace=fdatasync",
+		"-e", "inject=fdatasync:delay_enter=400s", "-p", strconv.Itoa(n.Launcher.GetProcessID(n.subject)))
+	tracer.Stderr = n.t.Output()
+	require.NoError(n.t, tracer.Start())
+	registry := chain.Registry{Validators: listValidators(n.Nodes)}
+	waitUntil(n.t, "a commit hangs", func() bool {
+		ctx, cancel := context.WithTimeout(n.t.Context(), 3*time.Second)
+		defer cancel()
+		registry.Height++
+		return n.newClient(n.subject).PutValidators(ctx, registry) != nil
+	})
+	announcement, announced := newAnnouncement(2, n.Nodes, 0, time.Hour), make(chan error, 1)
+	n.announceEpoch(announcement, n.others...)
+	go func() {
+		_, err := n.newClient(n.subject).AnnounceEpoch(n.t.Context(), announcement)
+		announced <- err
+	}()
+	n.expectConditions(api.ConditionDiskStalled)
+	expectUnready(n)
+	require.NoError(n.t, tracer.Process.Kill())
+	_ = tracer.Wait() // Reports the signal.
+	require.NoError(n.t, <-announced)
+}
+
+func shrinkDisk(n *network) {
+	directory := n.t.TempDir()
+	require.NoError(n.t, namespace.MountSmallDisk(directory, 100<<20))
+	n.restartNode(n.subject, "--data", directory)
+	n.expectConditions(api.ConditionDiskSpaceLow)
+	n.restartNode(n.subject)
+	require.NoError(n.t, namespace.UnmountSmallDisk(directory))
+}
+
+func stepClock(n *network) {
+	require.NoError(n.t, n.Launcher.SetClockOffset(n.subject, time.Minute))
+	n.expectConditions(api.ConditionClockSkew)
+	n.expectNoConditionLogged(n.others)
+	require.NoError(n.t, n.Launcher.SetClockOffset(n.subject, 0))
+}

@@ -1,0 +1,160 @@
+// Package health_test provokes each health condition on real processes, and follows it into a real Prometheus.
+package health_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+)
+
+var isEnabled = flag.Bool("health", false, "run the tests, which take two minutes and need prometheus, nginx, strace and nft")
+
+// waitUntil allows the documented minute.
+var waitUntil = require.Poller{Interval: 250 * time.Millisecond, Timeout: time.Minute}.WaitUntil
+
+func TestMain(m *testing.M) { localnet.Main(m) }
+
+// network is a local network and the Prometheus server that scrapes it.
+type network struct {
+	*localnet.Network
+	t          *testing.T
+	files      *manifest.Manifest
+	prometheus prometheusServer
+	// subject is the last node, which is no seed. others are the rest.
+	subject manifest.Node
+	others  []manifest.Node
+}
+
+func prepareTest(t *testing.T) {
+	if !*isEnabled {
+		t.Skip("needs -health")
+	}
+	t.Parallel()
+}
+
+func runNetwork(t *testing.T, options localnet.Options, test func(*network)) {
+	options.Network = chain.Network{BeaconPeriod: 2 * time.Second, DealingWindow: time.Second, ComplaintWindow: time.Second}
+	localnet.Run(t, options, func(_ context.Context, local *localnet.Network) error {
+		files, err := manifest.Load(local.Directory)
+		require.NoError(t, err)
+		last := len(local.Nodes) - 1
+		test(&network{Network: local, t: t, files: files, prometheus: startPrometheus(t, local.Nodes), subject: local.Nodes[last], others: local.Nodes[:last]})
+		return nil
+	})
+}
+
+// newClient returns a client whose calls are not recorded, because the tests give nodes conflicting inputs on purpose.
+func (n *network) newClient(node manifest.Node) *api.Client {
+	client := api.NewClient(node.APIAddress, n.files.Token)
+	client.HTTPClient = &http.Client{Timeout: 30 * time.Second}
+	return client
+}
+
+func listValidators(nodes []manifest.Node) (validators []chain.Validator) {
+	for _, node := range nodes {
+		validators = append(validators, node.Validator)
+	}
+	return validators
+}
+
+func newAnnouncement(epoch uint64, members []manifest.Node, leadTime, timeout time.Duration) *chain.Announcement {
+	start := time.Now().Add(leadTime)
+	return &chain.Announcement{Epoch: epoch, Members: listValidators(members), CeremonyStart: start, CeremonyDeadline: start.Add(timeout), EpochStart: start.Add(timeout)}
+}
+
+func (n *network) announceEpoch(announcement *chain.Announcement, nodes ...manifest.Node) {
+	n.t.Helper()
+	for _, node := range nodes {
+		_, err := n.newClient(node).AnnounceEpoch(n.t.Context(), announcement)
+		require.NoError(n.t, err)
+	}
+}
+
+// startBeacon runs epoch 1 on nodes until the last of them serves a round.
+func (n *network) startBeacon(members, nodes []manifest.Node) *chain.Announcement {
+	announcement := newAnnouncement(1, members, 0, 15*time.Second)
+	n.announceEpoch(announcement, nodes...)
+	n.waitForRound(nodes[len(nodes)-1], 1)
+	return announcement
+}
+
+func (n *network) waitForRound(node manifest.Node, epoch uint64) {
+	n.t.Helper()
+	waitUntil(n.t, fmt.Sprintf("%s serves a round of epoch %d", node.Name, epoch), func() bool {
+		round, err := n.newClient(node).GetLatestRound(n.t.Context())
+		return err == nil && round.Epoch == epoch
+	})
+}
+
+func (n *network) restartNode(node manifest.Node, arguments ...string) {
+	n.Launcher.Kill(node)
+	n.Launcher.SetOverrides(node, launcher.Overrides{Arguments: arguments})
+	n.startNodes(node)
+}
+
+func (n *network) startNodes(nodes ...manifest.Node) {
+	require.NoError(n.t, n.Launcher.Start(nodes...))
+	for _, node := range nodes {
+		waitUntil(n.t, node.Name+" is live", func() bool { return n.newClient(node).CheckLive(n.t.Context()) == nil })
+	}
+}
+
+// waitForCodes returns once the node lists exactly the expected conditions.
+func (n *network) waitForCodes(node manifest.Node, expected ...api.ConditionCode) {
+	n.t.Helper()
+	var health api.Health
+	startedAt := time.Now()
+	defer func() {
+		if n.t.Failed() || len(expected) > 0 {
+			n.t.Logf("%s after %s: %+v", node.Name, time.Since(startedAt).Round(time.Second), health.Conditions)
+		}
+	}()
+	waitUntil(n.t, fmt.Sprintf("%s has the conditions %q", node.Name, expected), func() bool {
+		var err error
+		health, err = n.newClient(node).GetHealth(n.t.Context())
+		return err == nil && slices.EqualFunc(health.Conditions, expected, func(c api.Condition, code api.ConditionCode) bool { return c.Code == code })
+	})
+}
+
+// expectConditions checks that the subject gets exactly these conditions, and that every other interface reports them.
+func (n *network) expectConditions(expected ...api.ConditionCode) {
+	n.t.Helper()
+	n.waitForCodes(n.subject, expected...)
+	if status, err := n.newClient(n.subject).GetStatus(n.t.Context()); err != nil || status.OnTime {
+		n.t.Errorf("status is %+v with error %v, expected on_time false", status, err)
+	}
+	for _, code := range expected {
+		n.prometheus.waitForSeries(n.t, fmt.Sprintf(`ALERTS{code=%q,instance=%q,alertstate="firing"}`, code, n.subject.APIAddress))
+		if log := readFile(n.t, n.Launcher.LogPath(n.subject)); !strings.Contains(log, `raised" code=`+string(code)) {
+			n.t.Errorf("the log does not report %s:\n%s", code, log)
+		}
+	}
+	checks, err := n.newClient(n.subject).RunChecks(n.t.Context())
+	if err != nil || !slices.ContainsFunc(checks, func(check api.Check) bool { return check.Result != api.CheckPassed }) {
+		n.t.Errorf("checks are %+v with error %v, expected one that does not pass", checks, err)
+	}
+}
+
+// expectNoConditionLogged checks the whole history of nodes, which polling could miss.
+func (n *network) expectNoConditionLogged(nodes []manifest.Node) {
+	n.t.Helper()
+	for _, node := range nodes {
+		for line := range strings.Lines(readFile(n.t, n.Launcher.LogPath(node))) {
+			if strings.Contains(line, "health condition raised") || strings.Contains(line, `msg="epoch has no key"`) {
+				n.t.Errorf("%s logged %s", node.Name, line)
+			}
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package health_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+)
+
+// In each epoch two members are offline, one node restarts on another IP during the ceremony, and one publishes a record.
+func TestHealthyNetworkRaisesNothing(t *testing.T) {
+	const epochCount, committeeSize, epochLength = 20, 10, 6 * time.Second
+	prepareTest(t)
+	runNetwork(t, localnet.Options{NodeCount: 16, Burn: 2 * time.Millisecond}, func(n *network) {
+		nodes := slices.Clone(n.Nodes)
+		// The first nodes never restart, so that nothing resets their delays.
+		stable := nodes[:4]
+		var announcements []*chain.Announcement
+		for index := range epochCount {
+			members, err := n.files.SelectCommittee(committeeSize, uint(index))
+			require.NoError(t, err)
+			offline := manifest.Subtract(members, stable)[:2]
+			n.Launcher.Kill(offline...)
+			running := manifest.Subtract(nodes, offline)
+			n.startNodes(running...)
+			announcements = append(announcements, newAnnouncement(uint64(index+1), members, 0, epochLength))
+			for _, announcement := range announcements {
+				n.announceEpoch(announcement, running...)
+			}
+			if moved := &nodes[len(stable)+index%(len(nodes)-len(stable))]; n.Launcher.IsRunning(*moved) {
+				moved.PeerAddress, moved.SpareAddress = moved.SpareAddress, moved.PeerAddress
+				n.restartNode(*moved)
+			}
+			publisher := stable[index%3]
+			_, err = n.newClient(publisher).PutAddresses(t.Context(), []string{publisher.PeerAddress, publisher.SpareAddress}[:1+index%2])
+			require.NoError(t, err)
+			n.waitForRound(stable[0], uint64(index+1))
+		}
+		n.expectNoConditionLogged(nodes)
+		for _, node := range nodes {
+			waitUntil(t, node.Name+" is ready", func() bool { return !n.Launcher.IsRunning(node) || n.newClient(node).CheckReady(t.Context()) == nil })
+		}
+		if series, err := n.prometheus.querySeries(`count_over_time(ALERTS{alertstate="firing"}[1h])`); err != nil || len(series) > 0 {
+			t.Errorf("alerts %s fired, error %v; expected none", series, err)
+		}
+	})
+}
+
+func TestMemberThatMissedItsWholeEpochIsReady(t *testing.T) {
+	prepareTest(t)
+	runNetwork(t, localnet.Options{NodeCount: 5}, func(n *network) {
+		n.Launcher.Kill(n.subject)
+		missed := n.startBeacon(n.Nodes, n.others)
+		successor := newAnnouncement(2, n.others, 0, 15*time.Second)
+		n.announceEpoch(successor, n.others...)
+		n.waitForRound(n.others[0], 2)
+		n.startNodes(n.subject)
+		n.announceEpoch(missed, n.subject)
+		n.announceEpoch(successor, n.subject)
+		n.waitForRound(n.subject, 2)
+		require.NoError(t, n.newClient(n.subject).CheckReady(t.Context()))
+		n.expectNoConditionLogged(n.Nodes)
+	})
+}
