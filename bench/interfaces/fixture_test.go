@@ -45,7 +45,7 @@ func startFixture(b *testing.B, size networkSize) fixture {
 	f.node.WaitForState(b, measuredEpoch, api.StateSucceeded)
 	nodetest.WaitUntil(b, "the epoch is active and the table is full", func() bool {
 		status := f.node.GetStatus()
-		return status.NextEpoch == nil && status.RecordCount == size.validatorCount
+		return status.LatestRound != nil && status.RecordCount == size.validatorCount
 	})
 	return f
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
@@ -19,19 +20,21 @@ type feature struct {
 	name             string
 	callGo, callHTTP func() error
 	arguments        []string
+	// prepareCall, if not nil, runs untimed before each call.
+	prepareCall func() error
 }
 
 func dropResult[Result any](_ Result, err error) error { return err }
 
 func newNodeFeature[Result any](name string, local func() Result, remote func(context.Context) (Result, error), arguments ...string) feature {
-	return feature{name, func() error { local(); return nil }, func() error { return dropResult(remote(context.Background())) }, arguments}
+	return feature{name, func() error { local(); return nil }, func() error { return dropResult(remote(context.Background())) }, arguments, nil}
 }
 
 // newFeature calls createInput once for each call, so that a write is never an idempotent repeat.
 func newFeature[Input, Result any](name string, createInput func() Input, local, remote func(context.Context, Input) (Result, error), arguments ...string) feature {
 	return feature{
 		name, func() error { return dropResult(local(context.Background(), createInput())) },
-		func() error { return dropResult(remote(context.Background(), createInput())) }, arguments,
+		func() error { return dropResult(remote(context.Background(), createInput())) }, arguments, nil,
 	}
 }
 
@@ -41,7 +44,7 @@ func addContext[Input, Result any](call func(Input) (Result, error)) func(contex
 
 func (f fixture) listReads(b *testing.B) []feature {
 	ctx, node, client, message := b.Context(), f.node, f.node.Client, make([]byte, 32)
-	getEpoch := func() uint64 { return measuredEpoch }
+	getEpoch, keyFile := func() uint64 { return measuredEpoch }, f.network.Configs[0].KeyFile
 	announcement, err := node.GetAnnouncement(measuredEpoch)
 	require.NoError(b, err)
 	certificate, err := node.GetCertificate(measuredEpoch)
@@ -49,6 +52,20 @@ func (f fixture) listReads(b *testing.B) []feature {
 	return []feature{
 		{name: "version", arguments: []string{"--version"}},
 		newNodeFeature("status", node.GetStatus, client.GetStatus, "status"),
+		newNodeFeature("health", node.GetHealth, client.GetHealth),
+		{name: "ready", callGo: node.CheckReady, callHTTP: func() error { return client.CheckReady(ctx) }},
+		{
+			name:     "latest-round",
+			callGo:   func() error { return dropResult(node.GetLatestRound(ctx)) },
+			callHTTP: func() error { return dropResult(client.GetLatestRound(ctx)) },
+		},
+		newFeature("beacon-health", getEpoch, addContext(node.GetBeaconHealth), client.GetBeaconHealth),
+		{name: "identity", callGo: func() error { return dropResult(tuvara.ReadIdentity(keyFile)) }, arguments: []string{"identity", "--key", keyFile}},
+		{
+			name:     "repeat-certificate",
+			callGo:   func() error { return node.PutCertificate(ctx, certificate) },
+			callHTTP: func() error { return client.PutCertificate(ctx, certificate) },
+		},
 		newNodeFeature("peers", node.GetPeers, client.GetPeers, "peers"),
 		newNodeFeature("addresses", node.GetAddresses, client.GetAddresses),
 		newNodeFeature("validators", node.GetValidators, client.GetValidators),
@@ -58,7 +75,7 @@ func (f fixture) listReads(b *testing.B) []feature {
 		newFeature("evidence", getEpoch, addContext(node.GetEvidence), client.GetEvidence),
 		newFeature("transcript", getEpoch, addContext(node.GetTranscript), client.GetTranscript),
 		newFeature("beacon", getEpoch, node.GetLatestBeaconRound, client.GetLatestBeaconRound),
-		{"doctor", func() error { return dropResult(node.RunChecks(ctx)) }, func() error { return dropResult(client.RunChecks(ctx)) }, []string{"doctor"}},
+		{"doctor", func() error { return dropResult(node.RunChecks(ctx)) }, func() error { return dropResult(client.RunChecks(ctx)) }, []string{"doctor"}, nil},
 		{
 			name:     "sign",
 			callGo:   func() error { return dropResult(node.Sign(measuredEpoch, message)) },
@@ -98,19 +115,33 @@ func (f fixture) listWrites(b *testing.B) []feature {
 			callGo:   func() error { return node.PutValidators(createRegistry()) },
 			callHTTP: func() error { return client.PutValidators(b.Context(), createRegistry()) },
 		},
+		{
+			name:     "force-validators",
+			callGo:   func() error { return node.ForceValidators(createRegistry()) },
+			callHTTP: func() error { return client.ForceValidators(b.Context(), createRegistry()) },
+		},
 		newFeature("put-addresses", createAddresses, node.PutAddresses, client.PutAddresses),
 		newFeature("announce", createAnnouncement, node.AnnounceEpoch, client.AnnounceEpoch),
+		{
+			name:        "cancel",
+			callGo:      func() error { return node.CancelEpoch(b.Context(), sequence) },
+			callHTTP:    func() error { return client.CancelEpoch(b.Context(), sequence) },
+			prepareCall: func() error { return dropResult(node.AnnounceEpoch(b.Context(), createAnnouncement())) },
+		},
 	}
 }
 
 // measureCall reports the median, which other load on the machine distorts less than the mean.
-func measureCall(b *testing.B, name string, call func() error) {
+func measureCall(b *testing.B, name string, prepareCall, call func() error) {
 	if call == nil {
 		return
 	}
 	b.Run(name, func(b *testing.B) {
 		var durations []time.Duration
 		for b.Loop() {
+			if prepareCall != nil {
+				require.NoError(b, prepareCall())
+			}
 			start := time.Now()
 			err := call()
 			durations = append(durations, time.Since(start))
@@ -128,10 +159,10 @@ func BenchmarkInterfaces(b *testing.B) {
 		b.Run(size.name, func(b *testing.B) {
 			f := startFixture(b, size)
 			for _, feature := range append(f.listReads(b), f.listWrites(b)...) {
-				measureCall(b, feature.name+"/go", feature.callGo)
-				measureCall(b, feature.name+"/http", feature.callHTTP)
+				measureCall(b, feature.name+"/go", feature.prepareCall, feature.callGo)
+				measureCall(b, feature.name+"/http", feature.prepareCall, feature.callHTTP)
 				if feature.arguments != nil {
-					measureCall(b, feature.name+"/cli", func() error {
+					measureCall(b, feature.name+"/cli", nil, func() error {
 						return runCommand(exec.Command(binary, feature.arguments...), "TUVARA_API="+f.node.APIAddress())
 					})
 				}
@@ -155,5 +186,5 @@ func BenchmarkListEpochs(b *testing.B) {
 	fixture{size: size, network: network, node: network.StartNode(b, 0)}.announcePastEpochs(b)
 	require.NoError(b, network.Nodes[0].Stop())
 	client := network.StartNode(b, 0).Client
-	measureCall(b, "http", func() error { return dropResult(client.ListEpochs(b.Context(), 12)) })
+	measureCall(b, "http", nil, func() error { return dropResult(client.ListEpochs(b.Context(), 12)) })
 }
