@@ -6,57 +6,109 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 )
 
-func (n *Node) selectAdvertiseAddresses() (err error) {
-	addresses, origin := n.config.AdvertiseAddresses, "is invalid"
-	if len(addresses) == 0 {
-		if bound, err := netip.ParseAddrPort(n.ListenAddress()); err != nil || bound.Addr().IsUnspecified() {
-			return fmt.Errorf("Config.AdvertiseAddresses (--advertise) is required, because the listen address %q does not name one IP", n.config.ListenAddress)
-		}
-		addresses, origin = []string{n.ListenAddress()}, "is required, because the listen address cannot be published"
-	}
-	if n.config.AdvertiseAddresses, err = addresstable.NormalizeAddresses(addresses, n.config.Network.AllowPrivateAddresses); err != nil {
-		return fmt.Errorf("Config.AdvertiseAddresses (--advertise) %s: %w", origin, err)
-	}
-	return nil
+// autoAddress is the value of Config.AdvertiseAddresses, optionally with a port, that follows the IP that peers observe.
+const autoAddress = "auto"
+
+// selectAdvertiseAddresses rejects invalid addresses before the data directory is opened.
+func (n *Node) selectAdvertiseAddresses() error {
+	_, err := n.buildAdvertisement()
+	return err
 }
 
-func (n *Node) openGossip() (err error) {
+func (n *Node) buildAdvertisement() (gossip.Advertisement, error) {
+	advertisement, err := parseAdvertisement(n.config.AdvertiseAddresses, netip.MustParseAddrPort(n.ListenAddress()), n.config.Network.AllowPrivateAddresses)
+	if err != nil {
+		err = fmt.Errorf("Config.AdvertiseAddresses (--advertise) %w", err)
+	}
+	return advertisement, err
+}
+
+// parseAdvertisement returns an error that continues a sentence about the setting.
+func parseAdvertisement(configured []string, listenAddress netip.AddrPort, allowPrivate bool) (gossip.Advertisement, error) {
+	const suggestion = `pass "auto" to publish the IP that peers observe, or HOST:PORT`
+	if len(configured) == 0 {
+		if listenAddress.Addr().IsUnspecified() {
+			return gossip.Advertisement{}, fmt.Errorf("is required, because the listen address does not name one IP: %s", suggestion)
+		}
+		addresses, err := addresstable.NormalizeAddresses([]string{listenAddress.String()}, allowPrivate)
+		if err != nil {
+			err = fmt.Errorf("is required, because the listen address cannot be published (%w): %s", err, suggestion)
+		}
+		return gossip.Advertisement{Addresses: addresses}, err
+	}
+	for _, address := range configured {
+		host, portText, hasPort := strings.Cut(strings.TrimSpace(address), ":")
+		port, err := strconv.ParseUint(portText, 10, 16)
+		switch {
+		case !strings.EqualFold(host, autoAddress):
+		case len(configured) > 1:
+			return gossip.Advertisement{}, fmt.Errorf("is invalid: %q cannot be combined with other addresses", address)
+		case !hasPort:
+			return gossip.Advertisement{AutoPort: listenAddress.Port()}, nil
+		case err != nil || port == 0:
+			return gossip.Advertisement{}, fmt.Errorf("is invalid: %q has port %q, expected 1 to 65535", address, portText)
+		default:
+			return gossip.Advertisement{AutoPort: uint16(port)}, nil
+		}
+	}
+	addresses, err := addresstable.NormalizeAddresses(configured, allowPrivate)
+	if err != nil {
+		err = fmt.Errorf("is invalid: %w", err)
+	}
+	return gossip.Advertisement{Addresses: addresses}, err
+}
+
+func (n *Node) openGossip() error {
+	advertisement, err := n.buildAdvertisement()
+	if err != nil {
+		return err
+	}
 	n.gossip, err = gossipservice.NewService(gossipservice.Config{
 		Key:                   n.key.Identity(),
 		ChainID:               n.config.Network.ChainID,
 		AllowPrivateAddresses: n.config.Network.AllowPrivateAddresses,
 		Seeds:                 n.config.Network.Seeds,
-		Advertise:             n.config.AdvertiseAddresses,
+		Advertise:             advertisement,
 		Validators:            n.registry.Admitted(),
 		Transport:             n.transport,
 		Store:                 n.store,
-		Certificates:          n.epochs,
-		OnAddressChange:       func(record addresstable.Record) { n.mesh.NotifyAddressChange(record.Validator) },
-		OnRecord:              n.handleAddressRecord,
-		OnStandby:             n.handleStandbyChange,
-		Busy:                  func() bool { return n.pacer.Stats().RunningCount > 0 },
+		Clock:                 n.clock,
 		Logger:                n.config.Logger,
+		Hooks: gossipservice.Hooks{
+			Certificates:    n.epochs,
+			OnAddressChange: func(entry *addresstable.Entry) { n.mesh.NotifyAddressChange(entry.Validator) },
+			OnRecord:        n.handleAddressRecord,
+			OnStandby:       n.handleStandbyChange,
+			IsBusy:          func() bool { return n.pacer.Stats().RunningCount > 0 },
+		},
 	})
-	if err == nil {
-		n.services = append(n.services, n.gossip.Run)
+	if err != nil {
+		return err
 	}
-	return err
+	if n.gossip.Standby() {
+		n.epochs.SetStandby(true) // before Run, so before any ceremony or beacon signs
+	}
+	n.services = append(n.services, n.gossip.Run)
+	return nil
 }
 
 // GetAddresses returns the durable address records, the node's own included.
 func (n *Node) GetAddresses() []api.AddressRecord {
-	records := n.gossip.Records()
-	converted := make([]api.AddressRecord, len(records))
-	for index, record := range records {
-		converted[index] = convertRecord(record)
+	entries := n.gossip.ListRecords()
+	converted := make([]api.AddressRecord, len(entries))
+	for index, entry := range entries {
+		converted[index] = convertRecord(entry.Record)
 	}
 	return converted
 }
@@ -75,9 +127,9 @@ func (n *Node) GetAddress(id chain.ValidatorID) (api.AddressRecord, error) {
 func (n *Node) PutAddresses(ctx context.Context, addresses []string) (api.AddressRecord, error) {
 	record, err := callService(ctx, n, func(ctx context.Context) (addresstable.Record, error) { return n.gossip.Publish(ctx, addresses) })
 	switch {
-	case errors.Is(err, gossip.ErrInvalidAddress):
+	case errors.Is(err, addresstable.ErrInvalidAddress):
 		err = api.Errorf(api.ErrInvalid, "%w", err)
-	case errors.Is(err, gossip.ErrStandby):
+	case errors.Is(err, standby.ErrStandby):
 		err = api.Errorf(api.ErrConflict, "%w", err)
 	}
 	return convertRecord(record), err
@@ -87,12 +139,13 @@ func convertRecord(record addresstable.Record) api.AddressRecord {
 	return api.AddressRecord{ID: record.Validator, Version: record.Version, Addresses: slices.Clone(record.Addresses)}
 }
 
-func (n *Node) handleAddressRecord(record addresstable.Record) {
-	n.events.Publish(api.Event{Kind: api.EventAddress, Record: new(convertRecord(record))})
+func (n *Node) handleAddressRecord(entry *addresstable.Entry) {
+	record := convertRecord(entry.Record)
+	n.events.Publish(api.Event{Kind: api.EventAddress, Record: &record})
 }
 
-func (n *Node) handleStandbyChange(standby bool) {
-	n.epochs.SetStandby(standby)
+func (n *Node) handleStandbyChange(isStandby bool) {
+	n.epochs.SetStandby(isStandby)
 	n.beacon.NotifyEpochChange()
-	n.events.Publish(api.Event{Kind: api.EventStandby, Standby: &standby})
+	n.events.Publish(api.Event{Kind: api.EventStandby, Standby: &isStandby})
 }

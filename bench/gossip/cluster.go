@@ -1,15 +1,14 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/rpc"
-	"os"
-	"os/exec"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/process"
 )
 
 // workerThreadLimit is GOMAXPROCS of a worker. It keeps the schedulers of many workers from spinning on every core.
@@ -20,7 +19,7 @@ type cluster struct {
 	options
 	system    system
 	random    *rand.Rand
-	processes []*exec.Cmd
+	processes *process.Group
 	workers   []*rpc.Client
 	// newest holds the newest record of each owner, and changes those of the current workload.
 	newest  []record
@@ -31,44 +30,23 @@ type cluster struct {
 }
 
 func startCluster(opts options, systemName string) (*cluster, error) {
+	processes, err := process.NewGroup()
+	if err != nil {
+		return nil, err
+	}
 	c := &cluster{
-		options: opts, system: systems[systemName],
+		options: opts, processes: processes, system: systems[systemName],
 		random: rand.New(rand.NewPCG(opts.randomSeed, 0)), lastOperation: map[int32]chan struct{}{},
 	}
 	for range opts.processCount {
-		if err := c.startWorker(); err != nil {
-			return nil, errors.Join(fmt.Errorf("start worker: %w", err), c.close())
+		pipes, err := processes.StartWorker(nil, workerVariable+"=1", "GOMAXPROCS="+workerThreadLimit)
+		if err != nil {
+			processes.Kill()
+			return nil, fmt.Errorf("start worker: %w", err)
 		}
+		c.workers = append(c.workers, rpc.NewClient(pipes))
 	}
 	return c, nil
-}
-
-func (c *cluster) startWorker() error {
-	process := exec.Command(os.Args[0], os.Args[1:]...)
-	process.Env = append(os.Environ(), roleVariable+"="+roleWorker, "GOMAXPROCS="+workerThreadLimit)
-	process.Stderr = os.Stderr
-	input, inputErr := process.StdinPipe()
-	output, outputErr := process.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
-		return err
-	}
-	if err := process.Start(); err != nil {
-		return err
-	}
-	c.processes = append(c.processes, process)
-	c.workers = append(c.workers, rpc.NewClient(pipePair{output, input}))
-	return nil
-}
-
-// close ends the workers.
-func (c *cluster) close() (err error) {
-	for _, worker := range c.workers {
-		err = errors.Join(err, worker.Close())
-	}
-	for _, process := range c.processes {
-		err = errors.Join(err, process.Wait())
-	}
-	return err
 }
 
 // enqueueCall calls a Worker method asynchronously, after all earlier calls for

@@ -4,7 +4,7 @@
 // Each system runs in a network namespace of its own, so the loopback counters
 // hold exactly its IP packets. A coordinator process drives worker processes,
 // each with many nodes, over pipes. It requires Linux with user namespaces and
-// the programs unshare, ip and nft. The exit status is 1 if a run fails or a
+// the programs ip and nft. The exit status is 1 if a run fails or a
 // Tuvara table is incorrect; records that a peer library loses are only reported.
 package main
 
@@ -18,6 +18,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
 )
 
 // options holds the command-line flags, which child processes inherit.
@@ -34,11 +36,8 @@ type options struct {
 }
 
 const (
-	// roleVariable and systemVariable select the job of a child process.
-	roleVariable    = "GOSSIP_BENCH_ROLE"
-	systemVariable  = "GOSSIP_BENCH_SYSTEM"
-	roleCoordinator = "coordinator"
-	roleWorker      = "worker"
+	// workerVariable is set in the environment of a worker process.
+	workerVariable = "GOSSIP_BENCH_WORKER"
 
 	minNodeCount = 20
 	maxNodeCount = 60_000
@@ -56,11 +55,11 @@ func runRole() error {
 	if err != nil {
 		return err
 	}
-	switch os.Getenv(roleVariable) {
-	case roleCoordinator:
-		return runWorkloads(opts, os.Getenv(systemVariable))
-	case roleWorker:
-		return serveWorker(opts, os.Getenv(systemVariable))
+	switch {
+	case os.Getenv(workerVariable) != "":
+		return serveWorker(opts, opts.systems[0])
+	case namespace.IsInside():
+		return runWorkloads(opts, opts.systems[0])
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -44,7 +44,7 @@ func runWorkloads(opts options, systemName string) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, c.close()) }()
+	defer c.processes.Kill()
 	if opts.workloads[0] != coldStartWorkload {
 		setup := workload{run: func(c *cluster) error { return c.startAllNodes(c.system.needsPreload) }}
 		if _, err := c.measureWorkload(setup); err != nil {

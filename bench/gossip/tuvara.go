@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
@@ -58,9 +59,11 @@ func startTuvaraNode(config nodeConfig) (_ node, err error) {
 func (n *tuvaraNode) buildServiceConfig() gossipservice.Config {
 	config := gossipservice.Config{
 		Key: n.registry.keys[n.record.Owner], ChainID: chainID, AllowPrivateAddresses: true,
-		Advertise: n.record.formatAddresses(), Transport: n.transport, Store: n.store,
-		OnAddressChange: func(r addresstable.Record) { n.received.observeRecord(n.convertRecord(r), time.Now()) },
-		OnRecord:        func(r addresstable.Record) { n.durable.observeRecord(n.convertRecord(r), time.Now()) },
+		Advertise: gossip.Advertisement{Addresses: n.record.formatAddresses()}, Transport: n.transport, Store: n.store,
+		Hooks: gossipservice.Hooks{
+			OnAddressChange: func(entry *addresstable.Entry) { n.received.observeRecord(n.convertRecord(entry), time.Now()) },
+			OnRecord:        func(entry *addresstable.Entry) { n.durable.observeRecord(n.convertRecord(entry), time.Now()) },
+		},
 	}
 	for owner := range n.registry.keys {
 		id := n.getValidatorID(int32(owner))
@@ -76,7 +79,7 @@ func (n *tuvaraNode) getValidatorID(owner int32) chain.ValidatorID {
 	return chain.ValidatorID(n.registry.getPublicKey(owner))
 }
 
-func (n *tuvaraNode) convertRecord(r addresstable.Record) record {
+func (n *tuvaraNode) convertRecord(r *addresstable.Entry) record {
 	return parseAddresses(n.registry.ownerByKey[string(r.Validator[:])], r.Addresses)
 }
 
@@ -87,7 +90,7 @@ func (n *tuvaraNode) publishRecord(r record) error {
 
 func (n *tuvaraNode) readTable() []record {
 	table := make([]record, len(n.registry.keys))
-	for _, stored := range n.service.Records() {
+	for _, stored := range n.service.ListRecords() {
 		converted := n.convertRecord(stored)
 		table[converted.Owner] = converted
 	}

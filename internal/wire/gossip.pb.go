@@ -48,8 +48,13 @@ type GossipFrame struct {
 	Challenge    uint64       `protobuf:"fixed64,14,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Proof        *GossipProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The service that topic_payload is for. A frame with a topic has no other field.
-	Topic         uint32 `protobuf:"varint,16,opt,name=topic,proto3" json:"topic,omitempty"`
-	TopicPayload  []byte `protobuf:"bytes,17,opt,name=topic_payload,json=topicPayload,proto3" json:"topic_payload,omitempty"`
+	Topic        uint32 `protobuf:"varint,16,opt,name=topic,proto3" json:"topic,omitempty"`
+	TopicPayload []byte `protobuf:"bytes,17,opt,name=topic_payload,json=topicPayload,proto3" json:"topic_payload,omitempty"`
+	// The receiver's IP as the sender observes it, 4 or 16 bytes. It is in the first frame of each end.
+	ObservedIp   []byte              `protobuf:"bytes,18,opt,name=observed_ip,json=observedIp,proto3" json:"observed_ip,omitempty"`
+	ProbeOptions *GossipProbeOptions `protobuf:"bytes,19,opt,name=probe_options,json=probeOptions,proto3" json:"probe_options,omitempty"`
+	// Fills a packet beside a challenge, and then also beside its proof.
+	Padding       []byte `protobuf:"bytes,20,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +208,91 @@ func (x *GossipFrame) GetTopicPayload() []byte {
 	return nil
 }
 
+func (x *GossipFrame) GetObservedIp() []byte {
+	if x != nil {
+		return x.ObservedIp
+	}
+	return nil
+}
+
+func (x *GossipFrame) GetProbeOptions() *GossipProbeOptions {
+	if x != nil {
+		return x.ProbeOptions
+	}
+	return nil
+}
+
+func (x *GossipFrame) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+// GossipProbeOptions modifies probe_request.
+type GossipProbeOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the receiver dials this port of the sender's observed IP instead of the advertised addresses.
+	Port uint32 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
+	// The receiver sends padding with the challenge.
+	IsFullSize bool `protobuf:"varint,2,opt,name=is_full_size,json=isFullSize,proto3" json:"is_full_size,omitempty"`
+	// If nobody answers, the receiver sends the challenge on another link of the sender's validator.
+	AllowsRelay   bool `protobuf:"varint,3,opt,name=allows_relay,json=allowsRelay,proto3" json:"allows_relay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GossipProbeOptions) Reset() {
+	*x = GossipProbeOptions{}
+	mi := &file_gossip_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GossipProbeOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GossipProbeOptions) ProtoMessage() {}
+
+func (x *GossipProbeOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_gossip_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GossipProbeOptions.ProtoReflect.Descriptor instead.
+func (*GossipProbeOptions) Descriptor() ([]byte, []int) {
+	return file_gossip_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GossipProbeOptions) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *GossipProbeOptions) GetIsFullSize() bool {
+	if x != nil {
+		return x.IsFullSize
+	}
+	return false
+}
+
+func (x *GossipProbeOptions) GetAllowsRelay() bool {
+	if x != nil {
+		return x.AllowsRelay
+	}
+	return false
+}
+
 type GossipLinkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender chose the receiver as its parent in the push tree.
@@ -210,14 +300,16 @@ type GossipLinkStatus struct {
 	// The sender is verifying dealings and prefers to have no children.
 	IsBusy bool `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	// The sender asks for one push per second.
-	IsBatching    bool `protobuf:"varint,3,opt,name=is_batching,json=isBatching,proto3" json:"is_batching,omitempty"`
+	IsBatching bool `protobuf:"varint,3,opt,name=is_batching,json=isBatching,proto3" json:"is_batching,omitempty"`
+	// Version 2 only. The sender forwards nothing, asks its parent for records with a ping, and asks for few stamps.
+	IsQuiet       bool `protobuf:"varint,4,opt,name=is_quiet,json=isQuiet,proto3" json:"is_quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipLinkStatus) Reset() {
 	*x = GossipLinkStatus{}
-	mi := &file_gossip_proto_msgTypes[1]
+	mi := &file_gossip_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +321,7 @@ func (x *GossipLinkStatus) String() string {
 func (*GossipLinkStatus) ProtoMessage() {}
 
 func (x *GossipLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_gossip_proto_msgTypes[1]
+	mi := &file_gossip_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +334,7 @@ func (x *GossipLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipLinkStatus.ProtoReflect.Descriptor instead.
 func (*GossipLinkStatus) Descriptor() ([]byte, []int) {
-	return file_gossip_proto_rawDescGZIP(), []int{1}
+	return file_gossip_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GossipLinkStatus) GetIsChild() bool {
@@ -266,6 +358,13 @@ func (x *GossipLinkStatus) GetIsBatching() bool {
 	return false
 }
 
+func (x *GossipLinkStatus) GetIsQuiet() bool {
+	if x != nil {
+		return x.IsQuiet
+	}
+	return false
+}
+
 type GossipRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Validator     []byte                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
@@ -278,7 +377,7 @@ type GossipRecord struct {
 
 func (x *GossipRecord) Reset() {
 	*x = GossipRecord{}
-	mi := &file_gossip_proto_msgTypes[2]
+	mi := &file_gossip_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +389,7 @@ func (x *GossipRecord) String() string {
 func (*GossipRecord) ProtoMessage() {}
 
 func (x *GossipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_gossip_proto_msgTypes[2]
+	mi := &file_gossip_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +402,7 @@ func (x *GossipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipRecord.ProtoReflect.Descriptor instead.
 func (*GossipRecord) Descriptor() ([]byte, []int) {
-	return file_gossip_proto_rawDescGZIP(), []int{2}
+	return file_gossip_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GossipRecord) GetValidator() []byte {
@@ -348,7 +447,7 @@ type GossipDigest struct {
 
 func (x *GossipDigest) Reset() {
 	*x = GossipDigest{}
-	mi := &file_gossip_proto_msgTypes[3]
+	mi := &file_gossip_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +459,7 @@ func (x *GossipDigest) String() string {
 func (*GossipDigest) ProtoMessage() {}
 
 func (x *GossipDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_gossip_proto_msgTypes[3]
+	mi := &file_gossip_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +472,7 @@ func (x *GossipDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipDigest.ProtoReflect.Descriptor instead.
 func (*GossipDigest) Descriptor() ([]byte, []int) {
-	return file_gossip_proto_rawDescGZIP(), []int{3}
+	return file_gossip_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GossipDigest) GetFirstKey() uint64 {
@@ -415,7 +514,7 @@ type GossipOutcome struct {
 
 func (x *GossipOutcome) Reset() {
 	*x = GossipOutcome{}
-	mi := &file_gossip_proto_msgTypes[4]
+	mi := &file_gossip_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +526,7 @@ func (x *GossipOutcome) String() string {
 func (*GossipOutcome) ProtoMessage() {}
 
 func (x *GossipOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_gossip_proto_msgTypes[4]
+	mi := &file_gossip_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +539,7 @@ func (x *GossipOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipOutcome.ProtoReflect.Descriptor instead.
 func (*GossipOutcome) Descriptor() ([]byte, []int) {
-	return file_gossip_proto_rawDescGZIP(), []int{4}
+	return file_gossip_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GossipOutcome) GetEpoch() uint64 {
@@ -459,17 +558,19 @@ func (x *GossipOutcome) GetRank() uint32 {
 
 // GossipProof shows which process answered a challenge. An all-zero signature reports a failed probe.
 type GossipProof struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Challenge     uint64                 `protobuf:"fixed64,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	Nonce         []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Challenge uint64                 `protobuf:"fixed64,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Nonce     []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Version 2 only. The process answered on its own link: see allows_relay.
+	IsRelayed     bool `protobuf:"varint,4,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipProof) Reset() {
 	*x = GossipProof{}
-	mi := &file_gossip_proto_msgTypes[5]
+	mi := &file_gossip_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +582,7 @@ func (x *GossipProof) String() string {
 func (*GossipProof) ProtoMessage() {}
 
 func (x *GossipProof) ProtoReflect() protoreflect.Message {
-	mi := &file_gossip_proto_msgTypes[5]
+	mi := &file_gossip_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +595,7 @@ func (x *GossipProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipProof.ProtoReflect.Descriptor instead.
 func (*GossipProof) Descriptor() ([]byte, []int) {
-	return file_gossip_proto_rawDescGZIP(), []int{5}
+	return file_gossip_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GossipProof) GetChallenge() uint64 {
@@ -518,19 +619,24 @@ func (x *GossipProof) GetSignature() []byte {
 	return nil
 }
 
+func (x *GossipProof) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
+}
+
 // GossipSegment is one value of the record log on disk.
 type GossipSegment struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Records []*GossipRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	// Only beside the node's own record: the configured addresses of the process that stored it.
-	Advertise     []string `protobuf:"bytes,2,rep,name=advertise,proto3" json:"advertise,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*GossipRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipSegment) Reset() {
 	*x = GossipSegment{}
-	mi := &file_gossip_proto_msgTypes[6]
+	mi := &file_gossip_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +648,7 @@ func (x *GossipSegment) String() string {
 func (*GossipSegment) ProtoMessage() {}
 
 func (x *GossipSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_gossip_proto_msgTypes[6]
+	mi := &file_gossip_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +661,7 @@ func (x *GossipSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipSegment.ProtoReflect.Descriptor instead.
 func (*GossipSegment) Descriptor() ([]byte, []int) {
-	return file_gossip_proto_rawDescGZIP(), []int{6}
+	return file_gossip_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GossipSegment) GetRecords() []*GossipRecord {
@@ -565,18 +671,11 @@ func (x *GossipSegment) GetRecords() []*GossipRecord {
 	return nil
 }
 
-func (x *GossipSegment) GetAdvertise() []string {
-	if x != nil {
-		return x.Advertise
-	}
-	return nil
-}
-
 var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\ttuvara.v1\"\x86\x05\n" +
+	"\fgossip.proto\x12\ttuvara.v1\"\x85\x06\n" +
 	"\vGossipFrame\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.tuvara.v1.GossipLinkStatusR\x06status\x12/\n" +
 	"\x06pushed\x18\x02 \x03(\v2\x17.tuvara.v1.GossipRecordR\x06pushed\x121\n" +
@@ -595,12 +694,22 @@ const file_gossip_proto_rawDesc = "" +
 	"\tchallenge\x18\x0e \x01(\x06R\tchallenge\x12,\n" +
 	"\x05proof\x18\x0f \x01(\v2\x16.tuvara.v1.GossipProofR\x05proof\x12\x14\n" +
 	"\x05topic\x18\x10 \x01(\rR\x05topic\x12#\n" +
-	"\rtopic_payload\x18\x11 \x01(\fR\ftopicPayload\"g\n" +
+	"\rtopic_payload\x18\x11 \x01(\fR\ftopicPayload\x12\x1f\n" +
+	"\vobserved_ip\x18\x12 \x01(\fR\n" +
+	"observedIp\x12B\n" +
+	"\rprobe_options\x18\x13 \x01(\v2\x1d.tuvara.v1.GossipProbeOptionsR\fprobeOptions\x12\x18\n" +
+	"\apadding\x18\x14 \x01(\fR\apadding\"m\n" +
+	"\x12GossipProbeOptions\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\rR\x04port\x12 \n" +
+	"\fis_full_size\x18\x02 \x01(\bR\n" +
+	"isFullSize\x12!\n" +
+	"\fallows_relay\x18\x03 \x01(\bR\vallowsRelay\"\x82\x01\n" +
 	"\x10GossipLinkStatus\x12\x19\n" +
 	"\bis_child\x18\x01 \x01(\bR\aisChild\x12\x17\n" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12\x1f\n" +
 	"\vis_batching\x18\x03 \x01(\bR\n" +
-	"isBatching\"\x82\x01\n" +
+	"isBatching\x12\x19\n" +
+	"\bis_quiet\x18\x04 \x01(\bR\aisQuiet\"\x82\x01\n" +
 	"\fGossipRecord\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -613,14 +722,15 @@ const file_gossip_proto_rawDesc = "" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\"9\n" +
 	"\rGossipOutcome\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\rR\x04rank\"_\n" +
+	"\x04rank\x18\x02 \x01(\rR\x04rank\"~\n" +
 	"\vGossipProof\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\x06R\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"`\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\x04 \x01(\bR\tisRelayed\"H\n" +
 	"\rGossipSegment\x121\n" +
-	"\arecords\x18\x01 \x03(\v2\x17.tuvara.v1.GossipRecordR\arecords\x12\x1c\n" +
-	"\tadvertise\x18\x02 \x03(\tR\tadvertiseB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\arecords\x18\x01 \x03(\v2\x17.tuvara.v1.GossipRecordR\arecordsJ\x04\b\x02\x10\x03B.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_gossip_proto_rawDescOnce sync.Once
@@ -634,29 +744,31 @@ func file_gossip_proto_rawDescGZIP() []byte {
 	return file_gossip_proto_rawDescData
 }
 
-var file_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_gossip_proto_goTypes = []any{
-	(*GossipFrame)(nil),      // 0: tuvara.v1.GossipFrame
-	(*GossipLinkStatus)(nil), // 1: tuvara.v1.GossipLinkStatus
-	(*GossipRecord)(nil),     // 2: tuvara.v1.GossipRecord
-	(*GossipDigest)(nil),     // 3: tuvara.v1.GossipDigest
-	(*GossipOutcome)(nil),    // 4: tuvara.v1.GossipOutcome
-	(*GossipProof)(nil),      // 5: tuvara.v1.GossipProof
-	(*GossipSegment)(nil),    // 6: tuvara.v1.GossipSegment
+	(*GossipFrame)(nil),        // 0: tuvara.v1.GossipFrame
+	(*GossipProbeOptions)(nil), // 1: tuvara.v1.GossipProbeOptions
+	(*GossipLinkStatus)(nil),   // 2: tuvara.v1.GossipLinkStatus
+	(*GossipRecord)(nil),       // 3: tuvara.v1.GossipRecord
+	(*GossipDigest)(nil),       // 4: tuvara.v1.GossipDigest
+	(*GossipOutcome)(nil),      // 5: tuvara.v1.GossipOutcome
+	(*GossipProof)(nil),        // 6: tuvara.v1.GossipProof
+	(*GossipSegment)(nil),      // 7: tuvara.v1.GossipSegment
 }
 var file_gossip_proto_depIdxs = []int32{
-	1, // 0: tuvara.v1.GossipFrame.status:type_name -> tuvara.v1.GossipLinkStatus
-	2, // 1: tuvara.v1.GossipFrame.pushed:type_name -> tuvara.v1.GossipRecord
-	2, // 2: tuvara.v1.GossipFrame.fetched:type_name -> tuvara.v1.GossipRecord
-	3, // 3: tuvara.v1.GossipFrame.digests:type_name -> tuvara.v1.GossipDigest
-	4, // 4: tuvara.v1.GossipFrame.outcomes:type_name -> tuvara.v1.GossipOutcome
-	5, // 5: tuvara.v1.GossipFrame.proof:type_name -> tuvara.v1.GossipProof
-	2, // 6: tuvara.v1.GossipSegment.records:type_name -> tuvara.v1.GossipRecord
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 0: tuvara.v1.GossipFrame.status:type_name -> tuvara.v1.GossipLinkStatus
+	3, // 1: tuvara.v1.GossipFrame.pushed:type_name -> tuvara.v1.GossipRecord
+	3, // 2: tuvara.v1.GossipFrame.fetched:type_name -> tuvara.v1.GossipRecord
+	4, // 3: tuvara.v1.GossipFrame.digests:type_name -> tuvara.v1.GossipDigest
+	5, // 4: tuvara.v1.GossipFrame.outcomes:type_name -> tuvara.v1.GossipOutcome
+	6, // 5: tuvara.v1.GossipFrame.proof:type_name -> tuvara.v1.GossipProof
+	1, // 6: tuvara.v1.GossipFrame.probe_options:type_name -> tuvara.v1.GossipProbeOptions
+	3, // 7: tuvara.v1.GossipSegment.records:type_name -> tuvara.v1.GossipRecord
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_gossip_proto_init() }
@@ -670,7 +782,7 @@ func file_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gossip_proto_rawDesc), len(file_gossip_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

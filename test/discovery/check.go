@@ -1,15 +1,13 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 )
@@ -21,60 +19,31 @@ type checkCommand struct {
 
 // Run prints the convergence times, and returns an error if the record violates a guarantee.
 func (c *checkCommand) Run(output io.Writer) error {
-	recorded, err := readRecording(c.Out)
+	outages, err := parseOutages(c.Fault)
 	if err != nil {
 		return err
 	}
-	faults, err := parseFaults(c.Fault, recorded)
+	convergence, result, err := history.MeasureConvergence(filepath.Join(c.Out, historyFileName), outages)
 	if err != nil {
 		return err
 	}
-	analyzed := analyzeRecording(recorded, faults)
-	fmt.Fprint(output, analyzed)
-	result, err := history.CheckFiles(filepath.Join(c.Out, historyFileName))
-	if err != nil {
-		return err
-	}
-	result.Violations = append(result.Violations, analyzed.violations...)
-	fmt.Fprintln(output, result)
+	fmt.Fprintf(output, "%s%s\n", convergence, result)
 	return result.Err()
 }
 
-// parseFaults accepts only disjoint, ascending intervals inside the recorded window.
-func parseFaults(arguments []string, recorded *recording) ([]fault, error) {
-	var faults []fault
-	earliest := recorded.Start
+// parseOutages accepts only disjoint, ascending intervals.
+func parseOutages(arguments []string) (outages []history.Outage, err error) {
+	var earliest float64
 	for _, argument := range arguments {
 		interval, isRestart := strings.CutSuffix(argument, ":restart")
 		beginText, endText, _ := strings.Cut(interval, "-")
 		begin, beginErr := strconv.ParseFloat(beginText, 64)
 		end, endErr := strconv.ParseFloat(endText, 64)
-		parsed := fault{begin: int64(math.Round(begin * 1000)), end: int64(math.Round(end * 1000)), isRestart: isRestart}
-		if errors.Join(beginErr, endErr) != nil || parsed.begin < earliest || parsed.end < parsed.begin || parsed.end > recorded.End {
-			return nil, fmt.Errorf("--fault is %q, expected BEGIN-END[:restart] with %.3f <= BEGIN <= END <= %.3f",
-				argument, float64(earliest)/1000, float64(recorded.End)/1000)
+		if errors.Join(beginErr, endErr) != nil || begin < earliest || end < begin {
+			return nil, fmt.Errorf("--fault is %q, expected BEGIN-END[:restart] with %.3f <= BEGIN <= END", argument, earliest)
 		}
-		faults, earliest = append(faults, parsed), parsed.end
+		outage := history.Outage{Begin: time.UnixMilli(int64(begin * 1000)), End: time.UnixMilli(int64(end * 1000)), IsRestart: isRestart}
+		outages, earliest = append(outages, outage), end
 	}
-	return faults, nil
-}
-
-func writeRecording(outputDirectory string, recorded *recording) error {
-	data, err := json.Marshal(recorded)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(outputDirectory, recordingFileName), data, 0o644)
-}
-
-func readRecording(outputDirectory string) (*recording, error) {
-	data, err := os.ReadFile(filepath.Join(outputDirectory, recordingFileName))
-	if err != nil {
-		return nil, err
-	}
-	var recorded recording
-	if err := json.Unmarshal(data, &recorded); err != nil {
-		return nil, fmt.Errorf("parse %s: %w", recordingFileName, err)
-	}
-	return &recorded, nil
+	return outages, nil
 }

@@ -2,8 +2,8 @@
 // the guarantees G7 and G8, while another program partitions, heals and restarts the machines.
 //
 // `watch` changes addresses and records what the APIs return; it injects no fault. `check` reads that
-// record together with the times of the faults. All clocks must agree, because the version of an address
-// record serves as its publication time. The tests of this package run the same code on local processes.
+// record together with the times of the faults. Their clock must be that of `watch`.
+// The tests of this package run the same code on local processes.
 package main
 
 import (
@@ -16,11 +16,8 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// The files in the output directory.
-const (
-	historyFileName   = "history.jsonl.gz"
-	recordingFileName = "recording.json"
-)
+// historyFileName is the file in the output directory.
+const historyFileName = "history.jsonl.gz"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
-	"github.com/tuvara-chain/tuvara/internal/testnet/history"
-	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
@@ -31,7 +31,9 @@ const (
 // TestDiscoveryAtScale checks the seeds' connection bound, G7 and G8. It logs times and memory, and sets no limit on them.
 func TestDiscoveryAtScale(t *testing.T) {
 	t.Parallel()
-	runLocalNetwork(t, launcher.Config{NodeCount: *scaleNodeCount}, func(ctx context.Context, n *localNetwork) error {
+	var check checkCommand
+	runLocalNetwork(t, localnet.Options{NodeCount: *scaleNodeCount, StartsStopped: true, PollInterval: sampleInterval}, func(ctx context.Context, n *localNetwork) error {
+		check.Out = n.Directory
 		for _, step := range []func(context.Context) error{n.measureColdStart, n.measureEpochMemory, n.measureChanges} {
 			if err := step(ctx); err != nil {
 				return err
@@ -39,11 +41,12 @@ func TestDiscoveryAtScale(t *testing.T) {
 		}
 		return n.logMemory("after address changes and table reads")
 	})
+	require.NoError(t, check.Run(t.Output()))
 }
 
 func (n *localNetwork) measureColdStart(ctx context.Context) error {
 	seeds := n.Manifest.SelectSeeds()
-	if _, err := n.startNodes(ctx, seeds); err != nil {
+	if _, err := n.StartNodes(ctx, seeds); err != nil {
 		return err
 	}
 	processes, err := n.findProcesses(seeds)
@@ -62,7 +65,7 @@ func (n *localNetwork) measureColdStart(ctx context.Context) error {
 			}
 		}
 	})
-	seconds, err := n.startNodes(ctx, n.Manifest.Nodes)
+	seconds, err := n.StartNodes(ctx, n.Manifest.Nodes)
 	sampler.Stop()
 	if err != nil {
 		return err
@@ -118,7 +121,7 @@ func (n *localNetwork) summarizePSS(nodes []manifest.Node) (string, error) {
 
 // measureChanges follows every table during address changes, and then during restarts on new addresses.
 func (n *localNetwork) measureChanges(ctx context.Context) error {
-	f := startFollower(ctx, n.Manifest, n.Manifest.Nodes, nil)
+	f := startFollower(ctx, n.Observer, n.Nodes, nil)
 	defer f.stop()
 	churnCtx, cancel := context.WithTimeout(ctx, *churnDuration)
 	defer cancel()
@@ -126,19 +129,9 @@ func (n *localNetwork) measureChanges(ctx context.Context) error {
 		return fmt.Errorf("%d address changes failed, expected 0", churn.FailedCount)
 	}
 	err := observer.Sleep(ctx, drainDuration)
-	firstRestartAt := time.Now().UnixMilli()
 	nonSeeds := n.listNonSeeds()
 	for _, node := range nonSeeds[len(nonSeeds)-movedNodeCount:] {
 		err = errors.Join(err, n.restartOnNewAddress(ctx, node), observer.Sleep(ctx, drainDuration))
 	}
-	recorded, finishErr := finishRecording(ctx, n.Observer, f, nil)
-	changes, restarts := *recorded, *recorded
-	changes.End, restarts.Start = firstRestartAt, firstRestartAt
-	return errors.Join(err, finishErr, n.checkLatency("address change", &changes), n.checkLatency("restart on a new address", &restarts))
-}
-
-func (n *localNetwork) checkLatency(workload string, recorded *recording) error {
-	analyzed := analyzeRecording(recorded, nil)
-	n.Progress.Printf("%s, until durable and in the API: %s", workload, analyzed.periods[0].latency)
-	return (&history.Result{Violations: analyzed.violations}).Err()
+	return errors.Join(err, finishRecording(ctx, n.Observer, f, nil))
 }

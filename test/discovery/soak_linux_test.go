@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
@@ -61,11 +61,8 @@ func TestResourcesStayFlat(t *testing.T) {
 	if *soakEpochCount < minSoakEpochCount {
 		t.Fatalf("-discovery.epochs is %d, expected at least %d", *soakEpochCount, minSoakEpochCount)
 	}
-	config := launcher.Config{NodeCount: soakNodeCount, Burn: time.Millisecond, ExtraArguments: []string{"--retain-epochs", "4"}}
-	runLocalNetwork(t, config, func(ctx context.Context, n *localNetwork) error {
-		if _, err := n.startNodes(ctx, n.Manifest.Nodes); err != nil {
-			return err
-		}
+	options := localnet.Options{NodeCount: soakNodeCount, Burn: time.Millisecond, ExtraArguments: []string{"--retain-epochs", "4"}}
+	runLocalNetwork(t, options, func(ctx context.Context, n *localNetwork) error {
 		churn := observer.NewBackground(ctx)
 		churn.Go(func(ctx context.Context) { n.Churn(ctx, churnRate, 1) })
 		samples, err := n.runSoakEpochs(ctx)
@@ -120,7 +117,7 @@ func (n *localNetwork) sampleResources(ctx context.Context, nodes []manifest.Nod
 // readResources returns node's gauges, summed over their labels, and the allocated size of its database.
 func (n *localNetwork) readResources(ctx context.Context, node manifest.Node) (resourceSample, error) {
 	var database syscall.Stat_t
-	statErr := syscall.Stat(filepath.Join(n.launcher.DataPath(node), store.FileName), &database)
+	statErr := syscall.Stat(filepath.Join(n.Launcher.DataPath(node), store.FileName), &database)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.APIAddress+"/metrics", nil)
 	if err := errors.Join(statErr, err); err != nil {
 		return nil, err

@@ -56,14 +56,11 @@ func (w *watchCommand) Run(ctx context.Context, output io.Writer) error {
 	if err := os.MkdirAll(w.Out, 0o755); err != nil {
 		return err
 	}
-	return runObserver(network, w.Out, output, func(o *observer.Observer) error { return w.recordEpochs(ctx, o, members, nextMembers) })
-}
-
-// runObserver calls drive with an observer whose history file is in outputDirectory, then checks that history.
-func runObserver(network *manifest.Manifest, outputDirectory string, output io.Writer, drive func(*observer.Observer) error) error {
 	config := observer.Config{Manifest: network, Progress: observer.NewProgress(output), PollInterval: sampleInterval}
-	_, err := observer.RunSession(config, filepath.Join(outputDirectory, historyFileName), false,
-		func(o *observer.Observer, _ *observer.Report) error { return drive(o) })
+	_, err = observer.RunSession(config, filepath.Join(w.Out, historyFileName), false,
+		func(o *observer.Observer, _ *observer.Report) error {
+			return w.recordEpochs(ctx, o, members, nextMembers)
+		})
 	return err
 }
 
@@ -103,7 +100,7 @@ func runEpoch(ctx context.Context, o *observer.Observer, plan observer.Plan) (*c
 func (w *watchCommand) recordFaultWindow(ctx context.Context, o *observer.Observer, members []manifest.Node) error {
 	nodes := slices.Clone(o.Manifest.Nodes)
 	rand.New(rand.NewPCG(w.Seed, 1)).Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	f := startFollower(ctx, o.Manifest, nodes[:min(w.Sample, uint(len(nodes)))], members)
+	f := startFollower(ctx, o, nodes[:min(w.Sample, uint(len(nodes)))], members)
 
 	o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(nodes))
 	o.Progress.Printf("fault window open: end all faults before Unix time %d", time.Now().Add(w.Duration).Unix())
@@ -113,31 +110,28 @@ func (w *watchCommand) recordFaultWindow(ctx context.Context, o *observer.Observ
 	o.Recorder.EndFault(history.FaultExternal, manifest.CollectIDs(nodes))
 	o.Progress.Printf("fault window closed: %d address changes, %d failed attempts", churn.ChangeCount, churn.FailedCount)
 
-	recorded, err := finishRecording(ctx, o, f, members)
-	return errors.Join(err, writeRecording(w.Out, recorded))
+	return finishRecording(ctx, o, f, members)
 }
 
 // finishRecording waits until every table is current and the mesh of members is complete, then stops f.
-// It returns the recording also with an error.
-func finishRecording(ctx context.Context, o *observer.Observer, f *follower, members []manifest.Node) (*recording, error) {
-	f.endMeasurement()
+func finishRecording(ctx context.Context, o *observer.Observer, f *follower, members []manifest.Node) error {
+	defer f.stop()
 	meshDeadline := time.Now().Add(history.MeshTimeLimit)
-	err := errors.Join(
+	return errors.Join(
 		observer.Sleep(ctx, drainDuration),
 		waitForAllTables(ctx, o, f),
 		o.WaitForEach(ctx, members, meshDeadline, func(member manifest.Node) error { return f.checkMeshComplete(ctx, member) }),
 		observer.Sleep(ctx, drainDuration),
 	)
-	return f.stop(), err
 }
 
 // waitForAllTables waits until every node, followed or not, holds the version that each owner reports.
 func waitForAllTables(ctx context.Context, o *observer.Observer, f *follower) error {
 	nodes, deadline := o.Manifest.Nodes, time.Now().Add(history.GossipTimeLimit)
-	expected := make([]int64, len(nodes))
+	expected := make([]uint64, len(nodes))
 	err := o.WaitForEach(ctx, nodes, deadline, func(node manifest.Node) error {
 		own, err := o.Connect(node).GetAddress(ctx, node.ID())
-		expected[f.ownerByID[node.ID()]] = int64(own.Version)
+		expected[f.ownerByID[node.ID()]] = own.Version
 		return err
 	})
 	if err != nil {

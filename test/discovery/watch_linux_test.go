@@ -10,22 +10,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 )
 
 func TestWatchAndCheckPassAfterMassRestart(t *testing.T) {
 	t.Parallel()
-	runLocalNetwork(t, launcher.Config{NodeCount: 9}, func(ctx context.Context, n *localNetwork) error {
+	runLocalNetwork(t, localnet.Options{NodeCount: 9}, func(ctx context.Context, n *localNetwork) error {
 		nodes := n.Manifest.Nodes
-		if _, err := n.startNodes(ctx, nodes); err != nil {
-			return err
-		}
 		changes, err := api.NewClient(nodes[0].APIAddress, "").StreamEvents(ctx, api.EventAddress)
 		if err != nil {
 			return err
 		}
 		watch := watchCommand{
-			Dir: n.directory, Out: t.TempDir(), Duration: 5 * time.Second, Churn: churnRate, Sample: uint(len(nodes)),
+			Dir: n.Directory, Out: t.TempDir(), Duration: 5 * time.Second, Churn: churnRate, Sample: uint(len(nodes)),
 			Committee: 6, FirstEpoch: 1, LeadTime: 200 * time.Millisecond, CeremonyTimeout: 8 * time.Second,
 		}
 		var watching errgroup.Group
@@ -36,8 +33,8 @@ func TestWatchAndCheckPassAfterMassRestart(t *testing.T) {
 		// The first address change shows that the fault window is open.
 		_, changeErr := changes.Next()
 		killedAt := time.Now()
-		n.launcher.Kill(nodes...)
-		startErr := n.launcher.Start(nodes...)
+		n.Launcher.Kill(nodes...)
+		startErr := n.Launcher.Start(nodes...)
 		interval := fmt.Sprintf("%.3f-%.3f:restart", float64(killedAt.UnixMilli())/1000, float64(time.Now().UnixMilli())/1000)
 		if err := errors.Join(changeErr, startErr, watching.Wait()); err != nil {
 			return err

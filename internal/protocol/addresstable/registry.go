@@ -26,6 +26,12 @@ func (r Registry) Rank(id chain.ValidatorID) (rank int, isRegistered bool) {
 	return rank, rank < len(r) && r[rank] == id
 }
 
+// Contains reports whether id is registered.
+func (r Registry) Contains(id chain.ValidatorID) bool {
+	_, isRegistered := r.Rank(id)
+	return isRegistered
+}
+
 // findFirstRank returns the number of validators whose key is below key.
 func (r Registry) findFirstRank(key uint64) int {
 	return sort.Search(len(r), func(rank int) bool { return Key(r[rank]) >= key })

@@ -3,7 +3,6 @@ package gossip
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
@@ -12,37 +11,43 @@ import (
 // rankedOutcomes lists the outcomes in ascending precedence. An outcome's index is its rank on the wire.
 var rankedOutcomes = []chain.Outcome{"", chain.OutcomeFailure, chain.OutcomeSuccess}
 
-type certificateState struct {
-	outcomes []EpochOutcome // of the newest announced epochs, ascending
-	fetcher  fetcher
-}
-
 // toStamp maps the epoch to the key and the rank to the version, so that certificates are fetched like records.
 func (o EpochOutcome) toStamp() addresstable.Stamp {
 	return addresstable.Stamp{Key: o.Epoch, Version: uint64(max(0, slices.Index(rankedOutcomes, o.Outcome)))}
 }
 
-// SetOutcomes replaces the announced epochs and the outcomes of their stored certificates.
-func (m *Machine) SetOutcomes(now time.Time, outcomes map[uint64]chain.Outcome) Output {
-	m.now = now
-	epochs := slices.Sorted(maps.Keys(outcomes))
+// certificateExchange tells peers which certificates the node holds for a window of epochs, and fetches better ones.
+// It leaves success certificates outside the window to the caller, which may be able to derive their epochs.
+type certificateExchange struct {
+	*environment
+	links    *linkSet
+	outcomes []EpochOutcome // ascending
+	fetcher  fetcher
+}
+
+func newCertificateExchange(links *linkSet) *certificateExchange {
+	c := &certificateExchange{environment: links.environment, links: links}
+	c.fetcher = fetcher{isLacking: c.lacksCertificate, request: c.requestCertificate}
+	return c
+}
+
+func (c *certificateExchange) setOutcomes(outcomes map[uint64]chain.Outcome) {
 	var updated []EpochOutcome
-	for _, epoch := range epochs[max(0, len(epochs)-maxFrameEpochs):] {
+	for _, epoch := range slices.Sorted(maps.Keys(outcomes)) {
 		current := EpochOutcome{Epoch: epoch, Outcome: outcomes[epoch]}
 		updated = append(updated, current)
 		// A new epoch without a certificate is sent too: peers may hold one if the announcement came late.
-		if !slices.Contains(m.certificates.outcomes, current) {
-			for _, l := range m.links {
-				m.sendOutcome(l, current)
+		if !slices.Contains(c.outcomes, current) {
+			for _, l := range c.links.open {
+				c.sendOutcome(l, current)
 			}
 		}
 	}
-	m.certificates.outcomes = updated
-	return m.finishEvent()
+	c.outcomes = updated
 }
 
-func (m *Machine) findOutcome(epoch uint64) (held EpochOutcome, isAnnounced bool) {
-	for _, held := range m.certificates.outcomes {
+func (c *certificateExchange) findOutcome(epoch uint64) (held EpochOutcome, isInWindow bool) {
+	for _, held := range c.outcomes {
 		if held.Epoch == epoch {
 			return held, true
 		}
@@ -50,34 +55,65 @@ func (m *Machine) findOutcome(epoch uint64) (held EpochOutcome, isAnnounced bool
 	return EpochOutcome{}, false
 }
 
-func (m *Machine) lacksCertificate(stamp addresstable.Stamp) bool {
-	held, isAnnounced := m.findOutcome(stamp.Key)
-	return isAnnounced && stamp.Supersedes(held.toStamp())
+func (c *certificateExchange) lacksCertificate(stamp addresstable.Stamp) bool {
+	held, isInWindow := c.findOutcome(stamp.Key)
+	return isInWindow && stamp.Supersedes(held.toStamp())
 }
 
-func (m *Machine) sendOutcome(l *link, outcome EpochOutcome) {
-	message := m.composeMessage(l)
-	message.Outcomes = append(message.Outcomes, outcome)
+func (c *certificateExchange) isSuccessOutsideWindow(remote EpochOutcome) bool {
+	_, isInWindow := c.findOutcome(remote.Epoch)
+	return !isInWindow && remote.Outcome == chain.OutcomeSuccess
 }
 
-func (m *Machine) requestCertificate(l *link, epoch uint64) {
-	message := m.composeMessage(l)
+func (c *certificateExchange) sendOutcome(l *link, outcome EpochOutcome) {
+	if message := c.links.composeMessage(l); !slices.Contains(message.Outcomes, outcome) {
+		message.Outcomes = append(message.Outcomes, outcome)
+	}
+}
+
+func (c *certificateExchange) sendAllOutcomes(l *link) {
+	for _, held := range c.outcomes {
+		c.sendOutcome(l, held)
+	}
+}
+
+// sendRepairOutcomes sends the epochs for which the peer may have a better certificate, and the highest success, which
+// may be outside the peer's window.
+func (c *certificateExchange) sendRepairOutcomes(l *link) {
+	hasSentSuccess := false
+	for _, held := range slices.Backward(c.outcomes) {
+		isSuccess := held.Outcome == chain.OutcomeSuccess
+		if !isSuccess || !hasSentSuccess {
+			c.sendOutcome(l, held)
+		}
+		hasSentSuccess = hasSentSuccess || isSuccess
+	}
+}
+
+func (c *certificateExchange) requestCertificate(l *link, epoch uint64) {
+	message := c.links.composeMessage(l)
 	message.CertificateRequests = append(message.CertificateRequests, epoch)
 }
 
-func (m *Machine) receiveCertificateFields(l *link, message *Message) {
+func (c *certificateExchange) receiveMessage(l *link, message *Message) {
+	work := &c.output.Certificates
 	for _, remote := range message.Outcomes {
-		if held, _ := m.findOutcome(remote.Epoch); held.toStamp().Supersedes(remote.toStamp()) {
-			m.sendOutcome(l, held)
+		if held, _ := c.findOutcome(remote.Epoch); held.toStamp().Supersedes(remote.toStamp()) {
+			c.sendOutcome(l, held)
 		}
-		m.certificates.fetcher.handleOffer(m.now, l, remote.toStamp())
+		if c.isSuccessOutsideWindow(remote) && !slices.Contains(work.OfferedEpochs, remote.Epoch) {
+			work.OfferedEpochs = append(work.OfferedEpochs, remote.Epoch)
+		}
+		c.fetcher.handleOffer(c.now, l, remote.toStamp())
 	}
-	for _, epoch := range message.CertificateRequests {
-		if held, _ := m.findOutcome(epoch); held.Outcome != "" {
-			m.output.CertificateTasks = append(m.output.CertificateTasks, CertificateTask{Link: l.id, Epoch: epoch})
+	for _, epoch := range removeDuplicates(message.CertificateRequests) {
+		if held, _ := c.findOutcome(epoch); held.Outcome != "" {
+			work.RequestedEpochs = append(work.RequestedEpochs, epoch)
 		}
 	}
-	if c := message.Certificate; c != nil && m.lacksCertificate(EpochOutcome{Epoch: c.Epoch, Outcome: c.Outcome}.toStamp()) {
-		m.output.CertificateTasks = append(m.output.CertificateTasks, CertificateTask{Link: l.id, Epoch: c.Epoch, Received: c})
+	if received := message.Certificate; received != nil {
+		if outcome := (EpochOutcome{Epoch: received.Epoch, Outcome: received.Outcome}); c.lacksCertificate(outcome.toStamp()) || c.isSuccessOutsideWindow(outcome) {
+			work.Received = received
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -39,9 +41,11 @@ func makeMessage(getLength func() int) *Message {
 func TestEncodedFramesFitAndRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sent := makeMessage(func() int { return rapid.SampledFrom([]int{0, 1, 32, 33, 65, 513}).Draw(t, "length") })
-		sent.Status, sent.Proof = rapid.Make[*LinkStatus]().Draw(t, "status"), rapid.Make[*Proof]().Draw(t, "proof")
+		sent.Status, sent.Proof = rapid.Make[*LinkStatus]().Draw(t, "status"), rapid.Make[*standby.Proof]().Draw(t, "proof")
 		sent.Ping, sent.Pong, sent.Goodbye = rapid.Bool().Draw(t, "ping"), rapid.Bool().Draw(t, "pong"), rapid.Bool().Draw(t, "goodbye")
-		sent.Challenge, sent.ProbeRequest = rapid.Uint64().Draw(t, "challenge"), rapid.Uint64().Draw(t, "probe request")
+		sent.Challenge, sent.ProbeRequest = rapid.Uint64().Draw(t, "challenge"), rapid.Make[standby.Request]().Draw(t, "probe request")
+		sent.IsPadded = rapid.Bool().Draw(t, "padding")
+		sent.ObservedIP = rapid.SampledFrom([]netip.Addr{{}, netip.IPv4Unspecified(), netip.IPv6Loopback()}).Draw(t, "observed IP")
 		payloads, err := EncodeMessage(sent)
 		if err != nil {
 			t.Fatal(err)
@@ -66,7 +70,9 @@ func TestEncodedFramesFitAndRoundTrip(t *testing.T) {
 func TestDecodeMessageNamesTheFault(t *testing.T) {
 	hash := make([]byte, 16)
 	for expected, frame := range map[string]*wire.GossipFrame{
-		"has over 400 fields":          {Pushed: make([]*wire.GossipRecord, 100000)},
+		"observed_ip has 5 bytes":      {ObservedIp: make([]byte, 5)},
+		"probe_options.port is 65536":  {ProbeOptions: &wire.GossipProbeOptions{Port: 65536}},
+		"list items":                   {Pushed: make([]*wire.GossipRecord, 100000)},
 		"pushed has 33 items":          {Pushed: make([]*wire.GossipRecord, 33)},
 		"requests has 513 items":       {Requests: make([]uint64, 513)},
 		"record.addresses has 9 items": {Fetched: []*wire.GossipRecord{{Addresses: make([]string, 9)}}},
@@ -94,7 +100,7 @@ func FuzzHandleFrame(f *testing.F) {
 		makeMessage(func() int { return 1 }),
 		{Pushed: []*addresstable.Entry{peerRecord}, Stamps: []addresstable.Stamp{peerRecord.Stamp()}, Requests: []uint64{peerRecord.Stamp().Key}},
 		{Digests: []addresstable.Digest{{Count: 1}}, Ping: true, Status: &LinkStatus{IsChild: true}},
-		{Certificate: gossiptest.MakeCertificate(1), Challenge: 1, ProbeRequest: 1, Proof: &Proof{}},
+		{Certificate: gossiptest.MakeCertificate(1), Challenge: 1, ProbeRequest: standby.Request{Challenge: 1, Port: 1}, Proof: &standby.Proof{}},
 	} {
 		payloads, err := EncodeMessage(message)
 		require.NoError(f, err)
@@ -106,9 +112,10 @@ func FuzzHandleFrame(f *testing.F) {
 			return
 		}
 		machine := newLinkedMachine(t, peerRecord)
-		machine.SetOutcomes(testTime, map[uint64]chain.Outcome{1: "", 2: chain.OutcomeSuccess})
-		machine.CheckReachability(testTime)
-		output, _ := machine.HandleMessage(testTime, 1, message)
+		machine.SetOutcomes(map[uint64]chain.Outcome{1: "", 2: chain.OutcomeSuccess})
+		machine.CheckReachability()
+		_ = machine.HandleMessage(1, message)
+		output := machine.FinishStep()
 		if len(output.Received) > 0 || machine.IsStandby() {
 			t.Fatalf("the frame added %d records; standby: %t", len(output.Received), machine.IsStandby())
 		}

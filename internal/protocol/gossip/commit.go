@@ -7,63 +7,80 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
-// commitState batches writes: one commit is in flight at a time, and a pause follows it.
-type commitState struct {
+// committer batches writes: one commit is in flight at a time, and a pause follows it.
+type committer struct {
+	*environment
 	durable   *addresstable.Table
 	staged    map[chain.ValidatorID]*addresstable.Entry
-	stagedOwn *OwnState
+	stagedOwn *addresstable.Entry
 	inFlight  *Commit
-	startedAt time.Time
-	pauseEnd  time.Time
-	timer     timer
+	startedAt time.Duration
+	// The pause ends at busyPauseEnd while the node is busy, and at pauseEnd otherwise.
+	pauseEnd, busyPauseEnd time.Duration
+	isBusy                 bool
+	deadline               timing.Deadline
 }
 
-func (m *Machine) stageRecord(entry *addresstable.Entry) {
-	c := &m.commits
+func (c *committer) stageRecord(entry *addresstable.Entry) {
 	if entry.Supersedes(c.durable.Get(entry.Validator)) && entry.Supersedes(c.staged[entry.Validator]) {
 		if c.staged == nil {
 			c.staged = map[chain.ValidatorID]*addresstable.Entry{}
 		}
 		c.staged[entry.Validator] = entry
 	}
-	m.scheduleCommit()
+	c.scheduleCommit()
 }
 
-func (m *Machine) scheduleCommit() {
-	switch c := &m.commits; {
+func (c *committer) stageOwnRecord(entry *addresstable.Entry) {
+	c.stagedOwn = entry
+	c.stageRecord(entry)
+}
+
+func (c *committer) setBusy(isBusy bool) {
+	c.isBusy = isBusy
+	c.scheduleCommit()
+}
+
+// skipPause makes the next commit start as if the node were idle.
+func (c *committer) skipPause() {
+	c.busyPauseEnd = c.pauseEnd
+	c.scheduleCommit()
+}
+
+func (c *committer) scheduleCommit() {
+	switch {
 	case c.inFlight != nil:
-	case c.stagedOwn != nil: // the push waits for this commit, so it skips the pause
-		c.timer.armBy(m.now)
-	case len(c.staged) > 0:
-		c.timer.armBy(c.pauseEnd)
+	case c.stagedOwn != nil || c.staged[c.self] != nil:
+		// The push of an own record waits for its commit, and a contested one decides whether a restart is in standby.
+		c.deadline.ArmBy(c.now)
+	case len(c.staged) == 0:
+	case c.isBusy:
+		c.deadline.ArmBy(c.busyPauseEnd)
+	default:
+		c.deadline.ArmBy(c.pauseEnd)
 	}
 }
 
-func (m *Machine) startCommit() {
-	c := &m.commits
+func (c *committer) startCommit() {
 	c.inFlight = &Commit{Entries: slices.Collect(maps.Values(c.staged)), Own: c.stagedOwn}
 	addresstable.SortEntries(c.inFlight.Entries)
-	c.staged, c.stagedOwn, c.startedAt = nil, nil, m.now
-	m.output.Commit = c.inFlight
+	c.staged, c.stagedOwn, c.startedAt = nil, nil, c.now
+	c.output.Commit = c.inFlight
 }
 
-// HandleCommitted reports that the last Output.Commit is synced.
-func (m *Machine) HandleCommitted(now time.Time) Output {
-	m.now = now
-	c := &m.commits
+// finishCommit makes the commit in flight visible, and returns it.
+func (c *committer) finishCommit() *Commit {
 	commit := c.inFlight
 	c.inFlight = nil
-	c.pauseEnd = now.Add(min(max(now.Sub(c.startedAt), minCommitPause), maxCommitPause))
+	c.pauseEnd, c.busyPauseEnd = c.now+min(max(c.now-c.startedAt, minCommitPause), maxCommitPause), c.now+busyCommitPause
 	for _, entry := range commit.Entries {
 		if c.durable.Put(entry) {
-			m.output.Visible = append(m.output.Visible, entry)
+			c.output.Visible = append(c.output.Visible, entry)
 		}
 	}
-	if commit.Own != nil && commit.Own.Record.Supersedes(m.getHighestRecord(m.self)) {
-		m.admitChange(change{entry: commit.Own.Record})
-	}
-	m.scheduleCommit()
-	return m.finishEvent()
+	c.scheduleCommit()
+	return commit
 }

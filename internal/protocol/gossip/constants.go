@@ -16,10 +16,20 @@ const (
 	maxInboundLinksPerPeer = 2
 	referralCount          = 16
 	meanRotationInterval   = 10 * time.Minute
+	// assignedPeerCount is above randomLinkCount, so that a node has enough assigned peers that are up, and below
+	// maxInboundLinks, so that a node has a slot for each assigned dialer.
+	assignedPeerCount = 16
+	// One in unassignedDialDivisor random dials ignores the assignment.
+	unassignedDialDivisor = 3
+	// A validator evicts another one's link at most once per evictionInterval after a burst.
+	evictionInterval = 10 * time.Minute
+	evictionBurst    = 3
 
 	maxPendingDials = 24
 	// dialHedgeDelay is the time after which an unanswered dial no longer prevents another one for the same purpose.
-	dialHedgeDelay     = 2 * time.Second
+	dialHedgeDelay = 2 * time.Second
+	// seedHedgeDelay exceeds a handshake between regions, so that a joiner whose first seed is live dials no other.
+	seedHedgeDelay     = time.Second
 	initialDialBackoff = 20 * time.Millisecond
 	maxDialBackoff     = 5 * time.Second
 	// maxQueuedRedials is the number of failed peers that are remembered for redial.
@@ -63,8 +73,19 @@ const (
 	maxPushedRepairs = 8
 
 	fetchTimeout = 2 * time.Second
-	// meanSyncInterval is the period of anti-entropy, of the liveness check and of redials. Most idle bytes are its.
-	meanSyncInterval = 8 * time.Second
+	// meanTickInterval is the period of anti-entropy, of the liveness check and of redials. Most idle bytes are its.
+	meanTickInterval = 8 * time.Second
+	// defaultReplyTimeout is the shortest tick interval. A node that follows its IP waits less for a pong, because a
+	// missing one is the first sign of a change.
+	defaultReplyTimeout     = 6 * time.Second
+	autoAddressReplyTimeout = 3 * time.Second
+
+	// A quiet node gets stamps on a link once per quietAnnounceInterval, which replaces the link's heartbeat.
+	// quietAnnounceLag exceeds a tick interval, after which its parent has delivered the records. The sum of both and of
+	// busyCommitPause is the delay of a record that the parent withholds, and must stay below the 60 s of G7.
+	quietAnnounceInterval = 24 * time.Second
+	quietAnnounceLag      = 11 * time.Second
+	quietTicksPerSync     = 5
 )
 
 // Group commit.
@@ -73,19 +94,26 @@ const (
 	// slow disk to the ceremony.
 	minCommitPause = time.Second
 	maxCommitPause = 5 * time.Second
+	// busyCommitPause is the longest tick interval, so a quiet node commits only when its parent's batch arrives.
+	busyCommitPause = 10 * time.Second
 )
 
-// Duplicate instances.
+// Probes.
 const (
-	probeRoundTimeout    = 12 * time.Second
-	ProbePeerCount       = 3
-	standbyProbeInterval = 4 * time.Second
-	// standbyFailedRoundLimit is the number of consecutive unanswered rounds that end standby. It is above 1, so that a
-	// quick restart of the active instance causes no failover.
-	standbyFailedRoundLimit = 2
-	initialOutbidBackoff    = 2 * time.Second
-	maxOutbidBackoff        = 10 * time.Minute
-	proofDomain             = "tuvara/process-proof/v1"
+	// maxProbesPerLink covers a standby round, a routine check, a reachability check and a new address at once. A probe
+	// ends with its link, so no pool is shared between validators.
+	maxProbesPerLink = 4
+	// paddingSize makes a frame exceed the payload of a 1,500-byte packet.
+	paddingSize = 1500
+)
+
+// Estimated CPU times, which are charged to the peer that causes the work.
+const (
+	signatureCost = 60 * time.Microsecond
+	// lookupCost is that of one stamp, request or hashed table entry.
+	lookupCost = time.Microsecond
+	// probeCost covers a handshake, and keeps a peer from directing many dials at one address.
+	probeCost = 10 * time.Millisecond
 )
 
 // Limits of one frame. Records of the maximum size and all other lists together fit in the transport's limit.

@@ -2,26 +2,20 @@ package gossip
 
 import (
 	"fmt"
-
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
+	"math"
+	"net/netip"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// maxFrameFields bounds the top-level protobuf fields of a frame: the items of the unpacked lists and the rest.
-const maxFrameFields = maxFramePushed + maxFrameFetched + maxFrameDigests + maxFrameEpochs + 16
-
 // DecodeMessage parses the payload of one frame and checks lengths and limits. It verifies no signature.
 func DecodeMessage(payload []byte) (*Message, error) {
-	if err := checkFieldCount(payload); err != nil {
-		return nil, err
-	}
 	var frame wire.GossipFrame
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, &frame); err != nil {
-		return nil, fmt.Errorf("decode gossip frame: %w", err)
+	if err := wire.Unmarshal(payload, &frame); err != nil {
+		return nil, err
 	}
 	var d decoder
 	d.checkCount("pushed", len(frame.Pushed), maxFramePushed)
@@ -38,14 +32,27 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		Pushed: d.decodeRecords(frame.Pushed), Fetched: d.decodeRecords(frame.Fetched),
 		Stamps: d.decodeStamps(frame.Stamps), Requests: frame.Requests, Digests: d.decodeDigests(frame.Digests),
 		Outcomes: d.decodeOutcomes(frame.Outcomes), CertificateRequests: frame.CertificateRequests,
-		Ping: frame.Ping, Pong: frame.Pong, Goodbye: frame.Goodbye, ProbeRequest: frame.ProbeRequest, Challenge: frame.Challenge,
-		Topic: Topic(frame.Topic), TopicPayload: frame.TopicPayload,
+		Ping: frame.Ping, Pong: frame.Pong, Goodbye: frame.Goodbye, Challenge: frame.Challenge,
+		Topic: Topic(frame.Topic), TopicPayload: frame.TopicPayload, IsPadded: len(frame.Padding) > 0,
+		ProbeRequest: standby.Request{Challenge: frame.ProbeRequest},
 	}
 	if status := frame.Status; status != nil {
-		message.Status = &LinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching}
+		message.Status = &LinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet}
+	}
+	if options := frame.ProbeOptions; options != nil {
+		if options.Port > math.MaxUint16 {
+			d.setError(fmt.Errorf("gossip field probe_options.port is %d, limit %d", options.Port, math.MaxUint16))
+		}
+		message.ProbeRequest = standby.Request{Challenge: frame.ProbeRequest, Port: uint16(options.Port), IsFullSize: options.IsFullSize, AllowsRelay: options.AllowsRelay}
+	}
+	if len(frame.ObservedIp) > 0 {
+		ip, isValid := netip.AddrFromSlice(frame.ObservedIp)
+		if message.ObservedIP = ip.Unmap(); !isValid {
+			d.setError(fmt.Errorf("gossip field observed_ip has %d bytes, expected 4 or 16", len(frame.ObservedIp)))
+		}
 	}
 	if proof := frame.Proof; proof != nil {
-		message.Proof = &Proof{Challenge: proof.Challenge}
+		message.Proof = &standby.Proof{Challenge: proof.Challenge, IsRelayed: proof.IsRelayed}
 		d.copyBytes("proof.nonce", message.Proof.Nonce[:], proof.Nonce)
 		d.copyBytes("proof.signature", message.Proof.Signature[:], proof.Signature)
 	}
@@ -57,21 +64,6 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		return nil, d.err
 	}
 	return message, nil
-}
-
-// checkFieldCount runs before proto.Unmarshal, which would allocate a struct for each of 100,000 empty records.
-func checkFieldCount(payload []byte) error {
-	for fieldCount := 0; len(payload) > 0; fieldCount++ {
-		if fieldCount == maxFrameFields {
-			return fmt.Errorf("gossip frame has over %d fields", maxFrameFields)
-		}
-		_, _, length := protowire.ConsumeField(payload)
-		if length < 0 {
-			return fmt.Errorf("decode gossip frame: %w", protowire.ParseError(length))
-		}
-		payload = payload[length:]
-	}
-	return nil
 }
 
 // decoder converts wire types and keeps the first error.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 type dialPurpose uint8
@@ -20,47 +21,39 @@ const (
 
 type pendingDial struct {
 	purpose dialPurpose
-	hedgeAt time.Time
+	hedgeAt time.Duration
 }
 
-type dialState struct {
-	pending      map[chain.ValidatorID]pendingDial
-	timer        timer
-	hedgeTimer   timer
-	failureCount int
+// dialer keeps the outbound links.
+type dialer struct {
+	*environment
+	links *linkSet
+	tree  *pushTree
+	seeds []chain.Seed
+
+	pending                 map[chain.ValidatorID]pendingDial
+	deadline, hedgeDeadline timing.Deadline
+	failureCount            int
 	// rotateAt is the time from which the node dials one surplus random link, which replaces the oldest.
-	rotateAt time.Time
+	rotateAt time.Duration
 	// redialQueue holds the last peers whose dial or link failed, oldest first. Both sides of a long partition refill
 	// their links internally, so these redials are what joins them again. An eviction adds random peers.
 	redialQueue []chain.ValidatorID
-
-	seeds            []chain.Seed
-	isSeed           bool
-	contactedSeeds   map[chain.ValidatorID]bool
-	seedTimer        timer
-	seedFailureCount int
 }
 
-func (m *Machine) initDialing(seeds []chain.Seed) {
-	d := &m.dialing
-	d.pending, d.contactedSeeds = map[chain.ValidatorID]pendingDial{}, map[chain.ValidatorID]bool{}
-	d.seeds = slices.DeleteFunc(slices.Clone(seeds), func(seed chain.Seed) bool { return seed.ID == m.self })
-	d.isSeed = len(d.seeds) < len(seeds)
-	d.rotateAt = m.drawDeadline(meanRotationInterval)
-	d.timer.armBy(m.now)
-	d.seedTimer.armBy(m.now.Add(dialHedgeDelay))
-	if m.table.Len() <= 1 {
-		d.seedTimer.armBy(m.now)
-	}
+func newDialer(tree *pushTree, seeds []chain.Seed) *dialer {
+	d := &dialer{environment: tree.environment, links: tree.links, tree: tree, seeds: seeds, pending: map[chain.ValidatorID]pendingDial{}}
+	d.rotateAt = d.drawDeadline(meanRotationInterval)
+	d.deadline.ArmBy(d.now)
+	return d
 }
 
-// DialAddresses returns the addresses of the newest verified record of id, then its configured seed addresses.
-func (m *Machine) DialAddresses(id chain.ValidatorID) []string {
+func (d *dialer) listAddresses(id chain.ValidatorID) []string {
 	var addresses []string
-	if entry := m.table.Get(id); entry != nil {
+	if entry := d.table.Get(id); entry != nil {
 		addresses = slices.Clone(entry.Addresses)
 	}
-	for _, seed := range m.dialing.seeds {
+	for _, seed := range d.seeds {
 		if seed.ID == id && !slices.Contains(addresses, seed.Address) {
 			addresses = append(addresses, seed.Address)
 		}
@@ -68,138 +61,192 @@ func (m *Machine) DialAddresses(id chain.ValidatorID) []string {
 	return addresses
 }
 
-// HandleDialFailed ends the pending dial of peer.
-func (m *Machine) HandleDialFailed(now time.Time, peer chain.ValidatorID) Output {
-	m.now = now
-	d := &m.dialing
-	if d.pending[peer].purpose == purposeSeed {
-		d.seedFailureCount++
-		d.seedTimer.at = m.drawRetryTime(d.seedFailureCount)
-	}
-	d.queueRedial(peer, d.pending[peer].purpose)
+// failDial ends the pending dial of peer, and returns its purpose.
+func (d *dialer) failDial(peer chain.ValidatorID) dialPurpose {
+	purpose := d.pending[peer].purpose
+	d.queueRedial(peer, purpose)
 	delete(d.pending, peer)
 	// A missed ping alone closes nothing, because overload causes it too.
-	for _, l := range m.filterLinks(func(l *link) bool { return l.peer == peer && l.isUnresponsive }) {
-		m.removeLink(l)
+	for _, l := range d.listUnresponsiveLinks(peer) {
+		d.links.removeLink(l)
 	}
-	m.scheduleRedial()
-	return m.finishEvent()
+	d.scheduleRedial()
+	return purpose
 }
 
-func (m *Machine) completeDial(opened *link) {
-	d := &m.dialing
-	opened.purpose = d.pending[opened.peer].purpose
-	delete(d.pending, opened.peer)
-	for _, l := range m.filterLinks(func(l *link) bool { return l.peer == opened.peer && l.isUnresponsive }) {
-		m.closeLink(l)
+func (d *dialer) completeDial(opened *link) {
+	opened.purpose = d.pending[opened.Peer].purpose
+	delete(d.pending, opened.Peer)
+	for _, l := range d.listUnresponsiveLinks(opened.Peer) {
+		d.links.closeLink(l)
 	}
-	if opened.purpose == purposeParent && m.needsParent() {
-		m.setParent(opened)
+	if opened.purpose == purposeParent && d.tree.needsParent() {
+		d.tree.setParent(opened)
 	}
-	if opened.purpose == purposeRandom && m.now.After(d.rotateAt) {
-		d.rotateAt = m.drawDeadline(meanRotationInterval)
-		m.closeOldestLinks(0, purposeSeed, purposeRedial)
+	if opened.purpose == purposeRandom && d.now > d.rotateAt {
+		d.rotateAt = d.drawDeadline(meanRotationInterval)
+		d.closeOldestLinks(0, purposeSeed, purposeRedial)
 	}
-	m.closeSurplusLinks()
-	m.resumeDialing()
+	d.closeSurplusLinks()
+	d.resumeDialing()
+}
+
+func (d *dialer) listUnresponsiveLinks(peer chain.ValidatorID) []*link {
+	return d.links.filterLinks(func(l *link) bool { return l.Peer == peer && l.isUnresponsive })
+}
+
+// handleGoodbye schedules auxiliary dials after the peer closed l on purpose. They continue while they are evicted too,
+// and each runs anti-entropy. They go to random validators: dialing the full peer again would evict without end.
+func (d *dialer) handleGoodbye(l *link) {
+	queueLength := map[dialPurpose]int{purposeRandom: 1, purposeRedial: maxQueuedRedials}[l.purpose]
+	for range queueLength - len(d.redialQueue) {
+		if candidate := d.drawCandidate(); candidate != nil {
+			d.queueRedial(candidate.Validator, l.purpose)
+		}
+	}
+}
+
+// closeSurplusLinks enforces the outbound limits. Only a random dial displaces a random link: a malicious validator can
+// make the node dial it as parent or as unreachable peer.
+func (d *dialer) closeSurplusLinks() {
+	d.closeOldestLinks(randomLinkCount, purposeRandom)
+	d.closeOldestLinks(maxAuxiliaryLinks, purposeSeed, purposeRedial)
+	d.closeOldestLinks(0, purposeParent)
+}
+
+func (d *dialer) closeOldestLinks(keptCount int, purposes ...dialPurpose) {
+	links := d.links.listOutboundLinks(purposes...)
+	for _, l := range links[:max(0, len(links)-keptCount)] {
+		d.links.closeLink(l)
+	}
 }
 
 // scheduleRedial retries with backoff if a failure or a closed link left a link missing.
-func (m *Machine) scheduleRedial() {
-	if m.needsLinks() {
-		m.dialing.failureCount++
-		m.dialing.timer.armBy(m.drawRetryTime(m.dialing.failureCount))
+func (d *dialer) scheduleRedial() {
+	if d.needsLinks() {
+		d.failureCount++
+		d.deadline.ArmBy(d.drawRetryTime(d.failureCount))
 	}
+}
+
+// drawRetryTime applies capped exponential backoff with full jitter.
+func (d *dialer) drawRetryTime(failureCount int) time.Duration {
+	return d.now + 1 + time.Duration(d.random.Int64N(int64(timing.ComputeBackoff(initialDialBackoff, maxDialBackoff, failureCount))))
 }
 
 // resumeDialing dials at once if the last attempt stopped because it found no candidate.
-func (m *Machine) resumeDialing() {
-	if m.dialing.timer.at.IsZero() && m.needsLinks() {
-		m.dialing.timer.armBy(m.now)
+func (d *dialer) resumeDialing() {
+	if !d.deadline.IsArmed() && d.needsLinks() {
+		d.deadline.ArmBy(d.now)
 	}
 }
 
-func (m *Machine) needsLinks() bool { return m.countMissingRandomLinks() > 0 || m.needsParent() }
+func (d *dialer) needsLinks() bool { return d.countMissingRandomLinks() > 0 || d.tree.needsParent() }
 
-func (m *Machine) countMissingRandomLinks() int {
-	count := randomLinkCount - len(m.listOutboundLinks(purposeRandom))
-	if m.now.After(m.dialing.rotateAt) {
+func (d *dialer) countMissingRandomLinks() int {
+	count := randomLinkCount - len(d.links.listOutboundLinks(purposeRandom))
+	if d.now > d.rotateAt {
 		count++
 	}
 	return count
 }
 
-func (m *Machine) dialMissingLinks() {
-	if m.needsParent() && m.countRecentDials(purposeParent) == 0 {
-		m.seekParent()
+func (d *dialer) dialMissingLinks() {
+	if d.tree.needsParent() && d.countRecentDials(purposeParent) == 0 {
+		d.seekParent()
 	}
-	for range m.countMissingRandomLinks() - m.countRecentDials(purposeRandom) {
-		candidate := m.drawDialCandidate()
+	for range d.countMissingRandomLinks() - d.countRecentDials(purposeRandom) {
+		candidate := d.drawCandidate()
 		if candidate == nil {
 			break
 		}
-		m.startDial(candidate.Validator, purposeRandom)
+		d.startDial(candidate.Validator, purposeRandom)
 	}
-	for _, dial := range m.dialing.pending {
-		if dial.hedgeAt.After(m.now) {
-			m.dialing.hedgeTimer.armBy(dial.hedgeAt)
+	for _, dial := range d.pending {
+		if dial.hedgeAt > d.now {
+			d.hedgeDeadline.ArmBy(dial.hedgeAt)
 		}
 	}
 }
 
-func (m *Machine) countRecentDials(purpose dialPurpose) int {
+// seekParent adopts a linked validator of lower rank, or dials a few.
+func (d *dialer) seekParent() {
+	candidate, start, end := d.tree.drawCandidate(func(entry *addresstable.Entry) bool {
+		existing := d.links.findResponsiveLink(entry.Validator)
+		return d.canDial(entry.Validator) || (existing != nil && !existing.isParent)
+	})
+	if candidate == nil {
+		return
+	}
+	if existing := d.links.findResponsiveLink(candidate.Validator); existing != nil {
+		d.tree.setParent(existing)
+		d.closeSurplusLinks()
+		d.resumeDialing()
+		return
+	}
+	for count := 0; count < parentCandidateCount && candidate != nil; count++ {
+		d.startDial(candidate.Validator, purposeParent)
+		candidate = d.drawRecord(start, end, func(entry *addresstable.Entry) bool { return d.canDial(entry.Validator) })
+	}
+}
+
+func (d *dialer) countRecentDials(purpose dialPurpose) int {
 	count := 0
-	for _, dial := range m.dialing.pending {
-		if dial.purpose == purpose && dial.hedgeAt.After(m.now) {
+	for _, dial := range d.pending {
+		if dial.purpose == purpose && dial.hedgeAt > d.now {
 			count++
 		}
 	}
 	return count
 }
 
-// drawRecord returns the first eligible record from a random rank in [start, end), cyclically, or nil.
-func (m *Machine) drawRecord(start, end int, isEligible func(*addresstable.Entry) bool) *addresstable.Entry {
-	if start >= end {
-		return nil
-	}
-	offset := m.random.IntN(end - start)
-	for step := range end - start {
-		if entry := m.table.GetByRank(start + (offset+step)%(end-start)); entry != nil && isEligible(entry) {
-			return entry
+// drawCandidate prefers assigned peers, from which no flood can evict the node. Some draws are unrestricted, because
+// the assignment is public and all assigned peers may be down.
+func (d *dialer) drawCandidate() *addresstable.Entry {
+	registry := d.table.Registry()
+	if d.random.IntN(unassignedDialDivisor) > 0 {
+		var assigned []*addresstable.Entry
+		for rank, id := range registry {
+			if isAssigned(d.self, id, len(registry)) && d.table.GetByRank(rank) != nil && d.canDial(id) && !slices.Contains(d.redialQueue, id) {
+				assigned = append(assigned, d.table.GetByRank(rank))
+			}
+		}
+		if len(assigned) > 0 {
+			return assigned[d.random.IntN(len(assigned))]
 		}
 	}
-	return nil
+	return d.drawRecord(0, len(registry), func(entry *addresstable.Entry) bool { return d.canDial(entry.Validator) })
 }
 
-func (m *Machine) drawDialCandidate() *addresstable.Entry {
-	return m.drawRecord(0, len(m.table.Registry()), func(entry *addresstable.Entry) bool { return m.canDial(entry.Validator) })
+func (d *dialer) canDial(peer chain.ValidatorID) bool {
+	_, isPending := d.pending[peer]
+	return peer != d.self && !isPending && len(d.pending) < maxPendingDials && d.links.findResponsiveLink(peer) == nil
 }
 
-func (m *Machine) canDial(peer chain.ValidatorID) bool {
-	_, isPending := m.dialing.pending[peer]
-	return peer != m.self && !isPending && len(m.dialing.pending) < maxPendingDials && m.findResponsiveLink(peer) == nil
+func (d *dialer) startDial(peer chain.ValidatorID, purpose dialPurpose) {
+	d.pending[peer] = pendingDial{purpose: purpose, hedgeAt: d.now + dialHedgeDelay}
+	d.output.Dials = append(d.output.Dials, Dial{Peer: peer, Addresses: d.listAddresses(peer)})
 }
 
-func (m *Machine) startDial(peer chain.ValidatorID, purpose dialPurpose) {
-	m.dialing.pending[peer] = pendingDial{purpose: purpose, hedgeAt: m.now.Add(dialHedgeDelay)}
-	m.output.Dials = append(m.output.Dials, Dial{Peer: peer, Addresses: m.DialAddresses(peer)})
-}
-
-func (d *dialState) queueRedial(peer chain.ValidatorID, purpose dialPurpose) {
+func (d *dialer) queueRedial(peer chain.ValidatorID, purpose dialPurpose) {
 	if (purpose == purposeRandom || purpose == purposeRedial) && !slices.Contains(d.redialQueue, peer) {
 		d.redialQueue = append(d.redialQueue, peer)
 		d.redialQueue = d.redialQueue[max(0, len(d.redialQueue)-maxQueuedRedials):]
 	}
 }
 
-// startQueuedRedial dials the oldest queued peer. A failure appends the peer again.
-func (m *Machine) startQueuedRedial() {
-	for d := &m.dialing; len(d.redialQueue) > 0 && len(d.pending) < maxPendingDials; {
+// runTick dials the oldest queued peer. A failure appends the peer again.
+func (d *dialer) runTick() {
+	if !d.needsLinks() || len(d.redialQueue) == 0 {
+		d.failureCount = 0
+	}
+	for len(d.redialQueue) > 0 && len(d.pending) < maxPendingDials {
 		peer := d.redialQueue[0]
 		d.redialQueue = d.redialQueue[1:]
-		if _, isRegistered := m.table.Registry().Rank(peer); isRegistered && m.table.Get(peer) != nil && m.canDial(peer) {
-			m.startDial(peer, purposeRedial)
-			return
+		if d.table.Registry().Contains(peer) && d.table.Get(peer) != nil && d.canDial(peer) {
+			d.startDial(peer, purposeRedial)
+			break
 		}
 	}
+	d.resumeDialing()
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -59,13 +60,20 @@ func takeItems[Item any](items *[]Item, limit int) []Item {
 
 func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 	frame.Ping, frame.Pong, frame.Goodbye = message.Ping, message.Pong, message.Goodbye
-	frame.ProbeRequest, frame.Challenge = message.ProbeRequest, message.Challenge
+	frame.ProbeRequest, frame.Challenge = message.ProbeRequest.Challenge, message.Challenge
+	frame.ObservedIp = message.ObservedIP.AsSlice()
 	frame.Topic, frame.TopicPayload = uint32(message.Topic), message.TopicPayload
+	if request := message.ProbeRequest; request != (standby.Request{Challenge: request.Challenge}) {
+		frame.ProbeOptions = &wire.GossipProbeOptions{Port: uint32(request.Port), IsFullSize: request.IsFullSize, AllowsRelay: request.AllowsRelay}
+	}
+	if message.IsPadded {
+		frame.Padding = make([]byte, paddingSize)
+	}
 	if status := message.Status; status != nil {
-		frame.Status = &wire.GossipLinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching}
+		frame.Status = &wire.GossipLinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet}
 	}
 	if proof := message.Proof; proof != nil {
-		frame.Proof = &wire.GossipProof{Challenge: proof.Challenge, Nonce: proof.Nonce[:], Signature: proof.Signature[:]}
+		frame.Proof = &wire.GossipProof{Challenge: proof.Challenge, Nonce: proof.Nonce[:], Signature: proof.Signature[:], IsRelayed: proof.IsRelayed}
 	}
 	if message.Certificate != nil {
 		frame.Certificate, err = message.Certificate.MarshalBinary()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 // fetcher requests each announced item from one peer. If the item is still lacking after fetchTimeout, it requests it
@@ -13,9 +14,9 @@ type fetcher struct {
 	isLacking func(addresstable.Stamp) bool
 	request   func(l *link, key uint64)
 
-	byKey map[uint64]*fetch
-	queue []*fetch // by deadline
-	timer timer
+	byKey    map[uint64]*fetch
+	queue    []*fetch // by deadline
+	deadline timing.Deadline
 }
 
 type offer struct {
@@ -26,10 +27,10 @@ type offer struct {
 type fetch struct {
 	requested    offer
 	alternatives []offer // at most one per open link
-	deadline     time.Time
+	deadline     time.Duration
 }
 
-func (f *fetcher) handleOffer(now time.Time, l *link, stamp addresstable.Stamp) {
+func (f *fetcher) handleOffer(now time.Duration, l *link, stamp addresstable.Stamp) {
 	if !f.isLacking(stamp) {
 		return
 	}
@@ -43,19 +44,19 @@ func (f *fetcher) handleOffer(now time.Time, l *link, stamp addresstable.Stamp) 
 		if f.byKey == nil {
 			f.byKey = map[uint64]*fetch{}
 		}
-		pending = &fetch{deadline: now.Add(fetchTimeout)}
+		pending = &fetch{deadline: now + fetchTimeout}
 		f.byKey[stamp.Key], f.queue = pending, append(f.queue, pending)
-		f.timer.armBy(pending.deadline)
+		f.deadline.ArmBy(pending.deadline)
 	}
 	pending.requested = offer{link: l, stamp: stamp}
 	f.request(l, stamp.Key)
 }
 
-func (f *fetcher) retryExpired(now time.Time) {
+func (f *fetcher) retryExpired(now time.Duration) {
 	for ; len(f.queue) > 0; f.queue = f.queue[1:] {
 		oldest := f.queue[0]
-		if oldest.deadline.After(now) {
-			f.timer.armBy(oldest.deadline)
+		if oldest.deadline > now {
+			f.deadline.ArmBy(oldest.deadline)
 			return
 		}
 		delete(f.byKey, oldest.requested.stamp.Key)

@@ -7,21 +7,32 @@ import (
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
-var testTime = time.Unix(1_900_000_000, 0)
+var testTime = timing.Instant{Wall: time.Unix(1_900_000_000, 0)}
 
 // newLinkedMachine returns the machine of validator 0 with link 1 from validator 1.
 func newLinkedMachine(t testing.TB, stored ...*addresstable.Entry) *Machine {
 	machine, err := NewMachine(testTime, MachineConfig{
-		Key: transporttest.DeriveKey(0), Rules: gossiptest.Rules, Advertise: []string{transporttest.DeriveAddress(0)},
+		Key: transporttest.DeriveKey(0), Rules: gossiptest.Rules, Advertise: Advertisement{Addresses: []string{transporttest.DeriveAddress(0)}},
 		Registry: addresstable.NewRegistry(gossiptest.IDs), Stored: stored, Random: rand.New(rand.NewPCG(1, 1)), Verify: gossiptest.Rules.Verify,
 	})
 	require.NoError(t, err)
-	machine.HandleTimer(testTime)
-	machine.HandleCommitted(testTime)
-	machine.HandleLinkOpened(testTime, 1, gossiptest.IDs[1], false)
+	machine.FinishStep()
+	machine.HandleCommitted()
+	openInboundLink(t, machine, 1, 1)
 	return machine
+}
+
+func openInboundLink(t testing.TB, machine *Machine, id LinkID, validator int) Output {
+	require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: id, Peer: gossiptest.IDs[validator], RemoteIP: transporttest.DeriveIP(validator)}, nil))
+	return machine.FinishStep()
+}
+
+func deliverMessage(t testing.TB, machine *Machine, id LinkID, message *Message) Output {
+	require.NoError(t, machine.HandleMessage(id, message))
+	return machine.FinishStep()
 }

@@ -1,18 +1,22 @@
 package gossip
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
 func TestFloodLeavesBoundedState(t *testing.T) {
 	machine := newLinkedMachine(t)
-	machine.verify = func(*addresstable.Entry) error { return nil } // saves signing the flood
+	machine.records.verify = func(*addresstable.Entry) error { return nil } // saves signing the flood
 	// The disk never completes a commit, and every 10 ms each validator signs a record and announces a higher one.
 	for step := range uint64(3000) {
 		now, id, message := testTime.Add(time.Duration(step)*10*time.Millisecond), LinkID(2+step), &Message{}
@@ -20,18 +24,82 @@ func TestFloodLeavesBoundedState(t *testing.T) {
 			message.Pushed = append(message.Pushed, addresstable.NewEntry(addresstable.Record{Validator: validator, Version: 1 + step}))
 			message.Stamps = append(message.Stamps, addresstable.Stamp{Key: addresstable.Key(validator), Version: addresstable.MaxVersion}, addresstable.Stamp{Key: step, Version: 1})
 		}
-		machine.HandleLinkOpened(now, id, gossiptest.IDs[1+int(step)%(len(gossiptest.IDs)-1)], false)
-		_, err := machine.HandleMessage(now, id, message)
-		require.NoError(t, err)
+		machine.BeginStep(now)
+		require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: id, Peer: gossiptest.IDs[1+int(step)%(len(gossiptest.IDs)-1)]}, message))
+		machine.FinishStep()
 		lengths := []int{
-			len(machine.links), len(machine.dialing.pending), len(machine.commits.staged), len(machine.records.limits),
-			len(machine.records.waiting), len(machine.records.fetcher.queue), len(machine.spreading.pushQueue) / changeBurst,
+			len(machine.links.open), len(machine.dialer.pending), len(machine.committer.staged), len(machine.records.limits),
+			len(machine.records.waiting), len(machine.syncer.fetcher.queue), len(machine.spreader.pushQueue) / changeBurst,
 		}
-		for _, pending := range machine.records.fetcher.queue {
+		for _, pending := range machine.syncer.fetcher.queue {
 			lengths = append(lengths, len(pending.alternatives))
 		}
-		if slices.Max(lengths) > len(gossiptest.IDs) || len(machine.spreading.log) > maxChangeLogLength {
-			t.Fatalf("step %d: queue lengths are %v, limit %d; the log has %d changes", step, lengths, len(gossiptest.IDs), len(machine.spreading.log))
+		if slices.Max(lengths) > len(gossiptest.IDs) || len(machine.spreader.log) > maxChangeLogLength {
+			t.Fatalf("step %d: queue lengths are %v, limit %d; the log has %d changes", step, lengths, len(gossiptest.IDs), len(machine.spreader.log))
 		}
+	}
+}
+
+func TestDuplicateRequestsGetOneReply(t *testing.T) {
+	machine := newLinkedMachine(t)
+	machine.SetOutcomes(map[uint64]chain.Outcome{7: chain.OutcomeSuccess})
+	output := deliverMessage(t, machine, 1, &Message{
+		Requests: slices.Repeat([]uint64{addresstable.Key(gossiptest.IDs[0])}, maxFrameRequests), CertificateRequests: slices.Repeat([]uint64{7}, maxFrameEpochs),
+	})
+	if recordCount, certificateCount := len(output.Messages[0].Message.Fetched), len(output.Certificates.RequestedEpochs); recordCount != 1 || certificateCount != 1 {
+		t.Errorf("the reply has %d records and %d certificates, expected one of each", recordCount, certificateCount)
+	}
+	if output.Cost < maxFrameRequests*lookupCost {
+		t.Errorf("Cost is %v, expected at least %v", output.Cost, maxFrameRequests*lookupCost)
+	}
+}
+
+func TestEachLinkHasItsOwnProbeQuota(t *testing.T) {
+	machine := newLinkedMachine(t)
+	for validator := 2; validator <= maxInboundLinks; validator++ {
+		openInboundLink(t, machine, LinkID(validator), validator)
+		var probes []Probe
+		for range 2 * maxProbesPerLink {
+			probes = append(probes, deliverMessage(t, machine, LinkID(validator), &Message{ProbeRequest: standby.Request{Challenge: 1, Port: 7}}).Probes...)
+		}
+		expected := []string{netip.AddrPortFrom(transporttest.DeriveIP(validator), 7).String()}
+		if len(probes) != maxProbesPerLink || !slices.Equal(probes[0].Addresses, expected) {
+			t.Fatalf("validator %d got the probes %v, expected %d of %v", validator, probes, maxProbesPerLink, expected)
+		}
+	}
+}
+
+func TestEvictionsHaveAQuotaAndSpareAssignedDialers(t *testing.T) {
+	machine := newLinkedMachine(t)
+	for validator := 2; validator <= maxInboundLinks; validator++ {
+		openInboundLink(t, machine, LinkID(validator), validator)
+	}
+	isAssignedDialer := func(id chain.ValidatorID) bool { return isAssigned(id, machine.self, len(gossiptest.IDs)) }
+	assigned, id := machine.links.filterLinks(func(l *link) bool { return isAssignedDialer(l.Peer) }), LinkID(100)
+	evictionCounts := make([]int, len(gossiptest.IDs))
+	for range 100 {
+		for validator := maxInboundLinks + 1; validator < len(gossiptest.IDs); validator++ {
+			if id++; machine.links.findResponsiveLink(gossiptest.IDs[validator]) == nil && openInboundLink(t, machine, id, validator).ClosedLinks[0] != id {
+				evictionCounts[validator]++
+			}
+		}
+	}
+	if highest := slices.Max(evictionCounts); highest != evictionBurst {
+		t.Errorf("one validator evicted %d links, expected %d", highest, evictionBurst)
+	}
+	if len(assigned) == 0 || slices.ContainsFunc(assigned, func(l *link) bool { return l.isClosed }) {
+		t.Errorf("expected that all %d links of assigned dialers stay open", len(assigned))
+	}
+}
+
+func TestProbeEvictsNoLinkAndUnregisteredPeerGetsNone(t *testing.T) {
+	machine := newLinkedMachine(t)
+	for validator := 2; validator <= maxInboundLinks; validator++ {
+		openInboundLink(t, machine, LinkID(validator), validator)
+	}
+	require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: 100, Peer: gossiptest.IDs[30]}, Probe{Request: standby.Request{Challenge: 1}}.BuildMessage()))
+	require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: 101, Peer: chain.ValidatorID{1}}, nil))
+	if closed := machine.FinishStep().ClosedLinks; !slices.Equal(closed, []LinkID{100, 101}) {
+		t.Errorf("closed links are %v, expected [100 101]", closed)
 	}
 }

@@ -1,147 +1,221 @@
 package gossip
 
 import (
-	"errors"
-	"fmt"
+	"net/netip"
 	"slices"
-	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
-var (
-	// ErrInvalidAddress is wrapped by the error for addresses that cannot be published.
-	ErrInvalidAddress = addresstable.ErrInvalidAddress
-	// ErrStandby is returned by Publish while the node is in standby.
-	ErrStandby = errors.New("node is in standby: another process with its identity key holds a higher address record")
-)
+// identity connects the node's own record to the links. It implements [standby.Host] and [addressvote.Host].
+type identity struct {
+	*environment
+	links     *linkSet
+	dialer    *dialer
+	records   *recordFilter
+	committer *committer
 
-// identityState decides between this process and other holders of its key.
-type identityState struct {
-	// addresses differs from advertise, the configured list, after Publish.
-	advertise, addresses []string
-	// own is the last record that this data directory signed or adopted. A higher record in the table is contested.
-	own       *addresstable.Entry
-	isStandby bool
-
-	contestRound, reachabilityRound *probeRound
-	nextContestAt, nextOutbidAt     time.Time
-	failedRoundCount                int
-	outbidCount                     int
-	timer                           timer
+	allowPrivateAddresses  bool
+	detector               *standby.Detector
+	vote                   *addressvote.Vote // nil unless the node follows its IP
+	isCheckingReachability bool
 }
 
-// initIdentity signs a record if the addresses changed. A contested record on disk is probed first: otherwise a
-// replaced machine would outbid its replacement at its second reboot.
-func (m *Machine) initIdentity(addresses []string, stored OwnState) error {
-	m.identity = identityState{advertise: addresses, addresses: addresses, own: stored.Record, nextContestAt: m.now}
-	if m.isContested() {
-		m.identity.timer.armBy(m.now)
+func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (err error) {
+	i.allowPrivateAddresses = config.Rules.AllowPrivateAddresses
+	var addresses []string
+	if config.Advertise.AutoPort == 0 {
+		if addresses, err = addresstable.NormalizeAddresses(config.Advertise.Addresses, i.allowPrivateAddresses); err != nil {
+			return err
+		}
+	} else {
+		i.vote = addressvote.New(addressvote.Config{
+			Self: i.self, Seeds: seeds, Port: config.Advertise.AutoPort, AllowPrivateAddresses: i.allowPrivateAddresses,
+			IsLocalIP: config.IsLocalIP, Random: i.random, Host: i,
+		})
+		if config.StoredOwn != nil {
+			addresses = config.StoredOwn.Addresses
+		}
+	}
+	i.detector, err = standby.NewDetector(i.instant, standby.Config{
+		Key: config.Key, Nonce: config.Nonce, Rules: config.Rules, Random: i.random, Host: i, Addresses: addresses, OwnRecord: config.StoredOwn,
+	})
+	return err
+}
+
+func (i *identity) runTimers() {
+	if i.detector.Deadline.Expire(i.now) {
+		i.detector.Advance(i.instant)
+	}
+	if i.vote != nil && i.vote.Deadline.Expire(i.now) {
+		i.vote.Advance(i.now)
+	}
+}
+
+func (i *identity) getNextDeadline() timing.Deadline {
+	next := i.detector.Deadline
+	if i.vote != nil && i.vote.Deadline.IsArmed() {
+		next.ArmBy(i.vote.Deadline.GetTime())
+	}
+	return next
+}
+
+// sendGreeting tells the peer of a new link this node's record and the peer's IP.
+func (i *identity) sendGreeting(l *link) {
+	message := i.links.composeMessage(l)
+	if own := i.table.Get(i.self); own != nil {
+		message.Pushed = append(message.Pushed, own)
+	}
+	if l.HasExtensions {
+		message.ObservedIP = l.RemoteIP
+	}
+}
+
+func (i *identity) receiveMessage(l *link, message *Message) {
+	if message.Challenge != 0 {
+		reply := i.links.composeMessage(l)
+		reply.Proof, reply.IsPadded = i.detector.SignProof(message.Challenge), message.IsPadded
+		i.output.Cost += signatureCost
+	}
+	if message.Proof != nil {
+		i.detector.HandleProof(l.Peer, message.Proof)
+		i.output.Cost += 2 * signatureCost
+	}
+	// A report in another family than the link's is false, or the address of a translator that accepts no connections.
+	if ip := message.ObservedIP; i.vote != nil && ip.BitLen() == l.RemoteIP.BitLen() && !l.reportedIP.IsValid() {
+		l.reportedIP = ip
+		i.vote.HandleReport(i.now, ip, l.IsOutbound)
+	}
+}
+
+func (i *identity) overrideAddresses(addresses []string) error {
+	err := i.publishAddresses(addresses)
+	if err == nil {
+		i.vote = nil
+	}
+	return err
+}
+
+func (i *identity) publishAddresses(addresses []string) error {
+	normalized, err := addresstable.NormalizeAddresses(addresses, i.allowPrivateAddresses)
+	if err != nil {
+		return err
+	}
+	return i.detector.Publish(i.instant, normalized)
+}
+
+func (i *identity) checkReachability() {
+	if i.GetHighestRecord() == nil {
+		i.output.Reachability = &standby.Result{}
+		return
+	}
+	if i.isCheckingReachability {
+		return
+	}
+	i.isCheckingReachability = true
+	peers := i.drawPeers(standby.PeerCount, func(l *link) bool { return l.HasExtensions })
+	if len(peers) < standby.PeerCount {
+		peers = i.DrawPeers(standby.PeerCount)
+	}
+	i.detector.StartCheck(i.instant, standby.Request{IsFullSize: true}, peers, func(result standby.Result) {
+		i.output.Reachability, i.isCheckingReachability = &result, false
+	})
+}
+
+// drawPeers prefers peers that this node chose, since malicious validators can hold most inbound links. The first one
+// is drawn from all links, so that a few silent outbound peers cannot block every round.
+func (i *identity) drawPeers(count int, isEligible func(*link) bool) (peers []chain.ValidatorID) {
+	links := i.links.filterLinks(func(l *link) bool { return isEligible(l) && i.links.findResponsiveLink(l.Peer) == l })
+	i.random.Shuffle(len(links), func(a, b int) { links[a], links[b] = links[b], links[a] })
+	var inbound []chain.ValidatorID
+	for index, l := range links {
+		if index == 0 || l.IsOutbound {
+			peers = append(peers, l.Peer)
+		} else {
+			inbound = append(inbound, l.Peer)
+		}
+	}
+	return append(peers, inbound...)[:min(count, len(links))]
+}
+
+func (i *identity) DrawPeers(count int) []chain.ValidatorID {
+	return i.drawPeers(count, func(*link) bool { return true })
+}
+
+func (i *identity) GetHighestRecord() *addresstable.Entry { return i.records.getHighestRecord(i.self) }
+
+func (i *identity) StoreOwnRecord(record *addresstable.Entry) { i.committer.stageOwnRecord(record) }
+
+func (i *identity) HasInboundLink() bool {
+	return i.links.hasLink(func(l *link) bool { return !l.IsOutbound && !l.isUnresponsive })
+}
+
+// LinkRendezvous dials the peer as a random link: the hash of an own record selects it, which no other validator controls.
+func (i *identity) LinkRendezvous() (chain.ValidatorID, bool) {
+	registry := i.table.Registry()
+	if len(registry) == 0 {
+		return chain.ValidatorID{}, false
+	}
+	peer := registry[i.GetHighestRecord().Stamp().HashPrefix%uint64(len(registry))]
+	if i.table.Get(peer) != nil && i.dialer.canDial(peer) {
+		i.dialer.startDial(peer, purposeRandom)
+	}
+	return peer, i.links.findResponsiveLink(peer) != nil
+}
+
+func (i *identity) SendRequest(peer chain.ValidatorID, request standby.Request) {
+	l := i.links.findResponsiveLink(peer)
+	if !l.HasExtensions {
+		request = standby.Request{Challenge: request.Challenge}
+	}
+	if l.outgoing != nil && l.outgoing.ProbeRequest.Challenge != 0 {
+		l.outgoing = nil // a message holds one request
+	}
+	message := i.links.composeMessage(l)
+	message.ProbeRequest = request
+	if highest := i.GetHighestRecord(); highest != nil {
+		message.Pushed = append(message.Pushed, highest)
+	}
+}
+
+func (i *identity) StartDirectProbe(challenge uint64, address string) {
+	i.output.SelfProbes = append(i.output.SelfProbes, SelfProbe{Dial: Dial{Peer: i.self, Addresses: []string{address}}, Challenge: challenge})
+}
+
+func (i *identity) ListValidators() []chain.ValidatorID { return i.table.Registry() }
+
+func (i *identity) GetPublished() (addresses []string, canPublish bool) {
+	if own := i.detector.GetOwnRecord(); own != nil {
+		addresses = own.Addresses
+	}
+	return addresses, !i.detector.IsStandby()
+}
+
+func (i *identity) StartQuery(query addressvote.Query) bool {
+	addresses := slices.DeleteFunc(i.dialer.listAddresses(query.Peer), func(address string) bool {
+		endpoint, err := netip.ParseAddrPort(address)
+		return err == nil && endpoint.Addr().Is6() != query.IsIPv6
+	})
+	if len(addresses) > 0 {
+		i.output.AddressQueries = append(i.output.AddressQueries, AddressQuery{Dial: Dial{Peer: query.Peer, Addresses: addresses}, Query: query})
+	}
+	return len(addresses) > 0
+}
+
+// StartProbe asks peers that observe the endpoint's IP, because a peer dials no other.
+func (i *identity) StartProbe(endpoint netip.AddrPort, report func(isReached bool)) {
+	peers := i.drawPeers(standby.PeerCount, func(l *link) bool { return l.reportedIP == endpoint.Addr() })
+	i.detector.StartCheck(i.instant, standby.Request{Port: endpoint.Port()}, peers, func(result standby.Result) { report(result.ReachedCount > 0) })
+}
+
+// Publish does nothing if the operator has published addresses while the vote's probe was running.
+func (i *identity) Publish(addresses []string) error {
+	if i.vote == nil {
 		return nil
 	}
-	if slices.Equal(addresses, stored.Advertise) {
-		// This is a reboot and not a move. If it reverts a Publish, a version from the clock would outbid a replacement.
-		return m.claimAddresses(addresses, 0)
-	}
-	return m.claimAddresses(addresses, m.getClockVersion())
-}
-
-// IsStandby reports whether another process of this validator holds a higher record.
-func (m *Machine) IsStandby() bool { return m.identity.isStandby }
-
-// Publish makes addresses the node's own. It signs a record only if they differ from those of the highest known one.
-// The returned record is synced once [Machine.Durable] holds it or a higher one.
-func (m *Machine) Publish(now time.Time, addresses []string) (*addresstable.Entry, Output, error) {
-	m.now = now
-	normalized, err := addresstable.NormalizeAddresses(addresses, m.rules.AllowPrivateAddresses)
-	if err == nil && m.identity.isStandby {
-		err = ErrStandby
-	}
-	if err == nil {
-		err = m.claimAddresses(normalized, m.getClockVersion())
-	}
-	return m.identity.own, m.finishEvent(), err
-}
-
-func (m *Machine) isContested() bool {
-	highest := m.getHighestRecord(m.self)
-	return highest != nil && highest.Supersedes(m.identity.own)
-}
-
-// getClockVersion returns the Unix milliseconds, capped so that a wrong clock cannot use up the versions.
-func (m *Machine) getClockVersion() uint64 {
-	return uint64(min(max(m.now.UnixMilli(), 0), addresstable.MaxVersion/2))
-}
-
-// claimAddresses adopts the highest record of this validator if it lists addresses, and signs a higher one otherwise.
-func (m *Machine) claimAddresses(addresses []string, minVersion uint64) error {
-	record := m.identity.own
-	if m.isContested() {
-		record = m.getHighestRecord(m.self)
-	}
-	if record == nil || !slices.Equal(record.Addresses, addresses) {
-		version := max(record.Stamp().Version+1, minVersion)
-		if version > addresstable.MaxVersion {
-			return fmt.Errorf("own address record has the maximum version %d: register a new identity key", record.Version)
-		}
-		record = m.rules.Sign(m.key, version, addresses)
-	}
-	m.identity.addresses, m.identity.contestRound = addresses, nil
-	if record != m.identity.own {
-		m.identity.own, m.commits.stagedOwn = record, &OwnState{Record: record, Advertise: m.identity.advertise}
-		m.stageRecord(record)
-	}
-	return nil
-}
-
-// advanceProbeRounds concludes finished probe rounds, and starts one if the own record is contested.
-func (m *Machine) advanceProbeRounds() {
-	s := &m.identity
-	if round := s.reachabilityRound; round != nil && round.isFinished(m.now) {
-		s.reachabilityRound = nil
-		m.output.Reachability = &Reachability{AskedCount: round.replyCount + len(round.pendingLinks), ReachedCount: round.reachedCount}
-	}
-	if round := s.contestRound; round != nil && (round.hasFoundDuplicate || round.isFinished(m.now)) {
-		s.contestRound = nil
-		m.concludeContest(round)
-	}
-	if s.contestRound == nil && m.isContested() {
-		if m.now.Before(s.nextContestAt) {
-			s.timer.armBy(s.nextContestAt)
-		} else {
-			contested := m.getHighestRecord(m.self)
-			s.contestRound = m.startProbeRound(contested)
-			s.contestRound.isDirectPending = true
-			m.output.Probes = append(m.output.Probes, Probe{Dial: Dial{Peer: m.self, Addresses: contested.Addresses}, Challenge: s.contestRound.challenge})
-		}
-	}
-	for _, round := range m.listProbeRounds() {
-		s.timer.armBy(round.deadline)
-	}
-}
-
-func (m *Machine) concludeContest(round *probeRound) {
-	s := &m.identity
-	if !round.hasFoundDuplicate && m.getHighestRecord(m.self).Supersedes(round.record) {
-		return // the round probed outdated addresses
-	}
-	s.nextContestAt = m.drawDeadline(standbyProbeInterval)
-	if round.hasFoundDuplicate {
-		s.isStandby, s.failedRoundCount = true, 0
-		return
-	}
-	if round.replyCount == 0 {
-		return // an isolated node cannot tell whether the other instance stopped
-	}
-	if s.failedRoundCount++; m.now.Before(s.nextOutbidAt) || (s.isStandby && s.failedRoundCount < standbyFailedRoundLimit) {
-		return
-	}
-	if m.now.Sub(s.nextOutbidAt) > 2*maxOutbidBackoff {
-		s.outbidCount = 0
-	}
-	s.nextOutbidAt = m.drawDeadline(computeBackoff(initialOutbidBackoff, maxOutbidBackoff, s.outbidCount))
-	s.isStandby, s.failedRoundCount, s.nextContestAt = false, 0, m.now
-	s.outbidCount++
-	// The only error is a record with the maximum version, which stays contested; Publish reports it to the operator.
-	_ = m.claimAddresses(s.addresses, m.getClockVersion())
+	return i.publishAddresses(addresses)
 }

@@ -1,162 +1,143 @@
 package gossip
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 )
+
+// LinkID identifies a connection within one process. The caller assigns it, from 1, and never reuses it.
+type LinkID uint64
+
+// LinkInfo describes an authenticated connection.
+type LinkInfo struct {
+	ID         LinkID
+	Peer       chain.ValidatorID
+	Nonce      standby.Nonce
+	RemoteIP   netip.Addr
+	IsOutbound bool
+	// HasExtensions means that the peer speaks protocol version 2.
+	HasExtensions bool
+}
 
 // link is the state of one open connection.
 type link struct {
-	id       LinkID
-	peer     chain.ValidatorID
+	LinkInfo
 	purpose  dialPurpose
 	isClosed bool
+	// isParent means that the peer is this node's parent in the push tree.
+	isParent bool
 	// localStatus is the last status sent, remoteStatus the last received.
 	localStatus, remoteStatus LinkStatus
-	// isAwaitingReply is set by a ping, and isUnresponsive one sync interval later. Any message clears both.
+	// isAwaitingReply is set by a ping, and isUnresponsive when the reply is overdue. Any message clears both.
 	isAwaitingReply, isUnresponsive bool
 	// nextChange is the sequence number of the first logged change that was neither pushed nor announced on the link.
-	nextChange uint64
-	outgoing   *Message // of the current event
+	nextChange      uint64
+	lastAnnouncedAt time.Duration
+	// reportedIP is this node's IP, as the peer observes it.
+	reportedIP netip.Addr
+	// probeCount is the number of running probes that the peer requested on the link.
+	probeCount int
+	// relayed is the last probe whose challenge was sent on the link.
+	relayed  Probe
+	outgoing *Message // of the current step
 }
 
-// HandleLinkOpened adds an authenticated connection.
-func (m *Machine) HandleLinkOpened(now time.Time, id LinkID, peer chain.ValidatorID, isOutbound bool) Output {
-	m.now = now
-	opened := &link{id: id, peer: peer, nextChange: m.spreading.getLogEnd()}
-	if !isOutbound {
-		m.evictInboundLink(peer)
-	}
-	m.links = append(m.links, opened)
-	m.dialing.markSeedContacted(peer)
-	if own := m.table.Get(m.self); own != nil {
-		m.composeMessage(opened).Pushed = []*addresstable.Entry{own}
-	}
-	if isOutbound {
-		m.completeDial(opened)
-		m.sendSummary(opened)
-		m.composeMessage(opened).Outcomes = slices.Clone(m.certificates.outcomes)
-	}
-	return m.finishEvent()
+func (l *link) isInTree() bool { return l.isParent || l.remoteStatus.IsChild }
+
+// isEager reports whether each record is pushed on the link at once.
+func (l *link) isEager() bool { return l.isInTree() && !l.remoteStatus.IsBatching }
+
+// linkSet holds the open links, and composes one message for each per step.
+type linkSet struct {
+	*environment
+	open      []*link // oldest first
+	onRemoved func(*link)
 }
 
-// HandleLinkClosed removes a connection that failed or that the peer closed. It ignores an unknown id.
-func (m *Machine) HandleLinkClosed(now time.Time, id LinkID) Output {
-	m.now = now
-	if l := m.findLink(id); l != nil {
-		m.dialing.queueRedial(l.peer, l.purpose)
-		m.removeLink(l)
-	}
-	return m.finishEvent()
+func (s *linkSet) addLink(info LinkInfo, nextChange uint64) *link {
+	added := &link{LinkInfo: info, nextChange: nextChange, lastAnnouncedAt: s.now}
+	s.open = append(s.open, added)
+	return added
 }
 
-// handleGoodbye removes a link that the peer closed on purpose, and schedules auxiliary dials. Attackers that evict
-// the honest links of all nodes end up holding every random link; the auxiliary dials continue while they are evicted
-// too, and each runs anti-entropy. They go to random validators: dialing the full peer again would evict without end.
-func (m *Machine) handleGoodbye(l *link) {
-	queueLength := 1
-	if l.purpose == purposeRedial {
-		queueLength = maxQueuedRedials
-	}
-	for range queueLength - len(m.dialing.redialQueue) {
-		if candidate := m.drawDialCandidate(); candidate != nil {
-			m.dialing.queueRedial(candidate.Validator, l.purpose)
-		}
-	}
-	m.removeLink(l)
+// closeLink tells the peer that the close is deliberate.
+func (s *linkSet) closeLink(l *link) {
+	s.composeMessage(l).Goodbye = true
+	s.removeLink(l)
 }
 
-// evictInboundLink makes room for a new inbound link of peer. A newcomer is never refused: otherwise malicious
-// validators could occupy every slot, and a full seed could not introduce anybody.
-func (m *Machine) evictInboundLink(peer chain.ValidatorID) {
-	inbound := m.filterLinks(func(l *link) bool { return l.purpose == purposeNone })
-	fromPeer := m.filterLinks(func(l *link) bool { return l.purpose == purposeNone && l.peer == peer })
-	switch {
-	case len(fromPeer) >= maxInboundLinksPerPeer:
-		// The oldest stays, so that one of many instances keeps a link for a whole probe round.
-		m.closeLink(fromPeer[len(fromPeer)-1])
-	case len(inbound) >= maxInboundLinks:
-		evicted := inbound[m.random.IntN(len(inbound))]
-		message := m.composeMessage(evicted)
-		for range referralCount {
-			referral := m.drawRecord(0, len(m.table.Registry()), func(entry *addresstable.Entry) bool { return !slices.Contains(message.Fetched, entry) })
-			if referral == nil {
-				break
-			}
-			message.Fetched = append(message.Fetched, referral)
-		}
-		m.closeLink(evicted)
-	}
-}
-
-// closeSurplusLinks enforces the outbound limits. Only a random dial displaces a random link: a malicious validator can
-// make the node dial it as parent or as unreachable peer.
-func (m *Machine) closeSurplusLinks() {
-	m.closeOldestLinks(randomLinkCount, purposeRandom)
-	m.closeOldestLinks(maxAuxiliaryLinks, purposeSeed, purposeRedial)
-	m.closeOldestLinks(0, purposeParent)
-}
-
-func (m *Machine) closeOldestLinks(keptCount int, purposes ...dialPurpose) {
-	links := m.listOutboundLinks(purposes...)
-	for _, l := range links[:max(0, len(links)-keptCount)] {
-		m.closeLink(l)
-	}
-}
-
-func (m *Machine) closeLink(l *link) {
-	m.composeMessage(l).Goodbye = true
-	m.removeLink(l)
-}
-
-func (m *Machine) removeLink(removed *link) {
+func (s *linkSet) removeLink(removed *link) {
 	removed.isClosed = true
-	m.links = slices.DeleteFunc(m.links, func(l *link) bool { return l == removed })
-	m.output.ClosedLinks = append(m.output.ClosedLinks, removed.id)
-	if m.tree.parent == removed {
-		m.tree.parent = nil
-	}
-	m.scheduleRedial()
+	s.open = slices.DeleteFunc(s.open, func(l *link) bool { return l == removed })
+	s.output.ClosedLinks = append(s.output.ClosedLinks, removed.ID)
+	s.onRemoved(removed)
 }
 
-func (m *Machine) findLink(id LinkID) *link {
-	for _, l := range m.links {
-		if l.id == id {
+// composeMessage returns the message that the current step sends on l.
+func (s *linkSet) composeMessage(l *link) *Message {
+	if l.outgoing == nil {
+		l.outgoing = &Message{}
+		s.output.Messages = append(s.output.Messages, Envelope{Link: l.ID, Message: l.outgoing})
+	}
+	return l.outgoing
+}
+
+func (s *linkSet) finishMessages() {
+	for _, l := range s.open {
+		l.outgoing = nil
+	}
+}
+
+// findNewestLink returns the newest link that matches, or nil.
+func (s *linkSet) findNewestLink(isMatch func(*link) bool) *link {
+	for _, l := range slices.Backward(s.open) {
+		if isMatch(l) {
 			return l
 		}
 	}
 	return nil
+}
+
+func (s *linkSet) findLink(id LinkID) *link {
+	return s.findNewestLink(func(l *link) bool { return l.ID == id })
+}
+
+func (s *linkSet) findParent() *link {
+	return s.findNewestLink(func(l *link) bool { return l.isParent })
 }
 
 // findResponsiveLink returns the newest link to peer that has not missed a ping, or nil.
-func (m *Machine) findResponsiveLink(peer chain.ValidatorID) *link {
-	for _, l := range slices.Backward(m.links) {
-		if l.peer == peer && !l.isUnresponsive {
-			return l
-		}
-	}
-	return nil
+func (s *linkSet) findResponsiveLink(peer chain.ValidatorID) *link {
+	return s.findNewestLink(func(l *link) bool { return l.Peer == peer && !l.isUnresponsive })
 }
 
-func (m *Machine) filterLinks(isIncluded func(*link) bool) []*link {
-	return slices.DeleteFunc(slices.Clone(m.links), func(l *link) bool { return !isIncluded(l) })
+func (s *linkSet) hasLink(isMatch func(*link) bool) bool { return slices.ContainsFunc(s.open, isMatch) }
+
+func (s *linkSet) filterLinks(isIncluded func(*link) bool) []*link {
+	return slices.DeleteFunc(slices.Clone(s.open), func(l *link) bool { return !isIncluded(l) })
 }
 
 // listOutboundLinks returns the links that were dialed for one of purposes, except the one to the parent.
-func (m *Machine) listOutboundLinks(purposes ...dialPurpose) []*link {
-	return m.filterLinks(func(l *link) bool { return slices.Contains(purposes, l.purpose) && l != m.tree.parent })
+func (s *linkSet) listOutboundLinks(purposes ...dialPurpose) []*link {
+	return s.filterLinks(func(l *link) bool { return slices.Contains(purposes, l.purpose) && !l.isParent })
 }
 
 // selectNextLink advances the round-robin index to the next eligible link. It returns nil if there is none.
-func (m *Machine) selectNextLink(index *int, isEligible func(*link) bool) *link {
-	for range m.links {
-		*index = (*index + 1) % len(m.links)
-		if l := m.links[*index]; isEligible(l) {
+func (s *linkSet) selectNextLink(index *int, isEligible func(*link) bool) *link {
+	for range s.open {
+		*index = (*index + 1) % len(s.open)
+		if l := s.open[*index]; isEligible(l) {
 			return l
 		}
 	}
 	return nil
+}
+
+// isQuiet reports whether this node has told its peers that it is quiet.
+func (s *linkSet) isQuiet() bool {
+	return s.hasLink(func(l *link) bool { return l.localStatus.IsQuiet })
 }

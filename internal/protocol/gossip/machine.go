@@ -3,181 +3,338 @@ package gossip
 import (
 	"crypto/ed25519"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 // MachineConfig is the initial state of a Machine.
 type MachineConfig struct {
 	Key       ed25519.PrivateKey
-	Nonce     Nonce
+	Nonce     standby.Nonce
 	Rules     addresstable.Rules
 	Seeds     []chain.Seed
-	Advertise []string
+	Advertise Advertisement
+	// IsLocalIP reports whether a network interface of this machine has the IP.
+	IsLocalIP func(netip.Addr) bool
 	Registry  addresstable.Registry
 	// Stored holds the entries of all earlier commits, in any order. They are not verified again.
 	Stored []*addresstable.Entry
 	// StoredOwn is the last Commit.Own, if any.
-	StoredOwn OwnState
+	StoredOwn *addresstable.Entry
 	// Random must be unpredictable in production: it draws peers and challenges.
 	Random *rand.Rand
 	// Verify is Rules.Verify; a simulator passes a version whose results its nodes share.
 	Verify func(*addresstable.Entry) error
 }
 
-// Machine is the gossip protocol of one node. The times passed to its methods must be monotonic. It is not safe for
-// concurrent use.
-type Machine struct {
-	key    ed25519.PrivateKey
+// Advertisement says what the node publishes.
+type Advertisement struct {
+	Addresses []string
+	// AutoPort, if not 0, replaces Addresses with this port of the IPs that peers observe.
+	AutoPort uint16
+}
+
+// environment is the state that all parts of a Machine share.
+type environment struct {
 	self   chain.ValidatorID
-	nonce  Nonce
-	rules  addresstable.Rules
 	random *rand.Rand
-	verify func(*addresstable.Entry) error
-
-	now    time.Time // of the current event
-	output Output    // of the current event
-
-	table     *addresstable.Table // the newest verified records
-	links     []*link             // oldest first
-	syncTimer timer
-	syncIndex int
-
-	dialing      dialState
-	tree         treeState
-	records      recordState
-	spreading    spreadState
-	commits      commitState
-	certificates certificateState
-	identity     identityState
+	// table holds the newest verified records. Only recordFilter adds to it.
+	table   *addresstable.Table
+	instant timing.Instant // of the current step
+	now     time.Duration  // instant.Monotonic
+	output  Output         // of the current step
 }
 
-// NewMachine returns a machine whose first event must be HandleTimer. The error wraps [ErrInvalidAddress] if
-// config.Advertise cannot be published.
-func NewMachine(now time.Time, config MachineConfig) (*Machine, error) {
-	addresses, err := addresstable.NormalizeAddresses(config.Advertise, config.Rules.AllowPrivateAddresses)
-	if err != nil {
-		return nil, err
-	}
-	m := &Machine{
-		key: config.Key, self: chain.ValidatorID(config.Key[ed25519.SeedSize:]), nonce: config.Nonce,
-		rules: config.Rules, random: config.Random, verify: config.Verify, now: now,
-		table: addresstable.NewTable(config.Registry, config.Stored),
-	}
-	m.commits = commitState{durable: addresstable.NewTable(config.Registry, config.Stored), pauseEnd: now}
-	m.records.limits = map[chain.ValidatorID]*changeLimit{}
-	m.records.fetcher = fetcher{isLacking: m.table.Lacks, request: m.requestRecord}
-	m.certificates.fetcher = fetcher{isLacking: m.lacksCertificate, request: m.requestCertificate}
-	m.syncTimer.armBy(m.drawDeadline(meanSyncInterval))
-	m.initDialing(config.Seeds)
-	if err := m.initIdentity(addresses, config.StoredOwn); err != nil {
-		return nil, err
-	}
-	return m, nil
+func (e *environment) drawDeadline(mean time.Duration) time.Duration {
+	return e.now + timing.DrawInterval(e.random, mean)
 }
 
-// Durable returns the synced records. The caller must not modify the table.
-func (m *Machine) Durable() *addresstable.Table { return m.commits.durable }
-
-// HandleTimer runs the timers that are due.
-func (m *Machine) HandleTimer(now time.Time) Output {
-	m.now = now
-	return m.finishEvent()
-}
-
-// SetRegistry replaces the set of validators whose records are accepted and spread.
-func (m *Machine) SetRegistry(now time.Time, registry addresstable.Registry) Output {
-	m.now = now
-	previous := m.table.Registry()
-	if slices.Equal(previous, registry) {
-		return m.finishEvent()
+// drawRecord returns the first eligible record from a random rank in [start, end), cyclically, or nil.
+func (e *environment) drawRecord(start, end int, isEligible func(*addresstable.Entry) bool) *addresstable.Entry {
+	if start >= end {
+		return nil
 	}
-	m.table.SetRegistry(registry)
-	m.commits.durable.SetRegistry(registry)
-	for _, l := range slices.Clone(m.links) {
-		_, wasRegistered := previous.Rank(l.peer)
-		if _, isRegistered := registry.Rank(l.peer); wasRegistered && !isRegistered {
-			m.closeLink(l)
+	offset := e.random.IntN(end - start)
+	for step := range end - start {
+		if entry := e.table.GetByRank(start + (offset+step)%(end-start)); entry != nil && isEligible(entry) {
+			return entry
 		}
 	}
-	m.dialing.timer.armBy(now)
-	// Records of new validators were ignored until now.
-	if l := m.selectNextLink(&m.syncIndex, func(*link) bool { return true }); l != nil {
-		m.sendSummary(l)
-	}
-	return m.finishEvent()
+	return nil
 }
 
-// HandleMessage processes a message. The error describes an invalid record, for which the output closes the link.
-func (m *Machine) HandleMessage(now time.Time, id LinkID, message *Message) (Output, error) {
-	m.now = now
-	l := m.findLink(id)
-	if l == nil {
-		return m.finishEvent(), nil
-	}
-	l.isAwaitingReply, l.isUnresponsive = false, false
-	if err := m.receiveRecords(l, message); err != nil {
-		m.closeLink(l)
-		return m.finishEvent(), err
-	}
-	if message.Status != nil {
-		m.receiveStatus(l, *message.Status)
-	}
-	m.receiveProbeFields(l, message)
-	if message.Goodbye {
-		m.handleGoodbye(l)
-		return m.finishEvent(), nil
-	}
-	m.receiveRepairFields(l, message)
-	m.receiveCertificateFields(l, message)
-	return m.finishEvent(), nil
+// timerTask is a deadline of one part, and what runs when it expires.
+type timerTask struct {
+	deadline *timing.Deadline
+	run      func()
 }
 
-// finishEvent runs due timers, including those that the event armed for now, and returns the event's output.
-func (m *Machine) finishEvent() Output {
-	steps := [...]struct {
-		timer *timer
-		run   func()
-	}{
-		{&m.identity.timer, m.advanceProbeRounds},
-		{&m.records.releaseTimer, m.releaseDeferredRecords},
-		{&m.records.fetcher.timer, func() { m.records.fetcher.retryExpired(m.now) }},
-		{&m.certificates.fetcher.timer, func() { m.certificates.fetcher.retryExpired(m.now) }},
-		{&m.spreading.pushTimer, m.pushQueuedRecords},
-		{&m.spreading.repairTimer, m.announceRepairedRecords},
-		{&m.spreading.announceTimer, m.announceChanges},
-		{&m.syncTimer, m.runPeriodicSync},
-		{&m.dialing.seedTimer, m.dialSeed},
-		{&m.dialing.hedgeTimer, m.resumeDialing},
-		{&m.dialing.timer, m.dialMissingLinks},
-		{&m.commits.timer, m.startCommit},
+// Machine is the gossip protocol of one node. A step is a call of BeginStep, any number of other calls, and a call of
+// FinishStep, which returns their effects. A Machine is not safe for concurrent use.
+type Machine struct {
+	*environment
+	links        *linkSet
+	inbound      *inboundPolicy
+	tree         *pushTree
+	dialer       *dialer
+	seeds        *seedDialer
+	records      *recordFilter
+	spreader     *spreader
+	syncer       *syncer
+	committer    *committer
+	certificates *certificateExchange
+	probes       *probeServer
+	identity     *identity
+	timerTasks   []timerTask
+}
+
+// NewMachine returns a machine in its first step. The error wraps [addresstable.ErrInvalidAddress] if config.Advertise
+// cannot be published.
+func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
+	shared := &environment{
+		self: chain.ValidatorID(config.Key[ed25519.SeedSize:]), random: config.Random, table: addresstable.NewTable(config.Registry, config.Stored),
 	}
-	for _, step := range steps {
-		if step.timer.fire(m.now) {
-			step.run()
+	m := &Machine{environment: shared}
+	m.BeginStep(now)
+	m.links = &linkSet{environment: shared, onRemoved: m.handleLinkRemoved}
+	m.inbound = newInboundPolicy(m.links)
+	m.spreader = &spreader{environment: shared, links: m.links}
+	m.tree = &pushTree{environment: shared, links: m.links, onParentChange: m.spreader.announceBacklog}
+	m.dialer = newDialer(m.tree, config.Seeds)
+	m.seeds = newSeedDialer(m.dialer)
+	m.records = newRecordFilter(m.tree, config.Verify, m.handleChange)
+	m.certificates = newCertificateExchange(m.links)
+	m.syncer = newSyncer(m.dialer, m.certificates, config.Advertise.AutoPort != 0)
+	m.committer = &committer{environment: shared, durable: addresstable.NewTable(config.Registry, config.Stored)}
+	m.probes = &probeServer{environment: shared, links: m.links, records: m.records}
+	m.identity = &identity{environment: shared, links: m.links, dialer: m.dialer, records: m.records, committer: m.committer}
+	m.timerTasks = []timerTask{
+		{&m.records.releaseDeadline, m.records.releaseDeferredRecords},
+		{&m.syncer.fetcher.deadline, func() { m.syncer.fetcher.retryExpired(m.now) }},
+		{&m.certificates.fetcher.deadline, func() { m.certificates.fetcher.retryExpired(m.now) }},
+		{&m.spreader.pushDeadline, m.spreader.pushQueuedRecords},
+		{&m.spreader.repairDeadline, m.spreader.announceRepairedRecords},
+		{&m.spreader.announceDeadline, m.spreader.announceChanges},
+		{&m.syncer.replyDeadline, m.syncer.checkLiveness},
+		{&m.syncer.tickDeadline, m.runTick},
+		{&m.seeds.deadline, m.seeds.dialSeeds},
+		{&m.dialer.hedgeDeadline, m.dialer.resumeDialing},
+		{&m.dialer.deadline, m.dialer.dialMissingLinks},
+		{&m.committer.deadline, m.committer.startCommit},
+	}
+	return m, m.identity.initialize(config, m.seeds.others)
+}
+
+// BeginStep sets the time of the following calls.
+func (m *Machine) BeginStep(now timing.Instant) { m.instant, m.now = now, now.Monotonic }
+
+// FinishStep runs the timers that are due, and returns the effects of the step.
+func (m *Machine) FinishStep() Output {
+	m.identity.runTimers()
+	for _, task := range m.timerTasks {
+		if task.deadline.Expire(m.now) {
+			task.run()
 		}
 	}
-	m.sendStatusChanges()
-	var next timer
-	for _, step := range steps {
-		next.armBy(step.timer.at)
-	}
-	for _, l := range m.links {
-		l.outgoing = nil
+	m.tree.sendStatusChanges()
+	m.links.finishMessages()
+	next := m.identity.getNextDeadline()
+	for _, task := range m.timerTasks {
+		if task.deadline.IsArmed() {
+			next.ArmBy(task.deadline.GetTime())
+		}
 	}
 	output := m.output
-	output.WakeAt, m.output = next.at, Output{}
+	output.WakeAt, m.output = next.GetTime(), Output{}
 	return output
 }
 
-// composeMessage returns the message that the current event sends on l.
-func (m *Machine) composeMessage(l *link) *Message {
-	if l.outgoing == nil {
-		l.outgoing = &Message{}
-		m.output.Messages = append(m.output.Messages, Envelope{Link: l.id, Message: l.outgoing})
+// GetDurable returns the synced records. The caller must not modify the table.
+func (m *Machine) GetDurable() *addresstable.Table { return m.committer.durable }
+
+// GetOwnRecord returns the last record that the node signed, or nil. It is synced once GetDurable holds it or a higher one.
+func (m *Machine) GetOwnRecord() *addresstable.Entry { return m.identity.detector.GetOwnRecord() }
+
+// GetDialAddresses returns the addresses of the newest verified record of id, then its configured seed addresses.
+func (m *Machine) GetDialAddresses(id chain.ValidatorID) []string { return m.dialer.listAddresses(id) }
+
+// IsStandby reports whether this process must sign nothing, because another one with its identity key is active.
+func (m *Machine) IsStandby() bool { return m.identity.detector.IsStandby() }
+
+// IsTreeLink reports whether link id leads to the node's parent or to one of its children.
+func (m *Machine) IsTreeLink(id LinkID) bool {
+	l := m.links.findLink(id)
+	return l != nil && l.isInTree()
+}
+
+// Publish advertises addresses until the next start, instead of MachineConfig.Advertise. The error wraps
+// [addresstable.ErrInvalidAddress], [standby.ErrStandby] or [standby.ErrContested].
+func (m *Machine) Publish(addresses []string) error { return m.identity.overrideAddresses(addresses) }
+
+// CheckReachability asks peers to dial the advertised addresses, unless a check is running. This or a later output
+// has the result.
+func (m *Machine) CheckReachability() { m.identity.checkReachability() }
+
+// SetRegistry replaces the set of validators whose links and records are accepted.
+func (m *Machine) SetRegistry(registry addresstable.Registry) {
+	previous := m.table.Registry()
+	if slices.Equal(previous, registry) {
+		return
 	}
-	return l.outgoing
+	m.table.SetRegistry(registry)
+	m.committer.durable.SetRegistry(registry)
+	for _, l := range m.links.filterLinks(func(l *link) bool { return previous.Contains(l.Peer) && !registry.Contains(l.Peer) }) {
+		m.links.closeLink(l)
+	}
+	m.dialer.deadline.ArmBy(m.now)
+	// Records of new validators were ignored until now.
+	if l := m.syncer.selectLink(); l != nil {
+		m.syncer.sendSummary(l)
+	}
+}
+
+// SetOutcomes replaces the epochs whose certificates are repaired, and the outcomes of the stored ones.
+func (m *Machine) SetOutcomes(outcomes map[uint64]chain.Outcome) {
+	m.certificates.setOutcomes(outcomes)
+}
+
+// SetBusy tells whether the node is verifying dealings. A busy node accepts later records for fewer packets and commits.
+func (m *Machine) SetBusy(isBusy bool) {
+	m.tree.isBusy = isBusy
+	m.committer.setBusy(isBusy)
+}
+
+// HandleLinkOpened adds an authenticated connection. firstMessage, if not nil, is handled before an inbound link takes
+// a slot: a probe then evicts nobody, and a full seed learns the record of every joiner. The error is that of
+// HandleMessage.
+func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
+	opened := m.links.addLink(info, m.spreader.getLogEnd())
+	if !info.IsOutbound && !m.table.Registry().Contains(info.Peer) && !slices.Contains(m.seeds.others, info.Peer) {
+		m.links.closeLink(opened)
+		return nil
+	}
+	m.seeds.markContacted(info.Peer)
+	m.identity.sendGreeting(opened)
+	if firstMessage != nil {
+		if err := m.HandleMessage(info.ID, firstMessage); opened.isClosed {
+			return err
+		}
+	}
+	m.certificates.sendAllOutcomes(opened)
+	if info.IsOutbound {
+		m.dialer.completeDial(opened)
+		m.syncer.sendSummary(opened)
+	} else {
+		m.inbound.admitLink(opened)
+	}
+	return nil
+}
+
+// HandleLinkClosed removes a connection that failed or that the peer closed. It ignores an unknown id.
+func (m *Machine) HandleLinkClosed(id LinkID) {
+	if l := m.links.findLink(id); l != nil {
+		m.dialer.queueRedial(l.Peer, l.purpose)
+		m.links.removeLink(l)
+	}
+}
+
+// HandleDialFailed ends the pending dial of peer.
+func (m *Machine) HandleDialFailed(peer chain.ValidatorID) {
+	if m.dialer.failDial(peer) == purposeSeed {
+		m.seeds.handleFailure()
+	}
+}
+
+// HandleMessage processes a message. The error describes an invalid record, for which the output closes the link.
+func (m *Machine) HandleMessage(id LinkID, message *Message) error {
+	l := m.links.findLink(id)
+	if l == nil {
+		return nil
+	}
+	m.syncer.markResponsive(l)
+	if err := m.records.receiveRecords(l, message); err != nil {
+		m.links.closeLink(l)
+		return err
+	}
+	if message.Pong && l.isParent && l.localStatus.IsQuiet {
+		m.committer.skipPause() // the reply carries the batch
+	}
+	if message.Status != nil {
+		m.spreader.changeStatus(l, *message.Status)
+		m.dialer.resumeDialing()
+	}
+	m.identity.receiveMessage(l, message)
+	if message.Goodbye {
+		m.dialer.handleGoodbye(l)
+		m.links.removeLink(l)
+		return nil
+	}
+	if message.Ping {
+		m.spreader.pushBatch(l)
+	}
+	m.probes.receiveMessage(l, message)
+	m.syncer.receiveMessage(l, message)
+	m.certificates.receiveMessage(l, message)
+	return nil
+}
+
+// HandleProbeResult ends probe. proof is nil if no process of the peer answered.
+func (m *Machine) HandleProbeResult(probe Probe, proof *standby.Proof) {
+	m.probes.finishProbe(probe, proof)
+}
+
+// HandleSelfProbeResult ends probe. If isAnswered, nonce is that of the process that completed the handshake.
+func (m *Machine) HandleSelfProbeResult(probe SelfProbe, nonce standby.Nonce, isAnswered bool) {
+	m.identity.detector.HandleDirectResult(probe.Challenge, nonce, isAnswered)
+}
+
+// HandleAddressAnswer ends query. ip is the zero value if the validator reported none.
+func (m *Machine) HandleAddressAnswer(query AddressQuery, ip netip.Addr) {
+	if vote := m.identity.vote; vote != nil {
+		vote.HandleAnswer(query.Query, ip)
+	}
+}
+
+// HandleCommitted reports that the last Output.Commit is synced.
+func (m *Machine) HandleCommitted() {
+	if own := m.committer.finishCommit().Own; own != nil && own.Supersedes(m.records.getHighestRecord(m.self)) {
+		m.records.admitChange(change{entry: own})
+		if m.identity.vote != nil {
+			m.syncer.pingAllLinks() // finds the links that broke when the IP changed
+		}
+	}
+}
+
+func (m *Machine) handleChange(c change) {
+	m.output.Received = append(m.output.Received, c.entry)
+	m.committer.stageRecord(c.entry)
+	m.spreader.spreadChange(c)
+	m.dialer.resumeDialing()
+	if c.entry.Validator == m.self {
+		m.identity.detector.HandleRecordChange()
+	}
+}
+
+func (m *Machine) handleLinkRemoved(removed *link) {
+	m.dialer.scheduleRedial()
+	if m.links.findResponsiveLink(removed.Peer) == nil {
+		m.identity.detector.HandlePeerLost(removed.Peer)
+	}
+}
+
+// runTick runs all periodic maintenance. It is the only timer of an idle node.
+func (m *Machine) runTick() {
+	m.records.pruneChangeLimits()
+	m.inbound.pruneEvictionLimits()
+	m.tree.evaluateParent()
+	m.dialer.runTick()
+	m.seeds.deadline.ArmBy(m.now)
+	m.syncer.runTick()
+	m.identity.detector.HandleTick(m.instant)
 }

@@ -21,15 +21,15 @@ func listRequestedLinks(output Output) (links []LinkID) {
 
 func TestWithheldRecordIsRequestedFromOtherAnnouncers(t *testing.T) {
 	machine := newLinkedMachine(t)
-	machine.HandleLinkOpened(testTime, 2, gossiptest.IDs[2], false)
-	machine.HandleLinkOpened(testTime, 3, gossiptest.IDs[3], false)
+	openInboundLink(t, machine, 2, 2)
+	openInboundLink(t, machine, 3, 3)
 	var requested []LinkID
 	for _, id := range []LinkID{1, 2, 3} {
-		output, err := machine.HandleMessage(testTime, id, &Message{Stamps: []addresstable.Stamp{gossiptest.SignRecord(9, 1).Stamp()}})
-		require.NoError(t, err)
+		output := deliverMessage(t, machine, id, &Message{Stamps: []addresstable.Stamp{gossiptest.SignRecord(9, 1).Stamp()}})
 		requested = append(requested, listRequestedLinks(output)...)
 	}
-	retried := listRequestedLinks(machine.HandleTimer(testTime.Add(fetchTimeout)))
+	machine.BeginStep(testTime.Add(fetchTimeout))
+	retried := listRequestedLinks(machine.FinishStep())
 	if !slices.Equal(requested, []LinkID{1}) || !slices.Equal(retried, []LinkID{2, 3}) {
 		t.Errorf("requested on links %v and retried on %v, expected [1] and [2 3]", requested, retried)
 	}
@@ -39,30 +39,29 @@ func TestEvictionAddsAuxiliaryLinkWithoutDisplacingRandomLinks(t *testing.T) {
 	machine := newLinkedMachine(t, gossiptest.MakeList(len(gossiptest.IDs)-1, func(index uint64) *addresstable.Entry { return gossiptest.SignRecord(int(index)+1, 1) })...)
 	now, lastID := testTime, LinkID(1)
 	acceptDials := func() {
-		for deadline := now.Add(3 * meanSyncInterval); now.Before(deadline); now = now.Add(time.Second) {
-			machine.HandleTimer(now)
+		for deadline := now.Monotonic + 3*meanTickInterval; now.Monotonic < deadline; now = now.Add(time.Second) {
+			machine.BeginStep(now)
+			machine.FinishStep()
 			for _, peer := range gossiptest.IDs {
-				if _, isPending := machine.dialing.pending[peer]; isPending {
+				if _, isPending := machine.dialer.pending[peer]; isPending {
 					lastID++
-					machine.HandleLinkOpened(now, lastID, peer, true)
+					require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: lastID, Peer: peer, IsOutbound: true}, nil))
 				}
 			}
 			for id := range lastID {
-				_, err := machine.HandleMessage(now, id+1, &Message{Pong: true})
-				require.NoError(t, err)
+				deliverMessage(t, machine, id+1, &Message{Pong: true})
 			}
 		}
 	}
 	acceptDials()
-	evicted := machine.listOutboundLinks(purposeRandom)[0]
-	kept := machine.listOutboundLinks(purposeRandom)[1:]
-	_, err := machine.HandleMessage(now, evicted.id, &Message{Goodbye: true})
-	require.NoError(t, err)
+	evicted := machine.links.listOutboundLinks(purposeRandom)[0]
+	kept := machine.links.listOutboundLinks(purposeRandom)[1:]
+	deliverMessage(t, machine, evicted.ID, &Message{Goodbye: true})
 	acceptDials()
-	if links := machine.listOutboundLinks(purposeRedial); len(links) != 1 || links[0].peer == evicted.peer {
+	if links := machine.links.listOutboundLinks(purposeRedial); len(links) != 1 || links[0].Peer == evicted.Peer {
 		t.Errorf("auxiliary links are %v, expected one to a peer other than the evicting one", links)
 	}
-	if links := machine.listOutboundLinks(purposeRandom); len(links) != randomLinkCount || !slices.Equal(links[:len(kept)], kept) {
+	if links := machine.links.listOutboundLinks(purposeRandom); len(links) != randomLinkCount || !slices.Equal(links[:len(kept)], kept) {
 		t.Errorf("random links are %v, expected %v and a new one", links, kept)
 	}
 }

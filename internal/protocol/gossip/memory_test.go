@@ -29,7 +29,7 @@ func BenchmarkMachineMemory(b *testing.B) {
 				machine := newLinkedMachine(b, gossiptest.MakeList(count, func(index uint64) *addresstable.Entry {
 					return addresstable.NewEntry(addresstable.Record{Validator: ids[index], Version: 1, Addresses: []string{fmt.Sprint("203.0.113.1:", index)}})
 				})...)
-				machine.SetRegistry(testTime, addresstable.NewRegistry(ids))
+				machine.SetRegistry(addresstable.NewRegistry(ids))
 				b.ReportMetric((measureLiveHeap()-initialHeap)/float64(count), "B/validator")
 				runtime.KeepAlive(machine)
 			}

@@ -4,25 +4,82 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
-// dialSeed dials one seed that the node still needs. A node without outbound links needs any seed. Other nodes need a
+// seedDialer dials the seeds that the node still needs. A node without outbound links needs any seed. Other nodes need a
 // seed whose record they lack, and a seed needs every other seed once: otherwise each could grow a separate network.
-func (m *Machine) dialSeed() {
-	d := &m.dialing
-	isConnected := slices.ContainsFunc(m.links, func(l *link) bool { return l.purpose != purposeNone && !l.isUnresponsive })
-	needed := slices.DeleteFunc(slices.Clone(d.seeds), func(seed chain.Seed) bool {
-		isKnown := d.contactedSeeds[seed.ID] || (!d.isSeed && m.table.Get(seed.ID) != nil)
-		return (isConnected && isKnown) || !m.canDial(seed.ID)
-	})
-	if len(needed) > 0 {
-		m.startDial(needed[m.random.IntN(len(needed))].ID, purposeSeed)
-		d.seedTimer.armBy(m.now.Add(dialHedgeDelay))
+type seedDialer struct {
+	*environment
+	dialer    *dialer
+	others    []chain.ValidatorID
+	isSeed    bool
+	contacted map[chain.ValidatorID]bool
+	// untried holds the seeds that the current pass has not dialed, in random order. The backoff grows per pass, so
+	// dead seeds do not delay the dial of a live one.
+	untried   []chain.ValidatorID
+	passCount int
+	deadline  timing.Deadline
+}
+
+func newSeedDialer(dialer *dialer) *seedDialer {
+	s := &seedDialer{environment: dialer.environment, dialer: dialer, contacted: map[chain.ValidatorID]bool{}}
+	for _, seed := range dialer.seeds {
+		if seed.ID == s.self {
+			s.isSeed = true
+		} else if !slices.Contains(s.others, seed.ID) {
+			s.others = append(s.others, seed.ID)
+		}
+	}
+	s.deadline.ArmBy(s.now + dialHedgeDelay)
+	if s.table.Len() <= 1 {
+		s.deadline.ArmBy(s.now)
+	}
+	return s
+}
+
+func (s *seedDialer) isConnected() bool {
+	return s.dialer.links.hasLink(func(l *link) bool { return l.IsOutbound && !l.isUnresponsive })
+}
+
+// dialSeeds dials one seed. A node without links dials one more than its pass has tried, so a pass takes a time that is
+// logarithmic in the number of seeds that drop packets.
+func (s *seedDialer) dialSeeds() {
+	isConnected := s.isConnected()
+	isUnneeded := func(seed chain.ValidatorID) bool {
+		isKnown := s.contacted[seed] || (!s.isSeed && s.table.Get(seed) != nil)
+		return (isConnected && isKnown) || !s.dialer.canDial(seed)
+	}
+	if s.untried = slices.DeleteFunc(s.untried, isUnneeded); len(s.untried) == 0 {
+		s.untried = slices.DeleteFunc(slices.Clone(s.others), isUnneeded)
+		s.random.Shuffle(len(s.untried), func(i, j int) { s.untried[i], s.untried[j] = s.untried[j], s.untried[i] })
+		if len(s.untried) == 0 {
+			return
+		}
+		s.passCount++
+	}
+	dialCount, delay := 1, dialHedgeDelay
+	if !isConnected {
+		dialCount, delay = 1+len(s.others)-len(s.untried), seedHedgeDelay
+	}
+	for ; dialCount > 0 && len(s.untried) > 0 && s.dialer.canDial(s.untried[0]); dialCount-- {
+		s.dialer.startDial(s.untried[0], purposeSeed)
+		s.untried = s.untried[1:]
+	}
+	s.deadline.ArmBy(s.now + delay)
+}
+
+func (s *seedDialer) handleFailure() {
+	s.deadline.Stop()
+	if len(s.untried) > 0 && !s.isConnected() {
+		s.deadline.ArmBy(s.now)
+	} else {
+		s.deadline.ArmBy(s.dialer.drawRetryTime(s.passCount))
 	}
 }
 
-func (d *dialState) markSeedContacted(peer chain.ValidatorID) {
-	if slices.ContainsFunc(d.seeds, func(seed chain.Seed) bool { return seed.ID == peer }) {
-		d.contactedSeeds[peer] = true
+func (s *seedDialer) markContacted(peer chain.ValidatorID) {
+	if slices.Contains(s.others, peer) {
+		s.contacted[peer] = true
 	}
 }

@@ -4,143 +4,169 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 type loggedChange struct {
 	change
-	announceAt time.Time
+	loggedAt time.Duration
 }
 
-type spreadState struct {
-	pushQueue  []change
-	pushBucket tokenBucket
-	pushTimer  timer
+// spreader pushes new records on tree links, and announces them on the other links.
+type spreader struct {
+	*environment
+	links *linkSet
+
+	pushQueue    []change
+	pushBucket   tokenBucket
+	pushDeadline timing.Deadline
 
 	// repaired holds fetched records. The tree missed them here and probably nearby, so every link learns of them soon.
-	repaired    []change
-	repairTimer timer
+	repaired       []change
+	repairDeadline timing.Deadline
 
 	// log holds the changes that some link has not been told about. logStart is the sequence number of log[0].
-	log           []loggedChange
-	logStart      uint64
-	announceIndex int
-	announceTimer timer
+	log              []loggedChange
+	logStart         uint64
+	announceIndex    int
+	announceDeadline timing.Deadline
 }
 
-func (s *spreadState) getLogEnd() uint64 { return s.logStart + uint64(len(s.log)) }
+func (s *spreader) getLogEnd() uint64 { return s.logStart + uint64(len(s.log)) }
 
-func (s *spreadState) trimLog(newStart uint64) {
+func (s *spreader) trimLog(newStart uint64) {
 	if newStart > s.logStart {
 		s.log, s.logStart = slices.Clone(s.log[newStart-s.logStart:]), newStart
 	}
 }
 
-// takeChanges returns the logged changes before end that l has not been told about, and marks them as told.
-func (s *spreadState) takeChanges(l *link, end uint64) []loggedChange {
+// takeChanges returns the changes that are at least minAge old and that l has not been told about, and marks them as told.
+func (s *spreader) takeChanges(l *link, minAge time.Duration) []loggedChange {
+	dueCount := sort.Search(len(s.log), func(index int) bool { return s.now-s.log[index].loggedAt < minAge })
 	start := max(l.nextChange, s.logStart)
-	l.nextChange = max(start, end)
+	l.nextChange = max(start, s.logStart+uint64(dueCount))
 	return s.log[start-s.logStart : l.nextChange-s.logStart]
 }
 
-func (m *Machine) spreadChange(c change) {
-	s := &m.spreading
+func (s *spreader) spreadChange(c change) {
 	// A batching node lags on purpose, so its fetches do not indicate a broken tree.
-	isTreeBroken := c.arrival != arrivalPush && !m.isBatching()
-	if c.arrival == arrivalPush || (c.arrival == arrivalRepair && isTreeBroken) {
+	isTreeBroken := c.arrival != arrivalPush && !s.links.hasLink(func(l *link) bool { return l.localStatus.IsBatching })
+	isQuiet := s.links.isQuiet()
+	if isQuiet && c.arrival == arrivalPush && c.source != 0 {
+		return // it came from the parent, or from an author whose other peers forward it
+	}
+	// A quiet node announces nothing, so it passes what it fetched to its parent.
+	if c.arrival == arrivalPush || (c.arrival == arrivalRepair && isTreeBroken) || isQuiet {
 		if s.pushQueue = append(s.pushQueue, c); len(s.pushQueue) == 1 {
-			s.pushTimer.armBy(m.now)
+			s.pushDeadline.ArmBy(s.now)
 		}
 	}
-	if isTreeBroken {
+	switch {
+	case isQuiet:
+	case isTreeBroken:
 		s.repaired = append(s.repaired, c)
-		s.repairTimer.armBy(m.now.Add(repairAnnounceDelay))
-		return
+		s.repairDeadline.ArmBy(s.now + repairAnnounceDelay)
+	default:
+		if len(s.log) == maxChangeLogLength {
+			s.trimLog(s.logStart + maxChangeLogLength/2) // anti-entropy covers the dropped announcements
+		}
+		s.log = append(s.log, loggedChange{change: c, loggedAt: s.now})
+		s.announceDeadline.ArmBy(s.now + announceInterval)
 	}
-	if len(s.log) == maxChangeLogLength {
-		s.trimLog(s.logStart + maxChangeLogLength/2) // anti-entropy covers the dropped announcements
-	}
-	s.log = append(s.log, loggedChange{change: c, announceAt: m.now.Add(announceLag)})
-	s.announceTimer.armBy(m.now.Add(announceInterval))
 }
 
-// isNewsFor reports whether c is still the newest record of its validator and did not come from l.
-func (m *Machine) isNewsFor(l *link, c change) bool {
-	return c.source != l.id && m.table.Get(c.entry.Validator) == c.entry
+// shouldForward reports whether c is still the newest record of its validator and did not come from l.
+func (s *spreader) shouldForward(l *link, c change) bool {
+	return c.source != l.ID && s.table.Get(c.entry.Validator) == c.entry
 }
 
-func (m *Machine) pushChange(l *link, c change) {
-	if m.isNewsFor(l, c) {
-		message := m.composeMessage(l)
+func (s *spreader) pushChange(l *link, c change) {
+	if s.shouldForward(l, c) {
+		message := s.links.composeMessage(l)
 		message.Pushed = append(message.Pushed, c.entry)
 	}
 }
 
-func (m *Machine) announceChange(l *link, c change) {
-	if m.isNewsFor(l, c) {
-		message := m.composeMessage(l)
+func (s *spreader) announceChange(l *link, c change) {
+	if s.shouldForward(l, c) {
+		message := s.links.composeMessage(l)
 		message.Stamps = append(message.Stamps, c.entry.Stamp())
 	}
 }
 
-func (m *Machine) isEagerLink(l *link) bool { return m.isTreeLink(l) && !l.remoteStatus.IsBatching }
-
-func (m *Machine) pushQueuedRecords() {
-	s := &m.spreading
-	if !s.pushBucket.take(m.now, pushInterval, pushBurst) {
-		s.pushTimer.armBy(m.now.Add(pushInterval))
+func (s *spreader) pushQueuedRecords() {
+	if !s.pushBucket.takeToken(s.now, pushInterval, pushBurst) {
+		s.pushDeadline.ArmBy(s.now + pushInterval)
 		return
 	}
 	for _, c := range s.pushQueue {
-		for _, l := range m.links {
+		for _, l := range s.links.open {
 			// The author pushes on all links: the record enters the tree at several nodes, and no parent can censor it.
-			if c.source == 0 || m.isEagerLink(l) {
-				m.pushChange(l, c)
+			if c.source == 0 || l.isEager() {
+				s.pushChange(l, c)
 			}
 		}
 	}
 	s.pushQueue = nil
 }
 
-func (m *Machine) announceRepairedRecords() {
-	for _, c := range m.spreading.repaired {
-		for _, l := range m.links {
-			if c.arrival == arrivalCatchUp || !m.isEagerLink(l) {
-				m.announceChange(l, c)
-			}
+// pushBatch sends the logged records on l if it is a tree link that asked for batches.
+func (s *spreader) pushBatch(l *link) {
+	if l.isInTree() && !l.isEager() {
+		for _, logged := range s.takeChanges(l, 0) {
+			s.pushChange(l, logged.change)
 		}
 	}
-	m.spreading.repaired = nil
 }
 
-// announceChanges sends the logged records to each batching link, and their stamps to one link outside the tree.
-func (m *Machine) announceChanges() {
-	s := &m.spreading
-	if l := m.selectNextLink(&s.announceIndex, func(l *link) bool { return !m.isTreeLink(l) && l.nextChange < s.getLogEnd() }); l != nil {
-		dueCount := sort.Search(len(s.log), func(index int) bool { return s.log[index].announceAt.After(m.now) })
-		for _, logged := range s.takeChanges(l, s.logStart+uint64(dueCount)) {
-			m.announceChange(l, logged.change)
+func (s *spreader) announceRepairedRecords() {
+	for _, c := range s.repaired {
+		for _, l := range s.links.open {
+			if c.arrival == arrivalCatchUp || !l.isEager() {
+				s.announceChange(l, c)
+			}
 		}
 	}
+	s.repaired = nil
+}
+
+// announceChanges runs once per announceInterval while the log is not empty. It sends stamps to one link outside the
+// tree, and records to each batching link. A quiet peer instead asks its parent for records, and rarely gets stamps,
+// only on the links that it chose.
+func (s *spreader) announceChanges() {
+	isNext := func(l *link) bool { return !l.isInTree() && !l.remoteStatus.IsQuiet && l.nextChange < s.getLogEnd() }
+	if l := s.links.selectNextLink(&s.announceIndex, isNext); l != nil {
+		s.announceLog(l, announceLag)
+	}
 	oldestNeeded := s.getLogEnd()
-	for _, l := range m.links {
-		if m.isEagerLink(l) {
+	for _, l := range s.links.open {
+		switch {
+		case l.isEager() || (l.remoteStatus.IsQuiet && l.IsOutbound && !l.isInTree()):
 			l.nextChange = s.getLogEnd()
-		} else if m.isTreeLink(l) {
-			for _, logged := range s.takeChanges(l, s.getLogEnd()) {
-				m.pushChange(l, logged.change)
-			}
+		case !l.remoteStatus.IsQuiet:
+			s.pushBatch(l)
+		case !l.isInTree() && s.now-l.lastAnnouncedAt >= quietAnnounceInterval:
+			s.announceLog(l, quietAnnounceLag)
 		}
 		oldestNeeded = min(oldestNeeded, l.nextChange)
 	}
 	if s.trimLog(oldestNeeded); len(s.log) > 0 {
-		s.announceTimer.armBy(m.now.Add(announceInterval))
+		s.announceDeadline.ArmBy(s.now + announceInterval)
 	}
 }
 
-// announceBacklog tells l about all logged changes. It precedes a change of role that may make l an eager link, which
-// gets only later changes.
-func (m *Machine) announceBacklog(l *link) {
-	for _, logged := range m.spreading.takeChanges(l, m.spreading.getLogEnd()) {
-		m.announceChange(l, logged.change)
+func (s *spreader) announceLog(l *link, minAge time.Duration) {
+	for _, logged := range s.takeChanges(l, minAge) {
+		s.announceChange(l, logged.change)
+		l.lastAnnouncedAt = s.now
 	}
+}
+
+// announceBacklog precedes a change of role that may make l an eager link, which gets only later changes.
+func (s *spreader) announceBacklog(l *link) { s.announceLog(l, 0) }
+
+func (s *spreader) changeStatus(l *link, status LinkStatus) {
+	s.announceBacklog(l)
+	l.remoteStatus = status
 }

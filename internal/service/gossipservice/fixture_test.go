@@ -11,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -34,6 +35,8 @@ func openStore(t *testing.T, directory string, validator int) *store.Store {
 type testNode struct {
 	*Service
 	certificates *memoryCertificates
+	store        *store.Store
+	topic        *topicRecorder
 	stop         func()
 	runResult    chan error
 }
@@ -41,18 +44,20 @@ type testNode struct {
 func startNode(t *testing.T, network *transporttest.Network, validator, host int, directory string, options ...func(*Config)) *testNode {
 	nodeTransport, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(host)))
 	require.NoError(t, err)
-	node := &testNode{certificates: &memoryCertificates{}, runResult: make(chan error, 1)}
+	node := &testNode{certificates: &memoryCertificates{}, topic: &topicRecorder{}, runResult: make(chan error, 1)}
 	config := Config{
 		Key: transporttest.DeriveKey(validator), ChainID: gossiptest.Rules.ChainID, Validators: gossiptest.IDs,
-		Seeds: []chain.Seed{{ID: gossiptest.IDs[0], Address: transporttest.DeriveAddress(0)}}, Advertise: []string{transporttest.DeriveAddress(host)},
-		Transport: nodeTransport, Store: openStore(t, directory, validator), Certificates: node.certificates,
+		Seeds:     []chain.Seed{{ID: gossiptest.IDs[0], Address: transporttest.DeriveAddress(0)}},
+		Advertise: gossip.Advertisement{Addresses: []string{transporttest.DeriveAddress(host)}},
+		Transport: nodeTransport, Store: openStore(t, directory, validator), Hooks: Hooks{Certificates: node.certificates},
 	}
 	for _, option := range options {
 		option(&config)
 	}
 	node.Service, err = NewService(config)
 	require.NoError(t, err)
-	node.certificates.notify = node.NotifyEpochChange
+	node.store, node.certificates.notify = config.Store, node.NotifyEpochChange
+	node.RegisterTopic(gossip.TopicHealth, node.topic)
 	ctx, cancel := context.WithCancel(t.Context())
 	var tasks sync.WaitGroup
 	tasks.Go(func() { _ = nodeTransport.Run(ctx) }) // always returns nil
@@ -94,14 +99,14 @@ type memoryCertificates struct {
 	notify func()
 }
 
-func (c *memoryCertificates) Outcomes() map[uint64]chain.Outcome {
+func (c *memoryCertificates) GetOutcomes() map[uint64]chain.Outcome {
 	if held := c.held.Load(); held != nil {
 		return map[uint64]chain.Outcome{1: held.Outcome}
 	}
 	return map[uint64]chain.Outcome{1: ""}
 }
 
-func (c *memoryCertificates) Certificate(uint64) (*chain.Certificate, error) {
+func (c *memoryCertificates) GetCertificate(uint64) (*chain.Certificate, error) {
 	return c.held.Load(), nil
 }
 
@@ -110,3 +115,5 @@ func (c *memoryCertificates) AcceptCertificate(certificate *chain.Certificate) e
 	c.notify()
 	return nil
 }
+
+func (c *memoryCertificates) LacksSuccessCertificate(epoch uint64) bool { return epoch == 1 }

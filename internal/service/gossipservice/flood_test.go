@@ -1,6 +1,11 @@
 package gossipservice
 
 import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,7 +14,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
@@ -26,7 +33,7 @@ func newFlooder(t *testing.T, network *transporttest.Network) func(messages ...*
 		conn, err := flooder.Dial(t.Context(), transport.KindGossip, gossiptest.IDs[0], []string{transporttest.DeriveAddress(0)})
 		require.NoError(t, err)
 		for _, message := range messages {
-			new(Service).sendMessage(conn, message)
+			connection{conn}.SendMessage(message)
 		}
 		timeout := time.AfterFunc(time.Second, conn.Close)
 		for err == nil {
@@ -39,20 +46,21 @@ func newFlooder(t *testing.T, network *transporttest.Network) func(messages ...*
 func TestFloodStaysWithinPeerBudgetAcrossConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := &transporttest.Network{Latency: 20 * time.Millisecond}
+		const floodLength, signatureCost = 20_000, 60 * time.Microsecond
 		var verifiedCount atomic.Int64
 		startNode(t, network, 0, 0, t.TempDir(), func(config *Config) {
 			config.verify = func(*addresstable.Entry) error { verifiedCount.Add(1); return nil } // saves signing the flood
 		})
 		sendFlood, record, start := newFlooder(t, network), gossiptest.SignRecord(flooderIndex, 1).Record, time.Now()
 		for range 6 {
-			sendFlood(&gossip.Message{Pushed: gossiptest.MakeList(peerCostBurst/2, func(uint64) *addresstable.Entry {
+			sendFlood(&gossip.Message{Pushed: gossiptest.MakeList(floodLength, func(uint64) *addresstable.Entry {
 				record.Version++
 				return addresstable.NewEntry(record)
 			})})
 		}
-		count, limit := verifiedCount.Load(), peerCostBurst+int64(peerCostPerSecond*time.Since(start).Seconds())
-		if count < peerCostBurst/2 || count > limit {
-			t.Errorf("%d of %d records were verified, expected %d to %d", count, record.Version-1, peerCostBurst/2, limit)
+		count, limit := verifiedCount.Load(), int64(computeBudget(time.Since(start))/signatureCost)
+		if count < floodLength || count > limit {
+			t.Errorf("%d of %d records were verified, expected %d to %d", count, record.Version-1, floodLength, limit)
 		}
 	})
 }
@@ -68,6 +76,69 @@ func TestForgedRecordClosesTheConnection(t *testing.T) {
 		}
 		if record, _ := nodes[0].Record(valid.Validator); record.Version != valid.Version {
 			t.Errorf("version is %d, expected %d", record.Version, valid.Version)
+		}
+	})
+}
+
+// computeBudget returns the most that one validator can spend within duration.
+func computeBudget(duration time.Duration) time.Duration {
+	return budget.PeerBurst + budget.SharedBurst + time.Duration(duration.Seconds()*float64(budget.PeerRate+budget.SharedRate))
+}
+
+// startRepeatingPeer connects the flooder to the first nodeCount validators, pushes record, and then sends messages
+// once per interval.
+func startRepeatingPeer(
+	t *testing.T, network *transporttest.Network, nodeCount int, record *addresstable.Entry, interval time.Duration, messages ...*gossip.Message,
+) *transport.Transport {
+	peer, err := transport.Listen(network.NewConfig(flooderIndex, transporttest.DeriveIP(flooderIndex)))
+	require.NoError(t, err)
+	var tasks sync.WaitGroup
+	t.Cleanup(func() { _ = peer.Close(); tasks.Wait() })
+	for index := range nodeCount {
+		conn, err := peer.Dial(t.Context(), transport.KindGossip, gossiptest.IDs[index], []string{transporttest.DeriveAddress(index)})
+		require.NoError(t, err)
+		connection{conn}.SendMessage(&gossip.Message{Pushed: []*addresstable.Entry{record}})
+		tasks.Go(func() {
+			for err := error(nil); err == nil; {
+				_, err = conn.Receive()
+			}
+		})
+		tasks.Go(func() {
+			for ticks := time.Tick(interval); conn.Context().Err() == nil; <-ticks {
+				for _, message := range messages {
+					connection{conn}.SendMessage(message)
+				}
+			}
+		})
+	}
+	return peer
+}
+
+func TestStandbyEndsWhileOneValidatorRequestsProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, nodes := startNetwork(t, 8)
+		network.SetFilter(func(_, target netip.Addr) bool { return target == transporttest.DeriveIP(200) })
+		replacement := startNode(t, network, 7, 100, t.TempDir())
+		waitUntil(t, "the old instance is in standby", nodes[7].Standby)
+		record := gossiptest.Rules.Sign(transporttest.DeriveKey(flooderIndex), 1, []string{transporttest.DeriveAddress(200)})
+		requests := slices.Repeat([]*gossip.Message{{ProbeRequest: standby.Request{Challenge: 1}}}, 8)
+		startRepeatingPeer(t, network, 7, record, ProbeTimeout+10*time.Millisecond, requests...)
+		<-time.After(30 * time.Second)
+		replacement.stop()
+		waitUntil(t, "the old instance has left standby", func() bool { return !nodes[7].Standby() })
+	})
+}
+
+func TestDuplicateRequestsAreNotAmplified(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _ := startNetwork(t, 1)
+		name := strings.Repeat(strings.Repeat("a", 60)+".", 4)
+		addresses := gossiptest.MakeList(addresstable.MaxAddressCount, func(index uint64) string { return fmt.Sprintf("%sexample:%d", name, 7400+index) })
+		record := gossiptest.Rules.Sign(transporttest.DeriveKey(flooderIndex), 1, addresses)
+		peer := startRepeatingPeer(t, network, 1, record, 25*time.Millisecond, &gossip.Message{Requests: slices.Repeat([]uint64{record.Stamp().Key}, 512)})
+		<-time.After(5 * time.Second)
+		if stats := peer.Stats(); stats.FramesReceived < 10 || stats.BytesReceived > stats.BytesSent {
+			t.Errorf("the node sent %d bytes in %d frames for %d bytes of requests", stats.BytesReceived, stats.FramesReceived, stats.BytesSent)
 		}
 	})
 }

@@ -22,15 +22,18 @@ const (
 
 var ownRecordKey = []byte("own")
 
-// recordLog stores each commit as one value under its index. With one key per validator, every record of a commit
-// would dirty its own database page.
-type recordLog struct {
-	store                    *store.Store
-	segmentCount, entryCount int
+// Scanner reads a bucket in ascending order of key, like [store.Store].
+type Scanner interface {
+	Scan(bucket store.Bucket, prefix []byte, visit func(key, value []byte) error) error
 }
 
-func (l *recordLog) load() (entries []*addresstable.Entry, own gossip.OwnState, err error) {
-	err = l.store.Scan(recordBucket, nil, func(key, value []byte) error {
+// RecordLog stores each commit as one value under its index. With one key per validator, every record of a commit
+// would dirty its own database page. The zero value is an empty log.
+type RecordLog struct{ segmentCount, entryCount int }
+
+// Load returns all stored entries, and the last one that the node signed or nil.
+func (l *RecordLog) Load(disk Scanner) (entries []*addresstable.Entry, own *addresstable.Entry, err error) {
+	err = disk.Scan(recordBucket, nil, func(key, value []byte) error {
 		var segment wire.GossipSegment
 		unmarshalErr := proto.Unmarshal(value, &segment)
 		decoded, err := gossip.DecodeRecords(segment.Records)
@@ -39,7 +42,7 @@ func (l *recordLog) load() (entries []*addresstable.Entry, own gossip.OwnState, 
 		case err != nil:
 			return fmt.Errorf("%w: bucket %s, key %x: %w", store.ErrCorrupt, recordBucket, key, err)
 		case bytes.Equal(key, ownRecordKey) && len(decoded) == 1:
-			own = gossip.OwnState{Record: decoded[0], Advertise: segment.Advertise}
+			own = decoded[0]
 		case bytes.Equal(key, formatSegmentKey(l.segmentCount)):
 			entries = append(entries, decoded...)
 			l.segmentCount++
@@ -52,35 +55,29 @@ func (l *recordLog) load() (entries []*addresstable.Entry, own gossip.OwnState, 
 	return entries, own, err
 }
 
-func (l *recordLog) needsCompaction(tableLength int) bool {
-	return l.entryCount > 2*max(tableLength, minCompactedLength)
-}
-
-// write syncs commit. If snapshot is not empty, it replaces all earlier segments in the same transaction.
-func (l *recordLog) write(commit *gossip.Commit, snapshot []*addresstable.Entry) error {
-	var changes []store.Record
-	if len(snapshot) > 0 {
-		for index := range l.segmentCount {
+// EncodeCommit returns the changes that store commit, which must be written in one transaction. If the log has grown
+// too long, they replace all earlier segments with the entries of durable.
+func (l *RecordLog) EncodeCommit(commit *gossip.Commit, durable *addresstable.Table) (changes []store.Record) {
+	entries := commit.Entries
+	if l.entryCount > 2*max(durable.Len(), minCompactedLength) {
+		for index := 1; index < l.segmentCount; index++ {
 			changes = append(changes, store.Record{Bucket: recordBucket, Key: formatSegmentKey(index)})
 		}
-		l.segmentCount, l.entryCount = 0, 0
+		*l, entries = RecordLog{}, append(durable.Entries(), entries...)
 	}
-	segments := map[string]*wire.GossipSegment{
-		string(formatSegmentKey(l.segmentCount)): {Records: gossip.EncodeRecords(append(snapshot, commit.Entries...))},
-	}
-	if commit.Own != nil {
-		segments[string(ownRecordKey)] = &wire.GossipSegment{Records: gossip.EncodeRecords([]*addresstable.Entry{commit.Own.Record}), Advertise: commit.Own.Advertise}
-	}
-	for key, segment := range segments {
-		value, err := proto.MarshalOptions{}.MarshalAppend([]byte{}, segment) // a nil value would delete the key
-		if err != nil {
-			return err
-		}
-		changes = append(changes, store.Record{Bucket: recordBucket, Key: []byte(key), Value: value})
-	}
+	changes = append(changes, encodeSegment(formatSegmentKey(l.segmentCount), entries...))
 	l.segmentCount++
-	l.entryCount += len(snapshot) + len(commit.Entries)
-	return l.store.Write(changes...)
+	l.entryCount += len(entries)
+	if commit.Own != nil {
+		changes = append(changes, encodeSegment(ownRecordKey, commit.Own))
+	}
+	return changes
+}
+
+func encodeSegment(key []byte, entries ...*addresstable.Entry) store.Record {
+	// A nil value would delete the key. Marshalling fails only on invalid UTF-8, and valid addresses are ASCII.
+	value, _ := proto.MarshalOptions{}.MarshalAppend([]byte{}, &wire.GossipSegment{Records: gossip.EncodeRecords(entries)})
+	return store.Record{Bucket: recordBucket, Key: key, Value: value}
 }
 
 func formatSegmentKey(index int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(index)) }

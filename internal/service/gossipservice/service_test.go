@@ -13,6 +13,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
@@ -39,14 +40,14 @@ func TestRestartKeepsRecordsAndNeedsNoSeed(t *testing.T) {
 		directory := t.TempDir()
 		var receivedCount, visibleCount atomic.Int32
 		first := startNode(t, network, 3, 3, directory, func(config *Config) {
-			config.OnAddressChange = func(addresstable.Record) { receivedCount.Add(1) }
-			config.OnRecord = func(addresstable.Record) { visibleCount.Add(1) }
+			config.OnAddressChange = func(*addresstable.Entry) { receivedCount.Add(1) }
+			config.OnRecord = func(*addresstable.Entry) { visibleCount.Add(1) }
 		})
 		waitUntil(t, "both callbacks report 3 records", func() bool { return receivedCount.Load() == 3 && visibleCount.Load() == 3 })
 		first.stop()
 		nodes[0].stop()
 		second := startNode(t, network, 3, 3, directory)
-		if actual, expected := second.Records(), first.Records(); len(expected) != 4 || !reflect.DeepEqual(actual, expected) {
+		if actual, expected := second.ListRecords(), first.ListRecords(); len(expected) != 4 || !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("records after the restart are %v, expected the 4 records %v", actual, expected)
 		}
 		second.stop()
@@ -68,7 +69,7 @@ func TestLowerInstanceStandsByUntilTheOtherStops(t *testing.T) {
 				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
 				replacement := startNode(t, network, 3, 100, t.TempDir())
 				waitUntil(t, "the old instance is in standby", isStandby.Load)
-				if _, err := old.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, gossip.ErrStandby) || replacement.Standby() {
+				if _, err := old.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, standby.ErrStandby) || replacement.Standby() {
 					t.Fatalf("Publish in standby returned %v; standby of the replacement: %t", err, replacement.Standby())
 				}
 				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(100))
@@ -83,12 +84,12 @@ func TestLowerInstanceStandsByUntilTheOtherStops(t *testing.T) {
 func TestCheckReachabilityCountsOnlyThisProcess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := startNetwork(t, 5)
-		for host, expected := range map[int]int{1: gossip.ProbePeerCount, 2: 0, 100: 0} { // own, foreign and unused address
+		for host, expected := range map[int]int{1: standby.PeerCount, 2: 0, 100: 0} { // own, foreign and unused address
 			_, err := nodes[1].Publish(t.Context(), []string{transporttest.DeriveAddress(host)})
 			require.NoError(t, err)
 			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context())
-			if err != nil || askedCount != gossip.ProbePeerCount || reachedCount != expected {
-				t.Errorf("host %d: %d of %d peers reached the node, error %v, expected %d of %d", host, reachedCount, askedCount, err, expected, gossip.ProbePeerCount)
+			if err != nil || askedCount != standby.PeerCount || reachedCount != expected {
+				t.Errorf("host %d: %d of %d peers reached the node, error %v, expected %d of %d", host, reachedCount, askedCount, err, expected, standby.PeerCount)
 			}
 		}
 	})
@@ -110,38 +111,34 @@ func TestSetValidatorsFetchesIgnoredRecords(t *testing.T) {
 func TestFailedPublishShowsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, nodes := startNetwork(t, 2)
-		node, expected := nodes[1], nodes[1].Records()
-		if _, err := node.Publish(t.Context(), []string{"10.0.0.1:1"}); !errors.Is(err, gossip.ErrInvalidAddress) {
+		node, expected := nodes[1], nodes[1].ListRecords()
+		if _, err := node.Publish(t.Context(), []string{"10.0.0.1:1"}); !errors.Is(err, addresstable.ErrInvalidAddress) {
 			t.Errorf("Publish of a private address returned %v", err)
 		}
-		require.NoError(t, node.config.Store.Close())
+		require.NoError(t, node.store.Close())
 		if _, err := node.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, ErrStopped) {
 			t.Errorf("Publish with a closed store returned %v", err)
 		}
 		if err := <-node.runResult; !errors.Is(err, store.ErrClosed) {
 			t.Errorf("Run returned %v, expected the write error", err)
 		}
-		if actual := node.Records(); !reflect.DeepEqual(actual, expected) {
+		if actual := node.ListRecords(); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("records are %v, expected %v", actual, expected)
 		}
 	})
 }
 
 func TestRecordLogCompactsWithoutLoss(t *testing.T) {
-	log := recordLog{store: openStore(t, t.TempDir(), 0)}
+	log, database := RecordLog{}, openStore(t, t.TempDir(), 0)
 	table := addresstable.NewTable(nil, nil)
-	own := gossip.OwnState{Record: gossiptest.SignRecord(0, 1), Advertise: []string{"a.example:1"}}
-	commit := &gossip.Commit{Entries: []*addresstable.Entry{own.Record}, Own: &own}
+	own := gossiptest.SignRecord(0, 1)
+	commit := &gossip.Commit{Entries: []*addresstable.Entry{own}, Own: own}
 	for version := range uint64(40) {
-		var snapshot []*addresstable.Entry
-		if log.needsCompaction(table.Len()) {
-			snapshot = table.Entries()
-		}
-		require.NoError(t, log.write(commit, snapshot))
+		require.NoError(t, database.Write(log.EncodeCommit(commit, table)...))
 		table = addresstable.NewTable(nil, append(table.Entries(), commit.Entries...))
 
-		log = recordLog{store: log.store}
-		entries, loadedOwn, err := log.load()
+		log = RecordLog{}
+		entries, loadedOwn, err := log.Load(database)
 		require.NoError(t, err)
 		if !reflect.DeepEqual(addresstable.NewTable(nil, entries), table) || !reflect.DeepEqual(loadedOwn, own) {
 			t.Fatalf("commit %d: the loaded state differs from the written one", version)
@@ -178,7 +175,7 @@ func checkFullSeedTakesRecords(t *testing.T, sendInterval time.Duration) {
 					return
 				}
 				time.AfterFunc(time.Duration(validator)*sendInterval+100*time.Millisecond, func() {
-					new(Service).sendMessage(conn, &gossip.Message{Pushed: []*addresstable.Entry{gossiptest.SignRecord(validator, 1)}})
+					connection{conn}.SendMessage(&gossip.Message{Pushed: []*addresstable.Entry{gossiptest.SignRecord(validator, 1)}})
 				})
 				for err == nil {
 					_, err = conn.Receive()
@@ -186,5 +183,39 @@ func checkFullSeedTakesRecords(t *testing.T, sendInterval time.Duration) {
 			})
 		}
 		waitUntil(t, "the seed has all records", func() bool { return nodes[0].RecordCount() == len(gossiptest.IDs) })
+	})
+}
+
+func TestPublishOnContestedRecordWaitsForTheProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, nodes := startNetwork(t, 4)
+		network.SetFilter(func(_, target netip.Addr) bool { return target == transporttest.DeriveIP(200) })
+		higher := gossiptest.Rules.Sign(transporttest.DeriveKey(0), addresstable.MaxVersion/2, []string{transporttest.DeriveAddress(200)})
+		newFlooder(t, network)(&gossip.Message{Pushed: []*addresstable.Entry{higher}})
+		startedAt := time.Now()
+		record, err := nodes[0].Publish(t.Context(), []string{"a.example:1"})
+		if elapsed := time.Since(startedAt); err != nil || record.Version <= higher.Version || record.Addresses[0] != "a.example:1" || elapsed < ProbeTimeout/2 {
+			t.Errorf("Publish returned %v and error %v after %v, expected a version above %d after the probes", record, err, elapsed, higher.Version)
+		}
+	})
+}
+
+// topicRecorder counts the events of a topic.
+type topicRecorder struct{ linkCount, payloadSize atomic.Int32 }
+
+func (r *topicRecorder) HandleLinkOpened(Link)                { r.linkCount.Add(1) }
+func (r *topicRecorder) HandleLinkClosed(Link)                { r.linkCount.Add(-1) }
+func (r *topicRecorder) HandlePayload(_ Link, payload []byte) { r.payloadSize.Add(int32(len(payload))) }
+
+func TestTopicReachesItsHandlerAndUnknownTopicIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 2)
+		sender, received := nodes[1], nodes[0].topic
+		link := sender.ListLinks()[0]
+		sender.SendTopic(link.ID, 1000, []byte("unknown"))
+		sender.SendTopic(link.ID, gossip.TopicHealth, []byte("abc"))
+		waitUntil(t, "the payload arrives on an open link", func() bool { return received.payloadSize.Load() == 3 && received.linkCount.Load() > 0 })
+		sender.stop()
+		waitUntil(t, "every link is reported as closed", func() bool { return received.linkCount.Load() == 0 })
 	})
 }

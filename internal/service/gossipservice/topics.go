@@ -6,7 +6,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 // Link describes a gossip link that carries topics. A peer can have several.
@@ -30,27 +29,28 @@ func (s *Service) RegisterTopic(topic gossip.Topic, handler TopicHandler) { s.to
 
 // SendTopic queues payload on link id without blocking. It does nothing if the link is closed.
 func (s *Service) SendTopic(id gossip.LinkID, topic gossip.Topic, payload []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if conn := s.connections[id]; conn != nil {
-		s.sendMessage(conn, &gossip.Message{Topic: topic, TopicPayload: payload})
-	}
+	s.sendMessage(id, &gossip.Message{Topic: topic, TopicPayload: payload})
 }
 
 // ListLinks returns the open links that carry topics, oldest first.
 func (s *Service) ListLinks() (links []Link) {
 	s.mutex.Lock()
-	connections := maps.Clone(s.connections)
-	s.mutex.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(connections)) {
-		links = append(links, s.describeLink(id, connections[id]))
+	defer s.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(s.links)) {
+		if info := s.links[id].LinkInfo; info.HasExtensions {
+			links = append(links, s.describeLink(info))
+		}
 	}
 	return links
 }
 
-func (s *Service) describeLink(id gossip.LinkID, conn *transport.Conn) Link {
+// findTopicLink returns false if the link is closed or carries no topics.
+func (s *Service) findTopicLink(info gossip.LinkInfo) (Link, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	info := conn.Info()
-	return Link{ID: id, Peer: info.Peer, IsOutbound: info.Outbound, IsTree: s.machine.IsTreeLink(id)}
+	return s.describeLink(info), s.links[info.ID].HasExtensions
+}
+
+func (s *Service) describeLink(info gossip.LinkInfo) Link {
+	return Link{ID: info.ID, Peer: info.Peer, IsOutbound: info.IsOutbound, IsTree: s.machine.IsTreeLink(info.ID)}
 }

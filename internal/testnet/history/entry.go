@@ -17,6 +17,7 @@ type Entry struct {
 	Header *Header `json:"header,omitempty"`
 	Call   *Call   `json:"call,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
+	Sample *Sample `json:"sample,omitempty"`
 }
 
 // Header is the first entry of a file.

@@ -81,10 +81,12 @@ func (r *reader) addEntry(entry Entry) error {
 		return errors.New("the first entry is not a header")
 	case entry.Fault != nil:
 		r.faults.apply(*entry.Fault)
+	case entry.Sample != nil:
+		r.convergence.samples = append(r.convergence.samples, *entry.Sample)
 	case entry.Call != nil:
 		return r.addCall(entry.Call)
 	default:
-		return errors.New("none of header, call and fault is set")
+		return errors.New("none of header, call, fault and sample is set")
 	}
 	return nil
 }
@@ -117,6 +119,7 @@ func (r *reader) addCall(call *Call) error {
 	case "/v1/addresses":
 		return addConverted(r.tables, call, newVersionTable)
 	case "/v1/node/addresses", "/v1/addresses/" + call.Node.String():
+		r.convergence.addCall(call)
 		return addReply(r.ownRecords, call)
 	case "/v1/beacon/latest":
 		return addReply(r.latestRounds, call)

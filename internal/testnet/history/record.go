@@ -135,6 +135,7 @@ type record struct {
 	// ownRecords are the replies in which a node shows its own address record.
 	ownRecords   series[api.AddressRecord]
 	meshPeers    series[connectionCounts]
+	convergence  convergenceLog
 	latestRounds series[api.Round]
 }
 

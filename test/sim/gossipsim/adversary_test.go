@@ -3,6 +3,7 @@ package gossipsim
 import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 )
 
 type adversary struct {
@@ -56,6 +57,6 @@ func newRecordForger(w *World) func(*gossip.Message) {
 // forgeProof claims that another process answered every probe.
 func forgeProof(message *gossip.Message) {
 	if proof := message.Proof; proof != nil {
-		message.Proof = &gossip.Proof{Challenge: proof.Challenge, Nonce: gossip.Nonce{1}, Signature: proof.Signature}
+		message.Proof = &standby.Proof{Challenge: proof.Challenge, Nonce: standby.Nonce{1}, Signature: proof.Signature}
 	}
 }

@@ -5,22 +5,27 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // checker tests the safety properties of one process. It compares versions itself, so that it does not share the
 // ordering code under test.
 type checker struct {
 	process          *process
-	synced, verified map[*addresstable.Entry]bool
+	synced, verified map[addresstable.Stamp]bool
 	receivedVersions map[chain.ValidatorID]uint64
 	wasStandby       bool
 }
 
 func newChecker(p *process, stored []*addresstable.Entry) *checker {
-	c := &checker{process: p, synced: map[*addresstable.Entry]bool{}, verified: map[*addresstable.Entry]bool{}, receivedVersions: map[chain.ValidatorID]uint64{}}
+	c := &checker{process: p, synced: map[addresstable.Stamp]bool{}, verified: map[addresstable.Stamp]bool{}, receivedVersions: map[chain.ValidatorID]uint64{}}
 	if p.host.shownVersions == nil {
 		p.host.shownVersions = map[chain.ValidatorID]uint64{}
 	}
@@ -30,72 +35,84 @@ func newChecker(p *process, stored []*addresstable.Entry) *checker {
 
 func (c *checker) recordSynced(entries []*addresstable.Entry) {
 	for _, entry := range entries {
-		c.synced[entry] = true
+		c.synced[entry.Stamp()] = true
 	}
 }
 
 func (c *checker) checkVerification(entry *addresstable.Entry) error {
-	if c.verified[entry] {
+	if c.verified[entry.Stamp()] {
 		return fmt.Errorf("verified once: version %d of %s was verified twice", entry.Version, entry.Validator.Short())
 	}
-	c.verified[entry] = true
+	c.verified[entry.Stamp()] = true
 	return nil
 }
 
-func (c *checker) checkStep(output *gossip.Output) error {
-	if count := len(c.process.endpoints) - len(output.ClosedLinks); count > gossip.MaxLinkCount {
+// recordSyncedValues decodes what the runtime has written, so that it does not trust the runtime's reports.
+func (c *checker) recordSyncedValues(records []store.Record) error {
+	for _, record := range records {
+		var segment wire.GossipSegment
+		unmarshalErr := proto.Unmarshal(record.Value, &segment)
+		entries, err := gossip.DecodeRecords(segment.Records)
+		if err = errors.Join(unmarshalErr, err); err != nil {
+			return err
+		}
+		c.recordSynced(entries)
+	}
+	return nil
+}
+
+func (c *checker) checkState() error {
+	if count := len(c.process.endpoints); count > gossip.MaxLinkCount {
 		return fmt.Errorf("bounded links: %d links are open, limit %d", count, gossip.MaxLinkCount)
 	}
-	for _, task := range output.CertificateTasks {
-		if _, isAnnounced := c.process.host.Outcomes[task.Epoch]; !isAnnounced {
-			return fmt.Errorf("announced certificates: epoch %d is not announced", task.Epoch)
-		}
-	}
-	return errors.Join(c.checkVisibleRecords(), c.checkReceivedRecords(output), c.checkSentRecords(output), c.checkStandby())
+	return errors.Join(c.checkVisibleRecords(), c.checkStandby())
 }
 
 func (c *checker) checkVisibleRecords() error {
-	host := c.process.host
-	for _, id := range host.world.IDs {
-		entry := c.process.machine.Durable().Get(id)
-		switch version := entry.Stamp().Version; {
-		case version < host.shownVersions[id]:
-			return fmt.Errorf("G7 monotonic: shows version %d of %s after version %d", version, id.Short(), host.shownVersions[id])
-		case entry != nil && !c.synced[entry]:
-			return fmt.Errorf("G7 durable: shows version %d of %s, which is not synced", version, id.Short())
-		case version > host.shownVersions[id]:
-			host.shownVersions[id] = version
+	shown, entries := c.process.host.shownVersions, c.process.ListRecords()
+	for _, entry := range entries {
+		switch id := entry.Validator; {
+		case entry.Version < shown[id]:
+			return fmt.Errorf("G7 monotonic: shows version %d of %s after version %d", entry.Version, id.Short(), shown[id])
+		case !c.synced[entry.Stamp()]:
+			return fmt.Errorf("G7 durable: shows version %d of %s, which is not synced", entry.Version, id.Short())
+		case entry.Version > shown[id]:
+			shown[id] = entry.Version
 		}
+	}
+	if len(entries) < len(shown) {
+		return fmt.Errorf("G7 monotonic: shows records of %d validators after %d", len(entries), len(shown))
 	}
 	return nil
 }
 
-func (c *checker) checkReceivedRecords(output *gossip.Output) error {
-	for _, entry := range output.Received {
-		if previous := c.receivedVersions[entry.Validator]; entry.Version < previous {
-			return fmt.Errorf("G7 monotonic: accepted version %d of %s after version %d", entry.Version, entry.Validator.Short(), previous)
-		}
-		if err := c.process.host.world.verified[entry]; err != nil || (!c.verified[entry] && !c.synced[entry]) {
-			return fmt.Errorf("authentic records: accepted version %d of %s, which is neither verified nor its own synced record", entry.Version, entry.Validator.Short())
-		}
-		c.receivedVersions[entry.Validator] = entry.Version
+func (c *checker) checkReceivedRecord(entry *addresstable.Entry) error {
+	if previous := c.receivedVersions[entry.Validator]; entry.Version < previous {
+		return fmt.Errorf("G7 monotonic: accepted version %d of %s after version %d", entry.Version, entry.Validator.Short(), previous)
 	}
+	if !c.verified[entry.Stamp()] && !c.synced[entry.Stamp()] {
+		return fmt.Errorf("authentic records: accepted version %d of %s, which is neither verified nor its own synced record", entry.Version, entry.Validator.Short())
+	}
+	c.receivedVersions[entry.Validator] = entry.Version
 	return nil
 }
 
-func (c *checker) checkSentRecords(output *gossip.Output) error {
-	for _, envelope := range output.Messages {
-		for _, entry := range slices.Concat(envelope.Message.Pushed, envelope.Message.Fetched) {
-			if !c.verified[entry] && !c.synced[entry] {
-				return fmt.Errorf("sync before send: sent own version %d, which is not synced", entry.Version)
-			}
+func (c *checker) checkSentMessage(link gossip.LinkInfo, message *gossip.Message) error {
+	for _, entry := range slices.Concat(message.Pushed, message.Fetched) {
+		if !c.verified[entry.Stamp()] && !c.synced[entry.Stamp()] {
+			return fmt.Errorf("sync before send: sent own version %d, which is not synced", entry.Version)
 		}
+	}
+	hasExtension := message.ObservedIP.IsValid() || (message.Status != nil && message.Status.IsQuiet) ||
+		message.ProbeRequest != standby.Request{Challenge: message.ProbeRequest.Challenge}
+	if hasExtension && !link.HasExtensions {
+		return fmt.Errorf("protocol version: sent %+v to a peer of version 1", message)
 	}
 	return nil
 }
 
 func (c *checker) checkStandby() error {
-	host, isStandby := c.process.host, c.process.machine.IsStandby()
+	host, isStandby := c.process.host, c.process.Standby()
 	if isStandby == c.wasStandby {
 		return nil
 	}
@@ -108,6 +125,17 @@ func (c *checker) checkStandby() error {
 		return other != host && other.Validator == host.Validator && (other.IsRunning() || other.stoppedAt.After(c.process.startedAt))
 	}) {
 		return errors.New("proven standby: entered standby although no other instance ran during this process")
+	}
+	return nil
+}
+
+// checkInitialStandby requires standby exactly if the disk holds a higher record of the validator than it signed.
+func (c *checker) checkInitialStandby(stored []*addresstable.Entry, own *addresstable.Entry) error {
+	expected := slices.ContainsFunc(stored, func(entry *addresstable.Entry) bool {
+		return entry.Validator == c.process.host.ID() && entry.Supersedes(own)
+	})
+	if c.wasStandby = c.process.Standby(); c.wasStandby != expected {
+		return fmt.Errorf("initial standby: standby is %t at the start, expected %t", c.wasStandby, expected)
 	}
 	return nil
 }

@@ -1,10 +1,12 @@
 package gossipsim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
@@ -13,6 +15,8 @@ const (
 	frameOverhead   = 4 + 22  // length prefix and TLS record
 	segmentOverhead = 52 + 52 // IP and TCP headers of a segment and of its acknowledgement
 	maxSegmentSize  = 1448
+	// backlogSize is the transport's limit of queued bytes, plus the socket buffers.
+	backlogSize = 256 << 10
 )
 
 // endpoint is one end of a connection. The first lost frame breaks the connection, and each end notices as it would
@@ -20,35 +24,40 @@ const (
 type endpoint struct {
 	process *process
 	peer    *endpoint
-	id      gossip.LinkID
-	// onProof is set for the dialing end of a probe, which is no link of the machine.
-	onProof            func(*gossip.Proof)
+	// info.ID is 0 until the endpoint is a link.
+	info gossip.LinkInfo
+	// onMessage is set for an end that is no link of the machine, such as the dialing end of a probe.
+	onMessage          func(*gossip.Message)
 	isClosed, isBroken bool
 	lastSentAt         time.Time
+	// unread holds the messages that wait for the process or for the peer's budget.
+	unread     []sizedMessage
+	unreadSize int
+}
+
+type sizedMessage struct {
+	*gossip.Message
+	size int
 }
 
 func connectProcesses(dialer, listener *process) (outbound, inbound *endpoint) {
-	outbound, inbound = &endpoint{process: dialer}, &endpoint{process: listener}
+	describePeer := func(peer *process) gossip.LinkInfo {
+		return gossip.LinkInfo{
+			Peer: peer.host.ID(), Nonce: peer.nonce, RemoteIP: peer.host.ip, IsOutbound: peer == listener,
+			HasExtensions: !dialer.host.IsVersion1 && !listener.host.IsVersion1,
+		}
+	}
+	outbound, inbound = &endpoint{process: dialer, info: describePeer(listener)}, &endpoint{process: listener, info: describePeer(dialer)}
 	outbound.peer, inbound.peer = inbound, outbound
 	return outbound, inbound
 }
 
-// findEndpoint returns nil for a link whose failure the paused machine has not seen yet.
-func (p *process) findEndpoint(id gossip.LinkID) *endpoint {
-	if index := slices.IndexFunc(p.endpoints, func(e *endpoint) bool { return e.id == id }); index >= 0 {
-		return p.endpoints[index]
-	}
-	return nil
-}
-
-func (e *endpoint) openLink(isOutbound bool) {
+func (e *endpoint) openLink(firstMessage *gossip.Message) (err error) {
 	p := e.process
-	p.lastLinkID++
-	e.id, p.endpoints = p.lastLinkID, append(p.endpoints, e)
+	p.endpoints = append(p.endpoints, e)
 	p.host.world.After(transport.HeartbeatInterval, e.sendHeartbeat)
-	p.handleEvent(func(now time.Time) gossip.Output {
-		return p.machine.HandleLinkOpened(now, e.id, e.peer.process.host.ID(), isOutbound)
-	})
+	e.info, err = p.OpenLink(e, e.info, firstMessage)
+	return err
 }
 
 func (e *endpoint) sendHeartbeat() {
@@ -65,6 +74,8 @@ func (e *endpoint) sendHeartbeat() {
 	}
 	if !e.process.isPaused {
 		e.countFrame(0)
+		e.process.host.Traffic.HeartbeatCount++
+		e.peer.process.host.Traffic.HeartbeatCount++
 		e.transmit(func() {})
 	}
 	w.After(transport.HeartbeatInterval, e.sendHeartbeat)
@@ -77,40 +88,75 @@ func (e *endpoint) countFrame(payloadSize int) {
 	e.peer.process.host.Traffic.ReceivedFrameCount++
 }
 
-// sendMessage delivers message itself, so that all hosts share its entries, and encodes it only to count and check.
-func (e *endpoint) sendMessage(message *gossip.Message) {
-	if e == nil {
+// SendMessage delivers message itself, so that all hosts share its entries, and encodes it only to count and check.
+func (e *endpoint) SendMessage(message *gossip.Message) {
+	sender := e.process.host
+	if sender.Tamper != nil {
+		sender.Tamper(message)
+	}
+	if e.onMessage == nil {
+		e.sendUntampered(message)
+	}
+}
+
+func (e *endpoint) sendUntampered(message *gossip.Message) {
+	if e.isClosed {
 		return
 	}
-	sender, receiver := e.process.host, e.peer.process
+	sender, sized := e.process.host, sizedMessage{Message: message}
 	withoutCertificate := *message
 	withoutCertificate.Certificate = nil
 	payloads, err := gossip.EncodeMessage(&withoutCertificate)
 	for _, payload := range payloads {
 		e.countFrame(len(payload))
+		sized.size += len(payload)
 		if err == nil && sender.world.config.IsChecked {
 			_, err = gossip.DecodeMessage(payload)
 		}
 	}
+	if e.process.checker != nil && sender.Tamper == nil {
+		err = errors.Join(err, e.process.checker.checkSentMessage(e.info, message))
+	}
 	sender.world.reportViolation(sender, err)
-	e.transmit(func() {
-		if e.peer.onProof != nil {
-			if message.Proof != nil {
-				e.peer.onProof(message.Proof)
-			}
+	e.process.Charge(e.info.Peer, budget.EstimateFrameCost(sized.size))
+	e.transmit(func() { e.peer.receiveMessage(sized) })
+}
+
+func (e *endpoint) receiveMessage(message sizedMessage) {
+	if e.onMessage != nil {
+		e.onMessage(message.Message)
+		return
+	}
+	if e.unread, e.unreadSize = append(e.unread, message), e.unreadSize+message.size; len(e.unread) == 1 {
+		e.process.handleEvent(e.readMessages)
+	}
+}
+
+// readMessages waits for the peer's budget before each message, like the transport.
+func (e *endpoint) readMessages() {
+	p, w, sender := e.process, e.process.host.world, e.peer.process.host
+	for len(e.unread) > 0 && !e.isClosed {
+		if delay := p.budgets.GetDelay(e.info.Peer); delay > 0 {
+			w.Counters["budget exhausted"]++
+			w.After(delay, func() { p.handleEvent(e.readMessages) })
 			return
 		}
-		receiver.host.Traffic.ReceivedRecordCount += len(message.Pushed) + len(message.Fetched)
-		receiver.handleEvent(func(now time.Time) gossip.Output {
-			output, err := receiver.machine.HandleMessage(now, e.peer.id, message)
-			if sender.Tamper == nil {
-				sender.world.reportViolation(sender, err)
-			} else if err != nil {
-				sender.world.Counters["invalid record rejected"]++
-			}
-			return output
-		})
-	})
+		message := e.unread[0]
+		e.unread, e.unreadSize = e.unread[1:], e.unreadSize-message.size
+		p.Charge(e.info.Peer, budget.EstimateFrameCost(message.size))
+		p.host.Traffic.ReceivedRecordCount += len(message.Pushed) + len(message.Fetched)
+		var err error
+		if e.info.ID == 0 {
+			err = e.openLink(message.Message)
+		} else {
+			err = p.HandleMessage(e.info, message.Message)
+		}
+		if sender.Tamper == nil {
+			w.reportViolation(sender, err)
+		} else if err != nil {
+			w.Counters["invalid record rejected"]++
+		}
+	}
 }
 
 func (e *endpoint) transmit(deliver func()) {
@@ -119,7 +165,7 @@ func (e *endpoint) transmit(deliver func()) {
 	w.Network.SendOrdered(from.Index, to.Index, func(isDelivered bool) {
 		switch {
 		case e.isBroken:
-		case !isDelivered || !w.Network.CanReach(to.Index, from.Index) || !to.IsRunning():
+		case !isDelivered || !w.Network.CanReach(to.Index, from.Index) || !to.IsRunning() || e.info.RemoteIP != to.ip || e.peer.info.RemoteIP != from.ip:
 			e.isBroken = true
 			w.After(transport.AcknowledgementTimeout, e.fail)
 		case e.peer.isClosed || w.DrawBool(w.Network.Conditions.LossRate):
@@ -134,8 +180,15 @@ func (e *endpoint) transmit(deliver func()) {
 	})
 }
 
+// CloseAfterFlush does nothing for an endpoint that a test has detached from its machine.
+func (e *endpoint) CloseAfterFlush() {
+	if e.onMessage == nil {
+		e.close(true)
+	}
+}
+
 func (e *endpoint) close(notifiesPeer bool) {
-	if e == nil || e.isClosed {
+	if e.isClosed {
 		return
 	}
 	e.isClosed = true
@@ -148,6 +201,6 @@ func (e *endpoint) close(notifiesPeer bool) {
 func (e *endpoint) fail() {
 	if p := e.process; !e.isClosed {
 		e.close(false)
-		p.handleEvent(func(now time.Time) gossip.Output { return p.machine.HandleLinkClosed(now, e.id) })
+		p.callMachine(func(m *gossip.Machine) { m.HandleLinkClosed(e.info.ID) })
 	}
 }

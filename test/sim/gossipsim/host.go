@@ -1,9 +1,7 @@
 package gossipsim
 
 import (
-	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,27 +9,30 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// DiskRecord is one part of a gossip.Commit; exactly one field is set.
-type DiskRecord struct {
-	Entry *addresstable.Entry
-	Own   *gossip.OwnState
-}
-
 // Traffic counts what one host did. ByteCount covers sent frames with their TLS, TCP and IP headers and their
-// acknowledgements, but no handshakes.
-type Traffic struct{ ByteCount, SentFrameCount, ReceivedFrameCount, ReceivedRecordCount, DialCount, CommitCount int }
+// acknowledgements, but no handshakes. HeartbeatCount is the part of both frame counts that carried no payload.
+type Traffic struct{ ByteCount, SentFrameCount, ReceivedFrameCount, HeartbeatCount, ReceivedRecordCount, DialCount, CommitCount int }
 
 // Host is a machine with one IP and one disk that runs at most one process of one validator.
 type Host struct {
 	Index, Validator int
-	Disk             *sim.Disk[DiskRecord]
-	// ClockSkew applies from the next start.
+	Disk             *sim.Disk[store.Record]
+	// Advertise and ClockSkew apply from the next start.
+	Advertise gossip.Advertisement
 	ClockSkew time.Duration
 	// Outcomes stands in for the durable store of announcements and certificates.
 	Outcomes map[uint64]chain.Outcome
+	// HasSchedule makes the host derive any epoch whose success certificate it receives.
+	HasSchedule bool
+	// IsVersion1 makes the host negotiate only protocol version 1.
+	IsVersion1 bool
+	// RedirectProbe, if not nil, modifies each probe that the host runs for a peer.
+	RedirectProbe func(*gossip.Probe)
 	// IsFirewalled makes the host drop all inbound dials.
 	IsFirewalled bool
 	// Tamper, if not nil, modifies each message that the host sends, which makes it malicious.
@@ -56,39 +57,26 @@ func (h *Host) ID() chain.ValidatorID { return h.world.IDs[h.Validator] }
 // IsRunning reports whether the host has a process, paused or not.
 func (h *Host) IsRunning() bool { return h.process != nil }
 
-// Machine returns the state machine of the running process.
-func (h *Host) Machine() *gossip.Machine { return h.process.machine }
+// IsStandby reports whether the running process is in standby.
+func (h *Host) IsStandby() bool { return h.process.Standby() }
+
+// GetRecord returns the record of id that the running process shows, or the zero value.
+func (h *Host) GetRecord(id chain.ValidatorID) addresstable.Record {
+	record, _ := h.process.Record(id)
+	return record
+}
 
 // Start starts a process from the disk, unless one is running.
 func (h *Host) Start() {
-	if h.IsRunning() {
-		return
+	if !h.IsRunning() {
+		h.world.reportViolation(h, startProcess(h))
 	}
-	w := h.world
-	p := &process{host: h, startedAt: w.Now(), clock: sim.NewClock(w.Scheduler, h.ClockSkew)}
-	binary.BigEndian.PutUint64(p.nonce[:], w.Rand.Uint64())
-	config := gossip.MachineConfig{
-		Key: w.keys[h.Validator], Nonce: p.nonce, Rules: rules, Seeds: w.seeds, Advertise: []string{h.formatAddress(listenPort)},
-		Registry: h.registry, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
-	}
-	for _, record := range h.Disk.Snapshot() {
-		if record.Own != nil {
-			config.StoredOwn = *record.Own
-		} else {
-			config.Stored = append(config.Stored, record.Entry)
-		}
-	}
-	machine, err := gossip.NewMachine(p.clock.Now(), config)
-	if err != nil {
-		w.reportViolation(h, err)
-		return
-	}
-	h.process, p.machine = p, machine
-	if w.config.IsChecked {
-		p.checker = newChecker(p, config.Stored)
-	}
-	p.handleEvent(machine.HandleTimer)
-	h.notifyOutcomes()
+}
+
+// SetIP changes the IP without telling the process, like a NAT router. The packets of its connections are dropped.
+func (h *Host) SetIP(ip netip.Addr) {
+	delete(h.world.hostsByIP, h.ip)
+	h.ip, h.world.hostsByIP[ip] = ip, h
 }
 
 // Stop ends the process and loses unsynced writes. After a power loss, peers are not told that connections closed.
@@ -98,6 +86,7 @@ func (h *Host) Stop(isPowerLoss bool) {
 		return
 	}
 	h.process, h.stoppedAt = nil, h.world.Now()
+	_ = p.queue.Flush(false) // a commit in flight reaches the disk, and fails before its sync
 	h.world.Counters["unsynced commit lost"] += h.Disk.Crash()
 	for _, e := range slices.Clone(p.endpoints) {
 		e.close(!isPowerLoss)
@@ -105,7 +94,7 @@ func (h *Host) Stop(isPowerLoss bool) {
 }
 
 // RestoreDisk replaces the disk of a stopped host. A nil snapshot gives an empty disk.
-func (h *Host) RestoreDisk(snapshot []DiskRecord) {
+func (h *Host) RestoreDisk(snapshot []store.Record) {
 	h.Disk.Restore(snapshot)
 	h.shownVersions = nil
 }
@@ -122,24 +111,27 @@ func (h *Host) Pause(duration time.Duration) {
 func (h *Host) ChangeAddress() {
 	h.publishCount++
 	addresses := []string{h.formatAddress(listenPort + 1 + h.publishCount%50000)}
-	h.callMachine(func(m *gossip.Machine, now time.Time) gossip.Output {
-		_, output, err := m.Publish(now, addresses)
-		if !errors.Is(err, gossip.ErrStandby) {
-			h.world.reportViolation(h, err)
-		}
-		return output
+	h.callProcess(func(p *process) {
+		p.Apply(func(m *gossip.Machine) {
+			if err := m.Publish(addresses); !errors.Is(err, standby.ErrStandby) && !errors.Is(err, standby.ErrContested) {
+				h.world.reportViolation(h, err)
+			}
+		})
 	})
 }
 
 // SetValidators durably replaces the host's registry.
 func (h *Host) SetValidators(ids []chain.ValidatorID) {
 	h.registry = addresstable.NewRegistry(ids)
-	h.callMachine(func(m *gossip.Machine, now time.Time) gossip.Output { return m.SetRegistry(now, h.registry) })
+	h.callProcess(func(p *process) { p.SetValidators(ids) })
 }
 
 // SetBusy tells the process whether it is verifying dealings.
 func (h *Host) SetBusy(isBusy bool) {
-	h.callMachine(func(m *gossip.Machine, now time.Time) gossip.Output { return m.SetBusy(now, isBusy) })
+	h.callProcess(func(p *process) {
+		p.isBusy = isBusy
+		p.NotifyEpochChange()
+	})
 }
 
 // StoreOutcome stores the announcement of epoch and, unless outcome is empty or success is held, its certificate.
@@ -147,22 +139,18 @@ func (h *Host) StoreOutcome(epoch uint64, outcome chain.Outcome) {
 	if held := h.Outcomes[epoch]; held == "" || outcome == chain.OutcomeSuccess {
 		h.Outcomes[epoch] = outcome
 	}
-	h.notifyOutcomes()
-}
-
-func (h *Host) notifyOutcomes() {
-	h.callMachine(func(m *gossip.Machine, now time.Time) gossip.Output { return m.SetOutcomes(now, h.Outcomes) })
+	h.callProcess((*process).NotifyEpochChange)
 }
 
 // Broadcast sends message on all links of the running process, bypassing its state machine.
 func (h *Host) Broadcast(message *gossip.Message) {
 	for _, e := range h.process.endpoints {
-		e.sendMessage(message)
+		e.sendUntampered(message)
 	}
 }
 
-func (h *Host) callMachine(call func(*gossip.Machine, time.Time) gossip.Output) {
+func (h *Host) callProcess(call func(*process)) {
 	if p := h.process; p != nil {
-		p.handleEvent(func(now time.Time) gossip.Output { return call(p.machine, now) })
+		p.handleEvent(func() { call(p) })
 	}
 }

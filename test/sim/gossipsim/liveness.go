@@ -2,7 +2,6 @@ package gossipsim
 
 import (
 	"fmt"
-	"net/netip"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -53,7 +52,7 @@ func (w *World) WaitForRecords(timeout time.Duration) (time.Duration, error) {
 }
 
 func (h *Host) getShownVersion(rank int) uint64 {
-	return h.Machine().Durable().Get(h.world.registry[rank]).Stamp().Version
+	return h.GetRecord(h.world.registry[rank]).Version
 }
 
 // CheckActiveInstances returns an error unless each running honest validator has exactly one process that is not in
@@ -65,12 +64,15 @@ func (w *World) CheckActiveInstances() error {
 			if owner.Tamper != nil || observer.Tamper != nil {
 				continue
 			}
-			entry := observer.Machine().Durable().Get(owner.ID())
-			if entry == nil {
+			entry := observer.GetRecord(owner.ID())
+			if entry.Version == 0 {
 				return fmt.Errorf("host %d has no record of validator %d", observer.Index, owner.Validator)
 			}
-			listed := w.hostsByIP[netip.MustParseAddrPort(entry.Addresses[0]).Addr()]
-			if isStandby := owner.Machine().IsStandby(); !listed.IsRunning() || isStandby == (listed == owner) {
+			listed := w.resolveAddress(entry.Addresses[0])
+			if listed == nil {
+				return fmt.Errorf("host %d lists the unused address %s for validator %d", observer.Index, entry.Addresses[0], owner.Validator)
+			}
+			if isStandby := owner.IsStandby(); !listed.IsRunning() || isStandby == (listed == owner) {
 				return fmt.Errorf("host %d lists host %d (running: %t) for validator %d, whose host %d has standby %t",
 					observer.Index, listed.Index, listed.IsRunning(), owner.Validator, owner.Index, isStandby)
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -85,9 +86,11 @@ func formatTraffic(hosts []*Host, unitCount float64) string {
 		}
 		return fmt.Sprintf("%.4g (max %.4g)", float64(sum)/float64(len(hosts))/unitCount, float64(highest)/unitCount)
 	}
-	return fmt.Sprintf("bytes %s, frames in and out %s, records in %s, dials %s",
+	return fmt.Sprintf("bytes %s, frames in and out %s, heartbeats among them %s, frames out %s, records in %s, dials %s, commits %s",
 		format(func(t Traffic) int { return t.ByteCount }), format(func(t Traffic) int { return t.SentFrameCount + t.ReceivedFrameCount }),
-		format(func(t Traffic) int { return t.ReceivedRecordCount }), format(func(t Traffic) int { return t.DialCount }))
+		format(func(t Traffic) int { return t.HeartbeatCount }), format(func(t Traffic) int { return t.SentFrameCount }),
+		format(func(t Traffic) int { return t.ReceivedRecordCount }), format(func(t Traffic) int { return t.DialCount }),
+		format(func(t Traffic) int { return t.CommitCount }))
 }
 
 func requireRecords(t *testing.T, w *World) time.Duration {
@@ -114,6 +117,16 @@ func startWarmNetwork(w *World) {
 	w.FillDisks()
 	w.StartHosts(time.Second)
 	w.RunFor(30 * time.Second)
+}
+
+// startBurn makes 150 hosts busy, waits until their children have moved, and returns them.
+func startBurn(w *World) []*Host {
+	members := w.Hosts[:min(150, len(w.Hosts))]
+	for _, host := range members {
+		host.SetBusy(true)
+	}
+	w.RunFor(10 * time.Second)
+	return members
 }
 
 func listIndexes(hosts []*Host) (indexes []int) {
@@ -145,12 +158,7 @@ var workloads = []struct {
 	}},
 	{"churn_regions", func(t *testing.T, w *World) { measureChurn(t, w, w.Hosts) }},
 	{"churn_busy_members", func(t *testing.T, w *World) {
-		members := w.Hosts[:min(150, len(w.Hosts))]
-		for _, host := range members {
-			host.SetBusy(true)
-		}
-		w.RunFor(10 * time.Second)
-		measureChurn(t, w, members)
+		measureChurn(t, w, startBurn(w))
 	}},
 	{"churn_silent_third", func(t *testing.T, w *World) {
 		for _, host := range w.Hosts[:len(w.Hosts)/3] {
@@ -182,6 +190,36 @@ var workloads = []struct {
 		w.RunFor(time.Minute)
 		t.Logf("durable everywhere %v after the last move; received: %v", requireRecords(t, w), received)
 	}},
+	{"eviction", func(t *testing.T, w *World) { t.Logf("durable everywhere in %v", measureDeliveryUnderEviction(t, w)) }},
+	{"ceremony", func(t *testing.T, w *World) {
+		const duration = 375 * time.Second
+		members := startBurn(w)
+		visible := newLatencyRecorder()
+		w.OnVisible = visible.observe
+		resetTraffic(w)
+		scheduleChurn(w, duration)
+		w.RunFor(duration)
+		t.Logf("per member: %s; durable: %v", formatTraffic(members, 1), visible)
+	}},
+	{"ip_change", func(t *testing.T, w *World) {
+		moved := w.Hosts[10:30]
+		advertiseAutomatically(moved...)
+		for _, host := range moved {
+			host.Stop(false)
+			host.Start()
+		}
+		startBurn(w)
+		w.RunFor(time.Minute)
+		for _, host := range moved {
+			moveToUnusedIP(host)
+		}
+		visibleCount, movedAt := 0, w.Elapsed()
+		w.OnVisible = func(*Host, *addresstable.Entry) { visibleCount++ }
+		if !w.RunUntil(w.Now().Add(G7Timeout), func() bool { return visibleCount == len(moved)*len(w.Hosts) }) {
+			t.Fatalf("%d of %d records are visible after %v", visibleCount, len(moved)*len(w.Hosts), G7Timeout)
+		}
+		t.Logf("durable everywhere in %v", w.Elapsed()-movedAt)
+	}},
 	{"cold_start", func(t *testing.T, w *World) {
 		for _, host := range w.Hosts {
 			host.Stop(true)
@@ -196,7 +234,7 @@ var workloads = []struct {
 }
 
 // moveHost cuts the power of old and starts its validator on a new host.
-func moveHost(old *Host, disk []DiskRecord, clockSkew time.Duration) *Host {
+func moveHost(old *Host, disk []store.Record, clockSkew time.Duration) *Host {
 	old.Stop(true)
 	replacement := old.world.AddHost(old.Validator)
 	replacement.ClockSkew = clockSkew
@@ -205,7 +243,7 @@ func moveHost(old *Host, disk []DiskRecord, clockSkew time.Duration) *Host {
 	return replacement
 }
 
-// TestMeasure logs the figures of docs/performance/gossip-simulation.md. It asserts G7 and no performance target.
+// TestMeasure logs the figures of docs/performance/gossip.md. It asserts G7 and no performance target.
 func TestMeasure(t *testing.T) {
 	if *measuredValidatorCount == 0 {
 		t.Skip("set -gossipsim.validators")

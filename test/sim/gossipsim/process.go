@@ -1,45 +1,100 @@
 package gossipsim
 
 import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// process does for a Machine what gossip.Service does in production.
+var errPowerLoss = errors.New("power loss")
+
+// process runs the production Runtime, and does for it what gossipservice.Service and the transport do.
 type process struct {
-	host       *Host
-	machine    *gossip.Machine
-	clock      *sim.Clock
-	nonce      gossip.Nonce
-	checker    *checker // nil unless Config.IsChecked
-	endpoints  []*endpoint
-	lastLinkID gossip.LinkID
-	startedAt  time.Time
-	wakeAt     time.Time
-	wakeEvent  *sim.Event
-	isPaused   bool
-	backlog    []func(time.Time) gossip.Output // events that arrived during a pause
+	*gossipservice.Runtime
+	host                           *Host
+	queue                          *commitqueue.Queue
+	budgets                        *budget.Table
+	nonce                          standby.Nonce
+	checker                        *checker // nil unless Config.IsChecked
+	endpoints                      []*endpoint
+	startedAt                      time.Time
+	isBusy, isCommitting, isPaused bool
+	backlog                        []func() // events that arrived during a pause
+}
+
+func startProcess(h *Host) error {
+	w := h.world
+	p := &process{host: h, startedAt: w.Now()}
+	binary.BigEndian.PutUint64(p.nonce[:], w.Rand.Uint64())
+	clock := sim.NewProcessClock(sim.NewClock(w.Scheduler, h.ClockSkew), p.handleEvent)
+	p.queue, p.budgets = commitqueue.New(clock, p.writeRecords), budget.NewTable(func() time.Duration { return clock.Now().Monotonic })
+	var log gossipservice.RecordLog
+	stored, storedOwn, err := log.Load(diskScanner(h.Disk.Snapshot()))
+	if err != nil {
+		return err
+	}
+	for index, entry := range stored {
+		stored[index] = w.internEntry(entry)
+	}
+	if w.config.IsChecked {
+		p.checker = newChecker(p, stored)
+	}
+	p.Runtime, err = gossipservice.NewRuntime(gossipservice.RuntimeConfig{
+		Log: log, Clock: clock, Queue: p.queue, Network: p, Logger: slog.New(slog.DiscardHandler),
+		Hooks: gossipservice.Hooks{Certificates: certificateStore{p}, OnAddressChange: p.observeReceived, OnRecord: p.observeVisible, IsBusy: func() bool { return p.isBusy }},
+		Machine: gossip.MachineConfig{
+			Key: w.keys[h.Validator], Nonce: p.nonce, Rules: rules, Seeds: w.seeds, Advertise: h.Advertise, Registry: h.registry,
+			Stored: stored, StoredOwn: storedOwn, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
+			IsLocalIP: func(netip.Addr) bool { return false },
+		},
+	})
+	if err != nil {
+		return err
+	}
+	h.process = p
+	if p.checker != nil {
+		w.reportViolation(h, p.checker.checkInitialStandby(stored, storedOwn))
+	}
+	p.handleEvent(p.Start)
+	return nil
 }
 
 func (p *process) isAlive() bool { return p.host.process == p }
 
-func (p *process) handleEvent(event func(now time.Time) gossip.Output) {
-	switch {
+func (p *process) handleEvent(event func()) {
+	switch w := p.host.world; {
 	case !p.isAlive():
 	case p.isPaused:
 		p.backlog = append(p.backlog, event)
 	default:
-		output := event(p.clock.Now())
+		event()
 		if p.checker != nil {
-			p.host.world.reportViolation(p.host, p.checker.checkStep(&output))
+			w.reportViolation(p.host, p.checker.checkState())
 		}
-		p.applyOutput(&output)
+		if !p.isCommitting && p.queue.HasWork() {
+			p.isCommitting = true
+			w.After(w.DrawDuration(0, w.config.MaxCommitTime), func() { p.handleEvent(p.finishCommit) })
+		}
 	}
 }
+
+func (p *process) callMachine(event func(*gossip.Machine)) { p.handleEvent(func() { p.Apply(event) }) }
 
 func (p *process) resume() {
 	backlog := p.backlog
@@ -49,96 +104,101 @@ func (p *process) resume() {
 	}
 }
 
-func (p *process) applyOutput(output *gossip.Output) {
-	for _, envelope := range output.Messages {
-		if p.host.Tamper != nil {
-			p.host.Tamper(envelope.Message)
-		}
-		p.findEndpoint(envelope.Link).sendMessage(envelope.Message)
+func (p *process) finishCommit() {
+	p.isCommitting = false
+	p.host.world.reportViolation(p.host, p.queue.Flush(false))
+}
+
+// writeRecords leaves the records unsynced if the process is being stopped.
+func (p *process) writeRecords(records ...store.Record) error {
+	p.host.Disk.Write(records...)
+	if !p.isAlive() {
+		return errPowerLoss
 	}
-	for _, id := range output.ClosedLinks {
-		p.findEndpoint(id).close(true)
+	p.host.Disk.Sync()
+	p.host.Traffic.CommitCount++
+	if p.checker != nil {
+		return p.checker.recordSyncedValues(records)
 	}
-	for _, dial := range output.Dials {
-		p.dialPeer(dial)
+	return nil
+}
+
+func (p *process) observeReceived(entry *addresstable.Entry) {
+	w := p.host.world
+	if p.checker != nil {
+		w.reportViolation(p.host, p.checker.checkReceivedRecord(entry))
 	}
-	for _, probe := range output.Probes {
-		p.runProbe(probe)
-	}
-	for _, task := range output.CertificateTasks {
-		p.runCertificateTask(task)
-	}
-	if output.Commit != nil {
-		p.writeCommit(output.Commit)
-	}
-	p.reportRecords(p.host.world.OnReceived, output.Received)
-	p.reportRecords(p.host.world.OnVisible, output.Visible)
-	if !output.WakeAt.Equal(p.wakeAt) {
-		p.wakeEvent.Cancel()
-		p.wakeAt = output.WakeAt
-		p.wakeEvent = p.clock.At(output.WakeAt, func() {
-			p.wakeAt = time.Time{}
-			p.handleEvent(p.machine.HandleTimer)
-		})
+	if w.OnReceived != nil {
+		w.OnReceived(p.host, entry)
 	}
 }
 
-func (p *process) reportRecords(observe func(*Host, *addresstable.Entry), entries []*addresstable.Entry) {
-	if observe != nil {
-		for _, entry := range entries {
-			observe(p.host, entry)
-		}
+func (p *process) observeVisible(entry *addresstable.Entry) {
+	if w := p.host.world; w.OnVisible != nil {
+		w.OnVisible(p.host, entry)
 	}
-}
-
-func (p *process) writeCommit(commit *gossip.Commit) {
-	h, w := p.host, p.host.world
-	var batch []DiskRecord
-	for _, entry := range commit.Entries {
-		batch = append(batch, DiskRecord{Entry: entry})
-	}
-	if commit.Own != nil {
-		batch = append(batch, DiskRecord{Own: commit.Own})
-	}
-	h.Disk.Write(batch...)
-	h.Traffic.CommitCount++
-	w.After(w.DrawDuration(0, w.config.MaxCommitTime), func() {
-		if !p.isAlive() {
-			return
-		}
-		h.Disk.Sync()
-		if p.checker != nil {
-			p.checker.recordSynced(commit.Entries)
-		}
-		p.handleEvent(p.machine.HandleCommitted)
-	})
-}
-
-// runCertificateTask reduces a certificate to its epoch and outcome; package chain tests the verification.
-func (p *process) runCertificateTask(task gossip.CertificateTask) {
-	h, w := p.host, p.host.world
-	if task.Received == nil {
-		p.findEndpoint(task.Link).sendMessage(&gossip.Message{Certificate: &chain.Certificate{Epoch: task.Epoch, Outcome: h.Outcomes[task.Epoch]}})
-		return
-	}
-	w.Counters["certificate received"]++
-	w.After(w.DrawDuration(0, w.config.MaxCommitTime), func() {
-		if p.isAlive() {
-			h.StoreOutcome(task.Epoch, task.Received.Outcome)
-		}
-	})
 }
 
 // verifyRecord is the real verification, computed once per world.
 func (p *process) verifyRecord(entry *addresstable.Entry) error {
 	w := p.host.world
-	if p.checker != nil {
-		w.reportViolation(p.host, p.checker.checkVerification(entry))
-	}
 	err, isKnown := w.verified[entry]
 	if !isKnown {
 		err = rules.Verify(entry)
 		w.verified[entry] = err
 	}
+	if p.checker != nil && err == nil {
+		w.reportViolation(p.host, p.checker.checkVerification(entry))
+	}
 	return err
+}
+
+// diskScanner reads the synced writes of a disk that has only gossip's bucket.
+type diskScanner []store.Record
+
+func (writes diskScanner) Scan(_ store.Bucket, _ []byte, visit func(key, value []byte) error) error {
+	values := map[string][]byte{}
+	for _, write := range writes {
+		if values[string(write.Key)] = write.Value; write.Value == nil {
+			delete(values, string(write.Key))
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if err := visit([]byte(key), values[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// certificateStore reduces a certificate to its epoch and outcome; package chain tests the verification. One
+// with signatures stands for a forgery.
+type certificateStore struct{ *process }
+
+func (s certificateStore) GetOutcomes() map[uint64]chain.Outcome { return s.host.Outcomes }
+
+func (s certificateStore) GetCertificate(epoch uint64) (*chain.Certificate, error) {
+	return &chain.Certificate{Epoch: epoch, Outcome: s.host.Outcomes[epoch]}, nil
+}
+
+func (s certificateStore) LacksSuccessCertificate(epoch uint64) bool {
+	held, isAnnounced := s.host.Outcomes[epoch]
+	return held != chain.OutcomeSuccess && (isAnnounced || s.host.HasSchedule)
+}
+
+func (s certificateStore) AcceptCertificate(certificate *chain.Certificate) error {
+	h, w := s.host, s.host.world
+	if len(certificate.Signatures) > 0 {
+		return errors.New("certificate is forged")
+	}
+	if _, isAnnounced := h.Outcomes[certificate.Epoch]; !isAnnounced && (!h.HasSchedule || certificate.Outcome != chain.OutcomeSuccess) {
+		w.reportViolation(h, fmt.Errorf("announced certificates: epoch %d is not announced", certificate.Epoch))
+	}
+	w.Counters["certificate received"]++
+	w.After(w.DrawDuration(0, w.config.MaxCommitTime), func() {
+		if s.isAlive() {
+			h.StoreOutcome(certificate.Epoch, certificate.Outcome)
+		}
+	})
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -20,7 +21,7 @@ const (
 type faultRun struct {
 	*World
 	endAt    time.Time
-	backups  map[int][]DiskRecord // by validator
+	backups  map[int][]store.Record // by validator
 	retired  map[*Host]bool
 	outcomes [epochCount]chain.Outcome
 }
@@ -91,7 +92,7 @@ func (r *faultRun) addInstance(old *Host, stopsOld bool) {
 	}
 	added := r.AddHost(old.Validator)
 	added.ClockSkew = r.drawSkew()
-	added.RestoreDisk([][]DiskRecord{nil, r.backups[old.Validator], old.Disk.Snapshot()}[r.Rand.IntN(3)])
+	added.RestoreDisk([][]store.Record{nil, r.backups[old.Validator], old.Disk.Snapshot()}[r.Rand.IntN(3)])
 	if stopsOld {
 		r.retired[old] = true
 		old.Stop(r.DrawBool(0.5))
@@ -146,7 +147,7 @@ func runRandomFaults(seed uint64) (*World, error) {
 		}
 	}
 	w.StartHosts(w.DrawDuration(0, 10*time.Second))
-	r := &faultRun{World: w, endAt: w.Now().Add(faultPhaseLength), backups: map[int][]DiskRecord{}, retired: map[*Host]bool{}}
+	r := &faultRun{World: w, endAt: w.Now().Add(faultPhaseLength), backups: map[int][]store.Record{}, retired: map[*Host]bool{}}
 	for range 10 + w.Rand.IntN(40+len(w.Hosts)) {
 		w.After(w.DrawDuration(0, faultPhaseLength-5*time.Second), func() {
 			fault := faults[w.Rand.IntN(len(faults))]

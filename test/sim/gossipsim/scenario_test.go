@@ -10,6 +10,8 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 const (
@@ -76,7 +78,7 @@ func TestMovedValidatorWins(t *testing.T) {
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			w := startCheckedNetwork(t)
-			var backup []DiskRecord
+			var backup []store.Record
 			if c.hasBackup {
 				backup = w.Hosts[9].Disk.Snapshot()
 			}
@@ -106,8 +108,8 @@ func TestReplacedMachineStandsByAndTakesOver(t *testing.T) {
 				old.Stop(true)
 				old.Start()
 				w.RunFor(2 * time.Minute)
-				if !old.Machine().IsStandby() || replacement.Machine().IsStandby() {
-					t.Fatalf("standby is %t on the old machine and %t on its replacement", old.Machine().IsStandby(), replacement.Machine().IsStandby())
+				if !old.IsStandby() || replacement.IsStandby() {
+					t.Fatalf("standby is %t on the old machine and %t on its replacement", old.IsStandby(), replacement.IsStandby())
 				}
 			}
 			requireAtMost(t, "distinct record count", len(records), 2)
@@ -229,7 +231,7 @@ func TestFloodOfRecordsStopsAtFirstHop(t *testing.T) {
 	}
 	requireRecords(t, w)
 	waitUntil(t, w, func() error {
-		if slices.ContainsFunc(w.Hosts, func(h *Host) bool { return h != flooder && h.Machine().Durable().Get(flooder.ID()) != last }) {
+		if slices.ContainsFunc(w.Hosts, func(h *Host) bool { return h != flooder && h.GetRecord(flooder.ID()).Version != last.Version }) {
 			return errors.New("a host lacks the last record of the flood")
 		}
 		return nil
@@ -266,8 +268,8 @@ func TestEvictionFloodEclipsesNobody(t *testing.T) {
 			attacker.Tamper = dropPayload
 			for _, victim := range honest {
 				outbound, inbound := connectProcesses(attacker.process, victim.process)
-				outbound.onProof = func(*gossip.Proof) {} // discards all frames
-				inbound.openLink(false)
+				outbound.onMessage = func(*gossip.Message) {} // discards all frames
+				require.NoError(t, inbound.openLink(nil))
 			}
 			w.RunFor(100 * time.Millisecond)
 		}
@@ -303,7 +305,7 @@ func TestRegistryChangesArriveAtDifferentTimes(t *testing.T) {
 		t.Helper()
 		w.RunFor(G7Timeout)
 		for _, host := range w.Hosts[:joiner.Index] {
-			if version := host.Machine().Durable().Get(joiner.ID()).Stamp().Version; version != expected {
+			if version := host.GetRecord(joiner.ID()).Version; version != expected {
 				t.Fatalf("host %d shows version %d of the unregistered validator, expected %d", host.Index, version, expected)
 			}
 		}
@@ -314,7 +316,7 @@ func TestRegistryChangesArriveAtDifferentTimes(t *testing.T) {
 	setValidators(w.IDs)
 	waitUntil(t, w, w.CheckActiveInstances)
 
-	lastVersion := joiner.Machine().Durable().Get(joiner.ID()).Version
+	lastVersion := joiner.GetRecord(joiner.ID()).Version
 	setValidators(w.IDs[:joiner.Index])
 	joiner.ChangeAddress()
 	requireVersion(lastVersion)
@@ -355,4 +357,29 @@ func TestBusyNodeHandlesFewerFrames(t *testing.T) {
 	runChurn()
 	requireAtMost(t, "sent frame count", busiest.Traffic.SentFrameCount, max(idleCount/2, int(churnLength/churnInterval)))
 	requireRecords(t, w)
+}
+
+func TestNodeWithScheduleFetchesSuccessOutsideItsWindow(t *testing.T) {
+	w := startCheckedNetwork(t)
+	late := w.Hosts[scenarioSize-1]
+	for _, host := range w.Hosts[:late.Index] {
+		host.StoreOutcome(7, chain.OutcomeSuccess)
+		host.StoreOutcome(8, chain.OutcomeFailure)
+	}
+	w.RunFor(G7Timeout)
+	requireAtMost(t, "epoch count without a schedule", len(late.Outcomes), 0)
+	late.HasSchedule = true
+	waitUntil(t, w, func() error { return w.CheckOutcome(7, chain.OutcomeSuccess) })
+}
+
+// A joiner dials 1, 2, 4 and 8 seeds in its first four seconds.
+func TestJoinersTryEverySeedBeforeRepeatingOne(t *testing.T) {
+	const seedCount, joinerCount = 16, 60
+	w := NewWorld(Config{Seed: *worldSeed, ValidatorCount: seedCount + joinerCount, SeedCount: seedCount, Conditions: RegionConditions()})
+	for _, host := range w.Hosts[seedCount-1:] {
+		host.Start()
+	}
+	elapsed, err := w.WaitUntil(15*time.Second, w.CheckActiveInstances)
+	require.NoError(t, err)
+	t.Logf("full tables after %v", elapsed)
 }

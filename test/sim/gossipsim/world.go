@@ -1,4 +1,4 @@
-// Package gossipsim runs the production gossip state machine on simulated hosts, connections and disks.
+// Package gossipsim runs the production gossip runtime, with the real budgets, on simulated hosts, connections and disks.
 //
 // A run is a function of its seed. With Config.IsChecked, every step is checked against the safety half of G7 and the
 // invariants of package gossip. Only tests and benchmarks import this package.
@@ -9,11 +9,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -43,6 +46,8 @@ type World struct {
 	Counters sim.Counters
 	// OnReceived and OnVisible, if not nil, observe the records that a host verifies and syncs.
 	OnReceived, OnVisible func(*Host, *addresstable.Entry)
+	// Names maps an address with a DNS name to the hosts of which each dial reaches a random one.
+	Names map[string][]*Host
 
 	config    Config
 	keys      []ed25519.PrivateKey
@@ -50,6 +55,7 @@ type World struct {
 	seeds     []chain.Seed
 	hostsByIP map[netip.Addr]*Host
 	verified  map[*addresstable.Entry]error
+	entries   map[addresstable.Stamp]*addresstable.Entry
 	err       error
 }
 
@@ -58,6 +64,7 @@ func NewWorld(config Config) *World {
 	w := &World{
 		Scheduler: sim.NewScheduler(config.Seed), Counters: sim.Counters{}, config: config,
 		hostsByIP: map[netip.Addr]*Host{}, verified: map[*addresstable.Entry]error{},
+		Names: map[string][]*Host{}, entries: map[addresstable.Stamp]*addresstable.Entry{},
 	}
 	w.Network = sim.NewNetwork(w.Scheduler, config.Conditions)
 	for range config.ValidatorCount {
@@ -77,9 +84,10 @@ func NewWorld(config Config) *World {
 func (w *World) AddHost(validator int) *Host {
 	index := len(w.Hosts)
 	host := &Host{
-		Index: index, Validator: validator, Disk: sim.NewDisk[DiskRecord](w.Scheduler), Outcomes: map[uint64]chain.Outcome{},
+		Index: index, Validator: validator, Disk: sim.NewDisk[store.Record](w.Scheduler), Outcomes: map[uint64]chain.Outcome{},
 		world: w, registry: w.registry, ip: netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
 	}
+	host.Advertise.Addresses = []string{host.formatAddress(listenPort)}
 	w.Hosts, w.hostsByIP[host.ip] = append(w.Hosts, host), host
 	return host
 }
@@ -91,16 +99,34 @@ func (w *World) SignRecord(validator int, version uint64, addresses ...string) *
 
 // FillDisks stores every validator's record on every disk, as an earlier run of the network would have.
 func (w *World) FillDisks() {
-	records := make([]DiskRecord, len(w.IDs))
-	for validator := range records {
-		records[validator].Entry = w.SignRecord(validator, 1, w.Hosts[validator].formatAddress(listenPort))
+	entries := make([]*addresstable.Entry, len(w.IDs))
+	for validator := range entries {
+		entries[validator] = w.SignRecord(validator, 1, w.Hosts[validator].formatAddress(listenPort))
 	}
+	var sharedLog gossipservice.RecordLog
+	table := addresstable.NewTable(w.registry, entries)
+	sharedWrites := sharedLog.EncodeCommit(&gossip.Commit{Entries: entries}, table)
 	for _, host := range w.Hosts {
-		host.Disk.Restore(records)
-		own := records[host.Validator].Entry
-		host.Disk.Write(DiskRecord{Own: &gossip.OwnState{Record: own, Advertise: own.Addresses}})
-		host.Disk.Sync()
+		log := sharedLog
+		host.Disk.Restore(slices.Concat(sharedWrites, log.EncodeCommit(&gossip.Commit{Own: entries[host.Validator]}, table)))
 	}
+}
+
+// internEntry makes all hosts share one copy of a loaded entry.
+func (w *World) internEntry(entry *addresstable.Entry) *addresstable.Entry {
+	if shared := w.entries[entry.Stamp()]; shared != nil {
+		return shared
+	}
+	w.entries[entry.Stamp()] = entry
+	return entry
+}
+
+// resolveAddress returns the host that a dial of address reaches, or nil.
+func (w *World) resolveAddress(address string) *Host {
+	if hosts := w.Names[address]; len(hosts) > 0 {
+		return hosts[w.Rand.IntN(len(hosts))]
+	}
+	return w.hostsByIP[netip.MustParseAddrPort(address).Addr()]
 }
 
 // StartHosts starts all hosts at random times within window, and runs until its end.

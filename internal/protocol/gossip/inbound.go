@@ -1,0 +1,83 @@
+package gossip
+
+import (
+	"maps"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+)
+
+// isAssigned reports whether listener is one of about assignedPeerCount validators that are assigned to dialer. Both
+// ends compute it from the two IDs, so a validator cannot claim more assignments than any other.
+func isAssigned(dialer, listener chain.ValidatorID, validatorCount int) bool {
+	var hash rand.PCG
+	hash.Seed(addresstable.Key(dialer), addresstable.Key(listener))
+	rank, _ := bits.Mul64(hash.Uint64(), uint64(validatorCount))
+	return rank < assignedPeerCount
+}
+
+// inboundPolicy decides which inbound link closes when there are too many.
+//
+// Refusing newcomers would let malicious validators keep every slot. Evicting at random would let them push honest
+// dialers from node to node, until each has found malicious peers that never evict. So links of assigned dialers are
+// evicted last, honest nodes mostly dial their assigned peers, and each validator has a quota of evictions.
+type inboundPolicy struct {
+	*environment
+	links          *linkSet
+	evictionLimits map[chain.ValidatorID]tokenBucket
+}
+
+func newInboundPolicy(links *linkSet) *inboundPolicy {
+	return &inboundPolicy{environment: links.environment, links: links, evictionLimits: map[chain.ValidatorID]tokenBucket{}}
+}
+
+// admitLink restores the limits after opened was added.
+func (p *inboundPolicy) admitLink(opened *link) {
+	inbound := p.links.filterLinks(func(l *link) bool { return !l.IsOutbound })
+	fromPeer := p.links.filterLinks(func(l *link) bool { return !l.IsOutbound && l.Peer == opened.Peer })
+	switch {
+	case len(fromPeer) > maxInboundLinksPerPeer:
+		// The oldest stays, so that one of many instances keeps a link for a whole probe round.
+		p.links.closeLink(fromPeer[len(fromPeer)-2])
+	case len(inbound) > maxInboundLinks:
+		evicted := p.selectEvictedLink(opened, inbound)
+		p.sendReferrals(evicted)
+		p.links.closeLink(evicted)
+	}
+}
+
+// selectEvictedLink returns opened itself if it may not displace another link.
+func (p *inboundPolicy) selectEvictedLink(opened *link, inbound []*link) *link {
+	isProtected := func(l *link) bool {
+		return isAssigned(l.Peer, p.self, len(p.table.Registry())) && p.links.findResponsiveLink(l.Peer) == l
+	}
+	others := inbound[:len(inbound)-1]
+	candidates := slices.DeleteFunc(slices.Clone(others), isProtected)
+	if len(candidates) == 0 && isProtected(opened) {
+		candidates = others
+	}
+	limit := p.evictionLimits[opened.Peer]
+	if len(candidates) == 0 || !limit.takeToken(p.now, evictionInterval, evictionBurst) {
+		return opened
+	}
+	p.evictionLimits[opened.Peer] = limit
+	return candidates[p.random.IntN(len(candidates))]
+}
+
+func (p *inboundPolicy) sendReferrals(l *link) {
+	message := p.links.composeMessage(l)
+	for range referralCount {
+		referral := p.drawRecord(0, len(p.table.Registry()), func(entry *addresstable.Entry) bool { return !slices.Contains(message.Fetched, entry) })
+		if referral == nil {
+			return
+		}
+		message.Fetched = append(message.Fetched, referral)
+	}
+}
+
+func (p *inboundPolicy) pruneEvictionLimits() {
+	maps.DeleteFunc(p.evictionLimits, func(_ chain.ValidatorID, limit tokenBucket) bool { return limit.isFull(p.now) })
+}

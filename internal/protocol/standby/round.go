@@ -1,0 +1,137 @@
+package standby
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
+
+// roundTimeout exceeds the time for which a peer tries a probe.
+const roundTimeout = 12 * time.Second
+
+// Request asks a peer which process answers at the requester's advertised addresses.
+type Request struct {
+	Challenge uint64
+	// Port, if not 0, replaces those addresses with this port of the IP that the peer observes.
+	Port uint16
+	// IsFullSize asks for a challenge and a proof that each fill a packet.
+	IsFullSize bool
+	// AllowsRelay asks the peer, if nobody answers, to send the challenge on another link of the requester's validator.
+	AllowsRelay bool
+}
+
+// Result counts the peers that tried a probe, and those that reached this process.
+type Result struct{ AskedCount, ReachedCount int }
+
+// path is the way in which a process answered.
+type path uint8
+
+const (
+	pathPeer path = iota
+	pathDirect
+	pathRelay
+)
+
+type answer struct {
+	nonce     Nonce
+	path      path
+	isStandby bool
+}
+
+// round collects the answers to one challenge.
+type round struct {
+	record             *addresstable.Entry
+	challenge          uint64
+	deadline           time.Duration
+	pendingPeers       []chain.ValidatorID
+	pendingDirectCount int
+	replyCount         int
+	answers            []answer
+	// report is nil for a round that decides about standby.
+	report func(Result)
+}
+
+func (r *round) isFinished(now time.Duration) bool {
+	return now >= r.deadline || (len(r.pendingPeers) == 0 && r.pendingDirectCount == 0)
+}
+
+func (r *round) removePeer(peer chain.ValidatorID) (wasPending bool) {
+	index := slices.Index(r.pendingPeers, peer)
+	if index >= 0 {
+		r.pendingPeers = slices.Delete(r.pendingPeers, index, index+1)
+	}
+	return index >= 0
+}
+
+func (r *round) countAnswers(nonce Nonce, path path) (count int) {
+	for _, a := range r.answers {
+		if a.nonce == nonce && a.path == path {
+			count++
+		}
+	}
+	return count
+}
+
+// listDuplicates returns the answers of the processes other than self that are not proven to be in standby.
+func (r *round) listDuplicates(self Nonce) []answer {
+	return slices.DeleteFunc(slices.Clone(r.answers), func(a answer) bool {
+		return a.nonce == self || slices.ContainsFunc(r.answers, func(other answer) bool { return other.nonce == a.nonce && other.isStandby })
+	})
+}
+
+// StartCheck sends request, with a fresh challenge, to peers. [Detector.Advance] later calls report.
+func (d *Detector) StartCheck(now timing.Instant, request Request, peers []chain.ValidatorID, report func(Result)) {
+	d.startRound(now, request, peers).report = report
+}
+
+func (d *Detector) startRound(now timing.Instant, request Request, peers []chain.ValidatorID) *round {
+	request.Challenge = max(1, d.config.Random.Uint64())
+	for _, peer := range peers {
+		d.config.Host.SendRequest(peer, request)
+	}
+	started := &round{record: d.config.Host.GetHighestRecord(), challenge: request.Challenge, deadline: now.Monotonic + roundTimeout, pendingPeers: peers}
+	d.rounds = append(d.rounds, started)
+	d.Deadline.ArmBy(now.Monotonic)
+	return started
+}
+
+// HandleProof counts a peer's reply. The signature keeps a malicious peer from forcing the node into standby.
+func (d *Detector) HandleProof(peer chain.ValidatorID, proof *Proof) {
+	for _, r := range d.rounds {
+		if r.challenge != proof.Challenge || !r.removePeer(peer) {
+			continue
+		}
+		r.replyCount++
+		d.Deadline.ArmBy(0)
+		received := answer{nonce: proof.Nonce, isStandby: !d.verifyProof(activeProofDomain, proof)}
+		if proof.IsRelayed {
+			received.path = pathRelay
+		}
+		if !received.isStandby || d.verifyProof(standbyProofDomain, proof) {
+			r.answers = append(r.answers, received)
+		}
+	}
+}
+
+// HandleDirectResult ends a probe that [Host.StartDirectProbe] started. If isAnswered, a handshake has authenticated nonce.
+func (d *Detector) HandleDirectResult(challenge uint64, nonce Nonce, isAnswered bool) {
+	if r := d.decidingRound; r != nil && r.challenge == challenge {
+		r.pendingDirectCount--
+		if isAnswered {
+			r.answers = append(r.answers, answer{nonce: nonce, path: pathDirect})
+		}
+		d.Deadline.ArmBy(0)
+	}
+}
+
+// HandlePeerLost stops waiting for the replies of a peer to which no link is left.
+func (d *Detector) HandlePeerLost(peer chain.ValidatorID) {
+	for _, r := range d.rounds {
+		if r.removePeer(peer) {
+			d.Deadline.ArmBy(0)
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package gossipservice
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
+)
+
+const (
+	// ProbeTimeout bounds a probe or an address query, its dial included.
+	ProbeTimeout = 8 * time.Second
+	// maxProbeFrames bounds the frames that a probe reads before the reply.
+	maxProbeFrames = 32
+	// These bound the inbound connections that wait for their first frame, each for firstFrameTimeout.
+	maxWaitingConnections        = 256
+	maxWaitingConnectionsPerPeer = 4
+	firstFrameTimeout            = 10 * time.Second
+)
+
+// connection is a [Connection] on the transport.
+type connection struct{ *transport.Conn }
+
+func (c connection) SendMessage(message *gossip.Message) {
+	payloads, _ := gossip.EncodeMessage(message) // fails only for a malformed certificate, which no store holds
+	for _, payload := range payloads {
+		c.Send(transport.PriorityControl, payload) // a failure closes the connection, which its reader reports
+	}
+}
+
+func (c connection) receiveMessage() (*gossip.Message, error) {
+	payload, err := c.Receive()
+	if err != nil {
+		return nil, err
+	}
+	return gossip.DecodeMessage(payload)
+}
+
+func (c connection) describeLink() gossip.LinkInfo {
+	info := c.Info()
+	remote, _ := netip.ParseAddrPort(info.Address) // a socket's address always parses
+	return gossip.LinkInfo{
+		Peer: info.Peer, Nonce: standby.Nonce(info.Nonce), RemoteIP: remote.Addr().Unmap(), IsOutbound: info.Outbound,
+		HasExtensions: info.Version >= transport.Version2,
+	}
+}
+
+// connectionManager is the [Network] of a Service. It owns the goroutines that dial and read.
+type connectionManager struct {
+	*transport.Transport
+	service      *Service
+	waitingSlots *budget.Pool
+
+	ctx    context.Context // ends at stop
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	// mutex guards the fields below, and orders new tasks before the wait in stop.
+	mutex      sync.Mutex
+	isStarted  bool
+	earlyTasks []func()
+}
+
+func newConnectionManager(service *Service, nodeTransport *transport.Transport) *connectionManager {
+	m := &connectionManager{Transport: nodeTransport, service: service, waitingSlots: budget.NewPool(maxWaitingConnections, maxWaitingConnectionsPerPeer)}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m
+}
+
+func (m *connectionManager) start() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, task := range m.earlyTasks {
+		m.tasks.Go(task)
+	}
+	m.isStarted, m.earlyTasks = true, nil
+}
+
+func (m *connectionManager) stop() {
+	m.mutex.Lock()
+	m.cancel()
+	m.mutex.Unlock()
+	m.tasks.Wait()
+}
+
+// startTask runs task in a goroutine that stop waits for, but not before start. It returns false after stop.
+func (m *connectionManager) startTask(task func()) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case m.ctx.Err() != nil:
+		return false
+	case m.isStarted:
+		m.tasks.Go(task)
+	default:
+		m.earlyTasks = append(m.earlyTasks, task)
+	}
+	return true
+}
+
+func (m *connectionManager) acceptConnection(conn *transport.Conn) {
+	if !m.startTask(func() { m.serveConnection(connection{conn}) }) {
+		conn.Close()
+	}
+}
+
+func (m *connectionManager) StartDial(dial gossip.Dial) {
+	m.startTask(func() {
+		conn, err := m.Dial(m.ctx, transport.KindGossip, dial.Peer, dial.Addresses)
+		if err != nil {
+			m.service.logger.Debug("gossip dial failed", "peer", dial.Peer, "error", err)
+			m.service.Apply(func(machine *gossip.Machine) { machine.HandleDialFailed(dial.Peer) })
+			return
+		}
+		m.serveConnection(connection{conn})
+	})
+}
+
+func (m *connectionManager) serveConnection(conn connection) {
+	defer context.AfterFunc(m.ctx, conn.Close)()
+	info := conn.describeLink()
+	firstMessage, err := m.receiveFirstMessage(conn, info)
+	if err != nil {
+		conn.Close()
+		return
+	}
+	if info, err = m.service.OpenLink(conn, info, firstMessage); err == nil {
+		err = m.readMessages(conn, info)
+	}
+	m.service.logger.Debug("gossip connection closed", "peer", info.Peer, "error", err)
+	m.service.Apply(func(machine *gossip.Machine) { machine.HandleLinkClosed(info.ID) })
+}
+
+// receiveFirstMessage waits for the first frame of an inbound connection. Without a slot it returns nil at once: the
+// limits of inbound links then bound the connection.
+func (m *connectionManager) receiveFirstMessage(conn connection, info gossip.LinkInfo) (*gossip.Message, error) {
+	if info.IsOutbound || !m.waitingSlots.TryAcquire(info.Peer) {
+		return nil, nil
+	}
+	defer m.waitingSlots.Release(info.Peer)
+	defer m.service.clock.AfterFunc(firstFrameTimeout, conn.Close).Stop()
+	return conn.receiveMessage()
+}
+
+// readMessages returns the reason why the link ended. A topic without a handler is ignored; the transport has charged it.
+func (m *connectionManager) readMessages(conn connection, info gossip.LinkInfo) error {
+	s := m.service
+	if link, hasTopics := s.findTopicLink(info); hasTopics {
+		for _, handler := range s.topics {
+			handler.HandleLinkOpened(link)
+			defer handler.HandleLinkClosed(link)
+		}
+	}
+	for {
+		message, err := conn.receiveMessage()
+		if err == nil && message.Topic == 0 {
+			err = s.HandleMessage(info, message)
+		}
+		if err != nil {
+			return err
+		}
+		if handler := s.topics[message.Topic]; handler != nil {
+			if link, hasTopics := s.findTopicLink(info); hasTopics {
+				handler.HandlePayload(link, message.TopicPayload)
+			}
+		}
+	}
+}
+
+func (m *connectionManager) StartProbe(probe gossip.Probe, requester Connection) {
+	m.startTask(func() {
+		reply := m.exchangeMessage(requester.(connection).Context(), probe.Dial, probe.BuildMessage())
+		m.service.Apply(func(machine *gossip.Machine) { machine.HandleProbeResult(probe, reply.Proof) })
+	})
+}
+
+func (m *connectionManager) StartAddressQuery(query gossip.AddressQuery) {
+	m.startTask(func() {
+		reply := m.exchangeMessage(m.ctx, query.Dial, query.BuildMessage())
+		m.service.Apply(func(machine *gossip.Machine) { machine.HandleAddressAnswer(query, reply.ObservedIP) })
+	})
+}
+
+// exchangeMessage sends request on a connection of its own. It returns the reply, or an empty message.
+func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dial, request *gossip.Message) *gossip.Message {
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	defer cancel()
+	defer context.AfterFunc(m.ctx, cancel)()
+	dialed, err := m.Dial(ctx, transport.KindGossip, dial.Peer, dial.Addresses)
+	if err != nil {
+		return &gossip.Message{}
+	}
+	conn := connection{dialed}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	request.IsPadded = request.IsPadded && conn.describeLink().HasExtensions
+	conn.SendMessage(request)
+	for range maxProbeFrames {
+		reply, err := conn.receiveMessage()
+		if err != nil {
+			break
+		}
+		if request.Challenge == 0 || reply.Proof != nil {
+			return reply
+		}
+	}
+	return &gossip.Message{}
+}
+
+func (m *connectionManager) StartSelfProbe(probe gossip.SelfProbe) {
+	m.startTask(func() {
+		ctx, cancel := context.WithTimeout(m.ctx, ProbeTimeout)
+		defer cancel()
+		nonce, err := m.Probe(ctx, probe.Peer, probe.Addresses)
+		m.service.Apply(func(machine *gossip.Machine) { machine.HandleSelfProbeResult(probe, standby.Nonce(nonce), err == nil) })
+	})
+}

@@ -1,0 +1,55 @@
+package gossipservice
+
+import (
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+)
+
+// SetValidators replaces the validators whose links and records are accepted: the registry and the members of the
+// active and announced epochs. It does not block.
+func (r *Runtime) SetValidators(validators []chain.ValidatorID) {
+	registry := addresstable.NewRegistry(validators)
+	r.pendingRegistry.Store(&registry)
+	r.NotifyEpochChange()
+}
+
+// NotifyEpochChange makes the runtime read Certificates.GetOutcomes again. It does not block.
+func (r *Runtime) NotifyEpochChange() {
+	if r.isRunning.Load() {
+		r.refreshTimer.Reset(0)
+	}
+}
+
+// Standby reports whether this process must sign nothing, because another one with its identity key is active.
+func (r *Runtime) Standby() bool { return r.isStandby.Load() }
+
+// Record returns the durable record of id.
+func (r *Runtime) Record(id chain.ValidatorID) (addresstable.Record, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if entry := r.machine.GetDurable().Get(id); entry != nil {
+		return entry.Record, true
+	}
+	return addresstable.Record{}, false
+}
+
+// ListRecords returns all durable records, also those of former validators, in ascending order of validator.
+func (r *Runtime) ListRecords() []*addresstable.Entry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.GetDurable().Entries()
+}
+
+// RecordCount returns the length of [Runtime.ListRecords].
+func (r *Runtime) RecordCount() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.GetDurable().Len()
+}
+
+// DialAddresses returns where to dial id. It uses the newest verified record, which may not be synced yet.
+func (r *Runtime) DialAddresses(id chain.ValidatorID) []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.GetDialAddresses(id)
+}

@@ -1,0 +1,355 @@
+// Package gossipservice runs the gossip state machine. [Runtime] orders its writes, syncs, sends and reports, and has no
+// goroutine or socket, so the simulator runs it too. [Service] puts a Runtime on the transport and the store.
+package gossipservice
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
+)
+
+// Estimated CPU times, which are charged to the peer in addition to [gossip.Output.Cost].
+const (
+	certificateReadCost = 200 * time.Microsecond
+	// certificateSignatureCost is per signature of a received certificate.
+	certificateSignatureCost = 80 * time.Microsecond
+	// certificateDerivationCost covers reading or deriving its announcement.
+	certificateDerivationCost = 2 * time.Millisecond
+	epochLookupCost           = 10 * time.Microsecond
+)
+
+// Certificates is the node's store of epoch outcomes.
+type Certificates interface {
+	// GetOutcomes returns the window of epochs that gossip repairs, with "" where no certificate is held.
+	GetOutcomes() map[uint64]chain.Outcome
+	GetCertificate(epoch uint64) (*chain.Certificate, error)
+	// LacksSuccessCertificate reports whether AcceptCertificate would store a valid success certificate of epoch.
+	LacksSuccessCertificate(epoch uint64) bool
+	// AcceptCertificate verifies a certificate. [Runtime.NotifyEpochChange] must follow when it is stored.
+	AcceptCertificate(*chain.Certificate) error
+}
+
+// Network starts what a [gossip.Output] asks for, and holds the budgets. Its methods are called with the Runtime's
+// lock held, and must not block.
+type Network interface {
+	StartDial(gossip.Dial)
+	StartProbe(probe gossip.Probe, requester Connection)
+	StartSelfProbe(gossip.SelfProbe)
+	StartAddressQuery(gossip.AddressQuery)
+	Charge(peer chain.ValidatorID, cost time.Duration)
+	IsBacklogged(peer chain.ValidatorID) bool
+}
+
+// Connection is the sending side of a link. Its methods must not block.
+type Connection interface {
+	SendMessage(*gossip.Message)
+	CloseAfterFlush()
+}
+
+// Hooks connect gossip to the rest of the node. All are optional, and are called without the Runtime's lock.
+type Hooks struct {
+	Certificates Certificates
+	// OnAddressChange reports a verified new record before it is synced. Calls are concurrent and must not block.
+	OnAddressChange func(*addresstable.Entry)
+	// OnRecord reports, in order, each record that becomes durable. It must not block.
+	OnRecord func(*addresstable.Entry)
+	// OnStandby reports, in order, each change of [Runtime.Standby] from its initial value.
+	OnStandby func(bool)
+	// IsBusy reports whether the node is verifying dealings. It then trades delay for fewer packets and commits.
+	IsBusy func() bool
+}
+
+// RuntimeConfig holds the dependencies of a Runtime.
+type RuntimeConfig struct {
+	Hooks
+	// Machine has the entries that [RecordLog.Load] returned.
+	Machine gossip.MachineConfig
+	Log     RecordLog
+	Clock   clock.Clock
+	Queue   *commitqueue.Queue
+	Network Network
+	Logger  *slog.Logger
+}
+
+type openLink struct {
+	gossip.LinkInfo
+	Connection
+}
+
+// Runtime runs a [gossip.Machine]. It is safe for concurrent use.
+type Runtime struct {
+	hooks   Hooks
+	clock   clock.Clock
+	queue   *commitqueue.Queue
+	network Network
+	logger  *slog.Logger
+
+	pendingRegistry atomic.Pointer[addresstable.Registry]
+	isStandby       atomic.Bool
+	isRunning       atomic.Bool
+
+	refreshTimer clock.Timer
+	// refreshMutex orders the runs of refreshState, and guards wasStandby.
+	refreshMutex sync.Mutex
+	wasStandby   bool
+
+	// mutex guards the fields below. Each connection's reader calls the machine itself, so that a forwarded record
+	// costs one wakeup.
+	mutex      sync.Mutex
+	machine    *gossip.Machine
+	log        RecordLog
+	wakeTimer  clock.Timer
+	wakeAt     time.Duration
+	links      map[gossip.LinkID]openLink
+	lastLinkID gossip.LinkID
+	// changed is closed and replaced after each commit and each change of standby.
+	changed      chan struct{}
+	reachability *reachabilityCheck
+}
+
+// NewRuntime runs the machine's first step, which may queue the node's own record. No timer runs before Start.
+func NewRuntime(config RuntimeConfig) (*Runtime, error) {
+	machine, err := gossip.NewMachine(timing.Instant(config.Clock.Now()), config.Machine)
+	if err != nil {
+		return nil, err
+	}
+	r := &Runtime{
+		hooks: config.Hooks, clock: config.Clock, queue: config.Queue, network: config.Network, logger: config.Logger,
+		machine: machine, log: config.Log, wasStandby: machine.IsStandby(), links: map[gossip.LinkID]openLink{}, changed: make(chan struct{}),
+	}
+	r.wakeTimer, r.refreshTimer = r.clock.AfterFunc(time.Hour, r.handleWakeup), r.clock.AfterFunc(time.Hour, r.refreshState)
+	r.Stop()
+	r.runStep(func(*gossip.Machine) {})
+	return r, nil
+}
+
+// Start runs the timers.
+func (r *Runtime) Start() {
+	r.isRunning.Store(true)
+	r.wakeTimer.Reset(0)
+	r.NotifyEpochChange()
+}
+
+// Stop ends the timers. No call of Hooks.OnStandby or Certificates.GetOutcomes follows it.
+func (r *Runtime) Stop() {
+	r.refreshMutex.Lock()
+	defer r.refreshMutex.Unlock()
+	r.isRunning.Store(false)
+	r.wakeTimer.Stop()
+	r.refreshTimer.Stop()
+}
+
+// Apply runs event as one step of the machine, starts its effects and reports its records.
+func (r *Runtime) Apply(event func(*gossip.Machine)) gossip.Output {
+	output := r.runStep(event)
+	if r.isRunning.Load() { // before Start, the receivers of the hooks may not exist
+		reportRecords(r.hooks.OnAddressChange, output.Received)
+		reportRecords(r.hooks.OnRecord, output.Visible)
+	}
+	return output
+}
+
+func reportRecords(hook func(*addresstable.Entry), entries []*addresstable.Entry) {
+	if hook != nil {
+		for _, entry := range entries {
+			hook(entry)
+		}
+	}
+}
+
+func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := timing.Instant(r.clock.Now())
+	r.machine.BeginStep(now)
+	event(r.machine)
+	output := r.machine.FinishStep()
+	r.startNetworkEffects(&output)
+	if output.Commit != nil {
+		r.queue.Submit(r.log.EncodeCommit(output.Commit, r.machine.GetDurable()), true, r.handleCommitted)
+	}
+	if check := r.reachability; check != nil && output.Reachability != nil {
+		check.result, r.reachability = *output.Reachability, nil
+		close(check.done)
+	}
+	if isStandby := r.machine.IsStandby(); r.isStandby.Swap(isStandby) != isStandby {
+		r.signalChange()
+		r.NotifyEpochChange()
+	}
+	if output.WakeAt != r.wakeAt && r.isRunning.Load() {
+		r.wakeAt = output.WakeAt
+		r.wakeTimer.Reset(r.wakeAt - now.Monotonic)
+	}
+	return output
+}
+
+func (r *Runtime) startNetworkEffects(output *gossip.Output) {
+	for _, envelope := range output.Messages {
+		r.links[envelope.Link].SendMessage(envelope.Message)
+	}
+	for _, probe := range output.Probes {
+		r.network.StartProbe(probe, r.links[probe.Requester].Connection)
+	}
+	for _, id := range output.ClosedLinks {
+		r.links[id].CloseAfterFlush()
+		delete(r.links, id)
+	}
+	for _, dial := range output.Dials {
+		r.network.StartDial(dial)
+	}
+	for _, probe := range output.SelfProbes {
+		r.network.StartSelfProbe(probe)
+	}
+	for _, query := range output.AddressQueries {
+		r.network.StartAddressQuery(query)
+	}
+}
+
+func (r *Runtime) signalChange() {
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+func (r *Runtime) handleCommitted() {
+	r.Apply(func(machine *gossip.Machine) {
+		machine.HandleCommitted()
+		r.signalChange()
+	})
+}
+
+func (r *Runtime) isBusy() bool { return r.hooks.IsBusy != nil && r.hooks.IsBusy() }
+
+func (r *Runtime) handleWakeup() {
+	if r.isRunning.Load() {
+		isBusy := r.isBusy()
+		r.Apply(func(machine *gossip.Machine) {
+			r.wakeAt = -1 // the timer is no longer armed
+			machine.SetBusy(isBusy)
+		})
+	}
+}
+
+// refreshState exchanges state with the other components, whose locks it may wait for.
+func (r *Runtime) refreshState() {
+	r.refreshMutex.Lock()
+	defer r.refreshMutex.Unlock()
+	if !r.isRunning.Load() {
+		return
+	}
+	if isStandby := r.Standby(); isStandby != r.wasStandby {
+		r.wasStandby = isStandby
+		r.reportStandby(isStandby)
+	}
+	var outcomes map[uint64]chain.Outcome
+	if r.hooks.Certificates != nil {
+		outcomes = r.hooks.Certificates.GetOutcomes()
+	}
+	isBusy := r.isBusy()
+	r.Apply(func(machine *gossip.Machine) {
+		r.applyPendingRegistry()
+		machine.SetOutcomes(outcomes)
+		machine.SetBusy(isBusy)
+	})
+}
+
+func (r *Runtime) applyPendingRegistry() {
+	if registry := r.pendingRegistry.Swap(nil); registry != nil {
+		r.machine.SetRegistry(*registry)
+	}
+}
+
+func (r *Runtime) reportStandby(isStandby bool) {
+	if isStandby {
+		r.logger.Warn("entered standby: another process with this identity key is active")
+	} else {
+		r.logger.Info("left standby: no other active process with this identity key answers")
+	}
+	if r.hooks.OnStandby != nil {
+		r.hooks.OnStandby(isStandby)
+	}
+}
+
+// OpenLink makes connection a link and returns info with its ID. firstMessage may be nil. After an error the link is
+// closed.
+func (r *Runtime) OpenLink(connection Connection, info gossip.LinkInfo, firstMessage *gossip.Message) (gossip.LinkInfo, error) {
+	var err error
+	output := r.Apply(func(machine *gossip.Machine) {
+		r.applyPendingRegistry() // the transport may have admitted the peer by it
+		r.lastLinkID++
+		info.ID = r.lastLinkID
+		r.links[info.ID] = openLink{LinkInfo: info, Connection: connection}
+		err = machine.HandleLinkOpened(info, r.filterRequests(info.Peer, firstMessage))
+	})
+	r.finishMessage(info, &output)
+	return info, err
+}
+
+// HandleMessage processes a message of link. The calls for one link must not overlap. After an error the link is closed.
+func (r *Runtime) HandleMessage(link gossip.LinkInfo, message *gossip.Message) (err error) {
+	output := r.Apply(func(machine *gossip.Machine) {
+		err = machine.HandleMessage(link.ID, r.filterRequests(link.Peer, message))
+	})
+	r.finishMessage(link, &output)
+	return err
+}
+
+// filterRequests drops the requests of a peer that has not read the earlier replies. Anti-entropy repeats them.
+func (r *Runtime) filterRequests(peer chain.ValidatorID, message *gossip.Message) *gossip.Message {
+	if message == nil || !r.network.IsBacklogged(peer) {
+		return message
+	}
+	return &gossip.Message{
+		Status: message.Status, Pushed: message.Pushed, Fetched: message.Fetched, Certificate: message.Certificate,
+		Pong: message.Pong, Goodbye: message.Goodbye, Proof: message.Proof, ObservedIP: message.ObservedIP,
+	}
+}
+
+// finishMessage charges the peer, and does its certificate work outside the lock. That runs in the link's reader, so
+// each peer waits only for its own checks.
+func (r *Runtime) finishMessage(link gossip.LinkInfo, output *gossip.Output) {
+	work, cost := output.Certificates, output.Cost
+	if store := r.hooks.Certificates; store != nil {
+		if received := work.Received; received != nil {
+			cost += r.acceptCertificate(received)
+		}
+		for _, epoch := range work.RequestedEpochs {
+			if certificate, err := store.GetCertificate(epoch); err == nil && !r.network.IsBacklogged(link.Peer) {
+				r.sendMessage(link.ID, &gossip.Message{Certificate: certificate})
+			}
+		}
+		cost += time.Duration(len(work.RequestedEpochs))*certificateReadCost + time.Duration(len(work.OfferedEpochs))*epochLookupCost
+		if lacking := slices.DeleteFunc(work.OfferedEpochs, func(epoch uint64) bool { return !store.LacksSuccessCertificate(epoch) }); len(lacking) > 0 {
+			r.sendMessage(link.ID, &gossip.Message{CertificateRequests: lacking})
+		}
+	}
+	if cost > 0 {
+		r.network.Charge(link.Peer, cost)
+	}
+}
+
+func (r *Runtime) acceptCertificate(certificate *chain.Certificate) (cost time.Duration) {
+	if certificate.Outcome == chain.OutcomeSuccess && !r.hooks.Certificates.LacksSuccessCertificate(certificate.Epoch) {
+		return epochLookupCost
+	}
+	if err := r.hooks.Certificates.AcceptCertificate(certificate); err != nil {
+		r.logger.Debug("rejected a certificate from gossip", "epoch", certificate.Epoch, "error", err)
+	}
+	return certificateDerivationCost + time.Duration(len(certificate.Signatures))*certificateSignatureCost
+}
+
+func (r *Runtime) sendMessage(id gossip.LinkID, message *gossip.Message) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if link, isOpen := r.links[id]; isOpen {
+		link.SendMessage(message)
+	}
+}
