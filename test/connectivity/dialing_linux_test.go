@@ -1,0 +1,135 @@
+package connectivity
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+	"golang.org/x/sys/unix"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
+	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
+)
+
+const peerPort = 7400
+
+// runCeremonyWithOverrides starts each node with the overrides of the same index.
+func runCeremonyWithOverrides(t *testing.T, options localnet.Options, overrides []launcher.Overrides) {
+	options.StartsStopped = true
+	localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
+		for index, override := range overrides {
+			network.Launcher.SetOverrides(network.Nodes[index], override)
+		}
+		if _, err := network.StartNodes(ctx, network.Nodes); err != nil {
+			return err
+		}
+		return runCeremony(ctx, network)
+	})
+}
+
+func TestFIPSNodesConnectToEachOtherAndToOtherNodes(t *testing.T) {
+	fips := launcher.Overrides{Environment: []string{"GODEBUG=fips140=on"}}
+	runCeremonyWithOverrides(t, localnet.Options{NodeCount: 4}, []launcher.Overrides{fips, fips})
+}
+
+// One node listens on the loopback interface of its own host. No peer reaches it, so it must dial all of them.
+func TestNodeThatListensOnLoopbackDialsOtherHosts(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	localnet.RunInNamespaces(t, func() {
+		require.NoError(t, namespace.AddLocalRange(t.Context(), netip.MustParsePrefix("198.51.100.0/24")))
+		nat, err := namespace.AddNAT(t.Context(), 0, netip.MustParseAddr("203.0.113.1"))
+		require.NoError(t, err)
+		nodes := localnet.ReserveNodes(t, 4)
+		for index := range nodes {
+			nodes[index].PeerAddress = fmt.Sprintf("198.51.100.%d:%d", index+1, peerPort)
+		}
+		nodes[0].PeerAddress, nodes[0].APIAddress = "203.0.113.1:7400", netip.AddrPortFrom(nat.ManagementIP, 7401).String()
+		runCeremonyWithOverrides(t, localnet.Options{Nodes: nodes, HasPublicAddresses: true}, []launcher.Overrides{{
+			CommandPrefix: nat.Host.GetCommandPrefix(), ListenAddress: "127.0.0.1:7500", APIListenAddress: "0.0.0.0:7401",
+		}})
+	})
+}
+
+// Every node advertises a name. Its only answer, from the third name server, is a NAT64 address, where a proxy listens.
+func TestNodesConnectThroughDeadNameServersNAT64AndProxies(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	localnet.RunInNamespaces(t, func() {
+		proxyIP := netip.MustParseAddr("64:ff9b::198.51.100.1")
+		require.NoError(t, namespace.Root.RunIP(t.Context(), "address add "+proxyIP.String()+" dev lo nodad"))
+		startNameServers(t, proxyIP)
+		nodes := localnet.ReserveNodes(t, 4)
+		var overrides []launcher.Overrides
+		for index, node := range nodes {
+			startProxy(t, netip.AddrPortFrom(proxyIP, uint16(peerPort+index)), node.PeerAddress)
+			overrides = append(overrides, launcher.Overrides{ListenAddress: node.PeerAddress})
+			nodes[index].PeerAddress = fmt.Sprintf("node%d.test:%d", index, peerPort+index)
+		}
+		runCeremonyWithOverrides(t, localnet.Options{Nodes: nodes, HasPublicAddresses: true}, overrides)
+	})
+}
+
+// startNameServers configures two name servers that never reply, and a third that resolves every name to ip.
+func startNameServers(t *testing.T, ip netip.Addr) {
+	var configuration string
+	var server net.PacketConn
+	for _, host := range []string{"127.0.53.1", "127.0.53.2", "127.0.53.3"} {
+		listener, err := net.ListenPacket("udp", host+":53")
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		configuration, server = configuration+"nameserver "+host+"\n", listener
+	}
+	path := filepath.Join(t.TempDir(), "resolv.conf")
+	require.NoError(t, os.WriteFile(path, []byte(configuration), 0o644))
+	require.NoError(t, unix.Mount(path, "/etc/resolv.conf", "", unix.MS_BIND, ""))
+	go func() {
+		buffer := make([]byte, 1500)
+		for {
+			size, client, err := server.ReadFrom(buffer)
+			var message dnsmessage.Message
+			if err != nil || message.Unpack(buffer[:size]) != nil {
+				return
+			}
+			message.Response, message.Authoritative, message.Additionals = true, true, nil
+			if question := message.Questions[0]; question.Type == dnsmessage.TypeAAAA {
+				message.Answers = []dnsmessage.Resource{{
+					Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AAAAResource{AAAA: ip.As16()},
+				}}
+			}
+			if reply, err := message.Pack(); err == nil {
+				_, _ = server.WriteTo(reply, client) // the resolver repeats its query
+			}
+		}
+	}()
+}
+
+func startProxy(t *testing.T, address netip.AddrPort, target string) {
+	listener, err := net.Listen("tcp", address.String())
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	copyStream := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source) // any end closes the connection
+		destination.Close()
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			server, err := net.DialTimeout("tcp", target, time.Second)
+			if err != nil {
+				client.Close()
+				continue
+			}
+			go copyStream(server, client)
+			go copyStream(client, server)
+		}
+	}()
+}
