@@ -3,44 +3,38 @@ package main
 import (
 	"context"
 	"encoding/gob"
-	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/process"
 )
 
 type workerProcess struct {
-	command  *exec.Cmd
 	requests *gob.Encoder
 	reports  *gob.Decoder
 }
 
 type cluster struct {
 	system  string
+	group   *process.Group
 	workers []workerProcess
 }
 
 // startWorkers returns when every validator listens. Each starts to dial initialMembers as soon as it runs.
 func (c *cluster) startWorkers(ctx context.Context, validators, initialMembers committee) error {
-	executable, err := os.Executable()
+	group, err := process.NewGroup()
 	if err != nil {
 		return err
 	}
+	c.group = group
+	context.AfterFunc(ctx, group.Kill)
 	for index, address := range validators {
-		command := exec.CommandContext(ctx, executable, append([]string{"-worker", c.system}, os.Args[1:]...)...)
-		command.Env = append(os.Environ(), "GOMAXPROCS=1")
-		command.Stderr = os.Stderr
-		input, inputErr := command.StdinPipe()
-		output, outputErr := command.StdoutPipe()
-		if err := errors.Join(inputErr, outputErr); err != nil {
+		pipe, err := group.StartWorker([]string{"-worker", c.system}, "GOMAXPROCS=1")
+		if err != nil {
 			return err
 		}
-		if err := command.Start(); err != nil {
-			return err
-		}
-		worker := workerProcess{command: command, requests: gob.NewEncoder(input), reports: gob.NewDecoder(output)}
+		worker := workerProcess{requests: gob.NewEncoder(pipe), reports: gob.NewDecoder(pipe)}
 		c.workers = append(c.workers, worker)
 		if err := worker.requests.Encode(startRequest{Index: index, Address: address, Members: initialMembers}); err != nil {
 			return err
@@ -65,18 +59,15 @@ func (c *cluster) readReports() ([]report, error) {
 	reports := make([]report, len(c.workers))
 	for index, worker := range c.workers {
 		if err := worker.reports.Decode(&reports[index]); err != nil {
-			return nil, fmt.Errorf("worker process %d failed or timed out: %w", worker.command.Process.Pid, err)
+			return nil, fmt.Errorf("worker %d failed or timed out: %w", index, err)
 		}
 	}
 	return reports, nil
 }
 
 func (c *cluster) stopWorkers() {
-	for _, worker := range c.workers {
-		_ = worker.command.Process.Kill() // fails only if the process has already exited
+	if c.group != nil {
+		c.group.Kill()
 	}
-	for _, worker := range c.workers {
-		_ = worker.command.Wait() // reports the kill
-	}
-	c.workers = nil
+	c.group, c.workers = nil, nil
 }

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,9 +11,9 @@ import (
 // dialScheduler decides when each needed peer without a connection is dialed.
 //
 // A dial with evidence starts at once: the peer is new, has a new address, or another lost peer answers again. A retry
-// waits for the peer's backoff. A node that has lost more than a third of its peers is probably cut off, so one peer
-// tells as much as all of them: it ignores the backoffs and retries one peer per ProbeInterval. In any partition all
-// sides but one are in that state, so a heal is noticed within that interval.
+// waits for the peer's backoff. But many lost peers probably have one cause, so one of them tells as much as all: the
+// node then ignores the backoffs and retries one peer per ProbeInterval. In any partition all sides but one are in that
+// state, so a heal is noticed within that interval.
 type dialScheduler struct {
 	budget                  *rate.Limiter
 	nextProbeAt, lastHealAt time.Time
@@ -25,7 +26,7 @@ type dialScheduler struct {
 
 // peerCounts summarizes the expected peers.
 type peerCounts struct {
-	total, lost int
+	total, lost, connected int
 	// These count the peers of which this node is the preferred dialer. A pending one is unconnected and not lost.
 	preferred, unconnected, pending int
 }
@@ -38,6 +39,9 @@ func countPeers(peers []*peerState) (counts peerCounts) {
 		counts.total++
 		if peer.isLost {
 			counts.lost++
+		}
+		if peer.connection != nil {
+			counts.connected++
 		}
 		if !peer.dialsFirst {
 			continue
@@ -90,15 +94,16 @@ func (s *dialScheduler) selectDials(now time.Time, peers []*peerState) (due []*p
 func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*peerState, wakeAt time.Time) {
 	counts := countPeers(peers)
 	isCutOff := 3*counts.lost > counts.total
+	isProbing := isCutOff || counts.lost > maxRetriedPeers
 	var probed *peerState
 	for _, peer := range peers {
 		if !peer.isNeeded() || peer.connection != nil || peer.isDialing && !peer.hasNewAddress {
 			continue
 		}
 		dialAt := peer.evidenceAt
-		if !isCutOff || peer.isUnstable() {
+		if !isProbing || !peer.isLost && (!isCutOff || peer.isUnstable()) {
 			dialAt = selectEarlier(dialAt, peer.retryAt)
-		} else if !peer.retryAt.IsZero() && (probed == nil || peer.lastDialAt.Before(probed.lastDialAt)) {
+		} else if !peer.retryAt.IsZero() && (probed == nil || peer.isProbedBefore(probed)) {
 			probed = peer
 		}
 		if !peer.dialsFirst && !dialAt.IsZero() {
@@ -131,8 +136,21 @@ func (s *dialScheduler) getFallbackTime(dialAt time.Time, counts peerCounts) tim
 	if 3*counts.pending > counts.total {
 		return dialAt.Add(maxFallbackDelay)
 	}
-	postponement := min(max(0, s.lastProgressAt.Sub(dialAt)), maxPostponement+4*s.dialTime)
-	share := float64(counts.unconnected) / float64(counts.preferred+1)
+	dialTime := s.dialTime
+	if counts.pending > 0 { // the samples may all be from nearby peers
+		dialTime = max(dialTime, initialDialTime)
+	}
+	// The 2 discounts a small sample. The third of the peers that may be down adds 1% of FallbackDelay.
+	failedShare := float64(counts.unconnected) / float64(counts.preferred+2)
+	// Inbound connections that keep arriving show that the peers are slow, if most have arrived, or still starting, if
+	// own dials have failed. Otherwise they are only the peers' regular retries.
+	inboundShare := float64(counts.connected-counts.preferred+counts.unconnected) / float64(max(1, counts.total-counts.preferred))
+	postponementLimit := scaleDuration(maxPostponement+4*dialTime, min(1, math.Pow(inboundShare, 4)+2*failedShare))
+	postponement := min(max(0, s.lastProgressAt.Sub(dialAt)), postponementLimit)
 	// A connection reaches the accepting end half a round trip after the dialer has it.
-	return dialAt.Add(postponement + minFallbackDelay + s.dialTime*3/2 + time.Duration(share*share*float64(FallbackDelay)))
+	return dialAt.Add(postponement + minFallbackDelay + dialTime*3/2 + scaleDuration(FallbackDelay, math.Pow(failedShare, 4)))
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(factor * float64(duration))
 }

@@ -227,8 +227,8 @@ func (m *Machine) expirePeer(now time.Time, peer *peerState) {
 }
 
 // recordEvidence updates the dial schedule for a connection that peer is about to get. A retry that succeeds, or a lost
-// process that dials again, shows that a path has healed, so the other lost peers are dialed. A new process that dials
-// shows only that it has started.
+// process that dials again, shows that a path has healed, so the other lost peers are dialed. A new process shows
+// only that it has started.
 func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Connection) {
 	isOwnDial := connection.Outbound && peer.isDialing
 	// A retry's duration can include the rest of an outage.
@@ -238,7 +238,9 @@ func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Conn
 	if !connection.Outbound && !peer.dialsFirst && peer.isExpected {
 		m.scheduler.lastProgressAt = now
 	}
-	hasHealed := isOwnDial && peer.isRetrying || !connection.Outbound && peer.isLost && connection.Nonce == peer.lastNonce
+	hasRestarted := peer.lastNonce != Nonce{} && peer.lastNonce != connection.Nonce
+	hasHealed := isOwnDial && peer.isRetrying && !hasRestarted ||
+		!connection.Outbound && peer.isLost && connection.Nonce == peer.lastNonce
 	if peer.isLost {
 		peer.backoff = MinBackoff
 	}

@@ -65,19 +65,18 @@ func TestDialBudgetLimitsRateAndStarvesNoPeer(t *testing.T) {
 }
 
 func TestFallbackDialIsPostponedWhilePreferredDialsComplete(t *testing.T) {
-	peers := slices.DeleteFunc(makeIDs(16)[1:], func(id chain.ValidatorID) bool {
-		return IsPreferredDialer(chain.ValidatorID{}, id)
-	})[:2]
-	machine := newTestMachine()
-	dialAt := machine.SetPeers(testStartTime, peers[:1]).WakeAt.Add(maxPostponement + 4*initialDialTime)
-	machine.SetPeers(testStartTime, peers)
-	now := testStartTime
-	// The second peer reconnects in a loop, which must not postpone the dial to the first without limit.
-	for len(machine.HandleConnection(now, Connection{Peer: peers[1]}).Dials) == 0 && now.Sub(dialAt) < time.Second {
-		now = now.Add(time.Millisecond)
+	peers := slices.DeleteFunc(makeIDs(200)[1:], func(id chain.ValidatorID) bool { return IsPreferredDialer(chain.ValidatorID{}, id) })
+	machine, now := newTestMachine(), testStartTime
+	machine.SetPeers(now, peers)
+	for _, id := range peers[1:] {
+		machine.HandleConnection(now, Connection{Peer: id})
 	}
-	if now.Sub(dialAt).Abs() > 10*time.Millisecond {
-		t.Errorf("no dial until %s, expected one at %s", now, dialAt)
+	// The second peer reconnects in a loop, which must not postpone the dial to the first without limit.
+	for len(machine.HandleConnection(now, Connection{Peer: peers[1]}).Dials) == 0 && now.Sub(testStartTime) < time.Minute {
+		now = now.Add(10 * time.Millisecond)
+	}
+	if delay := now.Sub(testStartTime); delay < maxPostponement || delay > maxPostponement+6*initialDialTime {
+		t.Errorf("the dial started after %s, expected a little over %s", delay, maxPostponement)
 	}
 }
 

@@ -48,6 +48,14 @@ func (p *peerState) isRequester() bool {
 // isUnstable reports whether the peer answers dials, but its last connection ended early.
 func (p *peerState) isUnstable() bool { return !p.isLost && p.backoff > MinBackoff }
 
+// isProbedBefore puts a peer that has not yet failed a dial first, and otherwise the one that was dialed least recently.
+func (p *peerState) isProbedBefore(other *peerState) bool {
+	if p.isLost != other.isLost {
+		return other.isLost
+	}
+	return p.lastDialAt.Before(other.lastDialAt)
+}
+
 // isReplacedBy reports whether candidate replaces the current connection. For crossed dials both ends choose the
 // preferred dialer's connection, in whichever order they see the two. In every other case the dialer has abandoned the
 // older connection, or the older one belongs to another process.

@@ -39,8 +39,8 @@ const (
 const (
 	minFallbackDelay = 100 * time.Millisecond
 	// FallbackDelay is added while none of this node's own preferred dials has succeeded.
-	FallbackDelay   = 2 * time.Second
-	maxPostponement = 4 * time.Second
+	FallbackDelay   = 16 * time.Second
+	maxPostponement = 8 * time.Second
 	// maxFallbackDelay applies while preferred dials to more than a third of the peers are in progress.
 	maxFallbackDelay = time.Minute
 	// initialDialTime, two round trips between continents, applies until a dial has succeeded.
@@ -57,8 +57,10 @@ const (
 	BackoffPerLostPeer = 15 * time.Second
 	// MaxBackoff lets a retry complete within the three minutes of G8.
 	MaxBackoff = 2 * time.Minute
-	// ProbeInterval separates all retries of a node that has lost more than a third of its expected peers.
-	ProbeInterval = 3 * time.Second
+	// ProbeInterval separates all retries of a node that has lost over a third of its expected peers, or over
+	// maxRetriedPeers, at which number both rules give about the same rate.
+	ProbeInterval   = 3 * time.Second
+	maxRetriedPeers = 16
 	// A connection that ends sooner counts as a failure. This exceeds HoldTimeout and BackoffPerLostPeer, so a peer that
 	// keeps closing connections, or two instances that replace each other's, never reset the backoff.
 	minStableDuration = 30 * time.Second

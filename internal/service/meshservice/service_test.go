@@ -13,7 +13,7 @@ import (
 const (
 	spareHostIndex = 100
 	// maxFallbackTime is the longest time until the end that is not preferred has connected.
-	maxFallbackTime = mesh.FallbackDelay + mesh.MinBackoff + time.Second
+	maxFallbackTime = 3 * time.Second
 )
 
 func TestColdStartAndRotationUseMinimumDials(t *testing.T) {

@@ -31,7 +31,7 @@ const (
 	// ByteCost exceeds the CPU time of a byte, so that the budget also limits bandwidth: PeerRate is 375 kB per second.
 	ByteCost = 8 * time.Nanosecond
 	// ConnectionCost covers a handshake and the synchronization that follows a new connection.
-	ConnectionCost = 2 * time.Millisecond
+	ConnectionCost = 5 * time.Millisecond
 )
 
 const (

@@ -31,6 +31,7 @@ type process struct {
 	allSockets []*socket
 	// budgetRefilledAt is when the dial budget would be full again.
 	budgetRefilledAt time.Time
+	dialCount        int
 }
 
 func (c *cluster) startProcess(v *validator, host int) *process {
@@ -143,6 +144,7 @@ func (p *process) checkDial(id chain.ValidatorID) {
 	if !p.isExpected[id] || p.dials[id] != nil || p.activeSockets[id] != nil {
 		c.reportViolation("dials %s, which is unexpected, being dialed or connected", p, id)
 	}
+	p.dialCount++
 	usedBudget := max(0, p.budgetRefilledAt.Sub(c.Now())) + dialCost
 	p.budgetRefilledAt = c.Now().Add(usedBudget)
 	if usedBudget > (mesh.DialBurst+1)*dialCost {
