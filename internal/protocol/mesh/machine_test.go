@@ -115,6 +115,63 @@ func TestHeldConnectionsAreBoundedAndLeaveRoomForPeers(t *testing.T) {
 	}
 }
 
+func TestTransientConnectionsAreBoundedAndEvictTheOldest(t *testing.T) {
+	ids := makeIDs(MaxTransientConnections + 2)[1:]
+	machine, now := newTestMachine(), testStartTime
+	var closed []Connection
+	for _, id := range ids {
+		now = now.Add(time.Millisecond)
+		output := machine.HandleConnection(now, Connection{Peer: id, IsTransient: true})
+		if closed = append(closed, output.Closed...); len(output.Activated) != 1 {
+			t.Fatalf("connection from %s gives %+v", id.Short(), output)
+		}
+	}
+	if len(closed) != 1 || closed[0].Peer != ids[0] {
+		t.Errorf("closed %+v, expected the first connection", closed)
+	}
+	if count := len(machine.HandleTimer(now.Add(TransientTimeout)).Closed); count != MaxTransientConnections {
+		t.Errorf("%d transient connections were closed, expected %d", count, MaxTransientConnections)
+	}
+}
+
+func TestConcurrentDialsAreBoundedUntilTheyLookUnanswered(t *testing.T) {
+	machine := newTestMachine()
+	output := machine.SetPeers(testStartTime, makeIDs(chain.MaxCommitteeSize))
+	if len(output.Dials) != MaxConcurrentDials {
+		t.Fatalf("%d dials started, expected %d", len(output.Dials), MaxConcurrentDials)
+	}
+	if output = machine.HandleDialFailure(testStartTime, output.Dials[0]); len(output.Dials) != 1 {
+		t.Fatalf("%d dials followed a failure, expected 1", len(output.Dials))
+	}
+	if count := len(machine.HandleTimer(testStartTime.Add(minDialSlotTime + 4*initialDialTime)).Dials); count != MaxConcurrentDials {
+		t.Errorf("%d dials started beside the unanswered ones, expected %d", count, MaxConcurrentDials)
+	}
+}
+
+// One peer answers each refused dial with a short connection, so it keeps giving evidence of a heal.
+func TestFlappingPeerCausesFewDialsToOfflinePeers(t *testing.T) {
+	const duration = time.Hour
+	ids := makeIDs(50)
+	flapping := ids[1]
+	machine := newTestMachine()
+	dialCounts := map[bool]int{}
+	output := machine.SetPeers(testStartTime, ids)
+	for now := testStartTime; now.Sub(testStartTime) < duration; output = machine.HandleTimer(now) {
+		for pending := output.Dials; len(pending) > 0; pending = append(pending[1:], output.Dials...) {
+			dialCounts[pending[0] == flapping]++
+			output = machine.HandleDialFailure(now, pending[0])
+			if connection := (Connection{Peer: flapping}); pending[0] == flapping {
+				pending = slices.Concat(pending, output.Dials, machine.HandleConnection(now, connection).Dials)
+				output = machine.HandleDisconnection(now, connection)
+			}
+		}
+		now = output.WakeAt
+	}
+	if limit := int(duration/ProbeInterval) + len(ids)*int(duration/MaxBackoff); dialCounts[false] > limit || dialCounts[true] < 100 {
+		t.Errorf("%d returns caused %d other dials, expected at most %d", dialCounts[true], dialCounts[false], limit)
+	}
+}
+
 // checkArbitraryEvents feeds a Machine events in any order, stale ones included. Each connection must be closed exactly
 // once, and an expected peer must always be connected, being dialed, or due for a dial.
 func checkArbitraryEvents(t *rapid.T) {
@@ -141,6 +198,11 @@ func checkArbitraryEvents(t *rapid.T) {
 			}
 			delete(isOpen, connection)
 		}
+		for _, connection := range output.Activated {
+			if !isOpen[connection] {
+				t.Fatalf("closed connection %d is activated", connection.ID)
+			}
+		}
 		isConnected := map[chain.ValidatorID]bool{}
 		for connection := range isOpen {
 			isConnected[connection.Peer] = true
@@ -163,7 +225,7 @@ func checkArbitraryEvents(t *rapid.T) {
 		"HandleConnection": func(t *rapid.T) {
 			connection := Connection{
 				ID: uint64(len(connections)), Peer: peerGenerator.Draw(t, "peer"), Outbound: rapid.Bool().Draw(t, "outbound"),
-				Nonce: Nonce{rapid.ByteMax(1).Draw(t, "nonce")},
+				Nonce: Nonce{rapid.ByteMax(1).Draw(t, "nonce")}, IsTransient: rapid.Bool().Draw(t, "transient"),
 			}
 			connections, isOpen[connection] = append(connections, connection), true
 			checkOutput(machine.HandleConnection(now, connection))
@@ -179,11 +241,15 @@ func checkArbitraryEvents(t *rapid.T) {
 			checkOutput(machine.HandleDialFailure(now, id))
 		},
 		"HandleAddressChange": func(t *rapid.T) { checkOutput(machine.HandleAddressChange(now, peerGenerator.Draw(t, "peer"))) },
-		"HandleTimer":         func(*rapid.T) { checkOutput(machine.HandleTimer(now)) },
-		"AdvanceTime":         func(t *rapid.T) { now = now.Add(time.Duration(rapid.IntRange(1, 40).Draw(t, "seconds")) * time.Second) },
+		"RedialPeers":         func(t *rapid.T) { checkOutput(machine.RedialPeers(now, rapid.SliceOf(peerGenerator).Draw(t, "peers"))) },
+		"RequestConnections": func(t *rapid.T) {
+			checkOutput(machine.RequestConnections(now, rapid.SliceOf(peerGenerator).Draw(t, "peers")))
+		},
+		"HandleTimer": func(*rapid.T) { checkOutput(machine.HandleTimer(now)) },
+		"AdvanceTime": func(t *rapid.T) { now = now.Add(time.Duration(rapid.IntRange(1, 40).Draw(t, "seconds")) * time.Second) },
 	})
 	expectedPeers = nil
-	output := machine.SetPeers(now.Add(HoldTimeout), nil)
+	output := machine.SetPeers(now.Add(TransientTimeout), nil)
 	checkOutput(output)
 	if len(isOpen) != 0 || len(machine.peersByID) != 0 || !output.WakeAt.IsZero() {
 		t.Fatalf("without peers, %d connections, %d states and timer %s remain", len(isOpen), len(machine.peersByID), output.WakeAt)

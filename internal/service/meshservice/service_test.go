@@ -250,3 +250,73 @@ func TestStoppedServiceDisconnectsAndIgnoresCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestedConnectionLastsWhileItsLeaseIsRenewed(t *testing.T) {
+	for requesterIndex := range 2 {
+		runCluster(t, func(t *testing.T, cluster *testCluster) {
+			requester, peer := cluster.startNode(requesterIndex), cluster.startNode(1-requesterIndex)
+			for range 4 {
+				requester.RequestConnections([]chain.ValidatorID{requester.id, peer.id})
+				advanceTime(mesh.LeaseDuration / 2)
+			}
+			requester.sendPayloads(t, peer, "request")
+			peer.sendPayloads(t, requester, "reply")
+			if len(requester.Peers())+len(peer.Peers()) != 0 || peer.GetVersion(requester.id) != transport.Version2 {
+				t.Error("Peers lists the connection, or GetVersion does not return 2")
+			}
+			advanceTime(mesh.LeaseDuration / 2)
+			requester.expectEvents(t, "connected", "reply", "disconnected")
+			peer.expectEvents(t, "connected", "request", "disconnected")
+			if advanceTime(time.Hour); cluster.countDials() != 1 {
+				t.Errorf("%d dials, expected 1", cluster.countDials())
+			}
+		})
+	}
+}
+
+func TestRequestedConnectionJoinsMeshAndReturnsAfterDeparture(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *testCluster) {
+		requester, peer := cluster.startPair()
+		requester.RequestConnections([]chain.ValidatorID{peer.id})
+		advanceTime(time.Second)
+		announceCommittee(requester, peer)
+		advanceTime(time.Hour)
+		cluster.waitForMesh(0, requester, peer)
+		peer.expectEvents(t, "connected")
+
+		requester.RequestConnections([]chain.ValidatorID{peer.id})
+		requester.SetPeers(nil)
+		peer.SetPeers(nil)
+		advanceTime(mesh.MinBackoff + time.Second)
+		requester.sendPayloads(t, peer, "request")
+		peer.expectEvents(t, "connected", "disconnected", "connected", "request")
+	})
+}
+
+func TestRedialPeersIgnoresBackoff(t *testing.T) {
+	runCluster(t, func(_ *testing.T, cluster *testCluster) {
+		preferredIndex, fallbackIndex := getPairIndexes()
+		preferred, fallback := cluster.startUnpublishedNode(preferredIndex, 0), cluster.startUnpublishedNode(fallbackIndex, 1)
+		cluster.publishAddresses(fallback.id, "validator.test:7400")
+		announceCommittee(preferred, fallback)
+		advanceTime(time.Hour)
+		for count := preferred.DialCount(); preferred.DialCount() == count; {
+			advanceTime(testLatency)
+		}
+		cluster.network.SetName("validator.test", transporttest.DeriveIP(1))
+		preferred.RedialPeers([]chain.ValidatorID{fallback.id})
+		cluster.waitForMesh(5*testLatency, preferred, fallback)
+	})
+}
+
+func TestAddressChangeRevealsBrokenConnection(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *testCluster) {
+		moved, peer := cluster.startConnectedPair()
+		advanceTime(time.Second)
+		cluster.network.IsolateHost(transporttest.DeriveIP(0))
+		cluster.publishAddresses(moved.id, transporttest.DeriveAddress(spareHostIndex))
+		advanceTime(transport.AcknowledgementTimeout + time.Second)
+		moved.expectEvents(t, "connected", "disconnected")
+		peer.expectEvents(t, "connected", "disconnected")
+	})
+}

@@ -10,17 +10,18 @@ import (
 
 // dial models Transport.Dial: a round trip for TCP and one for TLS, after which it cannot be cancelled.
 type dial struct {
-	dialer   *process
-	peer     chain.ValidatorID
-	host     int
-	deadline time.Time
+	dialer      *process
+	peer        chain.ValidatorID
+	host        int
+	deadline    time.Time
+	isTransient bool
 }
 
 func (p *process) startDial(peer chain.ValidatorID) {
 	c := p.cluster
 	record, hasAddress := p.records[peer]
 	d := &dial{dialer: p, peer: peer, host: record.host, deadline: c.Now().Add(transport.ConnectTimeout)}
-	p.dials[peer] = d
+	p.dials[peer], d.isTransient = d, !p.machine.IsExpected(peer)
 	if !hasAddress {
 		p.scheduleTask(0, func() { d.fail("no address") })
 		return
@@ -59,8 +60,8 @@ func (d *dial) finishHandshake(server *process) {
 		d.fail("handshake failed")
 		return
 	}
-	outbound := &socket{owner: p, connection: mesh.Connection{Outbound: true}}
-	inbound := &socket{owner: server, remote: outbound}
+	outbound := &socket{owner: p, connection: mesh.Connection{Outbound: true, IsTransient: d.isTransient}}
+	inbound := &socket{owner: server, remote: outbound, connection: mesh.Connection{IsTransient: d.isTransient}}
 	outbound.remote = inbound
 	outbound.sendSegment(func() {
 		server.scheduleTask(server.drawSchedulingDelay(), func() { server.reportSocket(inbound) })

@@ -3,6 +3,9 @@ package meshsim
 import (
 	"maps"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
 )
 
 // A fault affects victim's current process, and has ended after duration.
@@ -50,6 +53,13 @@ var faults = []fault{
 		first := victim.process
 		c.restartValidator(victim, c.addHost(), maps.Clone(first.records))
 		first.scheduleTask(duration, func() { first.setPeers(nil) }) // standby
+	}},
+	{"leases", func(c *cluster, victim *validator, duration time.Duration) {
+		// A lease that outlasted the faults would leave connections that checkMesh does not expect.
+		p, peers := victim.process, []chain.ValidatorID{c.drawValidator().id, c.drawValidator().id}
+		for delay := time.Duration(0); delay+mesh.LeaseDuration < duration; delay += mesh.LeaseDuration / 3 {
+			p.scheduleTask(delay, func() { p.requestConnections(peers) })
+		}
 	}},
 	{"address flood", func(c *cluster, victim *validator, duration time.Duration) {
 		receiver := c.drawValidator().process

@@ -23,6 +23,7 @@ type process struct {
 	wakeAt        time.Time
 	peers         []chain.ValidatorID
 	isExpected    map[chain.ValidatorID]bool
+	leasedUntil   map[chain.ValidatorID]time.Time
 	records       map[chain.ValidatorID]addressRecord
 	dials         map[chain.ValidatorID]*dial
 	sockets       map[mesh.Connection]*socket
@@ -38,6 +39,7 @@ func (c *cluster) startProcess(v *validator, host int) *process {
 	p := &process{
 		cluster: c, validator: v, host: host, isRunning: true,
 		machine:       mesh.NewMachine(v.id, c.Rand),
+		leasedUntil:   map[chain.ValidatorID]time.Time{},
 		records:       map[chain.ValidatorID]addressRecord{},
 		dials:         map[chain.ValidatorID]*dial{},
 		sockets:       map[mesh.Connection]*socket{},
@@ -86,10 +88,21 @@ func (p *process) setPeers(peers []*validator) {
 	p.cluster.counters["departed connection closed"] += len(output.Closed)
 	p.applyOutput(output)
 	for _, id := range previous {
-		if !p.isExpected[id] && (p.activeSockets[id] != nil || p.dials[id] != nil) {
+		if !p.needsPeer(id) && (p.activeSockets[id] != nil || p.dials[id] != nil) {
 			p.cluster.reportViolation("keeps a connection or dial to departed %s", p, id)
 		}
 	}
+}
+
+func (p *process) requestConnections(peers []chain.ValidatorID) {
+	for _, id := range peers {
+		p.leasedUntil[id] = p.cluster.Now().Add(mesh.LeaseDuration)
+	}
+	p.applyOutput(p.machine.RequestConnections(p.cluster.Now(), peers))
+}
+
+func (p *process) needsPeer(id chain.ValidatorID) bool {
+	return p.isExpected[id] || p.leasedUntil[id].After(p.cluster.Now())
 }
 
 func (p *process) applyOutput(output mesh.Output) {
@@ -108,7 +121,10 @@ func (p *process) applyOutput(output mesh.Output) {
 		p.removeSocket(p.sockets[connection])
 	}
 	for _, connection := range output.Activated {
-		if !p.isExpected[connection.Peer] || p.activeSockets[connection.Peer] != nil || p.sockets[connection] == nil {
+		if connection.IsTransient {
+			c.counters["transient connection activated"]++
+		}
+		if !p.needsPeer(connection.Peer) && !connection.IsTransient || p.activeSockets[connection.Peer] != nil || p.sockets[connection] == nil {
 			c.reportViolation("activates an unexpected, second or closed connection to %s", p, connection.Peer)
 		}
 		p.activeSockets[connection.Peer] = p.sockets[connection]
@@ -141,7 +157,7 @@ func (p *process) setTimer(wakeAt time.Time) {
 func (p *process) checkDial(id chain.ValidatorID) {
 	const dialCost = time.Second / mesh.DialsPerSecond
 	c := p.cluster
-	if !p.isExpected[id] || p.dials[id] != nil || p.activeSockets[id] != nil {
+	if !p.needsPeer(id) || p.dials[id] != nil || p.activeSockets[id] != nil {
 		c.reportViolation("dials %s, which is unexpected, being dialed or connected", p, id)
 	}
 	p.dialCount++

@@ -85,7 +85,7 @@ func TestMeshFormsAfterFaults(t *testing.T) {
 		"crossed dials resolved", "connection of another process replaced", "abandoned connection replaced",
 		"cancelled dial succeeded", "held connection activated", "hold expired", "departed connection closed",
 		"acknowledgement timeout", "receive timeout", "connection reset", "dial timeout", "handshake failed", "no address",
-		"fault: empty disk", "fault: old disk", "fault: address of another validator",
+		"transient connection activated", "fault: empty disk", "fault: old disk", "fault: address of another validator",
 	}
 	for _, f := range faults {
 		paths = append(paths, "fault: "+f.name)

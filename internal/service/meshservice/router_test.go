@@ -1,0 +1,49 @@
+package meshservice
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+type countingReceiver[Frame wire.CeremonyFrame | wire.BeaconFrame] struct{ peerCount, frameCount int }
+
+func (r *countingReceiver[Frame]) PeerConnected(chain.ValidatorID)    { r.peerCount++ }
+func (r *countingReceiver[Frame]) PeerDisconnected(chain.ValidatorID) { r.peerCount-- }
+
+func (r *countingReceiver[Frame]) HandleFrame(context.Context, chain.ValidatorID, *Frame) error {
+	r.frameCount++
+	return nil
+}
+
+func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
+	type outcome struct {
+		ceremonyCount, beaconCount int
+		isCharged, isError         bool
+	}
+	for payload, expected := range map[string]outcome{
+		"\x0a\x00":         {ceremonyCount: 1},
+		"\x12\x00":         {beaconCount: 1},
+		"":                 {isCharged: true},
+		"\x7a\x00":         {isCharged: true},
+		"\x0a\x05":         {isCharged: true, isError: true},
+		"\x0a\x00\x0a\x00": {isCharged: true, isError: true},
+	} {
+		ceremonies, beacon := &countingReceiver[wire.CeremonyFrame]{}, &countingReceiver[wire.BeaconFrame]{}
+		var charged time.Duration
+		router := Router{Ceremonies: ceremonies, Beacon: beacon, Charge: func(_ chain.ValidatorID, cost time.Duration) { charged += cost }}
+		router.PeerConnected(chain.ValidatorID{1})
+		router.PeerConnected(chain.ValidatorID{2})
+		router.PeerDisconnected(chain.ValidatorID{2})
+		err := router.HandleFrame(t.Context(), chain.ValidatorID{1}, []byte(payload))
+		if actual := (outcome{ceremonies.frameCount, beacon.frameCount, charged > 0, err != nil}); actual != expected {
+			t.Errorf("payload %x gives %+v, expected %+v", payload, actual, expected)
+		}
+		if ceremonies.peerCount != 1 || beacon.peerCount != 1 {
+			t.Errorf("the receivers count %d and %d peers, expected 1", ceremonies.peerCount, beacon.peerCount)
+		}
+	}
+}
