@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
@@ -127,7 +126,7 @@ func (n *localNetwork) readResources(ctx context.Context, node manifest.Node) (r
 		return nil, err
 	}
 	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
+	var parser expfmt.TextParser
 	families, err := parser.TextToMetricFamilies(response.Body)
 	values := resourceSample{allocatedDiskMetric: float64(database.Blocks * 512)}
 	for name, family := range families {

@@ -100,7 +100,6 @@ func openBolt(path string, syncCommits bool) (*bbolt.DB, error) {
 		PageSize:        pageSize,
 		InitialMmapSize: initialMapSize,
 		NoFreelistSync:  true,
-		NoStatistics:    true,
 		NoSync:          !syncCommits,
 		NoGrowSync:      !syncCommits,
 	})

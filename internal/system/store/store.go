@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 )
 
 const (
@@ -126,7 +125,7 @@ func (s *Store) Close() error {
 func (s *Store) runTransaction(writable bool, operation func(*bbolt.Tx) error) error {
 	return s.catchFault(func() error {
 		transaction, err := s.database.Begin(writable)
-		if errors.Is(err, bolterrors.ErrDatabaseNotOpen) {
+		if errors.Is(err, bbolt.ErrDatabaseNotOpen) {
 			return ErrClosed
 		} else if err != nil {
 			return err
@@ -148,7 +147,8 @@ func (s *Store) catchFault(operation func() error) (err error) {
 			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
 		}
 		if errors.Is(err, ErrCorrupt) {
-			s.fault.CompareAndSwap(nil, new(err))
+			fault := err
+			s.fault.CompareAndSwap(nil, &fault)
 		}
 	}()
 	return operation()
