@@ -49,8 +49,8 @@ func (s *Schedule) normalize(validatorCount int) (*Schedule, error) {
 		return nil, err
 	}
 	if size := schedule.CommitteeSize; size < MinCommitteeSize || size > min(MaxCommitteeSize, validatorCount) {
-		return nil, fmt.Errorf("schedule.committee_size is %d, expected %d to %d and at most the %d validators",
-			size, MinCommitteeSize, MaxCommitteeSize, validatorCount)
+		return nil, fmt.Errorf("schedule.committee_size is %d, expected %d to %d and at most the %d validators (the default is %d)",
+			size, MinCommitteeSize, MaxCommitteeSize, validatorCount, DefaultCommitteeSize)
 	}
 	if schedule.CeremonyTimeout > schedule.EpochLength {
 		return nil, fmt.Errorf("schedule.ceremony_timeout %s exceeds schedule.epoch_length %s", schedule.CeremonyTimeout, schedule.EpochLength)

@@ -51,3 +51,13 @@ func TestAmbiguousScheduleSeedGivesAWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestSyntaxErrorsNameTheEditingMistake(t *testing.T) {
+	for text, expected := range map[string]string{
+		"{\"epoch\": 7,\r\n}": "remove the comma", `{"members": [{}, ]}`: "remove the comma",
+		"// epoch 7\n{}": "no comments", "{\n# epoch 7\n}": "no comments", "```json\n{}\n```": "code fence",
+	} {
+		_, err := chain.ParseAnnouncement([]byte(text))
+		checkErrorText(t, err, expected)
+	}
+}

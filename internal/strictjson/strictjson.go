@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -74,7 +75,7 @@ func checkEncoding(data []byte) error {
 func describeJSONError(data []byte, err error) error {
 	var syntaxError *json.SyntaxError
 	if errors.As(err, &syntaxError) {
-		return fmt.Errorf("invalid JSON on line %d: %w", findLine(data, syntaxError.Offset), err)
+		return fmt.Errorf("invalid JSON on line %d: %w%s", findLine(data, syntaxError.Offset), err, explainSyntaxError(data, syntaxError.Offset))
 	}
 	var typeError *json.UnmarshalTypeError
 	if errors.As(err, &typeError) {
@@ -89,6 +90,22 @@ func describeJSONError(data []byte, err error) error {
 		return fmt.Errorf("JSON text ends after %d bytes, expected a complete object", len(data))
 	}
 	return fmt.Errorf("%.*s", maxQuotedLength, strings.TrimPrefix(err.Error(), "json: "))
+}
+
+var trailingComma = regexp.MustCompile(`,\s*[]}]$`)
+
+// explainSyntaxError names the usual editing mistake, if any, that ends at offset.
+func explainSyntaxError(data []byte, offset int64) string {
+	data = data[:min(int(offset), len(data))]
+	switch tail := string(data[max(0, len(data)-maxQuotedLength):]); {
+	case trailingComma.MatchString(tail):
+		return "; remove the comma after the last entry"
+	case strings.HasSuffix(tail, "/"), strings.HasSuffix(tail, "#"):
+		return "; JSON has no comments"
+	case strings.HasSuffix(tail, "`"):
+		return "; remove the Markdown code fence"
+	}
+	return ""
 }
 
 func describeJSONType(goType reflect.Type) string {
