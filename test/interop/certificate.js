@@ -1,6 +1,6 @@
 // A certificate verifier that follows docs/certificate.md and shares no code with Tuvara.
 import assert from "node:assert/strict";
-import { ed25519 } from "@noble/curves/ed25519.js";
+import { createPublicKey, verify } from "node:crypto";
 import { fromHex, joinBytes, sha256, toHex, u32, u64 } from "./bytes.js";
 
 /** Returns the group key of a valid success certificate, or null for a valid failure certificate. Throws otherwise. */
@@ -20,8 +20,7 @@ export function verifyCertificate(chainId, announcement, certificate) {
       assert.ok(Number.isInteger(shareIndex) && members[shareIndex - 1], `share_index ${shareIndex} is out of range`);
       const id = fromHex(members[shareIndex - 1].id);
       const message = joinBytes(domain, [0], ceremonyId, id, payload);
-      // ZIP-215 accepts every signature that a node accepts; the strict rule does not.
-      assert.ok(ed25519.verify(fromHex(signature), message, id, { zip215: true }), `signature ${shareIndex} is invalid`);
+      assert.ok(verifyEd25519(id, message, fromHex(signature)), `signature ${shareIndex} is invalid`);
     }
   };
 
@@ -37,6 +36,12 @@ export function verifyCertificate(chainId, announcement, certificate) {
   const digest = sha256("tuvara/result/v1", [0], u32(threshold), ...commitments.map(fromHex), fromHex(transcriptHash));
   verifySignatures(members.length - faultLimit, "tuvara/confirmation/v1", digest);
   return groupKey;
+}
+
+/** Node.js uses OpenSSL, which has the same rule as Go. Neither mode of @noble/curves does. */
+export function verifyEd25519(id, message, signature) {
+  const key = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: id.toString("base64url") } });
+  return verify(null, message, key, signature);
 }
 
 export function computeCeremonyId(chainId, announcement, threshold) {

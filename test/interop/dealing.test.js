@@ -4,16 +4,11 @@ import { test } from "node:test";
 import { hash_to_field } from "@noble/curves/abstract/hash-to-curve.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import vectors from "../../dkg/testdata/vectors-v1.json" with { type: "json" };
-import { encodeInteger, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
-
-const generator = bls12_381.G1.Point.BASE;
-const groupOrder = bls12_381.fields.Fr.ORDER;
-const cofactor = 0xd201000000010001n;
-const lambda = 0xac45a4010001a40200000000ffffffffn;
+import { encodeInteger, fromHex, joinBytes, sha256, toHex, u32, u64 } from "./bytes.js";
+import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
 
 const encodeContext = (...indexes) => joinBytes(fromHex(vectors.ceremony_id), ...indexes.map(u32));
 const encodeScalar = (scalar) => encodeInteger(scalar % groupOrder, 32);
-const compressPoint = (point) => point.toBytes(true);
 const evaluatePolynomial = (coefficients, index) =>
   coefficients.reduceRight((value, coefficient) => value * BigInt(index) + coefficient);
 
@@ -26,8 +21,7 @@ function createProof(domain, context, bases, witness) {
   const statement = joinBytes(domain, [0], context, ...points.map(compressPoint));
   const nonce = hashToScalar("tuvara/dkg/proof-nonce/v1", encodeScalar(witness), statement);
   const challenge = sha256(statement, ...bases.map((base) => compressPoint(base.multiply(nonce)))).subarray(0, 16);
-  const challengeScalar = toInteger(challenge.subarray(0, 8)) + toInteger(challenge.subarray(8)) * lambda;
-  return joinBytes(challenge, encodeScalar(nonce + challengeScalar * witness));
+  return joinBytes(challenge, encodeScalar(nonce + expandChallenge(challenge) * witness));
 }
 
 const members = vectors.members.map((vector, position) => {
@@ -74,7 +68,7 @@ test("complaints match the vectors", () => {
 test("the public polynomial, shares and partial signatures match the vectors", () => {
   const sums = vectors.commitments.map((_, degree) => members.reduce((sum, dealer) => sum + dealer.coefficients[degree], 0n));
   assert.deepEqual(sums.map((sum) => toHex(compressPoint(generator.multiply(sum % groupOrder)))), vectors.commitments);
-  const messagePoint = bls12_381.longSignatures.hash(sha256(u64(1)), "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_");
+  const messagePoint = hashToG2(sha256(u64(1)));
   for (const { index, vector } of members) {
     const share = encodeScalar(evaluatePolynomial(sums, index));
     assert.equal(toHex(share), vector.share);

@@ -1,0 +1,174 @@
+// Decides every case of the verifier's vectors from the rules in docs/verifier.md, with no code from Tuvara.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import vectors from "../../verifier/testdata/vectors-v1.json" with { type: "json" };
+import { fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
+import { computeCeremonyId, verifyCertificate, verifyEd25519 } from "./certificate.js";
+import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
+
+const { G1, G2, fields: { Fr } } = bls12_381;
+const { chain_id: chainId, announcement } = vectors;
+const { members, threshold } = announcement;
+const ceremonyId = computeCeremonyId(chainId, announcement, threshold);
+const commitments = vectors.commitments.map((commitment) => G1.Point.fromHex(commitment));
+const kindNames = ["dealing", "complaint", "reveal", "report", "round_change", "prevote", "precommit", "proposal", "confirmation", "abort"];
+
+const isZero = (bytes) => bytes.every((byte) => byte === 0);
+const isOutcome = ({ kind }) => kind === "confirmation" || kind === "abort";
+const evaluatePolynomial = (points, index) => points.reduceRight((value, point) => value.multiply(BigInt(index)).add(point));
+
+function isAccepted(check) {
+  try {
+    check();
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+/** Calls decode with a function that reads the next bytes, and requires it to read all of them. */
+function decodeExactly(bytes, decode) {
+  let offset = 0;
+  const result = decode((length) => bytes.subarray(offset, (offset += length)));
+  assert.equal(offset, bytes.length);
+  return result;
+}
+
+function decodeVersion1(data, decode) {
+  assert.ok(data.startsWith("01"));
+  return decodeExactly(fromHex(data.slice(2)), decode);
+}
+
+function decodeKey(bytes) {
+  const point = G1.Point.fromHex(bytes);
+  assert.ok(!point.is0());
+  return point;
+}
+
+function verifyProof(domain, context, pairs, proof) {
+  const noncePoints = pairs.map(([base, image]) => base.multiply(toInteger(proof.subarray(16))).subtract(image.multiply(expandChallenge(proof))));
+  const digest = sha256(domain, [0], context, ...[...pairs.flat(), ...noncePoints].map(compressPoint));
+  assert.deepEqual(digest.subarray(0, 16), proof.subarray(0, 16));
+}
+
+function verifyRegistration({ operator, data }) {
+  const [id, key, proof, signature] = decodeVersion1(data, (read) => [32, 48, 48, 64].map(read));
+  assert.match(operator, /^[!-~]{1,256}$/);
+  assert.ok(!ed25519.Point.fromHex(id).isSmallOrder());
+  const statement = joinBytes("tuvara/registration/v1", [0], u32(chainId.length), chainId, u32(operator.length), operator, id, key);
+  assert.ok(verifyEd25519(id, statement, signature));
+  verifyProof("tuvara/dkg/possession-proof/v1", sha256(statement), [[generator, decodeKey(key)]], proof);
+  return { id: toHex(id), encryption_key: toHex(key) };
+}
+
+function verifyBinaryCertificate({ data }) {
+  const certificate = decodeVersion1(data, (read) => {
+    const [epoch, id, transcriptHash, commitmentCount, signatureCount] = [8, 32, 32, 2, 2].map(read);
+    const points = Array.from({ length: commitmentCount.readUInt16BE() }, () => toHex(read(48)));
+    const signatures = Array.from({ length: signatureCount.readUInt16BE() }, () => ({ share_index: read(2).readUInt16BE(), signature: toHex(read(64)) }));
+    assert.ok(signatures.slice(1).every((entry, index) => entry.share_index > signatures[index].share_index));
+    assert.ok(points.length > 0 || isZero(transcriptHash));
+    const success = { outcome: "success", group_key: points[0], commitments: points, transcript_hash: toHex(transcriptHash) };
+    return { epoch: Number(toInteger(epoch)), ceremony_id: toHex(id), signatures, ...(points.length > 0 ? success : { outcome: "failure" }) };
+  });
+  verifyCertificate(chainId, announcement, certificate);
+  return certificate.outcome;
+}
+
+function verifySignature(key, message, signature) {
+  assert.ok(bls12_381.longSignatures.verify(G2.Point.fromHex(signature), hashToG2(message), key));
+}
+
+function verifyRound({ round, signature }) {
+  assert.ok(round >= 1);
+  verifySignature(commitments[0], sha256(u64(round)), signature);
+  return toHex(sha256(fromHex(signature)));
+}
+
+function verifyPartial(message, { share_index: index, signature }) {
+  assert.ok(members[index - 1]);
+  verifySignature(evaluatePolynomial(commitments, index), fromHex(message), signature);
+}
+
+function aggregatePartials({ message, partials }) {
+  const indexes = partials.map((partial) => BigInt(partial.share_index));
+  assert.ok(indexes.length >= threshold && new Set(indexes).size === indexes.length && indexes.every((index) => members[index - 1n]));
+  const terms = indexes.map((index, position) => {
+    const weight = indexes.reduce((product, other) => (other === index ? product : Fr.mul(product, Fr.div(other, Fr.sub(other, index)))), 1n);
+    return G2.Point.fromHex(partials[position].signature).multiply(weight);
+  });
+  const signature = toHex(compressPoint(terms.reduce((sum, term) => sum.add(term))));
+  verifySignature(commitments[0], fromHex(message), signature);
+  return signature;
+}
+
+// The vectors have no commitment outside G1, which is valid but which @noble/curves does not decode.
+function checkDealing({ index, body }) {
+  const [encodedKey, keyProof, constantTermProof, points, ciphertexts] = decodeExactly(body, (read) => [
+    ...[96, 48, 48].map(read), Array.from({ length: threshold }, () => G1.Point.fromHex(read(96))), members.map(() => read(32)),
+  ]);
+  const [ephemeralKey, context] = [decodeKey(encodedKey), joinBytes(ceremonyId, u32(index))];
+  verifyProof("tuvara/dkg/ephemeral-key-proof/v1", context, [[generator, ephemeralKey]], keyProof);
+  verifyProof("tuvara/dkg/constant-term-proof/v1", context, [[generator, points[0].multiply(cofactor)]], constantTermProof);
+  return { ephemeralKey, points, ciphertexts };
+}
+
+function verifyComplaint(dealing, { index, body }) {
+  if (toHex(body) === "01") {
+    return assert.throws(() => checkDealing(dealing));
+  }
+  const [kind, encodedPoint, proof] = decodeExactly(body, (read) => [1, 48, 48].map(read));
+  assert.equal(kind[0], 2);
+  const { ephemeralKey, points, ciphertexts } = checkDealing(dealing);
+  const [key, sharedPoint] = [members[index - 1].encryption_key, encodedPoint].map(decodeKey);
+  const context = joinBytes(ceremonyId, u32(dealing.index), u32(index));
+  verifyProof("tuvara/dkg/complaint-proof/v1", context, [[generator, key], [ephemeralKey, sharedPoint]], proof);
+  const pad = sha256("tuvara/dkg/share-pad/v1", [0], context, ...[key, ephemeralKey, sharedPoint].map(compressPoint));
+  const share = toInteger(pad) ^ toInteger(ciphertexts[index - 1]);
+  assert.ok(share >= groupOrder || !generator.multiplyUnsafe(share).equals(evaluatePolynomial(points, index)));
+}
+
+function readMessage(read) {
+  const [kindNumber, author, stageAndRound, subject, signature, bodyLength] = [4, 32, 8, 32, 64, 4].map(read);
+  const [kind, body] = [kindNames[kindNumber.readUInt32BE() - 1], read(bodyLength.readUInt32BE())];
+  const index = 1 + members.findIndex((member) => member.id === toHex(author));
+  const payload = { confirmation: [subject], abort: [] }[kind] ?? [stageAndRound, subject, sha256(body)];
+  const signedBytes = joinBytes(`tuvara/${kind}/v1`, [0], ceremonyId, author, ...payload);
+  assert.ok(kind && index > 0 && verifyEd25519(author, signedBytes, signature));
+  assert.ok(!isOutcome({ kind }) || (isZero(stageAndRound) && body.length === 0 && (kind !== "abort" || isZero(subject))));
+  return { kind, index, body, stageAndRound: toHex(stageAndRound), subject: toHex(subject), hash: toHex(sha256(signedBytes)) };
+}
+
+function verifyEvidence({ data }) {
+  const [first, second] = decodeVersion1(data, (read) => [readMessage(read), readMessage(read)]);
+  const createVerdict = (violation, { index }, provesMalice) => ({ violation, offender: members[index - 1].id, proves_malice: provesMalice });
+  if (first.kind === "dealing" && second.kind === "complaint" && second.subject === first.hash) {
+    const isValid = isAccepted(() => verifyComplaint(first, second));
+    return isValid ? createVerdict("invalid_dealing", first, true) : createVerdict("false_complaint", second, true);
+  }
+  const isPerSubject = first.kind === "complaint" || first.kind === "reveal";
+  const isSameStatement = first.kind === second.kind && first.stageAndRound === second.stageAndRound && (!isPerSubject || first.subject === second.subject);
+  assert.ok(first.index === second.index && first.hash !== second.hash && (isSameStatement || (isOutcome(first) && isOutcome(second))));
+  return createVerdict("conflicting_signatures", first, isPerSubject || first.kind === "dealing");
+}
+
+const checksBySection = {
+  registrations: verifyRegistration, certificates: verifyBinaryCertificate, rounds: verifyRound,
+  aggregations: aggregatePartials, evidence: verifyEvidence,
+};
+for (const [section, check] of Object.entries(checksBySection)) {
+  test(`the vectors' ${section} have the expected results`, () => {
+    for (const vector of vectors[section]) {
+      if (vector.valid) {
+        assert.deepEqual(check(vector), vector.result, vector.name);
+      } else {
+        assert.throws(() => check(vector), (error) => !(error instanceof TypeError), vector.name);
+      }
+      for (const partial of vector.partials ?? []) {
+        assert.equal(isAccepted(() => verifyPartial(vector.message, partial)), partial.valid, vector.name);
+      }
+    }
+  });
+}
