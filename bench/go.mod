@@ -3,6 +3,7 @@ module github.com/tuvara-chain/tuvara/bench
 go 1.26.8
 
 require (
+	github.com/consensys/gnark-crypto v0.22.0
 	github.com/drand/kyber v1.3.3
 	github.com/drand/kyber-bls12381 v0.3.5
 	github.com/hashicorp/memberlist v0.7.0
@@ -22,7 +23,6 @@ require (
 	github.com/bits-and-blooms/bitset v1.26.0 // indirect
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
 	github.com/cloudflare/circl v1.6.5 // indirect
-	github.com/consensys/gnark-crypto v0.22.0 // indirect
 	github.com/davidlazar/go-crypto v0.0.0-20200604182044-b73af7476f6c // indirect
 	github.com/decred/dcrd/dcrec/secp256k1/v4 v4.4.1 // indirect
 	github.com/dunglas/httpsfv v1.1.2 // indirect
@@ -118,3 +118,6 @@ require (
 )
 
 replace github.com/tuvara-chain/tuvara => ../
+
+// drand/kyber requires a later version, for a backend that no benchmark uses. This one is Tuvara's.
+replace github.com/consensys/gnark-crypto => github.com/consensys/gnark-crypto v0.21.0

@@ -1,0 +1,91 @@
+// Command timingleak tests whether an operation's time depends on its secret scalar, with the method of dudect:
+// Welch's t-test between a fixed scalar and random ones, in random order. |t| above 4.5 is a leak.
+// gnark-crypto's variable-time multiplication is the positive control.
+package main
+
+import (
+	cryptorand "crypto/rand"
+	"flag"
+	"fmt"
+	"log"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
+)
+
+const (
+	minSampleCount = 100
+	// keptPercent omits the slowest samples, which include interrupts and garbage collections.
+	keptPercent = 80
+)
+
+func main() {
+	sampleCount := flag.Int("samples", 20_000, "timed calls per operation and fixed scalar")
+	flag.Parse()
+	if *sampleCount < minSampleCount {
+		log.Fatalf("-samples is %d, expected at least %d", *sampleCount, minSampleCount)
+	}
+	key, message := *new(bls.G1Affine).Double(&curve.Generator), beacon.RoundMessage(1)
+	fmt.Println("| operation | median | t, scalar 1 | t, one random scalar |\n|---|---|---|---|")
+	for _, operation := range []struct {
+		name string
+		run  func(dkg.Share)
+	}{
+		{"control", func(share dkg.Share) { new(bls.G1Affine).ScalarMultiplication(&key, new(big.Int).SetBytes(share[:])) }},
+		{"public share", func(share dkg.Share) { share.PublicShare() }},
+		{"Diffie-Hellman", func(share dkg.Share) { secret.ReduceScalar(share).ComputeSharedPoint(key) }},
+		{"signature", func(share dkg.Share) { beacon.Sign(share, message) }},
+	} {
+		_, sparseStatistic := compareTimes(operation.run, dkg.Share{31: 1}, *sampleCount)
+		median, denseStatistic := compareTimes(operation.run, generateShare(), *sampleCount)
+		fmt.Printf("| %s | %s | %.1f | %.1f |\n", operation.name, median.Round(time.Microsecond), sparseStatistic, denseStatistic)
+	}
+}
+
+func generateShare() (share dkg.Share) {
+	cryptorand.Read(share[:])
+	return secret.ReduceScalar(share).Bytes()
+}
+
+func compareTimes(run func(dkg.Share), fixed dkg.Share, sampleCount int) (median time.Duration, statistic float64) {
+	inputs, times := make([]dkg.Share, sampleCount), make([]time.Duration, sampleCount)
+	for index := range inputs {
+		inputs[index] = []dkg.Share{fixed, generateShare()}[rand.N(2)]
+	}
+	for index, input := range inputs {
+		start := time.Now()
+		run(input)
+		times[index] = time.Since(start)
+	}
+	sorted := slices.Sorted(slices.Values(times))
+	samplesByIsFixed := map[bool][]float64{}
+	for index, elapsed := range times {
+		if isFixed := inputs[index] == fixed; elapsed <= sorted[sampleCount*keptPercent/100] {
+			samplesByIsFixed[isFixed] = append(samplesByIsFixed[isFixed], float64(elapsed))
+		}
+	}
+	fixedMean, fixedVariance := estimateMean(samplesByIsFixed[true])
+	randomMean, randomVariance := estimateMean(samplesByIsFixed[false])
+	return sorted[sampleCount/2], (fixedMean - randomMean) / math.Sqrt(fixedVariance+randomVariance)
+}
+
+// estimateMean returns the mean of samples and the variance of that mean.
+func estimateMean(samples []float64) (mean, variance float64) {
+	count := float64(len(samples))
+	for _, sample := range samples {
+		mean += sample / count
+	}
+	for _, sample := range samples {
+		variance += (sample - mean) * (sample - mean) / (count * (count - 1))
+	}
+	return mean, variance
+}
