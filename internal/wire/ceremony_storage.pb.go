@@ -148,7 +148,7 @@ func (x *StoredVerification) GetComplaint() []byte {
 // StoredSummary is the part of a ceremony that stays after its transcript is pruned.
 type StoredSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// True if the process that first stored the announcement started before ceremony_start.
+	// True if a process has used this disk since before ceremony_start, and no other instance has signed.
 	MayAbort           bool   `protobuf:"varint,1,opt,name=may_abort,json=mayAbort,proto3" json:"may_abort,omitempty"`
 	DealingHash        []byte `protobuf:"bytes,2,opt,name=dealing_hash,json=dealingHash,proto3" json:"dealing_hash,omitempty"`
 	VerifiedCount      uint32 `protobuf:"varint,3,opt,name=verified_count,json=verifiedCount,proto3" json:"verified_count,omitempty"`

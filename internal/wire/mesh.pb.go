@@ -345,9 +345,11 @@ type MessageBatch struct {
 	// every element before their count can be checked.
 	Messages []byte `protobuf:"bytes,1,opt,name=messages,proto3" json:"messages,omitempty"`
 	// The id of the FetchRequest that this batch answers, or 0.
-	FetchId       uint64 `protobuf:"varint,2,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FetchId uint64 `protobuf:"varint,2,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	// Version 2: the number of hashes at the end of that request which did not fit into this batch.
+	UnansweredCount uint32 `protobuf:"varint,3,opt,name=unanswered_count,json=unansweredCount,proto3" json:"unanswered_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MessageBatch) Reset() {
@@ -394,13 +396,25 @@ func (x *MessageBatch) GetFetchId() uint64 {
 	return 0
 }
 
+func (x *MessageBatch) GetUnansweredCount() uint32 {
+	if x != nil {
+		return x.UnansweredCount
+	}
+	return 0
+}
+
 // InventoryRequest asks for the receiver's Inventory.
 type InventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// SHA-256 of the sorted hashes of the sender's messages.
+	// Version 1: SHA-256 of the sorted hashes of the sender's messages.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The sender holds a success certificate but no share, so it may have published a late complaint.
-	NeedsShare    bool `protobuf:"varint,2,opt,name=needs_share,json=needsShare,proto3" json:"needs_share,omitempty"`
+	NeedsShare bool `protobuf:"varint,2,opt,name=needs_share,json=needsShare,proto3" json:"needs_share,omitempty"`
+	// Version 2: for each group of messages, the first 16 bytes of the SHA-256 of its sorted hashes.
+	GroupDigests []byte `protobuf:"bytes,3,opt,name=group_digests,json=groupDigests,proto3" json:"group_digests,omitempty"`
+	// Version 2: next_cursor of the previous page, or empty.
+	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Id            uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,11 +463,36 @@ func (x *InventoryRequest) GetNeedsShare() bool {
 	return false
 }
 
-// Inventory lists the sender's messages. It is empty if the digest in the request equals the sender's.
+func (x *InventoryRequest) GetGroupDigests() []byte {
+	if x != nil {
+		return x.GroupDigests
+	}
+	return nil
+}
+
+func (x *InventoryRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *InventoryRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// Inventory lists the sender's messages, except those under a digest that equals the one in the request.
 type Inventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated 32-byte message hashes.
-	Hashes        []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Hashes []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	// Version 2: the group index (1 byte) and hash of the last message of this page, or empty on the last page.
+	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// Version 2: the id of the request.
+	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +532,20 @@ func (x *Inventory) GetHashes() []byte {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *Inventory) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+func (x *Inventory) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 // FetchRequest asks for messages by hash.
@@ -551,10 +604,12 @@ func (x *FetchRequest) GetId() uint64 {
 
 // LivenessCheck finds members that are connected but do not run the ceremony.
 type LivenessCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsReply       bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// Version 2, in a reply: the least time that the sender's remaining burns take.
+	BusyMilliseconds uint32 `protobuf:"varint,2,opt,name=busy_milliseconds,json=busyMilliseconds,proto3" json:"busy_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LivenessCheck) Reset() {
@@ -594,6 +649,13 @@ func (x *LivenessCheck) GetIsReply() bool {
 	return false
 }
 
+func (x *LivenessCheck) GetBusyMilliseconds() uint32 {
+	if x != nil {
+		return x.BusyMilliseconds
+	}
+	return 0
+}
+
 var File_mesh_proto protoreflect.FileDescriptor
 
 const file_mesh_proto_rawDesc = "" +
@@ -620,21 +682,29 @@ const file_mesh_proto_rawDesc = "" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\fR\asubject\x12\x12\n" +
 	"\x04body\x18\x06 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"E\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"p\n" +
 	"\fMessageBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x01(\fR\bmessages\x12\x19\n" +
-	"\bfetch_id\x18\x02 \x01(\x04R\afetchId\"K\n" +
+	"\bfetch_id\x18\x02 \x01(\x04R\afetchId\x12)\n" +
+	"\x10unanswered_count\x18\x03 \x01(\rR\x0funansweredCount\"\x98\x01\n" +
 	"\x10InventoryRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vneeds_share\x18\x02 \x01(\bR\n" +
-	"needsShare\"#\n" +
+	"needsShare\x12#\n" +
+	"\rgroup_digests\x18\x03 \x01(\fR\fgroupDigests\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\"T\n" +
 	"\tInventory\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"6\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\"6\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"*\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"W\n" +
 	"\rLivenessCheck\x12\x19\n" +
-	"\bis_reply\x18\x01 \x01(\bR\aisReplyB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12+\n" +
+	"\x11busy_milliseconds\x18\x02 \x01(\rR\x10busyMillisecondsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_mesh_proto_rawDescOnce sync.Once

@@ -1,7 +1,6 @@
 package agreement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -19,6 +18,8 @@ type Conditions struct {
 	BuildValue func() chain.Hash
 	// IsValid reports whether this member holds the whole value and may vote for it.
 	IsValid func(chain.Hash) bool
+	// IsWasteful reports whether this member would prefer another round to a valid value. It may be nil.
+	IsWasteful func(chain.Hash) bool
 	// IsSuspected reports whether a member is unlikely to propose.
 	IsSuspected func(member int) bool
 }
@@ -72,17 +73,27 @@ func (a *Agreement) selectPrevote(conditions Conditions) (chain.Hash, bool) {
 		return chain.Hash{}, false
 	}
 	for _, value := range a.proposals[a.Round()] {
-		if a.lockPermits(value) && conditions.IsValid(value) {
+		if a.lockPermits(value) && conditions.IsValid(value) && !a.objectsTo(value, conditions) {
 			return value, true
 		}
 	}
 	return chain.Hash{}, false
 }
 
-// IsBlockedByLock reports whether the current round has a proposal that this member may prevote only with a prevote
-// quorum that it lacks.
-func (a *Agreement) IsBlockedByLock() bool {
-	return slices.ContainsFunc(a.proposals[a.Round()], func(value chain.Hash) bool { return !a.lockPermits(value) })
+// objectsTo withholds the prevote from a wasteful value. That only delays a decision: it applies in the first f+1
+// rounds, one of which has an honest proposer; not to a value that a quorum may have locked; and no longer once half
+// of the honest members have prevoted the value, so that a few members with an unusual view cannot fail a round.
+func (a *Agreement) objectsTo(value chain.Hash, conditions Conditions) bool {
+	ballot := Ballot{a.Round(), value}
+	isJustified := a.highestQuorum != nil && a.highestQuorum.Value == value
+	isOverruled := 2*a.prevoteCounts[ballot] >= a.config.FaultLimit+a.config.Quorum
+	return conditions.IsWasteful != nil && int(ballot.Round) <= a.config.FaultLimit && !isJustified && !isOverruled && conditions.IsWasteful(value)
+}
+
+// IsBlocked reports whether the current round has a proposal that this member has not prevoted. It may lack the prevote
+// quorum that overrides its lock or its objection.
+func (a *Agreement) IsBlocked() bool {
+	return a.decision == nil && len(a.proposals[a.Round()]) > 0 && !a.hasSigned(StepPrevote)
 }
 
 func (a *Agreement) lockPermits(value chain.Hash) bool {

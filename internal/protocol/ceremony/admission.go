@@ -1,189 +1,228 @@
 package ceremony
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
+// The costs of work that a peer can repeat. Admitting a message is free, because the quotas per author bound it; so
+// relaying the messages of malicious members never exhausts an honest member's budget.
 const (
-	// maxRound keeps round arithmetic far from overflow. No ceremony lasts long enough to reach it.
-	maxRound = 1 << 24
-	// dealingSizeSlack lets a dealing with a few extra commitments be proven faulty. A larger one is dropped.
-	dealingSizeSlack = 1024
-
+	eventCost = 5 * time.Microsecond
+	// hashCost covers sorting or looking up one hash, and messageCost encoding or refusing one message.
+	hashCost           = 200 * time.Nanosecond
+	messageCost        = 3 * time.Microsecond
 	signatureCheckCost = 100 * time.Microsecond
-	complaintCheckCost = 16 * signatureCheckCost
+	// A complaint costs complaintCheckCost, and commitmentCheckCost for each commitment of its dealing.
+	complaintCheckCost  = time.Millisecond
+	commitmentCheckCost = 12 * time.Microsecond
 )
 
-// receiveBatch admits the useful messages of a batch. An honest peer never causes an error.
-func (c *Ceremony) receiveBatch(sender int, batch *wire.MessageBatch) error {
+// refusalsPerMember times the committee size bounds the entries of admission.refused that one sender can add.
+const refusalsPerMember = 4
+
+// admission decides which messages enter the transcript and which are advertised. It bounds what one author can add:
+// one message per slot and maxViolations more, votes only for rounds that honest members have reached, one proof per
+// dealing, and reveals only for agreed dealings.
+type admission struct {
+	*committee
+	transcript        *transcript
+	dealings, reports *broadcastRound
+	verifySignature   func(publicKey ed25519.PublicKey, message, signature []byte) bool
+	accept            func(*Message)
+
+	// refused is a cache of the messages that are not worth fetching again. The value is the hash of a dealing whose
+	// arrival would change that, or zero.
+	refused map[chain.Hash]chain.Hash
+	// refusalCounts holds the number of entries in refused by sender.
+	refusalCounts map[int]int
+}
+
+func newAdmission(dealings, reports *broadcastRound, verifySignature func(ed25519.PublicKey, []byte, []byte) bool, accept func(*Message)) *admission {
+	if verifySignature == nil {
+		verifySignature = ed25519.Verify
+	}
+	return &admission{
+		committee: dealings.committee, transcript: dealings.transcript, dealings: dealings, reports: reports,
+		verifySignature: verifySignature, accept: accept, refused: map[chain.Hash]chain.Hash{}, refusalCounts: map[int]int{},
+	}
+}
+
+// receiveBatch admits the useful messages of a batch, and returns its cost. An honest peer never causes an error.
+func (a *admission) receiveBatch(sender int, batch *wire.MessageBatch) (time.Duration, error) {
 	messages, err := DecodeBatch(batch)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	totalCost := time.Duration(len(messages)) * messageCost
 	for _, message := range messages {
-		if err := c.validateFormat(message); err != nil {
-			return err
+		if err := a.validateFormat(message); err != nil {
+			return totalCost, err
 		}
-		message.Hash = sha256.Sum256(c.buildSigningBytes(message))
+		message.Hash = sha256.Sum256(a.buildSigningBytes(message))
 	}
 	slices.SortFunc(messages, compareMessages)
 	// A muted member's false complaint ends the checks of its complaints in this batch, which bounds the time for one
 	// frame. A later sync fetches a valid one.
 	isFalseComplainer := map[int]bool{}
-	// The second pass admits messages of muted members that the first pass made necessary.
+	// The second pass admits the messages that the first pass made necessary or admissible.
 	for range 2 {
 		for _, message := range messages {
 			if message.Kind == KindComplaint && isFalseComplainer[message.Author] {
 				continue
 			}
-			if err := c.receiveMessage(message); err != nil {
-				return err
+			cost, err := a.receiveMessage(sender, message)
+			if totalCost += cost; err != nil {
+				return totalCost, err
 			}
-			if message.verdict == verdictFalse && c.transcript.byHash[message.Hash] == nil {
+			if message.verdict == verdictFalse && a.transcript.byHash[message.Hash] == nil {
 				isFalseComplainer[message.Author] = true
 			}
 		}
 	}
-	c.recordDeclined(sender, messages)
-	return nil
+	return totalCost, nil
 }
 
-func (c *Ceremony) receiveMessage(message *Message) error {
-	if c.transcript.byHash[message.Hash] != nil || !c.hasPrerequisites(message) {
-		return nil
+func (a *admission) receiveMessage(sender int, message *Message) (time.Duration, error) {
+	if a.transcript.byHash[message.Hash] != nil {
+		return 0, nil
 	}
-	isMuted := message.Author != c.self && c.transcript.isMuted(message.Author)
-	needsCheck := message.Kind == KindComplaint && c.transcript.proofs[message.Subject] == nil
-	if isMuted && (!needsCheck || c.delivery.refused[message.Hash]) && !c.isNecessary(message) {
-		c.markRefused(message)
-		return nil
+	if message.Kind.IsSignedPerSubject() && a.transcript.find(KindDealing, message.Subject) == nil {
+		a.markRefused(sender, message, message.Subject)
+		return 0, nil
 	}
-	c.output.Cost += signatureCheckCost
-	author := c.memberID(message.Author)
-	if !c.config.VerifySignature(author[:], c.buildSigningBytes(message), message.Signature[:]) {
-		return fmt.Errorf("%s of member %d has an invalid signature %s", message.Kind, message.Author, message.Signature)
+	if a.isUseless(message) {
+		a.markRefused(sender, message, chain.Hash{})
+		return 0, nil
 	}
-	if needsCheck {
-		message.verdict = c.checkComplaint(message)
-		if isMuted && message.verdict == verdictFalse {
-			c.markRefused(message)
-			return nil
+	if !a.hasPrerequisites(message) {
+		return 0, nil
+	}
+	author := a.getMemberID(message.Author)
+	if !a.verifySignature(author[:], a.buildSigningBytes(message), message.Signature[:]) {
+		return signatureCheckCost, fmt.Errorf("%s of member %d has an invalid signature %s", message.Kind, message.Author, message.Signature)
+	}
+	if message.Kind == KindComplaint {
+		if message.verdict = a.checkComplaint(message); message.verdict == verdictFalse && a.isMuted(message.Author) {
+			a.markRefused(sender, message, chain.Hash{})
+			return signatureCheckCost + complaintCheckCost + time.Duration(a.announcement.Threshold)*commitmentCheckCost, nil
 		}
 	}
-	c.storeMessage(messagePrefix, message)
-	c.adopt(message)
-	return nil
+	a.accept(message)
+	if message.Kind == KindRoundChange {
+		// Its author can replace it any number of times.
+		return signatureCheckCost, nil
+	}
+	return 0, nil
 }
 
-func (c *Ceremony) buildSigningBytes(message *Message) []byte {
-	return message.SigningBytes(c.id, c.memberID(message.Author))
+func (a *admission) isMuted(member int) bool {
+	return member != a.self && a.transcript.isMuted(member)
 }
 
-func (c *Ceremony) checkComplaint(complaint *Message) complaintVerdict {
-	c.output.Cost += complaintCheckCost
-	dealing := c.transcript.byHash[complaint.Subject]
-	if c.session.VerifyComplaint(dealing.Author, dealing.Body, complaint.Author, complaint.Body) != nil {
+// isUseless selects the messages to which only a proposal can give a use.
+func (a *admission) isUseless(message *Message) bool {
+	switch message.Kind {
+	case KindDealing:
+		return a.isMuted(message.Author) && !a.isNecessary(message)
+	case KindComplaint:
+		dealing, isRefused := a.refused[message.Hash]
+		return a.transcript.proofs[message.Subject] != nil || (isRefused && dealing == chain.Hash{})
+	case KindReveal:
+		return a.dealings.decidedItems != nil && !a.dealings.isDecidedItem(a.transcript.byHash[message.Subject])
+	default:
+		return false
+	}
+}
+
+// hasPrerequisites is false for a message that has arrived too early. A sync fetches it again.
+func (a *admission) hasPrerequisites(message *Message) bool {
+	if statement, isStatement := message.toStatement(); isStatement && !a.selectRound(message.Stage).agreement.Accepts(statement) {
+		return false
+	}
+	if message.Kind == KindReveal && (a.dealings.decidedItems == nil || a.transcript.proofs[message.Subject] == nil) {
+		return false
+	}
+	// Only the check of a complaint shows whether it is necessary.
+	return !a.isMuted(message.Author) || message.Kind == KindComplaint || a.isNecessary(message)
+}
+
+func (a *admission) selectRound(stage Stage) *broadcastRound {
+	if stage == StageDealings {
+		return a.dealings
+	}
+	return a.reports
+}
+
+func (a *admission) checkComplaint(complaint *Message) complaintVerdict {
+	dealing := a.transcript.byHash[complaint.Subject]
+	if a.session.VerifyComplaint(dealing.Author, dealing.Body, complaint.Author, complaint.Body) != nil {
 		return verdictFalse
 	}
 	return verdictValid
 }
 
-// hasPrerequisites bounds the number of slots per author. A message that arrives too early is fetched again by a sync.
-func (c *Ceremony) hasPrerequisites(message *Message) bool {
-	if statement, ok := message.toStatement(); ok {
-		return c.selectBroadcastRound(message.Stage).agreement.Accepts(statement)
-	}
-	switch message.Kind {
-	case KindComplaint:
-		return c.transcript.find(KindDealing, message.Subject) != nil
-	case KindReveal:
-		return c.transcript.proofs[message.Subject] != nil
-	default:
-		return true
-	}
-}
-
 // isNecessary reports whether progress can depend on a message even though its author is malicious. Every quorum
 // contains f+1 honest members, so their votes identify the malicious votes that complete it.
-func (c *Ceremony) isNecessary(message *Message) bool {
+func (a *admission) isNecessary(message *Message) bool {
 	switch message.Kind {
-	case KindDealing, KindReport:
-		return c.isCandidateItem(message.Hash, c.transcript.listByAuthor(message.Kind, message.Author))
+	case KindDealing:
+		return a.dealings.isCandidateItem(message.Hash, message.Author)
+	case KindReport:
+		return a.reports.isCandidateItem(message.Hash, message.Author)
 	case KindComplaint:
 		return message.verdict == verdictValid
 	case KindReveal:
 		return false
 	case KindProposal:
-		return c.isSupported(topic{KindPrevote, message.Stage, message.Round, message.Subject}) ||
-			c.isSupported(topic{KindPrecommit, message.Stage, message.Round, message.Subject})
+		return a.isSupported(topic{KindPrevote, message.Stage, message.Round, message.Subject}) ||
+			a.isSupported(topic{KindPrecommit, message.Stage, message.Round, message.Subject})
 	case KindPrevote, KindPrecommit, KindConfirmation:
-		return c.isSupported(message.topic())
+		return a.isSupported(message.getTopic())
 	default:
 		return true
 	}
 }
 
-func (c *Ceremony) isSupported(statement topic) bool {
-	return len(c.transcript.byTopic[statement]) > c.config.Announcement.FaultLimit()
+func (a *admission) isSupported(statement topic) bool {
+	return len(a.transcript.byTopic[statement]) > a.faultLimit
 }
 
-// isAdvertised selects the messages for the inventory. Of a muted member it lists one offence and what is necessary,
+func (a *admission) markRefused(sender int, message *Message, missingDealing chain.Hash) {
+	if _, isKnown := a.refused[message.Hash]; !isKnown {
+		if a.refusalCounts[sender] >= refusalsPerMember*a.memberCount {
+			return
+		}
+		a.refusalCounts[sender]++
+	}
+	a.refused[message.Hash] = missingDealing
+}
+
+// isMissing reports whether a sync should fetch a message.
+func (a *admission) isMissing(hash chain.Hash) bool {
+	if a.transcript.byHash[hash] != nil {
+		return false
+	}
+	dealing, isRefused := a.refused[hash]
+	return !isRefused || a.transcript.find(KindDealing, dealing) != nil || a.dealings.isCandidateItem(hash, 0)
+}
+
+// listAdvertised returns the hashes for the inventory. Of a muted member it lists one violation and what is necessary,
 // so that honest members do not keep fetching each other's variants of its messages.
-func (c *Ceremony) isAdvertised(message *Message) bool {
-	return !c.transcript.isMuted(message.Author) || c.isNecessary(message) ||
-		slices.Contains(c.transcript.offences[message.Author][0].messages, message)
-}
-
-// validateFormat checks everything about a message that needs no other message and no cryptography.
-func (c *Ceremony) validateFormat(message *Message) error {
-	if message.Kind < KindDealing || message.Kind > KindAbort {
-		return fmt.Errorf("message kind %d is unknown", message.Kind)
+func (a *admission) listAdvertised(group messageGroup) []chain.Hash {
+	messages := a.transcript.byGroup[group]
+	hashes := make([]chain.Hash, 0, len(messages))
+	for _, message := range messages {
+		if !a.transcript.isMuted(message.Author) || a.isNecessary(message) ||
+			slices.Contains(a.transcript.violations[message.Author][0].messages, message) {
+			hashes = append(hashes, message.Hash)
+		}
 	}
-	if !c.isMember(message.Author) {
-		return fmt.Errorf("%s has author %d, expected 1 to %d", message.Kind, message.Author, c.memberCount())
-	}
-	_, isStatement := message.toStatement()
-	hasStage := message.Stage == StageDealings || message.Stage == StageReports
-	if (isStatement && (!hasStage || message.Round > maxRound)) || (!isStatement && (message.Stage != 0 || message.Round != 0)) {
-		return fmt.Errorf("%s of member %d has invalid stage %d or round %d", message.Kind, message.Author, message.Stage, message.Round)
-	}
-	takesSubject := message.Kind != KindDealing && message.Kind != KindRoundChange && message.Kind != KindAbort
-	if !takesSubject && message.Subject != (chain.Hash{}) {
-		return fmt.Errorf("%s of member %d has subject %s, expected none", message.Kind, message.Author, message.Subject)
-	}
-	if !c.isValidBody(message) {
-		return fmt.Errorf("%s of member %d has a malformed body of %d bytes", message.Kind, message.Author, len(message.Body))
-	}
-	return nil
-}
-
-func (c *Ceremony) isValidBody(message *Message) bool {
-	size := len(message.Body)
-	switch message.Kind {
-	case KindDealing:
-		return size <= c.maxBodySize()
-	case KindComplaint:
-		return size <= dkg.MaxComplaintSize
-	case KindReveal:
-		return size == len(dkg.Share{})
-	case KindReport:
-		return c.isValidAccusationList(message.Body)
-	case KindProposal:
-		count := size / hashSize
-		return size%hashSize == 0 && count >= c.config.Announcement.Quorum() && count <= c.memberCount() &&
-			message.Subject == sha256.Sum256(message.Body)
-	default:
-		return size == 0
-	}
-}
-
-func (c *Ceremony) maxBodySize() int {
-	return c.session.DealingSize() + dealingSizeSlack
+	return hashes
 }

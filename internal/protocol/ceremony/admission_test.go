@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"crypto/ed25519"
 	"maps"
 	"reflect"
 	"slices"
@@ -39,25 +40,83 @@ func TestInvalidMessageIsNamedAndStoresNothing(t *testing.T) {
 func TestOversizedBatchIsRefusedBeforeSignatureChecks(t *testing.T) {
 	f := newFixture(t)
 	messages := slices.Repeat([]*Message{f.signAs(2, Message{Kind: KindAbort})}, MaxBatchLength+1)
-	if output, err := f.HandleFrame(toInstant(testStart), 2, f.buildBatchFrame(messages...)); err == nil || output.Cost != 0 {
-		t.Fatalf("error is %v at cost %d, expected an error at cost 0", err, output.Cost)
+	if output, err := f.HandleFrame(toInstant(testStart), 2, f.buildBatchFrame(messages...)); err == nil || output.Cost != eventCost {
+		t.Fatalf("error is %v at cost %v, expected an error at cost %v", err, output.Cost, eventCost)
 	}
 }
 
 func TestDealingFloodCostsOneJobAndBoundedState(t *testing.T) {
 	f := newFixture(t)
-	jobCount, cost := 0, 0
+	jobCount, checkCount := 0, 0
+	f.admission.verifySignature = func(ed25519.PublicKey, []byte, []byte) bool { checkCount++; return true }
 	for index := range 200 {
 		dealing := f.signAs(2, Message{Kind: KindDealing, Body: []byte{byte(index)}})
-		output := f.deliverMessages(dealing, dealing)
-		jobCount, cost = jobCount+len(output.Jobs), cost+int(output.Cost/signatureCheckCost)
+		jobCount += len(f.deliverMessages(dealing, dealing).Jobs)
 	}
-	if jobCount != 1 || cost != maxOffences+1 {
-		t.Errorf("started %d jobs and %d signature checks, expected 1 and %d", jobCount, cost, maxOffences+1)
+	if jobCount != 1 || checkCount != maxViolations+1 {
+		t.Errorf("started %d jobs and %d signature checks, expected 1 and %d", jobCount, checkCount, maxViolations+1)
 	}
 	f.restart(testStart)
-	if evidence := f.Evidence(); len(evidence) != maxOffences || evidence[0].Offender != f.keys[1].ID() {
-		t.Errorf("evidence after a restart is %v, expected %d offences of member 2", evidence, maxOffences)
+	if evidence := f.Evidence(); len(evidence) != maxViolations || evidence[0].Offender != f.keys[1].ID() {
+		t.Errorf("evidence after a restart is %v, expected %d violations of member 2", evidence, maxViolations)
+	}
+}
+
+func TestOnlyOneProofAndNoRevealIsKeptForDealingThatIsNotAgreed(t *testing.T) {
+	f := newFixture(t)
+	dealing := f.signAs(2, Message{Kind: KindDealing})
+	for author := 2; author <= 4; author++ {
+		f.deliverMessages(dealing,
+			f.signAs(author, Message{Kind: KindComplaint, Subject: dealing.Hash, Body: []byte{1}}),
+			f.signAs(author, Message{Kind: KindReveal, Subject: dealing.Hash, Body: make([]byte, 32)}))
+	}
+	complaints, reveals := f.transcript.byGroup[messageGroup{kind: KindComplaint}], f.transcript.byGroup[messageGroup{kind: KindReveal}]
+	if len(complaints) != 1 || len(reveals) != 0 {
+		t.Errorf("kept %d complaints and %d reveals, expected 1 and 0", len(complaints), len(reveals))
+	}
+}
+
+func TestComplaintIsFetchedAgainOnlyAfterItsDealingArrives(t *testing.T) {
+	f := newFixture(t)
+	dealing := f.signAs(2, Message{Kind: KindDealing})
+	complaint := f.signAs(3, Message{Kind: KindComplaint, Subject: dealing.Hash, Body: []byte{1}})
+	if f.deliverMessages(complaint); f.admission.isMissing(complaint.Hash) {
+		t.Error("the complaint is missing without its dealing")
+	}
+	if f.deliverMessages(dealing); !f.admission.isMissing(complaint.Hash) {
+		t.Error("the complaint is not missing after its dealing has arrived")
+	}
+}
+
+func TestRelayedViolationsCostNoSignatureCheck(t *testing.T) {
+	f := newFixture(t)
+	var messages []*Message
+	for index := range maxViolations {
+		messages = append(messages, f.signAs(3, Message{Kind: KindDealing, Body: []byte{byte(index)}}),
+			f.signAs(4, Message{Kind: KindComplaint, Subject: chain.Hash(f.outcome.summary.DealingHash), Body: []byte{1}}))
+	}
+	if cost := f.deliverMessages(messages...).Cost; cost >= signatureCheckCost || len(f.Evidence()) != maxViolations {
+		t.Errorf("relaying %d proofs costs %v, expected %d for less than %v", len(f.Evidence()), cost, maxViolations, signatureCheckCost)
+	}
+}
+
+func TestUnknownPayloadIsChargedAndIgnored(t *testing.T) {
+	f := newFixture(t)
+	if output := f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:]}); output.Cost == 0 || len(output.Envelopes) > 0 {
+		t.Errorf("output is %+v, expected only a cost", output)
+	}
+}
+
+func TestParticipantsOfFailedCeremonyOutlastTranscript(t *testing.T) {
+	f := newFixture(t)
+	f.deliverMessages(f.signAs(2, Message{Kind: KindDealing}), f.signAs(2, Message{Kind: KindReport}))
+	f.runUntil(testDeadline)
+	maps.DeleteFunc(f.records, func(key string, _ Record) bool { return strings.HasPrefix(key, TranscriptPrefix) })
+	f.config.IsArchived = true
+	f.restart(testDeadline)
+	status := f.Status()
+	if member := status.Members[1]; !member.Dealt || !member.Reported || !slices.Equal(status.Absent, listIDs(f.Ceremony, []int{3, 4})) {
+		t.Errorf("member 2 is %+v and %v are absent, expected a dealing, a report and members 3 and 4", member, status.Absent)
 	}
 }
 
@@ -94,7 +153,7 @@ func TestBatchRoundTrip(t *testing.T) {
 // FuzzHandleFrame signs whatever it decodes, so that inputs reach the code behind the signature check.
 func FuzzHandleFrame(fuzz *testing.F) {
 	seed := newFixture(fuzz)
-	for kind := range kindNames {
+	for kind := KindDealing; kind.IsValid(); kind++ {
 		for stage := range Stage(2) {
 			fuzz.Add(mustMarshal(seed.buildBatchFrame(seed.signAs(2, Message{Kind: kind, Stage: stage}))))
 		}

@@ -8,42 +8,70 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 )
+
+// skipReserveDivisor reserves a part of the complaint window for the round change past proposers whose reports
+// missed it, so that slow members delay the others by less than the window in total.
+const skipReserveDivisor = 10
 
 // broadcastRound emulates one use of a broadcast channel: it collects one signed item from at least q members, then
 // agrees on the set.
 type broadcastRound struct {
-	stage    Stage
-	itemKind Kind
-	window   time.Duration
-	// isValidItem may change from false to true as messages arrive, but never back.
-	isValidItem func(item *Message) bool
-	// isAwaited reports whether a member's missing item delays readiness until the window ends.
-	isAwaited func(member int) bool
+	*committee
+	transcript *transcript
+	peers      *peerTable
+	stage      Stage
+	itemKind   Kind
+	// dealings is the round on whose decision the items depend. It is nil in the round of the dealings.
+	dealings  *broadcastRound
 	agreement *agreement.Agreement
 
-	// items holds each member's first valid item.
-	items map[int]*Message
-	// areItemsStale is set when an item arrives, or a proof or decision that can make one valid.
-	areItemsStale bool
-	hasQuorum     bool
-	windowEnd     time.Duration
-	isReady       bool
+	// items holds each member's first valid item, by share index.
+	items     []item
+	itemCount int
+	readiness readiness
 
-	// values maps the hash of a proposed value to its item hashes.
-	values map[chain.Hash][]chain.Hash
+	// values holds the proposed values by their hashes.
+	values map[chain.Hash]*value
 	// decidedItems is nil until the agreement has decided and this member holds every item of the decision.
 	decidedItems []*Message
 	decision     chain.Hash
 
 	forwardedLock lockDelivery
 	timeoutCount  int
+	repair        repairState
+}
+
+type item struct {
+	message *Message
+	// isProtected means that this member objects to a value without this dealing; see isWasteful.
+	isProtected bool
+	// settledPeriod is the sync period from which a conflicting dealing no longer ends the protection.
+	settledPeriod int
+}
+
+type value struct {
+	hashes []chain.Hash
+	// items holds the messages of the longest prefix of hashes that this member holds and whose authors ascend.
+	items []*Message
+	// validCount is the length of the longest prefix of items that is known to be valid.
+	validCount int
 }
 
 // lockDelivery identifies a lock and the rounds whose proposers were sent its prevote quorum.
 type lockDelivery struct {
 	lock   agreement.Ballot
 	rounds [2]uint32
+}
+
+// repairState limits the requests for what this member lacks to vote or decide in one round.
+type repairState struct {
+	isNeeded bool
+	round    uint32
+	// nextPeriod is the sync period of the next request.
+	nextPeriod int
 }
 
 // ProposerOrder returns the share indexes in the order in which they propose in a stage.
@@ -55,169 +83,235 @@ func ProposerOrder(ceremonyID chain.Hash, stage Stage, memberCount int) []int {
 		input := slices.Concat([]byte("tuvara/proposer-order/v1\x00"), ceremonyID[:], []byte{byte(stage)})
 		ranks[index+1] = sha256.Sum256(binary.BigEndian.AppendUint32(input, uint32(index+1)))
 	}
-	slices.SortFunc(order, func(a, b int) int { return compareHashes(ranks[a], ranks[b]) })
+	slices.SortFunc(order, func(a, b int) int { return transcriptsync.CompareHashes(ranks[a], ranks[b]) })
 	return order
 }
 
-func (c *Ceremony) newBroadcastRound(round broadcastRound) *broadcastRound {
-	round.items, round.values = map[int]*Message{}, map[chain.Hash][]chain.Hash{}
-	round.agreement = agreement.New(agreement.Config{
-		Self:       c.self,
-		FaultLimit: c.config.Announcement.FaultLimit(),
-		Quorum:     c.config.Announcement.Quorum(),
-		Proposers:  ProposerOrder(c.id, round.stage, c.memberCount()),
+func newBroadcastRound(stage Stage, window time.Duration, transcript *transcript, peers *peerTable, dealings *broadcastRound) *broadcastRound {
+	r := &broadcastRound{
+		committee: peers.committee, transcript: transcript, peers: peers, stage: stage, itemKind: KindDealing, dealings: dealings,
+		items: make([]item, peers.memberCount+1), readiness: readiness{window: window}, values: map[chain.Hash]*value{},
+	}
+	if stage == StageReports {
+		r.itemKind = KindReport
+	}
+	r.agreement = agreement.New(agreement.Config{
+		Self: r.self, FaultLimit: r.faultLimit, Quorum: r.quorum, Proposers: ProposerOrder(r.id, stage, r.memberCount),
 	})
-	return &round
+	return r
 }
 
-func (c *Ceremony) selectBroadcastRound(stage Stage) *broadcastRound {
-	if stage == StageDealings {
-		return c.dealings
-	}
-	return c.reports
-}
-
-func (r *broadcastRound) addValue(value chain.Hash, body []byte) {
-	if r.values[value] == nil {
-		r.values[value] = splitHashes(body)
-	}
-}
-
-func (c *Ceremony) advanceBroadcast(round *broadcastRound) {
-	if round.decidedItems != nil {
-		return
-	}
-	c.updateReadiness(round)
-	if c.canSign(KindPrevote) {
-		c.vote(round)
-		c.forwardLock(round)
-		if count := round.agreement.TimeoutCount(); count > round.timeoutCount {
-			round.timeoutCount = count
-			c.checkLiveness()
-		}
-	}
-	if decision, ok := round.agreement.Decision(); ok {
-		round.decision, round.decidedItems = decision, c.resolveValue(round, decision)
-		c.reports.areItemsStale = true
-	}
-}
-
-func (c *Ceremony) collectItems(round *broadcastRound) map[int]*Message {
-	if !round.areItemsStale {
-		return round.items
-	}
-	round.areItemsStale = false
-	for member := 1; member <= c.memberCount(); member++ {
-		if round.items[member] == nil {
-			candidates := c.transcript.listByAuthor(round.itemKind, member)
-			if index := slices.IndexFunc(candidates, round.isValidItem); index >= 0 {
-				round.items[member] = candidates[index]
-			}
-		}
-	}
-	return round.items
-}
-
-func (c *Ceremony) updateReadiness(round *broadcastRound) {
-	if len(c.collectItems(round)) < c.config.Announcement.Quorum() || round.isReady {
-		return
-	}
-	if !round.hasQuorum {
-		round.hasQuorum, round.windowEnd = true, c.elapsed+round.window
-	}
-	round.isReady = c.elapsed >= round.windowEnd || len(c.listAwaitedMembers(round)) == 0
-}
-
-func (c *Ceremony) listAwaitedMembers(round *broadcastRound) []int {
-	return c.selectMembers(func(member int) bool {
-		return round.items[member] == nil && (!round.hasQuorum || round.isAwaited(member))
-	})
-}
-
-func (c *Ceremony) vote(round *broadcastRound) {
-	conditions := agreement.Conditions{
-		Now:         c.elapsed,
-		IsReady:     round.isReady,
-		Latency:     c.commitLatency + c.delivery.quorumLatency,
-		BuildValue:  func() chain.Hash { return c.buildValue(round) },
-		IsValid:     func(value chain.Hash) bool { return c.isValidValue(round, value) },
-		IsSuspected: func(member int) bool { return round.items[member] == nil || !c.isResponsive(member) },
-	}
-	for {
-		statement, ok := round.agreement.Next(conditions)
-		if !ok {
-			return
-		}
-		message := Message{Kind: kindsByStep[statement.Step], Stage: round.stage, Round: statement.Round, Subject: statement.Value}
+// observeMessage takes every message after it has entered the transcript.
+func (r *broadcastRound) observeMessage(message *Message, syncPeriod int) {
+	if statement, isStatement := message.toStatement(); isStatement && message.Stage == r.stage {
+		r.agreement.Observe(statement)
 		if message.Kind == KindProposal {
-			message.Body = joinHashes(round.values[statement.Value])
+			r.addValue(message.Subject, transcriptsync.SplitHashes(message.Body))
 		}
-		if !c.sign(message) {
-			return
-		}
+	}
+	switch {
+	case message.Kind == r.itemKind:
+		r.observeItem(message, syncPeriod)
+	case message.verdict == verdictValid && r.stage == StageReports:
+		r.collectReports()
 	}
 }
 
-func (c *Ceremony) buildValue(round *broadcastRound) chain.Hash {
-	var body []byte
-	for member := 1; member <= c.memberCount(); member++ {
-		if item := round.items[member]; item != nil {
-			body = append(body, item.Hash[:]...)
+func (r *broadcastRound) observeItem(message *Message, syncPeriod int) {
+	switch first := &r.items[message.Author]; {
+	case first.message != nil:
+		first.isProtected = first.isProtected && syncPeriod >= first.settledPeriod
+	case r.isValidItem(message):
+		*first = item{message, r.stage == StageDealings && !r.readiness.isReady, syncPeriod + settlementPeriodCount}
+		r.itemCount++
+		r.readiness.recordItem(r.peers)
+	}
+}
+
+// collectReports runs after a proof or the first decision, which can make held reports valid.
+func (r *broadcastRound) collectReports() {
+	for _, report := range r.transcript.byGroup[messageGroup{kind: KindReport}] {
+		r.observeItem(report, 0)
+	}
+}
+
+// isValidItem may change from false to true as messages arrive, but never back. Any dealing is a valid item. A report
+// needs the first decision as its subject, and a proof against each accused dealer's agreed dealing.
+func (r *broadcastRound) isValidItem(message *Message) bool {
+	if r.stage == StageDealings {
+		return true
+	}
+	return r.dealings.decidedItems != nil && message.Subject == r.dealings.decision &&
+		!slices.ContainsFunc(decodeAccusations(message.Body), func(dealer int) bool {
+			dealing := r.dealings.findDecidedItem(dealer)
+			return dealing == nil || r.transcript.proofs[dealing.Hash] == nil
+		})
+}
+
+func (r *broadcastRound) findDecidedItem(author int) *Message {
+	index, isFound := slices.BinarySearchFunc(r.decidedItems, author, func(item *Message, author int) int { return item.Author - author })
+	if !isFound {
+		return nil
+	}
+	return r.decidedItems[index]
+}
+
+func (r *broadcastRound) isDecidedItem(message *Message) bool {
+	return r.findDecidedItem(message.Author) == message
+}
+
+// selectStatement returns the next message of the agreement that this member must sign, if any.
+func (r *broadcastRound) selectStatement() (Message, bool) {
+	statement, hasStatement := r.agreement.Next(agreement.Conditions{
+		Now:         r.peers.clock.Monotonic,
+		IsReady:     r.readiness.isReady,
+		Latency:     r.peers.getLatency(),
+		BuildValue:  r.buildValue,
+		IsValid:     r.isValidValue,
+		IsWasteful:  r.isWasteful,
+		IsSuspected: r.isSuspected,
+	})
+	if count := r.agreement.TimeoutCount(); count > r.timeoutCount {
+		r.timeoutCount = count
+		r.peers.checkQuorum()
+	}
+	message := Message{Kind: kindsByStep[statement.Step], Stage: r.stage, Round: statement.Round, Subject: statement.Value}
+	if hasStatement && message.Kind == KindProposal {
+		message.Body = transcriptsync.JoinHashes(r.values[statement.Value].hashes)
+	}
+	return message, hasStatement
+}
+
+func (r *broadcastRound) isSuspected(member int) bool {
+	return r.items[member].message == nil || !r.peers.isResponsive(member) || len(r.transcript.violations[member]) > 0
+}
+
+// updateDecision reports whether it has set decidedItems.
+func (r *broadcastRound) updateDecision() bool {
+	if decision, isDecided := r.agreement.Decision(); isDecided {
+		r.decision, r.decidedItems = decision, r.resolveValue(decision)
+	}
+	return r.decidedItems != nil
+}
+
+func (r *broadcastRound) addValue(hash chain.Hash, itemHashes []chain.Hash) {
+	if r.values[hash] == nil {
+		r.values[hash] = &value{hashes: itemHashes}
+	}
+}
+
+func (r *broadcastRound) buildValue() chain.Hash {
+	var itemHashes []chain.Hash
+	for _, item := range r.items {
+		if item.message != nil {
+			itemHashes = append(itemHashes, item.message.Hash)
 		}
 	}
-	value := chain.Hash(sha256.Sum256(body))
-	round.addValue(value, body)
-	return value
+	hash := chain.Hash(sha256.Sum256(transcriptsync.JoinHashes(itemHashes)))
+	r.addValue(hash, itemHashes)
+	return hash
 }
 
 // resolveValue returns a value's items, or nil unless this member holds them all and their authors ascend.
-func (c *Ceremony) resolveValue(round *broadcastRound, value chain.Hash) []*Message {
-	var items []*Message
-	previousAuthor := 0
-	for _, hash := range round.values[value] {
-		item := c.transcript.find(round.itemKind, hash)
-		if item == nil || item.Author <= previousAuthor {
+func (r *broadcastRound) resolveValue(hash chain.Hash) []*Message {
+	v := r.values[hash]
+	if v == nil {
+		return nil
+	}
+	for index := len(v.items); index < len(v.hashes); index++ {
+		message := r.transcript.find(r.itemKind, v.hashes[index])
+		if message == nil || (index > 0 && message.Author <= v.items[index-1].Author) {
 			return nil
 		}
-		items, previousAuthor = append(items, item), item.Author
+		v.items = append(v.items, message)
 	}
-	return items
+	return v.items
 }
 
-func (c *Ceremony) isValidValue(round *broadcastRound, value chain.Hash) bool {
-	items := c.resolveValue(round, value)
-	return items != nil && !slices.ContainsFunc(items, func(item *Message) bool { return !round.isValidItem(item) })
+func (r *broadcastRound) isValidValue(hash chain.Hash) bool {
+	if r.resolveValue(hash) == nil {
+		return false
+	}
+	v := r.values[hash]
+	for v.validCount < len(v.items) && r.isValidItem(v.items[v.validCount]) {
+		v.validCount++
+	}
+	return v.validCount == len(v.items)
 }
 
 // isCandidateItem reports whether a hash belongs to a value that is decided or may be voted for. A value that also
-// names another of authorItems is invalid, so one proposal admits at most one item of a muted member.
-func (c *Ceremony) isCandidateItem(hash chain.Hash, authorItems []*Message) bool {
-	for _, round := range []*broadcastRound{c.dealings, c.reports} {
-		for _, value := range round.agreement.CandidateValues() {
-			hashes := round.values[value]
-			isSecondItem := func(item *Message) bool { return item.Hash != hash && slices.Contains(hashes, item.Hash) }
-			if slices.Contains(hashes, hash) && !slices.ContainsFunc(authorItems, isSecondItem) {
-				return true
-			}
-		}
-	}
-	return false
+// names another item of author is invalid, so one proposal admits at most one item of a muted member. author is 0 if
+// it is unknown.
+func (r *broadcastRound) isCandidateItem(hash chain.Hash, author int) bool {
+	return slices.ContainsFunc(r.agreement.CandidateValues(), func(candidate chain.Hash) bool {
+		v := r.values[candidate]
+		isSecondItem := func(item *Message) bool { return item.Hash != hash && slices.Contains(v.hashes, item.Hash) }
+		return v != nil && slices.Contains(v.hashes, hash) && !slices.ContainsFunc(r.transcript.listByAuthor(r.itemKind, author), isSecondItem)
+	})
 }
 
 // forwardLock sends the prevote quorum behind this member's lock to each new proposer, which then proposes a value
 // that this member can vote for.
-func (c *Ceremony) forwardLock(round *broadcastRound) {
-	lock, isLocked := round.agreement.Lock()
-	delivery := lockDelivery{lock, [2]uint32{round.agreement.Round(), round.agreement.RequestedRound()}}
-	if !isLocked || delivery == round.forwardedLock {
+func (r *broadcastRound) forwardLock(outbox *outbox) {
+	lock, isLocked := r.agreement.Lock()
+	delivery := lockDelivery{lock, [2]uint32{r.agreement.Round(), r.agreement.RequestedRound()}}
+	if !isLocked || delivery == r.forwardedLock {
 		return
 	}
-	round.forwardedLock = delivery
+	r.forwardedLock = delivery
 	for _, number := range slices.Compact(delivery.rounds[:]) {
-		if proposer := round.agreement.Proposer(number); number > lock.Round && c.delivery.peers[proposer].isConnected {
-			c.sendMessages([]int{proposer}, slices.Concat(
-				c.transcript.byTopic[topic{KindPrevote, round.stage, lock.Round, lock.Value}],
-				c.transcript.byTopic[topic{KindProposal, round.stage, lock.Round, lock.Value}]), 0)
+		if proposer := r.agreement.Proposer(number); number > lock.Round && r.peers.isConnected(proposer) {
+			outbox.sendMessages([]int{proposer}, slices.Concat(
+				r.transcript.byTopic[topic{KindPrevote, r.stage, lock.Round, lock.Value}],
+				r.transcript.byTopic[topic{KindProposal, r.stage, lock.Round, lock.Value}]))
 		}
+	}
+}
+
+// selectRepair returns a member that holds what this member lacks to vote or decide, and the missing items; or 0 if no
+// request is due. The proposer holds its value's items, their proofs and the prevote quorum that justifies it. While
+// the items may still be on their way from their authors it is not asked, or every member would fetch them from it.
+func (r *broadcastRound) selectRepair(syncPeriod int) (member int, hashes []chain.Hash) {
+	if r.decidedItems != nil {
+		return 0, nil
+	}
+	incomplete := slices.DeleteFunc(r.agreement.CandidateValues(), r.isValidValue)
+	if len(incomplete) == 0 && !r.agreement.IsBlocked() {
+		r.repair.isNeeded = false
+		return 0, nil
+	}
+	if round := r.agreement.Round(); !r.repair.isNeeded || r.repair.round != round {
+		r.repair = repairState{isNeeded: true, round: round, nextPeriod: syncPeriod}
+		if !r.readiness.isReady && r.peers.clock.Monotonic < r.readiness.quietAt {
+			r.repair.nextPeriod += 2
+		}
+	}
+	if syncPeriod < r.repair.nextPeriod {
+		return 0, nil
+	}
+	r.repair.nextPeriod = syncPeriod + 1
+	for _, candidate := range incomplete {
+		if v := r.values[candidate]; v != nil {
+			hashes = append(hashes, v.hashes[len(v.items):]...)
+		}
+	}
+	if _, isDecided := r.agreement.Decision(); isDecided {
+		// The proposer may be gone. Most members that voted hold the items.
+		voters := r.transcript.byGroup[messageGroup{KindPrecommit, r.stage}]
+		return voters[(r.self+syncPeriod)%len(voters)].Author, hashes
+	}
+	return r.agreement.Proposer(r.repair.round), hashes
+}
+
+func (r *broadcastRound) addDeadlines(wake *timing.WakeTime) {
+	if r.decidedItems != nil {
+		return
+	}
+	if !r.readiness.isReady {
+		wake.Add(r.readiness.nextCheckAt)
+		return
+	}
+	if wakeAt, isSet := r.agreement.WakeAt(wake.Now); isSet {
+		wake.Add(wakeAt, r.peers.computeFailureTime(r.agreement.Proposer(r.agreement.Round())))
 	}
 }

@@ -4,6 +4,10 @@
 // Its state is a transcript of signed messages, the results of verification jobs, a summary and the certificates.
 // Everything else is derived from those, so a restart replays the stored records and continues.
 //
+// A Ceremony decides what to sign. Its parts own the rest of the state: admission what enters the transcript, a
+// broadcastRound when to agree and on what, verification the burns, outcome the key and the certificates, peerTable who
+// answers, clockState how far the clocks can be trusted, and package transcriptsync the repair of missed messages.
+//
 // Invariants, if the caller follows the contract of Output:
 //   - The member never signs two conflicting messages, and never both a confirmation and an abort.
 //   - The qualified set is a function of the two agreements' decisions alone.
@@ -12,13 +16,14 @@ package ceremony
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -84,76 +89,51 @@ type Envelope struct {
 
 // Ceremony is not safe for concurrent use. Members are identified by share indexes, from 1.
 type Ceremony struct {
-	config  Config
-	id      chain.Hash
-	self    int
-	session *dkg.Session
+	*committee
+	config Config
 
-	// now is the wall clock, for the announcement's times. elapsed never decreases, and drives all other timers.
-	now           time.Time
-	elapsed       time.Duration
-	commitLatency time.Duration
+	clock             clockState
+	peers             *peerTable
+	transcript        *transcript
+	admission         *admission
+	sync              *transcriptsync.Syncer
+	dealings, reports *broadcastRound
+	verification      *verification
+	outcome           *outcome
+	outbox            outbox
 
-	transcript          transcript
-	dealings            *broadcastRound
-	reports             *broadcastRound
-	verification        verificationState
-	delivery            deliveryState
-	summary             *wire.StoredSummary
-	isSummaryDirty      bool
-	storedEvidenceCount int
-	// success and failure are the certificates held. Both exist only if more than f members are faulty.
-	success, failure *chain.Certificate
-	successDigest    chain.Hash
-	// keyError says why this member cannot obtain a share.
-	keyError error
-
-	isStarted    bool
-	isStandby    bool
-	isRetired    bool
-	needsCatchUp bool
-	isCaughtUp   bool
+	isStandby bool
+	isRetired bool
+	// hasEarlierSigner means that another process may have signed for this member, whatever the clock says.
+	hasEarlierSigner bool
+	// hasIncompleteDisk means that such a process did not use this disk.
+	hasIncompleteDisk bool
+	isCaughtUp        bool
+	abortCheck        abortCheck
+	// hasGrantedAbort means that this process has set may_abort in the summary.
+	hasGrantedAbort bool
 	// hasUnsignedReveal means that another member waits for a reveal which this member may not sign yet.
-	hasUnsignedReveal bool
-
-	output         Output
-	signedMessages []*Message
+	hasUnsignedReveal   bool
+	storedEvidenceCount int
 }
 
 // New restores a ceremony from the records that earlier outputs stored, if any. The caller then calls HandleTimer,
 // and HandleConnection for each connected member.
 func New(config Config, records []Record) (*Ceremony, error) {
-	if config.VerifySignature == nil {
-		config.VerifySignature = ed25519.Verify
-	}
-	announcement := config.Announcement
-	c := &Ceremony{
-		config:         config,
-		id:             announcement.CeremonyID(config.ChainID),
-		self:           announcement.ShareIndex(config.Key.Validator().ID),
-		transcript:     newTranscript(),
-		verification:   newVerificationState(),
-		delivery:       newDeliveryState(len(announcement.Members)),
-		summary:        &wire.StoredSummary{},
-		isSummaryDirty: true,
-	}
-	encryptionKeys := make([][48]byte, len(announcement.Members))
-	for index, member := range announcement.Members {
-		encryptionKeys[index] = member.EncryptionKey
-	}
-	var err error
-	if c.session, err = dkg.NewSession(c.id, announcement.Threshold, encryptionKeys); err != nil {
+	committee, err := newCommittee(config)
+	if err != nil {
 		return nil, err
 	}
-	if c.self != 0 {
-		if announced, own := announcement.Members[c.self-1], config.Key.Validator(); announced != own {
-			c.keyError = fmt.Errorf("the announcement lists encryption_key %s for this validator, but the key file has %s",
-				announced.EncryptionKey, own.EncryptionKey)
-		}
-	}
-	c.dealings, c.reports = c.newDealingRound(), c.newReportRound()
+	c := &Ceremony{committee: committee, config: config, transcript: newTranscript(), outbox: outbox{ceremonyID: committee.id}}
+	c.peers = newPeerTable(committee, &c.clock, &c.outbox)
+	c.dealings = newBroadcastRound(StageDealings, config.DealingWindow, c.transcript, c.peers, nil)
+	c.reports = newBroadcastRound(StageReports, config.ComplaintWindow-config.ComplaintWindow/skipReserveDivisor, c.transcript, c.peers, c.dealings)
+	c.verification = newVerification(committee, config.Key.EncryptionSecret(), config.JobLimit)
+	c.outcome = newOutcome(committee, c.transcript, config.Key.Validator())
+	c.admission = newAdmission(c.dealings, c.reports, config.VerifySignature, c.acceptMessage)
+	c.sync = c.newSyncer()
 	if err := c.restore(records); err != nil {
-		return nil, fmt.Errorf("restore epoch %d: %w", announcement.Epoch, err)
+		return nil, fmt.Errorf("restore epoch %d: %w", config.Announcement.Epoch, err)
 	}
 	return c, nil
 }
@@ -174,24 +154,45 @@ func (c *Ceremony) HandleTimer(now timing.Instant) Output {
 func (c *Ceremony) HandleStandby(now timing.Instant, isStandby bool) Output {
 	c.setClock(now)
 	if c.isStandby && !isStandby {
-		c.needsCatchUp = c.needsCatchUp || c.isStarted || !now.Wall.Before(c.config.Announcement.CeremonyStart)
-		c.isCaughtUp = false
-		c.resetSyncs()
+		c.config.StartedAt, c.clock.stableSince = now.Monotonic, now.Monotonic
+		c.hasEarlierSigner = c.hasEarlierSigner || c.isStarted()
+		c.hasIncompleteDisk, c.isCaughtUp = c.hasEarlierSigner, false
+		c.peers.extendRedialGrace()
+		c.sync.Restart()
 	}
 	c.isStandby = isStandby
+	return c.advance()
+}
+
+// HandleResult takes the result of a job from Output.Jobs.
+func (c *Ceremony) HandleResult(now timing.Instant, result VerifyResult) Output {
+	c.setClock(now)
+	if c.verification.finishJob(result) {
+		c.outbox.storeResult(result)
+		c.outcome.addJobTimes(result)
+	}
+	return c.advance()
+}
+
+// HandleCertificate adopts a certificate that the caller has verified against the announcement.
+func (c *Ceremony) HandleCertificate(now timing.Instant, certificate *chain.Certificate) Output {
+	c.setClock(now)
+	if c.adoptCertificate(certificate) {
+		c.outbox.storeCertificate(certificate)
+	}
 	return c.advance()
 }
 
 // HandleCancellation archives the ceremony for good. The caller stops all jobs, and sets IsArchived from then on.
 func (c *Ceremony) HandleCancellation(now timing.Instant) Output {
 	c.setClock(now)
-	c.config.IsArchived, c.isSummaryDirty = true, true
+	c.config.IsArchived, c.outcome.isDirty = true, true
 	return c.advance()
 }
 
 // SetCommitLatency reports the duration of a recent disk commit, which extends the timeouts.
 func (c *Ceremony) SetCommitLatency(latency time.Duration) {
-	c.commitLatency = latency
+	c.clock.commitLatency = latency
 }
 
 // SetRetired says whether a later epoch has replaced this one. A member of a retired epoch still answers its peers, but
@@ -201,96 +202,119 @@ func (c *Ceremony) SetRetired(isRetired bool) {
 }
 
 func (c *Ceremony) setClock(now timing.Instant) {
-	if c.now.IsZero() {
-		isEarlyProcess := now.ConvertToWall(c.config.StartedAt).Before(c.config.Announcement.CeremonyStart)
-		c.needsCatchUp = c.needsCatchUp || !isEarlyProcess
-		// A later process may run on an empty disk, and this member may have confirmed before.
-		c.summary.MayAbort = c.summary.MayAbort || (c.isSummaryDirty && isEarlyProcess)
+	isFirstEvent := c.clock.Wall.IsZero()
+	c.clock.setTime(now)
+	if isFirstEvent {
+		c.peers.extendRedialGrace()
 	}
-	c.now, c.elapsed = now.Wall, now.Monotonic
+	c.sync.SetTime(now.Monotonic, c.peers.getLatency())
 }
 
 // advance takes every step that the current state permits, in protocol order, and returns the event's effects.
 func (c *Ceremony) advance() Output {
 	if c.isParticipant() {
-		c.updateStart()
+		c.updateAbortPermission()
 		c.updateCatchUp()
 		c.deal()
 		c.advanceBroadcast(c.dealings)
-		c.updateVerifiedCount()
+		c.outcome.setVerifiedCount(c.verification.countResults())
 		c.complain()
 		c.report()
 		c.advanceBroadcast(c.reports)
-		c.deriveGroupKey()
+		c.outcome.deriveGroupKey(c.dealings, c.reports)
 		c.revealShares()
 		c.deriveShare()
 		c.confirmOrAbort()
 		c.assembleCertificates()
 		c.scheduleJobs()
-		c.advanceDelivery()
+		c.advanceSync()
 	}
 	return c.takeOutput()
 }
 
 func (c *Ceremony) takeOutput() Output {
-	for messages := range slices.Chunk(c.signedMessages, MaxBatchLength) {
-		c.sendMessages(c.listConnectedMembers(), messages, 0)
+	// The messages of a proof of misbehaviour are copied to records that are never pruned.
+	for _, item := range c.transcript.evidence[c.storedEvidenceCount:] {
+		for _, message := range item.messages {
+			c.outbox.storeMessage(evidencePrefix, message)
+		}
 	}
-	c.storeNewEvidence()
-	if c.isSummaryDirty {
-		c.storeRecord(summaryKey, mustMarshal(c.summary))
+	c.storedEvidenceCount = len(c.transcript.evidence)
+	if c.outcome.takeChange(c.State() != StateRunning) {
+		c.outbox.output.Records = append(c.outbox.output.Records, c.EncodeSummary())
 	}
-	output := c.output
+	output := c.outbox.takeOutput(c.peers.listConnected)
 	output.WakeAt = c.computeWakeTime()
-	c.output, c.signedMessages, c.isSummaryDirty = Output{}, nil, false
+	c.clock.wakeAt = output.WakeAt
 	return output
 }
 
 func (c *Ceremony) computeWakeTime() time.Duration {
-	announcement := c.config.Announcement
-	delays := []time.Duration{announcement.CeremonyStart.Sub(c.now), announcement.CeremonyDeadline.Sub(c.now)}
+	wake := timing.WakeTime{Now: c.clock.Monotonic}
+	if c.Certificate() == nil {
+		c.clock.addWallDeadlines(&wake, c.announcement.CeremonyStart, c.announcement.CeremonyDeadline)
+	}
 	if c.isParticipant() {
-		delays = append(delays, c.delivery.livenessDeadline-c.elapsed)
-		if interval, _ := c.selectSyncRate(); interval > 0 {
-			delays = append(delays, c.delivery.lastSyncAt+interval-c.elapsed)
-		}
-		for _, round := range []*broadcastRound{c.dealings, c.reports} {
-			if wakeAt, ok := round.agreement.WakeAt(c.elapsed); ok {
-				delays = append(delays, wakeAt-c.elapsed)
-			}
-			delays = append(delays, round.windowEnd-c.elapsed)
-		}
+		c.sync.AddDeadlines(&wake)
+		c.dealings.addDeadlines(&wake)
+		c.reports.addDeadlines(&wake)
+		wake.Add(c.abortCheck.nextCheckAt)
 	}
-	delays = slices.DeleteFunc(delays, func(delay time.Duration) bool { return delay <= 0 })
-	if len(delays) == 0 {
-		return 0
-	}
-	return c.elapsed + slices.Min(delays)
+	return wake.Earliest
 }
 
 func (c *Ceremony) isParticipant() bool {
 	return c.self != 0 && !c.config.IsArchived
 }
 
-func (c *Ceremony) memberCount() int {
-	return len(c.config.Announcement.Members)
+// acceptMessage takes a message that admission has authenticated.
+func (c *Ceremony) acceptMessage(message *Message) {
+	c.outbox.storeMessage(messagePrefix, message)
+	c.adopt(message)
+	c.hasIncompleteDisk = c.hasIncompleteDisk || message.Author == c.self
+	switch message.Kind {
+	case KindDealing:
+		c.sync.ResetBackoff()
+		c.sync.ReportProgress()
+	case KindReport, KindPrevote, KindPrecommit, KindConfirmation:
+		c.sync.ReportProgress()
+	}
 }
 
-func (c *Ceremony) isMember(shareIndex int) bool {
-	return shareIndex >= 1 && shareIndex <= c.memberCount()
+// adopt inserts a message that this process did not sign.
+func (c *Ceremony) adopt(message *Message) {
+	c.hasEarlierSigner = c.hasEarlierSigner || message.Author == c.self
+	c.insert(message)
 }
 
-func (c *Ceremony) memberID(member int) chain.ValidatorID {
-	return c.config.Announcement.Members[member-1].ID
-}
-
-// selectMembers returns the ascending share indexes that satisfy a condition.
-func (c *Ceremony) selectMembers(condition func(member int) bool) []int {
-	var members []int
-	for member := 1; member <= c.memberCount(); member++ {
-		if condition(member) {
-			members = append(members, member)
+// insert adds an authenticated message that the transcript lacks, and passes it to the parts that depend on it.
+func (c *Ceremony) insert(message *Message) {
+	c.transcript.add(message)
+	c.outcome.addParticipant(message)
+	c.dealings.observeMessage(message, c.sync.GetPeriodCount())
+	c.reports.observeMessage(message, c.sync.GetPeriodCount())
+	for index, group := range syncGroups {
+		// Any message can change which messages of a muted member are necessary.
+		if group == message.getGroup() || c.transcript.mutedCount > 0 {
+			c.sync.InvalidateGroup(index)
 		}
 	}
-	return members
+}
+
+// adoptCertificate keeps the first certificate of each outcome. Its signatures join the transcript, which relays them
+// to other members and exposes double signers.
+func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
+	template, isNew := c.outcome.addCertificate(certificate)
+	if !isNew {
+		return false
+	}
+	for _, signature := range certificate.Signatures {
+		message := template
+		message.Author, message.Signature = signature.ShareIndex, signature.Signature
+		message.Hash = sha256.Sum256(c.buildSigningBytes(&message))
+		if c.transcript.byHash[message.Hash] == nil {
+			c.adopt(&message)
+		}
+	}
+	return true
 }

@@ -3,18 +3,15 @@ package ceremony
 import (
 	"bytes"
 	"crypto/sha256"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
-
-func (f *fixture) deliverInventory(sender int, hash chain.Hash) Output {
-	payload := &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Hashes: hash[:]}}
-	return f.deliverFrame(sender, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload})
-}
 
 // proposeInNextRound enters the next round with another member as its proposer, and delivers a proposal of items.
 func (f *fixture) proposeInNextRound(items []chain.Hash) *Message {
@@ -25,7 +22,7 @@ func (f *fixture) proposeInNextRound(items []chain.Hash) *Message {
 	for member := 2; member <= 4; member++ {
 		f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: StageDealings, Round: round}))
 	}
-	body := joinHashes(items)
+	body := transcriptsync.JoinHashes(items)
 	proposal := f.signAs(f.dealings.agreement.Proposer(round),
 		Message{Kind: KindProposal, Stage: StageDealings, Round: round, Subject: sha256.Sum256(body), Body: body})
 	f.deliverMessages(proposal)
@@ -38,49 +35,27 @@ func hasFetchRequest(output Output, member int, hash chain.Hash) bool {
 	})
 }
 
-// fetchTimeout is as long as a round, so a peer that advertises an item and withholds it must not delay the vote.
+// A request's timeout is as long as a round, so a peer that advertises an item and withholds it must not delay the vote.
 func TestProposedItemIsFetchedFromProposerWhileAnotherPeerWithholdsIt(t *testing.T) {
 	f := newFixture(t)
 	delivered, withheld := f.signAs(2, Message{Kind: KindDealing}), f.signAs(3, Message{Kind: KindDealing})
 	f.deliverMessages(delivered)
-	proposer := f.proposeInNextRound([]chain.Hash{chain.Hash(f.summary.DealingHash), delivered.Hash, withheld.Hash}).Author
-	others := f.selectMembers(func(member int) bool { return member != f.self && member != proposer })
-
-	if !hasFetchRequest(f.deliverInventory(others[0], withheld.Hash), others[0], withheld.Hash) {
-		t.Fatalf("no fetch from member %d, which advertised the dealing first", others[0])
+	proposer := f.proposeInNextRound([]chain.Hash{chain.Hash(f.outcome.summary.DealingHash), delivered.Hash, withheld.Hash}).Author
+	f.finishSync(proposer)
+	withholder := 2 + (proposer-1)%3
+	page := &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Hashes: withheld.Hash[:]}}}
+	if !hasFetchRequest(f.deliverFrame(withholder, page), withholder, withheld.Hash) {
+		t.Fatalf("no fetch from member %d, which advertised the dealing", withholder)
 	}
-	if hasFetchRequest(f.deliverInventory(others[1], withheld.Hash), others[1], withheld.Hash) {
-		t.Errorf("duplicate fetch from member %d, which is not the proposer", others[1])
-	}
-	if !hasFetchRequest(f.deliverInventory(proposer, withheld.Hash), proposer, withheld.Hash) {
-		t.Errorf("no fetch from proposer %d while member %d withholds the dealing", proposer, others[0])
-	}
-}
-
-// Two peers advertise a message whenever they are asked, and never deliver it. Each may delay it by one fetch timeout,
-// wherever the rotating order of peers starts.
-func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
-	for honest := 2; honest <= 4; honest++ {
-		for cursor := range 4 {
-			f := newFixture(t)
-			f.delivery.syncCursor = cursor
-			hash, start := f.signAs(honest, Message{Kind: KindDealing}).Hash, f.now
-			withholders := f.selectMembers(func(member int) bool { return member != f.self && member != honest })
-			for isRequested := false; !isRequested; {
-				if limit := 2 * (fetchTimeout + urgentSyncInterval); f.now.Sub(start) > limit {
-					t.Errorf("cursor %d: no fetch from member %d within %v while members %v withhold the message", cursor, honest, limit, withholders)
-					break
-				}
-				for _, member := range append(withholders, honest) {
-					isRequested = hasFetchRequest(f.deliverInventory(member, hash), honest, hash) || isRequested
-				}
-				isRequested = isRequested || hasFetchRequest(f.HandleTimer(toInstant(f.now.Add(urgentSyncInterval))), honest, hash)
-			}
-		}
+	f.runUntil(testStart.Add(urgentSync.MinInterval))
+	f.finishSync(proposer)
+	// The fetch may have to follow a periodic inventory request.
+	if !hasFetchRequest(f.runUntil(testStart.Add(time.Second)), proposer, withheld.Hash) && !hasFetchRequest(f.finishSync(proposer), proposer, withheld.Hash) {
+		t.Errorf("no fetch from proposer %d while member %d withholds the dealing", proposer, withholder)
 	}
 }
 
-func TestInventoryRebuildIsChargedWhenDigestsMatch(t *testing.T) {
+func TestInventoryRebuildIsChargedOnlyForChangedGroup(t *testing.T) {
 	f := newFixture(t)
 	const roundCount = 320
 	for member := 2; member <= 4; member++ {
@@ -89,15 +64,39 @@ func TestInventoryRebuildIsChargedWhenDigestsMatch(t *testing.T) {
 	for round := range uint32(roundCount) {
 		f.deliverMessages(f.signAs(2, Message{Kind: KindPrevote, Stage: StageDealings, Round: round}))
 	}
-	// A peer can compute the digest that its own last message produces.
-	f.updateInventory()
-	digest := f.delivery.inventoryDigest
-	f.delivery.inventory = nil
+	payload := &wire.CeremonyFrame_InventoryRequest{InventoryRequest: &wire.InventoryRequest{GroupDigests: []byte{0}}}
+	request, rebuildCost := &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload}, roundCount*hashCost
+	if cost := f.deliverFrame(2, request).Cost; cost < rebuildCost {
+		t.Errorf("cost of sorting %d hashes is %v, expected at least %v", roundCount, cost, rebuildCost)
+	}
+	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}))
+	if cost := f.deliverFrame(2, request).Cost; cost >= rebuildCost {
+		t.Errorf("cost after one message of another group is %v, expected less than %v", cost, rebuildCost)
+	}
+}
 
-	payload := &wire.CeremonyFrame_InventoryRequest{InventoryRequest: &wire.InventoryRequest{Digest: digest[:]}}
-	output := f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload})
-	if expected := time.Duration(roundCount*hashSize) * byteCost; output.Cost < expected {
-		t.Errorf("cost of sorting %d hashes is %d, expected at least %d", roundCount, output.Cost, expected)
+func TestBackloggedMemberGetsNoAnswer(t *testing.T) {
+	f := newFixture(t)
+	f.config.IsBacklogged = func(member int) bool { return member == 2 }
+	for _, request := range []*wire.CeremonyFrame{
+		{Payload: &wire.CeremonyFrame_InventoryRequest{InventoryRequest: &wire.InventoryRequest{}}},
+		{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Hashes: f.outcome.summary.DealingHash}}},
+		{Payload: &wire.CeremonyFrame_LivenessCheck{LivenessCheck: &wire.LivenessCheck{}}},
+	} {
+		request.CeremonyId = f.id[:]
+		if backlogged, other := f.deliverFrame(2, request).Envelopes, f.deliverFrame(3, request).Envelopes; len(backlogged) != 0 || len(other) != 1 {
+			t.Errorf("%T has %d answers with a backlog and %d without, expected 0 and 1", request.Payload, len(backlogged), len(other))
+		}
+	}
+}
+
+func TestFetchReplyIsTruncated(t *testing.T) {
+	f := newFixture(t)
+	payload := &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Hashes: bytes.Repeat(f.outcome.summary.DealingHash, MaxBatchLength)}}
+	batch := f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload}).Envelopes[0].Frame.GetBatch()
+	messages, err := DecodeBatch(batch)
+	if expected := maxTruncatedReplySize / f.session.DealingSize(); len(messages) != expected || int(batch.GetUnansweredCount()) != MaxBatchLength-expected {
+		t.Errorf("reply has %d messages and %d unanswered hashes (%v), expected %d of %d", len(messages), batch.GetUnansweredCount(), err, expected, MaxBatchLength)
 	}
 }
 
@@ -108,9 +107,9 @@ func TestBatchChecksOneFalseComplaintPerMutedMember(t *testing.T) {
 	var complaints []*Message
 	for index := range MaxBatchLength {
 		complaints = append(complaints, f.signAs(2,
-			Message{Kind: KindComplaint, Subject: chain.Hash(f.summary.DealingHash), Body: []byte{byte(index), byte(index >> 8)}}))
+			Message{Kind: KindComplaint, Subject: chain.Hash(f.outcome.summary.DealingHash), Body: []byte{byte(index), byte(index >> 8)}}))
 	}
-	if cost, limit := f.deliverMessages(complaints...).Cost, (maxOffences+1)*(signatureCheckCost+complaintCheckCost); cost > limit {
+	if cost, limit := f.deliverMessages(complaints...).Cost, MaxBatchLength*messageCost+2*complaintCheckCost; cost > limit {
 		t.Errorf("cost of %d false complaints is %d, expected at most %d", len(complaints), cost, limit)
 	}
 
@@ -124,7 +123,7 @@ func TestBatchChecksOneFalseComplaintPerMutedMember(t *testing.T) {
 // A proposal does not carry the prevote quorum that justifies it, and only its proposer is sure to hold that quorum.
 func TestLockedMemberSyncsWithProposerOfAnotherValue(t *testing.T) {
 	f := newFixture(t)
-	hashes := []chain.Hash{chain.Hash(f.summary.DealingHash)}
+	hashes := []chain.Hash{chain.Hash(f.outcome.summary.DealingHash)}
 	for member := 2; member <= 4; member++ {
 		dealing := f.signAs(member, Message{Kind: KindDealing})
 		f.deliverMessages(dealing)
@@ -134,11 +133,11 @@ func TestLockedMemberSyncsWithProposerOfAnotherValue(t *testing.T) {
 	for member := 2; member <= 3; member++ {
 		f.deliverMessages(f.signAs(member, Message{Kind: KindPrevote, Stage: StageDealings, Round: locked.Round, Subject: locked.Subject}))
 	}
-	if peers := f.selectSyncPeers(0); len(peers) != 0 {
-		t.Errorf("extra sync peers after a precommit are %v, expected none", peers)
+	if member, _ := f.dealings.selectRepair(math.MaxInt32); member != 0 {
+		t.Errorf("after a precommit the member syncs with member %d, expected none", member)
 	}
 	other := f.proposeInNextRound(hashes[1:])
-	if peers := f.selectSyncPeers(0); !slices.Equal(peers, []int{other.Author}) {
-		t.Errorf("extra sync peers are %v, expected proposer %d", peers, other.Author)
+	if member, _ := f.dealings.selectRepair(math.MaxInt32); member != other.Author {
+		t.Errorf("the member syncs with member %d, expected proposer %d", member, other.Author)
 	}
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 )
 
-// maxOffences is how many conflicting signatures and false complaints are kept per member. After that the member is
+// maxViolations is how many conflicting signatures and false complaints are kept per member. After that the member is
 // muted: only those of its messages are kept that the protocol needs.
-const maxOffences = 4
+const maxViolations = 4
 
 const (
 	evidenceInvalidDealing        = "invalid_dealing"
@@ -18,7 +18,7 @@ const (
 type complaintVerdict uint32
 
 const (
-	// verdictUnchecked is for complaints against a dealing that is already proven faulty.
+	// verdictUnchecked is for an own complaint against a dealing that is already proven faulty.
 	verdictUnchecked complaintVerdict = 0
 	verdictValid     complaintVerdict = 1
 	verdictFalse     complaintVerdict = 2
@@ -32,7 +32,7 @@ type evidence struct {
 
 // collectEvidence records what a new message proves. A complaint's dealing is already in the transcript.
 func (t *transcript) collectEvidence(message *Message) {
-	conflicting := t.bySlot[message.slot()]
+	conflicting := t.bySlot[message.getSlot()]
 	switch message.Kind {
 	case KindConfirmation:
 		conflicting = slices.Concat(t.listByAuthor(KindAbort, message.Author), conflicting)
@@ -40,24 +40,27 @@ func (t *transcript) collectEvidence(message *Message) {
 		conflicting = t.listByAuthor(KindConfirmation, message.Author)
 	}
 	if len(conflicting) > 0 {
-		t.addOffence(evidence{evidenceConflictingSignatures, message.Author, []*Message{conflicting[0], message}})
+		t.addViolation(evidence{evidenceConflictingSignatures, message.Author, []*Message{conflicting[0], message}})
 	}
 	switch dealing := t.byHash[message.Subject]; message.verdict {
 	case verdictValid:
 		t.proofs[dealing.Hash] = message
 		t.evidence = append(t.evidence, evidence{evidenceInvalidDealing, dealing.Author, []*Message{dealing, message}})
 	case verdictFalse:
-		t.addOffence(evidence{evidenceFalseComplaint, message.Author, []*Message{dealing, message}})
+		t.addViolation(evidence{evidenceFalseComplaint, message.Author, []*Message{dealing, message}})
 	}
 }
 
-func (t *transcript) addOffence(offence evidence) {
-	t.evidence = append(t.evidence, offence)
-	t.offences[offence.offender] = append(t.offences[offence.offender], offence)
+func (t *transcript) addViolation(violation evidence) {
+	t.evidence = append(t.evidence, violation)
+	t.violations[violation.offender] = append(t.violations[violation.offender], violation)
+	if len(t.violations[violation.offender]) == maxViolations {
+		t.mutedCount++
+	}
 }
 
 func (t *transcript) isMuted(member int) bool {
-	return len(t.offences[member]) >= maxOffences
+	return len(t.violations[member]) >= maxViolations
 }
 
 // Evidence returns every proof of misbehaviour that this node holds.
@@ -65,7 +68,7 @@ func (c *Ceremony) Evidence() []Evidence {
 	exported := make([]Evidence, len(c.transcript.evidence))
 	for index, item := range c.transcript.evidence {
 		exported[index] = Evidence{
-			Kind: item.kind, Offender: c.memberID(item.offender), Messages: c.exportMessages(item.messages),
+			Kind: item.kind, Offender: c.getMemberID(item.offender), Messages: c.exportMessages(item.messages),
 		}
 	}
 	return exported
@@ -80,7 +83,7 @@ func (c *Ceremony) exportMessages(messages []*Message) []SignedMessage {
 	exported := make([]SignedMessage, len(messages))
 	for index, message := range messages {
 		exported[index] = SignedMessage{
-			Kind: message.Kind.String(), Author: c.memberID(message.Author), Stage: uint32(message.Stage),
+			Kind: message.Kind.String(), Author: c.getMemberID(message.Author), Stage: uint32(message.Stage),
 			Round: message.Round, Subject: message.Subject, Body: slices.Clone(message.Body),
 			Signature: message.Signature, Hash: message.Hash,
 		}

@@ -12,7 +12,10 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-var testStart = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+var (
+	testStart    = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	testDeadline = testStart.Add(time.Minute)
+)
 
 func toInstant(wall time.Time) timing.Instant {
 	return timing.Instant{Wall: wall, Monotonic: time.Hour + wall.Sub(testStart)}
@@ -29,7 +32,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, records: map[string]Record{}}
 	announcement := &chain.Announcement{
-		Epoch: 1, CeremonyStart: testStart, CeremonyDeadline: testStart.Add(time.Minute), EpochStart: testStart.Add(time.Hour),
+		Epoch: 1, CeremonyStart: testStart, CeremonyDeadline: testDeadline, EpochStart: testStart.Add(time.Hour),
 	}
 	for index := range 4 {
 		f.keys = append(f.keys, keyfile.FromSeed([32]byte{byte(index)}))
@@ -53,7 +56,7 @@ func (f *fixture) restart(now time.Time) {
 		f.t.Fatal(err)
 	}
 	for member := 2; member <= 4; member++ {
-		f.storeOutput(f.HandleConnection(toInstant(now), member, 1))
+		f.storeOutput(f.HandleConnection(toInstant(now), member, 2))
 	}
 }
 
@@ -75,7 +78,7 @@ func (f *fixture) buildBatchFrame(messages ...*Message) *wire.CeremonyFrame {
 
 func (f *fixture) deliverFrame(sender int, frame *wire.CeremonyFrame) Output {
 	f.t.Helper()
-	output, err := f.HandleFrame(toInstant(f.now), sender, frame)
+	output, err := f.HandleFrame(f.clock.Instant, sender, frame)
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -88,6 +91,30 @@ func (f *fixture) deliverMessages(messages ...*Message) Output {
 	return f.deliverFrame(2, f.buildBatchFrame(messages...))
 }
 
-func (f *fixture) finishSync(member int) {
-	f.deliverFrame(member, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_Inventory{}})
+// runUntil calls HandleTimer at each wake time up to end, and returns the envelopes.
+func (f *fixture) runUntil(end time.Time) (output Output) {
+	for f.clock.Wall.Before(end) {
+		delay := end.Sub(f.clock.Wall)
+		if f.clock.wakeAt != 0 {
+			delay = min(delay, f.clock.wakeAt-f.clock.Monotonic)
+		}
+		next := f.HandleTimer(f.clock.Add(delay))
+		f.storeOutput(next)
+		output.Envelopes = append(output.Envelopes, next.Envelopes...)
+	}
+	return output
+}
+
+// runWithAnswers lets the given members answer each inventory request within a second.
+func (f *fixture) runWithAnswers(end time.Time, members ...int) {
+	for f.clock.Wall.Before(end) {
+		f.runUntil(f.clock.Wall.Add(time.Second))
+		for _, member := range members {
+			f.finishSync(member)
+		}
+	}
+}
+
+func (f *fixture) finishSync(member int) Output {
+	return f.deliverFrame(member, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_Inventory{}})
 }

@@ -14,22 +14,22 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// Kind is the type of a signed message. The values are part of the wire and storage formats. A kind depends only on
-// lower kinds, except that a proposal can make a dealing or report necessary.
-type Kind uint32
+// Kind is the type of a signed message. A kind depends only on lower kinds, except that a proposal can make a dealing
+// or report necessary, and that a reveal needs the first decision.
+type Kind = chain.MessageKind
 
-// The message kinds, with their use of Subject and Body.
+// The message kinds. Package chain documents their use of Subject and Body.
 const (
-	KindDealing      Kind = 1  // Body: the dealing.
-	KindComplaint    Kind = 2  // Subject: the dealing's hash. Body: the proof.
-	KindReveal       Kind = 3  // Subject: the dealing's hash. Body: the author's share of it.
-	KindReport       Kind = 4  // Subject: the first decision. Body: ascending 16-bit indexes of the accused dealers.
-	KindRoundChange  Kind = 5  // Stage and Round only.
-	KindPrevote      Kind = 6  // Subject: the value's hash.
-	KindPrecommit    Kind = 7  // Subject: the value's hash.
-	KindProposal     Kind = 8  // Subject: SHA-256 of Body. Body: item hashes, by ascending author.
-	KindConfirmation Kind = 9  // Subject: the result digest.
-	KindAbort        Kind = 10 // No content.
+	KindDealing      = chain.KindDealing
+	KindComplaint    = chain.KindComplaint
+	KindReveal       = chain.KindReveal
+	KindReport       = chain.KindReport
+	KindRoundChange  = chain.KindRoundChange
+	KindPrevote      = chain.KindPrevote
+	KindPrecommit    = chain.KindPrecommit
+	KindProposal     = chain.KindProposal
+	KindConfirmation = chain.KindConfirmation
+	KindAbort        = chain.KindAbort
 )
 
 // Stage identifies one of the two broadcast rounds. It is 0 in messages that belong to neither agreement.
@@ -46,20 +46,12 @@ const MaxBatchLength = 1024
 
 const hashSize = len(chain.Hash{})
 
-var kindNames = map[Kind]string{
-	KindDealing: "dealing", KindComplaint: "complaint", KindReveal: "reveal", KindReport: "report",
-	KindRoundChange: "round_change", KindPrevote: "prevote", KindPrecommit: "precommit", KindProposal: "proposal",
-	KindConfirmation: "confirmation", KindAbort: "abort",
-}
+// accusationSize is the size of one dealer index in a report.
+const accusationSize = 2
 
 var kindsByStep = [...]Kind{
 	agreement.StepProposal: KindProposal, agreement.StepPrevote: KindPrevote,
 	agreement.StepPrecommit: KindPrecommit, agreement.StepRoundChange: KindRoundChange,
-}
-
-// String returns the kind's name in the API and in its signature domain.
-func (k Kind) String() string {
-	return kindNames[k]
 }
 
 // Message is one signed statement of a member. It is immutable once it is signed or decoded.
@@ -80,18 +72,9 @@ type Message struct {
 
 // SigningBytes returns the bytes that the author's identity key signs.
 func (m *Message) SigningBytes(ceremonyID chain.Hash, author chain.ValidatorID) []byte {
-	switch m.Kind {
-	case KindConfirmation:
-		return chain.SigningBytes(chain.ConfirmationDomain, ceremonyID, author, m.Subject[:])
-	case KindAbort:
-		return chain.SigningBytes(chain.AbortDomain, ceremonyID, author, nil)
-	}
-	bodyHash := sha256.Sum256(m.Body)
-	payload := make([]byte, 0, 8+2*hashSize)
-	payload = binary.BigEndian.AppendUint32(payload, uint32(m.Stage))
-	payload = binary.BigEndian.AppendUint32(payload, m.Round)
-	payload = append(append(payload, m.Subject[:]...), bodyHash[:]...)
-	return chain.SigningBytes("tuvara/"+m.Kind.String()+"/v1", ceremonyID, author, payload)
+	return chain.SignedMessage{
+		Kind: m.Kind, Author: author, Stage: uint32(m.Stage), Round: m.Round, Subject: m.Subject, Body: m.Body,
+	}.SigningBytes(ceremonyID)
 }
 
 // Sign sets Signature and Hash.
@@ -160,7 +143,7 @@ func DecodeBatch(batch *wire.MessageBatch) ([]*Message, error) {
 			return nil, fmt.Errorf("length of batch message %d: %w", len(messages), protowire.ParseError(size))
 		}
 		var encoded wire.SignedMessage
-		if err := proto.Unmarshal(data, &encoded); err != nil {
+		if err := wire.Unmarshal(data, &encoded); err != nil {
 			return nil, fmt.Errorf("batch message %d: %w", len(messages), err)
 		}
 		message, err := decodeMessage(&encoded)
@@ -181,19 +164,10 @@ func mustMarshal(message proto.Message) []byte {
 	return data
 }
 
-func joinHashes(hashes []chain.Hash) []byte {
-	data := make([]byte, 0, len(hashes)*hashSize)
-	for _, hash := range hashes {
-		data = append(data, hash[:]...)
+func decodeAccusations(body []byte) []int {
+	dealers := make([]int, len(body)/accusationSize)
+	for index := range dealers {
+		dealers[index] = int(binary.BigEndian.Uint16(body[index*accusationSize:]))
 	}
-	return data
-}
-
-// splitHashes ignores a trailing partial hash; validation refuses it earlier.
-func splitHashes(data []byte) []chain.Hash {
-	hashes := make([]chain.Hash, len(data)/hashSize)
-	for index := range hashes {
-		hashes[index] = chain.Hash(data[index*hashSize:])
-	}
-	return hashes
+	return dealers
 }

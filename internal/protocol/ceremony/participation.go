@@ -18,18 +18,18 @@ func selectParticipants(summary *wire.StoredSummary, kind Kind) *[]byte {
 	}
 }
 
-// addParticipant records a message's author in the summary, and reports whether that changed it.
-func addParticipant(summary *wire.StoredSummary, message *Message) bool {
-	bitmap, index := selectParticipants(summary, message.Kind), message.Author-1
-	if bitmap == nil || hasParticipant(summary, message.Kind, message.Author) {
-		return false
+// addParticipant records a message's author in the summary.
+func (o *outcome) addParticipant(message *Message) {
+	bitmap, index := selectParticipants(o.summary, message.Kind), message.Author-1
+	if bitmap == nil || o.hasParticipant(message.Kind, message.Author) {
+		return
 	}
 	*bitmap = append(*bitmap, make([]byte, max(0, index/8+1-len(*bitmap)))...)
 	(*bitmap)[index/8] |= 1 << (index % 8)
-	return true
+	o.hasNewParticipants = true
 }
 
-func hasParticipant(summary *wire.StoredSummary, kind Kind, member int) bool {
-	bitmap, index := *selectParticipants(summary, kind), member-1
+func (o *outcome) hasParticipant(kind Kind, member int) bool {
+	bitmap, index := *selectParticipants(o.summary, kind), member-1
 	return index/8 < len(bitmap) && bitmap[index/8]&(1<<(index%8)) != 0
 }

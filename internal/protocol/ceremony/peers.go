@@ -1,142 +1,159 @@
 package ceremony
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
+	"math"
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// livenessTimeout is how long a connected member may leave a liveness check unanswered before it is skipped as a
-// proposer. A wrong suspicion costs only that member's turn.
-const livenessTimeout = time.Second
+const (
+	// livenessTimeout, plus two latencies, is how long a connected member may leave a liveness check unanswered before
+	// it is silent: nobody waits for its item or its proposal then.
+	livenessTimeout = time.Second
+	// livenessCheckInterval limits the checks of an awaited member, which may be busy with its burns.
+	livenessCheckInterval = 3 * time.Second
+	// redialGrace, plus two latencies, is the time in which a running member connects or reconnects.
+	redialGrace = 2 * time.Second
+	// maxLatencyIncrease limits the effect on the timeouts of one measurement that spanned a partition.
+	maxLatencyIncrease = 5 * time.Second
 
-// maxQuorumLatency limits the effect on the next timeout of a liveness check that spanned a partition.
-const maxQuorumLatency = 5 * time.Second
+	never = time.Duration(math.MaxInt64)
+)
 
-// byteCost is the cost of sorting or encoding one byte.
-const byteCost = 100 * time.Nanosecond
+// peerTable is the failure detector: it knows which members are connected and answer, and how fast. A wrong suspicion
+// can cost a member its turn or its item's inclusion, but never affects safety.
+type peerTable struct {
+	*committee
+	clock  *clockState
+	outbox *outbox
 
-// HandleConnection reports that the connection to a member opened, was replaced, or closed. version is the
-// connection's protocol version, 1 or 2, or 0 if it closed.
-func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Output {
-	isConnected := version != 0
-	c.setClock(now)
-	if c.isPeer(member) {
-		peer := &c.delivery.peers[member]
-		peer.isConnected, peer.silentAfter = isConnected, 0
-		c.cancelSync(peer)
-		if interval, _ := c.selectSyncRate(); isConnected && interval > 0 {
-			c.requestInventory(member)
-		}
-	}
-	return c.advance()
+	// states is indexed by share index.
+	states []peerState
+	// meshGrewAt is when this member began to dial, or last connected to a member for the first time. Members that
+	// receive the announcement one after another keep renewing it.
+	meshGrewAt time.Duration
+
+	// quorumReplies holds the members that have answered since quorumCheckAt. It is nil once they are a quorum.
+	quorumReplies map[int]bool
+	quorumCheckAt time.Duration
+	quorumLatency time.Duration
 }
 
-// HandleFrame processes a frame from a member. An error means that the sender is faulty; the Output is valid even then.
-func (c *Ceremony) HandleFrame(now timing.Instant, sender int, frame *wire.CeremonyFrame) (Output, error) {
-	c.setClock(now)
-	err := c.dispatchFrame(sender, frame)
-	return c.advance(), err
+type peerState struct {
+	// version is 0 without a connection.
+	version      int
+	wasConnected bool
+	// disconnectedAt is when a connection closed on which the member was not silent.
+	disconnectedAt time.Duration
+	// hasOpenCheck means that no frame has arrived since the liveness check at checkedAt.
+	hasOpenCheck           bool
+	checkedAt, nextCheckAt time.Duration
+	// busyUntil is the earliest end of the member's burns, by its own account.
+	busyUntil time.Duration
 }
 
-func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) error {
-	if !bytes.Equal(frame.GetCeremonyId(), c.id[:]) {
-		return fmt.Errorf("frame has ceremony_id %.32x, expected %s", frame.GetCeremonyId(), c.id)
+func newPeerTable(committee *committee, clock *clockState, outbox *outbox) *peerTable {
+	return &peerTable{committee: committee, clock: clock, outbox: outbox, states: make([]peerState, committee.memberCount+1)}
+}
+
+// getLatency returns the measured time that a message and its answer take. Every timeout allows for it.
+func (t *peerTable) getLatency() time.Duration {
+	return t.clock.getLocalLatency() + t.quorumLatency
+}
+
+func (t *peerTable) extendRedialGrace() {
+	t.meshGrewAt = t.clock.Monotonic
+}
+
+func (t *peerTable) setConnection(member, version int) {
+	state := &t.states[member]
+	if version == 0 && t.isResponsive(member) {
+		state.disconnectedAt = t.clock.Monotonic
 	}
-	if !c.isPeer(sender) {
-		return nil
+	if version != 0 && !state.wasConnected {
+		t.extendRedialGrace()
 	}
-	c.delivery.peers[sender].silentAfter = 0
-	switch payload := frame.GetPayload().(type) {
-	case *wire.CeremonyFrame_Batch:
-		if err := c.receiveBatch(sender, payload.Batch); err != nil {
-			return err
-		}
-		c.finishFetch(sender, payload.Batch.GetFetchId())
-	case *wire.CeremonyFrame_InventoryRequest:
-		c.sendInventory(sender, payload.InventoryRequest)
-	case *wire.CeremonyFrame_Inventory:
-		return c.receiveInventory(sender, payload.Inventory)
-	case *wire.CeremonyFrame_FetchRequest:
-		return c.answerFetch(sender, payload.FetchRequest)
-	case *wire.CeremonyFrame_LivenessCheck:
-		if !payload.LivenessCheck.GetIsReply() {
-			c.sendLivenessCheck([]int{sender}, true)
-		} else {
-			c.receiveLivenessReply(sender)
-		}
+	*state = peerState{version: version, wasConnected: state.wasConnected || version != 0, disconnectedAt: state.disconnectedAt}
+}
+
+func (t *peerTable) recordFrame(member int) {
+	t.states[member].hasOpenCheck = false
+}
+
+func (t *peerTable) isConnected(member int) bool {
+	return t.states[member].version != 0
+}
+
+func (t *peerTable) listConnected() []int {
+	return t.selectMembers(t.isConnected)
+}
+
+func (t *peerTable) isResponsive(member int) bool {
+	return member == t.self || (t.isConnected(member) && t.clock.Monotonic < t.computeFailureTime(member))
+}
+
+// computeFailureTime returns when another member counts as failed, unless it connects or answers.
+func (t *peerTable) computeFailureTime(member int) time.Duration {
+	switch state := &t.states[member]; {
+	case state.version == 0:
+		return max(t.meshGrewAt, state.disconnectedAt) + redialGrace + 2*t.getLatency()
+	case state.hasOpenCheck:
+		return state.checkedAt + livenessTimeout + 2*t.getLatency()
 	default:
-		return errors.New("ceremony frame has no payload")
+		return never
 	}
-	return nil
 }
 
-func (c *Ceremony) isPeer(member int) bool {
-	return c.isParticipant() && c.isMember(member) && member != c.self
+// checkMembers sends a liveness check to those connected members for which one is due.
+func (t *peerTable) checkMembers(members []int) {
+	t.sendChecks(slices.DeleteFunc(members, func(member int) bool {
+		state := &t.states[member]
+		return state.version == 0 || state.hasOpenCheck || t.clock.Monotonic < state.nextCheckAt
+	}))
 }
 
-func (c *Ceremony) isResponsive(member int) bool {
-	peer := &c.delivery.peers[member]
-	return member == c.self || (peer.isConnected && (peer.silentAfter == 0 || c.elapsed < peer.silentAfter))
-}
-
-func (c *Ceremony) listConnectedMembers() []int {
-	return c.selectMembers(func(member int) bool { return c.delivery.peers[member].isConnected })
-}
-
-// checkLiveness runs after a timeout, so that all other paused or unreachable proposers cost one liveness timeout
-// together instead of a round each.
-func (c *Ceremony) checkLiveness() {
-	c.delivery.livenessDeadline = c.elapsed + livenessTimeout
-	if c.delivery.livenessReplies == nil {
-		c.delivery.livenessReplies, c.delivery.livenessStartedAt = map[int]bool{c.self: true}, c.elapsed
+// checkQuorum runs after a round has timed out, so that all other paused or unreachable proposers cost one liveness
+// timeout together instead of a round each.
+func (t *peerTable) checkQuorum() {
+	if t.quorumReplies == nil {
+		t.quorumReplies, t.quorumCheckAt = map[int]bool{t.self: true}, t.clock.Monotonic
 	}
-	members := c.listConnectedMembers()
+	t.sendChecks(t.selectMembers(func(member int) bool { return t.isConnected(member) && !t.states[member].hasOpenCheck }))
+}
+
+func (t *peerTable) sendChecks(members []int) {
 	for _, member := range members {
-		if peer := &c.delivery.peers[member]; peer.silentAfter == 0 {
-			peer.silentAfter = c.delivery.livenessDeadline
-		}
+		state := &t.states[member]
+		state.hasOpenCheck, state.checkedAt, state.nextCheckAt = true, t.clock.Monotonic, t.clock.Monotonic+livenessCheckInterval
 	}
-	c.sendLivenessCheck(members, false)
+	t.outbox.sendLivenessCheck(members, &wire.LivenessCheck{})
 }
 
-// receiveLivenessReply measures how long a quorum takes to answer. Timeouts allow for that, so a committee on
-// overloaded machines does not fail f+1 rounds before they double. Malicious members can raise it only to the latency
-// of the slowest honest member.
-func (c *Ceremony) receiveLivenessReply(sender int) {
-	state := &c.delivery
-	if state.livenessReplies == nil {
+// recordReply also measures how long a quorum takes to answer, so that a committee on overloaded machines does not fail
+// f+1 rounds before its timeouts double. Malicious members can raise that time only to the slowest honest member's.
+func (t *peerTable) recordReply(member int, reply *wire.LivenessCheck) {
+	t.states[member].busyUntil = t.clock.Monotonic + time.Duration(reply.GetBusyMilliseconds())*time.Millisecond
+	if t.quorumReplies == nil {
 		return
 	}
-	state.livenessReplies[sender] = true
-	if len(state.livenessReplies) >= c.config.Announcement.Quorum() {
-		state.quorumLatency, state.livenessReplies = min(c.elapsed-state.livenessStartedAt, maxQuorumLatency), nil
+	if t.quorumReplies[member] = true; len(t.quorumReplies) >= t.quorum {
+		t.quorumLatency, t.quorumReplies = min(t.clock.Monotonic-t.quorumCheckAt, 2*t.quorumLatency+maxLatencyIncrease), nil
 	}
 }
 
-func (c *Ceremony) sendLivenessCheck(recipients []int, isReply bool) {
-	payload := &wire.CeremonyFrame_LivenessCheck{LivenessCheck: &wire.LivenessCheck{IsReply: isReply}}
-	c.send(Envelope{Recipients: recipients, Frame: &wire.CeremonyFrame{Payload: payload}, IsImmediate: true})
-}
-
-func (c *Ceremony) sendMessages(recipients []int, messages []*Message, fetchID uint64) {
-	batch := EncodeBatch(messages)
-	batch.FetchId = fetchID
-	c.send(Envelope{
-		Recipients: recipients,
-		Frame:      &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: batch}},
-		IsBulk:     slices.ContainsFunc(messages, func(message *Message) bool { return message.Kind == KindDealing }),
-	})
-}
-
-func (c *Ceremony) send(envelope Envelope) {
-	if len(envelope.Recipients) > 0 {
-		envelope.Frame.CeremonyId = c.id[:]
-		c.output.Envelopes = append(c.output.Envelopes, envelope)
+// listClockOffsets returns the known offsets of the connected members' wall clocks. Without getOffset all are 0.
+func (t *peerTable) listClockOffsets(getOffset func(member int) (time.Duration, bool)) []time.Duration {
+	members := t.listConnected()
+	if getOffset == nil {
+		return make([]time.Duration, len(members))
 	}
+	var offsets []time.Duration
+	for _, member := range members {
+		if offset, isKnown := getOffset(member); isKnown {
+			offsets = append(offsets, offset)
+		}
+	}
+	return offsets
 }

@@ -33,44 +33,39 @@ type Record struct {
 	Value []byte
 }
 
-func (c *Ceremony) storeRecord(key string, value []byte) {
-	c.output.Records = append(c.output.Records, Record{Key: key, Value: value})
+func (o *outbox) storeRecord(key string, value []byte) {
+	o.output.Records = append(o.output.Records, Record{Key: key, Value: value})
 }
 
 // storeMessage groups keys by kind and stage, so that a commit of votes does not rewrite the pages of dealings. A
 // round change replaces its author's previous one.
-func (c *Ceremony) storeMessage(prefix string, message *Message) {
+func (o *outbox) storeMessage(prefix string, message *Message) {
 	key := []byte{byte(message.Kind), byte(message.Stage), byte(message.Author >> 8), byte(message.Author)}
 	if message.Kind != KindRoundChange {
 		key = append(key, message.Hash[:]...)
 	}
 	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
-	c.storeRecord(prefix+string(key), mustMarshal(stored))
+	o.storeRecord(prefix+string(key), mustMarshal(stored))
 }
 
-// storeNewEvidence copies the messages of each new proof of misbehaviour to records that are never pruned.
-func (c *Ceremony) storeNewEvidence() {
-	for _, item := range c.transcript.evidence[c.storedEvidenceCount:] {
-		for _, message := range item.messages {
-			c.storeMessage(evidencePrefix, message)
-		}
-	}
-	c.storedEvidenceCount = len(c.transcript.evidence)
+// EncodeSummary returns the current summary record. It has no side effect.
+func (c *Ceremony) EncodeSummary() Record {
+	return Record{Key: summaryKey, Value: mustMarshal(c.outcome.summary)}
 }
 
-func (c *Ceremony) storeResult(result VerifyResult) {
-	c.storeRecord(verificationPrefix+string(result.DealingHash[:]), mustMarshal(&wire.StoredVerification{
+func (o *outbox) storeResult(result VerifyResult) {
+	o.storeRecord(verificationPrefix+string(result.DealingHash[:]), mustMarshal(&wire.StoredVerification{
 		Dealer: uint32(result.Dealer), DealingHash: result.DealingHash[:], Share: result.Share[:], Complaint: result.Complaint,
 	}))
 }
 
-func (c *Ceremony) storeCertificate(certificate *chain.Certificate) {
+func (o *outbox) storeCertificate(certificate *chain.Certificate) {
 	data, err := certificate.MarshalBinary()
 	if err != nil {
 		panic(fmt.Errorf("encode a valid certificate: %w", err))
 	}
-	c.storeRecord(certificatePrefix+string(certificate.Outcome), data)
-	c.output.MustSync = true
+	o.storeRecord(certificatePrefix+string(certificate.Outcome), data)
+	o.output.MustSync = true
 }
 
 // restore replays stored records. Signatures were checked before they were stored, and the store detects corruption.
@@ -85,13 +80,13 @@ func (c *Ceremony) restore(records []Record) error {
 			message, err = c.decodeStoredMessage(record.Value)
 			messages = append(messages, message)
 		case strings.HasPrefix(record.Key, verificationPrefix):
-			err = c.restoreResult(record.Value)
+			err = c.verification.restoreResult(record.Value)
 		case strings.HasPrefix(record.Key, certificatePrefix):
 			var certificate *chain.Certificate
 			certificate, err = c.decodeStoredCertificate(record.Value)
 			certificates = append(certificates, certificate)
 		case record.Key == summaryKey:
-			err = c.restoreSummary(record.Value)
+			err = c.outcome.restoreSummary(record.Value)
 		default:
 			return fmt.Errorf("record key %q is unknown", record.Key)
 		}
@@ -113,7 +108,7 @@ func (c *Ceremony) restore(records []Record) error {
 	return nil
 }
 
-func (c *Ceremony) decodeStoredMessage(data []byte) (*Message, error) {
+func (c *committee) decodeStoredMessage(data []byte) (*Message, error) {
 	var stored wire.StoredMessage
 	if err := proto.Unmarshal(data, &stored); err != nil {
 		return nil, err
@@ -129,7 +124,7 @@ func (c *Ceremony) decodeStoredMessage(data []byte) (*Message, error) {
 	return message, nil
 }
 
-func (c *Ceremony) restoreResult(data []byte) error {
+func (v *verification) restoreResult(data []byte) error {
 	var stored wire.StoredVerification
 	if err := proto.Unmarshal(data, &stored); err != nil {
 		return err
@@ -138,34 +133,34 @@ func (c *Ceremony) restoreResult(data []byte) error {
 		return fmt.Errorf("dealing_hash has %d bytes and share has %d, expected 32 each",
 			len(stored.GetDealingHash()), len(stored.GetShare()))
 	}
-	c.verification.addResult(VerifyResult{
+	v.addResult(VerifyResult{
 		Dealer: int(stored.GetDealer()), DealingHash: chain.Hash(stored.GetDealingHash()),
 		Share: dkg.Share(stored.GetShare()), Complaint: stored.GetComplaint(),
 	})
 	return nil
 }
 
-func (c *Ceremony) decodeStoredCertificate(data []byte) (*chain.Certificate, error) {
+func (c *committee) decodeStoredCertificate(data []byte) (*chain.Certificate, error) {
 	certificate := &chain.Certificate{}
 	if err := certificate.UnmarshalBinary(data); err != nil {
 		return nil, err
 	}
 	for _, signature := range certificate.Signatures {
 		if !c.isMember(signature.ShareIndex) {
-			return nil, fmt.Errorf("signer is %d, expected 1 to %d", signature.ShareIndex, c.memberCount())
+			return nil, fmt.Errorf("signer is %d, expected 1 to %d", signature.ShareIndex, c.memberCount)
 		}
 	}
 	return certificate, nil
 }
 
-func (c *Ceremony) restoreSummary(data []byte) error {
+func (o *outcome) restoreSummary(data []byte) error {
 	summary := &wire.StoredSummary{}
 	if err := proto.Unmarshal(data, summary); err != nil {
 		return err
 	}
 	for _, dealer := range slices.Concat(summary.Absent, summary.Qualified, summary.Disqualified) {
-		if !c.isMember(int(dealer)) {
-			return fmt.Errorf("dealer is %d, expected 1 to %d", dealer, c.memberCount())
+		if !o.isMember(int(dealer)) {
+			return fmt.Errorf("dealer is %d, expected 1 to %d", dealer, o.memberCount)
 		}
 	}
 	hasKey := len(summary.ResultDigest) == hashSize && len(summary.TranscriptHash) == hashSize && len(summary.Commitments) > 0
@@ -173,6 +168,6 @@ func (c *Ceremony) restoreSummary(data []byte) error {
 		return fmt.Errorf("result_digest %x, transcript_hash %x and %d commitments do not form a key",
 			summary.ResultDigest, summary.TranscriptHash, len(summary.Commitments))
 	}
-	c.summary, c.isSummaryDirty = summary, false
+	o.summary, o.isDirty = summary, false
 	return nil
 }

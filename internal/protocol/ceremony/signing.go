@@ -1,8 +1,10 @@
 package ceremony
 
+import "github.com/tuvara-chain/tuvara/internal/protocol/timing"
+
 // canSign is the one guard that decides whether signing a kind of message is safe now.
 func (c *Ceremony) canSign(kind Kind) bool {
-	if c.isStandby || !c.isStarted {
+	if c.isStandby || !c.isStarted() {
 		return false
 	}
 	if kind == KindDealing {
@@ -16,8 +18,10 @@ func (c *Ceremony) canSign(kind Kind) bool {
 	case KindComplaint, KindReveal:
 		// A member may return for its share at any time.
 		return true
+	case KindConfirmation:
+		return !c.isExpired() && c.computeMedianClock().Wall.Before(c.announcement.CeremonyDeadline)
 	case KindAbort:
-		return c.isExpired() && c.summary.MayAbort && !c.hasSigned(KindConfirmation)
+		return c.abortCheck.isComplete && c.hasReasonToAbort()
 	default:
 		return !c.isExpired()
 	}
@@ -25,17 +29,19 @@ func (c *Ceremony) canSign(kind Kind) bool {
 
 // sign signs, stores and broadcasts a message, unless the guard refuses it or this member already has a message in
 // its slot. It reports whether it did.
-func (c *Ceremony) sign(message Message) bool {
-	message.Author = c.self
-	isReplacement := message.Kind == KindRoundChange
-	if !c.canSign(message.Kind) || (!isReplacement && len(c.transcript.bySlot[message.slot()]) > 0) {
+func (c *Ceremony) sign(unsigned Message) bool {
+	unsigned.Author = c.self
+	isReplacement := unsigned.Kind == KindRoundChange
+	if (!isReplacement && len(c.transcript.bySlot[unsigned.getSlot()]) > 0) || !c.canSign(unsigned.Kind) {
 		return false
 	}
+	message := unsigned
 	message.Sign(c.id, c.config.Key)
-	c.storeMessage(messagePrefix, &message)
-	c.output.MustSync = true
+	c.outbox.storeMessage(messagePrefix, &message)
+	c.outbox.output.MustSync = true
+	c.outbox.signedMessages = append(c.outbox.signedMessages, &message)
 	c.insert(&message)
-	c.signedMessages = append(c.signedMessages, &message)
+	c.sync.ResetBackoff()
 	return true
 }
 
@@ -45,28 +51,34 @@ func (c *Ceremony) hasSigned(kind Kind) bool {
 
 // isExpired stays true after an abort, even if the clock steps back.
 func (c *Ceremony) isExpired() bool {
-	return !c.now.Before(c.config.Announcement.CeremonyDeadline) || c.hasSigned(KindAbort)
+	return !c.clock.Wall.Before(c.announcement.CeremonyDeadline) || c.hasSigned(KindAbort)
 }
 
+// isStarted holds from ceremony_start on, or earlier when f+1 dealings prove that an honest member's clock has reached it.
+func (c *Ceremony) isStarted() bool {
+	return !c.clock.Wall.Before(c.announcement.CeremonyStart) || c.dealings.itemCount > c.faultLimit
+}
+
+// computeMedianClock returns the current time with the median wall clock of this member and the connected ones.
+func (c *Ceremony) computeMedianClock() timing.Instant {
+	offsets := c.peers.listClockOffsets(c.config.GetClockOffset)
+	return timing.Instant{Wall: c.clock.ComputeMedianWall(offsets), Monotonic: c.clock.Monotonic}
+}
+
+// isEarlyProcess reports whether, according to a clock, this process has run since before ceremony_start.
+func (c *Ceremony) isEarlyProcess(clock timing.Instant) bool {
+	return clock.ConvertToWall(c.config.StartedAt).Before(c.announcement.CeremonyStart)
+}
+
+// isCatchingUp holds while this member may have signed messages that this process does not know.
 func (c *Ceremony) isCatchingUp() bool {
-	return c.needsCatchUp && !c.isCaughtUp
-}
-
-// updateStart starts at ceremony_start, or earlier when f+1 dealings prove that an honest member's clock has reached
-// it. In that case the local clock cannot show that this process predates the ceremony, so the member catches up.
-func (c *Ceremony) updateStart() {
-	switch {
-	case c.isStarted:
-	case !c.now.Before(c.config.Announcement.CeremonyStart):
-		// The dealings are in flight during the first sync interval, and a sync would fetch them again.
-		c.isStarted, c.delivery.lastSyncAt = true, c.elapsed
-	case len(c.collectItems(c.dealings)) > c.config.Announcement.FaultLimit():
-		c.isStarted, c.needsCatchUp = true, true
-	}
+	return !c.isCaughtUp && (c.hasEarlierSigner || !c.isEarlyProcess(c.clock.Instant))
 }
 
 func (c *Ceremony) updateCatchUp() {
-	if c.isCatchingUp() && !c.isStandby && c.delivery.syncedCount > c.config.Announcement.FaultLimit() {
+	// If the ceremony has started before this clock says so, the clock cannot show that this process predates it.
+	c.hasEarlierSigner = c.hasEarlierSigner || (c.isStarted() && c.clock.Wall.Before(c.announcement.CeremonyStart))
+	if c.isCatchingUp() && !c.isStandby && c.sync.GetSyncedCount() > c.faultLimit {
 		c.isCaughtUp = true
 		c.dealings.agreement.LockHighestQuorum()
 		c.reports.agreement.LockHighestQuorum()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 func TestSignedBytesMatchDocumentation(t *testing.T) {
@@ -26,40 +27,121 @@ func TestProposerOrderMatchesGoldenVector(t *testing.T) {
 	}
 }
 
+func (f *fixture) requireAbort(isExpected bool, situation string) {
+	f.t.Helper()
+	if f.hasSigned(KindAbort) != isExpected {
+		f.t.Fatalf("%s: state is %s, and an abort is signed: %v; expected %v", situation, f.State(), !isExpected, isExpected)
+	}
+}
+
+func (f *fixture) stepClock(step time.Duration) {
+	f.storeOutput(f.HandleTimer(timing.Instant{Wall: f.clock.Wall.Add(step), Monotonic: f.clock.Monotonic}))
+}
+
+func (f *fixture) setPeerClockOffset(offset time.Duration) {
+	f.config.GetClockOffset = func(int) (time.Duration, bool) { return offset, true }
+}
+
 func TestRestartedMemberAbortsOnlyAfterCatchUp(t *testing.T) {
 	f := newFixture(t)
-	f.restart(testStart.Add(time.Minute))
 	f.finishSync(2)
-	if f.hasSigned(KindAbort) {
-		t.Fatal("aborted after a sync with 1 member, expected f+1 = 2")
-	}
-	f.finishSync(3)
+	f.restart(testDeadline)
+	f.runWithAnswers(testDeadline.Add(time.Minute), 2)
+	f.requireAbort(false, "synced with 1 member of f+1 = 2")
+	f.runWithAnswers(testDeadline.Add(3*time.Minute), 2, 3)
 	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}))
 	if f.State() != StateFailed {
 		t.Fatalf("state is %s, expected failed", f.State())
 	}
 }
 
-func TestMemberWithEmptyDiskNeverAborts(t *testing.T) {
+func TestAbortWaitsForSyncsAfterDeadline(t *testing.T) {
 	f := newFixture(t)
-	clear(f.records)
-	f.restart(testStart.Add(time.Minute))
+	f.runWithAnswers(testDeadline.Add(-time.Second), 2, 3, 4)
+	f.runUntil(testDeadline)
 	f.finishSync(2)
 	f.finishSync(3)
-	if f.hasSigned(KindAbort) || f.State() != StateTimedOut {
-		t.Fatalf("state is %s with transcript %v, expected timed_out without an abort", f.State(), f.Transcript())
+	f.requireAbort(false, "member 4 may still answer")
+	if output := f.finishSync(4); !output.MustSync {
+		t.Error("the abort is not synced")
 	}
+	f.requireAbort(true, "synced with all members")
+}
+
+func TestMemberWithoutAnswersNeverAborts(t *testing.T) {
+	f := newFixture(t)
+	f.runWithAnswers(testDeadline.Add(-time.Second), 2, 3, 4)
+	f.runUntil(testDeadline.Add(time.Hour))
+	f.requireAbort(false, "no member has answered since the deadline")
+}
+
+func TestAbortWaitsAfterPauseAndClockStep(t *testing.T) {
+	for name, interrupt := range map[string]func(*fixture){
+		"pause": func(f *fixture) { f.HandleTimer(toInstant(testDeadline)) },
+		"clock step": func(f *fixture) {
+			f.runUntil(testDeadline)
+			f.stepClock(-time.Hour)
+			f.stepClock(time.Hour)
+		},
+	} {
+		f := newFixture(t)
+		f.runWithAnswers(testStart.Add(30*time.Second), 2, 3, 4)
+		interrupt(f)
+		f.runWithAnswers(testDeadline.Add(abortRedialTime-time.Second), 2, 3, 4)
+		f.requireAbort(false, "redialing after a "+name)
+		f.runWithAnswers(testDeadline.Add(abortRedialTime+time.Second), 2, 3, 4)
+		f.requireAbort(true, "redialed after a "+name)
+	}
+}
+
+func TestAbortNeedsMedianClock(t *testing.T) {
+	f := newFixture(t)
+	f.setPeerClockOffset(-time.Minute)
+	f.runWithAnswers(testDeadline.Add(time.Minute-time.Second), 2, 3, 4)
+	f.requireAbort(false, "the other clocks are before the deadline")
+	f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
+	f.requireAbort(true, "all clocks have reached the deadline")
+}
+
+func TestConfirmationNeedsMedianClock(t *testing.T) {
+	f := newFixture(t)
+	if !f.canSign(KindConfirmation) {
+		t.Fatal("the member cannot confirm before the deadline")
+	}
+	if f.setPeerClockOffset(time.Hour); f.canSign(KindConfirmation) {
+		t.Error("the member can confirm although the other clocks have passed the deadline")
+	}
+}
+
+func TestMemberWithEmptyDiskNeverAborts(t *testing.T) {
+	for _, clockError := range []time.Duration{0, 10 * time.Minute} {
+		f := newFixture(t)
+		clear(f.records)
+		f.restart(testDeadline.Add(-clockError))
+		f.runWithAnswers(f.clock.Wall.Add(time.Second), 2, 3, 4)
+		f.stepClock(clockError)
+		f.restart(f.clock.Wall)
+		f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
+		f.requireAbort(false, "first start with a clock that is behind by "+clockError.String())
+	}
+}
+
+func TestMemberThatFindsAnotherInstancesMessageNeverAborts(t *testing.T) {
+	f := newFixture(t)
+	f.finishSync(2)
+	f.deliverMessages(f.signAs(1, Message{Kind: KindReport}))
+	f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
+	f.requireAbort(false, "another instance has reported")
 }
 
 func TestAbortOutlastsBackwardClockStep(t *testing.T) {
 	f := newFixture(t)
-	output := f.HandleTimer(toInstant(testStart.Add(time.Minute)))
-	f.storeOutput(output)
+	f.runWithAnswers(testDeadline, 2, 3, 4)
 	f.restart(testStart)
 	f.finishSync(2)
 	f.finishSync(3)
-	if !output.MustSync || f.canSign(KindConfirmation) {
-		t.Fatal("the abort is not synced, or the member can still confirm")
+	if f.canSign(KindConfirmation) {
+		t.Fatal("the member can confirm after its abort")
 	}
 }
 

@@ -1,12 +1,33 @@
 package ceremony
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
 )
+
+// Certificate returns the certificate held, or nil. Success outranks failure.
+func (c *Ceremony) Certificate() *chain.Certificate {
+	return cmp.Or(c.outcome.success, c.outcome.failure)
+}
+
+// Share returns this member's secret share if it belongs to the certified key.
+func (c *Ceremony) Share() (dkg.Share, bool) {
+	if c.outcome.success == nil || len(c.outcome.summary.Share) != len(dkg.Share{}) || !bytes.Equal(c.outcome.summary.ResultDigest, c.outcome.successDigest[:]) {
+		return dkg.Share{}, false
+	}
+	return dkg.Share(c.outcome.summary.Share), true
+}
+
+// NeedsShare reports whether the epoch has a key and this member can still obtain its missing share.
+func (c *Ceremony) NeedsShare() bool {
+	return c.self != 0 && c.outcome.success != nil && c.outcome.summary.Share == nil && c.outcome.keyError == nil
+}
 
 // State returns the state as of the last event. The legal transitions are:
 //
@@ -19,9 +40,9 @@ func (c *Ceremony) State() State {
 	switch {
 	case hasShare:
 		return StateSucceeded
-	case c.success != nil:
+	case c.outcome.success != nil:
 		return StateCertified
-	case c.failure != nil:
+	case c.outcome.failure != nil:
 		return StateFailed
 	case c.isExpired():
 		return StateTimedOut
@@ -39,21 +60,21 @@ func (c *Ceremony) Phase() Phase {
 		return PhaseObserving
 	case c.isStandby:
 		return PhaseStandby
-	case !c.isStarted:
+	case !c.isStarted():
 		return PhaseWaiting
 	case c.isCatchingUp():
 		return PhaseCatchingUp
-	case c.dealings.decidedItems == nil && !c.dealings.isReady:
+	case c.dealings.decidedItems == nil && !c.dealings.readiness.isReady:
 		return PhaseDealing
 	case c.dealings.decidedItems == nil:
 		return PhaseDealingAgreement
-	case !c.isVerified() && c.keyError == nil:
+	case !c.verification.isComplete() && c.outcome.keyError == nil:
 		return PhaseVerifying
-	case c.reports.decidedItems == nil && !c.reports.isReady:
+	case c.reports.decidedItems == nil && !c.reports.readiness.isReady:
 		return PhaseReporting
 	case c.reports.decidedItems == nil:
 		return PhaseComplaintAgreement
-	case c.summary.Share == nil && c.keyError == nil:
+	case c.outcome.summary.Share == nil && c.outcome.keyError == nil:
 		return PhaseRecovering
 	default:
 		return PhaseConfirming
@@ -66,12 +87,12 @@ func (c *Ceremony) countDealings() int {
 		return len(c.dealings.decidedItems)
 	}
 	// Only the summary is available before the first event, and after pruning.
-	return max(len(c.dealings.items), int(c.summary.VerifiedCount), len(c.summary.Qualified)+len(c.summary.Disqualified))
+	return max(c.dealings.itemCount, int(c.outcome.summary.VerifiedCount), len(c.outcome.summary.Qualified)+len(c.outcome.summary.Disqualified))
 }
 
 // RemainingJobCount returns the number of dealings that this member holds and still has to verify.
 func (c *Ceremony) RemainingJobCount() int {
-	return max(0, c.countDealings()-int(c.summary.VerifiedCount))
+	return max(0, c.countDealings()-int(c.outcome.summary.VerifiedCount))
 }
 
 // Status describes the ceremony as of the last event. It contains no secret.
@@ -80,29 +101,33 @@ func (c *Ceremony) Status() Status {
 	status := Status{
 		CeremonyID: c.id, State: c.State(), Phase: c.Phase(),
 		Reason: reason, WaitingFor: listIDs(c, awaited),
-		ShareIndex: c.self, Qualified: listIDs(c, c.summary.Qualified), Absent: listIDs(c, c.summary.Absent),
-		Disqualified:  listIDs(c, c.summary.Disqualified),
-		VerifiedCount: int(c.summary.VerifiedCount), DealingCount: c.countDealings(),
-		BurnCPU:       time.Duration(c.summary.BurnCpuNanoseconds),
-		CheckTime:     time.Duration(c.summary.CheckNanoseconds),
+		ShareIndex: c.self, Qualified: listIDs(c, c.outcome.summary.Qualified), Absent: listIDs(c, c.outcome.summary.Absent),
+		Disqualified:  listIDs(c, c.outcome.summary.Disqualified),
+		VerifiedCount: int(c.outcome.summary.VerifiedCount), DealingCount: c.countDealings(),
+		BurnCPU:       time.Duration(c.outcome.summary.BurnCpuNanoseconds),
+		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
 		EvidenceCount: len(c.transcript.evidence),
 		DealingRound:  c.dealings.agreement.Round(), ComplaintRound: c.reports.agreement.Round(),
-		Members: make([]MemberProgress, c.memberCount()),
+		HasUnsignedReveal: c.hasUnsignedReveal,
+		Members:           make([]MemberProgress, c.memberCount),
 	}
-	copy(status.DealingHash[:], c.summary.DealingHash)
-	if c.success != nil {
-		status.GroupKey, status.Commitments = c.success.GroupKey, slices.Clone(c.success.Commitments)
+	copy(status.DealingHash[:], c.outcome.summary.DealingHash)
+	if c.outcome.success != nil {
+		status.GroupKey, status.Commitments = c.outcome.success.GroupKey, slices.Clone(c.outcome.success.Commitments)
+	}
+	if hasNoKey := status.State == StateFailed || status.State == StateTimedOut; hasNoKey && c.outcome.summary.Dealt != nil && len(status.Qualified) == 0 {
+		status.Absent = listIDs(c, c.selectMembers(func(member int) bool { return !c.outcome.hasParticipant(KindDealing, member) }))
 	}
 	if status.State == StateSucceeded {
-		copy(status.PublicShare[:], c.summary.PublicShare)
+		copy(status.PublicShare[:], c.outcome.summary.PublicShare)
 	}
 	for index := range status.Members {
 		member := index + 1
 		status.Members[index] = MemberProgress{
-			ID: c.memberID(member), Connected: c.isResponsive(member),
-			Dealt:    hasParticipant(c.summary, KindDealing, member) || slices.Contains(c.summary.Qualified, uint32(member)),
-			Reported: hasParticipant(c.summary, KindReport, member), Confirmed: hasParticipant(c.summary, KindConfirmation, member),
-			Aborted: hasParticipant(c.summary, KindAbort, member),
+			ID: c.getMemberID(member), Connected: c.peers.isResponsive(member),
+			Dealt:    c.outcome.hasParticipant(KindDealing, member) || slices.Contains(c.outcome.summary.Qualified, uint32(member)),
+			Reported: c.outcome.hasParticipant(KindReport, member), Confirmed: c.outcome.hasParticipant(KindConfirmation, member),
+			Aborted: c.outcome.hasParticipant(KindAbort, member),
 		}
 	}
 	return status
@@ -110,14 +135,13 @@ func (c *Ceremony) Status() Status {
 
 // explainStatus returns why the ceremony is in its state, and the members that it waits for.
 func (c *Ceremony) explainStatus() (string, []int) {
-	quorum, faultLimit := c.config.Announcement.Quorum(), c.config.Announcement.FaultLimit()
 	switch state := c.State(); {
 	case state == StateSucceeded:
 		return "", nil
 	case state == StateFailed:
-		return fmt.Sprintf("at least %d members aborted at the deadline, so the epoch has no key", faultLimit+1), nil
-	case c.keyError != nil:
-		return "this node gets no share: " + c.keyError.Error(), nil
+		return fmt.Sprintf("at least %d members aborted at the deadline, so the epoch has no key", c.faultLimit+1), nil
+	case c.outcome.keyError != nil:
+		return "this node gets no share: " + c.outcome.keyError.Error(), nil
 	case state == StateTimedOut:
 		return "the deadline passed without a certificate; one can still arrive", nil
 	case c.self == 0:
@@ -127,21 +151,21 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	case PhaseStandby:
 		return "another instance of this validator is running", nil
 	case PhaseWaiting:
-		return "waiting for ceremony_start", c.selectMembers(func(member int) bool { return !c.isResponsive(member) })
+		return "waiting for ceremony_start", c.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
 	case PhaseCatchingUp:
-		return fmt.Sprintf("synced with %d of the %d members required after a start", c.delivery.syncedCount, faultLimit+1),
-			c.selectMembers(func(member int) bool { return member != c.self && !c.delivery.peers[member].isSynced })
+		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSyncedCount(), c.faultLimit+1),
+			c.selectMembers(func(member int) bool { return member != c.self && !c.sync.IsSynced(member) })
 	case PhaseDealing, PhaseDealingAgreement:
 		return c.explainBroadcast(c.dealings)
 	case PhaseVerifying:
-		return fmt.Sprintf("verified %d of %d dealings", c.summary.VerifiedCount, c.countDealings()), nil
+		return fmt.Sprintf("verified %d of %d dealings", c.outcome.summary.VerifiedCount, c.countDealings()), nil
 	case PhaseReporting, PhaseComplaintAgreement:
 		return c.explainBroadcast(c.reports)
 	case PhaseRecovering:
 		return "a qualified dealer sent an invalid share; waiting for other members to reveal theirs", nil
 	case PhaseConfirming:
 		awaited := c.selectMembers(func(member int) bool { return !c.hasMessage(KindConfirmation, member) })
-		return fmt.Sprintf("holding %d of the %d confirmations required", c.memberCount()-len(awaited), quorum), awaited
+		return fmt.Sprintf("holding %d of the %d confirmations required", c.memberCount-len(awaited), c.quorum), awaited
 	default:
 		return "the epoch has a key, but this node has no matching share", nil
 	}
@@ -151,9 +175,9 @@ func (c *Ceremony) explainBroadcast(round *broadcastRound) (string, []int) {
 	if _, isDecided := round.agreement.Decision(); isDecided {
 		return fmt.Sprintf("fetching the agreed %ss", round.itemKind), nil
 	}
-	if !round.isReady {
-		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", round.itemKind, len(round.items),
-			c.memberCount(), c.config.Announcement.Quorum()), c.listAwaitedMembers(round)
+	if !round.readiness.isReady {
+		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", round.itemKind, round.itemCount,
+			c.memberCount, c.quorum), round.listAwaitedMembers()
 	}
 	number := round.agreement.Round()
 	lacksMessage := func(kind Kind, member int) bool {
@@ -173,7 +197,7 @@ func (c *Ceremony) hasMessage(kind Kind, author int) bool {
 func listIDs[Index int | uint32](c *Ceremony, members []Index) []chain.ValidatorID {
 	ids := make([]chain.ValidatorID, len(members))
 	for index, member := range members {
-		ids[index] = c.memberID(int(member))
+		ids[index] = c.getMemberID(int(member))
 	}
 	return ids
 }

@@ -55,7 +55,7 @@ type Status struct {
 	DealingHash  chain.Hash
 	Qualified    []chain.ValidatorID
 	Disqualified []chain.ValidatorID
-	// Absent lists the members without an agreed dealing. If the ceremony ended before that agreement, it lists those
+	// Absent lists the members without an agreed dealing. If the ceremony ended before the agreements, it lists those
 	// of which the node holds no dealing.
 	Absent []chain.ValidatorID
 	// VerifiedCount of DealingCount dealings have a verification result.
@@ -68,6 +68,8 @@ type Status struct {
 	// DealingRound and ComplaintRound are the current rounds of the two agreements.
 	DealingRound   uint32
 	ComplaintRound uint32
+	// HasUnsignedReveal means that another member needs a reveal which this one can sign only after it has caught up.
+	HasUnsignedReveal bool
 	// Members is in share index order.
 	Members []MemberProgress
 }

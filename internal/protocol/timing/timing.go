@@ -28,10 +28,34 @@ func (i Instant) ConvertToWall(monotonic time.Duration) time.Time {
 	return i.Wall.Add(monotonic - i.Monotonic)
 }
 
-// ComputeConfirmedWall returns the latest time that has passed both on this clock and on the median of this clock and
-// the peers' clocks. Each of peerOffsets is a peer's wall clock minus this one. An even count has the lower median.
-func (i Instant) ComputeConfirmedWall(peerOffsets []time.Duration) time.Time {
+// ComputeMedianWall returns the median of this clock and the peers' clocks. Each of peerOffsets is a peer's wall clock
+// minus this one. An even count has the lower median.
+func (i Instant) ComputeMedianWall(peerOffsets []time.Duration) time.Time {
 	offsets := append([]time.Duration{0}, peerOffsets...)
 	slices.Sort(offsets)
-	return i.Wall.Add(min(0, offsets[(len(offsets)-1)/2]))
+	return i.Wall.Add(offsets[(len(offsets)-1)/2])
+}
+
+// ComputeConfirmedWall returns the latest time that has passed both on this clock and on [Instant.ComputeMedianWall].
+func (i Instant) ComputeConfirmedWall(peerOffsets []time.Duration) time.Time {
+	if median := i.ComputeMedianWall(peerOffsets); median.Before(i.Wall) {
+		return median
+	}
+	return i.Wall
+}
+
+// WakeTime finds the earliest of several monotonic deadlines that lies in the future.
+type WakeTime struct {
+	Now time.Duration
+	// Earliest is 0 while there is none.
+	Earliest time.Duration
+}
+
+// Add ignores the deadlines that are not after Now.
+func (w *WakeTime) Add(deadlines ...time.Duration) {
+	for _, deadline := range deadlines {
+		if deadline > w.Now && (w.Earliest == 0 || deadline < w.Earliest) {
+			w.Earliest = deadline
+		}
+	}
 }

@@ -1,0 +1,56 @@
+package ceremony
+
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
+
+const (
+	// clockCheckInterval bounds how late a step of the wall clock is noticed, and the longest pause that can go unnoticed.
+	clockCheckInterval = 5 * time.Second
+	// stepTolerance is far above the slewing of a wall clock between two events.
+	stepTolerance = time.Second
+	// pauseTolerance is the lateness of a timer that counts as a pause. No connection times out within it.
+	pauseTolerance = 5 * time.Second
+)
+
+// clockState holds the time of the current event, and what the sequence of those times says about this process.
+type clockState struct {
+	timing.Instant
+	// stableSince is the monotonic time of the first event, or of the last pause or step of the wall clock.
+	stableSince time.Duration
+	// wakeAt is the last Output.WakeAt.
+	wakeAt time.Duration
+	// timerDelays holds how late the last two timers were.
+	timerDelays   [2]time.Duration
+	commitLatency time.Duration
+}
+
+func (s *clockState) setTime(now timing.Instant) {
+	isStepped := s.Wall.IsZero() || now.Wall.Sub(s.ConvertToWall(now.Monotonic)).Abs() > stepTolerance
+	isPaused := false
+	if delay := now.Monotonic - s.wakeAt; s.wakeAt != 0 && delay >= 0 {
+		s.timerDelays, isPaused = [2]time.Duration{s.timerDelays[1], delay}, delay > pauseTolerance
+	}
+	if isStepped || isPaused {
+		s.stableSince = now.Monotonic
+	}
+	s.Instant = now
+}
+
+// getLocalLatency returns the delay that this machine adds to a message. An overloaded machine runs every timer late,
+// while a pause delays only one.
+func (s *clockState) getLocalLatency() time.Duration {
+	return s.commitLatency + min(s.timerDelays[0], s.timerDelays[1])
+}
+
+// addWallDeadlines adds times of day, and a periodic check because the wall clock may step past them.
+func (s *clockState) addWallDeadlines(wake *timing.WakeTime, deadlines ...time.Time) {
+	wake.Add(s.Monotonic.Truncate(clockCheckInterval) + clockCheckInterval)
+	for _, deadline := range deadlines {
+		if delay := deadline.Sub(s.Wall); delay > 0 && delay <= clockCheckInterval {
+			wake.Add(s.Monotonic + delay)
+		}
+	}
+}

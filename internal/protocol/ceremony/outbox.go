@@ -1,0 +1,48 @@
+package ceremony
+
+import (
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// outbox collects the effects of the current event.
+type outbox struct {
+	ceremonyID chain.Hash
+	output     Output
+	// signedMessages leave in one frame to each member.
+	signedMessages []*Message
+}
+
+func (o *outbox) takeOutput(listRecipients func() []int) Output {
+	for messages := range slices.Chunk(o.signedMessages, MaxBatchLength) {
+		o.sendMessages(listRecipients(), messages)
+	}
+	output := o.output
+	o.output, o.signedMessages = Output{}, nil
+	return output
+}
+
+// sendMessages returns the batch, to which the caller may add the fields of a reply.
+func (o *outbox) sendMessages(recipients []int, messages []*Message) *wire.MessageBatch {
+	batch := EncodeBatch(messages)
+	o.send(Envelope{
+		Recipients: recipients,
+		Frame:      &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: batch}},
+		IsBulk:     slices.ContainsFunc(messages, func(message *Message) bool { return message.Kind == KindDealing }),
+	})
+	return batch
+}
+
+func (o *outbox) sendLivenessCheck(recipients []int, check *wire.LivenessCheck) {
+	payload := &wire.CeremonyFrame_LivenessCheck{LivenessCheck: check}
+	o.send(Envelope{Recipients: recipients, Frame: &wire.CeremonyFrame{Payload: payload}, IsImmediate: true})
+}
+
+func (o *outbox) send(envelope Envelope) {
+	if len(envelope.Recipients) > 0 {
+		envelope.Frame.CeremonyId = o.ceremonyID[:]
+		o.output.Envelopes = append(o.output.Envelopes, envelope)
+	}
+}

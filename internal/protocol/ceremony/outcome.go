@@ -1,0 +1,243 @@
+package ceremony
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// outcome derives the key and this member's share, and holds the certificates and the summary, which outlasts the
+// transcript.
+type outcome struct {
+	*committee
+	transcript *transcript
+
+	summary *wire.StoredSummary
+	// isDirty means that the summary must be stored. hasNewParticipants means that only its bitmaps have changed.
+	isDirty, hasNewParticipants bool
+	// success and failure are the certificates held. Both exist only if members both confirmed and aborted.
+	success, failure *chain.Certificate
+	successDigest    chain.Hash
+	// keyError says why this member cannot obtain a share.
+	keyError error
+	// qualifiedDealings is nil until this member holds both decisions.
+	qualifiedDealings []*Message
+	recoveries        map[chain.Hash]*recovery
+}
+
+// recovery collects the valid revealed shares of one qualified dealing that cheated this member.
+type recovery struct {
+	shares map[int]dkg.Share
+	// checkedCount is the number of the dealing's reveals that were checked, in transcript order.
+	checkedCount int
+}
+
+func newOutcome(committee *committee, transcript *transcript, own chain.Validator) *outcome {
+	o := &outcome{
+		committee: committee, transcript: transcript, summary: &wire.StoredSummary{}, isDirty: true, recoveries: map[chain.Hash]*recovery{},
+	}
+	if o.self != 0 {
+		if announced := o.announcement.Members[o.self-1]; announced != own {
+			o.keyError = fmt.Errorf("the announcement lists encryption_key %s for this validator, but the key file has %s",
+				announced.EncryptionKey, own.EncryptionKey)
+		}
+	}
+	return o
+}
+
+// takeChange reports whether the summary must be stored now. While the ceremony runs, its transcript records the
+// participants, so they alone cost no write.
+func (o *outcome) takeChange(hasEnded bool) bool {
+	if !o.isDirty && (!o.hasNewParticipants || !hasEnded) {
+		return false
+	}
+	o.isDirty, o.hasNewParticipants = false, false
+	return true
+}
+
+func (o *outcome) addJobTimes(result VerifyResult) {
+	o.summary.BurnCpuNanoseconds += int64(result.BurnCPU)
+	o.summary.CheckNanoseconds += int64(result.CheckTime)
+	o.isDirty = true
+}
+
+func (o *outcome) setVerifiedCount(count int) {
+	if uint32(count) != o.summary.VerifiedCount {
+		o.summary.VerifiedCount, o.isDirty = uint32(count), true
+	}
+}
+
+// deriveGroupKey computes the qualified set and the public polynomial from the two decisions.
+func (o *outcome) deriveGroupKey(dealings, reports *broadcastRound) {
+	if o.qualifiedDealings != nil || dealings.decidedItems == nil || reports.decidedItems == nil {
+		return
+	}
+	o.classifyDealers(dealings, reports)
+	if o.summary.ResultDigest != nil {
+		return
+	}
+	o.isDirty = true
+	var bodies [][]byte
+	for _, dealing := range o.qualifiedDealings {
+		bodies = append(bodies, dealing.Body)
+	}
+	commitments, err := o.session.AggregateCommitments(bodies)
+	if err != nil {
+		o.keyError = fmt.Errorf("the agreed dealings give no key, so more than f members are malicious: %w", err)
+		return
+	}
+	for _, commitment := range commitments {
+		o.summary.Commitments = append(o.summary.Commitments, commitment[:])
+	}
+	transcriptHash := sha256.Sum256(slices.Concat(
+		[]byte("tuvara/transcript/v1\x00"), o.id[:], dealings.decision[:], reports.decision[:]))
+	digest := chain.ResultDigest(o.listCommitments(), transcriptHash)
+	o.summary.TranscriptHash, o.summary.ResultDigest = transcriptHash[:], digest[:]
+}
+
+func (o *outcome) classifyDealers(dealings, reports *broadcastRound) {
+	isAccused := map[int]bool{}
+	for _, report := range reports.decidedItems {
+		for _, dealer := range decodeAccusations(report.Body) {
+			isAccused[dealer] = true
+		}
+	}
+	summary := o.summary
+	summary.Absent, summary.Disqualified, summary.Qualified, o.qualifiedDealings = nil, nil, nil, []*Message{}
+	for dealer := 1; dealer <= o.memberCount; dealer++ {
+		switch dealing := dealings.findDecidedItem(dealer); {
+		case dealing == nil:
+			summary.Absent = append(summary.Absent, uint32(dealer))
+		case isAccused[dealer]:
+			summary.Disqualified = append(summary.Disqualified, uint32(dealer))
+		default:
+			summary.Qualified, o.qualifiedDealings = append(summary.Qualified, uint32(dealer)), append(o.qualifiedDealings, dealing)
+		}
+	}
+}
+
+func (o *outcome) listCommitments() []chain.Point {
+	points := make([]chain.Point, len(o.summary.Commitments))
+	for index, commitment := range o.summary.Commitments {
+		copy(points[index][:], commitment)
+	}
+	return points
+}
+
+// deriveShare sets this member's share once every qualified dealing's part is verified or recoverable, and reports
+// whether it did.
+func (o *outcome) deriveShare(results map[chain.Hash]VerifyResult) bool {
+	if o.summary.Share != nil || o.qualifiedDealings == nil || o.keyError != nil {
+		return false
+	}
+	if slices.ContainsFunc(o.qualifiedDealings, func(dealing *Message) bool {
+		return len(results[dealing.Hash].Complaint) > 0 && o.collectRevealedShares(dealing) == nil
+	}) {
+		return false
+	}
+	share, err := o.computeShare(results)
+	if err != nil {
+		o.keyError = fmt.Errorf("compute the share: %w", err)
+		return false
+	}
+	publicShare := share.PublicShare()
+	o.summary.Share, o.summary.PublicShare, o.isDirty = share[:], publicShare[:], true
+	return true
+}
+
+func (o *outcome) computeShare(results map[chain.Hash]VerifyResult) (dkg.Share, error) {
+	parts := make([]dkg.Share, len(o.qualifiedDealings))
+	for index, dealing := range o.qualifiedDealings {
+		result := results[dealing.Hash]
+		parts[index] = result.Share
+		if len(result.Complaint) > 0 {
+			var err error
+			if parts[index], err = o.session.RecoverShare(o.self, o.collectRevealedShares(dealing)); err != nil {
+				return dkg.Share{}, err
+			}
+		}
+	}
+	polynomial, err := dkg.ParsePolynomial(o.listCommitments())
+	if err != nil {
+		return dkg.Share{}, err
+	}
+	share := dkg.SumShares(parts)
+	if share.PublicShare() != polynomial.PublicShare(o.self) {
+		return dkg.Share{}, errors.New("it does not match the public polynomial")
+	}
+	return share, nil
+}
+
+// collectRevealedShares returns t valid shares of a dealing, or nil while there are fewer.
+func (o *outcome) collectRevealedShares(dealing *Message) map[int]dkg.Share {
+	state := o.recoveries[dealing.Hash]
+	if state == nil {
+		state = &recovery{shares: map[int]dkg.Share{}}
+		o.recoveries[dealing.Hash] = state
+	}
+	reveals := o.transcript.byTopic[topic{kind: KindReveal, subject: dealing.Hash}]
+	for len(state.shares) < o.announcement.Threshold {
+		if state.checkedCount == len(reveals) {
+			return nil
+		}
+		reveal := reveals[state.checkedCount]
+		state.checkedCount++
+		if share := dkg.Share(reveal.Body); o.session.VerifyShare(dealing.Body, reveal.Author, share) == nil {
+			state.shares[reveal.Author] = share
+		}
+	}
+	return state.shares
+}
+
+// addCertificate keeps the first certificate of each outcome, and returns the message that its signers signed.
+func (o *outcome) addCertificate(certificate *chain.Certificate) (signed Message, isNew bool) {
+	switch {
+	case certificate.Outcome == chain.OutcomeSuccess && o.success == nil:
+		o.success, o.successDigest = certificate, chain.ResultDigest(certificate.Commitments, certificate.TranscriptHash)
+		return Message{Kind: KindConfirmation, Subject: o.successDigest}, true
+	case certificate.Outcome == chain.OutcomeFailure && o.failure == nil:
+		o.failure = certificate
+		return Message{Kind: KindAbort}, true
+	default:
+		return Message{}, false
+	}
+}
+
+// hasConfirmationQuorum detects success before this member can compute the key that a certificate must contain.
+func (o *outcome) hasConfirmationQuorum() bool {
+	return slices.ContainsFunc(o.transcript.byGroup[messageGroup{kind: KindConfirmation}], func(confirmation *Message) bool {
+		return len(o.transcript.byTopic[confirmation.getTopic()]) >= o.quorum
+	})
+}
+
+// buildCertificate returns a certificate that the transcript completes and this member lacks, or nil.
+func (o *outcome) buildCertificate() *chain.Certificate {
+	var confirmations, signers []*Message
+	if o.success == nil && o.summary.ResultDigest != nil {
+		confirmations = o.transcript.byTopic[topic{kind: KindConfirmation, subject: chain.Hash(o.summary.ResultDigest)}]
+	}
+	var certificate *chain.Certificate
+	switch aborts := o.transcript.byTopic[topic{kind: KindAbort}]; {
+	case len(confirmations) >= o.quorum:
+		commitments := o.listCommitments()
+		signers, certificate = confirmations[:o.quorum], &chain.Certificate{
+			Outcome: chain.OutcomeSuccess, GroupKey: commitments[0], Commitments: commitments,
+			TranscriptHash: chain.Hash(o.summary.TranscriptHash),
+		}
+	case o.failure == nil && len(aborts) > o.faultLimit:
+		signers, certificate = aborts[:o.faultLimit+1], &chain.Certificate{Outcome: chain.OutcomeFailure}
+	default:
+		return nil
+	}
+	certificate.Epoch, certificate.CeremonyID = o.announcement.Epoch, o.id
+	for _, message := range slices.SortedFunc(slices.Values(signers), compareMessages) {
+		certificate.Signatures = append(certificate.Signatures,
+			chain.MemberSignature{ShareIndex: message.Author, Signature: message.Signature})
+	}
+	return certificate
+}

@@ -1,0 +1,263 @@
+package transcriptsync
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const (
+	// requestTimeout, plus latenciesPerRequest latencies, is how long a peer may hold up the messages requested from it.
+	requestTimeout      = 2 * time.Second
+	latenciesPerRequest = 4
+	// A request is repeated after one timeout, and after twice as long each time. The peer counts as silent from retry
+	// silentRetryCount on, and its pass is abandoned after maxRetryCount.
+	silentRetryCount = 2
+	maxRetryCount    = 4
+	// fetchLength is small enough to spread a whole transcript over many peers.
+	fetchLength = 64
+)
+
+type pass struct {
+	// cursor is the position after the current page. For a version 1 peer it is the last hash of the page.
+	cursor     []byte
+	isLastPage bool
+	// missing holds the hashes of the current page that were not requested yet.
+	missing []chain.Hash
+	// hasRefusal means that a fetched message was not admitted. It may have preceded a message that it depends on, so the
+	// pass is repeated, once.
+	hasRefusal, isRepetition bool
+}
+
+type request struct {
+	id uint64
+	// hashes is nil in a request for a page.
+	hashes []chain.Hash
+	sentAt time.Duration
+	// claimDeadline is 0 once the request holds no claims.
+	claimDeadline time.Duration
+	retryAt       time.Duration
+	retryCount    int
+	// isRenewed limits the retries that the peer's requests cause to one, or two slow peers would trigger each other forever.
+	isRenewed bool
+}
+
+// AnswerInventoryRequest sends a page of the inventory. It returns the number of hashes that it had to sort or encode,
+// and whether the two inventories differ.
+func (s *Syncer) AnswerInventoryRequest(member int, request *wire.InventoryRequest) (hashCount int, isDifferent bool, err error) {
+	hashCount = s.inventory.update()
+	reply, isDifferent, err := s.inventory.buildReply(request, s.peers[member].version)
+	if err != nil {
+		return hashCount, false, err
+	}
+	s.config.Send(member, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: reply}})
+	if own := s.peers[member].request; own != nil && own.hashes == nil && own.retryCount > 0 && !own.isRenewed {
+		// The peer has probably just learned of the ceremony, and dropped the earlier requests.
+		own.retryAt, own.retryCount, own.isRenewed = s.now, 0, true
+	}
+	return hashCount + len(reply.GetHashes())/hashSize, isDifferent, nil
+}
+
+// HandleInventory takes a page from a member.
+func (s *Syncer) HandleInventory(member int, page *wire.Inventory) error {
+	if err := ValidateHashes("inventory", page.GetHashes(), maxVersion1Length); err != nil {
+		return err
+	}
+	if size := len(page.GetNextCursor()); size != 0 && size != cursorSize {
+		return fmt.Errorf("inventory has a next_cursor of %d bytes, expected 0 or %d", size, cursorSize)
+	}
+	p := &s.peers[member]
+	if p.request == nil || p.request.hashes != nil || (page.GetId() != 0 && page.GetId() != p.request.id) {
+		return nil
+	}
+	s.finishRequest(p)
+	if p.version == 1 {
+		p.pass.missing, p.pass.cursor = s.selectVersion1Page(page.GetHashes(), p.pass.cursor)
+	} else {
+		hashes := page.GetHashes()
+		p.pass.missing = s.selectMissing(hashes[:min(len(hashes), s.inventory.pageLength*hashSize)], nil)
+		p.pass.cursor = bytes.Clone(page.GetNextCursor())
+	}
+	p.pass.isLastPage = len(p.pass.cursor) == 0
+	s.sendRequests()
+	return nil
+}
+
+// selectVersion1Page pages on this side, because a version 1 peer always sends its whole inventory.
+func (s *Syncer) selectVersion1Page(inventory, cursor []byte) (missing []chain.Hash, nextCursor []byte) {
+	missing, length := s.selectMissing(inventory, cursor), s.inventory.pageLength
+	if len(missing) <= length {
+		return missing, nil
+	}
+	slices.SortFunc(missing, CompareHashes)
+	return slices.Clone(missing[:length]), bytes.Clone(missing[length-1][:])
+}
+
+func (s *Syncer) selectMissing(hashes, lowerBound []byte) []chain.Hash {
+	var missing []chain.Hash
+	for hash := range slices.Chunk(hashes, hashSize) {
+		if bytes.Compare(hash, lowerBound) > 0 && s.config.IsMissing(chain.Hash(hash)) {
+			missing = append(missing, chain.Hash(hash))
+		}
+	}
+	return missing
+}
+
+// HandleBatch takes a batch from a member after its messages were offered to the transcript.
+func (s *Syncer) HandleBatch(member int, batch *wire.MessageBatch) {
+	p := &s.peers[member]
+	if p.request == nil || p.request.hashes == nil || p.request.id != batch.GetFetchId() {
+		return
+	}
+	hashes := p.request.hashes
+	s.finishRequest(p)
+	if p.pass != nil {
+		answeredCount := max(1, len(hashes)-int(min(batch.GetUnansweredCount(), fetchLength)))
+		p.pass.hasRefusal = p.pass.hasRefusal || slices.ContainsFunc(hashes[:answeredCount], s.config.IsMissing)
+		p.pass.missing = slices.Insert(p.pass.missing, 0, hashes[answeredCount:]...)
+	}
+	s.sendRequests()
+}
+
+// sendRequests gives each idle peer its next request. In a fixed order, two peers that withhold their replies could pass
+// a message between them forever, so the peers that have held claims for the shortest time go first.
+func (s *Syncer) sendRequests() {
+	s.hasWork = false
+	slices.SortStableFunc(s.active, func(a, b *peer) int { return cmp.Compare(a.totalFetchTime, b.totalFetchTime) })
+	s.active = slices.DeleteFunc(s.active, func(p *peer) bool {
+		if p.request == nil {
+			s.continuePeer(p)
+		}
+		p.isActive = p.request != nil || p.pass != nil
+		return !p.isActive
+	})
+}
+
+func (s *Syncer) continuePeer(p *peer) {
+	if hashes := s.takeHashes(&p.required, s.config.Version1FetchLength, nil); hashes != nil {
+		s.startRequest(p, hashes)
+		return
+	}
+	if p.pass == nil {
+		return
+	}
+	length := fetchLength
+	if p.version == 1 {
+		length = min(length, s.config.Version1FetchLength)
+	}
+	switch hashes := s.takeHashes(&p.pass.missing, length, s.claims); {
+	case hashes != nil:
+		s.startRequest(p, hashes)
+	case len(p.pass.missing) > 0:
+		// Other peers hold the claims.
+	case !p.pass.isLastPage:
+		s.startRequest(p, nil)
+	case p.pass.hasRefusal && !p.pass.isRepetition:
+		p.pass = &pass{isRepetition: true}
+		s.startRequest(p, nil)
+	default:
+		if !p.isSynced {
+			s.syncedCount++
+		}
+		p.pass, p.isSynced = nil, true
+		s.startCredit += 2
+	}
+}
+
+// takeHashes removes up to limit missing hashes from list and returns them. It leaves those in excluded, and drops those
+// that are no longer missing.
+func (s *Syncer) takeHashes(list *[]chain.Hash, limit int, excluded map[chain.Hash]bool) []chain.Hash {
+	var taken []chain.Hash
+	*list = slices.DeleteFunc(*list, func(hash chain.Hash) bool {
+		if len(taken) == limit {
+			return false
+		}
+		if !s.config.IsMissing(hash) {
+			return true
+		}
+		if !excluded[hash] {
+			taken = append(taken, hash)
+		}
+		return !excluded[hash]
+	})
+	return taken
+}
+
+func (s *Syncer) computeTimeout() time.Duration {
+	return requestTimeout + latenciesPerRequest*s.latency
+}
+
+func (s *Syncer) startRequest(p *peer, hashes []chain.Hash) {
+	s.lastRequestID++
+	p.request = &request{id: s.lastRequestID, hashes: hashes, sentAt: s.now, retryAt: s.now + s.computeTimeout()}
+	if hashes != nil {
+		// The other peers get one timeout in which to deliver the messages before this one is asked again.
+		p.request.claimDeadline, p.request.retryAt = p.request.retryAt, p.request.retryAt+s.computeTimeout()
+	}
+	for _, hash := range hashes {
+		s.claims[hash] = true
+	}
+	s.sendRequest(p)
+}
+
+func (s *Syncer) sendRequest(p *peer) {
+	frame := &wire.CeremonyFrame{}
+	if hashes := p.request.hashes; hashes != nil {
+		frame.Payload = &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Id: p.request.id, Hashes: JoinHashes(hashes)}}
+	} else {
+		s.inventory.update()
+		request := &wire.InventoryRequest{NeedsShare: s.config.NeedsShare()}
+		if p.version == 1 {
+			request.Digest = s.inventory.getVersion1Digest()
+		} else {
+			request.Id, request.GroupDigests, request.Cursor = p.request.id, s.inventory.joinDigests(), p.pass.cursor
+		}
+		frame.Payload = &wire.CeremonyFrame_InventoryRequest{InventoryRequest: request}
+	}
+	s.config.Send(p.member, frame)
+}
+
+// checkRequest handles an overdue request. A retry keeps the id, so the reply to any attempt completes the request.
+func (s *Syncer) checkRequest(p *peer) {
+	request := p.request
+	if request == nil {
+		return
+	}
+	if s.now >= request.claimDeadline {
+		s.releaseClaims(p)
+	}
+	switch {
+	case s.now < request.retryAt:
+	case request.hashes != nil && !slices.ContainsFunc(request.hashes, s.config.IsMissing):
+		s.finishRequest(p)
+	case request.retryCount == maxRetryCount:
+		s.SetConnection(p.member, p.version)
+	default:
+		request.retryCount++
+		request.retryAt = s.now + s.computeTimeout()<<request.retryCount
+		s.sendRequest(p)
+	}
+}
+
+func (s *Syncer) finishRequest(p *peer) {
+	if p.request != nil {
+		s.releaseClaims(p)
+		p.request, s.hasWork = nil, true
+	}
+}
+
+func (s *Syncer) releaseClaims(p *peer) {
+	if p.request.claimDeadline == 0 {
+		return
+	}
+	for _, hash := range p.request.hashes {
+		delete(s.claims, hash)
+	}
+	p.totalFetchTime += s.now - p.request.sentAt
+	p.request.claimDeadline, s.hasWork = 0, true
+}

@@ -1,0 +1,274 @@
+// Package transcriptsync repairs the messages that a ceremony's member has missed. It knows messages only by their
+// hashes, and has no I/O or clock.
+//
+// A pass with a peer reads that peer's inventory page by page, and fetches the missing messages of a page before it
+// asks for the next.
+//
+// Invariants:
+//   - A pass with an honest peer requests every missing message that the peer listed, and ends, whatever the transcript
+//     admits. So a limit can delay a repair, but never prevents it.
+//   - At most one request per peer is outstanding, and its retries back off. A message is fetched from one peer at a
+//     time, so the work does not grow when replies are slow.
+//   - The memory per peer is one page.
+package transcriptsync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const (
+	// queuedPassBurst passes of the queue start in each queuedPassInterval, and each finished pass starts two more. So a
+	// member with an empty transcript reads a few whole inventories, and then only compares digests with the other peers.
+	queuedPassBurst    = 8
+	queuedPassInterval = 500 * time.Millisecond
+	// minPassInterval limits the passes that a peer can cause by reconnecting or by its requests.
+	minPassInterval = time.Second
+	// backoffDivisor makes the interval of the periodic passes this part of the time since ResetBackoff.
+	backoffDivisor = 8
+)
+
+// Config connects a Syncer to a transcript. Members are identified by share indexes, from 1.
+type Config struct {
+	// PeerOrder is a permutation of all members, which should differ between them to spread the load.
+	PeerOrder []int
+	// GroupCount is the number of groups. A message can be admitted once the earlier groups are complete.
+	GroupCount int
+	// ListHashes returns a new slice with the hashes that this member advertises in a group.
+	ListHashes func(group int) []chain.Hash
+	// IsMissing reports whether a message is worth fetching.
+	IsMissing func(chain.Hash) bool
+	// NeedsShare returns the value of InventoryRequest.needs_share.
+	NeedsShare func() bool
+	// Version1FetchLength is the number of hashes in a request to a peer that cannot truncate its reply.
+	Version1FetchLength int
+	Send                func(member int, frame *wire.CeremonyFrame)
+}
+
+// Rate describes the periodic passes. The zero value disables them.
+type Rate struct {
+	MinInterval, MaxInterval time.Duration
+	PeerCount                int
+}
+
+// Syncer is not safe for concurrent use. The caller calls SetTime before each event, and Advance after it.
+type Syncer struct {
+	config    Config
+	inventory inventory
+	now       time.Duration
+	latency   time.Duration
+
+	// peers is indexed by share index.
+	peers []peer
+	// queued peers wait for a pass to start. active peers have a pass, a request or required hashes.
+	queued, active []*peer
+	syncedCount    int
+	// claims holds the hashes in fetches that are not overdue.
+	claims        map[chain.Hash]bool
+	lastRequestID uint64
+	// hasWork is set when an active peer may be able to send its next request.
+	hasWork bool
+
+	startCredit   int
+	creditResetAt time.Duration
+
+	rate                                       Rate
+	orderIndex                                 int
+	periodCount                                int
+	lastPeriodAt, lastProgressAt, backoffStart time.Duration
+}
+
+type peer struct {
+	member int
+	// version is 0 without a connection.
+	version            int
+	isQueued, isActive bool
+	// isSynced means that a pass which began after the last Restart has finished.
+	isSynced   bool
+	nextPassAt time.Duration
+	pass       *pass
+	request    *request
+	// required holds hashes to fetch from this peer even if another one was asked for them.
+	// A pass with that member follows.
+	required []chain.Hash
+	// totalFetchTime is how long fetches from this peer have held their claims. Peers with less are asked first.
+	totalFetchTime time.Duration
+}
+
+// New returns a Syncer without connections.
+func New(config Config) *Syncer {
+	memberCount := len(config.PeerOrder)
+	s := &Syncer{
+		config:    config,
+		inventory: newInventory(config.GroupCount, computePageLength(memberCount), config.ListHashes),
+		peers:     make([]peer, memberCount+1),
+		claims:    map[chain.Hash]bool{},
+	}
+	for member := range s.peers {
+		s.peers[member].member = member
+	}
+	return s
+}
+
+// SetTime sets the monotonic time, and the measured latency by which timeouts and intervals grow.
+func (s *Syncer) SetTime(now, latency time.Duration) {
+	s.now, s.latency = now, latency
+}
+
+// SetConnection reports that a connection opened or was replaced, or with version 0 that it closed.
+func (s *Syncer) SetConnection(member, version int) {
+	p := &s.peers[member]
+	s.finishRequest(p)
+	p.version, p.pass, p.required = version, nil, nil
+}
+
+// InvalidateGroup reports that the result of ListHashes may have changed.
+func (s *Syncer) InvalidateGroup(group int) {
+	s.inventory.invalidateGroup(group)
+}
+
+// QueuePass asks for a pass with a connected member.
+func (s *Syncer) QueuePass(member int) {
+	if p := &s.peers[member]; p.version != 0 && !p.isQueued {
+		p.isQueued, s.queued = true, append(s.queued, p)
+	}
+}
+
+// FetchFrom requests messages from a connected member that is known to hold them, whoever else was asked for them.
+// A pass with that member follows.
+func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
+	if p := &s.peers[member]; p.version != 0 {
+		p.required = hashes
+		s.startPass(p)
+		s.sendRequests()
+	}
+}
+
+// Restart discounts all passes so far, also the running ones, and queues one with each connected member.
+func (s *Syncer) Restart() {
+	s.syncedCount = 0
+	for _, member := range s.config.PeerOrder {
+		s.SetConnection(member, s.peers[member].version)
+		s.peers[member].isSynced, s.peers[member].nextPassAt = false, 0
+		s.QueuePass(member)
+	}
+}
+
+// GetSyncedCount returns the number of members for which IsSynced holds.
+func (s *Syncer) GetSyncedCount() int {
+	return s.syncedCount
+}
+
+// IsSynced reports whether a whole pass with a member has run since the last Restart.
+func (s *Syncer) IsSynced(member int) bool {
+	return s.peers[member].isSynced
+}
+
+// HasPendingPeer reports whether a connected member that is not synced has yet to be asked, or is still answering.
+func (s *Syncer) HasPendingPeer() bool {
+	isPending := func(p *peer) bool {
+		isSilent := p.request != nil && p.request.retryCount >= silentRetryCount
+		return p.version != 0 && !p.isSynced && !isSilent && (p.isQueued || p.pass != nil)
+	}
+	return slices.ContainsFunc(s.queued, isPending) || slices.ContainsFunc(s.active, isPending)
+}
+
+// ResetBackoff returns the periodic passes to their shortest interval.
+func (s *Syncer) ResetBackoff() {
+	if s.now-s.lastPeriodAt > 2*s.rate.MinInterval+s.latency {
+		s.lastPeriodAt = s.now
+	}
+	s.backoffStart = s.now
+}
+
+// ReportProgress says that messages are arriving unasked. A pass would fetch those in flight again, so the next periodic
+// passes wait for up to one more interval.
+func (s *Syncer) ReportProgress() {
+	s.lastProgressAt = s.now
+}
+
+// GetPeriodCount returns how many times the periodic passes were due.
+func (s *Syncer) GetPeriodCount() int {
+	return s.periodCount
+}
+
+// Advance starts the passes and sends the requests that are due.
+func (s *Syncer) Advance(rate Rate) {
+	if rate != s.rate {
+		s.rate, s.lastPeriodAt, s.backoffStart = rate, s.now, s.now
+	}
+	for _, p := range s.active {
+		s.checkRequest(p)
+	}
+	if rate.PeerCount > 0 && s.now >= s.computePeriodEnd() {
+		s.startPeriodicPasses()
+	}
+	for s.startQueuedPasses(); s.hasWork; s.startQueuedPasses() {
+		s.sendRequests()
+	}
+}
+
+// AddDeadlines adds the times at which Advance has work without another event.
+func (s *Syncer) AddDeadlines(wake *timing.WakeTime) {
+	if s.rate.PeerCount > 0 {
+		wake.Add(s.computePeriodEnd())
+	}
+	if len(s.queued) > 0 {
+		wake.Add(s.creditResetAt)
+	}
+	for _, p := range s.active {
+		if p.request != nil {
+			wake.Add(p.request.claimDeadline, p.request.retryAt)
+		}
+	}
+}
+
+func (s *Syncer) computePeriodEnd() time.Duration {
+	backoff := (s.lastPeriodAt - s.backoffStart) / backoffDivisor
+	interval := min(max(backoff, s.rate.MinInterval), s.rate.MaxInterval) + s.latency/2
+	return min(max(s.lastPeriodAt, s.lastProgressAt), s.lastPeriodAt+interval) + interval
+}
+
+func (s *Syncer) startPeriodicPasses() {
+	s.lastPeriodAt = s.now
+	s.periodCount++
+	order, startedCount := s.config.PeerOrder, 0
+	for attempt := 0; attempt < len(order) && startedCount < s.rate.PeerCount; attempt++ {
+		s.orderIndex = (s.orderIndex + 1) % len(order)
+		if p := &s.peers[order[s.orderIndex]]; p.version != 0 && p.pass == nil {
+			s.startPass(p)
+			startedCount++
+		}
+	}
+}
+
+func (s *Syncer) startQueuedPasses() {
+	if len(s.queued) > 0 && s.now >= s.creditResetAt {
+		s.startCredit, s.creditResetAt = queuedPassBurst, s.now+queuedPassInterval
+	}
+	s.queued = slices.DeleteFunc(s.queued, func(p *peer) bool {
+		if p.version != 0 && p.pass == nil {
+			if s.startCredit == 0 || s.now < p.nextPassAt {
+				return false
+			}
+			s.startCredit--
+			s.startPass(p)
+		}
+		p.isQueued = false
+		return true
+	})
+}
+
+func (s *Syncer) startPass(p *peer) {
+	if p.pass == nil {
+		p.pass, p.nextPassAt = &pass{}, s.now+minPassInterval
+	}
+	if !p.isActive {
+		p.isActive, s.active = true, append(s.active, p)
+	}
+	s.hasWork = true
+}

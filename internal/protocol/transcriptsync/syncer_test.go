@@ -1,0 +1,242 @@
+package transcriptsync
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const testGroupCount = 3
+
+// testMember holds messages that consist of their hash, whose last byte selects the group.
+type testMember struct {
+	*Syncer
+	t    *testing.T
+	held map[chain.Hash]bool
+	// isAdmitted may refuse a fetched message.
+	isAdmitted func(chain.Hash) bool
+	sent       []sentFrame
+}
+
+type sentFrame struct {
+	member int
+	frame  *wire.CeremonyFrame
+}
+
+func buildHashes(count int) []chain.Hash {
+	hashes := make([]chain.Hash, count)
+	for index := range hashes {
+		hashes[index] = sha256.Sum256(fmt.Append(nil, index))
+	}
+	return slices.SortedFunc(slices.Values(hashes), CompareHashes)
+}
+
+// newTestMember returns member 1, connected to all others.
+func newTestMember(t *testing.T, memberCount, version int, hashes []chain.Hash) *testMember {
+	m := &testMember{t: t, held: map[chain.Hash]bool{}, isAdmitted: func(chain.Hash) bool { return true }}
+	for _, hash := range hashes {
+		m.held[hash] = true
+	}
+	config := Config{
+		GroupCount: testGroupCount, Version1FetchLength: 8, ListHashes: m.listGroup,
+		IsMissing:  func(hash chain.Hash) bool { return !m.held[hash] },
+		NeedsShare: func() bool { return false },
+		Send:       func(member int, frame *wire.CeremonyFrame) { m.sent = append(m.sent, sentFrame{member, frame}) },
+	}
+	for member := 1; member <= memberCount; member++ {
+		config.PeerOrder = append(config.PeerOrder, member)
+	}
+	m.Syncer = New(config)
+	for member := 2; member <= memberCount; member++ {
+		m.SetConnection(member, version)
+	}
+	return m
+}
+
+func (m *testMember) listGroup(group int) (hashes []chain.Hash) {
+	for hash := range m.held {
+		if int(hash[hashSize-1])%testGroupCount == group {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
+
+// answerRequests plays every peer with source until no request is left, and returns the hashes listed and fetched.
+// Version 2 replies are truncated.
+func (m *testMember) answerRequests(source *testMember) (listedCount, fetchedCount int) {
+	for m.Advance(Rate{}); len(m.sent) > 0; m.Advance(Rate{}) {
+		member, frame := m.sent[0].member, m.sent[0].frame
+		m.sent = m.sent[1:]
+		if request := frame.GetInventoryRequest(); request != nil {
+			if _, _, err := source.AnswerInventoryRequest(2, request); err != nil {
+				m.t.Fatal(err)
+			}
+			page := source.sent[len(source.sent)-1].frame.GetInventory()
+			listedCount += len(page.GetHashes()) / hashSize
+			m.deliverPage(member, page)
+			continue
+		}
+		requested := SplitHashes(frame.GetFetchRequest().GetHashes())
+		answered := requested[:min(len(requested), m.config.Version1FetchLength)]
+		for _, hash := range answered {
+			if fetchedCount++; m.isAdmitted(hash) {
+				m.held[hash] = true
+				m.InvalidateGroup(int(hash[hashSize-1]) % testGroupCount)
+			}
+		}
+		m.HandleBatch(member, &wire.MessageBatch{FetchId: frame.GetFetchRequest().GetId(), UnansweredCount: uint32(len(requested) - len(answered))})
+	}
+	return listedCount, fetchedCount
+}
+
+func (m *testMember) deliverPage(member int, page *wire.Inventory) {
+	if err := m.HandleInventory(member, page); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *testMember) runUntil(end time.Duration, rate Rate) {
+	for m.Advance(rate); m.now < end; m.Advance(rate) {
+		wake := timing.WakeTime{Now: m.now, Earliest: end}
+		m.AddDeadlines(&wake)
+		m.SetTime(wake.Earliest, 0)
+	}
+}
+
+func TestOnePassFetchesMessagesThatDependOnLastPage(t *testing.T) {
+	for version := 1; version <= 2; version++ {
+		hashes := buildHashes(10 * computePageLength(4))
+		m, last := newTestMember(t, 4, version, nil), hashes[len(hashes)-1]
+		m.isAdmitted = func(hash chain.Hash) bool { return hash == last || m.held[last] }
+		m.QueuePass(2)
+		m.answerRequests(newTestMember(t, 4, version, hashes))
+		if len(m.held) != len(hashes) || !m.IsSynced(2) {
+			t.Errorf("version %d: holds %d of %d messages; synced: %v", version, len(m.held), len(hashes), m.IsSynced(2))
+		}
+	}
+}
+
+func TestPassEndsAlthoughNothingIsAdmitted(t *testing.T) {
+	for version := 1; version <= 2; version++ {
+		hashes := buildHashes(10 * computePageLength(4))
+		m := newTestMember(t, 4, version, nil)
+		m.isAdmitted = func(chain.Hash) bool { return false }
+		m.QueuePass(2)
+		if _, count := m.answerRequests(newTestMember(t, 4, version, hashes)); count != 2*len(hashes) || !m.IsSynced(2) {
+			t.Errorf("version %d: fetched %d messages, expected each of %d twice; synced: %v", version, count, len(hashes), m.IsSynced(2))
+		}
+	}
+}
+
+func TestCatchUpFetchesEachMessageOnceAndReadsFewInventories(t *testing.T) {
+	const memberCount = 300
+	hashes := buildHashes(7 * memberCount)
+	m := newTestMember(t, memberCount, 2, nil)
+	m.Restart()
+	listedCount, fetchedCount := m.answerRequests(newTestMember(t, memberCount, 2, hashes))
+	if m.GetSyncedCount() != memberCount-1 || fetchedCount != len(hashes) || listedCount > queuedPassBurst*len(hashes) {
+		t.Errorf("synced with %d members after listing %d and fetching %d of %d messages", m.GetSyncedCount(), listedCount, fetchedCount, len(hashes))
+	}
+}
+
+func TestPageOmitsEqualGroups(t *testing.T) {
+	hashes := buildHashes(12)
+	source := newTestMember(t, 4, 2, hashes)
+	m := newTestMember(t, 4, 2, hashes[1:])
+	m.QueuePass(2)
+	expected := len(source.listGroup(int(hashes[0][hashSize-1]) % testGroupCount))
+	if count, _ := m.answerRequests(source); count != expected {
+		t.Errorf("listed %d hashes, expected the %d of one group", count, expected)
+	}
+}
+
+func TestVersion1DigestCoversSortedHashes(t *testing.T) {
+	hashes := buildHashes(12)
+	m := newTestMember(t, 4, 1, hashes)
+	m.FetchFrom(2, nil)
+	request, expected := m.sent[0].frame.GetInventoryRequest(), sha256.Sum256(JoinHashes(hashes))
+	if !slices.Equal(request.GetDigest(), expected[:]) || request.GetGroupDigests() != nil {
+		t.Errorf("request is %v, expected only the digest %x", request, expected)
+	}
+}
+
+// Two peers advertise a message and never deliver it. Each may delay it by one timeout.
+func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
+	const honest = 4
+	m := newTestMember(t, 4, 2, nil)
+	m.Restart()
+	m.Advance(Rate{})
+	for m.now < 2*requestTimeout {
+		for member := 2; member <= honest; member++ {
+			m.deliverPage(member, &wire.Inventory{Hashes: JoinHashes(buildHashes(1))})
+		}
+		m.runUntil(m.now+requestTimeout/4, Rate{requestTimeout / 4, requestTimeout / 4, 2})
+	}
+	if !slices.ContainsFunc(m.sent, func(sent sentFrame) bool { return sent.member == honest && sent.frame.GetFetchRequest() != nil }) {
+		t.Errorf("no fetch from member %d within %v", honest, m.now)
+	}
+}
+
+func TestSilentPeerGetsFewRetriesAndStopsBeingPending(t *testing.T) {
+	m := newTestMember(t, 4, 2, nil)
+	m.QueuePass(2)
+	if m.runUntil(requestTimeout, Rate{}); !m.HasPendingPeer() {
+		t.Errorf("no peer is pending after %v", m.now)
+	}
+	if m.runUntil(3*requestTimeout, Rate{}); m.HasPendingPeer() {
+		t.Errorf("the peer is still pending after %v", m.now)
+	}
+	if m.runUntil(time.Hour, Rate{}); len(m.sent) != 1+maxRetryCount {
+		t.Errorf("sent %d requests, expected %d", len(m.sent), 1+maxRetryCount)
+	}
+}
+
+func TestRequestsOfPeerCauseAtMostOneRetry(t *testing.T) {
+	m := newTestMember(t, 4, 2, nil)
+	m.QueuePass(2)
+	m.runUntil(requestTimeout, Rate{})
+	m.sent = nil
+	const requestCount = 10
+	for range requestCount {
+		if _, _, err := m.AnswerInventoryRequest(2, &wire.InventoryRequest{}); err != nil {
+			t.Fatal(err)
+		}
+		m.Advance(Rate{})
+	}
+	if len(m.sent) != requestCount+1 {
+		t.Errorf("sent %d frames, expected %d replies and one retry", len(m.sent), requestCount)
+	}
+}
+
+func TestReconnectingCausesOnePassPerInterval(t *testing.T) {
+	const intervalCount = 5
+	m := newTestMember(t, 4, 2, nil)
+	for m.now < intervalCount*minPassInterval {
+		m.SetConnection(2, 2)
+		m.QueuePass(2)
+		m.runUntil(m.now+time.Millisecond, Rate{})
+	}
+	if len(m.sent) > intervalCount+1 {
+		t.Errorf("sent %d requests, expected at most %d", len(m.sent), intervalCount+1)
+	}
+}
+
+func TestProgressPostponesPeriodicPassesByAtMostOneInterval(t *testing.T) {
+	rate := Rate{time.Second, time.Second, 1}
+	m := newTestMember(t, 4, 2, nil)
+	for m.now < 10*rate.MinInterval {
+		m.ReportProgress()
+		m.ResetBackoff()
+		m.runUntil(m.now+rate.MinInterval/4, rate)
+	}
+	if count := m.GetPeriodCount(); count != 5 {
+		t.Errorf("period count is %d after 10 intervals, expected 5", count)
+	}
+}
