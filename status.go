@@ -104,7 +104,10 @@ func summarizeStatus(status api.Status, facts *health.Facts) string {
 		sentences = append(sentences, "this node has no gossip peer yet")
 	}
 	addProgress := func(epoch api.Epoch) {
-		_, sentence := epoch.AssessProgress(status.Time)
+		onTime, sentence := epoch.AssessProgress(status.Time)
+		if !onTime {
+			sentence = "no problem is confirmed yet, but " + sentence
+		}
 		sentences = append(sentences, sentence)
 	}
 	for _, epoch := range facts.Announced {

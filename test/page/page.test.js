@@ -8,6 +8,7 @@ import { chromium } from "playwright-core";
 import { Network } from "./network.js";
 
 const memberCount = Number(process.env.MEMBER_COUNT ?? 7);
+const quorum = memberCount - Math.floor((memberCount - 1) / 3);
 const chainID = "<b>test</b>&amp;";
 const largestEpoch = "18446744073709551615";
 
@@ -44,13 +45,18 @@ test("the status page follows a running node", async (t) => {
     await checkLayout("alone");
   });
 
-  await t.test("shows a failed epoch with its absent members and the next step", async () => {
-    const abortCount = Math.floor((memberCount - 1) / 3) + 1;
-    await startNodesUpTo(abortCount);
-    await network.announceEpoch(network.createAnnouncement(1, 5000));
+  await t.test("projects no finish without a quorum", async () => {
+    await network.announceEpoch(network.createAnnouncement(0, 3_600_000));
     await waitForText("#ceremony-next", "cannot finish");
     assert.doesNotMatch(await page.locator("#ceremony-facts").innerText(), /Projected/);
     await checkLayout("no-quorum");
+    await network.cancelEpoch(0);
+  });
+
+  await t.test("shows a failed epoch with its absent members and the next step", async () => {
+    const abortCount = memberCount - quorum + 1;
+    await startNodesUpTo(abortCount);
+    await network.announceEpoch(network.createAnnouncement(1, 5000));
     await waitForText("#conditions .critical", "Epoch 1 failed");
     await waitForText("#ceremony-next", "announces another");
     assert.deepEqual(await page.locator("#member-lists .absent li").allInnerTexts(), network.validators.slice(abortCount).map(({ id }) => id));
@@ -58,21 +64,21 @@ test("the status page follows a running node", async (t) => {
     await checkLayout("failed");
     await network.cancelEpoch(1);
     await page.locator("#verdict.ok").waitFor();
-    await waitForText("#epochs", "cancelled");
+    await waitForText("#epochs", "failed cancelled");
   });
 
   await startNodesUpTo(memberCount - 1);
-  const announcement = network.createAnnouncement(2, 15_000 + 500 * memberCount);
-  await t.test("marks the member that a ceremony waits for", async () => {
-    await network.announceEpoch(announcement);
-    await page.locator("#members .dealt").nth(memberCount - 2).waitFor();
-    assert.deepEqual(await page.locator("#members .awaited.disconnected").allTextContents(), [`${memberCount}`]);
-    await waitForText("#member-lists", network.validators.at(-1).id);
+  const announcement = network.createAnnouncement(2, 15_000 + 600 * memberCount);
+  await t.test("lists the offline member of a running ceremony", async () => {
+    await network.announceEpoch(announcement, network.nodes.slice(0, quorum - 1));
+    await page.locator("#members .dealt").nth(quorum - 2).waitFor();
+    await waitForText("#member-lists .disconnected", network.validators.at(-1).id);
     await checkLayout("running");
   });
 
   await t.test("shows the group key and the latest round without a reload", async () => {
-    await network.announceEpoch(announcement, [await network.startNextNode()]);
+    await network.startNextNode();
+    await network.announceEpoch(announcement);
     await waitForText("#ceremony-state", "succeeded");
     const certificate = await (await fetch(`http://${network.nodes[0].api}/v1/epochs/2/certificate`)).json();
     await waitForText("#ceremony-facts", certificate.group_key);

@@ -157,7 +157,11 @@ func detectEpochWithoutKey(f *Facts) finding {
 			// A node that catches up can get a retired epoch's certificate before that of its successor.
 			return finding{isCertain: epoch.HasMesh, message: fmt.Sprintf("epoch %d failed; %s until a later epoch starts with a key", epoch.Number, consequence)}
 		case !f.Now.Wall.Before(epoch.CeremonyDeadline):
-			return finding{message: fmt.Sprintf("epoch %d timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
+			// An epoch that was loaded after its deadline is timed out only until its certificate arrives.
+			witnessed := f.findAnnounced(func(view *api.Epoch) bool {
+				return view.Epoch == epoch.Number && len(view.Timeline) > 0 && view.Timeline[0].At.Before(view.CeremonyDeadline)
+			})
+			return finding{isCertain: witnessed != nil, message: fmt.Sprintf("epoch %d timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
 		}
 	}
 	return finding{}
@@ -177,7 +181,7 @@ func detectStalledBeacon(f *Facts) finding {
 	}
 	message := fmt.Sprintf("the beacon of epoch %d is %d rounds behind", f.Active.Epoch, f.Beacon.DueRound-f.Beacon.NewestRound)
 	if f.Active.ShareIndex > 0 {
-		message += fmt.Sprintf("; %d members are connected and a round needs %d", f.Active.CountMembers().Connected, f.Active.Threshold)
+		message += fmt.Sprintf("; this node reaches %d of the %d members that a round needs", f.Active.CountMembers().Connected, f.Active.Threshold)
 	}
 	return finding{message: message}
 }

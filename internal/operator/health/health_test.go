@@ -86,6 +86,16 @@ func TestFailedEpochCountsUntilItIsCancelledOrALaterOneIsActive(t *testing.T) {
 	expectCodesAfter(t, tracker, facts, time.Minute)
 }
 
+func TestOnlyAWitnessedTimeoutSkipsTheDelay(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	deadline := facts.Now.Wall.Add(-time.Second)
+	facts.Plan = handover.ComputePlan([]handover.Epoch{{CeremonyDeadline: deadline, Start: deadline}}, facts.Now.Wall, 28)
+	facts.Announced = []api.Epoch{{State: api.StateTimedOut, CeremonyDeadline: deadline, Timeline: []api.PhaseChange{{At: facts.Now.Wall}}}}
+	expectCodesAfter(t, tracker, facts, time.Second)
+	facts.Announced[0].Timeline[0].At = deadline.Add(-time.Minute)
+	expectCodesAfter(t, tracker, facts, 0, api.ConditionEpochWithoutKey)
+}
+
 func TestDiagnose(t *testing.T) {
 	keyPath := filepath.Join(t.TempDir(), "key")
 	for _, test := range []struct {

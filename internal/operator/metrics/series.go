@@ -91,6 +91,8 @@ func writeTransport(w seriesWriter, stats transport.Stats) {
 	}
 	writeDirection(w.withLabel("direction", "sent"), stats.BytesSent, stats.FramesSent)
 	writeDirection(w.withLabel("direction", "received"), stats.BytesReceived, stats.FramesReceived)
+	w.writeCounter("transport_timeouts_total", "Established connections that timed out.", float64(stats.TimeoutCount))
+	w.writeCounter("transport_throttles_total", "Frames that waited because their sender had exhausted its budget.", float64(stats.ThrottleCount))
 	w.writeCounter("transport_refused_handshakes_total", "Inbound connections that did not complete a handshake.", float64(stats.RefusedHandshakeCount))
 }
 
@@ -107,7 +109,7 @@ func writePacer(w seriesWriter, stats pacer.Stats) {
 	w.writeCounter("pacer_jobs_total", "Completed verification jobs.", float64(stats.CompletedCount))
 	w.writeCounter("pacer_burn_cpu_seconds_total", "CPU time burned.", stats.BurnCPU.Seconds())
 	w.writeGauge("pacer_speed_ratio", "CPU time per wall time of one worker, as last measured.", stats.Speed)
-	w.writeFlag("pacer_escalated", "1 while the burn runs at normal instead of idle priority.", stats.Escalated)
+	w.writeFlag("pacer_escalated", "1 while the burn runs at normal instead of idle priority.", stats.Escalated && stats.RunningCount > 0)
 	w.writeCounter("pacer_fallbacks_total", "Burn slices that ran inside the node because no child process was available.", float64(stats.FallbackCount))
 }
 

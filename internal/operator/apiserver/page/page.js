@@ -49,6 +49,7 @@ function formatDuration(milliseconds) {
 const formatTime = (text) => `${new Date(text).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
 const measureAge = (time, now) => Math.max(0, Date.parse(now) - Date.parse(time));
+const spellOutNames = (text) => text.replaceAll("_", " ");
 const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 const computeQuorum = (epoch) => epoch.member_count - Math.floor((epoch.member_count - 1) / 3);
@@ -84,14 +85,14 @@ function createCondition(condition) {
 function renderStatus(status) {
   const { conditions, latest_round: round } = status;
   const problemCount = `${conditions.length} ${conditions.length === 1 ? "problem" : "problems"}`;
-  renderVerdict(status.on_time, status.on_time ? "OK" : "Attention", conditions.length > 0 ? problemCount : status.summary);
+  renderVerdict(status.on_time, status.on_time ? "OK" : "Attention", conditions.length > 0 ? problemCount : spellOutNames(status.summary));
   setChildren("conditions", ...conditions.map(createCondition));
   setChildren("identity", `${status.chain_id} · validator ${status.id} · ${status.addresses.join(", ")} · ${status.version}`);
   renderFacts("node-facts", {
     "Active epoch": status.active_epoch ?? "none",
     "Latest round": round ? `${round.round}, ${formatDuration(measureAge(round.time, status.time))} old` : "none",
     "Mesh peers": `${status.mesh_peer_count} of ${status.expected_mesh_peer_count}`,
-    "Gossip connections": status.gossip_peer_count,
+    "Gossip links": status.gossip_peer_count,
     "Address records": `${status.record_count} of ${status.validator_count}`,
     "Registry height": status.registry_height,
     "Clock skew": `${Math.round(status.clock_skew_s * 1000)} ms`,
@@ -172,7 +173,7 @@ function describeProgress(epoch, now) {
     const presentCount = epoch.members.filter(findLastMessage).length;
     return `The deadline passed without a key. ${presentCount} of ${epoch.member_count} members took part, and ${computeQuorum(epoch)} must confirm`;
   }
-  return capitalizeText([phaseNames[epoch.phase], epoch.reason].filter(Boolean).join(": "));
+  return capitalizeText([phaseNames[epoch.phase], spellOutNames(epoch.reason)].filter(Boolean).join(": "));
 }
 
 function describeNextStep(epoch, status, hasMesh) {
