@@ -46,9 +46,9 @@ func TestForgedComplaintWithTorsionIsRejected(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		sharedPoint := encryptionSecret.scalar.MultiplyToPublic(checked.ephemeralKey)
+		sharedPoint := encryptionSecret.scalar.MultiplyToPublic(checked.ephemeralKey.Point)
 		sharedPoint.Add(&sharedPoint, &orderThreePoint)
-		statement := proof.NewComplaintStatement(session.ceremonyID, 1, 1, encryptionSecret.publicKey, checked.ephemeralKey, sharedPoint)
+		statement := proof.NewComplaintStatement(session.ceremonyID, 1, 1, encryptionSecret.publicKey, checked.ephemeralKey.Point, sharedPoint)
 		if forged := statement.Prove(encryptionSecret.scalar); statement.Verify(forged) {
 			forgeryCount++
 			complaint := layout.EncodeShareComplaint(sharedPoint.Bytes(), forged)

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
-	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
 // ProvePossession returns a deterministic proof of knowledge of the secret that is valid only for context.
@@ -15,11 +15,11 @@ func (e *EncryptionSecret) ProvePossession(context [32]byte) [48]byte {
 
 // VerifyPossession checks that encryptionKey is a valid key, and that possessionProof is its owner's proof for context.
 func VerifyPossession(encryptionKey [48]byte, context [32]byte, possessionProof [48]byte) error {
-	key, err := curve.DecodeCompressedKey(encryptionKey)
+	key, err := secret.DecodeCompressedKey(encryptionKey)
 	if err != nil {
 		return fmt.Errorf("encryption key: %w", err)
 	}
-	if !proof.NewPossessionStatement(context, key).Verify(possessionProof[:]) {
+	if !proof.NewPossessionStatement(context, key.Point).Verify(possessionProof[:]) {
 		return errors.New("proof of possession of the encryption key is invalid")
 	}
 	return nil

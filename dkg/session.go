@@ -11,10 +11,8 @@ import (
 	"fmt"
 	"sync"
 
-	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-
 	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
-	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
 // Session holds the public parameters of one ceremony.
@@ -27,7 +25,7 @@ type Session struct {
 // memberKey is an encryption key that is decompressed on first use.
 type memberKey struct {
 	encoded [48]byte
-	decode  func() (bls.G1Affine, error)
+	decode  func() (*secret.PublicKey, error)
 }
 
 // NewSession returns the session for members whose encryption keys are given in share index order. ceremonyID must
@@ -40,7 +38,7 @@ func NewSession(ceremonyID [32]byte, threshold int, encryptionKeys [][48]byte) (
 	for position, encoded := range encryptionKeys {
 		keys[position] = memberKey{
 			encoded: encoded,
-			decode:  sync.OnceValues(func() (bls.G1Affine, error) { return curve.DecodeCompressedKey(encoded) }),
+			decode:  sync.OnceValues(func() (*secret.PublicKey, error) { return secret.DecodeCompressedKey(encoded) }),
 		}
 	}
 	return &Session{ceremonyID: ceremonyID, threshold: threshold, keys: keys}, nil
@@ -64,13 +62,13 @@ func (s *Session) HasValidKey(index int) bool {
 	return err == nil
 }
 
-func (s *Session) decodeKey(index int) (bls.G1Affine, error) {
+func (s *Session) decodeKey(index int) (*secret.PublicKey, error) {
 	if err := s.checkIndexes(index); err != nil {
-		return bls.G1Affine{}, err
+		return nil, err
 	}
 	key, err := s.keys[index-1].decode()
 	if err != nil {
-		return key, fmt.Errorf("encryption key of member %d: %w", index, err)
+		return nil, fmt.Errorf("encryption key of member %d: %w", index, err)
 	}
 	return key, nil
 }

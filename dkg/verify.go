@@ -10,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
 	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
 	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 )
 
 // MaxComplaintSize is the size in bytes of the largest valid complaint.
@@ -18,7 +19,7 @@ const MaxComplaintSize = layout.ShareComplaintSize
 // checkedDealing has passed every check that needs no secret.
 type checkedDealing struct {
 	fields       layout.Dealing
-	ephemeralKey bls.G1Affine
+	ephemeralKey *secret.PublicKey
 	// commitments are on the curve, but may be outside the subgroup.
 	commitments []bls.G1Affine
 }
@@ -43,7 +44,7 @@ func (s *Session) VerifyDealing(
 	}
 	revealedPoint, _ := curve.DecodeSubgroupPoint(sharedPoint) // It is a multiple of a subgroup point.
 	statement := proof.NewComplaintStatement(
-		s.ceremonyID, dealer, recipient, encryptionSecret.publicKey, checked.ephemeralKey, revealedPoint)
+		s.ceremonyID, dealer, recipient, encryptionSecret.publicKey, checked.ephemeralKey.Point, revealedPoint)
 	return Share{}, layout.EncodeShareComplaint(sharedPoint, statement.Prove(encryptionSecret.scalar))
 }
 
@@ -85,7 +86,7 @@ func (s *Session) verifyShareComplaint(dealer int, dealing []byte, complainer in
 	if err != nil {
 		return err
 	}
-	sharedPoint, err := curve.DecodeCompressedKey(encodedSharedPoint)
+	sharedPoint, err := secret.DecodeCompressedKey(encodedSharedPoint)
 	if err != nil {
 		return fmt.Errorf("decode Diffie-Hellman value: %w", err)
 	}
@@ -93,7 +94,7 @@ func (s *Session) verifyShareComplaint(dealer int, dealing []byte, complainer in
 	if err != nil {
 		return fmt.Errorf("a malformed dealing requires complaint kind %d: %w", layout.KindMalformedDealing, err)
 	}
-	statement := proof.NewComplaintStatement(s.ceremonyID, dealer, complainer, key, checked.ephemeralKey, sharedPoint)
+	statement := proof.NewComplaintStatement(s.ceremonyID, dealer, complainer, key.Point, checked.ephemeralKey.Point, sharedPoint.Point)
 	if !statement.Verify(sharedPointProof) {
 		return errors.New("proof of the Diffie-Hellman value is invalid")
 	}
@@ -108,11 +109,11 @@ func (s *Session) checkDealing(dealer int, dealing []byte) (*checkedDealing, err
 	if err != nil {
 		return nil, err
 	}
-	ephemeralKey, err := curve.DecodeUncompressedKey([curve.UncompressedSize]byte(fields.EphemeralKey))
+	ephemeralKey, err := secret.DecodeUncompressedKey([curve.UncompressedSize]byte(fields.EphemeralKey))
 	if err != nil {
 		return nil, fmt.Errorf("ephemeral key: %w", err)
 	}
-	if !s.newEphemeralKeyStatement(dealer, ephemeralKey).Verify(fields.EphemeralKeyProof) {
+	if !s.newEphemeralKeyStatement(dealer, ephemeralKey.Point).Verify(fields.EphemeralKeyProof) {
 		return nil, errors.New("proof of knowledge of the ephemeral key is invalid")
 	}
 	if !s.newConstantTermStatement(dealer, commitments[0]).Verify(fields.ConstantTermProof) {
@@ -137,7 +138,7 @@ func (s *Session) decodeCommitments(dealing []byte) (layout.Dealing, []bls.G1Aff
 
 // decryptShare returns an error if the plaintext is not a valid share.
 func (s *Session) decryptShare(dealing *checkedDealing, dealer, recipient int, sharedPoint [48]byte) (Share, error) {
-	share := s.applyPad(*dealing.fields.Ciphertext(recipient), dealer, recipient, dealing.ephemeralKey, sharedPoint)
+	share := s.applyPad(*dealing.fields.Ciphertext(recipient), dealer, recipient, dealing.ephemeralKey.Point, sharedPoint)
 	return share, checkShareEquation(dealing.commitments, recipient, share)
 }
 

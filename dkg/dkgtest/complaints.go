@@ -42,7 +42,7 @@ func MakeFalseComplaint(
 	if err != nil {
 		panic(fmt.Sprintf("dealing from member %d is not valid: %v", dealer, err))
 	}
-	sharedPoint, err := curve.DecodeCompressedKey(encodedSharedPoint)
+	sharedPoint, err := curve.DecodeSubgroupPoint(encodedSharedPoint)
 	if err != nil {
 		panic(err)
 	}

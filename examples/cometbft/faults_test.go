@@ -109,8 +109,13 @@ func (s *scenario) haltBeforeAnnouncement() uint64 {
 	s.resumeChain()
 	number := state.Epochs[len(state.Epochs)-1].Announcement.Epoch + 1
 	waitUntil(s.t, "the next epoch is decided", func() bool { return s.getEpoch(number).Cancelled || s.getEpoch(number).Certificate != nil })
-	if epoch := s.getEpoch(number); !epoch.Cancelled || epoch.Announcement.EpochStart.After(haltEnd) {
-		s.t.Fatalf("epoch %d starts at %s and has Cancelled %t, expected a cancelled start before %s", number, epoch.Announcement.EpochStart, epoch.Cancelled, haltEnd)
+	epoch := s.getEpoch(number)
+	if epoch.Announcement.EpochStart.After(haltEnd) {
+		// Only the first block after the halt has the old time, and its proposer's sidecar did not answer in time.
+		return s.haltBeforeAnnouncement()
+	}
+	if !epoch.Cancelled {
+		s.t.Fatalf("epoch %d was announced after its start, but is not cancelled", number)
 	}
 	return number
 }

@@ -93,22 +93,6 @@ func TestProjectionCommutesWithEvaluation(t *testing.T) {
 	})
 }
 
-func TestKeyDecodersAcceptOnlyNonIdentitySubgroupPoints(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		torsion := drawTorsionPoint(t)
-		point := addPoints(drawSubgroupPoint(t), torsion)
-		if decoded, err := DecodeCurvePoint(point.RawBytes()); err != nil || decoded != point {
-			t.Fatalf("curve point does not round-trip: %v", err)
-		}
-		isValidKey := torsion.IsInfinity() && !point.IsInfinity()
-		_, uncompressedError := DecodeUncompressedKey(point.RawBytes())
-		_, compressedError := DecodeCompressedKey(point.Bytes())
-		if (uncompressedError == nil) != isValidKey || (compressedError == nil) != isValidKey {
-			t.Fatalf("errors are %v and %v, but validity is %t", uncompressedError, compressedError, isValidKey)
-		}
-	})
-}
-
 func TestShortScalarSplitsIntoItsTwoHalves(t *testing.T) {
 	var lattice ecc.Lattice
 	ecc.PrecomputeLattice(fr.Modulus(), endomorphismEigenvalue.BigInt(new(big.Int)), &lattice)

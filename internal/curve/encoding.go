@@ -7,6 +7,7 @@
 package curve
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -23,9 +24,7 @@ const (
 )
 
 var (
-	errNotOnCurve    = errors.New("point is not on the curve")
-	errNotInSubgroup = errors.New("point is outside the prime-order subgroup")
-	errIdentity      = errors.New("point is the identity")
+	errNotOnCurve = errors.New("point is not on the curve")
 
 	uncompressedIdentity = new(bls.G1Affine).RawBytes()
 )
@@ -47,36 +46,22 @@ func DecodeCurvePoint(encoded [UncompressedSize]byte) (bls.G1Affine, error) {
 	return point, nil
 }
 
-// DecodeUncompressedKey decodes a subgroup point other than the identity.
-func DecodeUncompressedKey(encoded [UncompressedSize]byte) (bls.G1Affine, error) {
-	point, err := DecodeCurvePoint(encoded)
-	switch {
-	case err != nil:
-		return bls.G1Affine{}, err
-	case point.IsInfinity():
-		return bls.G1Affine{}, errIdentity
-	case !point.IsInSubGroup():
-		return bls.G1Affine{}, errNotInSubgroup
-	}
-	return point, nil
+// DecompressCurvePoint decodes the canonical compressed encoding of any point on the curve, without a subgroup check.
+func DecompressCurvePoint(encoded [CompressedSize]byte) (bls.G1Affine, error) {
+	return decompress(encoded, bls.NoSubgroupChecks())
 }
 
 // DecodeSubgroupPoint decodes the canonical compressed encoding of a subgroup point, which may be the identity.
 func DecodeSubgroupPoint(encoded [CompressedSize]byte) (bls.G1Affine, error) {
+	return decompress(encoded)
+}
+
+func decompress(encoded [CompressedSize]byte, options ...func(*bls.Decoder)) (bls.G1Affine, error) {
 	var point bls.G1Affine
-	if _, err := point.SetBytes(encoded[:]); err != nil {
+	if err := bls.NewDecoder(bytes.NewReader(encoded[:]), options...).Decode(&point); err != nil {
 		return bls.G1Affine{}, fmt.Errorf("%x is not a compressed G1 point: %w", encoded, err)
 	}
 	return point, nil
-}
-
-// DecodeCompressedKey decodes a subgroup point other than the identity.
-func DecodeCompressedKey(encoded [CompressedSize]byte) (bls.G1Affine, error) {
-	point, err := DecodeSubgroupPoint(encoded)
-	if err == nil && point.IsInfinity() {
-		return point, errIdentity
-	}
-	return point, err
 }
 
 // ToAffine normalizes point with one field inversion.

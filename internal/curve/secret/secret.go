@@ -79,30 +79,29 @@ func (s Scalar) Bytes() [curve.ScalarSize]byte {
 }
 
 // MultiplyToPublic returns s * base for use in variable-time code, so the product must not be a secret. It panics
-// if base is outside the subgroup.
+// unless NewPublicKey accepts base.
 func (s Scalar) MultiplyToPublic(base bls.G1Affine) bls.G1Affine {
-	product, err := curve.DecodeCurvePoint([curve.UncompressedSize]byte(s.multiplyG1(base).Bytes()))
+	point := circl.G1Generator()
+	if base != curve.Generator {
+		key, err := NewPublicKey(base)
+		if err != nil {
+			panic(fmt.Sprintf("base %s: %v", &base, err))
+		}
+		point = &key.converted
+	}
+	point.ScalarMult(&s.value, point)
+	product, err := curve.DecodeCurvePoint([curve.UncompressedSize]byte(point.Bytes()))
 	if err != nil {
 		panic(fmt.Sprintf("decode a multiple of %s: %v", &base, err))
 	}
 	return product
 }
 
-// ComputeSharedPoint returns the compressed Diffie-Hellman value s * key. It panics if key is outside the subgroup.
-func (s Scalar) ComputeSharedPoint(key bls.G1Affine) [curve.CompressedSize]byte {
-	return [curve.CompressedSize]byte(s.multiplyG1(key).BytesCompressed())
-}
-
-func (s Scalar) multiplyG1(base bls.G1Affine) *circl.G1 {
-	point := circl.G1Generator()
-	// SetBytes repeats the subgroup check, which costs almost half a multiplication.
-	if base != curve.Generator {
-		if err := point.SetBytes(base.Marshal()); err != nil {
-			panic(fmt.Sprintf("base %s is not in G1: %v", &base, err))
-		}
-	}
-	point.ScalarMult(&s.value, point)
-	return point
+// ComputeSharedPoint returns the compressed Diffie-Hellman value s * key.
+func (s Scalar) ComputeSharedPoint(key *PublicKey) [curve.CompressedSize]byte {
+	var product circl.G1
+	product.ScalarMult(&s.value, &key.converted)
+	return [curve.CompressedSize]byte(product.BytesCompressed())
 }
 
 // SignPoint returns the compressed BLS signature s * messagePoint. It panics if messagePoint is outside the subgroup.

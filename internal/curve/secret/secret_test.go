@@ -47,7 +47,9 @@ func TestPointMultiplicationsMatchGnark(t *testing.T) {
 		scalar, integer := ReduceScalar(encoded), new(fr.Element).SetBytes(encoded[:]).BigInt(new(big.Int))
 		for _, base := range []bls.G1Affine{curve.Generator, *new(bls.G1Affine).Double(&curve.Generator)} {
 			expected := new(bls.G1Affine).ScalarMultiplication(&base, integer)
-			if scalar.MultiplyToPublic(base) != *expected || scalar.ComputeSharedPoint(base) != expected.Bytes() {
+			key, err := NewPublicKey(base)
+			require.NoError(t, err)
+			if scalar.MultiplyToPublic(base) != *expected || scalar.ComputeSharedPoint(key) != expected.Bytes() {
 				t.Fatalf("%x * %s differs from %s", encoded, &base, expected)
 			}
 		}
