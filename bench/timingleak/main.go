@@ -34,13 +34,17 @@ func main() {
 	if *sampleCount < minSampleCount {
 		log.Fatalf("-samples is %d, expected at least %d", *sampleCount, minSampleCount)
 	}
-	key, message := *new(bls.G1Affine).Double(&curve.Generator), beacon.RoundMessage(1)
+	key, err := secret.NewPublicKey(curve.Generator)
+	if err != nil {
+		log.Fatal(err)
+	}
+	message := beacon.RoundMessage(1)
 	fmt.Println("| operation | median | t, scalar 1 | t, one random scalar |\n|---|---|---|---|")
 	for _, operation := range []struct {
 		name string
 		run  func(dkg.Share)
 	}{
-		{"control", func(share dkg.Share) { new(bls.G1Affine).ScalarMultiplication(&key, new(big.Int).SetBytes(share[:])) }},
+		{"control", func(share dkg.Share) { new(bls.G1Affine).ScalarMultiplicationBase(new(big.Int).SetBytes(share[:])) }},
 		{"public share", func(share dkg.Share) { share.PublicShare() }},
 		{"Diffie-Hellman", func(share dkg.Share) { secret.ReduceScalar(share).ComputeSharedPoint(key) }},
 		{"signature", func(share dkg.Share) { beacon.Sign(share, message) }},
