@@ -20,8 +20,8 @@ var strategyGroups = [][]strategy{
 	{badShareForOne, badShareForMany}, {badShareForSlow}, listMalformedDealings(), listFalseComplaints(),
 	{torsionCommitments, rogueKey, copiedEphemeralKey}, {twoDealings}, {withheldDealing}, listReplays(),
 	{equivocatingProposer}, {censoringProposer}, {silentProposer, lateProposer}, {doubleVotes}, {confirmationAndAbort, withheldOutcome},
-	{withheldVotes, selectiveDelivery}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {mutedAuthor},
-	{withheldFetchReplies, falseInventories},
+	{withheldVotes, selectiveDelivery}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {blockedAuthor, distinctViolations},
+	{withheldFetchReplies, falseInventories}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock},
 }
 
 var strategies = slices.Concat(strategyGroups...)
@@ -35,6 +35,8 @@ type attacker struct {
 	*node
 	// dealing, if not nil, is what the state machine finds on its disk as its own dealing.
 	dealing *ceremony.Message
+	// floodedRoundCount is the number of round changes that floods have signed.
+	floodedRoundCount uint32
 	// clockError is added to the time of day that the member tells its peers.
 	clockError time.Duration
 	// messageRewriters return a replacement for one of the member's own messages, or nil to drop it.

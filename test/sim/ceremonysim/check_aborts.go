@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"slices"
 	"time"
 )
 
@@ -16,5 +17,30 @@ const (
 func (p *process) recordDisruption(size time.Duration) {
 	if size >= minDisruption {
 		p.disruptedAt = p.Now()
+	}
+}
+
+// checkAbort checks every condition of the abort rule when an honest member signs an abort.
+func (p *participant) checkAbort() {
+	deadline := p.announcement.CeremonyDeadline
+	clocks, syncCount := []time.Time{p.clock.Now()}, 0
+	for member := 1; member <= p.memberCount; member++ {
+		if offset, isConnected := p.getClockOffset(p.getMemberID(member)); isConnected {
+			clocks = append(clocks, p.clock.Now().Add(offset))
+		}
+		if !p.inventoryTimes[member].Add(p.clock.Skew()).Before(deadline) {
+			syncCount++
+		}
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	switch steadyTime := p.Now().Sub(p.disruptedAt); {
+	case p.clock.Now().Before(deadline) || clocks[len(clocks)/2].Before(deadline):
+		p.reportViolation("G4 abort: member %d aborted before the deadline on its own or the median clock", p.member)
+	case steadyTime < redialTime:
+		p.reportViolation("G4 abort: member %d aborted %v after a start, pause or clock step, expected %v", p.member, steadyTime, redialTime)
+	case syncCount < p.faultLimit:
+		p.reportViolation("G4 abort: member %d aborted after %d inventories since the deadline, expected %d", p.member, syncCount, p.faultLimit)
+	case p.diskCreatedAt.Sub(p.announcement.CeremonyStart) > minDisruption:
+		p.reportViolation("G4 abort: member %d aborted on a disk that is newer than the ceremony", p.member)
 	}
 }

@@ -45,8 +45,8 @@ func (p *participant) checkSigningConditions(message *ceremony.Message) {
 		p.reportViolation("G5 standby: member %d signed a %s in standby", p.member, message.Kind)
 	case message.Kind == ceremony.KindConfirmation && isPastDeadline:
 		p.reportViolation("G4 deadline: member %d confirmed after the deadline", p.member)
-	case message.Kind == ceremony.KindAbort && !isPastDeadline:
-		p.reportViolation("G4 deadline: member %d aborted before the deadline", p.member)
+	case message.Kind == ceremony.KindAbort:
+		p.checkAbort()
 	case message.Kind == ceremony.KindComplaint || message.Kind == ceremony.KindReveal:
 		if dealer := p.ledger.byHash[message.Subject].Author; !p.ledger.faultyDealers[dealer] {
 			p.reportViolation("secrecy: member %d signed a %s for the valid dealing of member %d", p.member, message.Kind, dealer)

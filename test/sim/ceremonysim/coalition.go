@@ -15,8 +15,8 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// remoteFloodLength is the largest number of frames per recipient in one floodInterval of a real flood.
-const remoteFloodLength = 2000
+// remoteFloodRate exceeds every budget, and reaches the largest mesh frame.
+var remoteFloodRate = floodRate{interval: 50 * time.Millisecond, frameCount: 500, frameSize: 3_800_000}
 
 // RemoteMesh carries the frames of malicious members to real processes. Both are identified by share indexes.
 type RemoteMesh interface {
@@ -66,7 +66,7 @@ func NewCoalition(config CoalitionConfig) (*Coalition, error) {
 	spec := committeeSpec{memberCount: len(config.Keys)}
 	members := newCommittee(spec, config.Network.ChainID, config.Announcement, config.Keys)
 	s := newSimulation(sim.NewScheduler(config.Seed), members, timing, sim.Counters{})
-	s.isStable, s.remote, s.victim, s.floodLength = true, config.Mesh, config.Victim, remoteFloodLength
+	s.isStable, s.remote, s.victim, s.floodRate = true, config.Mesh, config.Victim, remoteFloodRate
 	for _, n := range s.nodes {
 		names, isMalicious := config.Strategies[n.member]
 		if n.isOffline = !isMalicious; isMalicious {

@@ -80,6 +80,21 @@ func (p *process) setPeer(member int, peer *process) {
 	}
 }
 
+// replaceConnection makes a member see this process connect again.
+func (p *process) replaceConnection(member int) {
+	if p.isRemote(member) {
+		p.remote.Reconnect(p.member, member)
+		return
+	}
+	peer := p.connections[member].peer
+	peer.runAction(func() {
+		if peer.connections[p.member].peer == p {
+			peer.setPeer(p.member, nil)
+			peer.setPeer(p.member, p)
+		}
+	})
+}
+
 func (p *process) setVersion(member, version int) {
 	p.connections[member].version = version
 	p.runtime.HandleConnection(p.getMemberID(member), version)

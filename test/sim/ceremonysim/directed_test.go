@@ -20,8 +20,15 @@ var defaultTiming = durations{
 	minDelay: time.Millisecond, maxDelay: 5 * time.Millisecond, workerCount: 1,
 }
 
+// mediumTimeout lets a test pass the deadline in little CPU time.
+const mediumTimeout = 3 * time.Minute
+
 func newStableSimulation(seed uint64, memberCount int, counters sim.Counters) *simulation {
-	s := newSimulation(sim.NewScheduler(seed), getCommittee(committeeSpec{memberCount: memberCount, timeout: fullTimeout}), defaultTiming, counters)
+	return newTimedSimulation(seed, committeeSpec{memberCount: memberCount, timeout: fullTimeout}, defaultTiming, counters)
+}
+
+func newTimedSimulation(seed uint64, spec committeeSpec, timing durations, counters sim.Counters) *simulation {
+	s := newSimulation(sim.NewScheduler(seed), getCommittee(spec), timing, counters)
 	s.isStable, s.trace = true, selectTraceOutput()
 	return s
 }
@@ -102,19 +109,13 @@ func TestFloodLeavesFewMessages(t *testing.T) {
 	})
 }
 
-// After a flood, members advertise different offences of the muted flooders, which the others never admit. Catch-up must
+// After a flood, members advertise different violations of the blocked flooders, which the others never admit. Catch-up must
 // finish even if fetching those takes longer than the fetch timeout.
 func TestCatchUpAfterFloodOnSlowLinks(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 3}, func(seed uint64, counters sim.Counters) error {
 		s := newStableSimulation(seed, 7, counters)
 		s.network.Conditions = sim.Conditions{MinDelay: 1500 * time.Millisecond, MaxDelay: 2 * time.Second}
-		for _, member := range s.drawMembers(s.faultLimit) {
-			s.getNode(member).makeMalicious(strategy{flood.name, func(a attack) {
-				for recipient := 1; recipient <= a.memberCount; recipient++ {
-					a.At(ceremonyStart, func() { a.sendMessages([]int{recipient}, a.forgeOffences()...) })
-				}
-			}})
-		}
+		s.makeCoalition(distinctViolations)
 		s.At(ceremonyStart.Add(2*floodDuration), func() { crashAll(s.nodes[0], time.Second) })
 		s.requireSuccess()
 		return cmp.Or(s.violation, counters.RequireCoverage(1, pathCatchUp))

@@ -20,7 +20,9 @@ var transientFaults = []fault{
 	{"crash_of_all", crashAll},
 	{"pause", pauseProcess},
 	{"standby", enterStandby},
-	{"clock_step", stepClock},
+	{"clock_step", stepClockOnce},
+	{"clock_step_and_return", stepManyClocksAndReturn},
+	{"wrong_clock_at_boot", bootWithWrongClock},
 	{"delay_and_reordering", delayFrames},
 	{"loss", loseFrames},
 	{"duplication", duplicateFrames},
@@ -31,12 +33,13 @@ var transientFaults = []fault{
 }
 
 // byzantineFaults make their target count among the f Byzantine members.
-var byzantineFaults = []fault{
+var byzantineFaults = append([]fault{
 	{"old_disk", restoreOldDisk},
 	{"empty_disk", func(target *node, downtime time.Duration) { target.rollBackDisk(nil, downtime) }},
 	{"two_instances", startSecondInstance},
 	{"clock_step_past_deadline", func(target *node, _ time.Duration) { target.stepClock(2 * fullTimeout) }},
-}
+	{"empty_disk_and_wrong_clock", bootEmptyWithWrongClock},
+}, listFailoverFaults()...)
 
 // lateAnnouncement must be injected before the run starts.
 var lateAnnouncement = fault{"late_announcement", func(target *node, delay time.Duration) {
@@ -72,7 +75,9 @@ func (s *simulation) stabilize() {
 	s.network.Heal()
 	s.network.Conditions = sim.Conditions{MinDelay: s.timing.minDelay, MaxDelay: s.timing.maxDelay}
 	for _, second := range s.nodes[s.memberCount:] {
-		drawElement(s.Scheduler, s.instances[second.member]...).takeOffline()
+		if first := s.getNode(second.member); !first.isOffline && !second.isOffline {
+			drawElement(s.Scheduler, first, second).takeOffline()
+		}
 	}
 	for _, n := range s.nodes {
 		n.plannedCrash = nil
@@ -105,10 +110,6 @@ func pauseProcess(target *node, duration time.Duration) {
 func enterStandby(target *node, duration time.Duration) {
 	target.setStandby(true)
 	target.After(duration, func() { target.setStandby(false) })
-}
-
-func stepClock(target *node, size time.Duration) {
-	target.stepClock(drawElement(target.Scheduler, size, -size, -2*fullTimeout))
 }
 
 func restoreOldDisk(target *node, age time.Duration) {

@@ -42,6 +42,12 @@ func (c *committee) buildPacket(messages []*ceremony.Message, fetchID uint64) pa
 	return packet{&wire.CeremonyFrame{CeremonyId: c.ceremonyID[:], Payload: &wire.CeremonyFrame_Batch{Batch: batch}}, messages}
 }
 
+// buildFrame returns a packet without messages.
+func (c *committee) buildFrame(frame *wire.CeremonyFrame) packet {
+	frame.CeremonyId = c.ceremonyID[:]
+	return packet{frame: frame}
+}
+
 // decodePayload decodes a broadcast once for all its recipients. The frame is nil for another protocol's payload.
 func (s *simulation) decodePayload(payload []byte) packet {
 	if !bytes.Equal(payload, s.lastPayload) {

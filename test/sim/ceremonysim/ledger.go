@@ -88,8 +88,12 @@ func getSlot(message *ceremony.Message) slot {
 	return key
 }
 
+func (c *committee) computeHash(message *ceremony.Message) chain.Hash {
+	return sha256.Sum256(message.SigningBytes(c.ceremonyID, c.getMemberID(message.Author)))
+}
+
 func (e *epoch) recordMessage(message *ceremony.Message) {
-	message.Hash = sha256.Sum256(message.SigningBytes(e.ceremonyID, e.getMemberID(message.Author)))
+	message.Hash = e.computeHash(message)
 	e.ledger.bySignature[message.Signature], e.ledger.byHash[message.Hash] = message, message
 	e.RecordBytes(message.Hash[:])
 }

@@ -2,6 +2,7 @@ package ceremonysim
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -42,9 +43,8 @@ type simulation struct {
 	// hasGossip makes nodes also pass certificates outside the ceremony's own frames.
 	hasGossip bool
 	// victim is the member on which colluding attackers concentrate.
-	victim int
-	// floodLength is the largest number of frames that one flood sends in a floodInterval.
-	floodLength int
+	victim    int
+	floodRate floodRate
 	// fillerDealings holds the malformed dealings that colluding attackers refer to, for the victim and for all others.
 	fillerDealings [2][]*ceremony.Message
 
@@ -59,7 +59,7 @@ func newSimulation(scheduler *sim.Scheduler, members *committee, timing duration
 	scheduler.RunFor(ceremonyStart.Add(-timing.leadTime).Sub(scheduler.Now()))
 	main := newEpoch(&recorder{Scheduler: scheduler, counters: counters}, members)
 	s := &simulation{
-		epoch: main, epochs: []*epoch{main}, timing: timing, floodLength: 1,
+		epoch: main, epochs: []*epoch{main}, timing: timing, floodRate: defaultFloodRate,
 		network:   sim.NewNetwork(scheduler, sim.Conditions{MinDelay: timing.minDelay, MaxDelay: timing.maxDelay}),
 		instances: map[int][]*node{}, signatureResults: map[string]bool{},
 	}
@@ -110,11 +110,11 @@ func (s *simulation) drawStage() ceremony.Stage {
 }
 
 func (s *simulation) drawBytes(count int) []byte {
-	data := make([]byte, count)
-	for index := range data {
-		data[index] = byte(s.Rand.Uint32())
+	data := make([]byte, 0, count+8)
+	for len(data) < count {
+		data = binary.LittleEndian.AppendUint64(data, s.Rand.Uint64())
 	}
-	return data
+	return data[:count:count]
 }
 
 func (s *simulation) drawHash() chain.Hash { return chain.Hash(s.drawBytes(hashSize)) }

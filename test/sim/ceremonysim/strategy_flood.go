@@ -16,12 +16,19 @@ const (
 // flood sends well-formed, signed messages of every kind with random content.
 var flood = strategy{"flood", func(a attack) { a.floodMembers(max(2, floodBatchCount/a.faultLimit)) }}
 
-// mutedAuthor signs conflicting confirmations until some members keep only those of its messages that they need.
+// blockedAuthor signs conflicting confirmations until some members keep only those of its messages that they need.
 // With other strategies, it tests that quorums and values which contain such messages still reach every member.
-var mutedAuthor = strategy{"muted_author", func(a attack) {
-	messages := a.forgeOffences()
+var blockedAuthor = strategy{"blocked_author", func(a attack) {
+	messages := a.forgeViolations()
 	recipients := a.drawMembers(drawElement(a.Scheduler, a.drawMember(), a.memberCount))
 	a.At(ceremonyStart.Add(a.DrawDuration(-time.Second, 2*time.Second)), func() { a.sendMessages(recipients, messages...) })
+}}
+
+// distinctViolations gets blocked by each member for other messages, which fill the others' lists of refused ones.
+var distinctViolations = strategy{"distinct_violations", func(a attack) {
+	for recipient := 1; recipient <= a.memberCount; recipient++ {
+		a.At(ceremonyStart, func() { a.sendMessages([]int{recipient}, a.forgeViolations()...) })
+	}
 }}
 
 // paddedProposal proposes values that consist only of the proposer's own items, so that they appear to be needed.
@@ -42,8 +49,8 @@ var paddedProposal = strategy{"padded_proposal", func(a attack) {
 	})
 }}
 
-// forgeOffences returns enough conflicting messages to make their recipient mute the member.
-func (a attack) forgeOffences() []*ceremony.Message {
+// forgeViolations returns enough conflicting messages to make their recipient block the member.
+func (a attack) forgeViolations() []*ceremony.Message {
 	var messages []*ceremony.Message
 	for range maxSurplusCount + 1 {
 		messages = append(messages, a.forgeRandomMessage(ceremony.KindConfirmation))

@@ -1,6 +1,11 @@
 package ceremonysim
 
-import "github.com/tuvara-chain/tuvara/internal/wire"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
 
 // withheldFetchReplies advertises messages and never delivers them, which holds up their fetch from other members.
 var withheldFetchReplies = strategy{"withheld_fetch_replies", func(a attack) {
@@ -13,14 +18,37 @@ var withheldFetchReplies = strategy{"withheld_fetch_replies", func(a attack) {
 	})
 }}
 
-// falseInventories claims to hold nothing, which ends a catch-up sync at once, or messages that do not exist.
+// falseInventories claims to hold nothing, which ends a catch-up sync at once, or enough messages that do not exist
+// to fill the list of missing ones.
 var falseInventories = strategy{"false_inventories", func(a attack) {
-	inventory := &wire.Inventory{Hashes: a.drawBytes(hashSize * drawElement(a.Scheduler, 0, 100))}
+	hashes := a.drawBytes(hashSize * a.memberCount * drawElement(a.Scheduler, 0, 0, 10, 200))
 	a.frameRewriters = append(a.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
 		if frame.GetInventory() == nil {
 			return frame
 		}
 		a.markReached(a.path)
-		return &wire.CeremonyFrame{CeremonyId: frame.GetCeremonyId(), Payload: &wire.CeremonyFrame_Inventory{Inventory: inventory}}
+		frame = proto.CloneOf(frame)
+		frame.GetInventory().Hashes = hashes
+		return frame
+	})
+}}
+
+// withheldProposalItems gives each member another dealing, so that every proposal names items that the voters lack. It
+// answers inventory requests only when a proposal appears, and so is the first to advertise those items.
+var withheldProposalItems = strategy{"withheld_proposal_items", func(a attack) {
+	a.rewriteKind(ceremony.KindDealing, func(recipient int, _ *ceremony.Message) *ceremony.Message {
+		return a.forgeInvalidDealing([]byte{byte(recipient)})
+	})
+	a.frameRewriters = append(a.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
+		if frame.GetInventory() != nil {
+			return nil
+		}
+		return frame
+	})
+	a.observeKind(ceremony.KindProposal, func(proposal *ceremony.Message) {
+		payload := &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Hashes: proposal.Body}}
+		for recipient := 1; recipient <= a.memberCount; recipient++ {
+			a.process.sendPacket(recipient, a.buildFrame(&wire.CeremonyFrame{Payload: payload}))
+		}
 	})
 }}
