@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -48,13 +49,37 @@ type Coalition struct {
 	checks     sync.WaitGroup
 }
 
-// ListStrategies returns the names of all strategies.
-func ListStrategies() []string {
-	var names []string
-	for _, listed := range strategies {
-		names = append(names, listed.name)
+// listCoalitionStrategies adds the strategies that a random scenario does not draw like the others.
+func listCoalitionStrategies(victim *node) []strategy {
+	markUse := func(a attack) { a.markReached(a.path) }
+	return append(slices.Clone(strategies), newBadShareForOffline([]*node{victim}),
+		strategy{copiedKey.getName(), markUse}, strategy{firstInvalidKey.getName(), markUse})
+}
+
+func listNames(listed []strategy) []string {
+	names := make([]string, len(listed))
+	for index := range listed {
+		names[index] = listed[index].name
 	}
 	return names
+}
+
+// ListStrategies returns the names of all strategies.
+func ListStrategies() []string { return listNames(listCoalitionStrategies(nil)) }
+
+// ListLastingFloods returns the names of the strategies that flood the victim for as long as they run.
+func ListLastingFloods() []string { return listNames(lastingFloods) }
+
+// ReplaceEncryptionKeys applies the strategies that act on the announcement.
+func ReplaceEncryptionKeys(members []chain.Validator, strategyNames map[int][]string) {
+	for member, names := range strategyNames {
+		invalidKey := firstInvalidKey + keyFault(member%len(dkgtest.ListInvalidEncryptionKeys()))
+		for _, fault := range []keyFault{copiedKey, invalidKey} {
+			if slices.Contains(names, fault.getName()) {
+				fault.applyTo(members[member-1:])
+			}
+		}
+	}
 }
 
 // NewCoalition starts the malicious members, without connections to real processes. The caller must call Close.
@@ -77,7 +102,7 @@ func NewCoalition(config CoalitionConfig) (*Coalition, error) {
 			if index < 0 {
 				return nil, fmt.Errorf("strategy %q of member %d is unknown", name, n.member)
 			}
-			n.attacker.addStrategy(strategies[index])
+			n.attacker.addStrategy(listCoalitionStrategies(s.getNode(s.victim))[index])
 		}
 	}
 	// A strategy cannot slow down a real process, and must not slow down the coalition.
@@ -91,7 +116,8 @@ func NewCoalition(config CoalitionConfig) (*Coalition, error) {
 // Advance runs everything that is due at the real time now.
 func (c *Coalition) Advance(now time.Time) {
 	s := c.simulation
-	s.RunFor(max(0, ceremonyStart.Add(now.Sub(s.announcement.CeremonyStart)).Sub(s.Now())))
+	s.realTime = ceremonyStart.Add(now.Sub(s.announcement.CeremonyStart))
+	s.RunFor(max(0, s.realTime.Sub(s.Now())))
 }
 
 // HandleConnection reports a malicious member's connection to a real process. Version 0 means that it closed.
@@ -140,6 +166,11 @@ func (c *Coalition) precomputeChecks(dealing *ceremony.Message) {
 // HasUsed reports whether a strategy has sent a forged message or frame to a real process, or withheld something.
 func (c *Coalition) HasUsed(strategyName string) bool {
 	return c.simulation.counters[strategyPathPrefix+strategyName] > 0
+}
+
+// GetClockError returns what a malicious member adds to the time of day that it tells its peers.
+func (c *Coalition) GetClockError(member int) time.Duration {
+	return c.simulation.getNode(member).attacker.clockError
 }
 
 // HasInvalidDealing reports whether a member may be disqualified.

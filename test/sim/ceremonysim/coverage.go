@@ -51,10 +51,10 @@ func ListPaths() []string {
 	for _, fault := range slices.Concat(transientFaults, byzantineFaults, []fault{lateAnnouncement}) {
 		paths = append(paths, faultPathPrefix+fault.name)
 	}
-	for _, strategy := range strategies {
-		paths = append(paths, strategyPathPrefix+strategy.name)
+	for _, name := range ListStrategies() {
+		paths = append(paths, strategyPathPrefix+name)
 	}
-	return append(paths, pathCopiedKey, pathInvalidKey, strategyPathPrefix+newBadShareForOffline(nil).name)
+	return paths
 }
 
 func (p *participant) markSuccessPaths(status ceremony.Status) {

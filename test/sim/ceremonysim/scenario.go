@@ -140,7 +140,7 @@ func (s *simulation) drawFaultyMembers() []int {
 		members = ceremony.ProposerOrder(s.ceremonyID, s.drawStage(), s.memberCount)
 	}
 	if index := slices.IndexFunc(members, s.hasFaultyKey); index >= 0 {
-		s.markReached(s.keyFault.getPath())
+		s.markReached(strategyPathPrefix + s.keyFault.getName())
 		members[0], members[index] = members[index], members[0]
 	} else if s.DrawBool(0.2) {
 		return members[:s.Rand.IntN(s.faultLimit)]

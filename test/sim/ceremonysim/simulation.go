@@ -35,8 +35,9 @@ type simulation struct {
 	nodes []*node
 	// instances lists the nodes of each share index.
 	instances map[int][]*node
-	// remote is set if the honest members are real processes.
-	remote RemoteMesh
+	// remote is set if the honest members are real processes. The run then catches up with realTime.
+	remote   RemoteMesh
+	realTime time.Time
 
 	// isStable is set once all transient faults have ended.
 	isStable bool

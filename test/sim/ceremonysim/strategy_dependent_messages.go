@@ -22,10 +22,10 @@ var dependentMessages = strategy{"dependent_messages", func(a attack) {
 	})
 }}
 
-// forgeFillerDealings adds as many malformed dealings to a shared set as a member keeps of one author. The result
+// forgeFillerDealings adds as many malformed dealings to a shared set as do not get their author blocked. The result
 // returns the dealings of all attackers in that set, with this member's complaint and reveal for each.
 func (a attack) forgeFillerDealings(setIndex int) (buildBatch func() []*ceremony.Message) {
-	for count := 0; count < maxSurplusCount; {
+	for count := 0; count < maxSurplusCount-1; {
 		candidate := ceremony.Message{Kind: ceremony.KindDealing, Author: a.member, Body: a.drawBytes(8)}
 		if a.computeHash(&candidate)[0] == math.MaxUint8 {
 			a.fillerDealings[setIndex] = append(a.fillerDealings[setIndex], a.forgeInvalidDealing(candidate.Body))

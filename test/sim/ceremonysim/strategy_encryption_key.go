@@ -12,15 +12,10 @@ type keyFault int
 
 const (
 	ownKey keyFault = iota
-	// copiedKey is the key of member 2.
+	// copiedKey is the key of the last member.
 	copiedKey
 	// firstInvalidKey and the values after it select from dkgtest.ListInvalidEncryptionKeys.
 	firstInvalidKey
-)
-
-const (
-	pathCopiedKey  = strategyPathPrefix + "copied_encryption_key"
-	pathInvalidKey = strategyPathPrefix + "invalid_encryption_key"
 )
 
 func drawInvalidKey(scheduler *sim.Scheduler) keyFault {
@@ -29,17 +24,17 @@ func drawInvalidKey(scheduler *sim.Scheduler) keyFault {
 
 func (f keyFault) applyTo(members []chain.Validator) {
 	if f == copiedKey {
-		members[0].EncryptionKey = members[1].EncryptionKey
+		members[0].EncryptionKey = members[len(members)-1].EncryptionKey
 	} else if f >= firstInvalidKey {
 		members[0].EncryptionKey = dkgtest.ListInvalidEncryptionKeys()[f-firstInvalidKey]
 	}
 }
 
-func (f keyFault) getPath() string {
+func (f keyFault) getName() string {
 	if f == copiedKey {
-		return pathCopiedKey
+		return "copied_encryption_key"
 	}
-	return pathInvalidKey
+	return "invalid_encryption_key"
 }
 
 func (c *committee) hasFaultyKey(member int) bool { return member == 1 && c.keyFault != ownKey }

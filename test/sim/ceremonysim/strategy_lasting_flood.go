@@ -104,10 +104,10 @@ func (a attack) floodVictim(buildPacket func(attack) packet) {
 	})
 }
 
-// repeatForever calls step in each interval in which the member's process runs.
+// repeatForever calls step in each interval in which the member's process runs, except while the run lags the real time.
 func (a attack) repeatForever(step func()) {
 	a.After(a.floodRate.interval, func() {
-		if a.process != nil {
+		if a.process != nil && !a.realTime.After(a.Now().Add(a.floodRate.interval)) {
 			step()
 		}
 		a.repeatForever(step)

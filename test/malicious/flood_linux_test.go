@@ -1,0 +1,112 @@
+package malicious
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+)
+
+var (
+	victimCoreFlag = flag.Int("malicious.core", -1, "run the flood test with its victim on this core, which nothing else should use")
+	victimBurnFlag = flag.Duration("malicious.burn", 2500*time.Millisecond, "burn of the flooded member; the others burn nothing")
+)
+
+const (
+	maxFloodedMemory   = 200 << 20
+	maxFloodedSlowdown = 2
+)
+
+// floodCost is what a ceremony cost its victim. cpuTime excludes the burn.
+type floodCost struct {
+	timeToKey, cpuTime time.Duration
+	peakMemory         uint64
+}
+
+// The malicious members deal but withhold their votes, so every quorum needs the victim.
+func TestFloodedMemberStaysBounded(t *testing.T) {
+	if *victimCoreFlag < 0 {
+		t.Skip("needs -malicious.core")
+	}
+	var unflooded floodCost
+	if !t.Run("unflooded", func(t *testing.T) { unflooded = measureFlood(t, floodPattern{}) }) {
+		return
+	}
+	checkFlood := func(name string, patterns ...floodPattern) {
+		t.Run(name, func(t *testing.T) {
+			if cost := measureFlood(t, patterns...); cost.peakMemory > maxFloodedMemory || cost.timeToKey > maxFloodedSlowdown*unflooded.timeToKey {
+				t.Errorf("expected at most %d MiB, and %d times the unflooded %v", maxFloodedMemory>>20, maxFloodedSlowdown, unflooded.timeToKey)
+			}
+		})
+	}
+	checkFlood("mixed", listFloodPatterns()...)
+	for _, pattern := range listFloodPatterns() {
+		checkFlood(pattern.name, pattern)
+	}
+}
+
+// measureFlood distributes patterns over the malicious members, which flood from the announcement until the key.
+func measureFlood(t *testing.T, patterns ...floodPattern) (cost floodCost) {
+	selectPattern := func(member int) floodPattern { return patterns[(member-1)%len(patterns)] }
+	file := chain.Network{DealingWindow: chain.DefaultDealingWindow, ComplaintWindow: chain.DefaultComplaintWindow}
+	runCeremony(t, file, func(ctx context.Context, c *attackedCeremony) error {
+		c.Launcher.SetOverrides(c.victim, launcher.Overrides{
+			CommandPrefix: []string{"taskset", "--cpu-list", strconv.Itoa(*victimCoreFlag)},
+			Arguments:     []string{"--burn", victimBurnFlag.String()},
+		})
+		c.start(ctx, t, func(member int) []string {
+			return append([]string{"withheld_votes"}, selectPattern(member).strategies...)
+		})
+		isReading := func(ends link) bool { return ends.peer != len(c.Nodes) || !selectPattern(ends.member).neverReads }
+		require.NoError(t, c.announce(ctx, c.honest, isReading))
+		stepCounts := make([]atomic.Int64, c.maliciousCount)
+		for index, node := range c.Nodes[:c.maliciousCount] {
+			silent, err := net.Listen("tcp", node.SpareAddress)
+			require.NoError(t, err)
+			defer silent.Close()
+			c.startFlood(index+1, selectPattern(index+1), &stepCounts[index])
+		}
+		if err := c.waitForSuccess(ctx, c.honest); err != nil {
+			return err
+		}
+		cost = c.readVictimCost(t)
+		status, err := c.newClient(c.victim).GetStatus(ctx)
+		require.NoError(t, err)
+		for index := range stepCounts {
+			pattern := selectPattern(index + 1)
+			if (pattern.step != nil || pattern.meshPayload != nil) && stepCounts[index].Load() == 0 {
+				err = fmt.Errorf("member %d sent nothing of the flood %s", index+1, pattern.name)
+			}
+			require.NoError(t, c.waitForUse(ctx, pattern.strategies))
+		}
+		view, finishErr := c.finish(ctx)
+		if err = errors.Join(err, finishErr); err != nil {
+			return err
+		}
+		cost.timeToKey = computeTimeToKey(view)
+		t.Logf("%s: key after %v with %.1f s of burn, %v of other CPU time, peak RSS %d MiB, %d MiB received, %d MiB sent", t.Name(),
+			cost.timeToKey, view.BurnCPUSeconds, cost.cpuTime, cost.peakMemory>>20, status.BytesReceived>>20, status.BytesSent>>20)
+		return nil
+	})
+	return cost
+}
+
+func (c *attackedCeremony) readVictimCost(t *testing.T) floodCost {
+	process, err := procfs.NewProc(c.Launcher.GetProcessID(c.victim))
+	require.NoError(t, err)
+	times, timesErr := process.Stat()
+	memory, memoryErr := process.NewStatus()
+	require.NoError(t, errors.Join(timesErr, memoryErr))
+	return floodCost{cpuTime: time.Duration(times.CPUTime() * float64(time.Second)).Round(time.Millisecond), peakMemory: memory.VmHWM}
+}

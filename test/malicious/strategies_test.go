@@ -1,0 +1,75 @@
+package malicious
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/test/sim/ceremonysim"
+)
+
+// lateVictimStrategy needs a victim that gets the announcement after all others have their key.
+const lateVictimStrategy = "bad_share_for_offline"
+
+var (
+	// defaultStrategies produce each kind of evidence and a recovery.
+	defaultStrategies = []string{"rogue_key", "false_complaint/wrong_shared_point", "double_votes", "dependent_messages", lateVictimStrategy}
+	// prerequisites holds the strategies that give another one its occasion.
+	prerequisites = map[string][]string{"withheld_fetch_replies": {"withheld_votes"}}
+)
+
+// listCeremonies returns the strategies of each ceremony. All malicious members use the same one, except that the
+// variants of a strategy share a ceremony if there are enough members.
+func listCeremonies() (ceremonies [][]string) {
+	if *memberCountFlag == 0 {
+		return slices.Collect(slices.Chunk(defaultStrategies, 1))
+	}
+	for _, name := range ceremonysim.ListStrategies() {
+		last := len(ceremonies) - 1
+		if family := path.Dir(name); family != "." && family == path.Dir(ceremonies[last][0]) && len(ceremonies[last]) < (*memberCountFlag-1)/3 {
+			ceremonies[last] = append(ceremonies[last], name)
+		} else {
+			ceremonies = append(ceremonies, []string{name})
+		}
+	}
+	return ceremonies
+}
+
+func TestHonestProcessesAgreeOnKey(t *testing.T) {
+	// The windows are the defaults at 150 members.
+	window := max(time.Second, time.Duration(*memberCountFlag)*200*time.Millisecond)
+	for _, names := range listCeremonies() {
+		t.Run(names[0], func(t *testing.T) {
+			t.Parallel()
+			runCeremony(t, chain.Network{DealingWindow: window, ComplaintWindow: (window / 3).Truncate(time.Millisecond)}, func(ctx context.Context, c *attackedCeremony) error {
+				c.start(ctx, t, func(member int) []string {
+					return append([]string{names[member%len(names)]}, prerequisites[names[0]]...)
+				})
+				groups := [][]manifest.Node{c.honest}
+				if names[0] == lateVictimStrategy {
+					groups = [][]manifest.Node{c.honest[:len(c.honest)-1], {c.victim}}
+				}
+				for _, nodes := range groups {
+					if err := c.announce(ctx, nodes, nil); err != nil {
+						return err
+					}
+					if err := c.waitForSuccess(ctx, nodes); err != nil {
+						return err
+					}
+				}
+				useErr := c.waitForUse(ctx, names)
+				view, err := c.finish(ctx)
+				if err == nil {
+					t.Logf("%v: key after %v in rounds %d and %d; %d qualified, %d disqualified, %d proofs", names, computeTimeToKey(view),
+						view.DealingRound, view.ComplaintRound, len(view.Qualified), len(view.Disqualified), view.EvidenceCount)
+				}
+				return errors.Join(useErr, err)
+			})
+		})
+	}
+}
