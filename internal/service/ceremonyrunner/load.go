@@ -69,6 +69,7 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 		runner.machine.HandleTimer(runner.readClock())
 	}
 	runner.submitted = runner.captureResult()
+	runner.resultCount = runner.submitted.Status.VerifiedCount
 	runner.durable.Store(runner.submitted)
 	return runner, nil
 }

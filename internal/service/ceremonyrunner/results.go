@@ -56,7 +56,7 @@ func (r *Runner) describeDemand() demand {
 	described := demand{announcement: r.announcement, hasOutcome: r.machine.Certificate() != nil, isActive: r.role.IsActive}
 	switch phase := r.submitted.Status.Phase; {
 	case phase == ceremony.PhaseWaiting || phase == ceremony.PhaseCatchingUp || phase == ceremony.PhaseDealing:
-		described.jobCount = max(r.machine.RemainingJobCount(), len(r.announcement.Members)-r.submitted.Status.VerifiedCount)
+		described.jobCount = max(r.machine.RemainingJobCount(), len(r.announcement.Members)-r.resultCount)
 	case r.isTakingPart():
 		described.jobCount = r.machine.RemainingJobCount()
 	}

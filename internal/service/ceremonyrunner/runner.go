@@ -42,6 +42,8 @@ type Runner struct {
 	machine   *ceremony.Ceremony
 	role      Role
 	isRunning bool
+	// resultCount is the number of dealings that this member has verified.
+	resultCount int
 	// submitted is the last result that was queued for publication.
 	submitted *Result
 	// timer is nil before Start. It is armed for the monotonic time wakeAt, unless that is 0.
@@ -129,6 +131,13 @@ func (r *Runner) HandleFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) 
 // HandleCertificate adopts a verified certificate. It returns false if the ceremony is not running.
 func (r *Runner) HandleCertificate(certificate *chain.Certificate) bool {
 	return r.handleEvent(func(now timing.Instant) ceremony.Output { return r.machine.HandleCertificate(now, certificate) })
+}
+
+func (r *Runner) handleResult(result ceremony.VerifyResult) {
+	r.handleEvent(func(now timing.Instant) ceremony.Output {
+		r.resultCount++
+		return r.machine.HandleResult(now, result)
+	})
 }
 
 func (r *Runner) handleTimer() {

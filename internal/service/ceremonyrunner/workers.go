@@ -11,7 +11,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 )
 
@@ -130,7 +129,7 @@ func (p *workerPool) describeBacklog(now time.Time, own demand) pacer.Backlog {
 func (p *workerPool) finishJob(queue *jobQueue, finished *job, result ceremony.VerifyResult, err error) {
 	runner := queue.runner
 	if err == nil {
-		runner.handleEvent(func(now timing.Instant) ceremony.Output { return runner.machine.HandleResult(now, result) })
+		runner.handleResult(result)
 	} else if !errors.Is(err, context.Canceled) {
 		p.config.OnFailure(fmt.Errorf("verify the dealing of member %d in epoch %d: %w", finished.Dealer, runner.announcement.Epoch, err))
 	}

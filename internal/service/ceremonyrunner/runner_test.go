@@ -1,0 +1,176 @@
+package ceremonyrunner
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+func TestOwnMessageLeavesOnlyAfterSync(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startCeremony(1)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if messages, err := runner.ListTranscript(ctx); len(f.sentMessages) > 0 || !errors.Is(err, context.Canceled) {
+		t.Errorf("before the sync, %d messages were sent and %d exported; expected none", len(f.sentMessages), len(messages))
+	}
+	f.flushQueue()
+	if messages, err := runner.ListTranscript(ctx); len(f.sentMessages) != testMemberCount-1 || len(messages) != 1 {
+		t.Errorf("after the sync, %d messages were sent and %d exported (%v); expected the dealing", len(f.sentMessages), len(messages), err)
+	}
+	if restored := f.loadEpoch(1, 0).GetResult(); restored.Status.DealingHash == (chain.Hash{}) {
+		t.Error("the dealing was sent but is not on disk")
+	}
+}
+
+func TestOutcomeIsVisibleOnlyAfterSync(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startCeremony(1)
+	f.flushQueue()
+	failure := &chain.Certificate{Epoch: 1, CeremonyID: runner.machine.ID(), Outcome: chain.OutcomeFailure}
+	for _, member := range []int{2, 3} {
+		abort := f.signMessage(runner, ceremony.Message{Kind: ceremony.KindAbort, Author: member})
+		failure.Signatures = append(failure.Signatures, chain.MemberSignature{ShareIndex: member, Signature: abort.Signature})
+	}
+	runner.HandleCertificate(failure)
+	for _, expected := range []ceremony.State{ceremony.StateRunning, ceremony.StateFailed} {
+		status, _ := runner.GetStatus()
+		if result, published := runner.GetResult(), f.published[len(f.published)-1]; status.State != expected || result.Status.State != expected || published != result {
+			t.Errorf("status is %s, result %s and publication %s; expected %s", status.State, result.Status.State, published.Status.State, expected)
+		}
+		f.flushQueue()
+	}
+}
+
+func TestLoadedRunnerHasNoSideEffect(t *testing.T) {
+	f := newFixture(t)
+	runner := f.loadEpoch(1, time.Second)
+	f.scheduler.RunFor(time.Minute)
+	f.deliverDealing(runner, 2)
+	runner.GetStatus()
+	if _, err := runner.ListEvidence(t.Context()); err != nil || f.queue.HasWork() || len(f.startedJobs) > 0 {
+		t.Errorf("error is %v, HasWork %v and the job count %d; expected nil, false and 0", err, f.queue.HasWork(), len(f.startedJobs))
+	}
+}
+
+func TestPhaseFollowsStandbyAndStartTime(t *testing.T) {
+	leaveStandby := func(f *fixture) {
+		f.SetStandby(true)
+		f.scheduler.RunFor(time.Minute)
+		f.SetStandby(false)
+	}
+	cases := map[string]struct {
+		start    func(*fixture) *Runner
+		expected ceremony.Phase
+	}{
+		"standby_before_start": {func(f *fixture) *Runner {
+			f.SetStandby(true)
+			return f.startCeremony(1)
+		}, ceremony.PhaseStandby},
+		"standby_after_start": {func(f *fixture) *Runner {
+			defer f.SetStandby(true)
+			return f.startRunner(f.loadEpoch(1, time.Second))
+		}, ceremony.PhaseStandby},
+		"late_process": {func(f *fixture) *Runner { return f.startRunner(f.loadEpoch(1, -time.Second)) }, ceremony.PhaseCatchingUp},
+		"late_announcement": {func(f *fixture) *Runner {
+			f.scheduler.RunFor(time.Minute)
+			return f.startRunner(f.loadEpoch(1, -time.Second))
+		}, ceremony.PhaseDealing},
+		"standby_ends_before_load": {func(f *fixture) *Runner {
+			leaveStandby(f)
+			return f.startRunner(f.loadEpoch(1, -time.Second))
+		}, ceremony.PhaseCatchingUp},
+		"standby_ends_between_load_and_start": {func(f *fixture) *Runner {
+			runner := f.loadEpoch(1, time.Second)
+			leaveStandby(f)
+			return f.startRunner(runner)
+		}, ceremony.PhaseCatchingUp},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			runner := test.start(f)
+			f.scheduler.RunFor(time.Second)
+			f.flushQueue()
+			status, _ := runner.GetStatus()
+			phase, hasDealt := status.Phase, status.DealingHash != chain.Hash{}
+			if phase != test.expected || hasDealt == (phase == ceremony.PhaseStandby) {
+				t.Errorf("phase is %s and hasDealt %v, expected %s and a dealing unless in standby", phase, hasDealt, test.expected)
+			}
+		})
+	}
+}
+
+func TestInvalidFrameIsCharged(t *testing.T) {
+	f := newFixture(t)
+	f.deliverFrame(f.startCeremony(1), 2, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: &wire.MessageBatch{Messages: []byte{1}}}})
+	if cost := f.charges[f.keys[1].ID()]; cost < invalidFrameCost || f.CountInvalidFrames() != 1 {
+		t.Errorf("%d invalid frames cost %v, expected 1 and at least %v", f.CountInvalidFrames(), cost, invalidFrameCost)
+	}
+}
+
+func TestRepliesDuringStalledCommitAreBounded(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startCeremony(1)
+	status, _ := runner.GetStatus()
+	for id := range uint64(5000) {
+		request := &wire.FetchRequest{Id: id + 1, Hashes: status.DealingHash[:]}
+		f.deliverFrame(runner, 2, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: request}})
+	}
+	f.flushQueue()
+	if size := len(f.sentMessages) * len(f.sentMessages[0].Body); size > maxUnsentBytes || size < maxUnsentBytes/2 || runner.isBacklogged(2) {
+		t.Errorf("%d bytes of dealings waited for the commit, expected nearly %d and no backlog afterwards", size, maxUnsentBytes)
+	}
+}
+
+func TestResultWaitsForFiftiethOfVerification(t *testing.T) {
+	f := newFixture(t)
+	f.startCeremony(1)
+	f.flushQueue()
+	f.finishJob()
+	finishedAt := f.scheduler.Now()
+	f.scheduler.RunUntil(finishedAt.Add(time.Minute), func() bool {
+		f.flushQueue()
+		return f.loadEpoch(1, finishedAt.Sub(f.scheduler.Now())).GetResult().Status.VerifiedCount == 1
+	})
+	if delay, expected := f.scheduler.Now().Sub(finishedAt), testMemberCount*testBurn/lazyCommitsPerVerification; delay != expected {
+		t.Errorf("the result was on disk after %v, expected %v", delay, expected)
+	}
+}
+
+func TestStopAndCancelEndTheBurn(t *testing.T) {
+	for _, end := range []func(*Runner){(*Runner).Stop, (*Runner).Cancel} {
+		f := newFixture(t)
+		ended, _ := f.startCeremony(1), f.startCeremony(2)
+		end(ended)
+		if !f.startedJobs[0].isCancelled {
+			t.Error("the job of the ended ceremony still runs")
+		}
+		if f.startedJobs[0].finish(ceremony.VerifyResult{}, context.Canceled); len(f.startedJobs) != 2 {
+			t.Errorf("%d jobs have started, expected the second ceremony to get the worker", len(f.startedJobs))
+		}
+	}
+}
+
+func TestEarlierDeadlineKeepsWorkerAndDelaysProjection(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startCeremony(2), f.startCeremony(1)
+	for index, runner := range []*Runner{first, second} {
+		expected := f.scheduler.Now().Add(f.ProjectDuration((index + 1) * testMemberCount))
+		if _, projected := runner.GetStatus(); !projected.Equal(expected) {
+			t.Errorf("ceremony %d is projected to finish at %v, expected %v", index, projected, expected)
+		}
+	}
+	expected := f.deliverDealing(first, 2)
+	if next := f.finishJob(); next.DealingHash != expected || next.backlog.JobCount != 2*testMemberCount-1 {
+		t.Errorf("the next job is %s with a backlog of %d, expected %s and %d", next.DealingHash, next.backlog.JobCount, expected, 2*testMemberCount-1)
+	}
+	if status, _ := second.GetStatus(); f.finishJob().DealingHash != status.DealingHash {
+		t.Error("the second ceremony did not get the worker although the first has no job")
+	}
+}
