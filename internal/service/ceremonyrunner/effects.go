@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// clockCheckInterval bounds how late a ceremony without a certificate notices a step of the wall clock.
-	clockCheckInterval = 10 * time.Second
 	// lazyCommitsPerVerification spaces the commits of received messages and results over the whole verification. A
 	// crash therefore repeats at most 1/50 of it, and at most maxLazyDelay.
 	lazyCommitsPerVerification = 50
@@ -96,9 +94,6 @@ func (r *Runner) publishResult(result *Result) {
 }
 
 func (r *Runner) armTimer(wakeAt time.Duration) {
-	if now := r.readClock().Monotonic; r.machine.Certificate() == nil && (wakeAt == 0 || wakeAt > now+clockCheckInterval) {
-		wakeAt = now + clockCheckInterval
-	}
 	switch wakeAt {
 	case r.wakeAt:
 	case 0:

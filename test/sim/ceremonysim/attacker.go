@@ -19,7 +19,8 @@ type strategy struct {
 var strategyGroups = [][]strategy{
 	{badShareForOne, badShareForMany}, {badShareForSlow}, listMalformedDealings(), listFalseComplaints(),
 	{torsionCommitments, rogueKey, copiedEphemeralKey}, {twoDealings}, {withheldDealing}, listReplays(),
-	{equivocatingProposer}, {censoringProposer}, {silentProposer, lateProposer}, {doubleVotes}, {confirmationAndAbort, withheldOutcome},
+	{equivocatingProposer}, {censoringProposer}, {silentProposer, lateProposer}, {doubleVotes},
+	{confirmationAndAbort, abortAfterConfirmation, withheldOutcome},
 	{withheldVotes, selectiveDelivery}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {blockedAuthor, distinctViolations},
 	{withheldFetchReplies, falseInventories}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock},
 }

@@ -3,6 +3,8 @@ package ceremonysim
 import (
 	"slices"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
 
 const (
@@ -13,6 +15,20 @@ const (
 	// maxStepDetectionDelay is how long a member may take to notice a clock step.
 	maxStepDetectionDelay = 10 * time.Second
 )
+
+// observedClock records the steps that a process can notice: those between two of its readings.
+type observedClock struct {
+	clock.Clock
+	process  *process
+	lastSkew time.Duration
+}
+
+func (c *observedClock) Now() clock.Reading {
+	skew := c.process.clock.Skew()
+	c.process.recordDisruption((skew - c.lastSkew).Abs())
+	c.lastSkew = skew
+	return c.Clock.Now()
+}
 
 func (p *process) recordDisruption(size time.Duration) {
 	if size >= minDisruption {

@@ -79,7 +79,7 @@ func TestMemberAbsentPastDeadlineDoesNotAbort(t *testing.T) {
 				s := newTimedSimulation(seed, committeeSpec{memberCount: 7, timeout: mediumTimeout}, defaultTiming, counters)
 				members := s.drawMembers(s.faultLimit + 1)
 				for _, member := range members[1:] {
-					s.getNode(member).makeMalicious(confirmationAndAbort, falseInventories)
+					s.getNode(member).makeMalicious(abortAfterConfirmation, falseInventories)
 				}
 				target := s.getNode(members[0])
 				s.At(ceremonyStart.Add(time.Second), func() { absence.fail(target) })

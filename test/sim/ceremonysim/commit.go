@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
@@ -55,7 +56,9 @@ func (p *process) startWrite(records []store.Record, finish func(error)) {
 	}
 	p.isCommitting = true
 	p.disk.Write(records...)
-	p.scheduleAction(p.DrawDuration(p.timing.commitLatency*3/4, p.timing.commitLatency*5/4), func() { p.finishWrite(finish) })
+	p.commitCount++
+	latency := cmp.Or(p.commitLatency, p.timing.commitLatency)
+	p.scheduleAction(p.DrawDuration(latency*3/4, latency*5/4), func() { p.finishWrite(finish) })
 }
 
 func (p *process) finishWrite(finish func(error)) {

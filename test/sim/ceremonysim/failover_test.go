@@ -38,7 +38,7 @@ func (s *simulation) planOtherFaultyMembers() *node {
 	switch s.Rand.IntN(4) {
 	case 0:
 		for _, member := range members[1:s.faultLimit] {
-			s.getNode(member).makeMalicious(confirmationAndAbort, falseInventories, lyingClock)
+			s.getNode(member).makeMalicious(drawElement(s.Scheduler, confirmationAndAbort, abortAfterConfirmation), falseInventories, lyingClock)
 		}
 	case 1:
 		for _, member := range members[1 : s.faultLimit+2] {

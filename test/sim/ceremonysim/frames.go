@@ -104,6 +104,8 @@ func (p *process) sendPacket(recipient int, outgoing packet) {
 		outgoing = owner.applyDropRules(recipient, outgoing)
 	}
 	size := proto.Size(outgoing.frame)
+	p.sentFrameCount++
+	p.sentByteCount += size
 	p.budgets.Charge(p.getMemberID(recipient), budget.EstimateFrameCost(size))
 	p.network.Send(p.address, peer.address, func() {
 		peer.runAction(func() { peer.receivePacket(unreadPacket{outgoing, p, size, p.Elapsed()}) })

@@ -29,6 +29,8 @@ type node struct {
 	observedSkew time.Duration
 	disk         *sim.Disk[store.Record]
 	burn         time.Duration
+	// commitLatency, if not 0, replaces that of the run.
+	commitLatency time.Duration
 	// process is nil while the node is down.
 	process *process
 	// attacker is nil unless the member is malicious.
@@ -45,6 +47,9 @@ type node struct {
 	diskCreatedAt time.Time
 	// witnessDisks holds the disks of all correct members at the time of this node's last rollback.
 	witnessDisks [][]store.Record
+
+	// The counters cover all processes of the node.
+	sentFrameCount, sentByteCount, commitCount int
 }
 
 func (s *simulation) addNode(member int) *node {
@@ -190,7 +195,6 @@ func (n *node) stepClock(delta time.Duration) {
 	n.clock.Step(delta)
 	n.After(n.DrawDuration(0, maxOffsetDelay), func() { n.observedSkew = n.clock.Skew() })
 	if p := n.process; p != nil {
-		p.recordDisruption(delta.Abs())
 		for _, participant := range p.participants {
 			participant.scheduleDeclarationCheck(maxStepDetectionDelay)
 		}

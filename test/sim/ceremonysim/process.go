@@ -9,6 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -54,13 +55,13 @@ func newProcess(n *node) *process {
 	p := &process{node: n, connections: make([]connection, n.memberCount+1), activeSince: n.Now(), disruptedAt: n.Now()}
 	clock := sim.NewProcessClock(n.clock, p.runAction)
 	p.queue, p.budgets = commitqueue.New(clock, nil), budget.NewTable(func() time.Duration { return clock.Now().Monotonic })
-	config := p.buildConfig(clock)
+	config := p.buildConfig(&observedClock{Clock: clock, process: p, lastSkew: n.clock.Skew()})
 	config.NewCeremony = p.newCeremony
 	p.runtime = ceremonyrunner.New(config)
 	return p
 }
 
-func (p *process) buildConfig(clock *sim.ProcessClock) ceremonyrunner.Config {
+func (p *process) buildConfig(clock clock.Clock) ceremonyrunner.Config {
 	n := p.node
 	return ceremonyrunner.Config{
 		Network: &chain.Network{ChainID: n.chainID, DealingWindow: n.timing.dealingWindow, ComplaintWindow: n.timing.complaintWindow},

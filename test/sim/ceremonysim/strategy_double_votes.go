@@ -22,6 +22,15 @@ var doubleVotes = strategy{"double_votes", func(a attack) {
 	})
 }}
 
+// abortAfterConfirmation helps to complete the success certificate, and then signs the failure certificate too.
+var abortAfterConfirmation = strategy{"abort_after_confirmation", func(a attack) {
+	a.observeKind(ceremony.KindConfirmation, func(confirmation *ceremony.Message) {
+		if confirmation.Author == a.member {
+			a.broadcastMessages(a.forgeMessage(ceremony.Message{Kind: ceremony.KindAbort}))
+		}
+	})
+}}
+
 // confirmationAndAbort tries to complete both certificates.
 var confirmationAndAbort = strategy{"confirmation_and_abort", func(a attack) {
 	a.At(ceremonyStart, func() { a.sendToSubset(a.forgeMessage(ceremony.Message{Kind: ceremony.KindAbort})) })
