@@ -52,6 +52,9 @@ func printBreakdown(output io.Writer, result *observer.EpochResult) error {
 			collected.addResources(member)
 		}
 	}
+	if err := collected.addExcess(result); err != nil {
+		return err
+	}
 	report := result.Report
 	fmt.Fprintf(output, "epoch %d %s: key %.2f s, mesh %.2f s, %d dials; %d succeeded, %d qualified, %d disqualified\n",
 		report.Epoch, report.Outcome, report.TimeToKeySeconds, report.TimeToMeshSeconds, report.DialCount,

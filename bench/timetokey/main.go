@@ -7,8 +7,15 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+)
+
+var (
+	burn            = flag.Duration("burn", 2500*time.Millisecond, "the members' --burn")
+	workerCount     = flag.Int("workers", 1, "the members' --workers")
+	cpuLogDirectory = flag.String("cpu-logs", "", "directory with the output of cpulog as HOST/cpu.jsonl; adds steal time to each floor")
 )
 
 func main() {
@@ -16,7 +23,7 @@ func main() {
 	plotPath := flag.String("plot", "", "write each member's phases in the first result to this SVG file")
 	flag.Parse()
 	if flag.NArg() == 0 {
-		log.Fatal("usage: timetokey [-plot FILE] epoch-N-result.json...")
+		log.Fatal("usage: timetokey [FLAGS] epoch-N-result.json...")
 	}
 	for index, path := range flag.Args() {
 		result, err := readResult(path)
