@@ -34,7 +34,8 @@ type devnetCommand struct {
 	LeadTime        time.Duration `group:"Timing" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 1s plus the estimated time to connect."`
 	DealingWindow   time.Duration `group:"Timing" placeholder:"D" help:"The network's dealing_window. Default: a sixth of the ceremony timeout, at most 30s."`
 	ComplaintWindow time.Duration `group:"Timing" placeholder:"D" help:"The network's complaint_window. Default: a twelfth of the ceremony timeout, at most 10s."`
-	BeaconPeriod    time.Duration `group:"Timing" default:"${default_beacon_period}" help:"The network's beacon_period."`
+	BeaconPeriod    time.Duration `group:"Timing" placeholder:"D" help:"The network's beacon_period. Default: 1s, or more for a large network."`
+	BeaconWait      time.Duration `group:"Timing" default:"45s" help:"Follow the beacon across the handovers if the last epoch starts within this time after its ceremony."`
 }
 
 func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorWriter) error {
@@ -70,7 +71,7 @@ func (c *devnetCommand) buildConfig() (config devnet.Config, err error) {
 	config = devnet.Config{
 		ValidatorCount: c.Validators, CommitteeSize: c.Committee, EpochCount: c.Epochs, Burn: c.Burn, Directory: c.Dir,
 		OfflineCount: c.Offline, Seed: c.Seed, ChurnRate: c.Churn, CeremonyTimeout: c.CeremonyTimeout, LeadTime: c.LeadTime,
-		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: c.BeaconPeriod,
+		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: c.BeaconPeriod, BeaconWait: c.BeaconWait,
 	}
 	if c.Faults != "" {
 		if config.Scenario, err = faults.ParseScenario(c.Faults); err != nil {

@@ -42,14 +42,14 @@ func printNetworkReport(stdout io.Writer, report networkReport, asJSON bool, run
 
 func printNetworkTables(stdout io.Writer, report networkReport) error {
 	table := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nEPOCH\tOUTCOME\tSUCCEEDED\tFAILED\tQUALIFIED\tDISQUALIFIED\tDIALS\tMESH\tKEY\tSIGNATURE")
+	fmt.Fprintln(table, "\nEPOCH\tOUTCOME\tSUCCEEDED\tFAILED\tQUALIFIED\tDISQUALIFIED\tDIALS\tMESH\tKEY\tSIGNATURE\tROUNDS")
 	for _, epoch := range report.Epochs {
 		timeToKey, signature := "-", "-"
 		if epoch.Outcome == api.StateSucceeded {
 			timeToKey, signature = fmt.Sprintf("%.2fs", epoch.TimeToKeySeconds), epoch.DescribeSignature()
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%d\t%d\t%.2fs\t%s\t%s\n", epoch.Epoch, epoch.Outcome, epoch.SucceededCount, epoch.FailedCount,
-			epoch.QualifiedCount, epoch.DisqualifiedCount, epoch.DialCount, epoch.TimeToMeshSeconds, timeToKey, signature)
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d\t%d\t%d\t%d\t%.2fs\t%s\t%s\t%d\n", epoch.Epoch, epoch.Outcome, epoch.SucceededCount, epoch.FailedCount,
+			epoch.QualifiedCount, epoch.DisqualifiedCount, epoch.DialCount, epoch.TimeToMeshSeconds, timeToKey, signature, epoch.RoundCount)
 	}
 	fmt.Fprintln(table)
 	if report.History != nil {

@@ -24,9 +24,11 @@ const (
 	costPerConnection   = 2 * time.Millisecond
 	costPerAnnouncement = 15 * time.Millisecond
 	baseLeadTime        = time.Second
-	baseCeremonyTimeout = time.Minute
+	baseCeremonyTimeout = 20 * time.Second
+	// finalBeaconTime limits how long the beacon is followed after the last epoch's start.
+	finalBeaconTime = 5 * time.Second
 	// faultRecoveryTime is added to the default ceremony timeout of a fault scenario.
-	faultRecoveryTime = 30 * time.Second
+	faultRecoveryTime = 70 * time.Second
 
 	minPollInterval = 100 * time.Millisecond
 	maxPollInterval = 5 * time.Second
@@ -44,6 +46,8 @@ type Config struct {
 	Scenario *faults.Scenario
 	// Seed determines the nodes and the schedule of faults, and the owners of address changes.
 	Seed uint64
+	// BeaconWait is the longest wait for the last epoch's start. If that is later, the beacon is not followed.
+	BeaconWait time.Duration
 	// Directory receives keys, data, logs and the history. If empty, a temporary one is used.
 	Directory string
 
@@ -73,6 +77,7 @@ func (c *Config) Normalize() error {
 	c.CeremonyTimeout = cmp.Or(c.CeremonyTimeout, timeout.Round(time.Second))
 	c.DealingWindow = cmp.Or(c.DealingWindow, min(chain.DefaultDealingWindow, c.CeremonyTimeout/6).Round(time.Millisecond))
 	c.ComplaintWindow = cmp.Or(c.ComplaintWindow, min(chain.DefaultComplaintWindow, c.CeremonyTimeout/12).Round(time.Millisecond))
+	c.BeaconPeriod = cmp.Or(c.BeaconPeriod, min(chain.DefaultBeaconPeriod, time.Second+(setupTime/cores).Truncate(time.Second)))
 	return nil
 }
 

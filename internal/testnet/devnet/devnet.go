@@ -65,6 +65,8 @@ type run struct {
 	launcher *launcher.Launcher
 	// pastMembers lists the members of all committees so far.
 	pastMembers []manifest.Node
+	// pastOffline lists the nodes that were down for a whole epoch, and may lack its announcement.
+	pastOffline []manifest.Node
 }
 
 func (r *run) execute(ctx context.Context, keep KeepFunc) (*observer.Report, error) {
@@ -120,6 +122,7 @@ func (r *run) drive(ctx context.Context, o *observer.Observer, report *observer.
 	}
 	injector := faults.NewInjector(o, r.launcher, r.Seed)
 	var result *observer.EpochResult
+	var announcements []*chain.Announcement
 	for epochIndex := range r.EpochCount {
 		plan, err := r.prepareEpoch(ctx, injector, epochIndex)
 		if err != nil {
@@ -131,6 +134,10 @@ func (r *run) drive(ctx context.Context, o *observer.Observer, report *observer.
 		if err != nil {
 			return err
 		}
+		announcements = append(announcements, result.Announcement)
+	}
+	if err := r.followBeacon(ctx, o, announcements, report); err != nil {
+		return err
 	}
 	running := slices.DeleteFunc(slices.Clone(r.network.Nodes), r.isStopped)
 	if r.Scenario != nil && r.Scenario.ChecksHandover {
@@ -164,6 +171,7 @@ func (r *run) prepareEpoch(ctx context.Context, injector *faults.Injector, epoch
 	case r.OfflineCount > 0:
 		plan.Down = r.selectOffline(members)
 		injector.Kill(plan.Down)
+		r.pastOffline = append(r.pastOffline, plan.Down...)
 		err = injector.Restart(ctx, manifest.Subtract(r.network.Nodes, plan.Down))
 	}
 	return plan, err
