@@ -79,9 +79,8 @@ type Config struct {
 type Backlog struct {
 	// JobCount is the number of unfinished jobs, this one and those of other ceremonies that go first included.
 	JobCount int
-	// FinishBy is when they should be finished. The zero time never escalates.
-	FinishBy time.Time
-	// FinishWithin is the time from the call of Run until they should be finished. It is negative if they are overdue.
+	// FinishWithin is the time from the call of Run until they should be finished. It is negative if they are overdue,
+	// and 0 never escalates.
 	FinishWithin time.Duration
 }
 
@@ -164,7 +163,7 @@ func (p *Pacer) Run(ctx context.Context, backlog Backlog, check func()) (burnCPU
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.lifetime, func() { cancel(ErrClosed) })()
-	goal := goal{jobCount: max(backlog.JobCount, 1), finishBy: backlog.FinishBy}
+	goal := goal{jobCount: max(backlog.JobCount, 1)}
 	if backlog.FinishWithin != 0 {
 		goal.finishBy = time.Now().Add(backlog.FinishWithin)
 	}

@@ -79,7 +79,14 @@ func Run(t testing.TB, options Options, test func(context.Context, *Network) err
 		ExtraArguments: append([]string{"--workers", "1"}, options.ExtraArguments...),
 	})
 	require.NoError(t, err)
-	defer processes.Close()
+	defer func() {
+		processes.Close()
+		for _, node := range generated.Nodes[:min(len(generated.Nodes), maxPrintedLogCount)] {
+			if t.Failed() {
+				t.Logf("log of %s:\n%s", node.Name, processes.ReadLogTail(node, maxPrintedLogSize))
+			}
+		}
+	}()
 
 	config := observer.Config{Manifest: generated, Progress: observer.NewProgress(t.Output()), PollInterval: cmp.Or(options.PollInterval, DefaultPollInterval)}
 	report, err := observer.RunSession(config, filepath.Join(directory, "history.jsonl.gz"), false, func(o *observer.Observer, _ *observer.Report) error {
@@ -91,12 +98,7 @@ func Run(t testing.TB, options Options, test func(context.Context, *Network) err
 		}
 		return test(ctx, network)
 	})
-	if err = errors.Join(context.Cause(ctx), err); err != nil {
-		for _, node := range generated.Nodes[:min(len(generated.Nodes), maxPrintedLogCount)] {
-			t.Logf("log of %s:\n%s", node.Name, processes.ReadLogTail(node, maxPrintedLogSize))
-		}
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(context.Cause(ctx), err))
 	return report
 }
 

@@ -15,10 +15,12 @@ const (
 	// The core is contended after contendedCount preemptions that are at most maxPreemptionGap of CPU time apart.
 	contendedCount   = 2
 	maxPreemptionGap = 15 * time.Millisecond
-	// A pause lasts until the machine has a free core, or else for pausePollCount intervals. The burn that follows
-	// costs a co-tenant that still runs about one time slice.
-	pausePollInterval = 10 * time.Millisecond
-	pausePollCount    = 8
+	// A pause lasts until the machine has a free core. That never shows in a process that is pinned to part of a busy
+	// machine, so the first pause ends after firstPause, and later ones after maxPause. The burn that follows costs a
+	// co-tenant that still runs about one time slice.
+	firstPause      = 20 * time.Millisecond
+	maxPause        = 90 * time.Millisecond
+	minPollInterval = 500 * time.Microsecond
 )
 
 // yielder burns only while no other process needs the core. Idle priority achieves that within one scheduling group,
@@ -36,7 +38,11 @@ func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
 		cpu, wall := readThreadClock(), time.Now()
 		burned += cpu - previousCPU
 		if y.recordQuantum(cpu-previousCPU, wall.Sub(previousWall)) && burned < duration {
-			waitForFreeCore()
+			limit := maxPause
+			if y.preemptionCount == contendedCount {
+				limit = firstPause
+			}
+			waitForFreeCore(limit)
 			cpu, wall = readThreadClock(), time.Now()
 		}
 		previousCPU, previousWall = cpu, wall
@@ -57,9 +63,11 @@ func (y *yielder) recordQuantum(cpu, wall time.Duration) bool {
 }
 
 // waitForFreeCore returns at once if nothing else is runnable, as after the node's own work or a hypervisor's steal time.
-func waitForFreeCore() {
-	for poll := 0; poll < pausePollCount && readRunnableCount() > runtime.NumCPU(); poll++ {
-		interval := syscall.NsecToTimespec(int64(pausePollInterval))
+func waitForFreeCore(limit time.Duration) {
+	for paused := time.Duration(0); paused < limit && readRunnableCount() > runtime.NumCPU(); {
+		step := min(minPollInterval+paused/2, limit-paused)
+		paused += step
+		interval := syscall.NsecToTimespec(int64(step))
 		_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0) // A signal only shortens the pause.
 	}
 }
