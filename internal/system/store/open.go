@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -92,14 +91,12 @@ func (s *Store) openDatabase(id chain.ValidatorID, chainID string) error {
 	return err
 }
 
-// openBolt does not store the free list: that saves one page in every commit,
-// and bbolt rebuilds the list from the tree.
+// openBolt stores the free list. That costs one page in every commit, and saves mapping the whole file at each start.
 func openBolt(path string, syncCommits bool) (*bbolt.DB, error) {
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
 		Timeout:         fileLockTimeout,
 		PageSize:        pageSize,
 		InitialMmapSize: initialMapSize,
-		NoFreelistSync:  true,
 		NoSync:          !syncCommits,
 		NoGrowSync:      !syncCommits,
 	})
@@ -107,10 +104,6 @@ func openBolt(path string, syncCommits bool) (*bbolt.DB, error) {
 		return nil, fmt.Errorf("open %s: %w", filepath.Base(path), err)
 	}
 	database.AllocSize = growthStep
-	// Rebuilding the free list has mapped the whole file, which would count as the node's resident memory.
-	if info, err := os.Stat(path); err == nil {
-		_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, database.Info().Data, uintptr(info.Size()), syscall.MADV_DONTNEED)
-	}
 	return database, nil
 }
 

@@ -88,7 +88,7 @@ func verifyPageExtents(transaction *bbolt.Tx) error {
 		if page == nil {
 			break
 		}
-		if page.Type == "leaf" || page.Type == "branch" {
+		if page.Type == "leaf" || page.Type == "branch" || page.Type == "freelist" {
 			id += page.OverflowCount
 		}
 	}

@@ -156,6 +156,9 @@ func (r *reader) addEpochCall(number uint64, resource string, call *Call) error 
 		}
 		return addConverted(epoch.views, call, func(reply api.Epoch) epochView { return newEpochView(call.Node, reply) })
 	case "certificate":
+		if call.Method == http.MethodPut {
+			return nil
+		}
 		return addReply(epoch.certificates, call)
 	case "transcript":
 		return addReply(epoch.transcripts, call)

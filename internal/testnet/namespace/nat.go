@@ -10,8 +10,8 @@ import (
 const (
 	// hostDirectory is where ip(8) keeps its named namespaces.
 	hostDirectory = "/run/netns"
-	// The next hop towards Root has these addresses on every link.
-	gatewayIPv4, gatewayIPv6 = "169.254.0.1", "fe80::1"
+	// gatewayIPv6 is the next hop towards Root on every link.
+	gatewayIPv6 = "fe80::1"
 
 	// PrivateIPv4 is the address of every host behind a NAT.
 	PrivateIPv4 = "192.168.0.2"
@@ -95,7 +95,10 @@ func (n *NAT) SetPublicIP(ctx context.Context, ip netip.Addr) error {
 
 // addChild creates child, with default routes over a link to h. The link is named after child on h, and uplink on child.
 func (h Host) addChild(ctx context.Context, child Host) error {
-	device := " dev " + string(child)
+	device, gatewayIPv4 := " dev "+string(child), "169.254.0.1"
+	if h != Root {
+		gatewayIPv4 = "169.254.0.2" // A router would drop packets from Root that have its own address as their source.
+	}
 	if err := h.RunIP(ctx, "netns add "+string(child), "link add"+device+" type veth peer name uplink netns "+string(child),
 		"address add "+gatewayIPv4+device, "address add "+gatewayIPv6+"/64 nodad"+device, "link set up"+device); err != nil {
 		return err
