@@ -49,3 +49,42 @@ One slice per job cost 1.04 to 1.13 in two runs under load, where an escalation 
   CPU time to exit.
 - Escalation ends after two minutes. Otherwise one load spike would halve the chain node's share for the rest of the ceremony. Under
   constant saturation each retry loses one 5 s window, about 4%.
+
+## Quotas and other cgroups
+
+The docs said that one container needs no setting. Under a CPU quota that was wrong: the idle-priority burn finds a free core, uses up
+the quota, and the kernel then throttles the chain node with it. Between cgroups the priority has no effect at all. The tests missed
+both because every trial ran in one cgroup without a quota. Each mechanism acts in only one of the two placements, so the rows are its
+own gain (median time of the 200 ms job, three alternating runs on a quiet machine):
+
+| Placement | 847ca2c | Mechanism | With it | Its cost |
+|---|---|---|---|---|
+| One core, two cgroups | 401 ms | the child pauses after repeated preemptions | 220 to 221 ms | wall time per burn 1.38 to 1.40, from 1.26 |
+| Quota of one CPU on six cores, one worker | 376 to 382 ms | token bucket over the group's usage | 220 to 223 ms | 2.5 to 3.8% without a co-tenant |
+
+Rejected without a trial: `sched_yield` moves only the thread within its group; `cpu.idle` or a low weight on the node's cgroup would starve
+votes and heartbeats too; a sub-cgroup for the children needs delegation and still competes with the parent's weight.
+
+A pause ends early when `/proc/loadavg` shows a free core. That makes steal time and the node's own bursts harmless, but a process pinned to
+part of a busy machine never sees it. With a fixed 80 ms pause, one of three such runs lost 1.5% without any co-tenant; hence the short first
+pause. Counting only the 250 µs quanta, and not the clock reads between them, cost 0.6%; the child now reads one clock across the request.
+
+A request is now a whole burn instead of 250 ms, and the parent samples the child's CPU clock for the speed. CPU time per burn fell from
+1.002 to 1.001, about 0.4 s of a ceremony.
+
+## Idle-priority children stalled other programs
+
+The suspicion was that a starting idle-priority child of a dynamically linked binary blocks other programs in `mmap`. A devnet on two saturated
+cores did not show it (worst start of `/bin/true` on another core: 32 ms). A loop did: 100 parents start and end children on two cores beside
+8 spinning processes, for 12 s.
+
+| Child | Worst start of `/bin/true` |
+|---|---|
+| Normal priority | 99 ms |
+| Idle from its start, ended by SIGKILL | 528, 694 and 7 ms |
+| The same, statically linked | 10 ms |
+| Idle only after it has loaded, ended by SIGKILL | 1,475 ms |
+| Idle after it has loaded; the idle thread exits first (chosen) | 25, 72 and 25 ms |
+
+My first fix was the fourth row, and it was useless: the last thread of a killed process unmaps the libraries, and the starved thread is always
+last. The lock was not traced; the static binary's result points to the one on a shared library's mappings. The reported 22 s were not reached.

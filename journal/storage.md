@@ -57,3 +57,18 @@ No store test cuts power; `strace` shows the syncs in the intended order.
 | Checksum total not compared | `TestOverwrittenPageNeverChangesContent` |
 | Reads do not wait for the sync | `TestReadWaitsOnlyForUnsyncedChangesToItsKeys` |
 | Writes continue after a failed commit | `TestFullDiskFailsAllLaterWritesAndKeepsEarlierOnes` |
+
+## bbolt's own check, in a child process
+
+The bounds-checked walk duplicated bbolt's private page format. `Tx.Check` in a child process replaces it, with a limit on the child's stack
+and heap. The corruption tests kept their assertions, and found two gaps in that check:
+
+- A page whose overflow count is too low passes, and a later commit overwrites the end of its value. `Tx.Page` shows that the value ends in a
+  free page.
+- An inline bucket with a wrong length passed in the child and crashed the parent, because the two memory maps had different sizes. Both now
+  use one size. The fuzzer found this within 402 inputs, and nothing else in the next 15,647.
+
+One check was lost: that a branch key equals its child's first key. bbolt checks only their order, and each record is now also looked up by key.
+
+With 7,305 stored epochs the node's peak resident size was 242 MB, because rebuilding the free list maps every page. `MADV_DONTNEED` afterwards
+lowered only the later size. The free list is now stored, at the cost in the table above. The check itself still reads the whole file.

@@ -30,7 +30,7 @@ type devnetCommand struct {
 	Seed       uint64  `group:"Faults" default:"1" help:"Seed for the choice and timing of faults and address changes."`
 	Churn      float64 `group:"Faults" placeholder:"RATE" help:"Address changes per second. Default: 10 with --faults, else none."`
 
-	CeremonyTimeout time.Duration `group:"Timing" placeholder:"D" help:"Time from a ceremony's start to its deadline. Default: 1m plus three times its estimated duration."`
+	CeremonyTimeout time.Duration `group:"Timing" placeholder:"D" help:"Time from a ceremony's start to its deadline. Default: 20s plus three times its estimated duration."`
 	LeadTime        time.Duration `group:"Timing" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 1s plus the estimated time to connect."`
 	DealingWindow   time.Duration `group:"Timing" placeholder:"D" help:"The network's dealing_window. Default: a sixth of the ceremony timeout, at most 30s."`
 	ComplaintWindow time.Duration `group:"Timing" placeholder:"D" help:"The network's complaint_window. Default: a twelfth of the ceremony timeout, at most 10s."`

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -64,9 +65,7 @@ func AddNAT(ctx context.Context, index int, publicIP netip.Addr) (*NAT, error) {
 		func() error { return n.Router.assignIP(ctx, "add", n.Host, "uplink", netip.MustParseAddr(PrivateIPv6)) },
 		// On the uplink, the masquerade rule could select the management IP.
 		func() error { return Root.assignIP(ctx, "add", n.Router, "lo", n.ManagementIP) },
-		func() error {
-			return n.Router.runTool(ctx, "1", "tee", "/proc/sys/net/ipv4/ip_forward", "/proc/sys/net/ipv6/conf/all/forwarding")
-		},
+		func() error { return errors.Join(Root.enableForwarding(ctx), n.Router.enableForwarding(ctx)) },
 		func() error { return n.Router.SetRules(ctx, routerChains) },
 		func() error { return n.SetPublicIP(ctx, publicIP) },
 	} {
@@ -113,4 +112,8 @@ func (h Host) assignIP(ctx context.Context, operation string, child Host, device
 		return err
 	}
 	return h.RunIP(ctx, fmt.Sprintf("route %s %s dev %s", operation, ip, child))
+}
+
+func (h Host) enableForwarding(ctx context.Context) error {
+	return h.runTool(ctx, "1", "tee", "/proc/sys/net/ipv4/ip_forward", "/proc/sys/net/ipv6/conf/all/forwarding")
 }
