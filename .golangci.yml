@@ -4,8 +4,10 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -16,12 +18,102 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    # The layers of docs/architecture.md.
+    depguard:
+      rules:
+        chain:
+          files: ["${base-path}/chain/**", "**/internal/strictjson/**", "!$test"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/tuvara-chain/tuvara/internal/strictjson
+        public:
+          files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{curve,wire}/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/tuvara-chain/tuvara/chain
+            - github.com/tuvara-chain/tuvara/beacon
+            - github.com/tuvara-chain/tuvara/dkg
+            - github.com/tuvara-chain/tuvara/verifier
+            - github.com/tuvara-chain/tuvara/internal/strictjson
+            - github.com/tuvara-chain/tuvara/internal/curve
+          deny:
+            - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }
+        protocol:
+          files: ["**/internal/protocol/**", "!**/gossiptest/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/tuvara-chain/tuvara/chain
+            - github.com/tuvara-chain/tuvara/beacon
+            - github.com/tuvara-chain/tuvara/dkg
+            - github.com/tuvara-chain/tuvara/verifier
+            - github.com/tuvara-chain/tuvara/internal/strictjson
+            - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/protocol
+          deny:
+            - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }
+            - { pkg: os, desc: a state machine has no I/O and no goroutine }
+            - { pkg: net$, desc: a state machine has no I/O and no goroutine }
+            - { pkg: net/http, desc: a state machine has no I/O and no goroutine }
+            - { pkg: syscall, desc: a state machine has no I/O and no goroutine }
+        system:
+          files: ["**/internal/system/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/tuvara-chain/tuvara/chain
+            - github.com/tuvara-chain/tuvara/beacon
+            - github.com/tuvara-chain/tuvara/dkg
+            - github.com/tuvara-chain/tuvara/verifier
+            - github.com/tuvara-chain/tuvara/internal/strictjson
+            - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/system
+          deny:
+            - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }
+        service:
+          files: ["**/internal/service/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/tuvara-chain/tuvara/chain
+            - github.com/tuvara-chain/tuvara/beacon
+            - github.com/tuvara-chain/tuvara/dkg
+            - github.com/tuvara-chain/tuvara/verifier
+            - github.com/tuvara-chain/tuvara/internal/strictjson
+            - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/protocol
+            - github.com/tuvara-chain/tuvara/internal/system
+            - github.com/tuvara-chain/tuvara/internal/service
+          deny:
+            - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }
+        operator-and-root:
+          files: ["**/internal/operator/**", "${base-path}/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/tuvara-chain/tuvara/chain
+            - github.com/tuvara-chain/tuvara/beacon
+            - github.com/tuvara-chain/tuvara/dkg
+            - github.com/tuvara-chain/tuvara/verifier
+            - github.com/tuvara-chain/tuvara/internal/strictjson
+            - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/protocol
+            - github.com/tuvara-chain/tuvara/internal/system
+            - github.com/tuvara-chain/tuvara/internal/service
+            - github.com/tuvara-chain/tuvara/api
+            - github.com/tuvara-chain/tuvara/internal/operator
+          deny:
+            - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }
+    forbidigo:
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)$
+          msg: a state machine gets the time from its caller
     nolintlint:
       require-explanation: true
       require-specific: true
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      - linters: [forbidigo]
+        path-except: internal/protocol/
 formatters:
   enable:
     - gofmt
