@@ -119,10 +119,13 @@ func (n *Node) openEpochs() (err error) {
 		GetVersion:         func(peer chain.ValidatorID) int { return n.mesh.GetVersion(peer) },
 		RedialPeers:        func(peers []chain.ValidatorID) { n.mesh.RedialPeers(peers) },
 		RequestConnections: func(peers []chain.ValidatorID) { n.mesh.RequestConnections(peers) },
-		DeleteRounds:       func(uint64) error { return nil },
+		DeleteRounds:       func(epoch uint64) error { return n.beacon.DeleteRounds(epoch) },
 		OnMembers:          n.handleMemberChange,
-		OnPlanChange:       n.handlePlanChange,
-		OnEpochChange:      n.handleEpochChange,
+		OnPlanChange: func() {
+			n.gossip.NotifyEpochChange()
+			n.beacon.NotifyEpochChange()
+		},
+		OnEpochChange: n.handleEpochChange,
 	})
 	if err == nil {
 		n.services = append(n.services, n.epochs.Run)
@@ -144,11 +147,6 @@ func (n *Node) handleMemberChange(members epochs.MemberSets) {
 	n.admitMembers(members)
 	n.mesh.SetPeers(members.MeshPeers)
 	n.expectedMeshPeerCount.Store(int64(len(members.MeshPeers)))
-}
-
-func (n *Node) handlePlanChange() {
-	n.gossip.NotifyEpochChange()
-	n.beacon.NotifyEpochChange()
 }
 
 func (n *Node) handleEpochChange(view epochs.View) {

@@ -47,12 +47,10 @@ func (n *Node) openRegistry() (err error) {
 		Store:      n.store,
 		Genesis:    n.config.Network.Validators,
 		OnAdmitted: func(admitted []chain.ValidatorID) { n.gossip.SetValidators(admitted) },
-		OnHeight:   n.handleRegistryChange,
+		OnHeight: func(height uint64) {
+			n.config.Logger.Info("registry replaced", "height", height)
+			n.events.Publish(api.Event{Kind: api.EventRegistry, RegistryHeight: &height})
+		},
 	})
 	return err
-}
-
-func (n *Node) handleRegistryChange(height uint64) {
-	n.config.Logger.Info("registry replaced", "height", height)
-	n.events.Publish(api.Event{Kind: api.EventRegistry, RegistryHeight: &height})
 }

@@ -46,11 +46,7 @@ func (m *Manager) storeAnnouncement(announcement *chain.Announcement) error {
 			return nil, fmt.Errorf("store the announcement of epoch %d: %w", announcement.Epoch, err)
 		}
 		return nil, m.useEntry(stored.Epoch, stored, func(added *entry) error {
-			m.mutex.Lock()
-			if added.timeline == nil {
-				added.addPhaseChange(m.readClock().Wall)
-			}
-			m.mutex.Unlock()
+			m.window.addPhaseChange(added, m.readClock().Wall)
 			m.notifyEpochChange(added)
 			m.storageSignal.send()
 			return nil
@@ -104,12 +100,12 @@ func (m *Manager) Cancel(ctx context.Context, number uint64) error {
 				return fmt.Errorf("store the cancellation of epoch %d: %w", number, err)
 			}
 		}
-		isFirst := m.updateRecord(cancelled, func(record *Record) { record.IsCancelled = true })
+		isFirst := m.window.updateRecord(cancelled, func(record *Record) { record.IsCancelled = true })
 		unloading := m.unloadRunner(cancelled)
 		m.isWindowStale.Store(true)
 		m.notifyChange()
 		if isFirst {
-			m.config.OnEpochChange(m.buildView(cancelled))
+			m.config.OnEpochChange(m.window.buildView(cancelled))
 		}
 		return unloading.waitUntilUnloaded(ctx)
 	})

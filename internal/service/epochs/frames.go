@@ -36,8 +36,8 @@ func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame
 	var ceremonyID chain.Hash
 	copy(ceremonyID[:], frame.GetCeremonyId())
 	now := m.readClock()
-	requested := m.noteRequest(ceremonyID, peer, now)
-	if requested == nil {
+	requested := m.window.noteRequest(ceremonyID, peer, now)
+	if requested == nil || m.isArchived(requested) {
 		return nil
 	}
 	if runner := requested.slot.getRunner(); runner != nil {
@@ -45,7 +45,7 @@ func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame
 		return nil
 	}
 	planned, _ := m.GetSnapshot().ComputePlan(now.Wall).FindEpoch(requested.announcement.Epoch)
-	if !planned.HasMesh && !m.reserveServingPosition(requested) {
+	if !planned.HasMesh && !m.window.reserveServingPosition(requested) {
 		return nil
 	}
 	return m.useEntry(requested.announcement.Epoch, requested.announcement, func(used *entry) error {
@@ -58,22 +58,22 @@ func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame
 }
 
 // noteRequest returns the entry of a ceremony that this node and peer take part in, or nil.
-func (m *Manager) noteRequest(ceremonyID chain.Hash, peer chain.ValidatorID, now timing.Instant) *entry {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	requested := m.entriesByID[ceremonyID]
-	if requested == nil || m.isArchived(requested) || !requested.isMember() || requested.announcement.ShareIndex(peer) == 0 {
+func (w *window) noteRequest(ceremonyID chain.Hash, peer chain.ValidatorID, now timing.Instant) *entry {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	requested := w.entriesByID[ceremonyID]
+	if requested == nil || !requested.isMember() || requested.announcement.ShareIndex(peer) == 0 {
 		return nil
 	}
 	requested.requestedUntil = now.Monotonic + servingInterval
 	return requested
 }
 
-func (m *Manager) reserveServingPosition(requested *entry) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (w *window) reserveServingPosition(requested *entry) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	servingCount := 0
-	for _, other := range m.entries {
+	for _, other := range w.entries {
 		if other.isServing {
 			servingCount++
 		}
@@ -83,16 +83,16 @@ func (m *Manager) reserveServingPosition(requested *entry) bool {
 }
 
 // assignServingPositions returns those of candidates that stay loaded for other members.
-func (m *Manager) assignServingPositions(candidates []*entry, now timing.Instant) []*entry {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (w *window) assignServingPositions(candidates []*entry, now timing.Instant) []*entry {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	served := slices.DeleteFunc(candidates, func(candidate *entry) bool { return candidate.requestedUntil <= now.Monotonic })
 	if len(served) > maxServedEpochs {
 		slices.SortFunc(served, func(a, b *entry) int { return cmp.Compare(a.announcement.Epoch, b.announcement.Epoch) })
 		offset := int(now.Monotonic/servingInterval) * maxServedEpochs % len(served)
 		served = slices.Concat(served[offset:], served[:offset])[:maxServedEpochs]
 	}
-	for _, other := range m.entries {
+	for _, other := range w.entries {
 		other.isServing = slices.Contains(served, other)
 	}
 	return served

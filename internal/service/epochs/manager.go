@@ -7,7 +7,7 @@
 //   - Only the epochs of the current plan are in memory, and only those that are in use have their transcript there.
 //   - No lock is held across a sync, and no ceremony signs, verifies or sends outside Run.
 //
-// The lock order is runnerSlot.mutex, then those of package ceremonyrunner. Manager.mutex is held with no other lock.
+// The lock order is runnerSlot.mutex, then those of package ceremonyrunner. window.mutex is held with no other lock.
 package epochs
 
 import (
@@ -57,6 +57,7 @@ type Manager struct {
 	config  Config
 	network *chain.Network
 	catalog catalog
+	window  *window
 	queue   *commitqueue.Queue
 	runtime *ceremonyrunner.Runtime
 
@@ -70,16 +71,8 @@ type Manager struct {
 	planSignal, storageSignal signal
 	// announcing lets one caller store an epoch number, and gives concurrent callers its result.
 	announcing singleflight.Group
-	snapshot   atomic.Pointer[Snapshot]
 	// isWindowStale means that an epoch which is not in memory may have a role again.
 	isWindowStale atomic.Bool
-
-	mutex       sync.Mutex
-	entries     map[uint64]*entry
-	entriesByID map[chain.Hash]*entry
-	isStandby   bool
-	// evictionCount lets a reader of the disk detect that an entry came and went meanwhile.
-	evictionCount uint64
 }
 
 var errStopped = errorkind.Unavailable.Errorf("the node has stopped")
@@ -91,12 +84,11 @@ func Open(config Config) (*Manager, error) {
 		catalog:    catalog{store: config.Store, schedule: config.Ceremonies.Network.Schedule},
 		queue:      commitqueue.New(config.Ceremonies.Clock, config.Store.Write),
 		planSignal: newSignal(), storageSignal: newSignal(),
-		entries: map[uint64]*entry{}, entriesByID: map[chain.Hash]*entry{},
+		window: newWindow(config.RetainEpochs),
 	}
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
 	config.Ceremonies.Store, config.Ceremonies.Queue, config.Ceremonies.OnFailure = config.Store, m.queue, m.stop
 	m.runtime = ceremonyrunner.New(config.Ceremonies)
-	m.publishSnapshot()
 
 	var committer sync.WaitGroup
 	committer.Go(func() { m.stop(m.queue.Run(m.lifetime)) })
@@ -178,10 +170,7 @@ func (m *Manager) maintainStorage(now timing.Instant) (time.Duration, error) {
 // SetStandby makes every ceremony stop signing, or catch up and continue.
 func (m *Manager) SetStandby(isStandby bool) {
 	m.runtime.SetStandby(isStandby)
-	m.mutex.Lock()
-	m.isStandby = isStandby
-	m.publishSnapshot()
-	m.mutex.Unlock()
+	m.window.setStandby(isStandby)
 	m.notifyChange()
 }
 

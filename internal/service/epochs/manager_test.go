@@ -269,7 +269,7 @@ func TestEmptyDiskKeepsActiveEpochUntilItsCertificateArrives(t *testing.T) {
 		advanceClock(2 * time.Minute)
 		requireValue(node.Announce(active))
 		advanceClock(time.Minute)
-		if !node.LacksSuccessCertificate(1) || node.LacksSuccessCertificate(999) || node.findEntry(1) != nil {
+		if !node.LacksSuccessCertificate(1) || node.LacksSuccessCertificate(999) || node.window.findEntry(1) != nil {
 			t.Fatal("expected epoch 1 to lack its certificate outside the window, and the unknown epoch not to")
 		}
 		require.NoError(t, node.AcceptCertificate(requireValue(network.nodes[1].GetCertificate(1))))
@@ -280,18 +280,18 @@ func TestEmptyDiskKeepsActiveEpochUntilItsCertificateArrives(t *testing.T) {
 }
 
 func TestRequestedEpochsAreServedInRotation(t *testing.T) {
-	manager, servedEpochs := &Manager{entries: map[uint64]*entry{}}, map[*entry]bool{}
+	epochs, servedEpochs := newWindow(1), map[*entry]bool{}
 	for number := range uint64(3*maxServedEpochs - 1) {
-		manager.entries[number] = &entry{announcement: &chain.Announcement{Epoch: number}, requestedUntil: time.Hour}
+		epochs.entries[number] = &entry{announcement: &chain.Announcement{Epoch: number}, requestedUntil: time.Hour}
 	}
 	for interval := range 3 {
-		served := manager.assignServingPositions(manager.listEntries(), timing.Instant{Monotonic: time.Duration(interval) * servingInterval})
-		for _, requested := range manager.entries {
-			if manager.reserveServingPosition(requested) {
+		served := epochs.assignServingPositions(epochs.listEntries(), timing.Instant{Monotonic: time.Duration(interval) * servingInterval})
+		for _, requested := range epochs.entries {
+			if epochs.reserveServingPosition(requested) {
 				servedEpochs[requested] = true
 			}
 		}
-		if len(served) != maxServedEpochs || len(servedEpochs) != min(len(manager.entries), (interval+1)*maxServedEpochs) {
+		if len(served) != maxServedEpochs || len(servedEpochs) != min(len(epochs.entries), (interval+1)*maxServedEpochs) {
 			t.Fatalf("interval %d serves %d epochs, and %d so far", interval, len(served), len(servedEpochs))
 		}
 	}

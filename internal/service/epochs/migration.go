@@ -95,5 +95,5 @@ func (m *Manager) buildIndexRecords(announcement *chain.Announcement) ([]store.R
 	if prunedMarker != nil {
 		return append(records, record.encodeMarker(tagTranscriptPruned)), nil
 	}
-	return append(records, runner.ExportSummary()...), nil
+	return append(records, runner.EncodeSummary()), nil
 }

@@ -261,7 +261,7 @@ func (node *testNode) blockWrites() (unblock func()) {
 }
 
 func (node *testNode) countRunners() int {
-	return len(slices.DeleteFunc(node.listEntries(), func(entry *entry) bool { return entry.slot.getRunner() == nil }))
+	return len(slices.DeleteFunc(node.window.listEntries(), func(entry *entry) bool { return entry.slot.getRunner() == nil }))
 }
 
 func expectState(t *testing.T, node *testNode, epoch uint64, expected ceremony.State) View {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
@@ -50,7 +51,7 @@ func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
 		}
 	}
 	// An entry that is listed first is in the snapshot, so a new one is not mistaken for one without a role.
-	entries, snapshot := m.listEntries(), m.GetSnapshot()
+	entries, snapshot := m.window.listEntries(), m.GetSnapshot()
 	plan := snapshot.ComputePlan(now.Wall)
 	hasChanged := hasStepped || snapshot.IsStandby != p.isStandby || !slices.Equal(plan.Epochs, p.plan.Epochs)
 	previousWall := p.appliedAt.Wall
@@ -65,7 +66,7 @@ func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
 	}
 	p.requestConnections(entries)
 	p.redialMembers(previousWall)
-	m.evictEntries(now.Wall)
+	m.window.evictEntries(now.Wall)
 	if plan.NextChangeAt.IsZero() {
 		return planInterval, nil
 	}
@@ -96,7 +97,7 @@ func (p *planner) updateRunners(entries []*entry, hasPlanChanged bool) error {
 			optional = append(optional, entry)
 		}
 	}
-	served := m.assignServingPositions(slices.DeleteFunc(slices.Clone(optional), m.isArchived), p.appliedAt)
+	served := m.window.assignServingPositions(slices.DeleteFunc(slices.Clone(optional), m.isArchived), p.appliedAt)
 	for _, entry := range optional {
 		if !slices.Contains(served, entry) {
 			m.unloadRunner(entry)
@@ -112,7 +113,11 @@ func (p *planner) isRetained(entry *entry, planned handover.PlannedEpoch) bool {
 
 // needsMembers reports whether this member lacks its share, or must catch up to reveal another member's.
 func (e *entry) needsMembers() bool {
-	return e.result.Load().NeedsShare
+	var status ceremony.Status
+	if runner := e.slot.getRunner(); runner != nil {
+		status, _ = runner.GetStatus()
+	}
+	return e.result.Load().NeedsShare || status.HasUnsignedReveal
 }
 
 // requestConnections connects to the members of the retired epochs that need them.
@@ -145,7 +150,7 @@ func (p *planner) redialMembers(previousWall time.Time) {
 		if !isDue || !planned.HasMesh || planned.Outcome != "" {
 			continue
 		}
-		if entry := p.manager.findEntry(planned.Number); entry != nil && entry.isMember() {
+		if entry := p.manager.window.findEntry(planned.Number); entry != nil && entry.isMember() {
 			p.manager.config.RedialPeers(p.manager.listOthers(appendMemberIDs(nil, entry.announcement)))
 		}
 	}
@@ -160,7 +165,7 @@ func (m *Manager) GetMembers() MemberSets {
 func (m *Manager) collectMembers(plan handover.Plan, isStandby bool) MemberSets {
 	var sets MemberSets
 	for _, planned := range plan.Epochs {
-		switch entry := m.findEntry(planned.Number); {
+		switch entry := m.window.findEntry(planned.Number); {
 		case entry == nil:
 		case planned.HasMesh:
 			sets.Current = appendMemberIDs(sets.Current, entry.announcement)

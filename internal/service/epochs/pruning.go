@@ -53,7 +53,7 @@ func (m *Manager) readPruningCandidates(now time.Time) (plan handover.Plan, cand
 		isPlanning := true
 		err = m.catalog.visitDescending(nil, indexPageSize, func(record Record) bool {
 			// An entry knows its outcome before the index does.
-			if found := m.findEntry(record.Number); found != nil {
+			if found := m.window.findEntry(record.Number); found != nil {
 				record = *found.record.Load()
 			}
 			if !record.IsTranscriptPruned || record.holdsRounds() {
@@ -68,7 +68,7 @@ func (m *Manager) readPruningCandidates(now time.Time) (plan handover.Plan, cand
 
 // pruneTranscript archives the ceremony, and then deletes its transcript atomically with the markers.
 func (m *Manager) pruneTranscript(pruned *entry) error {
-	m.updateRecord(pruned, func(record *Record) { record.IsTranscriptPruned = true })
+	m.window.updateRecord(pruned, func(record *Record) { record.IsTranscriptPruned = true })
 	if err := m.unloadRunner(pruned).waitUntilUnloaded(m.lifetime); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (m *Manager) pruneRounds(expired []Record) error {
 			return err
 		}
 		for _, record := range batch {
-			m.setRoundsPruned(record.Number, true)
+			m.window.setRoundsPruned(record.Number, true)
 		}
 		m.config.OnPlanChange()
 	}
@@ -120,13 +120,7 @@ func (m *Manager) resumeActiveRounds(now time.Time) error {
 	if err := m.writeRecords(deletion); err != nil {
 		return err
 	}
-	m.setRoundsPruned(record.Number, false)
+	m.window.setRoundsPruned(record.Number, false)
 	m.config.OnPlanChange()
 	return nil
-}
-
-func (m *Manager) setRoundsPruned(number uint64, isPruned bool) {
-	if found := m.findEntry(number); found != nil {
-		m.updateRecord(found, func(record *Record) { record.AreRoundsPruned = isPruned })
-	}
 }

@@ -2,17 +2,12 @@ package epochs
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 )
-
-// maxTimelineLength bounds an epoch's timeline when a node keeps entering and leaving standby.
-const maxTimelineLength = 64
 
 // runnerSlot is the one owner of an epoch's started runner. It is empty, running or unloading. A new runner starts only
 // after the records of the previous one are on disk, so it knows everything that this member has signed.
@@ -105,20 +100,12 @@ func (m *Manager) publishResult(entry *entry, result *ceremonyrunner.Result) {
 	if previous.State == result.Status.State && previous.Phase == result.Status.Phase {
 		return
 	}
-	m.mutex.Lock()
-	entry.addPhaseChange(m.readClock().Wall)
-	m.mutex.Unlock()
+	m.window.addPhaseChange(entry, m.readClock().Wall)
 	m.indexOutcome(entry)
 	m.notifyEpochChange(entry)
 }
 
-// addPhaseChange appends the result's phase to the timeline. The caller holds Manager.mutex.
-func (e *entry) addPhaseChange(now time.Time) {
-	kept := e.timeline[max(0, len(e.timeline)+1-maxTimelineLength):]
-	e.timeline = slices.Concat(kept, []PhaseChange{{Phase: e.result.Load().Status.Phase, At: now.UTC()}})
-}
-
 func (m *Manager) notifyEpochChange(entry *entry) {
 	m.notifyChange()
-	m.config.OnEpochChange(m.buildView(entry))
+	m.config.OnEpochChange(m.window.buildView(entry))
 }

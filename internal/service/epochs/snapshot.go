@@ -20,14 +20,14 @@ func (s *Snapshot) ComputePlan(now time.Time) handover.Plan {
 }
 
 // GetSnapshot returns the current snapshot. It never waits for the disk.
-func (m *Manager) GetSnapshot() *Snapshot { return m.snapshot.Load() }
+func (m *Manager) GetSnapshot() *Snapshot { return m.window.snapshot.Load() }
 
 // publishSnapshot replaces the snapshot. The caller holds the mutex.
-func (m *Manager) publishSnapshot() {
-	snapshot := &Snapshot{RetainCount: m.config.RetainEpochs, IsStandby: m.isStandby}
-	for _, entry := range m.entries {
+func (w *window) publishSnapshot() {
+	snapshot := &Snapshot{RetainCount: w.retainCount, IsStandby: w.isStandby}
+	for _, entry := range w.entries {
 		snapshot.Epochs = append(snapshot.Epochs, entry.record.Load().Epoch)
 	}
 	slices.SortFunc(snapshot.Epochs, handover.Epoch.Compare)
-	m.snapshot.Store(snapshot)
+	w.snapshot.Store(snapshot)
 }

@@ -39,7 +39,7 @@ type SigningKey struct {
 
 // lookUpEntry returns an epoch's entry for reading, and leaves the window as it is.
 func (m *Manager) lookUpEntry(number uint64) (*entry, error) {
-	if found := m.findEntry(number); found != nil {
+	if found := m.window.findEntry(number); found != nil {
 		return found, nil
 	}
 	return m.readEntry(number, nil)
@@ -47,7 +47,7 @@ func (m *Manager) lookUpEntry(number uint64) (*entry, error) {
 
 // GetRecord returns the record of any stored epoch.
 func (m *Manager) GetRecord(number uint64) (Record, error) {
-	if found := m.findEntry(number); found != nil {
+	if found := m.window.findEntry(number); found != nil {
 		return *found.record.Load(), nil
 	}
 	return m.catalog.readRecord(number)
@@ -64,7 +64,7 @@ func (m *Manager) ListRecords(limit int) (records []Record, err error) {
 
 // GetAnnouncement returns a stored announcement, which the caller must not modify.
 func (m *Manager) GetAnnouncement(number uint64) (*chain.Announcement, error) {
-	if found := m.findEntry(number); found != nil {
+	if found := m.window.findEntry(number); found != nil {
 		return found.announcement, nil
 	}
 	return m.catalog.readAnnouncement(number)
@@ -100,13 +100,6 @@ func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
 	}
 }
 
-// buildView returns the view of the last published result.
-func (m *Manager) buildView(entry *entry) View {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return View{Record: *entry.record.Load(), Announcement: entry.announcement, Status: entry.result.Load().Status, Timeline: entry.timeline}
-}
-
 // GetView returns the current view of an epoch. A state that rests on a certificate appears only once it is published.
 func (m *Manager) GetView(number uint64) (View, error) {
 	found, err := m.lookUpEntry(number)
@@ -118,7 +111,7 @@ func (m *Manager) GetView(number uint64) (View, error) {
 		return View{}, err
 	}
 	status, projectedFinish := runner.GetStatus()
-	view := m.buildView(found)
+	view := m.window.buildView(found)
 	if status.State == view.Status.State || (!hasCertificate(status.State) && !hasCertificate(view.Status.State)) {
 		view.Status, view.ProjectedFinish = status, projectedFinish
 	}
@@ -172,7 +165,7 @@ func (m *Manager) ListTranscript(ctx context.Context, number uint64) ([]ceremony
 // CatchingUp reports whether a running ceremony must sync with f+1 members before this node may vote. A late share does
 // not count: the node can take part in every new ceremony without it.
 func (m *Manager) CatchingUp() bool {
-	return slices.ContainsFunc(m.listEntries(), func(entry *entry) bool {
+	return slices.ContainsFunc(m.window.listEntries(), func(entry *entry) bool {
 		runner := entry.slot.getRunner()
 		if runner == nil {
 			return false
