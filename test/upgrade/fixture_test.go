@@ -1,0 +1,230 @@
+package upgrade_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"flag"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+)
+
+// The fixture is one member's files after epochs 1 to 3 have succeeded and epoch 4 has failed. The release has pruned
+// the transcript of epoch 1. Its key belongs to no real network.
+const (
+	fixtureDirectory = "testdata/release"
+	fixtureLastEpoch = 4
+	fixtureDatabase  = "tuvara.db.gz"
+	fixtureKey       = "key"
+	fixtureNetwork   = "network.json"
+	fixtureState     = "state.json"
+)
+
+var (
+	writesFixture  = flag.Bool("write-fixture", false, "replace "+fixtureDirectory+" with files of the given release")
+	pastEpochCount = flag.Int("past-epochs", 0, "measure the start of both releases with this many stored announcements of 150 members")
+)
+
+func TestWriteFixture(t *testing.T) {
+	if !*writesFixture {
+		t.Skip("needs -write-fixture")
+	}
+	options := localnet.Options{
+		NodeCount: 4, Binary: buildRelease(t), Network: chain.Network{BeaconPeriod: time.Second}, ExtraArguments: []string{"--retain-epochs", "3"},
+	}
+	localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
+		node := network.Nodes[0]
+		for epoch := uint64(1); epoch <= fixtureLastEpoch; epoch++ {
+			plan := observer.Plan{Epoch: epoch, Members: network.Nodes, LeadTime: time.Second, CeremonyTimeout: 4 * time.Second}
+			if epoch == fixtureLastEpoch {
+				plan.Down = network.Nodes[2:]
+				network.Kill(plan.Down)
+			}
+			result, err := network.RunEpoch(ctx, plan)
+			require.NoError(t, err)
+			require.NoError(t, network.Connect(node).PutValidators(ctx, chain.Registry{Height: epoch, Validators: result.Announcement.Members}))
+			require.NoError(t, observer.Sleep(ctx, time.Until(result.Announcement.EpochStart)))
+		}
+		_, pruningError := network.WaitForEpoch(ctx, node, 1, func(view api.Epoch) bool { return view.Pruned })
+		state, stateError := readDurableState(ctx, network.Connect(node), fixtureLastEpoch)
+		file, networkError := chain.LoadNetwork(network.Manifest.NetworkPath())
+		require.NoError(t, errors.Join(pruningError, stateError, networkError, os.MkdirAll(fixtureDirectory, 0o755)))
+		network.Kill(network.Nodes)
+
+		file.Seeds = nil
+		var compressed bytes.Buffer
+		writer := gzip.NewWriter(&compressed)
+		_, err := writer.Write(readFile(t, network.Launcher.DataPath(node), store.FileName))
+		return errors.Join(err, writer.Close(),
+			os.WriteFile(filepath.Join(fixtureDirectory, fixtureDatabase), compressed.Bytes(), 0o644),
+			os.WriteFile(filepath.Join(fixtureDirectory, fixtureKey), readFile(t, network.Manifest.KeyPath(node)), 0o644),
+			manifest.WriteJSON(filepath.Join(fixtureDirectory, fixtureNetwork), file),
+			manifest.WriteJSON(filepath.Join(fixtureDirectory, fixtureState), state))
+	})
+}
+
+func readFile(t *testing.T, pathElements ...string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(pathElements...))
+	require.NoError(t, err)
+	return content
+}
+
+// fixtureNode is a process, initially stopped, with a copy of the fixture.
+type fixtureNode struct {
+	*localnet.Network
+	t      *testing.T
+	node   manifest.Node
+	file   *chain.Network
+	client *api.Client
+}
+
+// runWithFixture uses a private network namespace, because the node dials the loopback addresses in its table.
+func runWithFixture(t *testing.T, test func(fixtureNode)) {
+	localnet.RunInNamespaces(t, func() {
+		localnet.Run(t, localnet.Options{NodeCount: 1, StartsStopped: true, PollInterval: 2 * time.Millisecond}, func(_ context.Context, network *localnet.Network) error {
+			node := network.Nodes[0]
+			file, err := chain.LoadNetwork(filepath.Join(fixtureDirectory, fixtureNetwork))
+			require.NoError(t, err)
+			reader, err := gzip.NewReader(bytes.NewReader(readFile(t, fixtureDirectory, fixtureDatabase)))
+			require.NoError(t, err)
+			database, err := io.ReadAll(reader)
+			require.NoError(t, errors.Join(err, os.MkdirAll(network.Launcher.DataPath(node), 0o700),
+				os.WriteFile(filepath.Join(network.Launcher.DataPath(node), store.FileName), database, 0o600),
+				os.WriteFile(network.Manifest.KeyPath(node), readFile(t, fixtureDirectory, fixtureKey), 0o600),
+				manifest.WriteJSON(network.Manifest.NetworkPath(), file)))
+			test(fixtureNode{network, t, node, file, api.NewClient(node.APIAddress, network.Manifest.Token)})
+			return nil
+		})
+	})
+}
+
+func (f fixtureNode) waitUntil(check func() error) {
+	f.t.Helper()
+	require.NoError(f.t, f.WaitUntil(f.t.Context(), time.Now().Add(localnet.Timeout), check))
+}
+
+// startNode returns the time until the API replies.
+func (f fixtureNode) startNode() time.Duration {
+	startedAt := time.Now()
+	require.NoError(f.t, f.Launcher.Start(f.node))
+	f.waitUntil(func() error { return f.client.CheckLive(f.t.Context()) })
+	return time.Since(startedAt)
+}
+
+// checkContent starts the node, compares its replies with the release's, and kills it.
+func (f fixtureNode) checkContent() {
+	t, ctx := f.t, f.t.Context()
+	f.startNode()
+	defer f.Launcher.Kill(f.node)
+	var expected durableState
+	actual, err := readDurableState(ctx, f.client, fixtureLastEpoch)
+	require.NoError(t, errors.Join(err, json.Unmarshal(readFile(t, fixtureDirectory, fixtureState), &expected)))
+	require.NoError(t, expected.checkKeptIn(actual))
+
+	for epoch, counts := range map[uint64]api.MemberCounts{2: {Connected: 1, Dealt: 4, Reported: 4, Confirmed: 4}, 4: {Connected: 1, Dealt: 2, Aborted: 2}} {
+		if view, err := f.client.GetEpoch(ctx, epoch); view.CountMembers() != counts {
+			t.Errorf("epoch %d has participants %+v and error %v, expected %+v", epoch, view.CountMembers(), err, counts)
+		}
+	}
+	if _, err := f.client.GetTranscript(ctx, 1); !errors.Is(err, api.ErrPruned) {
+		t.Errorf("the transcript of epoch 1 gives error %v, expected pruned", err)
+	}
+	if status, err := f.client.GetStatus(ctx); status.ActiveEpoch == nil || *status.ActiveEpoch != 3 {
+		t.Errorf("status is %+v with error %v, expected active epoch 3", status, err)
+	}
+}
+
+// addPastEpochs stores, as the release does, the announcements that precede the fixture's by 6 hours each.
+func (f fixtureNode) addPastEpochs(count int) {
+	members := make([]chain.Validator, chain.DefaultCommitteeSize)
+	for index := range members {
+		members[index] = keyfile.FromSeed([32]byte{byte(index)}).Validator()
+	}
+	members[0] = f.file.Validators[0]
+	database, err := store.Open(f.Launcher.DataPath(f.node), members[0].ID, f.file.ChainID)
+	require.NoError(f.t, err)
+	defer database.Close()
+	var records []store.Record
+	for index := range count {
+		start := time.Date(2020, time.January, 1, 6*(index-count), 0, 0, 0, time.UTC)
+		number, deadline := uint64(fixtureLastEpoch+1+index), start.Add(chain.DefaultCeremonyTimeout)
+		encoded, err := json.Marshal(chain.Announcement{Epoch: number, Members: members, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline})
+		require.NoError(f.t, err)
+		records = append(records, store.Record{Bucket: "announcements", Key: binary.BigEndian.AppendUint64(nil, number), Value: encoded})
+	}
+	require.NoError(f.t, database.Write(records...))
+}
+
+func TestDatabaseOfReleaseOpensWholeAfterInterruptedStarts(t *testing.T) {
+	const addedCount, killCount = 900, 3
+	runWithFixture(t, func(f fixtureNode) {
+		f.addPastEpochs(addedCount)
+		for range killCount {
+			countBatches := func() int {
+				return strings.Count(string(f.Launcher.ReadLogTail(f.node, math.MaxInt32)), "indexing the epochs")
+			}
+			previousCount := countBatches()
+			require.NoError(t, f.Launcher.Start(f.node))
+			f.waitUntil(func() error {
+				if countBatches() < previousCount+2 {
+					return errors.New("the node has not begun to index a second batch of epochs")
+				}
+				return nil
+			})
+			f.Launcher.Kill(f.node)
+		}
+		f.checkContent()
+
+		f.file.BeaconPeriod *= 4
+		require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), f.file))
+		f.checkContent()
+		f.startNode()
+		if summaries, err := f.client.ListEpochs(t.Context(), 1000); len(summaries) != addedCount+fixtureLastEpoch {
+			t.Errorf("%d epochs are listed with error %v, expected %d", len(summaries), err, addedCount+fixtureLastEpoch)
+		}
+	})
+}
+
+func TestMeasureStartWithPastEpochs(t *testing.T) {
+	if *pastEpochCount == 0 {
+		t.Skip("needs -past-epochs")
+	}
+	release := buildRelease(t)
+	runWithFixture(t, func(f fixtureNode) {
+		f.addPastEpochs(*pastEpochCount)
+		peakPattern := regexp.MustCompile(`(VmHWM|RssAnon):\s*\d+ kB`)
+		for run := range 8 {
+			name, binary := "release", release
+			if run%2 == 1 {
+				name, binary = "checkout", localnet.BuildBinary(t)
+			}
+			f.Launcher.SetOverrides(f.node, launcher.Overrides{Binary: binary})
+			duration := f.startNode()
+			require.NoError(t, observer.Sleep(t.Context(), time.Second))
+			status := readFile(t, "/proc", strconv.Itoa(f.Launcher.GetProcessID(f.node)), "status")
+			t.Logf("start %d, %s: %s, %q", 1+run/2, name, duration.Round(time.Millisecond), peakPattern.FindAll(status, -1))
+			f.Launcher.Kill(f.node)
+		}
+	})
+}

@@ -1,0 +1,237 @@
+package upgrade_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+)
+
+var (
+	committeeSize   = flag.Int("committee", 7, "members per committee; the network has a third more validators")
+	ceremonyTimeout = flag.Duration("ceremony-timeout", 24*time.Second, "timeout of a ceremony with faults; the others get a quarter")
+	beaconPeriod    = flag.Duration("beacon-period", time.Second, "the network's beacon_period")
+	burn            = flag.Duration("burn", 50*time.Millisecond, "CPU time per dealing")
+	seed            = flag.Uint64("seed", 1, "seed for the order of the upgrades and the address changes")
+)
+
+// churnRate is in address changes per second.
+const churnRate = 2
+
+// rollingUpgrade is a network whose nodes move from the previous release to this checkout.
+type rollingUpgrade struct {
+	*localnet.Network
+	binary string
+	// pending holds the nodes that still run the release, in the order of their upgrades.
+	pending []manifest.Node
+	epoch   uint64
+
+	valueCount, roundCount, midCeremonyCount atomic.Int64
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	release := buildRelease(t)
+	localnet.RunInNamespaces(t, func() {
+		options := localnet.Options{
+			NodeCount: *committeeSize + *committeeSize/3, Binary: release, Burn: *burn,
+			Network:      chain.Network{BeaconPeriod: *beaconPeriod, DealingWindow: *ceremonyTimeout / 20, ComplaintWindow: *ceremonyTimeout / 20},
+			PollInterval: time.Duration(*committeeSize) * 10 * time.Millisecond,
+		}
+		upgrade := &rollingUpgrade{binary: localnet.BuildBinary(t)}
+		report := localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
+			upgrade.Network = network
+			for _, index := range rand.New(rand.NewPCG(*seed, 0)).Perm(len(network.Nodes)) {
+				upgrade.pending = append(upgrade.pending, network.Nodes[index])
+			}
+			return upgrade.runEpochs(ctx)
+		})
+		t.Logf("%d stored values survived, %d of them rounds; %d nodes were upgraded during their ceremony; %s",
+			upgrade.valueCount.Load(), upgrade.roundCount.Load(), upgrade.midCeremonyCount.Load(), report.History)
+		if upgrade.roundCount.Load() == 0 || upgrade.midCeremonyCount.Load() == 0 {
+			t.Error("expected at least one stored round and one upgrade during a ceremony")
+		}
+		for number := 1; number <= 8; number++ {
+			if guarantee := history.Guarantee(fmt.Sprint("G", number)); report.History.AssertionCounts[guarantee] == 0 {
+				t.Errorf("the history does not exercise %s", guarantee)
+			}
+		}
+	})
+}
+
+// runEpochs runs one epoch on the release, four on a mixed network and one after the last upgrade.
+func (u *rollingUpgrade) runEpochs(ctx context.Context) error {
+	churn := observer.NewBackground(ctx)
+	defer churn.Stop()
+	churn.Go(func(ctx context.Context) { u.Churn(ctx, churnRate, *seed) })
+	var last *chain.Announcement
+	for _, step := range []struct {
+		injectFaults func(context.Context, *observer.Watch) error
+		lacksQuorum  bool
+	}{
+		{}, {injectFaults: u.upgradeBlockingMinority}, {injectFaults: u.upgradeWhileMembersArePaused},
+		{lacksQuorum: true}, {injectFaults: u.upgradeRestAfterKillingAllMembers}, {},
+	} {
+		var err error
+		if last, err = u.runEpoch(ctx, step.injectFaults, step.lacksQuorum); err != nil {
+			return err
+		}
+	}
+	churn.Stop()
+	return errors.Join(u.RecordHandover(ctx, last, u.Nodes), u.WaitForNewestRecords(ctx, u.Nodes))
+}
+
+func (u *rollingUpgrade) runEpoch(ctx context.Context, injectFaults func(context.Context, *observer.Watch) error, lacksQuorum bool) (*chain.Announcement, error) {
+	members, err := u.Manifest.SelectCommittee(*committeeSize, uint(u.epoch))
+	if err != nil {
+		return nil, err
+	}
+	u.epoch++
+	plan := observer.Plan{
+		Epoch: u.epoch, Members: members, LeadTime: *ceremonyTimeout / 20, CeremonyTimeout: *ceremonyTimeout / 4,
+		InjectFaults: injectFaults, TranscriptCount: 10,
+	}
+	if injectFaults != nil {
+		plan.CeremonyTimeout = *ceremonyTimeout
+	}
+	expectedState := api.StateSucceeded
+	if lacksQuorum {
+		plan.Down, expectedState = members[:getFaultLimit()+1], api.StateFailed
+		u.Kill(plan.Down)
+	}
+	result, err := u.RunEpoch(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range result.Members[len(plan.Down):] {
+		if member.Epoch.State != expectedState || member.Epoch.EvidenceCount > 0 {
+			return nil, fmt.Errorf("epoch %d is %s on %s with %d items of evidence, expected %s and none",
+				u.epoch, member.Epoch.State, member.Name, member.Epoch.EvidenceCount, expectedState)
+		}
+	}
+	if lacksQuorum {
+		return result.Announcement, u.Restart(ctx, plan.Down)
+	}
+	return result.Announcement, u.waitForRounds(ctx, members, result.Announcement)
+}
+
+func getFaultLimit() int { return (*committeeSize - 1) / 3 }
+
+// waitForRounds waits until every member, of either release, serves the epoch's first rounds.
+func (u *rollingUpgrade) waitForRounds(ctx context.Context, members []manifest.Node, announcement *chain.Announcement) error {
+	if err := observer.Sleep(ctx, time.Until(announcement.EpochStart)); err != nil {
+		return err
+	}
+	return u.WaitForEach(ctx, members, time.Now().Add(localnet.Timeout), func(member manifest.Node) error {
+		_, err := u.Connect(member).GetBeaconRound(ctx, announcement.Epoch, comparedRoundCount+1)
+		return err
+	})
+}
+
+// upgradeBlockingMinority upgrades f+1 members while they verify, so the key depends on their resumed ceremonies.
+func (u *rollingUpgrade) upgradeBlockingMinority(ctx context.Context, watch *observer.Watch) error {
+	victims := manifest.Subtract(u.pending, manifest.Subtract(u.Nodes, watch.Members))[:getFaultLimit()+1]
+	if err := watch.WaitForPhase(ctx, victims, api.PhaseVerifying); err != nil {
+		return err
+	}
+	return u.upgradeNodes(ctx, victims)
+}
+
+// upgradeWhileMembersArePaused needs every running member for the key, and then upgrades a third of the pending nodes
+// one by one. The paused members obtain their shares afterwards.
+func (u *rollingUpgrade) upgradeWhileMembersArePaused(ctx context.Context, watch *observer.Watch) error {
+	paused, running := watch.Members[:getFaultLimit()], watch.Members[getFaultLimit():]
+	if err := watch.WaitForPhase(ctx, paused, api.PhaseDealing); err != nil {
+		return err
+	}
+	u.Pause(paused)
+	defer u.Resume(paused)
+	if err := watch.WaitForStates(ctx, running, watch.Announcement.CeremonyDeadline, api.StateSucceeded); err != nil {
+		return err
+	}
+	return u.upgradeOneByOne(ctx, manifest.Subtract(u.pending, paused)[:len(u.pending)/3])
+}
+
+// upgradeRestAfterKillingAllMembers makes a mixed committee resume from its disks, and then upgrades all pending nodes.
+func (u *rollingUpgrade) upgradeRestAfterKillingAllMembers(ctx context.Context, watch *observer.Watch) error {
+	if err := watch.WaitForPhase(ctx, watch.Members, api.PhaseReporting); err != nil {
+		return err
+	}
+	u.Kill(watch.Members)
+	if err := u.Restart(ctx, watch.Members); err != nil {
+		return err
+	}
+	if err := watch.WaitForStates(ctx, watch.Members, watch.Announcement.CeremonyDeadline, api.StateSucceeded); err != nil {
+		return err
+	}
+	return u.upgradeOneByOne(ctx, u.pending)
+}
+
+func (u *rollingUpgrade) upgradeOneByOne(ctx context.Context, nodes []manifest.Node) error {
+	for node := range slices.Chunk(nodes, 1) {
+		if err := u.upgradeNodes(ctx, node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// upgradeNodes kills nodes and starts this checkout on their disks. They are cut off meanwhile, so no peer can replace
+// what an upgrade loses.
+func (u *rollingUpgrade) upgradeNodes(ctx context.Context, nodes []manifest.Node) error {
+	if err := u.CutOff(ctx, nodes); err != nil {
+		return err
+	}
+	before, err := u.readStates(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	u.Kill(nodes)
+	for _, node := range nodes {
+		u.Launcher.SetOverrides(node, launcher.Overrides{Binary: u.binary})
+	}
+	u.pending = manifest.Subtract(u.pending, nodes)
+	if err := u.Restart(ctx, nodes); err != nil {
+		return err
+	}
+	after, err := u.readStates(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	return errors.Join(u.Heal(ctx), observer.ForEach(nodes, func(index int, _ manifest.Node) error {
+		u.countValues(before[index])
+		return before[index].checkKeptIn(after[index])
+	}))
+}
+
+func (u *rollingUpgrade) readStates(ctx context.Context, nodes []manifest.Node) ([]*durableState, error) {
+	states := make([]*durableState, len(nodes))
+	return states, observer.ForEach(nodes, func(index int, node manifest.Node) (err error) {
+		states[index], err = readDurableState(ctx, u.Connect(node), u.epoch)
+		return err
+	})
+}
+
+func (u *rollingUpgrade) countValues(state *durableState) {
+	for description := range state.Values {
+		if u.valueCount.Add(1); strings.Contains(description, "round") {
+			u.roundCount.Add(1)
+		}
+	}
+	if state.hasRunningCeremony {
+		u.midCeremonyCount.Add(1)
+	}
+}
