@@ -38,7 +38,7 @@ func runOnVirtualNetwork(t *testing.T, test func(*testing.T, *transporttest.Netw
 	synctest.Test(t, func(t *testing.T) { test(t, &transporttest.Network{Latency: testLatency}) })
 }
 
-func startConfiguredNode(t *testing.T, config transport.Config) *testNode {
+func startConfiguredNode(t testing.TB, config transport.Config) *testNode {
 	t.Helper()
 	nodeTransport, err := transport.Listen(config)
 	require.NoError(t, err)
@@ -61,7 +61,7 @@ func startNode(t *testing.T, network *transporttest.Network, index int) *testNod
 	return startConfiguredNode(t, network.NewConfig(index, transporttest.DeriveIP(index)))
 }
 
-func connectNodes(t *testing.T, client, server *testNode, addresses ...string) (outbound, inbound *transport.Conn) {
+func connectNodes(t testing.TB, client, server *testNode, addresses ...string) (outbound, inbound *transport.Conn) {
 	t.Helper()
 	outbound, err := client.Dial(t.Context(), transport.KindMesh, server.id, addresses)
 	require.NoError(t, err)

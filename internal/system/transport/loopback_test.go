@@ -11,7 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
-func startLoopbackNode(t *testing.T, index int, address string) *testNode {
+func startLoopbackNode(t testing.TB, index int, address string) *testNode {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
