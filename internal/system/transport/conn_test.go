@@ -47,8 +47,8 @@ func TestQueuedFramesShareWrites(t *testing.T) {
 		if count := server.Stats().FramesReceived; count != frameCount+1 || count != client.Stats().FramesSent {
 			t.Errorf("%d frames were sent and %d received, expected %d", client.Stats().FramesSent, count, frameCount+1)
 		}
-		if count := client.Stats().WriteCount - handshakeWriteCount; count != 34 {
-			t.Errorf("%d writes, expected 33 for the large frame with its header and 1 for the others", count)
+		if count := client.Stats().WriteCount - handshakeWriteCount; count != 17 {
+			t.Errorf("%d writes, expected 16 of 32 KiB and 1 for the rest", count)
 		}
 	})
 }

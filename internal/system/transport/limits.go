@@ -79,6 +79,7 @@ const (
 	maxIPsPerName     = 4
 
 	queueEntryOverhead = 32
-	// One full TLS record.
-	writeBufferSize = 16 << 10
+	// crypto/tls keeps, for each connection, a buffer of up to twice the largest record that it has received.
+	recordSize     = 4 << 10
+	writeBatchSize = 32 << 10
 )

@@ -59,10 +59,10 @@ func (p *peerClock) addSample(now clock.Reading, heartbeat frame, rtt time.Durat
 	return needsRequest
 }
 
-func (p *peerClock) getOffset(now clock.Reading) (time.Duration, bool) {
+func (p *peerClock) getOffset(now clock.Reading, needsConfirmation bool) (time.Duration, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return min(max(p.origin.Sub(getClockOrigin(now)), -maxClockOffset), maxClockOffset), p.hasSample
+	return min(max(p.origin.Sub(getClockOrigin(now)), -maxClockOffset), maxClockOffset), p.hasSample && (p.isConfirmed || !needsConfirmation)
 }
 
 // getClockOrigin returns the wall clock at monotonic time 0, which changes when the wall clock steps.
@@ -100,17 +100,19 @@ func (t *Transport) GetClockOffset(peer chain.ValidatorID) (time.Duration, bool)
 	now := t.readClock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return selectClockOffset(now, t.connections[peer])
+	return selectClockOffset(now, t.connections[peer], false)
 }
 
 // ListClockOffsets returns the result of GetClockOffset for each validator that has one, in ascending order.
-func (t *Transport) ListClockOffsets() []time.Duration {
+func (t *Transport) ListClockOffsets() []time.Duration { return t.listClockOffsets(false) }
+
+func (t *Transport) listClockOffsets(needsConfirmation bool) []time.Duration {
 	now := t.readClock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	offsets := make([]time.Duration, 0, len(t.connections))
 	for _, connections := range t.connections {
-		if offset, ok := selectClockOffset(now, connections); ok {
+		if offset, ok := selectClockOffset(now, connections, needsConfirmation); ok {
 			offsets = append(offsets, offset)
 		}
 	}
@@ -118,9 +120,10 @@ func (t *Transport) ListClockOffsets() []time.Duration {
 	return offsets
 }
 
-// ClockSkew returns the local clock minus the median of the connected validators' clocks, or 0 without a sample.
+// ClockSkew returns the local clock minus the median of the connected validators' clocks, or 0 without a sample. It
+// omits a clock that looks behind until that is confirmed, because its heartbeat may only have been late.
 func (t *Transport) ClockSkew() time.Duration {
-	offsets := t.ListClockOffsets()
+	offsets := t.listClockOffsets(true)
 	if len(offsets) == 0 {
 		return 0
 	}
@@ -128,9 +131,9 @@ func (t *Transport) ClockSkew() time.Duration {
 }
 
 // selectClockOffset prefers the newest connection, because an older one may belong to a process that has ended.
-func selectClockOffset(now clock.Reading, connections []*Conn) (time.Duration, bool) {
+func selectClockOffset(now clock.Reading, connections []*Conn, needsConfirmation bool) (time.Duration, bool) {
 	for _, conn := range slices.Backward(connections) {
-		if offset, ok := conn.peerClock.getOffset(now); ok {
+		if offset, ok := conn.peerClock.getOffset(now, needsConfirmation); ok {
 			return offset, true
 		}
 	}

@@ -52,9 +52,13 @@ func TestClockOffsetFollowsLocalAndRemoteSteps(t *testing.T) {
 		outbound, inbound := connectNodes(t, stepped, peer, peer.Address())
 		inbound.Send(transport.PriorityControl, []byte("first"))
 		expectFrame(t, outbound, "first")
-		expectClockOffset(t, stepped, peer.id, -3*time.Hour)
+		if offset, _ := stepped.GetClockOffset(peer.id); (offset + 3*time.Hour).Abs() > testLatency {
+			t.Fatalf("offset at the first frame is %s, expected -3h", offset)
+		}
 		go discardFrames(outbound)
 		go discardFrames(inbound)
+		advanceTime(time.Second)
+		expectClockOffset(t, stepped, peer.id, -3*time.Hour)
 		for _, offset := range []time.Duration{0, 2 * time.Hour, -10 * time.Minute, time.Second, 0} {
 			steppedClock.wallOffset.Store(int64(offset))
 			advanceTime(transport.MonitorInterval + 3*testLatency)
@@ -123,6 +127,27 @@ func TestVersion1PeerGetsOnlyPlainHeartbeatsAndHasClockOffset(t *testing.T) {
 			if received.Header != math.MaxUint32 {
 				t.Fatalf("header is %#x, expected a plain heartbeat", received.Header)
 			}
+		}
+	})
+}
+
+func TestClockSkewIgnoresFirstHeartbeatThatWaitedUnread(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		stream, receiver, server := startRawConnection(t, network)
+		sendHeartbeat := func(peerClock time.Time) {
+			_, err := stream.Write(encodeHeartbeat(peerClock))
+			require.NoError(t, err)
+			advanceTime(time.Second)
+		}
+		sendHeartbeat(time.Now())
+		go discardFrames(receiver)
+		advanceTime(time.Second)
+		if skew := server.ClockSkew(); skew != 0 {
+			t.Errorf("skew is %s after an unread heartbeat, expected 0", skew)
+		}
+		sendHeartbeat(time.Now().Add(-time.Minute))
+		if skew := server.ClockSkew(); (skew - time.Minute).Abs() > testLatency {
+			t.Errorf("skew is %s, expected 1m", skew)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"cmp"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"slices"
@@ -13,8 +14,10 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
 )
 
-// writeBuffers is shared, so that an idle connection holds no write buffer.
-var writeBuffers sync.Pool
+type writeBuffers struct{ record, batch *bufio.Writer }
+
+// writeBufferPool is shared, so that an idle connection holds no write buffer.
+var writeBufferPool sync.Pool
 
 // sendState is guarded by Conn.sendMutex.
 type sendState struct {
@@ -154,26 +157,31 @@ func (c *Conn) runWriter() {
 	}
 }
 
-// writeQueuedFrames coalesces the queued frames into full TLS records.
+// writeQueuedFrames coalesces the queued frames into TLS records, and those into system calls.
 func (c *Conn) writeQueuedFrames() error {
-	writer, ok := writeBuffers.Get().(*bufio.Writer)
+	buffers, ok := writeBufferPool.Get().(*writeBuffers)
 	if !ok {
-		writer = bufio.NewWriterSize(nil, writeBufferSize)
+		buffers = &writeBuffers{bufio.NewWriterSize(nil, recordSize), bufio.NewWriterSize(nil, writeBatchSize)}
 	}
-	writer.Reset(c.stream)
-	defer func() {
-		writer.Reset(nil)
-		writeBuffers.Put(writer)
-	}()
+	defer writeBufferPool.Put(buffers)
+	buffers.record.Reset(recordWriter{c.stream})
+	defer buffers.record.Reset(nil)
+	c.socket.startBatch(buffers.batch)
 	for {
-		next, ok := c.dequeueFrame()
-		if !ok {
-			return writer.Flush()
-		}
-		if err := writeFrame(writer, next); err != nil {
-			return err
+		if next, ok := c.dequeueFrame(); !ok || writeFrame(buffers.record, next) != nil {
+			return cmp.Or(buffers.record.Flush(), c.socket.finishBatch())
 		}
 	}
+}
+
+// recordWriter limits TLS records to recordSize.
+type recordWriter struct{ stream *tls.Conn }
+
+func (w recordWriter) Write(buffer []byte) (total int, err error) {
+	for count := 0; total < len(buffer) && err == nil; total += count {
+		count, err = w.stream.Write(buffer[total:min(total+recordSize, len(buffer))])
+	}
+	return total, err
 }
 
 func (c *Conn) dequeueFrame() (frame, bool) {

@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -12,6 +15,8 @@ import (
 type socket struct {
 	net.Conn
 	counters *counters
+	// device reads and writes Conn.
+	device io.ReadWriter
 
 	isAuthenticated bool // written before the socket is shared between goroutines
 	handshakeBytes  int
@@ -19,10 +24,14 @@ type socket struct {
 	isReading atomic.Bool
 	// readTicks counts the monitor ticks for which the current Read has been blocked.
 	readTicks atomic.Int32
+
+	// writeMutex guards batch, because crypto/tls writes alerts from the reading goroutine.
+	writeMutex sync.Mutex
+	batch      *bufio.Writer
 }
 
 func (t *Transport) newSocket(raw net.Conn) *socket {
-	s := &socket{Conn: raw, counters: &t.counters}
+	s := &socket{Conn: raw, counters: &t.counters, device: newDevice(raw)}
 	s.useDescriptor(func(descriptor int) {
 		if err := setAcknowledgementTimeout(descriptor, AcknowledgementTimeout); err != nil {
 			// ReceiveTimeout still detects a broken connection.
@@ -41,7 +50,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	s.readTicks.Store(0)
 	s.isReading.Store(true)
-	count, err := s.Conn.Read(buffer)
+	count, err := s.device.Read(buffer)
 	s.isReading.Store(false)
 	if !s.isAuthenticated {
 		s.handshakeBytes += count
@@ -50,10 +59,38 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (s *socket) Write(buffer []byte) (int, error) {
-	count, err := s.Conn.Write(buffer)
-	s.counters.bytesSent.Add(uint64(count))
-	s.counters.writeCount.Add(1)
+func (s *socket) Write(record []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batch != nil {
+		return s.batch.Write(record)
+	}
+	return deviceWriter{s}.Write(record)
+}
+
+// startBatch lets the following TLS records share system calls, until finishBatch.
+func (s *socket) startBatch(batch *bufio.Writer) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.batch = batch
+	batch.Reset(deviceWriter{s})
+}
+
+func (s *socket) finishBatch() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	err := s.batch.Flush()
+	s.batch.Reset(nil)
+	s.batch = nil
+	return err
+}
+
+type deviceWriter struct{ socket *socket }
+
+func (w deviceWriter) Write(buffer []byte) (int, error) {
+	count, err := w.socket.device.Write(buffer)
+	w.socket.counters.bytesSent.Add(uint64(count))
+	w.socket.counters.writeCount.Add(1)
 	return count, err
 }
 

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"io"
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,3 +22,5 @@ func getKernelRTT(descriptor int) time.Duration {
 	}
 	return time.Duration(info.Srtt) * time.Millisecond
 }
+
+func newDevice(conn net.Conn) io.ReadWriter { return conn }

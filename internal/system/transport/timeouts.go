@@ -23,6 +23,10 @@ func (m *lagMeter) addSample(now, lag time.Duration) time.Duration {
 	return m.peak
 }
 
+// GetLag returns how late this process's timers have recently run, at most maxLag. It is near 0 unless the process is
+// overloaded or was paused.
+func (t *Transport) GetLag() time.Duration { return t.lag.addSample(t.config.Clock.Now().Monotonic, 0) }
+
 // startTimeout returns a context that ends with the cause context.DeadlineExceeded after timeout plus lagFactor times the
 // measured lag. An overloaded process thus finishes its handshakes late, instead of repeating them.
 func (t *Transport) startTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
