@@ -57,6 +57,14 @@ func countPeers(peers []*peerState) (counts peerCounts) {
 	return counts
 }
 
+// getProbeInterval lets a node that reaches any peer try every lost one within maxProbeCycle.
+func (c peerCounts) getProbeInterval() time.Duration {
+	if c.connected == 0 {
+		return ProbeInterval
+	}
+	return min(ProbeInterval, maxProbeCycle/time.Duration(c.lost))
+}
+
 func (s *dialScheduler) recordDialTime(duration time.Duration) {
 	const sampleCount = 9
 	s.recentDialTimes = append(s.recentDialTimes[max(0, len(s.recentDialTimes)+1-sampleCount):], min(duration, maxDialTime))
@@ -120,7 +128,7 @@ func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*
 	}
 	probeAt := selectLater(s.nextProbeAt, probed.lastDialAt.Add(ProbeInterval))
 	if !probeAt.After(now) {
-		s.nextProbeAt = now.Add(ProbeInterval)
+		s.nextProbeAt = now.Add(counts.getProbeInterval())
 		if probeAt = s.nextProbeAt; !slices.Contains(due, probed) {
 			due = append(due, probed)
 		}

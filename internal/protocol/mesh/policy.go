@@ -55,8 +55,9 @@ const (
 	backoffFactor = 4
 	// BackoffPerLostPeer times the number of lost peers bounds the backoff, so that a node's rate of retries is constant.
 	BackoffPerLostPeer = 15 * time.Second
-	// MaxBackoff lets a retry complete within the three minutes of G8.
-	MaxBackoff = 2 * time.Minute
+	// MaxBackoff and maxProbeCycle let a retry complete within the three minutes of G8.
+	MaxBackoff    = 2 * time.Minute
+	maxProbeCycle = 150 * time.Second
 	// ProbeInterval separates all retries of a node that has lost over a third of its expected peers, or over
 	// maxRetriedPeers, at which number both rules give about the same rate.
 	ProbeInterval   = 3 * time.Second

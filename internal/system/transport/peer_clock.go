@@ -103,16 +103,18 @@ func (t *Transport) GetClockOffset(peer chain.ValidatorID) (time.Duration, bool)
 	return selectClockOffset(now, t.connections[peer], false)
 }
 
-// ListClockOffsets returns the result of GetClockOffset for each validator that has one, in ascending order.
+// ListClockOffsets returns the result of GetClockOffset for each validator that has one, in ascending order. It omits
+// validators with only transient connections, which any number of them can open.
 func (t *Transport) ListClockOffsets() []time.Duration { return t.listClockOffsets(false) }
 
 func (t *Transport) listClockOffsets(needsConfirmation bool) []time.Duration {
 	now := t.readClock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	isLasting := func(conn *Conn) bool { return conn.info.Kind != KindTransient }
 	offsets := make([]time.Duration, 0, len(t.connections))
 	for _, connections := range t.connections {
-		if offset, ok := selectClockOffset(now, connections, needsConfirmation); ok {
+		if offset, ok := selectClockOffset(now, connections, needsConfirmation); ok && slices.ContainsFunc(connections, isLasting) {
 			offsets = append(offsets, offset)
 		}
 	}
