@@ -53,15 +53,23 @@ func (f *fixture) buildRoundCases() []roundCase {
 		{expectError("another round's signature", "does not match"), 2, signature, chain.Hash{}},
 		{expectError("round 0", "round is 0"), 0, signRound(0), chain.Hash{}},
 		{expectError("identity", "does not match"), 1, beacon.Signature{0xc0}, chain.Hash{}},
-		{expectError("outside the subgroup", "not a compressed G2 point"), 1, f.addTorsion(signature), chain.Hash{}},
+		{expectError("outside the subgroup", "not a compressed G2 point"), 1, f.addTorsion(signature, 1), chain.Hash{}},
 	}
 }
 
-func (f *fixture) addTorsion(signature beacon.Signature) beacon.Signature {
-	var point bls.G2Affine
+// addTorsion adds a multiple of one point whose order divides the cofactor.
+func (f *fixture) addTorsion(signature beacon.Signature, multiple int) beacon.Signature {
+	var point, torsion bls.G2Affine
 	require.NoError(f.t, point.Unmarshal(signature[:]))
-	sum := bls.GeneratePointNotInG2(point.X)
-	return point.FromJacobian(sum.AddMixed(&point)).Bytes()
+	_, _, _, generator := bls.Generators()
+	generated := bls.GeneratePointNotInG2(generator.X)
+	if torsion.FromJacobian(&generated); multiple < 0 {
+		torsion.Neg(&torsion)
+	}
+	for range max(multiple, -multiple) {
+		point.Add(&point, &torsion)
+	}
+	return point.Bytes()
 }
 
 func (f *fixture) buildAggregationCases() []aggregationCase {
@@ -84,7 +92,9 @@ func (f *fixture) buildAggregationCases() []aggregationCase {
 		newCase(expectError("another member's signature", "does not match"), valid(1), valid(2), partialVector{3, signed[3].Signature, false}),
 		newCase(expectError("group signature at index 0", "share index is 0"), valid(1), valid(2), partialVector{0, signature, false}),
 		newCase(expectError("index above the member count", "share index is 6"), valid(1), valid(2), partialVector{6, signature, false}),
-		newCase(expectError("outside the subgroup", "not a compressed G2 point"), valid(1), valid(2), partialVector{3, f.addTorsion(signed[2].Signature), false}),
+		// The Lagrange coefficients of the share indexes 1 and 3 are 3 and 1.
+		newCase(expectError("torsion components that cancel", "not a compressed G2 point"),
+			partialVector{1, f.addTorsion(signed[0].Signature, 1), false}, valid(2), partialVector{3, f.addTorsion(signed[2].Signature, -3), false}),
 	}
 }
 
