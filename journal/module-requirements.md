@@ -1,0 +1,32 @@
+# One module with low requirements
+
+**Problem.** Importing `chain`, which needs only the standard library, raised a CometBFT v0.38 application from Go 1.25 to
+1.26.8 and upgraded 13 of its modules. Go applies a module's whole `go.mod` to every importer. No test imported Tuvara from
+outside. Import paths had to stay, and so did `go install .../cmd/tuvara@COMMIT`.
+
+| Option | For an importer | Cost | |
+|---|---|---|---|
+| Nested modules | Nothing changes | The root package keeps the node in the root module, so `chain`, `dkg`, `beacon`, `api` and their two internal packages become six modules. `go install` ignores `go.work` and refuses `replace`, so each change needs follow-up commits that pin pseudo-versions. `go test ./...` skips them, and an importer's single `replace` line stops working | Not built |
+| A generated release of the same path with only the public packages | Nothing changes, if it asks for that version | `@latest` still has the fault | Not built |
+| One module, gnark-crypto v0.22.0 | Go 1.26.8, and newer `x/crypto`, `x/sys`, `x/sync` and `testify` | Most of the fault remains | Read from its `go.mod` |
+| One module, gnark-crypto v0.19.2 | Only additions | Lacks a fix of `Fp2.Sqrt`, which decodes signatures | Read from the changelog |
+| One module, gnark-crypto v0.21.0, the rest at CometBFT v0.38.27's versions | Go 1.25.7 and `testify` 1.11.1, both required by gnark-crypto | Go 1.25's language, and older libraries in the node | **Chosen** |
+
+**What the older versions lack,** from their changelogs or source differences:
+
+| Module | From, to | Finding |
+|---|---|---|
+| bbolt | 1.5.0, 1.3.12 | Has the backported fixes for meta page writes, `WriteTo` and the free list's rollback. Lacks a fix for a crash on huge values, and recovery from panics in `Tx.Check`, which runs in a child process here. v1.3.13 needs Go 1.26; its fixes concern nested buckets, `Bucket.Stats` and a check of the free list, which the store does not persist |
+| gnark-crypto | 0.22.0, 0.21.0 | Accepts an all-zero uncompressed point. `curve.DecodeCurvePoint` rejects that itself |
+| protobuf | 1.36.12, 1.36.11 | The fixes that I found are in the text, JSON and delimited codecs, which never read a peer's bytes |
+| `x/sync`, `x/time` | | One argument check; none |
+| `x/net` | | Only tests import it |
+
+I did not review the Prometheus libraries or `x/sys`.
+
+**The lasting cost** is that the node's libraries follow CometBFT's. If a library gets a security or data-loss fix that
+affects the node, upgrade it anyway and name it as an exception in `.ci/steps/53-import`. If exceptions accumulate, and the
+repository has tagged releases on a proxy, nested modules become the better choice.
+
+`go list -m all` in the application also lists Tuvara's other requirements, and `x/time` at 0.15.0 instead of 0.3.0. None of
+them is compiled or enters its `go.mod`. Lowering `x/time` would lose an overflow fix in the rate limiter.
