@@ -1,0 +1,188 @@
+package ceremonysim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+)
+
+// excessScenario is a cause of delay or of omitted items. prepare runs before the nodes start.
+type excessScenario struct {
+	name    string
+	prepare func(*simulation)
+}
+
+// listLastProposers returns members whose failure changes no round of the first agreement.
+func (s *simulation) listLastProposers(count int) []*node {
+	var nodes []*node
+	for _, member := range ceremony.ProposerOrder(s.ceremonyID, ceremony.StageDealings, s.memberCount)[s.memberCount-count:] {
+		nodes = append(nodes, s.getNode(member))
+	}
+	return nodes
+}
+
+// affectMembers applies a fault to one member, or to f.
+func affectMembers(isSingle bool, apply func(index int, n *node)) func(*simulation) {
+	return func(s *simulation) {
+		count := s.faultLimit
+		if isSingle {
+			count = 1
+		}
+		for index, n := range s.listLastProposers(count) {
+			apply(index, n)
+		}
+	}
+}
+
+// cheatSlowMember lets a dealer cheat only the last member that prepare slows down, to see whether its complaint counts.
+func cheatSlowMember(prepare func(*simulation)) func(*simulation) {
+	return func(s *simulation) {
+		prepare(s)
+		victim := s.listLastProposers(1)[0].member
+		s.listLastProposers(s.faultLimit + 1)[0].makeMalicious(strategy{badShareForOne.name, func(a attack) { a.corruptShares([]int{victim}) }})
+	}
+}
+
+func takeOffline(_ int, n *node) { n.takeOffline() }
+
+// pauseAt leaves the member's connections open for a heartbeat timeout.
+func pauseAt(computeDelay func(*simulation) time.Duration) func(int, *node) {
+	return func(_ int, n *node) {
+		n.At(ceremonyStart.Add(computeDelay(n.simulation)), func() {
+			n.setPaused(true)
+			n.isOffline = true
+		})
+	}
+}
+
+var (
+	pauseBeforeDealing = pauseAt(func(*simulation) time.Duration { return -time.Millisecond })
+	pauseBeforeReport  = pauseAt(func(s *simulation) time.Duration { return s.computeFloor(s.memberCount, s.timing.burn) - time.Second })
+)
+
+// delayAnnouncement spreads the announcements of the affected members evenly up to maxDelay after ceremony_start.
+func delayAnnouncement(isSingle bool, maxDelay time.Duration) func(*simulation) {
+	return affectMembers(isSingle, func(index int, n *node) {
+		if isSingle {
+			index = n.faultLimit - 1
+		}
+		lateAnnouncement.inject(n, maxDelay*time.Duration(index+1)/time.Duration(n.faultLimit))
+	})
+}
+
+// starve lets a member run only in bursts, as on an overloaded machine.
+func starve(index int, n *node) {
+	n.After(n.DrawDuration(0, 100*time.Millisecond), func() {
+		n.setPaused(true)
+		n.After(n.DrawDuration(0, 2*time.Second), func() {
+			n.setPaused(false)
+			starve(index, n)
+		})
+	})
+}
+
+var excessScenarios = []excessScenario{
+	{"faults/none", func(*simulation) {}},
+	{"faults/one_offline", affectMembers(true, takeOffline)},
+	{"faults/f_offline", affectMembers(false, takeOffline)},
+	{"faults/f_paused_before_dealing", affectMembers(false, pauseBeforeDealing)},
+	{"faults/one_paused_before_report", affectMembers(true, pauseBeforeReport)},
+	{"faults/f_paused_before_report", affectMembers(false, pauseBeforeReport)},
+	{"faults/f_at_half_speed", affectMembers(false, func(_ int, n *node) { n.burn *= 2 })},
+	{"attacks/two_dealings", affectMembers(false, func(_ int, n *node) { n.makeMalicious(twoDealings) })},
+	{"attacks/wasteful_first_proposer", func(s *simulation) { s.planWastedBurns(0) }},
+	{"attacks/wasteful_last_proposer", func(s *simulation) { s.planWastedBurns(s.faultLimit - 2) }},
+	{"attacks/answers_but_withholds", affectMembers(true, func(_ int, n *node) {
+		n.makeMalicious(strategy{withheldDealing.name, func(a attack) {
+			a.withholdKind(ceremony.KindDealing)
+			a.withholdKind(ceremony.KindReport)
+		}})
+	})},
+	{"healthy/slow_disks", cheatSlowMember(affectMembers(false, func(_ int, n *node) { n.commitLatency = 3 * time.Second }))},
+	{"healthy/f_overloaded", cheatSlowMember(affectMembers(false, starve))},
+	{"healthy/one_overloaded", cheatSlowMember(affectMembers(true, starve))},
+	{"healthy/announced_over_5s", cheatSlowMember(delayAnnouncement(false, 5*time.Second))},
+	{"healthy/one_announced_5s_late", cheatSlowMember(delayAnnouncement(true, 5*time.Second))},
+	{"healthy/no_lead_time", cheatSlowMember(func(s *simulation) {
+		for _, n := range s.nodes {
+			n.takeOffline()
+			s.At(ceremonyStart.Add(s.DrawDuration(0, time.Second)), n.bringOnline)
+		}
+	})},
+}
+
+func (s *simulation) computeFloor(dealingCount int, burn time.Duration) time.Duration {
+	return time.Duration((dealingCount+s.timing.workerCount-1)/s.timing.workerCount) * burn
+}
+
+type excessResult struct {
+	// excess is the worst member's time to key minus its floor, or minus the q-th lowest floor if that is higher.
+	excess time.Duration
+	// omittedDealerCount counts healthy members, and omittedComplaintCount the cheating dealers that stay qualified.
+	omittedDealerCount, omittedComplaintCount int
+	frameCounts, byteCounts                   []int
+}
+
+func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn time.Duration) (result excessResult) {
+	s := newRegionalSimulation(0)
+	s.timing.workerCount, s.timing.burn = workerCount, burn
+	for _, n := range s.nodes {
+		n.burn = burn
+	}
+	scenario.prepare(s)
+	s.RunFor(ceremonyStart.Sub(s.Now()))
+	timesToKey := map[*node]time.Duration{}
+	for isDone := false; !isDone; {
+		if s.RunFor(50 * time.Millisecond); s.violation != nil || s.Now().After(s.announcement.CeremonyDeadline) {
+			t.Fatalf("no success at %v: %v", s.Now().Sub(ceremonyStart), s.violation)
+		}
+		for _, n := range s.nodes {
+			if n.isHonest() && timesToKey[n] == 0 && n.getReport().Status.State == ceremony.StateSucceeded {
+				timesToKey[n] = s.Now().Sub(ceremonyStart)
+			}
+		}
+		isDone = len(timesToKey) > 0 && s.hasState(ceremony.StateSucceeded)
+	}
+	finished := s.selectNodes(func(n *node) bool { return timesToKey[n] != 0 })
+	status := finished[0].getReport().Status
+	var floors []time.Duration
+	for _, n := range s.nodes {
+		floors = append(floors, s.computeFloor(status.DealingCount, n.burn))
+		if s.ledger.faultyDealers[n.member] && slices.Contains(status.Qualified, s.keys[n.member].ID()) {
+			result.omittedComplaintCount++
+		}
+	}
+	quorumFloor := slices.Sorted(slices.Values(floors))[s.quorum-1]
+	for _, n := range finished {
+		result.excess = max(result.excess, timesToKey[n]-max(floors[n.member-1], quorumFloor))
+		result.frameCounts, result.byteCounts = append(result.frameCounts, n.sentFrameCount), append(result.byteCounts, n.sentByteCount)
+		if slices.Contains(status.Absent, s.keys[n.member].ID()) {
+			result.omittedDealerCount++
+		}
+	}
+	slices.Sort(result.frameCounts)
+	slices.Sort(result.byteCounts)
+	middle := len(finished) / 2
+	t.Logf("%s: excess %.1f s, omitted %d dealers and %d complaints, round %d, median %d frames and %.1f MB, most %.1f MB", t.Name(),
+		result.excess.Seconds(), result.omittedDealerCount, result.omittedComplaintCount, s.ledger.highestRound,
+		result.frameCounts[middle], float64(result.byteCounts[middle])/1e6, float64(slices.Max(result.byteCounts))/1e6)
+	return result
+}
+
+// The only limit is the ceremony timeout. With -sim.large -v the test prints the figures of docs/performance.
+func TestExcessScenariosSucceed(t *testing.T) {
+	for _, machine := range []struct {
+		workerCount int
+		burn        time.Duration
+	}{{1, defaultTiming.burn}, {16, defaultTiming.burn}, {1, 0}} {
+		for _, scenario := range excessScenarios {
+			t.Run(fmt.Sprintf("%s/%dx%v", scenario.name, machine.workerCount, machine.burn), func(t *testing.T) {
+				t.Parallel()
+				measureExcess(t, scenario, machine.workerCount, machine.burn)
+			})
+		}
+	}
+}
