@@ -75,11 +75,12 @@ func BenchmarkCeremony(b *testing.B) {
 // measureMember covers the time from the member's announcement to its result.
 func measureMember(ctx context.Context, network *localnet.Network, node manifest.Node, announcement *chain.Announcement) (usage, error) {
 	client := network.Connect(node)
-	before, err := client.GetStatus(ctx)
-	if err != nil {
+	process, processErr := procfs.NewProc(network.Launcher.GetProcessID(node))
+	before, statusErr := client.GetStatus(ctx)
+	timesBefore, timesErr := process.Stat()
+	if err := errors.Join(processErr, statusErr, timesErr); err != nil {
 		return nil, err
 	}
-	cpuBefore := network.Launcher.CPUTime(node)
 	if err := network.WaitUntil(ctx, announcement.CeremonyDeadline, func() error {
 		_, err := client.AnnounceEpoch(ctx, announcement)
 		return err
@@ -95,19 +96,18 @@ func measureMember(ctx context.Context, network *localnet.Network, node manifest
 	}); err != nil {
 		return nil, err
 	}
-	cpuTime := network.Launcher.CPUTime(node) - cpuBefore
-	process, processErr := procfs.NewProc(network.Launcher.GetProcessID(node))
+	times, timesErr := process.Stat()
 	memory, memoryErr := process.NewStatus()
 	after, statusErr := client.GetStatus(ctx)
 	epoch, epochErr := client.GetEpoch(ctx, 1)
-	if err := errors.Join(processErr, memoryErr, statusErr, epochErr); err != nil {
+	if err := errors.Join(timesErr, memoryErr, statusErr, epochErr); err != nil {
 		return nil, err
 	}
 	return usage{
 		"key-s":     epoch.Timeline[len(epoch.Timeline)-1].At.Sub(announcement.CeremonyStart).Seconds(),
 		"omitted":   float64(len(epoch.Absent) - *offlineFlag),
 		"rounds":    float64(epoch.DealingRound + epoch.ComplaintRound),
-		"CPU-s":     cpuTime.Seconds(),
+		"CPU-s":     times.CPUTime() - timesBefore.CPUTime(),
 		"MiB":       float64(memory.VmHWM) / (1 << 20),
 		"upload-MB": float64(after.BytesSent-before.BytesSent) / 1e6,
 	}, nil

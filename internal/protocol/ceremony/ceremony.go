@@ -102,8 +102,10 @@ type Ceremony struct {
 	outcome           *outcome
 	outbox            outbox
 
-	isStandby bool
-	isRetired bool
+	// preparedDealing is the body of this member's dealing.
+	preparedDealing []byte
+	isStandby       bool
+	isRetired       bool
 	// hasEarlierSigner means that another process may have signed for this member, whatever the clock says.
 	hasEarlierSigner bool
 	// hasIncompleteDisk means that such a process did not use this disk.

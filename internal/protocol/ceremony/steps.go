@@ -6,13 +6,21 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
+// dealingPreparationTime is how long before ceremony_start a member computes its dealing, to take that off the critical
+// path. It exceeds clockCheckInterval, so an event falls into it.
+const dealingPreparationTime = 2 * clockCheckInterval
+
 func (c *Ceremony) deal() {
 	summary := c.outcome.summary
 	if summary.DealingHash != nil {
 		return
 	}
-	if !c.hasSigned(KindDealing) && c.canSign(KindDealing) {
-		c.sign(Message{Kind: KindDealing, Body: c.session.Deal(c.self, c.config.Key.DealingSeed())})
+	isStartNear := c.isStarted() || c.announcement.CeremonyStart.Sub(c.clock.Wall) <= dealingPreparationTime
+	if !c.hasSigned(KindDealing) && isStartNear && !c.isExpired() && c.preparedDealing == nil {
+		c.preparedDealing = c.session.Deal(c.self, c.config.Key.DealingSeed())
+	}
+	if c.preparedDealing != nil {
+		c.sign(Message{Kind: KindDealing, Body: c.preparedDealing})
 	}
 	if own := c.transcript.listByAuthor(KindDealing, c.self); len(own) > 0 {
 		summary.DealingHash, c.outcome.isDirty = own[0].Hash[:], true
