@@ -7,7 +7,8 @@
  * counts as the malicious one.
  *
  * The two certificates need q + f + 1 = n + 1 signatures, so one member that signs both can complete both. G4 covers
- * only runs without such a member, so the malicious member chooses one signature. DOUBLE_SIGNER shows the limit.
+ * only runs without such a member, so the malicious member chooses one signature. DOUBLE_SIGNER shows the limit,
+ * and abort.pml what the abort rule still guarantees with such a member.
  *
  * Properties: certificatesAreExclusive (G4), signaturesAreConsistent (G5), successIsDurable (G2).
  */
