@@ -1,13 +1,17 @@
 package ceremonysim
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/test/sim"
 )
+
+var excessSizeFlag = flag.Int("sim.excess-size", 13, "committee size of TestExcessScenariosSucceed")
 
 // excessScenario is a cause of delay or of omitted items. prepare runs before the nodes start.
 type excessScenario struct {
@@ -93,8 +97,13 @@ var excessScenarios = []excessScenario{
 	{"faults/f_paused_before_report", affectMembers(false, pauseBeforeReport)},
 	{"faults/f_at_half_speed", affectMembers(false, func(_ int, n *node) { n.burn *= 2 })},
 	{"attacks/two_dealings", affectMembers(false, func(_ int, n *node) { n.makeMalicious(twoDealings) })},
-	{"attacks/wasteful_first_proposer", func(s *simulation) { s.planWastedBurns(0) }},
-	{"attacks/wasteful_last_proposer", func(s *simulation) { s.planWastedBurns(s.faultLimit - 2) }},
+	{"attacks/wasteful_proposer", func(s *simulation) {
+		order := ceremony.ProposerOrder(s.ceremonyID, ceremony.StageDealings, s.memberCount)
+		s.planWastedBurns(append(order[:1], order[s.quorum+1:]...), 0)
+	}},
+	{"attacks/wasteful_after_silent_proposers", func(s *simulation) {
+		s.planWastedBurns(s.listFirstProposers(ceremony.StageDealings), s.faultLimit-2)
+	}},
 	{"attacks/answers_but_withholds", affectMembers(true, func(_ int, n *node) {
 		n.makeMalicious(strategy{withheldDealing.name, func(a attack) {
 			a.withholdKind(ceremony.KindDealing)
@@ -127,7 +136,8 @@ type excessResult struct {
 }
 
 func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn time.Duration) (result excessResult) {
-	s := newRegionalSimulation(0)
+	s := newStableSimulation(0, *excessSizeFlag, sim.Counters{})
+	s.network.Conditions = newRegionalSimulation(0).network.Conditions
 	s.timing.workerCount, s.timing.burn = workerCount, burn
 	for _, n := range s.nodes {
 		n.burn = burn
@@ -151,7 +161,7 @@ func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn 
 	var floors []time.Duration
 	for _, n := range s.nodes {
 		floors = append(floors, s.computeFloor(status.DealingCount, n.burn))
-		if s.ledger.faultyDealers[n.member] && slices.Contains(status.Qualified, s.keys[n.member].ID()) {
+		if !n.isHonest() && n.attacker.dealing != nil && slices.Contains(status.Qualified, s.keys[n.member].ID()) {
 			result.omittedComplaintCount++
 		}
 	}
@@ -172,7 +182,7 @@ func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn 
 	return result
 }
 
-// The only limit is the ceremony timeout. With -sim.large -v the test prints the figures of docs/performance.
+// The only limit is the ceremony timeout. With -sim.excess-size=150 -v the test prints the figures of docs/performance.
 func TestExcessScenariosSucceed(t *testing.T) {
 	for _, machine := range []struct {
 		workerCount int
@@ -184,5 +194,32 @@ func TestExcessScenariosSucceed(t *testing.T) {
 				measureExcess(t, scenario, machine.workerCount, machine.burn)
 			})
 		}
+	}
+}
+
+func findExcessScenario(name string) excessScenario {
+	return excessScenarios[slices.IndexFunc(excessScenarios, func(scenario excessScenario) bool { return scenario.name == name })]
+}
+
+func TestFailedMembersCostLessThanEitherWindow(t *testing.T) {
+	for _, name := range []string{"faults/one_offline", "faults/f_paused_before_dealing", "faults/one_paused_before_report"} {
+		if excess, limit := measureExcess(t, findExcessScenario(name), 16, defaultTiming.burn).excess, defaultTiming.complaintWindow/2; excess > limit {
+			t.Errorf("%s: excess is %v, expected at most %v", name, excess, limit)
+		}
+	}
+}
+
+func TestItemsOfSlowMembersThatAnswerAreIncluded(t *testing.T) {
+	for _, name := range []string{"healthy/slow_disks", "healthy/no_lead_time"} {
+		if result := measureExcess(t, findExcessScenario(name), 1, 0); result.omittedDealerCount+result.omittedComplaintCount > 0 {
+			t.Errorf("%s: omitted %d dealers and %d complaints, expected none", name, result.omittedDealerCount, result.omittedComplaintCount)
+		}
+	}
+}
+
+// Without the objection to its value, the proposer wastes at least f burns.
+func TestWastefulProposerCostsOneRoundAndNoBurn(t *testing.T) {
+	if excess, limit := measureExcess(t, findExcessScenario("attacks/wasteful_proposer"), 1, defaultTiming.burn).excess, 2*defaultTiming.burn; excess > limit {
+		t.Errorf("excess is %v, expected at most %v", excess, limit)
 	}
 }

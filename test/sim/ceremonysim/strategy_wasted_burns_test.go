@@ -7,16 +7,10 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
-// planWastedBurns makes the first f proposers of the dealings malicious. One of them withholds its dealing and
-// silentCount withhold their proposals, so that the honest members burn for as long as possible without a decision. The
-// others propose a value without the dealings that were burned first: they omit as many as the quorum allows, and
-// replace those of the malicious dealers.
-func (s *simulation) planWastedBurns(silentCount int) {
-	members := ceremony.ProposerOrder(s.ceremonyID, ceremony.StageDealings, s.memberCount)[:s.faultLimit]
-	s.planWastefulProposers(members, silentCount)
-}
-
-func (s *simulation) planWastefulProposers(members []int, silentCount int) {
+// planWastedBurns makes members malicious. The last of them withholds its dealing and the first silentCount withhold
+// their proposals, so that the honest members burn for as long as possible without a decision. The others propose a value
+// without the dealings that were burned first: they omit as many as the quorum allows, and replace the malicious ones.
+func (s *simulation) planWastedBurns(members []int, silentCount int) {
 	secondDealings := map[int]*ceremony.Message{}
 	for index, member := range members {
 		s.getNode(member).makeMalicious(strategy{"wasted_burns", func(a attack) {
