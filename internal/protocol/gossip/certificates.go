@@ -27,7 +27,7 @@ type certificateExchange struct {
 
 func newCertificateExchange(links *linkSet) *certificateExchange {
 	c := &certificateExchange{environment: links.environment, links: links}
-	c.fetcher = fetcher{isLacking: c.lacksCertificate, request: c.requestCertificate}
+	c.fetcher = fetcher{environment: c.environment, isLacking: c.lacksCertificate, request: c.requestCertificate}
 	return c
 }
 
@@ -104,7 +104,7 @@ func (c *certificateExchange) receiveMessage(l *link, message *Message) {
 		if c.isSuccessOutsideWindow(remote) && !slices.Contains(work.OfferedEpochs, remote.Epoch) {
 			work.OfferedEpochs = append(work.OfferedEpochs, remote.Epoch)
 		}
-		c.fetcher.handleOffer(c.now, l, remote.toStamp())
+		c.fetcher.handleOffer(l, remote.toStamp())
 	}
 	for _, epoch := range removeDuplicates(message.CertificateRequests) {
 		if held, _ := c.findOutcome(epoch); held.Outcome != "" {

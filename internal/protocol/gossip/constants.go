@@ -25,6 +25,9 @@ const (
 	evictionInterval = 10 * time.Minute
 	evictionBurst    = 3
 
+	// LagFactor times the lag extends the timeouts of dials and replies, which take several steps at both ends.
+	LagFactor = 8
+
 	maxPendingDials = 24
 	// dialHedgeDelay is the time after which an unanswered dial no longer prevents another one for the same purpose.
 	dialHedgeDelay = 2 * time.Second
@@ -45,6 +48,8 @@ const (
 	parentCandidateCount = 3
 	// maxBusyParentAttempts ends the search for an idle parent in a network in which most nodes are busy.
 	maxBusyParentAttempts = 4
+	// A node with a higher lag keeps its parent: its own overload explains late records.
+	maxParentSearchLag = time.Second
 	// A parent is replaced if, over parentObservationTime, at least minRepairsForReplacement records were fetched from
 	// other peers, and these were over repairRatioForReplacement times as many as the parent delivered. The time
 	// exceeds the burst of fetches after a heal, which says nothing about the parent.
@@ -85,7 +90,9 @@ const (
 	// busyCommitPause is the delay of a record that the parent withholds, and must stay below the 60 s of G7.
 	quietAnnounceInterval = 24 * time.Second
 	quietAnnounceLag      = 11 * time.Second
-	quietTicksPerSync     = 5
+	// quietSuspension is the time for which a node takes part in repair after its parent has omitted a record.
+	quietSuspension = 30 * time.Second
+	minBusyDuration = time.Second
 )
 
 // Group commit.

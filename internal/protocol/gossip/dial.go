@@ -224,7 +224,7 @@ func (d *dialer) canDial(peer chain.ValidatorID) bool {
 }
 
 func (d *dialer) startDial(peer chain.ValidatorID, purpose dialPurpose) {
-	d.pending[peer] = pendingDial{purpose: purpose, hedgeAt: d.now + dialHedgeDelay}
+	d.pending[peer] = pendingDial{purpose: purpose, hedgeAt: d.now + dialHedgeDelay + LagFactor*d.lag}
 	d.output.Dials = append(d.output.Dials, Dial{Peer: peer, Addresses: d.listAddresses(peer)})
 }
 

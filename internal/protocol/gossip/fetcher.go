@@ -11,6 +11,7 @@ import (
 // fetcher requests each announced item from one peer. If the item is still lacking after fetchTimeout, it requests it
 // from all other peers that announced it, so that a peer cannot censor an item by announcing and withholding it.
 type fetcher struct {
+	*environment
 	isLacking func(addresstable.Stamp) bool
 	request   func(l *link, key uint64)
 
@@ -30,7 +31,7 @@ type fetch struct {
 	deadline     time.Duration
 }
 
-func (f *fetcher) handleOffer(now time.Duration, l *link, stamp addresstable.Stamp) {
+func (f *fetcher) handleOffer(l *link, stamp addresstable.Stamp) {
 	if !f.isLacking(stamp) {
 		return
 	}
@@ -44,7 +45,7 @@ func (f *fetcher) handleOffer(now time.Duration, l *link, stamp addresstable.Sta
 		if f.byKey == nil {
 			f.byKey = map[uint64]*fetch{}
 		}
-		pending = &fetch{deadline: now + fetchTimeout}
+		pending = &fetch{deadline: f.now + fetchTimeout + 2*f.lag}
 		f.byKey[stamp.Key], f.queue = pending, append(f.queue, pending)
 		f.deadline.ArmBy(pending.deadline)
 	}
@@ -52,10 +53,10 @@ func (f *fetcher) handleOffer(now time.Duration, l *link, stamp addresstable.Sta
 	f.request(l, stamp.Key)
 }
 
-func (f *fetcher) retryExpired(now time.Duration) {
+func (f *fetcher) retryExpired() {
 	for ; len(f.queue) > 0; f.queue = f.queue[1:] {
 		oldest := f.queue[0]
-		if oldest.deadline > now {
+		if oldest.deadline > f.now {
 			f.deadline.ArmBy(oldest.deadline)
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 )
 
@@ -140,4 +141,16 @@ func (s *linkSet) selectNextLink(index *int, isEligible func(*link) bool) *link 
 // isQuiet reports whether this node has told its peers that it is quiet.
 func (s *linkSet) isQuiet() bool {
 	return s.hasLink(func(l *link) bool { return l.localStatus.IsQuiet })
+}
+
+// areMostPeersIdle judges by the random links, which are a sample of the network.
+func (s *linkSet) areMostPeersIdle() bool {
+	sample := s.listOutboundLinks(purposeRandom)
+	sampleSize := len(sample)
+	return 2*len(slices.DeleteFunc(sample, func(l *link) bool { return l.remoteStatus.IsBusy || l.isUnresponsive })) > sampleSize
+}
+
+// sendSummary sends the digest of the whole table, which subsumes any other digest of the current step.
+func (s *linkSet) sendSummary(l *link) {
+	s.composeMessage(l).Digests = []addresstable.Digest{s.table.ComputeDigest(addresstable.KeyRange{})}
 }

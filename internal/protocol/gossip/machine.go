@@ -48,7 +48,9 @@ type environment struct {
 	table   *addresstable.Table
 	instant timing.Instant // of the current step
 	now     time.Duration  // instant.Monotonic
-	output  Output         // of the current step
+	// lag is how late the timers of this process run. Timeouts grow with it, so that retries do not add to an overload.
+	lag    time.Duration
+	output Output // of the current step
 }
 
 func (e *environment) drawDeadline(mean time.Duration) time.Duration {
@@ -105,7 +107,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.links = &linkSet{environment: shared, onRemoved: m.handleLinkRemoved}
 	m.inbound = newInboundPolicy(m.links)
 	m.spreader = &spreader{environment: shared, links: m.links}
-	m.tree = &pushTree{environment: shared, links: m.links, onParentChange: m.spreader.announceBacklog}
+	m.tree = &pushTree{environment: shared, links: m.links, onParentChange: m.spreader.announceBacklog, quiet: newQuietMode(m.links)}
 	m.dialer = newDialer(m.tree, config.Seeds)
 	m.seeds = newSeedDialer(m.dialer)
 	m.records = newRecordFilter(m.tree, config.Verify, m.handleChange)
@@ -116,8 +118,8 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.identity = &identity{environment: shared, links: m.links, dialer: m.dialer, records: m.records, committer: m.committer}
 	m.timerTasks = []timerTask{
 		{&m.records.releaseDeadline, m.records.releaseDeferredRecords},
-		{&m.syncer.fetcher.deadline, func() { m.syncer.fetcher.retryExpired(m.now) }},
-		{&m.certificates.fetcher.deadline, func() { m.certificates.fetcher.retryExpired(m.now) }},
+		{&m.syncer.fetcher.deadline, m.syncer.fetcher.retryExpired},
+		{&m.certificates.fetcher.deadline, m.certificates.fetcher.retryExpired},
 		{&m.spreader.pushDeadline, m.spreader.pushQueuedRecords},
 		{&m.spreader.repairDeadline, m.spreader.announceRepairedRecords},
 		{&m.spreader.announceDeadline, m.spreader.announceChanges},
@@ -195,7 +197,7 @@ func (m *Machine) SetRegistry(registry addresstable.Registry) {
 	m.dialer.deadline.ArmBy(m.now)
 	// Records of new validators were ignored until now.
 	if l := m.syncer.selectLink(); l != nil {
-		m.syncer.sendSummary(l)
+		m.links.sendSummary(l)
 	}
 }
 
@@ -206,9 +208,12 @@ func (m *Machine) SetOutcomes(outcomes map[uint64]chain.Outcome) {
 
 // SetBusy tells whether the node is verifying dealings. A busy node accepts later records for fewer packets and commits.
 func (m *Machine) SetBusy(isBusy bool) {
-	m.tree.isBusy = isBusy
-	m.committer.setBusy(isBusy)
+	m.tree.setBusy(isBusy)
+	m.committer.setBusy(m.tree.isBusy)
 }
+
+// SetLag tells how late the timers of this process run.
+func (m *Machine) SetLag(lag time.Duration) { m.lag = lag }
 
 // HandleLinkOpened adds an authenticated connection. firstMessage, if not nil, is handled before an inbound link takes
 // a slot: a probe then evicts nobody, and a full seed learns the record of every joiner. The error is that of
@@ -229,7 +234,7 @@ func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
 	m.certificates.sendAllOutcomes(opened)
 	if info.IsOutbound {
 		m.dialer.completeDial(opened)
-		m.syncer.sendSummary(opened)
+		m.links.sendSummary(opened)
 	} else {
 		m.inbound.admitLink(opened)
 	}
@@ -262,8 +267,8 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 		m.links.closeLink(l)
 		return err
 	}
-	if message.Pong && l.isParent && l.localStatus.IsQuiet {
-		m.committer.skipPause() // the reply carries the batch
+	if l.isParent && l.localStatus.IsQuiet {
+		m.handleQuietParentMessage(l, message)
 	}
 	if message.Status != nil {
 		m.spreader.changeStatus(l, *message.Status)
@@ -311,7 +316,20 @@ func (m *Machine) HandleCommitted() {
 	}
 }
 
+// handleQuietParentMessage commits the batch that comes with a pong, and syncs with a parent that omitted a record.
+func (m *Machine) handleQuietParentMessage(parent *link, message *Message) {
+	m.tree.quiet.confirmRecords(message)
+	if message.Pong {
+		m.committer.skipPause()
+		if !m.tree.quiet.checkBatch() {
+			m.links.sendSummary(parent)
+		}
+	}
+}
+
 func (m *Machine) handleChange(c change) {
+	m.tree.quiet.observeChange(c)
+	m.syncer.lastChangeAt = m.now
 	m.output.Received = append(m.output.Received, c.entry)
 	m.committer.stageRecord(c.entry)
 	m.spreader.spreadChange(c)

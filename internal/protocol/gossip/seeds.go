@@ -66,7 +66,7 @@ func (s *seedDialer) dialSeeds() {
 		s.dialer.startDial(s.untried[0], purposeSeed)
 		s.untried = s.untried[1:]
 	}
-	s.deadline.ArmBy(s.now + delay)
+	s.deadline.ArmBy(s.now + delay + LagFactor*s.lag)
 }
 
 func (s *seedDialer) handleFailure() {

@@ -45,35 +45,34 @@ func (s *spreader) trimLog(newStart uint64) {
 func (s *spreader) takeChanges(l *link, minAge time.Duration) []loggedChange {
 	dueCount := sort.Search(len(s.log), func(index int) bool { return s.now-s.log[index].loggedAt < minAge })
 	start := max(l.nextChange, s.logStart)
+	if start > l.nextChange && l.remoteStatus.IsQuiet {
+		s.links.sendSummary(l) // the log has overflowed, and a quiet peer starts no anti-entropy
+	}
 	l.nextChange = max(start, s.logStart+uint64(dueCount))
 	return s.log[start-s.logStart : l.nextChange-s.logStart]
 }
 
 func (s *spreader) spreadChange(c change) {
+	if c.source != 0 && s.links.isQuiet() {
+		return
+	}
 	// A batching node lags on purpose, so its fetches do not indicate a broken tree.
 	isTreeBroken := c.arrival != arrivalPush && !s.links.hasLink(func(l *link) bool { return l.localStatus.IsBatching })
-	isQuiet := s.links.isQuiet()
-	if isQuiet && c.arrival == arrivalPush && c.source != 0 {
-		return // it came from the parent, or from an author whose other peers forward it
-	}
-	// A quiet node announces nothing, so it passes what it fetched to its parent.
-	if c.arrival == arrivalPush || (c.arrival == arrivalRepair && isTreeBroken) || isQuiet {
+	if c.arrival == arrivalPush || (c.arrival == arrivalRepair && isTreeBroken) {
 		if s.pushQueue = append(s.pushQueue, c); len(s.pushQueue) == 1 {
 			s.pushDeadline.ArmBy(s.now)
 		}
 	}
-	switch {
-	case isQuiet:
-	case isTreeBroken:
+	if isTreeBroken {
 		s.repaired = append(s.repaired, c)
 		s.repairDeadline.ArmBy(s.now + repairAnnounceDelay)
-	default:
-		if len(s.log) == maxChangeLogLength {
-			s.trimLog(s.logStart + maxChangeLogLength/2) // anti-entropy covers the dropped announcements
-		}
-		s.log = append(s.log, loggedChange{change: c, loggedAt: s.now})
-		s.announceDeadline.ArmBy(s.now + announceInterval)
+		return
 	}
+	if len(s.log) == maxChangeLogLength {
+		s.trimLog(s.logStart + maxChangeLogLength/2) // anti-entropy covers the dropped announcements
+	}
+	s.log = append(s.log, loggedChange{change: c, loggedAt: s.now})
+	s.announceDeadline.ArmBy(s.now + announceInterval)
 }
 
 // shouldForward reports whether c is still the newest record of its validator and did not come from l.

@@ -17,7 +17,8 @@ type syncer struct {
 	fetcher      fetcher
 
 	tickDeadline timing.Deadline
-	tickCount    int
+	// lastChangeAt is the time of the last change of the table.
+	lastChangeAt time.Duration
 	linkIndex    int
 	// replyDeadline expires replyTimeout after the last ping, unless all pings are answered.
 	replyDeadline timing.Deadline
@@ -29,30 +30,28 @@ func newSyncer(dialer *dialer, certificates *certificateExchange, followsIP bool
 	if followsIP {
 		s.replyTimeout = autoAddressReplyTimeout
 	}
-	s.fetcher = fetcher{isLacking: s.table.Lacks, request: s.requestRecord}
+	s.fetcher = fetcher{environment: s.environment, isLacking: s.table.Lacks, request: s.requestRecord}
 	s.tickDeadline.ArmBy(s.drawDeadline(meanTickInterval))
 	return s
 }
 
-// runTick starts anti-entropy on one link. A quiet node does so only at some ticks, and asks its parent for records at each.
+// runTick starts anti-entropy on one link. A quiet node only asks its parent for a batch: its table always lags.
 func (s *syncer) runTick() {
 	s.tickDeadline.ArmBy(s.drawDeadline(meanTickInterval))
-	s.tickCount++
-	if parent := s.links.findParent(); parent != nil && parent.localStatus.IsQuiet {
-		if s.sendPing(parent); s.tickCount%quietTicksPerSync != 0 {
+	l := s.links.findParent()
+	if l == nil || !l.localStatus.IsQuiet {
+		if l = s.selectLink(); l == nil {
 			return
 		}
+		s.links.sendSummary(l)
 	}
-	if l := s.selectLink(); l != nil {
-		s.sendPing(l)
-		s.sendSummary(l)
-		s.certificates.sendRepairOutcomes(l)
-	}
+	s.sendPing(l)
+	s.certificates.sendRepairOutcomes(l)
 }
 
-// selectLink returns the next responsive link, or nil. It takes a quiet peer only at the rate at which that one syncs.
+// selectLink returns the next responsive link, or nil. It skips quiet peers while records arrive from others.
 func (s *syncer) selectLink() *link {
-	if s.tickCount%quietTicksPerSync != 0 {
+	if s.now-s.lastChangeAt < meanTickInterval {
 		if l := s.links.selectNextLink(&s.linkIndex, func(l *link) bool { return !l.isUnresponsive && !l.remoteStatus.IsQuiet }); l != nil {
 			return l
 		}
@@ -94,12 +93,7 @@ func (s *syncer) pingAllLinks() {
 func (s *syncer) sendPing(l *link) {
 	l.isAwaitingReply, s.links.composeMessage(l).Ping = true, true
 	s.replyDeadline.Stop()
-	s.replyDeadline.ArmBy(s.now + s.replyTimeout)
-}
-
-// sendSummary sends the digest of the whole table, which subsumes any other digest of the current step.
-func (s *syncer) sendSummary(l *link) {
-	s.links.composeMessage(l).Digests = []addresstable.Digest{s.table.ComputeDigest(addresstable.KeyRange{})}
+	s.replyDeadline.ArmBy(s.now + s.replyTimeout + LagFactor*s.lag)
 }
 
 func (s *syncer) receiveMessage(l *link, message *Message) {
@@ -107,7 +101,7 @@ func (s *syncer) receiveMessage(l *link, message *Message) {
 		s.links.composeMessage(l).Pong = true
 	}
 	for _, stamp := range message.Stamps {
-		s.fetcher.handleOffer(s.now, l, stamp)
+		s.fetcher.handleOffer(l, stamp)
 	}
 	for _, key := range removeDuplicates(message.Requests) {
 		if entries := s.table.List(addresstable.SingleKey(key)); len(entries) > 0 {
@@ -116,11 +110,14 @@ func (s *syncer) receiveMessage(l *link, message *Message) {
 		}
 	}
 	lookupCount := len(message.Stamps) + len(message.Requests)
+	hasSummary := l.outgoing != nil && len(l.outgoing.Digests) > 0
 	for _, digest := range message.Digests {
 		lookupCount += 1 + 2*digest.EstimateCount(s.table.Len())
 		if stamps, digests := s.table.Reconcile(digest); len(stamps)+len(digests) > 0 {
 			reply := s.links.composeMessage(l)
-			reply.Stamps, reply.Digests = append(reply.Stamps, stamps...), append(reply.Digests, digests...)
+			if reply.Stamps = append(reply.Stamps, stamps...); !hasSummary {
+				reply.Digests = append(reply.Digests, digests...)
+			}
 		}
 	}
 	s.output.Cost += time.Duration(lookupCount) * lookupCost

@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
@@ -21,7 +20,10 @@ type pushTree struct {
 	// The counts of new records since firstRepairAt that came from the parent and that were fetched elsewhere.
 	deliveredCount, repairedCount int
 	firstRepairAt                 time.Duration
-	isBusy                        bool
+
+	isWorking, isBusy bool
+	workStartedAt     time.Duration
+	quiet             *quietMode
 }
 
 func (t *pushTree) needsParent() bool {
@@ -29,7 +31,10 @@ func (t *pushTree) needsParent() bool {
 		return false
 	}
 	parent := t.links.findParent()
-	return parent == nil || t.isParentFaulty || (parent.remoteStatus.IsBusy && t.attemptCount < maxBusyParentAttempts)
+	if parent == nil || t.lag > maxParentSearchLag {
+		return parent == nil
+	}
+	return t.isParentFaulty || (parent.remoteStatus.IsBusy && t.attemptCount < maxBusyParentAttempts && t.links.areMostPeersIdle())
 }
 
 // drawCandidate returns an eligible validator of lower rank, or nil, and the window of ranks that it was drawn from.
@@ -82,18 +87,18 @@ func (t *pushTree) evaluateParent() {
 	}
 }
 
-// canBeQuiet reports whether a busy leaf may stop forwarding. Its parent must support that, and most of its random
-// peers must be idle: the idle nodes then stay connected without it.
-func (t *pushTree) canBeQuiet() bool {
-	parent, sample := t.links.findParent(), t.links.listOutboundLinks(purposeRandom)
-	idle := slices.DeleteFunc(sample, func(l *link) bool { return l.remoteStatus.IsBusy || l.isUnresponsive })
-	return parent != nil && parent.HasExtensions && !parent.isUnresponsive && 2*len(idle) > randomLinkCount
+// setBusy ignores work that is shorter than minBusyDuration, for which the moves of children would cost more than they save.
+func (t *pushTree) setBusy(isWorking bool) {
+	if !t.isWorking {
+		t.workStartedAt = t.now
+	}
+	t.isWorking, t.isBusy = isWorking, isWorking && t.now-t.workStartedAt >= minBusyDuration
 }
 
 func (t *pushTree) sendStatusChanges() {
 	// Only a leaf may delay its own records: an inner node would delay a subtree.
 	isBusyLeaf := t.isBusy && len(t.links.filterLinks((*link).isInTree)) == 1
-	isQuiet := isBusyLeaf && t.canBeQuiet()
+	isQuiet := isBusyLeaf && t.quiet.isAllowed()
 	for _, l := range t.links.open {
 		status := LinkStatus{IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: isBusyLeaf && l.isInTree(), IsQuiet: isQuiet && l.HasExtensions}
 		if status != l.localStatus {

@@ -142,7 +142,7 @@ func (m *connectionManager) receiveFirstMessage(conn connection, info gossip.Lin
 		return nil, nil
 	}
 	defer m.waitingSlots.Release(info.Peer)
-	defer m.service.clock.AfterFunc(firstFrameTimeout, conn.Close).Stop()
+	defer m.service.clock.AfterFunc(m.extendTimeout(firstFrameTimeout), conn.Close).Stop()
 	return conn.receiveMessage()
 }
 
@@ -187,7 +187,7 @@ func (m *connectionManager) StartAddressQuery(query gossip.AddressQuery) {
 
 // exchangeMessage sends request on a connection of its own. It returns the reply, or an empty message.
 func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dial, request *gossip.Message) *gossip.Message {
-	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.extendTimeout(ProbeTimeout))
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
 	dialed, err := m.Dial(ctx, transport.KindGossip, dial.Peer, dial.Addresses)
@@ -213,9 +213,13 @@ func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dia
 
 func (m *connectionManager) StartSelfProbe(probe gossip.SelfProbe) {
 	m.startTask(func() {
-		ctx, cancel := context.WithTimeout(m.ctx, ProbeTimeout)
+		ctx, cancel := context.WithTimeout(m.ctx, m.extendTimeout(ProbeTimeout))
 		defer cancel()
 		nonce, err := m.Probe(ctx, probe.Peer, probe.Addresses)
 		m.service.Apply(func(machine *gossip.Machine) { machine.HandleSelfProbeResult(probe, standby.Nonce(nonce), err == nil) })
 	})
+}
+
+func (m *connectionManager) extendTimeout(timeout time.Duration) time.Duration {
+	return timeout + gossip.LagFactor*m.GetLag()
 }

@@ -47,6 +47,8 @@ type Network interface {
 	StartAddressQuery(gossip.AddressQuery)
 	Charge(peer chain.ValidatorID, cost time.Duration)
 	IsBacklogged(peer chain.ValidatorID) bool
+	// GetLag returns how late the timers of this process run.
+	GetLag() time.Duration
 }
 
 // Connection is the sending side of a link. Its methods must not block.
@@ -171,6 +173,7 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 	defer r.mutex.Unlock()
 	now := timing.Instant(r.clock.Now())
 	r.machine.BeginStep(now)
+	r.machine.SetLag(r.network.GetLag())
 	event(r.machine)
 	output := r.machine.FinishStep()
 	r.startNetworkEffects(&output)

@@ -29,7 +29,8 @@ type endpoint struct {
 	// onMessage is set for an end that is no link of the machine, such as the dialing end of a probe.
 	onMessage          func(*gossip.Message)
 	isClosed, isBroken bool
-	lastSentAt         time.Time
+	// No heartbeat is sent or expected before suspendedUntil.
+	lastSentAt, suspendedUntil time.Time
 	// unread holds the messages that wait for the process or for the peer's budget.
 	unread     []sizedMessage
 	unreadSize int
@@ -62,6 +63,10 @@ func (e *endpoint) openLink(firstMessage *gossip.Message) (err error) {
 
 func (e *endpoint) sendHeartbeat() {
 	w := e.process.host.world
+	if e.suspendedUntil.After(w.Now()) {
+		w.At(e.suspendedUntil, e.sendHeartbeat)
+		return
+	}
 	if !e.process.isPaused && e.peer.process.isPaused && w.Now().Sub(e.peer.lastSentAt) > transport.ReceiveTimeout {
 		e.fail()
 	}
@@ -76,7 +81,10 @@ func (e *endpoint) sendHeartbeat() {
 		e.countFrame(0)
 		e.process.host.Traffic.HeartbeatCount++
 		e.peer.process.host.Traffic.HeartbeatCount++
-		e.transmit(func() {})
+		if e.process.isBusy && e.info.HasExtensions {
+			e.suspendedUntil = w.Now().Add(transport.SuspensionDuration)
+		}
+		e.transmit(func() { e.peer.suspendedUntil = e.suspendedUntil })
 	}
 	w.After(transport.HeartbeatInterval, e.sendHeartbeat)
 }

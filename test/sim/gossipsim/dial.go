@@ -113,3 +113,6 @@ func (p *process) Charge(peer chain.ValidatorID, cost time.Duration) { p.budgets
 func (p *process) IsBacklogged(peer chain.ValidatorID) bool {
 	return slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return e.peer.unreadSize > backlogSize && e.info.Peer == peer })
 }
+
+// GetLag returns 0, because simulated CPU time is unlimited.
+func (*process) GetLag() time.Duration { return 0 }

@@ -146,6 +146,9 @@ func runRandomFaults(seed uint64) (*World, error) {
 			host.Tamper = adversaries[index].newTamper(w)
 		}
 	}
+	for index, host := range w.Hosts {
+		host.IsVersion1 = seed%4 == 0 && index%2 == 0
+	}
 	w.StartHosts(w.DrawDuration(0, 10*time.Second))
 	r := &faultRun{World: w, endAt: w.Now().Add(faultPhaseLength), backups: map[int][]store.Record{}, retired: map[*Host]bool{}}
 	for range 10 + w.Rand.IntN(40+len(w.Hosts)) {

@@ -1,0 +1,58 @@
+package gossip
+
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+)
+
+// quietMode decides whether a busy leaf may be quiet: it then forwards nothing, runs no anti-entropy, and asks its parent
+// for one batch of records per tick. That is safe only while the tree delivers, which the node verifies: the parent's
+// next batch must hold every record that came from another peer.
+type quietMode struct {
+	*environment
+	links *linkSet
+	// unconfirmed holds, by key, the arrival times of the records that the parent has not sent yet.
+	unconfirmed    map[uint64]time.Duration
+	suspendedUntil time.Duration
+}
+
+func newQuietMode(links *linkSet) *quietMode {
+	return &quietMode{environment: links.environment, links: links, unconfirmed: map[uint64]time.Duration{}}
+}
+
+// isAllowed requires that most peers are idle, so that the idle nodes stay connected without the quiet ones.
+func (q *quietMode) isAllowed() bool {
+	parent := q.links.findParent()
+	return parent != nil && parent.HasExtensions && !parent.isUnresponsive && q.now >= q.suspendedUntil && q.links.areMostPeersIdle()
+}
+
+func (q *quietMode) observeChange(c change) {
+	key := addresstable.Key(c.entry.Validator)
+	if parent := q.links.findParent(); parent == nil || !parent.localStatus.IsQuiet {
+		clear(q.unconfirmed)
+	} else if _, isListed := q.unconfirmed[key]; !isListed && c.source != 0 && c.source != parent.ID {
+		q.unconfirmed[key] = q.now
+	}
+}
+
+func (q *quietMode) confirmRecords(fromParent *Message) {
+	for _, entry := range fromParent.Pushed {
+		delete(q.unconfirmed, addresstable.Key(entry.Validator))
+	}
+	for _, stamp := range fromParent.Stamps {
+		delete(q.unconfirmed, stamp.Key)
+	}
+}
+
+// checkBatch returns false, and suspends the quiet mode, if the parent's batch has omitted a record.
+func (q *quietMode) checkBatch() bool {
+	for _, arrivedAt := range q.unconfirmed {
+		if q.now-arrivedAt > parentObservationTime {
+			clear(q.unconfirmed)
+			q.suspendedUntil = q.now + quietSuspension
+			return false
+		}
+	}
+	return true
+}
