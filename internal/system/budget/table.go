@@ -30,6 +30,8 @@ const (
 	FrameCost = 25 * time.Microsecond
 	// ByteCost exceeds the CPU time of a byte, so that the budget also limits bandwidth: PeerRate is 375 kB per second.
 	ByteCost = 8 * time.Nanosecond
+	// RecordCost applies to each received TLS record, and to each read from a socket that starts no record.
+	RecordCost = 10 * time.Microsecond
 	// ConnectionCost covers a handshake and the synchronization that follows a new connection.
 	ConnectionCost = 5 * time.Millisecond
 )

@@ -56,7 +56,6 @@ type Conn struct {
 }
 
 func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*Conn, error) {
-	socket.isAuthenticated = true
 	info.ConnectedAt = t.config.Clock.Now().Wall
 	c := &Conn{
 		transport:     t,
@@ -68,6 +67,7 @@ func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*C
 		peerClock:     peerClock{version: info.Version},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	socket.spendBudget = c.spendBudget
 	c.rtt.Store(int64(socket.getRTT()))
 	if !t.addConnection(c) {
 		c.Close()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 )
 
 // Dial connects to peer at the first of addresses where it answers. The peer accepts at most one connection per call,
@@ -119,6 +120,7 @@ func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn
 		raw.Close()
 		return nil, explainHandshakeError(ctx, err)
 	}
+	t.Charge(d.peer, budget.ConnectionCost)
 	return t.newConn(socket, stream, info)
 }
 

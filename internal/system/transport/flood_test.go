@@ -49,6 +49,26 @@ func TestFloodIsReadAtTheRateOfTheBudget(t *testing.T) {
 	}
 }
 
+func TestFrameInTinyRecordsIsChargedPerRecord(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		const size = 50_000
+		network.Latency = time.Millisecond
+		stream, receiver, server := startRawConnection(t, network)
+		server.Charge(receiver.Info().Peer, budget.PeerBurst+budget.SharedBurst)
+		go func() {
+			for _, value := range append(binary.BigEndian.AppendUint32(nil, size), make([]byte, size)...) {
+				_, _ = stream.Write([]byte{value}) // expectFrame fails after an error
+			}
+		}()
+		start := time.Now()
+		expectFrame(t, receiver, string(make([]byte, size)))
+		expected := float64(size*budget.RecordCost) / float64(budget.PeerRate+budget.SharedRate)
+		if delay := time.Since(start).Seconds(); delay < expected || delay > 1.1*expected {
+			t.Errorf("Receive took %.2f s, expected %.2f s", delay, expected)
+		}
+	})
+}
+
 func TestRepliesAreChargedAcrossConnections(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		client, server := startNode(t, network, 0), startNode(t, network, 1)

@@ -3,8 +3,10 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -55,6 +57,24 @@ func TestFramesRoundTripAndTruncationYieldsNoPartialFrame(t *testing.T) {
 			if f.kind != expected.kind || !f.sentAt.Equal(expected.sentAt) || !bytes.Equal(f.payload, expected.payload) {
 				t.Fatalf("frame %d changed", index)
 			}
+		}
+	})
+}
+
+func TestRecordCountIsIndependentOfSegmentation(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sizes := rapid.SliceOf(rapid.Uint16Max(300)).Draw(t, "sizes")
+		var stream []byte
+		for _, size := range sizes {
+			stream = append(binary.BigEndian.AppendUint16(append(stream, 23, 3, 3), size), make([]byte, size)...)
+		}
+		var counter recordCounter
+		count := 0
+		for segment := range slices.Chunk(stream, rapid.IntRange(1, 1000).Draw(t, "segmentSize")) {
+			count += counter.countRecords(segment)
+		}
+		if count != len(sizes) {
+			t.Fatalf("counted %d records, expected %d", count, len(sizes))
 		}
 	})
 }

@@ -45,18 +45,25 @@ func (c *Conn) unlockReader() { <-c.readSemaphore }
 // admitFrame waits between a frame's header and its payload of size bytes. So a peer in debt occupies no buffer, and
 // TCP's flow control slows it.
 func (c *Conn) admitFrame(size int) error {
+	if err := c.spendBudget(budget.EstimateFrameCost(size)); err != nil || size <= LargeFrameSize {
+		return err
+	}
+	return c.acquireLargeFrameSlot()
+}
+
+// spendBudget charges cost to the peer, and waits until it is out of debt.
+func (c *Conn) spendBudget(cost time.Duration) error {
 	t := c.transport
-	t.Charge(c.info.Peer, budget.EstimateFrameCost(size))
+	t.Charge(c.info.Peer, cost)
 	for delay := t.budgets.GetDelay(c.info.Peer); delay > 0; delay = t.budgets.GetDelay(c.info.Peer) {
 		t.counters.throttleCount.Add(1)
 		select {
 		case <-time.After(min(delay, monitorInterval)):
 		case <-c.ctx.Done():
-			return context.Cause(c.ctx)
 		}
-	}
-	if size > LargeFrameSize {
-		return c.acquireLargeFrameSlot()
+		if err := c.checkOpen(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

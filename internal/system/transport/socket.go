@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -9,17 +10,21 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 )
 
-// socket is the layer below TLS. It counts bytes, limits the size of the handshake, and records read progress.
+// socket is the layer below TLS. It limits the size of the handshake, charges reads, and records their progress.
 type socket struct {
 	net.Conn
 	counters *counters
 	// device reads and writes Conn.
 	device io.ReadWriter
 
-	isAuthenticated bool // written before the socket is shared between goroutines
-	handshakeBytes  int
+	// spendBudget is nil during the handshake. It is set before the socket is shared between goroutines.
+	spendBudget    func(cost time.Duration) error
+	handshakeBytes int
+	records        recordCounter
 
 	isReading atomic.Bool
 	// readTicks counts the monitor ticks for which the current Read has been blocked.
@@ -42,7 +47,7 @@ func (t *Transport) newSocket(raw net.Conn) *socket {
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if !s.isAuthenticated {
+	if s.spendBudget == nil {
 		if s.handshakeBytes == maxHandshakeBytes {
 			return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
 		}
@@ -52,11 +57,35 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	s.isReading.Store(true)
 	count, err := s.device.Read(buffer)
 	s.isReading.Store(false)
-	if !s.isAuthenticated {
-		s.handshakeBytes += count
-	}
 	s.counters.bytesReceived.Add(uint64(count))
+	recordCount := s.records.countRecords(buffer[:count])
+	if s.spendBudget == nil {
+		s.handshakeBytes += count
+	} else if err == nil {
+		err = s.spendBudget(time.Duration(max(1, recordCount)) * budget.RecordCost)
+	}
 	return count, err
+}
+
+// recordCounter finds the TLS records in a stream. A frame's cost does not cover them, because a peer can split one
+// frame into any number of records, and insert key updates.
+type recordCounter struct {
+	header                    [5]byte // the type, the version and the 16-bit length
+	headerSize, remainingSize int
+}
+
+// countRecords returns the number of record headers that end in the stream's next bytes.
+func (r *recordCounter) countRecords(data []byte) (count int) {
+	for len(data) > r.remainingSize {
+		copied := copy(r.header[r.headerSize:], data[r.remainingSize:])
+		data, r.remainingSize = data[r.remainingSize+copied:], 0
+		if r.headerSize += copied; r.headerSize == len(r.header) {
+			r.headerSize, r.remainingSize = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+			count++
+		}
+	}
+	r.remainingSize -= len(data)
+	return count
 }
 
 func (s *socket) Write(record []byte) (int, error) {

@@ -4,7 +4,7 @@
 //   - The peer of a Conn has proven possession of its identity key and uses the same chain ID.
 //   - An open connection loses no frame, and keeps the order within a priority. Any failure closes it.
 //   - Frames, send queues and inbound handshakes are bounded, per connection and in total.
-//   - Every inbound connection, and every frame in either direction, is charged to the validator's one budget.
+//   - Every connection, and every frame in either direction, is charged to the validator's one budget.
 //   - Unless the configuration allows it, no private IP is dialed, whether given directly or resolved from a name.
 //   - An idle connection has no goroutine and no timer of its own.
 package transport
