@@ -162,3 +162,21 @@ func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
 		}
 	})
 }
+
+func TestObjectionEndsWhenHalfOfHonestMembersPrevote(t *testing.T) {
+	m, ballot := newTestMember(13, 13), Ballot{0, valueA}
+	m.conditions.IsWasteful = func(chain.Hash) bool { return true }
+	m.observeAll(StepProposal, ballot, 1)
+	m.observeAll(StepPrevote, ballot, 1, 2, 3, 4, 5, 6)
+	m.expectSigned(t)
+	m.observeAll(StepPrevote, ballot, 7)
+	m.expectSigned(t, Statement{StepPrevote, 13, ballot})
+}
+
+func TestObjectionEndsAfterFirstFPlusOneRounds(t *testing.T) {
+	m, ballot := newTestMember(4, 4), Ballot{2, valueA}
+	m.conditions.IsWasteful = func(chain.Hash) bool { return true }
+	m.observeAll(StepRoundChange, Ballot{Round: ballot.Round}, 2, 3, 4)
+	m.observeAll(StepProposal, ballot, 3)
+	m.expectSigned(t, Statement{StepPrevote, 4, ballot})
+}

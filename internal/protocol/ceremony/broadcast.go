@@ -58,6 +58,16 @@ type value struct {
 	items []*Message
 	// validCount is the length of the longest prefix of items that is known to be valid.
 	validCount int
+	// sortedHashes is built on first use, which takes a malicious member.
+	sortedHashes []chain.Hash
+}
+
+func (v *value) containsItem(hash chain.Hash) bool {
+	if v.sortedHashes == nil {
+		v.sortedHashes = slices.SortedFunc(slices.Values(v.hashes), transcriptsync.CompareHashes)
+	}
+	_, isFound := slices.BinarySearchFunc(v.sortedHashes, hash, transcriptsync.CompareHashes)
+	return isFound
 }
 
 // lockDelivery identifies a lock and the rounds whose proposers were sent its prevote quorum.
@@ -245,8 +255,8 @@ func (r *broadcastRound) isValidValue(hash chain.Hash) bool {
 func (r *broadcastRound) isCandidateItem(hash chain.Hash, author int) bool {
 	return slices.ContainsFunc(r.agreement.CandidateValues(), func(candidate chain.Hash) bool {
 		v := r.values[candidate]
-		isSecondItem := func(item *Message) bool { return item.Hash != hash && slices.Contains(v.hashes, item.Hash) }
-		return v != nil && slices.Contains(v.hashes, hash) && !slices.ContainsFunc(r.transcript.listByAuthor(r.itemKind, author), isSecondItem)
+		isSecondItem := func(item *Message) bool { return item.Hash != hash && v.containsItem(item.Hash) }
+		return v != nil && v.containsItem(hash) && !slices.ContainsFunc(r.transcript.listByAuthor(r.itemKind, author), isSecondItem)
 	})
 }
 

@@ -95,8 +95,21 @@ func TestFetchReplyIsTruncated(t *testing.T) {
 	payload := &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Hashes: bytes.Repeat(f.outcome.summary.DealingHash, MaxBatchLength)}}
 	batch := f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload}).Envelopes[0].Frame.GetBatch()
 	messages, err := DecodeBatch(batch)
-	if expected := maxTruncatedReplySize / f.session.DealingSize(); len(messages) != expected || int(batch.GetUnansweredCount()) != MaxBatchLength-expected {
+	if expected := maxFetchReplySize / f.session.DealingSize(); len(messages) != expected || int(batch.GetUnansweredCount()) != MaxBatchLength-expected {
 		t.Errorf("reply has %d messages and %d unanswered hashes (%v), expected %d of %d", len(messages), batch.GetUnansweredCount(), err, expected, MaxBatchLength)
+	}
+}
+
+func TestTruncatedVersion1ReplyLacksOnlyDealings(t *testing.T) {
+	f := newFixture(t)
+	f.HandleConnection(f.clock.Instant, 2, 1)
+	abort := f.signAs(2, Message{Kind: KindAbort})
+	f.deliverMessages(abort)
+	hashes := append(bytes.Repeat(f.outcome.summary.DealingHash, MaxBatchLength-1), abort.Hash[:]...)
+	payload := &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Hashes: hashes}}
+	messages, err := DecodeBatch(f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload}).Envelopes[0].Frame.GetBatch())
+	if dealingCount := maxFetchReplySize / f.session.DealingSize(); len(messages) != dealingCount+1 || messages[dealingCount].Kind != KindAbort {
+		t.Errorf("reply has %d messages (%v), expected %d dealings and the abort", len(messages), err, dealingCount)
 	}
 }
 

@@ -3,6 +3,8 @@ package ceremony
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
@@ -11,10 +13,10 @@ import (
 )
 
 const (
-	// maxFetchReplySize is the limit of protocol version 1, whose replies cannot be truncated.
-	maxFetchReplySize = 2 << 20
-	// maxTruncatedReplySize bounds what a slow reader of version 2 can pin in its send queue.
-	maxTruncatedReplySize = 500 << 10
+	// maxVersion1FetchSize determines how many hashes protocol version 1 allows in a fetch request.
+	maxVersion1FetchSize = 2 << 20
+	// maxFetchReplySize bounds what a slow reader can pin in its send queue.
+	maxFetchReplySize = 500 << 10
 )
 
 // HandleConnection reports that the connection to a member opened, was replaced, or closed. version is the
@@ -29,7 +31,7 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Out
 		}
 		c.peers.setConnection(member, version)
 		c.sync.SetConnection(member, version)
-		if c.selectSyncRate() != noSync {
+		if c.selectSyncRate() != noSync || c.abortCheck.isSyncing {
 			c.sync.QueuePass(member)
 		}
 	}
@@ -95,13 +97,15 @@ func (c *Ceremony) isPeer(member int) bool {
 }
 
 func (c *committee) computeVersion1FetchLength() int {
-	return min(MaxBatchLength, maxFetchReplySize/c.computeMaxBodySize())
+	return min(MaxBatchLength, maxVersion1FetchSize/c.computeMaxBodySize())
 }
 
+// answerFetch truncates a large reply. Version 1 cannot express that and would take its sync for complete, so such a
+// reply lacks only dealings: a catch-up does not depend on them, and the member's next sync asks for them again.
 func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Duration, error) {
-	lengthLimit, sizeLimit := MaxBatchLength, maxTruncatedReplySize
-	if c.peers.states[member].version == 1 {
-		lengthLimit, sizeLimit = c.computeVersion1FetchLength(), maxFetchReplySize
+	isVersion1, lengthLimit := c.peers.states[member].version == 1, MaxBatchLength
+	if isVersion1 {
+		lengthLimit = c.computeVersion1FetchLength()
 	}
 	if err := transcriptsync.ValidateHashes("fetch request", request.GetHashes(), lengthLimit); err != nil {
 		return 0, err
@@ -109,10 +113,14 @@ func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Dur
 	var messages []*Message
 	hashes := transcriptsync.SplitHashes(request.GetHashes())
 	for size := 0; len(hashes) > 0; hashes = hashes[1:] {
-		if message := c.transcript.byHash[hashes[0]]; message != nil {
-			if size += len(message.Body); size > sizeLimit {
-				break
-			}
+		message := c.transcript.byHash[hashes[0]]
+		if message == nil {
+			continue
+		}
+		if size += len(message.Body); size > maxFetchReplySize && !isVersion1 {
+			break
+		}
+		if size <= maxFetchReplySize || (message.Kind != KindDealing && !slices.Contains(messages, message)) {
 			messages = append(messages, message)
 		}
 	}
@@ -125,6 +133,9 @@ func (c *Ceremony) answerLivenessCheck(member int) {
 	reply := &wire.LivenessCheck{IsReply: true}
 	if c.peers.states[member].version > 1 {
 		reply.BusyMilliseconds = uint32(c.verification.estimateRemainingTime(c.dealings).Milliseconds())
+		if c.outcome.keyError != nil {
+			reply.BusyMilliseconds = math.MaxUint32
+		}
 	}
 	c.outbox.sendLivenessCheck([]int{member}, reply)
 }

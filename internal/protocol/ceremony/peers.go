@@ -16,6 +16,9 @@ const (
 	livenessCheckInterval = 3 * time.Second
 	// redialGrace, plus two latencies, is the time in which a running member connects or reconnects.
 	redialGrace = 2 * time.Second
+	// announcementGrace is how long a connected member that has sent no frame yet may still be waiting for its chain
+	// node's announcement.
+	announcementGrace = 10 * time.Second
 	// maxLatencyIncrease limits the effect on the timeouts of one measurement that spanned a partition.
 	maxLatencyIncrease = 5 * time.Second
 
@@ -47,6 +50,8 @@ type peerState struct {
 	wasConnected bool
 	// disconnectedAt is when a connection closed on which the member was not silent.
 	disconnectedAt time.Duration
+	// announcementDeadline is the end of announcementGrace, or 0 after the member's first frame.
+	announcementDeadline time.Duration
 	// hasOpenCheck means that no frame has arrived since the liveness check at checkedAt.
 	hasOpenCheck           bool
 	checkedAt, nextCheckAt time.Duration
@@ -73,13 +78,14 @@ func (t *peerTable) setConnection(member, version int) {
 		state.disconnectedAt = t.clock.Monotonic
 	}
 	if version != 0 && !state.wasConnected {
+		state.wasConnected, state.announcementDeadline = true, t.clock.Monotonic+announcementGrace
 		t.extendRedialGrace()
 	}
-	*state = peerState{version: version, wasConnected: state.wasConnected || version != 0, disconnectedAt: state.disconnectedAt}
+	state.version, state.hasOpenCheck, state.nextCheckAt, state.busyUntil = version, false, 0, 0
 }
 
 func (t *peerTable) recordFrame(member int) {
-	t.states[member].hasOpenCheck = false
+	t.states[member].hasOpenCheck, t.states[member].announcementDeadline = false, 0
 }
 
 func (t *peerTable) isConnected(member int) bool {
@@ -100,7 +106,7 @@ func (t *peerTable) computeFailureTime(member int) time.Duration {
 	case state.version == 0:
 		return max(t.meshGrewAt, state.disconnectedAt) + redialGrace + 2*t.getLatency()
 	case state.hasOpenCheck:
-		return state.checkedAt + livenessTimeout + 2*t.getLatency()
+		return max(state.checkedAt+livenessTimeout+2*t.getLatency(), state.announcementDeadline)
 	default:
 		return never
 	}

@@ -9,6 +9,10 @@ import (
 // quietPeriod, plus one latency, is the time without a new item after which the missing ones are not just in flight.
 const quietPeriod = 250 * time.Millisecond
 
+// silentDealerGrace is how much longer a connected dealer may be silent than a reporter. The burns hide this wait, but
+// nothing hides the wait for a report.
+const silentDealerGrace = 2 * time.Second
+
 // settlementPeriodCount is the number of sync periods in which a message reaches nearly all members from one of them.
 const settlementPeriodCount = 8
 
@@ -62,11 +66,15 @@ func (r *broadcastRound) computeWaitEnd(member int) time.Duration {
 		return 0
 	case member == r.self:
 		return never
-	case r.peers.isConnected(member):
-		return max(r.peers.computeFailureTime(member), r.readiness.quietAt)
-	default:
-		return r.peers.computeFailureTime(member)
 	}
+	failureTime := r.peers.computeFailureTime(member)
+	if !r.peers.isConnected(member) || failureTime == never {
+		return failureTime
+	}
+	if r.stage == StageDealings {
+		failureTime += silentDealerGrace
+	}
+	return max(failureTime, r.readiness.quietAt)
 }
 
 func (r *broadcastRound) listAwaitedMembers() []int {

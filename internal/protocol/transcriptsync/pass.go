@@ -29,6 +29,9 @@ type pass struct {
 	isLastPage bool
 	// missing holds the hashes of the current page that were not requested yet.
 	missing []chain.Hash
+	// isBlocked means that other peers held the claims on all of missing. It is scanned again when the first is released,
+	// so that no peer can make each of its replies cost a scan of every page.
+	isBlocked bool
 	// hasRefusal means that a fetched message was not admitted. It may have preceded a message that it depends on, so the
 	// pass is repeated, once.
 	hasRefusal, isRepetition bool
@@ -143,9 +146,10 @@ func (s *Syncer) continuePeer(p *peer) {
 		s.startRequest(p, hashes)
 		return
 	}
-	if p.pass == nil {
+	if p.pass == nil || (p.pass.isBlocked && s.claims[p.pass.missing[0]]) {
 		return
 	}
+	p.pass.isBlocked = false
 	length := fetchLength
 	if p.version == 1 {
 		length = min(length, s.config.Version1FetchLength)
@@ -154,7 +158,7 @@ func (s *Syncer) continuePeer(p *peer) {
 	case hashes != nil:
 		s.startRequest(p, hashes)
 	case len(p.pass.missing) > 0:
-		// Other peers hold the claims.
+		p.pass.isBlocked = true
 	case !p.pass.isLastPage:
 		s.startRequest(p, nil)
 	case p.pass.hasRefusal && !p.pass.isRepetition:
