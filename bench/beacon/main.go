@@ -1,29 +1,27 @@
-// Command beacon measures, on a running devnet or testnet, how long after a round's time each member serves it.
+// Command beacon measures, on a running devnet or testnet, how long after a round's time each node serves it.
 //
-// It sends every request shortly before the round is due, and verifies every reply against the epoch's group key. The
-// delay includes the reply's path and this machine's clock error; use -host to measure only local nodes.
+// It follows the nodes' round events and verifies them against the epoch's group key. The delay includes the event's path
+// and this machine's clock error; use -host to measure only local nodes.
 package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/testnet/roundwatch"
 )
 
 const (
-	requestLeadTime     = 400 * time.Millisecond
 	nextCeremonyTimeout = 30 * time.Minute
-	maxParallelQueries  = 64
+	queryTimeout        = 10 * time.Second
 )
 
 var (
@@ -33,13 +31,6 @@ var (
 	host         = flag.String("host", "", "measure only the nodes on this host of the manifest")
 	withCeremony = flag.Bool("announce-next", false, "first start the next epoch's ceremony among the same members")
 )
-
-// member is a node that holds a share of the measured epoch.
-type member struct {
-	node   manifest.Node
-	client *api.Client
-	status api.Epoch
-}
 
 func main() {
 	flag.Parse()
@@ -53,116 +44,71 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context) error {
-	members, err := findMembers(ctx)
-	if err != nil {
-		return err
-	}
-	info, err := members[0].client.GetBeaconInfo(ctx, *epochNumber)
-	if err != nil {
-		return err
-	}
-	start, period := members[0].status.EpochStart, time.Duration(info.Period)*time.Second
-	time.Sleep(time.Until(start))
-	if *withCeremony {
-		if err := announceNextEpoch(ctx, members); err != nil {
-			return err
-		}
-	}
-	var delays []time.Duration
-	firstRound := uint64((time.Since(start)+requestLeadTime)/period) + 2
-	for round := firstRound; round < firstRound+uint64(*roundCount); round++ {
-		roundDelays, err := measureRound(ctx, members, round, start.Add(time.Duration(round-1)*period))
-		if err != nil {
-			return err
-		}
-		nextPhase := api.Phase("not announced")
-		if next, err := members[0].client.GetEpoch(ctx, *epochNumber+1); err == nil {
-			nextPhase = next.Phase
-		}
-		fmt.Printf("round %d: %s; next ceremony: %s\n", round, formatPercentiles(roundDelays), nextPhase)
-		delays = append(delays, roundDelays...)
-	}
-	fmt.Printf("%d members, %d rounds: %s\n", len(members), *roundCount, formatPercentiles(delays))
-	return nil
-}
-
-func findMembers(ctx context.Context) ([]member, error) {
 	network, err := manifest.Load(*directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	nodes := network.Nodes
 	if *host != "" {
 		if nodes, err = network.SelectByHost(*host); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	members := make([]member, len(nodes))
-	var group errgroup.Group
-	group.SetLimit(maxParallelQueries)
-	for position, node := range nodes {
-		group.Go(func() error {
-			client := api.NewClient(node.APIAddress, network.Token)
-			status, err := client.GetEpoch(ctx, *epochNumber)
-			members[position] = member{node, client, status}
+	members, nonMembers, epochStart := classifyNodes(ctx, nodes, network.Token)
+	if epochStart.IsZero() {
+		return fmt.Errorf("no node holds the success certificate of epoch %d", *epochNumber)
+	}
+	time.Sleep(time.Until(epochStart))
+	if *withCeremony {
+		if err := announceNextEpoch(ctx, members, network.Token); err != nil {
 			return err
-		})
+		}
 	}
-	if err := group.Wait(); err != nil {
-		log.Printf("skipping nodes that do not answer; first error: %v", err)
+	delays, err := roundwatch.MeasureDelays(ctx, slices.Concat(members, nonMembers), network.Token, *epochNumber, *roundCount)
+	fmt.Printf("%d members: %s\n", len(members), delays.FormatPercentiles(members))
+	fmt.Printf("%d non-members: %s\n", len(nonMembers), delays.FormatPercentiles(nonMembers))
+	if len(members) > 0 {
+		if next, err := api.NewClient(members[0].APIAddress, network.Token).GetEpoch(ctx, *epochNumber+1); err == nil {
+			fmt.Printf("phase of the next ceremony: %s\n", next.Phase)
+		}
 	}
-	members = slices.DeleteFunc(members, func(m member) bool { return m.status.State != api.StateSucceeded })
-	if len(members) == 0 {
-		return nil, fmt.Errorf("no node has succeeded in epoch %d", *epochNumber)
-	}
-	return members, nil
+	return err
 }
 
-func announceNextEpoch(ctx context.Context, members []member) error {
+// classifyNodes returns the nodes that hold the epoch's success certificate.
+func classifyNodes(ctx context.Context, nodes []manifest.Node, token string) (members, nonMembers []manifest.Node, epochStart time.Time) {
+	views := make([]api.Epoch, len(nodes))
+	if err := observer.ForEach(nodes, func(index int, node manifest.Node) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+		views[index], err = api.NewClient(node.APIAddress, token).GetEpoch(ctx, *epochNumber)
+		return err
+	}); err != nil {
+		log.Printf("skipping nodes that do not answer: %v", err)
+	}
+	for index, view := range views {
+		switch view.State {
+		case api.StateSucceeded:
+			members, epochStart = append(members, nodes[index]), view.EpochStart
+		case api.StateCertified:
+			nonMembers, epochStart = append(nonMembers, nodes[index]), view.EpochStart
+		}
+	}
+	return members, nonMembers, epochStart
+}
+
+func announceNextEpoch(ctx context.Context, members []manifest.Node, token string) error {
 	deadline := time.Now().Add(nextCeremonyTimeout)
 	draft := chain.Announcement{Epoch: *epochNumber + 1, CeremonyStart: time.Now(), CeremonyDeadline: deadline, EpochStart: deadline}
 	for _, member := range members {
-		draft.Members = append(draft.Members, member.node.Validator)
+		draft.Members = append(draft.Members, member.Validator)
 	}
 	announcement, err := draft.Normalize()
 	if err != nil {
 		return err
 	}
-	var group errgroup.Group
-	for _, member := range members {
-		group.Go(func() error {
-			_, err := member.client.AnnounceEpoch(ctx, announcement)
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-func measureRound(ctx context.Context, members []member, round uint64, dueAt time.Time) ([]time.Duration, error) {
-	time.Sleep(time.Until(dueAt) - requestLeadTime)
-	delays := make([]time.Duration, len(members))
-	replies := make([]api.BeaconRound, len(members))
-	var group errgroup.Group
-	for position, member := range members {
-		group.Go(func() (err error) {
-			replies[position], err = member.client.GetBeaconRound(ctx, *epochNumber, round)
-			delays[position] = time.Since(dueAt)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if len(slices.Compact(replies)) != 1 || replies[0].Round != round {
-		return nil, errors.New("members served different rounds or signatures")
-	}
-	return delays, replies[0].Verify(members[0].status.GroupKey)
-}
-
-func formatPercentiles(delays []time.Duration) string {
-	sorted := slices.Sorted(slices.Values(delays))
-	findPercentile := func(percent int) time.Duration {
-		return sorted[(len(sorted)*percent-1)/100].Round(100 * time.Microsecond)
-	}
-	return fmt.Sprintf("p50 %s, p99 %s, max %s", findPercentile(50), findPercentile(99), findPercentile(100))
+	return observer.ForEach(members, func(_ int, member manifest.Node) error {
+		_, err := api.NewClient(member.APIAddress, token).AnnounceEpoch(ctx, announcement)
+		return err
+	})
 }

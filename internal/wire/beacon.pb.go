@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// BeaconFrame concerns one beacon round. The mesh connection authenticates its sender, so it is never relayed.
+// BeaconFrame concerns one beacon round. It is a mesh payload, and the payload of gossip's beacon topic.
 type BeaconFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -119,12 +119,12 @@ type isBeaconFrame_Payload interface {
 }
 
 type BeaconFrame_PartialSignature struct {
-	// The sender's partial signature: 96 bytes.
+	// The sender's partial signature, only on the mesh: 96 bytes.
 	PartialSignature []byte `protobuf:"bytes,3,opt,name=partial_signature,json=partialSignature,proto3,oneof"`
 }
 
 type BeaconFrame_GroupSignature struct {
-	// The round's group signature, in reply to a request: 96 bytes.
+	// The round's group signature: 96 bytes.
 	GroupSignature []byte `protobuf:"bytes,4,opt,name=group_signature,json=groupSignature,proto3,oneof"`
 }
 
