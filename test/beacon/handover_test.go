@@ -155,16 +155,23 @@ func (s *sequence) runFailedEpoch(ctx context.Context) error {
 	if err := s.runUntilStart(ctx, 3, s.committees[2], down, 2); err != nil {
 		return err
 	}
-	return s.Restart(ctx, down)
+	announcement, err := s.Connect(s.reader[0]).GetAnnouncement(ctx, 3)
+	if err := errors.Join(err, s.Restart(ctx, down)); err != nil {
+		return err
+	}
+	return observer.ForEach(down, func(_ int, node manifest.Node) error {
+		_, err := s.Connect(node).AnnounceEpoch(ctx, announcement)
+		return err
+	})
 }
 
-// runCancelledEpoch cancels an epoch that has become active, so that its predecessor must resume.
+// runCancelledEpoch cancels the failed epoch and one that has become active, so that epoch 2 must resume.
 func (s *sequence) runCancelledEpoch(ctx context.Context) error {
 	if err := s.runUntilStart(ctx, 4, s.committees[2], nil, 4); err != nil {
 		return err
 	}
 	if err := s.WaitForEach(ctx, s.Nodes, time.Now().Add(localnet.Timeout), func(node manifest.Node) error {
-		return s.Connect(node).CancelEpoch(ctx, 4)
+		return errors.Join(s.Connect(node).CancelEpoch(ctx, 3), s.Connect(node).CancelEpoch(ctx, 4))
 	}); err != nil {
 		return err
 	}

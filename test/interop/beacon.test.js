@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { fetchBeacon, HttpCachingChain, HttpChainClient, watch } from "drand-client";
+import { fetchBeacon, HttpCachingChain, HttpChainClient, MultiBeaconNode, watch } from "drand-client";
 import { fromHex, joinBytes, sha256, toHex, u32, u64 } from "./bytes.js";
 import { verifyCertificate } from "./certificate.js";
 import { startNetwork, waitUntil } from "./network.js";
@@ -34,18 +34,30 @@ test("independent libraries verify two epochs of real processes", { timeout: 170
     assert.ok(bls12_381.longSignatures.verify(fromHex(reply.signature), messagePoint, publicShare));
   });
 
-  await t.test("drand-client watches rounds across the epoch change", async () => {
-    await watchRounds(nodes[1], first, firstEpochRoundCount);
-    await watchRounds(nodes[1], second, 2);
+  await t.test("drand-client watches rounds on non-members across the epoch change", async () => {
+    await watchRounds(nodes[4], first, firstEpochRoundCount);
+    await watchRounds(nodes[0], second, 2);
     await assert.rejects(fetchBeacon(createClient(nodes[1], first), firstEpochRoundCount + 1), /404/);
     assert.equal((await createClient(nodes[1], first).latest()).round, firstEpochRoundCount);
   });
 
-  await t.test("every member serves the same verified rounds", async () => {
+  await t.test("every node serves the same verified rounds", async () => {
     for (const [epoch, round] of [[first, 1], [first, firstEpochRoundCount], [second, 1]]) {
-      const beacons = await Promise.all(epoch.members.map((node) => fetchBeacon(createClient(node, epoch), round)));
+      const beacons = await Promise.all(nodes.map((node) => fetchBeacon(createClient(node, epoch), round)));
       assert.equal(new Set(beacons.map((beacon) => beacon.randomness)).size, 1);
     }
+  });
+
+  await t.test("drand-client discovers the chain hash and reads below it", async () => {
+    const pinned = createClient(nodes[0], second);
+    const node = new MultiBeaconNode(pinned.chain().baseUrl, pinned.options);
+    const chains = await node.chains();
+    assert.deepEqual(chains.map((chain) => chain.baseUrl), [`${node.baseUrl}/${pinned.options.chainVerificationParams.chainHash}`]);
+    const client = new HttpChainClient(chains[0], pinned.options);
+    assert.deepEqual(await fetchBeacon(client, 1), await fetchBeacon(pinned, 1));
+    assert.ok((await client.get(0)).round >= 2);
+    const health = await node.health();
+    assert.ok(health.status === 200 && health.current >= 2 && health.expected >= health.current, JSON.stringify(health));
   });
 
   await t.test("future rounds and another epoch's rounds are rejected", async () => {

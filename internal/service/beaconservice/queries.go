@@ -49,7 +49,8 @@ func (s *Service) GetStatus() (Status, bool) {
 	if !found {
 		return Status{}, false
 	}
-	return s.findStatus(active.Number)
+	status, err := s.GetEpochStatus(active.Number)
+	return status, err == nil
 }
 
 // GetEpochStatus returns the status of an epoch whose rounds are kept.
