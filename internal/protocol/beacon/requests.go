@@ -32,7 +32,8 @@ type currentRequest struct {
 type backfillState struct {
 	backoff
 	window []uint64
-	// The next window begins with the first missed round after cursor.
+	// cursor is the last round of the previous window if that round arrived, and the next window follows it. Otherwise it
+	// is 0 and the window is random, so that after a halt the members produce different rounds.
 	cursor uint64
 }
 
@@ -114,7 +115,10 @@ func (m *Machine) advanceBackfill(e *epochState) {
 		return
 	case len(b.window) == 0:
 		m.backfillAt, b.backoff = m.now.Monotonic+backfillInterval, backoff{}
-		firstIndex := e.Rounds.CountMissing(b.cursor)
+		firstIndex := m.config.Rand.Uint64N(missingCount)
+		if b.cursor != 0 {
+			firstIndex, b.cursor = e.Rounds.CountMissing(b.cursor), 0
+		}
 		for offset := range min(missingCount, backfillWindowSize) {
 			b.window = append(b.window, e.Rounds.FindMissing((firstIndex+offset)%missingCount))
 		}
@@ -204,7 +208,7 @@ func (m *Machine) repeatRequests(route Route) {
 // observeProgress resets the backoffs for which the completion of p is evidence. The epoch does not hold p yet.
 func (m *Machine) observeProgress(p *pendingRound) {
 	e := p.epoch
-	if slices.Contains(e.backfill.window, p.Round) {
+	if window := e.backfill.window; len(window) > 0 && window[len(window)-1] == p.Round {
 		e.backfill.cursor = p.Round
 	}
 	if p.isRequested || p.Round != e.findNewestRound(m.now.Wall)+1 {

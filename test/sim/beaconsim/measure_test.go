@@ -48,9 +48,10 @@ func (g *group) reportMetrics(b *testing.B, name string) {
 // BenchmarkRounds reports the simulated delay of a round across three regions, and its mean cost per node in both
 // directions. Each iteration has its own seed.
 func BenchmarkRounds(b *testing.B) {
+	const period = 5 * time.Second
 	corruptEach := func(w *world, nodes []*node, s strategy) {
 		for _, n := range nodes {
-			w.corruptNode(n, s, defaultPeriod)
+			w.corruptNode(n, s, period)
 		}
 	}
 	for _, scenario := range []struct {
@@ -75,8 +76,8 @@ func BenchmarkRounds(b *testing.B) {
 				members := w.drawNodes(*committeeSize)
 				w.drawLinks(randomLinkCount, members)
 				scenario.prepare(w, members[:(len(members)-1)/3], filterNodes(w.nodes, func(n *node) bool { return !slices.Contains(members, n) }))
-				epoch := w.startEpoch(members, defaultPeriod)
-				require.NoError(b, w.run(time.Duration(*roundCount)*defaultPeriod))
+				epoch := w.startEpoch(members, period)
+				require.NoError(b, w.run(time.Duration(*roundCount)*period))
 				for _, n := range w.listHonestRunningNodes() {
 					g := groups[slices.Contains(members, n)]
 					for key, servedAt := range n.served {
