@@ -25,6 +25,8 @@ type ConnInfo struct {
 	ConnectedAt time.Time
 	// RTT is the kernel's recent round-trip estimate, or 0 if it has none.
 	RTT time.Duration
+	// IsSilent is true while a heartbeat is overdue, but ReceiveTimeout has not yet passed.
+	IsSilent bool
 }
 
 // Conn is an authenticated connection. It is safe for concurrent use.
@@ -83,6 +85,7 @@ func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*C
 func (c *Conn) Info() ConnInfo {
 	info := c.info
 	info.RTT = time.Duration(c.rtt.Load())
+	info.IsSilent = c.socket.isReading.Load() && c.socket.readTicks.Load() >= silentTicks
 	return info
 }
 

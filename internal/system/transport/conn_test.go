@@ -122,7 +122,9 @@ func TestSilentPeerTimesOutOnlyDuringReceive(t *testing.T) {
 		advanceTime(10 * transport.ReceiveTimeout)
 		go discardFrames(receiver)
 		advanceTime(transport.ReceiveTimeout - transport.MonitorInterval)
-		expectCloseCause(t, receiver, nil)
+		if expectCloseCause(t, receiver, nil); !receiver.Info().IsSilent {
+			t.Error("IsSilent is false just before the timeout")
+		}
 		advanceTime(transport.MonitorInterval)
 		expectCloseCause(t, receiver, transport.ErrReceiveTimeout)
 	})
@@ -182,7 +184,11 @@ func TestBusyNodeSuspendsHeartbeatsOfBothEnds(t *testing.T) {
 			outbound, inbound := connectNodes(t, busy, peer, peer.Address())
 			go discardFrames(outbound)
 			go discardFrames(inbound)
-			advanceTime(suspensionCount * transport.SuspensionDuration)
+			for range suspensionCount * transport.SuspensionDuration / transport.MonitorInterval {
+				if advanceTime(transport.MonitorInterval); outbound.Info().IsSilent || inbound.Info().IsSilent {
+					t.Fatal("IsSilent is true for a healthy peer")
+				}
+			}
 			expectCloseCause(t, outbound, nil)
 			if count := busy.Stats().WriteCount + peer.Stats().WriteCount; count > 2*suspensionCount {
 				t.Errorf("%d writes, expected at most %d", count, 2*suspensionCount)
@@ -194,15 +200,16 @@ func TestBusyNodeSuspendsHeartbeatsOfBothEnds(t *testing.T) {
 func TestOneTimeoutChecksSuspendedConnections(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		busy, peer := startBusyNode(t, network, 0), startNode(t, network, 1)
-		for _, kind := range []transport.Kind{transport.KindMesh, transport.KindGossip} {
-			outbound, err := busy.Dial(t.Context(), kind, peer.id, []string{peer.Address()})
-			require.NoError(t, err)
+		var outbound, inbound *transport.Conn
+		for range 2 {
+			outbound, inbound = connectNodes(t, busy, peer, peer.Address())
 			go discardFrames(outbound)
-			go discardFrames(<-peer.accepted)
+			go discardFrames(inbound)
 		}
 		advanceTime(transport.HeartbeatInterval)
 		network.IsolateHost(transporttest.DeriveIP(0))
-		advanceTime(transport.HeartbeatInterval + 2*transport.AcknowledgementTimeout)
+		outbound.Send(transport.PriorityControl, nil)
+		advanceTime(2*transport.AcknowledgementTimeout + time.Second)
 		if stats := busy.Stats(); stats.ConnectionCount != 0 || stats.TimeoutCount != 2 {
 			t.Errorf("%d connections are open and %d timed out, expected 0 and 2", stats.ConnectionCount, stats.TimeoutCount)
 		}

@@ -34,6 +34,7 @@ const (
 	monitorInterval = 5 * time.Second
 	heartbeatTicks  = int32(HeartbeatInterval / monitorInterval)
 	suspensionTicks = int32(SuspensionDuration / monitorInterval)
+	silentTicks     = heartbeatTicks + 2
 	receiveTicks    = int32(ReceiveTimeout / monitorInterval)
 	// A busy connection adds a heartbeat to a write after this many ticks, to refresh the peer's clock sample.
 	clockSampleTicks = 12

@@ -24,7 +24,7 @@ func (t *Transport) monitorConnections() {
 	}
 }
 
-// handleTick sends a heartbeat on an idle connection. On a busy node's mesh connection that is a frameSuspension, which
+// handleTick sends a heartbeat on an idle connection. On a busy node that is a frameSuspension, which
 // stops the timers of both ends for SuspensionDuration.
 func (c *Conn) handleTick(isBusy bool) {
 	isSuspended := c.suspendedTicks.Load() > 0
@@ -49,7 +49,7 @@ func (c *Conn) handleTick(isBusy bool) {
 	}
 	c.rtt.Store(int64(c.socket.getRTT()))
 	kind := frameHeartbeat
-	if isIdle && isBusy && c.info.Kind == KindMesh && c.info.Version >= Version2 {
+	if isIdle && isBusy && c.info.Version >= Version2 {
 		kind = frameSuspension
 		c.suspendedTicks.Store(suspensionTicks)
 	}

@@ -50,7 +50,7 @@ type Config struct {
 	Admit func(chain.ValidatorID) bool
 	// AdmitMesh, if not nil, is like Admit for further validators, which may open only mesh and transient connections.
 	AdmitMesh func(chain.ValidatorID) bool
-	// IsBusy, if not nil, reports whether the node needs all its CPU time, and should suspend its mesh heartbeats.
+	// IsBusy, if not nil, reports whether the node needs all its CPU time, and should suspend its heartbeats.
 	IsBusy func() bool
 	// Clock defaults to the operating system's.
 	Clock clock.Clock
