@@ -213,13 +213,15 @@ func TestMeasureStartWithPastEpochs(t *testing.T) {
 	release := buildRelease(t)
 	runWithFixture(t, func(f fixtureNode) {
 		f.addPastEpochs(*pastEpochCount)
+		releaseDirectory := t.TempDir()
+		require.NoError(t, os.CopyFS(releaseDirectory, os.DirFS(f.Launcher.DataPath(f.node))))
 		peakPattern := regexp.MustCompile(`(VmHWM|RssAnon):\s*\d+ kB`)
 		for run := range 8 {
-			name, binary := "release", release
+			name, overrides := "release", launcher.Overrides{Binary: release, Arguments: []string{"--data", releaseDirectory}}
 			if run%2 == 1 {
-				name, binary = "checkout", localnet.BuildBinary(t)
+				name, overrides = "checkout", launcher.Overrides{}
 			}
-			f.Launcher.SetOverrides(f.node, launcher.Overrides{Binary: binary})
+			f.Launcher.SetOverrides(f.node, overrides)
 			duration := f.startNode()
 			require.NoError(t, observer.Sleep(t.Context(), time.Second))
 			status := readFile(t, "/proc", strconv.Itoa(f.Launcher.GetProcessID(f.node)), "status")
