@@ -10,11 +10,14 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 func TestAnnouncementAndPeriodAreImmutable(t *testing.T) {
@@ -237,6 +240,51 @@ func TestMemberObtainsSharesOfRetiredEpochs(t *testing.T) {
 		}
 		if peer.eventCount.Load() != eventCount || peer.countRunners() != 1 {
 			t.Errorf("serving a retired epoch caused %d events and left %d runners, expected 0 and 1", peer.eventCount.Load()-eventCount, peer.countRunners())
+		}
+	})
+}
+
+// The other members have restarted, so each must catch up with the departed committee before it reveals.
+func TestCheatedMemberRecoversShareOverRequestedConnections(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		victim, dealer, present := network.nodes[0], network.nodes[3], network.nodes[1:]
+		announcement := requireValue(network.newAnnouncement(1).Normalize())
+		dealer.clockOffset.Store(int64(time.Second))
+		requireValue(dealer.Announce(announcement))
+		synctest.Wait()
+		honestDealing := requireValue(dealer.ListTranscript(t.Context(), 1))[0].Body
+		dealer.stop()
+		dealer.clockOffset.Store(0)
+		dealer.directory = t.TempDir()
+		network.restartNode(dealer)
+
+		var encryptionKeys [][48]byte
+		for _, member := range announcement.Members {
+			encryptionKeys = append(encryptionKeys, member.EncryptionKey)
+		}
+		ceremonyID := announcement.CeremonyID(network.file.ChainID)
+		session := requireValue(dkg.NewSession(ceremonyID, announcement.Threshold, encryptionKeys))
+		forged := &ceremony.Message{Kind: ceremony.KindDealing, Author: 4, Body: dkgtest.CorruptShares(session, honestDealing, 1)}
+		forged.Sign(ceremonyID, dealer.key)
+		frame := &wire.CeremonyFrame{CeremonyId: ceremonyID[:], Payload: &wire.CeremonyFrame_Batch{Batch: ceremony.EncodeBatch([]*ceremony.Message{forged})}}
+		announceTo(present, announcement)
+		for _, node := range present {
+			require.NoError(t, node.HandleFrame(t.Context(), victim.key.ID(), frame))
+		}
+		advanceClock(time.Minute)
+		successor := network.runEpoch(2, present)
+
+		network.connectsOnRequest.Store(true)
+		for _, node := range network.nodes {
+			network.restartNode(node)
+		}
+		for _, missed := range []*chain.Announcement{successor, announcement} {
+			requireValue(victim.Announce(missed))
+			require.NoError(t, victim.PutCertificate(t.Context(), requireValue(dealer.GetCertificate(missed.Epoch))))
+		}
+		advanceClock(2 * time.Minute)
+		if status := expectState(t, victim, 1, ceremony.StateSucceeded).Status; status.EvidenceCount != 1 || present[0].countRunners() != 1 {
+			t.Errorf("the member has %d items of evidence, and its peer %d runners; expected 1 and 1", status.EvidenceCount, present[0].countRunners())
 		}
 	})
 }

@@ -95,6 +95,9 @@ type testNetwork struct {
 	nodes   []*testNode
 	mutex   sync.Mutex
 	inboxes map[chain.ValidatorID]chan testFrame
+	// connectsOnRequest leaves restarted nodes disconnected until they request connections.
+	connectsOnRequest atomic.Bool
+	requestedPairs    sync.Map
 }
 
 func runWithNetwork(t *testing.T, test func(*testing.T, *testNetwork)) {
@@ -147,7 +150,7 @@ func (n *testNetwork) openNode(node *testNode) error {
 			return []time.Duration{getOffset(), getOffset()}
 		},
 		GetVersion:         func(chain.ValidatorID) int { return transport.Version2 },
-		RequestConnections: func([]chain.ValidatorID) { node.requestCount.Add(1) },
+		RequestConnections: func(peers []chain.ValidatorID) { n.handleConnectionRequest(node, peers) },
 		RedialPeers:        func([]chain.ValidatorID) {},
 		DeleteRounds: func(epoch uint64) error {
 			node.deletedRounds.Store(epoch, true)
@@ -187,10 +190,27 @@ func (n *testNetwork) restartNode(node *testNode) {
 		closeNode()
 	}
 	for _, peer := range n.nodes {
-		manager.PeerConnected(peer.key.ID())
-		peer.PeerConnected(node.key.ID())
+		if !n.connectsOnRequest.Load() {
+			connectNodes(node, peer)
+		}
 	}
 	synctest.Wait()
+}
+
+func connectNodes(first, second *testNode) {
+	first.PeerConnected(second.key.ID())
+	second.PeerConnected(first.key.ID())
+}
+
+func (n *testNetwork) handleConnectionRequest(node *testNode, peers []chain.ValidatorID) {
+	if node.requestCount.Add(1); !n.connectsOnRequest.Load() {
+		return
+	}
+	for _, peer := range n.nodes {
+		if _, isConnected := n.requestedPairs.Swap([2]*testNode{node, peer}, true); !isConnected && slices.Contains(peers, peer.key.ID()) {
+			connectNodes(peer, node)
+		}
+	}
 }
 
 func (n *testNetwork) sendFrame(peer chain.ValidatorID, frame testFrame) bool {

@@ -1,0 +1,40 @@
+# Handover
+
+## Cause
+
+Commit 847ca2c called the last epoch, by number, whose `epoch_start` had passed "active". The manager, the beacon and gossip each
+derived their own ranges from that. So a failed ceremony ended the beacon, a stale announcement ended an epoch retroactively, and a
+stray number ended every later one. The tests missed it because each multi-epoch test announced ascending numbers with ascending
+times, and none read the beacon after a failed epoch.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| What counts for retention? | All started epochs, with exemptions for the active epoch and its predecessor; or only eligible ones for an epoch with a key | The second. The first is a special case of it, and changes what `--retain-epochs 1` means without any failure. At worst twice as many transcripts are kept. |
+| Does a node without peers prune? | The median of one clock is that clock; or no | No. A wrong clock at boot is exactly the case without peers. |
+| Which clock follows the schedule? | The confirmed time; the node's own | Its own. Two slow peers among three would otherwise delay a reversible step. Epochs that a wrong clock derived stay on disk, without a role until the schedule announces them. |
+| Who may connect for a late share? | Every member of a retained epoch, for all protocols; or for mesh connections only | Mesh only, and only to fellow members. Otherwise a removed validator would keep gossiping for a week. |
+| How many retired transcripts may peers keep in memory? | All, as before; four with eviction on demand; four in rotation | Rotation. With eviction on demand, alternating requests force one load per frame. |
+
+These were decided by argument; only the chosen options were built.
+
+## Found while building
+
+- An empty disk receives the active epoch's announcement, then those of the failed epochs, and the certificate last. In between, the
+  active epoch looks like an old one without a key, and pruning it would lose the share. An epoch without any certificate is now
+  pruned only behind an active one.
+- Computing the plan and then listing the epochs to prune would prune one that is announced in between. Both now come from one pass.
+- Two cancellations can make an epoch active whose rounds are marked as pruned. The marker is removed again.
+- A cheated member could not recover its share of a retired epoch: members that had restarted must catch up with `f+1` others before
+  they reveal, and had no connection to them. They now request connections too. Without that,
+  `TestCheatedMemberRecoversShareOverRequestedConnections` stays in `recovering`.
+- The model's `DISK_LOSS_AND_PERIOD_CHANGE` shows a limit that remains: the period is not part of the signed announcement, so a node
+  that loses its disk after a change of `beacon_period` freezes the new one. Closing it needs a new protocol version.
+
+## Wrong guesses in the tests
+
+- The first test of a returning member gave it only the missed epoch's certificate. That epoch was then active on it, so it dialed its
+  members as expected peers, and they held those connections unread. A chain node supplies the current certificate too.
+- The first test of a clock that is behind at boot erased three disks before the deadline. The members ran the ceremony again
+  and succeeded, so nobody reached the abort rule.
