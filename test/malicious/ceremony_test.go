@@ -105,13 +105,12 @@ func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Valida
 	}
 }
 
-// announce gives nodes the epoch, and connects the malicious members to them.
-func (c *attackedCeremony) announce(ctx context.Context, nodes []manifest.Node, isReading func(link) bool) error {
+// announce gives nodes the epoch, and calls connect for each of their links to a malicious member.
+func (c *attackedCeremony) announce(ctx context.Context, nodes []manifest.Node, connect func(link)) error {
 	return observer.ForEach(nodes, func(_ int, node manifest.Node) error {
 		_, err := c.newClient(node).AnnounceEpoch(ctx, c.announcement)
 		for member := 1; member <= c.maliciousCount; member++ {
-			ends := link{member, c.announcement.ShareIndex(node.ID())}
-			c.connectMesh(ends, isReading == nil || isReading(ends))
+			connect(link{member, c.announcement.ShareIndex(node.ID())})
 		}
 		return err
 	})

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -34,7 +35,7 @@ type floodCost struct {
 	peakMemory         uint64
 }
 
-// The malicious members deal but withhold their votes, so every quorum needs the victim.
+// The malicious members send only their floods, so every quorum needs the victim.
 func TestFloodedMemberStaysBounded(t *testing.T) {
 	if *victimCoreFlag < 0 {
 		t.Skip("needs -malicious.core")
@@ -66,10 +67,14 @@ func measureFlood(t *testing.T, patterns ...floodPattern) (cost floodCost) {
 			Arguments:     []string{"--burn", victimBurnFlag.String()},
 		})
 		c.start(ctx, t, func(member int) []string {
-			return append([]string{"withheld_votes"}, selectPattern(member).strategies...)
+			return append(slices.Clone(selectPattern(member).strategies), "silence")
 		})
-		isReading := func(ends link) bool { return ends.peer != len(c.Nodes) || !selectPattern(ends.member).neverReads }
-		require.NoError(t, c.announce(ctx, c.honest, isReading))
+		c.runCoalition(0)
+		require.NoError(t, c.announce(ctx, c.honest, func(ends link) {
+			if pattern := selectPattern(ends.member); pattern.isRelayed || ends.peer == len(c.Nodes) {
+				c.connectMesh(ends, !pattern.neverReads)
+			}
+		}))
 		stepCounts := make([]atomic.Int64, c.maliciousCount)
 		for index, node := range c.Nodes[:c.maliciousCount] {
 			silent, err := net.Listen("tcp", node.SpareAddress)
@@ -97,6 +102,9 @@ func measureFlood(t *testing.T, patterns ...floodPattern) (cost floodCost) {
 		cost.timeToKey = computeTimeToKey(view)
 		t.Logf("%s: key after %v with %.1f s of burn, %v of other CPU time, peak RSS %d MiB, %d MiB received, %d MiB sent", t.Name(),
 			cost.timeToKey, view.BurnCPUSeconds, cost.cpuTime, cost.peakMemory>>20, status.BytesReceived>>20, status.BytesSent>>20)
+		for _, change := range view.Timeline {
+			c.Progress.Printf("phase %s after %.1f s", change.Phase, change.At.Sub(view.CeremonyStart).Seconds())
+		}
 		return nil
 	})
 	return cost

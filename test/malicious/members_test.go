@@ -26,8 +26,6 @@ type maliciousMembers struct {
 	nodes      []manifest.Node
 	keys       []*keyfile.Key
 	transports []*transport.Transport
-	// requiredLinkCount excludes the victim, which may join late.
-	requiredLinkCount int
 
 	mutex       sync.Mutex
 	coalition   *ceremonysim.Coalition
@@ -52,7 +50,6 @@ func (c wrongClock) Now() clock.Reading {
 // startMembers opens the transports of the members in config.Strategies, which must be the first of nodes.
 func startMembers(tasks *observer.Background, nodes []manifest.Node, config ceremonysim.CoalitionConfig) (_ *maliciousMembers, err error) {
 	m := &maliciousMembers{tasks: tasks, nodes: nodes, keys: config.Keys, connections: map[link]*transport.Conn{}}
-	m.requiredLinkCount = len(config.Strategies) * (len(nodes) - len(config.Strategies) - 1)
 	config.Mesh = m
 	if m.coalition, err = ceremonysim.NewCoalition(config); err != nil {
 		return nil, err
@@ -68,11 +65,6 @@ func startMembers(tasks *observer.Background, nodes []manifest.Node, config cere
 		m.transports = append(m.transports, opened)
 		tasks.Go(func(ctx context.Context) { _ = opened.Run(ctx) }) // Run always returns nil.
 	}
-	tasks.Go(func(ctx context.Context) {
-		for observer.Sleep(ctx, advanceInterval) == nil {
-			m.useCoalition(m.advanceCoalition)
-		}
-	})
 	return m, nil
 }
 
@@ -82,11 +74,17 @@ func (m *maliciousMembers) useCoalition(use func()) {
 	use()
 }
 
-// advanceCoalition holds back the time until the members have connected, so that a slow start loses none of their frames.
-func (m *maliciousMembers) advanceCoalition() {
-	if len(m.connections) >= m.requiredLinkCount {
-		m.coalition.Advance(time.Now())
-	}
+// runCoalition holds back the coalition's time until linkCount links have connected, so that a slow start loses no frame.
+func (m *maliciousMembers) runCoalition(linkCount int) {
+	m.tasks.Go(func(ctx context.Context) {
+		for observer.Sleep(ctx, advanceInterval) == nil {
+			m.useCoalition(func() {
+				if len(m.connections) >= linkCount {
+					m.coalition.Advance(time.Now())
+				}
+			})
+		}
+	})
 }
 
 // keepConnected dials the honest end of a link, and dials again whenever use returns.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type floodPattern struct {
 	meshPayload []byte
 	// neverReads makes the victim's replies accumulate.
 	neverReads bool
+	// isRelayed needs connections to all members.
+	isRelayed bool
 }
 
 func listFloodPatterns() []floodPattern {
@@ -57,7 +60,7 @@ func listFloodPatterns() []floodPattern {
 		}},
 	}
 	for _, name := range ceremonysim.ListLastingFloods() {
-		patterns = append(patterns, floodPattern{name: name, strategies: []string{name}})
+		patterns = append(patterns, floodPattern{name: name, strategies: []string{name}, isRelayed: strings.HasPrefix(name, "relayed")})
 	}
 	return patterns
 }

@@ -50,12 +50,14 @@ func TestHonestProcessesAgreeOnKey(t *testing.T) {
 				c.start(ctx, t, func(member int) []string {
 					return append([]string{names[member%len(names)]}, prerequisites[names[0]]...)
 				})
+				// The victim may join late.
+				c.runCoalition(c.maliciousCount * (len(c.honest) - 1))
 				groups := [][]manifest.Node{c.honest}
 				if names[0] == lateVictimStrategy {
 					groups = [][]manifest.Node{c.honest[:len(c.honest)-1], {c.victim}}
 				}
 				for _, nodes := range groups {
-					if err := c.announce(ctx, nodes, nil); err != nil {
+					if err := c.announce(ctx, nodes, func(ends link) { c.connectMesh(ends, true) }); err != nil {
 						return err
 					}
 					if err := c.waitForSuccess(ctx, nodes); err != nil {

@@ -21,7 +21,7 @@ var strategyGroups = [][]strategy{
 	{torsionCommitments, rogueKey, copiedEphemeralKey}, {twoDealings}, {withheldDealing}, listReplays(),
 	{equivocatingProposer}, {censoringProposer}, {silentProposer, lateProposer}, {doubleVotes},
 	{confirmationAndAbort, abortAfterConfirmation, withheldOutcome},
-	{withheldVotes, selectiveDelivery}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {blockedAuthor, distinctViolations},
+	{withheldVotes, selectiveDelivery, silence}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {blockedAuthor, distinctViolations},
 	{withheldFetchReplies, falseInventories}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock},
 }
 

@@ -7,14 +7,13 @@ import (
 
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // dependentMessages fills every inventory with messages that are useless without a dealing whose hash sorts after
 // them, so a sync that always starts at the lowest hashes never ends. The victim gets another set than the other
 // members. The attackers send nothing else, so every quorum needs the victim.
 var dependentMessages = strategy{"dependent_messages", func(a attack) {
-	a.frameRewriters = append(a.frameRewriters, func(*wire.CeremonyFrame) *wire.CeremonyFrame { return nil })
+	silence.install(attack{a.attacker, strategyPathPrefix + silence.name})
 	others, victims := a.forgeFillerDealings(0), a.forgeFillerDealings(1)
 	a.At(ceremonyStart.Add(-500*time.Millisecond), func() {
 		a.sendMessages([]int{a.getVictim()}, victims()...)

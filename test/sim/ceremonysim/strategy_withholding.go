@@ -1,10 +1,21 @@
 package ceremonysim
 
-import "github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+import (
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
 
 // withheldDealing gives the dealing to at most one member, even when the member's own proposal names it.
 var withheldDealing = strategy{"withheld_dealing", func(a attack) {
 	a.withholdKind(ceremony.KindDealing, a.drawMembers(a.Rand.IntN(2))...)
+}}
+
+// silence stays connected, and sends nothing that the member's state machine produces.
+var silence = strategy{"silence", func(a attack) {
+	a.frameRewriters = append(a.frameRewriters, func(*wire.CeremonyFrame) *wire.CeremonyFrame {
+		a.markReached(a.path)
+		return nil
+	})
 }}
 
 // withheldVotes makes every quorum depend on all other members.
