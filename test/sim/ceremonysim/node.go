@@ -58,6 +58,9 @@ func (s *simulation) addNode(member int) *node {
 		clock: sim.NewClock(s.Scheduler, s.announcement.CeremonyStart.Sub(ceremonyStart)), disk: sim.NewDisk[store.Record](s.Scheduler),
 		reports: map[*epoch]*ceremonyrunner.Result{},
 	}
+	if member <= len(s.nodes) {
+		n.version = s.getNode(member).version
+	}
 	s.nodes = append(s.nodes, n)
 	s.instances[member] = append(s.instances[member], n)
 	return n
