@@ -1,0 +1,75 @@
+package main
+
+import "strings"
+
+const (
+	runnerDirectory   = "internal/service/ceremonyrunner/"
+	ceremonyDirectory = "internal/protocol/ceremony/"
+	beaconDirectory   = "internal/protocol/beacon/"
+	planFile          = "internal/protocol/handover/plan.go"
+	epochFile         = "internal/protocol/handover/epoch.go"
+	detectorFile      = "internal/protocol/standby/detector.go"
+)
+
+var bugs = []bug{
+	{"runtime/sends_before_sync", runnerDirectory + "effects.go", "envelope.IsImmediate || config.Queue.IsSynced()", "true"},
+	{"runtime/ignores_must_sync", runnerDirectory + "effects.go", "output.Records, output.MustSync", "output.Records, false"},
+	{"runtime/reports_before_sync", runnerDirectory + "effects.go", "r.submitted = result", "r.submitted = result; r.durable.Store(result)"},
+	{"runtime/shows_status_before_sync", runnerDirectory + "results.go", "r.machine.State() != durable.State", "false"},
+	{"runtime/exports_before_sync", runnerDirectory + "results.go", "!queue.IsSynced()", "false"},
+	{"runtime/does_not_forward_standby", runnerDirectory + "runtime.go", "HandleStandby(now, isStandby)", "HandleTimer(now)"},
+	{"runtime/starts_outside_standby", runnerDirectory + "runner.go", "HandleStandby(now, runtime.isStandby)", "HandleTimer(now)"},
+	{"runtime/uses_early_started_at", runnerDirectory + "load.go", "runner.startedAt,", "runner.startedAt - time.Hour,"},
+	{"runtime/keeps_started_at_after_standby", runnerDirectory + "runtime.go", "r.isStandby && !isStandby", "false"},
+	{"runtime/continues_useless_burns", runnerDirectory + "effects.go", "output.CancelledJobs", "nil"},
+	{"runtime/queue_forgets_running_sync", "internal/service/commitqueue/queue.go", " && !q.isFlushing", ""},
+	{"runtime/manager_does_not_forward_standby", "internal/service/epochs/manager.go", "m.runtime.SetStandby(isStandby)", ""},
+	{"runtime/share_signs_in_standby", "internal/service/epochs/window.go", "w.isStandby = isStandby", ""},
+
+	{"ceremony/signs_in_standby", ceremonyDirectory + "signing.go", "c.isStandby || !c.isStarted()", "!c.isStarted()"},
+	{"ceremony/signs_without_sync", ceremonyDirectory + "signing.go", "c.outbox.output.MustSync = true", ""},
+	{"ceremony/reports_share_without_sync", ceremonyDirectory + "steps.go", "c.outbox.output.MustSync = true", ""},
+	{"ceremony/stores_no_results", ceremonyDirectory + "ceremony.go", "c.outbox.storeResult(result)", ""},
+	{"ceremony/takes_no_lock_after_catch_up", ceremonyDirectory + "signing.go", "c.dealings.agreement.LockHighestQuorum()", ""},
+	{"ceremony/takes_no_report_lock_after_catch_up", ceremonyDirectory + "signing.go", "c.reports.agreement.LockHighestQuorum()", ""},
+	{"ceremony/forwards_no_lock", ceremonyDirectory + "broadcast.go", "number > lock.Round &&", "false &&"},
+	{"ceremony/aborts_without_redial", ceremonyDirectory + "abort.go", "case now < redialEnd:", "case false:"},
+	{"ceremony/aborts_on_own_clock", ceremonyDirectory + "abort.go", "case c.computeMedianClock().Wall", "case c.clock.Wall"},
+	{"ceremony/aborts_in_isolation", ceremonyDirectory + "abort.go", "case c.sync.GetSyncedCount() >= c.faultLimit:", "default:"},
+	{"sync/stops_after_first_page", "internal/protocol/transcriptsync/pass.go", "len(p.pass.cursor) == 0", "true"},
+
+	{"order/late_share_before_ceremony", runnerDirectory + "order.go", "return 0", "return 3"},
+	{"order/ignores_active_epoch", runnerDirectory + "order.go", "return 1", "return 2"},
+	{"order/latest_deadline_first", runnerDirectory + "order.go", "!first.isUndecided(now)", "true"},
+
+	{"budget/ceremony_frames_are_free", runnerDirectory + "runner.go", "r.runtime.config.Charge(peer, output.Cost)", ""},
+	{"budget/answers_backlogged_peer", runnerDirectory + "effects.go", " || r.runtime.config.IsBacklogged(r.getMemberID(member))", ""},
+	{"budget/reads_from_debtor", "internal/system/transport/receive.go", "; delay > 0;", "; delay < 0;"},
+	{"budget/pool_has_no_quota", "internal/system/budget/pool.go", " || p.usedByPeer[peer] >= p.quota", ""},
+
+	{"handover/cancelled_epoch_is_eligible", epochFile, "e.HasKey() && !e.IsCancelled", "e.HasKey()"},
+	{"handover/orders_by_number", epochFile, "e.Start.Compare(other.Start), ", ""},
+	{"handover/failed_epoch_ends_beacon", planFile, "epoch.IsEligible() {\n\t\t\tend =", "true {\n\t\t\tend ="},
+	{"handover/active_epoch_leaves_mesh", planFile, "planned.HasMesh = planned.IsActive || ", "planned.HasMesh = "},
+	{"handover/prunes_on_own_clock", "internal/service/epochs/pruning.go", "ComputeConfirmedWall(offsets)", "ComputeConfirmedWall(offsets[:0])"},
+
+	{"beacon/signs_on_own_clock", beaconDirectory + "signing.go", "m.now.ComputeConfirmedWall(offsets)", "m.now.Wall"},
+	{"beacon/accepts_unverified_round", beaconDirectory + "jobs.go", "j.keys.Verify(0, j.round, j.signature)", "true"},
+	{"beacon/serves_before_sync", "internal/service/beaconservice/archive.go", "}}, true, func()", "}}, false, func()"},
+
+	{"standby/contested_disk_starts_active", detectorFile, "d.isStandby = true\n", "\n"},
+	{"standby/old_disk_signs_clock_version", detectorFile, "d.signRecord(addresses, 0)", "d.signRecord(addresses, computeClockVersion(now))"},
+	{"standby/isolated_instance_takes_over", detectorFile, "r.replyCount == 0", "false"},
+}
+
+// selectSimulator returns the package of the simulator that runs the bug's file.
+func selectSimulator(seeded bug) string {
+	switch area, _, _ := strings.Cut(seeded.name, "/"); area {
+	case "beacon", "handover":
+		return "./test/sim/beaconsim"
+	case "standby":
+		return "./test/sim/gossipsim"
+	default:
+		return "./test/sim/ceremonysim"
+	}
+}
