@@ -36,6 +36,7 @@ var bugs = []bug{
 	{"ceremony/aborts_without_redial", ceremonyDirectory + "abort.go", "case now < redialEnd:", "case false:"},
 	{"ceremony/aborts_on_own_clock", ceremonyDirectory + "abort.go", "case c.computeMedianClock().Wall", "case c.clock.Wall"},
 	{"ceremony/aborts_in_isolation", ceremonyDirectory + "abort.go", "case c.sync.GetSyncedCount() >= c.faultLimit:", "default:"},
+	{"ceremony/aborts_on_empty_disk", ceremonyDirectory + "abort.go", "case !mayAbort && isEarly:", "case mayAbort || isEarly: mayAbort = true; case false:"},
 	{"sync/stops_after_first_page", "internal/protocol/transcriptsync/pass.go", "len(p.pass.cursor) == 0", "true"},
 
 	{"order/late_share_before_ceremony", runnerDirectory + "order.go", "return 0", "return 3"},

@@ -32,6 +32,7 @@ type fixture struct {
 	queue     *commitqueue.Queue
 	keys      []*keyfile.Key
 
+	isBacklogged bool
 	sentMessages []*ceremony.Message
 	published    []*Result
 	charges      map[chain.ValidatorID]time.Duration
@@ -62,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 		Key:     f.keys[0], Clock: clock, Store: database, Queue: f.queue, Verifier: f, Logger: slog.New(slog.DiscardHandler),
 		Send:           f.recordPayload,
 		Charge:         func(peer chain.ValidatorID, cost time.Duration) { f.charges[peer] += cost },
-		IsBacklogged:   func(chain.ValidatorID) bool { return false },
+		IsBacklogged:   func(chain.ValidatorID) bool { return f.isBacklogged },
 		GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return 0, true },
 		OnFailure:      func(err error) { t.Error(err) },
 	})

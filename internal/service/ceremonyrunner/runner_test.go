@@ -114,13 +114,29 @@ func TestInvalidFrameIsCharged(t *testing.T) {
 	}
 }
 
+func (f *fixture) requestOwnDealing(runner *Runner) {
+	status, _ := runner.GetStatus()
+	request := &wire.FetchRequest{Id: 1, Hashes: status.DealingHash[:]}
+	f.deliverFrame(runner, 2, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: request}})
+}
+
+func TestBackloggedPeerGetsNoReply(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startCeremony(1)
+	f.flushQueue()
+	for expectedCount, isBacklogged := range []bool{true, false} {
+		f.sentMessages, f.isBacklogged = nil, isBacklogged
+		if f.requestOwnDealing(runner); len(f.sentMessages) != expectedCount {
+			t.Errorf("with isBacklogged %v, %d messages were sent, expected %d", isBacklogged, len(f.sentMessages), expectedCount)
+		}
+	}
+}
+
 func TestRepliesDuringStalledCommitAreBounded(t *testing.T) {
 	f := newFixture(t)
 	runner := f.startCeremony(1)
-	status, _ := runner.GetStatus()
-	for id := range uint64(5000) {
-		request := &wire.FetchRequest{Id: id + 1, Hashes: status.DealingHash[:]}
-		f.deliverFrame(runner, 2, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: request}})
+	for range 5000 {
+		f.requestOwnDealing(runner)
 	}
 	f.flushQueue()
 	if size := len(f.sentMessages) * len(f.sentMessages[0].Body); size > maxUnsentBytes || size < maxUnsentBytes/2 || runner.isBacklogged(2) {

@@ -52,16 +52,19 @@ func TestClocksAheadBeforeCeremonyCostNothing(t *testing.T) {
 	}
 }
 
-// Confirmations reach nobody, so the ceremony times out and the member cannot learn that it has confirmed.
+// Confirmations reach nobody, so the ceremony times out and the member cannot learn that it has confirmed. It
+// then verifies too slowly to confirm again.
 func TestEmptyDiskWithClockBehindNeverAborts(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 		s := newTimedSimulation(seed, committeeSpec{memberCount: 7, timeout: mediumTimeout}, defaultTiming, counters)
 		target := s.getNode(s.drawMember())
+		s.isDropUnnoticed = true
 		s.dropRules = append(s.dropRules, func(_ int, message *ceremony.Message) bool { return message.Kind == ceremony.KindConfirmation })
 		s.At(ceremonyStart.Add(time.Minute), func() {
 			if !s.hasSigned(target.member, ceremony.KindConfirmation) {
 				s.reportViolation("member %d has not confirmed", target.member)
 			}
+			target.burn = mediumTimeout
 			target.rollBackDisk(nil, 0)
 			target.stepClockAndReturn(-10*time.Minute, []time.Duration{time.Second, time.Minute}[seed%2])
 		})

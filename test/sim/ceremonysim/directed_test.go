@@ -121,3 +121,17 @@ func TestCatchUpAfterFloodOnSlowLinks(t *testing.T) {
 		return cmp.Or(s.violation, counters.RequireCoverage(1, pathCatchUp))
 	})
 }
+
+func TestRestartRepeatsOnlyInterruptedBurn(t *testing.T) {
+	const memberCount, finishedCount = 7, 4
+	sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, counters sim.Counters) error {
+		s := newStableSimulation(seed, memberCount, counters)
+		target := s.getNode(s.drawMember())
+		s.At(ceremonyStart.Add(finishedCount*s.timing.burn+s.timing.burn/2), func() { target.restartAfter(0) })
+		s.requireSuccess()
+		if count := len(target.process.findParticipant(s.epoch).burnCounts); count != memberCount-finishedCount {
+			s.reportViolation("member %d verified %d dealings after its restart, expected %d", target.member, count, memberCount-finishedCount)
+		}
+		return s.violation
+	})
+}

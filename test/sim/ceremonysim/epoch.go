@@ -30,6 +30,8 @@ type epoch struct {
 	sendHooks []func(author *node, message *ceremony.Message)
 	// dropRules make the network lose every matching message, whoever relays it.
 	dropRules []func(recipient int, message *ceremony.Message) bool
+	// isDropUnnoticed lets a reply complete its fetch although a rule has removed messages from it.
+	isDropUnnoticed bool
 	// forgedPaths maps each forged message to the coverage path that its delivery reaches.
 	forgedPaths map[chain.Signature]string
 }

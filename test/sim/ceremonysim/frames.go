@@ -113,10 +113,13 @@ func (p *process) sendPacket(recipient int, outgoing packet) {
 }
 
 func (e *epoch) applyDropRules(recipient int, outgoing packet) packet {
+	var fetchID uint64
+	if e.isDropUnnoticed {
+		fetchID = outgoing.frame.GetBatch().GetFetchId()
+	}
 	for _, rule := range e.dropRules {
 		if isDropped := func(message *ceremony.Message) bool { return rule(recipient, message) }; slices.ContainsFunc(outgoing.messages, isDropped) {
-			// The remaining messages no longer complete a fetch.
-			outgoing = e.buildPacket(slices.DeleteFunc(slices.Clone(outgoing.messages), isDropped), 0)
+			outgoing = e.buildPacket(slices.DeleteFunc(slices.Clone(outgoing.messages), isDropped), fetchID)
 		}
 	}
 	return outgoing

@@ -31,7 +31,9 @@ type ledger struct {
 
 	bySignature map[chain.Signature]*ceremony.Message
 	byHash      map[chain.Hash]*ceremony.Message
-	isSent      map[*ceremony.Message]bool
+	// values holds the body of each proposed value by its hash.
+	values map[chain.Hash][]byte
+	isSent map[*ceremony.Message]bool
 	// sentBySlot holds the first message that an honest member sent in each slot.
 	sentBySlot map[slot]*ceremony.Message
 
@@ -63,7 +65,7 @@ func newLedger() ledger {
 	return ledger{
 		byzantine: map[int]bool{}, followsRunbook: map[int]bool{}, faultyDealers: map[int]bool{},
 		bySignature: map[chain.Signature]*ceremony.Message{}, byHash: map[chain.Hash]*ceremony.Message{},
-		isSent: map[*ceremony.Message]bool{}, sentBySlot: map[slot]*ceremony.Message{},
+		values: map[chain.Hash][]byte{}, isSent: map[*ceremony.Message]bool{}, sentBySlot: map[slot]*ceremony.Message{},
 		sentCounts: map[statement]int{}, locks: map[slot]*ceremony.Message{}, decisions: map[ceremony.Stage]chain.Hash{},
 	}
 }
@@ -95,6 +97,9 @@ func (c *committee) computeHash(message *ceremony.Message) chain.Hash {
 func (e *epoch) recordMessage(message *ceremony.Message) {
 	message.Hash = e.computeHash(message)
 	e.ledger.bySignature[message.Signature], e.ledger.byHash[message.Hash] = message, message
+	if message.Kind == ceremony.KindProposal {
+		e.ledger.values[message.Subject] = message.Body
+	}
 	e.RecordBytes(message.Hash[:])
 }
 

@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -26,26 +27,32 @@ func (v verifier) StartJob(job ceremony.VerifyJob, _ pacer.Backlog, finish func(
 	owner.checkJobOrder()
 	owner.runningJobCount++
 	isFinished := false
-	finishOnce := func(err error) {
-		if isFinished {
-			return
-		}
-		isFinished = true
-		owner.runningJobCount--
-		if err != nil {
-			finish(ceremony.VerifyResult{}, err)
-		} else {
+	v.scheduleAction(v.burn, func() {
+		if !isFinished {
+			isFinished = true
+			owner.runningJobCount--
 			finish(owner.completeJob(job), nil)
 		}
+	})
+	return func() {
+		if !isFinished {
+			isFinished = true
+			v.runAction(func() {
+				owner.runningJobCount--
+				finish(ceremony.VerifyResult{}, context.Canceled)
+			})
+		}
 	}
-	v.scheduleAction(v.burn, func() { finishOnce(nil) })
-	return func() { v.runAction(func() { finishOnce(context.Canceled) }) }
 }
 
 // completeJob does not cache forged dealings, whose number across runs has no bound.
 func (p *participant) completeJob(job ceremony.VerifyJob) (result ceremony.VerifyResult) {
 	if p.burnCounts[job.Dealer]++; p.burnCounts[job.Dealer] > maxBurnsPerDealer {
 		p.reportViolation("burn limit: member %d verifies dealer %d more than %d times", p.member, job.Dealer, maxBurnsPerDealer)
+	}
+	agreed := p.ledger.values[p.ledger.decisions[ceremony.StageDealings]]
+	if agreed != nil && p.machine.Phase() == ceremony.PhaseVerifying && !bytes.Contains(agreed, job.DealingHash[:]) {
+		p.reportViolation("burn limit: member %d finished a burn for dealer %d that the decision had made useless", p.member, job.Dealer)
 	}
 	if p.isForged(p.ledger.byHash[job.DealingHash]) {
 		result = job.Run()

@@ -1,0 +1,74 @@
+package ceremonysim
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// runForEachStage passes test the proposer order of a stage.
+func runForEachStage(t *testing.T, test func(s *simulation, stage ceremony.Stage, proposers []int) error) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
+		s, stage := newStableSimulation(seed, 7, counters), stages[seed%2]
+		s.timing.dealingWindow, s.timing.complaintWindow = time.Second, time.Second
+		err := test(s, stage, ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount))
+		return cmp.Or(s.violation, err)
+	})
+}
+
+// Every member precommits in round 0, but no precommit arrives, so a member that then loses its disk cannot recover
+// its own. It stays correct for the checks, so a prevote for the other value of round 1 violates its lock.
+func TestEmptyDiskRegainsLockFromPrevoteQuorum(t *testing.T) {
+	runForEachStage(t, func(s *simulation, stage ceremony.Stage, proposers []int) error {
+		s.dropRules = append(s.dropRules, func(_ int, message *ceremony.Message) bool {
+			return message.Kind == ceremony.KindPrecommit && message.Stage == stage && message.Round == 0
+		})
+		s.isDropUnnoticed = true
+		s.getNode(proposers[1]).makeMalicious(strategy{censoringProposer.name, func(a attack) {
+			a.rewriteKind(ceremony.KindProposal, func(_ int, proposal *ceremony.Message) *ceremony.Message {
+				if a.isForged(proposal) {
+					return proposal
+				}
+				return a.forgeProposal(proposal, [][]byte{proposal.Body[hashSize:]})
+			})
+			a.observeKind(ceremony.KindProposal, func(proposal *ceremony.Message) {
+				if proposal.Stage == stage && proposal.Round == 1 {
+					s.After(0, func() { s.getNode(proposers[len(proposers)-1]).rollBackDisk(nil, 0) })
+				}
+			})
+		}})
+		s.requireSuccess()
+		return s.counters.RequireCoverage(1, pathCatchUp, strategyPathPrefix+censoringProposer.name)
+	})
+}
+
+// One member alone sees the prevote quorum of round 0, and no sync repairs that. An item arrives after round 0, so
+// a proposer without the quorum would build another value.
+func TestNextProposerLearnsLockWithoutSync(t *testing.T) {
+	runForEachStage(t, func(s *simulation, stage ceremony.Stage, proposers []int) error {
+		for _, n := range s.nodes {
+			n.makeMalicious(withheldFetchReplies)
+		}
+		s.getNode(proposers[3]).delayItem(stage)
+		var values []chain.Hash
+		hasRoundEnded := false
+		s.sendHooks = append(s.sendHooks, func(_ *node, message *ceremony.Message) {
+			hasRoundEnded = hasRoundEnded || (message.Kind == ceremony.KindRoundChange && message.Stage == stage)
+			if message.Kind == ceremony.KindProposal && message.Stage == stage {
+				values = append(values, message.Subject)
+			}
+		})
+		s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
+			return message.Kind == ceremony.KindPrevote && message.Stage == stage && !hasRoundEnded && recipient != proposers[2]
+		})
+		if !s.runUntil(ceremonyStart.Add(time.Minute), func() bool { return len(values) == 2 }) || values[0] != values[1] {
+			return fmt.Errorf("the first proposals of stage %d are %v, expected the locked value twice", stage, values)
+		}
+		return nil
+	})
+}
