@@ -88,3 +88,9 @@ cores did not show it (worst start of `/bin/true` on another core: 32 ms). A loo
 
 My first fix was the fourth row, and it was useless: the last thread of a killed process unmaps the libraries, and the starved thread is always
 last. The lock was not traced; the static binary's result points to the one on a shared library's mappings. The reported 22 s were not reached.
+
+## Pauses that nobody needed
+
+Under a flood the node's own bursts looked like a co-tenant, and a pinned member took 64 s for 20 s of burn, with its core idle for half of that. The
+child now subtracts the node's CPU time from a preemption. On separate one-core machines the core was idle for 0.9 to 2.7 s of a ceremony, against at
+most 0.4 s under a bare burn; the pause's poll interval, which grew by half, now grows by an eighth.

@@ -73,7 +73,7 @@ func (j *job) burnInChild(ctx context.Context, length time.Duration) (time.Durat
 	if err := j.ensureChild(ctx); err != nil {
 		return 0, err
 	}
-	initialCPU := readProcessCPU(j.process.Pid)
+	initialCPU := burner.ReadProcessCPU(j.process.Pid)
 	if err := j.process.sendRequest(length); err != nil {
 		return 0, err
 	}
@@ -84,7 +84,7 @@ func (j *job) burnInChild(ctx context.Context, length time.Duration) (time.Durat
 			return cpu, err
 		}
 		stalledFor += window
-		if cpu = readProcessCPU(j.process.Pid) - initialCPU; cpu > j.sampledCPU {
+		if cpu = burner.ReadProcessCPU(j.process.Pid) - initialCPU; cpu > j.sampledCPU {
 			stalledFor = 0
 		}
 		j.recordProgress(cpu)

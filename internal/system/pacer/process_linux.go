@@ -31,11 +31,3 @@ func setTimerSlack() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(childTimer
 func setIdlePriority(pid int) error {
 	return unix.SchedSetAttr(pid, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
 }
-
-// readProcessCPU returns the CPU time of process pid, or 0 if it has exited.
-func readProcessCPU(pid int) time.Duration {
-	const schedulerClock = 2
-	var now unix.Timespec
-	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &now) // The ID is that of clock_getcpuclockid(3).
-	return time.Duration(now.Nano())
-}

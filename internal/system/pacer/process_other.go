@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os/exec"
 	"runtime"
-	"time"
 )
 
 var errNoIdlePriority = fmt.Errorf("idle priority on %s: %w", runtime.GOOS, errors.ErrUnsupported)
@@ -15,7 +14,5 @@ var errNoIdlePriority = fmt.Errorf("idle priority on %s: %w", runtime.GOOS, erro
 func buildChildCommand(bool) (*exec.Cmd, error) { return nil, errNoIdlePriority }
 
 func setTimerSlack() {}
-
-func readProcessCPU(int) time.Duration { return 0 }
 
 func setIdlePriority(int) error { return errNoIdlePriority }

@@ -19,3 +19,12 @@ func readThreadClock() time.Duration {
 	}
 	return time.Duration(now.Nano())
 }
+
+// ReadProcessCPU returns the CPU time of process pid, or 0 if it has exited.
+func ReadProcessCPU(pid int) time.Duration {
+	const schedulerClock = 2
+	var now syscall.Timespec
+	// The clock's ID is that of clock_getcpuclockid(3).
+	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, uintptr(^pid<<3|schedulerClock), uintptr(unsafe.Pointer(&now)), 0)
+	return time.Duration(now.Nano())
+}

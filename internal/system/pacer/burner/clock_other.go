@@ -15,3 +15,6 @@ func readThreadClock() time.Duration {
 	}
 	return time.Duration(now.Nano())
 }
+
+// ReadProcessCPU returns 0, because this system has no child processes that burn.
+func ReadProcessCPU(int) time.Duration { return 0 }

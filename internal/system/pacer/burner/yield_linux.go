@@ -20,7 +20,7 @@ const (
 	// co-tenant that still runs about one time slice.
 	firstPause      = 20 * time.Millisecond
 	maxPause        = 90 * time.Millisecond
-	minPollInterval = 500 * time.Microsecond
+	minPollInterval = 300 * time.Microsecond
 )
 
 // yielder burns only while no other process needs the core. Idle priority achieves that within one scheduling group,
@@ -32,12 +32,18 @@ type yielder struct {
 }
 
 func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
-	previousCPU, previousWall := readThreadClock(), time.Now()
+	previousCPU, previousWall, nodeCPU := readThreadClock(), time.Now(), ReadProcessCPU(syscall.Getppid())
 	for burned < duration && !isInputClosed.Load() {
 		BurnCPU(min(yieldQuantum, duration-burned))
 		cpu, wall := readThreadClock(), time.Now()
 		burned += cpu - previousCPU
-		if y.recordQuantum(cpu-previousCPU, wall.Sub(previousWall)) && burned < duration {
+		elapsed := wall.Sub(previousWall)
+		if elapsed-(cpu-previousCPU) >= minPreemption { // The node's own work is no reason to pause.
+			previousNodeCPU := nodeCPU
+			nodeCPU = ReadProcessCPU(syscall.Getppid())
+			elapsed -= nodeCPU - previousNodeCPU
+		}
+		if y.recordQuantum(cpu-previousCPU, elapsed) && burned < duration {
 			limit := maxPause
 			if y.preemptionCount == contendedCount {
 				limit = firstPause
@@ -62,10 +68,10 @@ func (y *yielder) recordQuantum(cpu, wall time.Duration) bool {
 	return y.preemptionCount >= contendedCount
 }
 
-// waitForFreeCore returns at once if nothing else is runnable, as after the node's own work or a hypervisor's steal time.
+// waitForFreeCore returns at once if nothing else is runnable, as after a hypervisor's steal time.
 func waitForFreeCore(limit time.Duration) {
 	for paused := time.Duration(0); paused < limit && readRunnableCount() > runtime.NumCPU(); {
-		step := min(minPollInterval+paused/2, limit-paused)
+		step := min(minPollInterval+paused/8, limit-paused)
 		paused += step
 		interval := syscall.NsecToTimespec(int64(step))
 		_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0) // A signal only shortens the pause.
