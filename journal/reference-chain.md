@@ -9,7 +9,7 @@ Its shell commands were tested, but a shell has no replay, no halt and no second
 | Rule | Result |
 |---|---|
 | The proposer includes the latest round | Not built: the proposer knows the value, and can choose among recent ones |
-| First round after the block's own time | The fault test fails even without a halt: rounds were due up to 220 ms before their block's commit |
+| First round after the block's own time | The fault test fails even without a halt: rounds were due before their block was committed |
 | First round after the next block's time | Passes, because no validator in the test withholds a precommit. By argument, malicious voters can wait for the round and then drop the block |
 | First round after the time of block `H+2` | **Chosen.** It costs one more block of delay |
 
