@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -27,7 +28,8 @@ const (
 	summaryKey         = ResultPrefix + "s"
 )
 
-// Record is one stored value of a ceremony. It replaces an earlier record with the same key.
+// Record is one stored value of a ceremony. It replaces an earlier record with the same key. The caller must not modify
+// the Value of an output's record.
 type Record struct {
 	Key   string
 	Value []byte
@@ -45,7 +47,13 @@ func (o *outbox) storeMessage(prefix string, message *Message) {
 		key = append(key, message.Hash[:]...)
 	}
 	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
-	o.storeRecord(prefix+string(key), mustMarshal(stored))
+	value := mustMarshal(stored)
+	o.storeRecord(prefix+string(key), value)
+	if size := len(message.Body); size > 0 {
+		// The message shares the record's memory, so the dealings that wait for a commit are not held twice.
+		start := bytes.Index(value, message.Body)
+		message.Body = value[start : start+size : start+size]
+	}
 }
 
 // EncodeSummary returns the current summary record. It has no side effect.
