@@ -50,6 +50,8 @@ type item struct {
 	isProtected bool
 	// settledPeriod is the sync period from which a conflicting dealing no longer ends the protection.
 	settledPeriod int
+	// hasComplaint means that the missing report's author has proven a dealing faulty.
+	hasComplaint bool
 }
 
 type value struct {
@@ -123,6 +125,7 @@ func (r *broadcastRound) observeMessage(message *Message, syncPeriod int) {
 	case message.Kind == r.itemKind:
 		r.observeItem(message, syncPeriod)
 	case message.verdict == verdictValid && r.stage == StageReports:
+		r.items[message.Author].hasComplaint = true
 		r.collectReports()
 	}
 }
@@ -132,7 +135,9 @@ func (r *broadcastRound) observeItem(message *Message, syncPeriod int) {
 	case first.message != nil:
 		first.isProtected = first.isProtected && syncPeriod >= first.settledPeriod
 	case r.isValidItem(message):
-		*first = item{message, r.stage == StageDealings && !r.readiness.isReady, syncPeriod + settlementPeriodCount}
+		*first = item{
+			message: message, isProtected: r.stage == StageDealings && !r.readiness.isReady, settledPeriod: syncPeriod + settlementPeriodCount,
+		}
 		r.itemCount++
 		r.readiness.recordItem(r.peers)
 	}

@@ -3,7 +3,6 @@ package ceremony
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -78,9 +77,9 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return c.answerFetch(sender, payload.FetchRequest)
 	case *wire.CeremonyFrame_LivenessCheck:
 		if payload.LivenessCheck.GetIsReply() {
-			c.peers.recordReply(sender, payload.LivenessCheck)
+			c.peers.recordReply(sender)
 		} else {
-			c.answerLivenessCheck(sender)
+			c.outbox.sendLivenessCheck([]int{sender}, true)
 		}
 	}
 	// Any other payload belongs to a later version.
@@ -127,15 +126,4 @@ func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Dur
 	batch := c.outbox.sendMessages([]int{member}, messages)
 	batch.FetchId, batch.UnansweredCount = request.GetId(), uint32(len(hashes))
 	return time.Duration(len(messages)) * messageCost, nil
-}
-
-func (c *Ceremony) answerLivenessCheck(member int) {
-	reply := &wire.LivenessCheck{IsReply: true}
-	if c.peers.states[member].version > 1 {
-		reply.BusyMilliseconds = uint32(c.verification.estimateRemainingTime(c.dealings).Milliseconds())
-		if c.outcome.keyError != nil {
-			reply.BusyMilliseconds = math.MaxUint32
-		}
-	}
-	c.outbox.sendLivenessCheck([]int{member}, reply)
 }

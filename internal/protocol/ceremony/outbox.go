@@ -35,8 +35,8 @@ func (o *outbox) sendMessages(recipients []int, messages []*Message) *wire.Messa
 	return batch
 }
 
-func (o *outbox) sendLivenessCheck(recipients []int, check *wire.LivenessCheck) {
-	payload := &wire.CeremonyFrame_LivenessCheck{LivenessCheck: check}
+func (o *outbox) sendLivenessCheck(recipients []int, isReply bool) {
+	payload := &wire.CeremonyFrame_LivenessCheck{LivenessCheck: &wire.LivenessCheck{IsReply: isReply}}
 	o.send(Envelope{Recipients: recipients, Frame: &wire.CeremonyFrame{Payload: payload}, IsImmediate: true})
 }
 

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 const (
@@ -55,8 +53,6 @@ type peerState struct {
 	// hasOpenCheck means that no frame has arrived since the liveness check at checkedAt.
 	hasOpenCheck           bool
 	checkedAt, nextCheckAt time.Duration
-	// busyUntil is the earliest end of the member's burns, by its own account.
-	busyUntil time.Duration
 }
 
 func newPeerTable(committee *committee, clock *clockState, outbox *outbox) *peerTable {
@@ -81,7 +77,7 @@ func (t *peerTable) setConnection(member, version int) {
 		state.wasConnected, state.announcementDeadline = true, t.clock.Monotonic+announcementGrace
 		t.extendRedialGrace()
 	}
-	state.version, state.hasOpenCheck, state.nextCheckAt, state.busyUntil = version, false, 0, 0
+	state.version, state.hasOpenCheck, state.nextCheckAt = version, false, 0
 }
 
 func (t *peerTable) recordFrame(member int) {
@@ -134,13 +130,12 @@ func (t *peerTable) sendChecks(members []int) {
 		state := &t.states[member]
 		state.hasOpenCheck, state.checkedAt, state.nextCheckAt = true, t.clock.Monotonic, t.clock.Monotonic+livenessCheckInterval
 	}
-	t.outbox.sendLivenessCheck(members, &wire.LivenessCheck{})
+	t.outbox.sendLivenessCheck(members, false)
 }
 
 // recordReply also measures how long a quorum takes to answer, so that a committee on overloaded machines does not fail
 // f+1 rounds before its timeouts double. Malicious members can raise that time only to the slowest honest member's.
-func (t *peerTable) recordReply(member int, reply *wire.LivenessCheck) {
-	t.states[member].busyUntil = t.clock.Monotonic + time.Duration(reply.GetBusyMilliseconds())*time.Millisecond
+func (t *peerTable) recordReply(member int) {
 	if t.quorumReplies == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -9,20 +10,24 @@ import (
 // quietPeriod, plus one latency, is the time without a new item after which the missing ones are not just in flight.
 const quietPeriod = 250 * time.Millisecond
 
-// silentDealerGrace is how much longer a connected dealer may be silent than a reporter. The burns hide this wait, but
-// nothing hides the wait for a report.
-const silentDealerGrace = 2 * time.Second
+// silenceGrace is how much longer than for a silent proposer a member waits for a silent member's useful item.
+const silenceGrace = 2 * time.Second
+
+// reportGrace, plus two latencies, is how long after the first q reports those without a known complaint are awaited.
+// The members' burns end at different times, so a longer wait would always be used up. A complaint that comes later still
+// gives evidence, and recovery gives its author the share.
+const reportGrace = time.Second
 
 // settlementPeriodCount is the number of sync periods in which a message reaches nearly all members from one of them.
 const settlementPeriodCount = 8
 
-// readiness decides when a member stops waiting for items. With q of them it could propose, but a healthy member's item
-// should not be left out. So it waits for each missing member that is connected and answers, or may be about to
-// connect. The window only bounds that wait.
+// readiness decides when a member stops waiting for items. With q of them it could propose, but a healthy member's
+// dealing or accusation should not be left out. So it waits for each such member that is connected and answers, or may
+// be about to connect. The window only bounds that wait.
 type readiness struct {
 	window    time.Duration
 	hasQuorum bool
-	windowEnd time.Duration
+	quorumAt  time.Duration
 	isReady   bool
 	// quietAt is quietPeriod after the last item, and livenessCheckAt is when the missing members are checked next.
 	quietAt, livenessCheckAt time.Duration
@@ -41,11 +46,11 @@ func (r *broadcastRound) updateReadiness(isWaitingFree bool) {
 		return
 	}
 	if !s.hasQuorum {
-		s.hasQuorum, s.windowEnd = true, now+s.window
+		s.hasQuorum, s.quorumAt = true, now
 	}
 	if now >= s.livenessCheckAt {
 		s.livenessCheckAt = now + livenessCheckInterval
-		r.peers.checkMembers(r.listAwaitedMembers())
+		r.peers.checkMembers(slices.DeleteFunc(r.listMissingMembers(), func(member int) bool { return !r.isItemUseful(member) }))
 	}
 	waitEnd := time.Duration(0)
 	if isWaitingFree && r.itemCount < r.memberCount {
@@ -54,33 +59,35 @@ func (r *broadcastRound) updateReadiness(isWaitingFree bool) {
 	for member := 1; member <= r.memberCount && waitEnd <= now; member++ {
 		waitEnd = r.computeWaitEnd(member)
 	}
-	s.isReady, s.nextCheckAt = now >= min(waitEnd, s.windowEnd), min(waitEnd, s.windowEnd, s.livenessCheckAt)
+	waitEnd = min(waitEnd, s.quorumAt+s.window)
+	s.isReady, s.nextCheckAt = now >= waitEnd, min(waitEnd, s.livenessCheckAt)
 }
 
 // computeWaitEnd returns until when a member's item is awaited if nothing more arrives.
 func (r *broadcastRound) computeWaitEnd(member int) time.Duration {
-	switch {
-	case r.items[member].message != nil || len(r.transcript.violations[member]) > 0:
+	if r.items[member].message != nil || len(r.transcript.violations[member]) > 0 {
 		return 0
-	case r.stage == StageReports && (r.peers.states[member].busyUntil > r.readiness.windowEnd || !r.session.HasValidKey(member)):
-		return 0
-	case member == r.self:
-		return never
 	}
-	failureTime := r.peers.computeFailureTime(member)
-	if !r.peers.isConnected(member) || failureTime == never {
-		return failureTime
+	s, waitEnd := &r.readiness, never
+	if member != r.self {
+		waitEnd = r.peers.computeFailureTime(member)
 	}
-	if r.stage == StageDealings {
-		failureTime += silentDealerGrace
+	if r.peers.isConnected(member) && waitEnd != never {
+		waitEnd = max(waitEnd+silenceGrace, s.quietAt)
 	}
-	return max(failureTime, r.readiness.quietAt)
+	if !r.isItemUseful(member) {
+		waitEnd = min(waitEnd, max(s.quorumAt+reportGrace+2*r.peers.getLatency(), s.quietAt))
+	}
+	return waitEnd
 }
 
-func (r *broadcastRound) listAwaitedMembers() []int {
-	return r.selectMembers(func(member int) bool {
-		return r.items[member].message == nil && (!r.readiness.hasQuorum || r.stage == StageDealings || r.peers.clock.Monotonic < r.computeWaitEnd(member))
-	})
+// isItemUseful reports whether a member's item is known to affect the key: any dealing, and a complainer's report.
+func (r *broadcastRound) isItemUseful(member int) bool {
+	return r.stage == StageDealings || r.items[member].hasComplaint
+}
+
+func (r *broadcastRound) listMissingMembers() []int {
+	return r.selectMembers(func(member int) bool { return r.items[member].message == nil })
 }
 
 // isWasteful reports whether a valid value lacks a protected dealing. Members burn those first, and withhold their

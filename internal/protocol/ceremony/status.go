@@ -177,7 +177,7 @@ func (c *Ceremony) explainBroadcast(round *broadcastRound) (string, []int) {
 	}
 	if !round.readiness.isReady {
 		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", round.itemKind, round.itemCount,
-			c.memberCount, c.quorum), round.listAwaitedMembers()
+			c.memberCount, c.quorum), round.listMissingMembers()
 	}
 	number := round.agreement.Round()
 	lacksMessage := func(kind Kind, member int) bool {

@@ -50,7 +50,6 @@ type verification struct {
 	// agreed is nil before the first decision. agreedResultCount of its dealings have a result.
 	agreed            []*Message
 	agreedResultCount int
-	lastBurn          time.Duration
 	// unsignedComplaints holds the results whose complaint this process has not published yet.
 	unsignedComplaints []VerifyResult
 }
@@ -118,7 +117,7 @@ func (v *verification) finishJob(result VerifyResult) bool {
 	if index < 0 {
 		return false
 	}
-	v.inFlight, v.lastBurn = slices.Delete(v.inFlight, index, index+1), result.BurnCPU
+	v.inFlight = slices.Delete(v.inFlight, index, index+1)
 	if v.agreed != nil {
 		v.agreedResultCount++
 	}
@@ -150,9 +149,4 @@ func (v *verification) countResults() int {
 // isComplete reports whether every agreed dealing has a result.
 func (v *verification) isComplete() bool {
 	return v.agreed != nil && v.agreedResultCount == len(v.agreed)
-}
-
-// estimateRemainingTime returns a lower bound: the time for the burns that have not started.
-func (v *verification) estimateRemainingTime(dealings *broadcastRound) time.Duration {
-	return time.Duration(max(0, v.countUnstartedJobs(dealings))/v.jobLimit) * v.lastBurn
 }

@@ -41,12 +41,17 @@ func affectMembers(isSingle bool, apply func(index int, n *node)) func(*simulati
 	}
 }
 
-// cheatSlowMember lets a dealer cheat only the last member that prepare slows down, to see whether its complaint counts.
+// cheatLastProposer lets a dealer cheat only a member that affectMembers selects, to see whether its complaint counts.
+func (s *simulation) cheatLastProposer(dealer int) {
+	victim := s.listLastProposers(1)[0].member
+	s.getNode(dealer).makeMalicious(strategy{badShareForOne.name, func(a attack) { a.corruptShares([]int{victim}) }})
+}
+
+// cheatSlowMember adds a cheating dealer to a scenario: the first in the order of the burns that no fault affects.
 func cheatSlowMember(prepare func(*simulation)) func(*simulation) {
 	return func(s *simulation) {
 		prepare(s)
-		victim := s.listLastProposers(1)[0].member
-		s.listLastProposers(s.faultLimit + 1)[0].makeMalicious(strategy{badShareForOne.name, func(a attack) { a.corruptShares([]int{victim}) }})
+		s.cheatLastProposer(slices.Min(ceremony.ProposerOrder(s.ceremonyID, ceremony.StageDealings, s.memberCount)[:s.quorum]))
 	}
 }
 
@@ -88,6 +93,11 @@ func starve(index int, n *node) {
 	})
 }
 
+// spreadSpeeds slows f members down by up to 8%, most of them by much less, as measured on separate machines.
+var spreadSpeeds = affectMembers(false, func(index int, n *node) {
+	n.burn += n.burn * time.Duration(8*(index+1)*(index+1)) / time.Duration(100*n.faultLimit*n.faultLimit)
+})
+
 var excessScenarios = []excessScenario{
 	{"faults/none", func(*simulation) {}},
 	{"faults/one_offline", affectMembers(true, takeOffline)},
@@ -110,6 +120,11 @@ var excessScenarios = []excessScenario{
 			a.withholdKind(ceremony.KindReport)
 		}})
 	})},
+	{"healthy/spread_speeds", cheatSlowMember(spreadSpeeds)},
+	{"healthy/spread_speeds_last_dealer_cheats", func(s *simulation) {
+		spreadSpeeds(s)
+		s.cheatLastProposer(s.memberCount)
+	}},
 	{"healthy/slow_disks", cheatSlowMember(affectMembers(false, func(_ int, n *node) { n.commitLatency = 3 * time.Second }))},
 	{"healthy/f_overloaded", cheatSlowMember(affectMembers(false, starve))},
 	{"healthy/one_overloaded", cheatSlowMember(affectMembers(true, starve))},
@@ -209,11 +224,22 @@ func TestFailedMembersCostLessThanEitherWindow(t *testing.T) {
 	}
 }
 
-func TestItemsOfSlowMembersThatAnswerAreIncluded(t *testing.T) {
-	for _, name := range []string{"healthy/slow_disks", "healthy/no_lead_time"} {
-		if result := measureExcess(t, findExcessScenario(name), 1, 0); result.omittedDealerCount+result.omittedComplaintCount > 0 {
-			t.Errorf("%s: omitted %d dealers and %d complaints, expected none", name, result.omittedDealerCount, result.omittedComplaintCount)
+func TestDealingsOfSlowMembersThatAnswerAreIncluded(t *testing.T) {
+	for _, name := range []string{"healthy/slow_disks", "healthy/no_lead_time", "healthy/one_announced_5s_late"} {
+		if count := measureExcess(t, findExcessScenario(name), 1, 0).omittedDealerCount; count > 0 {
+			t.Errorf("%s: omitted %d dealers, expected none", name, count)
 		}
+	}
+}
+
+func TestOnlyComplainersReportIsAwaitedForTheWindow(t *testing.T) {
+	const lag = 6 * time.Second
+	slowDown := affectMembers(true, func(_ int, n *node) { n.burn += lag / time.Duration(n.memberCount) })
+	if excess := measureExcess(t, excessScenario{prepare: slowDown}, 1, defaultTiming.burn).excess; excess > lag/2 {
+		t.Errorf("excess without a complaint is %v, expected at most %v", excess, lag/2)
+	}
+	if measureExcess(t, excessScenario{prepare: cheatSlowMember(slowDown)}, 1, defaultTiming.burn).omittedComplaintCount > 0 {
+		t.Errorf("the dealer that cheated a member with a lag of %v is qualified", lag)
 	}
 }
 
