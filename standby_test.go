@@ -1,0 +1,34 @@
+package tuvara_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/nodetest"
+)
+
+func TestInstanceInStandbySignsNothing(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 4)
+	older := network.Nodes[3]
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
+	older.WaitForState(t, 1, api.StateSucceeded)
+	changes, err := older.Subscribe(t.Context(), api.EventStandby)
+	require.NoError(t, err)
+	network.Configs[3].DataDirectory = t.TempDir()
+	network.StartNode(t, 3)
+	nodetest.WaitUntil(t, "the older instance reports standby", func() bool { return len(changes) == 1 })
+
+	_, err = older.Client.Sign(t.Context(), 1, []byte("message"))
+	expectKind(t, err, api.ErrConflict)
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 4, 2*time.Hour), append(network.Nodes, older)...)
+	network.Nodes[3].WaitForState(t, 2, api.StateSucceeded)
+	view, err := older.GetEpoch(2)
+	require.NoError(t, err)
+	if view.DealingHash != (chain.Hash{}) {
+		t.Errorf("the instance in standby has signed the dealing %s", view.DealingHash)
+	}
+}
