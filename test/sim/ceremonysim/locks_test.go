@@ -3,6 +3,7 @@ package ceremonysim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,8 +26,12 @@ func runForEachStage(t *testing.T, test func(s *simulation, stage ceremony.Stage
 // its own. It stays correct for the checks, so a prevote for the other value of round 1 violates its lock.
 func TestEmptyDiskRegainsLockFromPrevoteQuorum(t *testing.T) {
 	runForEachStage(t, func(s *simulation, stage ceremony.Stage, proposers []int) error {
-		s.dropRules = append(s.dropRules, func(_ int, message *ceremony.Message) bool {
-			return message.Kind == ceremony.KindPrecommit && message.Stage == stage && message.Round == 0
+		target := s.getNode(proposers[len(proposers)-1])
+		s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
+			// With the omitted item, the target would refuse the value of round 1 as wasteful even without a lock.
+			isOmitted := message.Kind == getItemKind(stage) && message.Author == proposers[1]
+			return (message.Kind == ceremony.KindPrecommit && message.Stage == stage && message.Round == 0) ||
+				(isOmitted && recipient == target.member && s.ledger.highestRound == 1)
 		})
 		s.isDropUnnoticed = true
 		s.getNode(proposers[1]).makeMalicious(strategy{censoringProposer.name, func(a attack) {
@@ -34,11 +39,11 @@ func TestEmptyDiskRegainsLockFromPrevoteQuorum(t *testing.T) {
 				if a.isForged(proposal) {
 					return proposal
 				}
-				return a.forgeProposal(proposal, [][]byte{proposal.Body[hashSize:]})
+				return a.forgeProposal(proposal, slices.Delete(slices.Collect(slices.Chunk(proposal.Body, hashSize)), a.member-1, a.member))
 			})
 			a.observeKind(ceremony.KindProposal, func(proposal *ceremony.Message) {
 				if proposal.Stage == stage && proposal.Round == 1 {
-					s.After(0, func() { s.getNode(proposers[len(proposers)-1]).rollBackDisk(nil, 0) })
+					s.After(0, func() { target.rollBackDisk(nil, 0) })
 				}
 			})
 		}})
