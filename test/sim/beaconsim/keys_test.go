@@ -10,7 +10,7 @@ import (
 
 // CPU times on one core, from docs/performance/beacon.md.
 const (
-	signTime             = 1500 * time.Microsecond
+	signTime             = 1100 * time.Microsecond
 	verifyTime           = 1300 * time.Microsecond
 	aggregatePartialTime = 130 * time.Microsecond
 	frameTime            = 45 * time.Microsecond
