@@ -17,7 +17,7 @@ const defaultPeriod = 30 * time.Second
 var (
 	validatorCount = flag.Int("beaconsim.validators", 2000, "number of validators in BenchmarkRounds")
 	committeeSize  = flag.Int("beaconsim.committee", 150, "committee size in BenchmarkRounds")
-	roundCount     = flag.Uint64("beaconsim.rounds", 100, "number of rounds per seed in BenchmarkRounds")
+	roundCount     = flag.Uint64("beaconsim.rounds", 20, "number of rounds per seed in BenchmarkRounds")
 )
 
 // startEpoch announces an epoch that succeeds, and runs until its start.
