@@ -118,7 +118,7 @@ func (m *Machine) GetStatus(wall time.Time, epoch uint64) (Status, bool) {
 	status := Status{
 		Epoch: epoch, Period: e.BeaconPeriod, DueRound: min(e.schedule.GetCurrentRound(wall), e.lastRound),
 		LastRound: e.lastRound, NewestRound: e.findNewestRound(wall),
-		Threshold: e.Announcement.Threshold, IsSigner: e.ShareIndex != 0,
+		Threshold: e.Announcement.Threshold, IsSigner: e.canProduce(1),
 		ExcludedCount: len(e.excluded), start: e.Start,
 	}
 	status.MissingCount, status.PartialCount = e.Rounds.CountMissing(status.DueRound), m.CountPartials(Key{epoch, status.DueRound})

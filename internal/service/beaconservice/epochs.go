@@ -71,7 +71,7 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 		}
 	}
 	epoch.PlannedEpoch = planned
-	if isStandby || planned.IsCancelled {
+	if isStandby {
 		epoch.ShareIndex = 0
 	} else if epoch.ShareIndex == 0 && epoch.Announcement.ShareIndex(l.config.Self) != 0 {
 		key, err := l.config.Epochs.GetSigningKey(planned.Number)

@@ -104,6 +104,10 @@ func TestRequestsForMissedRoundsCauseBoundedWork(t *testing.T) {
 			}
 		}
 
+		if charge := member.getCharge(peer); charge < peerQuota*time.Millisecond {
+			t.Errorf("%d signatures cost the peer %s, expected at least 1 ms each", peerQuota, charge)
+		}
+
 		var clients sync.WaitGroup
 		for round := range uint64(requestCount) {
 			clients.Go(func() {
