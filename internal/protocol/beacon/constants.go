@@ -19,9 +19,11 @@ const (
 const (
 	// requestDelay exceeds the time in which pushes reach almost all nodes across regions, so a healthy round causes
 	// few requests. The delay doubles with each attempt, and so does the number of links.
-	requestDelay      = 500 * time.Millisecond
-	maxRequestDelay   = 5 * time.Minute
-	firstRequestCount = 2
+	requestDelay    = 500 * time.Millisecond
+	maxRequestDelay = 5 * time.Minute
+	// The first attempt asks this many links and members.
+	firstLinkCount   = 4
+	firstMemberCount = 2
 	// From this attempt on, the peers probably lack the round: backfill only probes, and a member dials the others.
 	firstProbeAttempt = 2
 

@@ -136,10 +136,10 @@ func (m *Machine) advanceRequest(e *epochState, b *backoff, rounds []uint64, max
 		for _, link := range m.config.ListLinks() {
 			links = replaceRoute(links, link.GetRoute())
 		}
-		links = m.drawRoutes(e, links, firstRequestCount<<min(b.attemptCount, maxDoublingCount))
+		links = m.drawRoutes(e, links, firstLinkCount<<min(b.attemptCount, maxDoublingCount))
 		members := m.listConnectedMembers(e)
 		if b.attemptCount == 0 || !m.admitMemberRequest(e, slices.Min(rounds), maxMemberDelay) {
-			members = m.drawRoutes(e, members, firstRequestCount)
+			members = m.drawRoutes(e, members, firstMemberCount)
 		} else if b.attemptCount >= firstProbeAttempt && !e.HasMesh {
 			m.dialMembers(e)
 		}
