@@ -85,9 +85,8 @@ func (e *epochState) findNewestRound(wall time.Time) uint64 {
 type Status struct {
 	Epoch  uint64
 	Period time.Duration
-	// DueRound is the highest round that is due and not after LastRound. DueAt is zero if DueRound is 0.
+	// DueRound is the highest round that is due and not after LastRound.
 	DueRound uint64
-	DueAt    time.Time
 	// LastRound is 0 for a cancelled epoch, and math.MaxUint64 for one without a successor.
 	LastRound uint64
 	// NewestRound is the highest due round that the node holds. NewestDueAt is zero if NewestRound is 0.
@@ -95,9 +94,8 @@ type Status struct {
 	NewestDueAt time.Time
 	// MissingCount counts the rounds up to DueRound that the node lacks.
 	MissingCount uint64
-	// PartialCount counts the partial signatures that the node holds while it lacks DueRound.
-	PartialCount, Threshold int
-	IsSigner                bool
+	Threshold    int
+	IsSigner     bool
 	// ExcludedCount counts the peers that sent an invalid signature.
 	ExcludedCount int
 
@@ -121,10 +119,7 @@ func (m *Machine) GetStatus(wall time.Time, epoch uint64) (Status, bool) {
 		Threshold: e.Announcement.Threshold, IsSigner: e.canProduce(1),
 		ExcludedCount: len(e.excluded), start: e.Start,
 	}
-	status.MissingCount, status.PartialCount = e.Rounds.CountMissing(status.DueRound), m.CountPartials(Key{epoch, status.DueRound})
-	if status.DueRound > 0 {
-		status.DueAt = e.schedule.GetDueTime(status.DueRound)
-	}
+	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
 	if status.NewestRound > 0 {
 		status.NewestDueAt = e.schedule.GetDueTime(status.NewestRound)
 	}
