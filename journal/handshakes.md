@@ -38,3 +38,13 @@ against 0.2 to 0.4 s at 2,048.
 At 1,024 the request flood still exceeded its limit of 8.0 CPU-seconds in 20 s under load, with 8.5 and 10.1. A profile
 showed `accept` and refused handshakes, so a rate refusal now waits 250 ms; that flood then cost at most 4.9 in two runs.
 This helps only against a peer that waits for its refusal. Parallel dials still cost the full accept rate.
+
+## Real networks
+
+Four faults had one cause: every test dialed literal IPs on loopback, with the default cryptography. One timeout covered the
+lookup, the connect and the handshake; the listen IP was always the source; NAT64 addresses counted as private; and only X25519
+was offered. `test/connectivity` now has real processes for each.
+
+`net.Dialer` resolves and races address families by itself, but its race ends with the TCP handshake. It would accept a stale IP
+at which another validator or a proxy answers, so it only opens single connections here. `chain.IsPublicIP` keeps rejecting NAT64
+addresses: it also validates address records, which nodes of both versions must judge alike.

@@ -41,3 +41,15 @@ partition. The table gives the time from the heal to the next frame received, ov
 
 The price: an outage of over 10 s with data in flight costs a new handshake and a synchronization, and so does a receiver
 whose window stays shut for that long.
+
+## Suspension during the burn
+
+By calculation, 165 connections exchange 4,100 heartbeats during a 375 s burn, each with an acknowledgement. On virtual machines
+behind a tunnel, packets are a large part of what a one-core member loses.
+
+A longer interval for all connections was rejected: it would delay the detection of every failure, and proxies with an idle
+timeout of a minute would close idle connections all day. Instead a burning node's heartbeat suspends both ends for 2 minutes.
+In virtual time one connection then made 165 writes in 200 minutes, where the interval of 30 s gives 800.
+
+The price is that a silent failure of one peer goes unnoticed for minutes unless something is sent to it. A failure of the
+node's own link affects all connections, so the first timeout sends a heartbeat on each.

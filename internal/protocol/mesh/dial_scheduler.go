@@ -156,7 +156,9 @@ func (s *dialScheduler) getFallbackTime(dialAt time.Time, counts peerCounts) tim
 	postponementLimit := scaleDuration(maxPostponement+4*dialTime, min(1, math.Pow(inboundShare, 4)+2*failedShare))
 	postponement := min(max(0, s.lastProgressAt.Sub(dialAt)), postponementLimit)
 	// A connection reaches the accepting end half a round trip after the dialer has it.
-	return dialAt.Add(postponement + minFallbackDelay + dialTime*3/2 + scaleDuration(FallbackDelay, math.Pow(failedShare, 4)))
+	delay := postponement + minFallbackDelay + dialTime*3/2 + scaleDuration(FallbackDelay, math.Pow(failedShare, 4))
+	// A dial time that distance cannot explain is queueing, which varies by multiples between overloaded peers.
+	return dialAt.Add(min(delay+16*max(0, dialTime-2*initialDialTime), maxFallbackDelay))
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {

@@ -41,7 +41,7 @@ const (
 	// FallbackDelay is added while none of this node's own preferred dials has succeeded.
 	FallbackDelay   = 16 * time.Second
 	maxPostponement = 8 * time.Second
-	// maxFallbackDelay applies while preferred dials to more than a third of the peers are in progress.
+	// maxFallbackDelay bounds the sum. It applies while preferred dials to more than a third of the peers are in progress.
 	maxFallbackDelay = time.Minute
 	// initialDialTime, two round trips between continents, applies until a dial has succeeded.
 	initialDialTime = 500 * time.Millisecond
