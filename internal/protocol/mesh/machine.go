@@ -37,10 +37,10 @@ type Connection struct {
 type Output struct {
 	// CancelledDials must not be reported as failed. One that succeeds anyway is reported as usual.
 	CancelledDials []chain.ValidatorID
-	// Dials end in HandleConnection or HandleDialFailure. They are transient unless Machine.IsExpected.
-	Dials []chain.ValidatorID
 	// Closed connections need not be reported to HandleDisconnection.
 	Closed []Connection
+	// Dials end in HandleConnection or HandleDialFailure. They are transient unless Machine.IsExpected.
+	Dials []chain.ValidatorID
 	// Activated connections now carry their peer's frames.
 	Activated []Connection
 	// Heartbeats are connections that may be half-open; a write reveals it.
@@ -193,6 +193,11 @@ func (m *Machine) finishEvent(now time.Time) Output {
 	var expiry time.Time
 	m.peers = slices.DeleteFunc(m.peers, func(peer *peerState) bool {
 		m.expirePeer(now, peer)
+		// Any process reads a transient connection, also one in standby, which would keep the active one from being dialed.
+		if peer.isExpected && peer.connection != nil && peer.connection.IsTransient && peer.connection.Outbound {
+			m.closeConnection(peer)
+			peer.addEvidence(now)
+		}
 		if !peer.isNeeded() && peer.connection == nil {
 			delete(m.peersByID, peer.id)
 			return true
@@ -322,7 +327,7 @@ func (m *Machine) closeConnection(peer *peerState) {
 		return
 	}
 	m.output.Closed = append(m.output.Closed, *peer.connection)
-	// A lease can end in the event that activates its connection.
+	// One event can both activate and close a connection.
 	m.output.Activated = slices.DeleteFunc(m.output.Activated, func(activated Connection) bool { return activated == *peer.connection })
 	peer.connection, peer.isActive = nil, false
 }

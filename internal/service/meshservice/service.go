@@ -177,6 +177,10 @@ func (s *Service) applyOutput(output mesh.Output) (closed []*transport.Conn) {
 	for _, peer := range output.CancelledDials {
 		s.cancelDial(peer)
 	}
+	for _, connection := range output.Closed {
+		closed = append(closed, s.connections[connection])
+		delete(s.connections, connection)
+	}
 	for _, peer := range output.Dials {
 		ctx, cancel := context.WithCancel(context.Background())
 		s.dialCancellations[peer] = cancel
@@ -185,10 +189,6 @@ func (s *Service) applyOutput(output mesh.Output) (closed []*transport.Conn) {
 			kind = transport.KindMesh
 		}
 		s.tasks.Go(func() { s.dialPeer(ctx, kind, peer) })
-	}
-	for _, connection := range output.Closed {
-		closed = append(closed, s.connections[connection])
-		delete(s.connections, connection)
 	}
 	for _, connection := range output.Activated {
 		s.activateConnection(connection)

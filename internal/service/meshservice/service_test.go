@@ -274,7 +274,7 @@ func TestRequestedConnectionLastsWhileItsLeaseIsRenewed(t *testing.T) {
 	}
 }
 
-func TestRequestedConnectionJoinsMeshAndReturnsAfterDeparture(t *testing.T) {
+func TestMeshConnectionReplacesRequestedOneUntilDeparture(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *testCluster) {
 		requester, peer := cluster.startPair()
 		requester.RequestConnections([]chain.ValidatorID{peer.id})
@@ -282,14 +282,14 @@ func TestRequestedConnectionJoinsMeshAndReturnsAfterDeparture(t *testing.T) {
 		announceCommittee(requester, peer)
 		advanceTime(time.Hour)
 		cluster.waitForMesh(0, requester, peer)
-		peer.expectEvents(t, "connected")
+		peer.expectEvents(t, "connected", "disconnected", "connected")
 
 		requester.RequestConnections([]chain.ValidatorID{peer.id})
 		requester.SetPeers(nil)
 		peer.SetPeers(nil)
 		advanceTime(mesh.MinBackoff + time.Second)
 		requester.sendPayloads(t, peer, "request")
-		peer.expectEvents(t, "connected", "disconnected", "connected", "request")
+		peer.expectEvents(t, "connected", "disconnected", "connected", "disconnected", "connected", "request")
 	})
 }
 

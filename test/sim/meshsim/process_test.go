@@ -113,12 +113,12 @@ func (p *process) applyOutput(output mesh.Output) {
 		}
 		delete(p.dials, id)
 	}
+	for _, connection := range output.Closed {
+		p.removeSocket(p.sockets[connection])
+	}
 	for _, id := range output.Dials {
 		p.checkDial(id)
 		p.startDial(id)
-	}
-	for _, connection := range output.Closed {
-		p.removeSocket(p.sockets[connection])
 	}
 	for _, connection := range output.Activated {
 		if connection.IsTransient {
