@@ -21,14 +21,20 @@ const (
 	firstPause      = 20 * time.Millisecond
 	maxPause        = 90 * time.Millisecond
 	minPollInterval = 300 * time.Microsecond
+	// Pauses may exceed half of the time by maxPauseExcess. Beyond that the competitor is no burst, and may be another
+	// burn, so the core is shared without pauses for sharingPeriod.
+	maxPauseExcess = time.Second
+	sharingPeriod  = 30 * time.Second
 )
 
 // yielder burns only while no other process needs the core. Idle priority achieves that within one scheduling group,
 // but between groups the kernel alternates, so a chain node in another cgroup or session would lose half of the core.
 // That alternation shows as frequent preemptions.
 type yielder struct {
-	preemptionCount int
-	sincePreemption time.Duration
+	preemptionCount          int
+	sincePreemption          time.Duration
+	pauseExcess              time.Duration
+	lastPauseEnd, sharingEnd time.Time
 }
 
 func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
@@ -43,12 +49,13 @@ func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
 			nodeCPU = ReadProcessCPU(syscall.Getppid())
 			elapsed -= nodeCPU - previousNodeCPU
 		}
-		if y.recordQuantum(cpu-previousCPU, elapsed) && burned < duration {
+		if y.recordQuantum(cpu-previousCPU, elapsed) && burned < duration && wall.After(y.sharingEnd) {
 			limit := maxPause
 			if y.preemptionCount == contendedCount {
 				limit = firstPause
 			}
 			waitForFreeCore(limit)
+			y.recordPause(wall, time.Now())
 			cpu, wall = readThreadClock(), time.Now()
 		}
 		previousCPU, previousWall = cpu, wall
@@ -66,6 +73,13 @@ func (y *yielder) recordQuantum(cpu, wall time.Duration) bool {
 	}
 	y.preemptionCount, y.sincePreemption = y.preemptionCount+1, 0
 	return y.preemptionCount >= contendedCount
+}
+
+func (y *yielder) recordPause(start, end time.Time) {
+	y.pauseExcess = max(0, y.pauseExcess-start.Sub(y.lastPauseEnd)/2) + end.Sub(start)/2
+	if y.lastPauseEnd = end; y.pauseExcess > maxPauseExcess {
+		y.sharingEnd = end.Add(sharingPeriod)
+	}
 }
 
 // waitForFreeCore returns at once if nothing else is runnable, as after a hypervisor's steal time.

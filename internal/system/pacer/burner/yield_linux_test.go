@@ -32,3 +32,15 @@ func TestRunnableCountIncludesTheCaller(t *testing.T) {
 		t.Errorf("runnable count is %d, expected at least 1", count)
 	}
 }
+
+func TestOnlyLastingContentionEndsThePauses(t *testing.T) {
+	for pause, expected := range map[time.Duration]bool{200 * time.Millisecond: false, 500 * time.Millisecond: false, 800 * time.Millisecond: true} {
+		var detector yielder
+		for second := range int64(60) {
+			detector.recordPause(time.Unix(second, 0), time.Unix(second, 0).Add(pause))
+		}
+		if isSharing := !detector.sharingEnd.IsZero(); isSharing != expected {
+			t.Errorf("with a pause of %s in each second, sharing is %v", pause, isSharing)
+		}
+	}
+}
