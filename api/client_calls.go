@@ -97,7 +97,10 @@ func (c *Client) ForceValidators(ctx context.Context, registry chain.Registry) e
 
 // GetValidators returns the node's registry.
 func (c *Client) GetValidators(ctx context.Context) (chain.Registry, error) {
-	return getJSON[chain.Registry](ctx, c, "/v1/validators")
+	// The strict decoder of chain.Registry is for input: it takes twice as long, and would refuse a field that a reply gains.
+	type registryReply chain.Registry
+	reply, err := getJSON[registryReply](ctx, c, "/v1/validators")
+	return chain.Registry(reply), err
 }
 
 // GetAddresses returns the address table, the node's own record included.

@@ -38,7 +38,7 @@ type Status struct {
 	DialCount     uint64 `json:"dial_count"`
 	BytesSent     uint64 `json:"bytes_sent"`
 	BytesReceived uint64 `json:"bytes_received"`
-	// Standby is true while another process runs with the same identity and a newer address record.
+	// Standby is true while another process with the same identity is active.
 	Standby    bool `json:"standby"`
 	CatchingUp bool `json:"catching_up"`
 	// ClockSkewSeconds is the median difference between the node's clock and those of its peers.
