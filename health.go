@@ -165,6 +165,9 @@ func (c *factCollector) addLoad() {
 func (c *factCollector) addConnectivity() {
 	triggers, peers := health.ProbeTriggers{TimeoutCount: c.node.transport.Stats().TimeoutCount}, map[chain.ValidatorID]bool{}
 	for _, link := range c.node.gossip.Peers() {
+		if !peers[link.Peer] && c.facts.Now.Wall.Sub(link.ConnectedAt).Abs() < health.NewLinkAge {
+			triggers.NewPeerCount++
+		}
 		peers[link.Peer], triggers.HasInboundLink = true, triggers.HasInboundLink || !link.Outbound
 	}
 	for _, view := range c.facts.Announced {

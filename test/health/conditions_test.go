@@ -3,6 +3,7 @@ package health_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -27,6 +28,7 @@ func TestConditionAppearsAndClears(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		run                         func(*network)
 		needsNamespaces, stepsClock bool
+		extraNodeCount              int
 	}{
 		"stalled-beacon":    {run: stallBeacon},
 		"failed-epoch":      {run: failEpoch},
@@ -44,12 +46,15 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		"late-share":        {run: delayShare},
 		"hung-sync":         {run: delaySyncs, needsNamespaces: true},
 		"small-disk":        {run: shrinkDisk, needsNamespaces: true},
-		"large-packet-loss": {run: dropLargePackets, needsNamespaces: true},
+		"large-packet-loss": {run: announceOverLossyPath, needsNamespaces: true},
+		"stalled-links":     {run: joinOverLossyPath, needsNamespaces: true, extraNodeCount: 20},
+		"firewall":          {run: blockInboundPort, needsNamespaces: true, extraNodeCount: 10},
+		"paused-members":    {run: pauseMembersBeforeCeremony},
 		"clock":             {run: stepClock, stepsClock: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := localnet.Options{NodeCount: 5}
+			options := localnet.Options{NodeCount: 5 + scenario.extraNodeCount}
 			if scenario.stepsClock {
 				options.Binary = localnet.BuildBinaryWithClockOffset(t)
 			}
@@ -100,6 +105,17 @@ func stopMembersBeforeCeremony(n *network) {
 	n.Launcher.Kill(n.Nodes[:2]...)
 	n.expectConditions(api.ConditionQuorumUnreachable)
 	n.startNodes(n.Nodes...)
+}
+
+func pauseMembersBeforeCeremony(n *network) {
+	n.announceEpoch(newAnnouncement(1, n.Nodes, 2*time.Hour, time.Hour), n.Nodes...)
+	waitUntil(n.t, "the mesh is complete", func() bool {
+		status, _ := n.newClient(n.subject).GetStatus(n.t.Context())
+		return status.MeshPeerCount == len(n.others)
+	})
+	n.Launcher.Pause(n.Nodes[:2]...)
+	n.expectConditions(api.ConditionQuorumUnreachable)
+	n.Launcher.Resume(n.Nodes[:2]...)
 }
 
 func withholdAnnouncement(n *network) {
@@ -157,13 +173,40 @@ func advertiseClosedPort(n *network) {
 	require.NoError(n.t, err)
 }
 
+// dropLargePackets exempts the API port, because Prometheus scrapes the same IP.
 func dropLargePackets(n *network) {
-	ctx, ip := n.t.Context(), netip.MustParseAddrPort(n.subject.PeerAddress).Addr().String()
-	require.NoError(n.t, namespace.Root.SetInputRules(ctx, "ip daddr "+ip+" meta length > 1450 drop", "ip saddr "+ip+" meta length > 1450 drop"))
-	n.announceEpoch(newAnnouncement(1, n.Nodes, time.Hour, time.Hour), n.Nodes...)
+	address := netip.MustParseAddrPort(n.subject.APIAddress)
+	require.NoError(n.t, namespace.Root.SetInputRules(n.t.Context(),
+		fmt.Sprintf("ip daddr %s tcp dport != %d meta length > 1450 drop", address.Addr(), address.Port()),
+		fmt.Sprintf("ip saddr %s tcp sport != %d meta length > 1450 drop", address.Addr(), address.Port())))
+}
+
+func expectUnreachableThenRemoveRules(n *network) {
 	n.expectConditions(api.ConditionAddressUnreachable)
 	n.expectNoConditionLogged(n.others)
-	require.NoError(n.t, namespace.Root.SetInputRules(ctx))
+	require.NoError(n.t, namespace.Root.SetInputRules(n.t.Context()))
+}
+
+func announceOverLossyPath(n *network) {
+	dropLargePackets(n)
+	n.announceEpoch(newAnnouncement(1, n.Nodes, time.Hour, time.Hour), n.Nodes...)
+	expectUnreachableThenRemoveRules(n)
+}
+
+// joinOverLossyPath has enough records that every gossip link stalls in its first sync.
+func joinOverLossyPath(n *network) {
+	n.Launcher.Kill(n.subject)
+	dropLargePackets(n)
+	n.restartNode(n.subject, "--data", filepath.Join(n.Directory, "empty"))
+	expectUnreachableThenRemoveRules(n)
+}
+
+// blockInboundPort starts after a successful probe, so that only a trigger can cause the next one.
+func blockInboundPort(n *network) {
+	n.startBeacon(n.Nodes, n.Nodes)
+	address := netip.MustParseAddrPort(n.subject.PeerAddress)
+	require.NoError(n.t, namespace.Root.SetInputRules(n.t.Context(), fmt.Sprintf("ip daddr %s tcp dport %d drop", address.Addr(), address.Port())))
+	expectUnreachableThenRemoveRules(n)
 }
 
 // deleteDatabase uses a node without peers, because the first commit to a deleted file stops the node.

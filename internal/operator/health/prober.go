@@ -21,6 +21,8 @@ const (
 	idleProbeInterval      = time.Hour
 
 	minProbeFailures = 2
+	// NewLinkAge exceeds the lifetime of a link whose data is not acknowledged.
+	NewLinkAge = 20 * time.Second
 )
 
 // Reachability is the result of the probes of Addresses.
@@ -39,6 +41,8 @@ type ProbeTriggers struct {
 	// NextCeremonyStart is that of the last announced epoch of which this node is a member, or zero.
 	NextCeremonyStart time.Time
 	HasInboundLink    bool
+	// NewPeerCount counts the peers with a gossip link younger than NewLinkAge. It qualifies a probe without answers.
+	NewPeerCount int
 }
 
 // Prober decides when peers probe this node's addresses, and keeps the result. It is safe for concurrent use.
@@ -112,11 +116,11 @@ func (p *Prober) ProbeAddresses(ctx context.Context) error {
 	if err != nil || !slices.Equal(addresses, p.result.Addresses) {
 		return err
 	}
-	// A path that drops large packets also stalls the links that would carry the answers, and those then time out.
-	hasLostLinks := p.triggers.TimeoutCount >= p.probedTriggers.TimeoutCount+minWitnessCount
+	// A path that drops large packets also stalls the links that would carry the answers. Their handshakes succeed, so
+	// they are replaced again and again.
 	if reachedCount > 0 {
 		p.result.FailureCount = 0
-	} else if askedCount >= minWitnessCount || hasLostLinks {
+	} else if askedCount >= minWitnessCount || p.triggers.NewPeerCount >= minWitnessCount {
 		p.result.FailureCount++
 	}
 	p.result.AskedCount, p.result.ReachedCount = askedCount, reachedCount
