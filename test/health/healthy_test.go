@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
@@ -39,6 +40,11 @@ func TestHealthyNetworkRaisesNothing(t *testing.T) {
 			_, err = n.newClient(publisher).PutAddresses(t.Context(), []string{publisher.PeerAddress, publisher.SpareAddress}[:1+index%2])
 			require.NoError(t, err)
 			n.waitForRound(stable[0], uint64(index+1))
+			// The other tests keep the machine busy, so idle priority is slow.
+			checks, err := n.newClient(stable[3]).RunChecks(t.Context())
+			if err != nil || !slices.ContainsFunc(checks, func(check api.Check) bool { return check.Name == "cpu" && check.Result == api.CheckPassed }) {
+				t.Errorf("checks are %+v with error %v, expected cpu to pass", checks, err)
+			}
 		}
 		n.expectNoConditionLogged(nodes)
 		for _, node := range nodes {
