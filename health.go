@@ -84,6 +84,7 @@ func (n *Node) evaluateHealth() (*health.Facts, []api.Condition) {
 	facts := &health.Facts{ReadinessFacts: collectReadinessFacts(n), Now: n.clock.Now(), Network: n.config.Network}
 	collector := factCollector{node: n, facts: facts}
 	collector.addEpochs()
+	collector.excludeSilentMembers()
 	collector.addRegistration()
 	collector.addLoad()
 	collector.addConnectivity()
@@ -123,6 +124,20 @@ func (c *factCollector) addEpochs() {
 			c.facts.Active = view
 		} else {
 			c.facts.Announced = append(c.facts.Announced, *view)
+		}
+	}
+}
+
+// excludeSilentMembers counts a paused member as unreachable, because its connection takes a whole minute to time out.
+func (c *factCollector) excludeSilentMembers() {
+	for _, connection := range c.node.mesh.Peers() {
+		if !connection.IsSilent {
+			continue
+		}
+		for _, view := range c.views {
+			if index := slices.IndexFunc(view.Members, func(member api.MemberProgress) bool { return member.ID == connection.Peer }); index >= 0 {
+				view.Members[index].Connected = false
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/tuvara-chain/tuvara"
+	"github.com/tuvara-chain/tuvara/chain"
 )
 
 type keygenCommand struct {
@@ -12,7 +13,19 @@ type keygenCommand struct {
 }
 
 func (c *keygenCommand) Run(stdout io.Writer) error {
-	validator, err := tuvara.GenerateKey(c.Key)
+	return printRegistryEntry(stdout, c.Key, tuvara.GenerateKey)
+}
+
+type identityCommand struct {
+	Key string `required:"" env:"TUVARA_KEY" placeholder:"FILE" help:"Key file written by keygen."`
+}
+
+func (c *identityCommand) Run(stdout io.Writer) error {
+	return printRegistryEntry(stdout, c.Key, tuvara.ReadIdentity)
+}
+
+func printRegistryEntry(stdout io.Writer, keyPath string, getValidator func(path string) (chain.Validator, error)) error {
+	validator, err := getValidator(keyPath)
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ var rules = []rule{
 		action: "Check that the chain node runs, is synced and has this node's API address and token.",
 	},
 	{
-		code: api.ConditionQuorumUnreachable, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectUnreachableQuorum,
+		code: api.ConditionQuorumUnreachable, severity: api.SeverityCritical, delay: 15 * time.Second, detect: detectUnreachableQuorum,
 		causes: []api.ConditionCode{
 			api.ConditionStandby, api.ConditionNetworkMismatch, api.ConditionAddressUnreachable, api.ConditionAnnouncementMismatch,
 		},
