@@ -60,3 +60,10 @@ and range of five):
 - The benchmark first filled the address table with batches of 100 nodes whose only possible peer was the measured one.
   The set-up took over eight minutes, on tmpfs too, so fsync was a wrong guess. One node at a time takes 30 s. The
   suspected cause, not confirmed, is that the 100 kept evicting each other from that node's inbound connection slots.
+
+## The registry reply
+
+Giving `chain.Registry` a strict `UnmarshalJSON` also put the strict decoder into the Go client. Reading 2,000 validators
+over HTTP took 21 ms against 0.01 ms in Go, the largest ratio of any call, and a reply with a new field would have been
+refused. Decoding replies leniently takes 7.6 ms (medians of one run each). Commands take 9 to 27 ms whatever they do:
+about 6 ms are package initialization and 3 ms the flag parser, and neither has one large item.

@@ -15,12 +15,16 @@ import (
 // In each epoch two members are offline, one node restarts on another IP during the ceremony, and one publishes a record.
 func TestHealthyNetworkRaisesNothing(t *testing.T) {
 	const epochCount, committeeSize, epochLength = 20, 10, 6 * time.Second
+	// The timeout allows for several agreement rounds, so three epochs are announced at a time.
+	const ceremonyTimeout = 3 * epochLength
 	prepareTest(t)
 	runNetwork(t, localnet.Options{NodeCount: 16, Burn: 2 * time.Millisecond}, func(n *network) {
 		nodes := slices.Clone(n.Nodes)
 		// The first nodes never restart, so that nothing resets their delays.
 		stable := nodes[:4]
 		var announcements []*chain.Announcement
+		ticker := time.NewTicker(epochLength)
+		defer ticker.Stop()
 		for index := range epochCount {
 			members, err := n.files.SelectCommittee(committeeSize, uint(index))
 			require.NoError(t, err)
@@ -28,7 +32,7 @@ func TestHealthyNetworkRaisesNothing(t *testing.T) {
 			n.Launcher.Kill(offline...)
 			running := manifest.Subtract(nodes, offline)
 			n.startNodes(running...)
-			announcements = append(announcements, newAnnouncement(uint64(index+1), members, 0, epochLength))
+			announcements = append(announcements, newAnnouncement(uint64(index+1), members, 0, ceremonyTimeout))
 			for _, announcement := range announcements {
 				n.announceEpoch(announcement, running...)
 			}
@@ -39,12 +43,21 @@ func TestHealthyNetworkRaisesNothing(t *testing.T) {
 			publisher := stable[index%3]
 			_, err = n.newClient(publisher).PutAddresses(t.Context(), []string{publisher.PeerAddress, publisher.SpareAddress}[:1+index%2])
 			require.NoError(t, err)
-			n.waitForRound(stable[0], uint64(index+1))
+			waitUntil(t, "the epoch has a key", func() bool {
+				view, _ := n.newClient(stable[0]).GetEpoch(t.Context(), uint64(index+1))
+				return view.GroupKey != chain.Point{}
+			})
 			// The other tests keep the machine busy, so idle priority is slow.
 			checks, err := n.newClient(stable[3]).RunChecks(t.Context())
 			if err != nil || !slices.ContainsFunc(checks, func(check api.Check) bool { return check.Name == "cpu" && check.Result == api.CheckPassed }) {
 				t.Errorf("checks are %+v with error %v, expected cpu to pass", checks, err)
 			}
+			<-ticker.C
+		}
+		n.waitForRound(stable[0], epochCount)
+		for _, announcement := range announcements {
+			_, err := n.newClient(stable[0]).GetBeaconRound(t.Context(), announcement.Epoch, 1)
+			require.NoError(t, err)
 		}
 		n.expectNoConditionLogged(nodes)
 		for _, node := range nodes {
