@@ -21,7 +21,7 @@ func toInstant(wall time.Time) timing.Instant {
 	return timing.Instant{Wall: wall, Monotonic: time.Hour + wall.Sub(testStart)}
 }
 
-// fixture is member 1 of a committee of 4 whose other members the test plays.
+// fixture is member 1 of a committee whose other members the test plays.
 type fixture struct {
 	*Ceremony
 	t       testing.TB
@@ -29,13 +29,15 @@ type fixture struct {
 	records map[string]Record
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return newFixtureOfSize(t, 4) }
+
+func newFixtureOfSize(t testing.TB, memberCount int) *fixture {
 	f := &fixture{t: t, records: map[string]Record{}}
 	announcement := &chain.Announcement{
 		Epoch: 1, CeremonyStart: testStart, CeremonyDeadline: testDeadline, EpochStart: testStart.Add(time.Hour),
 	}
-	for index := range 4 {
-		f.keys = append(f.keys, keyfile.FromSeed([32]byte{byte(index)}))
+	for index := range memberCount {
+		f.keys = append(f.keys, keyfile.FromSeed([32]byte{byte(index), byte(index >> 8)}))
 		announcement.Members = append(announcement.Members, f.keys[index].Validator())
 	}
 	announcement, err := announcement.Normalize()
@@ -55,7 +57,7 @@ func (f *fixture) restart(now time.Time) {
 	if f.Ceremony, err = New(config, slices.Collect(maps.Values(f.records))); err != nil {
 		f.t.Fatal(err)
 	}
-	for member := 2; member <= 4; member++ {
+	for member := 2; member <= f.memberCount; member++ {
 		f.storeOutput(f.HandleConnection(toInstant(now), member, 2))
 	}
 }

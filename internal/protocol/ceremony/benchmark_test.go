@@ -1,0 +1,57 @@
+package ceremony
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
+)
+
+// BenchmarkMember runs one member through a ceremony without faults, with all its cryptography but no I/O. The other
+// members reuse the body of its dealing, so each job is the check of that one.
+func BenchmarkMember(b *testing.B) {
+	for _, memberCount := range []int{150, 300, 1000} {
+		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
+			for b.Loop() {
+				runCeremony(b, newFixtureOfSize(b, memberCount))
+			}
+		})
+	}
+}
+
+func runCeremony(b *testing.B, f *fixture) {
+	own := f.transcript.listByAuthor(KindDealing, 1)[0]
+	deliver := func(author int, message Message) {
+		b.StopTimer()
+		frame := f.buildBatchFrame(f.signAs(author, message))
+		b.StartTimer()
+		f.deliverFrame(max(author, 2), frame)
+	}
+	deliverFromAll := func(message Message) {
+		for author := 2; author <= f.memberCount; author++ {
+			deliver(author, message)
+		}
+	}
+	decide := func(round *broadcastRound) chain.Hash {
+		value := round.buildValue()
+		deliver(round.agreement.Proposer(0),
+			Message{Kind: KindProposal, Stage: round.stage, Subject: value, Body: transcriptsync.JoinHashes(round.values[value].hashes)})
+		deliverFromAll(Message{Kind: KindPrevote, Stage: round.stage, Subject: value})
+		deliverFromAll(Message{Kind: KindPrecommit, Stage: round.stage, Subject: value})
+		return value
+	}
+	deliverFromAll(Message{Kind: KindDealing, Body: own.Body})
+	decision := decide(f.dealings)
+	for len(f.verification.inFlight) > 0 {
+		share, _ := f.session.VerifyDealing(1, own.Body, 1, f.keys[0].EncryptionSecret())
+		job := f.verification.inFlight[0]
+		f.HandleResult(f.clock.Instant, VerifyResult{Dealer: job.Author, DealingHash: job.Hash, Share: share})
+	}
+	deliverFromAll(Message{Kind: KindReport, Subject: decision})
+	decide(f.reports)
+	deliverFromAll(Message{Kind: KindConfirmation, Subject: chain.Hash(f.outcome.summary.ResultDigest)})
+	if f.State() != StateSucceeded {
+		b.Fatalf("state is %s, expected succeeded", f.State())
+	}
+}
