@@ -284,8 +284,8 @@ func (r *broadcastRound) forwardLock(outbox *outbox) {
 }
 
 // selectRepair returns a member that holds what this member lacks to vote or decide, and the missing items; or 0 if no
-// request is due. The proposer holds its value's items, their proofs and the prevote quorum that justifies it. While
-// the items may still be on their way from their authors it is not asked, or every member would fetch them from it.
+// request is due. The proposer holds its value's items, their proofs and the prevote quorum that justifies it. If the
+// items may still come from their authors, two periodic syncs go first, or every member would fetch them from it.
 func (r *broadcastRound) selectRepair(syncPeriod int) (member int, hashes []chain.Hash) {
 	if r.decidedItems != nil {
 		return 0, nil
@@ -297,7 +297,7 @@ func (r *broadcastRound) selectRepair(syncPeriod int) (member int, hashes []chai
 	}
 	if round := r.agreement.Round(); !r.repair.isNeeded || r.repair.round != round {
 		r.repair = repairState{isNeeded: true, round: round, nextPeriod: syncPeriod}
-		if !r.readiness.isReady && r.peers.clock.Monotonic < r.readiness.quietAt {
+		if count := len(r.listMissingHashes(incomplete)); count > 0 && count <= r.memberCount-r.itemCount {
 			r.repair.nextPeriod += 2
 		}
 	}
@@ -305,17 +305,22 @@ func (r *broadcastRound) selectRepair(syncPeriod int) (member int, hashes []chai
 		return 0, nil
 	}
 	r.repair.nextPeriod = syncPeriod + 1
-	for _, candidate := range incomplete {
-		if v := r.values[candidate]; v != nil {
-			hashes = append(hashes, v.hashes[len(v.items):]...)
-		}
-	}
+	hashes = r.listMissingHashes(incomplete)
 	if _, isDecided := r.agreement.Decision(); isDecided {
 		// The proposer may be gone. Most members that voted hold the items.
 		voters := r.transcript.byGroup[messageGroup{KindPrecommit, r.stage}]
 		return voters[(r.self+syncPeriod)%len(voters)].Author, hashes
 	}
 	return r.agreement.Proposer(r.repair.round), hashes
+}
+
+func (r *broadcastRound) listMissingHashes(values []chain.Hash) (hashes []chain.Hash) {
+	for _, hash := range values {
+		if v := r.values[hash]; v != nil {
+			hashes = append(hashes, v.hashes[len(v.items):]...)
+		}
+	}
+	return slices.DeleteFunc(hashes, func(hash chain.Hash) bool { return r.transcript.byHash[hash] != nil })
 }
 
 func (r *broadcastRound) addDeadlines(wake *timing.WakeTime) {

@@ -275,7 +275,7 @@ func (c *Ceremony) acceptMessage(message *Message) {
 	c.adopt(message)
 	c.hasIncompleteDisk = c.hasIncompleteDisk || message.Author == c.self
 	switch message.Kind {
-	case KindDealing:
+	case KindDealing, KindProposal:
 		c.sync.ResetBackoff()
 		c.sync.ReportProgress()
 	case KindReport, KindPrevote, KindPrecommit, KindConfirmation:
