@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -86,6 +88,37 @@ func TestReplacedMachineStaysInStandbyAndSignsNothing(t *testing.T) {
 			t.Errorf("the old machine signed a %s in standby", messages[0].Kind)
 		}
 		return err
+	})
+}
+
+func TestFailoverOfCutOffMemberLeavesNoEvidence(t *testing.T) {
+	t.Parallel()
+	localnet.RunInNamespaces(t, func() {
+		runLocalNetwork(t, localnet.Options{NodeCount: failoverNodeCount}, func(ctx context.Context, n *localNetwork) error {
+			old := n.listNonSeeds()[:1]
+			require.NoError(t, n.CutOff(ctx, old))
+			spare := n.startSpare(t, old[0], launcher.Overrides{})
+			announcement, err := runEpoch(ctx, n.Observer, observer.Plan{
+				Epoch: 1, Members: n.Nodes, Down: old, LeadTime: 2 * time.Second, CeremonyTimeout: 25 * time.Second,
+				InjectFaults: func(ctx context.Context, watch *observer.Watch) error {
+					_, err := n.Connect(spare).AnnounceEpoch(ctx, watch.Announcement)
+					return err
+				},
+			})
+			require.NoError(t, err)
+			_, err = n.WaitForEpoch(ctx, old[0], 1, func(epoch api.Epoch) bool { return epoch.State == api.StateTimedOut })
+			require.NoError(t, errors.Join(err, observer.Sleep(ctx, time.Until(announcement.CeremonyDeadline)+time.Second), n.Heal(ctx)))
+			n.waitForOnlyActive(t, spare, old[0])
+			return observer.ForEach(append(slices.Clone(n.Nodes), spare), func(_ int, node manifest.Node) error {
+				messages, err := n.Connect(node).GetTranscript(ctx, 1)
+				for _, message := range messages {
+					if message.Kind == "abort" {
+						return errors.New("the transcript holds an abort, which conflicts with the spare's confirmation")
+					}
+				}
+				return err
+			})
+		})
 	})
 }
 
