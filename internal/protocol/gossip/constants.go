@@ -47,7 +47,7 @@ const (
 	// parentCandidateCount candidates are dialed at once. The first handshake wins, which prefers a nearby parent.
 	parentCandidateCount = 3
 	// maxBusyParentAttempts ends the search for an idle parent in a network in which most nodes are busy.
-	maxBusyParentAttempts = 4
+	maxBusyParentAttempts = 12
 	// A node with a higher lag keeps its parent: its own overload explains late records.
 	maxParentSearchLag = time.Second
 	// A parent is replaced if, over parentObservationTime, at least minRepairsForReplacement records were fetched from
@@ -92,7 +92,11 @@ const (
 	quietAnnounceLag      = 11 * time.Second
 	// quietSuspension is the time for which a node takes part in repair after its parent has omitted a record.
 	quietSuspension = 30 * time.Second
-	minBusyDuration = time.Second
+	// A node becomes quiet only with minIdleLinks idle peers: a parent, and one whose stamps check it.
+	minIdleLinks = 2
+	// With fewer than minAnnouncingLinks peers that send it stamps, a node also runs anti-entropy with quiet peers.
+	minAnnouncingLinks = 4
+	minBusyDuration    = time.Second
 )
 
 // Group commit.

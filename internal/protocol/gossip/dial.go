@@ -171,23 +171,33 @@ func (d *dialer) dialMissingLinks() {
 
 // seekParent adopts a linked validator of lower rank, or dials a few.
 func (d *dialer) seekParent() {
+	if d.tree.canAdoptAnyRank() {
+		d.adoptParent(d.tree.drawIdleLink())
+		return
+	}
 	candidate, start, end := d.tree.drawCandidate(func(entry *addresstable.Entry) bool {
 		existing := d.links.findResponsiveLink(entry.Validator)
-		return d.canDial(entry.Validator) || (existing != nil && !existing.isParent)
+		return d.canDial(entry.Validator) || (existing != nil && !existing.isParent && !d.tree.isTooBusy(existing))
 	})
 	if candidate == nil {
 		return
 	}
 	if existing := d.links.findResponsiveLink(candidate.Validator); existing != nil {
-		d.tree.setParent(existing)
-		d.closeSurplusLinks()
-		d.resumeDialing()
+		d.adoptParent(existing)
 		return
 	}
 	for count := 0; count < parentCandidateCount && candidate != nil; count++ {
 		d.startDial(candidate.Validator, purposeParent)
-		candidate = d.drawRecord(start, end, func(entry *addresstable.Entry) bool { return d.canDial(entry.Validator) })
+		candidate = d.drawRecord(start, end, func(entry *addresstable.Entry) bool {
+			return d.canDial(entry.Validator) && !slices.Contains(d.tree.busyPeers, entry.Validator)
+		})
 	}
+}
+
+func (d *dialer) adoptParent(l *link) {
+	d.tree.setParent(l)
+	d.closeSurplusLinks()
+	d.resumeDialing()
 }
 
 func (d *dialer) countRecentDials(purpose dialPurpose) int {

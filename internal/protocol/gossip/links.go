@@ -33,6 +33,8 @@ type link struct {
 	isParent bool
 	// localStatus is the last status sent, remoteStatus the last received.
 	localStatus, remoteStatus LinkStatus
+	// hasReceived is false until the first message, which has the status of a busy peer.
+	hasReceived bool
 	// isAwaitingReply is set by a ping, and isUnresponsive when the reply is overdue. Any message clears both.
 	isAwaitingReply, isUnresponsive bool
 	// nextChange is the sequence number of the first logged change that was neither pushed nor announced on the link.
@@ -47,7 +49,17 @@ type link struct {
 	outgoing *Message // of the current step
 }
 
-func (l *link) isInTree() bool { return l.isParent || l.remoteStatus.IsChild }
+// isInTree is false for a link to a quiet parent, which forwards nothing.
+func (l *link) isInTree() bool {
+	return (l.isParent && !l.remoteStatus.IsQuiet) || (l.remoteStatus.IsChild && !l.localStatus.IsQuiet)
+}
+
+// canServeQuietNode reports whether the peer is idle, and can send batches and delayed stamps.
+func (l *link) canServeQuietNode() bool {
+	return l.HasExtensions && l.hasReceived && !l.remoteStatus.IsBusy && !l.isUnresponsive
+}
+
+func (l *link) hasQuietEnd() bool { return l.localStatus.IsQuiet || l.remoteStatus.IsQuiet }
 
 // isEager reports whether each record is pushed on the link at once.
 func (l *link) isEager() bool { return l.isInTree() && !l.remoteStatus.IsBatching }
@@ -143,11 +155,13 @@ func (s *linkSet) isQuiet() bool {
 	return s.hasLink(func(l *link) bool { return l.localStatus.IsQuiet })
 }
 
-// areMostPeersIdle judges by the random links, which are a sample of the network.
-func (s *linkSet) areMostPeersIdle() bool {
-	sample := s.listOutboundLinks(purposeRandom)
-	sampleSize := len(sample)
-	return 2*len(slices.DeleteFunc(sample, func(l *link) bool { return l.remoteStatus.IsBusy || l.isUnresponsive })) > sampleSize
+func (s *linkSet) countLinks(isCounted func(*link) bool) (count int) {
+	for _, l := range s.open {
+		if isCounted(l) {
+			count++
+		}
+	}
+	return count
 }
 
 // sendSummary sends the digest of the whole table, which subsumes any other digest of the current step.

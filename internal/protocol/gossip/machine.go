@@ -121,6 +121,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 		{&m.syncer.fetcher.deadline, m.syncer.fetcher.retryExpired},
 		{&m.certificates.fetcher.deadline, m.certificates.fetcher.retryExpired},
 		{&m.spreader.pushDeadline, m.spreader.pushQueuedRecords},
+		{&m.spreader.ownDeadline, m.spreader.pushOwnRecord},
 		{&m.spreader.repairDeadline, m.spreader.announceRepairedRecords},
 		{&m.spreader.announceDeadline, m.spreader.announceChanges},
 		{&m.syncer.replyDeadline, m.syncer.checkLiveness},
@@ -208,8 +209,10 @@ func (m *Machine) SetOutcomes(outcomes map[uint64]chain.Outcome) {
 
 // SetBusy tells whether the node is verifying dealings. A busy node accepts later records for fewer packets and commits.
 func (m *Machine) SetBusy(isBusy bool) {
-	m.tree.setBusy(isBusy)
-	m.committer.setBusy(m.tree.isBusy)
+	if m.tree.setBusy(isBusy); m.tree.isBusy != m.committer.isBusy {
+		m.committer.setBusy(m.tree.isBusy)
+		m.dialer.resumeDialing()
+	}
 }
 
 // SetLag tells how late the timers of this process run.

@@ -6,7 +6,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 )
 
-// quietMode decides whether a busy leaf may be quiet: it then forwards nothing, runs no anti-entropy, and asks its parent
+// quietMode decides whether a busy node may be quiet: it then forwards nothing, runs no anti-entropy, and asks its parent
 // for one batch of records per tick. That is safe only while the tree delivers, which the node verifies: the parent's
 // next batch must hold every record that came from another peer.
 type quietMode struct {
@@ -21,10 +21,13 @@ func newQuietMode(links *linkSet) *quietMode {
 	return &quietMode{environment: links.environment, links: links, unconfirmed: map[uint64]time.Duration{}}
 }
 
-// isAllowed requires that most peers are idle, so that the idle nodes stay connected without the quiet ones.
+func (q *quietMode) hasIdlePeers() bool {
+	return q.links.countLinks((*link).canServeQuietNode) >= minIdleLinks
+}
+
 func (q *quietMode) isAllowed() bool {
 	parent := q.links.findParent()
-	return parent != nil && parent.HasExtensions && !parent.isUnresponsive && q.now >= q.suspendedUntil && q.links.areMostPeersIdle()
+	return parent != nil && parent.canServeQuietNode() && q.now >= q.suspendedUntil && q.hasIdlePeers()
 }
 
 func (q *quietMode) observeChange(c change) {

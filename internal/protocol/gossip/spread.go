@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -11,6 +12,8 @@ import (
 type loggedChange struct {
 	change
 	loggedAt time.Duration
+	// isAnnounced means that all peers but the quiet ones were told at once.
+	isAnnounced bool
 }
 
 // spreader pushes new records on tree links, and announces them on the other links.
@@ -21,6 +24,10 @@ type spreader struct {
 	pushQueue    []change
 	pushBucket   tokenBucket
 	pushDeadline timing.Deadline
+
+	// ownDeadline pushes the own record on links with a quiet end, not before nextOwnPushAt.
+	ownDeadline   timing.Deadline
+	nextOwnPushAt time.Duration
 
 	// repaired holds fetched records. The tree missed them here and probably nearby, so every link learns of them soon.
 	repaired       []change
@@ -42,18 +49,33 @@ func (s *spreader) trimLog(newStart uint64) {
 }
 
 // takeChanges returns the changes that are at least minAge old and that l has not been told about, and marks them as told.
-func (s *spreader) takeChanges(l *link, minAge time.Duration) []loggedChange {
+func (s *spreader) takeChanges(l *link, minAge time.Duration) iter.Seq[change] {
 	dueCount := sort.Search(len(s.log), func(index int) bool { return s.now-s.log[index].loggedAt < minAge })
 	start := max(l.nextChange, s.logStart)
 	if start > l.nextChange && l.remoteStatus.IsQuiet {
 		s.links.sendSummary(l) // the log has overflowed, and a quiet peer starts no anti-entropy
 	}
 	l.nextChange = max(start, s.logStart+uint64(dueCount))
-	return s.log[start-s.logStart : l.nextChange-s.logStart]
+	taken := s.log[start-s.logStart : l.nextChange-s.logStart]
+	return func(yield func(change) bool) {
+		for _, logged := range taken {
+			if (!logged.isAnnounced || l.remoteStatus.IsQuiet) && !yield(logged.change) {
+				return
+			}
+		}
+	}
 }
 
 func (s *spreader) spreadChange(c change) {
-	if c.source != 0 && s.links.isQuiet() {
+	if c.source == 0 && s.links.hasLink((*link).hasQuietEnd) {
+		s.ownDeadline.ArmBy(s.nextOwnPushAt)
+	}
+	if s.links.isQuiet() {
+		for _, l := range s.links.open {
+			if c.source == 0 && (l.isParent || !l.hasQuietEnd()) {
+				s.pushChange(l, c)
+			}
+		}
 		return
 	}
 	// A batching node lags on purpose, so its fetches do not indicate a broken tree.
@@ -66,12 +88,14 @@ func (s *spreader) spreadChange(c change) {
 	if isTreeBroken {
 		s.repaired = append(s.repaired, c)
 		s.repairDeadline.ArmBy(s.now + repairAnnounceDelay)
-		return
+		if !s.links.hasLink(func(l *link) bool { return l.remoteStatus.IsQuiet }) {
+			return
+		}
 	}
 	if len(s.log) == maxChangeLogLength {
 		s.trimLog(s.logStart + maxChangeLogLength/2) // anti-entropy covers the dropped announcements
 	}
-	s.log = append(s.log, loggedChange{change: c, loggedAt: s.now})
+	s.log = append(s.log, loggedChange{change: c, loggedAt: s.now, isAnnounced: isTreeBroken})
 	s.announceDeadline.ArmBy(s.now + announceInterval)
 }
 
@@ -102,7 +126,7 @@ func (s *spreader) pushQueuedRecords() {
 	for _, c := range s.pushQueue {
 		for _, l := range s.links.open {
 			// The author pushes on all links: the record enters the tree at several nodes, and no parent can censor it.
-			if c.source == 0 || l.isEager() {
+			if (c.source == 0 && !l.hasQuietEnd()) || l.isEager() {
 				s.pushChange(l, c)
 			}
 		}
@@ -110,11 +134,21 @@ func (s *spreader) pushQueuedRecords() {
 	s.pushQueue = nil
 }
 
+// pushOwnRecord runs at most once per quietAnnounceInterval, however often the node changes its addresses.
+func (s *spreader) pushOwnRecord() {
+	s.nextOwnPushAt = s.now + quietAnnounceInterval
+	for _, l := range s.links.open {
+		if l.hasQuietEnd() && !l.isEager() {
+			s.pushChange(l, change{entry: s.table.Get(s.self)})
+		}
+	}
+}
+
 // pushBatch sends the logged records on l if it is a tree link that asked for batches.
 func (s *spreader) pushBatch(l *link) {
 	if l.isInTree() && !l.isEager() {
-		for _, logged := range s.takeChanges(l, 0) {
-			s.pushChange(l, logged.change)
+		for c := range s.takeChanges(l, 0) {
+			s.pushChange(l, c)
 		}
 	}
 }
@@ -122,7 +156,7 @@ func (s *spreader) pushBatch(l *link) {
 func (s *spreader) announceRepairedRecords() {
 	for _, c := range s.repaired {
 		for _, l := range s.links.open {
-			if c.arrival == arrivalCatchUp || !l.isEager() {
+			if !l.remoteStatus.IsQuiet && (c.arrival == arrivalCatchUp || !l.isEager()) {
 				s.announceChange(l, c)
 			}
 		}
@@ -156,8 +190,8 @@ func (s *spreader) announceChanges() {
 }
 
 func (s *spreader) announceLog(l *link, minAge time.Duration) {
-	for _, logged := range s.takeChanges(l, minAge) {
-		s.announceChange(l, logged.change)
+	for c := range s.takeChanges(l, minAge) {
+		s.announceChange(l, c)
 		l.lastAnnouncedAt = s.now
 	}
 }
@@ -166,6 +200,9 @@ func (s *spreader) announceLog(l *link, minAge time.Duration) {
 func (s *spreader) announceBacklog(l *link) { s.announceLog(l, 0) }
 
 func (s *spreader) changeStatus(l *link, status LinkStatus) {
-	s.announceBacklog(l)
+	changed := *l
+	if changed.remoteStatus = status; changed.isEager() || (l.remoteStatus.IsQuiet && !status.IsQuiet) {
+		s.announceBacklog(l)
+	}
 	l.remoteStatus = status
 }

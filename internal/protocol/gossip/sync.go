@@ -17,6 +17,7 @@ type syncer struct {
 	fetcher      fetcher
 
 	tickDeadline timing.Deadline
+	tickCount    int
 	// lastChangeAt is the time of the last change of the table.
 	lastChangeAt time.Duration
 	linkIndex    int
@@ -35,26 +36,30 @@ func newSyncer(dialer *dialer, certificates *certificateExchange, followsIP bool
 	return s
 }
 
-// runTick starts anti-entropy on one link. A quiet node only asks its parent for a batch: its table always lags.
+// runTick starts anti-entropy on one link. A quiet node asks its parent for a batch instead, because its table always
+// lags. If few peers send it stamps, it does both at every second tick.
 func (s *syncer) runTick() {
 	s.tickDeadline.ArmBy(s.drawDeadline(meanTickInterval))
-	l := s.links.findParent()
-	if l == nil || !l.localStatus.IsQuiet {
-		if l = s.selectLink(); l == nil {
+	s.tickCount++
+	if parent := s.links.findParent(); parent != nil && parent.localStatus.IsQuiet {
+		s.sendPing(parent)
+		s.certificates.sendRepairOutcomes(parent)
+		if s.tickCount%2 == 0 || s.links.countLinks(func(l *link) bool { return l.IsOutbound && l.canServeQuietNode() }) >= minAnnouncingLinks {
 			return
 		}
-		s.links.sendSummary(l)
 	}
-	s.sendPing(l)
-	s.certificates.sendRepairOutcomes(l)
+	if l := s.selectLink(); l != nil {
+		s.sendPing(l)
+		s.links.sendSummary(l)
+		s.certificates.sendRepairOutcomes(l)
+	}
 }
 
-// selectLink returns the next responsive link, or nil. It skips quiet peers while records arrive from others.
+// selectLink returns the next responsive link, or nil. It skips quiet peers while records arrive from enough others.
 func (s *syncer) selectLink() *link {
-	if s.now-s.lastChangeAt < meanTickInterval {
-		if l := s.links.selectNextLink(&s.linkIndex, func(l *link) bool { return !l.isUnresponsive && !l.remoteStatus.IsQuiet }); l != nil {
-			return l
-		}
+	isAnnouncing := func(l *link) bool { return !l.isUnresponsive && !l.remoteStatus.IsQuiet }
+	if s.now-s.lastChangeAt < meanTickInterval && s.links.countLinks(isAnnouncing) >= minAnnouncingLinks {
+		return s.links.selectNextLink(&s.linkIndex, isAnnouncing)
 	}
 	return s.links.selectNextLink(&s.linkIndex, func(l *link) bool { return !l.isUnresponsive })
 }
@@ -76,7 +81,7 @@ func (s *syncer) checkLiveness() {
 func isPingPending(l *link) bool { return l.isAwaitingReply && !l.isUnresponsive }
 
 func (s *syncer) markResponsive(l *link) {
-	l.isAwaitingReply, l.isUnresponsive = false, false
+	l.hasReceived, l.isAwaitingReply, l.isUnresponsive = true, false, false
 	if s.replyDeadline.IsArmed() && !s.links.hasLink(isPingPending) {
 		s.replyDeadline.Stop()
 	}

@@ -1,8 +1,10 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 )
 
@@ -17,6 +19,8 @@ type pushTree struct {
 	isParentNew    bool
 	isParentFaulty bool
 	attemptCount   int
+	// busyPeers holds the parents that the current search has found too busy.
+	busyPeers []chain.ValidatorID
 	// The counts of new records since firstRepairAt that came from the parent and that were fetched elsewhere.
 	deliveredCount, repairedCount int
 	firstRepairAt                 time.Duration
@@ -26,20 +30,45 @@ type pushTree struct {
 	quiet             *quietMode
 }
 
+// canAdoptAnyRank reports whether the node can become quiet. It is then a leaf, so a parent of any rank forms no cycle.
+func (t *pushTree) canAdoptAnyRank() bool { return t.isBusy && t.quiet.hasIdlePeers() }
+
 func (t *pushTree) needsParent() bool {
+	parent := t.links.findParent()
+	if t.canAdoptAnyRank() {
+		return parent == nil || t.isParentFaulty || !parent.canServeQuietNode()
+	}
 	if registry := t.table.Registry(); len(registry) == 0 || t.self.Compare(registry[0]) <= 0 {
 		return false
 	}
-	parent := t.links.findParent()
 	if parent == nil || t.lag > maxParentSearchLag {
 		return parent == nil
 	}
-	return t.isParentFaulty || (parent.remoteStatus.IsBusy && t.attemptCount < maxBusyParentAttempts && t.links.areMostPeersIdle())
+	return t.isParentFaulty || parent.Peer.Compare(t.self) > 0 || (t.isTooBusy(parent) && t.attemptCount < maxBusyParentAttempts)
+}
+
+// isTooBusy reports whether the node should look for another parent than the peer of l.
+func (t *pushTree) isTooBusy(l *link) bool {
+	return l.remoteStatus.IsQuiet || (l.remoteStatus.IsBusy && !t.isBusy)
+}
+
+// drawIdleLink returns a new parent for a node that can adopt any rank.
+func (t *pushTree) drawIdleLink() *link {
+	candidates := t.links.filterLinks(func(l *link) bool { return l.canServeQuietNode() && !l.isParent })
+	return candidates[t.random.IntN(len(candidates))]
 }
 
 // drawCandidate returns an eligible validator of lower rank, or nil, and the window of ranks that it was drawn from.
 // The window doubles with each attempt.
-func (t *pushTree) drawCandidate(isEligible func(*addresstable.Entry) bool) (candidate *addresstable.Entry, start, end int) {
+func (t *pushTree) drawCandidate(canLink func(*addresstable.Entry) bool) (candidate *addresstable.Entry, start, end int) {
+	if parent := t.links.findParent(); parent != nil && t.isTooBusy(parent) && !slices.Contains(t.busyPeers, parent.Peer) {
+		t.busyPeers = append(t.busyPeers[max(0, len(t.busyPeers)-maxBusyParentAttempts):], parent.Peer)
+	} else if parent == nil {
+		t.busyPeers = nil // a busy parent is better than none
+	}
+	isEligible := func(entry *addresstable.Entry) bool {
+		return !slices.Contains(t.busyPeers, entry.Validator) && canLink(entry)
+	}
 	rank, _ := t.table.Registry().Rank(t.self)
 	for width := (rank/parentRankDivisor + 1) << min(t.attemptCount, parentRankDivisor); candidate == nil; width *= 2 {
 		end = min(rank, rank/parentRankDivisor+width)
@@ -80,8 +109,8 @@ func (t *pushTree) observeDelivery(l *link, arrival arrival) {
 // evaluateParent runs once per tick. It ends a search that found no better parent.
 func (t *pushTree) evaluateParent() {
 	if parent := t.links.findParent(); parent != nil {
-		if !t.isParentNew && !t.isParentFaulty && !parent.remoteStatus.IsBusy {
-			t.attemptCount = 0
+		if !t.isParentNew && !t.isParentFaulty && !t.isTooBusy(parent) {
+			t.attemptCount, t.busyPeers = 0, nil
 		}
 		t.isParentNew, t.isParentFaulty = false, parent.isUnresponsive
 	}
@@ -96,11 +125,11 @@ func (t *pushTree) setBusy(isWorking bool) {
 }
 
 func (t *pushTree) sendStatusChanges() {
-	// Only a leaf may delay its own records: an inner node would delay a subtree.
-	isBusyLeaf := t.isBusy && len(t.links.filterLinks((*link).isInTree)) == 1
-	isQuiet := isBusyLeaf && t.quiet.isAllowed()
+	// A quiet node makes its children move. Otherwise only a leaf may delay its records: an inner node would delay a subtree.
+	isQuiet := t.isBusy && t.quiet.isAllowed()
+	isBusyLeaf := t.isBusy && t.links.countLinks((*link).isInTree) == 1
 	for _, l := range t.links.open {
-		status := LinkStatus{IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: isBusyLeaf && l.isInTree(), IsQuiet: isQuiet && l.HasExtensions}
+		status := LinkStatus{IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: (isQuiet || isBusyLeaf) && l.isInTree(), IsQuiet: isQuiet && l.HasExtensions}
 		if status != l.localStatus {
 			sent := status
 			l.localStatus, t.links.composeMessage(l).Status = status, &sent

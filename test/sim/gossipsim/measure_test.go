@@ -125,7 +125,7 @@ func startBurn(w *World) []*Host {
 	for _, host := range members {
 		host.SetBusy(true)
 	}
-	w.RunFor(10 * time.Second)
+	w.RunFor(15 * time.Second)
 	return members
 }
 

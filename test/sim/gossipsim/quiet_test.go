@@ -22,7 +22,7 @@ func startQuietNetwork(t *testing.T, churnDuration time.Duration) (*World, *Host
 		})
 	}
 	leaf.SetBusy(true)
-	w.RunFor(10 * time.Second)
+	w.RunFor(11 * time.Second)
 	return w, leaf
 }
 
