@@ -41,6 +41,36 @@ that a peer that reconnects in a loop cannot block other dials.
 The first run under overload hung. The sockets showed a complete mesh: the benchmark waited for the socket count, which
 changes without an event when a crossed connection is discarded.
 
+## Evidence instead of a constant rate
+
+The policy above retried each lost peer every 15 s or so, forever: 51,273 dials in a ceremony with 6 members offline, and 8.7
+per second from a member that was cut off. Yet a heal took 22 s, because each pair found out by itself, and a restart 8 s,
+because of the fixed fallback delay. The simulation had only required a mesh within three minutes, and never counted retries.
+
+`bench/meshpolicies/run` applies each alternative as a patch. Dials per new connection, and the worst time of three seeds:
+
+| Retries | 6 offline | 49 offline | 40 cut off for 4 min | Restart over 10 s |
+|---|---|---|---|---|
+| Backoff of at most 10 s | 6.0 | 58.9 | 23.4, 11.1 s | 2.23, 5.5 s |
+| Backoff of up to 2 min | 1.87 | 9.8 | 10.7, 116.7 s | 2.23, 5.5 s |
+| Plus: a lost peer that answers redials the others | 1.87 | 9.8 | 11.1, 1.8 s | 2.46, 4.4 s |
+| **Plus: with many lost peers, one probe every 3 s** | 1.87 | 6.0 | 6.3, 1.5 s | 1.94, 5.9 s |
+
+| Fallback delay | Cold start | Restart of one | Restart over 1 s | 3 s | 10 s |
+|---|---|---|---|---|---|
+| None | 1.90 | 0.6 s | 2.48 | 2.57 | 2.72 |
+| 1 s | 1.00 | 1.5 s | 1.93 | 2.21 | 2.53 |
+| **From the node's own preferred dials** | 1.00 | 1.1 s | 1.80 | 1.76 | 1.94 |
+
+The last column was 1.90 with the first policy, at 8.4 s. Wrong guesses on the way:
+
+- Postponing the fallback while any inbound connections arrive made a single restart take 6.4 s: the peers' regular retries
+  look like progress. Without any postponement for starting peers, a restart over 10 s cost 2.27 dials per pair. The share of
+  the node's own dials that have failed separates the two cases.
+- The median dial time alone gave 1.16 dials per pair in a rotation, because the first samples come from the same region.
+- A transient connection was kept when its peer became expected. In 2 of 20,000 seeds it led to an instance in standby, and
+  stayed open in place of a dial to the active one. It is now replaced.
+
 ## Can the simulation fail?
 
 Each bug was seeded alone, and `TestMeshFormsAfterFaults` caught each in its default range.
