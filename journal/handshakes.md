@@ -48,3 +48,22 @@ was offered. `test/connectivity` now has real processes for each.
 `net.Dialer` resolves and races address families by itself, but its race ends with the TCP handshake. It would accept a stale IP
 at which another validator or a proxy answers, so it only opens single connections here. `chain.IsPublicIP` keeps rejecting NAT64
 addresses: it also validates address records, which nodes of both versions must judge alike.
+
+## Overload
+
+40 members on 0.06 cores made 22 to 28 dials per pair and got no key. A member's 39 handshakes together need more than the
+fixed 10 s, so most expired after their cryptography had been done, and were repeated. The mesh simulation has no CPU time, and
+could not show this. `TestOverloadedCommitteeGetsKey`; without the quota it takes 7.2 to 9.3 CPU-seconds:
+
+| Step | Key after | CPU-seconds | Dials per pair |
+|---|---|---|---|
+| The timeout is 30 s plus eight times the lag of the process's timers | none in 450 s | | 18 dials on the one member sampled |
+| Gossip's and the ceremony's timeouts follow the lag too | 265, 275, 247, 279 s | 15.6, 16.3, 14.5, 16.6 | 1.44 to 1.77 |
+| **The fallback delay grows steeply with dial times above 1 s** | 377, 314, 258, 235 s | 22.0, 18.2, 15.1, 13.7 | 1.08 to 1.18 |
+
+After the first step a profile showed about 30% of the CPU time in gossip's handshakes. Only the last two runs of each row ran
+side by side, on a core without other work. The first two of the last row shared their cores with a simulation. The kernel's task
+switches and the Go runtime's monitor thread were the largest items in every profile under the quota.
+
+The lag of the own timers was chosen over the duration of past handshakes, because a peer can inflate the latter. The bound of
+96 concurrent dials has no effect at this size; it is for committees of several hundred.

@@ -22,6 +22,7 @@ type dialScheduler struct {
 	// dialTime is the median of recentDialTimes, the durations of the last successful dials.
 	dialTime        time.Duration
 	recentDialTimes []time.Duration
+	lastSampleAt    time.Time
 }
 
 // peerCounts summarizes the expected peers.
@@ -65,14 +66,19 @@ func (c peerCounts) getProbeInterval() time.Duration {
 	return min(ProbeInterval, maxProbeCycle/time.Duration(c.lost))
 }
 
-func (s *dialScheduler) recordDialTime(duration time.Duration) {
+func (s *dialScheduler) recordDialTime(now time.Time, duration time.Duration) {
 	const sampleCount = 9
+	s.lastSampleAt = now
 	s.recentDialTimes = append(s.recentDialTimes[max(0, len(s.recentDialTimes)+1-sampleCount):], min(duration, maxDialTime))
 	s.dialTime = slices.Sorted(slices.Values(s.recentDialTimes))[(len(s.recentDialTimes)-1)/2]
 }
 
 // selectDials returns the peers to dial now, and when to ask again or zero.
 func (s *dialScheduler) selectDials(now time.Time, peers []*peerState) (due []*peerState, wakeAt time.Time) {
+	// The samples of a past overload must not delay later fallback dials.
+	if now.Sub(s.lastSampleAt) > MaxBackoff && s.dialTime > initialDialTime {
+		s.dialTime, s.recentDialTimes = initialDialTime, nil
+	}
 	due, wakeAt = s.listDuePeers(now, peers)
 	if len(due) == 0 {
 		return nil, wakeAt
@@ -137,9 +143,9 @@ func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*
 }
 
 // getFallbackTime returns when the end that is not preferred starts a dial that the preferred end would start at
-// dialAt. The fallback reaches a peer that has backed off, or that cannot
-// connect to this node. It is wasted if the peer is only slow or has not started yet. This node's own preferred dials
-// are a sample of that, so the delay grows with their duration and with the share of them that has not succeeded.
+// dialAt. The fallback reaches a peer that has backed off, or that cannot connect to this node. It is wasted if the peer
+// is only slow or has not started yet. This node's own preferred dials are a sample of that, so the delay grows with
+// their duration and with the share of them that has not succeeded.
 func (s *dialScheduler) getFallbackTime(dialAt time.Time, counts peerCounts) time.Time {
 	if 3*counts.pending > counts.total {
 		return dialAt.Add(maxFallbackDelay)

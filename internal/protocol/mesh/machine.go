@@ -238,7 +238,7 @@ func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Conn
 	isOwnDial := connection.Outbound && peer.isDialing
 	// A retry's duration can include the rest of an outage.
 	if isOwnDial && !peer.isRetrying {
-		m.scheduler.recordDialTime(now.Sub(peer.lastDialAt))
+		m.scheduler.recordDialTime(now, now.Sub(peer.lastDialAt))
 	}
 	if !connection.Outbound && !peer.dialsFirst && peer.isExpected {
 		m.scheduler.lastProgressAt = now

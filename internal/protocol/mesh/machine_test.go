@@ -80,6 +80,24 @@ func TestFallbackDialIsPostponedWhilePreferredDialsComplete(t *testing.T) {
 	}
 }
 
+func TestFallbackDelayFollowsOnlyRecentDialTimes(t *testing.T) {
+	ids := makeIDs(16)[1:]
+	peers := map[bool]chain.ValidatorID{}
+	for _, id := range ids {
+		peers[IsPreferredDialer(chain.ValidatorID{}, id)] = id
+	}
+	for sampleAge, isDelayed := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+		machine, now := newTestMachine(), testStartTime.Add(5*time.Second)
+		machine.SetPeers(testStartTime, []chain.ValidatorID{peers[true]})
+		machine.HandleConnection(now, Connection{Peer: peers[true], Outbound: true})
+		now = now.Add(sampleAge)
+		delay := machine.SetPeers(now, []chain.ValidatorID{peers[true], peers[false]}).WakeAt.Sub(now)
+		if (delay == maxFallbackDelay) != isDelayed || (delay < time.Second) == isDelayed {
+			t.Errorf("%s after a dial of 5 s, the fallback delay is %s", sampleAge, delay)
+		}
+	}
+}
+
 func TestAddressFloodStartsOneDialPerInterval(t *testing.T) {
 	ids := makeIDs(8)
 	machine := newTestMachine()

@@ -32,7 +32,8 @@ func (d rawDevice) Read(buffer []byte) (int, error) {
 }
 
 func (d rawDevice) Write(buffer []byte) (total int, err error) {
-	for count := 0; total < len(buffer) && err == nil; total += count {
+	var count int
+	for ; total < len(buffer) && err == nil; total += count {
 		count, err = transferBytes(d.conn.Write, "write", unix.SYS_WRITE, buffer[total:])
 	}
 	return total, err

@@ -178,7 +178,8 @@ func (c *Conn) writeQueuedFrames() error {
 type recordWriter struct{ stream *tls.Conn }
 
 func (w recordWriter) Write(buffer []byte) (total int, err error) {
-	for count := 0; total < len(buffer) && err == nil; total += count {
+	var count int
+	for ; total < len(buffer) && err == nil; total += count {
 		count, err = w.stream.Write(buffer[total:min(total+recordSize, len(buffer))])
 	}
 	return total, err
