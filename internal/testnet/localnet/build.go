@@ -77,15 +77,18 @@ func BuildBinaryWithClockOffset(t testing.TB) string {
 	return path
 }
 
-var buildPlainBinary = sync.OnceValues(func() (string, error) { return runBuild("tuvara", nil) })
+var buildPlainBinary = sync.OnceValues(func() (string, error) { return runBuild(buildDirectory, "tuvara", nil) })
 
-var buildClockOffsetBinary = sync.OnceValues(func() (string, error) {
+var buildClockOffsetBinary = sync.OnceValues(func() (string, error) { return BuildWithClockOffset(buildDirectory) })
+
+// BuildWithClockOffset builds the executable of BuildBinaryWithClockOffset in directory, and returns its path.
+func BuildWithClockOffset(directory string) (string, error) {
 	output, err := exec.Command("go", "env", "GOROOT").Output()
 	if err != nil {
 		return "", err
 	}
 	// The go command refuses to overlay a path in the module cache, which is where it keeps a downloaded toolchain.
-	goRoot := filepath.Join(buildDirectory, "goroot")
+	goRoot := filepath.Join(directory, "goroot")
 	if err := os.Symlink(strings.TrimSpace(string(output)), goRoot); err != nil {
 		return "", err
 	}
@@ -99,22 +102,22 @@ var buildClockOffsetBinary = sync.OnceValues(func() (string, error) {
 		"time.go":   strings.Replace(string(source), clockReadStatement, "sec, nsec, mono := readOffsetClock()", 1),
 		"offset.go": clockOffsetSource,
 	} {
-		path := filepath.Join(buildDirectory, name)
+		path := filepath.Join(directory, name)
 		replacements[filepath.Join(timeDirectory, name)] = path
 		err = errors.Join(err, os.WriteFile(path, []byte(content), 0o600))
 	}
-	overlayPath := filepath.Join(buildDirectory, "overlay.json")
+	overlayPath := filepath.Join(directory, "overlay.json")
 	if err := errors.Join(err, manifest.WriteJSON(overlayPath, struct{ Replace map[string]string }{replacements})); err != nil {
 		return "", err
 	}
-	return runBuild("tuvara-clock-offset", []string{"-overlay", overlayPath}, "GOROOT="+goRoot)
-})
+	return runBuild(directory, "tuvara-clock-offset", []string{"-overlay", overlayPath}, "GOROOT="+goRoot)
+}
 
-func runBuild(name string, flags []string, environment ...string) (string, error) {
-	if buildDirectory == "" {
+func runBuild(directory, name string, flags []string, environment ...string) (string, error) {
+	if directory == "" {
 		return "", errors.New("the package's TestMain does not call localnet.Main")
 	}
-	path := filepath.Join(buildDirectory, name)
+	path := filepath.Join(directory, name)
 	command := exec.Command("go", "build", "-buildvcs=false", "-o", path)
 	command.Args = append(append(command.Args, flags...), "github.com/tuvara-chain/tuvara/cmd/tuvara")
 	command.Env = append(os.Environ(), environment...)
