@@ -18,6 +18,9 @@ const (
 	DefaultLazyDelay = 200 * time.Millisecond
 	// maxQueuedEffects is the backlog at which frames are no longer read, which bounds memory while the disk stalls.
 	maxQueuedEffects = 4096
+	// maxWriteSize is the size after which later submissions go into another write, because the store copies a write
+	// twice. The dealings of 150 members fit into one.
+	maxWriteSize = 2 << 20
 )
 
 // Queue writes records in order and runs each effect after the records that it depends on are synced. State
@@ -33,10 +36,12 @@ type Queue struct {
 	// writeError belongs to the running flush.
 	writeError error
 
-	mutex    sync.Mutex
-	records  []store.Record
-	effects  []func()
-	mustSync bool
+	mutex sync.Mutex
+	// writes holds the queued records. lastWriteSize is the size of the values in its last element.
+	writes        [][]store.Record
+	lastWriteSize int
+	effects       []func()
+	mustSync      bool
 	// isFlushing means that Flush has taken a requested sync or an effect, and has not finished it.
 	isFlushing bool
 	// lazyTimer sets isLazyCommitDue at the monotonic time lazyDeadline. It is nil while no record waits for it.
@@ -52,8 +57,8 @@ func New(clock clock.Clock, write func(...store.Record) error) *Queue {
 	return &Queue{clock: clock, write: write, workSignal: make(chan struct{}, 1), taken: make(chan struct{})}
 }
 
-// Submit queues records and an optional effect. With mustSync, this and all later effects wait until these and all
-// earlier records are synced. Without it, the records wait up to DefaultLazyDelay.
+// Submit queues records, which are written atomically, and an optional effect. With mustSync, this and all later
+// effects wait until these and all earlier records are synced. Without it, the records wait up to DefaultLazyDelay.
 func (q *Queue) Submit(records []store.Record, mustSync bool, effect func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -75,8 +80,17 @@ func (q *Queue) SubmitLazy(records []store.Record, maxDelay time.Duration) {
 }
 
 func (q *Queue) addRecords(records []store.Record, maxDelay time.Duration) {
-	q.records = append(q.records, records...)
-	if len(records) == 0 || q.mustSync {
+	if len(records) == 0 {
+		return
+	}
+	if len(q.writes) == 0 || q.lastWriteSize >= maxWriteSize {
+		q.writes, q.lastWriteSize = append(q.writes, nil), 0
+	}
+	q.writes[len(q.writes)-1] = append(q.writes[len(q.writes)-1], records...)
+	for _, record := range records {
+		q.lastWriteSize += len(record.Value)
+	}
+	if q.mustSync {
 		return
 	}
 	deadline := q.clock.Now().Monotonic + maxDelay
@@ -155,25 +169,31 @@ func (q *Queue) Flush(forceSync bool) error {
 	return q.writeError
 }
 
-// StartFlush is Flush with an asynchronous write. If it calls startWrite, the flush lasts until that calls finish.
+// StartFlush is Flush with an asynchronous write. The flush lasts until every write has called finish.
 func (q *Queue) StartFlush(forceSync bool, startWrite func(records []store.Record, finish func(error))) {
 	if q.writeError != nil {
 		return
 	}
-	records, effects := q.takeWork(forceSync)
-	if len(records) == 0 {
+	writes, effects := q.takeWork(forceSync)
+	if len(writes) == 0 {
 		q.runEffects(effects)
 		return
 	}
 	startedAt := q.clock.Now().Monotonic
-	startWrite(records, func(err error) {
-		if err != nil {
-			q.writeError = fmt.Errorf("commit %d records: %w", len(records), err)
-			return
+	var finish func(error)
+	finish = func(err error) {
+		switch {
+		case err != nil:
+			q.writeError = fmt.Errorf("commit %d records: %w", len(writes[0]), err)
+		case len(writes) > 1:
+			writes[0], writes = nil, writes[1:]
+			startWrite(writes[0], finish)
+		default:
+			q.latency.Store(int64(q.clock.Now().Monotonic - startedAt))
+			q.runEffects(effects)
 		}
-		q.latency.Store(int64(q.clock.Now().Monotonic - startedAt))
-		q.runEffects(effects)
-	})
+	}
+	startWrite(writes[0], finish)
 }
 
 func (q *Queue) runEffects(effects []func()) {
@@ -185,7 +205,7 @@ func (q *Queue) runEffects(effects []func()) {
 	q.isFlushing = false
 }
 
-func (q *Queue) takeWork(forceSync bool) (records []store.Record, effects []func()) {
+func (q *Queue) takeWork(forceSync bool) (writes [][]store.Record, effects []func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isFlushing = q.mustSync || len(q.effects) > 0
@@ -193,12 +213,12 @@ func (q *Queue) takeWork(forceSync bool) (records []store.Record, effects []func
 		if q.lazyTimer != nil {
 			q.lazyTimer.Stop()
 		}
-		records, q.records = q.records, nil
+		writes, q.writes = q.writes, nil
 		q.mustSync, q.isLazyCommitDue, q.lazyTimer = false, false, nil
 	}
 	close(q.taken)
 	effects, q.effects, q.taken = q.effects, nil, make(chan struct{})
-	return records, effects
+	return writes, effects
 }
 
 func waitForClose(ctx context.Context, channel <-chan struct{}) error {

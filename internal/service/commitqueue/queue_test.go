@@ -2,6 +2,7 @@ package commitqueue
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -89,5 +90,21 @@ func TestIsSyncedWaitsOnlyForRequestedSyncs(t *testing.T) {
 		if err := queue.Flush(true); err != nil || !queue.IsSynced() {
 			t.Errorf("Flush returns %v and then IsSynced %v, expected nil and true", err, queue.IsSynced())
 		}
+	}
+}
+
+func TestLargeFlushIsCutBetweenSubmissions(t *testing.T) {
+	var writeLengths []int
+	queue := New(clock.NewSystem(), func(records ...store.Record) error {
+		writeLengths = append(writeLengths, len(records))
+		return nil
+	})
+	var lengthsAtEffect []int
+	queue.Submit(oneRecord, true, func() { lengthsAtEffect = writeLengths })
+	for _, length := range []int{3, 1, 1, 1} {
+		queue.Submit(slices.Repeat([]store.Record{{Value: make([]byte, maxWriteSize/2)}}, length), false, nil)
+	}
+	if err, expected := queue.Flush(false), []int{4, 2, 1}; err != nil || !slices.Equal(lengthsAtEffect, expected) {
+		t.Errorf("the effect followed writes of %v records with error %v, expected %v", lengthsAtEffect, err, expected)
 	}
 }

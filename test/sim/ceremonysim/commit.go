@@ -74,8 +74,8 @@ func (p *process) finishWrite(finish func(error)) {
 			p.connections[member].peer = nil
 		}
 	}
-	finish(nil)
 	p.isCommitting = false
+	finish(nil)
 	if !p.crashAt(crashDuringSend) && p.plannedCrash != nil {
 		p.plannedCrash.skipCount--
 	}
