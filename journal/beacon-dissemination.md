@@ -59,6 +59,8 @@ Such a member now sends 2,447 requests in the first 400 s and 564 in the next.
 - A clock that stepped back during a verification let the node serve a round early (seed 667 at the time).
 - When most clocks were two hours ahead, a future round was produced. After they returned it would have stayed the "latest"
   for two hours (noticed through seed 1095). The latest round is now the newest one that is due.
+- A node whose clock stepped past a round that had arrived early never verified it, and did not ask its senders again (4 of
+  2,000 seeds, none in the default range).
 
 Four failures were errors of the checker. It expected a resumed epoch's round 0.5 s after the cancellation (two seeds), a
 fetch of a round that was not due, and no short-lived connection for an epoch that still lacked rounds.

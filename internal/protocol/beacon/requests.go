@@ -186,6 +186,8 @@ func (m *Machine) drawRoutes(e *epochState, routes []Route, count int) []Route {
 func (m *Machine) sendRequest(p *pendingRound, routes []Route) {
 	routes = slices.DeleteFunc(routes, func(route Route) bool { return p.epoch.excluded[route.Peer] || p.hasCandidate(route.Peer) })
 	p.isRequested = true
+	// Candidates that arrived early are still unverified if the clock has stepped past their round.
+	m.queueJob(p)
 	m.counters.Requests += uint64(len(routes))
 	m.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest})
 }

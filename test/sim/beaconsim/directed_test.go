@@ -93,6 +93,17 @@ func TestClocksAheadSignOnTime(t *testing.T) {
 	w.requireDelay(t, w.startEpoch(members, defaultPeriod), 10, members[3:], time.Second)
 }
 
+func TestEarlyRoundIsVerifiedAfterTheClockStepsPastIt(t *testing.T) {
+	w := newWorld(1, sim.Counters{}, 5)
+	reader := w.nodes[0]
+	w.addLink(reader, w.nodes[1], true)
+	reader.stepClock(-time.Hour)
+	w.startEpoch(w.nodes[1:], time.Second)
+	require.NoError(t, w.run(2*time.Second))
+	reader.stepClock(time.Hour)
+	require.NoError(t, w.waitForAllRounds(15*time.Second))
+}
+
 func TestHaltedEpochIsCompletedAfterItsEnd(t *testing.T) {
 	w, members := newLinkedWorld(30, 12)
 	first := w.startEpoch(members, time.Second)
