@@ -39,6 +39,7 @@ func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
 	if err != nil {
 		return err
 	}
+	raiseTimerSlack()
 	node, err := tuvara.Open(config)
 	if err != nil {
 		return err
