@@ -79,7 +79,7 @@ func (c *Ceremony) Transcript() []SignedMessage {
 	return c.exportMessages(c.transcript.listAll())
 }
 
-func (c *Ceremony) exportMessages(messages []*Message) []SignedMessage {
+func (c *committee) exportMessages(messages []*Message) []SignedMessage {
 	exported := make([]SignedMessage, len(messages))
 	for index, message := range messages {
 		exported[index] = SignedMessage{

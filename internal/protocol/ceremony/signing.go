@@ -46,7 +46,7 @@ func (c *Ceremony) sign(unsigned Message) bool {
 }
 
 func (c *Ceremony) hasSigned(kind Kind) bool {
-	return c.hasMessage(kind, c.self)
+	return c.transcript.hasMessage(kind, c.self)
 }
 
 // isExpired stays true after an abort, even if the clock steps back.

@@ -156,42 +156,38 @@ func (c *Ceremony) explainStatus() (string, []int) {
 		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSyncedCount(), c.faultLimit+1),
 			c.selectMembers(func(member int) bool { return member != c.self && !c.sync.IsSynced(member) })
 	case PhaseDealing, PhaseDealingAgreement:
-		return c.explainBroadcast(c.dealings)
+		return c.dealings.explainStatus()
 	case PhaseVerifying:
 		return fmt.Sprintf("verified %d of %d dealings", c.outcome.summary.VerifiedCount, c.countDealings()), nil
 	case PhaseReporting, PhaseComplaintAgreement:
-		return c.explainBroadcast(c.reports)
+		return c.reports.explainStatus()
 	case PhaseRecovering:
 		return "a qualified dealer sent an invalid share; waiting for other members to reveal theirs", nil
 	case PhaseConfirming:
-		awaited := c.selectMembers(func(member int) bool { return !c.hasMessage(KindConfirmation, member) })
+		awaited := c.selectMembers(func(member int) bool { return !c.transcript.hasMessage(KindConfirmation, member) })
 		return fmt.Sprintf("holding %d of the %d confirmations required", c.memberCount-len(awaited), c.quorum), awaited
 	default:
 		return "the epoch has a key, but this node has no matching share", nil
 	}
 }
 
-func (c *Ceremony) explainBroadcast(round *broadcastRound) (string, []int) {
-	if _, isDecided := round.agreement.Decision(); isDecided {
-		return fmt.Sprintf("fetching the agreed %ss", round.itemKind), nil
+func (r *broadcastRound) explainStatus() (string, []int) {
+	if _, isDecided := r.agreement.Decision(); isDecided {
+		return fmt.Sprintf("fetching the agreed %ss", r.itemKind), nil
 	}
-	if !round.readiness.isReady {
-		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", round.itemKind, round.itemCount,
-			c.memberCount, c.quorum), round.listMissingMembers()
+	if !r.readiness.isReady {
+		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", r.itemKind, r.itemCount,
+			r.memberCount, r.quorum), r.listMissingMembers()
 	}
-	number := round.agreement.Round()
+	number := r.agreement.Round()
 	lacksMessage := func(kind Kind, member int) bool {
-		return len(c.transcript.bySlot[slot{topic{kind: kind, stage: round.stage, round: number}, member}]) == 0
+		return len(r.transcript.bySlot[slot{topic{kind: kind, stage: r.stage, round: number}, member}]) == 0
 	}
-	if proposer := round.agreement.Proposer(number); lacksMessage(KindProposal, proposer) {
-		return fmt.Sprintf("waiting for the proposal of round %d on the %ss", number, round.itemKind), []int{proposer}
+	if proposer := r.agreement.Proposer(number); lacksMessage(KindProposal, proposer) {
+		return fmt.Sprintf("waiting for the proposal of round %d on the %ss", number, r.itemKind), []int{proposer}
 	}
-	return fmt.Sprintf("waiting for the votes of round %d on the %ss", number, round.itemKind),
-		c.selectMembers(func(member int) bool { return lacksMessage(KindPrevote, member) })
-}
-
-func (c *Ceremony) hasMessage(kind Kind, author int) bool {
-	return len(c.transcript.listByAuthor(kind, author)) > 0
+	return fmt.Sprintf("waiting for the votes of round %d on the %ss", number, r.itemKind),
+		r.selectMembers(func(member int) bool { return lacksMessage(KindPrevote, member) })
 }
 
 func listIDs[Index int | uint32](c *Ceremony, members []Index) []chain.ValidatorID {

@@ -86,6 +86,10 @@ func (t *transcript) listByAuthor(kind Kind, author int) []*Message {
 	return t.bySlot[slot{topic: topic{kind: kind}, author: author}]
 }
 
+func (t *transcript) hasMessage(kind Kind, author int) bool {
+	return len(t.listByAuthor(kind, author)) > 0
+}
+
 // find returns the message with a hash if it has the expected kind, else nil.
 func (t *transcript) find(kind Kind, hash chain.Hash) *Message {
 	if message := t.byHash[hash]; message != nil && message.Kind == kind {
