@@ -52,3 +52,9 @@ A complaint that is left out still gives evidence, and its author recovers its s
   `advance` itself took 0.01. A timer slack of 1 ms alone took 0.86 to 0.71 s.
 - Median peak memory at 300 members: 79.6 MiB; 74.7 after messages began to share their records' memory and TLS records became
   smaller; 67.5 with commits of at most 1 MiB; 61.8 with `GOGC=50` as well. One run each.
+
+## On real processes
+
+150 members on eight cores, burn 0, one offline, three alternating runs: 35.9, 36.6 and 35.5 s to the key at 847ca2c, against
+9.3, 9.7 and 9.5 s, which is the CPU time of the members divided by the cores. A member's median CPU time stayed the same, 0.65
+to 0.78 s against 0.70 to 0.76 s, now with constant-time secrets and still without the timer slack.
