@@ -43,3 +43,30 @@ no CPU limit. The seeds shared saturated machines, and that is the suspected mai
 joiner took a slot at the end of the handshake, so in a burst it could be evicted before its record arrived, and the
 seed had few records to refer others to. The service now waits for the first frame before it opens the link.
 `TestFullSeedTakesTheRecordOfEveryJoiner` fails without this. Its gain on real machines is not measured.
+
+## Sustained evictions
+
+The mitigation above failed: with 30 of 200 validators evicting without pause, a record took 106 s. The earlier test ended
+its flood before the check. Eviction is an absorbing process: an honest dialer moves on from every honest peer, and stays
+at the first malicious one.
+
+Rejected by calculation: protecting the oldest links (attackers never rotate, so they become the oldest); a secret priority
+per listener (300 attackers take the top 23, and about 1% of 2,000 nodes end without an honest link).
+
+Chosen: a public assignment of 16 peers per dialer, which the listener can verify, and a quota of evictions per validator.
+`TestSustainedEvictionPreservesG7`, time until ten records are durable everywhere:
+
+| Design, 200 validators, seed 1 | Time |
+|---|---|
+| Quota only | 8.7 s |
+| Assignment only | 2.8 s |
+| Both | 5.3 s; 2.9 to 6.5 s over 17 seeds |
+
+The assignment is what scales, because 300 attackers have ten times the quota of 30. The quota bounds the handshakes that
+evictions cause. With 300 of 2,000 validators evicting, both together take 7.2 s.
+
+## Dead seeds
+
+Seeds were drawn with replacement under one backoff, so 15 dead seeds of 16 cost up to 105 s. A node now tries each once per
+pass, and doubles its dials each second: 5.7 to 6.1 s for 60 joiners in 17 simulated seeds, with seeds that drop packets.
+A stagger of 250 ms was rejected, because it is shorter than a handshake between regions and would multiply the seeds' load.

@@ -15,3 +15,25 @@ Problem: a node that sees a higher record of its own must tell a lost disk (outb
   seeds 651 and 1970 of the first 4,000, no instance outbid a dead one for 15 minutes. In 651, four instances in a
   five-validator network evicted each other before any 10 s probe returned. The newest link is evicted now.
   `TestManyInstancesElectOne` fails without this change.
+
+## Failover orders that the first design lost
+
+The rule about stored flags above is gone, and "outbid" is now "supersede".
+
+| Order | Cause | Why tests missed it |
+|---|---|---|
+| The old disk boots on a new IP and takes over | other flags meant a version from the clock | the documents called it a limit |
+| A process in standby restarts and signs | standby began only after a probe | the simulator checked only the final state |
+| Two processes under one name are both active | the old one adopted the spare's record, and nobody probed again | every simulated host had its own address |
+
+- **Never adopt.** A new record is the only message that reaches the other process, so a node signs one even for the same
+  addresses. That costs one record after a restore from backup.
+- **The proof tells the signer's state.** Otherwise two processes in standby can each hold the other there. A new field
+  would be dropped by relaying peers of version 1, so the state selects the signature's domain.
+- **A direct probe does not show that a process is reachable,** because `/etc/hosts` often maps the name to the machine.
+- **First guess for copied disks: probe every 30 s while there is no inbound link.** A few healthy nodes of 200 have none,
+  and `TestSeedsAdmitEveryoneWithinLinkBound` saw their dials. One successful check now suffices.
+- **First guess for undialable pairs: relay only without inbound links.** A machine whose firewall has just closed keeps
+  them, and the pair signed 31 records in an hour. Only the count of superseded records decides now.
+
+Versions are no longer times, so `test/discovery` takes publication times from the recorded calls.

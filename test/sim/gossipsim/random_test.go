@@ -12,7 +12,7 @@ import (
 
 const (
 	faultPhaseLength = 2 * time.Minute
-	// settleTimeout exceeds the maximum backoff between outbids.
+	// settleTimeout exceeds the maximum backoff between superseding records.
 	settleTimeout = 15 * time.Minute
 	epochCount    = 3
 )
