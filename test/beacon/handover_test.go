@@ -60,8 +60,10 @@ func waitForLatestRound(ctx context.Context, network *localnet.Network, nodes []
 type sequence struct {
 	*localnet.Network
 	// committees[0] serves epoch 1, committees[1] epoch 2, and committees[2] the three attempts to replace it.
-	committees [3][]manifest.Node
-	reader     []manifest.Node
+	committees         [3][]manifest.Node
+	nonMembers, reader []manifest.Node
+	// totalBytes is a non-member's traffic per period during epoch 1.
+	totalBytes float64
 }
 
 func TestClientReadsEveryRoundAcrossHandovers(t *testing.T) {
@@ -74,11 +76,11 @@ func TestClientReadsEveryRoundAcrossHandovers(t *testing.T) {
 				return err
 			}
 		}
-		nonMembers := manifest.Subtract(network.Nodes, slices.Concat(s.committees[:]...))
-		if len(nonMembers) == 0 {
+		s.nonMembers = manifest.Subtract(network.Nodes, slices.Concat(s.committees[:]...))
+		if len(s.nonMembers) == 0 {
 			return fmt.Errorf("all %d validators serve in a committee: raise -beacon.validators", *validatorCount)
 		}
-		s.reader = nonMembers[len(nonMembers)-1:]
+		s.reader = s.nonMembers[len(s.nonMembers)-1:]
 		reader, err := startReader(ctx, api.NewClient(s.reader[0].APIAddress, network.Manifest.Token))
 		if err != nil {
 			return err
@@ -91,7 +93,10 @@ func TestClientReadsEveryRoundAcrossHandovers(t *testing.T) {
 		}
 		reader.stop()
 		t.Logf("the client read %d rounds, with at most %s between two", len(reader.rounds), reader.maxInterval.Round(time.Millisecond))
-		return reader.checkRounds(ctx, network.Connect(s.reader[0]), []uint64{1, 2, 4, 5})
+		if err := reader.checkRounds(ctx, network.Connect(s.reader[0]), []uint64{1, 2, 4, 5}); err != nil {
+			return err
+		}
+		return s.reportBytes(ctx)
 	})
 }
 
@@ -104,36 +109,49 @@ func (s *sequence) runUntilStart(ctx context.Context, number uint64, members, do
 	return waitForLatestRound(ctx, s.Network, s.reader, activeEpoch, announcement.EpochStart.Add(2**period))
 }
 
-// runFirstEpoch also reports the delays, and the non-members' bytes beyond those of the network without a beacon.
-func (s *sequence) runFirstEpoch(ctx context.Context) error {
-	nonMembers := manifest.Subtract(s.Nodes, s.committees[0])
-	idleBytes, err := s.measureBytesPerPeriod(ctx, nonMembers, func() error {
-		return observer.Sleep(ctx, time.Duration(*roundCount)**period)
-	})
-	if err != nil {
-		return err
-	}
+// runFirstEpoch also measures the delays and the bytes.
+func (s *sequence) runFirstEpoch(ctx context.Context) (err error) {
 	if err := s.runUntilStart(ctx, 1, s.committees[0], nil, 1); err != nil {
 		return err
 	}
 	var delays roundwatch.Delays
-	totalBytes, err := s.measureBytesPerPeriod(ctx, nonMembers, func() (err error) {
+	s.totalBytes, err = s.measureBytesPerPeriod(ctx, func() (err error) {
 		delays, err = roundwatch.MeasureDelays(ctx, s.Nodes, s.Manifest.Token, 1, *roundCount)
 		return err
 	})
 	s.Progress.Printf("round delay on members: %s", delays.FormatPercentiles(s.committees[0]))
-	s.Progress.Printf("round delay on non-members: %s", delays.FormatPercentiles(nonMembers))
-	if totalBytes > 0 {
+	s.Progress.Printf("round delay on non-members: %s", delays.FormatPercentiles(manifest.Subtract(s.Nodes, s.committees[0])))
+	return err
+}
+
+// reportBytes cancels the remaining epochs to measure the traffic without a beacon. Before the first epoch, discovery
+// would dominate it.
+func (s *sequence) reportBytes(ctx context.Context) error {
+	window := time.Duration(*roundCount) * *period
+	if err := errors.Join(s.cancelEpochs(ctx, 1, 2, 5), observer.Sleep(ctx, window/2)); err != nil {
+		return err
+	}
+	idleBytes, err := s.measureBytesPerPeriod(ctx, func() error { return observer.Sleep(ctx, window) })
+	if s.totalBytes > 0 {
 		s.Progress.Printf("wire bytes per non-member per round, sent and received: %.0f (%.0f with the beacon, %.0f without)",
-			totalBytes-idleBytes, totalBytes, idleBytes)
+			s.totalBytes-idleBytes, s.totalBytes, idleBytes)
 	}
 	return err
 }
 
-// measureBytesPerPeriod returns the mean wire bytes of one of nodes during run, or 0 on a system without ss(8).
-func (s *sequence) measureBytesPerPeriod(ctx context.Context, nodes []manifest.Node, run func() error) (float64, error) {
+func (s *sequence) cancelEpochs(ctx context.Context, numbers ...uint64) error {
+	return s.WaitForEach(ctx, s.Nodes, time.Now().Add(localnet.Timeout), func(node manifest.Node) (err error) {
+		for _, number := range numbers {
+			err = errors.Join(err, s.Connect(node).CancelEpoch(ctx, number))
+		}
+		return err
+	})
+}
+
+// measureBytesPerPeriod returns the mean wire bytes of a non-member during run, or 0 on a system without ss(8).
+func (s *sequence) measureBytesPerPeriod(ctx context.Context, run func() error) (float64, error) {
 	apiAddresses := map[int]string{}
-	for _, node := range nodes {
+	for _, node := range s.nonMembers {
 		apiAddresses[s.Launcher.GetProcessID(node)] = node.APIAddress
 	}
 	before, beforeErr := roundwatch.ReadTraffic(ctx, apiAddresses)
@@ -141,7 +159,7 @@ func (s *sequence) measureBytesPerPeriod(ctx context.Context, nodes []manifest.N
 		return 0, err
 	}
 	after, afterErr := roundwatch.ReadTraffic(ctx, apiAddresses)
-	return after.ComputeRate(before) * period.Seconds() / float64(len(nodes)), errors.Join(beforeErr, afterErr)
+	return after.ComputeRate(before) * period.Seconds() / float64(len(s.nonMembers)), errors.Join(beforeErr, afterErr)
 }
 
 func (s *sequence) runHandover(ctx context.Context) error {
@@ -170,9 +188,7 @@ func (s *sequence) runCancelledEpoch(ctx context.Context) error {
 	if err := s.runUntilStart(ctx, 4, s.committees[2], nil, 4); err != nil {
 		return err
 	}
-	if err := s.WaitForEach(ctx, s.Nodes, time.Now().Add(localnet.Timeout), func(node manifest.Node) error {
-		return errors.Join(s.Connect(node).CancelEpoch(ctx, 3), s.Connect(node).CancelEpoch(ctx, 4))
-	}); err != nil {
+	if err := s.cancelEpochs(ctx, 3, 4); err != nil {
 		return err
 	}
 	if err := waitForLatestRound(ctx, s.Network, s.reader, 2, time.Now()); err != nil {
