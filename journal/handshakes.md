@@ -58,12 +58,12 @@ could not show this. `TestOverloadedCommitteeGetsKey`; without the quota it take
 | Step | Key after | CPU-seconds | Dials per pair |
 |---|---|---|---|
 | The timeout is 30 s plus eight times the lag of the process's timers | none in 450 s | | 18 dials on the one member sampled |
-| Gossip's and the ceremony's timeouts follow the lag too | 265, 275, 247, 279 s | 15.6, 16.3, 14.5, 16.6 | 1.44 to 1.77 |
+| Gossip's and the ceremony's timeouts follow the lag too; raw system calls | 265, 275, 247, 279 s | 15.6, 16.3, 14.5, 16.6 | 1.44 to 1.77 |
 | **The fallback delay grows steeply with dial times above 1 s** | 377, 314, 258, 235 s | 22.0, 18.2, 15.1, 13.7 | 1.08 to 1.18 |
 
 After the first step a profile showed about 30% of the CPU time in gossip's handshakes. Only the last two runs of each row ran
-side by side, on a core without other work. The first two of the last row shared their cores with a simulation. The kernel's task
-switches and the Go runtime's monitor thread were the largest items in every profile under the quota.
+side by side, on a core without other work. The first two of the last row shared their cores with a simulation. The Go runtime's
+monitor thread had 18% to 31% of the CPU time in the profiles under the quota.
 
 The lag of the own timers was chosen over the duration of past handshakes, because a peer can inflate the latter. The bound of
 96 concurrent dials has no effect at this size; it is for committees of several hundred.

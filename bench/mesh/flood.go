@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -36,7 +38,9 @@ func stallHandshake(ctx context.Context, target netip.AddrPort, claimedID string
 		return
 	}
 	defer raw.Close()
+	chainHash := sha256.Sum256([]byte(chainID))
 	_ = tls.Client(raw, &tls.Config{
+		NextProtos:         []string{fmt.Sprintf("tuvara/2/mesh/%x", chainHash[:16])},
 		ServerName:         claimedID,
 		InsecureSkipVerify: true,
 		CurvePreferences:   []tls.CurveID{tls.X25519},

@@ -14,6 +14,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
+const chainID = "bench"
+
 type tuvaraMember struct {
 	config    memberConfig
 	transport *transport.Transport
@@ -23,7 +25,7 @@ type tuvaraMember struct {
 
 func startTuvaraMember(config memberConfig) (member, error) {
 	memberTransport, err := transport.Listen(transport.Config{
-		Key: transporttest.DeriveKey(config.index), ChainID: "bench", ListenAddress: config.address.String(),
+		Key: transporttest.DeriveKey(config.index), ChainID: chainID, ListenAddress: config.address.String(),
 		AllowPrivateAddresses: true,
 		Admit:                 func(id chain.ValidatorID) bool { return slices.Contains(config.registry, id) },
 	})
