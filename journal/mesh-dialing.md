@@ -70,6 +70,8 @@ The last column was 1.90 with the first policy, at 8.4 s. Wrong guesses on the w
 - The median dial time alone gave 1.16 dials per pair in a rotation, because the first samples come from the same region.
 - A transient connection was kept when its peer became expected. In 2 of 20,000 seeds it led to an instance in standby, and
   stayed open in place of a dial to the active one. It is now replaced.
+- One of 100,000 seeds needed over 160 s. The longest backoff plus the longest fallback delay was three minutes, so their sum is
+  now capped. Seed 25126 failed because of the simulation itself: a second, shorter pause resumed a process without its timer.
 
 ## Can the simulation fail?
 

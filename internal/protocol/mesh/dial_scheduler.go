@@ -121,7 +121,11 @@ func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*
 			probed = peer
 		}
 		if !peer.dialsFirst && !dialAt.IsZero() {
+			latest := selectLater(dialAt, peer.lastDialAt.Add(maxProbeCycle))
 			dialAt = s.getFallbackTime(dialAt, counts)
+			if peer.isLost && peer.evidenceAt.IsZero() { // the backoff plus the fallback delay could exceed the limit of G8
+				dialAt = selectEarlier(dialAt, latest)
+			}
 		}
 		if dialAt.IsZero() || dialAt.After(now) {
 			wakeAt = selectEarlier(wakeAt, dialAt)

@@ -36,7 +36,8 @@ var faults = []fault{
 		c.After(duration, func() { c.lossRate = 0 })
 	}},
 	{"pause", func(c *cluster, victim *validator, duration time.Duration) {
-		victim.process.pausedUntil = c.Now().Add(duration)
+		// A second pause must not end the first, for whose end tasks are already scheduled.
+		victim.process.pausedUntil = c.Now().Add(max(duration, victim.process.pausedUntil.Sub(c.Now())))
 	}},
 	{"crash", func(c *cluster, victim *validator, duration time.Duration) {
 		c.crashValidator(victim, duration, false)
