@@ -87,12 +87,15 @@ func isBefore(earlier *entry, r reply) bool { return earlier != nil && earlier.E
 func (c *checker) checkDeadline(r reply, view epochView) {
 	deadline := c.announcements[view.Epoch].Deadline
 	description := fmt.Sprintf("epoch %d is %s, %v after its deadline", view.Epoch, view.State, r.Start.Sub(deadline))
+	earliest, latest := c.getClockRange(r.entry)
 	switch view.State {
-	case "failed", "timed_out":
+	case "failed": // An abort needs the median clock, which is the true time.
 		c.assert(failureDeclared, !r.End.Before(deadline), r.entry, description)
+	case "timed_out":
+		c.assert(failureDeclared, !latest.Before(deadline), r.entry, description)
 	case "running":
 		isRecent := func(moment time.Time) bool { return moment.Before(r.End) && r.Start.Sub(moment) < reactionTimeout }
-		c.assert(failureDeclared, r.Start.Sub(deadline) < reactionTimeout ||
+		c.assert(failureDeclared, earliest.Sub(deadline) < reactionTimeout ||
 			slices.ContainsFunc(slices.Concat(c.entries[kindStart], c.entries[kindResume]),
 				func(e *entry) bool { return e.Node == r.Node && isRecent(e.End) }), r.entry, description)
 	}
@@ -108,6 +111,7 @@ func (c *checker) checkRepliesAfterSuccess(firstSuccesses map[storedEpoch]*entry
 		case r.Expected != nil && r.Expected.Status != http.StatusOK: // The probe expects a refusal.
 		case r.Method == http.MethodGet:
 			c.assert(durableSuccess, r.Status == http.StatusOK && matchesFirst(certificates, key, r.Body), r.entry, "the certificate changed")
+		case c.mayBeCancelled(r, r.epoch) && r.Status == http.StatusConflict:
 		default:
 			mayStandBy := slices.ContainsFunc(c.keys[r.Node+1:], func(other keyFile) bool { return other.ID == c.keys[r.Node].ID })
 			c.assert(durableSuccess, r.Status == http.StatusOK || mayStandBy && r.Status == http.StatusConflict, r.entry, "no partial signature")

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"strings"
 )
 
 type beaconRound struct {
@@ -47,21 +46,6 @@ func (c *checker) checkPartialSignatures() {
 			c.assert(partialSignature, !verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.entry, "t-1 partial signatures combine")
 			delete(pending, key)
 		}
-	})
-}
-
-func (c *checker) checkBeaconRounds() {
-	verified := map[string]bool{}
-	forEachSuccess(c, "GET {epoch}/beacon/public/", func(r reply, round beaconRound) {
-		key := r.Path + r.Body
-		verified[key] = verified[key] || bytes.Equal(round.Randomness, hashParts(round.Signature)) &&
-			(strings.HasSuffix(r.Path, "/latest") || r.Path == formatRoundPath(r.epoch, round.Round)) &&
-			verifySignature(c.getGroupKey(r.epoch), hashParts(encodeUint64(int64(round.Round))), round.Signature)
-		c.assert(validBeacon, verified[key], r.entry, "invalid round")
-		dueTime := c.announcements[r.epoch].getRoundTime(round.Round)
-		next, hasNext := c.announcements[r.epoch+1]
-		c.assert(beaconSchedule, round.Round >= 1 && !r.End.Before(dueTime) && (!hasNext || dueTime.Before(next.EpochStart)),
-			r.entry, "the round is served early, or is due after the epoch's end")
 	})
 }
 

@@ -31,21 +31,25 @@ type checker struct {
 	keys          []keyFile
 	announcements map[int]announcement
 	entries       map[entryKind][]*entry
-	replies       map[string][]reply   // By method and path, with "{epoch}" for the prefix "/v1/epochs/N".
-	polynomials   map[int][]fr.Element // By epoch; derived from the key files.
+	replies       map[string][]reply     // By method and path, with "{epoch}" for the prefix "/v1/epochs/N".
+	polynomials   map[int][]fr.Element   // By epoch; derived from the key files.
+	firstKeys     map[storedEpoch]*entry // The first list of epochs that shows a success certificate.
+	cancellations map[storedEpoch]*entry // The first acknowledged DELETE.
 }
 
 func checkRecord(entries []entry) *report {
-	c := &checker{report: &report{assertionCounts: map[promise]int{}, violations: map[promise][]string{}},
+	c := &checker{report: newReport(),
 		announcements: map[int]announcement{}, entries: map[entryKind][]*entry{},
 		replies: map[string][]reply{}, polynomials: map[int][]fr.Element{}}
 	for index := range entries {
 		c.indexEntry(&entries[index])
 	}
 	c.checkEpochViews()
+	c.indexEligibility()
 	runParallel([]func(){c.checkGoals, c.checkStates, c.checkCertificates, c.checkTranscripts, c.checkEvidence,
 		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
-		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets}, func(check func()) { check() })
+		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets, c.checkActiveEpochs, c.checkCancellations,
+		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions}, func(check func()) { check() })
 	return c.report
 }
 

@@ -41,7 +41,7 @@ func newFixture() *fixture {
 func (f *fixture) buildCall(request, body string) entry {
 	f.now = f.now.Add(time.Second)
 	method, path, _ := strings.Cut(request, " ")
-	return entry{Kind: kindCall, Method: method, Path: path, Request: signRequest, Status: http.StatusOK, Body: body, Start: f.now, End: f.now}
+	return entry{Kind: kindCall, Method: method, Path: path, Request: signRequest, Status: http.StatusOK, Body: body, AllowOrigin: "*", Start: f.now, End: f.now}
 }
 
 func (f *fixture) buildState(state string, groupKey []byte) entry {
@@ -78,7 +78,9 @@ func (f *fixture) buildCertificate(change func(*certificate)) entry {
 
 func (f *fixture) buildRound(round, signedRound int) entry {
 	signature := signMessage(f.polynomial[0], hashParts(encodeUint64(int64(signedRound))))
-	return f.buildCall("GET "+formatRoundPath(1, round), encodeJSON(beaconRound{round, hashParts(signature), signature}))
+	call := f.buildCall("GET "+formatRoundPath(1, round), encodeJSON(beaconRound{round, hashParts(signature), signature}))
+	call.CacheControl = "public, max-age=604800"
+	return call
 }
 
 func (f *fixture) buildPartial(signerIndex int) entry {

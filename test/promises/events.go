@@ -6,15 +6,29 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 )
 
-const eventsPath = "/v1/events?kind=epoch&kind=address"
+const (
+	eventsPath      = "/v1/events?kind=epoch&kind=address"
+	roundEventsPath = "/v1/events?kind=round" // The entry's Announcement is active for the whole stream.
+)
+
+// subscribeNodes records the stream at template.Path of each node until the returned function is called.
+func (n *network) subscribeNodes(nodes []int, template entry) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() { n.recordEvents(ctx, node, template) })
+	}
+	return func() { cancel(); group.Wait() }
+}
 
 // recordEvents records the event stream of node as one call, from its reply header until ctx ends.
-func (n *network) recordEvents(ctx context.Context, node int) {
+func (n *network) recordEvents(ctx context.Context, node int, e entry) {
 	p := n.machines[node].process.Load()
-	e := entry{Kind: kindCall, Node: node, Disk: p.disk, Method: http.MethodGet, Path: eventsPath, Expected: &expectation{eventStream, http.StatusOK, ""}}
+	e.Kind, e.Node, e.Disk, e.Method, e.Expected = kindCall, node, p.disk, http.MethodGet, &expectation{eventStream, http.StatusOK, ""}
 	response, err := n.client.Transport.RoundTrip(must(http.NewRequestWithContext(ctx, e.Method, "http://"+p.api+e.Path, nil)))
 	if err == nil {
 		defer response.Body.Close()

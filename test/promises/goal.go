@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"log"
 	"net/http"
 	"slices"
@@ -89,6 +90,18 @@ func (n *network) waitForState(p promise, nodes []int, epoch int, deadline time.
 
 func (n *network) waitForMesh(members []int, since time.Time) {
 	n.waitForGoal(goal{Promise: fullMesh, Nodes: members, Path: "/v1/peers", Mesh: n.listIDs(members)}, since.Add(meshTimeout))
+}
+
+func (n *network) waitForCondition(nodes []int, code string, since time.Time) {
+	n.waitForGoal(goal{Promise: conditionRaised, Nodes: nodes, Path: healthPath, Text: fmt.Sprintf(`"code":%q`, code)}, since.Add(conditionTimeout))
+}
+
+func (n *network) waitForHealth(nodes []int) {
+	n.waitForGoal(goal{Promise: noFalseCondition, Nodes: nodes, Path: healthPath, Text: `"conditions":[]`}, time.Now().Add(recoveryTimeout))
+}
+
+func (n *network) waitForActiveEpoch(nodes []int, epoch int) {
+	n.waitForGoal(goal{Promise: activeEpoch, Nodes: nodes, Path: "/v1/status", Text: fmt.Sprintf(`"active_epoch":%d,`, epoch)}, time.Now().Add(reactionTimeout))
 }
 
 // waitForAddresses expects on every node the record that each validator holds for itself now, or a newer one.

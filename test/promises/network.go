@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,10 +18,11 @@ import (
 )
 
 const (
-	peerPort          = 7400
-	firstAPIPort      = 10000
-	requestTimeout    = 30 * time.Second
-	burningNodeStride = 15 // Only every 15th node burns, because each burn adds a child process.
+	peerPort            = 7400
+	clockOffsetVariable = "TEST_CLOCK_OFFSET_FILE" // Names a file of native-endian 64-bit nanoseconds; see test/clockbuild.
+	firstAPIPort        = 10000
+	requestTimeout      = 30 * time.Second
+	burningNodeStride   = 15 // Only every 15th node burns, because each burn adds a child process.
 )
 
 // process is one start of a node. Each has its own API port, so a reply cannot be attributed to another start.
@@ -34,6 +37,7 @@ type process struct {
 type machine struct {
 	process         atomic.Pointer[process]
 	disk, moveCount int
+	isChainDown     bool
 }
 
 // network launches nodes and acts as their chain. The last machine is a spare for a second instance of one validator.
@@ -45,6 +49,8 @@ type network struct {
 	machines          []machine
 	validators        []int
 	announcements     []announcement
+	cancelled         map[int]bool
+	certificates      map[int]string // Those that the chain has included.
 	registry          string
 	startCount        atomic.Int32
 }
@@ -98,7 +104,8 @@ func (n *network) startNode(node int) {
 	defer logFile.Close()
 	p.command = exec.Command(n.binary, append(n.buildRunArguments(node, node, p.listen, p.api),
 		"--burn", burn, "--workers", "1", "--retain-epochs", strconv.Itoa(retainedEpochCount), "--log-format", "json")...)
-	p.command.Env, p.command.Stderr = []string{"GOMAXPROCS=2"}, logFile
+	p.command.Env, p.command.Stderr = []string{"GOMAXPROCS=2", clockOffsetVariable + "=" + n.getPath(node, "clock")}, logFile
+	n.writeClockFile(node, nil)
 	panicOnError(p.command.Start())
 	status := 0
 	for deadline := time.Now().Add(recoveryTimeout); status != http.StatusOK && time.Now().Before(deadline); {
@@ -117,12 +124,21 @@ func (n *network) startNode(node int) {
 }
 
 func (n *network) sendChainState(node int) {
+	if n.machines[node].isChainDown {
+		return
+	}
 	if n.registry != "" {
 		n.expectReply(node, "PUT /v1/validators", n.registry, expectation{idempotence, http.StatusOK, "height"})
 	}
 	for _, a := range n.announcements {
 		n.expectReply(node, "PUT "+formatEpochPath(a.Epoch, ""), encodeJSON(a),
 			expectation{idempotence, http.StatusOK, fmt.Sprintf("%x", a.computeCeremonyID())})
+		if n.cancelled[a.Epoch] {
+			n.expectReply(node, "DELETE "+formatEpochPath(a.Epoch, ""), "", expectation{cancellation, http.StatusOK, `"cancelled":true`})
+		}
+		if body, included := n.certificates[a.Epoch]; included {
+			n.expectReply(node, "PUT "+formatEpochPath(a.Epoch, "/certificate"), body, expectation{chainOverride, http.StatusOK, "ceremony_id"})
+		}
 	}
 }
 
@@ -135,6 +151,11 @@ func (n *network) killNode(node int) {
 	n.get(node, "/v1/addresses")
 	n.get(node, "/v1/epochs")
 	n.stopNode(node, syscall.SIGKILL, nil)
+}
+
+func (n *network) restartNode(node int) {
+	n.killNode(node)
+	n.startNode(node)
 }
 
 func (n *network) terminateNode(node int) {
@@ -188,6 +209,21 @@ func (n *network) replaceDisk(node int, useBackup bool) {
 	n.machines[node].disk++
 	n.recordFault(node, fmt.Sprintf("replace disk, backup=%t", useBackup))
 }
+
+// writeClockFile never shortens the file, because the node has it mapped. Empty content only creates it.
+func (n *network) writeClockFile(node int, content []byte) {
+	file := must(os.OpenFile(n.getPath(node, "clock"), os.O_CREATE|os.O_WRONLY, 0o600))
+	must(file.Write(content))
+	panicOnError(errors.Join(file.Truncate(8), file.Close()))
+}
+
+func (n *network) setClockOffset(node int, offset time.Duration) {
+	start := time.Now()
+	n.writeClockFile(node, binary.NativeEndian.AppendUint64(nil, uint64(offset)))
+	n.appendEntry(entry{Kind: kindClock, Node: node, Start: start, ClockOffset: offset})
+}
+
+func (n *network) correctClock(node int) { n.setClockOffset(node, 0) }
 
 // setFirewall atomically replaces the rules. The input hook drops packets without an error for the sender.
 func (n *network) setFirewall(rules string) {
@@ -250,6 +286,7 @@ func (n *network) sendRequest(p *process, e entry, host string) entry {
 		var body []byte
 		body, err = io.ReadAll(response.Body)
 		e.Status, e.Body = response.StatusCode, string(body)
+		e.AllowOrigin, e.CacheControl = response.Header.Get("Access-Control-Allow-Origin"), response.Header.Get("Cache-Control")
 	}
 	if err != nil {
 		e.Status, e.Body = 0, err.Error()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"os"
@@ -69,7 +70,7 @@ func (s *scenario) probeAPI(a announcement) {
 		{"GET /v1/node/checks", "", expectation{statusCodes, http.StatusOK, "reachability"}},
 		{"GET /metrics", "", expectation{statusCodes, http.StatusOK, "tuvara_epoch_state"}},
 		{"GET /", "", status(http.StatusOK)},
-		{"GET " + formatRoundPath(1, 0), "", expectation{beaconSchedule, http.StatusNotFound, ""}},
+		{"DELETE " + rejectedPath, "", status(http.StatusNotFound)},
 		{"GET " + formatRoundPath(1, 1000), "", expectation{beaconSchedule, http.StatusNotFound, ""}},
 	}
 	runParallel([]int{s.failoverNode, s.order[s.committeeSize]}, func(node int) {
@@ -86,7 +87,8 @@ func (s *scenario) probeAPI(a announcement) {
 func (s *scenario) probeAccess(node int) {
 	p := s.machines[node].process.Load()
 	for path, method := range map[string]string{"/v1/epochs/1": http.MethodPut, "/v1/validators": http.MethodPut,
-		"/v1/node/addresses": http.MethodPut, "/v1/epochs/1/sign": http.MethodPost} {
+		"/v1/node/addresses": http.MethodPut, "/v1/epochs/1/sign": http.MethodPost,
+		"/v1/epochs/1/certificate": http.MethodPut, formatEpochPath(rejectedEpoch, ""): http.MethodDelete} {
 		for _, token := range []string{"", "wrong"} {
 			s.sendRequest(&process{api: p.api, token: token, disk: p.disk}, entry{Node: node, Method: method, Path: path,
 				Request: "{}", Expected: &expectation{accessControl, http.StatusUnauthorized, ""}}, "")
@@ -125,18 +127,52 @@ func (s *scenario) probeStoppedNode() {
 	}
 }
 
-// probePruning runs in epoch 4, when epoch 1 is more than retainedEpochCount before the active one.
-func (s *scenario) probePruning(firstMembers []int) {
-	nodes := slices.DeleteFunc(slices.Clone(firstMembers), func(node int) bool { return s.machines[node].disk > 0 })
-	s.waitForGoal(goal{Promise: pruning, Nodes: nodes, Path: "/v1/epochs/1", Text: `"pruned":true`}, time.Now().Add(reactionTimeout))
-	runParallel(nodes, func(node int) {
-		for suffix, status := range map[string]int{"/transcript": http.StatusGone, "/beacon/public/1": http.StatusGone,
+// probePruning expects that members of epoch 1 have pruned its transcript, and reply roundStatus for its first round.
+func (s *scenario) probePruning(members []int, roundStatus int) {
+	s.waitForGoal(goal{Promise: pruning, Nodes: members, Path: "/v1/epochs/1", Text: `"pruned":true`}, time.Now().Add(reactionTimeout))
+	runParallel(members, func(node int) {
+		for suffix, status := range map[string]int{"/transcript": http.StatusGone, "/beacon/public/1": roundStatus,
 			"/announcement": http.StatusOK, "/certificate": http.StatusOK, "/evidence": http.StatusOK} {
 			s.expectReply(node, "GET "+formatEpochPath(1, suffix), "", expectation{pruning, status, ""})
 		}
+		s.expectReply(node, "GET /v1/epochs/1", "", expectation{pruning, http.StatusOK, `"dealt":true`})
 		s.expectReply(node, "POST /v1/epochs/1/sign", signRequest, expectation{pruning, http.StatusOK, ""})
 	})
-	// docs/architecture.md: an epoch is pruned when --retain-epochs later epochs have started.
+}
+
+// probeRetentionAfterFailures runs in epoch 4. Only epochs with a key displace epoch 1, and any displace the failed epoch 2.
+func (s *scenario) probeRetentionAfterFailures(firstMembers []int, splitSucceeded bool) {
+	nodes := slices.DeleteFunc(slices.Clone(firstMembers), func(node int) bool { return s.machines[node].disk > 0 })
+	if splitSucceeded {
+		s.probePruning(nodes, http.StatusOK)
+	} else {
+		s.expectReply(nodes[0], "GET /v1/epochs/1/transcript", "", expectation{pruning, http.StatusOK, ""})
+	}
+	s.waitForGoal(goal{Promise: pruning, Nodes: nodes, Path: "/v1/epochs/2", Text: `"pruned":true`}, time.Now().Add(reactionTimeout))
 	s.expectReply(nodes[0], "GET /v1/epochs/2/transcript", "", expectation{pruning, http.StatusGone, ""})
 	s.expectReply(nodes[0], "GET /v1/epochs/3/transcript", "", expectation{pruning, http.StatusOK, ""})
+}
+
+// probeDrandRoutes asks one member of epoch 1 and one non-member, while that epoch is active.
+func (s *scenario) probeDrandRoutes() {
+	runParallel([]int{s.failoverNode, s.order[s.committeeSize]}, func(node int) {
+		const base = "/v1/epochs/1/beacon"
+		info, round := s.get(node, base+"/info").Body, s.get(node, base+"/public/1").Body
+		hash := hex.EncodeToString(decodeJSON[beaconInfo](info).Hash)
+		s.expectReply(node, "GET "+base+"/chains", "", expectation{drandRoutes, http.StatusOK, hash})
+		for suffix, text := range map[string]string{"/info": info, "/public/1": round, "/public/0": "randomness", "/public/latest": "randomness", "/health": "expected"} {
+			s.expectReply(node, "GET "+base+suffix, "", expectation{drandRoutes, http.StatusOK, text})
+			s.expectReply(node, "GET "+base+"/"+hash+suffix, "", expectation{drandRoutes, http.StatusOK, text})
+			s.expectReply(node, "GET "+base+"/"+strings.Repeat("0", 64)+suffix, "", expectation{drandRoutes, http.StatusNotFound, ""})
+		}
+	})
+}
+
+// probeForcedRegistry must run without readers, whose replies are expected to have registryHeight.
+func (s *scenario) probeForcedRegistry(node int) {
+	accepted := expectation{chainOverride, http.StatusOK, ""}
+	s.expectReply(node, "PUT /v1/validators", s.encodeRegistry(1000*registryHeight, s.validators), accepted)
+	s.expectReply(node, "PUT /v1/validators", s.registry, expectation{chainOverride, http.StatusConflict, ""})
+	s.expectReply(node, "PUT /v1/validators?force=true", s.registry, accepted)
+	s.restartNode(node)
 }

@@ -22,6 +22,8 @@ const (
 	kindStart    entryKind = "start"     // A process started; Path is its peer address and Request its API token.
 	kindResume   entryKind = "resume"    // A paused process continued.
 	kindFault    entryKind = "fault"     // A kill, pause, partition, heal or disk change.
+	kindClock    entryKind = "clock"     // Between Start and End, Node's wall clock stepped to the true time plus ClockOffset.
+	kindCancel   entryKind = "cancel"    // Every running node has acknowledged the cancellation of Announcement.
 	kindLog      entryKind = "log"       // Body is a node's standard error.
 	kindGoal     entryKind = "goal"      // Goal must be reached between Start and End.
 )
@@ -32,6 +34,8 @@ type entry struct {
 	Node, Disk, Status          int
 	Start, End                  time.Time
 	Method, Path, Request, Body string        `json:",omitempty"`
+	AllowOrigin, CacheControl   string        `json:",omitempty"`
+	ClockOffset                 time.Duration `json:",omitempty"`
 	Expected                    *expectation  `json:",omitempty"`
 	Goal                        *goal         `json:",omitempty"`
 	Announcement                *announcement `json:",omitempty"`
@@ -82,7 +86,7 @@ type epochView struct {
 	PublicShare                     hexBytes `json:"public_share"`
 	DealingHash                     string   `json:"dealing_hash"`
 	Qualified, Absent, Disqualified []string
-	Pruned                          bool
+	Pruned, Cancelled               bool
 }
 
 type epochList struct{ Epochs []epochView }
@@ -122,6 +126,7 @@ type peerList struct{ Peers []struct{ ID, Kind string } }
 
 type nodeStatus struct {
 	RegistryHeight int `json:"registry_height"`
+	ActiveEpoch    int `json:"active_epoch"`
 }
 
 type recorder struct {

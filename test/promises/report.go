@@ -23,6 +23,18 @@ const (
 	addressSpread     promise = "G7 records spread within 60 s"
 	fullMesh          promise = "G8 one connection per pair within 3 min"
 	departedClosed    promise = "G8 connections to departed members close"
+	beaconContinues   promise = "G9 a keyless epoch never stops the beacon"
+	everyRound        promise = "G9 every validator gets every round"
+	stableRound       promise = "G10 served rounds stay, with their time"
+	activeEpoch       promise = "the last eligible epoch is active"
+	cancellation      promise = "cancellation is durable and ends signing"
+	chainOverride     promise = "the chain's certificate and forced registry"
+	lateShare         promise = "G6 shares of retired epochs are recovered"
+	wrongClocks       promise = "wrong clocks of a minority fail no epoch"
+	latestRound       promise = "the latest round is at most 2 periods old"
+	drandRoutes       promise = "drand's routes and headers"
+	conditionRaised   promise = "health conditions appear within 60 s"
+	noFalseCondition  promise = "health conditions are true, and clear"
 	addressAuthentic  promise = "records hold published addresses"
 	gossipLimit       promise = "at most 32 gossip connections"
 	validCertificate  promise = "certificates verify"
@@ -49,7 +61,9 @@ const (
 )
 
 var allPromises = []promise{oneKey, durableSuccess, matchingShare, successInTime, oneOutcome, failureDeclared,
-	restartResumes, noConflict, noDisqualified, shareAfterReturn, addressOrder, addressSpread, fullMesh, departedClosed,
+	restartResumes, noConflict, noDisqualified, shareAfterReturn, lateShare, addressOrder, addressSpread, fullMesh, departedClosed,
+	beaconContinues, everyRound, stableRound, activeEpoch, cancellation, chainOverride, wrongClocks, latestRound,
+	drandRoutes, conditionRaised, noFalseCondition,
 	addressAuthentic, gossipLimit, validCertificate, certificateSpread, validMessage, keyDerivation, partialSignature,
 	validBeacon, beaconSchedule, beaconAvailable, beaconThreshold, standby, statusCodes, accessControl, idempotence,
 	durablePut, eventStream, pruning, noSecrets, fileModes, startupChecks, commandLine, noCrash}
@@ -60,6 +74,19 @@ type report struct {
 	mutex           sync.Mutex
 	assertionCounts map[promise]int
 	violations      map[promise][]string
+}
+
+func newReport() *report {
+	return &report{assertionCounts: map[promise]int{}, violations: map[promise][]string{}}
+}
+
+func (r *report) addScenario(name string, other *report) {
+	for p, count := range other.assertionCounts {
+		r.assertionCounts[p] += count
+		for _, violation := range other.violations[p] {
+			r.violations[p] = append(r.violations[p], name+" "+violation)
+		}
+	}
 }
 
 // assert counts one assertion of p about e, and a violation with the description if condition is false.

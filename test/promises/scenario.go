@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"log"
 	"net/http"
@@ -11,17 +10,18 @@ import (
 )
 
 const (
-	gossipTimeout = 60 * time.Second // Documented in G7.
-	meshTimeout   = 3 * time.Minute  // Documented in G8.
+	gossipTimeout    = 60 * time.Second // Documented in G7.
+	meshTimeout      = 3 * time.Minute  // Documented in G8.
+	failbackTimeout  = 30 * time.Second // Documented in the runbook.
+	conditionTimeout = 60 * time.Second // The longest delay of a health condition is 45 s.
 
 	// The documentation gives no bound for "when it returns", "at the deadline" and "at the epoch change".
 	recoveryTimeout = 60 * time.Second
 	reactionTimeout = 5 * time.Second
 
 	announcementLead      = 6 * time.Second
-	ceremonyTimeout       = 75 * time.Second // For epochs that must succeed; G3 allows 30 minutes.
 	shortCeremonyTimeout  = 15 * time.Second // For epochs that may fail.
-	epochCount            = 4
+	windowCount           = 4
 	transcriptSampleCount = 6
 )
 
@@ -41,34 +41,36 @@ const (
 	faultKindCount
 )
 
-func (s *scenario) runEpochs() {
-	s.waitForAddresses(s.healNetwork())
+// runCeremonies injects process, disk and network faults into four ceremonies.
+func (s *scenario) runCeremonies() {
 	stopChurn := s.startWorkers(1, churnInterval, s.changeAddress)
-	stopReaders := s.startWorkers(readerCount, readInterval, s.readRandomNode)
+	defer s.startReaders()()
 	first, firstMembers := s.runEpochWithinLimit()
-	s.runEpochWithoutQuorum(first, firstMembers)
-	s.runEpochWithSplit()
+	s.runEpochWithoutQuorum(first)
+	splitSucceeded := s.runEpochWithSplit(first)
 	last, members := s.runEpochWithMassRestart()
 	s.runFailover(last)
-	s.waitForEpochStart(last, members)
-	s.probePruning(firstMembers)
+	s.waitForEpochStart(last, members, s.validators)
+	s.probeRetentionAfterFailures(firstMembers, splitSucceeded)
 	stopChurn()
 	s.runTotalOutage(last, members)
-	stopReaders()
-	runParallel(s.validators, s.terminateNode)
-	s.probeStoppedNode()
 }
 
-func (s *scenario) selectCommittee(epoch int) []int {
-	offset := (epoch - 1) * (len(s.validators) - s.committeeSize) / (epochCount - 1)
+// getCeremonyTimeout is for epochs that must succeed despite faults: 75 s at committee 150. G3 allows 30 minutes.
+func (s *scenario) getCeremonyTimeout() time.Duration {
+	return 45*time.Second + time.Duration(s.committeeSize)*200*time.Millisecond
+}
+
+// selectCommittee takes a window from 1 to windowCount.
+func (s *scenario) selectCommittee(window int) []int {
+	offset := (window - 1) * (len(s.validators) - s.committeeSize) / (windowCount - 1)
 	return shuffleCopy(s.random, s.order[offset:offset+s.committeeSize])
 }
 
-func (s *scenario) announceEpoch(members []int, timeout time.Duration) announcement {
+func (s *scenario) announceEpoch(epoch int, members []int, timeout time.Duration) announcement {
 	start := time.Now().Add(announcementLead).Round(0)
 	deadline := start.Add(timeout).Truncate(time.Second)
-	a := announcement{Epoch: len(s.announcements) + 1, Members: s.listValidators(members),
-		CeremonyStart: start, Deadline: deadline, EpochStart: deadline}
+	a := announcement{Epoch: epoch, Members: s.listValidators(members), CeremonyStart: start, Deadline: deadline, EpochStart: deadline}
 	log.Printf("epoch %d announced", a.Epoch)
 	s.appendEntry(entry{Kind: kindAnnounce, Announcement: &a})
 	s.announcements = append(s.announcements, a)
@@ -76,18 +78,17 @@ func (s *scenario) announceEpoch(members []int, timeout time.Duration) announcem
 	return a
 }
 
+// replayOnlySince makes the chain repeat only the active epoch and later ones.
+func (s *scenario) replayOnlySince(active announcement) {
+	s.announcements = slices.DeleteFunc(s.announcements, func(a announcement) bool { return a.EpochStart.Before(active.EpochStart) })
+}
+
 // runEpochWithinLimit gives exactly f members a fault, each at a seeded phase.
 func (s *scenario) runEpochWithinLimit() (announcement, []int) {
 	members := s.selectCommittee(1)
 	faulty := shuffleCopy(s.random, members)[:s.faultLimit]
-	ctx, cancel := context.WithCancel(context.Background())
-	var subscribers sync.WaitGroup
-	defer subscribers.Wait()
-	defer cancel()
-	for _, node := range excludeNodes(s.validators, faulty) {
-		subscribers.Go(func() { s.recordEvents(ctx, node) })
-	}
-	a := s.announceEpoch(members, ceremonyTimeout)
+	defer s.subscribeNodes(excludeNodes(s.validators, faulty), entry{Path: eventsPath})()
+	a := s.announceEpoch(1, members, s.getCeremonyTimeout())
 	var group sync.WaitGroup
 	var side []int
 	for index, node := range faulty {
@@ -105,7 +106,7 @@ func (s *scenario) runEpochWithinLimit() (announcement, []int) {
 	s.waitForRecovery(a, members, s.healNetwork())
 	s.probeAPI(a)
 	s.probeCommands(a, 0)
-	s.waitForEpochStart(a, members)
+	s.waitForEpochStart(a, members, s.validators)
 	return a, members
 }
 
@@ -143,38 +144,45 @@ func (s *scenario) injectFault(node int, kind faultKind, a announcement, phaseIn
 }
 
 // runEpochWithoutQuorum makes f+1 members unreachable for the whole ceremony. The previous beacon must continue.
-func (s *scenario) runEpochWithoutQuorum(previous announcement, previousMembers []int) {
+func (s *scenario) runEpochWithoutQuorum(previous announcement) {
 	members := s.selectCommittee(2)
 	faulty := shuffleCopy(s.random, members)[:s.faultLimit+1]
 	third := len(faulty) / 3
 	s.partitionNodes(faulty[:third])
 	runParallel(faulty[third:2*third], s.pauseNode)
 	runParallel(faulty[2*third:], s.killNode)
-	a := s.announceEpoch(members, shortCeremonyTimeout)
+	defer s.subscribeNodes(excludeNodes(s.validators, faulty), entry{Path: roundEventsPath, Announcement: &previous})()
+	a := s.announceEpoch(2, members, shortCeremonyTimeout)
 	s.appendEntry(entry{Kind: kindNoQuorum, Announcement: &a})
-	s.waitForRound(excludeNodes(previousMembers, faulty), previous, previous.getRoundAt(a.CeremonyStart)+1)
+	s.waitForRound(beaconContinues, excludeNodes(s.validators, faulty), previous, previous.getRoundAt(a.CeremonyStart)+1)
 	time.Sleep(time.Until(a.Deadline))
 	s.waitForState(failureDeclared, faulty[:third], a.Epoch, a.Deadline.Add(reactionTimeout), "timed_out")
 	s.waitForState(failureDeclared, excludeNodes(members, faulty), a.Epoch, a.Deadline.Add(recoveryTimeout), "failed")
 	s.waitForRecovery(a, members, s.healNetwork())
 	s.probeCommands(a, 3)
+	s.waitForCondition(excludeNodes(members, faulty), "epoch_without_key", time.Now())
+	s.waitForRound(beaconContinues, s.validators, previous, previous.getRoundAt(a.EpochStart)+1)
 	runParallel(s.validators, func(node int) {
-		notFound := expectation{beaconSchedule, http.StatusNotFound, ""}
-		s.expectReply(node, "GET "+formatRoundPath(previous.Epoch, previous.getRoundAt(a.EpochStart.Add(-1))+1), "", notFound)
-		s.expectReply(node, "GET "+formatRoundPath(a.Epoch, 1), "", notFound)
+		s.expectReply(node, "GET "+formatRoundPath(a.Epoch, 1), "", expectation{beaconSchedule, http.StatusNotFound, ""})
 	})
 }
 
 // runEpochWithSplit leaves neither side a quorum, from a late phase until after the deadline. Any outcome is allowed.
-func (s *scenario) runEpochWithSplit() {
+func (s *scenario) runEpochWithSplit(previous announcement) (succeeded bool) {
 	members := s.selectCommittee(3)
 	side := shuffleCopy(s.random, members)[:s.faultLimit+1+s.random.IntN(s.faultLimit)]
-	a := s.announceEpoch(members, shortCeremonyTimeout)
+	a := s.announceEpoch(3, members, shortCeremonyTimeout)
 	s.waitForPhase(side[0], a, len(ceremonyPhases)-1-s.random.IntN(2))
 	s.partitionNodes(side)
 	time.Sleep(time.Until(a.Deadline))
 	s.waitForState(failureDeclared, members, a.Epoch, a.Deadline.Add(reactionTimeout), "succeeded", "certified", "failed", "timed_out")
-	s.waitForRecovery(a, members, s.healNetwork())
+	if succeeded = s.waitForRecovery(a, members, s.healNetwork()); succeeded {
+		s.replayOnlySince(a)
+		s.waitForRound(everyRound, s.validators, a, 1)
+	} else {
+		s.waitForRound(beaconContinues, s.validators, previous, previous.getRoundAt(a.EpochStart)+1)
+	}
+	return succeeded
 }
 
 // runEpochWithMassRestart kills all members during the ceremony, and moves a third. After the success, 2f lose their disks.
@@ -182,7 +190,7 @@ func (s *scenario) runEpochWithMassRestart() (announcement, []int) {
 	members := s.selectCommittee(4)
 	faulty := shuffleCopy(s.random, members)[:2*s.faultLimit]
 	runParallel(faulty[:s.faultLimit], s.backUpDisk)
-	a := s.announceEpoch(members, ceremonyTimeout)
+	a := s.announceEpoch(4, members, s.getCeremonyTimeout())
 	s.waitForPhase(members[0], a, 1+s.random.IntN(len(ceremonyPhases)-2))
 	runParallel(members, s.killNode)
 	for _, node := range members[:len(members)/3] {
@@ -195,13 +203,12 @@ func (s *scenario) runEpochWithMassRestart() (announcement, []int) {
 		s.killNode(node)
 		s.replaceDisk(node, slices.Index(faulty, node) < s.faultLimit)
 	})
-	s.announcements = s.announcements[a.Epoch-2:] // A chain repeats only the active and future announcements.
 	s.waitForRecovery(a, members, s.healNetwork())
 	return a, members
 }
 
 // waitForRecovery expects current addresses, a full mesh and, if any node has a certificate, its outcome everywhere.
-func (s *scenario) waitForRecovery(a announcement, members []int, healTime time.Time) {
+func (s *scenario) waitForRecovery(a announcement, members []int, healTime time.Time) (succeeded bool) {
 	var group sync.WaitGroup
 	group.Go(func() { s.waitForAddresses(healTime) })
 	s.waitForMesh(members, a.CeremonyStart.Add(-announcementLead))
@@ -209,7 +216,7 @@ func (s *scenario) waitForRecovery(a announcement, members []int, healTime time.
 	states := make([]string, len(s.validators))
 	runParallel(s.validators, func(node int) { states[node] = findEpoch(s.get(node, "/v1/epochs"), a.Epoch).State })
 	deadline := time.Now().Add(recoveryTimeout)
-	if slices.Contains(states, "succeeded") {
+	if succeeded = slices.Contains(states, "succeeded"); succeeded {
 		group.Go(func() { s.waitForState(shareAfterReturn, members, a.Epoch, deadline, "succeeded") })
 		s.waitForState(certificateSpread, excludeNodes(s.validators, members), a.Epoch, deadline, "certified")
 		group.Wait()
@@ -217,8 +224,13 @@ func (s *scenario) waitForRecovery(a announcement, members []int, healTime time.
 		s.waitForState(certificateSpread, s.validators, a.Epoch, deadline, "failed")
 	}
 	s.readEpoch(a.Epoch)
+	s.readTranscripts(a.Epoch, members)
+	return succeeded
+}
+
+func (s *scenario) readTranscripts(epoch int, members []int) {
 	runParallel(members[:transcriptSampleCount], func(node int) {
-		s.expectReply(node, "GET "+formatEpochPath(a.Epoch, "/transcript"), "", expectation{pruning, http.StatusOK, "messages"})
+		s.expectReply(node, "GET "+formatEpochPath(epoch, "/transcript"), "", expectation{pruning, http.StatusOK, "messages"})
 	})
 }
 
@@ -232,22 +244,28 @@ func (s *scenario) readEpoch(epoch int) {
 }
 
 // waitForRound first asks 500 ms before round is due, so that an early reply is recorded.
-func (s *scenario) waitForRound(members []int, a announcement, round int) {
+func (s *scenario) waitForRound(p promise, nodes []int, a announcement, round int) {
 	time.Sleep(time.Until(a.getRoundTime(round)) - 500*time.Millisecond)
-	s.waitForGoal(goal{Promise: beaconAvailable, Nodes: members, Path: formatRoundPath(a.Epoch, round)}, time.Now().Add(recoveryTimeout))
+	s.waitForGoal(goal{Promise: p, Nodes: nodes, Path: formatRoundPath(a.Epoch, round)}, time.Now().Add(recoveryTimeout))
 }
 
-func (s *scenario) waitForEpochStart(a announcement, members []int) {
+func (s *scenario) waitForEpochStart(a announcement, members, running []int) {
 	time.Sleep(time.Until(a.EpochStart))
-	s.waitForGoal(goal{Promise: departedClosed, Nodes: s.validators, Path: "/v1/peers", MeshLimit: s.listIDs(members)},
+	s.waitForGoal(goal{Promise: departedClosed, Nodes: running, Path: "/v1/peers", MeshLimit: s.listIDs(members)},
 		time.Now().Add(reactionTimeout))
-	s.waitForRound(members, a, 1)
+	s.waitForActiveEpoch(running, a.Epoch)
+	s.waitForRound(everyRound, running, a, 1)
 }
 
-// runFailover starts a second instance of one member with an empty disk, and then kills it.
+// runFailover starts a second instance of one member with an empty disk.
 func (s *scenario) runFailover(a announcement) {
+	s.startNode(len(s.validators))
+	s.runFailback(a)
+}
+
+// runFailback expects the original instance in standby, kills the second one, and expects the original to take over.
+func (s *scenario) runFailback(a announcement) {
 	spare, original := len(s.validators), s.failoverNode
-	s.startNode(spare)
 	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/v1/status", Text: `"standby":true`}, time.Now().Add(recoveryTimeout))
 	s.expectReply(original, "GET /readyz", "", expectation{standby, http.StatusServiceUnavailable, ""})
 	s.expectReply(original, "POST "+formatEpochPath(a.Epoch, "/sign"), signRequest, expectation{standby, http.StatusConflict, ""})
@@ -255,19 +273,23 @@ func (s *scenario) runFailover(a announcement) {
 	s.waitForState(standby, []int{spare}, a.Epoch, time.Now().Add(recoveryTimeout), "succeeded")
 	s.get(spare, formatEpochPath(a.Epoch, ""))
 	s.killNode(spare)
-	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/readyz"}, time.Now().Add(recoveryTimeout))
+	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/readyz"}, time.Now().Add(failbackTimeout+reactionTimeout))
 }
 
 // runTotalOutage reduces the committee to t members, t-1 and none, and restarts every node without connectivity.
 func (s *scenario) runTotalOutage(a announcement, members []int) {
 	survivors := shuffleCopy(s.random, members)[:a.getThreshold()]
 	runParallel(excludeNodes(s.validators, survivors), s.killNode)
-	s.waitForRound(survivors, a, a.getRoundAt(time.Now())+1)
+	s.waitForRound(beaconAvailable, survivors, a, a.getRoundAt(time.Now())+1)
 	s.killNode(survivors[0])
 	missedRound := a.getRoundAt(time.Now()) + 1
 	time.Sleep(time.Until(a.getRoundTime(missedRound)))
 	runParallel(survivors[1:], func(node int) {
 		s.expectReply(node, "GET "+formatRoundPath(a.Epoch, missedRound), "", expectation{beaconThreshold, http.StatusServiceUnavailable, ""})
+	})
+	s.waitForCondition(survivors[1:], "beacon_stalled", a.getRoundTime(missedRound+1))
+	runParallel(survivors[1:], func(node int) {
+		s.expectReply(node, "GET "+latestRoundPath, "", expectation{latestRound, http.StatusServiceUnavailable, ""})
 	})
 	runParallel(survivors[1:], s.killNode)
 	s.setFirewall(fmt.Sprintf("tcp dport %d drop", peerPort))
@@ -280,7 +302,8 @@ func (s *scenario) runTotalOutage(a announcement, members []int) {
 	}
 	s.waitForGoal(goal{Promise: addressSpread, Nodes: s.validators, Path: "/v1/addresses", Records: records}, healTime.Add(gossipTimeout))
 	s.waitForMesh(members, healTime)
-	s.waitForRound(members, a, missedRound)
+	s.waitForRound(beaconAvailable, s.validators, a, missedRound)
+	s.waitForRound(stableRound, s.validators, a, 1)
 }
 
 func excludeNodes(nodes, excluded []int) []int {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -20,6 +21,8 @@ const (
 	seedNodeCount      = 3
 	churnInterval      = 200 * time.Millisecond
 	readInterval       = 40 * time.Millisecond
+	roundReadInterval  = 100 * time.Millisecond
+	maxReadRound       = 60
 	readerCount        = 8
 	signRequest        = `{"message":"c0ffee"}`
 )
@@ -40,13 +43,18 @@ func runScenario(binary, directory string, seed uint64, committeeSize int) error
 	validatorCount := committeeSize + committeeSize/5
 	n := &network{binary: binary, directory: directory, validators: listIndexes(validatorCount),
 		keys: make([]keyFile, validatorCount+1), machines: make([]machine, validatorCount+1),
+		cancelled: map[int]bool{}, certificates: map[int]string{},
 		client: http.Client{Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute}}}
 	n.file = must(os.Create(filepath.Join(directory, recordFileName)))
 	s := &scenario{network: n, random: rand.New(rand.NewPCG(seed, 0)), committeeSize: committeeSize, faultLimit: (committeeSize - 1) / 3}
 	s.order = s.random.Perm(validatorCount)
 	s.failoverNode = s.order[committeeSize-1]
+	log.SetPrefix(filepath.Base(directory) + " ")
 	s.writeConfiguration()
-	s.runEpochs()
+	s.waitForAddresses(s.healNetwork())
+	scenarios[filepath.Base(directory)](s)
+	runParallel(s.validators, s.terminateNode)
+	s.probeStoppedNode()
 	for node := range n.machines {
 		n.appendEntry(entry{Kind: kindLog, Node: node, Body: string(must(os.ReadFile(n.getPath(node, "log"))))})
 		for suffix, mode := range map[string]int{"key": 0o600, "data": 0o700, "data/tuvara.db": 0o600, "data/api-token": 0o600} {
@@ -63,6 +71,7 @@ func (s *scenario) writeConfiguration() {
 		output := s.runCommand(expectation{commandLine, 0, "encryption_key"}, "keygen", "--key", s.getPath(node, "key"))
 		panicOnError(json.Unmarshal(must(os.ReadFile(s.getPath(node, "key"))), &s.keys[node]))
 		panicOnError(json.Unmarshal([]byte(output.Body), &s.keys[node].validator))
+		s.runCommand(expectation{commandLine, 0, output.Body}, "identity", "--key", s.getPath(node, "key"))
 	})
 	spare := len(s.validators)
 	s.keys[spare] = s.keys[s.failoverNode]
@@ -120,6 +129,22 @@ func (s *scenario) readRandomNode(random *rand.Rand) {
 	case choice == len(paths):
 		s.callNode(entry{Node: node, Method: http.MethodPost, Path: base + "/sign", Request: fmt.Sprintf(`{"message":"%016x"}`, random.Uint64())})
 	}
+}
+
+// readRandomRound has its own workers, because a request for a missing round waits. It prefers low rounds, so that they repeat.
+func (s *scenario) readRandomRound(random *rand.Rand) {
+	node := random.IntN(len(s.machines))
+	s.get(node, healthPath)
+	s.get(node, latestRoundPath)
+	if views := decodeJSON[epochList](s.get(node, "/v1/epochs").Body).Epochs; len(views) > 0 {
+		s.get(node, formatRoundPath(views[random.IntN(len(views))].Epoch, int(rand.NewZipf(random, 1.2, 2, maxReadRound).Uint64())))
+	}
+}
+
+func (s *scenario) startReaders() (stop func()) {
+	stopNodeReaders := s.startWorkers(readerCount, readInterval, s.readRandomNode)
+	stopRoundReaders := s.startWorkers(readerCount, roundReadInterval, s.readRandomRound)
+	return func() { stopNodeReaders(); stopRoundReaders() }
 }
 
 func formatEpochPath(epoch int, suffix string) string {

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// getClockRange bounds the wall clock on which the reply e can rest. A node has reactionTimeout to follow a step.
+func (c *checker) getClockRange(e *entry) (earliest, latest time.Time) {
+	offsets := []time.Duration{0}
+	for _, step := range c.entries[kindClock] {
+		switch {
+		case step.Node != e.Node || step.Start.After(e.End):
+		case e.Start.Sub(step.End) > reactionTimeout:
+			offsets = []time.Duration{step.ClockOffset}
+		default:
+			offsets = append(offsets, step.ClockOffset)
+		}
+	}
+	return e.Start.Add(slices.Min(offsets)), e.End.Add(slices.Max(offsets))
+}
+
+func (c *checker) indexEligibility() {
+	c.firstKeys, c.cancellations = map[storedEpoch]*entry{}, map[storedEpoch]*entry{}
+	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
+		for _, view := range list.Epochs {
+			if stateOutcomes[view.State] == "success" {
+				matchesFirst(c.firstKeys, storedEpoch{r.getDiskID(), view.Epoch}, r.entry)
+			}
+		}
+	})
+	forEachSuccess(c, "DELETE {epoch}", func(r reply, _ struct{}) { matchesFirst(c.cancellations, storedEpoch{r.getDiskID(), r.epoch}, r.entry) })
+}
+
+func (c *checker) isCancelled(r reply, epoch int) bool {
+	return isBefore(c.cancellations[storedEpoch{r.getDiskID(), epoch}], r)
+}
+
+// mayBeCancelled also holds while the DELETE is concurrent with r.
+func (c *checker) mayBeCancelled(r reply, epoch int) bool {
+	call := c.cancellations[storedEpoch{r.getDiskID(), epoch}]
+	return call != nil && !call.Start.After(r.End)
+}
+
+// findCancellation returns nil for an epoch that the chain never cancelled.
+func (c *checker) findCancellation(epoch int) *entry {
+	for _, e := range c.entries[kindCancel] {
+		if e.Announcement.Epoch == epoch {
+			return e
+		}
+	}
+	return nil
+}
+
+// listSuccessors returns the epochs after epoch that have started at moment, have a key and are never cancelled.
+func (c *checker) listSuccessors(epoch int, moment time.Time) (successors []int) {
+	for number, a := range c.announcements {
+		if a.EpochStart.After(c.announcements[epoch].EpochStart) && !a.EpochStart.After(moment) &&
+			c.polynomials[number] != nil && c.findCancellation(number) == nil {
+			successors = append(successors, number)
+		}
+	}
+	return successors
+}
+
+func (c *checker) checkActiveEpochs() {
+	forEachSuccess(c, "GET /v1/status", func(r reply, status nodeStatus) { c.checkActiveEpoch(r, status.ActiveEpoch) })
+	forEachSuccess(c, "GET "+latestRoundPath, func(r reply, round timedRound) {
+		c.checkActiveEpoch(r, round.Epoch)
+		earliest, _ := c.getClockRange(r.entry)
+		c.assert(latestRound, earliest.Sub(round.Time) <= 2*beaconPeriod, r.entry, "expected 503 for a round of this age")
+	})
+}
+
+// checkActiveEpoch takes 0 for no active epoch.
+func (c *checker) checkActiveEpoch(r reply, active int) {
+	earliest, latest := c.getClockRange(r.entry)
+	activeStart := c.announcements[active].EpochStart
+	c.assert(activeEpoch, active == 0 || c.polynomials[active] != nil && !activeStart.After(latest) && !c.isCancelled(r, active),
+		r.entry, fmt.Sprintf("active epoch %d has no key, has not started or is cancelled", active))
+	for epoch, a := range c.announcements {
+		if isBefore(c.firstKeys[storedEpoch{r.getDiskID(), epoch}], r) && !c.mayBeCancelled(r, epoch) && earliest.Sub(a.EpochStart) > reactionTimeout {
+			c.assert(activeEpoch, !activeStart.Before(a.EpochStart), r.entry, fmt.Sprintf("active epoch %d precedes the eligible epoch %d", active, epoch))
+		}
+	}
+}
+
+func (c *checker) checkCancellations() {
+	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
+		for _, view := range list.Epochs {
+			if view.Cancelled || c.isCancelled(r, view.Epoch) {
+				c.assert(cancellation, view.Cancelled && c.mayBeCancelled(r, view.Epoch), r.entry, fmt.Sprintf("epoch %d has cancelled=%t", view.Epoch, view.Cancelled))
+			}
+		}
+	})
+	for _, r := range c.replies["POST {epoch}/sign"] {
+		if c.isCancelled(r, r.epoch) {
+			c.assert(cancellation, r.Status == http.StatusConflict, r.entry, "expected 409 after the cancellation")
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+const latestRoundPath = "/v1/beacon/latest"
+
+type timedRound struct {
+	beaconRound
+	Epoch int
+	Time  time.Time
+}
+
+// storedRound identifies a round on one disk by its request path.
+type storedRound struct {
+	diskID
+	path string
+}
+
+func decodeRoundEvents(stream reply) (rounds []timedRound) {
+	for line := range strings.Lines(stream.Body) {
+		if data, found := strings.CutPrefix(line, "data:"); found && strings.HasSuffix(line, "\n") {
+			rounds = append(rounds, decodeJSON[struct{ Round timedRound }](data).Round)
+		}
+	}
+	return rounds
+}
+
+// checkBeaconRounds checks every round from drand's routes, from latestRoundPath and from event streams.
+func (c *checker) checkBeaconRounds() {
+	checked, firstReplies := map[string]bool{}, map[storedRound]*entry{}
+	checkRound := func(r reply, epoch int, round beaconRound) {
+		path, dueTime := formatRoundPath(epoch, round.Round), c.announcements[epoch].getRoundTime(round.Round)
+		key := path + encodeJSON(round)
+		if _, found := checked[key]; !found {
+			checked[key] = bytes.Equal(round.Randomness, hashParts(round.Signature)) &&
+				verifySignature(c.getGroupKey(epoch), hashParts(encodeUint64(int64(round.Round))), round.Signature)
+			c.checkEpochEnd(r, epoch, dueTime)
+		}
+		c.assert(validBeacon, checked[key], r.entry, "invalid round "+path)
+		c.assert(beaconSchedule, round.Round >= 1 && !r.End.Before(dueTime), r.entry, "the round is served early")
+		if stored := (storedRound{r.getDiskID(), path}); !isBefore(firstReplies[stored], r) {
+			firstReplies[stored] = r.entry
+		}
+	}
+	checkTimedRound := func(r reply, round timedRound) {
+		checkRound(r, round.Epoch, round.beaconRound)
+		c.assert(stableRound, round.Time.Equal(c.announcements[round.Epoch].getRoundTime(round.Round)), r.entry, "time differs from the round's due time")
+	}
+	for _, stream := range c.replies["GET "+roundEventsPath] {
+		for _, round := range decodeRoundEvents(stream) {
+			checkTimedRound(stream, round)
+		}
+	}
+	forEachSuccess(c, "GET "+latestRoundPath, checkTimedRound)
+	forEachSuccess(c, "GET {epoch}/beacon/public/", func(r reply, round beaconRound) {
+		checkRound(r, r.epoch, round)
+		c.assert(validBeacon, isLatestRoute(r.Path) || r.Path == formatRoundPath(r.epoch, round.Round), r.entry, "round differs from the requested one")
+	})
+	c.checkRoundRefusals(firstReplies)
+}
+
+func isLatestRoute(path string) bool {
+	return strings.HasSuffix(path, "/latest") || strings.HasSuffix(path, "/0")
+}
+
+// checkEpochEnd expects that at dueTime t members could still take epoch as active, as after a late certificate.
+func (c *checker) checkEpochEnd(r reply, epoch int, dueTime time.Time) {
+	if cancel := c.findCancellation(epoch); cancel != nil {
+		c.assert(cancellation, dueTime.Before(cancel.End), r.entry, "the round is due after the cancellation")
+	}
+	a := c.announcements[epoch]
+	for _, successor := range c.listSuccessors(epoch, dueTime) {
+		keyTimes := map[string]time.Time{} // By validator ID: when the last of its disks showed the successor's key.
+		for stored, e := range c.firstKeys {
+			if id := c.keys[e.Node].ID; stored.epoch == successor && e.End.After(keyTimes[id]) {
+				keyTimes[id] = e.End
+			}
+		}
+		signerCount := 0
+		for _, member := range a.Members {
+			if keyTime, found := keyTimes[member.ID]; !found || keyTime.After(dueTime) {
+				signerCount++
+			}
+		}
+		c.assert(beaconSchedule, signerCount >= a.getThreshold(), r.entry, fmt.Sprintf("the round is due after epoch %d became active", successor))
+	}
+}
+
+// checkRoundRefusals allows 410 only past the retention limit, and for a served round otherwise only 503 near a restart.
+func (c *checker) checkRoundRefusals(firstReplies map[storedRound]*entry) {
+	for _, r := range c.replies["GET {epoch}/beacon/public/"] {
+		first := firstReplies[storedRound{r.getDiskID(), r.Path}]
+		switch {
+		case r.Status == http.StatusGone && c.polynomials[r.epoch] != nil:
+			c.assert(stableRound, len(c.listSuccessors(r.epoch, r.End)) > retainedEpochCount, r.entry, "the round is pruned early")
+		case isBefore(first, r):
+			isNearRestart := slices.ContainsFunc(c.entries[kindStart], func(start *entry) bool {
+				return start.Node == r.Node && start.End.After(first.End) && r.End.Sub(start.End).Abs() < recoveryTimeout
+			})
+			c.assert(stableRound, r.Status == http.StatusOK || r.Status == http.StatusServiceUnavailable && isNearRestart,
+				r.entry, "the node served this round at "+first.End.Format("15:04:05.000"))
+		}
+	}
+}
+
+// checkRoundEvents expects one event for each round that became due while a stream was open, until two periods before its end.
+func (c *checker) checkRoundEvents() {
+	for _, stream := range c.replies["GET "+roundEventsPath] {
+		a, eventCounts := stream.Announcement, map[string]int{}
+		for _, round := range decodeRoundEvents(stream) {
+			eventCounts[formatRoundPath(round.Epoch, round.Round)]++
+		}
+		for round := a.getRoundAt(stream.Start) + 1; a.getRoundTime(round+2).Before(stream.End) && c.listSuccessors(a.Epoch, a.getRoundTime(round)) == nil; round++ {
+			eventCount := eventCounts[formatRoundPath(a.Epoch, round)]
+			c.assert(everyRound, eventCount == 1, stream.entry, fmt.Sprintf("%d events for round %d of epoch %d", eventCount, round, a.Epoch))
+		}
+	}
+}
+
+func (c *checker) checkBeaconHeaders() {
+	for _, r := range slices.Concat(c.replies["GET {epoch}/beacon/public/"], c.replies["GET {epoch}/beacon/info"], c.replies["GET "+latestRoundPath]) {
+		isImmutable := r.Status == http.StatusOK && !isLatestRoute(r.Path)
+		c.assert(drandRoutes, r.AllowOrigin == "*" && strings.Contains(r.CacheControl, "max-age=604800") == isImmutable,
+			r.entry, fmt.Sprintf("Access-Control-Allow-Origin is %q and Cache-Control is %q", r.AllowOrigin, r.CacheControl))
+	}
+}
