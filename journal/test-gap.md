@@ -75,3 +75,7 @@ isolated instance that leaves standby.
 - The abort check counted a clock step that returned between two readings, which no process can notice.
 - Flooding members first took part in the ceremony. Whether their dealings were agreed then depended on the test's load,
   so the flooded run burned for 101 dealings and the unflooded one for 150.
+- Three flood networks at once, on five cores besides the victims', were meant to save time. The first agreement then took
+  up to 40 s, and two patterns exceeded the limit: `alternating_oneof` 62.0 s against 26.2 s unflooded, and
+  `signed_records` 56.3 s against 25.4 s. With seven cores for one network, at a later commit, they took 23.0 and 30.4 s
+  against 22.0 s.
