@@ -62,7 +62,7 @@ Such a member now sends 2,447 requests in the first 400 s and 564 in the next.
 - A node whose clock stepped past a round that had arrived early never verified it, and did not ask its senders again (4 of
   2,000 seeds, none in the default range).
 
-Four failures were errors of the checker. It expected a resumed epoch's round 0.5 s after the cancellation (two seeds), a
+Five failures were errors of the checker. It expected a resumed epoch's round about 1 s after the cancellation (three seeds), a
 fetch of a round that was not due, and no short-lived connection for an epoch that still lacked rounds.
 
 Of 18 seeded bugs (`go run ./test/seededbugs -run ^beacon/`), the simulator detects 13. The service's tests detect the other

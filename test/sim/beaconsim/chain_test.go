@@ -84,11 +84,14 @@ func (n *node) scheduleReplay() {
 		for _, epoch := range n.world.epochs {
 			n.disk.epochs[epoch.Number] = epochs.Record{Epoch: epoch.Epoch, AreRoundsPruned: n.disk.epochs[epoch.Number].AreRoundsPruned}
 		}
-		previous, _ := n.process.plan.FindActive()
+		previous := n.process.plan
 		n.process.applyPlan()
-		if active, found := n.process.plan.FindActive(); found && n.disk.epochs[previous.Number].IsCancelled {
-			n.resumedAt[active.Number] = n.world.Now()
-			n.world.counters["predecessor resumed"]++
+		for _, planned := range n.process.plan.Epochs {
+			before, _ := previous.FindEpoch(planned.Number)
+			if planned.IsEligible() && !before.End.IsZero() && (planned.End.IsZero() || planned.End.After(before.End)) {
+				n.resumedAt[planned.Number] = n.world.Now()
+				n.world.counters["predecessor resumed"]++
+			}
 		}
 	})
 }

@@ -33,7 +33,7 @@ type node struct {
 	side                                int
 	// disturbedAt is the time of the node's last start, stop, clock step or change of standby.
 	disturbedAt, steppedAt time.Time
-	// resumedAt holds for each epoch when a cancellation made it active again.
+	// resumedAt holds for each epoch when a cancellation last moved its end.
 	resumedAt map[uint64]time.Time
 
 	busyUntil time.Duration
