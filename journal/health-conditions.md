@@ -26,7 +26,9 @@ probes run on triggers. The price is that a firewall that blocks only new connec
 | Every timeout waits 20 s, because a replayed epoch is timed out until its certificate arrives. | The page said "OK: epoch 1 timed out". | Only a timeout that the process did not witness waits. |
 | `tuvara_pacer_escalated` is the pacer's flag. | The flag outlasts the burn by two minutes, and its alert fired on 7 of 16 healthy nodes. | It also needs a running job. |
 
-Two tests were wrong. The packet filter also dropped Prometheus's scrape, and now exempts the API port. The healthy network
-had a 6 s ceremony timeout, no more than its two windows and one round timeout per agreement, and one of 58 epochs really
-failed on saturated cores. It now announces at the same rate with an 18 s timeout, and still requires every key, a round
-of every epoch, and no condition or alert.
+The tests had three mistakes of their own. The packet filter also dropped Prometheus's scrape, and now exempts the API port.
+The healthy network had a 6 s ceremony timeout, no more than its two windows and one round timeout per agreement, and one
+of 58 epochs really failed. It now announces at the same rate with an 18 s timeout. Two of the next three runs failed
+too, for another reason: the test announced to one node after another, and each call took 1 to 2 s, probably on a
+contended disk, so members learned of the ceremony near its deadline. It now announces in parallel, as separate chain
+nodes do. It still requires every key, a round of every epoch, and no condition or alert.

@@ -67,3 +67,9 @@ Giving `chain.Registry` a strict `UnmarshalJSON` also put the strict decoder int
 over HTTP took 21 ms against 0.01 ms in Go, the largest ratio of any call, and a reply with a new field would have been
 refused. Decoding replies leniently takes 7.6 ms (medians of one run each). Commands take 9 to 27 ms whatever they do:
 about 6 ms are package initialization and 3 ms the flag parser, and neither has one large item.
+
+## Timer slack
+
+`tuvara run` gives its threads a timer slack of 1 ms. For `devnet --validators 20 --committee 20 --burn 5ms --epochs 1`
+under `perf stat`, three alternating runs had 64,000 to 67,000 context switches without it and 41,000 to 48,000 with it.
+CPU time was within the noise: 6.6 to 6.9 s against 6.1 to 7.1 s.

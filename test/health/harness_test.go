@@ -17,6 +17,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 var isEnabled = flag.Bool("health", false, "run the tests, which take two minutes and need prometheus, nginx, strace and nft")
@@ -76,10 +77,10 @@ func newAnnouncement(epoch uint64, members []manifest.Node, leadTime, timeout ti
 
 func (n *network) announceEpoch(announcement *chain.Announcement, nodes ...manifest.Node) {
 	n.t.Helper()
-	for _, node := range nodes {
+	require.NoError(n.t, observer.ForEach(nodes, func(_ int, node manifest.Node) error {
 		_, err := n.newClient(node).AnnounceEpoch(n.t.Context(), announcement)
-		require.NoError(n.t, err)
-	}
+		return err
+	}))
 }
 
 // startBeacon runs epoch 1 on nodes until the last of them serves a round.
