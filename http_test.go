@@ -97,7 +97,7 @@ func TestBadRequestNamesTheValueAndStoresNothing(t *testing.T) {
 		{"PUT /v1/epochs/1", strings.Replace(announcement, validators[2].ID.String(), validators[0].ID.String(), 1), 422, validators[0].ID.String()},
 		{"PUT /v1/epochs/1", encodeJSON(t, network.NewAnnouncement(1, 3, time.Hour)), 422, "members has 3"},
 		{"PUT /v1/epochs/1", encodeJSON(t, network.NewAnnouncement(1, 4, 0)), 422, "ceremony_deadline"},
-		{"POST /v1/epochs/1/sign", `{"message":"xy"}`, 422, `"xy" is not hex`},
+		{"POST /v1/epochs/1/sign", `{"message":"xy"}`, 422, `message: "xy"`},
 		{"POST /v1/epochs/1/sign", `{}`, 422, "message"},
 		{"PUT /v1/validators", strings.Replace(registry, validators[3].ID.String(), "00", 1), 422, `validators[3].id "00"`},
 		{"PUT /v1/validators", encodeJSON(t, chain.Registry{Validators: validators[:3]}), 409, "height 0"},

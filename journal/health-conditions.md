@@ -22,6 +22,7 @@ probes run on triggers. The price is that a firewall that blocks only new connec
 |---|---|---|
 | A probe is a handshake. | A path that drops packets above 1,450 bytes passed. | 1,500 bytes of padding each way: 32 s. |
 | A probe without answers fails if connections have timed out. | With 25 nodes every link stalls in its first sync, the *peer* times out, and this node sees only resets. Nothing was raised. | It fails if links keep being replaced: 42 s. |
+| Always two failed probes. | A new firewall rule showed after 41 to 47 s, but in one of ten runs not within 60 s. An idle connection needs up to 45 s to time out. | One probe suffices after a timeout. |
 | A member is reachable while connected. | Paused members acknowledge packets, so the 60 s receive timeout came first. | An overdue heartbeat counts, and the delay is 15 s instead of 20: 53 s. |
 | Every timeout waits 20 s, because a replayed epoch is timed out until its certificate arrives. | The page said "OK: epoch 1 timed out". | Only a timeout that the process did not witness waits. |
 | `tuvara_pacer_escalated` is the pacer's flag. | The flag outlasts the burn by two minutes, and its alert fired on 7 of 16 healthy nodes. | It also needs a running job. |

@@ -94,7 +94,26 @@ func parseBody[Value any](request *http.Request, sizeLimit int64, parse func([]b
 	}
 }
 
+// signBody is api.SignRequest before hex decoding, because encoding/json does not name the field of a text decoder's error.
+type signBody struct {
+	Message *string `json:"message"`
+}
+
+func parseSignMessage(request *http.Request, sizeLimit int) (message api.HexBytes, err error) {
+	body, err := decodeBody[signBody](request, sizeLimit)
+	if err != nil {
+		return nil, err
+	}
+	if body.Message == nil {
+		return nil, api.Errorf(api.ErrInvalid, "message: missing")
+	}
+	if err := message.UnmarshalText([]byte(*body.Message)); err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "message: %w", err)
+	}
+	return message, nil
+}
+
 // decodeBody reads a JSON object of at most sizeLimit bytes that has only the fields of Body.
-func decodeBody[Body api.SignRequest | api.AddressesRequest](request *http.Request, sizeLimit int) (*Body, error) {
+func decodeBody[Body signBody | api.AddressesRequest](request *http.Request, sizeLimit int) (*Body, error) {
 	return parseBody(request, int64(sizeLimit), func(body []byte) (*Body, error) { return strictjson.Decode[Body](body, sizeLimit) })
 }

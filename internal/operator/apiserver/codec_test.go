@@ -18,11 +18,7 @@ import (
 const testSizeLimit = 1024
 
 func parseMessage(body io.Reader) (api.HexBytes, error) {
-	decoded, err := decodeBody[api.SignRequest](httptest.NewRequest(http.MethodPost, "/", body), testSizeLimit)
-	if err != nil {
-		return nil, err
-	}
-	return decoded.Message, nil
+	return parseSignMessage(httptest.NewRequest(http.MethodPost, "/", body), testSizeLimit)
 }
 
 func TestOversizedBodyIsNotRead(t *testing.T) {
@@ -51,7 +47,7 @@ func FuzzDecodeBody(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		message, err := parseMessage(bytes.NewReader(body))
-		if api.StatusCode(err) == http.StatusInternalServerError || (err == nil && !json.Valid(bytes.TrimPrefix(body, []byte("\ufeff")))) {
+		if api.StatusCode(err) == http.StatusInternalServerError || (err == nil && (message == nil || !json.Valid(bytes.TrimPrefix(body, []byte("\ufeff"))))) {
 			t.Fatalf("body %q: message %x, error %v", body, message, err)
 		}
 	})

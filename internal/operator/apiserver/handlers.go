@@ -80,14 +80,11 @@ func (h handlers) getTranscript(_ *http.Request, epoch uint64) (api.TranscriptRe
 }
 
 func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignReply, error) {
-	body, err := decodeBody[api.SignRequest](request, maxSignBodySize)
+	message, err := parseSignMessage(request, maxSignBodySize)
 	if err != nil {
 		return api.SignReply{}, err
 	}
-	if body.Message == nil {
-		return api.SignReply{}, api.Errorf(api.ErrInvalid, "message: missing")
-	}
-	partial, err := h.node.Sign(epoch, body.Message)
+	partial, err := h.node.Sign(epoch, message)
 	return api.SignReply(partial), err
 }
 

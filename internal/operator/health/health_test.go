@@ -166,5 +166,7 @@ func TestProberRunsOnTriggersAndNeedsTwoFailuresOfTwoPeers(t *testing.T) {
 		expectProbes(minProbeInterval, 1, true)
 		reachedCount = 2
 		expectProbes(time.Minute, 1, false)
+		reachedCount, triggers.TimeoutCount = 0, 2
+		expectProbes(time.Second, 1, true)
 	})
 }

@@ -122,6 +122,10 @@ func (p *Prober) ProbeAddresses(ctx context.Context) error {
 		p.result.FailureCount = 0
 	} else if askedCount >= minWitnessCount || p.triggers.NewPeerCount >= minWitnessCount {
 		p.result.FailureCount++
+		// Timeouts count as a failure of their own: an idle connection needs 45 s for one, which leaves time for only one probe.
+		if askedCount >= minWitnessCount && triggers.TimeoutCount > p.probedTriggers.TimeoutCount {
+			p.result.FailureCount++
+		}
 	}
 	p.result.AskedCount, p.result.ReachedCount = askedCount, reachedCount
 	p.probedAt, p.probedTriggers = p.clock.Now().Monotonic, triggers
