@@ -121,9 +121,11 @@ func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*
 			probed = peer
 		}
 		if !peer.dialsFirst && !dialAt.IsZero() {
-			latest := selectLater(dialAt, peer.lastDialAt.Add(maxProbeCycle))
+			// The backoff plus the fallback delay could exceed the limit of G8.
+			latest := peer.lastDialAt.Add(maxProbeCycle)
+			isCapped := peer.isLost && dialAt.Before(latest)
 			dialAt = s.getFallbackTime(dialAt, counts)
-			if peer.isLost && peer.evidenceAt.IsZero() { // the backoff plus the fallback delay could exceed the limit of G8
+			if isCapped {
 				dialAt = selectEarlier(dialAt, latest)
 			}
 		}
