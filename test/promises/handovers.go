@@ -29,7 +29,7 @@ func (s *scenario) runHandovers() {
 	stopChurn, stopReaders := s.startWorkers(1, churnInterval, s.changeAddress), s.startReaders()
 	first, firstMembers := s.runEpochWithWrongClocks()
 
-	absent := s.order[1:3] // Members of the windows 1 and 2, but not of the last.
+	absent := s.getWindow(2)[:2] // Members of the windows 1 and 2, but not of the last.
 	running := excludeNodes(s.validators, absent)
 	runParallel(absent, s.killNode)
 	second, secondMembers := s.runEpochWithClocksPastDeadline(first, absent)
@@ -92,7 +92,7 @@ func (s *scenario) runEpochWithWrongClocks() (announcement, []int) {
 func (s *scenario) runEpochWithClocksPastDeadline(previous announcement, absent []int) (announcement, []int) {
 	members := s.selectCommittee(2)
 	present := excludeNodes(members, absent)
-	ahead := excludeNodes(present, s.order[s.committeeSize:])[:previous.getThreshold()]
+	ahead := excludeNodes(present, excludeNodes(s.validators, s.getWindow(1)))[:previous.getThreshold()]
 	defer s.subscribeNodes(excludeNodes(s.validators, absent), entry{Path: roundEventsPath, Announcement: &previous})()
 	uninformed := s.order[0]
 	s.machines[uninformed].isChainDown = true

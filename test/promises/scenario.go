@@ -61,10 +61,14 @@ func (s *scenario) getCeremonyTimeout() time.Duration {
 	return 45*time.Second + time.Duration(s.committeeSize)*200*time.Millisecond
 }
 
-// selectCommittee takes a window from 1 to windowCount.
-func (s *scenario) selectCommittee(window int) []int {
+// getWindow takes a window from 1 to windowCount.
+func (s *scenario) getWindow(window int) []int {
 	offset := (window - 1) * (len(s.validators) - s.committeeSize) / (windowCount - 1)
-	return shuffleCopy(s.random, s.order[offset:offset+s.committeeSize])
+	return s.order[offset : offset+s.committeeSize]
+}
+
+func (s *scenario) selectCommittee(window int) []int {
+	return shuffleCopy(s.random, s.getWindow(window))
 }
 
 func (s *scenario) announceEpoch(epoch int, members []int, timeout time.Duration) announcement {
