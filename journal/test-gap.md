@@ -79,3 +79,9 @@ isolated instance that leaves standby.
   up to 40 s, and two patterns exceeded the limit: `alternating_oneof` 62.0 s against 26.2 s unflooded, and
   `signed_records` 56.3 s against 25.4 s. With seven cores for one network, at a later commit, they took 23.0 and 30.4 s
   against 22.0 s.
+
+## Every strategy at 150
+
+At eadc522 each strategy ran against 101 honest processes, on 8-core machines. All ceremonies gave one key, but the test of `late_proposer` failed: the
+coalition, which computes on one goroutine, was not ready before its only round ended, so the strategy never acted. The test now selects an epoch in which
+malicious members are the first two proposers of both agreements.

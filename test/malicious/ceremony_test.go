@@ -91,7 +91,8 @@ func (c *attackedCeremony) start(ctx context.Context, t *testing.T, selectStrate
 	require.NoError(t, err)
 }
 
-// findAnnouncement selects an epoch number with which a malicious member proposes first.
+// findAnnouncement selects an epoch number with which malicious members are the first two proposers of both agreements.
+// A large coalition computes on one goroutine, and can miss a single round.
 func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Validator) *chain.Announcement {
 	start := time.Now().Add(*leadTimeFlag).Truncate(time.Millisecond)
 	deadline := start.Add(ceremonyTimeout)
@@ -99,7 +100,12 @@ func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Valida
 		draft := chain.Announcement{Epoch: number, Members: members, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline}
 		announcement, err := draft.Normalize()
 		require.NoError(t, err)
-		if ceremony.ProposerOrder(announcement.CeremonyID(c.file.ChainID), ceremony.StageDealings, len(members))[0] <= c.maliciousCount {
+		var proposers []int
+		for _, stage := range []ceremony.Stage{ceremony.StageDealings, ceremony.StageReports} {
+			order := ceremony.ProposerOrder(announcement.CeremonyID(c.file.ChainID), stage, len(members))
+			proposers = append(proposers, order[:min(2, c.maliciousCount)]...)
+		}
+		if slices.Max(proposers) <= c.maliciousCount {
 			return announcement
 		}
 	}
