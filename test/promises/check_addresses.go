@@ -54,6 +54,32 @@ func (c *checker) checkDiskAddresses(replies []reply, published map[string]bool)
 	}
 }
 
+// checkAddressVersions expects a version to grow by at most one per start and per request. Only a validator that supersedes
+// a record, after a lost disk or beside a second instance, takes the version from its clock.
+func (c *checker) checkAddressVersions() {
+	changes := slices.Clone(c.entries[kindStart])
+	for _, e := range c.entries[kindCall] {
+		if e.Path == "/v1/node/addresses" {
+			changes = append(changes, e)
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b *entry) int { return a.End.Compare(b.End) })
+	maxVersions := map[int]uint64{}
+	for _, e := range changes {
+		maxVersion, known := maxVersions[e.Node]
+		switch {
+		case e.Disk > 0 || c.hasSecondInstance(e.Node):
+		case e.Kind == kindCall && e.Status == http.StatusOK:
+			maxVersions[e.Node] = decodeJSON[addressRecord](e.Body).Version
+			if known {
+				c.assert(addressVersion, maxVersions[e.Node] <= maxVersion+1, e, fmt.Sprint("expected at most version ", maxVersion+1))
+			}
+		case known:
+			maxVersions[e.Node]++
+		}
+	}
+}
+
 func (c *checker) checkGossipLimit() {
 	const maxGossipConnectionCount = 32
 	forEachSuccess(c, "GET /v1/peers", func(r reply, list peerList) {

@@ -120,6 +120,9 @@ func TestOneDoctoredValueViolatesItsPromise(t *testing.T) {
 		"cacheable error": {drandRoutes, func(f *fixture, isDoctored bool) []entry {
 			return []entry{changeEntry(f.buildRefusal("GET "+formatRoundPath(1, 1000), 404), func(e *entry) { e.CacheControl = selectValue(isDoctored, "", "max-age=604800") })}
 		}},
+		"record version from the clock": {addressVersion, func(f *fixture, isDoctored bool) []entry {
+			return []entry{f.buildCall("PUT /v1/node/addresses", `{"version":7}`), f.buildCall("PUT /v1/node/addresses", selectValue(isDoctored, `{"version":8}`, `{"version":9}`))}
+		}},
 		"false condition": {noFalseCondition, func(f *fixture, isDoctored bool) []entry {
 			return []entry{f.buildCall("GET "+healthPath, encodeJSON(conditionList{[]condition{{selectValue(isDoctored, "catching_up", "standby"), "warning", "message", "action", f.now}}}))}
 		}},

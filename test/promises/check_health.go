@@ -20,14 +20,10 @@ type condition struct {
 type conditionList struct{ Conditions []condition }
 
 func (c *checker) checkConditions() {
-	instanceCounts := map[string]int{}
-	for _, key := range c.keys {
-		instanceCounts[key.ID]++
-	}
 	for _, route := range []string{"GET " + healthPath, "GET /v1/status"} {
 		forEachSuccess(c, route, func(r reply, list conditionList) {
 			for _, listed := range list.Conditions {
-				c.assert(noFalseCondition, slices.Contains(possibleConditions, listed.Code) || listed.Code == "standby" && instanceCounts[c.keys[r.Node].ID] > 1,
+				c.assert(noFalseCondition, slices.Contains(possibleConditions, listed.Code) || listed.Code == "standby" && c.hasSecondInstance(r.Node),
 					r.entry, "no fault explains the condition "+listed.Code)
 				c.assert(statusCodes, (listed.Severity == "warning" || listed.Severity == "critical") && listed.Message != "" && listed.Action != "" && !listed.Since.IsZero(),
 					r.entry, "a field is missing in the condition "+listed.Code)

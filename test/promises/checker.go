@@ -49,7 +49,7 @@ func checkRecord(entries []entry) *report {
 	runParallel([]func(){c.checkGoals, c.checkStates, c.checkCertificates, c.checkTranscripts, c.checkEvidence,
 		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
 		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets, c.checkActiveEpochs, c.checkCancellations,
-		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions}, func(check func()) { check() })
+		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions, c.checkAddressVersions}, func(check func()) { check() })
 	return c.report
 }
 
@@ -75,6 +75,10 @@ func (c *checker) indexEntry(e *entry) {
 		}
 		c.replies[route] = append(c.replies[route], reply{e, epoch})
 	}
+}
+
+func (c *checker) hasSecondInstance(node int) bool {
+	return slices.ContainsFunc(slices.Concat(c.keys[:node], c.keys[node+1:]), func(other keyFile) bool { return other.ID == c.keys[node].ID })
 }
 
 // forEachSuccess calls visit with each reply of route that has status 200, and its decoded body.

@@ -198,7 +198,9 @@ func (s *scenario) runEpochWithFailover() {
 	s.waitForState(standby, []int{spare}, a.Epoch, time.Now().Add(recoveryTimeout), "succeeded")
 	s.healNetwork()
 	time.Sleep(reactionTimeout)
-	s.get(others[0], formatRoundPath(1, 1))
+	for _, round := range []int{0, 1, 1_000_000} {
+		s.get(others[0], formatRoundPath(1, round))
+	}
 	s.correctClock(others[0])
 	s.runFailback(a)
 	s.waitForRecovery(a, members, time.Now())

@@ -99,6 +99,12 @@ func (s *scenario) probeAccess(node int) {
 	}
 }
 
+func (s *scenario) probeStandby(node int, a announcement) {
+	s.expectReply(node, "GET /readyz", "", expectation{standby, http.StatusServiceUnavailable, ""})
+	s.expectReply(node, "POST "+formatEpochPath(a.Epoch, "/sign"), signRequest, expectation{standby, http.StatusConflict, ""})
+	s.expectReply(node, "PUT /v1/node/addresses", `{"addresses":["127.2.0.1:1"]}`, expectation{standby, http.StatusConflict, ""})
+}
+
 func (s *scenario) probeCommands(a announcement, verifyExitCode int) {
 	node := s.failoverNode
 	announcementPath, certificatePath := s.getPath(node, "announcement"), s.getPath(node, "certificate")

@@ -36,6 +36,7 @@ const (
 	conditionRaised   promise = "health conditions appear within 60 s"
 	noFalseCondition  promise = "health conditions are true, and clear"
 	addressAuthentic  promise = "records hold published addresses"
+	addressVersion    promise = "record versions count changes, not time"
 	gossipLimit       promise = "at most 32 gossip connections"
 	validCertificate  promise = "certificates verify"
 	certificateSpread promise = "certificates reach all validators"
@@ -64,7 +65,7 @@ var allPromises = []promise{oneKey, durableSuccess, matchingShare, successInTime
 	restartResumes, noConflict, noDisqualified, shareAfterReturn, lateShare, addressOrder, addressSpread, fullMesh, departedClosed,
 	beaconContinues, everyRound, stableRound, activeEpoch, cancellation, chainOverride, wrongClocks, latestRound,
 	drandRoutes, conditionRaised, noFalseCondition,
-	addressAuthentic, gossipLimit, validCertificate, certificateSpread, validMessage, keyDerivation, partialSignature,
+	addressAuthentic, addressVersion, gossipLimit, validCertificate, certificateSpread, validMessage, keyDerivation, partialSignature,
 	validBeacon, beaconSchedule, beaconAvailable, beaconThreshold, standby, statusCodes, accessControl, idempotence,
 	durablePut, eventStream, pruning, noSecrets, fileModes, startupChecks, commandLine, noCrash}
 

@@ -271,13 +271,13 @@ func (s *scenario) runFailover(a announcement) {
 func (s *scenario) runFailback(a announcement) {
 	spare, original := len(s.validators), s.failoverNode
 	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/v1/status", Text: `"standby":true`}, time.Now().Add(recoveryTimeout))
-	s.expectReply(original, "GET /readyz", "", expectation{standby, http.StatusServiceUnavailable, ""})
-	s.expectReply(original, "POST "+formatEpochPath(a.Epoch, "/sign"), signRequest, expectation{standby, http.StatusConflict, ""})
-	s.expectReply(original, "PUT /v1/node/addresses", `{"addresses":["127.2.0.1:1"]}`, expectation{standby, http.StatusConflict, ""})
+	s.probeStandby(original, a)
+	s.restartNode(original)
+	s.probeStandby(original, a)
 	s.waitForState(standby, []int{spare}, a.Epoch, time.Now().Add(recoveryTimeout), "succeeded")
 	s.get(spare, formatEpochPath(a.Epoch, ""))
 	s.killNode(spare)
-	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/readyz"}, time.Now().Add(failbackTimeout+reactionTimeout))
+	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/readyz"}, time.Now().Add(failbackTimeout))
 }
 
 // runTotalOutage reduces the committee to t members, t-1 and none, and restarts every node without connectivity.
