@@ -52,7 +52,7 @@ func (g cgroups) start(command *exec.Cmd, name string, core int) error {
 	}
 	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", script.String() + `exec "$0" "$@"`}, command.Args...)
 	if *placement == "quota" {
-		return command.Start()
+		return processes.Start(command)
 	}
 	return startPinned(command, core)
 }

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/process"
 )
 
 const (
@@ -81,6 +83,10 @@ func compareDesigns() error {
 	if err != nil {
 		return err
 	}
+	if processes, err = process.NewGroup(); err != nil {
+		return err
+	}
+	defer processes.Kill()
 	results := make([][]result, len(trials))
 	for index := range results {
 		results[index] = make([]result, *repeats)

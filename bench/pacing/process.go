@@ -8,10 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/process"
 )
+
+// processes holds the nodes and co-tenants of all trials.
+var processes *process.Group
 
 // selectCores returns the count highest usable cores.
 func selectCores(count int) (chan int, error) {
@@ -35,7 +39,6 @@ func selectCores(count int) (chan int, error) {
 func buildRoleCommand(role string) *exec.Cmd {
 	command := exec.Command(os.Args[0], append([]string{"-role", role}, os.Args[1:]...)...)
 	command.Stderr = os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }
 
@@ -49,7 +52,7 @@ func startPinned(command *exec.Cmd, core int) error {
 	if err := errors.Join(unix.SchedGetaffinity(0, &previous), unix.SchedSetaffinity(0, &pinned)); err != nil {
 		return err
 	}
-	return errors.Join(command.Start(), unix.SchedSetaffinity(0, &previous))
+	return errors.Join(processes.Start(command), unix.SchedSetaffinity(0, &previous))
 }
 
 func stopProcess(command *exec.Cmd) {

@@ -115,6 +115,7 @@ func checkRecord(decoded *record) *Result {
 		e.checkTimelySuccess()
 		e.checkCleanFailure()
 		e.checkConsistentSigning()
+		e.checkDurableMessages()
 		e.checkNoExclusion()
 		e.checkStableRounds()
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -68,5 +69,28 @@ func (e *epochChecker) checkConsistentSigning() {
 			e.assert(ConsistentSigning, hash == previous, "%s reports dealing %s, and also %s", view.instance, previous, hash)
 		}
 		dealingHashes[view.node] = hash
+	}
+}
+
+// checkDurableMessages checks the premise of G5: a member keeps each of its messages that any node has shown. Only a
+// later round change replaces one.
+func (e *epochChecker) checkDurableMessages() {
+	shown := map[chain.ValidatorID][]observation[api.SignedMessage]{}
+	for transcript := range e.transcripts.visitReplies {
+		for _, message := range transcript.value.Messages {
+			shown[message.Author] = append(shown[message.Author], observation[api.SignedMessage]{end: transcript.end, value: &message})
+		}
+	}
+	for own := range e.ownMessages.visitReplies {
+		if e.faults.mayLackOwnVotes(own.node, e.announcement.CeremonyStart) {
+			continue
+		}
+		for _, earlier := range shown[own.node] {
+			if sent := earlier.value; earlier.end.Before(own.start) {
+				e.assert(ConsistentSigning, slices.ContainsFunc(*own.value, func(held api.SignedMessage) bool {
+					return held.Hash == sent.Hash || (sent.Kind == "round_change" && held.Kind == sent.Kind && held.Stage == sent.Stage && held.Round > sent.Round)
+				}), "%s has lost its %s %s", own.instance, sent.Kind, sent.Hash)
+			}
+		}
 	}
 }

@@ -170,6 +170,10 @@ var violationCases = map[string]violationCase{
 		b.addFailedSuccessor()
 		b.addCall(500, nonMember, Call{Path: "/v1/epochs/1/beacon/public/6", Status: http.StatusNotFound})
 	}, func(b *builder) { b.addFault(FaultCutOff, 440, 460, nonMember) }},
+	"own message is lost": {ConsistentSigning, "has lost its prevote", func(b *builder) {
+		b.addTranscript(1, api.SignedMessage{Kind: "prevote"})
+		b.addCall(110, 0, Call{Path: "/v1/epochs/1/transcript", Reply: encodeJSON(b.t, api.TranscriptReply{})})
+	}, loseDisk(0)},
 	"invalid round": {StableRounds, "invalid value", func(b *builder) {
 		b.addFailedSuccessor()
 		round := b.signRound(2)

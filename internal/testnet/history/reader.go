@@ -21,6 +21,8 @@ import (
 type reader struct {
 	*record
 	fileHeader *Header
+	// messages holds what Call.MessageIndexes refers to.
+	messages []api.SignedMessage
 	// previousReplies holds the body that a Repeated call refers to.
 	previousReplies map[replyKey]json.RawMessage
 	// announcementBodies holds the last body parsed for each epoch, which is sent to thousands of nodes.
@@ -161,7 +163,7 @@ func (r *reader) addEpochCall(number uint64, resource string, call *Call) error 
 		}
 		return addReply(epoch.certificates, call)
 	case "transcript":
-		return addReply(epoch.transcripts, call)
+		return r.addTranscript(epoch, call)
 	case "evidence":
 		return addReply(epoch.evidence, call)
 	case "sign":
@@ -192,6 +194,20 @@ func (r *reader) addAnnouncement(number uint64, call *Call) error {
 	}
 	epoch.announcement, r.announcementBodies[number] = announcement, call.Request
 	return nil
+}
+
+func (r *reader) addTranscript(epoch *epochRecord, call *Call) error {
+	return addConverted(epoch.transcripts, call, func(reply api.TranscriptReply) api.TranscriptReply {
+		r.messages = append(r.messages, reply.Messages...)
+		var own []api.SignedMessage
+		for _, index := range call.MessageIndexes {
+			if index >= 0 && index < len(r.messages) && r.messages[index].Author == call.Node {
+				own = append(own, r.messages[index])
+			}
+		}
+		epoch.ownMessages.add(call, &own)
+		return reply
+	})
 }
 
 func addReply[T any](target series[T], call *Call) error {

@@ -93,9 +93,11 @@ type epochRecord struct {
 	certificates series[chain.Certificate]
 	signatures   series[partialSignature]
 	transcripts  series[api.TranscriptReply]
-	evidence     series[api.EvidenceReply]
-	beaconInfos  series[api.BeaconInfo]
-	rounds       map[uint64]series[api.BeaconRound]
+	// ownMessages holds the messages of each transcript that its node signed.
+	ownMessages series[[]api.SignedMessage]
+	evidence    series[api.EvidenceReply]
+	beaconInfos series[api.BeaconInfo]
+	rounds      map[uint64]series[api.BeaconRound]
 	// cancelledAt is when the first cancellation was sent to any node.
 	cancelledAt time.Time
 
@@ -144,6 +146,7 @@ func (r *record) getEpoch(number uint64) *epochRecord {
 		r.epochs[number] = &epochRecord{
 			announcedAt: map[chain.ValidatorID]time.Time{}, views: series[epochView]{}, certificates: series[chain.Certificate]{},
 			signatures: series[partialSignature]{}, transcripts: series[api.TranscriptReply]{}, evidence: series[api.EvidenceReply]{},
+			ownMessages: series[[]api.SignedMessage]{},
 			beaconInfos: series[api.BeaconInfo]{}, rounds: map[uint64]series[api.BeaconRound]{}, keyHeldAt: map[chain.ValidatorID]time.Time{},
 		}
 	}
