@@ -8,6 +8,8 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -89,10 +91,21 @@ func checkFile(path string) checkReport {
 	case !hasStarted:
 		return verifyFile(path)
 	case command.ProcessState.ExitCode() == crashExitCode:
-		cause, _, _ := bytes.Cut(crashOutput.Bytes(), []byte("\n"))
-		report.Damage = fmt.Sprintf("its check crashed: %.200s", cause)
+		return classifyCrash(crashOutput.String())
 	case json.Unmarshal(encoded, &report) != nil:
 		report.Failure = fmt.Sprintf("the process that checks %s ended with %s", FileName, command.ProcessState)
 	}
 	return report
+}
+
+// externalCrashCauses occur in the first line that the Go runtime prints when a resource limit or another process ends it.
+var externalCrashCauses = []string{"failed to create new OS thread", "pthread_create failed", "cannot allocate memory", "SIGQUIT", "SIGABRT"}
+
+// classifyCrash reports damage only if the file can have caused the crash, because an operator discards a corrupt database.
+func classifyCrash(crashOutput string) checkReport {
+	cause, _, _ := strings.Cut(crashOutput, "\n")
+	if slices.ContainsFunc(externalCrashCauses, func(external string) bool { return strings.Contains(cause, external) }) {
+		return checkReport{Failure: fmt.Sprintf("the process that checks %s failed: %.200s", FileName, cause)}
+	}
+	return checkReport{Damage: fmt.Sprintf("its check crashed: %.200s", cause)}
 }

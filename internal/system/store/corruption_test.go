@@ -111,3 +111,18 @@ func TestDamageWhileOpenIsAnError(t *testing.T) {
 		})
 	}
 }
+
+func TestCrashFromResourceLimitIsNoCorruption(t *testing.T) {
+	for output, isCorrupt := range map[string]bool{
+		"runtime/cgo: pthread_create failed: Resource temporarily unavailable\nSIGABRT: abort": false,
+		"runtime: failed to create new OS thread (have 5 already; errno=11)":                   false,
+		"fatal error: runtime: cannot allocate memory":                                         false,
+		"SIGQUIT: quit": false,
+		"unexpected fault address 0x7f0000000000":      true,
+		"panic: the page tree is larger than the file": true,
+	} {
+		if err := classifyCrash(output).getError(); err == nil || errors.Is(err, ErrCorrupt) != isCorrupt {
+			t.Errorf("error after %q is %v, expected ErrCorrupt: %t", output, err, isCorrupt)
+		}
+	}
+}

@@ -64,7 +64,8 @@ func unlockDirectory(directory *os.File) error {
 }
 
 // restrictMode makes the database private to its owner. A directory's group keeps its right to read, which it may need
-// for the API token. A mount point that belongs to another user keeps its mode; the files in it are still restricted.
+// for the API token. A mount point that belongs to another user keeps its mode, and so does a directory that the sticky
+// bit marks as shared, such as /tmp; the files in them are still restricted.
 func restrictMode(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -74,7 +75,7 @@ func restrictMode(path string) error {
 	if info.IsDir() {
 		denied = 0o027
 	}
-	if info.Mode()&denied == 0 {
+	if info.Mode()&denied == 0 || (info.IsDir() && info.Mode()&fs.ModeSticky != 0) {
 		return nil
 	}
 	if err := os.Chmod(path, info.Mode()&^denied); err != nil && !info.IsDir() && info.Mode()&0o007 != 0 {

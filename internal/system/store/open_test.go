@@ -115,3 +115,12 @@ func TestOpenRestrictsExistingModes(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenKeepsModeOfSharedDirectory(t *testing.T) {
+	directory, expected := t.TempDir(), os.ModeDir|os.ModeSticky|0o777
+	require.NoError(t, os.Chmod(directory, expected))
+	openStore(t, directory)
+	if info, err := os.Stat(directory); err != nil || info.Mode() != expected {
+		t.Errorf("Stat(%s) = %v, %v; expected mode %v", directory, info, err, expected)
+	}
+}
