@@ -31,9 +31,9 @@ func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
 
 // GetBeaconInfo returns the parameters of an epoch's beacon. It is [api.ErrNotFound] without a success certificate.
 func (n *Node) GetBeaconInfo(epoch uint64) (api.BeaconInfo, error) {
-	schedule, err := n.beacon.GetSchedule(epoch)
+	schedule, err := readEpoch(n, epoch, n.beacon.GetSchedule)
 	if err != nil {
-		return api.BeaconInfo{}, convertError(err)
+		return api.BeaconInfo{}, err
 	}
 	certificate, err := n.GetCertificate(epoch)
 	if err != nil {

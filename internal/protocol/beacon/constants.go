@@ -34,6 +34,8 @@ const (
 	// FetchTimeout is how long a round is requested for a client.
 	FetchTimeout  = 10 * time.Second
 	maxFetchCount = 32
+	// A round after an epoch's end rarely exists, so its fetch lasts the whole FetchTimeout.
+	maxUnscheduledFetchCount = maxFetchCount / 2
 	// A client's fetch asks all members after at most this delay since the last unanswered request to them.
 	maxFetchMemberDelay = 4 * time.Second
 )

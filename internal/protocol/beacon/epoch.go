@@ -15,7 +15,7 @@ type Epoch struct {
 	Keys         Keys
 	// ShareIndex is 0 unless this node holds a share and is not in standby.
 	ShareIndex int
-	// Rounds holds the stored rounds. The Machine takes ownership of it, and reads it only for a new epoch.
+	// Rounds holds the stored rounds. The Machine takes ownership of it. Another set resets the epoch's state.
 	Rounds *RoundSet
 }
 
@@ -54,7 +54,6 @@ func (e *epochState) update(epoch Epoch) {
 	if lastRound != e.lastRound || epoch.ShareIndex != e.ShareIndex {
 		e.resetBackoff()
 	}
-	epoch.Rounds = e.Rounds
 	e.Epoch, e.lastRound = epoch, lastRound
 }
 

@@ -156,6 +156,7 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	}
 	for _, shareIndex := range slices.Sorted(maps.Keys(job.partialValidity)) {
 		if !job.partialValidity[shareIndex] {
+			delete(p.verifiedPartials, shareIndex)
 			m.excludePeer(p, p.epoch.Announcement.Members[shareIndex-1].ID)
 		}
 	}

@@ -125,7 +125,7 @@ func NewMachine(config Config) *Machine {
 func (m *Machine) SetEpochs(now timing.Instant, epochs []Epoch) Output {
 	states := make([]*epochState, len(epochs))
 	for index, epoch := range epochs {
-		if states[index] = m.findEpoch(epoch.Number); states[index] == nil {
+		if states[index] = m.findEpoch(epoch.Number); states[index] == nil || states[index].Rounds != epoch.Rounds {
 			states[index] = newEpochState(epoch)
 		}
 		states[index].update(epoch)

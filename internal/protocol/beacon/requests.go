@@ -54,7 +54,7 @@ func (m *Machine) FetchRound(now timing.Instant, key Key) (output Output, isAcce
 	if current := e.schedule.GetCurrentRound(now.Wall); key.Round > current || (key.Round == current && current <= e.lastRound) {
 		return m.takeOutput(), true
 	}
-	if len(m.fetches) >= maxFetchCount {
+	if len(m.fetches) >= maxFetchCount || (key.Round > e.lastRound && len(m.fetches) >= maxUnscheduledFetchCount) {
 		return m.takeOutput(), false
 	}
 	m.fetches = append(m.fetches, &clientFetch{key: key, expiresAt: now.Monotonic + FetchTimeout})

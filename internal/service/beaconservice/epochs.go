@@ -63,7 +63,23 @@ func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
 	setEpochs(list)
 }
 
+// invalidateEpoch makes the next refresh read the epoch's rounds again, if they are still kept.
+func (l *epochLoader) invalidateEpoch(number uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.loaded, number)
+	l.isStale.Store(true)
+}
+
 func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (epoch beacon.Epoch, err error) {
+	record, err := l.config.Epochs.GetRecord(planned.Number)
+	if err != nil {
+		return epoch, err
+	}
+	// Cancellations can make a pruned epoch active again.
+	if record.AreRoundsPruned && !planned.IsActive {
+		return epoch, errorkind.Pruned
+	}
 	epoch, isLoaded := l.loaded[planned.Number]
 	if !isLoaded {
 		if epoch, err = l.readEpoch(planned); err != nil {
@@ -85,14 +101,6 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 }
 
 func (l *epochLoader) readEpoch(planned handover.PlannedEpoch) (epoch beacon.Epoch, err error) {
-	record, err := l.config.Epochs.GetRecord(planned.Number)
-	if err != nil {
-		return epoch, err
-	}
-	// Cancellations can make a pruned epoch active again.
-	if record.AreRoundsPruned && !planned.IsActive {
-		return epoch, errorkind.Pruned
-	}
 	certificate, err := l.config.Epochs.GetCertificate(planned.Number)
 	if err != nil {
 		return epoch, err

@@ -156,3 +156,34 @@ func TestMalformedAndUnknownGossipPayloadsAreCharged(t *testing.T) {
 		}
 	})
 }
+
+func TestInvalidPartialIsCountedOnce(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		member, honest, malicious := network.members[0], network.members[1], network.members[2:]
+		member.service.PeerConnected(honest.id)
+		network.advanceTo(1, 0)
+		member.injectFrame(honest, encodeFrame(beacon.KindPartial, 1, 1, honest.signRound(1)))
+		for _, sender := range malicious {
+			member.injectFrame(sender, encodeFrame(beacon.KindPartial, 1, 1, sender.signRound(2)))
+			synctest.Wait()
+		}
+		if count := member.service.GetCounters().InvalidSignatures; count != uint64(len(malicious)) {
+			t.Errorf("%d invalid signatures are counted, expected %d", count, len(malicious))
+		}
+	})
+}
+
+func TestRequestsAfterTheEpochsEndLeaveRoomForFetches(t *testing.T) {
+	runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.addEpoch(2, network.start.Add(100*testPeriod))
+		network.advanceTo(300, time.Second)
+		network.startMembers(member)
+		for round := range uint64(100) {
+			member.service.FetchRound(beacon.Key{Epoch: 1, Round: 101 + round})
+		}
+		if !member.service.FetchRound(beacon.Key{Epoch: 1, Round: 50}) {
+			t.Error("the fetch of a scheduled round is refused while rounds that do not exist are being fetched")
+		}
+	})
+}

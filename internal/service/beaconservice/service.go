@@ -98,7 +98,11 @@ func (s *Service) NotifyEpochChange() {
 func (s *Service) DeleteRounds(epoch uint64) error {
 	s.epochs.isStale.Store(true)
 	s.refreshEpochs()
-	return s.archive.deleteRounds(epoch)
+	err := s.archive.deleteRounds(epoch)
+	// A cancellation may have returned the epoch to retention meanwhile, with rounds that the disk now lacks.
+	s.epochs.invalidateEpoch(epoch)
+	s.refreshEpochs()
+	return err
 }
 
 // GetCounters returns the machine's counters.

@@ -267,3 +267,13 @@ func TestOnlyMembersOfVersion2AreCollectors(t *testing.T) {
 		}
 	})
 }
+
+// A cancellation can return an epoch to retention while its rounds are being deleted.
+func TestRoundsDeletedFromRetainedEpochAreFetchedAgain(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.advanceTo(3, time.Second)
+		require.NoError(t, member.service.DeleteRounds(1))
+		member.requireRound(1, 1, time.Second)
+	})
+}
