@@ -268,7 +268,10 @@ func (w *world) checkLostRounds() {
 func (w *world) checkMeshConnections() {
 	for _, c := range w.mesh {
 		a, b := c.ends[0], c.ends[1]
-		isExpected, isAllowed := false, a.isMalicious || b.isMalicious
+		if a.isMalicious || b.isMalicious {
+			continue
+		}
+		isExpected, isAllowed := false, false
 		for _, epoch := range w.epochs {
 			if slices.Contains(epoch.members, a) && slices.Contains(epoch.members, b) {
 				isExpected = isExpected || a.hasMesh(epoch.Epoch)
@@ -278,7 +281,7 @@ func (w *world) checkMeshConnections() {
 				})
 			}
 		}
-		if !isAllowed && c.isOpen() != isExpected {
+		if c.isOpen() != isExpected && (isExpected || !isAllowed) {
 			w.reportViolation(a, "G8: the mesh connection to node %d is open: %t, expected %t", b.index, c.isOpen(), isExpected)
 		}
 	}
