@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +54,7 @@ type testMember struct {
 	store                               *store.Store
 	keys                                map[uint64]epochs.SigningKey
 	isStandby, isBacklogged, isVersion1 bool
+	prunedEpoch                         atomic.Uint64
 	charges                             map[chain.ValidatorID]time.Duration
 	service                             *Service
 	stop                                func()
@@ -308,7 +310,7 @@ func (m *testMember) GetRecord(epoch uint64) (epochs.Record, error) {
 	if err != nil {
 		return epochs.Record{}, err
 	}
-	return epochs.Record{Epoch: convertKey(key)}, nil
+	return epochs.Record{Epoch: convertKey(key), AreRoundsPruned: epoch == m.prunedEpoch.Load()}, nil
 }
 
 func (m *testMember) GetSnapshot() *epochs.Snapshot {

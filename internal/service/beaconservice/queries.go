@@ -3,6 +3,8 @@ package beaconservice
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -53,7 +55,8 @@ func (s *Service) GetStatus() (Status, bool) {
 	return status, err == nil
 }
 
-// GetEpochStatus returns the status of an epoch whose rounds are kept.
+// GetEpochStatus returns the status of an epoch whose rounds are kept. It is errorkind.Unavailable for one that has left
+// retention by this node's clock, until the peers' clocks agree and it is pruned.
 func (s *Service) GetEpochStatus(epoch uint64) (Status, error) {
 	if status, found := s.findStatus(epoch); found {
 		return status, nil
@@ -65,6 +68,13 @@ func (s *Service) GetEpochStatus(epoch uint64) (Status, error) {
 	s.epochs.isStale.Store(true)
 	if status, found := s.findStatus(epoch); found {
 		return status, nil
+	}
+	record, err := s.config.Epochs.GetRecord(epoch)
+	if err != nil {
+		return Status{}, err
+	}
+	if !record.AreRoundsPruned {
+		return Status{}, errorkind.Unavailable.Errorf("epoch %d has left retention by this node's clock, so only its stored rounds are served", epoch)
 	}
 	return Status{}, errorkind.Pruned.Errorf("the beacon rounds of epoch %d are pruned", epoch)
 }
@@ -100,11 +110,16 @@ func (s *Service) GetLatestRound(ctx context.Context) (beacon.Round, error) {
 // waits like GetRound.
 func (s *Service) GetNewestRound(ctx context.Context, epoch uint64) (beacon.Round, error) {
 	status, err := s.GetEpochStatus(epoch)
-	if err != nil {
-		return beacon.Round{}, err
+	if err == nil {
+		s.waitForDueRound(ctx, status)
+		status, err = s.GetEpochStatus(epoch)
 	}
-	s.waitForDueRound(ctx, status)
-	if status, err = s.GetEpochStatus(epoch); err != nil {
+	if errors.Is(err, errorkind.Unavailable) {
+		var stored *beacon.RoundSet
+		stored, err = readRoundSet(s.config.Store, epoch)
+		status.NewestRound = stored.FindNewest(math.MaxUint64)
+	}
+	if err != nil {
 		return beacon.Round{}, err
 	}
 	return s.GetRound(ctx, beacon.Key{Epoch: epoch, Round: cmp.Or(status.NewestRound, status.DueRound, 1)})

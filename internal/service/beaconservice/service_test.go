@@ -150,8 +150,13 @@ func TestRoundsStopAtTheNextEpochAndArePruned(t *testing.T) {
 		requireLatest(t, member, 1, 2)
 
 		network.advanceTo(7, time.Second)
+		// The epoch has left retention by this node's clock, which may be wrong.
+		member.service.NotifyEpochChange()
 		member.requireRound(1, 2, 0)
+		requireLatest(t, member, 1, 2)
+		requireRoundError(t, member, 1, 3, errorkind.Unavailable, "clock")
 		require.NoError(t, member.service.DeleteRounds(1))
+		member.prunedEpoch.Store(1)
 		requireRoundError(t, member, 1, 2, errorkind.Pruned, "epoch 1")
 		member.requireRound(2, 2, 0)
 	})
