@@ -123,6 +123,9 @@ func TestMemberWithEmptyDiskNeverAborts(t *testing.T) {
 		f.restart(f.clock.Wall)
 		f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
 		f.requireAbort(false, "first start with a clock that is behind by "+clockError.String())
+		if f.State() != StateTimedOut {
+			t.Errorf("state is %s, expected timed_out", f.State())
+		}
 	}
 }
 
@@ -137,18 +140,25 @@ func TestMemberThatFindsAnotherInstancesMessageNeverAborts(t *testing.T) {
 func TestAbortOutlastsBackwardClockStep(t *testing.T) {
 	f := newFixture(t)
 	f.runWithAnswers(testDeadline, 2, 3, 4)
+	f.requireAbort(true, "synced at the deadline")
 	f.restart(testStart)
 	f.finishSync(2)
 	f.finishSync(3)
-	if f.canSign(KindConfirmation) {
-		t.Fatal("the member can confirm after its abort")
+	if f.isCatchingUp() || f.canSign(KindConfirmation) {
+		t.Fatal("the member has not caught up, or can confirm after its abort")
 	}
 }
 
 func TestStandbySignsNothing(t *testing.T) {
 	f := newFixture(t)
+	f.finishSync(2)
 	f.HandleStandby(toInstant(testStart), true)
-	if output := f.HandleTimer(toInstant(testStart.Add(time.Minute))); len(output.Envelopes) > 0 || f.hasSigned(KindAbort) {
-		t.Fatalf("output in standby is %v, expected no frame and no abort", output)
+	if output := f.runUntil(testDeadline); len(output.Envelopes) > 0 {
+		t.Fatalf("output in standby is %v, expected no frame", output)
+	}
+	f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
+	f.requireAbort(false, "in standby")
+	if f.canSign(KindReveal) {
+		t.Error("the member can sign in standby")
 	}
 }

@@ -169,18 +169,49 @@ func TestVersion1DigestCoversSortedHashes(t *testing.T) {
 
 // Two peers advertise a message and never deliver it. Each may delay it by one timeout.
 func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
-	const honest = 4
-	m := newTestMember(t, 4, 2, nil)
-	m.Restart()
-	m.Advance(Rate{})
-	for m.now < 2*requestTimeout {
-		for member := 2; member <= honest; member++ {
-			m.deliverPage(member, &wire.Inventory{Hashes: JoinHashes(buildHashes(1))})
+	for honest := 2; honest <= 4; honest++ {
+		for orderIndex := range 4 {
+			m := newTestMember(t, 4, 2, nil)
+			m.orderIndex = orderIndex
+			m.Restart()
+			m.Advance(Rate{})
+			for m.now <= 2*requestTimeout {
+				// The honest member's page arrives last.
+				for _, member := range []int{2 + (honest-1)%3, 2 + honest%3, honest} {
+					m.deliverPage(member, &wire.Inventory{Hashes: JoinHashes(buildHashes(1))})
+				}
+				if recipients := m.listFetchRecipients(); m.now < requestTimeout && len(recipients) != 1 {
+					t.Fatalf("members %v were asked before the first timeout, expected one member", recipients)
+				}
+				m.runUntil(m.now+requestTimeout/4, Rate{requestTimeout / 4, requestTimeout / 4, 2})
+			}
+			if !slices.Contains(m.listFetchRecipients(), honest) {
+				t.Errorf("order index %d: no fetch from member %d within %v", orderIndex, honest, m.now)
+			}
 		}
-		m.runUntil(m.now+requestTimeout/4, Rate{requestTimeout / 4, requestTimeout / 4, 2})
 	}
-	if !slices.ContainsFunc(m.sent, func(sent sentFrame) bool { return sent.member == honest && sent.frame.GetFetchRequest() != nil }) {
-		t.Errorf("no fetch from member %d within %v", honest, m.now)
+}
+
+func (m *testMember) listFetchRecipients() (members []int) {
+	for _, sent := range m.sent {
+		if sent.frame.GetFetchRequest() != nil {
+			members = append(members, sent.member)
+		}
+	}
+	return members
+}
+
+// A peer can compute the digests that its own last message produces.
+func TestRebuildIsCountedWhenDigestsMatch(t *testing.T) {
+	hashes := buildHashes(320)
+	for version := 1; version <= 2; version++ {
+		peer := newTestMember(t, 4, version, hashes)
+		peer.inventory.update()
+		request := &wire.InventoryRequest{Digest: peer.inventory.getVersion1Digest(), GroupDigests: peer.inventory.joinDigests()}
+		hashCount, isDifferent, err := newTestMember(t, 4, version, hashes).AnswerInventoryRequest(2, request)
+		if hashCount != len(hashes) || isDifferent || err != nil {
+			t.Errorf("version %d: result is %d, %t, %v; expected %d, false, nil", version, hashCount, isDifferent, err, len(hashes))
+		}
 	}
 }
 
