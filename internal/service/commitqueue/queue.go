@@ -21,6 +21,8 @@ const (
 	// maxWriteSize is the size after which later submissions go into another write, because the store copies a write
 	// twice. The dealings of 150 members fit into one.
 	maxWriteSize = 2 << 20
+	// maxLatencyIncrease limits the effect on the timeouts of one commit that spanned a pause or a stall of the disk.
+	maxLatencyIncrease = 5 * time.Second
 )
 
 // Queue writes records in order and runs each effect after the records that it depends on are synced. State
@@ -31,7 +33,7 @@ type Queue struct {
 	clock      clock.Clock
 	write      func(...store.Record) error
 	workSignal chan struct{}
-	// latency is the duration of the last commit, in nanoseconds.
+	// latency is the result of GetLatency, in nanoseconds.
 	latency atomic.Int64
 	// writeError belongs to the running flush.
 	writeError error
@@ -189,7 +191,7 @@ func (q *Queue) StartFlush(forceSync bool, startWrite func(records []store.Recor
 			writes[0], writes = nil, writes[1:]
 			startWrite(writes[0], finish)
 		default:
-			q.latency.Store(int64(q.clock.Now().Monotonic - startedAt))
+			q.latency.Store(int64(min(q.clock.Now().Monotonic-startedAt, 2*q.GetLatency()+maxLatencyIncrease)))
 			q.runEffects(effects)
 		}
 	}
@@ -230,7 +232,7 @@ func waitForClose(ctx context.Context, channel <-chan struct{}) error {
 	}
 }
 
-// GetLatency returns the duration of the last commit.
+// GetLatency returns the duration of the last commit, but at most twice its previous result plus maxLatencyIncrease.
 func (q *Queue) GetLatency() time.Duration { return time.Duration(q.latency.Load()) }
 
 // sendWakeup never blocks: wakeups coalesce in the channel's one-element buffer.

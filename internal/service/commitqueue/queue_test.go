@@ -108,3 +108,20 @@ func TestLargeFlushIsCutBetweenSubmissions(t *testing.T) {
 		t.Errorf("the effect followed writes of %v records with error %v, expected %v", lengthsAtEffect, err, expected)
 	}
 }
+
+func TestLatencyFollowsSlowDiskButNotOneStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var commitTime time.Duration
+		queue := New(clock.NewSystem(), func(...store.Record) error {
+			<-time.After(commitTime)
+			return nil
+		})
+		for index, step := range []struct{ commitSeconds, expectedSeconds int }{{600, 5}, {0, 0}, {3, 3}, {20, 11}, {20, 20}} {
+			commitTime = time.Duration(step.commitSeconds) * time.Second
+			queue.Submit(oneRecord, true, nil)
+			if err := queue.Flush(false); err != nil || queue.GetLatency() != time.Duration(step.expectedSeconds)*time.Second {
+				t.Errorf("latency after commit %d is %v with error %v, expected %ds", index, queue.GetLatency(), err, step.expectedSeconds)
+			}
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package epochs
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+func TestStalledCommitDoesNotPostponeLaterRetries(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		absent, peers := network.nodes[0], network.nodes[1:]
+		missed := network.runEpoch(1, peers)
+		for _, peer := range peers {
+			peer.stop()
+		}
+		requireValue(absent.Announce(missed))
+		advanceClock(time.Second)
+		unblock := absent.blockWrites()
+		require.NoError(t, absent.AcceptCertificate(requireValue(peers[0].GetCertificate(1))))
+		advanceClock(610 * time.Second)
+		unblock()
+		synctest.Wait()
+		// The member reconnects as it does after a pause, and its first requests get no answer.
+		for _, peer := range peers {
+			absent.PeerConnected(peer.key.ID())
+		}
+		advanceClock(time.Second)
+
+		// The peers answer again, and the member sees no new connection.
+		network.connectsOnRequest.Store(true)
+		for _, peer := range peers {
+			network.restartNode(peer)
+			peer.PeerConnected(absent.key.ID())
+		}
+		advanceClock(time.Minute)
+		expectState(t, absent, 1, ceremony.StateSucceeded)
+	})
+}
