@@ -175,7 +175,7 @@ func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
 			m.orderIndex = orderIndex
 			m.Restart()
 			m.Advance(Rate{})
-			for m.now <= 2*requestTimeout {
+			for m.now < 2*requestTimeout {
 				// The honest member's page arrives last.
 				for _, member := range []int{2 + (honest-1)%3, 2 + honest%3, honest} {
 					m.deliverPage(member, &wire.Inventory{Hashes: JoinHashes(buildHashes(1))})
