@@ -71,6 +71,10 @@ type Agreement struct {
 	supportedRound uint32
 	round          uint32
 
+	// isLockPossible means that this member has prevoted, or that a ballot has f+1 prevotes. A lock takes that many from
+	// honest members, who send them to all.
+	isLockPossible bool
+
 	highestQuorum *Ballot
 	lock          *Ballot
 	decision      *Ballot
@@ -114,6 +118,7 @@ func (a *Agreement) Observe(statement Statement) {
 		a.proposals[ballot.Round] = append(a.proposals[ballot.Round], ballot.Value)
 	case StepPrevote:
 		a.prevoteCounts[ballot]++
+		a.isLockPossible = a.isLockPossible || statement.Author == a.config.Self || a.prevoteCounts[ballot] > a.config.FaultLimit
 		if a.hasPrevoteQuorum(ballot) {
 			a.highestQuorum = selectHigher(a.highestQuorum, &ballot)
 		}

@@ -97,11 +97,27 @@ func TestCatchUpLocksQuorumWithoutOwnPrecommit(t *testing.T) {
 func TestProposerWaitsForAndProposesHighestQuorum(t *testing.T) {
 	member := newTestMember(3, 4)
 	member.observeAll(StepRoundChange, Ballot{Round: 2}, 2, 3, 4)
+	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2)
 	member.expectSigned(t)
 	member.observeAll(StepPrevote, Ballot{1, valueB}, 1, 2, 4)
-	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2, 4)
+	member.observeAll(StepPrevote, Ballot{0, valueA}, 4)
 	member.conditions.Now, _ = member.WakeAt(0)
 	member.expectSigned(t, Statement{StepProposal, 3, Ballot{2, valueB}}, Statement{StepPrevote, 3, Ballot{2, valueB}})
+}
+
+func TestProposerDoesNotWaitWithAtMostFPrevotes(t *testing.T) {
+	member, ballot := newTestMember(3, 4), Ballot{2, ownValue}
+	member.observeAll(StepPrevote, Ballot{0, valueA}, 1)
+	member.observeAll(StepRoundChange, Ballot{Round: ballot.Round}, 2, 3, 4)
+	member.expectSigned(t, Statement{StepProposal, 3, ballot}, Statement{StepPrevote, 3, ballot})
+}
+
+func TestSuspectedProposerSkipsOnlyItsFirstTurn(t *testing.T) {
+	member, ballot := newTestMember(1, 4), Ballot{4, ownValue}
+	member.conditions.IsSuspected = func(proposer int) bool { return proposer == 1 }
+	member.expectSigned(t, Statement{StepRoundChange, 1, Ballot{Round: 1}})
+	member.observeAll(StepRoundChange, Ballot{Round: ballot.Round}, 1, 2, 3)
+	member.expectSigned(t, Statement{StepProposal, 1, ballot}, Statement{StepPrevote, 1, ballot})
 }
 
 func TestOneRoundChangeSkipsAllSuspectedProposers(t *testing.T) {

@@ -32,8 +32,10 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 	a.timer.timeout = baseTimeout<<doublings + latenciesPerTimeout*conditions.Latency
 }
 
+// computeProposalTime leaves time to collect locks, if there can be any. Prevotes that are still in flight can hide a
+// lock and fail this round, but the later proposers have received them.
 func (a *Agreement) computeProposalTime() time.Duration {
-	if a.timer.round == 0 {
+	if a.timer.round == 0 || !a.isLockPossible {
 		return a.timer.startedAt
 	}
 	return a.timer.startedAt + a.timer.timeout/lockWaitDivisor

@@ -62,6 +62,10 @@ func (a *Agreement) selectProposal(conditions Conditions) (chain.Hash, bool) {
 	if !a.mustPropose() || conditions.Now < a.computeProposalTime() {
 		return chain.Hash{}, false
 	}
+	if a.isSkipped(a.Round(), conditions) {
+		// The others are leaving this round. A proposal could lock some of them, which delays the next one.
+		return chain.Hash{}, false
+	}
 	if a.highestQuorum != nil {
 		return a.highestQuorum.Value, conditions.IsValid(a.highestQuorum.Value)
 	}

@@ -16,7 +16,14 @@ const silenceGrace = 2 * time.Second
 // reportGrace, plus two latencies, is how long after the first q reports those without a known complaint are awaited.
 // The members' burns end at different times, so a longer wait would always be used up. A complaint that comes later still
 // gives evidence, and recovery gives its author the share.
-const reportGrace = time.Second
+const reportGrace = 250 * time.Millisecond
+
+// Within earlyReportPeriod of the first q dealings, a member that lags slightly may have verified few of them. Its report
+// is then awaited for earlyReportGrace plus two latencies, or while reports keep arriving.
+const (
+	earlyReportPeriod = 10 * time.Second
+	earlyReportGrace  = time.Second
+)
 
 // settlementPeriodCount is the number of sync periods in which a message reaches nearly all members from one of them.
 const settlementPeriodCount = 8
@@ -39,7 +46,8 @@ func (s *readiness) recordItem(peers *peerTable) {
 	s.livenessCheckAt = s.quietAt
 }
 
-// updateReadiness takes isWaitingFree, which means that no core would be idle, so that even failed members are awaited.
+// updateReadiness takes isWaitingFree, which means that the burns will outlast the agreement, so that even failed
+// members are awaited.
 func (r *broadcastRound) updateReadiness(isWaitingFree bool) {
 	s, now := &r.readiness, r.peers.clock.Monotonic
 	if s.isReady || r.itemCount < r.quorum {
@@ -76,9 +84,15 @@ func (r *broadcastRound) computeWaitEnd(member int) time.Duration {
 		waitEnd = max(waitEnd+silenceGrace, s.quietAt)
 	}
 	if !r.isItemUseful(member) {
-		waitEnd = min(waitEnd, max(s.quorumAt+reportGrace+2*r.peers.getLatency(), s.quietAt))
+		waitEnd = min(waitEnd, r.computeReportGraceEnd())
 	}
 	return waitEnd
+}
+
+func (r *broadcastRound) computeReportGraceEnd() time.Duration {
+	start := r.readiness.quorumAt + 2*r.peers.getLatency()
+	earlyEnd := min(max(start+earlyReportGrace, r.readiness.quietAt), r.dealings.readiness.quorumAt+earlyReportPeriod)
+	return max(start+reportGrace, earlyEnd)
 }
 
 // isItemUseful reports whether a member's item is known to affect the key: any dealing, and a complainer's report.

@@ -31,7 +31,7 @@ func (c *Ceremony) advanceBroadcast(round *broadcastRound) {
 	if round.decidedItems != nil {
 		return
 	}
-	round.updateReadiness(round == c.dealings && c.canBurn() && c.verification.hasBacklog(c.dealings))
+	round.updateReadiness(round == c.dealings && c.canBurn() && c.verification.hasLongBacklog(c.dealings))
 	if c.canSign(KindPrevote) {
 		for message, ok := round.selectStatement(); ok && c.sign(message); {
 			message, ok = round.selectStatement()

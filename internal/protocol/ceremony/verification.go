@@ -86,9 +86,11 @@ func (v *verification) countUnstartedJobs(dealings *broadcastRound) int {
 	return dealings.itemCount - len(v.startedDealers)
 }
 
-// hasBacklog reports whether more dealings wait than workers are free.
-func (v *verification) hasBacklog(dealings *broadcastRound) bool {
-	return v.countUnstartedJobs(dealings) > v.jobLimit-len(v.inFlight)
+// hasLongBacklog reports whether more than half of the dealings wait for a busy worker. The burns of the second half
+// overlap with the agreement.
+func (v *verification) hasLongBacklog(dealings *broadcastRound) bool {
+	freeWorkerCount := v.jobLimit - len(v.inFlight)
+	return v.countUnstartedJobs(dealings)-freeWorkerCount > dealings.itemCount/2
 }
 
 func (v *verification) startJobs(dealings *broadcastRound) (jobs []VerifyJob) {

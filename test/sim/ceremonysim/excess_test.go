@@ -57,6 +57,17 @@ func cheatSlowMember(prepare func(*simulation)) func(*simulation) {
 
 func takeOffline(_ int, n *node) { n.takeOffline() }
 
+// takeFirstProposersOffline takes f members offline, among them the first proposer of each agreement.
+func takeFirstProposersOffline(s *simulation) {
+	members := s.listFirstProposers(ceremony.StageDealings)
+	if proposer := s.listFirstProposers(ceremony.StageReports)[0]; !slices.Contains(members, proposer) {
+		members[len(members)-1] = proposer
+	}
+	for _, member := range members {
+		s.getNode(member).takeOffline()
+	}
+}
+
 // pauseAt leaves the member's connections open for a heartbeat timeout.
 func pauseAt(computeDelay func(*simulation) time.Duration) func(int, *node) {
 	return func(_ int, n *node) {
@@ -102,6 +113,7 @@ var excessScenarios = []excessScenario{
 	{"faults/none", func(*simulation) {}},
 	{"faults/one_offline", affectMembers(true, takeOffline)},
 	{"faults/f_offline", affectMembers(false, takeOffline)},
+	{"faults/f_offline_with_first_proposers", takeFirstProposersOffline},
 	{"faults/f_paused_before_dealing", affectMembers(false, pauseBeforeDealing)},
 	{"faults/one_paused_before_report", affectMembers(true, pauseBeforeReport)},
 	{"faults/f_paused_before_report", affectMembers(false, pauseBeforeReport)},
@@ -111,6 +123,7 @@ var excessScenarios = []excessScenario{
 		order := ceremony.ProposerOrder(s.ceremonyID, ceremony.StageDealings, s.memberCount)
 		s.planWastedBurns(append(order[:1], order[s.quorum+1:]...), 0)
 	}},
+	{"attacks/f_wasteful_proposers", func(s *simulation) { s.planWastedBurns(s.listFirstProposers(ceremony.StageDealings), 0) }},
 	{"attacks/wasteful_after_silent_proposers", func(s *simulation) {
 		s.planWastedBurns(s.listFirstProposers(ceremony.StageDealings), s.faultLimit-2)
 	}},
@@ -124,6 +137,10 @@ var excessScenarios = []excessScenario{
 	{"healthy/spread_speeds_last_dealer_cheats", func(s *simulation) {
 		spreadSpeeds(s)
 		s.cheatLastProposer(s.memberCount)
+	}},
+	{"healthy/spread_speeds_slow_proposer", func(s *simulation) {
+		spreadSpeeds(s)
+		s.getNode(s.listFirstProposers(ceremony.StageReports)[0]).burn = s.timing.burn * 110 / 100
 	}},
 	{"healthy/slow_disks", cheatSlowMember(affectMembers(false, func(_ int, n *node) { n.commitLatency = 3 * time.Second }))},
 	{"healthy/f_overloaded", cheatSlowMember(affectMembers(false, starve))},
