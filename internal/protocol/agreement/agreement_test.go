@@ -147,6 +147,39 @@ func TestTimeoutAllowsForLatency(t *testing.T) {
 	member.expectSigned(t, Statement{StepRoundChange, 4, Ballot{Round: 1}})
 }
 
+// timeOutRounds lets count rounds end by timeout, and returns their durations.
+func (m *testMember) timeOutRounds(count int) (durations []time.Duration) {
+	for range count {
+		m.signAll()
+		end, _ := m.WakeAt(m.conditions.Now)
+		durations, m.conditions.Now = append(durations, end-m.conditions.Now), end
+		m.signAll()
+		m.observeAll(StepRoundChange, Ballot{Round: m.RequestedRound()}, m.config.Proposers[:m.config.Quorum-1]...)
+	}
+	return durations
+}
+
+func TestProposalTimeoutIsShortFromThirdTimeoutUntilRoundF(t *testing.T) {
+	member := newTestMember(13, 13)
+	member.conditions.Latency = 100 * time.Millisecond
+	const full, short, doubled = 2200 * time.Millisecond, 450 * time.Millisecond, 4200 * time.Millisecond
+	if durations, expected := member.timeOutRounds(6), []time.Duration{full, full, short, short, short, doubled}; !slices.Equal(durations, expected) {
+		t.Fatalf("round durations are %v, expected %v", durations, expected)
+	}
+}
+
+func TestPrevoteOrFetchRestoresFullTimeout(t *testing.T) {
+	for isValid, expected := range map[bool]time.Duration{true: 2 * baseTimeout, false: baseTimeout} {
+		member := newTestMember(13, 13)
+		member.conditions.IsValid = func(chain.Hash) bool { return isValid }
+		member.timeOutRounds(2)
+		member.observeAll(StepProposal, Ballot{2, valueA}, 3)
+		if duration := member.timeOutRounds(1)[0]; duration != expected {
+			t.Errorf("round duration with isValid = %t is %v, expected %v", isValid, duration, expected)
+		}
+	}
+}
+
 func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		member := newTestMember(4, 4)

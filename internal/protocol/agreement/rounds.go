@@ -11,6 +11,10 @@ const (
 	latenciesPerTimeout = 2
 	// lockWaitDivisor sets the part of a timeout in which a proposer after round 0 collects prevote quorums.
 	lockWaitDivisor = 4
+	// After fullTimeoutCount timeouts the latency has been measured, and a proposal that this member can prevote is awaited
+	// for only shortProposalTimeout plus the latencies. That ends after round f, so a wrong measurement costs f short rounds.
+	fullTimeoutCount     = 2
+	shortProposalTimeout = 250 * time.Millisecond
 )
 
 type roundTimer struct {
@@ -18,6 +22,10 @@ type roundTimer struct {
 	round     uint32
 	startedAt time.Duration
 	timeout   time.Duration
+	// shortTimeout is 0 unless shortProposalTimeout applies to this round.
+	shortTimeout time.Duration
+	// isFetching means that a proposal of this round named items which this member lacked. It restores the full timeout.
+	isFetching bool
 }
 
 func (a *Agreement) updateTimer(conditions Conditions) {
@@ -27,6 +35,12 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 	round := a.Round()
 	if !a.timer.isRunning || a.timer.round != round {
 		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
+		if a.timeoutCount >= fullTimeoutCount && int(round) <= a.config.FaultLimit {
+			a.timer.shortTimeout = shortProposalTimeout + latenciesPerTimeout*conditions.Latency
+		}
+	}
+	for _, value := range a.proposals[round] {
+		a.timer.isFetching = a.timer.isFetching || !conditions.IsValid(value)
 	}
 	doublings := min(int(round)/(a.config.FaultLimit+1), maxTimeoutDoublings)
 	a.timer.timeout = baseTimeout<<doublings + latenciesPerTimeout*conditions.Latency
@@ -43,6 +57,9 @@ func (a *Agreement) computeProposalTime() time.Duration {
 
 // computeRoundEnd grants one timeout for the proposal and one more for each vote that this member has cast.
 func (a *Agreement) computeRoundEnd() time.Duration {
+	if a.timer.shortTimeout != 0 && !a.hasSigned(StepPrevote) && !a.hasSigned(StepPrecommit) && !a.timer.isFetching {
+		return a.computeProposalTime() + a.timer.shortTimeout
+	}
 	end := a.timer.startedAt + a.timer.timeout
 	for _, step := range []Step{StepPrevote, StepPrecommit} {
 		if a.hasSigned(step) {

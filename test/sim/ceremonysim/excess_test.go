@@ -219,7 +219,7 @@ func TestExcessScenariosSucceed(t *testing.T) {
 	for _, machine := range []struct {
 		workerCount int
 		burn        time.Duration
-	}{{1, defaultTiming.burn}, {16, defaultTiming.burn}, {1, 0}} {
+	}{{1, defaultTiming.burn}, {16, defaultTiming.burn}, {1, defaultTiming.burn / 16}, {1, 0}} {
 		for _, scenario := range excessScenarios {
 			t.Run(fmt.Sprintf("%s/%dx%v", scenario.name, machine.workerCount, machine.burn), func(t *testing.T) {
 				t.Parallel()
@@ -257,6 +257,15 @@ func TestOnlyComplainersReportIsAwaitedForTheWindow(t *testing.T) {
 	}
 	if measureExcess(t, excessScenario{prepare: cheatSlowMember(slowDown)}, 1, defaultTiming.burn).omittedComplaintCount > 0 {
 		t.Errorf("the dealer that cheated a member with a lag of %v is qualified", lag)
+	}
+}
+
+func TestFirstAgreementOverlapsWithBurns(t *testing.T) {
+	s := newRegionalSimulation(0)
+	takeFirstProposersOffline(s)
+	s.RunFor(ceremonyStart.Sub(s.Now()) + s.computeFloor(s.quorum, s.timing.burn)*2/3)
+	if _, isDecided := s.ledger.decisions[ceremony.StageDealings]; !isDecided || s.violation != nil {
+		t.Errorf("after two thirds of the burns, isDecided is %t and the violation is %v; expected a decision", isDecided, s.violation)
 	}
 }
 
