@@ -2,7 +2,7 @@
 
 The gossip targets are ratios against two libraries, so a harness that favours Tuvara would make them worthless. This
 entry records how the harness was chosen, and what the tests on real processes found. The current figures are in
-`docs/performance/gossip.md`.
+`docs/performance/network.md`.
 
 ## Harness
 

@@ -56,7 +56,7 @@ In the new code:
   the dealing to nobody. It now pushes it on a first connection.
 - Under a mixed flood from 49 peers, a one-core member needed 64 s for its key instead of 22 s, with 20 s of burn and 12 s
   of other CPU time. The core was idle for the rest: the burn took the node's own work for a co-tenant's, and paused.
-  [Simulation results](../docs/performance/simulation.md#floods) has the figures after the fix.
+  [Ceremony performance](../docs/performance/ceremony.md#floods) has the figures after the fix.
 
 Of the first 42 seeded bugs, the tests of their own package detected 25. These had no detecting test in their package or
 simulator, and got one: results that are not stored; a useless burn that continues; no lock after catch-up, in either
@@ -85,3 +85,36 @@ isolated instance that leaves standby.
 At eadc522 each strategy ran against 101 honest processes, on 8-core machines. All ceremonies gave one key, but the test of `late_proposer` failed: the
 coalition, which computes on one goroutine, was not ready before its only round ended, so the strategy never acted. The test now selects an epoch in which
 malicious members are the first two proposers of both agreements.
+
+## Earlier flood runs
+
+These preceded the published table, on a busy 32-core machine with a burn of 200 ms. The rows without "shared cores" had eight
+cores of their own, at commit 9eec6cd. In the others, three networks ran on five cores besides their victims', and the
+unflooded runs took 25 to 39 s.
+
+| Pattern | Time to key, s | Ratio to unflooded | CPU time without the burn, s | Peak RSS, MiB |
+|---|---|---|---|---|
+| `unflooded` | 22.0 | 1.00 | 1.0 | 33 |
+| `alternating_oneof` | 23.0 | 1.05 | 3.3 | 77 |
+| `signed_records` | 30.4 | 1.38 | 11.9 | 38 |
+| `inventory_flood` | 23.6 | 1.07 | 3.2 | 90 |
+| `round_change_flood` | 27.5 | 1.25 | 10.7 | 38 |
+| `relayed_round_change_flood` | 34.4 | 1.56 | 1.6 | 35 |
+| `reconnect_flood` | 24.6 | 1.12 | 4.5 | 35 |
+| `unflooded` | 23.1 | 1.00 | 1.0 | 35 |
+| `pings` | 23.9 | 1.03 | 4.4 | 37 |
+| `duplicate_record_requests` | 24.0 | 1.04 | 4.6 | 37 |
+| `unread_records` | 25.9 | 1.12 | 5.9 | 43 |
+| `heartbeats` | 22.6 | 0.98 | 1.7 | 36 |
+| `inventory_request_flood` | 24.7 | 1.07 | 5.1 | 40 |
+| `repeated_frame_flood` | 24.1 | 1.04 | 4.6 | 38 |
+| `mixed`, shared cores | 42.2 | 1.61 | 5.3 | 70 |
+| `unread_fetch_replies`, shared cores | 43.7 | 1.67 | 3.5 | 36 |
+| `chunked_packed_field`, shared cores | 35.8 | 1.37 | 4.7 | 44 |
+| `false_stamps`, shared cores | 45.4 | 1.79 | 5.5 | 40 |
+| `probes_of_silent_address`, shared cores | 28.1 | 1.11 | 2.9 | 42 |
+| `gossip_reconnects`, shared cores | 36.9 | 1.45 | 3.8 | 37 |
+| `fetch_request_flood`, shared cores | 47.0 | 1.19 | 7.0 | 48 |
+| `liveness_check_flood`, shared cores | 44.6 | 1.13 | 3.0 | 36 |
+| `duplicate_dealing_flood`, shared cores | 33.6 | 0.85 | 5.0 | 103 |
+| `invalid_signature_flood`, shared cores | 46.9 | 1.19 | 1.5 | 37 |

@@ -8,7 +8,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 )
 
-// CPU times on one core, from docs/performance/beacon.md.
+// CPU times on one core, from docs/performance/network.md.
 const (
 	signTime             = 1100 * time.Microsecond
 	verifyTime           = 1300 * time.Microsecond

@@ -243,7 +243,7 @@ func moveHost(old *Host, disk []store.Record, clockSkew time.Duration) *Host {
 	return replacement
 }
 
-// TestMeasure logs the figures of docs/performance/gossip.md. It asserts G7 and no performance target.
+// TestMeasure logs the figures of docs/performance/network.md. It asserts G7 and no performance target.
 func TestMeasure(t *testing.T) {
 	if *measuredValidatorCount == 0 {
 		t.Skip("set -gossipsim.validators")
