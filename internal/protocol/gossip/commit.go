@@ -13,11 +13,12 @@ import (
 // committer batches writes: one commit is in flight at a time, and a pause follows it.
 type committer struct {
 	*environment
-	durable   *addresstable.Table
-	staged    map[chain.ValidatorID]*addresstable.Entry
-	stagedOwn *addresstable.Entry
-	inFlight  *Commit
-	startedAt time.Duration
+	durable    *addresstable.Table
+	staged     map[chain.ValidatorID]*addresstable.Entry
+	stagedOwn  *addresstable.Entry
+	deletesOwn bool
+	inFlight   *Commit
+	startedAt  time.Duration
 	// The pause ends at busyPauseEnd while the node is busy, and at pauseEnd otherwise.
 	pauseEnd, busyPauseEnd time.Duration
 	isBusy                 bool
@@ -35,8 +36,13 @@ func (c *committer) stageRecord(entry *addresstable.Entry) {
 }
 
 func (c *committer) stageOwnRecord(entry *addresstable.Entry) {
-	c.stagedOwn = entry
+	c.stagedOwn, c.deletesOwn = entry, false
 	c.stageRecord(entry)
+}
+
+func (c *committer) stageOwnDeletion() {
+	c.deletesOwn = true
+	c.scheduleCommit()
 }
 
 func (c *committer) setBusy(isBusy bool) {
@@ -53,7 +59,7 @@ func (c *committer) skipPause() {
 func (c *committer) scheduleCommit() {
 	switch {
 	case c.inFlight != nil:
-	case c.stagedOwn != nil || c.staged[c.self] != nil:
+	case c.stagedOwn != nil || c.deletesOwn || c.staged[c.self] != nil:
 		// The push of an own record waits for its commit, and a contested one decides whether a restart is in standby.
 		c.deadline.ArmBy(c.now)
 	case len(c.staged) == 0:
@@ -65,9 +71,9 @@ func (c *committer) scheduleCommit() {
 }
 
 func (c *committer) startCommit() {
-	c.inFlight = &Commit{Entries: slices.Collect(maps.Values(c.staged)), Own: c.stagedOwn}
+	c.inFlight = &Commit{Entries: slices.Collect(maps.Values(c.staged)), Own: c.stagedOwn, DeletesOwn: c.deletesOwn}
 	addresstable.SortEntries(c.inFlight.Entries)
-	c.staged, c.stagedOwn, c.startedAt = nil, nil, c.now
+	c.staged, c.stagedOwn, c.deletesOwn, c.startedAt = nil, nil, false, c.now
 	c.output.Commit = c.inFlight
 }
 

@@ -52,7 +52,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		}
 	}
 	if proof := frame.Proof; proof != nil {
-		message.Proof = &standby.Proof{Challenge: proof.Challenge, IsRelayed: proof.IsRelayed}
+		message.Proof = &standby.Proof{Challenge: proof.Challenge, IsRelayed: proof.IsRelayed, IsInconclusive: proof.IsInconclusive}
 		d.copyBytes("proof.nonce", message.Proof.Nonce[:], proof.Nonce)
 		d.copyBytes("proof.signature", message.Proof.Signature[:], proof.Signature)
 	}

@@ -73,7 +73,9 @@ func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 		frame.Status = &wire.GossipLinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet}
 	}
 	if proof := message.Proof; proof != nil {
-		frame.Proof = &wire.GossipProof{Challenge: proof.Challenge, Nonce: proof.Nonce[:], Signature: proof.Signature[:], IsRelayed: proof.IsRelayed}
+		frame.Proof = &wire.GossipProof{
+			Challenge: proof.Challenge, Nonce: proof.Nonce[:], Signature: proof.Signature[:], IsRelayed: proof.IsRelayed, IsInconclusive: proof.IsInconclusive,
+		}
 	}
 	if message.Certificate != nil {
 		frame.Certificate, err = message.Certificate.MarshalBinary()

@@ -150,6 +150,8 @@ func (i *identity) GetHighestRecord() *addresstable.Entry { return i.records.get
 
 func (i *identity) StoreOwnRecord(record *addresstable.Entry) { i.committer.stageOwnRecord(record) }
 
+func (i *identity) DeleteOwnRecord() { i.committer.stageOwnDeletion() }
+
 func (i *identity) HasInboundLink() bool {
 	return i.links.hasLink(func(l *link) bool { return !l.IsOutbound && !l.isUnresponsive })
 }

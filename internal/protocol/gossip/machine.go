@@ -292,14 +292,14 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 	return nil
 }
 
-// HandleProbeResult ends probe. proof is nil if no process of the peer answered.
+// HandleProbeResult ends probe. proof is nil if no process of the peer runs at the addresses.
 func (m *Machine) HandleProbeResult(probe Probe, proof *standby.Proof) {
 	m.probes.finishProbe(probe, proof)
 }
 
-// HandleSelfProbeResult ends probe. If isAnswered, nonce is that of the process that completed the handshake.
-func (m *Machine) HandleSelfProbeResult(probe SelfProbe, nonce standby.Nonce, isAnswered bool) {
-	m.identity.detector.HandleDirectResult(probe.Challenge, nonce, isAnswered)
+// HandleSelfProbeResult ends probe.
+func (m *Machine) HandleSelfProbeResult(probe SelfProbe, result standby.DirectResult) {
+	m.identity.detector.HandleDirectResult(probe.Challenge, result)
 }
 
 // HandleAddressAnswer ends query. ip is the zero value if the validator reported none.

@@ -19,7 +19,7 @@ type Output struct {
 	Dials []Dial
 	// Each of Probes must end in HandleProbeResult, or be cancelled when its requester's link closes.
 	Probes []Probe
-	// Each of SelfProbes should end in HandleSelfProbeResult, and each of AddressQueries in HandleAddressAnswer.
+	// Each of SelfProbes must end in HandleSelfProbeResult, and each of AddressQueries in HandleAddressAnswer.
 	SelfProbes     []SelfProbe
 	AddressQueries []AddressQuery
 	// Commit, if not nil, must be synced and then reported with HandleCommitted.
@@ -59,7 +59,7 @@ func (p Probe) BuildMessage() *Message {
 	return &Message{Challenge: p.Request.Challenge, IsPadded: p.Request.IsFullSize, Goodbye: true}
 }
 
-// SelfProbe asks which process of the node's own validator completes a handshake at Addresses.
+// SelfProbe asks which process of the node's own validator completes a handshake at its one address.
 type SelfProbe struct {
 	Dial
 	Challenge uint64
@@ -79,6 +79,8 @@ type Commit struct {
 	Entries []*addresstable.Entry
 	// Own, if not nil, is a record that the node signed. It must be passed as MachineConfig.StoredOwn at the next start.
 	Own *addresstable.Entry
+	// DeletesOwn makes MachineConfig.StoredOwn nil at the next start. It takes precedence over Own.
+	DeletesOwn bool
 }
 
 // CertificateWork needs the certificate store. The caller may drop it: anti-entropy repeats it.

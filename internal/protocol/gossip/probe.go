@@ -50,11 +50,11 @@ func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
 	requester.probeCount--
 	other := s.links.findNewestLink(func(l *link) bool { return l.Peer == probe.Peer && l.Nonce != requester.Nonce && !l.isUnresponsive })
 	switch {
-	case proof != nil:
+	case proof != nil && !proof.IsInconclusive:
 		s.links.composeMessage(requester).Proof = proof
 	case probe.Request.AllowsRelay && other != nil:
 		other.relayed, s.links.composeMessage(other).Challenge = probe, probe.Request.Challenge
 	default:
-		s.links.composeMessage(requester).Proof = &standby.Proof{Challenge: probe.Request.Challenge}
+		s.links.composeMessage(requester).Proof = &standby.Proof{Challenge: probe.Request.Challenge, IsInconclusive: proof != nil && requester.HasExtensions}
 	}
 }

@@ -14,6 +14,7 @@ package standby
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -38,6 +39,11 @@ const (
 	// sharedFailoverRoundCount applies where both processes have answered at one name, so that a round can miss the
 	// active one by chance.
 	sharedFailoverRoundCount = 6
+	// inconclusiveTimeout bounds the time for which inconclusive rounds delay a failover: the name servers may have
+	// stopped with the active process. A live one has by then run a routine check and linked to the rendezvous peer.
+	inconclusiveTimeout = 2 * time.Minute
+	// firstAddressTimeout is the time for which a process without an own record may be active beside another one.
+	firstAddressTimeout = time.Minute
 	// routineCheckInterval is the period of the check for a process that uses the same record.
 	routineCheckInterval = 30 * time.Second
 
@@ -60,6 +66,8 @@ type Host interface {
 	GetHighestRecord() *addresstable.Entry
 	// StoreOwnRecord syncs record and then spreads it.
 	StoreOwnRecord(record *addresstable.Entry)
+	// DeleteOwnRecord makes Config.OwnRecord nil at the next start, until StoreOwnRecord is called again.
+	DeleteOwnRecord()
 	HasInboundLink() bool
 	// DrawPeers returns up to count linked peers.
 	DrawPeers(count int) []chain.ValidatorID
@@ -98,6 +106,10 @@ type Detector struct {
 	isAddressShared bool
 	// isCheckedWithoutInboundLink means that a routine check has reached this process since its last inbound link closed.
 	isCheckedWithoutInboundLink bool
+	// isInconclusive means that the last round did not show which process runs at the addresses.
+	isInconclusive bool
+	// inconclusiveUntil is 0, or the end of the inconclusiveTimeout that has started since the last proof.
+	inconclusiveUntil time.Duration
 
 	rounds          []*round
 	decidingRound   *round // one of rounds, or nil
@@ -115,6 +127,8 @@ func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 		d.Deadline.ArmBy(now.Monotonic)
 	} else if len(d.addresses) > 0 {
 		return d, d.Publish(now, d.addresses)
+	} else {
+		d.nextRoutineCheckAt = now.Monotonic + firstAddressTimeout
 	}
 	return d, nil
 }
@@ -154,10 +168,13 @@ func (d *Detector) HandleTick(now timing.Instant) {
 	if d.needsRelay() {
 		host.LinkRendezvous()
 	}
-	if d.own == nil || d.needsDecision() || now.Monotonic < d.nextRoutineCheckAt {
+	if d.needsDecision() || now.Monotonic < d.nextRoutineCheckAt {
 		return
 	}
-	if (!host.HasInboundLink() && !d.isCheckedWithoutInboundLink) || slices.ContainsFunc(d.own.Addresses, isName) {
+	if d.own == nil { // without a record of this process, no other one can find it
+		d.nextRoutineCheckAt, d.isDuplicateSuspected = now.Monotonic+routineCheckInterval, true
+		d.Deadline.ArmBy(now.Monotonic)
+	} else if (!host.HasInboundLink() && !d.isCheckedWithoutInboundLink) || slices.ContainsFunc(d.own.Addresses, isName) {
 		d.nextRoutineCheckAt = now.Monotonic + routineCheckInterval
 		d.StartCheck(now, Request{}, host.DrawPeers(1), func(result Result) { d.isCheckedWithoutInboundLink = result.ReachedCount > 0 })
 	}
@@ -176,11 +193,12 @@ func (d *Detector) Advance(now timing.Instant) {
 			continue
 		}
 		d.rounds = slices.DeleteFunc(d.rounds, func(other *round) bool { return other == r })
+		d.isInconclusive = r.isInconclusive()
 		if r == d.decidingRound {
 			d.concludeRound(now, r)
 			d.decidingRound = nil
 		} else {
-			d.isDuplicateSuspected = d.isDuplicateSuspected || len(r.listDuplicates(d.config.Nonce)) > 0
+			d.isDuplicateSuspected = d.isDuplicateSuspected || d.isInconclusive || len(r.listDuplicates(d.config.Nonce)) > 0
 			r.report(Result{AskedCount: r.replyCount, ReachedCount: r.countAnswers(d.config.Nonce, pathPeer)})
 		}
 	}
@@ -192,7 +210,9 @@ func (d *Detector) Advance(now timing.Instant) {
 		}
 	}
 	for _, r := range d.rounds {
-		d.Deadline.ArmBy(r.deadline)
+		if r.pendingDirectCount == 0 {
+			d.Deadline.ArmBy(r.deadline)
+		}
 	}
 }
 
@@ -206,7 +226,9 @@ func (d *Detector) needsDecision() bool {
 	return d.isStandby || d.isContested() || (d.isDuplicateSuspected && d.config.Host.GetHighestRecord() != nil)
 }
 
-func (d *Detector) needsRelay() bool { return d.own != nil && d.supersedeCount >= relaySupersedeCount }
+func (d *Detector) needsRelay() bool {
+	return d.isInconclusive || (d.own != nil && d.supersedeCount >= relaySupersedeCount)
+}
 
 func (d *Detector) startDecidingRound(now timing.Instant) {
 	host := d.config.Host
@@ -255,11 +277,19 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 	d.isDuplicateSuspected = len(duplicates) > 0
 	d.isAddressShared = d.isAddressShared || (isReached && len(duplicates) > 0)
 	if d.isReplaced(r) || slices.ContainsFunc(duplicates, func(a answer) bool { return d.mustYield(r, a) }) {
-		d.isStandby, d.emptyRoundCount = true, 0
+		if !d.isStandby && !d.isContested() {
+			d.config.Host.DeleteOwnRecord() // the stored record is then contested, so a restart is in standby
+		}
+		d.isStandby, d.emptyRoundCount, d.inconclusiveUntil = true, 0, 0
 		return
 	}
 	if r.replyCount == 0 {
 		return // an isolated node cannot tell whether the other process stopped
+	}
+	if d.isStandby && d.isInconclusive {
+		if d.inconclusiveUntil = cmp.Or(d.inconclusiveUntil, now.Monotonic+inconclusiveTimeout); now.Monotonic < d.inconclusiveUntil {
+			return
+		}
 	}
 	if d.isStandby {
 		d.emptyRoundCount++

@@ -23,6 +23,8 @@ type Proof struct {
 	Signature chain.Signature
 	// IsRelayed means that the process answered on its own link to the peer, and not at the probed addresses.
 	IsRelayed bool
+	// IsInconclusive means that the probe failed in a name lookup or after the handshake, so a process may be running.
+	IsInconclusive bool
 }
 
 // SignProof answers a challenge.

@@ -26,6 +26,15 @@ type Request struct {
 // Result counts the peers that tried a probe, and those that reached this process.
 type Result struct{ AskedCount, ReachedCount int }
 
+// DirectResult tells which process completed a handshake with this one.
+type DirectResult struct {
+	// Nonce is authenticated by a handshake if IsAnswered.
+	Nonce      Nonce
+	IsAnswered bool
+	// IsInconclusive means that the name lookup failed.
+	IsInconclusive bool
+}
+
 // path is the way in which a process answered.
 type path uint8
 
@@ -49,13 +58,21 @@ type round struct {
 	pendingPeers       []chain.ValidatorID
 	pendingDirectCount int
 	replyCount         int
-	answers            []answer
+	// inconclusiveCount of the replies were inconclusive.
+	inconclusiveCount    int
+	isDirectInconclusive bool
+	answers              []answer
 	// report is nil for a round that decides about standby.
 	report func(Result)
 }
 
+// isFinished applies the deadline only to peers. A direct probe has its own timeouts, for the lookup and the dial.
 func (r *round) isFinished(now time.Duration) bool {
-	return now >= r.deadline || (len(r.pendingPeers) == 0 && r.pendingDirectCount == 0)
+	return r.pendingDirectCount == 0 && (now >= r.deadline || len(r.pendingPeers) == 0)
+}
+
+func (r *round) isInconclusive() bool {
+	return r.isDirectInconclusive || 2*r.inconclusiveCount > r.replyCount
 }
 
 func (r *round) removePeer(peer chain.ValidatorID) (wasPending bool) {
@@ -106,6 +123,10 @@ func (d *Detector) HandleProof(peer chain.ValidatorID, proof *Proof) {
 		}
 		r.replyCount++
 		d.Deadline.ArmBy(0)
+		if proof.IsInconclusive {
+			r.inconclusiveCount++
+			continue
+		}
 		received := answer{nonce: proof.Nonce, isStandby: !d.verifyProof(activeProofDomain, proof)}
 		if proof.IsRelayed {
 			received.path = pathRelay
@@ -116,12 +137,13 @@ func (d *Detector) HandleProof(peer chain.ValidatorID, proof *Proof) {
 	}
 }
 
-// HandleDirectResult ends a probe that [Host.StartDirectProbe] started. If isAnswered, a handshake has authenticated nonce.
-func (d *Detector) HandleDirectResult(challenge uint64, nonce Nonce, isAnswered bool) {
+// HandleDirectResult ends a probe that [Host.StartDirectProbe] started.
+func (d *Detector) HandleDirectResult(challenge uint64, result DirectResult) {
 	if r := d.decidingRound; r != nil && r.challenge == challenge {
 		r.pendingDirectCount--
-		if isAnswered {
-			r.answers = append(r.answers, answer{nonce: nonce, path: pathDirect})
+		r.isDirectInconclusive = r.isDirectInconclusive || result.IsInconclusive
+		if result.IsAnswered {
+			r.answers = append(r.answers, answer{nonce: result.Nonce, path: pathDirect})
 		}
 		d.Deadline.ArmBy(0)
 	}

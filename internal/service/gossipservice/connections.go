@@ -2,10 +2,12 @@ package gossipservice
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"sync"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
@@ -13,7 +15,8 @@ import (
 )
 
 const (
-	// ProbeTimeout bounds a probe or an address query, its dial included.
+	// ProbeTimeout bounds a probe or an address query, its dial included. A node's probe of itself first
+	// resolves the name, within [transport.LookupTimeout].
 	ProbeTimeout = 8 * time.Second
 	// maxProbeFrames bounds the frames that a probe reads before the reply.
 	maxProbeFrames = 32
@@ -185,12 +188,17 @@ func (m *connectionManager) StartAddressQuery(query gossip.AddressQuery) {
 	})
 }
 
-// exchangeMessage sends request on a connection of its own. It returns the reply, or an empty message.
+// exchangeMessage sends request on a connection of its own. It returns the reply, an empty message if no process of
+// the peer runs at the addresses, or else an inconclusive proof.
 func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dial, request *gossip.Message) *gossip.Message {
 	ctx, cancel := context.WithTimeout(ctx, m.extendTimeout(ProbeTimeout))
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
+	inconclusive := &gossip.Message{Proof: &standby.Proof{IsInconclusive: true}}
 	dialed, err := m.Dial(ctx, transport.KindGossip, dial.Peer, dial.Addresses)
+	if errors.Is(err, transport.ErrLookupFailed) {
+		return inconclusive
+	}
 	if err != nil {
 		return &gossip.Message{}
 	}
@@ -208,16 +216,29 @@ func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dia
 			return reply
 		}
 	}
-	return &gossip.Message{}
+	return inconclusive
 }
 
 func (m *connectionManager) StartSelfProbe(probe gossip.SelfProbe) {
 	m.startTask(func() {
-		ctx, cancel := context.WithTimeout(m.ctx, m.extendTimeout(ProbeTimeout))
-		defer cancel()
-		nonce, err := m.Probe(ctx, probe.Peer, probe.Addresses)
-		m.service.Apply(func(machine *gossip.Machine) { machine.HandleSelfProbeResult(probe, standby.Nonce(nonce), err == nil) })
+		nonce, err := m.probeAddress(probe.Peer, probe.Addresses[0])
+		result := standby.DirectResult{Nonce: standby.Nonce(nonce), IsAnswered: err == nil, IsInconclusive: errors.Is(err, transport.ErrLookupFailed)}
+		m.service.Apply(func(machine *gossip.Machine) { machine.HandleSelfProbeResult(probe, result) })
 	})
+}
+
+func (m *connectionManager) probeAddress(peer chain.ValidatorID, address string) (transport.ProcessNonce, error) {
+	targets, err := m.ResolveAddress(m.ctx, address)
+	if err != nil {
+		return transport.ProcessNonce{}, err
+	}
+	resolved := make([]string, len(targets))
+	for index, target := range targets {
+		resolved[index] = target.String()
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, m.extendTimeout(ProbeTimeout))
+	defer cancel()
+	return m.Probe(ctx, peer, resolved)
 }
 
 func (m *connectionManager) extendTimeout(timeout time.Duration) time.Duration {

@@ -68,7 +68,9 @@ func (l *RecordLog) EncodeCommit(commit *gossip.Commit, durable *addresstable.Ta
 	changes = append(changes, encodeSegment(formatSegmentKey(l.segmentCount), entries...))
 	l.segmentCount++
 	l.entryCount += len(entries)
-	if commit.Own != nil {
+	if commit.DeletesOwn {
+		changes = append(changes, store.Record{Bucket: recordBucket, Key: ownRecordKey})
+	} else if commit.Own != nil {
 		changes = append(changes, encodeSegment(ownRecordKey, commit.Own))
 	}
 	return changes

@@ -63,7 +63,7 @@ type peerDial struct {
 }
 
 func (d *peerDial) dialAddress(ctx context.Context, address string) (*Conn, error) {
-	targets, err := d.transport.resolveAddress(ctx, address)
+	targets, err := d.transport.ResolveAddress(ctx, address)
 	var conn *Conn
 	if err == nil {
 		conn, err = raceAttempts(ctx, targets, d.dialTarget)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -17,9 +18,10 @@ const nat64ProbeName = "ipv4only.arpa."
 
 var nat64ProbeIP = netip.AddrFrom4([4]byte{192, 0, 0, 170})
 
-// resolveAddress returns the permitted targets of HOST:PORT. Names are resolved on every dial, and the checked IPs are
-// the ones dialed, so a second DNS answer cannot bypass the check.
-func (t *Transport) resolveAddress(ctx context.Context, address string) ([]netip.AddrPort, error) {
+// ResolveAddress returns the permitted targets of HOST:PORT. Names are resolved on every dial, and the checked IPs are
+// the ones dialed, so a second DNS answer cannot bypass the check. The error wraps ErrLookupFailed if it is unknown
+// whether the name exists.
+func (t *Transport) ResolveAddress(ctx context.Context, address string) ([]netip.AddrPort, error) {
 	host, portText, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -51,10 +53,14 @@ func (t *Transport) resolveHost(ctx context.Context, host string) ([]netip.Addr,
 	ctx, cancel := t.startTimeout(ctx, LookupTimeout)
 	defer cancel()
 	ips, err := t.config.Network.LookupIP(ctx, host)
-	if err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("lookup %s: %w", host, context.Cause(ctx))
+	var dnsError *net.DNSError
+	if err == nil || errors.As(err, &dnsError) && dnsError.IsNotFound {
+		return ips, err
 	}
-	return ips, err
+	if ctx.Err() != nil {
+		err = fmt.Errorf("lookup %s: %w", host, context.Cause(ctx))
+	}
+	return nil, fmt.Errorf("%w: %w", ErrLookupFailed, err)
 }
 
 // interleaveFamilies returns at most limit of targets, alternating between IPv4 and IPv6 and otherwise in the

@@ -36,6 +36,7 @@ var (
 	ErrReceiveTimeout  = errors.New("receive timeout")
 	ErrPrivateAddress  = errors.New("private addresses are not allowed")
 	ErrUnknownProtocol = errors.New("the peer has another chain_id, or does not know this kind of connection")
+	ErrLookupFailed    = errors.New("name servers gave no answer")
 	ErrWrongIdentity   = errors.New("wrong identity")
 )
 

@@ -131,3 +131,17 @@ func TestPublishEndsAutomaticAddress(t *testing.T) {
 	w.RunFor(5 * time.Minute)
 	requireAtMost(t, "record count", len(records), 1)
 }
+
+func TestSpareThatLearnsNoAddressStandsBy(t *testing.T) {
+	w := newCheckedWorld(t, 16)
+	for _, host := range w.Hosts {
+		host.IsVersion1 = true // reports no IP
+	}
+	startWarmNetwork(w)
+	old := w.Hosts[9]
+	spare := w.AddHost(old.Validator)
+	advertiseAutomatically(spare)
+	spare.Start()
+	w.RunFor(time.Minute)
+	requireOnlyActive(t, w, old, spare)
+}

@@ -100,11 +100,11 @@ func (p *process) StartAddressQuery(query gossip.AddressQuery) {
 
 func (p *process) StartSelfProbe(probe gossip.SelfProbe) {
 	p.startHandshake(probe.Dial, gossipservice.ProbeTimeout, func(listener *process) {
-		var nonce standby.Nonce
+		var result standby.DirectResult
 		if listener != nil {
-			nonce = listener.nonce
+			result = standby.DirectResult{Nonce: listener.nonce, IsAnswered: true}
 		}
-		p.callMachine(func(m *gossip.Machine) { m.HandleSelfProbeResult(probe, nonce, listener != nil) })
+		p.callMachine(func(m *gossip.Machine) { m.HandleSelfProbeResult(probe, result) })
 	})
 }
 

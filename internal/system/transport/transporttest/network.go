@@ -28,7 +28,7 @@ const (
 type Network struct {
 	// Latency is the one-way delay. Set it before the first use.
 	Latency time.Duration
-	// LookupDelay is the duration of a DNS lookup. Set it before the first use.
+	// LookupDelay is the duration of a DNS lookup. After the first use, change it with SetLookupDelay.
 	LookupDelay time.Duration
 
 	mutex         sync.Mutex // also guards every socket
@@ -49,6 +49,13 @@ func (n *Network) SetName(name string, ips ...netip.Addr) {
 		n.ipsByName = map[string][]netip.Addr{}
 	}
 	n.ipsByName[name] = ips
+}
+
+// SetLookupDelay changes the duration of later DNS lookups.
+func (n *Network) SetLookupDelay(delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.LookupDelay = delay
 }
 
 // SetFilter silently drops the packets for which isBlocked returns true. A nil filter drops nothing.
@@ -81,7 +88,10 @@ type host struct {
 }
 
 func (h *host) LookupIP(ctx context.Context, name string) ([]netip.Addr, error) {
-	if err := sleep(ctx, h.network.LookupDelay); err != nil {
+	h.network.mutex.Lock()
+	delay := h.network.LookupDelay
+	h.network.mutex.Unlock()
+	if err := sleep(ctx, delay); err != nil {
 		return nil, err
 	}
 	h.network.mutex.Lock()

@@ -1,0 +1,96 @@
+package gossipservice
+
+import (
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+)
+
+const validatorName = "validator.example"
+
+func advertiseName(config *Config) { config.Advertise.Addresses = []string{validatorName + ":7400"} }
+
+var waitMinutesUntil = require.Poller{Interval: time.Second, Timeout: 5 * time.Minute}.WaitUntil
+
+func TestNameServerFailureEndsNoStandby(t *testing.T) {
+	for name, fault := range map[string]struct {
+		lookupDelay          time.Duration
+		isDirectProbeBlocked bool
+	}{
+		"slow lookups":                      {10 * time.Second, false},
+		"slow lookups without direct probe": {10 * time.Second, true},
+		"unanswered lookups":                {time.Hour, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network, nodes := startNetwork(t, 4)
+				network.SetName(validatorName, transporttest.DeriveIP(100))
+				network.SetFilter(func(source, target netip.Addr) bool {
+					return fault.isDirectProbeBlocked && source == transporttest.DeriveIP(4) && target == transporttest.DeriveIP(100)
+				})
+				var changeCount atomic.Int32
+				old := startNode(t, network, 4, 4, t.TempDir(), func(config *Config) { config.OnStandby = func(bool) { changeCount.Add(1) } })
+				waitForAddress(t, nodes, 4, transporttest.DeriveAddress(4))
+				replacement := startNode(t, network, 4, 100, t.TempDir(), advertiseName)
+				waitUntil(t, "the old instance is in standby", old.Standby)
+
+				network.SetLookupDelay(fault.lookupDelay)
+				<-time.After(30 * time.Minute)
+				if count := changeCount.Load(); count != 1 || replacement.Standby() {
+					t.Fatalf("the old instance changed standby %d times, expected 1; standby of the replacement: %t", count, replacement.Standby())
+				}
+				replacement.stop()
+				waitMinutesUntil(t, "the old instance has left standby", func() bool { return !old.Standby() })
+			})
+		})
+	}
+}
+
+// startOnCopiedDisks starts two processes with the same record. validatorName leads to the original.
+func startOnCopiedDisks(t *testing.T, network *transporttest.Network, copyDirectory string) (original, duplicate *testNode) {
+	network.SetName(validatorName, transporttest.DeriveIP(4))
+	directory := t.TempDir()
+	startNode(t, network, 4, 4, directory, advertiseName).stop()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	return startNode(t, network, 4, 4, directory, advertiseName), startNode(t, network, 4, 100, copyDirectory, advertiseName)
+}
+
+func TestCopiedDiskIsFoundDespiteSlowLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _ := startNetwork(t, 4)
+		network.SetLookupDelay(10 * time.Second)
+		original, duplicate := startOnCopiedDisks(t, network, t.TempDir())
+		<-time.After(5 * time.Minute)
+		if original.Standby() || !duplicate.Standby() {
+			t.Errorf("standby is %t in the original and %t in the duplicate, expected false and true", original.Standby(), duplicate.Standby())
+		}
+	})
+}
+
+func TestStandbyOnCopiedDiskSurvivesRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _ := startNetwork(t, 4)
+		directory := t.TempDir()
+		original, duplicate := startOnCopiedDisks(t, network, directory)
+		restartDuplicate := func() {
+			<-time.After(time.Second)
+			duplicate.stop()
+			duplicate = startNode(t, network, 4, 100, directory, advertiseName)
+		}
+		waitUntil(t, "the duplicate is in standby", duplicate.Standby)
+		if restartDuplicate(); !duplicate.Standby() {
+			t.Fatal("the duplicate is active after a restart in standby")
+		}
+		original.stop()
+		waitUntil(t, "the duplicate has left standby", func() bool { return !duplicate.Standby() })
+		if restartDuplicate(); duplicate.Standby() {
+			t.Error("the duplicate is in standby after a restart that follows its takeover")
+		}
+	})
+}
