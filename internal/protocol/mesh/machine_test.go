@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -75,8 +76,10 @@ func TestFallbackDialIsPostponedWhilePreferredDialsComplete(t *testing.T) {
 	for len(machine.HandleConnection(now, Connection{Peer: peers[1]}).Dials) == 0 && now.Sub(testStartTime) < time.Minute {
 		now = now.Add(10 * time.Millisecond)
 	}
-	if delay := now.Sub(testStartTime); delay < maxPostponement || delay > maxPostponement+6*initialDialTime {
-		t.Errorf("the dial started after %s, expected a little over %s", delay, maxPostponement)
+	inboundShare := 1 - 1/float64(len(peers))
+	expected := scaleDuration(maxPostponement+4*initialDialTime, math.Pow(inboundShare, 4)) + minFallbackDelay + initialDialTime*3/2
+	if delay := now.Sub(testStartTime); (delay - expected).Abs() > 10*time.Millisecond {
+		t.Errorf("the dial started after %s, expected %s", delay, expected)
 	}
 }
 
@@ -228,7 +231,7 @@ func checkArbitraryEvents(t *rapid.T) {
 		if len(isConnected) != len(isOpen) {
 			t.Fatalf("%d connections are open to %d peers", len(isOpen), len(isConnected))
 		}
-		isDialDue := output.WakeAt.After(now) && output.WakeAt.Sub(now) <= maxFallbackDelay+MaxBackoff
+		isDialDue := output.WakeAt.After(now) && output.WakeAt.Sub(now) <= maxProbeCycle
 		for _, id := range expectedPeers {
 			if !isConnected[id] && !isDialing[id] && !isDialDue {
 				t.Fatalf("no connection, dial or timer for %s", id.Short())
@@ -267,6 +270,12 @@ func checkArbitraryEvents(t *rapid.T) {
 		"AdvanceTime": func(t *rapid.T) { now = now.Add(time.Duration(rapid.IntRange(1, 40).Draw(t, "seconds")) * time.Second) },
 	})
 	expectedPeers = nil
+	checkOutput(machine.SetPeers(now.Add(max(HoldTimeout, LeaseDuration)), nil))
+	for connection := range isOpen {
+		if !connection.IsTransient || connection.Outbound {
+			t.Fatalf("connection %d outlasts its hold and its lease", connection.ID)
+		}
+	}
 	output := machine.SetPeers(now.Add(TransientTimeout), nil)
 	checkOutput(output)
 	if len(isOpen) != 0 || len(machine.peersByID) != 0 || !output.WakeAt.IsZero() {

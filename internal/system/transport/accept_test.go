@@ -166,6 +166,9 @@ func TestReconnectLoopSpendsOnlyItsOwnBudget(t *testing.T) {
 		_, err := other.Probe(t.Context(), server.id, []string{server.Address()})
 		require.NoError(t, err)
 		expectAcceptedCount(t, server, affordableCount+1) // the last one causes the debt
+		advanceTime(time.Second)
+		_, err = flooder.Probe(t.Context(), server.id, []string{server.Address()})
+		require.NoError(t, err)
 	})
 }
 

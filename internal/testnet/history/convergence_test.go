@@ -1,11 +1,14 @@
 package history
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 var sampledOwner = chain.ValidatorID{1}
@@ -76,4 +79,26 @@ func TestRestartRecordIsTimedFromTheRestart(t *testing.T) {
 			t.Errorf("%s: violations are %v, expected %d", name, violations, test.expectedCount)
 		}
 	}
+}
+
+func TestOutageOutsideTheFaultWindowIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	synctest.Test(t, func(t *testing.T) {
+		recorder, err := NewRecorder(path, Header{ChainID: "test"})
+		require.NoError(t, err)
+		begin := time.Now()
+		recorder.BeginFault(FaultExternal, []chain.ValidatorID{sampledOwner})
+		end := <-time.After(time.Hour)
+		recorder.EndFault(FaultExternal, []chain.ValidatorID{sampledOwner})
+		require.NoError(t, recorder.Close())
+		for outage, isAllowed := range map[Outage]bool{
+			{Begin: begin.Add(time.Minute), End: end.Add(-time.Minute)}:  true,
+			{Begin: begin.Add(-time.Minute), End: end.Add(-time.Minute)}: false,
+			{Begin: begin.Add(time.Minute), End: end.Add(time.Minute)}:   false,
+		} {
+			if _, _, err := MeasureConvergence(path, []Outage{outage}); (err == nil) != isAllowed {
+				t.Errorf("outage %v gives the error %v; it is allowed: %t", outage, err, isAllowed)
+			}
+		}
+	})
 }
