@@ -229,13 +229,21 @@ func (d *dialer) drawCandidate() *addresstable.Entry {
 }
 
 func (d *dialer) canDial(peer chain.ValidatorID) bool {
+	return d.hasDialSlot(peer) && d.links.findResponsiveLink(peer) == nil
+}
+
+func (d *dialer) hasDialSlot(peer chain.ValidatorID) bool {
 	_, isPending := d.pending[peer]
-	return peer != d.self && !isPending && len(d.pending) < maxPendingDials && d.links.findResponsiveLink(peer) == nil
+	return peer != d.self && !isPending && len(d.pending) < maxPendingDials
 }
 
 func (d *dialer) startDial(peer chain.ValidatorID, purpose dialPurpose) {
+	d.startDialAt(peer, d.listAddresses(peer), purpose)
+}
+
+func (d *dialer) startDialAt(peer chain.ValidatorID, addresses []string, purpose dialPurpose) {
 	d.pending[peer] = pendingDial{purpose: purpose, hedgeAt: d.now + dialHedgeDelay + LagFactor*d.lag}
-	d.output.Dials = append(d.output.Dials, Dial{Peer: peer, Addresses: d.listAddresses(peer)})
+	d.output.Dials = append(d.output.Dials, Dial{Peer: peer, Addresses: addresses})
 }
 
 func (d *dialer) queueRedial(peer chain.ValidatorID, purpose dialPurpose) {

@@ -3,6 +3,7 @@ package gossip
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
@@ -23,6 +24,7 @@ type identity struct {
 	detector               *standby.Detector
 	vote                   *addressvote.Vote // nil unless the node follows its IP
 	isCheckingReachability bool
+	nextFamilyDialAt       time.Duration
 }
 
 func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (err error) {
@@ -53,6 +55,22 @@ func (i *identity) runTimers() {
 	}
 	if i.vote != nil && i.vote.Deadline.Expire(i.now) {
 		i.vote.Advance(i.now)
+	}
+}
+
+// runTick keeps an outbound link in the family of each automatic address, since only such a link reports its change.
+func (i *identity) runTick() {
+	i.detector.HandleTick(i.instant)
+	if i.vote == nil || i.now < i.nextFamilyDialAt {
+		return
+	}
+	published, _ := i.GetPublished()
+	for _, address := range published {
+		endpoint, err := netip.ParseAddrPort(address)
+		if isIPv6 := endpoint.Addr().Is6(); err == nil && !i.links.hasLink(func(l *link) bool { return l.IsOutbound && l.RemoteIP.Is6() == isIPv6 }) {
+			i.nextFamilyDialAt = i.now + familyDialInterval
+			i.dialInFamily(isIPv6)
+		}
 	}
 }
 
@@ -197,21 +215,41 @@ func (i *identity) GetPublished() (addresses []string, canPublish bool) {
 	return addresses, !i.detector.IsStandby()
 }
 
-func (i *identity) StartQuery(query addressvote.Query) bool {
-	addresses := slices.DeleteFunc(i.dialer.listAddresses(query.Peer), func(address string) bool {
+// listFamilyAddresses returns the names of peer, and its IPs of one address family.
+func (i *identity) listFamilyAddresses(peer chain.ValidatorID, isIPv6 bool) []string {
+	return slices.DeleteFunc(i.dialer.listAddresses(peer), func(address string) bool {
 		endpoint, err := netip.ParseAddrPort(address)
-		return err == nil && endpoint.Addr().Is6() != query.IsIPv6
+		return err == nil && endpoint.Addr().Is6() != isIPv6
 	})
+}
+
+func (i *identity) StartQuery(query addressvote.Query) bool {
+	addresses := i.listFamilyAddresses(query.Peer, query.IsIPv6)
 	if len(addresses) > 0 {
 		i.output.AddressQueries = append(i.output.AddressQueries, AddressQuery{Dial: Dial{Peer: query.Peer, Addresses: addresses}, Query: query})
 	}
 	return len(addresses) > 0
 }
 
-// StartProbe asks peers that observe the endpoint's IP, because a peer dials no other.
+// StartProbe asks peers that observe the endpoint's IP, because a peer dials no other. If too few tried and
+// none succeeded, it links to one more for the next attempt.
 func (i *identity) StartProbe(endpoint netip.AddrPort, report func(isReached bool)) {
 	peers := i.drawPeers(standby.PeerCount, func(l *link) bool { return l.reportedIP == endpoint.Addr() })
-	i.detector.StartCheck(i.instant, standby.Request{Port: endpoint.Port()}, peers, func(result standby.Result) { report(result.ReachedCount > 0) })
+	i.detector.StartCheck(i.instant, standby.Request{Port: endpoint.Port()}, peers, func(result standby.Result) {
+		if report(result.ReachedCount > 0); result.ReachedCount == 0 && result.AskedCount < standby.PeerCount {
+			i.dialInFamily(endpoint.Addr().Is6())
+		}
+	})
+}
+
+// dialInFamily opens an auxiliary link, because all other links may use the other address family.
+func (i *identity) dialInFamily(isIPv6 bool) {
+	candidate := i.drawRecord(0, len(i.table.Registry()), func(entry *addresstable.Entry) bool {
+		return i.dialer.hasDialSlot(entry.Validator) && len(i.listFamilyAddresses(entry.Validator, isIPv6)) > 0
+	})
+	if candidate != nil {
+		i.dialer.startDialAt(candidate.Validator, i.listFamilyAddresses(candidate.Validator, isIPv6), purposeRedial)
+	}
 }
 
 // Publish does nothing if the operator has published addresses while the vote's probe was running.

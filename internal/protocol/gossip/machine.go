@@ -357,5 +357,5 @@ func (m *Machine) runTick() {
 	m.dialer.runTick()
 	m.seeds.deadline.ArmBy(m.now)
 	m.syncer.runTick()
-	m.identity.detector.HandleTick(m.instant)
+	m.identity.runTick()
 }

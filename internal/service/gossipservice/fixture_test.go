@@ -3,6 +3,7 @@ package gossipservice
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,13 +43,17 @@ type testNode struct {
 }
 
 func startNode(t *testing.T, network *transporttest.Network, validator, host int, directory string, options ...func(*Config)) *testNode {
-	nodeTransport, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(host)))
+	return startNodeOnTransport(t, network.NewConfig(validator, transporttest.DeriveIP(host)), validator, directory, options...)
+}
+
+func startNodeOnTransport(t *testing.T, transportConfig transport.Config, validator int, directory string, options ...func(*Config)) *testNode {
+	nodeTransport, err := transport.Listen(transportConfig)
 	require.NoError(t, err)
 	node := &testNode{certificates: &memoryCertificates{}, topic: &topicRecorder{}, runResult: make(chan error, 1)}
 	config := Config{
 		Key: transporttest.DeriveKey(validator), ChainID: gossiptest.Rules.ChainID, Validators: gossiptest.IDs,
 		Seeds:     []chain.Seed{{ID: gossiptest.IDs[0], Address: transporttest.DeriveAddress(0)}},
-		Advertise: gossip.Advertisement{Addresses: []string{transporttest.DeriveAddress(host)}},
+		Advertise: gossip.Advertisement{Addresses: []string{transportConfig.ListenAddress}},
 		Transport: nodeTransport, Store: openStore(t, directory, validator), Hooks: Hooks{Certificates: node.certificates},
 	}
 	for _, option := range options {
@@ -85,11 +90,11 @@ func waitForAll(t *testing.T, nodes []*testNode, description string, isDone func
 	}
 }
 
-func waitForAddress(t *testing.T, nodes []*testNode, validator int, expected string) {
+func waitForAddress(t *testing.T, nodes []*testNode, validator int, expected ...string) {
 	t.Helper()
-	waitForAll(t, nodes, "the record lists "+expected, func(node *testNode) bool {
+	waitForAll(t, nodes, "the record lists "+strings.Join(expected, ", "), func(node *testNode) bool {
 		record, _ := node.Record(gossiptest.IDs[validator])
-		return slices.Equal(record.Addresses, []string{expected})
+		return slices.Equal(record.Addresses, expected)
 	})
 }
 

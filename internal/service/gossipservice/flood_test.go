@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
@@ -139,6 +140,95 @@ func TestDuplicateRequestsAreNotAmplified(t *testing.T) {
 		<-time.After(5 * time.Second)
 		if stats := peer.Stats(); stats.FramesReceived < 10 || stats.BytesReceived > stats.BytesSent {
 			t.Errorf("the node sent %d bytes in %d frames for %d bytes of requests", stats.BytesReceived, stats.FramesReceived, stats.BytesSent)
+		}
+	})
+}
+
+func TestSilentConnectionsHaveAQuota(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, nodes := startNetwork(t, 1)
+		openSilentConnections := func(validator, count int) {
+			peer, err := transport.Listen(network.NewConfig(validator, transporttest.DeriveIP(validator)))
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, peer.Close()) })
+			for range count {
+				_, err := peer.Dial(t.Context(), transport.KindGossip, gossiptest.IDs[0], []string{transporttest.DeriveAddress(0)})
+				require.NoError(t, err)
+			}
+		}
+		expectCounts := func(expectedLinkCount, expectedWaitingCount int) {
+			t.Helper()
+			linkCount := len(nodes[0].Peers())
+			if waitingCount := nodes[0].connections.Stats().ConnectionCount - linkCount; linkCount != expectedLinkCount || waitingCount != expectedWaitingCount {
+				t.Errorf("the node has %d links and %d waiting connections, expected %d and %d", linkCount, waitingCount, expectedLinkCount, expectedWaitingCount)
+			}
+		}
+		const linksPerPeer, closeDuration = 2, 6 * time.Second
+		openSilentConnections(flooderIndex, 20)
+		openSilentConnections(1, 1)
+		<-time.After(closeDuration)
+		expectCounts(linksPerPeer, maxWaitingConnectionsPerPeer+1)
+		<-time.After(firstFrameTimeout)
+		expectCounts(linksPerPeer, 0)
+		if !nodes[0].connections.waitingSlots.TryAcquire(gossiptest.IDs[flooderIndex]) {
+			t.Error("the closed connections still hold their slots")
+		}
+	})
+}
+
+// backlogNetwork reports the same backlog for every peer, and answers a probe request without a dial.
+type backlogNetwork struct {
+	Network
+	isBacklogged bool
+}
+
+func (n backlogNetwork) IsBacklogged(chain.ValidatorID) bool { return n.isBacklogged }
+
+func (backlogNetwork) StartProbe(_ gossip.Probe, requester Connection) {
+	requester.SendMessage(&gossip.Message{})
+}
+
+type recordingConnection struct{ messages []*gossip.Message }
+
+func (c *recordingConnection) SendMessage(message *gossip.Message) {
+	c.messages = append(c.messages, message)
+}
+func (*recordingConnection) CloseAfterFlush() {}
+
+func TestBackloggedPeerGetsNoReplyButTheProofOfItsProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, nodes := startNetwork(t, 1)
+		node, peer, sent := nodes[0], gossip.LinkInfo{Peer: gossiptest.IDs[1], RemoteIP: transporttest.DeriveIP(1)}, &recordingConnection{}
+		require.NoError(t, node.certificates.AcceptCertificate(gossiptest.MakeCertificate(1)))
+		link, err := node.OpenLink(sent, peer, nil)
+		require.NoError(t, err)
+		requests := []*gossip.Message{
+			{Ping: true}, {Challenge: 1}, {CertificateRequests: []uint64{1}}, {Digests: []addresstable.Digest{{}}},
+			{Requests: []uint64{addresstable.Key(gossiptest.IDs[0])}}, {ProbeRequest: standby.Request{Challenge: 1, Port: 1}},
+		}
+		expectReplies := func(isExpected bool) {
+			node.Apply(func(*gossip.Machine) { node.network = backlogNetwork{node.connections, !isExpected} })
+			for _, request := range requests {
+				synctest.Wait()
+				sent.messages = nil
+				require.NoError(t, node.HandleMessage(link, request))
+				<-time.After(100 * time.Millisecond)
+				if synctest.Wait(); (len(sent.messages) > 0) != isExpected {
+					t.Errorf("request %+v got %d replies; a reply is expected: %t", request, len(sent.messages), isExpected)
+				}
+			}
+		}
+		expectReplies(true)
+		expectReplies(false)
+
+		require.NoError(t, node.HandleMessage(link, &gossip.Message{Pushed: []*addresstable.Entry{gossiptest.SignRecord(1, 1)}}))
+		waitForAddress(t, nodes, 1, transporttest.DeriveAddress(1))
+
+		// Without the proof, the peer would report this node as unreachable.
+		probed := &recordingConnection{}
+		_, err = node.OpenLink(probed, peer, gossip.Probe{Request: standby.Request{Challenge: 1}}.BuildMessage())
+		if err != nil || !slices.ContainsFunc(probed.messages, func(message *gossip.Message) bool { return message.Proof != nil }) {
+			t.Errorf("the probe got no proof; error: %v", err)
 		}
 	})
 }

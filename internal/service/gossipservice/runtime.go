@@ -310,10 +310,14 @@ func (r *Runtime) filterRequests(peer chain.ValidatorID, message *gossip.Message
 	if message == nil || !r.network.IsBacklogged(peer) {
 		return message
 	}
-	return &gossip.Message{
+	filtered := &gossip.Message{
 		Status: message.Status, Pushed: message.Pushed, Fetched: message.Fetched, Certificate: message.Certificate,
 		Pong: message.Pong, Goodbye: message.Goodbye, Proof: message.Proof, ObservedIP: message.ObservedIP,
 	}
+	if message.Goodbye {
+		filtered.Challenge = message.Challenge // a probe's connection closes after this one reply
+	}
+	return filtered
 }
 
 // finishMessage charges the peer, and does its certificate work outside the lock. That runs in the link's reader, so

@@ -74,25 +74,26 @@ func (d *peerDial) dialAddress(ctx context.Context, address string) (*Conn, erro
 	return conn, nil
 }
 
-// connectTarget opens a TCP connection. A host without an IPv4 route tries its NAT64 (RFC 8305, section 7.1).
-func (t *Transport) connectTarget(ctx context.Context, target netip.AddrPort) (net.Conn, error) {
+// connectTarget opens a TCP connection, and returns the address that it dialed. A host without an IPv4 route tries its
+// NAT64 (RFC 8305, section 7.1).
+func (t *Transport) connectTarget(ctx context.Context, target netip.AddrPort) (net.Conn, netip.AddrPort, error) {
 	connectContext, cancel := t.startTimeout(ctx, ConnectTimeout)
 	defer cancel()
 	raw, err := t.config.Network.Dial(connectContext, target)
 	if err != nil && connectContext.Err() != nil {
-		return nil, fmt.Errorf("connect to %s: %w", target, context.Cause(connectContext))
+		return nil, target, fmt.Errorf("connect to %s: %w", target, context.Cause(connectContext))
 	}
 	if errors.Is(err, syscall.ENETUNREACH) && target.Addr().Is4() && chain.IsPublicIP(target.Addr()) {
 		if translated, ok := t.translateToNAT64(ctx, target.Addr()); ok {
 			return t.connectTarget(ctx, netip.AddrPortFrom(translated, target.Port()))
 		}
 	}
-	return raw, err
+	return raw, target, err
 }
 
 func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn, error) {
 	t := d.transport
-	raw, err := t.connectTarget(ctx, target)
+	raw, target, err := t.connectTarget(ctx, target)
 	if err != nil {
 		return nil, err
 	}

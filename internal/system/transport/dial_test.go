@@ -207,7 +207,10 @@ func TestIPv6OnlyHostDialsThroughNAT64(t *testing.T) {
 			_, err := client.Dial(t.Context(), transport.KindMesh, server.id, []string{server.Address()})
 			expectError(t, err, syscall.ENETUNREACH)
 			network.SetName("ipv4only.arpa.", netip.MustParseAddr("192.0.0.170"), netip.MustParseAddr(prefix+"192.0.0.170"))
-			connectNodes(t, client, server, server.Address())
+			// The peer observes the translator's IPv4 address, which a node takes for its own on an IPv4 connection.
+			if conn, _ := connectNodes(t, client, server, server.Address()); netip.MustParseAddrPort(conn.Info().Address).Addr().Is4() {
+				t.Errorf("Address is %s, expected the translated IPv6 address", conn.Info().Address)
+			}
 		})
 	}
 }
