@@ -23,7 +23,7 @@ active owner as lost; leaving such records out would hide the delay of a rate li
   learns. At 2,000 nodes this kept 30 cores busy, at about 45,000 packets per second, when the first attempt was
   stopped after 90 s. Each workload now waits until traffic is below 1,000 bytes per second per node. The idle workload lasts
   one whole push/pull period (210 s), because those exchanges come in waves.
-- **That the planning figures would reproduce.** They had 3,547 and 3,664 bytes per change for memberlist and gossipsub. This
+- **That the figures behind the targets would reproduce.** They had 3,547 and 3,664 bytes per change for memberlist and gossipsub. This
   harness measured about a third less for both, which made Tuvara's target stricter. They also had memberlist reject a new
   address for over 120 s; with `DeadNodeReclaimTime` set it accepts one after about 22 s.
 - **That 2,000 stores can share a disk.** With 2,000 processes on one busy disk, a change was in the API after 4.9 s (median)

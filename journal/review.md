@@ -58,9 +58,10 @@ delays its inventory until the proposal appears.
 - **Secrets.** The key file, database and token are created with mode 0600, and the data directory with 0700. No log
   call or reply that was read contains a secret. The token comparison is constant-time.
 
-## Open
+## Open at that commit
 
-All of these come from reading; none was reproduced.
+All of these come from reading; none was reproduced. [Constant-time secrets](constant-time-secrets.md), [the paged sync](paged-sync.md),
+[the budget](peer-budget.md) and [the handover](handover.md) record later work on them.
 
 - Scalar multiplication is blinded, not constant-time, and the dealer's scalars are not blinded. Leakage was not measured.
 - A withholding peer still delays other fetches (catch-up, relayed votes, decided items) by about 2 s per attempt.
