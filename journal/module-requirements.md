@@ -16,7 +16,7 @@ outside. Import paths had to stay, and so did `go install .../cmd/tuvara@COMMIT`
 
 | Module | From, to | Finding |
 |---|---|---|
-| bbolt | 1.5.0, 1.3.12 | Has the backported fixes for meta page writes, `WriteTo` and the free list's rollback. Lacks a fix for a crash on huge values, and recovery from panics in `Tx.Check`, which runs in a child process here. v1.3.13 needs Go 1.26; its fixes concern nested buckets, `Bucket.Stats` and a check of the free list, which the store does not persist |
+| bbolt | 1.5.0, 1.3.12 | Has the backported fixes for meta page writes, `WriteTo` and the free list's rollback. Lacks a fix for a crash on huge values, and recovery from panics in `Tx.Check`, which runs in a child process here. v1.3.13 needs Go 1.26; its fixes concern nested buckets, `Bucket.Stats` and a check that no overflow page is in the free list. The store [now persists that list](storage.md), and checks only each value's last page against it |
 | gnark-crypto | 0.22.0, 0.21.0 | Accepts an all-zero uncompressed point. `curve.DecodeCurvePoint` rejects that itself |
 | protobuf | 1.36.12, 1.36.11 | The fixes that I found are in the text, JSON and delimited codecs, which never read a peer's bytes |
 | `x/sync`, `x/time` | | One argument check; none |
