@@ -57,44 +57,22 @@ func TestFloodedMemberStaysBounded(t *testing.T) {
 	}
 }
 
-// measureFlood distributes patterns over the malicious members, which flood from the announcement until the key.
+// measureFlood floods the victim from the announcement until the key.
 func measureFlood(t *testing.T, patterns ...floodPattern) (cost floodCost) {
-	selectPattern := func(member int) floodPattern { return patterns[(member-1)%len(patterns)] }
 	file := chain.Network{DealingWindow: chain.DefaultDealingWindow, ComplaintWindow: chain.DefaultComplaintWindow}
 	runCeremony(t, file, func(ctx context.Context, c *attackedCeremony) error {
 		c.Launcher.SetOverrides(c.victim, launcher.Overrides{
 			CommandPrefix: []string{"taskset", "--cpu-list", strconv.Itoa(*victimCoreFlag)},
 			Arguments:     []string{"--burn", victimBurnFlag.String()},
 		})
-		c.start(ctx, t, func(member int) []string {
-			return append(slices.Clone(selectPattern(member).strategies), "silence")
-		})
-		c.runCoalition(0)
-		require.NoError(t, c.announce(ctx, c.honest, func(ends link) {
-			if pattern := selectPattern(ends.member); pattern.isRelayed || ends.peer == len(c.Nodes) {
-				c.connectMesh(ends, !pattern.neverReads)
-			}
-		}))
-		stepCounts := make([]atomic.Int64, c.maliciousCount)
-		for index, node := range c.Nodes[:c.maliciousCount] {
-			silent, err := net.Listen("tcp", node.SpareAddress)
-			require.NoError(t, err)
-			defer silent.Close()
-			c.startFlood(index+1, selectPattern(index+1), &stepCounts[index])
-		}
+		checkFloods := c.startFloods(ctx, t, patterns...)
 		if err := c.waitForSuccess(ctx, c.honest); err != nil {
 			return err
 		}
 		cost = c.readVictimCost(t)
 		status, err := c.newClient(c.victim).GetStatus(ctx)
 		require.NoError(t, err)
-		for index := range stepCounts {
-			pattern := selectPattern(index + 1)
-			if (pattern.step != nil || pattern.meshPayload != nil) && stepCounts[index].Load() == 0 {
-				err = fmt.Errorf("member %d sent nothing of the flood %s", index+1, pattern.name)
-			}
-			require.NoError(t, c.waitForUse(ctx, pattern.strategies))
-		}
+		err = checkFloods()
 		view, finishErr := c.finish(ctx)
 		if err = errors.Join(err, finishErr); err != nil {
 			return err
@@ -108,6 +86,38 @@ func measureFlood(t *testing.T, patterns ...floodPattern) (cost floodCost) {
 		return nil
 	})
 	return cost
+}
+
+// startFloods announces the epoch and distributes patterns over the malicious members. The returned function checks
+// that each has sent its flood.
+func (c *attackedCeremony) startFloods(ctx context.Context, t *testing.T, patterns ...floodPattern) func() error {
+	selectPattern := func(member int) floodPattern { return patterns[(member-1)%len(patterns)] }
+	c.start(ctx, t, func(member int) []string {
+		return append(slices.Clone(selectPattern(member).strategies), "silence")
+	})
+	c.runCoalition(0)
+	require.NoError(t, c.announce(ctx, c.honest, func(ends link) {
+		if pattern := selectPattern(ends.member); pattern.isRelayed || ends.peer == len(c.Nodes) {
+			c.connectMesh(ends, !pattern.neverReads)
+		}
+	}))
+	stepCounts := make([]atomic.Int64, c.maliciousCount)
+	for index, node := range c.Nodes[:c.maliciousCount] {
+		silent, err := net.Listen("tcp", node.SpareAddress)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, silent.Close()) })
+		c.startFlood(index+1, selectPattern(index+1), &stepCounts[index])
+	}
+	return func() (err error) {
+		for index := range stepCounts {
+			pattern := selectPattern(index + 1)
+			if (pattern.step != nil || pattern.meshPayload != nil) && stepCounts[index].Load() == 0 {
+				err = fmt.Errorf("member %d sent nothing of the flood %s", index+1, pattern.name)
+			}
+			require.NoError(t, c.waitForUse(ctx, pattern.strategies))
+		}
+		return err
+	}
 }
 
 func (c *attackedCeremony) readVictimCost(t *testing.T) floodCost {
