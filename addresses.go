@@ -21,17 +21,12 @@ import (
 const autoAddress = "auto"
 
 // selectAdvertiseAddresses rejects invalid addresses before the data directory is opened.
-func (n *Node) selectAdvertiseAddresses() error {
-	_, err := n.buildAdvertisement()
-	return err
-}
-
-func (n *Node) buildAdvertisement() (gossip.Advertisement, error) {
-	advertisement, err := parseAdvertisement(n.config.AdvertiseAddresses, netip.MustParseAddrPort(n.ListenAddress()), n.config.Network.AllowPrivateAddresses)
+func (n *Node) selectAdvertiseAddresses() (err error) {
+	n.advertisement, err = parseAdvertisement(n.config.AdvertiseAddresses, netip.MustParseAddrPort(n.ListenAddress()), n.config.Network.AllowPrivateAddresses)
 	if err != nil {
-		err = fmt.Errorf("Config.AdvertiseAddresses (--advertise) %w", err)
+		return fmt.Errorf("Config.AdvertiseAddresses (--advertise) %w", err)
 	}
-	return advertisement, err
+	return nil
 }
 
 // parseAdvertisement returns an error that continues a sentence about the setting.
@@ -69,17 +64,13 @@ func parseAdvertisement(configured []string, listenAddress netip.AddrPort, allow
 	return gossip.Advertisement{Addresses: addresses}, err
 }
 
-func (n *Node) openGossip() error {
-	advertisement, err := n.buildAdvertisement()
-	if err != nil {
-		return err
-	}
+func (n *Node) openGossip() (err error) {
 	n.gossip, err = gossipservice.NewService(gossipservice.Config{
 		Key:                   n.key.Identity(),
 		ChainID:               n.config.Network.ChainID,
 		AllowPrivateAddresses: n.config.Network.AllowPrivateAddresses,
 		Seeds:                 n.config.Network.Seeds,
-		Advertise:             advertisement,
+		Advertise:             n.advertisement,
 		Validators:            n.registry.Admitted(),
 		Transport:             n.transport,
 		Store:                 n.store,

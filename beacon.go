@@ -94,8 +94,11 @@ func (n *Node) openBeacon() error {
 		Store:   n.store,
 		Network: beaconNetwork{n.transport, n},
 		NewKeys: beacon.NewBLSKeys,
-		OnRound: n.publishRound,
-		Logger:  n.config.Logger,
+		OnRound: func(round beacon.Round) {
+			converted := convertRound(round)
+			n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})
+		},
+		Logger: n.config.Logger,
 	})
 	n.services = append(n.services, n.beacon.Run)
 	return nil
@@ -104,11 +107,6 @@ func (n *Node) openBeacon() error {
 func (n *Node) connectBeacon() error {
 	n.gossip.RegisterTopic(gossip.TopicBeacon, beaconNetwork{n.transport, n})
 	return nil
-}
-
-func (n *Node) publishRound(round beacon.Round) {
-	converted := convertRound(round)
-	n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})
 }
 
 // beaconNetwork connects the beacon to the mesh and to its gossip topic.

@@ -10,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 // AnnounceEpoch stores a finalized announcement durably and returns its ceremony ID. It is idempotent, and does not undo
@@ -111,7 +112,10 @@ func (n *Node) openEpochs() (err error) {
 		Self: n.ID(),
 		Ceremonies: ceremonyrunner.Config{
 			Network: n.config.Network, Key: n.key, Clock: n.clock, Pacer: n.pacer, Logger: n.config.Logger,
-			Send: n.sendMeshFrame, Charge: n.transport.Charge, IsBacklogged: n.transport.IsBacklogged, GetClockOffset: n.transport.GetClockOffset,
+			Send: func(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
+				return n.mesh.Send(peer, priority, payload)
+			},
+			Charge: n.transport.Charge, IsBacklogged: n.transport.IsBacklogged, GetClockOffset: n.transport.GetClockOffset,
 		},
 		Store:              n.store,
 		RetainEpochs:       n.config.RetainEpochs,

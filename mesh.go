@@ -44,10 +44,6 @@ func (n *Node) openMesh() error {
 	return nil
 }
 
-func (n *Node) sendMeshFrame(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
-	return n.mesh.Send(peer, priority, payload)
-}
-
 // GetPeers returns the open connections, sorted by kind and then by ID.
 func (n *Node) GetPeers() []api.Peer {
 	peers := []api.Peer{}

@@ -13,6 +13,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/events"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
@@ -29,9 +30,10 @@ var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
 
 // Node is one validator's node. Its methods are safe for concurrent use.
 type Node struct {
-	config Config
-	key    *keyfile.Key
-	clock  clock.Clock
+	config        Config
+	key           *keyfile.Key
+	clock         clock.Clock
+	advertisement gossip.Advertisement
 
 	store     *store.Store
 	pacer     *pacer.Pacer
