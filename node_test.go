@@ -258,6 +258,8 @@ func TestClosedNodeSignsAndStoresNothing(t *testing.T) {
 	node.WaitForState(t, 1, api.StateSucceeded)
 	certificate, err := node.GetCertificate(1)
 	require.NoError(t, errors.Join(err, node.Stop()))
+	_, err = node.GetBeaconInfo(2)
+	expectKind(t, err, api.ErrUnavailable)
 	_, err = node.Sign(1, nil)
 	for _, err := range []error{err, node.CancelEpoch(t.Context(), 1), node.PutCertificate(t.Context(), certificate), node.ForceValidators(node.GetValidators())} {
 		expectKind(t, err, api.ErrUnavailable)
