@@ -30,6 +30,7 @@ func newTestMember(self, memberCount int) *testMember {
 			IsReady:     true,
 			BuildValue:  func() chain.Hash { return ownValue },
 			IsValid:     func(chain.Hash) bool { return true },
+			IsCensoring: func(chain.Hash) bool { return false },
 			IsSuspected: func(int) bool { return false },
 		},
 	}
@@ -161,8 +162,8 @@ func (m *testMember) timeOutRounds(count int) (durations []time.Duration) {
 
 func TestProposalTimeoutIsShortFromThirdTimeoutUntilRoundF(t *testing.T) {
 	member := newTestMember(13, 13)
-	member.conditions.Latency = 100 * time.Millisecond
-	const full, short, doubled = 2200 * time.Millisecond, 450 * time.Millisecond, 4200 * time.Millisecond
+	member.conditions.Latency = 300 * time.Millisecond
+	const full, short, doubled = 2600 * time.Millisecond, 600 * time.Millisecond, 4600 * time.Millisecond
 	if durations, expected := member.timeOutRounds(6), []time.Duration{full, full, short, short, short, doubled}; !slices.Equal(durations, expected) {
 		t.Fatalf("round durations are %v, expected %v", durations, expected)
 	}
@@ -220,6 +221,17 @@ func TestObjectionEndsWhenHalfOfHonestMembersPrevote(t *testing.T) {
 	m.expectSigned(t)
 	m.observeAll(StepPrevote, ballot, 7)
 	m.expectSigned(t, Statement{StepPrevote, 13, ballot})
+}
+
+func TestCensoringProposalEndsRoundAtOnceUntilRoundF(t *testing.T) {
+	m := newTestMember(4, 4)
+	m.conditions.IsWasteful = func(chain.Hash) bool { return true }
+	m.conditions.IsCensoring = m.conditions.IsWasteful
+	m.observeAll(StepProposal, Ballot{0, valueA}, 1)
+	m.expectSigned(t, Statement{StepRoundChange, 4, Ballot{Round: 1}})
+	m.observeAll(StepRoundChange, Ballot{Round: 2}, 2, 3, 4)
+	m.observeAll(StepProposal, Ballot{2, valueA}, 3)
+	m.expectSigned(t, Statement{StepPrevote, 4, Ballot{2, valueA}})
 }
 
 func TestObjectionEndsAfterFirstFPlusOneRounds(t *testing.T) {

@@ -12,9 +12,9 @@ const (
 	// lockWaitDivisor sets the part of a timeout in which a proposer after round 0 collects prevote quorums.
 	lockWaitDivisor = 4
 	// After fullTimeoutCount timeouts the latency has been measured, and a proposal that this member can prevote is awaited
-	// for only shortProposalTimeout plus the latencies. That ends after round f, so a wrong measurement costs f short rounds.
-	fullTimeoutCount     = 2
-	shortProposalTimeout = 250 * time.Millisecond
+	// for only the latencies, at least minShortTimeout. That ends after round f, so a wrong measurement costs f short rounds.
+	fullTimeoutCount = 2
+	minShortTimeout  = 500 * time.Millisecond
 )
 
 type roundTimer struct {
@@ -22,7 +22,7 @@ type roundTimer struct {
 	round     uint32
 	startedAt time.Duration
 	timeout   time.Duration
-	// shortTimeout is 0 unless shortProposalTimeout applies to this round.
+	// shortTimeout is 0 before fullTimeoutCount timeouts and after round f.
 	shortTimeout time.Duration
 	// isFetching means that a proposal of this round named items which this member lacked. It restores the full timeout.
 	isFetching bool
@@ -36,7 +36,7 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 	if !a.timer.isRunning || a.timer.round != round {
 		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
 		if a.timeoutCount >= fullTimeoutCount && int(round) <= a.config.FaultLimit {
-			a.timer.shortTimeout = shortProposalTimeout + latenciesPerTimeout*conditions.Latency
+			a.timer.shortTimeout = max(minShortTimeout, latenciesPerTimeout*conditions.Latency)
 		}
 	}
 	for _, value := range a.proposals[round] {
@@ -88,10 +88,16 @@ func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
 }
 
 // hasFailedProposer ends a round before its timeout. Two proposals split the prevotes, and waiting for them would
-// cost a second timeout.
+// cost a second timeout. A censoring value would only wait for prevotes that the honest members withhold.
 func (a *Agreement) hasFailedProposer(round uint32, conditions Conditions) bool {
-	proposalCount := len(a.proposals[round])
-	return proposalCount > 1 || (proposalCount == 0 && a.isSkipped(round, conditions))
+	switch values := a.proposals[round]; len(values) {
+	case 0:
+		return a.isSkipped(round, conditions)
+	case 1:
+		return a.IsBlocked() && conditions.IsValid(values[0]) && a.objectsTo(values[0], conditions) && conditions.IsCensoring(values[0])
+	default:
+		return true
+	}
 }
 
 // isSkipped applies suspicion only to each member's first turn. In a sparsely connected mesh every proposer is

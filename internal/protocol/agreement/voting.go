@@ -20,6 +20,8 @@ type Conditions struct {
 	IsValid func(chain.Hash) bool
 	// IsWasteful reports whether this member would prefer another round to a valid value. It may be nil.
 	IsWasteful func(chain.Hash) bool
+	// IsCensoring reports whether a wasteful value lacks an item that its proposer must hold. It is set with IsWasteful.
+	IsCensoring func(chain.Hash) bool
 	// IsSuspected reports whether a member is unlikely to propose.
 	IsSuspected func(member int) bool
 }

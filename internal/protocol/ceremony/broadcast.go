@@ -176,7 +176,7 @@ func (r *broadcastRound) isDecidedItem(message *Message) bool {
 }
 
 // selectStatement returns the next message of the agreement that this member must sign, if any.
-func (r *broadcastRound) selectStatement() (Message, bool) {
+func (r *broadcastRound) selectStatement(syncPeriod int) (Message, bool) {
 	statement, hasStatement := r.agreement.Next(agreement.Conditions{
 		Now:         r.peers.clock.Monotonic,
 		IsReady:     r.readiness.isReady,
@@ -184,6 +184,7 @@ func (r *broadcastRound) selectStatement() (Message, bool) {
 		BuildValue:  r.buildValue,
 		IsValid:     r.isValidValue,
 		IsWasteful:  r.isWasteful,
+		IsCensoring: func(hash chain.Hash) bool { return r.lacksProtectedDealing(hash, syncPeriod) },
 		IsSuspected: r.isSuspected,
 	})
 	if count := r.agreement.TimeoutCount(); count > r.timeoutCount {

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -111,12 +112,17 @@ func (r *broadcastRound) listMissingMembers() []int {
 // loses that if a second dealing of its dealer turns up before the first has settled, because an honest proposer may
 // then hold either.
 func (r *broadcastRound) isWasteful(hash chain.Hash) bool {
+	return r.lacksProtectedDealing(hash, math.MaxInt)
+}
+
+// lacksProtectedDealing considers only the dealings that have settled by syncPeriod.
+func (r *broadcastRound) lacksProtectedDealing(hash chain.Hash, syncPeriod int) bool {
 	proposed := r.resolveValue(hash)
 	for member, own := range r.items {
 		for len(proposed) > 0 && proposed[0].Author < member {
 			proposed = proposed[1:]
 		}
-		if own.isProtected && (len(proposed) == 0 || proposed[0] != own.message) {
+		if own.isProtected && own.settledPeriod <= syncPeriod && (len(proposed) == 0 || proposed[0] != own.message) {
 			return true
 		}
 	}

@@ -33,8 +33,9 @@ func (c *Ceremony) advanceBroadcast(round *broadcastRound) {
 	}
 	round.updateReadiness(round == c.dealings && c.canBurn() && c.verification.hasLongBacklog(c.dealings))
 	if c.canSign(KindPrevote) {
-		for message, ok := round.selectStatement(); ok && c.sign(message); {
-			message, ok = round.selectStatement()
+		syncPeriod := c.sync.GetPeriodCount()
+		for message, ok := round.selectStatement(syncPeriod); ok && c.sign(message); {
+			message, ok = round.selectStatement(syncPeriod)
 		}
 		round.forwardLock(&c.outbox)
 	}

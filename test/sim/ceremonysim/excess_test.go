@@ -260,6 +260,17 @@ func TestOnlyComplainersReportIsAwaitedForTheWindow(t *testing.T) {
 	}
 }
 
+func TestReportWithoutComplaintIsAwaitedLongerAfterShortBurn(t *testing.T) {
+	withholdReport := affectMembers(true, func(_ int, n *node) {
+		n.makeMalicious(strategy{"withheld_report", func(a attack) { a.withholdKind(ceremony.KindReport) }})
+	})
+	afterShortBurn := measureExcess(t, excessScenario{prepare: withholdReport}, 1, defaultTiming.burn/50).excess
+	afterLongBurn := measureExcess(t, excessScenario{prepare: withholdReport}, 1, defaultTiming.burn).excess
+	if afterShortBurn-afterLongBurn < 500*time.Millisecond {
+		t.Errorf("excess is %v after a short burn and %v after a long one, expected at least 500 ms less", afterShortBurn, afterLongBurn)
+	}
+}
+
 func TestFirstAgreementOverlapsWithBurns(t *testing.T) {
 	s := newRegionalSimulation(0)
 	takeFirstProposersOffline(s)
