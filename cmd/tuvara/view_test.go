@@ -22,6 +22,8 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	expectCommand(t, 0, "this node has no gossip peer", "status")
 	expectCommand(t, 1, "no epoch is announced", "ceremony")
 	expectCommand(t, 1, "--seed", "doctor")
+	nodetest.WaitUntil(t, "the condition's delay has passed", func() bool { return !node.GetStatus().OnTime })
+	expectCommand(t, 0, "ATTENTION: this node has no gossip peer", "status")
 
 	announcement, missing := network.NewAnnouncement(1, 4, time.Hour), network.File.Validators[3].ID.Short()
 	nodetest.AnnounceEpoch(t, announcement, node, network.StartNode(t, 1), network.StartNode(t, 2))
