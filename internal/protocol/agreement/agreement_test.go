@@ -28,6 +28,7 @@ func newTestMember(self, memberCount int) *testMember {
 		Agreement: New(Config{Self: self, FaultLimit: faultLimit, Quorum: memberCount - faultLimit, Proposers: proposers}),
 		conditions: Conditions{
 			IsReady:     true,
+			AreAllReady: true,
 			BuildValue:  func() chain.Hash { return ownValue },
 			IsValid:     func(chain.Hash) bool { return true },
 			IsCensoring: func(chain.Hash) bool { return false },

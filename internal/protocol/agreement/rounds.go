@@ -22,7 +22,7 @@ type roundTimer struct {
 	round     uint32
 	startedAt time.Duration
 	timeout   time.Duration
-	// shortTimeout is 0 before fullTimeoutCount timeouts and after round f.
+	// shortTimeout is 0 in a round that gets the full timeout.
 	shortTimeout time.Duration
 	// isFetching means that a proposal of this round named items which this member lacked. It restores the full timeout.
 	isFetching bool
@@ -35,7 +35,8 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 	round := a.Round()
 	if !a.timer.isRunning || a.timer.round != round {
 		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
-		if a.timeoutCount >= fullTimeoutCount && int(round) <= a.config.FaultLimit {
+		// Without AreAllReady, one member that is ready early and f malicious requests could use up the first f+1 rounds.
+		if conditions.AreAllReady && a.timeoutCount >= fullTimeoutCount && int(round) <= a.config.FaultLimit {
 			a.timer.shortTimeout = max(minShortTimeout, latenciesPerTimeout*conditions.Latency)
 		}
 	}

@@ -12,6 +12,8 @@ type Conditions struct {
 	Now time.Duration
 	// IsReady is true once this member could propose a value of its own. It gates the timer, never voting.
 	IsReady bool
+	// AreAllReady is true once the other honest members have stopped waiting too, whatever they have received.
+	AreAllReady bool
 	// Latency is the measured duration of a disk commit plus a round trip to a quorum. Timeouts allow for it.
 	Latency time.Duration
 	// BuildValue returns a new valid value. It is called only if IsReady.

@@ -180,6 +180,7 @@ func (r *broadcastRound) selectStatement(syncPeriod int) (Message, bool) {
 	statement, hasStatement := r.agreement.Next(agreement.Conditions{
 		Now:         r.peers.clock.Monotonic,
 		IsReady:     r.readiness.isReady,
+		AreAllReady: r.readiness.isReady && r.peers.clock.Monotonic >= r.readiness.quorumAt+r.readiness.window,
 		Latency:     r.peers.getLatency(),
 		BuildValue:  r.buildValue,
 		IsValid:     r.isValidValue,

@@ -1,0 +1,60 @@
+package ceremonysim
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// deliverDealingToOneMember makes the last f proposers malicious. Only one honest member ever receives the first one's
+// dealing, and they turn each request of that member into a round change.
+func (s *simulation) deliverDealingToOneMember() (attacks []attack) {
+	lastProposers := s.listLastProposers(s.faultLimit + 1)
+	objector, malicious := lastProposers[0], lastProposers[1:]
+	for _, n := range malicious {
+		n.makeMalicious(roundInflation, strategy{withheldVotes.name, func(a attack) {
+			a.withholdKind(ceremony.KindPrevote)
+			a.withholdKind(ceremony.KindPrecommit)
+			attacks = append(attacks, a)
+		}})
+	}
+	s.isDropUnnoticed = true
+	s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
+		return message.Kind == ceremony.KindDealing && message.Author == malicious[0].member && recipient != objector.member
+	})
+	return attacks
+}
+
+func TestMemberThatIsReadyEarlyKeepsFullTimeout(t *testing.T) {
+	const roundTimeout, maxRound = 2 * time.Second, 4
+	s := newRegionalSimulation(0)
+	s.deliverDealingToOneMember()
+	s.RunFor(ceremonyStart.Sub(s.Now()) + maxRound*roundTimeout)
+	if round := s.ledger.highestRound; round == 0 || round > maxRound || s.violation != nil {
+		t.Errorf("round is %d and the violation is %v, expected round 1 to %d", round, s.violation, maxRound)
+	}
+}
+
+func TestLoneObjectorDoesNotDefeatHonestProposers(t *testing.T) {
+	const maxRound = 2
+	sim.RunSeeds(t, sim.SeedRange{Count: 6}, func(seed uint64, _ sim.Counters) error {
+		s := newRegionalSimulation(seed)
+		// A second missing dealing keeps the objector waiting for as long as the others.
+		s.deliverDealingToOneMember()[1].withholdKind(ceremony.KindDealing)
+		s.runUntil(s.announcement.CeremonyDeadline, func() bool {
+			_, isDecided := s.ledger.decisions[ceremony.StageDealings]
+			return isDecided
+		})
+		t.Logf("seed %d: round %d after %v", seed, s.ledger.highestRound, s.Now().Sub(ceremonyStart))
+		var err error
+		if s.ledger.highestRound > maxRound {
+			err = fmt.Errorf("the first agreement reached round %d, expected at most %d", s.ledger.highestRound, maxRound)
+		}
+		s.requireSuccess()
+		return cmp.Or(s.violation, err)
+	})
+}
