@@ -41,6 +41,29 @@ A complaint that is left out still gives evidence, and its author recovers its s
   5 s, because they were connected through an earlier epoch and dropped the check. Hence the 10 s for a member that has not
   spoken yet, and 3 s for the others.
 
+## From the last burn to the key
+
+On one-core machines in three regions, with a burn of 2.5 s / 16 and 49 of 150 members offline, the key came 4.6 s after the
+floor. The wait for dealers lasted until the last burn had started, so the first agreement ran on idle cores. Simulations with
+16 workers had missed that: their last burns take 2.5 s, which hides an agreement.
+
+Worst excess in seconds at 150 simulated members. Each row adds one change.
+
+| Change | 49 offline, first proposers among them; one worker at 2.5 s / 16 | `f` up to 8% slower, first report proposer 10%; 16 workers |
+|---|---|---|
+| Before | 2.2 | |
+| Failed dealers are awaited only until half of the burns have started | 1.4 | 3.5 |
+| A proposer waits for locks only if one can exist, and skips its turn if it suspects itself | 0.9 | 3.0 |
+| Reports without a complaint are awaited for 250 ms, and arriving reports do not extend that | | 1.1 |
+
+- The last change has a price. With one worker at 2.5 s / 16, the complaint of a member that is 8% slower against the last
+  dealer is now left out (excess 0.9 s instead of 2.5). With 16 workers it still counted, in one run. Within 10 s of the
+  dealings the earlier rule stays, because a member that lags by a second may then have verified nothing.
+- "Half of the burns" needs no estimate of a burn's duration, which is unknown until the first one ends.
+- The first condition for a possible lock was `f+1` prevotes alone. `TestNextProposerLearnsLockWithoutSync` failed, because its
+  proposer receives no prevote. The proposer's own prevote now counts too.
+- About 1.5 s of the 4.6 s passed during the burn, 15 ms per dealing. The simulation has no such cost, and nothing here changes it.
+
 ## Other changes to the time to key
 
 - The dealing is computed before `ceremony_start`. That moves 0.1 s per member at 150 off the critical path; it was not timed alone.

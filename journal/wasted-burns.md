@@ -35,3 +35,29 @@ The last row wastes no burn: 16 workers finish in 25 s, and then wait out 49 tim
 would fix this strategy but not an adversary that can choose its positions; that takes a common coin for the proposer, which
 version 1 cannot follow. The objection also has a price against that adversary: if all 49 first proposers are wasteful, 16
 workers had an excess of 51 s, where accepting the first value costs about 19.
+
+## Cheaper failed rounds
+
+Worst excess in seconds with 16 workers. Each row adds one change. About 6 s of each figure is the dealing window, which one
+withheld dealing uses up. No healthy dealer was left out.
+
+| Change | 49 wasteful first proposers | 47 silent first proposers |
+|---|---|---|
+| Before | 50.5 | 126.4 |
+| After two timeouts, wait 250 ms plus two latencies for a usable proposal | 24.4 | 56.0 |
+| Ask for the next round at once if a value lacks a settled dealing | 17.7 | |
+| Wait two latencies, at least 500 ms | 17.7 | 45.9 |
+| Shorten the timeout only after the window | 17.7 | 45.9 |
+
+Both miss the target of 15 s. A wasteful proposer that delays its proposal costs as much as a silent one, and a proposer that makes
+members vote or fetch still gets the full timeout: late equivocating proposers cost the same as before.
+
+- The immediate request is the first draft above, limited to dealings that have had time to reach the proposer. If one never
+  does, the objector is still overruled, and the next proposer repeats the value: `TestLoneObjectorDoesNotDefeatHonestProposers`
+  decides in round 1.
+- The first version of that test reached round 10, also without the immediate request. Its objector held every dealing and was
+  ready 30 s before the others, and `f` malicious requests turned each of its timeouts into a round change. Short timeouts would
+  use up nearly `f` rounds that way, and the objection ends after round `f`. Hence the last row. With full timeouts such a
+  member still fails one round per 2 s during the window.
+- Skipping by doubling distances was not built. It would meet the target in these two scenarios, but the order is a hash, so
+  malicious proposers are as likely at the visited positions as at the first ones. It improves neither the mean nor the worst case.
