@@ -67,3 +67,8 @@ fetch of a round that was not due, and no short-lived connection for an epoch th
 
 Of 18 seeded bugs (`go run ./test/seededbugs -run ^beacon/`), the simulator detects 13. The service's tests detect the other
 five: signing in standby, forgetting an unsynced round, free extra signatures, no quota, and no request on a new connection.
+
+## First run on real processes
+
+With 150 processes and 11 members on three busy cores, non-members served a round after 121 ms (p50) and 238 ms (p99), for 607 wire
+bytes. [Network performance](../docs/performance/network.md#rounds-on-2000-processes) has the run at full size.
