@@ -106,10 +106,12 @@ func checkRecord(decoded *record) *Result {
 	c := &checker{record: decoded, assertionCounts: map[Guarantee]int{}, violations: map[Violation]bool{}}
 	maps.DeleteFunc(c.epochs, func(_ uint64, epoch *epochRecord) bool { return epoch.announcement == nil })
 	for _, epoch := range c.epochs {
-		e := &epochChecker{checker: c, epochRecord: epoch, validRounds: map[api.BeaconRound]bool{}}
 		for view := range epoch.views.visitReplies {
 			epoch.noteView(c.faults, view)
 		}
+	}
+	for _, epoch := range c.epochs {
+		e := &epochChecker{checker: c, epochRecord: epoch, validRounds: map[api.BeaconRound]bool{}}
 		e.checkUniqueKey()
 		e.checkDurableSuccess()
 		e.checkTimelySuccess()

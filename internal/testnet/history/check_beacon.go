@@ -9,8 +9,11 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// checkStableRounds checks G10: a served round is valid, which makes it unique, and is not reported as unknown later.
-// The parameters that give its due time never change.
+// minPruningSuccessorCount later epochs with a key must start before rounds are pruned, at the lowest --retain-epochs.
+const minPruningSuccessorCount = 2
+
+// checkStableRounds checks G10: a served round is valid, which makes it unique, and is later reported neither as unknown
+// nor as pruned too early. The parameters that give its due time never change.
 func (e *epochChecker) checkStableRounds() {
 	first := e.findBeaconInfo()
 	for info := range e.beaconInfos.visitReplies {
@@ -23,6 +26,8 @@ func (e *epochChecker) checkStableRounds() {
 			for _, later := range replies[reply.instance] {
 				if isOnSameDisk(e.faults, reply, later) {
 					e.assert(StableRounds, later.status != http.StatusNotFound, "%s served round %d, and later did not know it", reply.instance, number)
+					e.assert(StableRounds, later.status != http.StatusGone || e.mayBePruned(later.node, later.end),
+						"%s served round %d, and reported it as pruned before %d later epochs with a key had started", reply.instance, number, minPruningSuccessorCount)
 				}
 			}
 		}
@@ -34,6 +39,19 @@ func (e *epochChecker) checkStableRounds() {
 			e.assert(StableRounds, !isKnown || round.Time.Sub(dueAt).Abs() < time.Second, "%s gives round %d the time %s, expected %s", reply.instance, round.Round, round.Time, dueAt)
 		}
 	}
+}
+
+// mayBePruned reports whether enough later epochs may have had a key, and have started on node's clock, by the given time.
+// A cancelled one counts, because its cancellation does not undo the pruning.
+func (e *epochChecker) mayBePruned(node chain.ValidatorID, at time.Time) bool {
+	epochs, successorCount := e.listEpochsDescending(), 0
+	hadWrongClock := e.faults.hasFault(node, time.Time{}, at, FaultWrongClock)
+	for _, later := range epochs[:slices.Index(epochs, e.epochRecord)] {
+		if !later.isKeyless() && (hadWrongClock || !later.announcement.EpochStart.After(at.Add(clockTolerance))) {
+			successorCount++
+		}
+	}
+	return successorCount >= minPruningSuccessorCount
 }
 
 func (e *epochChecker) assertValidRound(instance string, number uint64, round api.BeaconRound) {

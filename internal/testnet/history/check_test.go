@@ -23,6 +23,13 @@ func loseDisk(node int) func(*builder) {
 	return func(b *builder) { b.addFault(FaultDiskLost, 22, 24, node) }
 }
 
+// addPrunedRound serves round 1 of epoch 1, and replies 410 at second 500. Epoch 2 starts at second 400.
+func addPrunedRound(b *builder) {
+	b.announceEpoch(100, 2, b.keys[1:])
+	b.addCall(301, nonMember, Call{Path: "/v1/epochs/1/beacon/public/1", Reply: encodeJSON(b.t, b.signRound(1))})
+	b.addCall(500, nonMember, Call{Path: "/v1/epochs/1/beacon/public/1", Status: http.StatusGone})
+}
+
 var violationCases = map[string]violationCase{
 	"two group keys": {UniqueKey, "reports group key", func(b *builder) {
 		b.addState(20, 0, api.StateSucceeded)
@@ -184,6 +191,17 @@ var violationCases = map[string]violationCase{
 		b.addCall(301, nonMember, Call{Path: "/v1/epochs/1/beacon/public/1", Reply: encodeJSON(b.t, b.signRound(1))})
 		b.addCall(305, nonMember, Call{Path: "/v1/epochs/1/beacon/public/1", Status: http.StatusNotFound})
 	}, func(b *builder) { b.addFault(FaultDiskLost, 302, 303, nonMember) }},
+	"round pruned after one successor": {StableRounds, "as pruned before", addPrunedRound,
+		func(b *builder) { b.announceEpoch(150, 3, b.keys[1:]) }},
+	"round pruned before the second successor starts": {StableRounds, "as pruned before", func(b *builder) {
+		addPrunedRound(b)
+		b.announceEpoch(250, 3, b.keys[1:])
+	}, func(b *builder) { b.addFault(FaultWrongClock, 450, 460, nonMember) }},
+	"round pruned for a failed successor": {StableRounds, "as pruned before", func(b *builder) {
+		b.addFailedSuccessor()
+		addPrunedRound(b)
+		b.announceEpoch(150, 3, b.keys[1:])
+	}, func(b *builder) { b.announceEpoch(160, 4, b.keys[1:]) }},
 	"period changes": {StableRounds, "beacon parameters", func(b *builder) {
 		b.addBeaconInfo(30)
 		b.addBeaconInfo(4)
