@@ -3,7 +3,7 @@
 The product's launcher, client and history checker share types and assumptions with the node, so they can share its
 mistakes. `test/promises` was written from the README, `docs/` and `api/openapi.yaml`, by models that neither wrote nor read the
 node's source. It records every request and reply, and a second pass judges only the record. A promise without any assertion
-fails the run. `go test ./test/promises` shows on 62 doctored records that the checker can fail.
+fails the run. `go test ./test/promises` shows on 64 doctored records that the checker can fail.
 
 ```sh
 go run ./test/clockbuild bin/tuvara-clock && go run ./test/promises -binary bin/tuvara-clock -committee 150

@@ -65,6 +65,22 @@ func (c *checker) listSuccessors(epoch int, moment time.Time) (successors []int)
 	return successors
 }
 
+// checkTranscriptRetention counts cancelled successors too, because a cancellation does not undo the pruning.
+func (c *checker) checkTranscriptRetention() {
+	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
+		if !view.Pruned || stateOutcomes[view.State] != "success" || view.Cancelled {
+			return
+		}
+		successorCount := 0
+		for number, a := range c.announcements {
+			if a.EpochStart.After(c.announcements[r.epoch].EpochStart) && !a.EpochStart.After(r.End) && c.polynomials[number] != nil {
+				successorCount++
+			}
+		}
+		c.assert(pruning, successorCount >= retainedEpochCount, r.entry, "the transcript is pruned early")
+	})
+}
+
 func (c *checker) checkActiveEpochs() {
 	forEachSuccess(c, "GET /v1/status", func(r reply, status nodeStatus) { c.checkActiveEpoch(r, status.ActiveEpoch) })
 	forEachSuccess(c, "GET "+latestRoundPath, func(r reply, round timedRound) {

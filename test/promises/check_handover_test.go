@@ -102,6 +102,13 @@ func TestOneDoctoredValueViolatesItsPromise(t *testing.T) {
 		"round is pruned early": {stableRound, func(f *fixture, isDoctored bool) []entry {
 			return []entry{f.buildRefusal("GET "+formatRoundPath(1, 2), selectValue(isDoctored, 503, 410))}
 		}},
+		"transcript is pruned early": {pruning, func(f *fixture, isDoctored bool) []entry {
+			return append(f.buildSuccessor(0), f.buildView(func(view *epochView) { view.Pruned = isDoctored }))
+		}},
+		"round 0 is not the latest": {drandRoutes, func(f *fixture, isDoctored bool) []entry {
+			round := selectValue(isDoctored, 2, 1)
+			return []entry{f.buildRound(2, 2), f.buildCall("GET "+formatRoundPath(1, 0), f.buildRound(round, round).Body)}
+		}},
 		"wrong due time": {stableRound, func(f *fixture, isDoctored bool) []entry {
 			return []entry{f.buildLatestRound(0, selectValue(isDoctored, 0, time.Second))}
 		}},

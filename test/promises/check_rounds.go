@@ -64,6 +64,23 @@ func (c *checker) checkBeaconRounds() {
 		c.assert(validBeacon, isLatestRoute(r.Path) || r.Path == formatRoundPath(r.epoch, round.Round), r.entry, "round differs from the requested one")
 	})
 	c.checkRoundRefusals(firstReplies)
+	c.checkLatestRoutes(firstReplies)
+}
+
+// checkLatestRoutes rejects a latest round whose successor the same process has served, if that is due on its clock.
+func (c *checker) checkLatestRoutes(firstReplies map[storedRound]*entry) {
+	forEachSuccess(c, "GET {epoch}/beacon/public/", func(r reply, round beaconRound) {
+		next := firstReplies[storedRound{r.getDiskID(), formatRoundPath(r.epoch, round.Round+1)}]
+		if !isLatestRoute(r.Path) || !isBefore(next, r) {
+			return
+		}
+		hasRestarted := slices.ContainsFunc(c.entries[kindStart], func(start *entry) bool {
+			return start.Node == r.Node && start.End.After(next.Start) && start.Start.Before(r.End)
+		})
+		earliest, _ := c.getClockRange(r.entry)
+		c.assert(drandRoutes, hasRestarted || earliest.Before(c.announcements[r.epoch].getRoundTime(round.Round+1)),
+			r.entry, "the node has served a later round")
+	})
 }
 
 func isLatestRoute(path string) bool {

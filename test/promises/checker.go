@@ -48,7 +48,7 @@ func checkRecord(entries []entry) *report {
 	c.indexEligibility()
 	runParallel([]func(){c.checkGoals, c.checkStates, c.checkCertificates, c.checkTranscripts, c.checkEvidence,
 		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
-		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets, c.checkActiveEpochs, c.checkCancellations,
+		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets, c.checkActiveEpochs, c.checkCancellations, c.checkTranscriptRetention,
 		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions, c.checkAddressVersions}, func(check func()) { check() })
 	return c.report
 }
