@@ -23,7 +23,8 @@ type Config struct {
 	Network *chain.Network
 	// DataDirectory is created if it does not exist. It belongs to one identity, one chain and one process.
 	DataDirectory string
-	// ListenAddress is the HOST:PORT for peer connections. If it names one IP, dials use that IP as their source.
+	// ListenAddress is the HOST:PORT for peer connections. If it names one IP, dials to addresses of the same
+	// scope (loopback, private or public) use that IP as their source.
 	ListenAddress string
 	// AdvertiseAddresses are published to the other validators. The default is ListenAddress, if it names one IP.
 	// "auto" or "auto:PORT" publishes the IP that peers observe, and follows its changes.

@@ -16,7 +16,7 @@ type runCommand struct {
 	Key       string   `required:"" env:"TUVARA_KEY" placeholder:"FILE" help:"Key file written by keygen."`
 	Network   string   `required:"" env:"TUVARA_NETWORK" placeholder:"FILE" help:"Network file."`
 	Data      string   `required:"" env:"TUVARA_DATA" placeholder:"DIR" help:"Data directory; created if it does not exist."`
-	Listen    string   `required:"" env:"TUVARA_LISTEN" placeholder:"HOST:PORT" help:"Address for peer connections. If it names one IP, dials use that IP as their source."`
+	Listen    string   `required:"" env:"TUVARA_LISTEN" placeholder:"HOST:PORT" help:"Address for peer connections. If it names one IP, dials to addresses of the same scope use that IP as their source."`
 	Advertise []string `env:"TUVARA_ADVERTISE" placeholder:"HOST:PORT" help:"Address to publish; repeatable. auto[:PORT] publishes the IP that peers observe and follows its changes. Default: the listen address, if it names one IP."`
 	Seed      []string `env:"TUVARA_SEED" placeholder:"ID@HOST:PORT" help:"Seed in addition to those of the network file; repeatable."`
 

@@ -77,25 +77,24 @@ func verifyContent(transaction *bbolt.Tx, metadata map[string]string) error {
 	return err
 }
 
-// verifyPageExtents finds a page that extends past the end of the file, which bbolt's check accepts.
+// verifyPageExtents finds a page that extends into a free page or past the end of the file, which bbolt's check accepts.
 func verifyPageExtents(transaction *bbolt.Tx) error {
-	id := 0
-	for ; ; id++ {
+	extentEnd := 0
+	for id := 0; ; id++ {
 		page, err := transaction.Page(id)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if page == nil {
-			break
-		}
-		if page.Type == "leaf" || page.Type == "branch" || page.Type == "freelist" {
-			id += page.OverflowCount
+		case id < extentEnd:
+			if page == nil || page.Type == "free" {
+				return fmt.Errorf("overflow page %d is free or past the end of the file", id)
+			}
+		case page == nil:
+			return nil
+		case page.Type == "leaf" || page.Type == "branch" || page.Type == "freelist":
+			extentEnd = id + 1 + page.OverflowCount
 		}
 	}
-	if pageCount := transaction.Size() / pageSize; int64(id) != pageCount {
-		return fmt.Errorf("the last page ends at page %d of %d", id, pageCount)
-	}
-	return nil
 }
 
 // endsInFreePage finds a value whose page declares too small a length. bbolt's check accepts that, and a later commit
