@@ -3,7 +3,7 @@
 A model that wrote none of this code read the production code of `internal/service/{epochs,registry,beaconservice,ceremonyrunner,commitqueue}`,
 `internal/protocol/{handover,beacon,ceremony,transcriptsync,agreement}`, `internal/system/{store,pacer,selfexec,cgroup}` and the root
 package's epoch and beacon wiring, at 2a7483d. It was one reading with directed tests, not a proof. Later changes to the agreement and
-the readiness rules are not covered. The same model wrote the fixes, and nobody else has reviewed them. It found no way to two keys,
+the readiness rules are not covered. The same model wrote the fixes, and [another](#second-review) reviewed them. The audit found no way to two keys,
 to a conflicting signature or to a lost share.
 
 ## Fixed
@@ -66,3 +66,28 @@ These come from reading, and were not reproduced.
 | Double signers that abort after confirming; clock steps that no reading saw | Yes. |
 | A spare inherits its member's protocol version | Narrower: a change of version during a ceremony is left to `test/upgrade`. |
 | `findAnnouncement`, 4f1fc0b | Yes: malicious members lead four rounds instead of one, and no assertion changed. |
+
+## Second review
+
+Another model, which wrote none of the product, read the changes from 2a7483d to cc3fbd4. It found no violation of G1 to G6, and no
+defect in the fixes to standby, automatic addresses, the beacon, the store and the commit queue. This too was one reading.
+
+The agreement's changes decide only when a member proposes or asks for a round. The voting and lock rules and the messages are
+unchanged. Short timeouts and objections end after round `f`, so a slow network or `f` malicious members can waste those rounds, but no
+later ones. A proposer without its own item now skips its first turn, as the members of 847ca2c already expect. No mixed network was run
+for this review. The random ceremony simulation passed 300 new seeds at sizes 4 to 13 and 30 at size 31, from seed 880001.
+
+**Open; it costs time only.** A malicious proposer can send its value to only the next honest proposers. They prevote it, so each later
+waits 500 ms for locks, while the members that expect no lock leave a short round after 500 ms. A unit test showed these two times; the
+attack was not simulated. Up to `f` short rounds can fail, an estimated 30 s at 150 members. Waiting `shortTimeout/2` in
+`computeProposalTime` passed that test and the lock, excess and random simulations, but is not on main.
+
+| Check or test | As strict as the documents? |
+|---|---|
+| Promise check: round 0 | No: any valid round passed. It must now not be older than one that the process has served. |
+| Promise check: pruning | Yes for rounds. Early pruning of a transcript was probed on one node, after a failed split only. Every reply is now checked. With both additions, committee 16 passed with seed 520384186. |
+| The other five changed rows of [promise-check.md](promise-check.md) | Yes. |
+| 7a7fc65 | Yes: goals and limits are unchanged, and from committee 16 both stopped nodes are in the first two committees but not the last. Late shares of a retired epoch still have no promise check at 150. |
+| `TestProposerWaitsForAndProposesHighestQuorum`, `TestProposalTimeoutIsShortFromThirdTimeoutUntilRoundF` | Yes: they assert the documented rules exactly, and the case without a wait has its own test. |
+| `TestLoneObjectorDoesNotDefeatHonestProposers` | Its scenario was narrowed after a failure. The first one remains as `TestMemberThatIsReadyEarlyKeepsFullTimeout`, which only limits the rate of rounds and does not run to success. So one early member and `f` malicious ones can fail honest rounds during the window, which no guarantee excludes. |
+| History checker, G10 | It now rejects a 410 for a served round, unless two later epochs that may have a key have started. It does not know `--retain-epochs`, and still accepts 503. `test/process` and `test/beacon` pass. |
