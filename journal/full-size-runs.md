@@ -1,0 +1,66 @@
+# Full-size runs
+
+CI runs these checks at small sizes. This file lists every run of them at committee 150, the two failed ones included. The
+machines were 32-core AMD EPYC virtual machines, with data on tmpfs. "16 cores" means `taskset`, with another row's run on the
+other 16. The commands are in [testing](../docs/testing.md) and [network performance](../docs/performance/network.md).
+
+| Check | Commit | Cores | Result |
+|---|---|---|---|
+| Beacon through five epochs, 2,000 processes | 9da6b4d | 32 | **Failed** in epoch 4 |
+| The same flags, with a monitor | 9f57d79 | 32 | Passed: 136 rounds, at most 3.5 s apart |
+| Rolling upgrade from 847ca2c, 200 processes | a8e8cf8 | 16 | Passed: 4,082 values survived, 71,378 calls |
+| Promise check, seed 4218446207 | a8e8cf8 | 16 | **Failed**: 3 of 49 promises |
+| Promise check, seed 3569397067 | a87be1c | 16 | Passed: 50 promises |
+| Fault seeds 232 and 140 | 9da6b4d | 3 | Both passed |
+| Discovery, 2,000 processes | a87be1c | 16 | Passed; full tables took 32 s, above the target of 30 s |
+
+## The failed beacon run
+
+Epochs 1 to 3 had their expected outcomes. In epoch 4 all 150 members went from `waiting` to `timed_out`, and the checker
+reported G3. The likely cause is a stall of the whole virtual machine. It is not proven, because that run had no stall monitor.
+
+- The test took 489 s by the machine's monotonic clock, and 570 s measured from outside.
+- From the announcement of epoch 4 to its timeout, the wall clock advanced by 79 s and the monotonic clock by about 40 s. The
+  ceremony had 70 s, lead time included. The observer reported nothing for 34 of the 40 s.
+- The virtual CPUs waited 893 s for the host, against 63 s in the second run.
+
+The first guesses were a lack of memory, and a storm that the nodes themselves start when every wall clock steps: around the
+stall, 3,746 threads were runnable and half of the CPU time was in the kernel. Both were measured.
+
+- The second run sampled memory, and both clocks every 100 ms. Anonymous memory peaked at 23 of 128 GiB, no gap exceeded 1 s,
+  and each successful ceremony took 6 to 9 s of its 60. This run does not cancel the failure.
+- 200 nodes with a committee of 15 and a 3 s period had all their wall clocks stepped by 40 s, three times. They used 24.3, 16.1
+  and 19.6 CPU-seconds in the next 21 s, against 6.4, 5.6 and 5.7 without a step. Extrapolated to 2,000 nodes, a step costs 3 to
+  6 s of 32 cores. That can explain the runnable threads, but not the lost 70 s.
+
+The first run also printed -2,148 bytes per round: its baseline, taken right after the cold start, was 3,179 bytes per period.
+The test now takes the baseline at the end, where it was 516.
+
+## The failed promise check
+
+One violation was real: the error for a message that is not hex did not name the field (fixed in 2a7483d). The other two came
+from the scenario, which at this size stopped two non-members and then expected their replies and shares (fixed in 7a7fc65).
+
+## Seeds 232 and 140 at 2% of a core
+
+Both had failed on an overloaded machine ([fault-scenarios.md](fault-scenarios.md)). Here the nodes and the observer shared three
+cores, once per seed. The original lead time was not recorded, so it is the 10 s of the later runs; 30 s was the default period.
+
+```sh
+run_devnet() { taskset -c 0-2 tuvara devnet --committee 150 --epochs 1 --lead-time 10s --beacon-period 30s "$@"; }
+run_devnet --seed 232 --faults split-below-quorum:verifying --validators 160 --burn 1ms --ceremony-timeout 90s
+run_devnet --seed 140 --faults split-halves:dealing_agreement --validators 155 --burn 0 --ceremony-timeout 120s
+```
+
+| Seed | Partition, from the ceremony's start | Key | Timeout | CPU-seconds per member, whole run |
+|---|---|---|---|---|
+| 232 | 54 to 73 s | 88.0 s | 90 s | 1.8 to 2.4 |
+| 140 | 30 to 68 s | 98.4 s | 120 s | 1.9 to 2.3 |
+
+Seed 232 has only 2 s of slack, so a slower machine can still fail it. In seed 140 the split came too late to stop the first
+agreement, as in the original run, and stopped the second.
+
+## Not examined
+
+In the rolling upgrade, one node logged "burn process unavailable, burning in the node at normal priority" once. Its version
+and the cause were not recorded.
