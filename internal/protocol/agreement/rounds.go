@@ -53,6 +53,10 @@ func (a *Agreement) computeProposalTime() time.Duration {
 	if a.timer.round == 0 || !a.isLockPossible {
 		return a.timer.startedAt
 	}
+	if a.timer.shortTimeout != 0 {
+		// Members that expect no lock leave the round after shortTimeout.
+		return a.timer.startedAt + a.timer.shortTimeout/2
+	}
 	return a.timer.startedAt + a.timer.timeout/lockWaitDivisor
 }
 
