@@ -77,10 +77,10 @@ unchanged. Short timeouts and objections end after round `f`, so a slow network 
 later ones. A proposer without its own item now skips its first turn, as the members of 847ca2c already expect. No mixed network was run
 for this review. The random ceremony simulation passed 300 new seeds at sizes 4 to 13 and 30 at size 31, from seed 880001.
 
-**Open; it costs time only.** A malicious proposer can send its value to only the next honest proposers. They prevote it, so each later
+**Fixed in 196052e; it cost time only.** A malicious proposer can send its value to only the next honest proposers. They prevote it, so each later
 waits 500 ms for locks, while the members that expect no lock leave a short round after 500 ms. A unit test showed these two times; the
 attack was not simulated. Up to `f` short rounds can fail, an estimated 30 s at 150 members. Waiting `shortTimeout/2` in
-`computeProposalTime` passed that test and the lock, excess and random simulations, but is not on main.
+`computeProposalTime` passed that test and the lock, excess and random simulations.
 
 | Check or test | As strict as the documents? |
 |---|---|

@@ -18,3 +18,15 @@ delay: a message sent before its sync would be seen and then lost. All 13 lost p
 
 The third and fourth cut were aimed at a success by the clock, and came early. The fifth was triggered by the first
 `succeeded` reply. The check was not run against a build with a missing fsync; the simulator covers that mutation.
+
+## Second release
+
+Commit 196052e, 13 members on one-core machines in one region, one address change per second, and the same disk cap. The command now records into the
+shared history. It first reported that nothing had been signed: the checker skips an epoch whose announcement is not in the history. The three recordings
+were therefore checked together with the observer's announcement calls, and the command now reads the announcement itself.
+
+| Recorded before the cut | Assertions of G2 / G5 / G7 | Violations |
+|---|---|---|
+| 13 dealings | 0 / 427 / 104,260 | 0 |
+| Also the first agreement, 13 reports and 10 more prevotes | 0 / 2,502 / 102,882 | 0 |
+| All votes, confirmations and successes | 3,585 / 17,478 / 99,801 | 0 |

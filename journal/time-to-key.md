@@ -8,7 +8,7 @@ cannot leave the push tree. But it had also received 30,053 frames, far more tha
 redial storm after the cold start, which the gossip simulator had shown meanwhile. With c913189 and the other changes up to
 ba8318f, no member used more than 6.4 CPU-seconds, and the run took 465.4 s. That gain was not measured for c913189 alone.
 
-## What remains
+## What remained in the first release
 
 The same few machines were the slowest in the bare burn and in every ceremony: 422 and 432 s bare, 453 to 465 s in a
 ceremony, with ordinary CPU time and frame counts. Their hosts probably take the core away at each wakeup or fsync; that
@@ -37,3 +37,30 @@ Whether the hosts had slowed was not tested: the floor should have been measured
 - A cold start with 200 validators on each 4-core machine, seeds included, took 71 and 75 s. API replies took up to 17 s, so
   those machines were saturated. With 7 validators per core and the seeds on their own machines it took 16 s; commit 0418ea9,
   which keeps a seed from evicting a joiner before its record arrives, is also between those runs.
+
+## Second release: the floor from the same ceremony
+
+The first release took 460 to 488 s against a floor of 432 s that was measured once. Each member's floor now includes the steal time of that
+ceremony, and three machines without a node burn as controls.
+
+The first run (a37953f, 6 offline, 330 validators) had an excess of 33 s at the median and 48 s at worst. The controls had 12 s per 300 s of burn. A
+90 s profile of one member showed why: the management agent used 1.7 s, the tunnel 0.9, a kernel memory monitor 0.6, the agent's socket worker 0.3,
+and the node 0.5. So the target of 10 s cannot be met on these machines. Three items belonged to the node:
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| Members finished verifying at a rate of three a second, so a connected one was always about to report, and the whole window passed: 9 s for everyone. | A short wait after the `q`-th report ([readiness.md](readiness.md)) | Median wait for reports 12.3 to 2.4 s |
+| Eight members stayed inner nodes of the push tree, sent 10,000 to 15,000 frames, and were the slowest. | Every busy node becomes a leaf ([gossip-during-burn.md](gossip-during-burn.md)) | Worst member 14,566 to 2,275 frames, and 755 to 177 commits |
+| Go's monitor thread polled after every socket call and timer. | Raw socket calls ([frame-cost.md](frame-cost.md)); 1 ms of timer slack | With the row above, node CPU time 4.4 to 1.9 s; not separated on these machines |
+
+The second run had 2,000 validators, so these are not controlled comparisons; the linked entries have those. Its worst excess was 26 s.
+
+At a sixteenth of the burn, with 49 offline, members waited for the missing dealers until their last burn had started, and then ran the first agreement
+with idle cores. Becoming ready halfway (4e77fa2) lowered the worst excess from 4.1 to 2.7 s. With nobody or 6 offline it was 4.1 and 4.4 s before that
+commit; with one offline it was 4.6 s after it, on a machine with 6 s of steal time, and 3.3 s at the median.
+
+On one machine with a 20 ms burn, the burn's new pauses for other cgroups first made 150 members slower: 23.0 to 26.3 s against the release's 19.8 to
+21.1, because the burns paused for each other. Ending the pauses under lasting contention gave 19.3 to 19.8 s, against 18.9 to 19.9 s with no pauses at all.
+
+At 1,000 members the observer's history had 446 MB after compression, and its check had not ended when the machines were released. All members reported
+one key with 1,000 qualified dealers.

@@ -68,6 +68,10 @@ func runCheck(directory, historyPath string, epoch uint64, committeeSize int, ti
 		o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(members))
 		err = errors.Join(err, pollUntil(func(member manifest.Node) bool { return recordState(ctx, o.Connect(member), epoch) == nil }))
 		return errors.Join(err, observer.ForEach(members, func(_ int, member manifest.Node) error {
+			// The checker skips an epoch whose announcement is not in the history.
+			if _, err := o.Connect(member).GetAnnouncement(ctx, epoch); err != nil {
+				return err
+			}
 			peers, err := o.Connect(member).GetPeers(ctx)
 			if len(peers) > 0 {
 				return fmt.Errorf("the member has %d connections, expected none: it could have fetched lost data", len(peers))

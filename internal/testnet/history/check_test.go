@@ -288,3 +288,15 @@ func FuzzCheckHistory(f *testing.F) {
 		}
 	})
 }
+
+func TestEpochIsCheckedAfterItsAnnouncementWasOnlyRead(t *testing.T) {
+	b := newBuilder(t, true)
+	b.content.Reset()
+	b.addEntry(Entry{Header: &Header{ChainID: testChainID}})
+	b.addState(20, 0, api.StateSucceeded)
+	b.addState(30, 0, api.StateRunning)
+	b.addCall(31, 0, Call{Path: "/v1/epochs/1/announcement", Reply: encodeJSON(t, b.announcement)})
+	if violations := b.checkHistory().Violations; len(violations) != 1 || violations[0].Guarantee != DurableSuccess {
+		t.Errorf("violations are %v, expected the lost success", violations)
+	}
+}

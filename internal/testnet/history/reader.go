@@ -140,6 +140,10 @@ func (r *reader) addEpochCall(number uint64, resource string, call *Call) error 
 		return addReply(epoch.rounds[round], call)
 	}
 	switch resource {
+	case "announcement":
+		if epoch.announcement == nil && call.Status == http.StatusOK {
+			return json.Unmarshal(call.Reply, &epoch.announcement)
+		}
 	case "beacon/info":
 		return addReply(epoch.beaconInfos, call)
 	case "":
