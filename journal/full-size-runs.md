@@ -60,6 +60,20 @@ run_devnet --seed 140 --faults split-halves:dealing_agreement --validators 155 -
 Seed 232 has only 2 s of slack, so a slower machine can still fail it. In seed 140 the split came too late to stop the first
 agreement, as in the original run, and stopped the second.
 
+## The final code
+
+These ran at 196052e, the last change to the node, each on its own 8-core machine.
+
+| Check | Result |
+|---|---|
+| All 152 fault cases, seeds 2001 to 2152, with the flags of [fault-scenarios.md](fault-scenarios.md) | Passed, as had seeds 1001 to 1152 at eadc522 |
+| 47 cases of malicious strategies | Passed |
+| Ceremony simulator: 130,000 seeds at sizes 4 to 13, 2,016 at 31 and 32 at 150 | No violation |
+| Gossip, mesh and beacon simulators: 3,000, 20,000 and 4,000 seeds | Passed |
+
+The 130,000 seeds ran in 13 parts with `-sim.coverage=8`, and every part **failed that threshold** for one path: both certificates in one epoch,
+reached 1 to 7 times per part. The abort rule exists to make that path rare, but the scenario generator was not adapted to reach it more often.
+
 ## Not examined
 
 In the rolling upgrade, one node logged "burn process unavailable, burning in the node at normal priority" once. Its version
