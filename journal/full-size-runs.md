@@ -74,6 +74,9 @@ These ran at 196052e, the last change to the node, each on its own 8-core machin
 The 130,000 seeds ran in 13 parts with `-sim.coverage=8`, and every part **failed that threshold** for one path: both certificates in one epoch,
 reached 1 to 7 times per part. The abort rule exists to make that path rare, but the scenario generator was not adapted to reach it more often.
 
+The seeded bugs ran at 25f7d52, and the tests detected 57 of 58. A member that takes no lock on the dealings after catch-up went unnoticed, although
+a simulated scenario had detected that before the readiness rules changed. `TestCatchUpLocksThePrevoteQuorumOfBothStages` now asserts the lock itself.
+
 ## Not examined
 
 In the rolling upgrade, one node logged "burn process unavailable, burning in the node at normal priority" once. Its version

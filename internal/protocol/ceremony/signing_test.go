@@ -162,3 +162,24 @@ func TestStandbySignsNothing(t *testing.T) {
 		t.Error("the member can sign in standby")
 	}
 }
+
+// The member may have precommitted on its lost disk. That round is over, so only catch-up can restore the lock.
+func TestCatchUpLocksThePrevoteQuorumOfBothStages(t *testing.T) {
+	f := newFixture(t)
+	clear(f.records)
+	f.restart(testStart.Add(time.Second))
+	expected := chain.Hash{1}
+	rounds := []*broadcastRound{f.dealings, f.reports}
+	for _, round := range rounds {
+		for member := 2; member <= 4; member++ {
+			f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: round.stage, Round: 1}))
+			f.deliverMessages(f.signAs(member, Message{Kind: KindPrevote, Stage: round.stage, Subject: expected}))
+		}
+	}
+	f.runWithAnswers(testStart.Add(3*time.Second), 2, 3)
+	for _, round := range rounds {
+		if lock, isLocked := round.agreement.Lock(); !isLocked || lock.Value != expected {
+			t.Errorf("stage %d has lock %v, expected value %s", round.stage, lock, expected)
+		}
+	}
+}
