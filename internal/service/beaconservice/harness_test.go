@@ -20,7 +20,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
-	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -119,7 +119,7 @@ func (n *testNetwork) startMembers(members ...*testMember) {
 			}
 		}
 		service := New(Config{
-			Self: member.id, Clock: clock.NewSystem(), Rand: rand.New(rand.NewPCG(1, 1)), Epochs: member, Store: member.store,
+			Self: member.id, Clock: clocktest.New(), Rand: rand.New(rand.NewPCG(1, 1)), Epochs: member, Store: member.store,
 			Network: member, NewKeys: beacon.NewBLSKeys, OnRound: func(beacon.Round) {},
 		})
 		ctx, cancel := context.WithCancel(context.Background())

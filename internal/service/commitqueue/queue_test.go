@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -17,7 +17,7 @@ var oneRecord = []store.Record{{}}
 func TestEffectWaitsForEarlierSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		commitSizes := make(chan int)
-		queue := New(clock.NewSystem(), func(records ...store.Record) error {
+		queue := New(clocktest.New(), func(records ...store.Record) error {
 			commitSizes <- len(records)
 			return nil
 		})
@@ -46,7 +46,7 @@ func TestEffectWaitsForEarlierSync(t *testing.T) {
 
 func TestFailedWriteStopsQueueWithoutEffects(t *testing.T) {
 	errDiskFull := errors.New("disk full")
-	queue := New(clock.NewSystem(), func(...store.Record) error { return errDiskFull })
+	queue := New(clocktest.New(), func(...store.Record) error { return errDiskFull })
 	queue.Submit(oneRecord, true, func() { t.Error("the effect ran although its record was not written") })
 	if err := queue.Run(t.Context()); !errors.Is(err, errDiskFull) {
 		t.Fatalf("error is %v, expected %v", err, errDiskFull)
@@ -59,7 +59,7 @@ func TestFailedWriteStopsQueueWithoutEffects(t *testing.T) {
 
 func TestLazyRecordsShareOneCommitAtEarliestDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		commitSizes, system := make(chan int), clock.NewSystem()
+		commitSizes, system := make(chan int), clocktest.New()
 		queue := New(system, func(records ...store.Record) error {
 			commitSizes <- len(records)
 			return nil
@@ -77,7 +77,7 @@ func TestLazyRecordsShareOneCommitAtEarliestDeadline(t *testing.T) {
 func TestIsSyncedWaitsOnlyForRequestedSyncs(t *testing.T) {
 	for _, mustSync := range []bool{false, true} {
 		var queue *Queue
-		queue = New(clock.NewSystem(), func(...store.Record) error {
+		queue = New(clocktest.New(), func(...store.Record) error {
 			if queue.IsSynced() == mustSync {
 				t.Errorf("IsSynced is %v during a commit with mustSync %v", queue.IsSynced(), mustSync)
 			}
@@ -95,7 +95,7 @@ func TestIsSyncedWaitsOnlyForRequestedSyncs(t *testing.T) {
 
 func TestLargeFlushIsCutBetweenSubmissions(t *testing.T) {
 	var writeLengths []int
-	queue := New(clock.NewSystem(), func(records ...store.Record) error {
+	queue := New(clocktest.New(), func(records ...store.Record) error {
 		writeLengths = append(writeLengths, len(records))
 		return nil
 	})
@@ -112,7 +112,7 @@ func TestLargeFlushIsCutBetweenSubmissions(t *testing.T) {
 func TestLatencyFollowsSlowDiskButNotOneStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var commitTime time.Duration
-		queue := New(clock.NewSystem(), func(...store.Record) error {
+		queue := New(clocktest.New(), func(...store.Record) error {
 			<-time.After(commitTime)
 			return nil
 		})

@@ -19,6 +19,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -38,12 +39,12 @@ type testFrame struct {
 
 // steppedClock adds an offset, in nanoseconds, to the wall clock.
 type steppedClock struct {
-	clock.System
+	clock.Clock
 	offset *atomic.Int64
 }
 
 func (c steppedClock) Now() clock.Reading {
-	reading := c.System.Now()
+	reading := c.Clock.Now()
 	reading.Wall = reading.Wall.Add(time.Duration(c.offset.Load()))
 	return reading
 }
@@ -134,7 +135,7 @@ func (n *testNetwork) openNode(node *testNode) error {
 	manager, err := Open(Config{
 		Self: id, Store: hookedStore{database, node}, RetainEpochs: testRetainEpochs,
 		Ceremonies: ceremonyrunner.Config{
-			Key: node.key, Pacer: workers, Logger: logger, Network: &file, Clock: steppedClock{clock.NewSystem(), &node.clockOffset},
+			Key: node.key, Pacer: workers, Logger: logger, Network: &file, Clock: steppedClock{clocktest.New(), &node.clockOffset},
 			Charge:         func(chain.ValidatorID, time.Duration) {},
 			IsBacklogged:   func(chain.ValidatorID) bool { return false },
 			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
