@@ -62,7 +62,7 @@ agreement, as in the original run, and stopped the second.
 
 ## The final code
 
-These ran at 196052e, the last change to the node, each on its own 8-core machine.
+These ran at 196052e, each on its own 8-core machine. The node changed once more, in the [tie-break between copied disks](gossip-standby.md).
 
 | Check | Result |
 |---|---|
@@ -76,6 +76,12 @@ reached 1 to 7 times per part. The abort rule exists to make that path rare, but
 
 The seeded bugs ran at 25f7d52, and the tests detected 57 of 58. A member that takes no lock on the dealings after catch-up went unnoticed, although
 a simulated scenario had detected that before the readiness rules changed. `TestCatchUpLocksThePrevoteQuorumOfBothStages` now asserts the lock itself.
+
+A cold start of 2,000 processes took 28.3 to 33.6 s, alternating with the release's 30.6 to 39.0 s. Processes start faster, so more of that
+follows the last start: 16 s against 5 to 9 s.
+
+A CI run at 63106ee crashed in the race detector. Concurrent calls of `time.AfterFunc(0, f)` in one synctest bubble reproduce that without any
+code of this project. `clocktest` serializes them for the epoch, beacon, gossip and commit queue tests.
 
 ## Not examined
 

@@ -37,3 +37,9 @@ The rule about stored flags above is gone, and "outbid" is now "supersede".
   them, and the pair signed 31 records in an hour. Only the count of superseded records decides now.
 
 Versions are no longer times, so `test/discovery` takes publication times from the recorded calls.
+
+## The copy displaced the original
+
+`TestCopiedDiskIsFoundDespiteSlowLookups` failed in 3 of 139 runs under the race detector: the original stood by, and the copy, which nobody could dial,
+stayed active. My first guess was that both had yielded and the copy left standby first. Delaying that did not help (54 of 769 failed). The original
+could also lose the relay's tie-break before the copy had probed. It now defers that tie-break while its own probe reaches itself.

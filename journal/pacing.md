@@ -94,3 +94,6 @@ last. The lock was not traced; the static binary's result points to the one on a
 Under a flood the node's own bursts looked like a co-tenant, and a pinned member took 64 s for 20 s of burn, with its core idle for half of that. The
 child now subtracts the node's CPU time from a preemption. On separate one-core machines the core was idle for 0.9 to 2.7 s of a ceremony, against at
 most 0.4 s under a bare burn; the pause's poll interval, which grew by half, now grows by an eighth.
+
+After these changes and a shorter first pause, a bursty job in another cgroup takes 250-251 ms, against 220-221 ms at 149d8b8 and a target of 230 ms.
+The first pause of 20 ms is the suspect; the commits were not bisected.

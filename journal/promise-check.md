@@ -35,7 +35,7 @@ and 60 s, chosen before the first run. It also allows 5 s to follow a clock step
 
 ## Runs
 
-Every run is listed, and no seed ran twice. All but the one at 150 had three cores of a shared machine.
+Every run is listed, and no seed ran twice. All but those at 150 had three cores of a shared machine.
 
 | Commit | Committee | Seed | Violations |
 |---|---|---|---|
@@ -48,6 +48,7 @@ Every run is listed, and no seed ran twice. All but the one at 150 had three cor
 | 810d334 | 16 | 2829080007 | None |
 | 810d334 | 31 | 3593369643 | None |
 | 810d334 | 16 | 552203886 | None. A one-off variant that splits epoch 3 before its start, because a late split usually ends in success. So two epochs in a row failed |
+| 196052e | 150 | 1689976633 | None, of 50 promises |
 
 | Finding | Evidence | Fix |
 |---|---|---|

@@ -46,6 +46,8 @@ const (
 	firstAddressTimeout = time.Minute
 	// routineCheckInterval is the period of the check for a process that uses the same record.
 	routineCheckInterval = 30 * time.Second
+	// tieBreakDelay covers the routine check and the deciding round of a process on a copied disk.
+	tieBreakDelay = routineCheckInterval + 3*roundTimeout
 
 	initialSupersedeBackoff = 2 * time.Second
 	maxSupersedeBackoff     = 10 * time.Minute
@@ -110,6 +112,8 @@ type Detector struct {
 	isInconclusive bool
 	// inconclusiveUntil is 0, or the end of the inconclusiveTimeout that has started since the last proof.
 	inconclusiveUntil time.Duration
+	// tieBreakAt is 0, or the end of the last tieBreakDelay.
+	tieBreakAt time.Duration
 
 	rounds          []*round
 	decidingRound   *round // one of rounds, or nil
@@ -255,7 +259,7 @@ func (d *Detector) isReplaced(r *round) bool {
 
 // mustYield decides between this process and a duplicate that answered in r. The one that peers do not reach yields,
 // else the one with the lower nonce. A process in standby never displaces one that is proven to be active.
-func (d *Detector) mustYield(r *round, duplicate answer) bool {
+func (d *Detector) mustYield(now timing.Instant, r *round, duplicate answer) bool {
 	nonce := d.config.Nonce
 	isReached, isLower := r.countAnswers(nonce, pathPeer) > 0, bytes.Compare(nonce[:], duplicate.nonce[:]) < 0
 	switch duplicate.path {
@@ -264,8 +268,19 @@ func (d *Detector) mustYield(r *round, duplicate answer) bool {
 	case pathDirect: // a handshake does not tell whether the duplicate is in standby
 		return r.countAnswers(nonce, pathDirect) == 0 || (!isReached && isLower)
 	default:
-		return !isReached && (d.isStandby || isLower)
+		return !isReached && (d.isStandby || (isLower && !d.deferTieBreak(now, r)))
 	}
+}
+
+// deferTieBreak holds while a copy of this disk may still reach this process at the addresses, and yield to it.
+func (d *Detector) deferTieBreak(now timing.Instant, r *round) bool {
+	if d.isContested() || d.supersedeCount >= relaySupersedeCount || r.countAnswers(d.config.Nonce, pathDirect) == 0 {
+		return false
+	}
+	if d.tieBreakAt == 0 || now.Monotonic > d.tieBreakAt+maxSupersedeBackoff {
+		d.tieBreakAt = now.Monotonic + tieBreakDelay
+	}
+	return now.Monotonic < d.tieBreakAt
 }
 
 func (d *Detector) concludeRound(now timing.Instant, r *round) {
@@ -276,7 +291,7 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 	d.nextRoundAt = now.Monotonic + timing.DrawInterval(d.config.Random, roundInterval)
 	d.isDuplicateSuspected = len(duplicates) > 0
 	d.isAddressShared = d.isAddressShared || (isReached && len(duplicates) > 0)
-	if d.isReplaced(r) || slices.ContainsFunc(duplicates, func(a answer) bool { return d.mustYield(r, a) }) {
+	if d.isReplaced(r) || slices.ContainsFunc(duplicates, func(a answer) bool { return d.mustYield(now, r, a) }) {
 		if !d.isStandby && !d.isContested() {
 			d.config.Host.DeleteOwnRecord() // the stored record is then contested, so a restart is in standby
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
@@ -55,6 +56,7 @@ func startNodeOnTransport(t *testing.T, transportConfig transport.Config, valida
 		Seeds:     []chain.Seed{{ID: gossiptest.IDs[0], Address: transporttest.DeriveAddress(0)}},
 		Advertise: gossip.Advertisement{Addresses: []string{transportConfig.ListenAddress}},
 		Transport: nodeTransport, Store: openStore(t, directory, validator), Hooks: Hooks{Certificates: node.certificates},
+		Clock: clocktest.New(),
 	}
 	for _, option := range options {
 		option(&config)
