@@ -28,12 +28,13 @@ linters:
             - $gostd
             - github.com/tuvara-chain/tuvara/internal/strictjson
         public:
-          files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{curve,wire}/**", "!$test"]
+          files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{curve,dkg,wire}/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/tuvara-chain/tuvara/chain
             - github.com/tuvara-chain/tuvara/beacon
             - github.com/tuvara-chain/tuvara/dkg
+            - github.com/tuvara-chain/tuvara/internal/dkg
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/curve

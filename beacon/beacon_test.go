@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 )
 
 // signWithCommittee returns the group key of one dealing and every member's partial signature of message.

@@ -5,10 +5,10 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
-	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
+	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
 // Deal returns the dealing of the member with share index dealer. All randomness derives from the secret seed, the

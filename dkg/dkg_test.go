@@ -12,8 +12,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 )
 
 func drawCommittee(t *rapid.T) *dkgtest.Committee {

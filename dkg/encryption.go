@@ -8,9 +8,9 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
+	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
 // Domain tags of the key derivations.

@@ -11,8 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
-	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 )
 
 func TestMalformedDealingIsProvenWithoutDecryption(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
+	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
 // ProvePossession returns a deterministic proof of knowledge of the secret that is valid only for context.

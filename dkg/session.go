@@ -11,8 +11,8 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 )
 
 // Session holds the public parameters of one ceremony.

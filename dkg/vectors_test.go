@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/beacon"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 )
 
 // vectorPath freezes protocol version 1. test/interop recomputes it with another library.

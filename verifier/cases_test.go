@@ -9,7 +9,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/verifier"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 )

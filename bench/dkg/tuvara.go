@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 )
 
 func prepareTuvara(ceremony parameters) (memberRun, error) {

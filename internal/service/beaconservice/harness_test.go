@@ -15,7 +15,7 @@ import (
 
 	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/wire"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/test/sim"

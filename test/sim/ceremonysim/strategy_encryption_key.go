@@ -2,7 +2,7 @@ package ceremonysim
 
 import (
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 

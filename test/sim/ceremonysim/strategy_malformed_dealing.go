@@ -1,7 +1,7 @@
 package ceremonysim
 
 import (
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 

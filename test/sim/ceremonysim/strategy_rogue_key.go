@@ -1,6 +1,6 @@
 package ceremonysim
 
-import "github.com/tuvara-chain/tuvara/dkg/dkgtest"
+import "github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 
 // rogueKey tries to cancel the next member's contribution to the group key.
 var rogueKey = strategy{"rogue_key", func(a attack) {

@@ -3,7 +3,7 @@ package ceremonysim
 import (
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 

@@ -6,8 +6,8 @@ import (
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/dkg/internal/layout"
 	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 )
 
 // ComplaintFault is a way to accuse an honest dealer.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/dkg/internal/proof"
 	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
 const (
