@@ -40,9 +40,10 @@ type BeaconRound struct {
 
 // Round is a beacon round with its epoch and its due time.
 type Round struct {
-	Epoch uint64    `json:"epoch"`
-	Round uint64    `json:"round"`
-	Time  time.Time `json:"time"`
+	Epoch uint64 `json:"epoch"`
+	Round uint64 `json:"round"`
+	// Time is zero in a chain-paced epoch.
+	Time time.Time `json:"time,omitzero"`
 	// Randomness is the SHA-256 of Signature.
 	Randomness chain.Hash       `json:"randomness"`
 	Signature  beacon.Signature `json:"signature"`
@@ -50,8 +51,9 @@ type Round struct {
 
 // RoundSummary is a round's number and due time.
 type RoundSummary struct {
-	Round uint64    `json:"round"`
-	Time  time.Time `json:"time"`
+	Round uint64 `json:"round"`
+	// Time is zero in a chain-paced epoch.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // BeaconHealth compares an epoch's newest round with the one that is due, in drand's format.
@@ -76,7 +78,8 @@ func (r BeaconRound) Verify(groupKey chain.Point) error {
 	return nil
 }
 
-// GetBeaconInfo returns the parameters of an epoch's beacon. It is ErrNotFound without a success certificate.
+// GetBeaconInfo returns the parameters of an epoch's beacon. It is ErrNotFound without a success certificate,
+// and ErrConflict for a chain-paced epoch.
 func (c *Client) GetBeaconInfo(ctx context.Context, epoch uint64) (BeaconInfo, error) {
 	return getJSON[BeaconInfo](ctx, c, formatEpochPath(epoch, "/beacon/info"))
 }
@@ -92,7 +95,7 @@ func (c *Client) GetBeaconRound(ctx context.Context, epoch, round uint64) (Beaco
 }
 
 // GetLatestRound returns the active epoch's newest round. It does not verify the round.
-// It is ErrUnavailable if there is none, or if it is more than two periods old.
+// It is ErrUnavailable if there is none, or if it is clock-paced and more than two periods old.
 func (c *Client) GetLatestRound(ctx context.Context) (Round, error) {
 	return getJSON[Round](ctx, c, "/v1/beacon/latest")
 }

@@ -15,6 +15,17 @@ type CancelReply struct {
 	Cancelled bool `json:"cancelled"`
 }
 
+// ReleaseRequest is the body of PUT /v1/epochs/{epoch}/release.
+type ReleaseRequest struct {
+	Round uint64 `json:"round"`
+}
+
+// ReleaseReply is the reply to PUT /v1/epochs/{epoch}/release.
+type ReleaseReply struct {
+	// Round is the node's release mark: see Epoch.ReleasedRound.
+	Round uint64 `json:"round"`
+}
+
 // EpochsReply is the reply to GET /v1/epochs.
 type EpochsReply struct {
 	Epochs []EpochSummary `json:"epochs"`

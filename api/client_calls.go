@@ -38,6 +38,14 @@ func (c *Client) PutCertificate(ctx context.Context, certificate *chain.Certific
 	return err
 }
 
+// ReleaseRound lets the node sign the rounds of a chain-paced epoch up to round, and returns its release mark. A lower
+// round changes nothing. The node keeps a release in memory only, so the caller repeats it after a restart of the node.
+// Round 0 is ErrInvalid, an unknown epoch is ErrNotFound, and a cancelled or clock-paced one is ErrConflict.
+func (c *Client) ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error) {
+	reply, err := sendJSON[ReleaseReply](ctx, c, http.MethodPut, formatEpochPath(epoch, "/release"), ReleaseRequest{Round: round})
+	return reply.Round, err
+}
+
 // GetEpoch returns the node's view of an epoch, or ErrNotFound.
 func (c *Client) GetEpoch(ctx context.Context, epoch uint64) (Epoch, error) {
 	return getJSON[Epoch](ctx, c, formatEpochPath(epoch, ""))

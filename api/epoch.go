@@ -97,6 +97,9 @@ type Epoch struct {
 	Cancelled bool `json:"cancelled"`
 	// Pruned is true once the transcript has been deleted.
 	Pruned bool `json:"pruned"`
+	// ReleasedRound is the release mark of a chain-paced epoch: the higher of the chain node's release and the node's
+	// highest verified round.
+	ReleasedRound uint64 `json:"released_round,omitzero"`
 	// Members is in share index order.
 	Members []MemberProgress `json:"members"`
 	// Timeline lists the phase changes of the current process. PhaseDone is stamped when the final state is on disk.

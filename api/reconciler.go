@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +19,8 @@ const (
 	defaultReconcileInterval = time.Second
 	// reconcileTimeout ends a pass on a node that accepts connections but does not answer.
 	reconcileTimeout = time.Minute
+	// releaseTimeout is shorter because a release waits for no disk, and the next one must not queue behind a dead connection.
+	releaseTimeout = 5 * time.Second
 )
 
 // ChainState is the part of a chain's finalized state that its nodes need.
@@ -34,6 +38,8 @@ type ChainEpoch struct {
 	// Certificate is the first one that the chain included, or nil.
 	Certificate *chain.Certificate
 	Cancelled   bool
+	// ReleasedRound is the highest round of a chain-paced epoch that belongs to a final block, or 0.
+	ReleasedRound uint64
 }
 
 // Reconciler keeps one node equal to the newest ChainState. It compares the two on every pass, so it also repairs a
@@ -44,10 +50,12 @@ type Reconciler struct {
 	Logger     *slog.Logger
 	Interval   time.Duration
 
-	address      string
-	tokenFile    string
-	state        atomic.Pointer[ChainState]
-	stateChanged chan struct{}
+	address string
+	// connect returns the node for one pass.
+	connect func() (reconciledNode, error)
+	state   atomic.Pointer[ChainState]
+	// SetState wakes both loops of Run.
+	passWakeups, releaseWakeups chan struct{}
 
 	// A node reports only heights and epoch numbers. Sending each item once in any case reveals other content.
 	isRegistryAccepted bool
@@ -57,9 +65,30 @@ type Reconciler struct {
 // NewReconciler returns a reconciler for the node at address, which is HOST:PORT or a URL. It reads tokenFile on every
 // pass, because a node with an empty disk generates a new token.
 func NewReconciler(address, tokenFile string) *Reconciler {
+	r := newReconciler(address)
+	r.connect = func() (reconciledNode, error) {
+		token, err := os.ReadFile(tokenFile)
+		if err != nil {
+			return nil, fmt.Errorf("read API token: %w", err)
+		}
+		client := NewClient(address, string(token))
+		client.HTTPClient = r.HTTPClient
+		return client, nil
+	}
+	return r
+}
+
+// NewEmbeddedReconciler returns a reconciler for a *tuvara.Node in this process. The node needs no HTTP API.
+func NewEmbeddedReconciler(node EmbeddedNode) *Reconciler {
+	r := newReconciler("embedded")
+	r.connect = func() (reconciledNode, error) { return embeddedAdapter{node}, nil }
+	return r
+}
+
+func newReconciler(address string) *Reconciler {
 	return &Reconciler{
 		HTTPClient: http.DefaultClient, Logger: slog.Default(), Interval: defaultReconcileInterval,
-		address: address, tokenFile: tokenFile, stateChanged: make(chan struct{}, 1),
+		address: address, passWakeups: make(chan struct{}, 1), releaseWakeups: make(chan struct{}, 1),
 	}
 }
 
@@ -67,27 +96,34 @@ func NewReconciler(address, tokenFile string) *Reconciler {
 // use, and the caller must not modify the slices and certificates of state afterwards.
 func (r *Reconciler) SetState(state ChainState) {
 	r.state.Store(&state)
-	select {
-	case r.stateChanged <- struct{}{}:
-	default:
+	for _, wakeups := range []chan struct{}{r.releaseWakeups, r.passWakeups} {
+		select {
+		case wakeups <- struct{}{}:
+		default:
+		}
 	}
 }
 
 // Run calls Reconcile after each SetState and every Interval until ctx ends. It logs each change of the result.
+// A new release is sent at once, also while a pass waits for the node's disk.
 func (r *Reconciler) Run(ctx context.Context) {
+	var releaser sync.WaitGroup
+	releaser.Go(func() { r.forwardReleases(ctx) })
+	defer releaser.Wait()
 	var lastErrorText string
 	for ticks := time.Tick(r.Interval); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.stateChanged:
+		case <-r.passWakeups:
 		case <-ticks:
 		}
 		state := r.state.Load()
 		if state == nil {
 			continue
 		}
-		switch err := r.Reconcile(ctx, *state); {
+		err := r.Reconcile(ctx, *state)
+		switch {
 		case ctx.Err() != nil:
 			return
 		case err != nil && err.Error() != lastErrorText:
@@ -100,34 +136,90 @@ func (r *Reconciler) Run(ctx context.Context) {
 	}
 }
 
-// Reconcile sends what the node lacks of state, and returns nil if the node then holds all of it. An item that the node
-// refuses does not delay the others. It never forces a registry: a higher height can also mean that the chain node is
-// behind. It must not be called concurrently with itself or with Run.
+// forwardReleases sends the newest release of each new state. The next pass repeats it, and reports its error.
+func (r *Reconciler) forwardReleases(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.releaseWakeups:
+		}
+		released := listReleased(r.state.Load().Epochs)
+		if len(released) == 0 {
+			continue
+		}
+		node, err := r.connect()
+		if err == nil {
+			_ = sendReleases(ctx, node, released[:1])
+		}
+	}
+}
+
+// listReleased returns the epochs that have a release and are not cancelled, newest first.
+func listReleased(epochs []ChainEpoch) (released []ChainEpoch) {
+	for _, epoch := range slices.Backward(epochs) {
+		if epoch.ReleasedRound > 0 && !epoch.Cancelled {
+			released = append(released, epoch)
+		}
+	}
+	return released
+}
+
+func sendReleases(ctx context.Context, node reconciledNode, released []ChainEpoch) error {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	var errs []error
+	for _, epoch := range released {
+		_, err := node.ReleaseRound(ctx, epoch.Announcement.Epoch, epoch.ReleasedRound)
+		if err != nil {
+			// The text omits the round, so that Run does not log a lasting error again for each block.
+			errs = append(errs, fmt.Errorf("release of epoch %d: %w", epoch.Announcement.Epoch, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Reconcile sends the releases, and then what the node lacks of state. It returns nil if the node then holds all of it.
+// An item that the node refuses does not delay the others. It never forces a registry: a higher height can also mean
+// that the chain node is behind. It must not be called concurrently with itself or with Run.
 func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 	ctx, cancel := context.WithTimeout(ctx, reconcileTimeout)
 	defer cancel()
-	token, err := os.ReadFile(r.tokenFile)
-	if err != nil {
-		return fmt.Errorf("read API token: %w", err)
-	}
-	client := NewClient(r.address, string(token))
-	client.HTTPClient = r.HTTPClient
-	status, err := client.GetStatus(ctx)
+	node, err := r.connect()
 	if err != nil {
 		return err
 	}
-	if !r.isRegistryAccepted || status.RegistryHeight != state.Registry.Height {
-		if err = client.PutValidators(ctx, state.Registry); err != nil {
-			err = fmt.Errorf("registry at height %d: %w", state.Registry.Height, err)
-		}
-		r.isRegistryAccepted = err == nil
+	// A node forgets its releases when it restarts, so every pass repeats them.
+	released := listReleased(state.Epochs)
+	releaseErr := sendReleases(ctx, node, released)
+	status, err := node.GetStatus(ctx)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, r.reconcileEpochs(ctx, client, state.Epochs))
+	registryErr := r.reconcileRegistry(ctx, node, status.RegistryHeight, state.Registry)
+	epochsErr := r.reconcileEpochs(ctx, node, state.Epochs)
+	if releaseErr != nil {
+		// The node may have lacked the announcement.
+		releaseErr = sendReleases(ctx, node, released)
+	}
+	return errors.Join(registryErr, epochsErr, releaseErr)
 }
 
-func (r *Reconciler) reconcileEpochs(ctx context.Context, client *Client, epochs []ChainEpoch) error {
+func (r *Reconciler) reconcileRegistry(ctx context.Context, node reconciledNode, storedHeight uint64, registry chain.Registry) error {
+	if r.isRegistryAccepted && storedHeight == registry.Height {
+		return nil
+	}
+	err := node.PutValidators(ctx, registry)
+	r.isRegistryAccepted = err == nil
+	if err != nil {
+		return fmt.Errorf("registry at height %d: %w", registry.Height, err)
+	}
+	return nil
+}
+
+func (r *Reconciler) reconcileEpochs(ctx context.Context, node reconciledNode, epochs []ChainEpoch) error {
 	// An epoch that higher numbers push out of this list is sent again, which changes nothing.
-	summaries, err := client.ListEpochs(ctx, 2*len(epochs)+1)
+	summaries, err := node.ListEpochs(ctx, 2*len(epochs)+1)
 	if err != nil {
 		return err
 	}
@@ -142,16 +234,17 @@ func (r *Reconciler) reconcileEpochs(ctx context.Context, client *Client, epochs
 		summary, isStored := stored[number]
 		var err error
 		if !isStored || !r.acceptedEpochs[number] {
-			_, err = client.AnnounceEpoch(ctx, &epoch.Announcement)
+			_, err = node.AnnounceEpoch(ctx, &epoch.Announcement)
 		}
 		// The cancellation precedes the certificate, which would otherwise make the epoch eligible in between.
 		if err == nil && epoch.Cancelled && !summary.Cancelled {
-			err = client.CancelEpoch(ctx, number)
+			err = node.CancelEpoch(ctx, number)
 		}
 		if err == nil && lacksCertificate(summary.State, epoch.Certificate) {
-			err = client.PutCertificate(ctx, epoch.Certificate)
+			err = node.PutCertificate(ctx, epoch.Certificate)
 		}
-		if accepted[number] = err == nil; err != nil {
+		accepted[number] = err == nil
+		if err != nil {
 			errs = append(errs, fmt.Errorf("epoch %d: %w", number, err))
 		}
 	}

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"context"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// epochWriter holds the calls that have the same signature on Client and on tuvara.Node.
+type epochWriter interface {
+	AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error)
+	CancelEpoch(ctx context.Context, epoch uint64) error
+	PutCertificate(ctx context.Context, certificate *chain.Certificate) error
+	ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error)
+}
+
+// EmbeddedNode is the part of *tuvara.Node that a Reconciler calls.
+type EmbeddedNode interface {
+	epochWriter
+	GetStatus() Status
+	ListEpochs(limit int) ([]EpochSummary, error)
+	PutValidators(registry chain.Registry) error
+}
+
+// reconciledNode is the part of Client that a Reconciler calls.
+type reconciledNode interface {
+	epochWriter
+	GetStatus(ctx context.Context) (Status, error)
+	ListEpochs(ctx context.Context, limit int) ([]EpochSummary, error)
+	PutValidators(ctx context.Context, registry chain.Registry) error
+}
+
+// embeddedAdapter gives an EmbeddedNode the signatures of Client.
+type embeddedAdapter struct{ EmbeddedNode }
+
+func (a embeddedAdapter) GetStatus(context.Context) (Status, error) {
+	return a.EmbeddedNode.GetStatus(), nil
+}
+
+func (a embeddedAdapter) ListEpochs(_ context.Context, limit int) ([]EpochSummary, error) {
+	return a.EmbeddedNode.ListEpochs(limit)
+}
+
+func (a embeddedAdapter) PutValidators(_ context.Context, registry chain.Registry) error {
+	return a.EmbeddedNode.PutValidators(registry)
+}
