@@ -22,6 +22,8 @@ type Announcement struct {
 	Threshold int `json:"threshold,omitempty"`
 	// ProtocolVersion selects the ceremony protocol; 0 selects version 1.
 	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
+	// BeaconPeriod is required in version 2, and must be 0 in version 1.
+	BeaconPeriod BeaconPeriod `json:"beacon_period,omitempty"`
 }
 
 type announcementJSON struct {
@@ -32,6 +34,7 @@ type announcementJSON struct {
 	EpochStart       string          `json:"epoch_start"`
 	Threshold        *int            `json:"threshold"`
 	ProtocolVersion  *uint32         `json:"protocol_version"`
+	BeaconPeriod     *string         `json:"beacon_period"`
 }
 
 // ParseAnnouncement decodes the body of PUT /v1/epochs/{epoch} with an added
@@ -83,6 +86,11 @@ func (d *announcementJSON) parseFields(epoch uint64) (announcement *Announcement
 	if announcement.ProtocolVersion, err = parseOptionalInteger("protocol_version", d.ProtocolVersion); err != nil {
 		return nil, err
 	}
+	if d.BeaconPeriod != nil {
+		if announcement.BeaconPeriod, err = ParseBeaconPeriod(*d.BeaconPeriod); err != nil {
+			return nil, err
+		}
+	}
 	return announcement.Normalize()
 }
 
@@ -106,6 +114,7 @@ func (a *Announcement) applyDefaults() *Announcement {
 		EpochStart:       a.EpochStart.UTC(),
 		Threshold:        cmp.Or(a.Threshold, a.minThreshold()),
 		ProtocolVersion:  cmp.Or(a.ProtocolVersion, ProtocolVersion),
+		BeaconPeriod:     a.BeaconPeriod,
 	}
 }
 
@@ -115,6 +124,8 @@ func (a *Announcement) validate() error {
 		validateTime("ceremony_start", a.CeremonyStart),
 		validateTime("ceremony_deadline", a.CeremonyDeadline),
 		validateTime("epoch_start", a.EpochStart),
+		validateProtocolVersion("protocol_version", a.ProtocolVersion),
+		a.validateBeaconPeriod(),
 	); err != nil {
 		return err
 	}
@@ -125,11 +136,32 @@ func (a *Announcement) validate() error {
 		return fmt.Errorf("epoch_start %s is before ceremony_deadline %s", formatTime(a.EpochStart), formatTime(a.CeremonyDeadline))
 	case a.Threshold < a.minThreshold() || a.Threshold > a.Quorum():
 		return fmt.Errorf("threshold is %d, expected %d to %d for %d members", a.Threshold, a.minThreshold(), a.Quorum(), len(a.Members))
-	case a.ProtocolVersion != ProtocolVersion:
-		return fmt.Errorf("protocol_version is %d, but this release supports only %d", a.ProtocolVersion, ProtocolVersion)
 	}
 	return nil
 }
+
+func validateProtocolVersion(field string, version uint32) error {
+	if version != ProtocolVersion && version != ProtocolVersion2 {
+		return fmt.Errorf("%s is %d, but this release supports only %d and %d", field, version, ProtocolVersion, ProtocolVersion2)
+	}
+	return nil
+}
+
+func (a *Announcement) validateBeaconPeriod() error {
+	switch {
+	case a.ProtocolVersion == ProtocolVersion && a.BeaconPeriod != 0:
+		return fmt.Errorf("beacon_period %s requires protocol_version %d; version %d takes the period from the network file",
+			a.BeaconPeriod, ProtocolVersion2, ProtocolVersion)
+	case a.ProtocolVersion == ProtocolVersion || a.IsChainPaced():
+		return nil
+	case a.BeaconPeriod == 0:
+		return fmt.Errorf("beacon_period is missing; protocol_version %d requires %q or a duration such as \"30s\"", a.ProtocolVersion, chainPacedText)
+	}
+	return validateClockPeriod(time.Duration(a.BeaconPeriod))
+}
+
+// IsChainPaced reports whether the chain, and not the clock, makes the epoch's rounds due.
+func (a *Announcement) IsChainPaced() bool { return a.BeaconPeriod == ChainPaced }
 
 // FaultLimit returns f = (n-1)/3, the number of faulty members tolerated.
 func (a *Announcement) FaultLimit() int { return (len(a.Members) - 1) / 3 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -34,6 +35,10 @@ type Certificate struct {
 	GroupKey       Point
 	Commitments    []Point
 	TranscriptHash Hash
+	// Qualified and Disqualified are the ascending share indexes of the dealers whose
+	// dealings are in the key, and of those that were proven faulty. Only a version 2
+	// success certificate has them.
+	Qualified, Disqualified []int
 	// Signatures is in strictly ascending order of share index.
 	Signatures []MemberSignature
 }
@@ -75,8 +80,10 @@ func (c *Certificate) verify(chainID string, announcement *Announcement) error {
 	if len(c.Commitments) != announcement.Threshold {
 		return fmt.Errorf("commitments has %d entries, expected the threshold %d", len(c.Commitments), announcement.Threshold)
 	}
-	digest := ResultDigest(c.Commitments, c.TranscriptHash)
-	return c.verifySignatures(announcement.Members, announcement.Quorum(), SignedMessage{Kind: KindConfirmation, Subject: digest})
+	if err := c.verifyDealerLists(announcement); err != nil {
+		return err
+	}
+	return c.verifySignatures(announcement.Members, announcement.Quorum(), SignedMessage{Kind: KindConfirmation, Subject: c.ComputeResultDigest()})
 }
 
 func (c *Certificate) verifySignatures(members []Validator, requiredCount int, message SignedMessage) error {
@@ -109,18 +116,29 @@ func (c *Certificate) validate() error {
 		if c.GroupKey != (Point{}) || len(c.Commitments) > 0 || c.TranscriptHash != (Hash{}) {
 			return fmt.Errorf("outcome %q allows no group_key, commitments or transcript_hash", c.Outcome)
 		}
+		if c.hasDealerLists() {
+			return fmt.Errorf("outcome %q allows neither qualified nor disqualified", c.Outcome)
+		}
 	default:
 		return fmt.Errorf("outcome is %s, expected %q or %q", quoteValue(string(c.Outcome)), OutcomeSuccess, OutcomeFailure)
 	}
+	signers := make([]int, len(c.Signatures))
+	for index, entry := range c.Signatures {
+		signers[index] = entry.ShareIndex
+	}
+	return cmp.Or(validateShareIndexes("signatures", signers, MaxCommitteeSize), c.validateDealerLists(MaxCommitteeSize))
+}
+
+func validateShareIndexes(field string, indexes []int, memberCount int) error {
 	previousIndex := 0
-	for _, entry := range c.Signatures {
-		if entry.ShareIndex < 1 || entry.ShareIndex > MaxCommitteeSize {
-			return fmt.Errorf("signatures has share_index %d, expected 1 to %d", entry.ShareIndex, MaxCommitteeSize)
+	for _, index := range indexes {
+		if index < 1 || index > memberCount {
+			return fmt.Errorf("%s has share_index %d, expected 1 to %d", field, index, memberCount)
 		}
-		if entry.ShareIndex <= previousIndex {
-			return fmt.Errorf("signatures has share_index %d after %d, expected distinct ascending indexes", entry.ShareIndex, previousIndex)
+		if index <= previousIndex {
+			return fmt.Errorf("%s has share_index %d after %d, expected distinct ascending indexes", field, index, previousIndex)
 		}
-		previousIndex = entry.ShareIndex
+		previousIndex = index
 	}
 	return nil
 }

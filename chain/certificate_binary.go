@@ -8,8 +8,10 @@ import (
 
 const (
 	binaryFormatVersion = 1
-	shareIndexSize      = 2
-	signatureEntrySize  = shareIndexSize + len(Signature{})
+	// binaryFormatWithDealers has the dealers' lists between the header and the commitments.
+	binaryFormatWithDealers = 2
+	shareIndexSize          = 2
+	signatureEntrySize      = shareIndexSize + len(Signature{})
 )
 
 // binaryHeader starts the binary form, big-endian. The commitments follow, then
@@ -29,8 +31,12 @@ func (c *Certificate) MarshalBinary() ([]byte, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
+	formatVersion := uint8(binaryFormatVersion)
+	if c.hasDealerLists() {
+		formatVersion = binaryFormatWithDealers
+	}
 	data, err := binary.Append(nil, binary.BigEndian, binaryHeader{
-		FormatVersion:   binaryFormatVersion,
+		FormatVersion:   formatVersion,
 		Epoch:           c.Epoch,
 		CeremonyID:      c.CeremonyID,
 		TranscriptHash:  c.TranscriptHash,
@@ -39,6 +45,9 @@ func (c *Certificate) MarshalBinary() ([]byte, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if c.hasDealerLists() {
+		data = append(data, c.encodeDealerLists()...)
 	}
 	for _, commitment := range c.Commitments {
 		data = append(data, commitment[:]...)
@@ -58,15 +67,23 @@ func (c *Certificate) UnmarshalBinary(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("certificate has %d bytes, expected at least %d", len(data), binary.Size(header))
 	}
-	if header.FormatVersion != binaryFormatVersion {
-		return fmt.Errorf("certificate has format version %d, expected %d", header.FormatVersion, binaryFormatVersion)
+	decoded := Certificate{Epoch: header.Epoch, CeremonyID: header.CeremonyID, Outcome: OutcomeFailure, TranscriptHash: header.TranscriptHash}
+	switch header.FormatVersion {
+	case binaryFormatVersion:
+	case binaryFormatWithDealers:
+		listsSize, err := decoded.decodeDealerLists(data[headerSize:])
+		if err != nil {
+			return err
+		}
+		headerSize += listsSize
+	default:
+		return fmt.Errorf("certificate has format version %d, expected %d or %d", header.FormatVersion, binaryFormatVersion, binaryFormatWithDealers)
 	}
 	signaturesOffset := headerSize + int(header.CommitmentCount)*len(Point{})
 	if expected := signaturesOffset + int(header.SignatureCount)*signatureEntrySize; len(data) != expected {
 		return fmt.Errorf("certificate has %d bytes, expected %d for %d commitments and %d signatures",
 			len(data), expected, header.CommitmentCount, header.SignatureCount)
 	}
-	decoded := Certificate{Epoch: header.Epoch, CeremonyID: header.CeremonyID, Outcome: OutcomeFailure, TranscriptHash: header.TranscriptHash}
 	for commitment := range slices.Chunk(data[headerSize:signaturesOffset], len(Point{})) {
 		decoded.Commitments = append(decoded.Commitments, Point(commitment))
 	}

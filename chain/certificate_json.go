@@ -18,6 +18,8 @@ type certificateJSON struct {
 	GroupKey       string                `json:"group_key,omitempty"`
 	Commitments    []string              `json:"commitments,omitempty"`
 	TranscriptHash string                `json:"transcript_hash,omitempty"`
+	Qualified      []int                 `json:"qualified,omitzero"`
+	Disqualified   []int                 `json:"disqualified,omitzero"`
 	Signatures     []memberSignatureJSON `json:"signatures"`
 }
 
@@ -26,7 +28,7 @@ type memberSignatureJSON struct {
 	Signature  string `json:"signature"`
 }
 
-// ParseCertificate decodes a certificate's JSON form and sorts its signatures.
+// ParseCertificate decodes a certificate's JSON form and sorts its signatures and lists.
 // It checks no signature: call [VerifyCertificate] on the result.
 //
 // It accepts the spellings that people type, on which JSON libraries disagree, so
@@ -49,6 +51,8 @@ func ParseCertificate(data []byte) (*Certificate, error) {
 			return nil, err
 		}
 	}
+	certificate.Qualified = slices.Sorted(slices.Values(document.Qualified))
+	certificate.Disqualified = slices.Sorted(slices.Values(document.Disqualified))
 	if certificate.Signatures, err = parseSignatures(document.Signatures); err != nil {
 		return nil, err
 	}
@@ -85,7 +89,8 @@ func parseSignatures(entries []memberSignatureJSON) ([]MemberSignature, error) {
 	return signatures, nil
 }
 
-// MarshalJSON omits group_key, commitments and transcript_hash unless the outcome is success.
+// MarshalJSON omits group_key, commitments and transcript_hash unless the outcome is success,
+// and the dealers' lists unless it is a version 2 success.
 func (c Certificate) MarshalJSON() ([]byte, error) {
 	document := certificateJSON{
 		Epoch:      &c.Epoch,
@@ -98,6 +103,10 @@ func (c Certificate) MarshalJSON() ([]byte, error) {
 		for _, commitment := range c.Commitments {
 			document.Commitments = append(document.Commitments, commitment.String())
 		}
+	}
+	if c.hasDealerLists() {
+		document.Qualified = append([]int{}, c.Qualified...)
+		document.Disqualified = append([]int{}, c.Disqualified...)
 	}
 	for index, entry := range c.Signatures {
 		document.Signatures[index] = memberSignatureJSON{ShareIndex: entry.ShareIndex, Signature: entry.Signature.String()}

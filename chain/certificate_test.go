@@ -51,7 +51,13 @@ func signCertificate(announcement *chain.Announcement, outcome chain.Outcome, si
 	if outcome == chain.OutcomeSuccess {
 		certificate.GroupKey, certificate.TranscriptHash = chain.Point{1}, chain.Hash{2}
 		certificate.Commitments = slices.Repeat([]chain.Point{certificate.GroupKey}, announcement.Threshold)
-		digest := chain.ResultDigest(certificate.Commitments, certificate.TranscriptHash)
+		if announcement.ProtocolVersion == chain.ProtocolVersion2 {
+			certificate.Disqualified = []int{1}
+			for index := 2; index <= len(announcement.Members); index++ {
+				certificate.Qualified = append(certificate.Qualified, index)
+			}
+		}
+		digest := certificate.ComputeResultDigest()
 		domain, payload = chain.ConfirmationDomain, digest[:]
 	}
 	for _, index := range slices.Sorted(slices.Values(signers)) {
@@ -75,7 +81,11 @@ func getProvenOutcome(announcement *chain.Announcement, certificate *chain.Certi
 func TestCertificateNeedsEverySignerAndEveryBit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		memberCount := rapid.IntRange(4, 20).Draw(t, "memberCount")
-		announcement, err := buildAnnouncement(memberCount).Normalize()
+		draft := buildAnnouncement(memberCount)
+		if rapid.Bool().Draw(t, "version 2") {
+			draft = convertToVersion2(draft, chain.ChainPaced)
+		}
+		announcement, err := draft.Normalize()
 		require.NoError(t, err)
 		outcome, signerCount := chain.OutcomeFailure, (memberCount+2)/3
 		if rapid.Bool().Draw(t, "success") {
@@ -140,6 +150,9 @@ func FuzzCertificateBinary(f *testing.F) {
 		signed[outcome] = encoded
 		f.Add(encoded)
 	}
+	withDealers, err := signCertificate(convertToVersion2(announcement, chain.ChainPaced), chain.OutcomeSuccess, []int{1}).MarshalBinary()
+	require.NoError(f, err)
+	f.Add(withDealers)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var certificate chain.Certificate
 		if certificate.UnmarshalBinary(data) != nil {

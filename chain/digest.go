@@ -10,13 +10,14 @@ import (
 // Domain tags. docs/certificate.md specifies the bytes under each; changing
 // them requires a new protocol version.
 const (
-	// ConfirmationDomain tags a confirmation, whose payload is the [ResultDigest].
+	// ConfirmationDomain tags a confirmation, whose payload is [Certificate.ComputeResultDigest].
 	ConfirmationDomain = "tuvara/confirmation/v1"
 	// AbortDomain tags an abort, whose payload is empty.
 	AbortDomain = "tuvara/abort/v1"
 
 	ceremonyDomain = "tuvara/ceremony/v1"
 	resultDomain   = "tuvara/result/v1"
+	resultDomainV2 = "tuvara/result/v2"
 )
 
 // CeremonyID returns the hash that binds every signature, proof and key
@@ -36,6 +37,9 @@ func (a *Announcement) CeremonyID(chainID string) Hash {
 		data = append(data, member.ID[:]...)
 		data = append(data, member.EncryptionKey[:]...)
 	}
+	if a.ProtocolVersion != ProtocolVersion {
+		data = binary.BigEndian.AppendUint64(data, uint64(a.BeaconPeriod))
+	}
 	return sha256.Sum256(joinUnderDomain(ceremonyDomain, data))
 }
 
@@ -45,7 +49,17 @@ func SigningBytes(domain string, ceremonyID Hash, author ValidatorID, payload []
 	return joinUnderDomain(domain, ceremonyID[:], author[:], payload)
 }
 
-// ResultDigest returns the payload of a confirmation: a hash of the public
+// ComputeResultDigest returns the payload of the confirmations in a success
+// certificate. In version 2 it covers the dealers' lists.
+func (c *Certificate) ComputeResultDigest() Hash {
+	digest := ResultDigest(c.Commitments, c.TranscriptHash)
+	if !c.hasDealerLists() {
+		return digest
+	}
+	return sha256.Sum256(joinUnderDomain(resultDomainV2, digest[:], c.encodeDealerLists()))
+}
+
+// ResultDigest returns the payload of a version 1 confirmation: a hash of the public
 // polynomial, whose first commitment is the group key, and of the transcript.
 func ResultDigest(commitments []Point, transcriptHash Hash) Hash {
 	data := binary.BigEndian.AppendUint32(nil, uint32(len(commitments)))

@@ -26,9 +26,14 @@ const (
 	MaxEpochBytes = 1 << 20
 )
 
-// ProtocolVersion is the ceremony protocol that this release runs, and the
-// default of an announcement's protocol_version.
-const ProtocolVersion = 1
+// The protocol versions that an announcement or a schedule can select.
+const (
+	// ProtocolVersion is version 1, the default of protocol_version.
+	ProtocolVersion = 1
+	// ProtocolVersion2 has the beacon period in the announcement, allows
+	// chain-paced epochs, and has the dealers' lists in the certificate.
+	ProtocolVersion2 = 2
+)
 
 // Defaults of the network file's optional fields.
 const (

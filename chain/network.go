@@ -20,7 +20,8 @@ type Network struct {
 	DealingWindow time.Duration
 	// ComplaintWindow is how long a member that holds a quorum of reports waits for connected members.
 	ComplaintWindow time.Duration
-	// BeaconPeriod is the time between beacon rounds, in whole seconds.
+	// BeaconPeriod is the time between beacon rounds, in whole seconds, for version 1
+	// announcements and for the schedule.
 	BeaconPeriod time.Duration
 	// Schedule, if not nil, replaces the chain as the source of announcements.
 	Schedule *Schedule
@@ -42,13 +43,10 @@ func (n *Network) Normalize() (*Network, error) {
 		validateValidators("validators", network.Validators, 1, MaxValidatorCount),
 		validateDuration("dealing_window", network.DealingWindow),
 		validateDuration("complaint_window", network.ComplaintWindow),
-		validateDuration("beacon_period", network.BeaconPeriod),
+		validateClockPeriod(network.BeaconPeriod),
 	)
 	if err != nil {
 		return nil, err
-	}
-	if network.BeaconPeriod%time.Second != 0 {
-		return nil, fmt.Errorf("beacon_period is %s, expected whole seconds as in drand's format", network.BeaconPeriod)
 	}
 	if network.Seeds, err = normalizeSeeds(n.Seeds); err != nil {
 		return nil, err

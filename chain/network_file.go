@@ -29,6 +29,7 @@ type scheduleJSON struct {
 	CommitteeSize   *int    `json:"committee_size,omitempty"`
 	EpochLength     *string `json:"epoch_length,omitempty"`
 	CeremonyTimeout *string `json:"ceremony_timeout,omitempty"`
+	ProtocolVersion *uint32 `json:"protocol_version,omitempty"`
 }
 
 // LoadNetwork reads and parses the network file at path.
@@ -108,6 +109,9 @@ func parseSchedule(document *scheduleJSON) (schedule *Schedule, err error) {
 	if schedule.CeremonyTimeout, err = parseDuration("schedule.ceremony_timeout", document.CeremonyTimeout); err != nil {
 		return nil, err
 	}
+	if schedule.ProtocolVersion, err = parseOptionalInteger("schedule.protocol_version", document.ProtocolVersion); err != nil {
+		return nil, err
+	}
 	return schedule, nil
 }
 
@@ -136,6 +140,10 @@ func (n Network) MarshalJSON() ([]byte, error) {
 			CommitteeSize:   &committeeSize,
 			EpochLength:     formatDuration(schedule.EpochLength),
 			CeremonyTimeout: formatDuration(schedule.CeremonyTimeout),
+		}
+		// A release without version 2 refuses the field, so the default is omitted.
+		if schedule.ProtocolVersion > ProtocolVersion {
+			document.Schedule.ProtocolVersion = &schedule.ProtocolVersion
 		}
 	}
 	return json.Marshal(document)

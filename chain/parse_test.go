@@ -111,7 +111,14 @@ func TestErrorsNameFieldAndValue(t *testing.T) {
 		{"announcement", `7,`, `7, "threshold": 0,`, `threshold is 0`},
 		{"announcement", `7,`, `7, "threshold": 1,`, `threshold is 1, expected 2 to 3`},
 		{"announcement", `7,`, `7, "threshold": 4,`, `threshold is 4, expected 2 to 3`},
-		{"announcement", `7,`, `7, "protocol_version": 2,`, `protocol_version is 2`},
+		{"announcement", `7,`, `7, "protocol_version": 3,`, `protocol_version is 3`},
+		{"announcement", `7,`, `7, "protocol_version": 2,`, `beacon_period is missing`},
+		{"announcement", `7,`, `7, "beacon_period": "chain",`, `beacon_period chain requires protocol_version 2`},
+		{"announcement", `7,`, `7, "protocol_version": 1, "beacon_period": "30s",`, `beacon_period 30s requires protocol_version 2`},
+		{"announcement", `7,`, `7, "protocol_version": 2, "beacon_period": "block",`, `beacon_period "block" is neither`},
+		{"announcement", `7,`, `7, "protocol_version": 2, "beacon_period": "1500ms",`, `expected whole seconds`},
+		{"announcement", `7,`, `7, "protocol_version": 2, "beacon_period": "-1ns",`, `beacon_period is -1ns`},
+		{"announcement", `7,`, `7, "beacon_period": "0s",`, `beacon_period is 0s`},
 		{"announcement", `"ceremony_start.*`, ``, `ceremony_start is missing`},
 		{"announcement", `00:30:00Z`, `00:00:00Z`, `is not after ceremony_start`},
 		{"announcement", `01:00:00Z`, `00:29:59Z`, `epoch_start 2027-01-01T00:29:59Z is before`},
@@ -139,7 +146,7 @@ func TestLoadNetworkAppliesDefaults(t *testing.T) {
 		ChainID: testChainID, AllowPrivateAddresses: true, Validators: members,
 		Seeds:         []chain.Seed{{ID: members[0].ID, Address: "127.0.0.1:7400"}, {ID: members[1].ID, Address: "seed.example.org:7400"}},
 		DealingWindow: 45 * time.Second, ComplaintWindow: 10 * time.Second, BeaconPeriod: 30 * time.Second,
-		Schedule: &chain.Schedule{GenesisTime: testStart, Seed: "c0ffee", CommitteeSize: 4, EpochLength: 6 * time.Hour, CeremonyTimeout: 30 * time.Minute},
+		Schedule: &chain.Schedule{GenesisTime: testStart, Seed: "c0ffee", ProtocolVersion: 1, CommitteeSize: 4, EpochLength: 6 * time.Hour, CeremonyTimeout: 30 * time.Minute},
 	}
 	if !reflect.DeepEqual(network, expected) {
 		t.Errorf("LoadNetwork = %+v, expected %+v", network, expected)

@@ -26,6 +26,8 @@ type Schedule struct {
 	CommitteeSize   int
 	EpochLength     time.Duration
 	CeremonyTimeout time.Duration
+	// ProtocolVersion is that of every announcement; 0 selects version 1.
+	ProtocolVersion uint32
 }
 
 // applyDefaults returns a copy with defaults, a UTC time and a canonical seed.
@@ -36,6 +38,7 @@ func (s *Schedule) applyDefaults() *Schedule {
 		CommitteeSize:   cmp.Or(s.CommitteeSize, DefaultCommitteeSize),
 		EpochLength:     cmp.Or(s.EpochLength, DefaultEpochLength),
 		CeremonyTimeout: cmp.Or(s.CeremonyTimeout, DefaultCeremonyTimeout),
+		ProtocolVersion: cmp.Or(s.ProtocolVersion, ProtocolVersion),
 	}
 }
 
@@ -45,6 +48,7 @@ func (s *Schedule) normalize(validatorCount int) (*Schedule, error) {
 		validateTime("schedule.genesis_time", schedule.GenesisTime),
 		validateDuration("schedule.epoch_length", schedule.EpochLength),
 		validateDuration("schedule.ceremony_timeout", schedule.CeremonyTimeout),
+		validateProtocolVersion("schedule.protocol_version", schedule.ProtocolVersion),
 	); err != nil {
 		return nil, err
 	}
@@ -71,9 +75,9 @@ func (n *Network) ScheduledAnnouncements(now time.Time) (announcements []*Announ
 	var activeEpoch uint64
 	if elapsed := now.Sub(schedule.GenesisTime.Add(schedule.CeremonyTimeout)); elapsed >= 0 {
 		activeEpoch = uint64(elapsed/schedule.EpochLength) + 1
-		announcements = append(announcements, schedule.buildAnnouncement(activeEpoch, shuffled))
+		announcements = append(announcements, n.buildAnnouncement(activeEpoch, shuffled))
 	}
-	upcoming := schedule.buildAnnouncement(activeEpoch+1, shuffled)
+	upcoming := n.buildAnnouncement(activeEpoch+1, shuffled)
 	return append(announcements, upcoming), upcoming.EpochStart
 }
 
@@ -92,10 +96,11 @@ func (n *Network) DeriveAnnouncement(epoch uint64) (*Announcement, error) {
 	if epoch < 1 || epoch > lastEpoch {
 		return nil, fmt.Errorf("epoch is %d, expected 1 to %d, the schedule's last epoch in the year %d", epoch, lastEpoch, maxYear)
 	}
-	return schedule.buildAnnouncement(epoch, shuffleValidators(n.Validators, schedule.Seed)), nil
+	return n.buildAnnouncement(epoch, shuffleValidators(n.Validators, schedule.Seed)), nil
 }
 
-func (s *Schedule) buildAnnouncement(epoch uint64, shuffled []Validator) *Announcement {
+func (n *Network) buildAnnouncement(epoch uint64, shuffled []Validator) *Announcement {
+	s := n.Schedule.applyDefaults()
 	firstIndex := int((epoch-1)%uint64(len(shuffled))) * (s.CommitteeSize / 3)
 	members := make([]Validator, s.CommitteeSize)
 	for index := range members {
@@ -103,7 +108,13 @@ func (s *Schedule) buildAnnouncement(epoch uint64, shuffled []Validator) *Announ
 	}
 	start := s.GenesisTime.Add(time.Duration(epoch-1) * s.EpochLength)
 	deadline := start.Add(s.CeremonyTimeout)
-	announcement := Announcement{Epoch: epoch, Members: members, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline}
+	announcement := Announcement{
+		Epoch: epoch, Members: members, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline,
+		ProtocolVersion: s.ProtocolVersion,
+	}
+	if s.ProtocolVersion == ProtocolVersion2 {
+		announcement.BeaconPeriod = BeaconPeriod(cmp.Or(n.BeaconPeriod, DefaultBeaconPeriod))
+	}
 	return announcement.applyDefaults()
 }
 

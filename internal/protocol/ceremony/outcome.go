@@ -96,8 +96,27 @@ func (o *outcome) deriveGroupKey(dealings, reports *broadcastRound) {
 	}
 	transcriptHash := sha256.Sum256(slices.Concat(
 		[]byte("tuvara/transcript/v1\x00"), o.id[:], dealings.decision[:], reports.decision[:]))
-	digest := chain.ResultDigest(o.listCommitments(), transcriptHash)
-	o.summary.TranscriptHash, o.summary.ResultDigest = transcriptHash[:], digest[:]
+	o.summary.TranscriptHash = transcriptHash[:]
+	digest := o.buildUnsignedSuccess().ComputeResultDigest()
+	o.summary.ResultDigest = digest[:]
+}
+
+// buildUnsignedSuccess returns the result in the summary as a success certificate without signatures.
+func (o *outcome) buildUnsignedSuccess() *chain.Certificate {
+	commitments := o.listCommitments()
+	certificate := &chain.Certificate{
+		Outcome: chain.OutcomeSuccess, GroupKey: commitments[0], Commitments: commitments,
+		TranscriptHash: chain.Hash(o.summary.TranscriptHash),
+	}
+	if o.announcement.ProtocolVersion == chain.ProtocolVersion2 {
+		for _, dealer := range o.summary.Qualified {
+			certificate.Qualified = append(certificate.Qualified, int(dealer))
+		}
+		for _, dealer := range o.summary.Disqualified {
+			certificate.Disqualified = append(certificate.Disqualified, int(dealer))
+		}
+	}
+	return certificate
 }
 
 func (o *outcome) classifyDealers(dealings, reports *broadcastRound) {
@@ -198,7 +217,8 @@ func (o *outcome) collectRevealedShares(dealing *Message) map[int]dkg.Share {
 func (o *outcome) addCertificate(certificate *chain.Certificate) (signed Message, isNew bool) {
 	switch {
 	case certificate.Outcome == chain.OutcomeSuccess && o.success == nil:
-		o.success, o.successDigest = certificate, chain.ResultDigest(certificate.Commitments, certificate.TranscriptHash)
+		o.success = certificate
+		o.successDigest = certificate.ComputeResultDigest()
 		return Message{Kind: KindConfirmation, Subject: o.successDigest}, true
 	case certificate.Outcome == chain.OutcomeFailure && o.failure == nil:
 		o.failure = certificate
@@ -224,11 +244,8 @@ func (o *outcome) buildCertificate() *chain.Certificate {
 	var certificate *chain.Certificate
 	switch aborts := o.transcript.byTopic[topic{kind: KindAbort}]; {
 	case len(confirmations) >= o.quorum:
-		commitments := o.listCommitments()
-		signers, certificate = confirmations[:o.quorum], &chain.Certificate{
-			Outcome: chain.OutcomeSuccess, GroupKey: commitments[0], Commitments: commitments,
-			TranscriptHash: chain.Hash(o.summary.TranscriptHash),
-		}
+		signers = confirmations[:o.quorum]
+		certificate = o.buildUnsignedSuccess()
 	case o.failure == nil && len(aborts) > o.faultLimit:
 		signers, certificate = aborts[:o.faultLimit+1], &chain.Certificate{Outcome: chain.OutcomeFailure}
 	default:
