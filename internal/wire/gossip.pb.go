@@ -27,7 +27,7 @@ type GossipFrame struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *GossipLinkStatus      `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Pushed []*GossipRecord        `protobuf:"bytes,2,rep,name=pushed,proto3" json:"pushed,omitempty"`
-	// The reply to requests, or referrals that accompany goodbye.
+	// The reply to requests, or referrals that accompany is_closing.
 	Fetched []*GossipRecord `protobuf:"bytes,3,rep,name=fetched,proto3" json:"fetched,omitempty"`
 	// Three values per announced record: key, version, hash prefix.
 	Stamps []uint64 `protobuf:"fixed64,4,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
@@ -42,7 +42,7 @@ type GossipFrame struct {
 	Ping                bool     `protobuf:"varint,10,opt,name=ping,proto3" json:"ping,omitempty"`
 	Pong                bool     `protobuf:"varint,11,opt,name=pong,proto3" json:"pong,omitempty"`
 	// The sender closes the connection on purpose.
-	Goodbye bool `protobuf:"varint,12,opt,name=goodbye,proto3" json:"goodbye,omitempty"`
+	IsClosing bool `protobuf:"varint,12,opt,name=is_closing,json=isClosing,proto3" json:"is_closing,omitempty"`
 	// Asks the receiver to dial the sender's advertised addresses and send this value as challenge.
 	ProbeRequest uint64       `protobuf:"fixed64,13,opt,name=probe_request,json=probeRequest,proto3" json:"probe_request,omitempty"`
 	Challenge    uint64       `protobuf:"fixed64,14,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -166,9 +166,9 @@ func (x *GossipFrame) GetPong() bool {
 	return false
 }
 
-func (x *GossipFrame) GetGoodbye() bool {
+func (x *GossipFrame) GetIsClosing() bool {
 	if x != nil {
-		return x.Goodbye
+		return x.IsClosing
 	}
 	return false
 }
@@ -301,7 +301,7 @@ type GossipLinkStatus struct {
 	IsBusy bool `protobuf:"varint,2,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	// The sender asks for one push per second.
 	IsBatching bool `protobuf:"varint,3,opt,name=is_batching,json=isBatching,proto3" json:"is_batching,omitempty"`
-	// Version 2 only. The sender forwards nothing, asks its parent for records with a ping, and asks for few stamps.
+	// The sender forwards nothing, asks its parent for records with a ping, and asks for few stamps.
 	IsQuiet       bool `protobuf:"varint,4,opt,name=is_quiet,json=isQuiet,proto3" json:"is_quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -562,9 +562,9 @@ type GossipProof struct {
 	Challenge uint64                 `protobuf:"fixed64,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Nonce     []byte                 `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Version 2 only. The process answered on its own link: see allows_relay.
+	// The process answered on its own link: see allows_relay.
 	IsRelayed bool `protobuf:"varint,4,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
-	// Version 2 only. The probe failed in a name lookup or after the handshake, so a process may run at the addresses.
+	// The probe failed in a name lookup or after the handshake, so a process may run at the addresses.
 	IsInconclusive bool `protobuf:"varint,5,opt,name=is_inconclusive,json=isInconclusive,proto3" json:"is_inconclusive,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -684,7 +684,7 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\ttuvara.v1\"\x85\x06\n" +
+	"\fgossip.proto\x12\ttuvara.v1\"\x8a\x06\n" +
 	"\vGossipFrame\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.tuvara.v1.GossipLinkStatusR\x06status\x12/\n" +
 	"\x06pushed\x18\x02 \x03(\v2\x17.tuvara.v1.GossipRecordR\x06pushed\x121\n" +
@@ -697,8 +697,9 @@ const file_gossip_proto_rawDesc = "" +
 	"\vcertificate\x18\t \x01(\fR\vcertificate\x12\x12\n" +
 	"\x04ping\x18\n" +
 	" \x01(\bR\x04ping\x12\x12\n" +
-	"\x04pong\x18\v \x01(\bR\x04pong\x12\x18\n" +
-	"\agoodbye\x18\f \x01(\bR\agoodbye\x12#\n" +
+	"\x04pong\x18\v \x01(\bR\x04pong\x12\x1d\n" +
+	"\n" +
+	"is_closing\x18\f \x01(\bR\tisClosing\x12#\n" +
 	"\rprobe_request\x18\r \x01(\x06R\fprobeRequest\x12\x1c\n" +
 	"\tchallenge\x18\x0e \x01(\x06R\tchallenge\x12,\n" +
 	"\x05proof\x18\x0f \x01(\v2\x16.tuvara.v1.GossipProofR\x05proof\x12\x14\n" +

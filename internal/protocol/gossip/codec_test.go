@@ -42,7 +42,7 @@ func TestEncodedFramesFitAndRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sent := makeMessage(func() int { return rapid.SampledFrom([]int{0, 1, 32, 33, 65, 513}).Draw(t, "length") })
 		sent.Status, sent.Proof = rapid.Make[*LinkStatus]().Draw(t, "status"), rapid.Make[*standby.Proof]().Draw(t, "proof")
-		sent.Ping, sent.Pong, sent.Goodbye = rapid.Bool().Draw(t, "ping"), rapid.Bool().Draw(t, "pong"), rapid.Bool().Draw(t, "goodbye")
+		sent.Ping, sent.Pong, sent.IsClosing = rapid.Bool().Draw(t, "ping"), rapid.Bool().Draw(t, "pong"), rapid.Bool().Draw(t, "isClosing")
 		sent.Challenge, sent.ProbeRequest = rapid.Uint64().Draw(t, "challenge"), rapid.Make[standby.Request]().Draw(t, "probe request")
 		sent.IsPadded = rapid.Bool().Draw(t, "padding")
 		sent.ObservedIP = rapid.SampledFrom([]netip.Addr{{}, netip.IPv4Unspecified(), netip.IPv6Loopback()}).Draw(t, "observed IP")

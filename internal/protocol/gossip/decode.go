@@ -32,7 +32,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		Pushed: d.decodeRecords(frame.Pushed), Fetched: d.decodeRecords(frame.Fetched),
 		Stamps: d.decodeStamps(frame.Stamps), Requests: frame.Requests, Digests: d.decodeDigests(frame.Digests),
 		Outcomes: d.decodeOutcomes(frame.Outcomes), CertificateRequests: frame.CertificateRequests,
-		Ping: frame.Ping, Pong: frame.Pong, Goodbye: frame.Goodbye, Challenge: frame.Challenge,
+		Ping: frame.Ping, Pong: frame.Pong, IsClosing: frame.IsClosing, Challenge: frame.Challenge,
 		Topic: Topic(frame.Topic), TopicPayload: frame.TopicPayload, IsPadded: len(frame.Padding) > 0,
 		ProbeRequest: standby.Request{Challenge: frame.ProbeRequest},
 	}

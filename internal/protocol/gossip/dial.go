@@ -95,9 +95,9 @@ func (d *dialer) listUnresponsiveLinks(peer chain.ValidatorID) []*link {
 	return d.links.filterLinks(func(l *link) bool { return l.Peer == peer && l.isUnresponsive })
 }
 
-// handleGoodbye schedules auxiliary dials after the peer closed l on purpose. They continue while they are evicted too,
+// handlePeerClose schedules auxiliary dials after the peer closed l on purpose. They continue while they are evicted too,
 // and each runs anti-entropy. They go to random validators: dialing the full peer again would evict without end.
-func (d *dialer) handleGoodbye(l *link) {
+func (d *dialer) handlePeerClose(l *link) {
 	queueLength := map[dialPurpose]int{purposeRandom: 1, purposeRedial: maxQueuedRedials}[l.purpose]
 	for range queueLength - len(d.redialQueue) {
 		if candidate := d.drawCandidate(); candidate != nil {

@@ -59,7 +59,7 @@ func takeItems[Item any](items *[]Item, limit int) []Item {
 }
 
 func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
-	frame.Ping, frame.Pong, frame.Goodbye = message.Ping, message.Pong, message.Goodbye
+	frame.Ping, frame.Pong, frame.IsClosing = message.Ping, message.Pong, message.IsClosing
 	frame.ProbeRequest, frame.Challenge = message.ProbeRequest.Challenge, message.Challenge
 	frame.ObservedIp = message.ObservedIP.AsSlice()
 	frame.Topic, frame.TopicPayload = uint32(message.Topic), message.TopicPayload

@@ -88,9 +88,7 @@ func (i *identity) sendGreeting(l *link) {
 	if own := i.table.Get(i.self); own != nil {
 		message.Pushed = append(message.Pushed, own)
 	}
-	if l.HasExtensions {
-		message.ObservedIP = l.RemoteIP
-	}
+	message.ObservedIP = l.RemoteIP
 }
 
 func (i *identity) receiveMessage(l *link, message *Message) {
@@ -135,11 +133,7 @@ func (i *identity) checkReachability() {
 		return
 	}
 	i.isCheckingReachability = true
-	peers := i.drawPeers(standby.PeerCount, func(l *link) bool { return l.HasExtensions })
-	if len(peers) < standby.PeerCount {
-		peers = i.DrawPeers(standby.PeerCount)
-	}
-	i.detector.StartCheck(i.instant, standby.Request{IsFullSize: true}, peers, func(result standby.Result) {
+	i.detector.StartCheck(i.instant, standby.Request{IsFullSize: true}, i.DrawPeers(standby.PeerCount), func(result standby.Result) {
 		i.output.Reachability, i.isCheckingReachability = &result, false
 	})
 }
@@ -189,9 +183,6 @@ func (i *identity) LinkRendezvous() (chain.ValidatorID, bool) {
 
 func (i *identity) SendRequest(peer chain.ValidatorID, request standby.Request) {
 	l := i.links.findResponsiveLink(peer)
-	if !l.HasExtensions {
-		request = standby.Request{Challenge: request.Challenge}
-	}
 	if l.outgoing != nil && l.outgoing.ProbeRequest.Challenge != 0 {
 		l.outgoing = nil // a message holds one request
 	}

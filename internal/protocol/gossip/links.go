@@ -20,8 +20,8 @@ type LinkInfo struct {
 	Nonce      standby.Nonce
 	RemoteIP   netip.Addr
 	IsOutbound bool
-	// HasExtensions means that the peer speaks protocol version 2.
-	HasExtensions bool
+	// WireVersion is the version that the connection negotiated.
+	WireVersion int
 }
 
 // link is the state of one open connection.
@@ -56,7 +56,7 @@ func (l *link) isInTree() bool {
 
 // canServeQuietNode reports whether the peer is idle, and can send batches and delayed stamps.
 func (l *link) canServeQuietNode() bool {
-	return l.HasExtensions && l.hasReceived && !l.remoteStatus.IsBusy && !l.isUnresponsive
+	return l.hasReceived && !l.remoteStatus.IsBusy && !l.isUnresponsive
 }
 
 func (l *link) hasQuietEnd() bool { return l.localStatus.IsQuiet || l.remoteStatus.IsQuiet }
@@ -79,7 +79,7 @@ func (s *linkSet) addLink(info LinkInfo, nextChange uint64) *link {
 
 // closeLink tells the peer that the close is deliberate.
 func (s *linkSet) closeLink(l *link) {
-	s.composeMessage(l).Goodbye = true
+	s.composeMessage(l).IsClosing = true
 	s.removeLink(l)
 }
 

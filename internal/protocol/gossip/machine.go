@@ -278,8 +278,8 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 		m.dialer.resumeDialing()
 	}
 	m.identity.receiveMessage(l, message)
-	if message.Goodbye {
-		m.dialer.handleGoodbye(l)
+	if message.IsClosing {
+		m.dialer.handlePeerClose(l)
 		m.links.removeLink(l)
 		return nil
 	}

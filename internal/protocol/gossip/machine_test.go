@@ -56,7 +56,7 @@ func TestEvictionAddsAuxiliaryLinkWithoutDisplacingRandomLinks(t *testing.T) {
 	acceptDials()
 	evicted := machine.links.listOutboundLinks(purposeRandom)[0]
 	kept := machine.links.listOutboundLinks(purposeRandom)[1:]
-	deliverMessage(t, machine, evicted.ID, &Message{Goodbye: true})
+	deliverMessage(t, machine, evicted.ID, &Message{IsClosing: true})
 	acceptDials()
 	if links := machine.links.listOutboundLinks(purposeRedial); len(links) != 1 || links[0].Peer == evicted.Peer {
 		t.Errorf("auxiliary links are %v, expected one to a peer other than the evicting one", links)

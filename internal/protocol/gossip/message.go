@@ -10,15 +10,15 @@ import (
 
 // Message is the decoded form of a GossipFrame; proto/gossip.proto documents the fields. Its records are unverified.
 type Message struct {
-	Status              *LinkStatus
-	Pushed, Fetched     []*addresstable.Entry
-	Stamps              []addresstable.Stamp
-	Requests            []uint64
-	Digests             []addresstable.Digest
-	Outcomes            []EpochOutcome
-	CertificateRequests []uint64
-	Certificate         *chain.Certificate
-	Ping, Pong, Goodbye bool
+	Status                *LinkStatus
+	Pushed, Fetched       []*addresstable.Entry
+	Stamps                []addresstable.Stamp
+	Requests              []uint64
+	Digests               []addresstable.Digest
+	Outcomes              []EpochOutcome
+	CertificateRequests   []uint64
+	Certificate           *chain.Certificate
+	Ping, Pong, IsClosing bool
 	// ProbeRequest is absent if its Challenge is 0.
 	ProbeRequest standby.Request
 	Challenge    uint64

@@ -56,7 +56,7 @@ type Probe struct {
 
 // BuildMessage returns the only message of the probe's connection.
 func (p Probe) BuildMessage() *Message {
-	return &Message{Challenge: p.Request.Challenge, IsPadded: p.Request.IsFullSize, Goodbye: true}
+	return &Message{Challenge: p.Request.Challenge, IsPadded: p.Request.IsFullSize, IsClosing: true}
 }
 
 // SelfProbe asks which process of the node's own validator completes a handshake at its one address.
@@ -72,7 +72,7 @@ type AddressQuery struct {
 }
 
 // BuildMessage returns the only message of the query's connection.
-func (AddressQuery) BuildMessage() *Message { return &Message{Goodbye: true} }
+func (AddressQuery) BuildMessage() *Message { return &Message{IsClosing: true} }
 
 // Commit is one atomic write.
 type Commit struct {

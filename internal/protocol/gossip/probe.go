@@ -55,6 +55,6 @@ func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
 	case probe.Request.AllowsRelay && other != nil:
 		other.relayed, s.links.composeMessage(other).Challenge = probe, probe.Request.Challenge
 	default:
-		s.links.composeMessage(requester).Proof = &standby.Proof{Challenge: probe.Request.Challenge, IsInconclusive: proof != nil && requester.HasExtensions}
+		s.links.composeMessage(requester).Proof = &standby.Proof{Challenge: probe.Request.Challenge, IsInconclusive: proof != nil}
 	}
 }

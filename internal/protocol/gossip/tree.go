@@ -129,7 +129,7 @@ func (t *pushTree) sendStatusChanges() {
 	isQuiet := t.isBusy && t.quiet.isAllowed()
 	isBusyLeaf := t.isBusy && t.links.countLinks((*link).isInTree) == 1
 	for _, l := range t.links.open {
-		status := LinkStatus{IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: (isQuiet || isBusyLeaf) && l.isInTree(), IsQuiet: isQuiet && l.HasExtensions}
+		status := LinkStatus{IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: (isQuiet || isBusyLeaf) && l.isInTree(), IsQuiet: isQuiet}
 		if status != l.localStatus {
 			sent := status
 			l.localStatus, t.links.composeMessage(l).Status = status, &sent

@@ -7,7 +7,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// The domain tells the signer's state, so that peers of protocol version 1 relay it too.
+// The domain tells the signer's state.
 const (
 	activeProofDomain  = "tuvara/process-proof/v1"
 	standbyProofDomain = "tuvara/standby-proof/v1"

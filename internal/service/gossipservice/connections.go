@@ -49,7 +49,7 @@ func (c connection) describeLink() gossip.LinkInfo {
 	remote, _ := netip.ParseAddrPort(info.Address) // a socket's address always parses
 	return gossip.LinkInfo{
 		Peer: info.Peer, Nonce: standby.Nonce(info.Nonce), RemoteIP: remote.Addr().Unmap(), IsOutbound: info.Outbound,
-		HasExtensions: info.Version >= transport.Version2,
+		WireVersion: info.Version,
 	}
 }
 
@@ -152,7 +152,7 @@ func (m *connectionManager) receiveFirstMessage(conn connection, info gossip.Lin
 // readMessages returns the reason why the link ended. A topic without a handler is ignored; the transport has charged it.
 func (m *connectionManager) readMessages(conn connection, info gossip.LinkInfo) error {
 	s := m.service
-	if link, hasTopics := s.findTopicLink(info); hasTopics {
+	if link, isOpen := s.findTopicLink(info); isOpen {
 		for _, handler := range s.topics {
 			handler.HandleLinkOpened(link)
 			defer handler.HandleLinkClosed(link)
@@ -167,7 +167,7 @@ func (m *connectionManager) readMessages(conn connection, info gossip.LinkInfo) 
 			return err
 		}
 		if handler := s.topics[message.Topic]; handler != nil {
-			if link, hasTopics := s.findTopicLink(info); hasTopics {
+			if link, isOpen := s.findTopicLink(info); isOpen {
 				handler.HandlePayload(link, message.TopicPayload)
 			}
 		}
@@ -205,7 +205,6 @@ func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dia
 	conn := connection{dialed}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	request.IsPadded = request.IsPadded && conn.describeLink().HasExtensions
 	conn.SendMessage(request)
 	for range maxProbeFrames {
 		reply, err := conn.receiveMessage()

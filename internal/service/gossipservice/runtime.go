@@ -312,9 +312,9 @@ func (r *Runtime) filterRequests(peer chain.ValidatorID, message *gossip.Message
 	}
 	filtered := &gossip.Message{
 		Status: message.Status, Pushed: message.Pushed, Fetched: message.Fetched, Certificate: message.Certificate,
-		Pong: message.Pong, Goodbye: message.Goodbye, Proof: message.Proof, ObservedIP: message.ObservedIP,
+		Pong: message.Pong, IsClosing: message.IsClosing, Proof: message.Proof, ObservedIP: message.ObservedIP,
 	}
-	if message.Goodbye {
+	if message.IsClosing {
 		filtered.Challenge = message.Challenge // a probe's connection closes after this one reply
 	}
 	return filtered

@@ -8,12 +8,14 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 )
 
-// Link describes a gossip link that carries topics. A peer can have several.
+// Link describes a gossip link. A peer can have several.
 type Link struct {
 	ID   gossip.LinkID
 	Peer chain.ValidatorID
 	// IsOutbound is true if this node chose the peer. IsTree is true if the link is in the push tree now.
 	IsOutbound, IsTree bool
+	// WireVersion is transport.Version2 or transport.Version3.
+	WireVersion int
 }
 
 // TopicHandler receives the events of one topic. The calls for one link are ordered, those for different links are
@@ -32,25 +34,24 @@ func (s *Service) SendTopic(id gossip.LinkID, topic gossip.Topic, payload []byte
 	s.sendMessage(id, &gossip.Message{Topic: topic, TopicPayload: payload})
 }
 
-// ListLinks returns the open links that carry topics, oldest first.
+// ListLinks returns the open links, oldest first.
 func (s *Service) ListLinks() (links []Link) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(s.links)) {
-		if info := s.links[id].LinkInfo; info.HasExtensions {
-			links = append(links, s.describeLink(info))
-		}
+		links = append(links, s.describeLink(s.links[id].LinkInfo))
 	}
 	return links
 }
 
-// findTopicLink returns false if the link is closed or carries no topics.
+// findTopicLink returns false if the link is closed.
 func (s *Service) findTopicLink(info gossip.LinkInfo) (Link, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.describeLink(info), s.links[info.ID].HasExtensions
+	_, isOpen := s.links[info.ID]
+	return s.describeLink(info), isOpen
 }
 
 func (s *Service) describeLink(info gossip.LinkInfo) Link {
-	return Link{ID: info.ID, Peer: info.Peer, IsOutbound: info.IsOutbound, IsTree: s.machine.IsTreeLink(info.ID)}
+	return Link{ID: info.ID, Peer: info.Peer, IsOutbound: info.IsOutbound, IsTree: s.machine.IsTreeLink(info.ID), WireVersion: info.WireVersion}
 }

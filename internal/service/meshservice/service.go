@@ -93,8 +93,7 @@ func (s *Service) SetPeers(peers []chain.ValidatorID) {
 }
 
 // RequestConnections connects to validators that need not be expected peers, for mesh.LeaseDuration from now. The
-// caller repeats it while it needs them. Both ends report such a connection to their Handler. It needs
-// transport.Version2 at the other end.
+// caller repeats it while it needs them. Both ends report such a connection to their Handler.
 func (s *Service) RequestConnections(peers []chain.ValidatorID) {
 	s.handleEvent(func(now time.Time) mesh.Output {
 		if !s.isStarted {
@@ -122,7 +121,7 @@ func (s *Service) Send(peer chain.ValidatorID, priority transport.Priority, payl
 	return conn != nil && conn.Send(priority, payload)
 }
 
-// GetVersion returns the protocol version of the connection to peer, or 0 if there is none.
+// GetVersion returns the wire version of the connection to peer, or 0 if there is none.
 func (s *Service) GetVersion(peer chain.ValidatorID) int {
 	if conn := s.getConnection(peer); conn != nil {
 		return conn.Info().Version

@@ -261,8 +261,8 @@ func TestRequestedConnectionLastsWhileItsLeaseIsRenewed(t *testing.T) {
 			}
 			requester.sendPayloads(t, peer, "request")
 			peer.sendPayloads(t, requester, "reply")
-			if len(requester.Peers())+len(peer.Peers()) != 0 || peer.GetVersion(requester.id) != transport.Version2 {
-				t.Error("Peers lists the connection, or GetVersion does not return 2")
+			if len(requester.Peers())+len(peer.Peers()) != 0 || peer.GetVersion(requester.id) != transport.Version3 {
+				t.Error("Peers lists the connection, or GetVersion does not return 3")
 			}
 			advanceTime(mesh.LeaseDuration / 2)
 			requester.expectEvents(t, "connected", "reply", "disconnected")

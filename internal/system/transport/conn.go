@@ -17,7 +17,7 @@ type ConnInfo struct {
 	Peer  chain.ValidatorID
 	Nonce ProcessNonce
 	Kind  Kind
-	// Version is the highest protocol version that both ends speak.
+	// Version is the highest wire version that both ends speak.
 	Version  int
 	Outbound bool
 	// Address is the remote IP and port of the socket.
@@ -65,8 +65,7 @@ func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*C
 		stream:        stream,
 		info:          info,
 		readSemaphore: make(chan struct{}, 1),
-		reader:        frameReader{source: stream, version: info.Version, maxFrameSize: kindProperties[info.Kind].maxFrameSize},
-		peerClock:     peerClock{version: info.Version},
+		reader:        frameReader{source: stream, maxFrameSize: kindProperties[info.Kind].maxFrameSize},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	socket.spendBudget = c.spendBudget

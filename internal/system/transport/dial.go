@@ -45,9 +45,7 @@ func (t *Transport) dialPeer(ctx context.Context, kind Kind, peer chain.Validato
 	defer context.AfterFunc(t.ctx, cancel)()
 	dial := &peerDial{transport: t, kind: kind, peer: peer}
 	conn, err := raceAttempts(ctx, addresses, dial.dialAddress)
-	if kind != KindTransient { // which a Version1 peer of the same chain does not know
-		t.foreignChains.recordDial(t.config.Clock.Now().Monotonic, peer, err)
-	}
+	t.foreignChains.recordDial(t.config.Clock.Now().Monotonic, peer, err)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", peer.Short(), err)
 	}

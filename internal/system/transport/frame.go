@@ -17,7 +17,7 @@ const (
 
 type frameKind uint32
 
-// Every kind but frameData is a heartbeat. Those after frameHeartbeat need Version2.
+// Every kind but frameData is a heartbeat.
 const (
 	frameData frameKind = iota
 	frameHeartbeat
@@ -48,9 +48,9 @@ func writeFrame(writer *bufio.Writer, f frame) error {
 }
 
 type frameReader struct {
-	source                io.Reader
-	version, maxFrameSize int
-	buffer                [timestampSize]byte
+	source       io.Reader
+	maxFrameSize int
+	buffer       [timestampSize]byte
 }
 
 // readFrame calls admit with the number of bytes that follow the header, before it reads them.
@@ -59,7 +59,7 @@ func (r *frameReader) readFrame(admit func(size int) error) (frame, error) {
 		return frame{}, err
 	}
 	header := binary.BigEndian.Uint32(r.buffer[:])
-	if kind := frameKind(-header); kind == frameHeartbeat || r.version >= Version2 && kind != frameData && kind < frameKindCount {
+	if kind := frameKind(-header); kind != frameData && kind < frameKindCount {
 		if err := admit(timestampSize); err != nil {
 			return frame{}, err
 		}

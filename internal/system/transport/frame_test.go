@@ -25,7 +25,7 @@ func encodeFrames(frames ...frame) []byte {
 }
 
 func decodeFrames(source io.Reader) (frames []frame, err error) {
-	reader := frameReader{source: source, version: Version2, maxFrameSize: MaxMeshFrameSize}
+	reader := frameReader{source: source, maxFrameSize: MaxMeshFrameSize}
 	for {
 		f, err := reader.readFrame(func(int) error { return nil })
 		if err != nil {

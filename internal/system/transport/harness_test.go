@@ -81,7 +81,7 @@ func dialRawTCP(t *testing.T, network *transporttest.Network, source netip.Addr,
 	return raw
 }
 
-// startRawConnection returns a bare TLS client of Version1 and the Conn that a Transport accepted from it.
+// startRawConnection returns a bare TLS client of Version2 and the Conn that a Transport accepted from it.
 func startRawConnection(t *testing.T, network *transporttest.Network) (*tls.Conn, *transport.Conn, *testNode) {
 	t.Helper()
 	client, server := startNode(t, network, 0), startNode(t, network, 1)

@@ -15,20 +15,21 @@ const (
 	kindCount
 )
 
-// The versions of the wire protocol, negotiated with ALPN. A Version1 peer closes a connection on an unknown payload.
+// The versions of the wire protocol, negotiated with ALPN. A service sends the payloads that a version adds only on
+// connections of that version.
 const (
-	Version1 = 1
 	Version2 = 2
+	Version3 = 3
 )
 
 var kindProperties = [kindCount]struct {
-	name                                   string
-	minVersion, maxFrameSize, maxQueueSize int
+	name                       string
+	maxFrameSize, maxQueueSize int
 }{
-	KindGossip:    {"gossip", Version1, MaxGossipFrameSize, MaxGossipQueueSize},
-	KindMesh:      {"mesh", Version1, MaxMeshFrameSize, MaxMeshQueueSize},
-	KindProbe:     {name: "probe", minVersion: Version1},
-	KindTransient: {"transient", Version2, MaxMeshFrameSize, MaxMeshQueueSize},
+	KindGossip:    {"gossip", MaxGossipFrameSize, MaxGossipQueueSize},
+	KindMesh:      {"mesh", MaxMeshFrameSize, MaxMeshQueueSize},
+	KindProbe:     {name: "probe"},
+	KindTransient: {"transient", MaxMeshFrameSize, MaxMeshQueueSize},
 }
 
 // String returns "gossip", "mesh", "probe" or "transient".

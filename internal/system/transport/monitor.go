@@ -49,7 +49,7 @@ func (c *Conn) handleTick(isBusy bool) {
 	}
 	c.rtt.Store(int64(c.socket.getRTT()))
 	kind := frameHeartbeat
-	if isIdle && isBusy && c.info.Version >= Version2 {
+	if isIdle && isBusy {
 		kind = frameSuspension
 		c.suspendedTicks.Store(suspensionTicks)
 	}

@@ -13,20 +13,18 @@ import (
 // clock, so a local step does not affect it.
 //
 // A heartbeat is a lower bound of the peer's clock: one that waited in a queue, or for a paused process, looks like a
-// clock that stepped back. So the estimate moves forward at once, but back only after a confirmation. In Version2 that
-// is the reply to a request, whose round trip bounds the error. In Version1 it is a later heartbeat.
+// clock that stepped back. So the estimate moves forward at once, but back only after a confirmation: the reply to a
+// request, whose round trip bounds the error.
 type peerClock struct {
-	version int
-
 	mutex sync.Mutex
 	// origin is the peer's wall clock at local monotonic time 0.
 	origin    time.Time
 	hasSample bool
 	// isConfirmed is false while origin rests only on heartbeats that are behind the local clock.
 	isConfirmed bool
-	// isInDoubt is true from doubtedAt until the confirmation.
-	isInDoubt bool
-	doubtedAt time.Duration
+	// isAwaitingReply is true from requestedAt until the confirmation.
+	isAwaitingReply bool
+	requestedAt     time.Duration
 }
 
 // addSample takes a heartbeat that arrived at now, and reports whether the caller must send a frameClockRequest.
@@ -38,24 +36,23 @@ func (p *peerClock) addSample(now clock.Reading, heartbeat frame, rtt time.Durat
 		expected = getClockOrigin(now)
 		p.origin, p.hasSample = sample, true
 	}
-	lag, doubtDuration := expected.Sub(sample), now.Monotonic-p.doubtedAt
-	isReply := p.isInDoubt && heartbeat.kind == frameClockReply
+	lag, replyDelay := expected.Sub(sample), now.Monotonic-p.requestedAt
+	isReply := p.isAwaitingReply && heartbeat.kind == frameClockReply
 	switch {
 	case lag <= clockTolerance:
-	case isReply && lag <= doubtDuration-rtt:
+	case isReply && lag <= replyDelay-rtt:
 		sample = expected
 	case isReply:
 		// The sample is too low by at most the excess round trip.
-		needsRequest = doubtDuration-rtt > clockTolerance
-	case p.version == Version1 && (lag > ReceiveTimeout || p.isInDoubt && doubtDuration >= monitorInterval):
-	case p.isInDoubt:
+		needsRequest = replyDelay-rtt > clockTolerance
+	case p.isAwaitingReply:
 		return false
 	default:
-		p.isInDoubt, p.doubtedAt = true, now.Monotonic
-		return p.version >= Version2
+		p.isAwaitingReply, p.requestedAt = true, now.Monotonic
+		return true
 	}
 	p.origin, p.isConfirmed = sample, true
-	p.isInDoubt, p.doubtedAt = needsRequest, now.Monotonic
+	p.isAwaitingReply, p.requestedAt = needsRequest, now.Monotonic
 	return needsRequest
 }
 

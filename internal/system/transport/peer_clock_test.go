@@ -2,7 +2,6 @@ package transport_test
 
 import (
 	"encoding/binary"
-	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -103,30 +102,25 @@ func TestClockOffsetRecoversAfterSuspension(t *testing.T) {
 	})
 }
 
-func TestVersion1PeerGetsOnlyPlainHeartbeatsAndHasClockOffset(t *testing.T) {
+func TestClockOffsetMovesBackOnlyOnClockReply(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		stream, receiver, server := startRawConnection(t, network)
-		if version := receiver.Info().Version; version != transport.Version1 {
-			t.Fatalf("version is %d, expected 1", version)
+		if version := receiver.Info().Version; version != transport.Version2 {
+			t.Fatalf("version is %d, expected 2", version)
 		}
 		go discardFrames(receiver)
-		for _, step := range []struct{ sent, expected time.Duration }{
-			{0, 0}, {-20 * time.Second, 0}, {0, 0}, // one late heartbeat
-			{time.Hour, time.Hour}, {0, 0},
-			{-20 * time.Second, 0}, {-20 * time.Second, -20 * time.Second},
+		for _, step := range []struct {
+			encode         func(time.Time) []byte
+			sent, expected time.Duration
+		}{
+			{encodeHeartbeat, 0, 0}, {encodeHeartbeat, -20 * time.Second, 0}, {encodeHeartbeat, 0, 0}, // one late heartbeat
+			{encodeHeartbeat, time.Hour, time.Hour}, {encodeHeartbeat, 0, time.Hour}, {encodeClockReply, 0, 0},
+			{encodeHeartbeat, -20 * time.Second, 0}, {encodeClockReply, -20 * time.Second, -20 * time.Second},
 		} {
-			_, err := stream.Write(encodeHeartbeat(time.Now().Add(step.sent)))
+			_, err := stream.Write(step.encode(time.Now().Add(step.sent)))
 			require.NoError(t, err)
-			advanceTime(transport.HeartbeatInterval)
+			advanceTime(time.Second)
 			expectClockOffset(t, server, receiver.Info().Peer, step.expected)
-			var received struct {
-				Header uint32
-				Time   uint64
-			}
-			require.NoError(t, binary.Read(stream, binary.BigEndian, &received))
-			if received.Header != math.MaxUint32 {
-				t.Fatalf("header is %#x, expected a plain heartbeat", received.Header)
-			}
 		}
 	})
 }
@@ -134,22 +128,26 @@ func TestVersion1PeerGetsOnlyPlainHeartbeatsAndHasClockOffset(t *testing.T) {
 func TestClockSkewIgnoresFirstHeartbeatThatWaitedUnread(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		stream, receiver, server := startRawConnection(t, network)
-		sendHeartbeat := func(peerClock time.Time) {
-			_, err := stream.Write(encodeHeartbeat(peerClock))
+		sendFrame := func(frame []byte) {
+			_, err := stream.Write(frame)
 			require.NoError(t, err)
 			advanceTime(time.Second)
 		}
-		sendHeartbeat(time.Now())
+		sendFrame(encodeHeartbeat(time.Now()))
 		go discardFrames(receiver)
 		advanceTime(time.Second)
 		if skew := server.ClockSkew(); skew != 0 {
 			t.Errorf("skew is %s after an unread heartbeat, expected 0", skew)
 		}
-		sendHeartbeat(time.Now().Add(-time.Minute))
+		sendFrame(encodeClockReply(time.Now().Add(-time.Minute)))
 		if skew := server.ClockSkew(); (skew - time.Minute).Abs() > testLatency {
 			t.Errorf("skew is %s, expected 1m", skew)
 		}
 	})
+}
+
+func encodeClockReply(sentAt time.Time) []byte {
+	return binary.BigEndian.AppendUint64([]byte{255, 255, 255, 254}, uint64(sentAt.UnixMicro()))
 }
 
 func encodeHeartbeat(sentAt time.Time) []byte {

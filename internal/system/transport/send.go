@@ -84,11 +84,8 @@ func (c *Conn) updateBacklog() {
 // SendHeartbeat writes a heartbeat now. If the peer has lost the connection, its reset closes this end too.
 func (c *Conn) SendHeartbeat() { c.sendClockFrame(frameHeartbeat) }
 
-// sendClockFrame writes a heartbeat of the given kind, or a plain one in Version1.
+// sendClockFrame writes a heartbeat of the given kind.
 func (c *Conn) sendClockFrame(kind frameKind) {
-	if c.info.Version == Version1 {
-		kind = frameHeartbeat
-	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	c.sendState.isDue[kind] = true

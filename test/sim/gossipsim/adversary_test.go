@@ -21,7 +21,7 @@ var adversaries = []adversary{
 
 // dropPayload keeps only what holds a link open, so that the peer gets no reason to replace it.
 func dropPayload(message *gossip.Message) {
-	*message = gossip.Message{Status: message.Status, Pong: message.Pong, Goodbye: message.Goodbye}
+	*message = gossip.Message{Status: message.Status, Pong: message.Pong, IsClosing: message.IsClosing}
 }
 
 // newWithholder announces the highest possible version of random validators and never delivers a record.

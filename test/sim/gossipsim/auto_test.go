@@ -135,7 +135,7 @@ func TestPublishEndsAutomaticAddress(t *testing.T) {
 func TestSpareThatLearnsNoAddressStandsBy(t *testing.T) {
 	w := newCheckedWorld(t, 16)
 	for _, host := range w.Hosts {
-		host.IsVersion1 = true // reports no IP
+		host.Tamper = func(message *gossip.Message) { message.ObservedIP = netip.Addr{} }
 	}
 	startWarmNetwork(w)
 	old := w.Hosts[9]

@@ -10,7 +10,6 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
-	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -97,16 +96,11 @@ func (c *checker) checkReceivedRecord(entry *addresstable.Entry) error {
 	return nil
 }
 
-func (c *checker) checkSentMessage(link gossip.LinkInfo, message *gossip.Message) error {
+func (c *checker) checkSentMessage(message *gossip.Message) error {
 	for _, entry := range slices.Concat(message.Pushed, message.Fetched) {
 		if !c.verified[entry.Stamp()] && !c.synced[entry.Stamp()] {
 			return fmt.Errorf("sync before send: sent own version %d, which is not synced", entry.Version)
 		}
-	}
-	hasExtension := message.ObservedIP.IsValid() || (message.Status != nil && message.Status.IsQuiet) ||
-		message.ProbeRequest != standby.Request{Challenge: message.ProbeRequest.Challenge}
-	if hasExtension && !link.HasExtensions {
-		return fmt.Errorf("protocol version: sent %+v to a peer of version 1", message)
 	}
 	return nil
 }

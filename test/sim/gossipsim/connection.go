@@ -45,7 +45,7 @@ func connectProcesses(dialer, listener *process) (outbound, inbound *endpoint) {
 	describePeer := func(peer *process) gossip.LinkInfo {
 		return gossip.LinkInfo{
 			Peer: peer.host.ID(), Nonce: peer.nonce, RemoteIP: peer.host.ip, IsOutbound: peer == listener,
-			HasExtensions: !dialer.host.IsVersion1 && !listener.host.IsVersion1,
+			WireVersion: min(dialer.host.WireVersion, listener.host.WireVersion),
 		}
 	}
 	outbound, inbound = &endpoint{process: dialer, info: describePeer(listener)}, &endpoint{process: listener, info: describePeer(dialer)}
@@ -81,7 +81,7 @@ func (e *endpoint) sendHeartbeat() {
 		e.countFrame(0)
 		e.process.host.Traffic.HeartbeatCount++
 		e.peer.process.host.Traffic.HeartbeatCount++
-		if e.process.isBusy && e.info.HasExtensions {
+		if e.process.isBusy {
 			e.suspendedUntil = w.Now().Add(transport.SuspensionDuration)
 		}
 		e.transmit(func() { e.peer.suspendedUntil = e.suspendedUntil })
@@ -123,7 +123,7 @@ func (e *endpoint) sendUntampered(message *gossip.Message) {
 		}
 	}
 	if e.process.checker != nil && sender.Tamper == nil {
-		err = errors.Join(err, e.process.checker.checkSentMessage(e.info, message))
+		err = errors.Join(err, e.process.checker.checkSentMessage(message))
 	}
 	sender.world.reportViolation(sender, err)
 	e.process.Charge(e.info.Peer, budget.EstimateFrameCost(sized.size))

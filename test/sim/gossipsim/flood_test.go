@@ -21,11 +21,11 @@ func startEvictionFlood(w *World, honest, attackers []*Host) {
 	detachEndpoint := func(e *endpoint) { e.onMessage, detached = func(*gossip.Message) {}, append(detached, e) }
 	for _, attacker := range attackers {
 		attacker.Tamper = func(message *gossip.Message) {
-			if dropPayload(message); message.Goodbye { // the attacker's machine can no longer close the links of honest nodes
+			if dropPayload(message); message.IsClosing { // the attacker's machine can no longer close the links of honest nodes
 				for _, e := range attacker.process.endpoints {
 					detachEndpoint(e)
 				}
-				attacker.process.endpoints, message.Goodbye = nil, false
+				attacker.process.endpoints, message.IsClosing = nil, false
 			}
 		}
 	}

@@ -29,8 +29,8 @@ type Host struct {
 	Outcomes map[uint64]chain.Outcome
 	// HasSchedule makes the host derive any epoch whose success certificate it receives.
 	HasSchedule bool
-	// IsVersion1 makes the host negotiate only protocol version 1.
-	IsVersion1 bool
+	// WireVersion is the highest version that the host negotiates.
+	WireVersion int
 	// RedirectProbe, if not nil, modifies each probe that the host runs for a peer.
 	RedirectProbe func(*gossip.Probe)
 	// IsFirewalled makes the host drop all inbound dials.

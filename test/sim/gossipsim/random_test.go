@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -147,7 +148,9 @@ func runRandomFaults(seed uint64) (*World, error) {
 		}
 	}
 	for index, host := range w.Hosts {
-		host.IsVersion1 = seed%4 == 0 && index%2 == 0
+		if seed%4 == 0 && index%2 == 0 {
+			host.WireVersion = transport.Version2
+		}
 	}
 	w.StartHosts(w.DrawDuration(0, 10*time.Second))
 	r := &faultRun{World: w, endAt: w.Now().Add(faultPhaseLength), backups: map[int][]store.Record{}, retired: map[*Host]bool{}}

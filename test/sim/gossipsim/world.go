@@ -17,6 +17,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -85,7 +86,7 @@ func (w *World) AddHost(validator int) *Host {
 	index := len(w.Hosts)
 	host := &Host{
 		Index: index, Validator: validator, Disk: sim.NewDisk[store.Record](w.Scheduler), Outcomes: map[uint64]chain.Outcome{},
-		world: w, registry: w.registry, ip: netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
+		WireVersion: transport.Version3, world: w, registry: w.registry, ip: netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
 	}
 	host.Advertise.Addresses = []string{host.formatAddress(listenPort)}
 	w.Hosts, w.hostsByIP[host.ip] = append(w.Hosts, host), host
