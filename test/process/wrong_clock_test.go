@@ -80,3 +80,16 @@ func TestEmptyDiskWithClockBehindDoesNotAbort(t *testing.T) {
 		d.expectNoAbort(1)
 	})
 }
+
+func TestMemberWithClockAheadCompletesQuorum(t *testing.T) {
+	runChainDriver(t, localnet.Options{NodeCount: 7, Binary: localnet.BuildBinaryWithClockOffset(t)}, func(d chainDriver) {
+		running, offline := d.Nodes[:5], d.Nodes[5:]
+		d.Kill(offline)
+		d.Kill(running[4:])
+		require.NoError(t, d.SetClockOffset(running[4:], time.Hour))
+		d.restartNodes(running[4:])
+		d.announceEpoch(buildAnnouncement(1, d.Nodes, driverLeadTime))
+		d.waitForState(running, 1, api.StateSucceeded)
+		d.expectNoAbort(1)
+	})
+}

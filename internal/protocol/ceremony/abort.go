@@ -1,16 +1,16 @@
 package ceremony
 
-import "time"
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
 
 const (
-	// abortRedialTime is how long a member redials after a start, pause or clock step before it may abort.
-	abortRedialTime = 20 * time.Second
 	// abortSyncTimeout, plus latenciesPerAbortSync latencies, bounds how long malicious members can delay an abort by
 	// answering without ever finishing their sync.
 	abortSyncTimeout      = 40 * time.Second
 	latenciesPerAbortSync = 16
-	// abortCheckInterval is how often the other members' clocks are read while they have not reached the deadline.
-	abortCheckInterval = 250 * time.Millisecond
 )
 
 // abortCheck establishes that an abort, which cannot be taken back, does not rest on this member's view alone. The
@@ -28,19 +28,19 @@ type abortCheck struct {
 
 // hasReasonToAbort holds after the deadline if this member knows of no success, and is sure that it has not confirmed.
 func (c *Ceremony) hasReasonToAbort() bool {
-	return c.isExpired() && c.outcome.summary.MayAbort && c.outcome.success == nil &&
+	return c.isExpiredAt(c.clock.Wall) && c.outcome.summary.MayAbort && c.outcome.success == nil &&
 		!c.hasSigned(KindConfirmation) && !c.outcome.hasConfirmationQuorum()
 }
 
 func (c *Ceremony) updateAbortCheck() {
 	check, now := &c.abortCheck, c.clock.Monotonic
-	switch redialEnd := c.clock.stableSince + abortRedialTime; {
+	switch redialEnd := c.clock.stableSince + timing.RedialTime; {
 	case c.isStandby || c.hasSigned(KindAbort) || !c.hasReasonToAbort():
 		*check = abortCheck{}
 	case now < redialEnd:
 		*check = abortCheck{nextCheckAt: redialEnd}
-	case c.computeMedianClock().Wall.Before(c.announcement.CeremonyDeadline):
-		*check = abortCheck{nextCheckAt: now + abortCheckInterval}
+	case c.memberClocks.computeMedian(c.clock.Instant).Wall.Before(c.announcement.CeremonyDeadline):
+		*check = abortCheck{nextCheckAt: now + clockReadInterval}
 	case !check.isSyncing:
 		*check = abortCheck{isSyncing: true}
 		c.sync.Restart()
@@ -63,10 +63,10 @@ func (c *Ceremony) updateAbortPermission() {
 		mayAbort = false
 	case c.isStandby || c.Certificate() != nil:
 	case !mayAbort && isEarly:
-		mayAbort = c.sync.GetSyncedCount() >= c.faultLimit && c.isEarlyProcess(c.computeMedianClock())
+		mayAbort = c.sync.GetSyncedCount() >= c.faultLimit && c.isEarlyProcess(c.memberClocks.computeMedian(c.clock.Instant))
 		c.hasGrantedAbort = mayAbort
 	case mayAbort && c.hasGrantedAbort && !isEarly:
-		mayAbort = c.isEarlyProcess(c.computeMedianClock())
+		mayAbort = c.isEarlyProcess(c.memberClocks.computeMedian(c.clock.Instant))
 	}
 	if mayAbort != c.outcome.summary.MayAbort {
 		c.outcome.summary.MayAbort, c.outcome.isDirty = mayAbort, true

@@ -93,6 +93,7 @@ type Ceremony struct {
 	config Config
 
 	clock             clockState
+	memberClocks      *memberClocks
 	peers             *peerTable
 	transcript        *transcript
 	admission         *admission
@@ -127,6 +128,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 		return nil, err
 	}
 	c := &Ceremony{committee: committee, config: config, transcript: newTranscript(), outbox: outbox{ceremonyID: committee.id}}
+	c.memberClocks = newMemberClocks(committee.faultLimit, config.GetClockOffset)
 	c.peers = newPeerTable(committee, &c.clock, &c.outbox)
 	c.dealings = newBroadcastRound(StageDealings, config.DealingWindow, c.transcript, c.peers, nil)
 	c.reports = newBroadcastRound(StageReports, config.ComplaintWindow-config.ComplaintWindow/skipReserveDivisor, c.transcript, c.peers, c.dealings)
@@ -208,6 +210,9 @@ func (c *Ceremony) setClock(now timing.Instant) {
 	c.clock.setTime(now)
 	if isFirstEvent {
 		c.peers.extendRedialGrace()
+	}
+	if c.memberClocks.isOutdated(&c.clock) {
+		c.memberClocks.readClocks(&c.clock, c.peers.listConnected())
 	}
 	c.sync.SetTime(now.Monotonic, c.peers.getLatency())
 }

@@ -20,6 +20,8 @@ type clockState struct {
 	timing.Instant
 	// stableSince is the monotonic time of the first event, or of the last pause or step of the wall clock.
 	stableSince time.Duration
+	// stepSettlesAt is timing.RedialTime after the last step of the wall clock.
+	stepSettlesAt time.Duration
 	// wakeAt is the last Output.WakeAt.
 	wakeAt time.Duration
 	// timerDelays holds how late the last two timers were.
@@ -36,8 +38,13 @@ func (s *clockState) setTime(now timing.Instant) {
 	if isStepped || isPaused {
 		s.stableSince = now.Monotonic
 	}
+	if isStepped && !s.Wall.IsZero() {
+		s.stepSettlesAt = now.Monotonic + timing.RedialTime
+	}
 	s.Instant = now
 }
+
+func (s *clockState) hasJustStepped() bool { return s.Monotonic < s.stepSettlesAt }
 
 // getLocalLatency returns the delay that this machine adds to a message. An overloaded machine runs every timer late,
 // while a pause delays only one.

@@ -143,18 +143,3 @@ func (t *peerTable) recordReply(member int) {
 		t.quorumLatency, t.quorumReplies = min(t.clock.Monotonic-t.quorumCheckAt, 2*t.quorumLatency+maxLatencyIncrease), nil
 	}
 }
-
-// listClockOffsets returns the known offsets of the connected members' wall clocks. Without getOffset all are 0.
-func (t *peerTable) listClockOffsets(getOffset func(member int) (time.Duration, bool)) []time.Duration {
-	members := t.listConnected()
-	if getOffset == nil {
-		return make([]time.Duration, len(members))
-	}
-	var offsets []time.Duration
-	for _, member := range members {
-		if offset, isKnown := getOffset(member); isKnown {
-			offsets = append(offsets, offset)
-		}
-	}
-	return offsets
-}

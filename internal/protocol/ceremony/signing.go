@@ -1,6 +1,10 @@
 package ceremony
 
-import "github.com/tuvara-chain/tuvara/internal/protocol/timing"
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
 
 // canSign is the one guard that decides whether signing a kind of message is safe now.
 func (c *Ceremony) canSign(kind Kind) bool {
@@ -18,8 +22,6 @@ func (c *Ceremony) canSign(kind Kind) bool {
 	case KindComplaint, KindReveal:
 		// A member may return for its share at any time.
 		return true
-	case KindConfirmation:
-		return !c.isExpired() && c.computeMedianClock().Wall.Before(c.announcement.CeremonyDeadline)
 	case KindAbort:
 		return c.abortCheck.isComplete && c.hasReasonToAbort()
 	default:
@@ -49,20 +51,19 @@ func (c *Ceremony) hasSigned(kind Kind) bool {
 	return c.transcript.hasMessage(kind, c.self)
 }
 
-// isExpired stays true after an abort, even if the clock steps back.
+// isExpired reports whether this member has stopped working towards a key. It uses the corrected clock.
 func (c *Ceremony) isExpired() bool {
-	return !c.clock.Wall.Before(c.announcement.CeremonyDeadline) || c.hasSigned(KindAbort)
+	return c.isExpiredAt(c.clock.Wall.Add(c.memberClocks.correction))
+}
+
+// isExpiredAt stays true after an abort, even if the clock steps back.
+func (c *Ceremony) isExpiredAt(wall time.Time) bool {
+	return !wall.Before(c.announcement.CeremonyDeadline) || c.hasSigned(KindAbort)
 }
 
 // isStarted holds from ceremony_start on, or earlier when f+1 dealings prove that an honest member's clock has reached it.
 func (c *Ceremony) isStarted() bool {
 	return !c.clock.Wall.Before(c.announcement.CeremonyStart) || c.dealings.itemCount > c.faultLimit
-}
-
-// computeMedianClock returns the current time with the median wall clock of this member and the connected ones.
-func (c *Ceremony) computeMedianClock() timing.Instant {
-	offsets := c.peers.listClockOffsets(c.config.GetClockOffset)
-	return timing.Instant{Wall: c.clock.ComputeMedianWall(offsets), Monotonic: c.clock.Monotonic}
 }
 
 // isEarlyProcess reports whether, according to a clock, this process has run since before ceremony_start.

@@ -39,7 +39,8 @@ func (f *fixture) stepClock(step time.Duration) {
 }
 
 func (f *fixture) setPeerClockOffset(offset time.Duration) {
-	f.config.GetClockOffset = func(int) (time.Duration, bool) { return offset, true }
+	f.memberClocks.getOffset = func(int) (time.Duration, bool) { return offset, true }
+	f.runUntil(f.clock.Wall.Add(clockReadInterval))
 }
 
 func TestRestartedMemberAbortsOnlyAfterCatchUp(t *testing.T) {
@@ -87,9 +88,9 @@ func TestAbortWaitsAfterPauseAndClockStep(t *testing.T) {
 		f := newFixture(t)
 		f.runWithAnswers(testStart.Add(30*time.Second), 2, 3, 4)
 		interrupt(f)
-		f.runWithAnswers(testDeadline.Add(abortRedialTime-time.Second), 2, 3, 4)
+		f.runWithAnswers(testDeadline.Add(timing.RedialTime-time.Second), 2, 3, 4)
 		f.requireAbort(false, "redialing after a "+name)
-		f.runWithAnswers(testDeadline.Add(abortRedialTime+time.Second), 2, 3, 4)
+		f.runWithAnswers(testDeadline.Add(timing.RedialTime+time.Second), 2, 3, 4)
 		f.requireAbort(true, "redialed after a "+name)
 	}
 }

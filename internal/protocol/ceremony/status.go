@@ -44,7 +44,7 @@ func (c *Ceremony) State() State {
 		return StateCertified
 	case c.outcome.failure != nil:
 		return StateFailed
-	case c.isExpired():
+	case c.isExpiredAt(c.clock.Wall):
 		return StateTimedOut
 	default:
 		return StateRunning

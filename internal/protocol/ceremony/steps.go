@@ -110,7 +110,13 @@ func (c *Ceremony) deriveShare() {
 }
 
 func (c *Ceremony) confirmOrAbort() {
-	if summary := c.outcome.summary; summary.Share != nil {
+	summary := c.outcome.summary
+	isConfirmationDue := summary.Share != nil && !c.hasSigned(KindConfirmation) && c.canSign(KindConfirmation)
+	if isConfirmationDue || c.abortCheck.isSyncing {
+		// Neither message can be taken back, so it must not rest on outdated clocks.
+		c.memberClocks.readClocks(&c.clock, c.peers.listConnected())
+	}
+	if isConfirmationDue {
 		c.sign(Message{Kind: KindConfirmation, Subject: chain.Hash(summary.ResultDigest)})
 	}
 	c.updateAbortCheck()

@@ -60,3 +60,18 @@ func (p *participant) checkAbort() {
 		p.reportViolation("G4 abort: member %d aborted on a disk that is newer than the ceremony", p.member)
 	}
 }
+
+// isPastDeadline follows the member's own clock, unless more than f connected members, and most of them, contradict it.
+func (p *participant) isPastDeadline() bool {
+	isPast := func(offset time.Duration) bool {
+		return !p.clock.Now().Add(offset).Before(p.announcement.CeremonyDeadline)
+	}
+	counts := map[bool]int{}
+	for member := 1; member <= p.memberCount; member++ {
+		if offset, isConnected := p.getClockOffset(p.getMemberID(member)); isConnected {
+			counts[isPast(offset)]++
+		}
+	}
+	isContradicted := counts[!isPast(0)] > max(p.faultLimit, counts[isPast(0)])
+	return isPast(0) != isContradicted
+}

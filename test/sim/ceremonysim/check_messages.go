@@ -39,11 +39,10 @@ func (p *participant) checkNewMessages(records []store.Record) {
 }
 
 func (p *participant) checkSigningConditions(message *ceremony.Message) {
-	isPastDeadline := !p.clock.Now().Before(p.announcement.CeremonyDeadline)
 	switch {
 	case p.isStandby:
 		p.reportViolation("G5 standby: member %d signed a %s in standby", p.member, message.Kind)
-	case message.Kind == ceremony.KindConfirmation && isPastDeadline:
+	case message.Kind == ceremony.KindConfirmation && p.isPastDeadline():
 		p.reportViolation("G4 deadline: member %d confirmed after the deadline", p.member)
 	case message.Kind == ceremony.KindAbort:
 		p.checkAbort()

@@ -95,3 +95,48 @@ func TestMemberAbsentPastDeadlineDoesNotAbort(t *testing.T) {
 		})
 	}
 }
+
+// Exactly q members are honest and running, so the key needs the one with the wrong clock.
+func TestWrongClockDoesNotCountAgainstFaultLimit(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 8}, func(seed uint64, counters sim.Counters) error {
+		s := newStableSimulation(seed, 7, counters)
+		members := s.drawMembers(s.faultLimit + 1)
+		for _, member := range members[1:] {
+			s.getNode(member).takeOffline()
+		}
+		step := func() { s.getNode(members[0]).stepClock([]time.Duration{time.Hour, -time.Hour}[seed%2]) }
+		if seed%4 < 2 {
+			step()
+		} else {
+			s.At(ceremonyStart.Add(s.DrawDuration(0, 5*time.Second)), step)
+		}
+		s.requireSuccess()
+		s.requireNoHonestAbort()
+		return s.violation
+	})
+}
+
+// The target's clock is behind. It finishes its burns after the deadline, and then loses every connection.
+func TestIsolatedMemberRemembersThatDeadlineHasPassed(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, counters sim.Counters) error {
+		s := newTimedSimulation(seed, committeeSpec{memberCount: 4, timeout: mediumTimeout}, defaultTiming, counters)
+		s.getNode(1).makeMalicious(withheldOutcome)
+		target := s.getNode(4)
+		target.burn = (mediumTimeout + 20*time.Second) / 4
+		target.stepClock(-10 * time.Minute)
+		s.runPastDeadline(time.Minute)
+		s.network.Partition([]int{0, 1, 2}, []int{target.address})
+		s.refreshAllConnections()
+		if seed%2 == 1 {
+			target.restartAfter(time.Second)
+		}
+		s.runPastDeadline(2 * time.Minute)
+		s.network.Heal()
+		s.refreshAllConnections()
+		s.runPastDeadline(3 * time.Minute)
+		if s.hasSigned(target.member, ceremony.KindConfirmation) {
+			s.reportViolation("member %d confirmed after the deadline", target.member)
+		}
+		return s.violation
+	})
+}

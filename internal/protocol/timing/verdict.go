@@ -1,0 +1,78 @@
+package timing
+
+import (
+	"slices"
+	"time"
+)
+
+// RedialTime is the time in which a process connects to every peer that it can reach.
+const RedialTime = 20 * time.Second
+
+// maxRequiredMinority is below the number of gossip peers that a node dials.
+const maxRequiredMinority = 4
+
+// ComputeOffsetRange returns the range of the true offset according to peerOffsets, each a peer's wall clock minus the
+// local one. A majority of them, and more than faultLimit, is at lowest or above; likewise at highest or below. So
+// faultLimit peers cannot move either end past an honest clock. isKnown is false without that many offsets.
+func ComputeOffsetRange(peerOffsets []time.Duration, faultLimit int) (lowest, highest time.Duration, isKnown bool) {
+	requiredCount := max(faultLimit, len(peerOffsets)/2) + 1
+	if len(peerOffsets) < requiredCount {
+		return 0, 0, false
+	}
+	sorted := slices.Sorted(slices.Values(peerOffsets))
+	return sorted[len(sorted)-requiredCount], sorted[requiredCount-1], true
+}
+
+// ConfirmedClock decides which time of day has certainly passed, for steps that must not come early.
+//
+// That time has passed on the local clock and on the median of the connected clocks. After a start or a partition the
+// first connections may all be malicious, so it is also limited by a proven time, which advances with the monotonic
+// clock. The proven time jumps at once if more peers say so than can be faulty. If fewer say so, it jumps after
+// [RedialTime], in which honest peers connect and outvote them. The zero value has proven nothing.
+type ConfirmedClock struct {
+	proven Instant
+	// claimed is the time that too few peers support, as of the moment at which they began to.
+	claimed Instant
+}
+
+// Update returns the latest time that has certainly passed, or the zero time. Each of peerOffsets is a connected peer's
+// wall clock minus now.Wall. The result can rise without an event, so a caller that waits for it must poll.
+func (c *ConfirmedClock) Update(now Instant, peerOffsets []time.Duration, faultLimit int) time.Time {
+	supported := selectEarlier(now.Wall, now.ComputeMedianWall(peerOffsets))
+	c.updateClaim(now, supported, len(peerOffsets) >= min(faultLimit/2+1, maxRequiredMinority))
+	if lowest, highest, isKnown := ComputeOffsetRange(peerOffsets, faultLimit); isKnown {
+		offset := c.proven.ConvertToWall(now.Monotonic).Sub(now.Wall)
+		c.proven = Instant{Wall: now.Wall.Add(min(max(offset, lowest), highest)), Monotonic: now.Monotonic}
+	}
+	if len(peerOffsets) == 0 || c.proven.Wall.IsZero() {
+		return time.Time{}
+	}
+	return selectEarlier(supported, c.proven.ConvertToWall(now.Monotonic))
+}
+
+// updateClaim proves the time that has been supported throughout the last RedialTime.
+func (c *ConfirmedClock) updateClaim(now Instant, supported time.Time, hasEnoughPeers bool) {
+	if !hasEnoughPeers {
+		c.claimed = Instant{}
+		return
+	}
+	current := Instant{Wall: supported, Monotonic: now.Monotonic}
+	if c.claimed.Wall.IsZero() {
+		c.claimed = current
+	}
+	c.claimed.Wall = selectEarlier(c.claimed.Wall, current.ConvertToWall(c.claimed.Monotonic))
+	if now.Monotonic < c.claimed.Monotonic+RedialTime {
+		return
+	}
+	if c.claimed.Wall.After(c.proven.ConvertToWall(c.claimed.Monotonic)) {
+		c.proven = c.claimed
+	}
+	c.claimed = current
+}
+
+func selectEarlier(first, second time.Time) time.Time {
+	if second.Before(first) {
+		return second
+	}
+	return first
+}

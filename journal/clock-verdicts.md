@@ -1,0 +1,32 @@
+# Whose clock decides
+
+## Problem
+
+Three faults had one cause: a verdict on the time used the median of whichever clocks were connected at that instant.
+
+- With `f` members offline, one clock that was an hour ahead stopped its member, and so the key. The own clock could always veto.
+- A member whose clock was behind lost its connections, and then confirmed a minute after the deadline: the median of one clock.
+- A member that started two hours ahead signed 65 future rounds for its first connection: the median of two.
+
+The simulator missed them because it counted a clock that stays wrong as a faulty member.
+
+## Options
+
+These were compared by reasoning; only the last two were built.
+
+| Option | Fault |
+|---|---|
+| Always require `2f+1` clocks | `t` members must produce rounds, and on an incomplete mesh an honest member may have fewer links. |
+| Always require `f+1` peers | With `n = 3f+1`, exactly `t` members have only `f` peers each. |
+| Accept few clocks once the process is 20 s old | The first connection after a partition is as dangerous as the first after a start. |
+| Latch "the deadline has passed" | A time server that is wrong for 12 s would fail the epoch. |
+| **Ceremony: the own clock holds unless more than `f` peers, and a majority, contradict it; last readings are kept** | A member with at most `f` links cannot correct its clock. |
+| **Rounds and pruning: a proven time runs on the monotonic clock, and jumps at once only for more than `f` peers** | Exactly `t` members of `3f+1`, with no other validator, resume 20 s after a restart. |
+
+A wrong own clock with `f` malicious peers looks exactly like a right one with `f` honest peers, so no rule separates them for
+ever. The 20 s are the time in which the honest peers connect, and `docs/guarantees.md` assumes that they then form the majority.
+
+Kept readings only move the clock forward. A suspended machine's monotonic clock stops, so afterwards every kept reading looks
+behind, and turning the clock back on their word would allow a late confirmation.
+
+Aborts keep the median of the connected clocks: `f+1` members that meet must be able to abort, and they already wait 20 s.
