@@ -18,3 +18,6 @@ func readThreadClock() time.Duration {
 
 // ReadProcessCPU returns 0, because this system has no child processes that burn.
 func ReadProcessCPU(int) time.Duration { return 0 }
+
+// ReadIdleTime returns 0, because the idle time is unknown on this system.
+func ReadIdleTime() time.Duration { return 0 }

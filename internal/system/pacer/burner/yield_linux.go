@@ -15,11 +15,8 @@ const (
 	// The core is contended after contendedCount preemptions that are at most maxPreemptionGap of CPU time apart.
 	contendedCount   = 2
 	maxPreemptionGap = 15 * time.Millisecond
-	// A pause lasts until the machine has a free core. That never shows in a process that is pinned to part of a busy
-	// machine, so the first pause ends after firstPause, and later ones after maxPause. The burn that follows costs a
-	// co-tenant that still runs about one time slice.
-	firstPause      = 20 * time.Millisecond
-	maxPause        = 90 * time.Millisecond
+	// A pause lasts until a core is free, or for maxPause. The burn that follows then costs the co-tenant a time slice.
+	maxPause        = 250 * time.Millisecond
 	minPollInterval = 300 * time.Microsecond
 	// Pauses may exceed half of the time by maxPauseExcess. Beyond that the competitor is no burst, and may be another
 	// burn, so the core is shared without pauses for sharingPeriod.
@@ -50,11 +47,7 @@ func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
 			elapsed -= nodeCPU - previousNodeCPU
 		}
 		if y.recordQuantum(cpu-previousCPU, elapsed) && burned < duration && wall.After(y.sharingEnd) {
-			limit := maxPause
-			if y.preemptionCount == contendedCount {
-				limit = firstPause
-			}
-			waitForFreeCore(limit)
+			waitForFreeCore()
 			y.recordPause(wall, time.Now())
 			cpu, wall = readThreadClock(), time.Now()
 		}
@@ -65,48 +58,42 @@ func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
 
 // recordQuantum reports whether the quantum shows that the core is contended.
 func (y *yielder) recordQuantum(cpu, wall time.Duration) bool {
-	if y.sincePreemption += cpu; y.sincePreemption > maxPreemptionGap {
+	y.sincePreemption += cpu
+	if y.sincePreemption > maxPreemptionGap {
 		y.preemptionCount = 0
 	}
 	if wall-cpu < minPreemption {
 		return false
 	}
-	y.preemptionCount, y.sincePreemption = y.preemptionCount+1, 0
+	y.preemptionCount++
+	y.sincePreemption = 0
 	return y.preemptionCount >= contendedCount
 }
 
 func (y *yielder) recordPause(start, end time.Time) {
 	y.pauseExcess = max(0, y.pauseExcess-start.Sub(y.lastPauseEnd)/2) + end.Sub(start)/2
-	if y.lastPauseEnd = end; y.pauseExcess > maxPauseExcess {
+	y.lastPauseEnd = end
+	if y.pauseExcess > maxPauseExcess {
 		y.sharingEnd = end.Add(sharingPeriod)
 	}
 }
 
-// waitForFreeCore returns at once if nothing else is runnable, as after a hypervisor's steal time.
-func waitForFreeCore(limit time.Duration) {
-	for paused := time.Duration(0); paused < limit && readRunnableCount() > runtime.NumCPU(); {
-		step := min(minPollInterval+paused/8, limit-paused)
+// waitForFreeCore returns at once if nothing else is runnable, as after a hypervisor's steal time. That count covers the
+// whole machine, so a process that is pinned to part of a busy one waits for the idle time of its own cores to advance.
+func waitForFreeCore() {
+	var idleTime, idleCheckAt time.Duration
+	for paused := time.Duration(0); paused < maxPause && readRunnableCount() > runtime.NumCPU(); {
+		if paused >= idleCheckAt {
+			previous := idleTime
+			idleTime = ReadIdleTime()
+			if paused > 0 && idleTime > previous {
+				return
+			}
+			idleCheckAt = paused + statTick
+		}
+		step := min(minPollInterval+paused/8, statTick)
 		paused += step
 		interval := syscall.NsecToTimespec(int64(step))
 		_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&interval)), 0, 0) // A signal only shortens the pause.
 	}
-}
-
-// readRunnableCount returns the machine's runnable threads, this one included, or 0 if /proc/loadavg is unreadable.
-func readRunnableCount() (count int) {
-	var buffer [64]byte
-	file, _ := syscall.Open("/proc/loadavg", syscall.O_RDONLY, 0)
-	_, _ = syscall.Read(file, buffer[:])
-	_ = syscall.Close(file)
-	for _, character := range buffer { // The count is the number before the slash.
-		switch character {
-		case '/':
-			return count
-		case ' ':
-			count = 0
-		default:
-			count = 10*count + int(character-'0')
-		}
-	}
-	return 0
 }

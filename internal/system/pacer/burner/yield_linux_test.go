@@ -44,3 +44,13 @@ func TestOnlyLastingContentionEndsThePauses(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleTimeCoversOnlyUsableCores(t *testing.T) {
+	const stat = "cpu  9 9 9 900 90 9\ncpu0 1 2 3 100 10 4\ncpu1 1 2 3 200 20 4\ncpu65 1 2 3 300 30 4\ncpu128 1 2 3 300 30 4\nintr 1 2 3 4 5 6\n"
+	if idle := sumIdleTimes([]byte(stat), []uint64{0b01, 0b10}); idle != 4400*time.Millisecond {
+		t.Errorf("the idle time of cores 0 and 65 is %s, expected 4.4s", idle)
+	}
+	if idle := ReadIdleTime(); idle <= 0 {
+		t.Errorf("this machine's idle time is %s, expected a positive value", idle)
+	}
+}

@@ -1,0 +1,70 @@
+package burner
+
+import (
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+const (
+	// statTick is the unit of /proc/stat, and statBufferSize holds its lines for about 500 cores.
+	statTick       = 10 * time.Millisecond
+	statBufferSize = 32 << 10
+)
+
+// ReadIdleTime returns the sum of the idle times of the cores that this process may use, or 0 if it is unknown.
+func ReadIdleTime() (idle time.Duration) {
+	var affinity [128]uint64
+	_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_GETAFFINITY, 0, unsafe.Sizeof(affinity), uintptr(unsafe.Pointer(&affinity)))
+	var buffer [statBufferSize]byte
+	return sumIdleTimes(readFile("/proc/stat", buffer[:]), affinity[:])
+}
+
+// sumIdleTimes reads the lines "cpuN user nice system idle iowait ...", for each bit N that is set in affinity.
+func sumIdleTimes(stat []byte, affinity []uint64) (idle time.Duration) {
+	_, stat = cutAt(stat, '\n') // The first line has the machine's totals.
+	for len(stat) > len("cpu") && string(stat[:len("cpu")]) == "cpu" {
+		var line []byte
+		line, stat = cutAt(stat[len("cpu"):], '\n')
+		if core := parseField(line, 0); core/64 < len(affinity) && affinity[core/64]>>(core%64)&1 == 1 {
+			idle += time.Duration(parseField(line, 4)+parseField(line, 5)) * statTick
+		}
+	}
+	return idle
+}
+
+// readRunnableCount returns the machine's runnable threads, this one included, or 0 if /proc/loadavg is unreadable.
+func readRunnableCount() int {
+	var buffer [64]byte
+	line, _ := cutAt(readFile("/proc/loadavg", buffer[:]), '/')
+	return parseField(line, 3)
+}
+
+// readFile returns the part of the file that fits into buffer, or nothing after an error.
+func readFile(path string, buffer []byte) []byte {
+	file, _ := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	count, _ := syscall.Read(file, buffer)
+	_ = syscall.Close(file)
+	return buffer[:max(count, 0)]
+}
+
+// parseField returns the decimal number after index spaces. This package cannot import bytes or strconv.
+func parseField(line []byte, index int) (value int) {
+	for range index {
+		_, line = cutAt(line, ' ')
+	}
+	digits, _ := cutAt(line, ' ')
+	for _, digit := range digits {
+		value = 10*value + int(digit-'0')
+	}
+	return value
+}
+
+func cutAt(text []byte, separator byte) (before, after []byte) {
+	for index, character := range text {
+		if character == separator {
+			return text[:index], text[index+1:]
+		}
+	}
+	return text, nil
+}
