@@ -60,7 +60,8 @@ func runIdleChild() error {
 	defer pool.Close()
 	finishBy := time.Now().Add(getTimeout() / 2)
 	for remaining := *jobCount; remaining > 0; remaining-- {
-		if _, err := pool.Run(context.Background(), pacer.Backlog{JobCount: remaining, FinishWithin: time.Until(finishBy)}, func() {}); err != nil {
+		backlog := pacer.Backlog{JobCount: remaining, FinishWithin: time.Until(finishBy)}
+		if _, err := pool.Run(context.Background(), pacer.Slice{Backlog: backlog}, func() {}); err != nil {
 			return err
 		}
 	}

@@ -93,8 +93,14 @@ func (v *verification) hasLongBacklog(dealings *broadcastRound) bool {
 	return v.countUnstartedJobs(dealings)-freeWorkerCount > dealings.itemCount/2
 }
 
+// startJobs offers one job per worker, and all jobs once fewer than two per worker are left. The caller then divides them
+// among the workers, so that none is idle before the end.
 func (v *verification) startJobs(dealings *broadcastRound) (jobs []VerifyJob) {
-	if len(v.inFlight) >= v.jobLimit || v.countUnstartedJobs(dealings) <= 0 {
+	limit, unstartedCount := v.jobLimit, v.countUnstartedJobs(dealings)
+	if len(v.inFlight)+unstartedCount < 2*v.jobLimit {
+		limit = 2*v.jobLimit - 1
+	}
+	if len(v.inFlight) >= limit || unstartedCount <= 0 {
 		return nil
 	}
 	for _, dealing := range dealings.listBurnOrder() {
@@ -106,7 +112,7 @@ func (v *verification) startJobs(dealings *broadcastRound) (jobs []VerifyJob) {
 			Dealer: dealing.Author, DealingHash: dealing.Hash,
 			dealing: dealing.Body, session: v.session, recipient: v.self, secret: v.secret,
 		})
-		if len(v.inFlight) == v.jobLimit {
+		if len(v.inFlight) == limit {
 			break
 		}
 	}

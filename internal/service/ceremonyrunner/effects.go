@@ -7,17 +7,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 const (
-	// lazyCommitsPerVerification spaces the commits of received messages and results over the whole verification. A
-	// crash therefore repeats at most 1/50 of it, and at most maxLazyDelay.
-	lazyCommitsPerVerification = 50
-	maxLazyDelay               = 10 * time.Second
+	// lazyDelay is how long received messages and results wait for a commit. A crash repeats the burns that finished within
+	// it, and the unfinished ones.
+	lazyDelay = 500 * time.Millisecond
 	// maxUnsentBytes is the size of a member's frames that wait for a sync, above which its requests get no answer.
 	maxUnsentBytes = 256 << 10
 )
@@ -46,8 +44,7 @@ func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {
 	if mustSync {
 		config.Queue.Submit(stored, true, nil)
 	} else if len(stored) > 0 {
-		delay := config.Verifier.ProjectDuration(len(r.announcement.Members)) / lazyCommitsPerVerification
-		config.Queue.SubmitLazy(stored, min(max(delay, commitqueue.DefaultLazyDelay), maxLazyDelay))
+		config.Queue.SubmitLazy(stored, lazyDelay)
 	}
 }
 

@@ -75,12 +75,14 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) Workers() int { return 1 }
 
+func (f *fixture) Burn() time.Duration { return testBurn }
+
 func (f *fixture) ProjectDuration(jobCount int) time.Duration {
 	return time.Duration(jobCount) * testBurn
 }
 
-func (f *fixture) StartJob(job ceremony.VerifyJob, backlog pacer.Backlog, finish func(ceremony.VerifyResult, error)) func() {
-	started := &startedJob{VerifyJob: job, backlog: backlog, finish: finish}
+func (f *fixture) StartSlice(slice Slice, finish func(ceremony.VerifyResult, error)) func() {
+	started := &startedJob{VerifyJob: slice.Job, backlog: slice.Backlog, finish: finish}
 	f.startedJobs = append(f.startedJobs, started)
 	return func() { started.isCancelled = true }
 }
@@ -143,6 +145,8 @@ func (f *fixture) deliverDealing(runner *Runner, dealer int) chain.Hash {
 // finishJob completes the newest job, and returns the job that is the newest after that.
 func (f *fixture) finishJob() *startedJob {
 	newest := f.startedJobs[len(f.startedJobs)-1]
-	newest.finish(newest.Run(), nil)
+	result := newest.Run()
+	result.BurnCPU = testBurn
+	newest.finish(result, nil)
 	return f.startedJobs[len(f.startedJobs)-1]
 }

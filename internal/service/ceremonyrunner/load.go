@@ -54,7 +54,7 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 		Key:             r.config.Key,
 		DealingWindow:   r.config.Network.DealingWindow,
 		ComplaintWindow: r.config.Network.ComplaintWindow,
-		// No job waits for a worker that this ceremony holds, so each is chosen with the newest information.
+		// Only the last jobs wait for a worker that this ceremony holds, so the others are chosen with the newest information.
 		JobLimit:       r.config.Verifier.Workers(),
 		StartedAt:      runner.startedAt,
 		GetClockOffset: func(member int) (time.Duration, bool) { return r.config.GetClockOffset(runner.getMemberID(member)) },

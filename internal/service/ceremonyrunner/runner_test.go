@@ -144,7 +144,7 @@ func TestRepliesDuringStalledCommitAreBounded(t *testing.T) {
 	}
 }
 
-func TestResultWaitsForFiftiethOfVerification(t *testing.T) {
+func TestResultIsStoredAfterLazyDelay(t *testing.T) {
 	f := newFixture(t)
 	f.startCeremony(1)
 	f.flushQueue()
@@ -154,7 +154,7 @@ func TestResultWaitsForFiftiethOfVerification(t *testing.T) {
 		f.flushQueue()
 		return f.loadEpoch(1, finishedAt.Sub(f.scheduler.Now())).GetResult().Status.VerifiedCount == 1
 	})
-	if delay, expected := f.scheduler.Now().Sub(finishedAt), testMemberCount*testBurn/lazyCommitsPerVerification; delay != expected {
+	if delay, expected := f.scheduler.Now().Sub(finishedAt), lazyDelay; delay != expected {
 		t.Errorf("the result was on disk after %v, expected %v", delay, expected)
 	}
 }

@@ -5,7 +5,7 @@
 //   - No frame leaves, and no result is visible, before the records that it depends on are synced.
 //   - Loading and reading a ceremony have no side effect.
 //   - Every started ceremony sees every change of a connection and of standby, in order.
-//   - No worker is idle while a ceremony has a job.
+//   - No worker is idle while a job waits, and no job runs on two workers at once.
 //
 // The lock order is Runtime.mutex, Runner.mutex, then workerPool.mutex or the commit queue's mutex.
 package ceremonyrunner

@@ -14,6 +14,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 )
 
+// lateShareSlice is how long a late share keeps a worker from a ceremony that starts meanwhile.
+const lateShareSlice = 250 * time.Millisecond
+
 // workerPool shares the pacer's workers among ceremonies. A worker takes its next job only after the ceremony has
 // handled the previous result and offered another job. So the ceremony that goes first keeps its workers without a gap,
 // and without choosing a job before a worker is free for it.
@@ -23,30 +26,6 @@ type workerPool struct {
 	mutex     sync.Mutex
 	queues    []*jobQueue
 	busyCount int
-}
-
-// jobQueue holds one ceremony's waiting and running jobs.
-type jobQueue struct {
-	runner *Runner
-	demand demand
-	jobs   []*job
-}
-
-type job struct {
-	ceremony.VerifyJob
-	// cancel is nil until a worker takes the job.
-	cancel func()
-}
-
-func (j *job) isWaiting() bool { return j.cancel == nil }
-
-func (q *jobQueue) removeJobs(isRemoved func(*job) bool) {
-	for _, job := range q.jobs {
-		if isRemoved(job) && !job.isWaiting() {
-			job.cancel()
-		}
-	}
-	q.jobs = slices.DeleteFunc(q.jobs, isRemoved)
 }
 
 // updateRunner applies one event's changes to a ceremony's jobs, and starts those for which a worker is free.
@@ -64,7 +43,7 @@ func (p *workerPool) updateRunner(runner *Runner, current demand, added []ceremo
 		queue.jobs = append(queue.jobs, &job{VerifyJob: verifyJob})
 	}
 	if len(added) > 0 {
-		p.startJobs()
+		p.startSlices()
 	}
 }
 
@@ -102,40 +81,56 @@ func (p *workerPool) countJobs(now time.Time, own demand, isSelected func(demand
 	return count
 }
 
-// startJobs gives each free worker a job of the first ceremony that has one. The caller holds the mutex.
-func (p *workerPool) startJobs() {
-	now := p.config.Clock.Now().Wall
-	slices.SortFunc(p.queues, func(first, second *jobQueue) int { return compareDemands(now, first.demand, second.demand) })
+// startSlices gives each free worker a slice of the first ceremony that has a waiting job. The caller holds the mutex.
+func (p *workerPool) startSlices() {
+	now, verifier := p.config.Clock.Now(), p.config.Verifier
+	slices.SortFunc(p.queues, func(first, second *jobQueue) int { return compareDemands(now.Wall, first.demand, second.demand) })
 	for _, queue := range p.queues {
-		for _, job := range queue.jobs {
-			if job.isWaiting() && p.busyCount < p.config.Verifier.Workers() {
-				p.busyCount++
-				finish := func(result ceremony.VerifyResult, err error) { p.finishJob(queue, job, result, err) }
-				job.cancel = p.config.Verifier.StartJob(job.VerifyJob, p.describeBacklog(now, queue.demand), finish)
+		for p.busyCount < verifier.Workers() {
+			job, length := queue.chooseSlice(now.Monotonic, verifier.Burn(), verifier.Workers())
+			if job == nil {
+				break
 			}
+			if !queue.demand.isUndecided(now.Wall) {
+				length = min(length, lateShareSlice)
+			}
+			p.busyCount++
+			slice := Slice{Job: job.VerifyJob, Progress: job.progress, Length: length, Backlog: p.describeBacklog(now.Wall, queue.demand)}
+			cancel := verifier.StartSlice(slice, func(result ceremony.VerifyResult, err error) { p.finishSlice(queue, job, result, err) })
+			job.running = &runningSlice{startedAt: now.Monotonic, length: length, cancel: cancel}
 		}
 	}
 }
 
-// describeBacklog aims at half of the ceremony timeout. It counts the undecided ceremonies that wait for this one.
+// describeBacklog aims at half of the ceremony timeout. It counts the undecided ceremonies that wait for this one. After
+// the deadline only the active epoch's share is overdue, and any other always has that time left.
 func (p *workerPool) describeBacklog(now time.Time, own demand) pacer.Backlog {
 	start, deadline := own.announcement.CeremonyStart, own.announcement.CeremonyDeadline
+	finishWithin := deadline.Sub(start) / 2
+	if own.isActive || now.Before(deadline) {
+		finishWithin -= now.Sub(start)
+	}
 	return pacer.Backlog{
 		JobCount:     p.countJobs(now, own, func(other demand) bool { return other.isUndecided(now) }),
-		FinishWithin: cmp.Or(start.Add(deadline.Sub(start)/2).Sub(now), -1),
+		FinishWithin: cmp.Or(finishWithin, -1),
 	}
 }
 
-func (p *workerPool) finishJob(queue *jobQueue, finished *job, result ceremony.VerifyResult, err error) {
+func (p *workerPool) finishSlice(queue *jobQueue, finished *job, result ceremony.VerifyResult, err error) {
 	runner := queue.runner
-	if err == nil {
+	isComplete := err == nil && result.BurnCPU >= p.config.Verifier.Burn()
+	if isComplete {
 		runner.handleResult(result)
-	} else if !errors.Is(err, context.Canceled) {
+	} else if err != nil && !errors.Is(err, context.Canceled) {
 		p.config.OnFailure(fmt.Errorf("verify the dealing of member %d in epoch %d: %w", finished.Dealer, runner.announcement.Epoch, err))
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	queue.removeJobs(func(job *job) bool { return job == finished })
+	finished.progress = result
+	finished.running = nil
+	if isComplete || err != nil {
+		queue.removeJobs(func(job *job) bool { return job == finished })
+	}
 	p.busyCount--
-	p.startJobs()
+	p.startSlices()
 }

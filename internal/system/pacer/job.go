@@ -10,22 +10,22 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/pacer/burner"
 )
 
-// job is one burn. It proceeds in slices, and only CPU time that a thread clock
-// reported counts, so an interrupted slice lengthens the burn and never shortens it.
+// job burns one Slice. It proceeds in steps, and only CPU time that a thread clock
+// reported counts, so an interrupted step lengthens the burn and never shortens it.
 type job struct {
 	pacer   *Pacer
 	goal    goal
 	process *child
-	// sampledAt is the end of the wall time already given to the policy, and sampledCPU that part of the slice.
+	// sampledAt is the end of the wall time already given to the policy, and sampledCPU that part of the step.
 	sampledAt  time.Time
 	sampledCPU time.Duration
 }
 
-func (j *job) runBurn(ctx context.Context) (burned time.Duration, err error) {
+func (j *job) runBurn(ctx context.Context, length time.Duration) (burned time.Duration, err error) {
 	config := j.pacer.config
 	j.process, j.sampledAt = j.pacer.pool.takeChild(), time.Now()
 	defer j.releaseChild()
-	for burned < config.Burn {
+	for burned < length {
 		if err := context.Cause(ctx); err != nil {
 			return burned, err
 		}
@@ -35,15 +35,10 @@ func (j *job) runBurn(ctx context.Context) (burned time.Duration, err error) {
 			pause = j.pacer.quotas.computePause(startedAt)
 		}
 		if pause == 0 {
-			cpu = j.burnSlice(ctx, min(j.pacer.getSliceLength(), config.Burn-burned))
+			cpu = j.burnStep(ctx, min(j.pacer.getStepLength(), length-burned))
 			pause = time.Duration(float64(cpu)/config.CPULimit) - time.Since(startedAt)
 		}
-		if pause > 0 {
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
-			}
-		}
+		sleepFor(ctx, pause)
 		burned += cpu
 		j.pacer.burnCPU.Add(int64(cpu))
 		j.recordProgress(cpu)
@@ -52,10 +47,10 @@ func (j *job) runBurn(ctx context.Context) (burned time.Duration, err error) {
 	return burned, nil
 }
 
-// burnSlice returns 0 if the slice was canceled or the priority changed. If the
-// child fails or cannot start, this process burns a short slice, so a job always
-// makes progress; the next slice starts a new child.
-func (j *job) burnSlice(ctx context.Context, length time.Duration) time.Duration {
+// burnStep returns 0 if the step was canceled or the priority changed. If the
+// child fails or cannot start, this process burns a short step, so a job always
+// makes progress; the next step starts a new child.
+func (j *job) burnStep(ctx context.Context, length time.Duration) time.Duration {
 	cpu, err := j.burnInChild(ctx, length)
 	if err == nil && cpu > 0 {
 		return cpu
@@ -66,7 +61,7 @@ func (j *job) burnSlice(ctx context.Context, length time.Duration) time.Duration
 	}
 	j.pacer.fallbackCount.Add(1)
 	j.pacer.logWarning("burn process unavailable, burning in the node at normal priority", err)
-	return burner.BurnCPU(min(length, fallbackSlice))
+	return burner.BurnCPU(min(length, fallbackStep))
 }
 
 func (j *job) burnInChild(ctx context.Context, length time.Duration) (time.Duration, error) {
@@ -127,14 +122,14 @@ func (j *job) releaseChild() {
 	}
 }
 
-// recordProgress tells the policy that the current slice has had sliceCPU so far.
-func (j *job) recordProgress(sliceCPU time.Duration) {
+// recordProgress tells the policy that the current step has had stepCPU so far.
+func (j *job) recordProgress(stepCPU time.Duration) {
 	now, pacer := time.Now(), j.pacer
-	sliceCPU = max(sliceCPU, j.sampledCPU)
-	if pacer.policy.recordProgress(now, j.goal, sliceCPU-j.sampledCPU, now.Sub(j.sampledAt)) {
+	stepCPU = max(stepCPU, j.sampledCPU)
+	if pacer.policy.recordProgress(now, j.goal, stepCPU-j.sampledCPU, now.Sub(j.sampledAt)) {
 		pacer.escalationCount.Add(1)
 		pacer.config.Logger.Warn("verification is projected to finish late, escalating to normal priority",
 			"job_count", j.goal.jobCount, "time_left", j.goal.finishBy.Sub(now), "speed", pacer.policy.getSpeed())
 	}
-	j.sampledAt, j.sampledCPU = now, sliceCPU
+	j.sampledAt, j.sampledCPU = now, stepCPU
 }

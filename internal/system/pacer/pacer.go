@@ -35,22 +35,26 @@ const (
 )
 
 const (
-	// fallbackSlice is how long the node burns by itself before it tries another child.
-	fallbackSlice = 250 * time.Millisecond
-	// limitedSlice spreads the pauses of CPULimit finely enough for a co-tenant's short jobs.
-	limitedSlice = 20 * time.Millisecond
+	// fallbackStep is how long the node burns by itself before it tries another child.
+	fallbackStep = 250 * time.Millisecond
+	// limitedStep spreads the pauses of CPULimit finely enough for a co-tenant's short jobs.
+	limitedStep = 20 * time.Millisecond
 	// stallTimeout is when a child that is stopped or fully starved is replaced.
 	stallTimeout = time.Minute
 	// childIdleTimeout is how long an unused child waits for the next job.
 	childIdleTimeout = time.Second
 
-	// The speed is measured over 1/windowsPerSlack of the time that the backlog
-	// can lose, within these bounds, so a short burst does not cause escalation.
-	windowsPerSlack = 20
-	minWindow       = 500 * time.Millisecond
-	maxWindow       = 5 * time.Second
+	// The speed is measured over 1/windowsPerBacklog of the backlog's CPU time, or of the time that it can lose if that
+	// is longer, within these bounds. So a short burst does not cause escalation.
+	windowsPerBacklog = 20
+	minWindow         = 500 * time.Millisecond
+	maxWindow         = 5 * time.Second
+	// projectionWindowCount is the number of windows over which the speed of projections is averaged.
+	projectionWindowCount = 5
 	// escalationPeriod is how long normal priority lasts after the last late projection.
 	escalationPeriod = 2 * time.Minute
+	// minEscalationGain is the speedup for which the burn may take CPU time from a chain node.
+	minEscalationGain = 1.25
 	// escalatedSpeed is the share of a normal-priority thread beside a busy one.
 	escalatedSpeed = 0.5
 	// minSpeed is the kernel's share for an idle-priority thread beside a busy one.
@@ -84,6 +88,15 @@ type Backlog struct {
 	FinishWithin time.Duration
 }
 
+// Slice is the part of a job that one call of Run performs.
+type Slice struct {
+	Backlog
+	// Burned is the CPU time of the job's earlier slices.
+	Burned time.Duration
+	// Limit is the CPU time after which the slice ends, unless the job does first. 0 means no limit.
+	Limit time.Duration
+}
+
 // Stats is a snapshot of a Pacer's counters.
 type Stats struct {
 	// RunningCount jobs hold a worker, and QueuedCount jobs wait for one.
@@ -100,7 +113,7 @@ type Stats struct {
 	EscalationCount uint64
 	// ChildStartCount is the number of child processes started.
 	ChildStartCount uint64
-	// FallbackCount is the number of slices burned in the node for lack of a child.
+	// FallbackCount is the number of steps burned in the node for lack of a child.
 	FallbackCount uint64
 }
 
@@ -112,8 +125,9 @@ type Pacer struct {
 	policy      *policy
 	pool        childPool
 	quotas      quotaGates
-	// cores is the CPU time per wall time that the affinity mask and the quotas allow.
-	cores float64
+	// backgroundSlot guards background.
+	backgroundSlot *semaphore.Weighted
+	background     backgroundBudget
 	// lifetime is canceled by Close.
 	lifetime       context.Context
 	cancelLifetime context.CancelFunc
@@ -147,48 +161,55 @@ func New(config Config) (*Pacer, error) {
 	pacer := &Pacer{
 		config:         config,
 		workerSlots:    semaphore.NewWeighted(int64(config.Workers)),
-		policy:         newPolicy(config),
+		backgroundSlot: semaphore.NewWeighted(1),
+		policy:         newPolicy(config, cores),
 		quotas:         quotas,
-		cores:          cores,
 		warningLimiter: rate.Sometimes{Interval: warningInterval},
 	}
 	pacer.lifetime, pacer.cancelLifetime = context.WithCancel(context.Background())
 	return pacer, nil
 }
 
-// Run waits for a worker in FIFO order, calls check on the calling goroutine,
-// and then burns. It returns the CPU time burned, which is at least Config.Burn
-// if the error is nil. It fails only when ctx ends or the Pacer is closed.
-func (p *Pacer) Run(ctx context.Context, backlog Backlog, check func()) (burnCPU time.Duration, err error) {
+// Run waits for a worker in FIFO order, calls check on the calling goroutine if the slice is the job's first, and then
+// burns. It returns the job's CPU time so far; the job is complete when that is at least Config.Burn. It fails only when
+// ctx ends or the Pacer is closed.
+func (p *Pacer) Run(ctx context.Context, slice Slice, check func()) (burnCPU time.Duration, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(p.lifetime, func() { cancel(ErrClosed) })()
-	goal := goal{jobCount: max(backlog.JobCount, 1)}
-	if backlog.FinishWithin != 0 {
-		goal.finishBy = time.Now().Add(backlog.FinishWithin)
+	goal := goal{jobCount: max(slice.JobCount, 1)}
+	if slice.FinishWithin != 0 {
+		goal.finishBy = time.Now().Add(slice.FinishWithin)
 	}
+	remaining := p.config.Burn - slice.Burned
+	length := min(cmp.Or(slice.Limit, remaining), remaining)
 	p.jobCount.Add(1)
 	defer p.jobCount.Add(-1)
 
-	if p.workerSlots.Acquire(ctx, 1) != nil {
-		return 0, context.Cause(ctx)
+	err = p.workerSlots.Acquire(ctx, 1)
+	if err != nil {
+		return slice.Burned, context.Cause(ctx)
 	}
 	p.policy.runningCount.Add(1)
-	defer p.releaseWorker(backlog)
+	defer p.releaseWorker(length == remaining && slice.JobCount <= p.config.Workers)
 	if p.lifetime.Err() != nil {
-		return 0, ErrClosed
+		return slice.Burned, ErrClosed
 	}
-	check()
-	if burnCPU, err = (&job{pacer: p, goal: goal}).runBurn(ctx); err == nil {
+	if slice.Burned == 0 {
+		check()
+	}
+	burned, err := (&job{pacer: p, goal: goal}).runBurn(ctx, length)
+	if burned >= remaining {
 		p.completedCount.Add(1)
 	}
-	return burnCPU, err
+	return slice.Burned + burned, err
 }
 
-// releaseWorker ends the children as soon as a ceremony's last jobs finish, so
+// releaseWorker ends the children as soon as a ceremony's last slices finish, so
 // that their CPU time is accounted by the time the ceremony reports its result.
-func (p *Pacer) releaseWorker(backlog Backlog) {
-	if p.policy.runningCount.Add(-1) == 0 && backlog.JobCount <= p.config.Workers {
+func (p *Pacer) releaseWorker(isLastSlice bool) {
+	runningCount := p.policy.runningCount.Add(-1)
+	if runningCount == 0 && isLastSlice {
 		p.pool.discardUnused()
 	}
 	p.workerSlots.Release(1)
@@ -210,6 +231,9 @@ func (p *Pacer) Close() error {
 // Workers returns the number of concurrent jobs.
 func (p *Pacer) Workers() int { return p.config.Workers }
 
+// Burn returns the CPU time per job.
+func (p *Pacer) Burn() time.Duration { return p.config.Burn }
+
 // ProjectDuration returns the wall time of jobCount jobs at the measured speed.
 func (p *Pacer) ProjectDuration(jobCount int) time.Duration {
 	return p.policy.projectDuration(jobCount)
@@ -217,16 +241,16 @@ func (p *Pacer) ProjectDuration(jobCount int) time.Duration {
 
 // ProjectMinimumDuration returns the wall time of jobCount jobs if no other program competes for the CPU.
 func (p *Pacer) ProjectMinimumDuration(jobCount int) time.Duration {
-	return time.Duration(float64(p.policy.computeWork(jobCount)) / min(p.config.CPULimit, p.cores/float64(p.config.Workers)))
+	return time.Duration(float64(p.policy.computeWork(jobCount)) / min(p.config.CPULimit, p.policy.cores/float64(p.config.Workers)))
 }
 
-// getSliceLength returns the CPU time of one request to a child. Without a limit to apply, the node sleeps through a whole burn.
-func (p *Pacer) getSliceLength() time.Duration {
+// getStepLength returns the CPU time of one request to a child. Without a limit to apply, the node sleeps through a whole burn.
+func (p *Pacer) getStepLength() time.Duration {
 	switch {
 	case len(p.quotas) > 0:
-		return quotaSlice
+		return quotaStep
 	case p.config.CPULimit < 1:
-		return limitedSlice
+		return limitedStep
 	}
 	return p.config.Burn
 }

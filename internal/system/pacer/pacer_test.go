@@ -34,7 +34,7 @@ type jobResult struct {
 func startJob(ctx context.Context, pacer *Pacer, backlog Backlog) <-chan jobResult {
 	results := make(chan jobResult, 1)
 	go func() {
-		burnCPU, err := pacer.Run(ctx, backlog, func() {})
+		burnCPU, err := pacer.Run(ctx, Slice{Backlog: backlog}, func() {})
 		results <- jobResult{burnCPU, err}
 	}()
 	return results
@@ -79,7 +79,7 @@ func TestJobsStartInOrderWithinTheWorkerLimit(t *testing.T) {
 		var jobs sync.WaitGroup
 		for index := range jobCount {
 			jobs.Go(func() {
-				if _, err := pacer.Run(t.Context(), Backlog{}, func() { started <- index; <-finish }); err != nil {
+				if _, err := pacer.Run(t.Context(), Slice{}, func() { started <- index; <-finish }); err != nil {
 					t.Error(err)
 				}
 			})
@@ -127,5 +127,19 @@ func TestCPULimitBoundsTheDutyCycle(t *testing.T) {
 	requireFullBurn(t, pacer, startJob(t.Context(), pacer, newOverdueBacklog(1)))
 	if elapsed := time.Since(startedAt); elapsed < 4*pacer.config.Burn {
 		t.Errorf("burn of %s took %s, expected at least four times as long", pacer.config.Burn, elapsed)
+	}
+}
+
+func TestSlicesAddUpToOneBurnWithOneCheck(t *testing.T) {
+	pacer := newPacer(t, Config{Burn: 50 * time.Millisecond})
+	slice := Slice{Backlog: newOverdueBacklog(1), Limit: 10 * time.Millisecond}
+	var sliceCount, checkCount int
+	for ; pacer.Stats().CompletedCount == 0; sliceCount++ {
+		var err error
+		slice.Burned, err = pacer.Run(t.Context(), slice, func() { checkCount++ })
+		require.NoError(t, err)
+	}
+	if stats := pacer.Stats(); sliceCount < 2 || checkCount != 1 || slice.Burned < pacer.Burn() || stats.BurnCPU != slice.Burned {
+		t.Errorf("%d slices with %d checks burned %s, with %+v; expected several slices, one check and a full burn", sliceCount, checkCount, slice.Burned, stats)
 	}
 }

@@ -15,20 +15,26 @@ type goal struct {
 // policy measures the burn speed, projects finish times and chooses the priority.
 // It has no clock or I/O of its own.
 type policy struct {
-	burn         time.Duration
-	workers      int
+	burn     time.Duration
+	workers  int
+	cpuLimit float64
+	// cores is the CPU time per wall time that the affinity mask and the quotas allow.
+	cores        float64
 	runningCount atomic.Int64
 
 	mutex sync.Mutex
 	// speed is one worker's CPU time per wall time in the last complete window.
-	speed                 float64
+	speed float64
+	// projectedSpeed is a moving average of speed, in which a window that escalates counts with the speed to come.
+	projectedSpeed        float64
 	windowCPU, windowWall time.Duration
 	// escalatedUntil is when idle priority is tried again.
 	escalatedUntil time.Time
 }
 
-func newPolicy(config Config) *policy {
-	return &policy{burn: config.Burn, workers: config.Workers, speed: config.CPULimit}
+func newPolicy(config Config, cores float64) *policy {
+	speed := min(config.CPULimit, cores/float64(config.Workers))
+	return &policy{burn: config.Burn, workers: config.Workers, cpuLimit: config.CPULimit, cores: cores, speed: speed, projectedSpeed: speed}
 }
 
 func (p *policy) isEscalated(now time.Time) bool {
@@ -42,13 +48,14 @@ func (p *policy) computeWindow(now time.Time, goal goal) time.Duration {
 	if goal.finishBy.IsZero() {
 		return maxWindow
 	}
-	slack := max(goal.finishBy.Sub(now), 0) - p.computeWork(goal.jobCount)
-	return min(max(slack/windowsPerSlack, minWindow), maxWindow)
+	work := p.computeWork(goal.jobCount)
+	slack := max(goal.finishBy.Sub(now), 0) - work
+	return min(max(max(work, slack)/windowsPerBacklog, minWindow), maxWindow)
 }
 
 // recordProgress adds one worker's sample to the measurement window. When the
-// window is complete it escalates if goal is starved or projected to be missed,
-// and reports whether that is a change from idle priority.
+// window is complete it escalates if goal is starved or projected to be missed, and if
+// that gains time. It reports whether that is a change from idle priority.
 func (p *policy) recordProgress(now time.Time, goal goal, cpu, wall time.Duration) (escalated bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -60,16 +67,31 @@ func (p *policy) recordProgress(now time.Time, goal goal, cpu, wall time.Duratio
 	p.speed = max(float64(p.windowCPU)/float64(p.windowWall), minSpeed)
 	// At minSpeed a small backlog appears to finish in time, although a starved child may not run for many seconds.
 	isStarved := p.speed == minSpeed
-	p.windowCPU, p.windowWall = 0, 0
-	if goal.finishBy.IsZero() || (!isStarved && p.scaleBySpeed(p.computeWork(goal.jobCount)) <= goal.finishBy.Sub(now)) {
-		return false
+	p.windowCPU = 0
+	p.windowWall = 0
+	isLate := isStarved || scaleBySpeed(p.computeWork(goal.jobCount), p.speed) > goal.finishBy.Sub(now)
+	expectedSpeed := p.speed
+	if !goal.finishBy.IsZero() && isLate && p.estimateEscalatedSpeed() >= minEscalationGain*p.speed {
+		escalated = !now.Before(p.escalatedUntil)
+		p.escalatedUntil = now.Add(escalationPeriod)
 	}
-	escalated = !now.Before(p.escalatedUntil)
-	p.escalatedUntil = now.Add(escalationPeriod)
+	if escalated {
+		expectedSpeed = p.estimateEscalatedSpeed()
+	}
+	p.projectedSpeed += (expectedSpeed - p.projectedSpeed) / projectionWindowCount
 	return escalated
 }
 
-// isRestartFaster reports whether the policy has escalated, and a slice of length would finish sooner from the beginning
+// estimateEscalatedSpeed returns the most that normal priority can achieve. It assumes that the CPU time which the burns
+// did not get went to threads that never sleep, and that all threads would share the cores equally. A competitor that does
+// sleep would only be delayed, and take the same time later.
+func (p *policy) estimateEscalatedSpeed() float64 {
+	burnCount := float64(max(p.runningCount.Load(), 1))
+	competitorCount := max(p.cores-burnCount*p.speed, 0)
+	return min(p.cores/(burnCount+competitorCount), p.cpuLimit)
+}
+
+// isRestartFaster reports whether the policy has escalated, and a step of length would finish sooner from the beginning
 // at normal priority than from burned at the measured speed.
 func (p *policy) isRestartFaster(now time.Time, burned, length time.Duration) bool {
 	return p.isEscalated(now) && float64(length)/escalatedSpeed < float64(length-burned)/p.getSpeed()
@@ -78,7 +100,7 @@ func (p *policy) isRestartFaster(now time.Time, burned, length time.Duration) bo
 func (p *policy) projectDuration(jobCount int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.scaleBySpeed(p.computeWork(jobCount))
+	return scaleBySpeed(p.computeWork(jobCount), p.projectedSpeed)
 }
 
 func (p *policy) getSpeed() float64 {
@@ -87,11 +109,18 @@ func (p *policy) getSpeed() float64 {
 	return p.speed
 }
 
-// computeWork returns the CPU time of the worker that gets the most of jobCount jobs.
-func (p *policy) computeWork(jobCount int) time.Duration {
-	return p.burn * time.Duration((max(jobCount, 0)+p.workers-1)/p.workers)
+// ComputeFloor returns the least wall time of jobCount jobs. A job can move between workers, but never uses two at once.
+func ComputeFloor(jobCount, workerCount int, burn time.Duration) time.Duration {
+	if jobCount <= 0 {
+		return 0
+	}
+	return max(burn, burn*time.Duration(jobCount)/time.Duration(workerCount))
 }
 
-func (p *policy) scaleBySpeed(work time.Duration) time.Duration {
-	return time.Duration(min(float64(work)/p.speed, float64(maxProjection)))
+func (p *policy) computeWork(jobCount int) time.Duration {
+	return ComputeFloor(jobCount, p.workers, p.burn)
+}
+
+func scaleBySpeed(work time.Duration, speed float64) time.Duration {
+	return time.Duration(min(float64(work)/speed, float64(maxProjection)))
 }

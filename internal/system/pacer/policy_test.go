@@ -11,7 +11,7 @@ const productionBurn = 2500 * time.Millisecond
 // should finish within 15 minutes. getSpeed is the machine.
 func simulateCeremony(getSpeed func(elapsed time.Duration, escalated bool) float64) (elapsed, escalatedTime time.Duration) {
 	const step = 100 * time.Millisecond
-	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1})
+	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1}, 1)
 	start := time.Unix(0, 0)
 	for remaining := 150 * productionBurn; remaining > 0; {
 		escalated := policy.isEscalated(start.Add(elapsed))
@@ -54,14 +54,14 @@ func TestEscalationFollowsTheCoTenant(t *testing.T) {
 }
 
 func TestZeroFinishByNeverEscalates(t *testing.T) {
-	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1})
+	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1}, 1)
 	if policy.recordProgress(time.Unix(0, 0), goal{jobCount: 150}, 0, time.Hour) {
 		t.Error("policy escalated without a FinishBy")
 	}
 }
 
 func TestStarvedSmallBacklogEscalatesAfterOneWindow(t *testing.T) {
-	policy := newPolicy(Config{Burn: time.Millisecond, Workers: 1, CPULimit: 1})
+	policy := newPolicy(Config{Burn: time.Millisecond, Workers: 1, CPULimit: 1}, 1)
 	now := time.Unix(0, 0)
 	if !policy.recordProgress(now, goal{jobCount: 1, finishBy: now.Add(2 * time.Second)}, 0, minWindow) {
 		t.Error("policy did not escalate after a window without CPU time")
@@ -69,23 +69,63 @@ func TestStarvedSmallBacklogEscalatesAfterOneWindow(t *testing.T) {
 }
 
 func TestJobsOfOtherCeremoniesCauseEscalation(t *testing.T) {
-	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1})
+	policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1}, 1)
 	now := time.Unix(0, 0)
-	if policy.recordProgress(now, goal{150, now.Add(15 * time.Minute)}, 7*time.Second, 10*time.Second) {
-		t.Error("policy escalated for one ceremony at speed 0.7")
+	if policy.recordProgress(now, goal{150, now.Add(15 * time.Minute)}, 5*time.Second, 10*time.Second) {
+		t.Error("policy escalated for one ceremony at speed 0.5")
 	}
-	if !policy.recordProgress(now, goal{300, now.Add(15 * time.Minute)}, 7*time.Second, 10*time.Second) {
-		t.Error("policy did not escalate for two ceremonies at speed 0.7")
+	if !policy.recordProgress(now, goal{300, now.Add(15 * time.Minute)}, 5*time.Second, 10*time.Second) {
+		t.Error("policy did not escalate for two ceremonies at speed 0.5")
 	}
 }
 
 func TestProjectionUsesWorkersLimitAndMeasuredSpeed(t *testing.T) {
 	pacer := newPacer(t, Config{Burn: time.Second, Workers: 4, CPULimit: 0.5})
-	if projected := pacer.ProjectDuration(9); projected != 6*time.Second {
-		t.Errorf("ProjectDuration(9) = %s before any job, expected 6s", projected)
+	pacer.policy = newPolicy(pacer.config, 4)
+	if projected := pacer.ProjectDuration(9); projected != 4500*time.Millisecond {
+		t.Errorf("ProjectDuration(9) = %s before any job, expected 4.5s", projected)
 	}
-	pacer.policy.recordProgress(time.Unix(0, 0), goal{jobCount: 9}, 2*time.Second, 8*time.Second)
-	if projected := pacer.ProjectDuration(9); projected != 12*time.Second {
-		t.Errorf("ProjectDuration(9) = %s at speed 0.25, expected 12s", projected)
+	for range 10 * projectionWindowCount {
+		pacer.policy.recordProgress(time.Unix(0, 0), goal{jobCount: 9}, 2*time.Second, 8*time.Second)
+	}
+	if projected := pacer.ProjectDuration(9); projected.Round(time.Millisecond) != 9*time.Second {
+		t.Errorf("ProjectDuration(9) = %s at speed 0.25, expected 9s", projected)
+	}
+}
+
+func TestLateBacklogEscalatesOnlyWhenThatGainsTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		cores, cpuLimit, speed float64
+		duration               time.Duration
+		expected               bool
+	}{
+		"the machine's own overhead": {4, 1, 0.9, time.Minute, false},
+		"a bursty chain node":        {4, 1, 0.7, time.Minute, false},
+		"two saturated seconds":      {4, 1, 0, 2 * time.Second, false},
+		"the CPU limit":              {4, 0.3, 0.29, time.Minute, false},
+		"more workers than cores":    {1, 1, 0.24, time.Minute, false},
+		"two saturated cores":        {4, 1, 0.5, time.Minute, true},
+		"four saturated cores":       {4, 1, 0, maxWindow, true},
+	} {
+		policy := newPolicy(Config{Burn: productionBurn, Workers: 4, CPULimit: test.cpuLimit}, test.cores)
+		policy.runningCount.Store(4)
+		now, wall := time.Unix(0, 0), 4*test.duration
+		backlog := goal{jobCount: 160, finishBy: now.Add(105 * time.Second)}
+		escalated := policy.recordProgress(now, backlog, time.Duration(test.speed*float64(wall)), wall)
+		if escalated != test.expected {
+			t.Errorf("%s: escalated is %v", name, escalated)
+		}
+	}
+}
+
+func TestOneStarvedWindowMovesTheProjectionLittle(t *testing.T) {
+	now := time.Unix(0, 0)
+	for _, finishBy := range []time.Time{{}, now.Add(15 * time.Minute)} {
+		policy := newPolicy(Config{Burn: productionBurn, Workers: 1, CPULimit: 1}, 1)
+		before := policy.projectDuration(150)
+		policy.recordProgress(now, goal{150, finishBy}, 0, maxWindow)
+		if after := policy.projectDuration(150); after <= before || after > before*13/10 {
+			t.Errorf("finishBy %s: the projection went from %s to %s, expected a rise of at most 30%%", finishBy, before, after)
+		}
 	}
 }

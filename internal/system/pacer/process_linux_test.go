@@ -201,7 +201,7 @@ func TestStarvedJobEscalatesWithoutRoot(t *testing.T) {
 	})
 
 	pacer := newPacer(t, Config{Burn: 500 * time.Millisecond, Workers: 1})
-	burnCPU, err := pacer.Run(t.Context(), Backlog{JobCount: 2, FinishWithin: 5 * time.Second}, func() {})
+	burnCPU, err := pacer.Run(t.Context(), Slice{Backlog: Backlog{JobCount: 2, FinishWithin: 5 * time.Second}}, func() {})
 	if stats := pacer.Stats(); err != nil || burnCPU < pacer.config.Burn || stats.EscalationCount != 1 || stats.FallbackCount != 0 {
 		t.Fatalf("Run = %s, %v with %+v; expected a full burn in children with one escalation", burnCPU, err, stats)
 	}
@@ -218,7 +218,7 @@ func TestChildSurvivesTheExitOfTheCallersThread(t *testing.T) {
 		results := make(chan jobResult, 1)
 		go func() {
 			runtime.LockOSThread() // The thread exits with this goroutine.
-			burnCPU, err := pacer.Run(t.Context(), newOverdueBacklog(100), func() {})
+			burnCPU, err := pacer.Run(t.Context(), Slice{Backlog: newOverdueBacklog(100)}, func() {})
 			results <- jobResult{burnCPU, err}
 		}()
 		requireFullBurn(t, pacer, results)

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// quotaSlice is the CPU time between two readings of a quota. It bounds how far a worker overshoots the quota when
-	// a co-tenant wakes, and each slice costs a pipe round trip.
-	quotaSlice = 10 * time.Millisecond
+	// quotaStep is the CPU time between two readings of a quota. It bounds how far a worker overshoots the quota when
+	// a co-tenant wakes, and each step costs a pipe round trip.
+	quotaStep = 10 * time.Millisecond
 	// maxQuotaCredit is the unused CPU time that a group can save. A paused burn resumes only with that much, so it
 	// stays paused while a co-tenant uses the whole quota.
 	maxQuotaCredit = 10 * time.Millisecond
@@ -31,11 +31,11 @@ type quotaGate struct {
 	isPaused bool
 }
 
-// computePause returns how long the burn must wait before it asks again, or 0 if it may run one slice.
+// computePause returns how long the burn must wait before it asks again, or 0 if it may run one step.
 func (g *quotaGate) computePause(now time.Time) time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if elapsed := now.Sub(g.sampledAt); elapsed >= quotaSlice/2 {
+	if elapsed := now.Sub(g.sampledAt); elapsed >= quotaStep/2 {
 		usage := g.readUsage()
 		credit := float64(g.credit-(usage-g.usage)) + g.cores*float64(elapsed)
 		limit := float64(maxQuotaCredit) * max(1, g.cores)
@@ -45,7 +45,7 @@ func (g *quotaGate) computePause(now time.Time) time.Duration {
 	if !g.isPaused {
 		return 0
 	}
-	return max(quotaSlice/2, time.Duration(float64(maxQuotaCredit-g.credit)/g.cores))
+	return max(quotaStep/2, time.Duration(float64(maxQuotaCredit-g.credit)/g.cores))
 }
 
 // quotaGates has a gate for each quota that is smaller than the machine.

@@ -13,7 +13,7 @@ func simulateQuota(cores, coTenantCores float64) (burned time.Duration) {
 	for elapsed := time.Duration(0); elapsed < time.Second; {
 		step := gate.computePause(time.Unix(0, 0).Add(elapsed))
 		if step == 0 {
-			step, burned = quotaSlice, burned+quotaSlice
+			step, burned = quotaStep, burned+quotaStep
 		}
 		elapsed += step
 		usage = burned + time.Duration(coTenantCores*float64(elapsed))

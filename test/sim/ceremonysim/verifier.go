@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 )
 
@@ -18,20 +19,27 @@ type verifier struct{ *process }
 
 func (v verifier) Workers() int { return v.timing.workerCount }
 
+func (v verifier) Burn() time.Duration { return v.burn }
+
 func (v verifier) ProjectDuration(jobCount int) time.Duration {
-	return time.Duration((jobCount+v.Workers()-1)/v.Workers()) * v.burn
+	return pacer.ComputeFloor(jobCount, v.Workers(), v.burn)
 }
 
-func (v verifier) StartJob(job ceremony.VerifyJob, _ pacer.Backlog, finish func(ceremony.VerifyResult, error)) func() {
+func (v verifier) StartSlice(slice ceremonyrunner.Slice, finish func(ceremony.VerifyResult, error)) func() {
+	job := slice.Job
 	owner := v.participants[slices.IndexFunc(v.participants, func(p *participant) bool { return p.ledger.byHash[job.DealingHash] != nil })]
 	owner.checkJobOrder()
 	owner.runningJobCount++
 	isFinished := false
-	v.scheduleAction(v.burn, func() {
+	v.scheduleAction(slice.Length, func() {
 		if !isFinished {
 			isFinished = true
 			owner.runningJobCount--
-			finish(owner.completeJob(job), nil)
+			result := ceremony.VerifyResult{BurnCPU: slice.Progress.BurnCPU + slice.Length}
+			if result.BurnCPU >= v.burn {
+				result = owner.completeJob(job)
+			}
+			finish(result, nil)
 		}
 	})
 	return func() {
