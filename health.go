@@ -97,7 +97,7 @@ func (n *Node) evaluateHealth() (*health.Facts, []api.Condition) {
 
 func collectReadinessFacts(n *Node) health.ReadinessFacts {
 	return health.ReadinessFacts{
-		ID: n.ID(), IsStandby: n.gossip.Standby(), IsAdmitted: n.registry.IsAdmitted(n.ID()), IsCatchingUp: n.epochs.CatchingUp(),
+		ID: n.ID(), IsStandby: n.gossip.Standby(), IsAdmitted: n.registry.IsAdmitted(n.ID()),
 		RunningCommitTime: n.store.Stats().RunningCommitTime, Disk: *n.health.disk.Load(),
 	}
 }
@@ -111,6 +111,7 @@ type factCollector struct {
 }
 
 func (c *factCollector) addEpochs() {
+	c.facts.IsCatchingUp = c.node.epochs.CatchingUp()
 	c.facts.Plan = c.node.epochs.GetSnapshot().ComputePlan(c.facts.Now.Wall)
 	for _, planned := range c.facts.Plan.Epochs {
 		if !planned.HasMesh || len(c.views) == health.MaxReportedEpochs {

@@ -18,8 +18,8 @@ func (n *Node) Subscribe(ctx context.Context, kinds ...api.EventKind) (<-chan ap
 	return n.events.Subscribe(ctx, kinds)
 }
 
-// CheckReady returns nil if the node can take part in a ceremony, and [api.ErrUnavailable] with the reason if not.
-// A failed epoch or an unreachable peer does not make a node unready.
+// CheckReady returns nil if peers' connections should reach this process, and [api.ErrUnavailable] with the reason if
+// not. A failed epoch, an unreachable peer or catching up does not make a node unready.
 func (n *Node) CheckReady() error {
 	switch {
 	case n.lifetime.Err() != nil:

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package health_test
 
 import (
@@ -16,7 +18,6 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
@@ -226,10 +227,8 @@ func expectUnready(n *network) {
 }
 
 func startSecondInstance(n *network) {
-	spare := localnet.ReserveNodes(n.t, 1)[0]
-	spare.Name = "spare"
 	announcement := n.startBeacon(n.Nodes, n.Nodes)
-	require.NoError(n.t, n.Launcher.StartInstance(launcher.Instance{Node: spare, KeyPath: n.files.KeyPath(n.subject)}))
+	spare := n.startSpare()
 	n.waitForCodes(spare)
 	n.announceEpoch(announcement, spare)
 	n.expectConditions(api.ConditionStandby)

@@ -1,11 +1,13 @@
+//go:build e2e
+
 // Package health_test provokes each health condition on real processes, and follows it into a real Prometheus.
 package health_test
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -19,8 +21,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
-
-var isEnabled = flag.Bool("health", false, "run the tests, which take two minutes and need prometheus, nginx, strace and nft")
 
 // waitUntil allows the documented minute.
 var waitUntil = require.Poller{Interval: 250 * time.Millisecond, Timeout: time.Minute}.WaitUntil
@@ -38,9 +38,13 @@ type network struct {
 	others  []manifest.Node
 }
 
+// prepareTest skips the test without the programs that .ci/steps/43-health installs.
 func prepareTest(t *testing.T) {
-	if !*isEnabled {
-		t.Skip("needs -health")
+	for _, program := range []string{"prometheus", "nginx", "strace", "nft"} {
+		_, err := exec.LookPath(program)
+		if err != nil {
+			t.Skip(err)
+		}
 	}
 	t.Parallel()
 }
@@ -158,4 +162,32 @@ func (n *network) expectNoConditionLogged(nodes []manifest.Node) {
 			}
 		}
 	}
+}
+
+// startSpare starts a second process with the subject's key and an empty data directory.
+func (n *network) startSpare() manifest.Node {
+	spare := localnet.ReserveNodes(n.t, 1)[0]
+	spare.Name = "spare"
+	require.NoError(n.t, n.Launcher.StartInstance(launcher.Instance{Node: spare, KeyPath: n.files.KeyPath(n.subject)}))
+	return spare
+}
+
+func (n *network) waitForView(node manifest.Node, epoch uint64, description string, matches func(api.Epoch) bool) (view api.Epoch) {
+	n.t.Helper()
+	defer func() {
+		if n.t.Failed() {
+			n.t.Logf("last view: %+v, members %+v", view.Summary(), view.Members)
+		}
+	}()
+	waitUntil(n.t, fmt.Sprintf("epoch %d on %s has %s", epoch, node.Name, description), func() bool {
+		var err error
+		view, err = n.newClient(node).GetEpoch(n.t.Context(), epoch)
+		return err == nil && matches(view)
+	})
+	return view
+}
+
+func (n *network) waitForState(node manifest.Node, epoch uint64, expected api.State) api.Epoch {
+	n.t.Helper()
+	return n.waitForView(node, epoch, "state "+string(expected), func(view api.Epoch) bool { return view.State == expected })
 }

@@ -16,12 +16,13 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
 
-// ReadinessFacts are the facts that decide whether a node can take part in a ceremony.
+// ReadinessFacts are the facts that decide whether peers' connections should be routed to this process. A load balancer
+// blocks those connections while it is unready, so none of these facts may need one in order to change.
 type ReadinessFacts struct {
-	ID                                  chain.ValidatorID
-	IsStandby, IsAdmitted, IsCatchingUp bool
-	RunningCommitTime                   time.Duration
-	Disk                                Disk
+	ID                    chain.ValidatorID
+	IsStandby, IsAdmitted bool
+	RunningCommitTime     time.Duration
+	Disk                  Disk
 }
 
 // Disk is the last examination of the data directory.
@@ -49,11 +50,12 @@ type Facts struct {
 	WrongKeySource string
 
 	// Active is nil without an active epoch. Announced are the uncancelled epochs after it, in ascending order.
-	Active    *api.Epoch
-	Announced []api.Epoch
-	Plan      handover.Plan
-	Load      Load
-	Beacon    Beacon
+	Active       *api.Epoch
+	Announced    []api.Epoch
+	Plan         handover.Plan
+	IsCatchingUp bool
+	Load         Load
+	Beacon       Beacon
 }
 
 // Load is the verification work of the next ceremony, or of a typical one.

@@ -99,7 +99,7 @@ var rules = []rule{
 		action: "Raise --workers or --cpu-limit, or give the node more CPU.",
 	},
 	{
-		code: api.ConditionCatchingUp, severity: api.SeverityWarning, delay: 45 * time.Second, blocksReadiness: true, detect: detectCatchUp,
+		code: api.ConditionCatchingUp, severity: api.SeverityWarning, delay: 45 * time.Second, detect: detectCatchUp,
 		causes: []api.ConditionCode{
 			api.ConditionDiskStalled, api.ConditionAddressUnreachable, api.ConditionAnnouncementMismatch, api.ConditionQuorumUnreachable,
 		},
