@@ -76,7 +76,10 @@ func (n *Node) GetCertificate(epoch uint64) (*chain.Certificate, error) {
 
 func copyCertificate(original *chain.Certificate) *chain.Certificate {
 	certificate := *original
-	certificate.Commitments, certificate.Signatures = slices.Clone(original.Commitments), slices.Clone(original.Signatures)
+	certificate.Commitments = slices.Clone(original.Commitments)
+	certificate.Signatures = slices.Clone(original.Signatures)
+	certificate.Qualified = slices.Clone(original.Qualified)
+	certificate.Disqualified = slices.Clone(original.Disqualified)
 	return &certificate
 }
 
@@ -124,6 +127,7 @@ func (n *Node) openEpochs() (err error) {
 		RedialPeers:        func(peers []chain.ValidatorID) { n.mesh.RedialPeers(peers) },
 		RequestConnections: func(peers []chain.ValidatorID) { n.mesh.RequestConnections(peers) },
 		DeleteRounds:       func(epoch uint64) error { return n.beacon.DeleteRounds(epoch) },
+		SyncRounds:         func(context.Context) error { return nil },
 		OnMembers:          n.handleMemberChange,
 		OnPlanChange: func() {
 			n.gossip.NotifyEpochChange()

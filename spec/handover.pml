@@ -8,13 +8,18 @@
  *
  * Node 0 also restarts, with another beacon_period; steps its clock ahead and back; and loses any epoch's records, which
  * covers every older or empty disk. The nodes are otherwise symmetric, so only node 0 prunes and is checked.
- * G10 excludes a node that both loses an epoch's frozen period and has another one in its network file.
- * DISK_LOSS_AND_PERIOD_CHANGE shows that limit.
+ * A node with data refuses another period, and a version 2 announcement holds its own. DISK_LOSS_AND_PERIOD_CHANGE
+ * shows what remains in version 1: an empty disk with a wrong network file.
+ *
+ * Some epochs may be chain-paced. The chain releases a round of any epoch that has a key, and node 0's chain node passes
+ * that on at any time, or never; a restart forgets it. A round is known as soon as node 0 signs it, because node 1 may
+ * be malicious. In these runs node 1 holds the chain's state without delay, which keeps the state space small.
  *
  * computePlan follows ComputePlanDescending. The properties are stated on sets of epochs, without its counters:
  *   G8   meshIsComplete, meshIsMinimal
- *   G9   beaconContinues, chainDecides, cancelledEpochIsSilent
+ *   G9   beaconContinues, chainDecides, cancelledEpochIsSilent, releaseIsSigned
  *   G10  roundIsAvailable, dueTimeIsStable, for one served round that is chosen nondeterministically
+ *   G11  roundIsReleased, startIsProven
  */
 
 #define EPOCH_COUNT 3
@@ -28,12 +33,20 @@
 #define selectLast(set) ((set) >= 4 -> 4 : ((set) >= 2 -> 2 : (set)))
 #define selectStarted(time) ((time) == 0 -> 1 : ((time) == 1 && !isRetry -> 3 : 7))
 #define selectEligible(node) (succeeded[node] & ~cancelled[node])
+#define selectUpTo(set) ((set) >= 4 -> 7 : ((set) >= 2 -> 3 : (set)))
+/* The eligible epochs that have started: by the clock, by a verified round, or because a later one has. */
+#define selectBegun(eligible, time, rounds) ((eligible) & selectUpTo((eligible) & ((selectStarted(time) & ~chainPaced) | (rounds))))
 #define LOCAL_TIME (isClockAhead -> LAST_TIME : trueTime)
 
 byte trueTime;
 bool isRetry;
 byte chainSucceeded = 1, chainCancelled;
 byte announced[2] = 1, succeeded[2] = 1, cancelled[2];
+
+/* Chain-paced epochs, those that the chain has released, and those of which anybody knows a round. */
+byte chainPaced, chainReleased, known;
+/* verified holds the stored start markers, and released the releases in the memory of node 0. */
+byte verified[2], released;
 
 /* The remaining state of node 0. acknowledged holds the cancellations that it has confirmed to the chain. */
 byte failed, pruned, acknowledged;
@@ -47,7 +60,7 @@ bool isFilePeriodChanged, isEpochPeriodChanged;
 
 /* Results of computePlan, and temporaries. They are used within one step only. */
 hidden byte activeSet, meshSet, keptSet, ownActiveSet, ownMeshSet, expectedSet;
-hidden byte position, epoch, age, startedCount, uncancelledCount, eligibleCount, isEligible;
+hidden byte position, epoch, age, startedCount, uncancelledCount, eligibleCount, isEligible, hasStarted;
 
 inline computePlan(node, time) {
   activeSet = 0; meshSet = 0; keptSet = 0; startedCount = 0; uncancelledCount = 0; eligibleCount = 0;
@@ -66,9 +79,20 @@ inline computePlan(node, time) {
 #else
     isEligible = contains(selectEligible(node), epoch);
 #endif
+#if defined(START_BY_CLOCK)
+    hasStarted = contains(selectStarted(time) | verified[node], epoch);
+#elif defined(START_BY_RELEASE)
+    hasStarted = contains((contains(chainPaced & succeeded[node], epoch) -> verified[node] | released : selectStarted(time)), epoch);
+#else
+    hasStarted = contains((contains(chainPaced & succeeded[node], epoch) -> verified[node] : selectStarted(time)), epoch);
+#endif
+#ifdef KEYLESS_EPOCH_STARTS_OTHERS
+    hasStarted = hasStarted || startedCount > 0;
+#endif
+    hasStarted = hasStarted || eligibleCount > 0;
     if
     :: !contains(announced[node], epoch)
-    :: contains(announced[node] & ~selectStarted(time), epoch) ->
+    :: contains(announced[node], epoch) && !hasStarted ->
        meshSet = meshSet | (toSet(epoch) & ~cancelled[node]);
        keptSet = keptSet | toSet(epoch)
     :: else ->
@@ -94,6 +118,17 @@ inline computePlan(node, time) {
   keptSet = keptSet | meshSet
 }
 
+/* The chain-paced epochs of which node 0 signs a round. */
+#if defined(SIGN_BY_CLOCK)
+#define SIGNABLE (selectEligible(0) & chainPaced & (released | selectStarted(LOCAL_TIME)))
+#elif defined(SIGN_ON_REQUEST)
+#define SIGNABLE (selectEligible(0) & chainPaced)
+#elif defined(SIGN_ONLY_WHEN_ACTIVE)
+#define SIGNABLE (released & selectLast(selectBegun(selectEligible(0), LOCAL_TIME, verified[0])))
+#else
+#define SIGNABLE (selectEligible(0) & (released | verified[0]))
+#endif
+
 #define checkProperty(name, condition) name = (condition); assert(name)
 
 inline checkProperties() {
@@ -101,20 +136,25 @@ inline checkProperties() {
   ownActiveSet = activeSet; ownMeshSet = meshSet;
   computePlan(1, trueTime);
 
+  checkProperty(meshIsMinimal, ownActiveSet == 0 || (ownMeshSet & (ownActiveSet - 1)) == 0);
   checkProperty(cancelledEpochIsSilent, ((ownActiveSet | ownMeshSet) & acknowledged) == 0);
-  expectedSet = selectEligible(0) & selectStarted(LOCAL_TIME);
+  expectedSet = selectBegun(selectEligible(0), LOCAL_TIME, verified[0]);
+  checkProperty(roundIsReleased, isSubset(known, chainReleased));
+  checkProperty(startIsProven, isSubset(ownActiveSet & chainPaced & succeeded[0], known));
+  checkProperty(releaseIsSigned, isSubset(released & selectEligible(0), SIGNABLE));
   checkProperty(beaconContinues, expectedSet == 0 || (ownActiveSet & expectedSet) != 0);
-  checkProperty(meshIsComplete, isSubset(ownActiveSet | (announced[0] & ~cancelled[0] & ~selectStarted(LOCAL_TIME)), ownMeshSet));
+  expectedSet = announced[0] & ~cancelled[0] & ~selectUpTo(expectedSet) & (succeeded[0] | ~selectStarted(LOCAL_TIME));
+  checkProperty(meshIsComplete, isSubset(ownActiveSet | expectedSet, ownMeshSet));
 
   /* Nodes that hold the chain's state since its active epoch produce the rounds of that epoch. */
-  expectedSet = selectLast(chainSucceeded & ~chainCancelled & selectStarted(trueTime));
+  expectedSet = selectBegun(chainSucceeded & ~chainCancelled, trueTime, known);
+  expectedSet = selectLast(expectedSet);
   checkProperty(chainDecides,
-    isClockAhead || !isSubset(expectedSet, succeeded[0] & succeeded[1]) ||
+    isClockAhead || !isSubset(expectedSet, succeeded[0] & succeeded[1]) || !isSubset(expectedSet & chainPaced, verified[0]) ||
     !isSubset(chainCancelled & succeeded[0], cancelled[0]) || !isSubset(chainCancelled & succeeded[1], cancelled[1]) ||
     (ownActiveSet & activeSet & ownMeshSet & meshSet) == expectedSet);
-  checkProperty(meshIsMinimal, ownActiveSet == 0 || (ownMeshSet & (ownActiveSet - 1)) == 0);
 
-  isExpired = isExpired || (servedEpoch == 1 && isSubset(6, selectEligible(0) & selectStarted(trueTime)));
+  isExpired = isExpired || (servedEpoch == 1 && isSubset(6, selectBegun(selectEligible(0), trueTime, verified[0])));
   expectedSet = pruned;
 #ifdef HIDE_ROUNDS_AFTER_END
   expectedSet = expectedSet | (isServedLate && ownActiveSet > servedEpoch -> servedEpoch : 0);
@@ -156,15 +196,23 @@ inline checkProperties() {
   :: chainCancelled = chainCancelled | set \
   deliverToNode(0, set) \
   deliverToNode(1, set) \
-  :: (announced[0] & set & ~1) != 0 -> failed = failed | set \
+  :: chainPaced == 0 && (announced[0] & set & ~1) != 0 -> failed = failed | set \
+  :: (chainPaced & chainSucceeded & set) != 0 -> chainReleased = chainReleased | set \
+  :: (chainReleased & announced[0] & set) != 0 -> released = released | set \
+  :: (SIGNABLE & set) != 0 -> known = known | set \
+  :: (known & succeeded[0] & set) != 0 -> verified[0] = verified[0] | set \
   :: !isFilePeriodChanged || (servedEpoch & set & ~LOSABLE_PERIODS) == 0 -> \
      announced[0] = announced[0] & ~set; succeeded[0] = succeeded[0] & ~set; cancelled[0] = cancelled[0] & ~set; \
-     failed = failed & ~set; pruned = pruned & ~set; acknowledged = acknowledged & ~set
+     failed = failed & ~set; pruned = pruned & ~set; acknowledged = acknowledged & ~set; \
+     verified[0] = verified[0] & ~set; released = 0
 
 active proctype Network() {
   bool meshIsComplete = true, meshIsMinimal = true, beaconContinues = true, chainDecides = true;
   bool cancelledEpochIsSilent = true, roundIsAvailable = true, dueTimeIsStable = true;
+  bool roundIsReleased = true, startIsProven = true, releaseIsSigned = true;
   if
+  :: chainPaced = 2 /* Clock, chain, clock. */
+  :: chainPaced = 6 /* Clock, chain, chain. */
   :: isRetry = true
   :: skip
   fi;
@@ -177,7 +225,8 @@ active proctype Network() {
        :: trueTime < LAST_TIME -> trueTime++
        :: isClockAhead = !isClockAhead
        :: /* Restart with another beacon_period. */
-          isFilePeriodChanged = (servedEpoch & (announced[0] | LOSABLE_PERIODS)) != 0;
+          released = 0;
+          isFilePeriodChanged = chainPaced == 0 && (servedEpoch & (announced[0] | LOSABLE_PERIODS)) != 0;
 #ifdef PERIOD_NOT_FROZEN
           isEpochPeriodChanged = isFilePeriodChanged;
 #endif
@@ -195,7 +244,13 @@ active proctype Network() {
           }
        fi;
        skip;
-       d_step { checkProperties() }
+       d_step {
+         if
+         :: chainPaced != 0 -> announced[1] = 7; succeeded[1] = chainSucceeded; cancelled[1] = chainCancelled; verified[1] = known
+         :: else
+         fi;
+         checkProperties()
+       }
      }
   od
 }

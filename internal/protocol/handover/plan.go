@@ -2,10 +2,14 @@
 // a pure function of the stored epochs and the time. The mesh, the beacon, retirement, pruning, gossip's window and the
 // status all read its result.
 //
+// A clock-paced epoch, and one without a key, starts at its epoch_start. A chain-paced one starts when the node has
+// verified one of its rounds. Any epoch has also started once a later eligible one has.
+//
 // Invariants:
 //   - The active epoch is the last eligible one that has started, and its committee is in the mesh.
 //   - An epoch that is not eligible changes neither the active epoch, nor the end or the retention of an eligible one.
 //   - Retention only shrinks as the time advances, so pruning by the plan of an earlier time is safe.
+//   - Among chain-paced epochs with a key, the time changes neither the active epoch, nor a mesh, nor retention.
 package handover
 
 import (
@@ -19,16 +23,22 @@ const (
 	GossipWindowSize = 32
 	// maxGossipedFutureCount keeps epochs that are announced far ahead from filling the window.
 	maxGossipedFutureCount = GossipWindowSize / 2
+	// maxWaitingMeshCount is the number of last chain-paced epochs that have a mesh while they wait for a round. A node
+	// that replays its chain gets no round of the epochs that its peers have pruned, so any number can be waiting.
+	maxWaitingMeshCount = 16
 )
 
 // PlannedEpoch is an epoch and its role at one time.
 type PlannedEpoch struct {
 	Epoch
-	// End is the Start of the next eligible epoch, which may be in the future, or zero if there is none. An eligible
-	// epoch signs the rounds that are due from Start until before End. A cancellation can move End later, and a late
-	// certificate earlier.
-	End      time.Time
-	IsActive bool
+	// End is the Start of the next eligible epoch, which may be in the future, or zero if there is none or it is
+	// chain-paced. A clock-paced epoch signs the rounds that are due from Start until before End. A cancellation can move
+	// End later, and a late certificate earlier.
+	End        time.Time
+	HasStarted bool
+	IsActive   bool
+	// IsSuperseded means that a later eligible epoch has started.
+	IsSuperseded bool
 	// HasMesh means that the members stay connected. An epoch without a mesh is retired.
 	HasMesh bool
 	// KeepsTranscript implies KeepsRounds.
@@ -59,13 +69,19 @@ func ComputePlanDescending(epochs iter.Seq[Epoch], now time.Time, retainCount in
 	var plan Plan
 	var end time.Time
 	var later startedCounts
+	waitingCount := 0
 	for epoch := range epochs {
-		planned := PlannedEpoch{Epoch: epoch, End: end}
+		planned := PlannedEpoch{Epoch: epoch, End: end, IsSuperseded: later.eligible > 0}
+		planned.HasStarted = planned.IsSuperseded || epoch.hasStartedItself(now)
 		if epoch.IsEligible() {
-			end = epoch.Start
+			end = epoch.getScheduledStart()
 		}
-		if epoch.Start.After(now) {
-			plan.addFutureEpoch(planned, now)
+		if !planned.HasStarted {
+			isWaiting := epoch.IsEligible() && epoch.IsChainPaced()
+			if isWaiting {
+				waitingCount++
+			}
+			plan.addFutureEpoch(planned, now, !isWaiting || waitingCount <= maxWaitingMeshCount)
 			continue
 		}
 		age := later.total
@@ -80,12 +96,13 @@ func ComputePlanDescending(epochs iter.Seq[Epoch], now time.Time, retainCount in
 		if planned.KeepsRounds || (!epoch.IsCancelled && later.uncancelled < GossipWindowSize) {
 			plan.Epochs = append(plan.Epochs, planned)
 		}
-		if later.addEpoch(epoch); later.eligible > retainCount && later.uncancelled >= GossipWindowSize {
+		later.addEpoch(epoch)
+		if later.eligible > retainCount && later.uncancelled >= GossipWindowSize {
 			break
 		}
 	}
 	slices.Reverse(plan.Epochs)
-	plan.fillGossipWindow(now)
+	plan.fillGossipWindow()
 	return plan
 }
 
@@ -104,26 +121,28 @@ func (c *startedCounts) addEpoch(epoch Epoch) {
 	}
 }
 
-func (p *Plan) addFutureEpoch(planned PlannedEpoch, now time.Time) {
-	changeAt := planned.Start
+func (p *Plan) addFutureEpoch(planned PlannedEpoch, now time.Time, allowsMesh bool) {
+	changeAt := planned.getScheduledStart()
 	// A certificate proves that other nodes have announced the epoch, so this node's clock is behind.
 	isAnnounced := !planned.AnnouncedAt.After(now) || planned.Outcome != ""
 	if !isAnnounced {
 		changeAt = planned.AnnouncedAt
 	}
-	if p.NextChangeAt.IsZero() || changeAt.Before(p.NextChangeAt) {
+	if !changeAt.IsZero() && (p.NextChangeAt.IsZero() || changeAt.Before(p.NextChangeAt)) {
 		p.NextChangeAt = changeAt
 	}
-	planned.HasMesh, planned.KeepsTranscript, planned.KeepsRounds = isAnnounced && !planned.IsCancelled, true, true
+	planned.HasMesh = allowsMesh && isAnnounced && !planned.IsCancelled
+	planned.KeepsTranscript = true
+	planned.KeepsRounds = true
 	p.Epochs = append(p.Epochs, planned)
 }
 
 // fillGossipWindow adds the announced epochs that start next, and then those that started last.
-func (p *Plan) fillGossipWindow(now time.Time) {
+func (p *Plan) fillGossipWindow() {
 	freeCount, futureCount := GossipWindowSize, 0
 	for index := range p.Epochs {
 		planned := &p.Epochs[index]
-		if planned.Start.After(now) && planned.HasMesh && futureCount < maxGossipedFutureCount {
+		if !planned.HasStarted && planned.HasMesh && futureCount < maxGossipedFutureCount {
 			planned.IsGossiped = true
 			futureCount++
 		}
@@ -132,7 +151,7 @@ func (p *Plan) fillGossipWindow(now time.Time) {
 		}
 	}
 	for index, planned := range slices.Backward(p.Epochs) {
-		if freeCount > 0 && !planned.IsGossiped && !planned.IsCancelled && !planned.Start.After(now) {
+		if freeCount > 0 && !planned.IsGossiped && !planned.IsCancelled && planned.HasStarted {
 			p.Epochs[index].IsGossiped = true
 			freeCount--
 		}

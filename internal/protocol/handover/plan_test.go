@@ -20,6 +20,12 @@ func cancelEpoch(epoch Epoch) Epoch {
 	return epoch
 }
 
+func makeChainPaced(epoch Epoch, hasVerifiedRound bool) Epoch {
+	epoch.BeaconPeriod = time.Duration(chain.ChainPaced)
+	epoch.HasVerifiedRound = hasVerifiedRound
+	return epoch
+}
+
 func selectNumbers(plan Plan, matches func(PlannedEpoch) bool) (numbers []uint64) {
 	for _, planned := range plan.Epochs {
 		if matches(planned) {
@@ -64,6 +70,73 @@ func TestActiveEpochEndAndMesh(t *testing.T) {
 	}
 }
 
+func TestChainPacedHandover(t *testing.T) {
+	newWaiting := func(number uint64, start int64) Epoch {
+		return makeChainPaced(newTestEpoch(number, start, chain.OutcomeSuccess), false)
+	}
+	newStarted := func(number uint64, start int64) Epoch { return makeChainPaced(newWaiting(number, start), true) }
+	newKeyless := func(number uint64, start int64) Epoch { return makeChainPaced(newTestEpoch(number, start, ""), false) }
+	newClockPaced := func(number uint64, start int64) Epoch { return newTestEpoch(number, start, chain.OutcomeSuccess) }
+	for name, test := range map[string]struct {
+		epochs []Epoch
+		active uint64
+		change int64
+		mesh   []uint64
+	}{
+		"first epoch has no round":          {[]Epoch{newWaiting(1, 10)}, 0, 0, []uint64{1}},
+		"epoch_start passed without round":  {[]Epoch{newClockPaced(1, 10), newWaiting(2, 20)}, 1, 0, []uint64{1, 2}},
+		"round before epoch_start":          {[]Epoch{newClockPaced(1, 10), newStarted(2, 200)}, 2, 0, []uint64{2}},
+		"clock-paced successor waits":       {[]Epoch{newStarted(1, 150), newClockPaced(2, 200)}, 1, 200, []uint64{1, 2}},
+		"clock-paced successor has started": {[]Epoch{newStarted(1, 10), newWaiting(2, 20), newClockPaced(3, 30)}, 3, 0, []uint64{3}},
+		"later round starts earlier epochs": {[]Epoch{newWaiting(1, 150), newClockPaced(2, 160), newKeyless(3, 170), newStarted(4, 200)}, 4, 0, []uint64{4}},
+		"keyless epoch retires no key":      {[]Epoch{newStarted(1, 10), newWaiting(2, 20), newKeyless(3, 30), newKeyless(4, 40)}, 1, 0, []uint64{1, 2, 4}},
+		"started epoch is cancelled":        {[]Epoch{newStarted(1, 10), newWaiting(2, 20), cancelEpoch(newStarted(3, 30))}, 1, 0, []uint64{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plan := ComputePlan(test.epochs, toTime(100), 1)
+			active, _ := plan.FindActive()
+			mesh := selectNumbers(plan, func(planned PlannedEpoch) bool { return planned.HasMesh })
+			if change := max(0, plan.NextChangeAt.Unix()); active.Number != test.active || change != test.change || !slices.Equal(mesh, test.mesh) {
+				t.Errorf("active %d, next change %d, mesh %v; expected %d, %d, %v", active.Number, change, mesh, test.active, test.change, test.mesh)
+			}
+			if !active.IsChainPaced() && !active.End.IsZero() {
+				t.Errorf("the clock-paced epoch ends at %s, expected no end before a chain-paced successor", active.End)
+			}
+		})
+	}
+}
+
+func TestWaitingEpochsHaveBoundedMesh(t *testing.T) {
+	var epochs []Epoch
+	for number := range uint64(1000) {
+		epochs = append(epochs, makeChainPaced(newTestEpoch(number, int64(number), chain.OutcomeSuccess), number == 0))
+	}
+	mesh := selectNumbers(ComputePlan(epochs, toTime(500), 1), func(planned PlannedEpoch) bool { return planned.HasMesh })
+	if len(mesh) != 1+maxWaitingMeshCount || mesh[0] != 0 || mesh[1] != 1000-maxWaitingMeshCount {
+		t.Errorf("the mesh is %v, expected the active epoch and the last %d", mesh, maxWaitingMeshCount)
+	}
+}
+
+func TestTimeChangesNoRoleOfChainPacedEpoch(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var epochs []Epoch
+		for _, number := range random.Perm(random.IntN(60)) {
+			outcome := []chain.Outcome{"", chain.OutcomeSuccess}[random.IntN(2)]
+			epochs = append(epochs, makeChainPaced(newTestEpoch(uint64(number), 1+random.Int64N(60), outcome), outcome != "" && random.IntN(4) == 0))
+		}
+		early, late := ComputePlan(epochs, toTime(0), 2), ComputePlan(epochs, toTime(1+random.Int64N(70)), 2)
+		for _, epoch := range epochs {
+			before, _ := early.FindEpoch(epoch.Number)
+			after, _ := late.FindEpoch(epoch.Number)
+			after.IsGossiped = before.IsGossiped
+			if epoch.IsEligible() && (before.KeepsRounds || after.KeepsRounds) && before != after {
+				t.Fatalf("seed %d: the time changes %+v to %+v", seed, before, after)
+			}
+		}
+	}
+}
+
 func TestFailedEpochsDisplaceNeitherActiveEpochNorPredecessor(t *testing.T) {
 	var epochs []Epoch
 	for number := range uint64(300) {
@@ -98,13 +171,18 @@ func TestPlanReadsBoundedNumberOfPastEpochs(t *testing.T) {
 
 func TestInvariantsHoldForRandomEpochs(t *testing.T) {
 	outcomes := []chain.Outcome{"", chain.OutcomeFailure, chain.OutcomeSuccess}
-	for seed := range uint64(2000) {
+	const clockPacedSeedCount = 2000
+	for seed := range uint64(2 * clockPacedSeedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var epochs, eligible, window []Epoch
 		for _, number := range random.Perm(random.IntN(90)) {
 			epoch := newTestEpoch(uint64(number), 1+random.Int64N(60), outcomes[random.IntN(len(outcomes))])
 			epoch.IsCancelled = random.IntN(5) == 0
-			if epochs = append(epochs, epoch); epoch.IsEligible() {
+			if seed >= clockPacedSeedCount && random.IntN(2) == 0 {
+				epoch = makeChainPaced(epoch, epoch.HasKey() && random.IntN(3) == 0)
+			}
+			epochs = append(epochs, epoch)
+			if epoch.IsEligible() {
 				eligible = append(eligible, epoch)
 			}
 		}

@@ -70,10 +70,12 @@ func (m *Manager) writeAnnouncement(announcement *chain.Announcement) (*chain.An
 	if err != nil {
 		return nil, err
 	}
+	if stored.ProtocolVersion >= chain.ProtocolVersion2 {
+		records = append(records, store.BuildFormatRecord())
+	}
 	return stored, m.writeRecords(records...)
 }
 
-// buildRecord freezes the network's beacon period with a new announcement.
 func (m *Manager) buildRecord(announcement *chain.Announcement) Record {
 	return m.catalog.buildRecord(handover.NewEpoch(announcement, m.network.BeaconPeriod), announcement.CeremonyID(m.network.ChainID))
 }
@@ -96,7 +98,7 @@ func (m *Manager) Cancel(ctx context.Context, number uint64) error {
 	}
 	return m.useEntry(number, nil, func(cancelled *entry) error {
 		if record := cancelled.record.Load(); !record.IsCancelled {
-			if err := m.writeRecords(record.encodeMarker(tagCancelled)); err != nil {
+			if err := m.storeCancellation(ctx, record); err != nil {
 				return fmt.Errorf("store the cancellation of epoch %d: %w", number, err)
 			}
 		}
@@ -109,4 +111,14 @@ func (m *Manager) Cancel(ctx context.Context, number uint64) error {
 		}
 		return unloading.waitUntilUnloaded(ctx)
 	})
+}
+
+func (m *Manager) storeCancellation(ctx context.Context, record *Record) error {
+	// No round arrives before Run.
+	if m.isRunning.Load() {
+		if err := m.config.SyncRounds(ctx); err != nil {
+			return err
+		}
+	}
+	return m.writeRecords(record.encodeMarker(tagCancelled))
 }

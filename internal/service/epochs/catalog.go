@@ -37,8 +37,9 @@ const (
 	tagRoundsPruned     indexTag = 'r'
 	tagSuccess          indexTag = 's'
 	tagTranscriptPruned indexTag = 't'
+	tagVerifiedRound    indexTag = 'v'
 
-	tagCount      = 6
+	tagCount      = 7
 	positionSize  = 16
 	indexPageSize = 256
 )
@@ -98,6 +99,10 @@ func (r *Record) applyMarker(tag indexTag) {
 		r.AreRoundsPruned = true
 	case tagTranscriptPruned:
 		r.IsTranscriptPruned = true
+	case tagVerifiedRound:
+		// The marker of the certificate is not synced, so a crash can lose it and keep this one.
+		r.Outcome = chain.OutcomeSuccess
+		r.HasVerifiedRound = true
 	}
 }
 
@@ -190,9 +195,14 @@ func (c catalog) readAnnouncement(number uint64) (*chain.Announcement, error) {
 // readPlan computes the plan at now from the disk.
 func (c catalog) readPlan(now time.Time, retainCount int) (plan handover.Plan, err error) {
 	plan = handover.ComputePlanDescending(func(yield func(handover.Epoch) bool) {
+		isStartedByRound := false
 		err = c.visitDescending(nil, indexPageSize, func(record Record) bool {
-			// A pruned epoch is in the future only on a wrong clock, which would otherwise give every stored epoch a role.
-			return (record.IsTranscriptPruned && record.Start.After(now)) || yield(record.Epoch)
+			isStartedByRound = isStartedByRound || record.HasVerifiedRound
+			// A pruned epoch has yet to start only on a wrong clock, which would otherwise give every stored epoch a role.
+			if record.IsTranscriptPruned && !isStartedByRound && record.Start.After(now) {
+				return true
+			}
+			return yield(record.Epoch)
 		})
 	}, now, retainCount)
 	return plan, err

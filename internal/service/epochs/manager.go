@@ -28,7 +28,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// Config connects a Manager to the rest of the node. The callbacks must not block, except for DeleteRounds.
+// Config connects a Manager to the rest of the node. The callbacks must not block, except for DeleteRounds and
+// SyncRounds.
 type Config struct {
 	Self chain.ValidatorID
 	// Ceremonies holds the dependencies of the ceremonies. Open sets its Store, Queue and OnFailure.
@@ -44,6 +45,8 @@ type Config struct {
 	RequestConnections, RedialPeers func([]chain.ValidatorID)
 	// DeleteRounds deletes an epoch's beacon rounds durably.
 	DeleteRounds func(epoch uint64) error
+	// SyncRounds returns when all verified beacon rounds are on disk. It is called only during Run.
+	SyncRounds func(context.Context) error
 	// OnMembers receives the first member sets during Run, and then each change.
 	OnMembers func(MemberSets)
 	// OnPlanChange is called after a change of the snapshot, of an epoch's role or result, and after a step of the clock.
@@ -68,7 +71,9 @@ type Manager struct {
 	// isRunning is false before Run, when only archived ceremonies start.
 	isRunning atomic.Bool
 
-	planSignal, storageSignal signal
+	planSignal, storageSignal, startSignal signal
+
+	starts pendingStarts
 	// announcing lets one caller store an epoch number, and gives concurrent callers its result.
 	announcing singleflight.Group
 	// isWindowStale means that an epoch which is not in memory may have a role again.
@@ -83,7 +88,8 @@ func Open(config Config) (*Manager, error) {
 		config: config, network: config.Ceremonies.Network,
 		catalog:    catalog{store: config.Store, schedule: config.Ceremonies.Network.Schedule},
 		queue:      commitqueue.New(config.Ceremonies.Clock, config.Store.Write),
-		planSignal: newSignal(), storageSignal: newSignal(),
+		planSignal: newSignal(), storageSignal: newSignal(), startSignal: newSignal(),
+		starts: pendingStarts{doneByEpoch: map[uint64]chan struct{}{}},
 		window: newWindow(config.RetainEpochs),
 	}
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
@@ -102,15 +108,20 @@ func Open(config Config) (*Manager, error) {
 		// This saves the verification results that were waiting for a commit.
 		return m.queue.Flush(true)
 	})
-	err := m.indexOlderEpochs()
-	if err == nil {
-		err = m.loadWindow(m.readClock().Wall)
-	}
-	if err != nil {
+	if err := m.loadState(); err != nil {
 		m.Close()
 		return nil, err
 	}
 	return m, nil
+}
+
+func (m *Manager) loadState() error {
+	for _, step := range []func() error{m.checkOlderBeaconPeriod, m.pinBeaconPeriod, m.indexOlderEpochs} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return m.loadWindow(m.readClock().Wall)
 }
 
 // Run drives the ceremonies until ctx ends or the store fails, and then closes the Manager.
@@ -118,9 +129,10 @@ func (m *Manager) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { m.stop(errStopped) })()
 	m.isRunning.Store(true)
 	var loops sync.WaitGroup
-	// The loops are separate so that a stalled disk delays no handover.
+	// The loops are separate so that a stalled disk delays no clock-paced handover, and pruning no chain-paced one.
 	loops.Go(func() { m.runLoop(m.planSignal, (&planner{manager: m}).applyPlan) })
 	loops.Go(func() { m.runLoop(m.storageSignal, m.maintainStorage) })
+	loops.Go(func() { m.runLoop(m.startSignal, m.storeStarts) })
 	loops.Wait()
 	return m.close()
 }

@@ -24,7 +24,6 @@ func TestAnnouncementAndPeriodAreImmutable(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]
 		announcement := announceTo(network.nodes, network.newAnnouncement(1))
-		network.file.BeaconPeriod = time.Hour
 		network.restartNode(node)
 		requireValue(node.Announce(announcement))
 		announcement.Threshold = 3
@@ -33,7 +32,7 @@ func TestAnnouncementAndPeriodAreImmutable(t *testing.T) {
 		announcement.Epoch, announcement.Threshold = 2, 4
 		_, err = node.Announce(announcement)
 		expectKind(t, err, errorkind.Invalid)
-		requireValue(node.Announce(network.newAnnouncement(3)))
+		requireValue(node.Announce(network.newVersion2Announcement(3, chain.BeaconPeriod(time.Hour))))
 		if records := requireValue(node.ListRecords(9)); len(records) != 2 || records[0].BeaconPeriod != time.Hour || records[1].BeaconPeriod != time.Second {
 			t.Errorf("records are %+v, expected epoch 3 with period 1h and epoch 1 with period 1s", records)
 		}

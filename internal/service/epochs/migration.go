@@ -21,9 +21,6 @@ const (
 // indexOlderEpochs indexes the announcements that a release without the index has stored, and freezes the current
 // beacon_period with them. It works in ascending order of numbers, so it resumes after the highest indexed one.
 func (m *Manager) indexOlderEpochs() error {
-	if err := m.checkOlderBeaconPeriod(); err != nil {
-		return err
-	}
 	page, err := m.config.Store.ReadPage(positionBucket, nil, 1, store.Descending)
 	var after []byte
 	for err == nil {

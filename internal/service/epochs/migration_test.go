@@ -55,16 +55,15 @@ func TestInterruptedIndexingResumes(t *testing.T) {
 func TestIndexingRefusesPeriodThatMakesPublicRoundFuture(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]
-		network.storeOlderEpochs(node, 1, store.Record{Bucket: olderRoundBucket, Key: slices.Concat(encodeNumber(1), encodeNumber(3000)), Value: []byte{1}})
+		network.storeOlderEpochs(node, 1, pinDeletion, store.Record{Bucket: olderRoundBucket, Key: slices.Concat(encodeNumber(1), encodeNumber(3000)), Value: []byte{1}})
 		network.file.BeaconPeriod = 4 * time.Second
 		if err := network.openNode(node); err == nil || !strings.Contains(err.Error(), "beacon_period 4s") {
 			t.Errorf("error is %v, expected one that names the period", err)
 		}
-		for _, network.file.BeaconPeriod = range []time.Duration{time.Second, 4 * time.Second} {
-			require.NoError(t, network.openNode(node))
-			if period := requireValue(node.GetRecord(1)).BeaconPeriod; period != time.Second {
-				t.Errorf("period is %s, expected 1s", period)
-			}
+		network.file.BeaconPeriod = time.Second
+		require.NoError(t, network.openNode(node))
+		if period := requireValue(node.GetRecord(1)).BeaconPeriod; period != time.Second {
+			t.Errorf("period is %s, expected 1s", period)
 		}
 	})
 }

@@ -85,6 +85,7 @@ type testNode struct {
 	beforeWrite                                                 atomic.Pointer[func() error]
 	members                                                     atomic.Pointer[MemberSets]
 	deletedRounds                                               sync.Map
+	syncCount                                                   atomic.Int64
 	isIsolated                                                  atomic.Bool
 }
 
@@ -155,6 +156,10 @@ func (n *testNetwork) openNode(node *testNode) error {
 		RedialPeers:        func([]chain.ValidatorID) {},
 		DeleteRounds: func(epoch uint64) error {
 			node.deletedRounds.Store(epoch, true)
+			return nil
+		},
+		SyncRounds: func(context.Context) error {
+			node.syncCount.Add(1)
 			return nil
 		},
 		OnMembers:     func(members MemberSets) { node.members.Store(&members) },
@@ -250,6 +255,13 @@ func (n *testNetwork) newAnnouncement(epoch uint64) *chain.Announcement {
 		Epoch: epoch, Members: n.file.Validators[:testMemberCount],
 		CeremonyStart: now.Add(time.Second), CeremonyDeadline: now.Add(time.Minute), EpochStart: now.Add(time.Minute),
 	}
+}
+
+func (n *testNetwork) newVersion2Announcement(epoch uint64, period chain.BeaconPeriod) *chain.Announcement {
+	announcement := n.newAnnouncement(epoch)
+	announcement.ProtocolVersion = chain.ProtocolVersion2
+	announcement.BeaconPeriod = period
+	return announcement
 }
 
 func announceTo(recipients []*testNode, announcement *chain.Announcement) *chain.Announcement {

@@ -108,7 +108,7 @@ func (p *planner) updateRunners(entries []*entry, hasPlanChanged bool) error {
 
 // isRetained reports whether an epoch is retired, and this member can still take part in its ceremony.
 func (p *planner) isRetained(entry *entry, planned handover.PlannedEpoch) bool {
-	return entry.isMember() && planned.KeepsTranscript && !planned.HasMesh && !planned.Start.After(p.appliedAt.Wall) && !p.manager.isArchived(entry)
+	return entry.isMember() && planned.KeepsTranscript && !planned.HasMesh && planned.HasStarted && !p.manager.isArchived(entry)
 }
 
 // needsMembers reports whether this member lacks its share, or must catch up to reveal another member's.

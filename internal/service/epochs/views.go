@@ -113,9 +113,35 @@ func (m *Manager) GetView(number uint64) (View, error) {
 	status, projectedFinish := runner.GetStatus()
 	view := m.window.buildView(found)
 	if status.State == view.Status.State || (!hasCertificate(status.State) && !hasCertificate(view.Status.State)) {
-		view.Status, view.ProjectedFinish = status, projectedFinish
+		view.Status = status
+		view.ProjectedFinish = projectedFinish
 	}
+	view.copyCertifiedDealers(found.result.Load().Certificate)
 	return view, nil
+}
+
+// copyCertifiedDealers sets the lists of dealers from a version 2 success certificate, which may be nil. They are then
+// known also to a node without the transcript.
+func (v *View) copyCertifiedDealers(certificate *chain.Certificate) {
+	if certificate == nil || len(certificate.Qualified) == 0 || v.Status.GroupKey != certificate.GroupKey {
+		return
+	}
+	var qualified, disqualified, absent []chain.ValidatorID
+	for index, member := range v.Announcement.Members {
+		_, isQualified := slices.BinarySearch(certificate.Qualified, index+1)
+		_, isDisqualified := slices.BinarySearch(certificate.Disqualified, index+1)
+		switch {
+		case isQualified:
+			qualified = append(qualified, member.ID)
+		case isDisqualified:
+			disqualified = append(disqualified, member.ID)
+		default:
+			absent = append(absent, member.ID)
+		}
+	}
+	v.Status.Qualified = qualified
+	v.Status.Disqualified = disqualified
+	v.Status.Absent = absent
 }
 
 func hasCertificate(state ceremony.State) bool {

@@ -120,7 +120,7 @@ func createDatabase(path string, id chain.ValidatorID, chainID string) error {
 	}
 	err = database.Update(func(transaction *bbolt.Tx) error {
 		var changes []change
-		for key, value := range map[string]string{formatVersionKey: strconv.Itoa(FormatVersion), validatorIDKey: id.String(), chainIDKey: chainID} {
+		for key, value := range map[string]string{formatVersionKey: strconv.Itoa(initialFormatVersion), validatorIDKey: id.String(), chainIDKey: chainID} {
 			changes = append(changes, change{keyRange{bucket: metadataBucket, key: []byte(key)}, []byte(value)})
 		}
 		_, err := applyChanges(transaction, changes)
@@ -139,7 +139,7 @@ func checkDatabase(path string, id chain.ValidatorID, chainID string) error {
 	metadata, err := report.Metadata, report.getError()
 	// A newer format may fail this release's verification, so its version takes precedence.
 	if version, found := metadata[formatVersionKey]; found && !isSupportedFormat(version) {
-		return fmt.Errorf("%s has format version %.16s, but this release supports only %d; upgrade tuvara", FileName, version, FormatVersion)
+		return fmt.Errorf("%s has format version %.16s, but this release supports only up to %d; upgrade tuvara", FileName, version, FormatVersion)
 	}
 	switch {
 	case err != nil:
@@ -154,4 +154,6 @@ func checkDatabase(path string, id chain.ValidatorID, chainID string) error {
 	return syncPath(path)
 }
 
-func isSupportedFormat(version string) bool { return version == strconv.Itoa(FormatVersion) }
+func isSupportedFormat(version string) bool {
+	return version == strconv.Itoa(initialFormatVersion) || version == strconv.Itoa(FormatVersion)
+}

@@ -26,7 +26,9 @@ const (
 	// FileName is the database file inside the data directory.
 	FileName = "tuvara.db"
 	// FormatVersion is the newest database format that this release opens.
-	FormatVersion = 1
+	FormatVersion = 2
+	// initialFormatVersion is the format of a new database, which older releases open too: see [BuildFormatRecord].
+	initialFormatVersion = 1
 	// MaxKeySize bounds a key and a bucket name, in bytes.
 	MaxKeySize = 1024
 	// MaxValueSize bounds a value, in bytes.

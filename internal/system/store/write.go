@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -39,8 +40,16 @@ func (s *Store) DeletePrefix(bucket Bucket, prefix []byte) error {
 	return s.submitChanges([]change{{keyRange: keyRange{bucket: bucket, key: prefix, isPrefix: true}}})
 }
 
+// BuildFormatRecord returns the record that raises the database to [FormatVersion], after which older releases refuse
+// it. It belongs in the first Write whose other records they would misread.
+func BuildFormatRecord() Record {
+	return Record{Bucket: metadataBucket, Key: []byte(formatVersionKey), Value: []byte(strconv.Itoa(FormatVersion))}
+}
+
 func (c change) validate() error {
 	switch {
+	case c.bucket == metadataBucket && string(c.key) == formatVersionKey && string(c.value) == strconv.Itoa(FormatVersion):
+		return nil
 	case c.bucket == "" || c.bucket == metadataBucket || len(c.bucket) > MaxKeySize:
 		return fmt.Errorf("bucket name %.64q is empty, reserved or longer than %d bytes", c.bucket, MaxKeySize)
 	case (len(c.key) == 0 && !c.isPrefix) || len(c.key) > MaxKeySize:
