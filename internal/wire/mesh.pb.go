@@ -346,7 +346,7 @@ type MessageBatch struct {
 	Messages []byte `protobuf:"bytes,1,opt,name=messages,proto3" json:"messages,omitempty"`
 	// The id of the FetchRequest that this batch answers, or 0.
 	FetchId uint64 `protobuf:"varint,2,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
-	// Version 2: the number of hashes at the end of that request which did not fit into this batch.
+	// The number of hashes at the end of that request which did not fit into this batch.
 	UnansweredCount uint32 `protobuf:"varint,3,opt,name=unanswered_count,json=unansweredCount,proto3" json:"unanswered_count,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -406,13 +406,11 @@ func (x *MessageBatch) GetUnansweredCount() uint32 {
 // InventoryRequest asks for the receiver's Inventory.
 type InventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Version 1: SHA-256 of the sorted hashes of the sender's messages.
-	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The sender holds a success certificate but no share, so it may have published a late complaint.
 	NeedsShare bool `protobuf:"varint,2,opt,name=needs_share,json=needsShare,proto3" json:"needs_share,omitempty"`
-	// Version 2: for each group of messages, the first 16 bytes of the SHA-256 of its sorted hashes.
+	// For each group of messages, the first 16 bytes of the SHA-256 of its sorted hashes.
 	GroupDigests []byte `protobuf:"bytes,3,opt,name=group_digests,json=groupDigests,proto3" json:"group_digests,omitempty"`
-	// Version 2: next_cursor of the previous page, or empty.
+	// The next_cursor of the previous page, or empty.
 	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Id            uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -449,13 +447,6 @@ func (*InventoryRequest) Descriptor() ([]byte, []int) {
 	return file_mesh_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *InventoryRequest) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
 func (x *InventoryRequest) GetNeedsShare() bool {
 	if x != nil {
 		return x.NeedsShare
@@ -489,9 +480,9 @@ type Inventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Concatenated 32-byte message hashes.
 	Hashes []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	// Version 2: the group index (1 byte) and hash of the last message of this page, or empty on the last page.
+	// The group index (1 byte) and hash of the last message of this page, or empty on the last page.
 	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	// Version 2: the id of the request.
+	// The id of the request.
 	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -677,14 +668,13 @@ const file_mesh_proto_rawDesc = "" +
 	"\fMessageBatch\x12\x1a\n" +
 	"\bmessages\x18\x01 \x01(\fR\bmessages\x12\x19\n" +
 	"\bfetch_id\x18\x02 \x01(\x04R\afetchId\x12)\n" +
-	"\x10unanswered_count\x18\x03 \x01(\rR\x0funansweredCount\"\x98\x01\n" +
-	"\x10InventoryRequest\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
+	"\x10unanswered_count\x18\x03 \x01(\rR\x0funansweredCount\"\x86\x01\n" +
+	"\x10InventoryRequest\x12\x1f\n" +
 	"\vneeds_share\x18\x02 \x01(\bR\n" +
 	"needsShare\x12#\n" +
 	"\rgroup_digests\x18\x03 \x01(\fR\fgroupDigests\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02id\"T\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02idJ\x04\b\x01\x10\x02\"T\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +

@@ -68,7 +68,7 @@ func buildTinyFields(epoch api.Epoch) []byte {
 }
 
 func buildInventoryRequest(epoch api.Epoch) []byte {
-	request := &wire.InventoryRequest{Digest: make([]byte, len(chain.Hash{}))}
+	request := &wire.InventoryRequest{GroupDigests: make([]byte, len(chain.Hash{}))}
 	return encodeFrame(epoch, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_InventoryRequest{InventoryRequest: request}})
 }
 

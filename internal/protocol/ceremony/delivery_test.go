@@ -43,8 +43,7 @@ func TestProposedItemIsFetchedFromProposerWhileAnotherPeerWithholdsIt(t *testing
 	proposer := f.proposeInNextRound([]chain.Hash{chain.Hash(f.outcome.summary.DealingHash), delivered.Hash, withheld.Hash}).Author
 	f.finishSync(proposer)
 	withholder := 2 + (proposer-1)%3
-	page := &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Hashes: withheld.Hash[:]}}}
-	if !hasFetchRequest(f.deliverFrame(withholder, page), withholder, withheld.Hash) {
+	if !hasFetchRequest(f.deliverInventory(withholder, withheld.Hash[:]), withholder, withheld.Hash) {
 		t.Fatalf("no fetch from member %d, which advertised the dealing", withholder)
 	}
 	f.runUntil(testStart.Add(urgentSync.MinInterval))
@@ -97,19 +96,6 @@ func TestFetchReplyIsTruncated(t *testing.T) {
 	messages, err := DecodeBatch(batch)
 	if expected := maxFetchReplySize / f.session.DealingSize(); len(messages) != expected || int(batch.GetUnansweredCount()) != MaxBatchLength-expected {
 		t.Errorf("reply has %d messages and %d unanswered hashes (%v), expected %d of %d", len(messages), batch.GetUnansweredCount(), err, expected, MaxBatchLength)
-	}
-}
-
-func TestTruncatedVersion1ReplyLacksOnlyDealings(t *testing.T) {
-	f := newFixture(t)
-	f.HandleConnection(f.clock.Instant, 2, 1)
-	abort := f.signAs(2, Message{Kind: KindAbort})
-	f.deliverMessages(abort)
-	hashes := append(bytes.Repeat(f.outcome.summary.DealingHash, MaxBatchLength-1), abort.Hash[:]...)
-	payload := &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Hashes: hashes}}
-	messages, err := DecodeBatch(f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload}).Envelopes[0].Frame.GetBatch())
-	if dealingCount := maxFetchReplySize / f.session.DealingSize(); len(messages) != dealingCount+1 || messages[dealingCount].Kind != KindAbort {
-		t.Errorf("reply has %d messages (%v), expected %d dealings and the abort", len(messages), err, dealingCount)
 	}
 }
 

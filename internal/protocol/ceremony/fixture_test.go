@@ -27,12 +27,14 @@ type fixture struct {
 	t       testing.TB
 	keys    []*keyfile.Key
 	records map[string]Record
+	// inventoryIDs holds the id of the last inventory request to each member.
+	inventoryIDs map[int]uint64
 }
 
 func newFixture(t testing.TB) *fixture { return newFixtureOfSize(t, 4) }
 
 func newFixtureOfSize(t testing.TB, memberCount int) *fixture {
-	f := &fixture{t: t, records: map[string]Record{}}
+	f := &fixture{t: t, records: map[string]Record{}, inventoryIDs: map[int]uint64{}}
 	announcement := &chain.Announcement{
 		Epoch: 1, CeremonyStart: testStart, CeremonyDeadline: testDeadline, EpochStart: testStart.Add(time.Hour),
 	}
@@ -65,6 +67,11 @@ func (f *fixture) restart(now time.Time) {
 func (f *fixture) storeOutput(output Output) {
 	for _, record := range output.Records {
 		f.records[record.Key] = record
+	}
+	for _, envelope := range output.Envelopes {
+		if request := envelope.Frame.GetInventoryRequest(); request != nil {
+			f.inventoryIDs[envelope.Recipients[0]] = request.GetId()
+		}
 	}
 }
 
@@ -117,6 +124,9 @@ func (f *fixture) runWithAnswers(end time.Time, members ...int) {
 	}
 }
 
-func (f *fixture) finishSync(member int) Output {
-	return f.deliverFrame(member, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_Inventory{}})
+func (f *fixture) finishSync(member int) Output { return f.deliverInventory(member, nil) }
+
+func (f *fixture) deliverInventory(member int, hashes []byte) Output {
+	payload := &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Id: f.inventoryIDs[member], Hashes: hashes}}
+	return f.deliverFrame(member, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: payload})
 }

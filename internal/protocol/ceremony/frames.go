@@ -3,7 +3,6 @@ package ceremony
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
@@ -11,15 +10,11 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-const (
-	// maxVersion1FetchSize determines how many hashes protocol version 1 allows in a fetch request.
-	maxVersion1FetchSize = 2 << 20
-	// maxFetchReplySize bounds what a slow reader can pin in its send queue.
-	maxFetchReplySize = 500 << 10
-)
+// maxFetchReplySize bounds what a slow reader can pin in its send queue.
+const maxFetchReplySize = 500 << 10
 
 // HandleConnection reports that the connection to a member opened, was replaced, or closed. version is the
-// connection's protocol version, 1 or 2, or 0 if it closed.
+// connection's wire version, or 0 if it closed.
 func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Output {
 	c.setClock(now)
 	if c.isPeer(member) {
@@ -29,7 +24,7 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Out
 			c.outbox.sendMessages([]int{member}, c.transcript.listByAuthor(KindDealing, c.self))
 		}
 		c.peers.setConnection(member, version)
-		c.sync.SetConnection(member, version)
+		c.sync.SetConnection(member, version != 0)
 		if c.selectSyncRate() != noSync || c.abortCheck.isSyncing {
 			c.sync.QueuePass(member)
 		}
@@ -95,18 +90,9 @@ func (c *Ceremony) isPeer(member int) bool {
 	return c.isParticipant() && c.isMember(member) && member != c.self
 }
 
-func (c *committee) computeVersion1FetchLength() int {
-	return min(MaxBatchLength, maxVersion1FetchSize/c.computeMaxBodySize())
-}
-
-// answerFetch truncates a large reply. Version 1 cannot express that and would take its sync for complete, so such a
-// reply lacks only dealings: a catch-up does not depend on them, and the member's next sync asks for them again.
+// answerFetch truncates a large reply, and reports how many hashes it left unanswered.
 func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Duration, error) {
-	isVersion1, lengthLimit := c.peers.states[member].version == 1, MaxBatchLength
-	if isVersion1 {
-		lengthLimit = c.computeVersion1FetchLength()
-	}
-	if err := transcriptsync.ValidateHashes("fetch request", request.GetHashes(), lengthLimit); err != nil {
+	if err := transcriptsync.ValidateHashes("fetch request", request.GetHashes(), MaxBatchLength); err != nil {
 		return 0, err
 	}
 	var messages []*Message
@@ -116,12 +102,11 @@ func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Dur
 		if message == nil {
 			continue
 		}
-		if size += len(message.Body); size > maxFetchReplySize && !isVersion1 {
+		size += len(message.Body)
+		if size > maxFetchReplySize {
 			break
 		}
-		if size <= maxFetchReplySize || (message.Kind != KindDealing && !slices.Contains(messages, message)) {
-			messages = append(messages, message)
-		}
+		messages = append(messages, message)
 	}
 	batch := c.outbox.sendMessages([]int{member}, messages)
 	batch.FetchId, batch.UnansweredCount = request.GetId(), uint32(len(hashes))

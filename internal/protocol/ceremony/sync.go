@@ -17,7 +17,7 @@ type messageGroup struct {
 	stage Stage
 }
 
-// syncGroups is part of protocol version 2. A message depends only on earlier groups and its own: a vote on round changes,
+// syncGroups is part of the wire format. A message depends only on earlier groups and its own: a vote on round changes,
 // a muted member's proposal on votes and its item on a proposal, a complaint on its dealing, and a reveal on a complaint.
 var syncGroups = [...]messageGroup{
 	{KindConfirmation, 0}, {KindAbort, 0},
@@ -52,12 +52,11 @@ func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 	random := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tuvara/sync-order/v1\x00"), c.id[:], seed[:]))))
 	random.Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
 	return transcriptsync.New(transcriptsync.Config{
-		PeerOrder:           order,
-		GroupCount:          len(syncGroups),
-		ListHashes:          func(group int) []chain.Hash { return c.admission.listAdvertised(syncGroups[group]) },
-		IsMissing:           c.admission.isMissing,
-		NeedsShare:          c.NeedsShare,
-		Version1FetchLength: c.computeVersion1FetchLength(),
+		PeerOrder:  order,
+		GroupCount: len(syncGroups),
+		ListHashes: func(group int) []chain.Hash { return c.admission.listAdvertised(syncGroups[group]) },
+		IsMissing:  c.admission.isMissing,
+		NeedsShare: c.NeedsShare,
 		Send: func(member int, frame *wire.CeremonyFrame) {
 			// A request reveals no signature, so it need not wait for a commit.
 			c.outbox.send(Envelope{Recipients: []int{member}, Frame: frame, IsBulk: !isRequest(frame), IsImmediate: isRequest(frame)})

@@ -16,12 +16,11 @@ const (
 	cursorSize      = 1 + hashSize
 	// maxPageLength keeps a page at 256 KiB.
 	maxPageLength = 8192
-	// maxVersion1Length is the longest inventory that protocol version 1 allows.
-	maxVersion1Length = 120_000
 )
 
-// computePageLength lets the transcript of a small committee exceed one page, so that simulations test the paging.
-func computePageLength(memberCount int) int {
+// ComputePageLength returns the largest number of hashes in a page. The transcript of a small committee can exceed one
+// page, so that simulations test the paging.
+func ComputePageLength(memberCount int) int {
 	return min(maxPageLength, memberCount*max(4, memberCount/4))
 }
 
@@ -30,8 +29,6 @@ type inventory struct {
 	groups     []group
 	pageLength int
 	listHashes func(group int) []chain.Hash
-	// version1Digest is nil when it is stale.
-	version1Digest []byte
 }
 
 type group struct {
@@ -45,7 +42,7 @@ func newInventory(groupCount, pageLength int, listHashes func(group int) []chain
 }
 
 func (v *inventory) invalidateGroup(index int) {
-	v.groups[index].digest, v.version1Digest = nil, nil
+	v.groups[index].digest = nil
 }
 
 // update rebuilds the stale groups, and returns the number of their hashes. The other methods require it.
@@ -74,31 +71,9 @@ func (v *inventory) joinDigests() []byte {
 	return digests
 }
 
-// listVersion1Hashes keeps the order of the groups. A version 1 peer fetches only the first 8,192 hashes that it lacks,
-// and in this order it can admit them.
-func (v *inventory) listVersion1Hashes() []chain.Hash {
-	var hashes []chain.Hash
-	for _, group := range v.groups {
-		hashes = append(hashes, group.hashes...)
-	}
-	return hashes[:min(len(hashes), maxVersion1Length)]
-}
-
-func (v *inventory) getVersion1Digest() []byte {
-	if v.version1Digest == nil {
-		v.version1Digest = sortAndDigest(v.listVersion1Hashes())
-	}
-	return v.version1Digest
-}
-
-func (v *inventory) buildReply(request *wire.InventoryRequest, version int) (reply *wire.Inventory, isDifferent bool, err error) {
+func (v *inventory) buildReply(request *wire.InventoryRequest) (reply *wire.Inventory, isDifferent bool, err error) {
 	digests, cursor := request.GetGroupDigests(), request.GetCursor()
-	switch {
-	case version == 1 && bytes.Equal(request.GetDigest(), v.getVersion1Digest()):
-		return &wire.Inventory{}, false, nil
-	case version == 1:
-		return &wire.Inventory{Hashes: JoinHashes(v.listVersion1Hashes())}, true, nil
-	case len(cursor) != 0 && len(cursor) != cursorSize:
+	if len(cursor) != 0 && len(cursor) != cursorSize {
 		return nil, false, fmt.Errorf("inventory request has a cursor of %d bytes, expected 0 or %d", len(cursor), cursorSize)
 	}
 	reply = v.buildPage(digests, cursor)

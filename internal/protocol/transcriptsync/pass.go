@@ -21,10 +21,12 @@ const (
 	maxRetryCount    = 4
 	// fetchLength is small enough to spread a whole transcript over many peers.
 	fetchLength = 64
+	// requiredFetchLength applies to FetchFrom, which has only one peer to ask.
+	requiredFetchLength = 256
 )
 
 type pass struct {
-	// cursor is the position after the current page. For a version 1 peer it is the last hash of the page.
+	// cursor is the position after the current page.
 	cursor     []byte
 	isLastPage bool
 	// missing holds the hashes of the current page that were not requested yet.
@@ -54,7 +56,7 @@ type request struct {
 // and whether the two inventories differ.
 func (s *Syncer) AnswerInventoryRequest(member int, request *wire.InventoryRequest) (hashCount int, isDifferent bool, err error) {
 	hashCount = s.inventory.update()
-	reply, isDifferent, err := s.inventory.buildReply(request, s.peers[member].version)
+	reply, isDifferent, err := s.inventory.buildReply(request)
 	if err != nil {
 		return hashCount, false, err
 	}
@@ -68,47 +70,23 @@ func (s *Syncer) AnswerInventoryRequest(member int, request *wire.InventoryReque
 
 // HandleInventory takes a page from a member.
 func (s *Syncer) HandleInventory(member int, page *wire.Inventory) error {
-	if err := ValidateHashes("inventory", page.GetHashes(), maxVersion1Length); err != nil {
+	if err := ValidateHashes("inventory", page.GetHashes(), s.inventory.pageLength); err != nil {
 		return err
 	}
 	if size := len(page.GetNextCursor()); size != 0 && size != cursorSize {
 		return fmt.Errorf("inventory has a next_cursor of %d bytes, expected 0 or %d", size, cursorSize)
 	}
 	p := &s.peers[member]
-	if p.request == nil || p.request.hashes != nil || (page.GetId() != 0 && page.GetId() != p.request.id) {
+	if p.request == nil || p.request.hashes != nil || page.GetId() != p.request.id {
 		return nil
 	}
 	s.finishRequest(p)
-	if p.version == 1 {
-		p.pass.missing, p.pass.cursor = s.selectVersion1Page(page.GetHashes(), p.pass.cursor)
-	} else {
-		hashes := page.GetHashes()
-		p.pass.missing = s.selectMissing(hashes[:min(len(hashes), s.inventory.pageLength*hashSize)], nil)
-		p.pass.cursor = bytes.Clone(page.GetNextCursor())
-	}
+	hashes := SplitHashes(page.GetHashes())
+	p.pass.missing = slices.DeleteFunc(hashes, func(hash chain.Hash) bool { return !s.config.IsMissing(hash) })
+	p.pass.cursor = bytes.Clone(page.GetNextCursor())
 	p.pass.isLastPage = len(p.pass.cursor) == 0
 	s.sendRequests()
 	return nil
-}
-
-// selectVersion1Page pages on this side, because a version 1 peer always sends its whole inventory.
-func (s *Syncer) selectVersion1Page(inventory, cursor []byte) (missing []chain.Hash, nextCursor []byte) {
-	missing, length := s.selectMissing(inventory, cursor), s.inventory.pageLength
-	if len(missing) <= length {
-		return missing, nil
-	}
-	slices.SortFunc(missing, CompareHashes)
-	return slices.Clone(missing[:length]), bytes.Clone(missing[length-1][:])
-}
-
-func (s *Syncer) selectMissing(hashes, lowerBound []byte) []chain.Hash {
-	var missing []chain.Hash
-	for hash := range slices.Chunk(hashes, hashSize) {
-		if bytes.Compare(hash, lowerBound) > 0 && s.config.IsMissing(chain.Hash(hash)) {
-			missing = append(missing, chain.Hash(hash))
-		}
-	}
-	return missing
 }
 
 // HandleBatch takes a batch from a member after its messages were offered to the transcript.
@@ -142,7 +120,7 @@ func (s *Syncer) sendRequests() {
 }
 
 func (s *Syncer) continuePeer(p *peer) {
-	if hashes := s.takeHashes(&p.required, s.config.Version1FetchLength, nil); hashes != nil {
+	if hashes := s.takeHashes(&p.required, requiredFetchLength, nil); hashes != nil {
 		s.startRequest(p, hashes)
 		return
 	}
@@ -150,11 +128,7 @@ func (s *Syncer) continuePeer(p *peer) {
 		return
 	}
 	p.pass.isBlocked = false
-	length := fetchLength
-	if p.version == 1 {
-		length = min(length, s.config.Version1FetchLength)
-	}
-	switch hashes := s.takeHashes(&p.pass.missing, length, s.claims); {
+	switch hashes := s.takeHashes(&p.pass.missing, fetchLength, s.claims); {
 	case hashes != nil:
 		s.startRequest(p, hashes)
 	case len(p.pass.missing) > 0:
@@ -215,11 +189,8 @@ func (s *Syncer) sendRequest(p *peer) {
 		frame.Payload = &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Id: p.request.id, Hashes: JoinHashes(hashes)}}
 	} else {
 		s.inventory.update()
-		request := &wire.InventoryRequest{NeedsShare: s.config.NeedsShare()}
-		if p.version == 1 {
-			request.Digest = s.inventory.getVersion1Digest()
-		} else {
-			request.Id, request.GroupDigests, request.Cursor = p.request.id, s.inventory.joinDigests(), p.pass.cursor
+		request := &wire.InventoryRequest{
+			Id: p.request.id, GroupDigests: s.inventory.joinDigests(), Cursor: p.pass.cursor, NeedsShare: s.config.NeedsShare(),
 		}
 		frame.Payload = &wire.CeremonyFrame_InventoryRequest{InventoryRequest: request}
 	}
@@ -240,7 +211,7 @@ func (s *Syncer) checkRequest(p *peer) {
 	case request.hashes != nil && !slices.ContainsFunc(request.hashes, s.config.IsMissing):
 		s.finishRequest(p)
 	case request.retryCount == maxRetryCount:
-		s.SetConnection(p.member, p.version)
+		s.SetConnection(p.member, p.isConnected)
 	default:
 		request.retryCount++
 		request.retryAt = s.now + s.computeTimeout()<<request.retryCount

@@ -44,9 +44,7 @@ type Config struct {
 	IsMissing func(chain.Hash) bool
 	// NeedsShare returns the value of InventoryRequest.needs_share.
 	NeedsShare func() bool
-	// Version1FetchLength is the number of hashes in a request to a peer that cannot truncate its reply.
-	Version1FetchLength int
-	Send                func(member int, frame *wire.CeremonyFrame)
+	Send       func(member int, frame *wire.CeremonyFrame)
 }
 
 // Rate describes the periodic passes. The zero value disables them.
@@ -83,9 +81,8 @@ type Syncer struct {
 }
 
 type peer struct {
-	member int
-	// version is 0 without a connection.
-	version            int
+	member             int
+	isConnected        bool
 	isQueued, isActive bool
 	// isSynced means that a pass which began after the last Restart has finished.
 	isSynced   bool
@@ -104,7 +101,7 @@ func New(config Config) *Syncer {
 	memberCount := len(config.PeerOrder)
 	s := &Syncer{
 		config:    config,
-		inventory: newInventory(config.GroupCount, computePageLength(memberCount), config.ListHashes),
+		inventory: newInventory(config.GroupCount, ComputePageLength(memberCount), config.ListHashes),
 		peers:     make([]peer, memberCount+1),
 		claims:    map[chain.Hash]bool{},
 	}
@@ -119,11 +116,13 @@ func (s *Syncer) SetTime(now, latency time.Duration) {
 	s.now, s.latency = now, latency
 }
 
-// SetConnection reports that a connection opened or was replaced, or with version 0 that it closed.
-func (s *Syncer) SetConnection(member, version int) {
+// SetConnection reports that a connection opened or was replaced, or that it closed.
+func (s *Syncer) SetConnection(member int, isConnected bool) {
 	p := &s.peers[member]
 	s.finishRequest(p)
-	p.version, p.pass, p.required = version, nil, nil
+	p.isConnected = isConnected
+	p.pass = nil
+	p.required = nil
 }
 
 // InvalidateGroup reports that the result of ListHashes may have changed.
@@ -133,7 +132,7 @@ func (s *Syncer) InvalidateGroup(group int) {
 
 // QueuePass asks for a pass with a connected member.
 func (s *Syncer) QueuePass(member int) {
-	if p := &s.peers[member]; p.version != 0 && !p.isQueued {
+	if p := &s.peers[member]; p.isConnected && !p.isQueued {
 		p.isQueued, s.queued = true, append(s.queued, p)
 	}
 }
@@ -141,7 +140,7 @@ func (s *Syncer) QueuePass(member int) {
 // FetchFrom requests messages from a connected member that is known to hold them, whoever else was asked for them.
 // A pass with that member follows.
 func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
-	if p := &s.peers[member]; p.version != 0 {
+	if p := &s.peers[member]; p.isConnected {
 		p.required = hashes
 		s.startPass(p)
 		s.sendRequests()
@@ -152,7 +151,7 @@ func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
 func (s *Syncer) Restart() {
 	s.syncedCount = 0
 	for _, member := range s.config.PeerOrder {
-		s.SetConnection(member, s.peers[member].version)
+		s.SetConnection(member, s.peers[member].isConnected)
 		s.peers[member].isSynced, s.peers[member].nextPassAt = false, 0
 		s.QueuePass(member)
 	}
@@ -172,7 +171,7 @@ func (s *Syncer) IsSynced(member int) bool {
 func (s *Syncer) HasPendingPeer() bool {
 	isPending := func(p *peer) bool {
 		isSilent := p.request != nil && p.request.retryCount >= silentRetryCount
-		return p.version != 0 && !p.isSynced && !isSilent && (p.isQueued || p.pass != nil)
+		return p.isConnected && !p.isSynced && !isSilent && (p.isQueued || p.pass != nil)
 	}
 	return slices.ContainsFunc(s.queued, isPending) || slices.ContainsFunc(s.active, isPending)
 }
@@ -239,7 +238,7 @@ func (s *Syncer) startPeriodicPasses() {
 	order, startedCount := s.config.PeerOrder, 0
 	for attempt := 0; attempt < len(order) && startedCount < s.rate.PeerCount; attempt++ {
 		s.orderIndex = (s.orderIndex + 1) % len(order)
-		if p := &s.peers[order[s.orderIndex]]; p.version != 0 && p.pass == nil {
+		if p := &s.peers[order[s.orderIndex]]; p.isConnected && p.pass == nil {
 			s.startPass(p)
 			startedCount++
 		}
@@ -251,7 +250,7 @@ func (s *Syncer) startQueuedPasses() {
 		s.startCredit, s.creditResetAt = queuedPassBurst, s.now+queuedPassInterval
 	}
 	s.queued = slices.DeleteFunc(s.queued, func(p *peer) bool {
-		if p.version != 0 && p.pass == nil {
+		if p.isConnected && p.pass == nil {
 			if s.startCredit == 0 || s.now < p.nextPassAt {
 				return false
 			}

@@ -12,7 +12,10 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-const testGroupCount = 3
+const (
+	testGroupCount  = 3
+	testReplyLength = 8
+)
 
 // testMember holds messages that consist of their hash, whose last byte selects the group.
 type testMember struct {
@@ -38,13 +41,13 @@ func buildHashes(count int) []chain.Hash {
 }
 
 // newTestMember returns member 1, connected to all others.
-func newTestMember(t *testing.T, memberCount, version int, hashes []chain.Hash) *testMember {
+func newTestMember(t *testing.T, memberCount int, hashes []chain.Hash) *testMember {
 	m := &testMember{t: t, held: map[chain.Hash]bool{}, isAdmitted: func(chain.Hash) bool { return true }}
 	for _, hash := range hashes {
 		m.held[hash] = true
 	}
 	config := Config{
-		GroupCount: testGroupCount, Version1FetchLength: 8, ListHashes: m.listGroup,
+		GroupCount: testGroupCount, ListHashes: m.listGroup,
 		IsMissing:  func(hash chain.Hash) bool { return !m.held[hash] },
 		NeedsShare: func() bool { return false },
 		Send:       func(member int, frame *wire.CeremonyFrame) { m.sent = append(m.sent, sentFrame{member, frame}) },
@@ -54,7 +57,7 @@ func newTestMember(t *testing.T, memberCount, version int, hashes []chain.Hash) 
 	}
 	m.Syncer = New(config)
 	for member := 2; member <= memberCount; member++ {
-		m.SetConnection(member, version)
+		m.SetConnection(member, true)
 	}
 	return m
 }
@@ -69,7 +72,7 @@ func (m *testMember) listGroup(group int) (hashes []chain.Hash) {
 }
 
 // answerRequests plays every peer with source until no request is left, and returns the hashes listed and fetched.
-// Version 2 replies are truncated.
+// Fetch replies are truncated.
 func (m *testMember) answerRequests(source *testMember) (listedCount, fetchedCount int) {
 	for m.Advance(Rate{}); len(m.sent) > 0; m.Advance(Rate{}) {
 		member, frame := m.sent[0].member, m.sent[0].frame
@@ -84,7 +87,7 @@ func (m *testMember) answerRequests(source *testMember) (listedCount, fetchedCou
 			continue
 		}
 		requested := SplitHashes(frame.GetFetchRequest().GetHashes())
-		answered := requested[:min(len(requested), m.config.Version1FetchLength)]
+		answered := requested[:min(len(requested), testReplyLength)]
 		for _, hash := range answered {
 			if fetchedCount++; m.isAdmitted(hash) {
 				m.held[hash] = true
@@ -111,36 +114,32 @@ func (m *testMember) runUntil(end time.Duration, rate Rate) {
 }
 
 func TestOnePassFetchesMessagesThatDependOnLastPage(t *testing.T) {
-	for version := 1; version <= 2; version++ {
-		hashes := buildHashes(10 * computePageLength(4))
-		m, last := newTestMember(t, 4, version, nil), hashes[len(hashes)-1]
-		m.isAdmitted = func(hash chain.Hash) bool { return hash == last || m.held[last] }
-		m.QueuePass(2)
-		m.answerRequests(newTestMember(t, 4, version, hashes))
-		if len(m.held) != len(hashes) || !m.IsSynced(2) {
-			t.Errorf("version %d: holds %d of %d messages; synced: %v", version, len(m.held), len(hashes), m.IsSynced(2))
-		}
+	hashes := buildHashes(10 * ComputePageLength(4))
+	m, last := newTestMember(t, 4, nil), hashes[len(hashes)-1]
+	m.isAdmitted = func(hash chain.Hash) bool { return hash == last || m.held[last] }
+	m.QueuePass(2)
+	m.answerRequests(newTestMember(t, 4, hashes))
+	if len(m.held) != len(hashes) || !m.IsSynced(2) {
+		t.Errorf("holds %d of %d messages; synced: %v", len(m.held), len(hashes), m.IsSynced(2))
 	}
 }
 
 func TestPassEndsAlthoughNothingIsAdmitted(t *testing.T) {
-	for version := 1; version <= 2; version++ {
-		hashes := buildHashes(10 * computePageLength(4))
-		m := newTestMember(t, 4, version, nil)
-		m.isAdmitted = func(chain.Hash) bool { return false }
-		m.QueuePass(2)
-		if _, count := m.answerRequests(newTestMember(t, 4, version, hashes)); count != 2*len(hashes) || !m.IsSynced(2) {
-			t.Errorf("version %d: fetched %d messages, expected each of %d twice; synced: %v", version, count, len(hashes), m.IsSynced(2))
-		}
+	hashes := buildHashes(10 * ComputePageLength(4))
+	m := newTestMember(t, 4, nil)
+	m.isAdmitted = func(chain.Hash) bool { return false }
+	m.QueuePass(2)
+	if _, count := m.answerRequests(newTestMember(t, 4, hashes)); count != 2*len(hashes) || !m.IsSynced(2) {
+		t.Errorf("fetched %d messages, expected each of %d twice; synced: %v", count, len(hashes), m.IsSynced(2))
 	}
 }
 
 func TestCatchUpFetchesEachMessageOnceAndReadsFewInventories(t *testing.T) {
 	const memberCount = 300
 	hashes := buildHashes(7 * memberCount)
-	m := newTestMember(t, memberCount, 2, nil)
+	m := newTestMember(t, memberCount, nil)
 	m.Restart()
-	listedCount, fetchedCount := m.answerRequests(newTestMember(t, memberCount, 2, hashes))
+	listedCount, fetchedCount := m.answerRequests(newTestMember(t, memberCount, hashes))
 	if m.GetSyncedCount() != memberCount-1 || fetchedCount != len(hashes) || listedCount > queuedPassBurst*len(hashes) {
 		t.Errorf("synced with %d members after listing %d and fetching %d of %d messages", m.GetSyncedCount(), listedCount, fetchedCount, len(hashes))
 	}
@@ -148,8 +147,8 @@ func TestCatchUpFetchesEachMessageOnceAndReadsFewInventories(t *testing.T) {
 
 func TestPageOmitsEqualGroups(t *testing.T) {
 	hashes := buildHashes(12)
-	source := newTestMember(t, 4, 2, hashes)
-	m := newTestMember(t, 4, 2, hashes[1:])
+	source := newTestMember(t, 4, hashes)
+	m := newTestMember(t, 4, hashes[1:])
 	m.QueuePass(2)
 	expected := len(source.listGroup(int(hashes[0][hashSize-1]) % testGroupCount))
 	if count, _ := m.answerRequests(source); count != expected {
@@ -157,28 +156,20 @@ func TestPageOmitsEqualGroups(t *testing.T) {
 	}
 }
 
-func TestVersion1DigestCoversSortedHashes(t *testing.T) {
-	hashes := buildHashes(12)
-	m := newTestMember(t, 4, 1, hashes)
-	m.FetchFrom(2, nil)
-	request, expected := m.sent[0].frame.GetInventoryRequest(), sha256.Sum256(JoinHashes(hashes))
-	if !slices.Equal(request.GetDigest(), expected[:]) || request.GetGroupDigests() != nil {
-		t.Errorf("request is %v, expected only the digest %x", request, expected)
-	}
-}
-
 // Two peers advertise a message and never deliver it. Each may delay it by one timeout.
 func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
 	for honest := 2; honest <= 4; honest++ {
 		for orderIndex := range 4 {
-			m := newTestMember(t, 4, 2, nil)
+			m := newTestMember(t, 4, nil)
 			m.orderIndex = orderIndex
 			m.Restart()
 			m.Advance(Rate{})
 			for m.now < 2*requestTimeout {
 				// The honest member's page arrives last.
 				for _, member := range []int{2 + (honest-1)%3, 2 + honest%3, honest} {
-					m.deliverPage(member, &wire.Inventory{Hashes: JoinHashes(buildHashes(1))})
+					if request := m.peers[member].request; request != nil {
+						m.deliverPage(member, &wire.Inventory{Id: request.id, Hashes: JoinHashes(buildHashes(1))})
+					}
 				}
 				if recipients := m.listFetchRecipients(); m.now < requestTimeout && len(recipients) != 1 {
 					t.Fatalf("members %v were asked before the first timeout, expected one member", recipients)
@@ -204,19 +195,17 @@ func (m *testMember) listFetchRecipients() (members []int) {
 // A peer can compute the digests that its own last message produces.
 func TestRebuildIsCountedWhenDigestsMatch(t *testing.T) {
 	hashes := buildHashes(320)
-	for version := 1; version <= 2; version++ {
-		peer := newTestMember(t, 4, version, hashes)
-		peer.inventory.update()
-		request := &wire.InventoryRequest{Digest: peer.inventory.getVersion1Digest(), GroupDigests: peer.inventory.joinDigests()}
-		hashCount, isDifferent, err := newTestMember(t, 4, version, hashes).AnswerInventoryRequest(2, request)
-		if hashCount != len(hashes) || isDifferent || err != nil {
-			t.Errorf("version %d: result is %d, %t, %v; expected %d, false, nil", version, hashCount, isDifferent, err, len(hashes))
-		}
+	peer := newTestMember(t, 4, hashes)
+	peer.inventory.update()
+	request := &wire.InventoryRequest{GroupDigests: peer.inventory.joinDigests()}
+	hashCount, isDifferent, err := newTestMember(t, 4, hashes).AnswerInventoryRequest(2, request)
+	if hashCount != len(hashes) || isDifferent || err != nil {
+		t.Errorf("result is %d, %t, %v; expected %d, false, nil", hashCount, isDifferent, err, len(hashes))
 	}
 }
 
 func TestSilentPeerGetsFewRetriesAndStopsBeingPending(t *testing.T) {
-	m := newTestMember(t, 4, 2, nil)
+	m := newTestMember(t, 4, nil)
 	m.QueuePass(2)
 	if m.runUntil(requestTimeout, Rate{}); !m.HasPendingPeer() {
 		t.Errorf("no peer is pending after %v", m.now)
@@ -230,7 +219,7 @@ func TestSilentPeerGetsFewRetriesAndStopsBeingPending(t *testing.T) {
 }
 
 func TestRequestsOfPeerCauseAtMostOneRetry(t *testing.T) {
-	m := newTestMember(t, 4, 2, nil)
+	m := newTestMember(t, 4, nil)
 	m.QueuePass(2)
 	m.runUntil(requestTimeout, Rate{})
 	m.sent = nil
@@ -248,9 +237,9 @@ func TestRequestsOfPeerCauseAtMostOneRetry(t *testing.T) {
 
 func TestReconnectingCausesOnePassPerInterval(t *testing.T) {
 	const intervalCount = 5
-	m := newTestMember(t, 4, 2, nil)
+	m := newTestMember(t, 4, nil)
 	for m.now < intervalCount*minPassInterval {
-		m.SetConnection(2, 2)
+		m.SetConnection(2, true)
 		m.QueuePass(2)
 		m.runUntil(m.now+time.Millisecond, Rate{})
 	}
@@ -261,7 +250,7 @@ func TestReconnectingCausesOnePassPerInterval(t *testing.T) {
 
 func TestProgressPostponesPeriodicPassesByAtMostOneInterval(t *testing.T) {
 	rate := Rate{time.Second, time.Second, 1}
-	m := newTestMember(t, 4, 2, nil)
+	m := newTestMember(t, 4, nil)
 	for m.now < 10*rate.MinInterval {
 		m.ReportProgress()
 		m.ResetBackoff()

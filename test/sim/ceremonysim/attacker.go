@@ -44,6 +44,8 @@ type attacker struct {
 	messageRewriters []func(recipient int, message *ceremony.Message) *ceremony.Message
 	// frameRewriters do the same for whole frames.
 	frameRewriters []func(frame *wire.CeremonyFrame) *wire.CeremonyFrame
+	// packetInterceptors run last. One that returns true has taken the packet, which is then not sent.
+	packetInterceptors []func(recipient int, outgoing packet) (isTaken bool)
 }
 
 // attack is one strategy of one attacker.
@@ -94,6 +96,12 @@ func (a *attacker) interceptPacket(recipient int, outgoing packet) {
 	}
 	for _, rewrite := range a.frameRewriters {
 		if outgoing.frame = rewrite(outgoing.frame); outgoing.frame == nil {
+			return
+		}
+	}
+	for _, intercept := range a.packetInterceptors {
+		isTaken := intercept(recipient, outgoing)
+		if isTaken {
 			return
 		}
 	}

@@ -132,18 +132,18 @@ func (e *epoch) checkConflict(message *ceremony.Message) {
 	}
 }
 
-// version1FieldCounts holds the highest field number of each message of protocol version 1.
-var version1FieldCounts = map[protoreflect.Name]protoreflect.FieldNumber{
-	"CeremonyFrame": 6, "MessageBatch": 2, "InventoryRequest": 2, "Inventory": 1, "FetchRequest": 2, "LivenessCheck": 1,
+// oldestFieldCounts holds the highest field number of each message of oldestWireVersion.
+var oldestFieldCounts = map[protoreflect.Name]protoreflect.FieldNumber{
+	"CeremonyFrame": 6, "MessageBatch": 3, "InventoryRequest": 5, "Inventory": 3, "FetchRequest": 2, "LivenessCheck": 1,
 }
 
-// checkVersion1Fields runs for each frame on a version 1 connection, whose other end would drop a newer field.
-func (p *participant) checkVersion1Fields(message protoreflect.Message) {
+// checkOldestFields runs for each frame on a connection of oldestWireVersion, whose other end would drop a newer field.
+func (p *participant) checkOldestFields(message protoreflect.Message) {
 	for field, value := range message.Range {
-		if field.Number() > version1FieldCounts[message.Descriptor().Name()] {
-			p.reportViolation("compatibility: member %d sent %s on a version 1 connection", p.member, field.FullName())
+		if field.Number() > oldestFieldCounts[message.Descriptor().Name()] {
+			p.reportViolation("compatibility: member %d sent %s on a connection of wire version %d", p.member, field.FullName(), oldestWireVersion)
 		} else if field.Message() != nil {
-			p.checkVersion1Fields(value.Message())
+			p.checkOldestFields(value.Message())
 		}
 	}
 }

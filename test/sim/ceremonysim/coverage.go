@@ -23,7 +23,7 @@ const (
 	pathStandby              = "path/standby"
 	pathSuccessAfterDeadline = "path/success_after_deadline"
 	pathUnsyncedDataLost     = "path/unsynced_data_lost"
-	pathVersion1             = "path/version_1_connections"
+	pathOldestWireVersion    = "path/oldest_wire_version"
 	pathWorkerContention     = "path/worker_contention"
 
 	evidencePathPrefix = "evidence/"
@@ -37,7 +37,7 @@ func ListPaths() []string {
 	paths := []string{
 		pathAbort, pathAbsentMemberSucceeds, pathCatchUp, pathDisqualification, pathLockChange, pathNoCertificate,
 		pathRecovery, pathRetiredRecovery, pathRoundChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
-		pathBothCertificates, pathMissingLinks, pathBudgetExhausted, pathVersion1, pathWorkerContention,
+		pathBothCertificates, pathMissingLinks, pathBudgetExhausted, pathOldestWireVersion, pathWorkerContention,
 	}
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
 		paths = append(paths, evidencePathPrefix+kind)

@@ -33,6 +33,25 @@ func newTimedSimulation(seed uint64, spec committeeSpec, timing durations, count
 	return s
 }
 
+// regionDelays holds the one-way delays between three regions with round trips of 90, 160 and 240 ms.
+var regionDelays = [3][3]int{{0, 45, 80}, {45, 0, 120}, {80, 120, 0}}
+
+func newRegionalSimulation(seed uint64) *simulation {
+	memberCount := 13
+	if *largeFlag {
+		memberCount = 150
+	}
+	s := newStableSimulation(seed, memberCount, sim.Counters{})
+	s.network.Conditions.ExtraDelay = func(from, to int) time.Duration {
+		return time.Duration(regionDelays[from%3][to%3]) * time.Millisecond
+	}
+	return s
+}
+
+func (s *simulation) listFirstProposers(stage ceremony.Stage) []int {
+	return ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount)[:s.faultLimit]
+}
+
 func TestDealerOfOneBadShareIsDisqualifiedEverywhere(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 10}, func(seed uint64, counters sim.Counters) error {
 		s := newStableSimulation(seed, selectSmallSize(seed), counters)

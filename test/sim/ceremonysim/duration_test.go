@@ -1,3 +1,5 @@
+//go:build e2e
+
 package ceremonysim
 
 import (
@@ -9,25 +11,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
-
-// regionDelays holds the one-way delays between three regions with round trips of 90, 160 and 240 ms.
-var regionDelays = [3][3]int{{0, 45, 80}, {45, 0, 120}, {80, 120, 0}}
-
-func newRegionalSimulation(seed uint64) *simulation {
-	memberCount := 13
-	if *largeFlag {
-		memberCount = 150
-	}
-	s := newStableSimulation(seed, memberCount, sim.Counters{})
-	s.network.Conditions.ExtraDelay = func(from, to int) time.Duration {
-		return time.Duration(regionDelays[from%3][to%3]) * time.Millisecond
-	}
-	return s
-}
-
-func (s *simulation) listFirstProposers(stage ceremony.Stage) []int {
-	return ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount)[:s.faultLimit]
-}
 
 // failProposersTwice stops the first f proposers of each stage just after their item has left, so that nothing marks
 // them as failed, and recovers them a second after the stage's decision.

@@ -2,7 +2,6 @@ package ceremonysim
 
 import (
 	"flag"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -212,21 +211,6 @@ func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn 
 		result.excess.Seconds(), result.omittedDealerCount, result.omittedComplaintCount, s.ledger.highestRound,
 		result.frameCounts[middle], float64(result.byteCounts[middle])/1e6, float64(slices.Max(result.byteCounts))/1e6)
 	return result
-}
-
-// The only limit is the ceremony timeout. With -sim.excess-size=150 -v the test prints the figures of docs/performance.
-func TestExcessScenariosSucceed(t *testing.T) {
-	for _, machine := range []struct {
-		workerCount int
-		burn        time.Duration
-	}{{1, defaultTiming.burn}, {16, defaultTiming.burn}, {1, defaultTiming.burn / 16}, {1, 0}} {
-		for _, scenario := range excessScenarios {
-			t.Run(fmt.Sprintf("%s/%dx%v", scenario.name, machine.workerCount, machine.burn), func(t *testing.T) {
-				t.Parallel()
-				measureExcess(t, scenario, machine.workerCount, machine.burn)
-			})
-		}
-	}
 }
 
 func findExcessScenario(name string) excessScenario {

@@ -76,8 +76,8 @@ func (p *process) sendPayload(peer chain.ValidatorID, _ transport.Priority, payl
 			sender.checkSend(sender.ledger.bySignature[message.Signature])
 		}
 	}
-	if p.connections[recipient].version == 1 {
-		sender.checkVersion1Fields(outgoing.frame.ProtoReflect())
+	if p.connections[recipient].version == oldestWireVersion {
+		sender.checkOldestFields(outgoing.frame.ProtoReflect())
 	}
 	if sender.isAttacking() {
 		p.attacker.interceptPacket(recipient, outgoing)

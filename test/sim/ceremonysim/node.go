@@ -16,13 +16,19 @@ import (
 // maxOffsetDelay is how long peers may take to notice a step of a node's clock.
 const maxOffsetDelay = 5 * time.Second
 
+// The wire versions that connections negotiate.
+const (
+	oldestWireVersion = 2
+	newestWireVersion = 3
+)
+
 // node is one machine. It outlives its processes.
 type node struct {
 	*simulation
 	// address identifies the node in the network model.
 	address int
 	member  int
-	// version is the highest protocol version that the node offers.
+	// version is the highest wire version that the node offers.
 	version int
 	clock   *sim.Clock
 	// observedSkew is the skew of the clock as peers know it.
@@ -54,7 +60,7 @@ type node struct {
 
 func (s *simulation) addNode(member int) *node {
 	n := &node{
-		simulation: s, address: len(s.nodes), member: member, version: 2, burn: s.timing.burn,
+		simulation: s, address: len(s.nodes), member: member, version: newestWireVersion, burn: s.timing.burn,
 		clock: sim.NewClock(s.Scheduler, s.announcement.CeremonyStart.Sub(ceremonyStart)), disk: sim.NewDisk[store.Record](s.Scheduler),
 		reports: map[*epoch]*ceremonyrunner.Result{},
 	}

@@ -46,17 +46,6 @@ func runRandomScenarios(t *testing.T, seedCount uint64, selectSize func(seed uin
 
 func TestRandomScenariosSize4To13(t *testing.T) { runRandomScenarios(t, 60, selectSmallSize) }
 
-func TestRandomScenariosSize31(t *testing.T) {
-	runRandomScenarios(t, 2, func(uint64) int { return 31 })
-}
-
-func TestRandomScenariosSize150(t *testing.T) {
-	if !*largeFlag && !sim.HasSeedOverride() {
-		t.Skip("needs -sim.large or -sim.seeds")
-	}
-	runRandomScenarios(t, 2, func(uint64) int { return 150 })
-}
-
 func TestSeedReplaysExactly(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 15}, func(seed uint64, _ sim.Counters) error {
 		var traces [2]strings.Builder

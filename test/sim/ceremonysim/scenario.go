@@ -81,13 +81,13 @@ func drawTiming(scheduler *sim.Scheduler, memberCount int) durations {
 	}
 }
 
-// planVersions may leave some members, or all, at protocol version 1.
+// planVersions may leave some members, or all, at oldestWireVersion.
 func (s *simulation) planVersions() {
 	rate := drawElement(s.Scheduler, 0, 0, 0, 0.2, 0.6, 1)
 	for _, n := range s.nodes {
 		if s.DrawBool(rate) {
-			n.version = 1
-			s.markReached(pathVersion1)
+			n.version = oldestWireVersion
+			s.markReached(pathOldestWireVersion)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -28,11 +29,11 @@ const (
 // lastingFloods begin before the ceremony and never end. All attackers aim at one victim.
 var lastingFloods = []strategy{
 	newFlood("inventory_request_flood", func(a attack) packet {
-		request := &wire.InventoryRequest{Digest: a.drawBytes(hashSize), NeedsShare: true}
+		request := &wire.InventoryRequest{GroupDigests: a.drawBytes(hashSize), NeedsShare: true}
 		return a.buildFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_InventoryRequest{InventoryRequest: request}})
 	}),
 	newFlood("inventory_flood", func(a attack) packet {
-		inventory := &wire.Inventory{Hashes: a.drawBytes(a.drawFrameSize() / hashSize * hashSize)}
+		inventory := &wire.Inventory{Hashes: a.drawBytes(min(a.drawFrameSize()/hashSize, transcriptsync.ComputePageLength(a.memberCount)) * hashSize)}
 		return a.buildFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: inventory}})
 	}),
 	newFlood("fetch_request_flood", func(a attack) packet {

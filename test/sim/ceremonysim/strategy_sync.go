@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -21,7 +22,7 @@ var withheldFetchReplies = strategy{"withheld_fetch_replies", func(a attack) {
 // falseInventories claims to hold nothing, which ends a catch-up sync at once, or enough messages that do not exist
 // to fill the list of missing ones.
 var falseInventories = strategy{"false_inventories", func(a attack) {
-	hashes := a.drawBytes(hashSize * a.memberCount * drawElement(a.Scheduler, 0, 0, 10, 200))
+	hashes := a.drawBytes(hashSize * transcriptsync.ComputePageLength(a.memberCount) * drawElement(a.Scheduler, 0, 1))
 	a.frameRewriters = append(a.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
 		if frame.GetInventory() == nil {
 			return frame
@@ -39,15 +40,17 @@ var withheldProposalItems = strategy{"withheld_proposal_items", func(a attack) {
 	a.rewriteKind(ceremony.KindDealing, func(recipient int, _ *ceremony.Message) *ceremony.Message {
 		return a.forgeInvalidDealing([]byte{byte(recipient)})
 	})
-	a.frameRewriters = append(a.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
-		if frame.GetInventory() != nil {
-			return nil
+	requestIDs := map[int]uint64{}
+	a.packetInterceptors = append(a.packetInterceptors, func(recipient int, outgoing packet) bool {
+		inventory := outgoing.frame.GetInventory()
+		if inventory != nil {
+			requestIDs[recipient] = inventory.GetId()
 		}
-		return frame
+		return inventory != nil
 	})
 	a.observeKind(ceremony.KindProposal, func(proposal *ceremony.Message) {
-		payload := &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Hashes: proposal.Body}}
 		for recipient := 1; recipient <= a.memberCount; recipient++ {
+			payload := &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Id: requestIDs[recipient], Hashes: proposal.Body}}
 			a.process.sendPacket(recipient, a.buildFrame(&wire.CeremonyFrame{Payload: payload}))
 		}
 	})
