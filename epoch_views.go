@@ -3,6 +3,7 @@ package tuvara
 import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
@@ -17,7 +18,6 @@ func convertView(view epochs.View) api.Epoch {
 		MemberCount: len(status.Members), Threshold: view.Announcement.Threshold,
 		GroupKey: status.GroupKey, Commitments: copyList(status.Commitments),
 		ShareIndex: status.ShareIndex, PublicShare: status.PublicShare, DealingHash: status.DealingHash,
-		Qualified: copyList(status.Qualified), Absent: copyList(status.Absent), Disqualified: copyList(status.Disqualified),
 		VerifiedCount: status.VerifiedCount, DealingCount: status.DealingCount,
 		BurnCPUSeconds: status.BurnCPU.Seconds(), CheckSeconds: status.CheckTime.Seconds(),
 		EvidenceCount: status.EvidenceCount, DealingRound: status.DealingRound, ComplaintRound: status.ComplaintRound,
@@ -25,14 +25,25 @@ func convertView(view epochs.View) api.Epoch {
 		Members: make([]api.MemberProgress, len(status.Members)), Timeline: make([]api.PhaseChange, len(view.Timeline)),
 	}
 	for index, member := range status.Members {
-		epoch.Members[index] = api.MemberProgress(member)
+		epoch.Members[index] = api.MemberProgress{
+			ID: member.ID, Connected: member.Connected,
+			Dealt: member.Dealt, Reported: member.Reported, Confirmed: member.Confirmed, Aborted: member.Aborted,
+		}
 	}
 	for index, change := range view.Timeline {
 		epoch.Timeline[index] = api.PhaseChange{Phase: api.Phase(change.Phase), At: change.At}
 	}
-	if view.IsCancelled {
-		epoch.Phase, epoch.Reason, epoch.WaitingFor = api.PhaseDone, "the chain has cancelled this epoch", []chain.ValidatorID{}
+	if len(status.Qualified) > 0 || (epoch.ShareIndex > 0 && epoch.State != api.StateCertified) {
+		epoch.Qualified = copyList(status.Qualified)
+		epoch.Absent = copyList(status.Absent)
+		epoch.Disqualified = copyList(status.Disqualified)
 	}
+	if view.IsCancelled {
+		epoch.Phase = api.PhaseDone
+		epoch.Reason = "the chain has cancelled this epoch"
+		epoch.WaitingFor = []chain.ValidatorID{}
+	}
+	health.ExplainFailure(&epoch)
 	return epoch
 }
 

@@ -53,7 +53,9 @@ func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
 	if err != nil {
 		return api.Epoch{}, err
 	}
-	return convertView(view), nil
+	converted := convertView(view)
+	n.addMemberProblems(&converted, view.Announcement)
+	return converted, nil
 }
 
 // GetAnnouncement returns the stored announcement of an epoch, with its defaults filled in.
@@ -132,6 +134,7 @@ func (n *Node) openEpochs() (err error) {
 		OnPlanChange: func() {
 			n.gossip.NotifyEpochChange()
 			n.beacon.NotifyEpochChange()
+			n.health.notifyEpochChange()
 		},
 		OnEpochChange: n.handleEpochChange,
 	})

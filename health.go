@@ -3,6 +3,7 @@ package tuvara
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,15 +14,19 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
-// healthInterval trades wakeups against the time until a condition that nobody asks for is logged.
-const healthInterval = 5 * time.Second
+// secondProcessRetention exceeds the time between two probes of a process in standby.
+const secondProcessRetention = 30 * time.Second
 
 // healthMonitor holds the state behind the health conditions.
 type healthMonitor struct {
-	exchange *health.Exchange
-	prober   *health.Prober
+	exchange      *health.Exchange
+	prober        *health.Prober
+	members       *health.MemberMonitor
+	epochChanges  chan struct{}
+	secondProcess atomic.Pointer[secondProcess]
 	// disk is refreshed in the background, because a hung file system must not block a reader.
 	disk atomic.Pointer[health.Disk]
 
@@ -30,23 +35,37 @@ type healthMonitor struct {
 	tracker *health.Tracker
 }
 
+// secondProcess is another process with this node's key.
+type secondProcess struct {
+	ip string
+	// expiresAt is a monotonic time.
+	expiresAt time.Duration
+}
+
+// evaluation is the node's health at one time.
+type evaluation struct {
+	facts               *health.Facts
+	conditions, pending []api.Condition
+}
+
 // GetHealth returns the conditions that hold now. A healthy node has none.
 func (n *Node) GetHealth() api.Health {
-	_, conditions := n.evaluateHealth()
-	return api.Health{Conditions: conditions}
+	return api.Health{Conditions: n.evaluateHealth().conditions}
 }
 
 // RunChecks diagnoses the node's readiness, key file, disk space, clock, reachability and CPU capacity, and adds one
 // check per other health condition. It asks a few peers to probe the advertised addresses, which can take several seconds.
 func (n *Node) RunChecks(ctx context.Context) ([]api.Check, error) {
 	return callService(ctx, n, func(ctx context.Context) ([]api.Check, error) {
-		if facts, _ := n.evaluateHealth(); !facts.IsStandby {
-			if err := n.health.prober.ProbeAddresses(ctx); err != nil {
+		current := n.evaluateHealth()
+		if !current.facts.IsStandby {
+			err := n.health.prober.ProbeAddresses(ctx)
+			if err != nil {
 				return nil, err
 			}
+			current = n.evaluateHealth()
 		}
-		facts, conditions := n.evaluateHealth()
-		return health.Diagnose(*facts, conditions, n.config.KeyFile), nil
+		return health.Diagnose(*current.facts, current.conditions, n.config.KeyFile), nil
 	})
 }
 
@@ -55,36 +74,93 @@ func (n *Node) openHealth() error {
 	n.health.prober = health.NewProber(n.clock, n.gossip.CheckReachability)
 	n.health.exchange = health.NewExchange(func(link gossip.LinkID, payload []byte) { n.gossip.SendTopic(link, gossip.TopicHealth, payload) })
 	n.gossip.RegisterTopic(gossip.TopicHealth, n.health.exchange)
+	n.health.members = health.NewMemberMonitor(func(peer chain.ValidatorID, payload []byte) {
+		if n.mesh.GetVersion(peer) >= transport.Version3 {
+			n.mesh.Send(peer, transport.PriorityControl, payload)
+		}
+	})
+	n.health.epochChanges = make(chan struct{}, 1)
 	n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
 	n.services = append(n.services, n.monitorHealth)
 	return nil
 }
 
+// notifyEpochChange makes the node update its reports. It does not block.
+func (m *healthMonitor) notifyEpochChange() {
+	select {
+	case m.epochChanges <- struct{}{}:
+	default:
+	}
+}
+
 func (n *Node) monitorHealth(ctx context.Context) error {
-	ticker := time.NewTicker(healthInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(health.TickInterval)
+	defer timer.Stop()
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for {
-		if facts, _ := n.evaluateHealth(); !facts.IsStandby && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {
+		facts := n.evaluateHealth().facts
+		if !facts.IsStandby && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {
 			probes.Go(func() { _ = n.health.prober.ProbeAddresses(ctx) }) // Fails only when the node stops.
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-n.health.epochChanges:
+		case <-timer.C:
+			timer.Reset(health.TickInterval)
+			n.health.members.HandleTick(facts.NeedsMemberChecks())
 			n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
 		}
 	}
 }
 
-func (n *Node) evaluateHealth() (*health.Facts, []api.Condition) {
+func (n *Node) recordSecondProcess(probe transport.ConnInfo) {
+	ip, _, _ := net.SplitHostPort(probe.Address) // A socket's address always has a port.
+	n.health.secondProcess.Store(&secondProcess{ip: ip, expiresAt: n.clock.Now().Monotonic + secondProcessRetention})
+}
+
+// addMemberProblems corrects which members of view are connected, and sets their problems until the ceremony's result.
+func (n *Node) addMemberProblems(view *api.Epoch, announcement *chain.Announcement) {
+	if view.ShareIndex == 0 {
+		return
+	}
+	isResponsive := make(map[chain.ValidatorID]bool, len(view.Members))
+	for _, connection := range n.mesh.Peers() {
+		isResponsive[connection.Peer] = !connection.IsSilent
+	}
+	for index := range view.Members {
+		member := &view.Members[index]
+		var problem api.MemberProblem
+		switch {
+		case index != view.ShareIndex-1:
+			member.Connected = member.Connected && isResponsive[member.ID]
+			problem = n.health.members.FindProblem(view, *member)
+		case announcement.Members[index] != n.key.Validator():
+			problem = api.ProblemEncryptionKeyMismatch
+		case n.projectLoad(view).IsExcessive():
+			problem = api.ProblemCPUInsufficient
+		}
+		member.Connected = problem != api.ProblemUnreachable
+		if view.IsTakingPart() {
+			member.Problem = problem
+		}
+	}
+}
+
+func (n *Node) projectLoad(view *api.Epoch) health.Load {
+	return health.Load{
+		DealingCount: view.MemberCount, Duration: n.pacer.ProjectMinimumDuration(view.MemberCount),
+		Timeout: view.CeremonyDeadline.Sub(view.CeremonyStart), IsPending: view.ShareIndex > 0 && view.State == api.StateRunning,
+	}
+}
+
+func (n *Node) evaluateHealth() evaluation {
 	n.health.mutex.Lock()
 	defer n.health.mutex.Unlock()
 	facts := &health.Facts{ReadinessFacts: collectReadinessFacts(n), Now: n.clock.Now(), Network: n.config.Network}
 	collector := factCollector{node: n, facts: facts}
 	collector.addEpochs()
-	collector.excludeSilentMembers()
 	collector.addRegistration()
 	collector.addLoad()
 	collector.addConnectivity()
@@ -92,7 +168,9 @@ func (n *Node) evaluateHealth() (*health.Facts, []api.Condition) {
 	if beacon, found := n.beacon.GetStatus(); found {
 		facts.Beacon = health.Beacon{IsStalled: beacon.IsStalled(facts.Now.Wall), NewestRound: beacon.NewestRound, DueRound: beacon.DueRound}
 	}
-	return facts, n.health.tracker.EvaluateFacts(facts)
+	n.health.members.PublishReport(collector.views)
+	conditions, pending := n.health.tracker.EvaluateFacts(facts)
+	return evaluation{facts, conditions, pending}
 }
 
 func collectReadinessFacts(n *Node) health.ReadinessFacts {
@@ -121,24 +199,11 @@ func (c *factCollector) addEpochs() {
 		if view == nil {
 			continue
 		}
-		if c.views = append(c.views, *view); planned.IsActive {
+		c.views = append(c.views, *view)
+		if planned.IsActive {
 			c.facts.Active = view
 		} else {
 			c.facts.Announced = append(c.facts.Announced, *view)
-		}
-	}
-}
-
-// excludeSilentMembers counts a paused member as unreachable, because its connection takes a whole minute to time out.
-func (c *factCollector) excludeSilentMembers() {
-	for _, connection := range c.node.mesh.Peers() {
-		if !connection.IsSilent {
-			continue
-		}
-		for _, view := range c.views {
-			if index := slices.IndexFunc(view.Members, func(member api.MemberProgress) bool { return member.ID == connection.Peer }); index >= 0 {
-				view.Members[index].Connected = false
-			}
 		}
 	}
 }
@@ -168,13 +233,12 @@ func (c *factCollector) addLoad() {
 	if schedule := c.facts.Network.Schedule; schedule != nil {
 		load = health.Load{DealingCount: schedule.CommitteeSize, Timeout: schedule.CeremonyTimeout}
 	}
+	load.Duration = c.node.pacer.ProjectMinimumDuration(load.DealingCount)
 	for _, view := range c.views {
 		if !load.IsPending {
-			load.DealingCount, load.Timeout = view.MemberCount, view.CeremonyDeadline.Sub(view.CeremonyStart)
-			load.IsPending = view.ShareIndex > 0 && view.State == api.StateRunning
+			load = c.node.projectLoad(&view)
 		}
 	}
-	load.Duration = c.node.pacer.ProjectMinimumDuration(load.DealingCount)
 	c.facts.Load = load
 }
 
@@ -184,7 +248,8 @@ func (c *factCollector) addConnectivity() {
 		if !peers[link.Peer] && c.facts.Now.Wall.Sub(link.ConnectedAt).Abs() < health.NewLinkAge {
 			triggers.NewPeerCount++
 		}
-		peers[link.Peer], triggers.HasInboundLink = true, triggers.HasInboundLink || !link.Outbound
+		peers[link.Peer] = true
+		triggers.HasInboundLink = triggers.HasInboundLink || !link.Outbound
 	}
 	for _, view := range c.facts.Announced {
 		if view.ShareIndex > 0 {

@@ -21,6 +21,7 @@ func (n *Node) openTransport() (err error) {
 		Admit:                 func(id chain.ValidatorID) bool { return n.registry.IsAdmitted(id) },
 		AdmitMesh:             func(id chain.ValidatorID) bool { return n.registry.IsFormerMember(id) },
 		IsBusy:                func() bool { return n.pacer.Stats().RunningCount > 0 },
+		OnOwnProbe:            n.recordSecondProcess,
 		Clock:                 n.clock,
 		Logger:                n.config.Logger,
 	})
@@ -34,11 +35,12 @@ func (n *Node) openTransport() (err error) {
 
 func (n *Node) openMesh() error {
 	n.mesh = meshservice.NewService(meshservice.Config{
-		Self:      n.ID(),
-		Transport: n.transport,
-		Addresses: n.gossip.DialAddresses,
-		Handler:   meshservice.Router{Ceremonies: n.epochs, Beacon: n.beacon, Charge: n.transport.Charge},
-		Logger:    n.config.Logger,
+		Self:             n.ID(),
+		Transport:        n.transport,
+		Addresses:        n.gossip.DialAddresses,
+		Handler:          meshservice.Router{Ceremonies: n.epochs, Beacon: n.beacon, Members: n.health.members, Charge: n.transport.Charge},
+		EncodeHoldNotice: n.health.members.EncodeHeldReport,
+		Logger:           n.config.Logger,
 	})
 	n.services = append(n.services, n.mesh.Run)
 	return nil

@@ -22,7 +22,7 @@ func Open(config Config) (*Node, error) {
 		// These steps can reject config, and write nothing.
 		n.loadKey, n.openPacer, n.openTransport, n.selectAdvertiseAddresses, n.bindHTTP,
 		// These steps use the data directory.
-		n.openStore, n.openRegistry, n.openEpochs, n.openBeacon, n.openGossip, n.openMesh, n.connectBeacon, n.openHealth, n.addHTTPServices,
+		n.openStore, n.openRegistry, n.openEpochs, n.openBeacon, n.openGossip, n.openHealth, n.openMesh, n.connectBeacon, n.addHTTPServices,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

@@ -45,13 +45,15 @@ func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
 // GetStatus returns the node's status.
 func (n *Node) GetStatus() api.Status {
 	registry, traffic := n.registry.Current(), n.transport.Stats()
-	facts, conditions := n.evaluateHealth()
+	current := n.evaluateHealth()
+	facts := current.facts
 	status := api.Status{
 		ID:                    n.ID(),
 		ChainID:               n.config.Network.ChainID,
 		Version:               Version(),
 		Time:                  facts.Now.Wall.UTC(),
-		Conditions:            conditions,
+		Conditions:            current.conditions,
+		PendingConditions:     current.pending,
 		Ready:                 true,
 		Addresses:             append([]string{}, facts.Reachability.Addresses...),
 		RecordCount:           n.gossip.RecordCount(),
@@ -68,13 +70,21 @@ func (n *Node) GetStatus() api.Status {
 		ClockSkewSeconds:      facts.ClockSkew.Seconds(),
 	}
 	if err := n.CheckReady(); err != nil {
-		status.Ready, status.Reason = false, err.Error()
+		status.Ready = false
+		status.Reason = err.Error()
+	}
+	if status.Standby {
+		// The validator's record is the other process's.
+		status.Addresses = copyList(n.advertisement.Addresses)
+	} else if second := n.health.secondProcess.Load(); second != nil && facts.Now.Monotonic < second.expiresAt {
+		status.SecondProcessIP = second.ip
 	}
 	if beacon, found := n.beacon.GetStatus(); found && beacon.NewestRound > 0 {
 		status.LatestRound = &api.RoundSummary{Round: beacon.NewestRound, Time: beacon.NewestDueAt.UTC()}
 	}
 	setEpochNumbers(&status, facts.Plan)
-	status.OnTime, status.Summary = status.Ready && len(conditions) == 0, summarizeStatus(status, facts)
+	status.OnTime = status.Ready && len(status.Conditions) == 0
+	status.Summary = summarizeStatus(status, facts)
 	return status
 }
 
@@ -93,21 +103,12 @@ func setEpochNumbers(status *api.Status, plan handover.Plan) {
 
 // summarizeStatus lists the node's problems or, if it has none, the progress of its next and active epochs.
 func summarizeStatus(status api.Status, facts *health.Facts) string {
-	var sentences []string
-	for _, condition := range status.Conditions {
-		sentences = append(sentences, condition.Message)
-	}
-	if problems := cmp.Or(strings.Join(sentences, "; "), status.Reason); problems != "" {
+	if problems := cmp.Or(joinMessages(status.Conditions), status.Reason, joinMessages(status.PendingConditions)); problems != "" {
 		return problems
 	}
-	if status.GossipPeerCount == 0 && status.ValidatorCount > 1 {
-		sentences = append(sentences, "this node has no gossip peer yet")
-	}
+	var sentences []string
 	addProgress := func(epoch api.Epoch) {
-		onTime, sentence := epoch.AssessProgress(status.Time)
-		if !onTime {
-			sentence = "no problem is confirmed yet, but " + sentence
-		}
+		_, sentence := epoch.AssessProgress(status.Time)
 		sentences = append(sentences, sentence)
 	}
 	for _, epoch := range facts.Announced {
@@ -118,7 +119,19 @@ func summarizeStatus(status api.Status, facts *health.Facts) string {
 	if facts.Active != nil {
 		addProgress(*facts.Active)
 	}
-	return cmp.Or(strings.Join(sentences, "; "), "no epoch is announced")
+	summary := cmp.Or(strings.Join(sentences, "; "), "no epoch is announced")
+	if status.SecondProcessIP != "" {
+		summary += "; this process is active, and a second one with the same identity runs at " + status.SecondProcessIP
+	}
+	return summary
+}
+
+func joinMessages(conditions []api.Condition) string {
+	messages := make([]string, len(conditions))
+	for index, condition := range conditions {
+		messages[index] = condition.Message
+	}
+	return strings.Join(messages, "; ")
 }
 
 // findEpoch returns nil if number is nil or unknown.

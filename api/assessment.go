@@ -2,6 +2,9 @@ package api
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -12,6 +15,8 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	var quorumClause string
 	if e.LacksQuorum() {
 		quorumClause = fmt.Sprintf(", and only %d of a quorum of %d members are connected", e.CountMembers().Connected, e.Quorum())
+	} else if e.IsQuorumAtRisk() {
+		quorumClause = fmt.Sprintf(", and fewer than a quorum of %d members are without a problem: %s", e.Quorum(), e.DescribeProblems())
 	}
 	switch {
 	case e.Cancelled:
@@ -21,7 +26,8 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	case e.State == StateCertified && e.ShareIndex == 0:
 		return true, fmt.Sprintf("epoch %d has its key; this node is not a member", e.Epoch)
 	case e.State == StateCertified:
-		onTime, sentence = now.Before(e.EpochStart), "has its key, but this node has no share yet"
+		onTime = now.Before(e.EpochStart) && e.Phase == PhaseVerifying
+		sentence = "has its key, but this node has no share yet"
 	case e.State == StateFailed:
 		sentence = "failed"
 	case e.State == StateTimedOut:
@@ -36,10 +42,11 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	case e.ProjectedFinish.After(e.CeremonyDeadline):
 		overrun := e.ProjectedFinish.Sub(e.CeremonyDeadline).Round(time.Second)
 		sentence = fmt.Sprintf("is in phase %s and projected to miss its deadline by %s", e.Phase, overrun)
-	case timeLeft < e.CeremonyDeadline.Sub(e.CeremonyStart)/2:
+	case e.IsLate(now):
 		sentence = fmt.Sprintf("is still in phase %s after half of its timeout, with %s left", e.Phase, timeLeft)
 	default:
-		onTime, sentence = true, fmt.Sprintf("is in phase %s with %s left", e.Phase, timeLeft)
+		onTime = true
+		sentence = fmt.Sprintf("is in phase %s with %s left", e.Phase, timeLeft)
 	}
 	if e.Reason != "" {
 		sentence += " (" + e.Reason + ")"
@@ -47,9 +54,50 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	return onTime, fmt.Sprintf("epoch %d %s", e.Epoch, sentence)
 }
 
+// IsLate reports whether the ceremony has started, and is projected to miss its deadline or has used half of its timeout.
+func (e Epoch) IsLate(now time.Time) bool {
+	elapsed := now.Sub(e.CeremonyStart)
+	return elapsed > e.CeremonyDeadline.Sub(now) || (elapsed >= 0 && e.ProjectedFinish.After(e.CeremonyDeadline))
+}
+
 // LacksQuorum reports whether this node is a member of a coming or running ceremony, and reaches less than a quorum.
 func (e Epoch) LacksQuorum() bool {
-	return e.ShareIndex > 0 && e.State == StateRunning && !e.Cancelled && e.CountMembers().Connected < e.Quorum()
+	return e.IsTakingPart() && e.CountMembers().Connected < e.Quorum()
+}
+
+// IsTakingPart reports whether this node is an active member of a coming or running ceremony.
+func (e Epoch) IsTakingPart() bool {
+	return e.ShareIndex > 0 && e.State == StateRunning && !e.Cancelled && e.Phase != PhaseStandby
+}
+
+// IsQuorumAtRisk reports whether fewer than a quorum of members are without a problem.
+func (e Epoch) IsQuorumAtRisk() bool {
+	healthyCount := e.MemberCount
+	for _, count := range e.CountProblems() {
+		healthyCount -= count
+	}
+	return healthyCount < e.Quorum()
+}
+
+// CountProblems returns the number of members with each problem that occurs.
+func (e Epoch) CountProblems() map[MemberProblem]int {
+	counts := map[MemberProblem]int{}
+	for _, member := range e.Members {
+		if member.Problem != "" {
+			counts[member.Problem]++
+		}
+	}
+	return counts
+}
+
+// DescribeProblems formats CountProblems, as in "1 cpu_insufficient, 2 unreachable".
+func (e Epoch) DescribeProblems() string {
+	counts := e.CountProblems()
+	var parts []string
+	for _, problem := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[problem], problem))
+	}
+	return strings.Join(parts, ", ")
 }
 
 // MemberCounts counts the members for which each field of MemberProgress is true.

@@ -47,7 +47,19 @@ type PhaseChange struct {
 	At    time.Time `json:"at"`
 }
 
-// MemberProgress lists which of a member's signed messages the node holds.
+// MemberProblem is why a member may not finish a ceremony. Later versions may add values.
+type MemberProblem string
+
+// The problems. Each of the last four rests on the member's report about itself.
+const (
+	ProblemUnreachable           MemberProblem = "unreachable"
+	ProblemAnnouncementMissing   MemberProblem = "announcement_missing"
+	ProblemAnnouncementMismatch  MemberProblem = "announcement_mismatch"
+	ProblemEncryptionKeyMismatch MemberProblem = "encryption_key_mismatch"
+	ProblemCPUInsufficient       MemberProblem = "cpu_insufficient"
+)
+
+// MemberProgress says whether a member answers the node, and which of its signed messages the node holds.
 type MemberProgress struct {
 	ID        chain.ValidatorID `json:"id"`
 	Connected bool              `json:"connected"`
@@ -55,6 +67,8 @@ type MemberProgress struct {
 	Reported  bool              `json:"reported"`
 	Confirmed bool              `json:"confirmed"`
 	Aborted   bool              `json:"aborted"`
+	// Problem is empty if the member has none. Only a member sets it, in StateRunning.
+	Problem MemberProblem `json:"problem,omitempty"`
 }
 
 // Epoch is one node's view of one epoch's ceremony. Keys, hashes and times that are not known yet are omitted.
@@ -79,10 +93,15 @@ type Epoch struct {
 	ShareIndex  int         `json:"share_index"`
 	PublicShare chain.Point `json:"public_share,omitzero"`
 	// DealingHash is the hash of the node's own dealing.
-	DealingHash  chain.Hash          `json:"dealing_hash,omitzero"`
-	Qualified    []chain.ValidatorID `json:"qualified"`
-	Absent       []chain.ValidatorID `json:"absent"`
-	Disqualified []chain.ValidatorID `json:"disqualified"`
+	DealingHash chain.Hash `json:"dealing_hash,omitzero"`
+	// Qualified, Absent and Disqualified are nil if the node cannot know them: it has not followed the ceremony, and
+	// holds no certificate that lists them.
+	Qualified    []chain.ValidatorID `json:"qualified,omitzero"`
+	Absent       []chain.ValidatorID `json:"absent,omitzero"`
+	Disqualified []chain.ValidatorID `json:"disqualified,omitzero"`
+	// Missing lists, on a member of a ceremony that ended without a key, those that did not finish the step at which it
+	// stopped.
+	Missing []chain.ValidatorID `json:"missing,omitempty"`
 	// VerifiedCount of DealingCount dealings have passed through the verification pool.
 	VerifiedCount  int     `json:"verified_count"`
 	DealingCount   int     `json:"dealing_count"`

@@ -23,6 +23,7 @@ const (
 	ConditionAnnouncementMismatch  ConditionCode = "announcement_mismatch"
 	ConditionAnnouncementMissing   ConditionCode = "announcement_missing"
 	ConditionQuorumUnreachable     ConditionCode = "quorum_unreachable"
+	ConditionQuorumAtRisk          ConditionCode = "quorum_at_risk"
 	ConditionCPUInsufficient       ConditionCode = "cpu_insufficient"
 	ConditionCatchingUp            ConditionCode = "catching_up"
 	ConditionCeremonyLate          ConditionCode = "ceremony_late"
@@ -47,6 +48,8 @@ type Condition struct {
 	// Message names the cause, and Action says what the operator should do.
 	Message string `json:"message"`
 	Action  string `json:"action"`
+	// Epoch is the epoch that the problem belongs to, or nil.
+	Epoch *uint64 `json:"epoch,omitempty"`
 	// Since is when this process first observed the problem.
 	Since time.Time `json:"since"`
 }

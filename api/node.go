@@ -22,9 +22,11 @@ type Status struct {
 	Summary string `json:"summary"`
 	// Conditions are those of GET /v1/health.
 	Conditions []Condition `json:"conditions"`
+	// PendingConditions hold now, but not yet for their delay. A normal start or handover has some for a moment.
+	PendingConditions []Condition `json:"pending_conditions,omitempty"`
 	// LatestRound is the active epoch's newest round, however old, or nil.
 	LatestRound *RoundSummary `json:"latest_round,omitempty"`
-	// Addresses are those of the node's own address record.
+	// Addresses are those of the node's own address record. In standby they are those that this process is configured with.
 	Addresses []string `json:"addresses"`
 	// RecordCount is the size of the address table, the node's own record included.
 	RecordCount     int    `json:"record_count"`
@@ -39,8 +41,10 @@ type Status struct {
 	BytesSent     uint64 `json:"bytes_sent"`
 	BytesReceived uint64 `json:"bytes_received"`
 	// Standby is true while another process with the same identity is active.
-	Standby    bool `json:"standby"`
-	CatchingUp bool `json:"catching_up"`
+	Standby bool `json:"standby"`
+	// SecondProcessIP is the source of a recent probe by another process with the same identity, or empty.
+	SecondProcessIP string `json:"second_process_ip,omitempty"`
+	CatchingUp      bool   `json:"catching_up"`
 	// ClockSkewSeconds is the median difference between the node's clock and those of its peers.
 	ClockSkewSeconds float64 `json:"clock_skew_s"`
 	// ActiveEpoch is the last epoch that has started, has a key and is not cancelled, or nil.

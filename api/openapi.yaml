@@ -349,7 +349,7 @@ paths:
     get:
       operationId: checkReady
       summary: Check this node's own readiness
-      description: A failed epoch or an unreachable peer does not make a node unready.
+      description: A failed epoch, an unreachable peer or catching up does not make a node unready.
       responses:
         "200": {$ref: "#/components/responses/Health"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -607,7 +607,7 @@ components:
     Epoch:
       type: object
       required: [epoch, state, phase, reason, ceremony_start, ceremony_deadline, epoch_start, member_count,
-        share_index, ceremony_id, waiting_for, threshold, commitments, qualified, absent, disqualified,
+        share_index, ceremony_id, waiting_for, threshold, commitments,
         verified_count, dealing_count, burn_cpu_s, check_s, evidence_count, dealing_round, complaint_round, pruned,
         members, timeline, cancelled]
       properties:
@@ -630,7 +630,14 @@ components:
         public_share: {$ref: "#/components/schemas/Point"}
         dealing_hash: {$ref: "#/components/schemas/Hash"}
         qualified: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
-        absent: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
+        absent:
+          type: array
+          items: {$ref: "#/components/schemas/ValidatorID"}
+          description: Omitted, like qualified and disqualified, if the node cannot know it.
+        missing:
+          type: array
+          items: {$ref: "#/components/schemas/ValidatorID"}
+          description: The members that did not finish the step at which a ceremony without a key stopped.
         disqualified: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
         verified_count: {$ref: "#/components/schemas/Unsigned"}
         dealing_count: {$ref: "#/components/schemas/Unsigned"}
@@ -652,6 +659,10 @@ components:
         reported: {type: boolean}
         confirmed: {type: boolean}
         aborted: {type: boolean}
+        problem:
+          type: string
+          enum: [unreachable, announcement_missing, announcement_mismatch, encryption_key_mismatch, cpu_insufficient]
+          description: Only on a member, in the state running. Omitted if that member has none.
     PhaseChange:
       type: object
       required: [phase, at]
@@ -765,6 +776,7 @@ components:
         severity: {type: string, enum: [warning, critical]}
         message: {type: string}
         action: {type: string, description: "What the operator should do."}
+        epoch: {type: integer, description: "The epoch that the problem belongs to, if any."}
         since: {$ref: "#/components/schemas/Time"}
     Check:
       type: object
@@ -789,6 +801,11 @@ components:
         on_time: {type: boolean, description: "True if the node is ready and has no condition."}
         summary: {type: string, description: "Explains on_time."}
         conditions: {type: array, items: {$ref: "#/components/schemas/Condition"}}
+        pending_conditions:
+          type: array
+          items: {$ref: "#/components/schemas/Condition"}
+          description: Conditions that hold now, but not yet for their delay.
+        second_process_ip: {type: string, description: "The source of a recent probe by another process with this identity."}
         latest_round: {$ref: "#/components/schemas/RoundSummary"}
         addresses: {$ref: "#/components/schemas/Addresses"}
         record_count: {$ref: "#/components/schemas/Unsigned"}

@@ -6,14 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
 )
-
-const maxPrintedMembers = 8
 
 type ceremonyCommand struct {
 	View  viewFlags `embed:""`
@@ -38,7 +38,7 @@ func (c *ceremonyCommand) Run(ctx context.Context, stdout io.Writer) error {
 			return printReply(stdout, epoch)
 		}
 		onTime, verdict := epoch.AssessProgress(status.Time)
-		return printView(stdout, onTime, verdict, listCeremonyRows(epoch, status.Time))
+		return printView(stdout, selectLabel(onTime), verdict, listCeremonyRows(epoch, status.Time))
 	})
 }
 
@@ -52,7 +52,7 @@ func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {
 	isMember, counts := epoch.ShareIndex > 0, epoch.CountMembers()
 	addRow(true, "Ceremony ID", epoch.CeremonyID.String())
 	addRow(true, "State", fmt.Sprintf("%s, phase %s", epoch.State, epoch.Phase))
-	addRow(len(epoch.WaitingFor) > 0, "Waiting for", formatMembers(epoch.WaitingFor))
+	addRow(len(epoch.WaitingFor) > 0, "Waiting for", health.FormatMembers(epoch.WaitingFor))
 	addRow(true, "Start", formatRelativeTime(epoch.CeremonyStart, now))
 	addRow(epoch.State == api.StateRunning && !epoch.ProjectedFinish.IsZero() && !epoch.LacksQuorum() && !epoch.Cancelled,
 		"Projected finish", formatRelativeTime(epoch.ProjectedFinish, now))
@@ -62,38 +62,27 @@ func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {
 	addRow(isMember, "Share index", fmt.Sprint(epoch.ShareIndex))
 	addRow(isMember && !epoch.Pruned, "Members", fmt.Sprintf("%d connected, %d dealt, %d reported, %d confirmed, %d aborted",
 		counts.Connected, counts.Dealt, counts.Reported, counts.Confirmed, counts.Aborted))
+	rows = append(rows, listProblemRows(epoch)...)
 	addRow(isMember, "Verified", fmt.Sprintf("%d of %d dealings, %.1f CPU-seconds of burn", epoch.VerifiedCount, epoch.DealingCount, epoch.BurnCPUSeconds))
 	addRow(len(epoch.Qualified) > 0, "Qualified", fmt.Sprintf("%d dealers", len(epoch.Qualified)))
-	absent := listAbsentMembers(epoch)
-	addRow(len(absent) > 0, "Absent", formatMembers(absent))
-	addRow(len(epoch.Disqualified) > 0, "Disqualified", formatMembers(epoch.Disqualified))
+	addRow(len(epoch.Absent) > 0, "Absent", health.FormatMembers(epoch.Absent))
+	addRow(len(epoch.Missing) > 0, "Missing", health.FormatMembers(epoch.Missing))
+	addRow(len(epoch.Disqualified) > 0, "Disqualified", health.FormatMembers(epoch.Disqualified))
 	addRow(epoch.EvidenceCount > 0, "Evidence", fmt.Sprintf("%d proofs at /v1/epochs/%d/evidence", epoch.EvidenceCount, epoch.Epoch))
 	addRow(epoch.GroupKey != chain.Point{}, "Group key", epoch.GroupKey.String())
+	addRow(epoch.ReleasedRound > 0, "Released round", fmt.Sprint(epoch.ReleasedRound))
 	return rows
 }
 
-// listAbsentMembers returns the dealers that the key leaves out or, if the ceremony ended without a key, the members
-// of which this node holds no message.
-func listAbsentMembers(epoch api.Epoch) (absent []chain.ValidatorID) {
-	if epoch.ShareIndex == 0 || (epoch.State != api.StateFailed && epoch.State != api.StateTimedOut) {
-		return epoch.Absent
-	}
+// listProblemRows returns one row for each problem, with the members that have it.
+func listProblemRows(epoch api.Epoch) (rows [][]string) {
+	members := map[api.MemberProblem][]chain.ValidatorID{}
 	for _, member := range epoch.Members {
-		if !member.Dealt && !member.Reported && !member.Confirmed && !member.Aborted {
-			absent = append(absent, member.ID)
-		}
+		members[member.Problem] = append(members[member.Problem], member.ID)
 	}
-	return absent
-}
-
-// formatMembers returns the short form of the first maxPrintedMembers IDs and the count of the others.
-func formatMembers(ids []chain.ValidatorID) string {
-	var words []string
-	for _, id := range ids[:min(len(ids), maxPrintedMembers)] {
-		words = append(words, id.Short())
+	delete(members, "")
+	for _, problem := range slices.Sorted(maps.Keys(members)) {
+		rows = append(rows, []string{"Problem", fmt.Sprintf("%s: %s", problem, health.FormatMembers(members[problem]))})
 	}
-	if len(ids) > maxPrintedMembers {
-		words = append(words, fmt.Sprintf("and %d more", len(ids)-maxPrintedMembers))
-	}
-	return strings.Join(words, " ")
+	return rows
 }

@@ -27,7 +27,7 @@ func (c *doctorCommand) Run(ctx context.Context, stdout io.Writer) error {
 			err = printReply(stdout, api.ChecksReply{Checks: checks})
 		} else {
 			verdict := fmt.Sprintf("%d of %d checks passed", counts[api.CheckPassed], len(checks))
-			err = printView(stdout, counts[api.CheckPassed] == len(checks), verdict, listCheckRows(checks))
+			err = printView(stdout, selectLabel(counts[api.CheckPassed] == len(checks)), verdict, listCheckRows(checks))
 		}
 		if err == nil && counts[api.CheckFailed] > 0 {
 			return exitCodeError{code: exitCodeFailure}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
 )
 
 type peersCommand struct {
@@ -35,18 +36,18 @@ func (c *peersCommand) Run(ctx context.Context, stdout io.Writer) error {
 		verdict := fmt.Sprintf("%d of %d mesh peers are connected, and %d gossip connections are open",
 			status.MeshPeerCount, status.ExpectedMeshPeerCount, status.GossipPeerCount)
 		if len(missing) > 0 {
-			verdict += "; not connected to " + formatMembers(missing)
+			verdict += "; not connected to " + health.FormatMembers(missing)
 		}
-		ok := status.MeshPeerCount >= status.ExpectedMeshPeerCount && status.GossipPeerCount > 0
-		return printView(stdout, ok, verdict, listPeerRows(peers, status.Time))
+		ok := len(missing) == 0 && status.MeshPeerCount >= status.ExpectedMeshPeerCount && status.GossipPeerCount > 0
+		return printView(stdout, selectLabel(ok), verdict, listPeerRows(peers, status.Time))
 	})
 }
 
-// findDisconnectedMembers returns the members of the node's active and next committees that it has no connection to.
+// findDisconnectedMembers returns the members of the node's active and next committees that are disconnected or silent.
 func findDisconnectedMembers(ctx context.Context, client *api.Client, status api.Status) ([]chain.ValidatorID, error) {
 	var missing []chain.ValidatorID
 	for _, number := range []*uint64{status.NextEpoch, status.ActiveEpoch} {
-		if number == nil || status.MeshPeerCount >= status.ExpectedMeshPeerCount {
+		if number == nil || status.Standby {
 			continue
 		}
 		epoch, err := client.GetEpoch(ctx, *number)

@@ -23,7 +23,11 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		if c.View.JSON {
 			return printReply(stdout, status)
 		}
-		return printView(stdout, status.OnTime, status.Summary, listStatusRows(status))
+		label := selectLabel(status.OnTime)
+		if status.OnTime && len(status.PendingConditions) > 0 {
+			label = labelPending
+		}
+		return printView(stdout, label, status.Summary, listStatusRows(status))
 	})
 }
 
@@ -35,7 +39,10 @@ func listStatusRows(status api.Status) [][]string {
 	}
 	latestRound := "none"
 	if round := status.LatestRound; round != nil {
-		latestRound = fmt.Sprintf("%d, due at %s", round.Round, formatRelativeTime(round.Time, status.Time))
+		latestRound = fmt.Sprint(round.Round)
+		if !round.Time.IsZero() {
+			latestRound += ", due at " + formatRelativeTime(round.Time, status.Time)
+		}
 	}
 	var rows [][]string
 	for _, condition := range status.Conditions {

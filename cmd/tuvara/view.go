@@ -43,12 +43,24 @@ func printReply[Reply api.Status | api.PeersReply | api.Epoch | api.ChecksReply]
 	return encoder.Encode(reply)
 }
 
-// printView prints the verdict on the first line, then rows as an aligned table.
-func printView(stdout io.Writer, ok bool, verdict string, rows [][]string) error {
-	label := "ATTENTION"
-	if ok {
-		label = "OK"
+// verdictLabel starts the first line of a view.
+type verdictLabel string
+
+const (
+	labelOK        verdictLabel = "OK"
+	labelPending   verdictLabel = "PENDING"
+	labelAttention verdictLabel = "ATTENTION"
+)
+
+func selectLabel(isOK bool) verdictLabel {
+	if isOK {
+		return labelOK
 	}
+	return labelAttention
+}
+
+// printView prints the verdict on the first line, then rows as an aligned table.
+func printView(stdout io.Writer, label verdictLabel, verdict string, rows [][]string) error {
 	var output strings.Builder
 	fmt.Fprintf(&output, "%s: %s\n\n", label, escapeText(verdict))
 	table := tabwriter.NewWriter(&output, 0, 0, 2, ' ', 0)

@@ -19,7 +19,7 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	network.File.DealingWindow = time.Hour
 	node := network.StartNode(t, 0)
 	t.Setenv("TUVARA_API", node.APIAddress())
-	expectCommand(t, 0, "this node has no gossip peer", "status")
+	expectCommand(t, 0, "PENDING: this node has no gossip peer", "status")
 	expectCommand(t, 1, "no epoch is announced", "ceremony")
 	expectCommand(t, 1, "--seed", "doctor")
 	nodetest.WaitUntil(t, "the condition's delay has passed", func() bool { return !node.GetStatus().OnTime })
@@ -29,11 +29,12 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	nodetest.AnnounceEpoch(t, announcement, node, network.StartNode(t, 1), network.StartNode(t, 2))
 	nodetest.WaitUntil(t, "three members are connected and have dealt", func() bool {
 		view, _ := node.GetEpoch(1)
-		return view.CountMembers() == api.MemberCounts{Connected: 3, Dealt: 3}
+		return view.CountMembers() == api.MemberCounts{Connected: 3, Dealt: 3} && !view.IsQuorumAtRisk()
 	})
 	expectCommand(t, 0, "OK: epoch 1 is in phase dealing", "status")
 	expectCommand(t, 0, "not connected to "+missing+"\n", "peers")
 	expectCommand(t, 0, "Waiting for       "+missing+"\n", "ceremony")
+	expectCommand(t, 0, "unreachable: "+missing+"\n", "ceremony")
 
 	nodetest.AnnounceEpoch(t, announcement, network.StartNode(t, 3))
 	view := node.WaitForState(t, 1, api.StateSucceeded)

@@ -2,6 +2,7 @@ groups:
   - name: tuvara
     rules:
       # The node delays its health conditions and hides their symptoms, so these rules need no "for".
+      # A condition whose severity varies has one rule for each severity.
       - alert: TuvaraDatabaseMissing
         expr: tuvara_health_condition{code="database_missing"} == 1
         labels: {severity: critical}
@@ -17,11 +18,15 @@ groups:
           action: Check the disk with dmesg and iostat, or fail over.
 
       - alert: TuvaraDiskSpaceLow
-        expr: tuvara_health_condition{code="disk_space_low"} == 1
+        expr: tuvara_health_condition{code="disk_space_low"} == 1 unless tuvara_health_condition_critical == 1
         labels: {severity: warning}
-        annotations:
+        annotations: &disk_space_low
           summary: The data directory has less than 1 GiB free.
           action: Free disk space. The node stops when a write fails.
+      - alert: TuvaraDiskSpaceLow
+        expr: tuvara_health_condition_critical{code="disk_space_low"} == 1
+        labels: {severity: critical}
+        annotations: *disk_space_low
 
       - alert: TuvaraStandby
         expr: tuvara_health_condition{code="standby"} == 1
@@ -66,11 +71,15 @@ groups:
           action: Check the seeds, the firewall and the registry entry.
 
       - alert: TuvaraClockSkew
-        expr: tuvara_health_condition{code="clock_skew"} == 1
+        expr: tuvara_health_condition{code="clock_skew"} == 1 unless tuvara_health_condition_critical == 1
         labels: {severity: warning}
-        annotations:
+        annotations: &clock_skew
           summary: The clock differs from those of the peers by more than a second.
           action: Check time synchronization with timedatectl.
+      - alert: TuvaraClockSkew
+        expr: tuvara_health_condition_critical{code="clock_skew"} == 1
+        labels: {severity: critical}
+        annotations: *clock_skew
 
       - alert: TuvaraAnnouncementMismatch
         expr: tuvara_health_condition{code="announcement_mismatch"} == 1
@@ -93,19 +102,41 @@ groups:
           summary: This member is connected to less than a quorum of its committee.
           action: Run tuvara doctor and tuvara peers, and check the firewall.
 
-      - alert: TuvaraCPUInsufficient
-        expr: tuvara_health_condition{code="cpu_insufficient"} == 1
-        labels: {severity: warning}
-        annotations:
-          summary: Verification needs more than half of the ceremony timeout.
-          action: Raise --workers or --cpu-limit, or add a core.
-
-      - alert: TuvaraCeremonyLate
-        expr: tuvara_health_condition{code="ceremony_late"} == 1
+      - alert: TuvaraQuorumAtRisk
+        expr: tuvara_health_condition{code="quorum_at_risk"} == 1
         labels: {severity: critical}
         annotations:
+          summary: Too many members of a coming or running ceremony have a problem.
+          action: Run tuvara ceremony for each member's problem, and contact their operators.
+
+      - alert: TuvaraCatchingUp
+        expr: tuvara_health_condition{code="catching_up"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: This member started during a ceremony, and too few members have answered it.
+          action: Run tuvara ceremony to see which members have not answered.
+
+      - alert: TuvaraCPUInsufficient
+        expr: tuvara_health_condition{code="cpu_insufficient"} == 1 unless tuvara_health_condition_critical == 1
+        labels: {severity: warning}
+        annotations: &cpu_insufficient
+          summary: Verification needs more than half of the ceremony timeout.
+          action: Raise --workers or --cpu-limit, or add a core.
+      - alert: TuvaraCPUInsufficient
+        expr: tuvara_health_condition_critical{code="cpu_insufficient"} == 1
+        labels: {severity: critical}
+        annotations: *cpu_insufficient
+
+      - alert: TuvaraCeremonyLate
+        expr: tuvara_health_condition{code="ceremony_late"} == 1 unless tuvara_health_condition_critical == 1
+        labels: {severity: warning}
+        annotations: &ceremony_late
           summary: A ceremony is projected to miss its deadline, or has used half of its timeout.
           action: Run tuvara ceremony to see what it waits for.
+      - alert: TuvaraCeremonyLate
+        expr: tuvara_health_condition_critical{code="ceremony_late"} == 1
+        labels: {severity: critical}
+        annotations: *ceremony_late
 
       - alert: TuvaraEpochWithoutKey
         expr: tuvara_health_condition{code="epoch_without_key"} == 1
@@ -125,7 +156,7 @@ groups:
         expr: tuvara_health_condition{code="beacon_stalled"} == 1
         labels: {severity: critical}
         annotations:
-          summary: The newest beacon round is more than two periods old.
+          summary: A beacon round that is due or released is missing.
           action: Run tuvara status and tuvara peers.
 
       # These rules need the scrape result or a history.

@@ -28,6 +28,7 @@ type MeshFrame struct {
 	//
 	//	*MeshFrame_Ceremony
 	//	*MeshFrame_Beacon
+	//	*MeshFrame_Member
 	Payload       isMeshFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -88,6 +89,15 @@ func (x *MeshFrame) GetBeacon() *BeaconFrame {
 	return nil
 }
 
+func (x *MeshFrame) GetMember() *MemberReport {
+	if x != nil {
+		if x, ok := x.Payload.(*MeshFrame_Member); ok {
+			return x.Member
+		}
+	}
+	return nil
+}
+
 type isMeshFrame_Payload interface {
 	isMeshFrame_Payload()
 }
@@ -100,9 +110,15 @@ type MeshFrame_Beacon struct {
 	Beacon *BeaconFrame `protobuf:"bytes,2,opt,name=beacon,proto3,oneof"`
 }
 
+type MeshFrame_Member struct {
+	Member *MemberReport `protobuf:"bytes,8,opt,name=member,proto3,oneof"`
+}
+
 func (*MeshFrame_Ceremony) isMeshFrame_Payload() {}
 
 func (*MeshFrame_Beacon) isMeshFrame_Payload() {}
+
+func (*MeshFrame_Member) isMeshFrame_Payload() {}
 
 // CeremonyFrame is exchanged between two members of one ceremony.
 type CeremonyFrame struct {
@@ -643,10 +659,11 @@ var File_mesh_proto protoreflect.FileDescriptor
 const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"mesh.proto\x12\ttuvara.v1\x1a\fbeacon.proto\"\x80\x01\n" +
+	"mesh.proto\x12\ttuvara.v1\x1a\fbeacon.proto\x1a\fhealth.proto\"\xb3\x01\n" +
 	"\tMeshFrame\x126\n" +
 	"\bceremony\x18\x01 \x01(\v2\x18.tuvara.v1.CeremonyFrameH\x00R\bceremony\x120\n" +
-	"\x06beacon\x18\x02 \x01(\v2\x16.tuvara.v1.BeaconFrameH\x00R\x06beaconB\t\n" +
+	"\x06beacon\x18\x02 \x01(\v2\x16.tuvara.v1.BeaconFrameH\x00R\x06beacon\x121\n" +
+	"\x06member\x18\b \x01(\v2\x17.tuvara.v1.MemberReportH\x00R\x06memberB\t\n" +
 	"\apayload\"\xf1\x02\n" +
 	"\rCeremonyFrame\x12\x1f\n" +
 	"\vceremony_id\x18\x01 \x01(\fR\n" +
@@ -709,20 +726,22 @@ var file_mesh_proto_goTypes = []any{
 	(*FetchRequest)(nil),     // 6: tuvara.v1.FetchRequest
 	(*LivenessCheck)(nil),    // 7: tuvara.v1.LivenessCheck
 	(*BeaconFrame)(nil),      // 8: tuvara.v1.BeaconFrame
+	(*MemberReport)(nil),     // 9: tuvara.v1.MemberReport
 }
 var file_mesh_proto_depIdxs = []int32{
 	1, // 0: tuvara.v1.MeshFrame.ceremony:type_name -> tuvara.v1.CeremonyFrame
 	8, // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
-	3, // 2: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
-	4, // 3: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
-	5, // 4: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
-	6, // 5: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
-	7, // 6: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
+	3, // 3: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
+	4, // 4: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
+	5, // 5: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
+	6, // 6: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
+	7, // 7: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -731,9 +750,11 @@ func file_mesh_proto_init() {
 		return
 	}
 	file_beacon_proto_init()
+	file_health_proto_init()
 	file_mesh_proto_msgTypes[0].OneofWrappers = []any{
 		(*MeshFrame_Ceremony)(nil),
 		(*MeshFrame_Beacon)(nil),
+		(*MeshFrame_Member)(nil),
 	}
 	file_mesh_proto_msgTypes[1].OneofWrappers = []any{
 		(*CeremonyFrame_Batch)(nil),

@@ -52,7 +52,11 @@ func detectLowDiskSpace(f *Facts) finding {
 }
 
 func detectStandby(f *Facts) finding {
-	return reportIf(f.IsStandby, "this node is in standby, because another process runs with the same identity")
+	found := reportIf(f.IsStandby, "this node is in standby, because another process runs with the same identity")
+	if f.IsStandby && len(f.Reachability.Addresses) > 0 {
+		found.message += " at " + strings.Join(f.Reachability.Addresses, ", ")
+	}
+	return found
 }
 
 func detectNetworkMismatch(f *Facts) finding {
@@ -109,21 +113,29 @@ func detectMissingAnnouncement(f *Facts) finding {
 }
 
 func detectUnreachableQuorum(f *Facts) finding {
-	epoch := f.findAnnounced(func(epoch *api.Epoch) bool { return epoch.LacksQuorum() })
+	epoch := f.findAnnounced((*api.Epoch).LacksQuorum)
 	if epoch == nil {
 		return finding{}
 	}
-	return finding{message: fmt.Sprintf("this node reaches %d of the %d members of epoch %d, itself included; the ceremony needs %d",
+	return finding{epoch: &epoch.Epoch, message: fmt.Sprintf("this node reaches %d of the %d members of epoch %d, itself included; the ceremony needs %d",
 		epoch.CountMembers().Connected, epoch.MemberCount, epoch.Epoch, epoch.Quorum())}
+}
+
+func detectQuorumAtRisk(f *Facts) finding {
+	epoch := f.findAnnounced((*api.Epoch).IsQuorumAtRisk)
+	if epoch == nil {
+		return finding{}
+	}
+	return finding{epoch: &epoch.Epoch, message: fmt.Sprintf("the ceremony of epoch %d needs %d of its %d members, and too many have a problem: %s",
+		epoch.Epoch, epoch.Quorum(), epoch.MemberCount, epoch.DescribeProblems())}
 }
 
 func describeLoad(f *Facts) string {
 	return fmt.Sprintf("verifying %d dealings is projected to take %s of the %s timeout", f.Load.DealingCount, f.Load.Duration.Round(time.Millisecond), f.Load.Timeout)
 }
 
-// detectInsufficientCPU warns above half of the timeout, where the pacer competes with the chain node.
 func detectInsufficientCPU(f *Facts) finding {
-	if f.Load.Duration <= f.Load.Timeout/2 || (!f.Load.IsPending && !f.IsDiagnosis) {
+	if !f.Load.IsExcessive() || (!f.Load.IsPending && !f.IsDiagnosis) {
 		return finding{}
 	}
 	return finding{message: describeLoad(f), isCritical: f.Load.Duration >= f.Load.Timeout}
@@ -134,12 +146,12 @@ func detectCatchUp(f *Facts) finding {
 }
 
 func detectLateCeremony(f *Facts) finding {
-	for _, epoch := range f.Announced {
-		if onTime, sentence := epoch.AssessProgress(f.Now.Wall); !onTime && epoch.State == api.StateRunning {
-			return finding{message: sentence, isCritical: epoch.ProjectedFinish.After(epoch.CeremonyDeadline)}
-		}
+	epoch := f.findAnnounced(func(epoch *api.Epoch) bool { return epoch.IsTakingPart() && epoch.IsLate(f.Now.Wall) })
+	if epoch == nil {
+		return finding{}
 	}
-	return finding{}
+	_, sentence := epoch.AssessProgress(f.Now.Wall)
+	return finding{epoch: &epoch.Epoch, message: sentence, isCritical: epoch.ProjectedFinish.After(epoch.CeremonyDeadline)}
 }
 
 // detectEpochWithoutKey reads the plan, because a later epoch without a key retires an earlier one.
@@ -155,24 +167,29 @@ func detectEpochWithoutKey(f *Facts) finding {
 		case epoch.IsCancelled || epoch.HasKey():
 		case epoch.Outcome == chain.OutcomeFailure:
 			// A node that catches up can get a retired epoch's certificate before that of its successor.
-			return finding{isCertain: epoch.HasMesh, message: fmt.Sprintf("epoch %d failed; %s until a later epoch starts with a key", epoch.Number, consequence)}
+			return finding{epoch: &epoch.Number, isCertain: epoch.HasMesh, message: fmt.Sprintf("epoch %d failed; %s until a later epoch starts with a key", epoch.Number, consequence)}
 		case !f.Now.Wall.Before(epoch.CeremonyDeadline):
 			// An epoch that was loaded after its deadline is timed out only until its certificate arrives.
 			witnessed := f.findAnnounced(func(view *api.Epoch) bool {
 				return view.Epoch == epoch.Number && len(view.Timeline) > 0 && view.Timeline[0].At.Before(view.CeremonyDeadline)
 			})
-			return finding{isCertain: witnessed != nil, message: fmt.Sprintf("epoch %d timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
+			return finding{epoch: &epoch.Number, isCertain: witnessed != nil, message: fmt.Sprintf("epoch %d timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
 		}
 	}
 	return finding{}
 }
 
 func detectMissingShare(f *Facts) finding {
-	if f.Active == nil {
+	lacksShare := func(epoch *api.Epoch) bool { return epoch.ShareIndex > 0 && epoch.State == api.StateCertified }
+	if f.Active != nil && lacksShare(f.Active) {
+		return finding{epoch: &f.Active.Epoch, message: fmt.Sprintf("this node is a member of the active epoch %d and has no share yet", f.Active.Epoch)}
+	}
+	// Only verification takes long. In any other phase the node waits for messages that it cannot fetch.
+	epoch := f.findAnnounced(func(epoch *api.Epoch) bool { return lacksShare(epoch) && epoch.Phase != api.PhaseVerifying })
+	if epoch == nil {
 		return finding{}
 	}
-	return reportIf(f.Active.ShareIndex > 0 && f.Active.State != api.StateSucceeded,
-		"this node is a member of the active epoch %d and has no share yet", f.Active.Epoch)
+	return finding{epoch: &epoch.Epoch, message: fmt.Sprintf("epoch %d has a key, and this member is not obtaining its share (%s)", epoch.Epoch, epoch.Reason)}
 }
 
 func detectStalledBeacon(f *Facts) finding {
@@ -180,8 +197,19 @@ func detectStalledBeacon(f *Facts) finding {
 		return finding{}
 	}
 	message := fmt.Sprintf("the beacon of epoch %d is %d rounds behind", f.Active.Epoch, f.Beacon.DueRound-f.Beacon.NewestRound)
-	if f.Active.ShareIndex > 0 {
-		message += fmt.Sprintf("; this node reaches %d of the %d members that a round needs", f.Active.CountMembers().Connected, f.Active.Threshold)
+	return finding{epoch: &f.Active.Epoch, message: message + describeSigners(f.Active)}
+}
+
+// describeSigners returns a clause about the members that this one reaches, or "" on a non-member.
+func describeSigners(epoch *api.Epoch) string {
+	if epoch == nil || epoch.ShareIndex == 0 {
+		return ""
 	}
-	return finding{message: message}
+	unreachable := listMembersExcept(epoch, func(member api.MemberProgress) bool { return member.Connected })
+	clause := fmt.Sprintf("; a round needs %d of its %d members, and this node reaches %d, itself included",
+		epoch.Threshold, epoch.MemberCount, epoch.MemberCount-len(unreachable))
+	if len(unreachable) > 0 {
+		clause += "; unreachable: " + FormatMembers(unreachable)
+	}
+	return clause
 }

@@ -36,7 +36,8 @@ func Diagnose(facts Facts, listed []api.Condition, keyFile string) []api.Check {
 	for _, definition := range environmentChecks {
 		check := definition.gradePass(&facts)
 		if condition := findCondition(current, definition.codes...); condition != nil {
-			check, gradedCodes = gradeCondition(*condition), append(gradedCodes, condition.Code)
+			check = gradeCondition(*condition)
+			gradedCodes = append(gradedCodes, condition.Code)
 		}
 		check.Name = definition.name
 		checks = append(checks, check)
@@ -58,7 +59,8 @@ func listUndelayedConditions(facts *Facts) (conditions []api.Condition) {
 		}
 		condition := rule.newCondition(found, facts.Now.Wall)
 		if cause := findCondition(conditions, rule.causes...); cause != nil {
-			condition.Message, condition.Action = condition.Message+": "+cause.Message, cause.Action
+			condition.Message += ": " + cause.Message
+			condition.Action = cause.Action
 		}
 		conditions = append(conditions, condition)
 	}
@@ -88,9 +90,11 @@ func gradeLastProbe(facts *Facts) api.Check {
 	case facts.IsStandby:
 		check.Detail = "not probed in standby, because the published address is the other process's"
 	case probe.ReachedCount == 0:
-		check.Result, check.Action = api.CheckFailed, unreachableAction
+		check.Result = api.CheckFailed
+		check.Action = unreachableAction
 	case probe.ReachedCount < probe.AskedCount:
-		check.Result, check.Action = api.CheckWarning, unreachableAction
+		check.Result = api.CheckWarning
+		check.Action = unreachableAction
 	}
 	return check
 }
@@ -100,14 +104,16 @@ func checkKeyFile(path string) api.Check {
 	check := api.Check{Name: "key_file", Result: api.CheckFailed}
 	info, err := os.Stat(path)
 	if err != nil {
-		check.Detail, check.Action = err.Error(), "Restore the key file from a backup before the node restarts."
+		check.Detail = err.Error()
+		check.Action = "Restore the key file from a backup before the node restarts."
 		return check
 	}
 	mode := info.Mode().Perm()
 	check.Detail = fmt.Sprintf("the key file has mode %04o", mode)
 	check.Action = fmt.Sprintf("Run `chmod 600` on %q. Replace the key if another user may have read it.", path)
 	if mode&0o077 == 0 {
-		check.Result, check.Action = api.CheckPassed, ""
+		check.Result = api.CheckPassed
+		check.Action = ""
 	} else if mode&0o027 == 0 {
 		check.Result = api.CheckWarning
 	}

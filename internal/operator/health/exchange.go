@@ -68,7 +68,7 @@ func (e *Exchange) PublishReport(beaconPeriod time.Duration, records []epochs.Re
 	for _, record := range records {
 		report.Epochs = append(report.Epochs, &wire.HealthEpoch{
 			Number: record.Number, StartMilliseconds: record.Start.UnixMilli(),
-			CeremonyIdPrefix: binary.BigEndian.Uint64(record.CeremonyID[:]), BeaconPeriodSeconds: uint32(record.BeaconPeriod / time.Second),
+			CeremonyIdPrefix: getPrefix(record.CeremonyID), BeaconPeriodSeconds: uint32(record.BeaconPeriod / time.Second),
 		})
 	}
 	payload, _ := proto.Marshal(report) // A message of integers always encodes.
@@ -77,11 +77,14 @@ func (e *Exchange) PublishReport(beaconPeriod time.Duration, records []epochs.Re
 	if bytes.Equal(payload, e.payload) {
 		return
 	}
-	e.own, e.payload = report, payload
+	e.own = report
+	e.payload = payload
 	for id := range e.links {
 		e.sendPayload(id, payload)
 	}
 }
+
+func getPrefix(ceremonyID chain.Hash) uint64 { return binary.BigEndian.Uint64(ceremonyID[:]) }
 
 // HandleLinkOpened implements [gossipservice.TopicHandler].
 func (e *Exchange) HandleLinkOpened(link gossipservice.Link) {

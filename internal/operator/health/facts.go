@@ -4,7 +4,7 @@
 // Invariants:
 //   - Each condition is declared once, in rules.
 //   - A condition is listed once it has held for its delay, unless a listed condition is its direct or indirect cause.
-//   - No claim of a single peer raises a condition, and no peer's claim affects readiness or any protocol.
+//   - A peer's claim counts as one vote, or as one faulty member. It never affects readiness or any protocol.
 package health
 
 import (
@@ -67,6 +67,9 @@ type Load struct {
 	IsPending bool
 }
 
+// IsExcessive holds above half of the timeout, where the pacer competes with the chain node.
+func (l Load) IsExcessive() bool { return l.Duration > l.Timeout/2 }
+
 // Beacon describes the active epoch's beacon.
 type Beacon struct {
 	IsStalled             bool
@@ -80,4 +83,9 @@ func (f *Facts) findAnnounced(matches func(*api.Epoch) bool) *api.Epoch {
 		}
 	}
 	return nil
+}
+
+// NeedsMemberChecks reports whether silent members matter now: before the result of a ceremony, and in a stalled beacon.
+func (f *Facts) NeedsMemberChecks() bool {
+	return f.findAnnounced((*api.Epoch).IsTakingPart) != nil || detectStalledBeacon(f).message != ""
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -34,7 +35,8 @@ func expectCodesAfter(t *testing.T, tracker *Tracker, facts *Facts, duration tim
 	tracker.EvaluateFacts(facts)
 	facts.Now.Monotonic += duration
 	var codes []api.ConditionCode
-	for _, condition := range tracker.EvaluateFacts(facts) {
+	conditions, _ := tracker.EvaluateFacts(facts)
+	for _, condition := range conditions {
 		codes = append(codes, condition.Code)
 	}
 	if !slices.Equal(codes, expected) {
@@ -71,6 +73,35 @@ func TestCauseHidesItsSymptomUntilThatHadTimeToClear(t *testing.T) {
 	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionBeaconStalled)
 	facts.Beacon.IsStalled = false
 	expectCodesAfter(t, tracker, facts, 0)
+}
+
+func TestEveryRuleHasAnAlertOfItsSeverity(t *testing.T) {
+	alerts, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
+	require.NoError(t, err)
+	for _, rule := range rules {
+		if pattern := fmt.Sprintf(`tuvara_health_condition{code=%q}.*\s+labels: {severity: %s}`, rule.code, rule.severity); !regexp.MustCompile(pattern).Match(alerts) {
+			t.Errorf("alerts.yml does not match %s", pattern)
+		}
+	}
+}
+
+func TestConditionIsPendingDuringItsDelayWithoutItsSymptoms(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	members := []api.MemberProgress{{Connected: true}, {Connected: true}, {Problem: api.ProblemUnreachable}, {Problem: api.ProblemUnreachable}}
+	facts.Announced = []api.Epoch{{State: api.StateRunning, ShareIndex: 1, MemberCount: 4, Members: members}}
+	conditions, pending := tracker.EvaluateFacts(facts)
+	if len(conditions) != 0 || len(pending) != 1 || pending[0].Code != api.ConditionQuorumUnreachable {
+		t.Errorf("conditions are %+v and %+v are pending, expected only a pending quorum_unreachable", conditions, pending)
+	}
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionQuorumUnreachable)
+}
+
+func TestShareOfAComingEpochIsMissingUnlessItIsBeingVerified(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	facts.Announced = []api.Epoch{{State: api.StateCertified}, {State: api.StateCertified, ShareIndex: 1, Phase: api.PhaseVerifying}}
+	expectCodesAfter(t, tracker, facts, time.Hour)
+	facts.Announced[1].Phase = api.PhaseCatchingUp
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionShareMissing)
 }
 
 func TestFailedEpochCountsUntilItIsCancelledOrALaterOneIsActive(t *testing.T) {
@@ -126,7 +157,8 @@ func TestDiagnose(t *testing.T) {
 		require.NoError(t, errors.Join(os.WriteFile(keyPath, nil, 0o600), os.Chmod(keyPath, 0o600)))
 		facts := newHealthyFacts()
 		test.edit(facts)
-		checks := Diagnose(*facts, NewTracker(slog.New(slog.DiscardHandler)).EvaluateFacts(facts), keyPath)
+		conditions, _ := NewTracker(slog.New(slog.DiscardHandler)).EvaluateFacts(facts)
+		checks := Diagnose(*facts, conditions, keyPath)
 		if !slices.ContainsFunc(checks, func(check api.Check) bool {
 			return check.Name == test.name && check.Result == test.expectedResult && strings.Contains(check.Detail+check.Action, test.expectedText)
 		}) {

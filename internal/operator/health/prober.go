@@ -70,7 +70,9 @@ func (p *Prober) UpdateInputs(addresses []string, triggers ProbeTriggers) Reacha
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !slices.Equal(addresses, p.result.Addresses) {
-		p.result, p.changedAt, p.probedAt = Reachability{Addresses: addresses}, p.clock.Now().Monotonic, 0
+		p.result = Reachability{Addresses: addresses}
+		p.changedAt = p.clock.Now().Monotonic
+		p.probedAt = 0
 	}
 	p.triggers = triggers
 	return p.result
@@ -127,7 +129,9 @@ func (p *Prober) ProbeAddresses(ctx context.Context) error {
 			p.result.FailureCount++
 		}
 	}
-	p.result.AskedCount, p.result.ReachedCount = askedCount, reachedCount
-	p.probedAt, p.probedTriggers = p.clock.Now().Monotonic, triggers
+	p.result.AskedCount = askedCount
+	p.result.ReachedCount = reachedCount
+	p.probedAt = p.clock.Now().Monotonic
+	p.probedTriggers = triggers
 	return nil
 }

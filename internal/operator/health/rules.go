@@ -24,6 +24,7 @@ type rule struct {
 // finding is a problem that holds now. The zero value means that there is none.
 type finding struct {
 	message string
+	epoch   *uint64
 	// isCritical raises a rule's severity, and isCertain skips its delay.
 	isCritical, isCertain bool
 }
@@ -92,7 +93,14 @@ var rules = []rule{
 		causes: []api.ConditionCode{
 			api.ConditionStandby, api.ConditionNetworkMismatch, api.ConditionAddressUnreachable, api.ConditionAnnouncementMismatch,
 		},
-		action: "Run `tuvara peers` for the missing members. Check this node's network, then contact their operators.",
+		action: "Run `tuvara ceremony` for the missing members. Check this node's network, then contact their operators.",
+	},
+	{
+		code: api.ConditionQuorumAtRisk, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectQuorumAtRisk,
+		causes: []api.ConditionCode{
+			api.ConditionNetworkMismatch, api.ConditionAddressUnreachable, api.ConditionAnnouncementMismatch, api.ConditionQuorumUnreachable,
+		},
+		action: "Run `tuvara ceremony` for each member's problem, and contact their operators.",
 	},
 	{
 		code: api.ConditionCPUInsufficient, severity: api.SeverityWarning, delay: 20 * time.Second, detect: detectInsufficientCPU,
@@ -116,7 +124,7 @@ var rules = []rule{
 	{
 		code: api.ConditionEpochWithoutKey, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectEpochWithoutKey,
 		causes: []api.ConditionCode{api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionAnnouncementMismatch},
-		action: "Run `tuvara ceremony` on a member to see who was absent. The chain must cancel the epoch and announce another; " +
+		action: "Run `tuvara ceremony` on a member to see who was missing. The chain must cancel the epoch and announce another; " +
 			"with a schedule, the next epoch replaces it.",
 	},
 	{
@@ -124,7 +132,8 @@ var rules = []rule{
 		causes: []api.ConditionCode{
 			api.ConditionDiskStalled, api.ConditionStandby, api.ConditionEncryptionKeyMismatch, api.ConditionAddressUnreachable,
 		},
-		action: "Keep the node running: it gets the share once it has verified the dealings. `tuvara ceremony` shows the progress.",
+		action: "Keep the node running and connected: it fetches the dealings from other members and verifies them. " +
+			"`tuvara ceremony` shows the progress.",
 	},
 	{
 		code: api.ConditionBeaconStalled, severity: api.SeverityCritical, delay: 15 * time.Second, detect: detectStalledBeacon,
@@ -145,7 +154,7 @@ func ListCodes() []api.ConditionCode {
 }
 
 func (r rule) newCondition(found finding, since time.Time) api.Condition {
-	condition := api.Condition{Code: r.code, Severity: r.severity, Message: found.message, Action: r.action, Since: since.UTC()}
+	condition := api.Condition{Code: r.code, Severity: r.severity, Message: found.message, Action: r.action, Epoch: found.epoch, Since: since.UTC()}
 	if found.isCritical {
 		condition.Severity = api.SeverityCritical
 	}

@@ -29,9 +29,9 @@ func NewTracker(logger *slog.Logger) *Tracker {
 	return &Tracker{logger: logger, problems: map[api.ConditionCode]*problem{}}
 }
 
-// EvaluateFacts returns the conditions that hold, causes first.
-func (t *Tracker) EvaluateFacts(facts *Facts) []api.Condition {
-	conditions := []api.Condition{}
+// EvaluateFacts returns the conditions that hold, causes first, and those whose delay has not passed yet.
+func (t *Tracker) EvaluateFacts(facts *Facts) (conditions, pending []api.Condition) {
+	conditions = []api.Condition{}
 	for _, rule := range rules {
 		found := rule.detect(facts)
 		if found.message == "" {
@@ -57,11 +57,13 @@ func (t *Tracker) EvaluateFacts(facts *Facts) []api.Condition {
 		}
 		if facts.Now.Monotonic >= current.confirmAt {
 			conditions = append(conditions, rule.newCondition(found, current.since))
+		} else if !slices.ContainsFunc(rule.causes, func(code api.ConditionCode) bool { return t.problems[code] != nil }) {
+			pending = append(pending, rule.newCondition(found, current.since))
 		}
 	}
 	t.logChanges(conditions)
 	t.listed = slices.Clone(conditions)
-	return conditions
+	return conditions, pending
 }
 
 func (t *Tracker) logChanges(conditions []api.Condition) {
@@ -87,7 +89,7 @@ func findCondition(conditions []api.Condition, codes ...api.ConditionCode) *api.
 	return nil
 }
 
-// FindUnreadyReason returns why the node cannot take part in a ceremony, or "" if it can.
+// FindUnreadyReason returns why the node is not ready, or "" if it is.
 func FindUnreadyReason(readiness ReadinessFacts) string {
 	facts := &Facts{ReadinessFacts: readiness}
 	for _, rule := range rules {

@@ -14,6 +14,10 @@ import (
 
 var states = []api.State{api.StateRunning, api.StateSucceeded, api.StateFailed, api.StateTimedOut, api.StateCertified}
 
+var problems = []api.MemberProblem{
+	api.ProblemUnreachable, api.ProblemAnnouncementMissing, api.ProblemAnnouncementMismatch, api.ProblemEncryptionKeyMismatch, api.ProblemCPUInsufficient,
+}
+
 // Snapshot is the state of a node at one scrape.
 type Snapshot struct {
 	Status api.Status
@@ -60,8 +64,10 @@ func writeStatus(w seriesWriter, status api.Status) {
 
 func writeConditions(w seriesWriter, conditions []api.Condition) {
 	for _, code := range health.ListCodes() {
-		holds := slices.ContainsFunc(conditions, func(condition api.Condition) bool { return condition.Code == code })
-		w.withLabel("code", string(code)).writeFlag("health_condition", "1 while /v1/health lists the condition.", holds)
+		index := slices.IndexFunc(conditions, func(condition api.Condition) bool { return condition.Code == code })
+		w := w.withLabel("code", string(code))
+		w.writeFlag("health_condition", "1 while /v1/health lists the condition.", index >= 0)
+		w.writeFlag("health_condition_critical", "1 while /v1/health lists the condition as critical.", index >= 0 && conditions[index].Severity == api.SeverityCritical)
 	}
 }
 
@@ -126,6 +132,10 @@ func writeEpoch(w seriesWriter, epoch *api.Epoch) {
 	w.writeGauge("epoch_members", "Size of the committee.", float64(epoch.MemberCount))
 	w.writeGauge("epoch_quorum", "Confirmations that a success certificate needs.", float64(epoch.Quorum()))
 	w.writeGauge("epoch_connected_members", "Members that this member is connected to, itself included.", float64(epoch.CountMembers().Connected))
+	problemCounts := epoch.CountProblems()
+	for _, problem := range problems {
+		w.withLabel("problem", string(problem)).writeGauge("epoch_member_problems", "Members that have this problem.", float64(problemCounts[problem]))
+	}
 	w.writeGauge("epoch_dealings", "Dealings to verify.", float64(epoch.DealingCount))
 	w.writeGauge("epoch_verified_dealings", "Dealings verified.", float64(epoch.VerifiedCount))
 	w.writeGauge("epoch_disqualified_members", "Dealers disqualified by proof.", float64(len(epoch.Disqualified)))

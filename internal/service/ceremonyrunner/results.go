@@ -36,7 +36,7 @@ func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if durable := r.GetResult().Status; r.machine.Certificate() != nil && r.machine.State() != durable.State {
-		return durable, time.Time{}
+		return r.machine.Status().WithOutcomeOf(durable), time.Time{}
 	}
 	if r.isRunning && r.isTakingPart() {
 		now := r.readClock().Wall

@@ -43,6 +43,9 @@ func TestOutcomeIsVisibleOnlyAfterSync(t *testing.T) {
 		if result, published := runner.GetResult(), f.published[len(f.published)-1]; status.State != expected || result.Status.State != expected || published != result {
 			t.Errorf("status is %s, result %s and publication %s; expected %s", status.State, result.Status.State, published.Status.State, expected)
 		}
+		if !status.Members[1].Aborted {
+			t.Errorf("in state %s the status lacks the abort of member 2", expected)
+		}
 		f.flushQueue()
 	}
 }

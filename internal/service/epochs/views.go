@@ -115,6 +115,8 @@ func (m *Manager) GetView(number uint64) (View, error) {
 	if status.State == view.Status.State || (!hasCertificate(status.State) && !hasCertificate(view.Status.State)) {
 		view.Status = status
 		view.ProjectedFinish = projectedFinish
+	} else if hasCertificate(status.State) && !hasCertificate(view.Status.State) {
+		view.Status = status.WithOutcomeOf(view.Status)
 	}
 	view.copyCertifiedDealers(found.result.Load().Certificate)
 	return view, nil

@@ -13,7 +13,7 @@ import (
 const unusableFrameCost = time.Millisecond
 
 // Receiver is a service that handles one payload type of wire.MeshFrame. Its methods are called like Handler's.
-type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame] interface {
+type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame | wire.MemberReport] interface {
 	PeerConnected(chain.ValidatorID)
 	PeerDisconnected(chain.ValidatorID)
 	HandleFrame(ctx context.Context, peer chain.ValidatorID, frame *Frame) error
@@ -23,6 +23,7 @@ type Receiver[Frame wire.CeremonyFrame | wire.BeaconFrame] interface {
 type Router struct {
 	Ceremonies Receiver[wire.CeremonyFrame]
 	Beacon     Receiver[wire.BeaconFrame]
+	Members    Receiver[wire.MemberReport]
 	Charge     func(peer chain.ValidatorID, cost time.Duration)
 }
 
@@ -30,12 +31,14 @@ type Router struct {
 func (r Router) PeerConnected(peer chain.ValidatorID) {
 	r.Ceremonies.PeerConnected(peer)
 	r.Beacon.PeerConnected(peer)
+	r.Members.PeerConnected(peer)
 }
 
 // PeerDisconnected implements Handler.
 func (r Router) PeerDisconnected(peer chain.ValidatorID) {
 	r.Ceremonies.PeerDisconnected(peer)
 	r.Beacon.PeerDisconnected(peer)
+	r.Members.PeerDisconnected(peer)
 }
 
 // HandleFrame implements Handler. It ignores an unknown payload, which a later version may have added.
@@ -50,6 +53,8 @@ func (r Router) HandleFrame(ctx context.Context, peer chain.ValidatorID, payload
 		return r.Ceremonies.HandleFrame(ctx, peer, content.Ceremony)
 	case *wire.MeshFrame_Beacon:
 		return r.Beacon.HandleFrame(ctx, peer, content.Beacon)
+	case *wire.MeshFrame_Member:
+		return r.Members.HandleFrame(ctx, peer, content.Member)
 	}
 	r.Charge(peer, unusableFrameCost)
 	return nil

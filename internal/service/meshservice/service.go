@@ -22,6 +22,9 @@ type Config struct {
 	// Addresses returns a validator's current addresses. It is called concurrently, before each dial, without a lock.
 	Addresses func(chain.ValidatorID) []string
 	Handler   Handler
+	// EncodeHoldNotice, if not nil, returns the one frame that is sent on a held connection of transport.Version3. It is
+	// called like Addresses.
+	EncodeHoldNotice func() []byte
 	// Logger defaults to no output.
 	Logger *slog.Logger
 }
@@ -232,6 +235,10 @@ func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.
 
 func (s *Service) addConnection(conn *transport.Conn) {
 	info := conn.Info()
+	var holdNotice []byte
+	if s.config.EncodeHoldNotice != nil && !info.Outbound && info.Version >= transport.Version3 {
+		holdNotice = s.config.EncodeHoldNotice()
+	}
 	isAdded := s.handleEvent(func(now time.Time) mesh.Output {
 		s.lastConnectionID++
 		connection := mesh.Connection{
@@ -239,7 +246,12 @@ func (s *Service) addConnection(conn *transport.Conn) {
 			Outbound: info.Outbound, IsTransient: info.Kind == transport.KindTransient,
 		}
 		s.connections[connection] = conn
-		return s.machine.HandleConnection(now, connection)
+		output := s.machine.HandleConnection(now, connection)
+		// Under the mutex, the notice precedes the frames of a later activation.
+		if holdNotice != nil && !slices.Contains(slices.Concat(output.Activated, output.Closed), connection) {
+			conn.Send(transport.PriorityControl, holdNotice)
+		}
+		return output
 	})
 	if !isAdded {
 		conn.Close()

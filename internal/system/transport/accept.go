@@ -84,6 +84,9 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 		return err
 	}
 	t.Charge(info.Peer, budget.ConnectionCost)
+	if info.Peer == t.identity.id && info.Nonce != t.identity.nonce && t.config.OnOwnProbe != nil {
+		t.config.OnOwnProbe(info)
+	}
 	if info.Kind == KindProbe {
 		return raw.Close()
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	AdmitMesh func(chain.ValidatorID) bool
 	// IsBusy, if not nil, reports whether the node needs all its CPU time, and should suspend its heartbeats.
 	IsBusy func() bool
+	// OnOwnProbe, if not nil, receives each probe from another process with this node's key. It must not block.
+	OnOwnProbe func(ConnInfo)
 	// Clock defaults to the operating system's.
 	Clock clock.Clock
 	// Logger defaults to no output.

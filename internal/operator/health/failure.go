@@ -1,0 +1,64 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const maxNamedMembers = 8
+
+// ExplainFailure adds to a member's view of a ceremony without a key the first step that lacked a quorum, and the members
+// that did not finish it. It reads stored progress, so the explanation survives a restart and a cancellation.
+func ExplainFailure(epoch *api.Epoch) {
+	counts := epoch.CountMembers()
+	if counts.Dealt == 0 || (epoch.State != api.StateFailed && epoch.State != api.StateTimedOut) {
+		return
+	}
+	for _, step := range []struct {
+		messages    string
+		count       int
+		hasFinished func(api.MemberProgress) bool
+	}{
+		{"dealings", counts.Dealt, func(member api.MemberProgress) bool { return member.Dealt }},
+		{"verification reports", counts.Reported, func(member api.MemberProgress) bool { return member.Reported }},
+		{"confirmations", counts.Confirmed, func(member api.MemberProgress) bool { return member.Confirmed }},
+	} {
+		if step.count >= epoch.Quorum() {
+			continue
+		}
+		if step.count == 0 {
+			// The agreement before this step lacked votes. Only the members that did not run until the deadline are to blame.
+			step.hasFinished = func(member api.MemberProgress) bool { return member.Aborted || member.Connected || counts.Aborted == 0 }
+		}
+		epoch.Reason += fmt.Sprintf("; this node holds the %s of %d of %d members, and %d are required", step.messages, step.count, epoch.MemberCount, epoch.Quorum())
+		epoch.Missing = listMembersExcept(epoch, step.hasFinished)
+		if len(epoch.Missing) > 0 {
+			epoch.Reason += "; missing: " + FormatMembers(epoch.Missing)
+		}
+		return
+	}
+}
+
+func listMembersExcept(epoch *api.Epoch, isExcluded func(api.MemberProgress) bool) (ids []chain.ValidatorID) {
+	for _, member := range epoch.Members {
+		if !isExcluded(member) {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+// FormatMembers returns the short form of the first maxNamedMembers IDs and the count of the others.
+func FormatMembers(ids []chain.ValidatorID) string {
+	var words []string
+	for _, id := range ids[:min(len(ids), maxNamedMembers)] {
+		words = append(words, id.Short())
+	}
+	if len(ids) > maxNamedMembers {
+		words = append(words, fmt.Sprintf("and %d more", len(ids)-maxNamedMembers))
+	}
+	return strings.Join(words, " ")
+}

@@ -1,0 +1,38 @@
+package health
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+func TestFailureNamesTheMembersThatStoppedIt(t *testing.T) {
+	// A word holds the initials of a member's messages: dealing, report, confirmation and abort.
+	for _, test := range []struct{ members, expectedMissing, expectedText string }{
+		{"da da - -", "34", "dealings of 2 of 4 members, and 3 are required; missing: 33"},
+		{"da da d d", "34", "reports of 0 of 4"},
+		{"da da dra dra", "12", "reports of 2 of 4"},
+		{"da da da da", "", "reports of 0 of 4"},
+		{"d d d d", "", "reports of 0 of 4"},
+		{"dra dr dr dra", "23", "confirmations of 0 of 4"},
+		{"drc dr dra drc", "23", "confirmations of 2 of 4"},
+	} {
+		epoch := api.Epoch{State: api.StateFailed, MemberCount: 4}
+		for index, word := range strings.Fields(test.members) {
+			epoch.Members = append(epoch.Members, api.MemberProgress{
+				ID: chain.ValidatorID{'1' + byte(index)}, Dealt: strings.Contains(word, "d"), Reported: strings.Contains(word, "r"),
+				Confirmed: strings.Contains(word, "c"), Aborted: strings.Contains(word, "a"),
+			})
+		}
+		ExplainFailure(&epoch)
+		var missing []byte
+		for _, id := range epoch.Missing {
+			missing = append(missing, id[0])
+		}
+		if string(missing) != test.expectedMissing || !strings.Contains(epoch.Reason, test.expectedText) {
+			t.Errorf("%+v: missing is %q, and the reason %q", test, missing, epoch.Reason)
+		}
+	}
+}

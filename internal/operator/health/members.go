@@ -1,0 +1,227 @@
+package health
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// Timeouts count ticks, so a pause of this process makes no peer silent.
+const (
+	// TickInterval trades wakeups against the time until a condition that nobody asks for is logged.
+	TickInterval = 5 * time.Second
+	// checksPerTick trades frames during the burn against the time to find the first silent member.
+	checksPerTick = 3
+	// silentTicks is the time that a member has for its reply.
+	silentTicks = 2
+	// fullCheckTicks limits the checks of all members, which one malicious member can trigger.
+	fullCheckTicks = 6
+	// heldReportTicks covers the hold of a connection, and the backoff until the next one.
+	heldReportTicks = 11
+)
+
+// ownProblems are those that a member reports about itself, indexed by wire.HealthEpoch.Problem.
+var ownProblems = []api.MemberProblem{"", api.ProblemEncryptionKeyMismatch, api.ProblemCPUInsufficient}
+
+// MemberMonitor finds the problems of this node's fellow members. It is safe for concurrent use.
+//
+// A member sends its report when a mesh connection opens, when the report changes and on request. The requests find
+// silent members: a few are checked per tick, whatever the committee's size, and all of them once a reply is late.
+type MemberMonitor struct {
+	sendFrame func(chain.ValidatorID, []byte)
+
+	mutex   sync.Mutex
+	report  *wire.MemberReport
+	members map[chain.ValidatorID]*memberState
+	// checkQueue is the rest of a random permutation of members.
+	checkQueue              []chain.ValidatorID
+	tick, nextFullCheckTick int
+}
+
+type memberState struct {
+	isConnected bool
+	// report stays nil for a peer of wire version 2.
+	report     *wire.MemberReport
+	reportTick int
+	// requestTick is when the unanswered request was sent, or 0.
+	requestTick int
+}
+
+// NewMemberMonitor returns a monitor without peers. sendFrame must not block, and must skip peers of wire version 2.
+func NewMemberMonitor(sendFrame func(chain.ValidatorID, []byte)) *MemberMonitor {
+	return &MemberMonitor{sendFrame: sendFrame, report: &wire.MemberReport{}, members: map[chain.ValidatorID]*memberState{}}
+}
+
+// PublishReport sets this node's report from its views of up to MaxReportedEpochs epochs.
+func (m *MemberMonitor) PublishReport(views []api.Epoch) {
+	report := &wire.MemberReport{}
+	for _, view := range views {
+		epoch := &wire.HealthEpoch{Number: view.Epoch, CeremonyIdPrefix: getPrefix(view.CeremonyID)}
+		if view.ShareIndex > 0 {
+			epoch.Problem = uint32(slices.Index(ownProblems, view.Members[view.ShareIndex-1].Problem))
+		}
+		report.Epochs = append(report.Epochs, epoch)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if proto.Equal(report, m.report) {
+		return
+	}
+	m.report = report
+	payload := encodeMemberReport(report)
+	for peer := range m.members {
+		m.sendFrame(peer, payload)
+	}
+}
+
+func encodeMemberReport(report *wire.MemberReport) []byte {
+	payload, _ := proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Member{Member: report}}) // Integers always encode.
+	return payload
+}
+
+// EncodeHeldReport returns the frame for a connection that the mesh holds unread. Its peer may be any validator, so the
+// frame omits this node's problems.
+func (m *MemberMonitor) EncodeHeldReport() []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	report := proto.CloneOf(m.report)
+	report.IsHeld = true
+	for _, epoch := range report.Epochs {
+		epoch.Problem = 0
+	}
+	return encodeMemberReport(report)
+}
+
+// PeerConnected implements meshservice.Receiver.
+func (m *MemberMonitor) PeerConnected(peer chain.ValidatorID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.setConnected(peer, true)
+	m.sendFrame(peer, encodeMemberReport(m.report))
+}
+
+// PeerDisconnected implements meshservice.Receiver.
+func (m *MemberMonitor) PeerDisconnected(peer chain.ValidatorID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.setConnected(peer, false)
+}
+
+// setConnected keeps only the report of a held connection, because its sender closes each one and is still running.
+func (m *MemberMonitor) setConnected(peer chain.ValidatorID, isConnected bool) {
+	state := m.members[peer]
+	if state == nil || !state.report.GetIsHeld() {
+		state = &memberState{}
+		m.members[peer] = state
+	}
+	state.isConnected = isConnected
+}
+
+// HandleFrame implements meshservice.Receiver. It ignores an invalid report.
+func (m *MemberMonitor) HandleFrame(_ context.Context, peer chain.ValidatorID, report *wire.MemberReport) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(report.Epochs) > MaxReportedEpochs {
+		return nil
+	}
+	m.members[peer] = &memberState{isConnected: true, report: report, reportTick: m.tick}
+	if report.NeedsReply {
+		m.sendFrame(peer, encodeMemberReport(m.report))
+	}
+	return nil
+}
+
+// HandleTick must be called every TickInterval. It looks for silent members only if checksMembers is true.
+func (m *MemberMonitor) HandleTick(checksMembers bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	hasLateReply := false
+	for peer, state := range m.members {
+		hasLateReply = hasLateReply || (state.requestTick > 0 && state.requestTick == m.tick)
+		if !state.isConnected && !m.hasHeldReport(state) {
+			delete(m.members, peer)
+		}
+	}
+	m.tick++
+	if !checksMembers {
+		return
+	}
+	payload := encodeMemberReport(&wire.MemberReport{Epochs: m.report.Epochs, NeedsReply: true})
+	for _, peer := range m.takeDueChecks(hasLateReply) {
+		state := m.members[peer]
+		if state != nil && state.report != nil && !state.report.IsHeld && state.requestTick == 0 {
+			state.requestTick = m.tick
+			m.sendFrame(peer, payload)
+		}
+	}
+}
+
+func (m *MemberMonitor) takeDueChecks(hasLateReply bool) []chain.ValidatorID {
+	if hasLateReply && m.tick >= m.nextFullCheckTick {
+		m.nextFullCheckTick = m.tick + fullCheckTicks
+		return slices.Collect(maps.Keys(m.members))
+	}
+	queue := m.checkQueue
+	if len(queue) == 0 {
+		queue = slices.Collect(maps.Keys(m.members))
+		rand.Shuffle(len(queue), func(a, b int) { queue[a], queue[b] = queue[b], queue[a] })
+	}
+	count := min(checksPerTick, len(queue))
+	m.checkQueue = queue[count:]
+	return queue[:count]
+}
+
+func (m *MemberMonitor) hasHeldReport(state *memberState) bool {
+	return state.report.GetIsHeld() && m.tick-state.reportTick < heldReportTicks
+}
+
+// FindProblem returns the problem of another member of view. member.Connected says whether the transport and the
+// ceremony consider it responsive.
+func (m *MemberMonitor) FindProblem(view *api.Epoch, member api.MemberProgress) api.MemberProblem {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := m.members[member.ID]
+	if state == nil || (state.requestTick > 0 && m.tick-state.requestTick >= silentTicks) {
+		return api.ProblemUnreachable
+	}
+	announcementProblem, ownProblem := readProblems(state.report, view)
+	isHeld := state.report.GetIsHeld()
+	switch {
+	case isHeld && !m.hasHeldReport(state):
+		return api.ProblemUnreachable
+	case announcementProblem != "":
+		// Such a member answers no frame of the ceremony, so member.Connected adds nothing.
+		return announcementProblem
+	case isHeld || !member.Connected:
+		return api.ProblemUnreachable
+	}
+	return ownProblem
+}
+
+func readProblems(report *wire.MemberReport, view *api.Epoch) (announcementProblem, ownProblem api.MemberProblem) {
+	for _, epoch := range report.GetEpochs() {
+		switch {
+		case epoch.Number != view.Epoch:
+			continue
+		case epoch.CeremonyIdPrefix != getPrefix(view.CeremonyID):
+			return api.ProblemAnnouncementMismatch, ""
+		case epoch.Problem < uint32(len(ownProblems)):
+			return "", ownProblems[epoch.Problem]
+		}
+		return "", ""
+	}
+	// A full report may have had no room for the epoch.
+	if report == nil || len(report.Epochs) == MaxReportedEpochs {
+		return "", ""
+	}
+	return api.ProblemAnnouncementMissing, ""
+}

@@ -1,0 +1,164 @@
+package health
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+// testCommittee connects one monitor to peers whose replies arrive before the next tick, unless they are paused.
+type testCommittee struct {
+	*MemberMonitor
+	t         *testing.T
+	view      api.Epoch
+	ids       []chain.ValidatorID
+	peers     map[chain.ValidatorID]*MemberMonitor
+	paused    []chain.ValidatorID
+	inFlight  []func()
+	sentCount int
+}
+
+func newOwnView(number uint64, ceremonyID byte, problem api.MemberProblem) api.Epoch {
+	return api.Epoch{Epoch: number, CeremonyID: chain.Hash{ceremonyID}, ShareIndex: 1, Members: []api.MemberProgress{{Problem: problem}}}
+}
+
+func newTestCommittee(t *testing.T, peerCount int) *testCommittee {
+	c := &testCommittee{t: t, view: newOwnView(1, 1, ""), peers: map[chain.ValidatorID]*MemberMonitor{}}
+	c.MemberMonitor = NewMemberMonitor(func(peer chain.ValidatorID, payload []byte) {
+		c.sentCount++
+		if !slices.Contains(c.paused, peer) {
+			c.queueFrame(c.peers[peer], chain.ValidatorID{}, payload)
+		}
+	})
+	c.PublishReport([]api.Epoch{c.view})
+	for index := range peerCount {
+		id := chain.ValidatorID{1, byte(index >> 8), byte(index)}
+		c.ids = append(c.ids, id)
+		c.peers[id] = NewMemberMonitor(func(_ chain.ValidatorID, payload []byte) { c.queueFrame(c.MemberMonitor, id, payload) })
+		c.peers[id].PublishReport([]api.Epoch{c.view})
+		c.peers[id].PeerConnected(chain.ValidatorID{})
+		c.PeerConnected(id)
+	}
+	c.deliverFrames()
+	c.sentCount = 0
+	return c
+}
+
+func (c *testCommittee) queueFrame(receiver *MemberMonitor, sender chain.ValidatorID, payload []byte) {
+	var frame wire.MeshFrame
+	require.NoError(c.t, wire.Unmarshal(payload, &frame))
+	c.inFlight = append(c.inFlight, func() { require.NoError(c.t, receiver.HandleFrame(c.t.Context(), sender, frame.GetMember())) })
+}
+
+func (c *testCommittee) deliverFrames() {
+	for len(c.inFlight) > 0 {
+		c.inFlight[0]()
+		c.inFlight = c.inFlight[1:]
+	}
+}
+
+func (c *testCommittee) runTicks(count int) {
+	for range count {
+		c.HandleTick(true)
+		c.deliverFrames()
+	}
+}
+
+func (c *testCommittee) expectProblem(expected api.MemberProblem, isConnected bool, ids ...chain.ValidatorID) {
+	c.t.Helper()
+	c.deliverFrames()
+	for _, id := range ids {
+		if actual := c.FindProblem(&c.view, api.MemberProgress{ID: id, Connected: isConnected}); actual != expected {
+			c.t.Fatalf("member %s has problem %q at tick %d, expected %q", id.Short(), actual, c.tick, expected)
+		}
+	}
+}
+
+func TestMemberReportsItsOwnProblem(t *testing.T) {
+	c := newTestCommittee(t, 2)
+	for _, test := range []struct {
+		views    []api.Epoch
+		expected api.MemberProblem
+	}{
+		{nil, api.ProblemAnnouncementMissing},
+		{[]api.Epoch{newOwnView(1, 2, "")}, api.ProblemAnnouncementMismatch},
+		{[]api.Epoch{newOwnView(1, 1, api.ProblemEncryptionKeyMismatch)}, api.ProblemEncryptionKeyMismatch},
+		{[]api.Epoch{newOwnView(1, 1, api.ProblemCPUInsufficient)}, api.ProblemCPUInsufficient},
+		{[]api.Epoch{newOwnView(0, 1, api.ProblemCPUInsufficient), c.view}, ""},
+		{slices.Repeat([]api.Epoch{newOwnView(0, 1, "")}, MaxReportedEpochs), ""},
+	} {
+		c.peers[c.ids[0]].PublishReport(test.views)
+		c.expectProblem(test.expected, true, c.ids[0])
+		c.expectProblem("", true, c.ids[1])
+	}
+}
+
+func TestPeerWithoutReportsHasNoProblemWhileConnected(t *testing.T) {
+	c := newTestCommittee(t, 1)
+	c.paused = c.ids
+	c.PeerConnected(c.ids[0])
+	c.runTicks(100)
+	c.expectProblem("", true, c.ids...)
+	c.expectProblem(api.ProblemUnreachable, false, c.ids...)
+}
+
+func TestHeldReportOutlastsItsConnectionAndExpires(t *testing.T) {
+	c := newTestCommittee(t, 1)
+	c.queueFrame(c.MemberMonitor, c.ids[0], c.peers[c.ids[0]].EncodeHeldReport())
+	c.expectProblem(api.ProblemUnreachable, true, c.ids...)
+	c.queueFrame(c.MemberMonitor, c.ids[0], NewMemberMonitor(nil).EncodeHeldReport())
+	c.deliverFrames()
+	c.PeerDisconnected(c.ids[0])
+	c.runTicks(heldReportTicks - 1)
+	c.expectProblem(api.ProblemAnnouncementMissing, false, c.ids...)
+	c.runTicks(2)
+	c.expectProblem(api.ProblemUnreachable, false, c.ids...)
+	if len(c.members) != 0 {
+		t.Errorf("the monitor holds %d members, expected none", len(c.members))
+	}
+}
+
+func TestOneLateReplyRevealsAllSilentMembers(t *testing.T) {
+	c := newTestCommittee(t, 999)
+	c.HandleTick(false)
+	c.runTicks(100)
+	if c.sentCount != 100*checksPerTick {
+		t.Errorf("sent %d frames to a healthy committee, expected %d", c.sentCount, 100*checksPerTick)
+	}
+	c.paused = slices.Clone(c.checkQueue[:333])
+	c.runTicks(2 + silentTicks)
+	c.expectProblem(api.ProblemUnreachable, true, c.paused...)
+	c.expectProblem("", true, c.checkQueue[333:]...)
+}
+
+func TestLateRepliesCauseBoundedTraffic(t *testing.T) {
+	const peerCount, tickCount = 149, 10 * fullCheckTicks
+	c := newTestCommittee(t, peerCount)
+	for range tickCount / 2 {
+		c.HandleTick(true)
+		c.runTicks(1)
+	}
+	if limit := 10*peerCount + tickCount*checksPerTick; c.sentCount > limit {
+		t.Errorf("sent %d frames, expected at most %d", c.sentCount, limit)
+	}
+}
+
+func FuzzMemberReportAffectsOnlyItsSender(f *testing.F) {
+	f.Add(encodeMemberReport(&wire.MemberReport{Epochs: []*wire.HealthEpoch{{Number: 1, CeremonyIdPrefix: 1 << 56, Problem: 99}}, NeedsReply: true}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var frame wire.MeshFrame
+		if wire.Unmarshal(payload, &frame) != nil || frame.GetMember() == nil {
+			return
+		}
+		c := newTestCommittee(t, 3)
+		require.NoError(t, c.HandleFrame(context.Background(), c.ids[0], frame.GetMember()))
+		c.FindProblem(&c.view, api.MemberProgress{ID: c.ids[0], Connected: true})
+		c.runTicks(silentTicks + 1)
+		c.expectProblem("", true, c.ids[1:]...)
+	})
+}
