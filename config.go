@@ -43,7 +43,8 @@ type Config struct {
 	// MetricsAddress, if not empty, is a HOST:PORT that serves only /metrics, /livez and /readyz.
 	MetricsAddress string
 
-	// Burn is the CPU time spent on each dealing in addition to its cryptographic checks.
+	// Burn is the CPU time spent on each dealing in addition to its cryptographic checks. 0 turns it off, and is refused
+	// unless the Config comes from [DefaultConfig], so that an omitted field cannot do that.
 	Burn time.Duration
 	// Workers is the size of the verification pool; 0 selects the usable cores.
 	// More workers finish a ceremony sooner and compete more with the chain node.
@@ -56,12 +57,17 @@ type Config struct {
 
 	// Logger receives one record per event. Nil discards them.
 	Logger *slog.Logger
+	// WallClock returns the time of day; nil selects [time.Now]. A test steps it to pass a deadline without waiting.
+	// Timeouts use the system's monotonic clock. It must be safe for concurrent use.
+	WallClock func() time.Time
+
+	isFromDefaults bool
 }
 
 // DefaultConfig returns the production settings.
 // The caller must set KeyFile, Network, DataDirectory and ListenAddress.
 func DefaultConfig() Config {
-	return Config{Burn: 2500 * time.Millisecond, CPULimit: 1, RetainEpochs: 28}
+	return Config{Burn: 2500 * time.Millisecond, CPULimit: 1, RetainEpochs: 28, isFromDefaults: true}
 }
 
 // GenerateKey writes a new key file with mode 0600 and returns its registry entry. It never overwrites a file.
@@ -110,6 +116,8 @@ func (c Config) validate() error {
 		return errors.New("Config.DataDirectory (--data) is empty")
 	case c.ListenAddress == "":
 		return errors.New("Config.ListenAddress (--listen) is empty")
+	case c.Burn == 0 && !c.isFromDefaults:
+		return errors.New("Config.Burn is not set: start from DefaultConfig, and set Burn to 0 there only to turn the burn off")
 	case c.Burn < 0 || c.Burn > pacer.MaxBurn:
 		return fmt.Errorf("Config.Burn (--burn) is %s, expected 0s to %s", c.Burn, pacer.MaxBurn)
 	case c.Workers < 0 || c.Workers > pacer.MaxWorkers:

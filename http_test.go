@@ -64,6 +64,16 @@ func scrapeMetrics(t *testing.T, node *nodetest.Node) map[string]float64 {
 	return samples
 }
 
+// startEpoch runs the ceremony of announcement, and steps all clocks to its epoch_start.
+func startEpoch(t *testing.T, network *nodetest.Network, announcement *chain.Announcement) {
+	t.Helper()
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes...)
+	for _, member := range network.Nodes[:len(announcement.Members)] {
+		member.WaitForState(t, announcement.Epoch, api.StateSucceeded)
+	}
+	network.SetWallClock(announcement.EpochStart)
+}
+
 func TestBadRequestNamesTheValueAndStoresNothing(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 4)
@@ -188,7 +198,7 @@ func TestPrunedTranscriptIsGone(t *testing.T) {
 	}
 	node := network.Nodes[0]
 	nodetest.AnnounceEpoch(t, network.NewAnnouncement(0, 4, time.Millisecond), node)
-	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, 15*time.Second), network.Nodes...)
+	startEpoch(t, network, network.NewAnnouncement(1, 4, time.Hour))
 	nodetest.WaitUntil(t, "the transcript of epoch 0 is pruned", func() bool {
 		_, err := node.Client.GetTranscript(t.Context(), 0)
 		return api.StatusCode(err) == http.StatusGone
@@ -205,7 +215,7 @@ func TestDrandRoutesHaveCacheAndCORSHeaders(t *testing.T) {
 	for index := range network.Nodes {
 		network.StartNode(t, index)
 	}
-	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, 10*time.Second), network.Nodes...)
+	startEpoch(t, network, network.NewAnnouncement(1, 4, time.Hour))
 	node := network.Nodes[4]
 	nodetest.WaitUntil(t, "the non-member has a round", func() bool { return node.GetStatus().LatestRound != nil })
 	hashes, err := node.Client.ListBeaconChains(t.Context(), 1)

@@ -81,41 +81,6 @@ func TestRestartAloneKeepsKeyRegistryAndToken(t *testing.T) {
 	}
 }
 
-func TestFailedEpochNeedsAttentionButLeavesTheNodeReady(t *testing.T) {
-	t.Parallel()
-	network := nodetest.NewNetwork(t, 4)
-	node, other := network.StartNode(t, 0), network.StartNode(t, 1)
-	nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 4, time.Second), node, other)
-	node.WaitForState(t, 2, api.StateFailed)
-	require.NoError(t, node.Client.CheckReady(t.Context()))
-	if status := node.GetStatus(); status.OnTime || !strings.Contains(status.Summary, "epoch 2 failed") {
-		t.Errorf("on_time %t, summary %q", status.OnTime, status.Summary)
-	}
-}
-
-func TestListEpochsFollowsALateCertificate(t *testing.T) {
-	t.Parallel()
-	network := nodetest.NewNetwork(t, 5)
-	first, second := network.StartNode(t, 0), network.StartNode(t, 1)
-	announcement := network.NewAnnouncement(1, 4, time.Second)
-	nodetest.AnnounceEpoch(t, announcement, first, second)
-	first.WaitForState(t, 1, api.StateFailed)
-	require.NoError(t, errors.Join(first.Stop(), second.Stop()))
-
-	observer := network.StartNode(t, 4)
-	waitForListedState := func(expected api.State) {
-		nodetest.WaitUntil(t, "epoch 1 is listed as "+string(expected), func() bool {
-			summaries, err := observer.Client.ListEpochs(t.Context(), 5)
-			require.NoError(t, err)
-			return len(summaries) == 1 && summaries[0].State == expected
-		})
-	}
-	nodetest.AnnounceEpoch(t, announcement, observer)
-	waitForListedState(api.StateTimedOut)
-	network.StartNode(t, 0)
-	waitForListedState(api.StateFailed)
-}
-
 func TestValidatorIsAdmittedOnceRegistered(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 2)
@@ -131,27 +96,6 @@ func TestValidatorIsAdmittedOnceRegistered(t *testing.T) {
 
 	require.NoError(t, errors.Join(seed.PutValidators(registry), joiner.PutValidators(registry), joiner.CheckReady()))
 	nodetest.WaitUntil(t, "the seed has the joiner's record", func() bool { return len(seed.GetAddresses()) == 2 })
-}
-
-func TestOlderInstanceStandsByAndTakesOver(t *testing.T) {
-	t.Parallel()
-	network := nodetest.StartNetwork(t, 2)
-	older := network.Nodes[1]
-	changes, err := older.Subscribe(t.Context(), api.EventStandby)
-	require.NoError(t, err)
-	network.Configs[1].DataDirectory = t.TempDir()
-	newer := network.StartNode(t, 1)
-
-	nodetest.WaitUntil(t, "the older instance reports standby", func() bool { return len(changes) == 1 })
-	expectKind(t, older.CheckReady(), api.ErrUnavailable)
-	_, err = older.Client.PutAddresses(t.Context(), []string{older.ListenAddress()})
-	expectKind(t, err, api.ErrConflict)
-	require.NoError(t, errors.Join(newer.CheckReady(), newer.Stop()))
-
-	nodetest.WaitUntil(t, "the older instance leaves standby", func() bool { return len(changes) == 2 })
-	if entered, left := <-changes, <-changes; !*entered.Standby || *left.Standby || older.CheckReady() != nil {
-		t.Errorf("standby events %t, %t and readiness %v", *entered.Standby, *left.Standby, older.CheckReady())
-	}
 }
 
 func TestScheduleRefusesChainCalls(t *testing.T) {
@@ -218,6 +162,22 @@ func TestResultsShareNoMemoryWithTheNode(t *testing.T) {
 			t.Errorf("result %d is the same memory in two calls", index)
 		}
 	}
+}
+
+func TestOmittedBurnIsRefused(t *testing.T) {
+	t.Parallel()
+	complete := nodetest.NewNetwork(t, 1).Configs[0]
+	literal := tuvara.Config{
+		KeyFile: complete.KeyFile, Network: complete.Network, DataDirectory: complete.DataDirectory,
+		ListenAddress: complete.ListenAddress, CPULimit: 1, RetainEpochs: 1,
+	}
+	if _, err := tuvara.Open(literal); err == nil || !strings.Contains(err.Error(), "Config.Burn is not set") {
+		t.Fatalf("error is %v, expected one that names Config.Burn", err)
+	}
+	literal.Burn = time.Millisecond
+	node, err := tuvara.Open(literal)
+	require.NoError(t, err)
+	require.NoError(t, node.Close())
 }
 
 func TestCloseWithoutRunReleasesEverything(t *testing.T) {

@@ -2,6 +2,7 @@ package tuvara
 
 import (
 	"context"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
@@ -17,6 +18,9 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{config: config, clock: clock.NewSystem()}
+	if config.WallClock != nil {
+		n.clock = replacedWallClock{n.clock, config.WallClock}
+	}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	steps := []func() error{
 		// These steps can reject config, and write nothing.
@@ -32,6 +36,18 @@ func Open(config Config) (*Node, error) {
 	}
 	n.admitMembers(n.epochs.GetMembers())
 	return n, nil
+}
+
+// replacedWallClock takes the time of day from Config.WallClock.
+type replacedWallClock struct {
+	clock.Clock
+	readWall func() time.Time
+}
+
+func (c replacedWallClock) Now() clock.Reading {
+	reading := c.Clock.Now()
+	reading.Wall = c.readWall().Round(0)
+	return reading
 }
 
 func (n *Node) loadKey() (err error) {

@@ -76,7 +76,7 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	network, operations := nodetest.StartNetwork(t, 4), loadOperations(t)
 	node := network.Nodes[0]
 	anonymous := &nodetest.Node{Client: node.Client}
-	announcement := network.NewAnnouncement(1, 4, 10*time.Second)
+	announcement := network.NewAnnouncement(1, 4, time.Hour)
 	bodies := map[string]string{
 		"PUT /v1/epochs/{epoch}":       encodeJSON(t, announcement),
 		"POST /v1/epochs/{epoch}/sign": `{"message":"00ff"}`,
@@ -98,8 +98,7 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	checkCall(node, "GET /v1/epochs/{epoch}", http.StatusOK)
 	checkCall(node, "POST /v1/epochs/{epoch}/sign", http.StatusConflict)
 
-	nodetest.AnnounceEpoch(t, announcement, network.Nodes...)
-	node.WaitForState(t, 1, api.StateSucceeded)
+	startEpoch(t, network, announcement)
 	nodetest.WaitUntil(t, "epoch 1 has a round", func() bool { return node.GetStatus().LatestRound != nil })
 	info, err := node.GetBeaconInfo(1)
 	require.NoError(t, err)

@@ -140,7 +140,7 @@ inline checkProperties() {
   checkProperty(cancelledEpochIsSilent, ((ownActiveSet | ownMeshSet) & acknowledged) == 0);
   expectedSet = selectBegun(selectEligible(0), LOCAL_TIME, verified[0]);
   checkProperty(roundIsReleased, isSubset(known, chainReleased));
-  checkProperty(startIsProven, isSubset(ownActiveSet & chainPaced & succeeded[0], known));
+  checkProperty(startIsProven, isSubset(ownActiveSet & chainPaced & succeeded[0], verified[0] & known));
   checkProperty(releaseIsSigned, isSubset(released & selectEligible(0), SIGNABLE));
   checkProperty(beaconContinues, expectedSet == 0 || (ownActiveSet & expectedSet) != 0);
   expectedSet = announced[0] & ~cancelled[0] & ~selectUpTo(expectedSet) & (succeeded[0] | ~selectStarted(LOCAL_TIME));

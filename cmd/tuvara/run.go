@@ -52,21 +52,20 @@ func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
 }
 
 func (c *runCommand) buildConfig(stderr io.Writer) (tuvara.Config, error) {
-	config := tuvara.Config{
-		KeyFile:            c.Key,
-		DataDirectory:      c.Data,
-		ListenAddress:      c.Listen,
-		AdvertiseAddresses: trimValues(c.Advertise),
-		APIAddress:         c.API,
-		APITokenFile:       c.APITokenFile,
-		APIAllowedHosts:    trimValues(c.APIAllowedHost),
-		MetricsAddress:     c.MetricsListen,
-		Burn:               c.Burn,
-		Workers:            c.Workers,
-		CPULimit:           c.CPULimit,
-		RetainEpochs:       c.RetainEpochs,
-		Logger:             c.buildLogger(stderr),
-	}
+	config := tuvara.DefaultConfig()
+	config.KeyFile = c.Key
+	config.DataDirectory = c.Data
+	config.ListenAddress = c.Listen
+	config.AdvertiseAddresses = trimValues(c.Advertise)
+	config.APIAddress = c.API
+	config.APITokenFile = c.APITokenFile
+	config.APIAllowedHosts = trimValues(c.APIAllowedHost)
+	config.MetricsAddress = c.MetricsListen
+	config.Burn = c.Burn
+	config.Workers = c.Workers
+	config.CPULimit = c.CPULimit
+	config.RetainEpochs = c.RetainEpochs
+	config.Logger = c.buildLogger(stderr)
 	for _, text := range trimValues(c.Seed) {
 		seed, err := chain.ParseSeed(text)
 		if err != nil {

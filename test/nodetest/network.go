@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +34,9 @@ type Network struct {
 	Configs []tuvara.Config
 	// Nodes holds nil for a validator that was never started.
 	Nodes []*Node
+
+	// clockOffset, in nanoseconds, is added to the wall clock of every node.
+	clockOffset atomic.Int64
 }
 
 // Node is a started node and a client for its HTTP API.
@@ -58,6 +62,7 @@ func NewNetwork(t testing.TB, validatorCount int) *Network {
 		directory, config := t.TempDir(), tuvara.DefaultConfig()
 		config.KeyFile, config.DataDirectory = filepath.Join(directory, "key"), filepath.Join(directory, "data")
 		config.Network, config.ListenAddress, config.APIAddress, config.Burn = network.File, "127.0.0.1:0", "127.0.0.1:0", 0
+		config.WallClock = network.readWallClock
 		validator, err := tuvara.GenerateKey(config.KeyFile)
 		require.NoError(t, err)
 		network.File.Validators = append(network.File.Validators, validator)
@@ -65,6 +70,13 @@ func NewNetwork(t testing.TB, validatorCount int) *Network {
 	}
 	return network
 }
+
+func (n *Network) readWallClock() time.Time {
+	return time.Now().Add(time.Duration(n.clockOffset.Load()))
+}
+
+// SetWallClock steps the wall clock of every node to now.
+func (n *Network) SetWallClock(now time.Time) { n.clockOffset.Store(int64(time.Until(now.Round(0)))) }
 
 // StartNetwork is NewNetwork with every node started.
 func StartNetwork(t testing.TB, validatorCount int) *Network {
@@ -123,11 +135,19 @@ func (n *Node) WaitForState(t testing.TB, epoch uint64, expected api.State) (vie
 
 // NewAnnouncement returns an epoch of the first memberCount validators. Its ceremony starts now, and it starts at the deadline.
 func (n *Network) NewAnnouncement(epoch uint64, memberCount int, timeout time.Duration) *chain.Announcement {
-	start := time.Now()
+	start := n.readWallClock()
 	return &chain.Announcement{
 		Epoch: epoch, Members: slices.Clone(n.File.Validators[:memberCount]),
 		CeremonyStart: start, CeremonyDeadline: start.Add(timeout), EpochStart: start.Add(timeout),
 	}
+}
+
+// NewVersion2Announcement is NewAnnouncement with protocol version 2.
+func (n *Network) NewVersion2Announcement(epoch uint64, memberCount int, timeout time.Duration, period chain.BeaconPeriod) *chain.Announcement {
+	announcement := n.NewAnnouncement(epoch, memberCount, timeout)
+	announcement.ProtocolVersion = chain.ProtocolVersion2
+	announcement.BeaconPeriod = period
+	return announcement
 }
 
 // AnnounceEpoch sends announcement to the HTTP API of each of nodes.

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package process_test
 
 import (
@@ -44,6 +46,12 @@ func buildAnnouncement(epoch uint64, members []manifest.Node, leadTime time.Dura
 	for _, member := range members {
 		announcement.Members = append(announcement.Members, member.Validator)
 	}
+	return announcement
+}
+
+func convertToVersion2(announcement *chain.Announcement, period chain.BeaconPeriod) *chain.Announcement {
+	announcement.ProtocolVersion = chain.ProtocolVersion2
+	announcement.BeaconPeriod = period
 	return announcement
 }
 

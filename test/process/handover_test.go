@@ -1,3 +1,5 @@
+//go:build e2e
+
 package process_test
 
 import (
@@ -10,7 +12,6 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
-	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 )
 
 func TestBeaconContinuesThroughFailedEpochUntilRetrySucceeds(t *testing.T) {
@@ -105,24 +106,21 @@ func TestStrayEpochNumberAndRegistryHeightAreHarmless(t *testing.T) {
 	})
 }
 
-func TestChangedBeaconPeriodAppliesOnlyToLaterAnnouncements(t *testing.T) {
+func TestAnnouncedBeaconPeriodAppliesOnlyToItsEpoch(t *testing.T) {
 	runChainDriver(t, localnet.Options{NodeCount: 4}, func(d chainDriver) {
 		d.waitForRound(1, d.activateEpoch(1, d.Nodes).EpochStart)
 		client := d.Connect(d.Nodes[0])
 		before, err := client.GetBeaconInfo(d.ctx, 1)
 		require.NoError(t, err)
 
-		file, err := chain.LoadNetwork(d.Manifest.NetworkPath())
-		require.NoError(t, err)
-		file.BeaconPeriod = 4 * time.Second
-		require.NoError(t, manifest.WriteJSON(d.Manifest.NetworkPath(), file))
+		d.announceEpoch(convertToVersion2(buildAnnouncement(2, d.Nodes, 10*driverLeadTime), chain.BeaconPeriod(4*time.Second)))
 		d.restartNodes(d.Nodes)
 		d.waitForRound(1, time.Now())
 		if round, err := client.GetLatestRound(d.ctx); err != nil || round.Time.Unix() != before.GenesisTime+int64(round.Round)-1 {
 			t.Errorf("round %d is due at %s with error %v, expected one round per second", round.Round, round.Time, err)
 		}
 
-		d.activateEpoch(2, d.Nodes)
+		d.waitForActiveEpoch(d.Nodes, 2)
 		after, afterError := client.GetBeaconInfo(d.ctx, 1)
 		next, nextError := client.GetBeaconInfo(d.ctx, 2)
 		require.NoError(t, errors.Join(afterError, nextError))

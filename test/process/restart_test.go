@@ -1,3 +1,5 @@
+//go:build e2e
+
 package process_test
 
 import (
@@ -12,6 +14,10 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
+
+func planFirstEpoch(network *localnet.Network) observer.Plan {
+	return observer.Plan{Epoch: 1, Members: network.Nodes, LeadTime: time.Second, CeremonyTimeout: localnet.Timeout / 2, TranscriptCount: len(network.Nodes)}
+}
 
 func TestKilledMemberReturnsOnNewAddressWithSameDealing(t *testing.T) {
 	t.Parallel()

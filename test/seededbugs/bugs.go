@@ -54,7 +54,11 @@ var bugs = []bug{
 	{"handover/orders_by_number", epochFile, "e.Start.Compare(other.Start), ", ""},
 	{"handover/failed_epoch_ends_beacon", planFile, "epoch.IsEligible() {\n\t\t\tend =", "true {\n\t\t\tend ="},
 	{"handover/active_epoch_leaves_mesh", planFile, "planned.HasMesh = planned.IsActive || ", "planned.HasMesh = "},
-	{"handover/prunes_on_own_clock", "internal/service/epochs/pruning.go", "ComputeConfirmedWall(offsets)", "ComputeConfirmedWall(offsets[:0])"},
+	{"handover/prunes_on_own_clock", "internal/service/epochs/pruning.go", "readPruningCandidates(confirmedWall)", "readPruningCandidates(now.Wall)"},
+	{"handover/chain_paced_epoch_starts_by_clock", epochFile, "e.IsChainPaced() && e.HasKey()", "false"},
+	{"handover/keyless_epoch_supersedes", planFile, "IsSuperseded: later.eligible > 0", "IsSuperseded: later.uncancelled > 0"},
+	{"handover/start_is_not_stored", "internal/service/epochs/starts.go", "m.writeRecords(record.encodeMarker(tagVerifiedRound))", "m.writeRecords()"},
+	{"handover/format_is_not_raised", "internal/service/epochs/announcements.go", "stored.ProtocolVersion >= chain.ProtocolVersion2", "false"},
 
 	{"beacon/signs_on_own_clock", beaconDirectory + "signing.go", "m.now.ComputeConfirmedWall(offsets)", "m.now.Wall"},
 	{"beacon/accepts_unverified_round", beaconDirectory + "jobs.go", "j.keys.Verify(0, j.round, j.signature)", "true"},

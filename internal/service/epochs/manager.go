@@ -74,6 +74,8 @@ type Manager struct {
 	planSignal, storageSignal, startSignal signal
 
 	starts pendingStarts
+	// pruningClock belongs to the loop of maintainStorage.
+	pruningClock timing.ConfirmedClock
 	// announcing lets one caller store an epoch number, and gives concurrent callers its result.
 	announcing singleflight.Group
 	// isWindowStale means that an epoch which is not in memory may have a role again.

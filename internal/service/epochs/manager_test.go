@@ -220,6 +220,29 @@ func TestWrongClockPrunesNothing(t *testing.T) {
 	})
 }
 
+func TestFirstPeerCannotConfirmWrongClockForPruning(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		network.runEpoch(1, network.nodes)
+		for epoch := range uint64(testRetainEpochs + 1) {
+			announcement := network.newAnnouncement(2 + epoch)
+			announcement.EpochStart = announcement.EpochStart.Add(time.Hour)
+			announceTo(network.nodes, announcement)
+			advanceClock(10 * time.Second)
+		}
+		node.stop()
+		node.clockOffset.Store(int64(2 * time.Hour))
+		node.peerOffsets.Store(&[]time.Duration{0})
+		network.restartNode(node)
+		advanceClock(timing.RedialTime / 2)
+		node.peerOffsets.Store(nil)
+		advanceClock(time.Minute)
+		if record := requireValue(node.GetRecord(1)); record.IsTranscriptPruned || record.AreRoundsPruned {
+			t.Errorf("the active epoch is %+v, expected nothing to be pruned", record)
+		}
+	})
+}
+
 func TestMemberObtainsSharesOfRetiredEpochs(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		absent, peer := network.nodes[0], network.nodes[1]

@@ -86,6 +86,7 @@ type testNode struct {
 	members                                                     atomic.Pointer[MemberSets]
 	deletedRounds                                               sync.Map
 	syncCount                                                   atomic.Int64
+	peerOffsets                                                 atomic.Pointer[[]time.Duration]
 	isIsolated                                                  atomic.Bool
 }
 
@@ -146,6 +147,9 @@ func (n *testNetwork) openNode(node *testNode) error {
 			},
 		},
 		ListClockOffsets: func() []time.Duration {
+			if offsets := node.peerOffsets.Load(); offsets != nil {
+				return *offsets
+			}
 			if node.isIsolated.Load() {
 				return nil
 			}

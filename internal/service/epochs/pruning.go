@@ -15,14 +15,19 @@ import (
 // pruningRetryInterval is the delay after pruning had to wait for the peers' clocks.
 const pruningRetryInterval = 2 * time.Second
 
-// pruneEpochs deletes what the plan does not keep at the time that the median of the peers' clocks confirms. A node
-// without peers prunes nothing. isComplete is false while this node's own clock gives a later plan.
+// pruneEpochs deletes what the plan does not keep at the time that the peers' clocks confirm. Until they confirm one,
+// only verified rounds start epochs. isComplete is false while this node's own clock gives a later plan.
 func (m *Manager) pruneEpochs(now timing.Instant) (isComplete bool, err error) {
 	offsets := m.config.ListClockOffsets()
-	if len(offsets) == 0 || hasClockStepped(now, m.readClock()) {
+	if hasClockStepped(now, m.readClock()) {
 		return false, nil
 	}
-	plan, candidates, err := m.readPruningCandidates(now.ComputeConfirmedWall(offsets))
+	confirmedWall := m.pruningClock.Update(now, offsets, m.window.findHighestFaultLimit())
+	hasVerifiedRound := slices.ContainsFunc(m.GetSnapshot().Epochs, func(epoch handover.Epoch) bool { return epoch.HasVerifiedRound })
+	if confirmedWall.IsZero() && !hasVerifiedRound {
+		return false, nil
+	}
+	plan, candidates, err := m.readPruningCandidates(confirmedWall)
 	if err != nil {
 		return false, err
 	}

@@ -60,9 +60,10 @@ func TestChainPacedEpochStartsOnlyByStoredMarker(t *testing.T) {
 	})
 }
 
-func TestChainPacedRetentionIgnoresEpochStart(t *testing.T) {
+func TestChainPacedRetentionNeedsNoClock(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]
+		node.isIsolated.Store(true)
 		for epoch := range uint64(testRetainEpochs + 2) {
 			network.runChainPacedEpoch(1+epoch, network.nodes)
 		}

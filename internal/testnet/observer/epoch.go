@@ -22,6 +22,8 @@ type Plan struct {
 	// LeadTime runs from the announcement to ceremony_start, CeremonyTimeout from there to the deadline.
 	// The epoch starts at the next whole second, because beacon clients compute with whole seconds.
 	LeadTime, CeremonyTimeout time.Duration
+	// BeaconPeriod, unless it is 0, selects protocol version 2.
+	BeaconPeriod chain.BeaconPeriod
 	// Down lists nodes, members or not, that are expected to be down. They receive the announcement if they
 	// return, but nothing waits for them and the reported times exclude them.
 	Down []manifest.Node
@@ -127,6 +129,10 @@ func (o *Observer) newWatch(plan Plan) (*Watch, error) {
 	deadline := start.Add(plan.CeremonyTimeout)
 	epochStart := deadline.Add(time.Second - 1).Truncate(time.Second)
 	draft := chain.Announcement{Epoch: plan.Epoch, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: epochStart}
+	if plan.BeaconPeriod != 0 {
+		draft.ProtocolVersion = chain.ProtocolVersion2
+		draft.BeaconPeriod = plan.BeaconPeriod
+	}
 	for _, member := range plan.Members {
 		draft.Members = append(draft.Members, member.Validator)
 	}

@@ -1,0 +1,54 @@
+package tuvara_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara"
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/nodetest"
+)
+
+func TestNodeRefusesChangedNetworkPeriod(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 1)
+	require.NoError(t, network.Nodes[0].Stop())
+	network.File.BeaconPeriod = 30 * time.Second
+	if _, err := tuvara.Open(network.Configs[0]); err == nil || !strings.Contains(err.Error(), "beacon_period 30s") {
+		t.Fatalf("error is %v, expected one that names the period", err)
+	}
+	network.File.BeaconPeriod = time.Second
+	require.NoError(t, network.StartNode(t, 0).CheckReady())
+}
+
+// Members 0 and 1 are enough for a round. Their network file has a shorter period than the epoch, and member 0 receives
+// the announcement late.
+func TestShorterNetworkPeriodRevealsNoFutureRound(t *testing.T) {
+	t.Parallel()
+	const period, futureRound = time.Hour, 2
+	network := nodetest.NewNetwork(t, 4)
+	shortened := *network.File
+	network.File.BeaconPeriod = period
+	network.Configs[0].Network = &shortened
+	network.Configs[1].Network = &shortened
+	for index := 1; index < 4; index++ {
+		network.StartNode(t, index)
+	}
+	announcement := network.NewVersion2Announcement(1, 4, time.Hour, chain.BeaconPeriod(period))
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes[1:]...)
+	for _, member := range network.Nodes[1:] {
+		member.WaitForState(t, 1, api.StateSucceeded)
+	}
+
+	network.SetWallClock(announcement.EpochStart.Add(period / 2))
+	nodetest.AnnounceEpoch(t, announcement, network.StartNode(t, 0))
+	network.Nodes[0].WaitForState(t, 1, api.StateSucceeded)
+	for _, member := range network.Nodes[:2] {
+		nodetest.WaitUntil(t, "the member has a round", func() bool { return member.GetStatus().LatestRound != nil })
+		_, err := member.Client.GetBeaconRound(t.Context(), 1, futureRound)
+		expectKind(t, err, api.ErrNotFound)
+	}
+}
