@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/testnet/devnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/faults"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
@@ -16,13 +17,14 @@ import (
 )
 
 type devnetCommand struct {
-	Validators int           `placeholder:"N" help:"Number of node processes. Default: 16, or a third more than the committee."`
-	Committee  int           `placeholder:"N" help:"Members per committee. Default: 10, or all validators if there are fewer."`
-	Epochs     int           `default:"2" help:"Number of epochs. Each replaces a third of the committee."`
-	Burn       time.Duration `default:"100ms" help:"CPU time per dealing."`
-	Dir        string        `placeholder:"DIR" help:"New or empty directory that keeps keys, data, logs and the history. Default: a temporary one."`
-	Keep       bool          `help:"After the last epoch, print the API addresses and keep the nodes running until Ctrl-C."`
-	JSON       bool          `help:"Print the result as one JSON object."`
+	Validators      int           `placeholder:"N" help:"Number of node processes. Default: 16, or a third more than the committee."`
+	Committee       int           `placeholder:"N" help:"Members per committee. Default: 10, or all validators if there are fewer."`
+	Epochs          int           `default:"2" help:"Number of epochs. Each replaces a third of the committee."`
+	Burn            time.Duration `default:"100ms" help:"CPU time per dealing."`
+	ProtocolVersion uint32        `default:"2" help:"The announcements' protocol_version: 1 or 2."`
+	Dir             string        `placeholder:"DIR" help:"New or empty directory that keeps keys, data, logs and the history. Default: a temporary one."`
+	Keep            bool          `help:"After the last epoch, print the API addresses and keep the nodes running until Ctrl-C."`
+	JSON            bool          `help:"Print the result as one JSON object."`
 
 	Offline    int     `group:"Faults" placeholder:"N" help:"Keep this many members of each committee down."`
 	Faults     string  `group:"Faults" placeholder:"SCENARIO[:PHASE]" help:"Run a fault scenario during the first epoch."`
@@ -30,12 +32,13 @@ type devnetCommand struct {
 	Seed       uint64  `group:"Faults" default:"1" help:"Seed for the choice and timing of faults and address changes."`
 	Churn      float64 `group:"Faults" placeholder:"RATE" help:"Address changes per second. Default: 10 with --faults, else none."`
 
-	CeremonyTimeout time.Duration `group:"Timing" placeholder:"D" help:"Time from a ceremony's start to its deadline. Default: 20s plus three times its estimated duration."`
-	LeadTime        time.Duration `group:"Timing" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 1s plus the estimated time to connect."`
-	DealingWindow   time.Duration `group:"Timing" placeholder:"D" help:"The network's dealing_window. Default: a sixth of the ceremony timeout, at most 30s."`
-	ComplaintWindow time.Duration `group:"Timing" placeholder:"D" help:"The network's complaint_window. Default: a twelfth of the ceremony timeout, at most 10s."`
-	BeaconPeriod    time.Duration `group:"Timing" placeholder:"D" help:"The network's beacon_period. Default: 1s, or more for a large network."`
-	BeaconWait      time.Duration `group:"Timing" default:"45s" help:"Follow the beacon across the handovers if the last epoch starts within this time after its ceremony."`
+	CeremonyTimeout time.Duration      `group:"Timing" placeholder:"D" help:"Time from a ceremony's start to its deadline. Default: 20s plus three times its estimated duration."`
+	LeadTime        time.Duration      `group:"Timing" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 1s plus the estimated time to connect."`
+	DealingWindow   time.Duration      `group:"Timing" placeholder:"D" help:"The network's dealing_window. Default: a sixth of the ceremony timeout, at most 30s."`
+	ComplaintWindow time.Duration      `group:"Timing" placeholder:"D" help:"The network's complaint_window. Default: a twelfth of the ceremony timeout, at most 10s."`
+	BeaconPeriod    chain.BeaconPeriod `group:"Timing" placeholder:"D" help:"The beacon_period: whole seconds, or chain, with which this command releases one round per block. Default: 1s, or more for a large network."`
+	BlockInterval   time.Duration      `group:"Timing" placeholder:"D" help:"Time between two blocks with --beacon-period chain. Default: 1s, or more for a large network."`
+	BeaconWait      time.Duration      `group:"Timing" default:"45s" help:"Follow the beacon across the handovers if the last epoch starts within this time after its ceremony."`
 }
 
 func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorWriter) error {
@@ -72,6 +75,7 @@ func (c *devnetCommand) buildConfig() (config devnet.Config, err error) {
 		ValidatorCount: c.Validators, CommitteeSize: c.Committee, EpochCount: c.Epochs, Burn: c.Burn, Directory: c.Dir,
 		OfflineCount: c.Offline, Seed: c.Seed, ChurnRate: c.Churn, CeremonyTimeout: c.CeremonyTimeout, LeadTime: c.LeadTime,
 		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: c.BeaconPeriod, BeaconWait: c.BeaconWait,
+		ProtocolVersion: c.ProtocolVersion, BlockInterval: c.BlockInterval,
 	}
 	if c.Faults != "" {
 		if config.Scenario, err = faults.ParseScenario(c.Faults); err != nil {

@@ -27,17 +27,21 @@ type testnetCommand struct {
 }
 
 type testnetGenerateCommand struct {
-	Hosts            string        `required:"" placeholder:"FILE" help:"File with one \"HOST [COUNT]\" per line."`
-	Dir              string        `required:"" placeholder:"DIR" help:"New or empty directory for the network."`
-	BasePort         uint16        `default:"7400" help:"First port on each host. Each node uses three."`
-	DedicatedMembers bool          `help:"Form committees only from hosts that run one node."`
-	ChainID          string        `default:"tuvara-testnet" help:"The network's chain_id."`
-	DealingWindow    time.Duration `default:"${default_dealing_window}" help:"The network's dealing_window."`
-	ComplaintWindow  time.Duration `default:"${default_complaint_window}" help:"The network's complaint_window."`
-	BeaconPeriod     time.Duration `default:"${default_beacon_period}" help:"The network's beacon_period."`
+	Hosts            string             `required:"" placeholder:"FILE" help:"File with one \"HOST [COUNT]\" per line."`
+	Dir              string             `required:"" placeholder:"DIR" help:"New or empty directory for the network."`
+	BasePort         uint16             `default:"7400" help:"First port on each host. Each node uses three."`
+	DedicatedMembers bool               `help:"Form committees only from hosts that run one node."`
+	ChainID          string             `default:"tuvara-testnet" help:"The network's chain_id."`
+	DealingWindow    time.Duration      `default:"${default_dealing_window}" help:"The network's dealing_window."`
+	ComplaintWindow  time.Duration      `default:"${default_complaint_window}" help:"The network's complaint_window."`
+	BeaconPeriod     chain.BeaconPeriod `default:"${default_beacon_period}" help:"The beacon_period: whole seconds, or chain, with which observe releases one round per block."`
+	ProtocolVersion  uint32             `default:"2" help:"The protocol_version that observe announces: 1 or 2."`
 }
 
 func (c *testnetGenerateCommand) Run(stdout io.Writer) error {
+	if _, err := observer.SelectBeaconPeriod(c.ProtocolVersion, c.BeaconPeriod); err != nil {
+		return err
+	}
 	hosts, err := os.ReadFile(c.Hosts)
 	if err != nil {
 		return fmt.Errorf("--hosts: %w", err)
@@ -46,11 +50,16 @@ func (c *testnetGenerateCommand) Run(stdout io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("hosts file %q: %w", c.Hosts, err)
 	}
-	_, err = manifest.Generate(c.Dir, chain.Network{
+	generated, err := manifest.Generate(c.Dir, chain.Network{
 		ChainID: c.ChainID, AllowPrivateAddresses: true,
-		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: c.BeaconPeriod,
+		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: max(0, time.Duration(c.BeaconPeriod)),
 	}, nodes)
 	if err != nil {
+		return err
+	}
+	generated.ProtocolVersion = c.ProtocolVersion
+	generated.BeaconPeriod = c.BeaconPeriod
+	if err := generated.WriteFile(); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(stdout, "Generated %d validators in %s. Copy that directory to every host.\n", len(nodes), c.Dir)
@@ -117,7 +126,12 @@ type testnetObserveCommand struct {
 	Rotation        uint          `group:"Epochs" default:"0" help:"Begin with the committee after this many rotations of a third."`
 	Rotate          bool          `group:"Epochs" help:"Replace a third of the committee in each further epoch."`
 	LeadTime        time.Duration `group:"Epochs" default:"30s" help:"Time from the announcement to the ceremony's start."`
-	CeremonyTimeout time.Duration `group:"Epochs" default:"${default_ceremony_timeout}" help:"Time from a ceremony's start to its deadline, which is also the epoch's start."`
+	CeremonyTimeout time.Duration `group:"Epochs" default:"${default_ceremony_timeout}" help:"Time from a ceremony's start to its deadline, which is also a clock-paced epoch's start."`
+
+	ProtocolVersion uint32             `group:"Beacon" placeholder:"N" help:"The announcements' protocol_version: 1 or 2. Default: that of testnet generate, normally 2."`
+	BeaconPeriod    chain.BeaconPeriod `group:"Beacon" placeholder:"D" help:"The beacon_period: whole seconds, or chain, with which this command releases one round per block. Default: that of testnet generate."`
+	BlockInterval   time.Duration      `group:"Beacon" default:"1s" help:"Time between two blocks of a chain-paced epoch."`
+	FinalBlocks     int                `group:"Beacon" default:"2" help:"Number of further blocks after the last chain-paced epoch has started."`
 
 	Down               []string      `group:"Faults" placeholder:"HOST" help:"Hosts whose nodes are down or may fail. Nothing waits for them."`
 	FailingProposers   int           `group:"Faults" placeholder:"N" help:"The first N proposers of the second agreement may fail. Nothing waits for them."`
@@ -138,6 +152,7 @@ func (c *testnetObserveCommand) Run(ctx context.Context, stdout io.Writer, stder
 		Rotation: c.Rotation, Rotate: c.Rotate, LeadTime: c.LeadTime, CeremonyTimeout: c.CeremonyTimeout,
 		DownHosts: c.Down, FailingProposerCount: c.FailingProposers, UnreachableTimeout: c.UnreachableTimeout,
 		PollInterval: c.PollInterval, DiscoveryTimeout: c.DiscoveryTimeout, TranscriptCount: c.Transcripts,
+		ProtocolVersion: c.ProtocolVersion, BeaconPeriod: c.BeaconPeriod, BlockInterval: c.BlockInterval, FinalBlockCount: c.FinalBlocks,
 	}, observer.NewProgress(stderr.Writer))
 	return printNetworkReport(stdout, networkReport{Report: report}, c.JSON, err)
 }

@@ -37,9 +37,10 @@ const (
 // Config describes one devnet run. Normalize derives each optional field that is zero from the others.
 type Config struct {
 	// Binary is the path of the tuvara executable.
-	Binary     string
-	EpochCount int
-	Burn       time.Duration
+	Binary          string
+	ProtocolVersion uint32
+	EpochCount      int
+	Burn            time.Duration
 	// OfflineCount members of each committee are down during its ceremony.
 	OfflineCount int
 	// Scenario, if set, runs during the first epoch.
@@ -52,11 +53,17 @@ type Config struct {
 	Directory string
 
 	// Optional fields.
-	ValidatorCount, CommitteeSize                int
-	LeadTime, CeremonyTimeout                    time.Duration
-	DealingWindow, ComplaintWindow, BeaconPeriod time.Duration
+	ValidatorCount, CommitteeSize  int
+	LeadTime, CeremonyTimeout      time.Duration
+	DealingWindow, ComplaintWindow time.Duration
+	BeaconPeriod                   chain.BeaconPeriod
+	// BlockInterval is the time between two rounds of a chain-paced epoch.
+	BlockInterval time.Duration
 	// ChurnRate is in address changes per second.
 	ChurnRate float64
+
+	// announcedPeriod is BeaconPeriod, or 0 in protocol version 1.
+	announcedPeriod chain.BeaconPeriod
 }
 
 // Normalize validates c and fills in the defaults. Errors name the command's flags.
@@ -77,9 +84,18 @@ func (c *Config) Normalize() error {
 	c.CeremonyTimeout = cmp.Or(c.CeremonyTimeout, timeout.Round(time.Second))
 	c.DealingWindow = cmp.Or(c.DealingWindow, min(chain.DefaultDealingWindow, c.CeremonyTimeout/6).Round(time.Millisecond))
 	c.ComplaintWindow = cmp.Or(c.ComplaintWindow, min(chain.DefaultComplaintWindow, c.CeremonyTimeout/12).Round(time.Millisecond))
-	c.BeaconPeriod = cmp.Or(c.BeaconPeriod, min(chain.DefaultBeaconPeriod, time.Second+(setupTime/cores).Truncate(time.Second)))
-	return nil
+	roundInterval := min(chain.DefaultBeaconPeriod, time.Second+(setupTime/cores).Truncate(time.Second))
+	c.BlockInterval = cmp.Or(c.BlockInterval, roundInterval)
+	if c.hasChainScenario() {
+		c.BeaconPeriod = chain.ChainPaced
+	}
+	c.BeaconPeriod = cmp.Or(c.BeaconPeriod, chain.BeaconPeriod(roundInterval))
+	var err error
+	c.announcedPeriod, err = observer.SelectBeaconPeriod(c.ProtocolVersion, c.BeaconPeriod)
+	return err
 }
+
+func (c *Config) hasChainScenario() bool { return c.Scenario != nil && c.Scenario.IsChainPaced() }
 
 // sumOverPairs returns the total of a cost that each member pays once per member.
 func (c *Config) sumOverPairs(cost time.Duration) time.Duration {
@@ -106,11 +122,13 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--offline is %d, expected 0 to %d", c.OfflineCount, c.CommitteeSize-1)
 	case c.OfflineCount > 0 && c.Scenario != nil:
 		return fmt.Errorf("--offline is %d, expected 0 with --faults", c.OfflineCount)
+	case c.hasChainScenario() && c.BeaconPeriod > 0:
+		return fmt.Errorf("--beacon-period is %s, but scenario %q needs chain", c.BeaconPeriod, c.Scenario.Name)
 	}
 	problems := []error{
 		rejectNegative("--burn", c.Burn), rejectNegative("--lead-time", c.LeadTime), rejectNegative("--ceremony-timeout", c.CeremonyTimeout),
 		rejectNegative("--dealing-window", c.DealingWindow), rejectNegative("--complaint-window", c.ComplaintWindow),
-		rejectNegative("--beacon-period", c.BeaconPeriod),
+		rejectNegative("--block-interval", c.BlockInterval),
 	}
 	if c.ChurnRate != 0 {
 		problems = append(problems, observer.ValidateChurnRate("--churn", c.ChurnRate))

@@ -1,6 +1,6 @@
 // Package devnet runs a whole network on one machine, one `tuvara run` process per validator.
 //
-// It only starts processes, announces epochs, injects faults and observes: it relays no message and takes
+// It only starts processes, announces epochs, releases rounds, injects faults and observes: it relays no message and takes
 // no decision for the nodes. Its subpackages are shared with the multi-host testnet.
 package devnet
 
@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/testnet/faults"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
@@ -63,10 +64,20 @@ type run struct {
 	progress *observer.Progress
 	network  *manifest.Manifest
 	launcher *launcher.Launcher
+	chain    *observer.Chain
+	// epochs[i] belongs to the report's epoch i.
+	epochs []finishedEpoch
 	// pastMembers lists the members of all committees so far.
 	pastMembers []manifest.Node
 	// pastOffline lists the nodes that were down for a whole epoch, and may lack its announcement.
 	pastOffline []manifest.Node
+}
+
+// finishedEpoch is an epoch whose ceremony has ended.
+type finishedEpoch struct {
+	announcement *chain.Announcement
+	// start is epoch_start, or when the chain adopted a chain-paced epoch.
+	start time.Time
 }
 
 func (r *run) execute(ctx context.Context, keep KeepFunc) (*observer.Report, error) {
@@ -77,7 +88,7 @@ func (r *run) execute(ctx context.Context, keep KeepFunc) (*observer.Report, err
 	defer reservation.Close()
 	r.network, err = manifest.Generate(r.Directory, chain.Network{
 		ChainID: chainID, AllowPrivateAddresses: true,
-		DealingWindow: r.DealingWindow, ComplaintWindow: r.ComplaintWindow, BeaconPeriod: r.BeaconPeriod,
+		DealingWindow: r.DealingWindow, ComplaintWindow: r.ComplaintWindow, BeaconPeriod: max(0, time.Duration(r.BeaconPeriod)),
 	}, nodes)
 	if err != nil {
 		return nil, err
@@ -98,10 +109,13 @@ func (r *run) execute(ctx context.Context, keep KeepFunc) (*observer.Report, err
 		return nil, err
 	}
 
+	r.chain = observer.NewChain(r.network.Nodes, r.BlockInterval)
 	observerConfig := observer.Config{Manifest: r.network, Progress: r.progress, PollInterval: r.getPollInterval()}
 	report, err := observer.RunSession(observerConfig, filepath.Join(r.Directory, historyFileName), false,
 		func(o *observer.Observer, report *observer.Report) error { return r.drive(ctx, o, report) })
 	if err == nil && keep != nil {
+		blocks := r.startChain(ctx, func(node manifest.Node) *api.Client { return api.NewClient(node.APIAddress, r.network.Token) })
+		defer blocks.Stop()
 		return report, keep(ctx, r.network, report)
 	}
 	r.launcher.Close()
@@ -120,28 +134,16 @@ func (r *run) drive(ctx context.Context, o *observer.Observer, report *observer.
 		interval := max(time.Second, tableSamplePeriod*time.Duration(r.ValidatorCount*r.ValidatorCount))
 		churn.Go(func(ctx context.Context) { o.SampleTables(ctx, r.network.Nodes, interval) })
 	}
-	injector := faults.NewInjector(o, r.launcher, r.Seed)
-	var result *observer.EpochResult
-	var announcements []*chain.Announcement
-	for epochIndex := range r.EpochCount {
-		plan, err := r.prepareEpoch(ctx, injector, epochIndex)
-		if err != nil {
-			return err
-		}
-		if result, err = o.RunEpoch(ctx, plan); result != nil {
-			report.Epochs = append(report.Epochs, result.Report)
-		}
-		if err != nil {
-			return err
-		}
-		announcements = append(announcements, result.Announcement)
+	defer r.startChain(ctx, o.Connect).Stop()
+	if err := r.runEpochs(ctx, o, report); err != nil {
+		return err
 	}
-	if err := r.followBeacon(ctx, o, announcements, report); err != nil {
+	if err := r.followBeacon(ctx, o, report); err != nil {
 		return err
 	}
 	running := slices.DeleteFunc(slices.Clone(r.network.Nodes), r.isStopped)
 	if r.Scenario != nil && r.Scenario.ChecksHandover {
-		if err := o.RecordHandover(ctx, result.Announcement, running); err != nil {
+		if err := o.RecordHandover(ctx, r.epochs[len(r.epochs)-1].announcement, running); err != nil {
 			return err
 		}
 	}
@@ -150,6 +152,52 @@ func (r *run) drive(ctx context.Context, o *observer.Observer, report *observer.
 		return cmp.Or(o.WaitForNewestRecords(ctx, running), context.Cause(ctx))
 	}
 	return context.Cause(ctx)
+}
+
+func (r *run) startChain(ctx context.Context, connect func(manifest.Node) *api.Client) *observer.Background {
+	blocks := observer.NewBackground(ctx)
+	blocks.Go(func(ctx context.Context) { r.chain.Run(ctx, connect) })
+	return blocks
+}
+
+// runEpochs runs at least EpochCount epochs. A chain-paced scenario can add more.
+func (r *run) runEpochs(ctx context.Context, o *observer.Observer, report *observer.Report) error {
+	injector := faults.NewInjector(o, r.launcher, r.Seed)
+	runEpoch := func(ctx context.Context, period chain.BeaconPeriod) (*chain.Announcement, error) {
+		plan, err := r.prepareEpoch(ctx, injector, len(r.epochs))
+		if err != nil {
+			return nil, err
+		}
+		plan.BeaconPeriod = period
+		return r.runEpoch(ctx, o, plan, report)
+	}
+	for len(r.epochs) < r.EpochCount {
+		_, err := runEpoch(ctx, r.announcedPeriod)
+		if err == nil && len(r.epochs) == 1 && r.hasChainScenario() && hasKey(report.Epochs[0]) {
+			err = r.Scenario.RunChainFaults(ctx, injector, r.chain, runEpoch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) runEpoch(ctx context.Context, o *observer.Observer, plan observer.Plan, report *observer.Report) (*chain.Announcement, error) {
+	result, err := o.RunEpoch(ctx, plan)
+	if result != nil {
+		report.Epochs = append(report.Epochs, result.Report)
+	}
+	if err != nil {
+		return nil, err
+	}
+	finished := finishedEpoch{result.Announcement, result.Announcement.EpochStart}
+	if result.Announcement.IsChainPaced() {
+		finished.start = time.Now()
+	}
+	r.chain.AdoptResult(result)
+	r.epochs = append(r.epochs, finished)
+	return result.Announcement, nil
 }
 
 func (r *run) isStopped(node manifest.Node) bool { return !r.launcher.IsRunning(node) }
@@ -165,7 +213,7 @@ func (r *run) prepareEpoch(ctx context.Context, injector *faults.Injector, epoch
 	}
 	r.pastMembers = append(r.pastMembers, manifest.Subtract(members, r.pastMembers)...)
 	switch {
-	case r.Scenario != nil && epochIndex == 0:
+	case r.Scenario != nil && epochIndex == 0 && !r.hasChainScenario():
 		plan.TranscriptCount = len(members)
 		plan.InjectFaults, err = r.Scenario.Prepare(ctx, injector, members)
 	case r.OfflineCount > 0:

@@ -35,6 +35,8 @@ type Scenario struct {
 	setUp func(*script, context.Context) error
 	// run begins in phase, and removes every fault before it returns.
 	run func(*script, context.Context) error
+	// chainSteps replace setUp and run in a chain-paced scenario.
+	chainSteps []chainStep
 }
 
 var scenarios = []Scenario{
@@ -64,6 +66,12 @@ var scenarios = []Scenario{
 	{Name: seedsGoneName, NeedsNamespaces: true, setUp: (*script).killSeeds, run: (*script).recoverWithoutSeeds},
 	{Name: "handover", ChecksHandover: true, run: (*script).moveMinority},
 	{Name: "random", NeedsNamespaces: true, run: (*script).runRandomSchedule},
+	{Name: "chain-lagging", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: laggingSteps},
+	{Name: "chain-dead", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: deadSteps},
+	{Name: "chain-replay", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: replaySteps},
+	{Name: "chain-halt", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: haltSteps},
+	{Name: "chain-mistaken-release", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: mistakenReleaseSteps},
+	{Name: "pacing-change", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: pacingChangeSteps},
 }
 
 // ListScenarios returns the name of every scenario, with each phase unless the scenario has a default one.
@@ -92,7 +100,7 @@ func ParseScenario(text string) (*Scenario, error) {
 	switch {
 	case !hasPhase:
 	case scenario.isPhaseFixed:
-		return nil, fmt.Errorf("scenario %q begins before the announcement and accepts no phase, got %q", name, phase)
+		return nil, fmt.Errorf("scenario %q begins outside the ceremony and accepts no phase, got %q", name, phase)
 	case !slices.Contains(triggerPhases, api.Phase(phase)):
 		return nil, fmt.Errorf("phase is %q, expected one of %q", phase, triggerPhases)
 	default:

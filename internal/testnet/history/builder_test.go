@@ -37,10 +37,16 @@ type builder struct {
 	ceremonyID   chain.Hash
 	commitments  []chain.Point
 	shares       []dkg.Share
+	// period is that of later announcements. Unless it is 0, they have version 2.
+	period chain.BeaconPeriod
 }
 
 func newBuilder(t testing.TB, externalFaults bool) *builder {
-	b := &builder{t: t}
+	return newBuilderWithPeriod(t, externalFaults, 0)
+}
+
+func newBuilderWithPeriod(t testing.TB, externalFaults bool, period chain.BeaconPeriod) *builder {
+	b := &builder{t: t, period: period}
 	for node := range nonMember + 1 {
 		b.keys = append(b.keys, keyfile.FromSeed([32]byte{byte(node)}))
 	}
@@ -96,6 +102,10 @@ func (b *builder) addFault(kind FaultKind, startSecond, endSecond int, nodes ...
 func (b *builder) announceEpoch(second int, epoch uint64, members []*keyfile.Key) *chain.Announcement {
 	deadline := toTime(second + deadlineSecond)
 	draft := chain.Announcement{Epoch: epoch, CeremonyStart: toTime(second + startSecond), CeremonyDeadline: deadline, EpochStart: deadline}
+	if b.period != 0 {
+		draft.ProtocolVersion = chain.ProtocolVersion2
+		draft.BeaconPeriod = b.period
+	}
 	for _, key := range members {
 		draft.Members = append(draft.Members, key.Validator())
 	}

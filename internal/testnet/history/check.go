@@ -28,7 +28,7 @@ const (
 	maxListedViolations = 20
 )
 
-// Guarantee names one of the ten guarantees.
+// Guarantee names a guarantee.
 type Guarantee string
 
 // The guarantees, as docs/guarantees.md states them.
@@ -43,6 +43,7 @@ const (
 	CompleteMesh      Guarantee = "G8"
 	LiveBeacon        Guarantee = "G9"
 	StableRounds      Guarantee = "G10"
+	ReleasedRounds    Guarantee = "G11"
 )
 
 func compareGuarantees(a, b Guarantee) int {
@@ -120,6 +121,7 @@ func checkRecord(decoded *record) *Result {
 		e.checkDurableMessages()
 		e.checkNoExclusion()
 		e.checkStableRounds()
+		e.checkReleasedRounds()
 	}
 	c.checkAddressOrder()
 	c.checkAddressDelivery()
@@ -141,7 +143,7 @@ func (c *checker) assert(guarantee Guarantee, holds bool, format string, argumen
 	}
 }
 
-// epochChecker checks G1 to G6 and G10 for one epoch.
+// epochChecker checks G1 to G6, G10 and G11 for one epoch.
 type epochChecker struct {
 	*checker
 	*epochRecord

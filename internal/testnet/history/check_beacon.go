@@ -12,6 +12,9 @@ import (
 // minPruningSuccessorCount later epochs with a key must start before rounds are pruned, at the lowest --retain-epochs.
 const minPruningSuccessorCount = 2
 
+// roundSyncLimit is the longest time from a round's arrival until it is on disk.
+const roundSyncLimit = 10 * time.Second
+
 // checkStableRounds checks G10: a served round is valid, which makes it unique, and is later reported neither as unknown
 // nor as pruned too early. The parameters that give its due time never change.
 func (e *epochChecker) checkStableRounds() {
@@ -25,7 +28,8 @@ func (e *epochChecker) checkStableRounds() {
 			e.assertValidRound(reply.instance, number, *reply.value)
 			for _, later := range replies[reply.instance] {
 				if isOnSameDisk(e.faults, reply, later) {
-					e.assert(StableRounds, later.status != http.StatusNotFound, "%s served round %d, and later did not know it", reply.instance, number)
+					e.assert(StableRounds, later.status != http.StatusNotFound || e.mayHaveLostMark(reply, later),
+						"%s served round %d, and later did not know it", reply.instance, number)
 					e.assert(StableRounds, later.status != http.StatusGone || e.mayBePruned(later.node, later.end),
 						"%s served round %d, and reported it as pruned before %d later epochs with a key had started", reply.instance, number, minPruningSuccessorCount)
 				}
@@ -41,13 +45,21 @@ func (e *epochChecker) checkStableRounds() {
 	}
 }
 
+// mayHaveLostMark reports whether the node crashed before it had synced a served round of a chain-paced epoch, and may
+// not have learned of that round again at the later call.
+func (e *epochChecker) mayHaveLostMark(served, later observation[api.BeaconRound]) bool {
+	return e.announcement.IsChainPaced() &&
+		e.faults.hasFault(served.node, served.start, served.end.Add(roundSyncLimit), FaultDown, FaultExternal, faultUnreachable) &&
+		e.faults.hasFault(later.node, later.start.Add(-ReactionTimeLimit), later.end)
+}
+
 // mayBePruned reports whether enough later epochs may have had a key, and have started on node's clock, by the given time.
 // A cancelled one counts, because its cancellation does not undo the pruning.
 func (e *epochChecker) mayBePruned(node chain.ValidatorID, at time.Time) bool {
 	epochs, successorCount := e.listEpochsDescending(), 0
 	hadWrongClock := e.faults.hasFault(node, time.Time{}, at, FaultWrongClock)
 	for _, later := range epochs[:slices.Index(epochs, e.epochRecord)] {
-		if !later.isKeyless() && (hadWrongClock || !later.announcement.EpochStart.After(at.Add(clockTolerance))) {
+		if !later.isKeyless() && ((hadWrongClock && !later.announcement.IsChainPaced()) || later.mayHaveStartedWithKey(at.Add(clockTolerance))) {
 			successorCount++
 		}
 	}
@@ -88,17 +100,27 @@ func (c *checker) checkLiveBeacon() {
 	}
 	for _, epoch := range c.epochs {
 		for number, instances := range epoch.rounds {
-			dueAt, isKnown := epoch.computeDueTime(number)
 			for _, replies := range instances {
 				for _, reply := range replies {
-					isDecided := reply.value != nil || (reply.status != http.StatusGone && reply.start.Sub(dueAt) > ReactionTimeLimit)
-					if isKnown && isDecided && c.findRunningBeacon(reply.node, dueAt, dueAt, reply.end) == epoch {
+					if c.isRoundRequired(epoch, number, reply) {
 						c.assert(LiveBeacon, reply.value != nil, "%s does not serve round %d of epoch %d (status %d)", reply.instance, number, epoch.announcement.Epoch, reply.status)
 					}
 				}
 			}
 		}
 	}
+}
+
+func (c *checker) isRoundRequired(epoch *epochRecord, number uint64, reply observation[api.BeaconRound]) bool {
+	if reply.status == http.StatusGone {
+		return false
+	}
+	if epoch.announcement.IsChainPaced() {
+		return number <= c.findDueRound(epoch, reply.node, reply.start, reply.end)
+	}
+	dueAt, isKnown := epoch.computeDueTime(number)
+	isDecided := reply.value != nil || reply.start.Sub(dueAt) > ReactionTimeLimit
+	return isKnown && isDecided && c.findRunningBeacon(reply.node, dueAt, dueAt, reply.end) == epoch
 }
 
 func (c *checker) checkLatestRound(reply observation[api.Round]) {
@@ -110,28 +132,32 @@ func (c *checker) checkLatestRound(reply observation[api.Round]) {
 	if info := active.findBeaconInfo(); isCurrent && info != nil {
 		isCurrent = reply.start.Sub(reply.value.Time) <= time.Duration(2*info.Period)*time.Second+clockTolerance
 	}
+	if isCurrent && active.announcement.IsChainPaced() {
+		isCurrent = reply.value.Round >= c.findDueRound(active, reply.node, reply.start, reply.end)
+	}
 	c.assert(LiveBeacon, isCurrent, "%s serves no current round of the active epoch %d (status %d)", reply.instance, active.announcement.Epoch, reply.status)
 }
 
 // findRunningBeacon returns the epoch that was certainly active on node from start to end. It returns nil unless node and
 // a threshold of that epoch's share holders were fault-free for long enough before start, and until repliedAt.
 func (c *checker) findRunningBeacon(node chain.ValidatorID, start, end, repliedAt time.Time) *epochRecord {
-	active, later := c.findEligibleEpoch(node, start, repliedAt)
-	connectedSince := start.Add(-GossipTimeLimit)
-	if active == nil || c.faults.hasFault(node, connectedSince, repliedAt) || slices.ContainsFunc(later, func(epoch *epochRecord) bool {
-		return !epoch.announcement.EpochStart.After(end) && !epoch.isKeyless()
-	}) {
+	active, _ := c.findEligibleEpoch(node, start, repliedAt)
+	if active == nil || c.faults.hasFault(node, start.Add(-GossipTimeLimit), repliedAt) || c.mayBeSuperseded(active, end) ||
+		len(c.findSigners(active, start, repliedAt)) < active.announcement.Threshold {
 		return nil
 	}
-	signerCount := 0
-	for _, views := range active.views {
+	return active
+}
+
+// findSigners returns the members that held their share at start, and were fault-free for long enough before, and until end.
+func (c *checker) findSigners(epoch *epochRecord, start, end time.Time) map[chain.ValidatorID]bool {
+	signers := map[chain.ValidatorID]bool{}
+	for _, views := range epoch.views {
 		success, hasShare := findFirst(views, api.StateSucceeded)
-		if hasShare && success.end.Before(start) && !c.faults.hasFault(success.node, connectedSince, repliedAt) &&
-			!c.faults.hasFault(success.node, success.end, repliedAt, FaultDiskLost) {
-			if signerCount++; signerCount == active.announcement.Threshold {
-				return active
-			}
+		if hasShare && success.end.Before(start) && !c.faults.hasFault(success.node, start.Add(-GossipTimeLimit), end) &&
+			!c.faults.hasFault(success.node, success.end, end, FaultDiskLost) {
+			signers[success.node] = true
 		}
 	}
-	return nil
+	return signers
 }

@@ -151,6 +151,9 @@ func (e *epochChecker) checkNoExclusion() {
 		if !hasSuccess || view.value.state == api.StateSucceeded || e.announcement.ShareIndex(view.node) == 0 || e.mayBeCancelledAt(view.end) {
 			continue
 		}
+		if view.value.state == api.StateCertified && e.announcement.ProtocolVersion >= chain.ProtocolVersion2 && e.mayBeSuperseded(e.epochRecord, view.end) {
+			continue // The share of an ended epoch is obtained only when it is needed.
+		}
 		limit := GossipTimeLimit
 		if view.value.state == api.StateCertified {
 			limit += ceremonyTimeout // The member must still verify every dealing.

@@ -208,10 +208,12 @@ var violationCases = map[string]violationCase{
 	}, nil},
 }
 
-func TestCheckerReportsEachViolation(t *testing.T) {
-	for name, testCase := range violationCases {
+func TestCheckerReportsEachViolation(t *testing.T) { runViolationCases(t, violationCases, 0) }
+
+func runViolationCases(t *testing.T, cases map[string]violationCase, period chain.BeaconPeriod) {
+	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
-			b := newBuilder(t, false)
+			b := newBuilderWithPeriod(t, false, period)
 			testCase.build(b)
 			result := b.checkHistory()
 			if result.Err() == nil || !slices.ContainsFunc(result.Violations, func(violation Violation) bool {

@@ -1,5 +1,5 @@
 // Package history records the API calls made to a network and the faults injected into it, and checks such a
-// record against the guarantees G1 to G10.
+// record against the guarantees G1 to G11.
 //
 // The checker reads nothing but the record, and imports none of the protocol's state machines. It assumes
 // that every node runs the unmodified program, and that all clocks agree within a second.

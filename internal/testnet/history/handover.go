@@ -24,14 +24,40 @@ func (c *checker) listEpochsDescending() []*epochRecord {
 // end. It also returns the epochs after it, or all if there is none.
 func (c *checker) findEligibleEpoch(node chain.ValidatorID, start, end time.Time) (eligible *epochRecord, later []*epochRecord) {
 	for _, epoch := range c.listEpochsDescending() {
-		keyAt, hasKey := epoch.keyHeldAt[node]
-		if hasKey && keyAt.Before(start) && !epoch.announcement.EpochStart.After(start) && !epoch.mayBeCancelledAt(end) &&
-			!c.faults.hasFault(node, keyAt, end, FaultDiskLost, FaultDuplicate) {
+		if c.isKnownEligible(epoch, node, start, end) && c.isKnownStarted(epoch, node, start, end) {
 			return epoch, later
 		}
 		later = append(later, epoch)
 	}
 	return nil, later
+}
+
+func (c *checker) isKnownEligible(epoch *epochRecord, node chain.ValidatorID, start, end time.Time) bool {
+	keyAt, hasKey := epoch.keyHeldAt[node]
+	return hasKey && keyAt.Before(start) && !epoch.mayBeCancelledAt(end) && !c.faults.hasFault(node, keyAt, end, FaultDiskLost, FaultDuplicate)
+}
+
+// isKnownStarted reports whether an eligible epoch had started on node by start, and stayed so until end.
+func (c *checker) isKnownStarted(epoch *epochRecord, node chain.ValidatorID, start, end time.Time) bool {
+	if !epoch.announcement.IsChainPaced() {
+		return !epoch.announcement.EpochStart.After(start)
+	}
+	return slices.ContainsFunc(epoch.roundServedAt[node], func(servedAt time.Time) bool {
+		return servedAt.Before(start) && !c.faults.hasFault(node, servedAt, end, FaultDiskLost, FaultDuplicate)
+	})
+}
+
+// mayHaveStartedWithKey reports whether the epoch can have been active on a node with the right clock by the given time.
+func (e *epochRecord) mayHaveStartedWithKey(at time.Time) bool {
+	if e.announcement.IsChainPaced() {
+		return !e.isKeyless() && e.mayHaveRound(1, at)
+	}
+	return !e.isKeyless() && !e.announcement.EpochStart.After(at)
+}
+
+func (c *checker) mayBeSuperseded(epoch *epochRecord, at time.Time) bool {
+	epochs := c.listEpochsDescending()
+	return slices.ContainsFunc(epochs[:slices.Index(epochs, epoch)], func(later *epochRecord) bool { return later.mayHaveStartedWithKey(at) })
 }
 
 // requiresMesh reports whether node must have kept the mesh of epoch from start to end.
@@ -41,7 +67,7 @@ func (c *checker) requiresMesh(epoch *epochRecord, node chain.ValidatorID, start
 		if other == epoch {
 			return !epoch.mayBeCancelledAt(end)
 		}
-		if other == nil || (!other.announcement.EpochStart.After(end) && (epoch != eligible || !other.isKeyless())) {
+		if other == nil || other.mayHaveStartedWithKey(end) || (epoch != eligible && !other.announcement.EpochStart.After(end)) {
 			break
 		}
 	}

@@ -101,16 +101,19 @@ func (r *reader) addCall(call *Call) error {
 		}
 		r.faults.apply(Fault{At: r.lastRepliedAt[call.Node], Kind: faultUnreachable, Nodes: []chain.ValidatorID{call.Node}, Ended: call.Error == ""})
 	}
-	if call.Error != "" {
+	suffix, isEpochCall := strings.CutPrefix(call.Path, "/v1/epochs/")
+	numberText, resource, _ := strings.Cut(suffix, "/")
+	// A release without a reply may have taken effect.
+	if call.Error != "" && resource != releaseResource {
 		return nil
 	}
 	if call.Repeated {
 		call.Reply = r.previousReplies[call.getReplyKey()]
+	} else if call.Error == "" {
+		r.previousReplies[call.getReplyKey()] = call.Reply
 	}
-	r.previousReplies[call.getReplyKey()] = call.Reply
 
-	if suffix, ok := strings.CutPrefix(call.Path, "/v1/epochs/"); ok {
-		numberText, resource, _ := strings.Cut(suffix, "/")
+	if isEpochCall {
 		number, err := strconv.ParseUint(numberText, 10, 64)
 		if err != nil {
 			return fmt.Errorf("path %q has no epoch number", call.Path)
@@ -137,6 +140,9 @@ func (r *reader) addEpochCall(number uint64, resource string, call *Call) error 
 		if epoch.rounds[round] == nil {
 			epoch.rounds[round] = series[api.BeaconRound]{}
 		}
+		if call.Status == http.StatusOK {
+			epoch.roundServedAt[call.Node] = append(epoch.roundServedAt[call.Node], call.End)
+		}
 		return addReply(epoch.rounds[round], call)
 	}
 	switch resource {
@@ -144,6 +150,8 @@ func (r *reader) addEpochCall(number uint64, resource string, call *Call) error 
 		if epoch.announcement == nil && call.Status == http.StatusOK {
 			return json.Unmarshal(call.Reply, &epoch.announcement)
 		}
+	case releaseResource:
+		return epoch.addRelease(call)
 	case "beacon/info":
 		return addReply(epoch.beaconInfos, call)
 	case "":

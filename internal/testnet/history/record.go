@@ -51,13 +51,14 @@ type epochView struct {
 	qualified, disqualified      []chain.ValidatorID
 	hasConfirmed                 bool
 	confirmedCount, abortedCount int
+	releaseMark                  uint64
 }
 
 func newEpochView(node chain.ValidatorID, epoch api.Epoch) epochView {
 	view := epochView{
 		state: epoch.State, ceremonyID: epoch.CeremonyID, dealingHash: epoch.DealingHash,
 		groupKey: epoch.GroupKey, publicShare: epoch.PublicShare, shareIndex: epoch.ShareIndex,
-		commitments: epoch.Commitments, qualified: epoch.Qualified, disqualified: epoch.Disqualified,
+		commitments: epoch.Commitments, qualified: epoch.Qualified, disqualified: epoch.Disqualified, releaseMark: epoch.ReleasedRound,
 	}
 	for _, member := range epoch.Members {
 		if member.Confirmed {
@@ -98,6 +99,10 @@ type epochRecord struct {
 	evidence    series[api.EvidenceReply]
 	beaconInfos series[api.BeaconInfo]
 	rounds      map[uint64]series[api.BeaconRound]
+	// roundServedAt holds the times at which each node served one of rounds.
+	roundServedAt map[chain.ValidatorID][]time.Time
+	// releases holds each node's releases that it did not refuse.
+	releases map[chain.ValidatorID][]release
 	// cancelledAt is when the first cancellation was sent to any node.
 	cancelledAt time.Time
 
@@ -146,7 +151,7 @@ func (r *record) getEpoch(number uint64) *epochRecord {
 		r.epochs[number] = &epochRecord{
 			announcedAt: map[chain.ValidatorID]time.Time{}, views: series[epochView]{}, certificates: series[chain.Certificate]{},
 			signatures: series[partialSignature]{}, transcripts: series[api.TranscriptReply]{}, evidence: series[api.EvidenceReply]{},
-			ownMessages: series[[]api.SignedMessage]{},
+			ownMessages: series[[]api.SignedMessage]{}, releases: map[chain.ValidatorID][]release{}, roundServedAt: map[chain.ValidatorID][]time.Time{},
 			beaconInfos: series[api.BeaconInfo]{}, rounds: map[uint64]series[api.BeaconRound]{}, keyHeldAt: map[chain.ValidatorID]time.Time{},
 		}
 	}

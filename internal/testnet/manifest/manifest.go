@@ -59,6 +59,9 @@ func CollectIDs(nodes []Node) []chain.ValidatorID {
 type Manifest struct {
 	ChainID string `json:"chain_id"`
 	Nodes   []Node `json:"nodes"`
+	// ProtocolVersion and BeaconPeriod, if set, are the defaults of `tuvara testnet observe`.
+	ProtocolVersion uint32             `json:"protocol_version,omitzero"`
+	BeaconPeriod    chain.BeaconPeriod `json:"beacon_period,omitzero"`
 	// Token authorizes PUT and POST calls on every node.
 	Token string `json:"-"`
 
@@ -120,7 +123,12 @@ func Generate(directory string, network chain.Network, nodes []Node) (*Manifest,
 	if err := os.WriteFile(m.TokenPath(), []byte(m.Token+"\n"), 0o600); err != nil {
 		return nil, err
 	}
-	return m, WriteJSON(filepath.Join(directory, manifestFileName), m)
+	return m, m.WriteFile()
+}
+
+// WriteFile replaces the manifest in the network's directory.
+func (m *Manifest) WriteFile() error {
+	return WriteJSON(filepath.Join(m.directory, manifestFileName), m)
 }
 
 // validateParameters applies the network file's rules to the chain ID and the durations before any key exists.

@@ -1,6 +1,7 @@
 package multihost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
@@ -31,6 +33,12 @@ type ObserveConfig struct {
 	// FailingProposerCount is the number of first proposers of the second agreement that may fail.
 	FailingProposerCount int
 	TranscriptCount      int
+	// ProtocolVersion and BeaconPeriod default to those of Manifest, and then to version 2 and the network file's period.
+	ProtocolVersion uint32
+	BeaconPeriod    chain.BeaconPeriod
+	// FinalBlockCount blocks follow the adoption of the last chain-paced epoch, each after BlockInterval.
+	FinalBlockCount int
+	BlockInterval   time.Duration
 
 	LeadTime, CeremonyTimeout                          time.Duration
 	PollInterval, DiscoveryTimeout, UnreachableTimeout time.Duration
@@ -45,6 +53,8 @@ func (c *ObserveConfig) validate() error {
 		return fmt.Errorf("--epochs is %d, expected at least 1", c.EpochCount)
 	case c.FailingProposerCount < 0 || c.FailingProposerCount >= c.CommitteeSize:
 		return fmt.Errorf("--failing-proposers is %d, expected 0 to %d", c.FailingProposerCount, c.CommitteeSize-1)
+	case c.FinalBlockCount < 0:
+		return fmt.Errorf("--final-blocks is %d, expected at least 0", c.FinalBlockCount)
 	case c.TranscriptCount < 0:
 		return fmt.Errorf("--transcripts is %d, expected at least 0", c.TranscriptCount)
 	}
@@ -57,8 +67,23 @@ func (c *ObserveConfig) validate() error {
 	return errors.Join(
 		requirePositive("--lead-time", c.LeadTime), requirePositive("--ceremony-timeout", c.CeremonyTimeout),
 		requirePositive("--poll-interval", c.PollInterval), requirePositive("--discovery-timeout", c.DiscoveryTimeout),
-		requirePositive("--unreachable-timeout", c.UnreachableTimeout),
+		requirePositive("--unreachable-timeout", c.UnreachableTimeout), requirePositive("--block-interval", c.BlockInterval),
 	)
+}
+
+// selectBeaconPeriod returns the period of the announcements, which is 0 in protocol version 1.
+func (c *ObserveConfig) selectBeaconPeriod() (chain.BeaconPeriod, error) {
+	network, err := chain.LoadNetwork(c.Manifest.NetworkPath())
+	if err != nil {
+		return 0, err
+	}
+	networkPeriod := chain.BeaconPeriod(network.BeaconPeriod)
+	version := cmp.Or(c.ProtocolVersion, c.Manifest.ProtocolVersion, chain.ProtocolVersion2)
+	period := cmp.Or(c.BeaconPeriod, c.Manifest.BeaconPeriod, networkPeriod)
+	if version == chain.ProtocolVersion && period > 0 && period != networkPeriod {
+		return 0, fmt.Errorf("--beacon-period is %s, but protocol version 1 uses the network file's %s", period, networkPeriod)
+	}
+	return observer.SelectBeaconPeriod(version, period)
 }
 
 func (c *ObserveConfig) formatOutputPath(epoch uint64, suffix string) string {
@@ -75,6 +100,10 @@ func Observe(ctx context.Context, config ObserveConfig, progress *observer.Progr
 	if err != nil {
 		return nil, fmt.Errorf("--down: %w", err)
 	}
+	config.BeaconPeriod, err = config.selectBeaconPeriod()
+	if err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(config.OutputDirectory, 0o755); err != nil {
 		return nil, err
 	}
@@ -86,18 +115,55 @@ func Observe(ctx context.Context, config ObserveConfig, progress *observer.Progr
 			if report.TimeToTablesSeconds, err = o.WaitForTables(ctx, running, config.DiscoveryTimeout); err != nil {
 				return err
 			}
-			for epochIndex := range config.EpochCount {
-				result, err := config.runEpoch(ctx, o, epochIndex, down)
-				if result != nil {
-					report.Epochs = append(report.Epochs, result.Report)
-					err = errors.Join(err, manifest.WriteJSON(config.formatOutputPath(result.Report.Epoch, "result.json"), result))
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
+			return config.runEpochs(ctx, o, report, down)
 		})
+}
+
+func (c *ObserveConfig) runEpochs(ctx context.Context, o *observer.Observer, report *observer.Report, down []manifest.Node) error {
+	blocks, background := observer.NewChain(c.Manifest.Nodes, c.BlockInterval), observer.NewBackground(ctx)
+	defer background.Stop()
+	background.Go(func(ctx context.Context) { blocks.Run(ctx, o.Connect) })
+	for epochIndex := range c.EpochCount {
+		result, err := c.runEpoch(ctx, o, epochIndex, down)
+		if result != nil {
+			report.Epochs = append(report.Epochs, result.Report)
+			err = errors.Join(err, manifest.WriteJSON(c.formatOutputPath(result.Report.Epoch, "result.json"), result))
+		}
+		if err != nil {
+			return err
+		}
+		blocks.AdoptResult(result)
+	}
+	if c.BeaconPeriod != chain.ChainPaced {
+		return nil
+	}
+	if err := blocks.WaitForBlocks(ctx, c.FinalBlockCount); err != nil {
+		return err
+	}
+	blocks.SetHalted(true)
+	return readReleasedRounds(ctx, o, report, blocks, down)
+}
+
+// readReleasedRounds reads from nodes that reply now, because another program may have stopped any of them.
+func readReleasedRounds(ctx context.Context, o *observer.Observer, report *observer.Report, blocks *observer.Chain, down []manifest.Node) error {
+	var readers []manifest.Node
+	for _, node := range manifest.Subtract(o.Manifest.SelectEvenly(observer.BeaconReaderCount), down) {
+		if o.Connect(node).CheckLive(ctx) == nil {
+			readers = append(readers, node)
+		}
+	}
+	if len(readers) == 0 {
+		return errors.New("none of the nodes from which the rounds are read replies")
+	}
+	for _, index := range report.ListRetainedEpochs() {
+		epoch := &report.Epochs[index]
+		roundCount := blocks.CountRounds(epoch.Epoch)
+		if err := o.ReadReleasedRounds(ctx, epoch.Epoch, 1, roundCount, readers, func(api.BeaconRound) {}); err != nil {
+			return err
+		}
+		epoch.RoundCount = roundCount
+	}
+	return nil
 }
 
 func (c *ObserveConfig) runEpoch(ctx context.Context, o *observer.Observer, epochIndex int, down []manifest.Node) (*observer.EpochResult, error) {

@@ -61,10 +61,15 @@ func (w *Watch) getTimeToMesh() (slowest time.Duration) {
 }
 
 // RecordHandover waits until the announced epoch has started and the nodes have had time to close their
-// connections to departed members. It then reads the peers of nodes into the history, for the checker.
+// connections to departed members. It then reads the peers of nodes into the history, for the checker. A
+// chain-paced epoch must have started already.
 func (o *Observer) RecordHandover(ctx context.Context, announcement *chain.Announcement, nodes []manifest.Node) error {
-	o.Progress.Printf("waiting %s for the start of epoch %d", time.Until(announcement.EpochStart).Round(time.Second), announcement.Epoch)
-	if err := Sleep(ctx, time.Until(announcement.EpochStart)+history.ReactionTimeLimit+time.Second); err != nil {
+	var delay time.Duration
+	if !announcement.IsChainPaced() {
+		delay = time.Until(announcement.EpochStart)
+	}
+	o.Progress.Printf("waiting %s for the start of epoch %d", delay.Round(time.Second), announcement.Epoch)
+	if err := Sleep(ctx, delay+history.ReactionTimeLimit+time.Second); err != nil {
 		return err
 	}
 	err := ForEach(nodes, func(_ int, node manifest.Node) error {

@@ -1,5 +1,5 @@
 // Package observer drives a running test network through its HTTP API, as the validators' chain nodes
-// would: it announces epochs, follows the ceremonies and verifies their results.
+// would: it announces epochs, releases rounds, follows the ceremonies and verifies their results.
 //
 // It relays nothing between nodes and decides nothing for them. Every call is recorded in the history and
 // has a timeout, and a node that does not reply never delays the calls to another.
@@ -54,7 +54,7 @@ func New(config Config) *Observer {
 		addresses[node.ID()] = &addressState{node: node}
 	}
 	return &Observer{Config: config, addresses: addresses, transport: &http.Transport{
-		DialContext: dialer.DialContext, MaxIdleConnsPerHost: 1, IdleConnTimeout: requestTimeout, DisableCompression: true,
+		DialContext: dialer.DialContext, MaxIdleConnsPerHost: 2, IdleConnTimeout: requestTimeout, DisableCompression: true,
 	}}
 }
 

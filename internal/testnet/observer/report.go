@@ -29,6 +29,19 @@ func (r *Report) HasFailedEpoch() bool {
 	return slices.ContainsFunc(r.Epochs, func(epoch EpochReport) bool { return epoch.Outcome != api.StateSucceeded })
 }
 
+// maxReadEpochCount is the default of --retain-epochs. The nodes may have pruned the rounds of earlier epochs.
+const maxReadEpochCount = 28
+
+// ListRetainedEpochs returns the indexes in Epochs of the epochs whose rounds can be read.
+func (r *Report) ListRetainedEpochs() (indexes []int) {
+	for index, epoch := range r.Epochs {
+		if epoch.Outcome == api.StateSucceeded {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes[max(0, len(indexes)-maxReadEpochCount):]
+}
+
 // EpochReport summarizes one epoch. Times run to the slowest running member.
 type EpochReport struct {
 	Epoch uint64 `json:"epoch"`
