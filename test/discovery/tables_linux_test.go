@@ -57,7 +57,7 @@ func TestJoinerFetchesFullTable(t *testing.T) {
 			n.registerStoppedValidators(t, *tableSize-len(n.Nodes), seeds)
 			_, err := n.StartNodes(ctx, seeds)
 			require.NoError(t, err)
-			tables := tablesCommand{Dir: n.Directory, Host: joiner[0].Host, PollInterval: n.PollInterval, Timeout: localnet.Timeout, Follow: 20 * time.Second}
+			tables := tablesCommand{Dir: n.Directory, Host: joiner[0].Host, PollInterval: n.PollInterval, Timeout: localnet.Timeout, Follow: 10 * time.Second}
 			for _, disk := range []string{"empty", "full"} {
 				n.Launcher.Kill(joiner...)
 				startedAt := time.Now()

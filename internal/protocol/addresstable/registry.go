@@ -40,5 +40,11 @@ func (r Registry) findFirstRank(key uint64) int {
 // findRanks returns the half-open interval of ranks whose keys lie in keys.
 func (r Registry) findRanks(keys KeyRange) (start, end int) {
 	lastKey := keys.LastKey()
-	return r.findFirstRank(keys.FirstKey), sort.Search(len(r), func(rank int) bool { return Key(r[rank]) > lastKey })
+	start = r.findFirstRank(keys.FirstKey)
+	// Most ranges hold one key, so the search for the end starts at the start.
+	width := 1
+	for start+width < len(r) && Key(r[start+width]) <= lastKey {
+		width *= 2
+	}
+	return start, start + sort.Search(min(width, len(r)-start), func(offset int) bool { return Key(r[start+offset]) > lastKey })
 }

@@ -19,15 +19,14 @@ func (o EpochOutcome) toStamp() addresstable.Stamp {
 // certificateExchange tells peers which certificates the node holds for a window of epochs, and fetches better ones.
 // It leaves success certificates outside the window to the caller, which may be able to derive their epochs.
 type certificateExchange struct {
-	*environment
 	links    *linkSet
 	outcomes []EpochOutcome // ascending
 	fetcher  fetcher
 }
 
-func newCertificateExchange(links *linkSet) *certificateExchange {
-	c := &certificateExchange{environment: links.environment, links: links}
-	c.fetcher = fetcher{environment: c.environment, isLacking: c.lacksCertificate, request: c.requestCertificate}
+func newCertificateExchange(clock *stepClock, links *linkSet) *certificateExchange {
+	c := &certificateExchange{links: links}
+	c.fetcher = fetcher{clock: clock, isLacking: c.lacksCertificate, request: c.requestCertificate}
 	return c
 }
 
@@ -66,7 +65,8 @@ func (c *certificateExchange) isSuccessOutsideWindow(remote EpochOutcome) bool {
 }
 
 func (c *certificateExchange) sendOutcome(l *link, outcome EpochOutcome) {
-	if message := c.links.composeMessage(l); !slices.Contains(message.Outcomes, outcome) {
+	message := c.links.composeMessage(l)
+	if !slices.Contains(message.Outcomes, outcome) {
 		message.Outcomes = append(message.Outcomes, outcome)
 	}
 }
@@ -95,8 +95,8 @@ func (c *certificateExchange) requestCertificate(l *link, epoch uint64) {
 	message.CertificateRequests = append(message.CertificateRequests, epoch)
 }
 
-func (c *certificateExchange) receiveMessage(l *link, message *Message) {
-	work := &c.output.Certificates
+func (c *certificateExchange) receiveMessage(l *link, message *Message, work *CertificateWork) {
+	var offers []addresstable.Stamp
 	for _, remote := range message.Outcomes {
 		if held, _ := c.findOutcome(remote.Epoch); held.toStamp().Supersedes(remote.toStamp()) {
 			c.sendOutcome(l, held)
@@ -104,8 +104,9 @@ func (c *certificateExchange) receiveMessage(l *link, message *Message) {
 		if c.isSuccessOutsideWindow(remote) && !slices.Contains(work.OfferedEpochs, remote.Epoch) {
 			work.OfferedEpochs = append(work.OfferedEpochs, remote.Epoch)
 		}
-		c.fetcher.handleOffer(l, remote.toStamp())
+		offers = append(offers, remote.toStamp())
 	}
+	c.fetcher.handleOffers(l, offers, len(c.outcomes))
 	for _, epoch := range removeDuplicates(message.CertificateRequests) {
 		if held, _ := c.findOutcome(epoch); held.Outcome != "" {
 			work.RequestedEpochs = append(work.RequestedEpochs, epoch)

@@ -12,13 +12,16 @@ import (
 
 // committer batches writes: one commit is in flight at a time, and a pause follows it.
 type committer struct {
-	*environment
+	self       chain.ValidatorID
+	clock      *stepClock
 	durable    *addresstable.Table
 	staged     map[chain.ValidatorID]*addresstable.Entry
 	stagedOwn  *addresstable.Entry
 	deletesOwn bool
 	inFlight   *Commit
-	startedAt  time.Duration
+	// started is inFlight during the step that started it.
+	started   *Commit
+	startedAt time.Duration
 	// The pause ends at busyPauseEnd while the node is busy, and at pauseEnd otherwise.
 	pauseEnd, busyPauseEnd time.Duration
 	isBusy                 bool
@@ -36,7 +39,8 @@ func (c *committer) stageRecord(entry *addresstable.Entry) {
 }
 
 func (c *committer) stageOwnRecord(entry *addresstable.Entry) {
-	c.stagedOwn, c.deletesOwn = entry, false
+	c.stagedOwn = entry
+	c.deletesOwn = false
 	c.stageRecord(entry)
 }
 
@@ -44,6 +48,8 @@ func (c *committer) stageOwnDeletion() {
 	c.deletesOwn = true
 	c.scheduleCommit()
 }
+
+func (c *committer) setRegistry(registry addresstable.Registry) { c.durable.SetRegistry(registry) }
 
 func (c *committer) setBusy(isBusy bool) {
 	c.isBusy = isBusy
@@ -61,7 +67,7 @@ func (c *committer) scheduleCommit() {
 	case c.inFlight != nil:
 	case c.stagedOwn != nil || c.deletesOwn || c.staged[c.self] != nil:
 		// The push of an own record waits for its commit, and a contested one decides whether a restart is in standby.
-		c.deadline.ArmBy(c.now)
+		c.deadline.ArmBy(c.clock.now)
 	case len(c.staged) == 0:
 	case c.isBusy:
 		c.deadline.ArmBy(c.busyPauseEnd)
@@ -73,20 +79,26 @@ func (c *committer) scheduleCommit() {
 func (c *committer) startCommit() {
 	c.inFlight = &Commit{Entries: slices.Collect(maps.Values(c.staged)), Own: c.stagedOwn, DeletesOwn: c.deletesOwn}
 	addresstable.SortEntries(c.inFlight.Entries)
-	c.staged, c.stagedOwn, c.deletesOwn, c.startedAt = nil, nil, false, c.now
-	c.output.Commit = c.inFlight
+	c.staged = nil
+	c.stagedOwn = nil
+	c.deletesOwn = false
+	c.started = c.inFlight
+	c.startedAt = c.clock.now
 }
 
-// finishCommit makes the commit in flight visible, and returns it.
-func (c *committer) finishCommit() *Commit {
-	commit := c.inFlight
-	c.inFlight = nil
-	c.pauseEnd, c.busyPauseEnd = c.now+min(max(c.now-c.startedAt, minCommitPause), maxCommitPause), c.now+busyCommitPause
+func (c *committer) takeCommit() *Commit { return takeValue(&c.started) }
+
+// finishCommit makes the commit in flight visible. It returns its Own, and the entries that were new.
+func (c *committer) finishCommit() (own *addresstable.Entry, visible []*addresstable.Entry) {
+	commit, now := takeValue(&c.inFlight), c.clock.now
+	c.pauseEnd = now + min(max(now-c.startedAt, minCommitPause), maxCommitPause)
+	c.busyPauseEnd = now + busyCommitPause
 	for _, entry := range commit.Entries {
-		if c.durable.Put(entry) {
-			c.output.Visible = append(c.output.Visible, entry)
+		isNew := c.durable.Put(entry)
+		if isNew {
+			visible = append(visible, entry)
 		}
 	}
 	c.scheduleCommit()
-	return commit
+	return commit.Own, visible
 }

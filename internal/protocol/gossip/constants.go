@@ -80,6 +80,10 @@ const (
 	maxPushedRepairs = 8
 
 	fetchTimeout = 2 * time.Second
+	// fetchWindowSize records of the usual size are half of the backlog at which a peer ignores requests.
+	fetchWindowSize = 512
+	// maxOffersPerItem times the number of items bounds the queued offers of a link. Anti-entropy repeats the others.
+	maxOffersPerItem = 2
 	// meanTickInterval is the period of anti-entropy, of the liveness check and of redials. Most idle bytes are its.
 	meanTickInterval = 8 * time.Second
 	// defaultReplyTimeout is the shortest tick interval. A node that follows its IP waits less for a pong, because a

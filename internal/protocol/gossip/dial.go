@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,11 +27,17 @@ type pendingDial struct {
 
 // dialer keeps the outbound links.
 type dialer struct {
-	*environment
-	links *linkSet
-	tree  *pushTree
-	seeds []chain.Seed
+	self   chain.ValidatorID
+	clock  *stepClock
+	random *rand.Rand
+	table  tableReader
+	links  *linkSet
+	tree   *pushTree
+	seeds  []chain.Seed
 
+	assignedPeers []chain.ValidatorID
+	// started holds the dials of the current step.
+	started                 []Dial
 	pending                 map[chain.ValidatorID]pendingDial
 	deadline, hedgeDeadline timing.Deadline
 	failureCount            int
@@ -41,12 +48,24 @@ type dialer struct {
 	redialQueue []chain.ValidatorID
 }
 
-func newDialer(tree *pushTree, seeds []chain.Seed) *dialer {
-	d := &dialer{environment: tree.environment, links: tree.links, tree: tree, seeds: seeds, pending: map[chain.ValidatorID]pendingDial{}}
-	d.rotateAt = d.drawDeadline(meanRotationInterval)
-	d.deadline.ArmBy(d.now)
-	return d
+func (d *dialer) initialize() {
+	d.pending = map[chain.ValidatorID]pendingDial{}
+	d.rotateAt = d.clock.now + timing.DrawInterval(d.random, meanRotationInterval)
+	d.handleRegistryChange()
 }
+
+func (d *dialer) handleRegistryChange() {
+	registry := d.table.Registry()
+	d.assignedPeers = nil
+	for _, id := range registry {
+		if isAssigned(d.self, id, len(registry)) {
+			d.assignedPeers = append(d.assignedPeers, id)
+		}
+	}
+	d.deadline.ArmBy(d.clock.now)
+}
+
+func (d *dialer) takeDials() []Dial { return takeValue(&d.started) }
 
 func (d *dialer) listAddresses(id chain.ValidatorID) []string {
 	var addresses []string
@@ -83,8 +102,8 @@ func (d *dialer) completeDial(opened *link) {
 	if opened.purpose == purposeParent && d.tree.needsParent() {
 		d.tree.setParent(opened)
 	}
-	if opened.purpose == purposeRandom && d.now > d.rotateAt {
-		d.rotateAt = d.drawDeadline(meanRotationInterval)
+	if opened.purpose == purposeRandom && d.clock.now > d.rotateAt {
+		d.rotateAt = d.clock.now + timing.DrawInterval(d.random, meanRotationInterval)
 		d.closeOldestLinks(0, purposeSeed, purposeRedial)
 	}
 	d.closeSurplusLinks()
@@ -131,13 +150,13 @@ func (d *dialer) scheduleRedial() {
 
 // drawRetryTime applies capped exponential backoff with full jitter.
 func (d *dialer) drawRetryTime(failureCount int) time.Duration {
-	return d.now + 1 + time.Duration(d.random.Int64N(int64(timing.ComputeBackoff(initialDialBackoff, maxDialBackoff, failureCount))))
+	return d.clock.now + 1 + time.Duration(d.random.Int64N(int64(timing.ComputeBackoff(initialDialBackoff, maxDialBackoff, failureCount))))
 }
 
 // resumeDialing dials at once if the last attempt stopped because it found no candidate.
 func (d *dialer) resumeDialing() {
 	if !d.deadline.IsArmed() && d.needsLinks() {
-		d.deadline.ArmBy(d.now)
+		d.deadline.ArmBy(d.clock.now)
 	}
 }
 
@@ -145,7 +164,7 @@ func (d *dialer) needsLinks() bool { return d.countMissingRandomLinks() > 0 || d
 
 func (d *dialer) countMissingRandomLinks() int {
 	count := randomLinkCount - len(d.links.listOutboundLinks(purposeRandom))
-	if d.now > d.rotateAt {
+	if d.clock.now > d.rotateAt {
 		count++
 	}
 	return count
@@ -163,7 +182,7 @@ func (d *dialer) dialMissingLinks() {
 		d.startDial(candidate.Validator, purposeRandom)
 	}
 	for _, dial := range d.pending {
-		if dial.hedgeAt > d.now {
+		if dial.hedgeAt > d.clock.now {
 			d.hedgeDeadline.ArmBy(dial.hedgeAt)
 		}
 	}
@@ -188,7 +207,7 @@ func (d *dialer) seekParent() {
 	}
 	for count := 0; count < parentCandidateCount && candidate != nil; count++ {
 		d.startDial(candidate.Validator, purposeParent)
-		candidate = d.drawRecord(start, end, func(entry *addresstable.Entry) bool {
+		candidate = drawRecord(d.table, d.random, start, end, func(entry *addresstable.Entry) bool {
 			return d.canDial(entry.Validator) && !slices.Contains(d.tree.busyPeers, entry.Validator)
 		})
 	}
@@ -203,7 +222,7 @@ func (d *dialer) adoptParent(l *link) {
 func (d *dialer) countRecentDials(purpose dialPurpose) int {
 	count := 0
 	for _, dial := range d.pending {
-		if dial.purpose == purpose && dial.hedgeAt > d.now {
+		if dial.purpose == purpose && dial.hedgeAt > d.clock.now {
 			count++
 		}
 	}
@@ -216,16 +235,16 @@ func (d *dialer) drawCandidate() *addresstable.Entry {
 	registry := d.table.Registry()
 	if d.random.IntN(unassignedDialDivisor) > 0 {
 		var assigned []*addresstable.Entry
-		for rank, id := range registry {
-			if isAssigned(d.self, id, len(registry)) && d.table.GetByRank(rank) != nil && d.canDial(id) && !slices.Contains(d.redialQueue, id) {
-				assigned = append(assigned, d.table.GetByRank(rank))
+		for _, id := range d.assignedPeers {
+			if entry := d.table.Get(id); entry != nil && d.canDial(id) && !slices.Contains(d.redialQueue, id) {
+				assigned = append(assigned, entry)
 			}
 		}
 		if len(assigned) > 0 {
 			return assigned[d.random.IntN(len(assigned))]
 		}
 	}
-	return d.drawRecord(0, len(registry), func(entry *addresstable.Entry) bool { return d.canDial(entry.Validator) })
+	return drawRecord(d.table, d.random, 0, len(registry), func(entry *addresstable.Entry) bool { return d.canDial(entry.Validator) })
 }
 
 func (d *dialer) canDial(peer chain.ValidatorID) bool {
@@ -242,8 +261,8 @@ func (d *dialer) startDial(peer chain.ValidatorID, purpose dialPurpose) {
 }
 
 func (d *dialer) startDialAt(peer chain.ValidatorID, addresses []string, purpose dialPurpose) {
-	d.pending[peer] = pendingDial{purpose: purpose, hedgeAt: d.now + dialHedgeDelay + LagFactor*d.lag}
-	d.output.Dials = append(d.output.Dials, Dial{Peer: peer, Addresses: addresses})
+	d.pending[peer] = pendingDial{purpose: purpose, hedgeAt: d.clock.now + dialHedgeDelay + LagFactor*d.clock.lag}
+	d.started = append(d.started, Dial{Peer: peer, Addresses: addresses})
 }
 
 func (d *dialer) queueRedial(peer chain.ValidatorID, purpose dialPurpose) {

@@ -4,6 +4,9 @@
 // pushed along a spanning tree, announced on random links and repaired by anti-entropy. The tree only saves time and
 // packets: delivery does not depend on it. The node's own record belongs to packages standby and addressvote.
 //
+// The Machine routes each event to its parts. A part owns its state and its effects, and reads the clock and the table
+// through the references that its type lists.
+//
 // Invariants:
 //   - A record is visible only after it is synced, and is never replaced with a lower one.
 //   - The node's own record is synced before it is sent.

@@ -29,10 +29,11 @@ func TestFloodLeavesBoundedState(t *testing.T) {
 		machine.FinishStep()
 		lengths := []int{
 			len(machine.links.open), len(machine.dialer.pending), len(machine.committer.staged), len(machine.records.limits),
-			len(machine.records.waiting), len(machine.syncer.fetcher.queue), len(machine.spreader.pushQueue) / changeBurst,
+			len(machine.records.waiting), len(machine.syncer.fetcher.lastRequests), len(machine.spreader.pushQueue) / changeBurst,
 		}
-		for _, pending := range machine.syncer.fetcher.queue {
-			lengths = append(lengths, len(pending.alternatives))
+		lengths = append(lengths, len(machine.syncer.fetcher.sources))
+		for _, source := range machine.syncer.fetcher.sources {
+			lengths = append(lengths, source.countOffers())
 		}
 		if slices.Max(lengths) > len(gossiptest.IDs) || len(machine.spreader.log) > maxChangeLogLength {
 			t.Fatalf("step %d: queue lengths are %v, limit %d; the log has %d changes", step, lengths, len(gossiptest.IDs), len(machine.spreader.log))

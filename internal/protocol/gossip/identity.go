@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,12 +15,16 @@ import (
 
 // identity connects the node's own record to the links. It implements [standby.Host] and [addressvote.Host].
 type identity struct {
-	*environment
+	self      chain.ValidatorID
+	clock     *stepClock
+	random    *rand.Rand
+	table     tableReader
 	links     *linkSet
 	dialer    *dialer
 	records   *recordFilter
 	committer *committer
 
+	effects                IdentityEffects // of the current step
 	allowPrivateAddresses  bool
 	detector               *standby.Detector
 	vote                   *addressvote.Vote // nil unless the node follows its IP
@@ -43,32 +48,34 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 			addresses = config.StoredOwn.Addresses
 		}
 	}
-	i.detector, err = standby.NewDetector(i.instant, standby.Config{
+	i.detector, err = standby.NewDetector(i.clock.instant, standby.Config{
 		Key: config.Key, Nonce: config.Nonce, Rules: config.Rules, Random: i.random, Host: i, Addresses: addresses, OwnRecord: config.StoredOwn,
 	})
 	return err
 }
 
+func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) }
+
 func (i *identity) runTimers() {
-	if i.detector.Deadline.Expire(i.now) {
-		i.detector.Advance(i.instant)
+	if i.detector.Deadline.Expire(i.clock.now) {
+		i.detector.Advance(i.clock.instant)
 	}
-	if i.vote != nil && i.vote.Deadline.Expire(i.now) {
-		i.vote.Advance(i.now)
+	if i.vote != nil && i.vote.Deadline.Expire(i.clock.now) {
+		i.vote.Advance(i.clock.now)
 	}
 }
 
 // runTick keeps an outbound link in the family of each automatic address, since only such a link reports its change.
 func (i *identity) runTick() {
-	i.detector.HandleTick(i.instant)
-	if i.vote == nil || i.now < i.nextFamilyDialAt {
+	i.detector.HandleTick(i.clock.instant)
+	if i.vote == nil || i.clock.now < i.nextFamilyDialAt {
 		return
 	}
 	published, _ := i.GetPublished()
 	for _, address := range published {
 		endpoint, err := netip.ParseAddrPort(address)
 		if isIPv6 := endpoint.Addr().Is6(); err == nil && !i.links.hasLink(func(l *link) bool { return l.IsOutbound && l.RemoteIP.Is6() == isIPv6 }) {
-			i.nextFamilyDialAt = i.now + familyDialInterval
+			i.nextFamilyDialAt = i.clock.now + familyDialInterval
 			i.dialInFamily(isIPv6)
 		}
 	}
@@ -94,17 +101,18 @@ func (i *identity) sendGreeting(l *link) {
 func (i *identity) receiveMessage(l *link, message *Message) {
 	if message.Challenge != 0 {
 		reply := i.links.composeMessage(l)
-		reply.Proof, reply.IsPadded = i.detector.SignProof(message.Challenge), message.IsPadded
-		i.output.Cost += signatureCost
+		reply.Proof = i.detector.SignProof(message.Challenge)
+		reply.IsPadded = message.IsPadded
+		l.cost += signatureCost
 	}
 	if message.Proof != nil {
 		i.detector.HandleProof(l.Peer, message.Proof)
-		i.output.Cost += 2 * signatureCost
+		l.cost += 2 * signatureCost
 	}
 	// A report in another family than the link's is false, or the address of a translator that accepts no connections.
 	if ip := message.ObservedIP; i.vote != nil && ip.BitLen() == l.RemoteIP.BitLen() && !l.reportedIP.IsValid() {
 		l.reportedIP = ip
-		i.vote.HandleReport(i.now, ip, l.IsOutbound)
+		i.vote.HandleReport(i.clock.now, ip, l.IsOutbound)
 	}
 }
 
@@ -121,20 +129,21 @@ func (i *identity) publishAddresses(addresses []string) error {
 	if err != nil {
 		return err
 	}
-	return i.detector.Publish(i.instant, normalized)
+	return i.detector.Publish(i.clock.instant, normalized)
 }
 
 func (i *identity) checkReachability() {
 	if i.GetHighestRecord() == nil {
-		i.output.Reachability = &standby.Result{}
+		i.effects.Reachability = &standby.Result{}
 		return
 	}
 	if i.isCheckingReachability {
 		return
 	}
 	i.isCheckingReachability = true
-	i.detector.StartCheck(i.instant, standby.Request{IsFullSize: true}, i.DrawPeers(standby.PeerCount), func(result standby.Result) {
-		i.output.Reachability, i.isCheckingReachability = &result, false
+	i.detector.StartCheck(i.clock.instant, standby.Request{IsFullSize: true}, i.DrawPeers(standby.PeerCount), func(result standby.Result) {
+		i.effects.Reachability = &result
+		i.isCheckingReachability = false
 	})
 }
 
@@ -194,7 +203,7 @@ func (i *identity) SendRequest(peer chain.ValidatorID, request standby.Request) 
 }
 
 func (i *identity) StartDirectProbe(challenge uint64, address string) {
-	i.output.SelfProbes = append(i.output.SelfProbes, SelfProbe{Dial: Dial{Peer: i.self, Addresses: []string{address}}, Challenge: challenge})
+	i.effects.SelfProbes = append(i.effects.SelfProbes, SelfProbe{Dial: Dial{Peer: i.self, Addresses: []string{address}}, Challenge: challenge})
 }
 
 func (i *identity) ListValidators() []chain.ValidatorID { return i.table.Registry() }
@@ -217,7 +226,7 @@ func (i *identity) listFamilyAddresses(peer chain.ValidatorID, isIPv6 bool) []st
 func (i *identity) StartQuery(query addressvote.Query) bool {
 	addresses := i.listFamilyAddresses(query.Peer, query.IsIPv6)
 	if len(addresses) > 0 {
-		i.output.AddressQueries = append(i.output.AddressQueries, AddressQuery{Dial: Dial{Peer: query.Peer, Addresses: addresses}, Query: query})
+		i.effects.AddressQueries = append(i.effects.AddressQueries, AddressQuery{Dial: Dial{Peer: query.Peer, Addresses: addresses}, Query: query})
 	}
 	return len(addresses) > 0
 }
@@ -226,7 +235,7 @@ func (i *identity) StartQuery(query addressvote.Query) bool {
 // none succeeded, it links to one more for the next attempt.
 func (i *identity) StartProbe(endpoint netip.AddrPort, report func(isReached bool)) {
 	peers := i.drawPeers(standby.PeerCount, func(l *link) bool { return l.reportedIP == endpoint.Addr() })
-	i.detector.StartCheck(i.instant, standby.Request{Port: endpoint.Port()}, peers, func(result standby.Result) {
+	i.detector.StartCheck(i.clock.instant, standby.Request{Port: endpoint.Port()}, peers, func(result standby.Result) {
 		if report(result.ReachedCount > 0); result.ReachedCount == 0 && result.AskedCount < standby.PeerCount {
 			i.dialInFamily(endpoint.Addr().Is6())
 		}
@@ -235,7 +244,7 @@ func (i *identity) StartProbe(endpoint netip.AddrPort, report func(isReached boo
 
 // dialInFamily opens an auxiliary link, because all other links may use the other address family.
 func (i *identity) dialInFamily(isIPv6 bool) {
-	candidate := i.drawRecord(0, len(i.table.Registry()), func(entry *addresstable.Entry) bool {
+	candidate := drawRecord(i.table, i.random, 0, len(i.table.Registry()), func(entry *addresstable.Entry) bool {
 		return i.dialer.hasDialSlot(entry.Validator) && len(i.listFamilyAddresses(entry.Validator, isIPv6)) > 0
 	})
 	if candidate != nil {

@@ -25,13 +25,12 @@ func isAssigned(dialer, listener chain.ValidatorID, validatorCount int) bool {
 // dialers from node to node, until each has found malicious peers that never evict. So links of assigned dialers are
 // evicted last, honest nodes mostly dial their assigned peers, and each validator has a quota of evictions.
 type inboundPolicy struct {
-	*environment
+	self           chain.ValidatorID
+	clock          *stepClock
+	random         *rand.Rand
+	table          tableReader
 	links          *linkSet
 	evictionLimits map[chain.ValidatorID]tokenBucket
-}
-
-func newInboundPolicy(links *linkSet) *inboundPolicy {
-	return &inboundPolicy{environment: links.environment, links: links, evictionLimits: map[chain.ValidatorID]tokenBucket{}}
 }
 
 // admitLink restores the limits after opened was added.
@@ -60,9 +59,10 @@ func (p *inboundPolicy) selectEvictedLink(opened *link, inbound []*link) *link {
 		candidates = others
 	}
 	limit := p.evictionLimits[opened.Peer]
-	if len(candidates) == 0 || !limit.takeToken(p.now, evictionInterval, evictionBurst) {
+	if len(candidates) == 0 || !limit.hasToken(p.clock.now, evictionInterval, evictionBurst) {
 		return opened
 	}
+	limit.takeToken(p.clock.now, evictionInterval)
 	p.evictionLimits[opened.Peer] = limit
 	return candidates[p.random.IntN(len(candidates))]
 }
@@ -70,7 +70,7 @@ func (p *inboundPolicy) selectEvictedLink(opened *link, inbound []*link) *link {
 func (p *inboundPolicy) sendReferrals(l *link) {
 	message := p.links.composeMessage(l)
 	for range referralCount {
-		referral := p.drawRecord(0, len(p.table.Registry()), func(entry *addresstable.Entry) bool { return !slices.Contains(message.Fetched, entry) })
+		referral := drawRecord(p.table, p.random, 0, len(p.table.Registry()), func(entry *addresstable.Entry) bool { return !slices.Contains(message.Fetched, entry) })
 		if referral == nil {
 			return
 		}
@@ -79,5 +79,5 @@ func (p *inboundPolicy) sendReferrals(l *link) {
 }
 
 func (p *inboundPolicy) pruneEvictionLimits() {
-	maps.DeleteFunc(p.evictionLimits, func(_ chain.ValidatorID, limit tokenBucket) bool { return limit.isFull(p.now) })
+	maps.DeleteFunc(p.evictionLimits, func(_ chain.ValidatorID, limit tokenBucket) bool { return limit.isFull(p.clock.now) })
 }

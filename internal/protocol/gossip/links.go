@@ -24,30 +24,34 @@ type LinkInfo struct {
 	WireVersion int
 }
 
-// link is the state of one open connection.
+// link is one open connection. Each of its embedded states is written only by the part that declares it.
 type link struct {
 	LinkInfo
-	purpose  dialPurpose
-	isClosed bool
-	// isParent means that the peer is this node's parent in the push tree.
-	isParent bool
-	// localStatus is the last status sent, remoteStatus the last received.
-	localStatus, remoteStatus LinkStatus
-	// hasReceived is false until the first message, which has the status of a busy peer.
-	hasReceived bool
-	// isAwaitingReply is set by a ping, and isUnresponsive when the reply is overdue. Any message clears both.
-	isAwaitingReply, isUnresponsive bool
-	// nextChange is the sequence number of the first logged change that was neither pushed nor announced on the link.
-	nextChange      uint64
-	lastAnnouncedAt time.Duration
-	// reportedIP is this node's IP, as the peer observes it.
+	treeRole
+	liveness
+	spreadCursor
+	probeState
+	// purpose belongs to the dialer.
+	purpose dialPurpose
+	// reportedIP belongs to the identity. It is this node's IP, as the peer observes it.
 	reportedIP netip.Addr
-	// probeCount is the number of running probes that the peer requested on the link.
-	probeCount int
-	// relayed is the last probe whose challenge was sent on the link.
-	relayed  Probe
-	outgoing *Message // of the current step
+
+	isClosed bool
+	// lastTurns holds the time of the link's last turn in each rotation, or of its opening.
+	lastTurns [rotationCount]time.Duration
+	outgoing  *Message // of the current step
+	// cost is the CPU time that the message in progress has taken.
+	cost time.Duration
 }
+
+// rotation is a task that serves the links in turn.
+type rotation uint8
+
+const (
+	rotationAnnounce rotation = iota
+	rotationSync
+	rotationCount
+)
 
 // isInTree is false for a link to a quiet parent, which forwards nothing.
 func (l *link) isInTree() bool {
@@ -66,13 +70,17 @@ func (l *link) isEager() bool { return l.isInTree() && !l.remoteStatus.IsBatchin
 
 // linkSet holds the open links, and composes one message for each per step.
 type linkSet struct {
-	*environment
+	clock     *stepClock
+	table     tableReader
 	open      []*link // oldest first
 	onRemoved func(*link)
+	// envelopes and closed are the effects of the current step.
+	envelopes []Envelope
+	closed    []LinkID
 }
 
-func (s *linkSet) addLink(info LinkInfo, nextChange uint64) *link {
-	added := &link{LinkInfo: info, nextChange: nextChange, lastAnnouncedAt: s.now}
+func (s *linkSet) addLink(info LinkInfo) *link {
+	added := &link{LinkInfo: info, lastTurns: [...]time.Duration{s.clock.now, s.clock.now}}
 	s.open = append(s.open, added)
 	return added
 }
@@ -86,7 +94,7 @@ func (s *linkSet) closeLink(l *link) {
 func (s *linkSet) removeLink(removed *link) {
 	removed.isClosed = true
 	s.open = slices.DeleteFunc(s.open, func(l *link) bool { return l == removed })
-	s.output.ClosedLinks = append(s.output.ClosedLinks, removed.ID)
+	s.closed = append(s.closed, removed.ID)
 	s.onRemoved(removed)
 }
 
@@ -94,15 +102,16 @@ func (s *linkSet) removeLink(removed *link) {
 func (s *linkSet) composeMessage(l *link) *Message {
 	if l.outgoing == nil {
 		l.outgoing = &Message{}
-		s.output.Messages = append(s.output.Messages, Envelope{Link: l.ID, Message: l.outgoing})
+		s.envelopes = append(s.envelopes, Envelope{Link: l.ID, Message: l.outgoing})
 	}
 	return l.outgoing
 }
 
-func (s *linkSet) finishMessages() {
+func (s *linkSet) takeEffects() ([]Envelope, []LinkID) {
 	for _, l := range s.open {
 		l.outgoing = nil
 	}
+	return takeValue(&s.envelopes), takeValue(&s.closed)
 }
 
 // findNewestLink returns the newest link that matches, or nil.
@@ -139,15 +148,18 @@ func (s *linkSet) listOutboundLinks(purposes ...dialPurpose) []*link {
 	return s.filterLinks(func(l *link) bool { return slices.Contains(purposes, l.purpose) && !l.isParent })
 }
 
-// selectNextLink advances the round-robin index to the next eligible link. It returns nil if there is none.
-func (s *linkSet) selectNextLink(index *int, isEligible func(*link) bool) *link {
-	for range s.open {
-		*index = (*index + 1) % len(s.open)
-		if l := s.open[*index]; isEligible(l) {
-			return l
+// takeNextLink gives the turn to the eligible link that has waited longest, and returns it or nil. A new link waits
+// behind all others, so peers that open and close links cannot make another one miss its turn.
+func (s *linkSet) takeNextLink(task rotation, isEligible func(*link) bool) (next *link) {
+	for _, l := range s.open {
+		if isEligible(l) && (next == nil || l.lastTurns[task] < next.lastTurns[task]) {
+			next = l
 		}
 	}
-	return nil
+	if next != nil {
+		next.lastTurns[task] = s.clock.now
+	}
+	return next
 }
 
 // isQuiet reports whether this node has told its peers that it is quiet.

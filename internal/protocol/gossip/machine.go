@@ -40,35 +40,12 @@ type Advertisement struct {
 	AutoPort uint16
 }
 
-// environment is the state that all parts of a Machine share.
-type environment struct {
-	self   chain.ValidatorID
-	random *rand.Rand
-	// table holds the newest verified records. Only recordFilter adds to it.
-	table   *addresstable.Table
-	instant timing.Instant // of the current step
-	now     time.Duration  // instant.Monotonic
+// stepClock is the time of the current step. Only the Machine writes it.
+type stepClock struct {
+	instant timing.Instant
+	now     time.Duration // instant.Monotonic
 	// lag is how late the timers of this process run. Timeouts grow with it, so that retries do not add to an overload.
-	lag    time.Duration
-	output Output // of the current step
-}
-
-func (e *environment) drawDeadline(mean time.Duration) time.Duration {
-	return e.now + timing.DrawInterval(e.random, mean)
-}
-
-// drawRecord returns the first eligible record from a random rank in [start, end), cyclically, or nil.
-func (e *environment) drawRecord(start, end int, isEligible func(*addresstable.Entry) bool) *addresstable.Entry {
-	if start >= end {
-		return nil
-	}
-	offset := e.random.IntN(end - start)
-	for step := range end - start {
-		if entry := e.table.GetByRank(start + (offset+step)%(end-start)); entry != nil && isEligible(entry) {
-			return entry
-		}
-	}
-	return nil
+	lag time.Duration
 }
 
 // timerTask is a deadline of one part, and what runs when it expires.
@@ -80,10 +57,16 @@ type timerTask struct {
 // Machine is the gossip protocol of one node. A step is a call of BeginStep, any number of other calls, and a call of
 // FinishStep, which returns their effects. A Machine is not safe for concurrent use.
 type Machine struct {
-	*environment
+	self  chain.ValidatorID
+	clock *stepClock
+	table tableReader
+	// output holds the effects of the current step, except those that FinishStep takes from the parts.
+	output Output
+
 	links        *linkSet
 	inbound      *inboundPolicy
 	tree         *pushTree
+	quiet        *quietMode
 	dialer       *dialer
 	seeds        *seedDialer
 	records      *recordFilter
@@ -99,27 +82,30 @@ type Machine struct {
 // NewMachine returns a machine in its first step. The error wraps [addresstable.ErrInvalidAddress] if config.Advertise
 // cannot be published.
 func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
-	shared := &environment{
-		self: chain.ValidatorID(config.Key[ed25519.SeedSize:]), random: config.Random, table: addresstable.NewTable(config.Registry, config.Stored),
-	}
-	m := &Machine{environment: shared}
-	m.BeginStep(now)
-	m.links = &linkSet{environment: shared, onRemoved: m.handleLinkRemoved}
-	m.inbound = newInboundPolicy(m.links)
-	m.spreader = &spreader{environment: shared, links: m.links}
-	m.tree = &pushTree{environment: shared, links: m.links, onParentChange: m.spreader.announceBacklog, quiet: newQuietMode(m.links)}
-	m.dialer = newDialer(m.tree, config.Seeds)
-	m.seeds = newSeedDialer(m.dialer)
-	m.records = newRecordFilter(m.tree, config.Verify, m.handleChange)
-	m.certificates = newCertificateExchange(m.links)
-	m.syncer = newSyncer(m.dialer, m.certificates, config.Advertise.AutoPort != 0)
-	m.committer = &committer{environment: shared, durable: addresstable.NewTable(config.Registry, config.Stored)}
-	m.probes = &probeServer{environment: shared, links: m.links, records: m.records}
-	m.identity = &identity{environment: shared, links: m.links, dialer: m.dialer, records: m.records, committer: m.committer}
+	self, random := chain.ValidatorID(config.Key[ed25519.SeedSize:]), config.Random
+	clock := &stepClock{instant: now, now: now.Monotonic}
+	table := addresstable.NewTable(config.Registry, config.Stored)
+	m := &Machine{self: self, clock: clock, table: table}
+	m.links = &linkSet{clock: clock, table: table, onRemoved: m.handleLinkRemoved}
+	m.inbound = &inboundPolicy{self: self, clock: clock, random: random, table: table, links: m.links, evictionLimits: map[chain.ValidatorID]tokenBucket{}}
+	m.spreader = &spreader{self: self, clock: clock, table: table, links: m.links}
+	m.quiet = &quietMode{clock: clock, links: m.links, unconfirmed: map[uint64]time.Duration{}}
+	m.tree = &pushTree{self: self, clock: clock, random: random, table: table, links: m.links, onParentChange: m.spreader.announceBacklog, quiet: m.quiet}
+	m.dialer = &dialer{self: self, clock: clock, random: random, table: table, links: m.links, tree: m.tree, seeds: config.Seeds}
+	m.seeds = &seedDialer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer}
+	m.records = &recordFilter{clock: clock, table: table, tree: m.tree, verify: config.Verify, onChange: m.handleChange, limits: map[chain.ValidatorID]*changeLimit{}}
+	m.certificates = newCertificateExchange(clock, m.links)
+	m.syncer = &syncer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, certificates: m.certificates}
+	m.committer = &committer{self: self, clock: clock, durable: addresstable.NewTable(config.Registry, config.Stored)}
+	m.probes = &probeServer{links: m.links, records: m.records}
+	m.identity = &identity{self: self, clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, records: m.records, committer: m.committer}
+	m.dialer.initialize()
+	m.seeds.initialize(self, config.Seeds)
+	m.syncer.initialize(config.Advertise.AutoPort != 0)
 	m.timerTasks = []timerTask{
 		{&m.records.releaseDeadline, m.records.releaseDeferredRecords},
-		{&m.syncer.fetcher.deadline, m.syncer.fetcher.retryExpired},
-		{&m.certificates.fetcher.deadline, m.certificates.fetcher.retryExpired},
+		{&m.syncer.fetcher.deadline, m.syncer.fetcher.handleTimeouts},
+		{&m.certificates.fetcher.deadline, m.certificates.fetcher.handleTimeouts},
 		{&m.spreader.pushDeadline, m.spreader.pushQueuedRecords},
 		{&m.spreader.ownDeadline, m.spreader.pushOwnRecord},
 		{&m.spreader.repairDeadline, m.spreader.announceRepairedRecords},
@@ -135,27 +121,41 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 }
 
 // BeginStep sets the time of the following calls.
-func (m *Machine) BeginStep(now timing.Instant) { m.instant, m.now = now, now.Monotonic }
+func (m *Machine) BeginStep(now timing.Instant) {
+	m.clock.instant = now
+	m.clock.now = now.Monotonic
+}
 
 // FinishStep runs the timers that are due, and returns the effects of the step.
 func (m *Machine) FinishStep() Output {
 	m.identity.runTimers()
 	for _, task := range m.timerTasks {
-		if task.deadline.Expire(m.now) {
+		if task.deadline.Expire(m.clock.now) {
 			task.run()
 		}
 	}
 	m.tree.sendStatusChanges()
-	m.links.finishMessages()
 	next := m.identity.getNextDeadline()
 	for _, task := range m.timerTasks {
 		if task.deadline.IsArmed() {
 			next.ArmBy(task.deadline.GetTime())
 		}
 	}
-	output := m.output
-	output.WakeAt, m.output = next.GetTime(), Output{}
+	output := takeValue(&m.output)
+	output.Messages, output.ClosedLinks = m.links.takeEffects()
+	output.Dials = m.dialer.takeDials()
+	output.Probes = m.probes.takeProbes()
+	output.Commit = m.committer.takeCommit()
+	output.IdentityEffects = m.identity.takeEffects()
+	output.WakeAt = next.GetTime()
 	return output
+}
+
+// takeValue returns *source and resets it.
+func takeValue[Value any](source *Value) Value {
+	taken := *source
+	*source = *new(Value)
+	return taken
 }
 
 // GetDurable returns the synced records. The caller must not modify the table.
@@ -190,14 +190,15 @@ func (m *Machine) SetRegistry(registry addresstable.Registry) {
 	if slices.Equal(previous, registry) {
 		return
 	}
-	m.table.SetRegistry(registry)
-	m.committer.durable.SetRegistry(registry)
+	m.records.setRegistry(registry)
+	m.committer.setRegistry(registry)
 	for _, l := range m.links.filterLinks(func(l *link) bool { return previous.Contains(l.Peer) && !registry.Contains(l.Peer) }) {
 		m.links.closeLink(l)
 	}
-	m.dialer.deadline.ArmBy(m.now)
+	m.dialer.handleRegistryChange()
 	// Records of new validators were ignored until now.
-	if l := m.syncer.selectLink(); l != nil {
+	l := m.syncer.takeNextLink()
+	if l != nil {
 		m.links.sendSummary(l)
 	}
 }
@@ -209,20 +210,22 @@ func (m *Machine) SetOutcomes(outcomes map[uint64]chain.Outcome) {
 
 // SetBusy tells whether the node is verifying dealings. A busy node accepts later records for fewer packets and commits.
 func (m *Machine) SetBusy(isBusy bool) {
-	if m.tree.setBusy(isBusy); m.tree.isBusy != m.committer.isBusy {
+	m.tree.setBusy(isBusy)
+	if m.tree.isBusy != m.committer.isBusy {
 		m.committer.setBusy(m.tree.isBusy)
 		m.dialer.resumeDialing()
 	}
 }
 
 // SetLag tells how late the timers of this process run.
-func (m *Machine) SetLag(lag time.Duration) { m.lag = lag }
+func (m *Machine) SetLag(lag time.Duration) { m.clock.lag = lag }
 
 // HandleLinkOpened adds an authenticated connection. firstMessage, if not nil, is handled before an inbound link takes
 // a slot: a probe then evicts nobody, and a full seed learns the record of every joiner. The error is that of
 // HandleMessage.
 func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
-	opened := m.links.addLink(info, m.spreader.getLogEnd())
+	opened := m.links.addLink(info)
+	m.spreader.handleLinkOpened(opened)
 	if !info.IsOutbound && !m.table.Registry().Contains(info.Peer) && !slices.Contains(m.seeds.others, info.Peer) {
 		m.links.closeLink(opened)
 		return nil
@@ -230,7 +233,8 @@ func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
 	m.seeds.markContacted(info.Peer)
 	m.identity.sendGreeting(opened)
 	if firstMessage != nil {
-		if err := m.HandleMessage(info.ID, firstMessage); opened.isClosed {
+		err := m.HandleMessage(info.ID, firstMessage)
+		if opened.isClosed {
 			return err
 		}
 	}
@@ -254,7 +258,8 @@ func (m *Machine) HandleLinkClosed(id LinkID) {
 
 // HandleDialFailed ends the pending dial of peer.
 func (m *Machine) HandleDialFailed(peer chain.ValidatorID) {
-	if m.dialer.failDial(peer) == purposeSeed {
+	purpose := m.dialer.failDial(peer)
+	if purpose == purposeSeed {
 		m.seeds.handleFailure()
 	}
 }
@@ -265,6 +270,7 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 	if l == nil {
 		return nil
 	}
+	defer func() { m.output.Cost += takeValue(&l.cost) }()
 	m.syncer.markResponsive(l)
 	if err := m.records.receiveRecords(l, message); err != nil {
 		m.links.closeLink(l)
@@ -274,7 +280,8 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 		m.handleQuietParentMessage(l, message)
 	}
 	if message.Status != nil {
-		m.spreader.changeStatus(l, *message.Status)
+		m.spreader.prepareStatusChange(l, *message.Status)
+		l.setRemoteStatus(*message.Status)
 		m.dialer.resumeDialing()
 	}
 	m.identity.receiveMessage(l, message)
@@ -288,7 +295,7 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 	}
 	m.probes.receiveMessage(l, message)
 	m.syncer.receiveMessage(l, message)
-	m.certificates.receiveMessage(l, message)
+	m.certificates.receiveMessage(l, message, &m.output.Certificates)
 	return nil
 }
 
@@ -311,7 +318,9 @@ func (m *Machine) HandleAddressAnswer(query AddressQuery, ip netip.Addr) {
 
 // HandleCommitted reports that the last Output.Commit is synced.
 func (m *Machine) HandleCommitted() {
-	if own := m.committer.finishCommit().Own; own != nil && own.Supersedes(m.records.getHighestRecord(m.self)) {
+	own, visible := m.committer.finishCommit()
+	m.output.Visible = append(m.output.Visible, visible...)
+	if own != nil && own.Supersedes(m.records.getHighestRecord(m.self)) {
 		m.records.admitChange(change{entry: own})
 		if m.identity.vote != nil {
 			m.syncer.pingAllLinks() // finds the links that broke when the IP changed
@@ -321,18 +330,19 @@ func (m *Machine) HandleCommitted() {
 
 // handleQuietParentMessage commits the batch that comes with a pong, and syncs with a parent that omitted a record.
 func (m *Machine) handleQuietParentMessage(parent *link, message *Message) {
-	m.tree.quiet.confirmRecords(message)
+	m.quiet.confirmRecords(message)
 	if message.Pong {
 		m.committer.skipPause()
-		if !m.tree.quiet.checkBatch() {
+		if m.quiet.hasOmittedRecord() {
+			m.quiet.suspend()
 			m.links.sendSummary(parent)
 		}
 	}
 }
 
 func (m *Machine) handleChange(c change) {
-	m.tree.quiet.observeChange(c)
-	m.syncer.lastChangeAt = m.now
+	m.quiet.observeChange(c)
+	m.syncer.observeChange()
 	m.output.Received = append(m.output.Received, c.entry)
 	m.committer.stageRecord(c.entry)
 	m.spreader.spreadChange(c)
@@ -344,6 +354,8 @@ func (m *Machine) handleChange(c change) {
 
 func (m *Machine) handleLinkRemoved(removed *link) {
 	m.dialer.scheduleRedial()
+	m.syncer.fetcher.removeLink(removed)
+	m.certificates.fetcher.removeLink(removed)
 	if m.links.findResponsiveLink(removed.Peer) == nil {
 		m.identity.detector.HandlePeerLost(removed.Peer)
 	}
@@ -355,7 +367,7 @@ func (m *Machine) runTick() {
 	m.inbound.pruneEvictionLimits()
 	m.tree.evaluateParent()
 	m.dialer.runTick()
-	m.seeds.deadline.ArmBy(m.now)
+	m.seeds.runTick()
 	m.syncer.runTick()
 	m.identity.runTick()
 }

@@ -65,3 +65,53 @@ func TestEvictionAddsAuxiliaryLinkWithoutDisplacingRandomLinks(t *testing.T) {
 		t.Errorf("random links are %v, expected %v and a new one", links, kept)
 	}
 }
+
+func TestCatchUpKeepsOneWindowOfRequestsOnEachLink(t *testing.T) {
+	held, requested := map[uint64]bool{}, map[*link][]uint64{}
+	f := fetcher{
+		clock: &stepClock{}, isLacking: func(stamp addresstable.Stamp) bool { return !held[stamp.Key] },
+		request: func(l *link, key uint64) { requested[l] = append(requested[l], key) },
+	}
+	stamps := gossiptest.MakeList(10*fetchWindowSize, func(key uint64) addresstable.Stamp { return addresstable.Stamp{Key: key, Version: 1} })
+	links := []*link{{}, {}}
+	for _, l := range links {
+		f.handleOffers(l, stamps, len(stamps))
+	}
+	for turn := range 10 {
+		l := links[turn%2]
+		if len(requested[l]) != fetchWindowSize {
+			t.Fatalf("turn %d has %d requests, expected %d", turn, len(requested[l]), fetchWindowSize)
+		}
+		for _, key := range requested[l] {
+			held[key] = true
+		}
+		delete(requested, l)
+		f.handleOffers(l, nil, len(stamps))
+	}
+	if len(held) != len(stamps) || len(requested) > 0 {
+		t.Errorf("fetched %d of %d items, and %d links have further requests", len(held), len(stamps), len(requested))
+	}
+}
+
+func TestPeersThatReopenLinksCannotTakeAnotherLinksTurn(t *testing.T) {
+	links := &linkSet{clock: &stepClock{}, onRemoved: func(*link) {}}
+	honest, waitCount := links.addLink(LinkInfo{}), 0
+	for range 10 * MaxLinkCount {
+		links.clock.now += time.Second
+		next := links.takeNextLink(rotationSync, func(*link) bool { return true })
+		waitCount++
+		if next == honest {
+			waitCount = 0
+		} else if waitCount >= MaxLinkCount {
+			t.Fatalf("the honest link has waited for %d turns", waitCount)
+		}
+		// Closing links after the turn of the last one makes an index modulo the link count skip the first ones.
+		if len(links.open) == MaxLinkCount && next == links.open[MaxLinkCount-1] {
+			links.removeLink(next)
+			continue
+		}
+		for len(links.open) < MaxLinkCount {
+			links.addLink(LinkInfo{})
+		}
+	}
+}

@@ -19,9 +19,7 @@ type Output struct {
 	Dials []Dial
 	// Each of Probes must end in HandleProbeResult, or be cancelled when its requester's link closes.
 	Probes []Probe
-	// Each of SelfProbes must end in HandleSelfProbeResult, and each of AddressQueries in HandleAddressAnswer.
-	SelfProbes     []SelfProbe
-	AddressQueries []AddressQuery
+	IdentityEffects
 	// Commit, if not nil, must be synced and then reported with HandleCommitted.
 	Commit *Commit
 	// Received lists verified new records, which may not be synced yet. Visible lists records that are now synced.
@@ -29,10 +27,17 @@ type Output struct {
 	// Certificates is the work that the step's message asks for, and Cost the CPU time that it has already taken.
 	Certificates CertificateWork
 	Cost         time.Duration
-	// Reachability, if not nil, is the result of CheckReachability.
-	Reachability *standby.Result
 	// WakeAt is the monotonic time by which the next step must run. It replaces the previous one.
 	WakeAt time.Duration
+}
+
+// IdentityEffects are the effects that concern the node's own addresses.
+type IdentityEffects struct {
+	// Each of SelfProbes must end in HandleSelfProbeResult, and each of AddressQueries in HandleAddressAnswer.
+	SelfProbes     []SelfProbe
+	AddressQueries []AddressQuery
+	// Reachability, if not nil, is the result of CheckReachability.
+	Reachability *standby.Result
 }
 
 // Envelope is a message and its destination.

@@ -9,10 +9,21 @@ import (
 // probeServer runs the probes that peers request. A peer can direct one only at its own signed addresses, which any
 // node may dial anyway, or at the IP that it connects from.
 type probeServer struct {
-	*environment
 	links   *linkSet
 	records *recordFilter
+	// started holds the probes of the current step.
+	started []Probe
 }
+
+// probeState is the probeServer's state of one link.
+type probeState struct {
+	// probeCount is the number of running probes that the peer requested on the link.
+	probeCount int
+	// relayed is the last probe whose challenge was sent on the link.
+	relayed Probe
+}
+
+func (s *probeServer) takeProbes() []Probe { return takeValue(&s.started) }
 
 func (s *probeServer) receiveMessage(l *link, message *Message) {
 	// A request above the limit gets no reply, because "nobody answered" would be false.
@@ -39,7 +50,8 @@ func (s *probeServer) startProbe(requester *link, request standby.Request) {
 		return
 	}
 	requester.probeCount++
-	s.output.Probes, s.output.Cost = append(s.output.Probes, probe), s.output.Cost+probeCost
+	requester.cost += probeCost
+	s.started = append(s.started, probe)
 }
 
 func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
@@ -53,7 +65,8 @@ func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
 	case proof != nil && !proof.IsInconclusive:
 		s.links.composeMessage(requester).Proof = proof
 	case probe.Request.AllowsRelay && other != nil:
-		other.relayed, s.links.composeMessage(other).Challenge = probe, probe.Request.Challenge
+		other.relayed = probe
+		s.links.composeMessage(other).Challenge = probe.Request.Challenge
 	default:
 		s.links.composeMessage(requester).Proof = &standby.Proof{Challenge: probe.Request.Challenge, IsInconclusive: proof != nil}
 	}

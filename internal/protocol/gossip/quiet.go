@@ -10,15 +10,11 @@ import (
 // for one batch of records per tick. That is safe only while the tree delivers, which the node verifies: the parent's
 // next batch must hold every record that came from another peer.
 type quietMode struct {
-	*environment
+	clock *stepClock
 	links *linkSet
 	// unconfirmed holds, by key, the arrival times of the records that the parent has not sent yet.
 	unconfirmed    map[uint64]time.Duration
 	suspendedUntil time.Duration
-}
-
-func newQuietMode(links *linkSet) *quietMode {
-	return &quietMode{environment: links.environment, links: links, unconfirmed: map[uint64]time.Duration{}}
 }
 
 func (q *quietMode) hasIdlePeers() bool {
@@ -27,7 +23,7 @@ func (q *quietMode) hasIdlePeers() bool {
 
 func (q *quietMode) isAllowed() bool {
 	parent := q.links.findParent()
-	return parent != nil && parent.canServeQuietNode() && q.now >= q.suspendedUntil && q.hasIdlePeers()
+	return parent != nil && parent.canServeQuietNode() && q.clock.now >= q.suspendedUntil && q.hasIdlePeers()
 }
 
 func (q *quietMode) observeChange(c change) {
@@ -35,7 +31,7 @@ func (q *quietMode) observeChange(c change) {
 	if parent := q.links.findParent(); parent == nil || !parent.localStatus.IsQuiet {
 		clear(q.unconfirmed)
 	} else if _, isListed := q.unconfirmed[key]; !isListed && c.source != 0 && c.source != parent.ID {
-		q.unconfirmed[key] = q.now
+		q.unconfirmed[key] = q.clock.now
 	}
 }
 
@@ -48,14 +44,17 @@ func (q *quietMode) confirmRecords(fromParent *Message) {
 	}
 }
 
-// checkBatch returns false, and suspends the quiet mode, if the parent's batch has omitted a record.
-func (q *quietMode) checkBatch() bool {
+// hasOmittedRecord reports, after a batch, whether the parent has omitted a record.
+func (q *quietMode) hasOmittedRecord() bool {
 	for _, arrivedAt := range q.unconfirmed {
-		if q.now-arrivedAt > parentObservationTime {
-			clear(q.unconfirmed)
-			q.suspendedUntil = q.now + quietSuspension
-			return false
+		if q.clock.now-arrivedAt > parentObservationTime {
+			return true
 		}
 	}
-	return true
+	return false
+}
+
+func (q *quietMode) suspend() {
+	clear(q.unconfirmed)
+	q.suspendedUntil = q.clock.now + quietSuspension
 }

@@ -2,12 +2,39 @@ package gossip
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
+
+// tableReader is the other parts' view of the recordFilter's table.
+type tableReader interface {
+	Registry() addresstable.Registry
+	Len() int
+	Get(chain.ValidatorID) *addresstable.Entry
+	GetByRank(rank int) *addresstable.Entry
+	List(addresstable.KeyRange) []*addresstable.Entry
+	Lacks(addresstable.Stamp) bool
+	ComputeDigest(addresstable.KeyRange) addresstable.Digest
+	Reconcile(addresstable.Digest) ([]addresstable.Stamp, []addresstable.Digest)
+}
+
+// drawRecord returns the first eligible record from a random rank in [start, end), cyclically, or nil.
+func drawRecord(table tableReader, random *rand.Rand, start, end int, isEligible func(*addresstable.Entry) bool) *addresstable.Entry {
+	if start >= end {
+		return nil
+	}
+	offset := random.IntN(end - start)
+	for step := range end - start {
+		if entry := table.GetByRank(start + (offset+step)%(end-start)); entry != nil && isEligible(entry) {
+			return entry
+		}
+	}
+	return nil
+}
 
 // arrival is the way in which a record reached the node.
 type arrival uint8
@@ -34,7 +61,9 @@ type changeLimit struct {
 
 // recordFilter adds a received record to the table if it is new, valid and within its validator's rate limit.
 type recordFilter struct {
-	*environment
+	clock *stepClock
+	// table holds the newest verified records.
+	table    *addresstable.Table
 	tree     *pushTree
 	verify   func(*addresstable.Entry) error
 	onChange func(change)
@@ -44,9 +73,7 @@ type recordFilter struct {
 	releaseDeadline timing.Deadline
 }
 
-func newRecordFilter(tree *pushTree, verify func(*addresstable.Entry) error, onChange func(change)) *recordFilter {
-	return &recordFilter{environment: tree.environment, tree: tree, verify: verify, onChange: onChange, limits: map[chain.ValidatorID]*changeLimit{}}
-}
+func (f *recordFilter) setRegistry(registry addresstable.Registry) { f.table.SetRegistry(registry) }
 
 func (f *recordFilter) receiveRecords(l *link, message *Message) error {
 	fetchArrival := arrivalRepair
@@ -65,11 +92,15 @@ func (f *recordFilter) verifyNewRecords(l *link, entries []*addresstable.Entry, 
 			continue
 		}
 		if err := f.verify(entry); err != nil {
-			f.output.Cost += signatureCost
+			l.cost += signatureCost
 			return err
 		}
 		f.tree.observeDelivery(l, arrival)
 		f.admitChange(change{entry: entry, source: l.ID, arrival: arrival})
+		// Only deferred records cost, so that relaying those of malicious validators exhausts no honest peer's budget.
+		if f.table.Get(entry.Validator) != entry {
+			l.cost += signatureCost
+		}
 	}
 	return nil
 }
@@ -96,39 +127,40 @@ func (f *recordFilter) admitChange(c change) {
 		f.limits[id] = limit
 	}
 	if limit.deferred.entry == nil {
-		if limit.bucket.takeToken(f.now, changeInterval, changeBurst) {
+		if limit.bucket.hasToken(f.clock.now, changeInterval, changeBurst) {
+			limit.bucket.takeToken(f.clock.now, changeInterval)
 			f.applyChange(c)
 			return
 		}
 		f.waiting = append(f.waiting, limit)
-		f.releaseDeadline.ArmBy(f.now + changeInterval)
+		f.releaseDeadline.ArmBy(f.clock.now + changeInterval)
 	}
 	limit.deferred = c
-	// Records within the limit are free, so that relaying those of malicious validators exhausts no honest peer's budget.
-	f.output.Cost += signatureCost
 }
 
 func (f *recordFilter) releaseDeferredRecords() {
 	for _, limit := range f.waiting {
-		if limit.bucket.takeToken(f.now, changeInterval, changeBurst) {
+		if limit.bucket.hasToken(f.clock.now, changeInterval, changeBurst) {
+			limit.bucket.takeToken(f.clock.now, changeInterval)
 			f.applyChange(limit.deferred)
 			limit.deferred = change{}
 		}
 	}
 	f.waiting = slices.DeleteFunc(f.waiting, func(limit *changeLimit) bool { return limit.deferred.entry == nil })
 	if len(f.waiting) > 0 {
-		f.releaseDeadline.ArmBy(f.now + changeInterval)
+		f.releaseDeadline.ArmBy(f.clock.now + changeInterval)
 	}
 }
 
 func (f *recordFilter) pruneChangeLimits() {
 	maps.DeleteFunc(f.limits, func(_ chain.ValidatorID, limit *changeLimit) bool {
-		return limit.deferred.entry == nil && limit.bucket.isFull(f.now)
+		return limit.deferred.entry == nil && limit.bucket.isFull(f.clock.now)
 	})
 }
 
 func (f *recordFilter) applyChange(c change) {
-	if f.table.Put(c.entry) {
+	isNew := f.table.Put(c.entry)
+	if isNew {
 		f.onChange(c)
 	}
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -10,8 +11,12 @@ import (
 // seedDialer dials the seeds that the node still needs. A node without outbound links needs any seed. Other nodes need a
 // seed whose record they lack, and a seed needs every other seed once: otherwise each could grow a separate network.
 type seedDialer struct {
-	*environment
-	dialer    *dialer
+	clock  *stepClock
+	random *rand.Rand
+	table  tableReader
+	links  *linkSet
+	dialer *dialer
+
 	others    []chain.ValidatorID
 	isSeed    bool
 	contacted map[chain.ValidatorID]bool
@@ -22,24 +27,25 @@ type seedDialer struct {
 	deadline  timing.Deadline
 }
 
-func newSeedDialer(dialer *dialer) *seedDialer {
-	s := &seedDialer{environment: dialer.environment, dialer: dialer, contacted: map[chain.ValidatorID]bool{}}
-	for _, seed := range dialer.seeds {
-		if seed.ID == s.self {
+func (s *seedDialer) initialize(self chain.ValidatorID, seeds []chain.Seed) {
+	s.contacted = map[chain.ValidatorID]bool{}
+	for _, seed := range seeds {
+		if seed.ID == self {
 			s.isSeed = true
 		} else if !slices.Contains(s.others, seed.ID) {
 			s.others = append(s.others, seed.ID)
 		}
 	}
-	s.deadline.ArmBy(s.now + dialHedgeDelay)
+	s.deadline.ArmBy(s.clock.now + dialHedgeDelay)
 	if s.table.Len() <= 1 {
-		s.deadline.ArmBy(s.now)
+		s.deadline.ArmBy(s.clock.now)
 	}
-	return s
 }
 
+func (s *seedDialer) runTick() { s.deadline.ArmBy(s.clock.now) }
+
 func (s *seedDialer) isConnected() bool {
-	return s.dialer.links.hasLink(func(l *link) bool { return l.IsOutbound && !l.isUnresponsive })
+	return s.links.hasLink(func(l *link) bool { return l.IsOutbound && !l.isUnresponsive })
 }
 
 // dialSeeds dials one seed. A node without links dials one more than its pass has tried, so a pass takes a time that is
@@ -50,7 +56,8 @@ func (s *seedDialer) dialSeeds() {
 		isKnown := s.contacted[seed] || (!s.isSeed && s.table.Get(seed) != nil)
 		return (isConnected && isKnown) || !s.dialer.canDial(seed)
 	}
-	if s.untried = slices.DeleteFunc(s.untried, isUnneeded); len(s.untried) == 0 {
+	s.untried = slices.DeleteFunc(s.untried, isUnneeded)
+	if len(s.untried) == 0 {
 		s.untried = slices.DeleteFunc(slices.Clone(s.others), isUnneeded)
 		s.random.Shuffle(len(s.untried), func(i, j int) { s.untried[i], s.untried[j] = s.untried[j], s.untried[i] })
 		if len(s.untried) == 0 {
@@ -66,13 +73,13 @@ func (s *seedDialer) dialSeeds() {
 		s.dialer.startDial(s.untried[0], purposeSeed)
 		s.untried = s.untried[1:]
 	}
-	s.deadline.ArmBy(s.now + delay + LagFactor*s.lag)
+	s.deadline.ArmBy(s.clock.now + delay + LagFactor*s.clock.lag)
 }
 
 func (s *seedDialer) handleFailure() {
 	s.deadline.Stop()
 	if len(s.untried) > 0 && !s.isConnected() {
-		s.deadline.ArmBy(s.now)
+		s.deadline.ArmBy(s.clock.now)
 	} else {
 		s.deadline.ArmBy(s.dialer.drawRetryTime(s.passCount))
 	}

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
@@ -18,7 +19,9 @@ type loggedChange struct {
 
 // spreader pushes new records on tree links, and announces them on the other links.
 type spreader struct {
-	*environment
+	self  chain.ValidatorID
+	clock *stepClock
+	table tableReader
 	links *linkSet
 
 	pushQueue    []change
@@ -36,21 +39,32 @@ type spreader struct {
 	// log holds the changes that some link has not been told about. logStart is the sequence number of log[0].
 	log              []loggedChange
 	logStart         uint64
-	announceIndex    int
 	announceDeadline timing.Deadline
+}
+
+// spreadCursor is the spreader's state of one link.
+type spreadCursor struct {
+	// nextChange is the sequence number of the first logged change that was neither pushed nor announced on the link.
+	nextChange      uint64
+	lastAnnouncedAt time.Duration
+}
+
+func (s *spreader) handleLinkOpened(l *link) {
+	l.spreadCursor = spreadCursor{nextChange: s.getLogEnd(), lastAnnouncedAt: s.clock.now}
 }
 
 func (s *spreader) getLogEnd() uint64 { return s.logStart + uint64(len(s.log)) }
 
 func (s *spreader) trimLog(newStart uint64) {
 	if newStart > s.logStart {
-		s.log, s.logStart = slices.Clone(s.log[newStart-s.logStart:]), newStart
+		s.log = slices.Clone(s.log[newStart-s.logStart:])
+		s.logStart = newStart
 	}
 }
 
 // takeChanges returns the changes that are at least minAge old and that l has not been told about, and marks them as told.
 func (s *spreader) takeChanges(l *link, minAge time.Duration) iter.Seq[change] {
-	dueCount := sort.Search(len(s.log), func(index int) bool { return s.now-s.log[index].loggedAt < minAge })
+	dueCount := sort.Search(len(s.log), func(index int) bool { return s.clock.now-s.log[index].loggedAt < minAge })
 	start := max(l.nextChange, s.logStart)
 	if start > l.nextChange && l.remoteStatus.IsQuiet {
 		s.links.sendSummary(l) // the log has overflowed, and a quiet peer starts no anti-entropy
@@ -81,13 +95,14 @@ func (s *spreader) spreadChange(c change) {
 	// A batching node lags on purpose, so its fetches do not indicate a broken tree.
 	isTreeBroken := c.arrival != arrivalPush && !s.links.hasLink(func(l *link) bool { return l.localStatus.IsBatching })
 	if c.arrival == arrivalPush || (c.arrival == arrivalRepair && isTreeBroken) {
-		if s.pushQueue = append(s.pushQueue, c); len(s.pushQueue) == 1 {
-			s.pushDeadline.ArmBy(s.now)
+		s.pushQueue = append(s.pushQueue, c)
+		if len(s.pushQueue) == 1 {
+			s.pushDeadline.ArmBy(s.clock.now)
 		}
 	}
 	if isTreeBroken {
 		s.repaired = append(s.repaired, c)
-		s.repairDeadline.ArmBy(s.now + repairAnnounceDelay)
+		s.repairDeadline.ArmBy(s.clock.now + repairAnnounceDelay)
 		if !s.links.hasLink(func(l *link) bool { return l.remoteStatus.IsQuiet }) {
 			return
 		}
@@ -95,8 +110,8 @@ func (s *spreader) spreadChange(c change) {
 	if len(s.log) == maxChangeLogLength {
 		s.trimLog(s.logStart + maxChangeLogLength/2) // anti-entropy covers the dropped announcements
 	}
-	s.log = append(s.log, loggedChange{change: c, loggedAt: s.now, isAnnounced: isTreeBroken})
-	s.announceDeadline.ArmBy(s.now + announceInterval)
+	s.log = append(s.log, loggedChange{change: c, loggedAt: s.clock.now, isAnnounced: isTreeBroken})
+	s.announceDeadline.ArmBy(s.clock.now + announceInterval)
 }
 
 // shouldForward reports whether c is still the newest record of its validator and did not come from l.
@@ -119,10 +134,11 @@ func (s *spreader) announceChange(l *link, c change) {
 }
 
 func (s *spreader) pushQueuedRecords() {
-	if !s.pushBucket.takeToken(s.now, pushInterval, pushBurst) {
-		s.pushDeadline.ArmBy(s.now + pushInterval)
+	if !s.pushBucket.hasToken(s.clock.now, pushInterval, pushBurst) {
+		s.pushDeadline.ArmBy(s.clock.now + pushInterval)
 		return
 	}
+	s.pushBucket.takeToken(s.clock.now, pushInterval)
 	for _, c := range s.pushQueue {
 		for _, l := range s.links.open {
 			// The author pushes on all links: the record enters the tree at several nodes, and no parent can censor it.
@@ -136,7 +152,7 @@ func (s *spreader) pushQueuedRecords() {
 
 // pushOwnRecord runs at most once per quietAnnounceInterval, however often the node changes its addresses.
 func (s *spreader) pushOwnRecord() {
-	s.nextOwnPushAt = s.now + quietAnnounceInterval
+	s.nextOwnPushAt = s.clock.now + quietAnnounceInterval
 	for _, l := range s.links.open {
 		if l.hasQuietEnd() && !l.isEager() {
 			s.pushChange(l, change{entry: s.table.Get(s.self)})
@@ -169,8 +185,9 @@ func (s *spreader) announceRepairedRecords() {
 // only on the links that it chose.
 func (s *spreader) announceChanges() {
 	isNext := func(l *link) bool { return !l.isInTree() && !l.remoteStatus.IsQuiet && l.nextChange < s.getLogEnd() }
-	if l := s.links.selectNextLink(&s.announceIndex, isNext); l != nil {
-		s.announceLog(l, announceLag)
+	next := s.links.takeNextLink(rotationAnnounce, isNext)
+	if next != nil {
+		s.announceLog(next, announceLag)
 	}
 	oldestNeeded := s.getLogEnd()
 	for _, l := range s.links.open {
@@ -179,30 +196,32 @@ func (s *spreader) announceChanges() {
 			l.nextChange = s.getLogEnd()
 		case !l.remoteStatus.IsQuiet:
 			s.pushBatch(l)
-		case !l.isInTree() && s.now-l.lastAnnouncedAt >= quietAnnounceInterval:
+		case !l.isInTree() && s.clock.now-l.lastAnnouncedAt >= quietAnnounceInterval:
 			s.announceLog(l, quietAnnounceLag)
 		}
 		oldestNeeded = min(oldestNeeded, l.nextChange)
 	}
-	if s.trimLog(oldestNeeded); len(s.log) > 0 {
-		s.announceDeadline.ArmBy(s.now + announceInterval)
+	s.trimLog(oldestNeeded)
+	if len(s.log) > 0 {
+		s.announceDeadline.ArmBy(s.clock.now + announceInterval)
 	}
 }
 
 func (s *spreader) announceLog(l *link, minAge time.Duration) {
 	for c := range s.takeChanges(l, minAge) {
 		s.announceChange(l, c)
-		l.lastAnnouncedAt = s.now
+		l.lastAnnouncedAt = s.clock.now
 	}
 }
 
 // announceBacklog precedes a change of role that may make l an eager link, which gets only later changes.
 func (s *spreader) announceBacklog(l *link) { s.announceLog(l, 0) }
 
-func (s *spreader) changeStatus(l *link, status LinkStatus) {
+// prepareStatusChange precedes the change of the peer's status.
+func (s *spreader) prepareStatusChange(l *link, status LinkStatus) {
 	changed := *l
-	if changed.remoteStatus = status; changed.isEager() || (l.remoteStatus.IsQuiet && !status.IsQuiet) {
+	changed.remoteStatus = status
+	if changed.isEager() || (l.remoteStatus.IsQuiet && !status.IsQuiet) {
 		s.announceBacklog(l)
 	}
-	l.remoteStatus = status
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 
 // syncer runs anti-entropy, fetches announced records, and finds links that no longer answer.
 type syncer struct {
-	*environment
+	clock        *stepClock
+	random       *rand.Rand
+	table        tableReader
 	links        *linkSet
 	dialer       *dialer
 	certificates *certificateExchange
@@ -20,26 +23,34 @@ type syncer struct {
 	tickCount    int
 	// lastChangeAt is the time of the last change of the table.
 	lastChangeAt time.Duration
-	linkIndex    int
 	// replyDeadline expires replyTimeout after the last ping, unless all pings are answered.
 	replyDeadline timing.Deadline
 	replyTimeout  time.Duration
 }
 
-func newSyncer(dialer *dialer, certificates *certificateExchange, followsIP bool) *syncer {
-	s := &syncer{environment: dialer.environment, links: dialer.links, dialer: dialer, certificates: certificates, replyTimeout: defaultReplyTimeout}
+// liveness is the syncer's state of one link.
+type liveness struct {
+	// hasReceived is false until the first message, which has the status of a busy peer.
+	hasReceived bool
+	// isAwaitingReply is set by a ping, and isUnresponsive when the reply is overdue. Any message clears both.
+	isAwaitingReply, isUnresponsive bool
+}
+
+func (s *syncer) initialize(followsIP bool) {
+	s.replyTimeout = defaultReplyTimeout
 	if followsIP {
 		s.replyTimeout = autoAddressReplyTimeout
 	}
-	s.fetcher = fetcher{environment: s.environment, isLacking: s.table.Lacks, request: s.requestRecord}
-	s.tickDeadline.ArmBy(s.drawDeadline(meanTickInterval))
-	return s
+	s.fetcher = fetcher{clock: s.clock, isLacking: s.table.Lacks, request: s.requestRecord}
+	s.tickDeadline.ArmBy(s.clock.now + timing.DrawInterval(s.random, meanTickInterval))
 }
+
+func (s *syncer) observeChange() { s.lastChangeAt = s.clock.now }
 
 // runTick starts anti-entropy on one link. A quiet node asks its parent for a batch instead, because its table always
 // lags. If few peers send it stamps, it does both at every second tick.
 func (s *syncer) runTick() {
-	s.tickDeadline.ArmBy(s.drawDeadline(meanTickInterval))
+	s.tickDeadline.ArmBy(s.clock.now + timing.DrawInterval(s.random, meanTickInterval))
 	s.tickCount++
 	if parent := s.links.findParent(); parent != nil && parent.localStatus.IsQuiet {
 		s.sendPing(parent)
@@ -48,20 +59,21 @@ func (s *syncer) runTick() {
 			return
 		}
 	}
-	if l := s.selectLink(); l != nil {
+	l := s.takeNextLink()
+	if l != nil {
 		s.sendPing(l)
 		s.links.sendSummary(l)
 		s.certificates.sendRepairOutcomes(l)
 	}
 }
 
-// selectLink returns the next responsive link, or nil. It skips quiet peers while records arrive from enough others.
-func (s *syncer) selectLink() *link {
+// takeNextLink returns the next responsive link, or nil. It skips quiet peers while records arrive from enough others.
+func (s *syncer) takeNextLink() *link {
 	isAnnouncing := func(l *link) bool { return !l.isUnresponsive && !l.remoteStatus.IsQuiet }
-	if s.now-s.lastChangeAt < meanTickInterval && s.links.countLinks(isAnnouncing) >= minAnnouncingLinks {
-		return s.links.selectNextLink(&s.linkIndex, isAnnouncing)
+	if s.clock.now-s.lastChangeAt < meanTickInterval && s.links.countLinks(isAnnouncing) >= minAnnouncingLinks {
+		return s.links.takeNextLink(rotationSync, isAnnouncing)
 	}
-	return s.links.selectNextLink(&s.linkIndex, func(l *link) bool { return !l.isUnresponsive })
+	return s.links.takeNextLink(rotationSync, func(l *link) bool { return !l.isUnresponsive })
 }
 
 // checkLiveness marks the links that missed a ping. One such link suggests a partition, so it pings all the others.
@@ -81,7 +93,7 @@ func (s *syncer) checkLiveness() {
 func isPingPending(l *link) bool { return l.isAwaitingReply && !l.isUnresponsive }
 
 func (s *syncer) markResponsive(l *link) {
-	l.hasReceived, l.isAwaitingReply, l.isUnresponsive = true, false, false
+	l.liveness = liveness{hasReceived: true}
 	if s.replyDeadline.IsArmed() && !s.links.hasLink(isPingPending) {
 		s.replyDeadline.Stop()
 	}
@@ -96,18 +108,17 @@ func (s *syncer) pingAllLinks() {
 }
 
 func (s *syncer) sendPing(l *link) {
-	l.isAwaitingReply, s.links.composeMessage(l).Ping = true, true
+	l.isAwaitingReply = true
+	s.links.composeMessage(l).Ping = true
 	s.replyDeadline.Stop()
-	s.replyDeadline.ArmBy(s.now + s.replyTimeout + LagFactor*s.lag)
+	s.replyDeadline.ArmBy(s.clock.now + s.replyTimeout + LagFactor*s.clock.lag)
 }
 
 func (s *syncer) receiveMessage(l *link, message *Message) {
 	if message.Ping {
 		s.links.composeMessage(l).Pong = true
 	}
-	for _, stamp := range message.Stamps {
-		s.fetcher.handleOffer(l, stamp)
-	}
+	s.fetcher.handleOffers(l, message.Stamps, len(s.table.Registry()))
 	for _, key := range removeDuplicates(message.Requests) {
 		if entries := s.table.List(addresstable.SingleKey(key)); len(entries) > 0 {
 			reply := s.links.composeMessage(l)
@@ -120,12 +131,13 @@ func (s *syncer) receiveMessage(l *link, message *Message) {
 		lookupCount += 1 + 2*digest.EstimateCount(s.table.Len())
 		if stamps, digests := s.table.Reconcile(digest); len(stamps)+len(digests) > 0 {
 			reply := s.links.composeMessage(l)
-			if reply.Stamps = append(reply.Stamps, stamps...); !hasSummary {
+			reply.Stamps = append(reply.Stamps, stamps...)
+			if !hasSummary {
 				reply.Digests = append(reply.Digests, digests...)
 			}
 		}
 	}
-	s.output.Cost += time.Duration(lookupCount) * lookupCost
+	l.cost += time.Duration(lookupCount) * lookupCost
 }
 
 func (s *syncer) requestRecord(l *link, key uint64) {

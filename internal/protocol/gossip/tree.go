@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,8 +12,11 @@ import (
 // pushTree is the node's position in the push tree. Every parent has a lower ID than its child, so the links form no
 // cycle, whatever the nodes' registries are, and they span the network once every node but the lowest has a parent.
 type pushTree struct {
-	*environment
-	links *linkSet
+	self   chain.ValidatorID
+	clock  *stepClock
+	random *rand.Rand
+	table  tableReader
+	links  *linkSet
 	// onParentChange precedes the adoption of a parent.
 	onParentChange func(*link)
 	// isParentNew is true until the parent's first whole tick interval begins.
@@ -30,6 +34,16 @@ type pushTree struct {
 	quiet             *quietMode
 }
 
+// treeRole is the role of one link in the tree.
+type treeRole struct {
+	// isParent means that the peer is this node's parent.
+	isParent bool
+	// localStatus is the last status sent, remoteStatus the last received.
+	localStatus, remoteStatus LinkStatus
+}
+
+func (r *treeRole) setRemoteStatus(status LinkStatus) { r.remoteStatus = status }
+
 // canAdoptAnyRank reports whether the node can become quiet. It is then a leaf, so a parent of any rank forms no cycle.
 func (t *pushTree) canAdoptAnyRank() bool { return t.isBusy && t.quiet.hasIdlePeers() }
 
@@ -41,7 +55,7 @@ func (t *pushTree) needsParent() bool {
 	if registry := t.table.Registry(); len(registry) == 0 || t.self.Compare(registry[0]) <= 0 {
 		return false
 	}
-	if parent == nil || t.lag > maxParentSearchLag {
+	if parent == nil || t.clock.lag > maxParentSearchLag {
 		return parent == nil
 	}
 	return t.isParentFaulty || parent.Peer.Compare(t.self) > 0 || (t.isTooBusy(parent) && t.attemptCount < maxBusyParentAttempts)
@@ -73,7 +87,8 @@ func (t *pushTree) drawCandidate(canLink func(*addresstable.Entry) bool) (candid
 	for width := (rank/parentRankDivisor + 1) << min(t.attemptCount, parentRankDivisor); candidate == nil; width *= 2 {
 		end = min(rank, rank/parentRankDivisor+width)
 		start = max(0, end-width)
-		if candidate = t.drawRecord(start, end, isEligible); candidate == nil && width >= rank {
+		candidate = drawRecord(t.table, t.random, start, end, isEligible)
+		if candidate == nil && width >= rank {
 			return nil, 0, 0
 		}
 	}
@@ -86,7 +101,9 @@ func (t *pushTree) setParent(parent *link) {
 	for _, l := range t.links.open {
 		l.isParent = l == parent
 	}
-	t.isParentNew, t.isParentFaulty, t.repairedCount = true, false, 0
+	t.isParentNew = true
+	t.isParentFaulty = false
+	t.repairedCount = 0
 }
 
 // observeDelivery counts a new record from l, and starts the replacement of a parent that does not forward.
@@ -95,12 +112,14 @@ func (t *pushTree) observeDelivery(l *link, arrival arrival) {
 	case l.isParent:
 		t.deliveredCount++
 	case arrival == arrivalPush:
-	case t.repairedCount == 0 || t.now-t.firstRepairAt > meanTickInterval:
-		t.firstRepairAt, t.repairedCount, t.deliveredCount = t.now, 1, 0
+	case t.repairedCount == 0 || t.clock.now-t.firstRepairAt > meanTickInterval:
+		t.firstRepairAt = t.clock.now
+		t.repairedCount = 1
+		t.deliveredCount = 0
 	default:
 		t.repairedCount++
 		if t.repairedCount >= minRepairsForReplacement && t.repairedCount > repairRatioForReplacement*t.deliveredCount &&
-			t.now-t.firstRepairAt >= parentObservationTime {
+			t.clock.now-t.firstRepairAt >= parentObservationTime {
 			t.isParentFaulty = true
 		}
 	}
@@ -110,18 +129,21 @@ func (t *pushTree) observeDelivery(l *link, arrival arrival) {
 func (t *pushTree) evaluateParent() {
 	if parent := t.links.findParent(); parent != nil {
 		if !t.isParentNew && !t.isParentFaulty && !t.isTooBusy(parent) {
-			t.attemptCount, t.busyPeers = 0, nil
+			t.attemptCount = 0
+			t.busyPeers = nil
 		}
-		t.isParentNew, t.isParentFaulty = false, parent.isUnresponsive
+		t.isParentNew = false
+		t.isParentFaulty = parent.isUnresponsive
 	}
 }
 
 // setBusy ignores work that is shorter than minBusyDuration, for which the moves of children would cost more than they save.
 func (t *pushTree) setBusy(isWorking bool) {
 	if !t.isWorking {
-		t.workStartedAt = t.now
+		t.workStartedAt = t.clock.now
 	}
-	t.isWorking, t.isBusy = isWorking, isWorking && t.now-t.workStartedAt >= minBusyDuration
+	t.isWorking = isWorking
+	t.isBusy = isWorking && t.clock.now-t.workStartedAt >= minBusyDuration
 }
 
 func (t *pushTree) sendStatusChanges() {

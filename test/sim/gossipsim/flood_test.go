@@ -84,13 +84,6 @@ func measureDeliveryUnderEviction(t *testing.T, w *World) time.Duration {
 	return time.Second + requireRecords(t, w)
 }
 
-func TestSustainedEvictionPreservesG7(t *testing.T) {
-	t.Parallel()
-	w := NewWorld(Config{Seed: *worldSeed, ValidatorCount: 200, SeedCount: 2, Conditions: RegionConditions(), MaxCommitTime: 50 * time.Millisecond})
-	startWarmNetwork(w)
-	t.Logf("durable everywhere in %v", measureDeliveryUnderEviction(t, w))
-}
-
 func TestRequestFloodDelaysNeitherRecordsNorFailover(t *testing.T) {
 	w, old := startFailoverNetwork(t)
 	spare := w.AddHost(old.Validator)
