@@ -12,7 +12,10 @@ import (
 )
 
 const (
-	// requestTimeout, plus latenciesPerRequest latencies, is how long a peer may hold up the messages requested from it.
+	// claimTimeout, plus latenciesPerClaim latencies, is how long a peer may hold up the messages requested from it.
+	claimTimeout      = 500 * time.Millisecond
+	latenciesPerClaim = 2
+	// requestTimeout, plus latenciesPerRequest latencies, is how long a request waits for its reply.
 	requestTimeout      = 2 * time.Second
 	latenciesPerRequest = 4
 	// A request is repeated after one timeout, and after twice as long each time. The peer counts as silent from retry
@@ -174,8 +177,9 @@ func (s *Syncer) startRequest(p *peer, hashes []chain.Hash) {
 	s.lastRequestID++
 	p.request = &request{id: s.lastRequestID, hashes: hashes, sentAt: s.now, retryAt: s.now + s.computeTimeout()}
 	if hashes != nil {
-		// The other peers get one timeout in which to deliver the messages before this one is asked again.
-		p.request.claimDeadline, p.request.retryAt = p.request.retryAt, p.request.retryAt+s.computeTimeout()
+		// The other peers get over one timeout in which to deliver the messages before this one is asked again.
+		p.request.retryAt += s.computeTimeout()
+		p.request.claimDeadline = s.now + claimTimeout + latenciesPerClaim*s.latency
 	}
 	for _, hash := range hashes {
 		s.claims[hash] = true

@@ -164,17 +164,17 @@ func TestTwoPeersCannotWithholdMessageAlternately(t *testing.T) {
 			m.orderIndex = orderIndex
 			m.Restart()
 			m.Advance(Rate{})
-			for m.now < 2*requestTimeout {
+			for m.now < 2*claimTimeout {
 				// The honest member's page arrives last.
 				for _, member := range []int{2 + (honest-1)%3, 2 + honest%3, honest} {
 					if request := m.peers[member].request; request != nil {
 						m.deliverPage(member, &wire.Inventory{Id: request.id, Hashes: JoinHashes(buildHashes(1))})
 					}
 				}
-				if recipients := m.listFetchRecipients(); m.now < requestTimeout && len(recipients) != 1 {
+				if recipients := m.listFetchRecipients(); m.now < claimTimeout && len(recipients) != 1 {
 					t.Fatalf("members %v were asked before the first timeout, expected one member", recipients)
 				}
-				m.runUntil(m.now+requestTimeout/4, Rate{requestTimeout / 4, requestTimeout / 4, 2})
+				m.runUntil(m.now+claimTimeout/4, Rate{claimTimeout / 4, claimTimeout / 4, 2})
 			}
 			if !slices.Contains(m.listFetchRecipients(), honest) {
 				t.Errorf("order index %d: no fetch from member %d within %v", orderIndex, honest, m.now)
