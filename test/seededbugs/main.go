@@ -1,4 +1,4 @@
-// Command seededbugs applies deliberate bugs one at a time, and requires that a test of `go test ./...` fails for each.
+// Command seededbugs applies deliberate bugs one at a time, and requires that a test of `go test -tags e2e ./...` fails for each.
 //
 //	go run ./test/seededbugs [-run REGEXP]
 //
@@ -112,7 +112,7 @@ type testEvent struct{ Action, Package, Test string }
 // runTests returns the first failed top-level test, or a zero event. GOFLAGS carries the overlay, so that it also
 // applies to the executables that tests build.
 func runTests(overlayFlag string, arguments ...string) (testEvent, error) {
-	command := exec.Command("go", append([]string{"test", "-json", "-failfast", "-vet=off"}, arguments...)...)
+	command := exec.Command("go", append([]string{"test", "-tags=e2e", "-json", "-failfast", "-vet=off"}, arguments...)...)
 	command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+overlayFlag)
 	command.Stderr = os.Stderr
 	output, err := command.Output()

@@ -87,7 +87,7 @@ func runRange(seeds SeedRange, run RunFunc) (Counters, []seedFailure) {
 		workers.Go(func() {
 			for ordinal := startedCount.Add(1); ordinal <= seeds.Count; ordinal = startedCount.Add(1) {
 				seed, counters := seeds.First+ordinal-1, Counters{}
-				err := runSeed(seed, counters, run)
+				err := RunSeed(seed, counters, run)
 				mutex.Lock()
 				total.Merge(counters)
 				if err != nil {
@@ -105,8 +105,8 @@ func runRange(seeds SeedRange, run RunFunc) (Counters, []seedFailure) {
 	return total, failures
 }
 
-// runSeed converts a panic to an error, so that it is reported with its seed.
-func runSeed(seed uint64, counters Counters, run RunFunc) (err error) {
+// RunSeed calls run and converts a panic to an error, so that it is reported with its seed.
+func RunSeed(seed uint64, counters Counters, run RunFunc) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())

@@ -57,6 +57,8 @@ type Config struct {
 	IsArchived bool
 	// VerifySignature defaults to ed25519.Verify. A simulation of many members passes a memoized version.
 	VerifySignature func(publicKey ed25519.PublicKey, message, signature []byte) bool
+	// Dealing is the body of this member's dealing, which is deterministic. If it is nil, the ceremony computes it.
+	Dealing []byte
 }
 
 // Output lists the effects of one event. The caller writes the Records of all outputs in order, and those of one
@@ -136,6 +138,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.outcome = newOutcome(committee, c.transcript, config.Key.Validator())
 	c.admission = newAdmission(c.dealings, c.reports, config.VerifySignature, c.acceptMessage)
 	c.sync = c.newSyncer()
+	c.preparedDealing = config.Dealing
 	if err := c.restore(records); err != nil {
 		return nil, fmt.Errorf("restore epoch %d: %w", config.Announcement.Epoch, err)
 	}

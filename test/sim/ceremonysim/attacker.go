@@ -36,6 +36,8 @@ type attacker struct {
 	*node
 	// dealing, if not nil, is what the state machine finds on its disk as its own dealing.
 	dealing *ceremony.Message
+	// secondDealing caches the result of forgeSecondDealing.
+	secondDealing *ceremony.Message
 	// floodedRoundCount is the number of round changes that floods have signed.
 	floodedRoundCount uint32
 	// clockError is added to the time of day that the member tells its peers.
@@ -62,10 +64,7 @@ func (n *node) makeMalicious(selected ...strategy) {
 	}
 	n.At(ceremonyStart, func() {
 		if n.attacker.dealing != nil {
-			outgoing := n.buildPacket([]*ceremony.Message{n.attacker.dealing}, 0)
-			for recipient := 1; recipient <= n.memberCount; recipient++ {
-				n.attacker.interceptPacket(recipient, outgoing)
-			}
+			n.attacker.publishMessages(n.attacker.dealing)
 		}
 	})
 }
@@ -117,6 +116,9 @@ func (a attack) forgeMessage(message ceremony.Message) *ceremony.Message {
 	}
 	a.recordMessage(&message)
 	a.forgedPaths[message.Signature] = a.path
+	for _, hook := range a.forgeHooks {
+		hook(&message)
+	}
 	return &message
 }
 
@@ -128,7 +130,7 @@ func (a attack) forgeInvalidDealing(body []byte) *ceremony.Message {
 
 // computeDealing returns a member's honest dealing. Using another member's models an attacker that deals last.
 func (c *committee) computeDealing(member int) []byte {
-	return c.session.Deal(member, c.keys[member].DealingSeed())
+	return slices.Clone(c.dealingBodies.getOrCompute(member, func() []byte { return c.session.Deal(member, c.keys[member].DealingSeed()) }))
 }
 
 func (a attack) sendMessages(recipients []int, messages ...*ceremony.Message) {
@@ -140,6 +142,14 @@ func (a attack) sendMessages(recipients []int, messages ...*ceremony.Message) {
 
 func (a attack) broadcastMessages(messages ...*ceremony.Message) {
 	a.sendMessages(a.drawMembers(a.memberCount), messages...)
+}
+
+// publishMessages sends to all members as the state machine would, so the member's other strategies apply.
+func (a *attacker) publishMessages(messages ...*ceremony.Message) {
+	outgoing := a.buildPacket(messages, 0)
+	for recipient := 1; recipient <= a.memberCount; recipient++ {
+		a.interceptPacket(recipient, outgoing)
+	}
 }
 
 // sendToSubset sends to a random set of members, at once or within a few timeouts.

@@ -115,6 +115,9 @@ func (p *participant) checkSend(message *ceremony.Message) {
 	if p.isCorrect() {
 		p.ledger.sentCounts[getStatement(message)]++
 		p.checkAgreement(message)
+		if message.Kind == ceremony.KindPrevote {
+			p.recordHeldItems(message.Stage)
+		}
 	}
 	for _, hook := range p.sendHooks {
 		hook(p.node, message)

@@ -23,7 +23,8 @@ var ceremonyStart = sim.StartTime.Add(24 * time.Hour)
 
 // committeeSpec determines a ceremony ID. Runs with equal values share a committee.
 type committeeSpec struct {
-	memberCount int
+	protocolVersion uint32
+	memberCount     int
 	// threshold is 0 for the default.
 	threshold int
 	timeout   time.Duration
@@ -46,7 +47,8 @@ type committee struct {
 	// keys is indexed by share index.
 	keys []*keyfile.Key
 	// results holds the checks of honest dealings, which are most of the CPU time of a run.
-	results memo[resultKey, ceremony.VerifyResult]
+	results       memo[resultKey, ceremony.VerifyResult]
+	dealingBodies memo[int, []byte]
 }
 
 type resultKey struct {
@@ -66,8 +68,11 @@ func getCommittee(spec committeeSpec) *committee {
 		spec.keyFault.applyTo(members)
 		start := ceremonyStart.Add(spec.startOffset)
 		announcement := chain.Announcement{
-			Epoch: uint64(1 + spec.epochIndex), Members: members, Threshold: spec.threshold,
+			Epoch: uint64(1 + spec.epochIndex), Members: members, Threshold: spec.threshold, ProtocolVersion: spec.protocolVersion,
 			CeremonyStart: start, CeremonyDeadline: start.Add(spec.timeout), EpochStart: start.Add(spec.timeout),
+		}
+		if spec.protocolVersion == chain.ProtocolVersion2 {
+			announcement.BeaconPeriod = chain.ChainPaced
 		}
 		return newCommittee(spec, simulatedChainID, mustSucceed(announcement.Normalize()), keys)
 	})

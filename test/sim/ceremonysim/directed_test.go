@@ -28,6 +28,7 @@ func newStableSimulation(seed uint64, memberCount int, counters sim.Counters) *s
 }
 
 func newTimedSimulation(seed uint64, spec committeeSpec, timing durations, counters sim.Counters) *simulation {
+	spec.protocolVersion = cmp.Or(spec.protocolVersion, uint32(*versionFlag))
 	s := newSimulation(sim.NewScheduler(seed), getCommittee(spec), timing, counters)
 	s.isStable, s.trace = true, selectTraceOutput()
 	return s
@@ -36,15 +37,17 @@ func newTimedSimulation(seed uint64, spec committeeSpec, timing durations, count
 // regionDelays holds the one-way delays between three regions with round trips of 90, 160 and 240 ms.
 var regionDelays = [3][3]int{{0, 45, 80}, {45, 0, 120}, {80, 120, 0}}
 
+func getRegionDelay(from, to int) time.Duration {
+	return time.Duration(regionDelays[from%3][to%3]) * time.Millisecond
+}
+
 func newRegionalSimulation(seed uint64) *simulation {
 	memberCount := 13
 	if *largeFlag {
 		memberCount = 150
 	}
 	s := newStableSimulation(seed, memberCount, sim.Counters{})
-	s.network.Conditions.ExtraDelay = func(from, to int) time.Duration {
-		return time.Duration(regionDelays[from%3][to%3]) * time.Millisecond
-	}
+	s.network.Conditions.ExtraDelay = getRegionDelay
 	return s
 }
 

@@ -28,6 +28,9 @@ type epoch struct {
 	outcome outcome
 	// sendHooks run when a signed message first leaves its author.
 	sendHooks []func(author *node, message *ceremony.Message)
+	// forgeHooks run when an attacker has signed a new message.
+	forgeHooks      []func(message *ceremony.Message)
+	checksInclusion bool
 	// dropRules make the network lose every matching message, whoever relays it.
 	dropRules []func(recipient int, message *ceremony.Message) bool
 	// isDropUnnoticed lets a reply complete its fetch although a rule has removed messages from it.
@@ -46,7 +49,7 @@ func newEpoch(recorder *recorder, committee *committee) *epoch {
 // addEpoch announces another ceremony of the same members, which starts at startOffset after the main one. It shares
 // each node's workers, commit queue, disk, connections and budgets. Malicious members follow its protocol.
 func (s *simulation) addEpoch(startOffset, timeout time.Duration) *epoch {
-	spec := committeeSpec{memberCount: s.memberCount, timeout: timeout, epochIndex: len(s.epochs), startOffset: startOffset}
+	spec := committeeSpec{protocolVersion: s.protocolVersion, memberCount: s.memberCount, timeout: timeout, epochIndex: len(s.epochs), startOffset: startOffset}
 	added := newEpoch(s.recorder, getCommittee(spec))
 	added.ledger.byzantine = s.ledger.byzantine
 	s.epochs = append(s.epochs, added)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -154,62 +155,24 @@ var excessScenarios = []excessScenario{
 	})},
 }
 
-func (s *simulation) computeFloor(dealingCount int, burn time.Duration) time.Duration {
-	return time.Duration((dealingCount+s.timing.workerCount-1)/s.timing.workerCount) * burn
-}
-
-type excessResult struct {
-	// excess is the worst member's time to key minus its floor, or minus the q-th lowest floor if that is higher.
-	excess time.Duration
-	// omittedDealerCount counts healthy members, and omittedComplaintCount the cheating dealers that stay qualified.
-	omittedDealerCount, omittedComplaintCount int
-	frameCounts, byteCounts                   []int
-}
-
-func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn time.Duration) (result excessResult) {
+func measureExcess(t *testing.T, scenario excessScenario, workerCount int, burn time.Duration) measurement {
 	s := newStableSimulation(0, *excessSizeFlag, sim.Counters{})
-	s.network.Conditions = newRegionalSimulation(0).network.Conditions
+	s.network.Conditions.ExtraDelay = getRegionDelay
 	s.timing.workerCount, s.timing.burn = workerCount, burn
 	for _, n := range s.nodes {
 		n.burn = burn
 	}
 	scenario.prepare(s)
-	s.RunFor(ceremonyStart.Sub(s.Now()))
-	timesToKey := map[*node]time.Duration{}
-	for isDone := false; !isDone; {
-		if s.RunFor(50 * time.Millisecond); s.violation != nil || s.Now().After(s.announcement.CeremonyDeadline) {
-			t.Fatalf("no success at %v: %v", s.Now().Sub(ceremonyStart), s.violation)
-		}
-		for _, n := range s.nodes {
-			if n.isHonest() && timesToKey[n] == 0 && n.getReport().Status.State == ceremony.StateSucceeded {
-				timesToKey[n] = s.Now().Sub(ceremonyStart)
-			}
-		}
-		isDone = len(timesToKey) > 0 && s.hasState(ceremony.StateSucceeded)
+	result := s.measureRun()
+	require.NoError(t, result.violation)
+	var frameCounts, byteCounts []int
+	for _, n := range s.selectNodes(func(n *node) bool { return n.isHonest() && !n.isOffline }) {
+		frameCounts = append(frameCounts, n.sentFrameCount)
+		byteCounts = append(byteCounts, n.sentByteCount)
 	}
-	finished := s.selectNodes(func(n *node) bool { return timesToKey[n] != 0 })
-	status := finished[0].getReport().Status
-	var floors []time.Duration
-	for _, n := range s.nodes {
-		floors = append(floors, s.computeFloor(status.DealingCount, n.burn))
-		if !n.isHonest() && n.attacker.dealing != nil && slices.Contains(status.Qualified, s.keys[n.member].ID()) {
-			result.omittedComplaintCount++
-		}
-	}
-	quorumFloor := slices.Sorted(slices.Values(floors))[s.quorum-1]
-	for _, n := range finished {
-		result.excess = max(result.excess, timesToKey[n]-max(floors[n.member-1], quorumFloor))
-		result.frameCounts, result.byteCounts = append(result.frameCounts, n.sentFrameCount), append(result.byteCounts, n.sentByteCount)
-		if slices.Contains(status.Absent, s.keys[n.member].ID()) {
-			result.omittedDealerCount++
-		}
-	}
-	slices.Sort(result.frameCounts)
-	slices.Sort(result.byteCounts)
-	middle := len(finished) / 2
 	t.Logf("%s: excess %.1f s, omitted %d dealers and %d complaints, round %d, median %d frames and %.1f MB, most %.1f MB", t.Name(),
-		result.excess.Seconds(), result.omittedDealerCount, result.omittedComplaintCount, s.ledger.highestRound,
-		result.frameCounts[middle], float64(result.byteCounts[middle])/1e6, float64(slices.Max(result.byteCounts))/1e6)
+		result.excess.Seconds(), result.omittedDealerCount, result.omittedComplaintCount, result.highestRound,
+		computePercentile(frameCounts, 50), float64(computePercentile(byteCounts, 50))/1e6, float64(slices.Max(byteCounts))/1e6)
 	return result
 }
 

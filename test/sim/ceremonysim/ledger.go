@@ -31,6 +31,8 @@ type ledger struct {
 
 	bySignature map[chain.Signature]*ceremony.Message
 	byHash      map[chain.Hash]*ceremony.Message
+	// dealings holds every dealing that a member has signed.
+	dealings map[int][]*ceremony.Message
 	// values holds the body of each proposed value by its hash.
 	values map[chain.Hash][]byte
 	isSent map[*ceremony.Message]bool
@@ -39,6 +41,7 @@ type ledger struct {
 
 	// The remaining fields cover the messages that correct members sent.
 	sentCounts map[statement]int
+	inclusions map[ceremony.Stage]inclusionLedger
 	locks      map[slot]*ceremony.Message
 	// decisions holds the value that the Byzantine members could complete a precommit quorum for.
 	decisions       map[ceremony.Stage]chain.Hash
@@ -63,6 +66,7 @@ type slot struct {
 
 func newLedger() ledger {
 	return ledger{
+		dealings: map[int][]*ceremony.Message{}, inclusions: newInclusionLedgers(),
 		byzantine: map[int]bool{}, followsRunbook: map[int]bool{}, faultyDealers: map[int]bool{},
 		bySignature: map[chain.Signature]*ceremony.Message{}, byHash: map[chain.Hash]*ceremony.Message{},
 		values: map[chain.Hash][]byte{}, isSent: map[*ceremony.Message]bool{}, sentBySlot: map[slot]*ceremony.Message{},
@@ -72,6 +76,10 @@ func newLedger() ledger {
 
 func (l *ledger) mayConflict(member int) bool {
 	return l.byzantine[member] && !l.followsRunbook[member]
+}
+
+func (l *ledger) isAgreed(dealing *ceremony.Message) bool {
+	return bytes.Contains(l.values[l.decisions[ceremony.StageDealings]], dealing.Hash[:])
 }
 
 func getStatement(message *ceremony.Message) statement {
@@ -100,6 +108,9 @@ func (e *epoch) recordMessage(message *ceremony.Message) {
 	if message.Kind == ceremony.KindProposal {
 		e.ledger.values[message.Subject] = message.Body
 	}
+	if message.Kind == ceremony.KindDealing {
+		e.ledger.dealings[message.Author] = append(e.ledger.dealings[message.Author], message)
+	}
 	e.RecordBytes(message.Hash[:])
 }
 
@@ -113,14 +124,18 @@ func (c *committee) decodeRecord(record store.Record) *ceremony.Message {
 	if !bytes.HasPrefix(record.Key, ceremonyrunner.BuildKey(c.announcement.Epoch, messageKeyPrefix)) {
 		return nil
 	}
-	var stored wire.StoredMessage
-	signed := mustSucceed(&stored, proto.Unmarshal(record.Value, &stored)).GetMessage()
+	signed := decodeStoredMessage(record).GetMessage()
 	message := &ceremony.Message{
 		Kind: ceremony.Kind(signed.GetKind()), Author: int(signed.GetAuthor()), Stage: ceremony.Stage(signed.GetStage()),
 		Round: signed.GetRound(), Body: signed.GetBody(), Signature: chain.Signature(signed.GetSignature()),
 	}
 	copy(message.Subject[:], signed.GetSubject())
 	return message
+}
+
+func decodeStoredMessage(record store.Record) *wire.StoredMessage {
+	var stored wire.StoredMessage
+	return mustSucceed(&stored, proto.Unmarshal(record.Value, &stored))
 }
 
 // encodeRecord returns the stored form of a dealing.

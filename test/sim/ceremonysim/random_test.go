@@ -17,6 +17,7 @@ import (
 var (
 	traceFlag    = flag.Bool("sim.trace", false, "print every fault, signature and report; use it with one seed")
 	coverageFlag = flag.Int("sim.coverage", 0, "require that each fault, strategy and rare path is reached in this many runs")
+	versionFlag  = flag.Uint("sim.version", 0, "protocol version; 0 tests both")
 	largeFlag    = flag.Bool("sim.large", false, "run the tests with 150 members")
 )
 
@@ -27,6 +28,13 @@ func selectTraceOutput() io.Writer {
 		return os.Stdout
 	}
 	return nil
+}
+
+func listProtocolVersions() []uint32 {
+	if *versionFlag != 0 {
+		return []uint32{uint32(*versionFlag)}
+	}
+	return []uint32{1, 2}
 }
 
 // selectSmallSize returns a size from 4 to 13.

@@ -1,6 +1,8 @@
 package ceremonysim
 
 import (
+	"cmp"
+
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
@@ -21,6 +23,32 @@ var doubleVotes = strategy{"double_votes", func(a attack) {
 		}
 	})
 }}
+
+// eagerVotes prevotes and precommits the first value of each round that an accomplice forges or anyone prevotes, even if
+// the member's state machine objects to it. The member sends no other vote in that round.
+var eagerVotes = strategy{"eager_votes", func(a attack) {
+	votes := map[slot]*ceremony.Message{}
+	for _, kind := range []ceremony.Kind{ceremony.KindPrevote, ceremony.KindPrecommit} {
+		support := func(supported *ceremony.Message) {
+			key := slot{statement{kind: kind, stage: supported.Stage, round: supported.Round}, a.member}
+			if votes[key] == nil {
+				votes[key] = a.forgeVote(kind, supported)
+				a.After(0, func() { a.publishMessages(votes[key]) })
+			}
+		}
+		a.observeKind(ceremony.KindPrevote, support)
+		a.forgeHooks = append(a.forgeHooks, func(forged *ceremony.Message) {
+			if forged.Kind == ceremony.KindProposal {
+				support(forged)
+			}
+		})
+		a.rewriteKind(kind, func(_ int, vote *ceremony.Message) *ceremony.Message { return cmp.Or(votes[getSlot(vote)], vote) })
+	}
+}}
+
+func (a attack) forgeVote(kind ceremony.Kind, supported *ceremony.Message) *ceremony.Message {
+	return a.forgeMessage(ceremony.Message{Kind: kind, Stage: supported.Stage, Round: supported.Round, Subject: supported.Subject})
+}
 
 // abortAfterConfirmation helps to complete the success certificate, and then signs the failure certificate too.
 var abortAfterConfirmation = strategy{"abort_after_confirmation", func(a attack) {

@@ -12,15 +12,67 @@ import (
 // equivocatingProposer sends one value to the members with even indexes and another to the rest. Both are valid if
 // the proposer holds more than q items.
 var equivocatingProposer = strategy{"equivocating_proposer", func(a attack) {
-	a.rewriteValue(func(recipient int, items [][]byte) [][]byte {
-		switch {
-		case recipient%2 == 0:
-		case len(items) > a.quorum:
-			return items[1:]
-		default:
-			slices.Reverse(items)
+	a.rewriteKind(ceremony.KindProposal, func(recipient int, proposal *ceremony.Message) *ceremony.Message {
+		if recipient%2 == 0 || a.isForged(proposal) {
+			return proposal
 		}
-		return items
+		return a.forgeOtherProposal(proposal)
+	})
+}}
+
+func (a attack) forgeOtherProposal(proposal *ceremony.Message) *ceremony.Message {
+	items := splitItems(proposal)
+	if len(items) > a.quorum {
+		return a.forgeProposal(proposal, items[1:])
+	}
+	slices.Reverse(items)
+	return a.forgeProposal(proposal, items)
+}
+
+// earlyProposer proposes the first q items of a stage for its first round, as soon as their authors have sent them.
+var earlyProposer = strategy{"early_proposer", func(a attack) {
+	a.rewriteKind(ceremony.KindProposal, func(_ int, proposal *ceremony.Message) *ceremony.Message {
+		if a.isForged(proposal) {
+			return proposal
+		}
+		return nil
+	})
+	for _, stage := range stages {
+		round := slices.Index(ceremony.ProposerOrder(a.ceremonyID, stage, a.memberCount), a.member)
+		hashes, count := make([][]byte, a.memberCount+1), 0
+		a.observeKind(getItemKind(stage), func(item *ceremony.Message) {
+			if hashes[item.Author] != nil {
+				return
+			}
+			hashes[item.Author] = item.Hash[:]
+			count++
+			if count == a.quorum {
+				proposal := a.forgeProposal(&ceremony.Message{Kind: ceremony.KindProposal, Stage: stage, Round: uint32(round)}, hashes)
+				a.After(a.timing.maxDelay, func() { a.publishMessages(proposal, a.forgeVote(ceremony.KindPrevote, proposal)) })
+			}
+		})
+	}
+}}
+
+// wastefulProposer proposes a value without the dealings that members burn first. It omits as many as the quorum allows,
+// and replaces those of the malicious members.
+var wastefulProposer = strategy{"wasteful_proposer", func(a attack) {
+	a.rewriteKind(ceremony.KindProposal, func(recipient int, proposal *ceremony.Message) *ceremony.Message {
+		if proposal.Stage != ceremony.StageDealings || a.isForged(proposal) {
+			return proposal
+		}
+		items := splitItems(proposal)
+		items = items[len(items)-a.quorum:]
+		var replacements []*ceremony.Message
+		for index, hash := range items {
+			if dealer := a.getNode(a.ledger.byHash[chain.Hash(hash)].Author); !dealer.isHonest() {
+				second := attack{dealer.attacker, a.path}.forgeSecondDealing()
+				items[index] = second.Hash[:]
+				replacements = append(replacements, second)
+			}
+		}
+		a.sendMessages([]int{recipient}, replacements...)
+		return a.forgeProposal(proposal, items)
 	})
 }}
 
@@ -63,8 +115,12 @@ func (a attack) rewriteValue(rewrite func(recipient int, items [][]byte) [][]byt
 		if a.isForged(proposal) {
 			return proposal
 		}
-		return a.forgeProposal(proposal, rewrite(recipient, slices.Collect(slices.Chunk(proposal.Body, hashSize))))
+		return a.forgeProposal(proposal, rewrite(recipient, splitItems(proposal)))
 	})
+}
+
+func splitItems(proposal *ceremony.Message) [][]byte {
+	return slices.Collect(slices.Chunk(proposal.Body, hashSize))
 }
 
 func (a attack) forgeProposal(original *ceremony.Message, items [][]byte) *ceremony.Message {

@@ -9,7 +9,7 @@ import (
 
 // twoDealings sends a second dealing, valid or not, to a random set of members.
 var twoDealings = strategy{"two_dealings", func(a attack) {
-	second := a.forgeMessage(ceremony.Message{Kind: ceremony.KindDealing, Body: a.session.Deal(a.member, a.drawHash())})
+	second := a.forgeSecondDealing()
 	if a.DrawBool(0.5) {
 		second = a.forgeInvalidDealing(dkgtest.CorruptShares(a.session, second.Body, a.drawMembers(a.drawMember())...))
 	}
@@ -21,3 +21,11 @@ var twoDealings = strategy{"two_dealings", func(a attack) {
 		return first
 	})
 }}
+
+// forgeSecondDealing returns the same valid dealing on each call.
+func (a attack) forgeSecondDealing() *ceremony.Message {
+	if a.secondDealing == nil {
+		a.secondDealing = a.forgeMessage(ceremony.Message{Kind: ceremony.KindDealing, Body: a.session.Deal(a.member, a.drawHash())})
+	}
+	return a.secondDealing
+}

@@ -1,0 +1,74 @@
+package ceremonysim
+
+import (
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+)
+
+// validVerdict marks a complaint that proves its dealing faulty, in the storage format.
+const validVerdict = 1
+
+// inclusionLedger records what the correct members held at their first prevote of one stage.
+type inclusionLedger struct {
+	hasPrevoted map[int]bool
+	// holderCounts is indexed by the hash of a dealing. It counts the holders of the dealing in the first stage, and those
+	// of a valid complaint against it in the second.
+	holderCounts map[chain.Hash]int
+}
+
+func newInclusionLedgers() map[ceremony.Stage]inclusionLedger {
+	ledgers := map[ceremony.Stage]inclusionLedger{}
+	for _, stage := range stages {
+		ledgers[stage] = inclusionLedger{map[int]bool{}, map[chain.Hash]int{}}
+	}
+	return ledgers
+}
+
+// recordHeldItems runs when a correct member sends a prevote. The disk has the order in which it admitted and signed
+// messages, across restarts.
+func (p *participant) recordHeldItems(stage ceremony.Stage) {
+	inclusion := p.ledger.inclusions[stage]
+	if inclusion.hasPrevoted[p.member] {
+		return
+	}
+	inclusion.hasPrevoted[p.member] = true
+	held := map[chain.Hash]bool{}
+	for _, record := range p.disk.Snapshot() {
+		message := p.decodeRecord(record)
+		if message == nil {
+			continue
+		}
+		if message.Kind == ceremony.KindPrevote && message.Stage == stage && message.Author == p.member {
+			break
+		}
+		if stage == ceremony.StageDealings && message.Kind == ceremony.KindDealing {
+			held[p.ledger.bySignature[message.Signature].Hash] = true
+		}
+		if stage == ceremony.StageReports && message.Kind == ceremony.KindComplaint && decodeStoredMessage(record).GetVerdict() == validVerdict {
+			held[message.Subject] = true
+		}
+	}
+	for hash := range held {
+		inclusion.holderCounts[hash]++
+	}
+}
+
+// checkInclusion requires that the decisions contain each complaint, and each dealer's only dealing, that f+1 correct
+// members held at their first prevote of that stage.
+func (e *epoch) checkInclusion(status ceremony.Status) {
+	for dealer := 1; dealer <= e.memberCount; dealer++ {
+		id, dealings := e.getMemberID(dealer), e.ledger.dealings[dealer]
+		for _, dealing := range dealings {
+			count := e.ledger.inclusions[ceremony.StageDealings].holderCounts[dealing.Hash]
+			if count > e.faultLimit && len(dealings) == 1 && slices.Contains(status.Absent, id) {
+				e.reportViolation("G6 inclusion: dealer %d is absent, but %d correct members held its dealing at their first prevote", dealer, count)
+			}
+			count = e.ledger.inclusions[ceremony.StageReports].holderCounts[dealing.Hash]
+			if count > e.faultLimit && e.ledger.isAgreed(dealing) && slices.Contains(status.Qualified, id) {
+				e.reportViolation("G6 inclusion: dealer %d is qualified, but %d correct members held a complaint at their first prevote", dealer, count)
+			}
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package ceremonysim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+)
+
+// scriptChoices lets a plan add strategies that forge content. It omits those that change an honest member's speed.
+var scriptChoices = []struct {
+	name       string
+	strategies []strategy
+}{
+	{"proposer", []strategy{censoringProposer, earlyProposer, wastefulProposer, equivocatingProposer, paddedProposal}},
+	{"voter", []strategy{eagerVotes, doubleVotes}},
+	{"rounds", []strategy{roundInflation}},
+	{"script", []strategy{
+		twoDealings, listMalformedDealings()[0], listFalseComplaints()[0], withheldProposalItems, falseInventories,
+		blockedAuthor, distinctViolations, dependentMessages, flood, reconnectFlood, relayedFlood, confirmationAndAbort,
+	}},
+}
+
+// planSetup applies a plan to a simulation that has not started.
+type planSetup struct {
+	*simulation
+	plan plan
+	// faulty starts with the leading proposers. honest is in the order in which subsets of recipients are selected.
+	faulty, honest []int
+}
+
+func (s *simulation) applyPlan(applied plan) {
+	setup := &planSetup{simulation: s, plan: applied}
+	s.checksInclusion = true
+	setup.selectFaultyMembers()
+	setup.orderHonestMembers()
+	setup.removeHonestLinks()
+	setup.configureHonestMachines()
+	setup.installStrategies()
+	setup.installRules()
+	setup.scheduleStops()
+}
+
+// selectFaultyMembers makes the leading proposers of each stage faulty and the next one honest, and draws the rest.
+func (s *planSetup) selectFaultyMembers() {
+	var candidates, excluded []int
+	for _, stage := range slices.Backward(stages) {
+		name := formatStaged("leading", stage)
+		if s.plan.isDefault(name) {
+			continue
+		}
+		count, isRelative := map[string]int{"half": (s.faultLimit + 1) / 2, "f": s.faultLimit}[s.plan[name]]
+		if !isRelative {
+			count = min(s.faultLimit, mustSucceed(strconv.Atoi(s.plan[name])))
+		}
+		order := ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount)
+		candidates = append(candidates, order[:count]...)
+		excluded = append(excluded, order[count])
+	}
+	others := slices.DeleteFunc(s.drawMembers(s.memberCount), func(member int) bool { return slices.Contains(excluded, member) })
+	for _, member := range append(candidates, others...) {
+		if len(s.faulty) < s.faultLimit && !slices.Contains(s.faulty, member) {
+			s.faulty = append(s.faulty, member)
+		}
+	}
+}
+
+func (s *planSetup) orderHonestMembers() {
+	order := s.drawMembers(s.memberCount)
+	for _, stage := range stages {
+		if s.plan.getValue("victims") == formatStaged("proposers", stage) {
+			order = ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount)
+		}
+	}
+	s.honest = slices.DeleteFunc(order, func(member int) bool { return slices.Contains(s.faulty, member) })
+	s.victim = s.honest[0]
+}
+
+// removeHonestLinks removes missing_links links per honest member on average. Each keeps links to f+1 honest members,
+// and so to most of them, which leaves any two at most two links apart.
+func (s *planSetup) removeHonestLinks() {
+	peerCount := len(s.honest) - 1
+	probability := s.plan.getNumber("missing_links") / float64(peerCount)
+	maxRemovedCount := min(peerCount-(s.faultLimit+1), peerCount/2)
+	removedCounts := map[int]int{}
+	if !s.plan.isDefault("wrong_clock") {
+		// One more link keeps the right clocks a majority against this one and f false ones.
+		removedCounts[s.victim] = 1
+	}
+	for index, first := range s.honest {
+		for _, second := range s.honest[:index] {
+			if max(removedCounts[first], removedCounts[second]) < maxRemovedCount && s.DrawBool(probability) {
+				s.traceEvent("members %d and %d have no link", first, second)
+				s.network.BlockLink(s.getNode(first).address, s.getNode(second).address)
+				removedCounts[first]++
+				removedCounts[second]++
+			}
+		}
+	}
+}
+
+func (s *planSetup) configureHonestMachines() {
+	skew := s.plan.getDuration("clock_skew")
+	for _, member := range s.honest {
+		s.getNode(member).clock.Step(s.DrawDuration(-skew, skew))
+	}
+	s.getNode(s.victim).clock.Step(s.plan.getDuration("wrong_clock"))
+	for _, member := range s.honest[:s.faultLimit] {
+		s.getNode(member).commitLatency = s.plan.getDuration("slow_commit")
+	}
+}
+
+func (s *planSetup) selectSenders(name string) []int {
+	return s.selectSubset(s.faulty, s.plan.getValue(name+".from"))
+}
+
+func (s *planSetup) addStrategy(name string, added strategy) {
+	for _, member := range s.selectSenders(name) {
+		s.getNode(member).attacker.addStrategy(added)
+	}
+}
+
+func (s *planSetup) installStrategies() {
+	s.traceEvent("members %v are faulty", s.faulty)
+	for _, member := range s.faulty {
+		s.getNode(member).makeMalicious()
+		s.getNode(member).attacker.clockError = s.plan.getDuration("claimed_clock")
+	}
+	if !s.plan.isDefault("bad_shares") {
+		s.addStrategy("bad_shares", strategy{"bad_shares", func(a attack) { a.corruptShares(s.selectCheatedMembers(a.member)) }})
+	}
+	for _, choice := range scriptChoices {
+		if index := slices.Index(listNames(choice.strategies), s.plan.getValue(choice.name)); index >= 0 {
+			s.addStrategy(choice.name, choice.strategies[index])
+		}
+	}
+}
+
+// selectCheatedMembers may return an accomplice, which can then publish a valid complaint at any time.
+func (s *planSetup) selectCheatedMembers(dealer int) []int {
+	if s.plan["bad_shares"] == "accomplice" {
+		return []int{s.faulty[(slices.Index(s.faulty, dealer)+1)%len(s.faulty)]}
+	}
+	return s.selectSubset(s.honest, s.plan["bad_shares"])
+}
+
+// scheduleStops stops members permanently: each when it has sent a message of the class, or all when the first has.
+func (s *planSetup) scheduleStops() {
+	if s.plan.isDefault("stop") {
+		return
+	}
+	members := s.selectSenders("stop")
+	switch moment := s.plan.getValue("stop.at"); moment {
+	case "boot":
+		s.After(0, func() { s.stopMembers(members...) })
+	case "start":
+		s.At(ceremonyStart.Add(-time.Millisecond), func() { s.stopMembers(members...) })
+	default:
+		s.sendHooks = append(s.sendHooks, func(author *node, message *ceremony.Message) {
+			switch {
+			case !slices.Contains(members, author.member) || classifyMessage(message) != moment:
+			case s.plan.getValue("stop.order") == "each":
+				s.After(0, func() { s.stopMembers(author.member) })
+			default:
+				s.After(0, func() { s.stopMembers(members...) })
+			}
+		})
+	}
+}
+
+func (s *planSetup) stopMembers(members ...int) {
+	for _, n := range s.selectNodes(func(n *node) bool { return !n.isOffline && slices.Contains(members, n.member) }) {
+		n.isOffline = true
+		switch s.plan["stop"] {
+		case "crash":
+			n.crashProcess()
+		case "pause":
+			n.setPaused(true)
+		case "cut_off":
+			n.traceEvent("member %d is cut off", n.member)
+			n.setCutOff(true)
+		}
+	}
+}

@@ -1,0 +1,263 @@
+//go:build e2e
+
+package ceremonysim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+var (
+	planFlag    = flag.String("sim.plan", "", "the plan of TestPlan, or the parameters that TestSearch and TestCrashSweep keep fixed")
+	sizeFlag    = flag.Int("sim.size", 19, "committee size of TestPlan, TestSearch and TestCrashSweep")
+	workersFlag = flag.Int("sim.workers", 0, "workers per member, as at 150 members; 0 runs 1 and 16")
+	trialsFlag  = flag.Int("sim.trials", 64, "number of plans that TestSearch tries for each protocol version and worker count")
+)
+
+const (
+	generationSize = 16
+	// eliteSize is the number of plans that are kept as parents for each objective.
+	eliteSize = 8
+	// randomTrialDivisor sets the part of the search that draws plans without parents.
+	randomTrialDivisor = 4
+)
+
+// objective scores a run; higher is worse for the honest members.
+type objective func(measurement) float64
+
+func scoreDelay(m measurement) float64 { return m.getDelay().Seconds() }
+
+func scoreOmissions(m measurement) float64 {
+	return float64(m.omittedDealerCount) + float64(m.omittedComplaintCount)/fullSize
+}
+
+func (o objective) computeScore(result trialResult) float64 {
+	if result.violation != nil {
+		return math.Inf(1)
+	}
+	return o(result.measurement)
+}
+
+func (o objective) sortWorstFirst(results []trialResult) {
+	slices.SortStableFunc(results, func(a, b trialResult) int { return cmp.Compare(o.computeScore(b), o.computeScore(a)) })
+}
+
+// search is a genetic algorithm over plans. Its results depend only on its seed.
+type search struct {
+	random *sim.Scheduler
+	// base holds the settings, and in its plan the fixed parameters.
+	base                      trial
+	delayElite, omissionElite []trialResult
+}
+
+func (s *search) drawValue(drawn parameter) string {
+	if slices.Contains(drawn.values, "never") && s.random.DrawBool(0.4) {
+		return "never"
+	}
+	return drawElement(s.random, drawn.values[1:]...)
+}
+
+// drawGroup enables a group. Most of its other parameters keep their defaults, which affect the most members.
+func (s *search) drawGroup(changed plan, group parameterGroup) {
+	for index, drawn := range group {
+		delete(changed, drawn.name)
+		if index == 0 || s.random.DrawBool(0.3) {
+			changed[drawn.name] = s.drawValue(drawn)
+		}
+	}
+}
+
+func (s *search) drawTrial() trial {
+	drawn := s.base
+	drawn.plan = plan{}
+	drawn.seed = s.drawSeed()
+	density := drawElement(s.random, 0.1, 0.2, 0.4)
+	for _, group := range parameterGroups {
+		// Conflicting messages expose their authors, which hides the effect of the other parameters.
+		isRare := strings.HasSuffix(group[0].name, ".conflict") && s.random.DrawBool(0.75)
+		if !isRare && s.random.DrawBool(density) {
+			s.drawGroup(drawn.plan, group)
+		}
+	}
+	return drawn
+}
+
+func (s *search) drawSeed() uint64 { return s.random.Rand.Uint64N(1000) }
+
+func (s *search) drawParent() trial {
+	elite := s.delayElite
+	if scoreOmissions(s.omissionElite[0].measurement) > 0 && s.random.DrawBool(0.2) {
+		elite = s.omissionElite
+	}
+	return elite[min(s.random.Rand.IntN(len(elite)), s.random.Rand.IntN(len(elite)))].trial
+}
+
+func (s *search) drawChild() trial {
+	child := s.drawParent()
+	child.plan = maps.Clone(child.plan)
+	if s.random.DrawBool(0.2) {
+		child.seed = s.drawSeed()
+	}
+	for range 1 + s.random.Rand.IntN(6) {
+		s.mutatePlan(child.plan)
+	}
+	return child
+}
+
+// mutatePlan draws a group again, copies one from another parent, disables one, or moves a value to its neighbour.
+func (s *search) mutatePlan(changed plan) {
+	switch s.random.Rand.IntN(6) {
+	case 0:
+		donor := s.drawParent().plan
+		for _, copied := range s.drawEnabledGroup(donor) {
+			changed[copied.name] = donor.getValue(copied.name)
+		}
+	case 1:
+		delete(changed, s.drawEnabledGroup(changed)[0].name)
+	case 2:
+		moved := drawElement(s.random, s.drawEnabledGroup(changed)...)
+		index := slices.Index(moved.values, changed.getValue(moved.name)) + drawElement(s.random, len(moved.values)-1, 1)
+		changed[moved.name] = moved.values[index%len(moved.values)]
+	default:
+		s.drawGroup(changed, drawElement(s.random, parameterGroups...))
+	}
+}
+
+func (s *search) drawEnabledGroup(source plan) parameterGroup {
+	enabled := slices.DeleteFunc(slices.Clone(parameterGroups), func(group parameterGroup) bool { return source.isDefault(group[0].name) })
+	if len(enabled) == 0 {
+		enabled = parameterGroups
+	}
+	return drawElement(s.random, enabled...)
+}
+
+func (s *search) normalizePlan(changed plan) {
+	maps.Copy(changed, s.base.plan)
+	changed.removeUnused()
+}
+
+// selectElite keeps one plan per score, because equal scores usually mean that a mutation had no effect.
+func selectElite(score objective, results ...[]trialResult) []trialResult {
+	elite := slices.Concat(results...)
+	score.sortWorstFirst(elite)
+	elite = slices.CompactFunc(elite, func(a, b trialResult) bool { return score.computeScore(a) == score.computeScore(b) })
+	return elite[:min(len(elite), eliteSize)]
+}
+
+// runGenerations ends early at a violation.
+func (s *search) runGenerations(t *testing.T, trialCount int) {
+	for count := 0; count < trialCount && (count == 0 || s.delayElite[0].violation == nil); count += generationSize {
+		trials := make([]trial, generationSize)
+		for index := range trials {
+			if count <= trialCount/randomTrialDivisor || index == 0 {
+				trials[index] = s.drawTrial()
+			} else {
+				trials[index] = s.drawChild()
+			}
+			s.normalizePlan(trials[index].plan)
+		}
+		results, previous := runTrials(trials), s.delayElite
+		s.delayElite = selectElite(scoreDelay, results, s.delayElite)
+		s.omissionElite = selectElite(scoreOmissions, results, s.omissionElite)
+		if worst := s.delayElite[0]; count == 0 || worst.violation != nil || worst.getDelay() > previous[0].getDelay() {
+			t.Logf("after %d trials: %.70s", count+generationSize, worst)
+		}
+	}
+}
+
+// minimizePlan resets each parameter without which the score stays within 3%, or the same check fails.
+func (s *search) minimizePlan(score objective, worst trialResult) trialResult {
+	getCheckName := func(result trialResult) string {
+		name, _, _ := strings.Cut(fmt.Sprint(result.violation), ":")
+		return name
+	}
+	minScore := 0.97 * score.computeScore(worst)
+	for _, reset := range slices.Concat(slices.Repeat(parameterGroups, 2)...) {
+		simpler := worst.trial
+		simpler.plan = maps.Clone(worst.plan)
+		delete(simpler.plan, reset.name)
+		s.normalizePlan(simpler.plan)
+		if maps.Equal(simpler.plan, worst.plan) {
+			continue
+		}
+		result := runTrial(simpler)
+		if score.computeScore(result) >= minScore && getCheckName(result) == getCheckName(worst) {
+			worst = result
+		}
+	}
+	return worst
+}
+
+// runSettings runs test for each protocol version and worker count that the flags select.
+func runSettings(t *testing.T, workerCounts []int, test func(t *testing.T, base trial)) {
+	fixed, err := parsePlan(*planFlag)
+	require.NoError(t, err)
+	if *workersFlag != 0 {
+		workerCounts = []int{*workersFlag}
+	}
+	for _, version := range listProtocolVersions() {
+		for _, workerCount := range workerCounts {
+			t.Run(fmt.Sprintf("version_%d/workers_%d", version, workerCount), func(t *testing.T) {
+				test(t, trial{protocolVersion: version, memberCount: *sizeFlag, workerCount: workerCount, plan: fixed})
+			})
+		}
+	}
+}
+
+// reportResult fails the test if the run violated a check or left out a healthy dealer.
+func reportResult(t *testing.T, label string, result trialResult) {
+	t.Helper()
+	t.Logf("%s: %v", label, result)
+	if result.violation != nil || result.omittedDealerCount > 0 {
+		t.Fail()
+	}
+}
+
+// TestSearch prints the worst plans that it finds, with the flags with which TestPlan replays them.
+func TestSearch(t *testing.T) {
+	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) {
+		sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
+			s := &search{random: sim.NewScheduler(seed), base: base}
+			s.runGenerations(t, *trialsFlag)
+			reportResult(t, "longest", s.minimizePlan(scoreDelay, s.delayElite[0]))
+			if worst := s.omissionElite[0]; scoreOmissions(worst.measurement) > 0 {
+				reportResult(t, "most omissions", s.minimizePlan(scoreOmissions, worst))
+			}
+			return nil
+		})
+	})
+}
+
+// TestPlan runs one plan with each seed, and prints the distribution of its delay.
+func TestPlan(t *testing.T) {
+	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) {
+		var mutex sync.Mutex
+		var delays []time.Duration
+		sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
+			seeded := base
+			seeded.seed = seed
+			result := runTrial(seeded)
+			reportResult(t, "result", result)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if result.violation != nil {
+				result.excess = fullTimeout
+			}
+			delays = append(delays, result.getDelay())
+			return nil
+		})
+		t.Logf("delay of %d seeds: p50 %v, p99 %v, maximum %v",
+			len(delays), computePercentile(delays, 50), computePercentile(delays, 99), slices.Max(delays))
+	})
+}

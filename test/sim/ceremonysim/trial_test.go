@@ -1,0 +1,177 @@
+package ceremonysim
+
+import (
+	"cmp"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+const (
+	fullSize = 150
+	// trialLeadTime lets the mesh and the clock offsets settle.
+	trialLeadTime = time.Minute
+	// sampleInterval is the resolution of the measured times.
+	sampleInterval = 50 * time.Millisecond
+)
+
+// trial is one replayable run of a plan, with the default burn and windows, in three regions.
+type trial struct {
+	protocolVersion uint32
+	memberCount     int
+	// workerCount applies to a committee of fullSize. A smaller one gets fewer workers, so that its burns take as long.
+	workerCount int
+	plan        plan
+	seed        uint64
+}
+
+// measurement describes the honest members of one run.
+type measurement struct {
+	// timeToKey is the slowest member's.
+	timeToKey time.Duration
+	// excess is the worst member's time to key minus its floor, or minus the q-th lowest floor if that is higher.
+	excess time.Duration
+	// windowWait is the part of the excess in which the median member waited for items, within the two windows.
+	windowWait time.Duration
+	// omittedDealerCount counts healthy members, and omittedComplaintCount the qualified dealers that cheated one.
+	omittedDealerCount, omittedComplaintCount int
+	highestRound                              uint32
+	violation                                 error
+}
+
+type trialResult struct {
+	trial
+	measurement
+}
+
+// getDelay returns the excess beyond the waits of the two windows.
+func (m measurement) getDelay() time.Duration { return m.excess - m.windowWait }
+
+func (r trialResult) String() string {
+	text := fmt.Sprintf("delay %.2f s, excess %.2f s, key %.2f s, round %d, omitted %d dealers and %d complaints",
+		r.getDelay().Seconds(), r.excess.Seconds(), r.timeToKey.Seconds(), r.highestRound, r.omittedDealerCount, r.omittedComplaintCount)
+	if r.violation != nil {
+		text = r.violation.Error()
+	}
+	return fmt.Sprintf("%s: -sim.version=%d -sim.size=%d -sim.workers=%d -sim.seeds=%d -sim.plan=%s",
+		text, r.protocolVersion, r.memberCount, r.workerCount, r.seed, r.plan)
+}
+
+func runTrial(t trial) trialResult {
+	result := trialResult{trial: t}
+	result.violation = sim.RunSeed(t.seed, sim.Counters{}, func(seed uint64, counters sim.Counters) error {
+		timing := defaultTiming
+		timing.leadTime = trialLeadTime
+		timing.workerCount = max(1, (t.workerCount*t.memberCount+fullSize/2)/fullSize)
+		spec := committeeSpec{protocolVersion: t.protocolVersion, memberCount: t.memberCount, timeout: fullTimeout}
+		s := newTimedSimulation(seed, spec, timing, counters)
+		s.network.Conditions.ExtraDelay = getRegionDelay
+		s.applyPlan(t.plan)
+		result.measurement = s.measureRun()
+		return result.violation
+	})
+	return result
+}
+
+// runTrials uses GOMAXPROCS goroutines, and keeps the order.
+func runTrials(trials []trial) []trialResult {
+	results, slots := make([]trialResult, len(trials)), make(chan struct{}, runtime.GOMAXPROCS(0))
+	var runs sync.WaitGroup
+	for index := range trials {
+		slots <- struct{}{}
+		runs.Go(func() {
+			results[index] = runTrial(trials[index])
+			<-slots
+		})
+	}
+	runs.Wait()
+	return results
+}
+
+// memberTimes holds one member's times. dealingEnd and timeToKey count from ceremony_start.
+type memberTimes struct {
+	dealingEnd, reportWait, timeToKey time.Duration
+}
+
+// sampleTimes runs until every honest, online member has its share, and checks G3.
+func (s *simulation) sampleTimes() map[*node]*memberTimes {
+	s.RunFor(ceremonyStart.Sub(s.Now()))
+	times := map[*node]*memberTimes{}
+	for _, n := range s.selectNodes((*node).isHonest) {
+		times[n] = &memberTimes{}
+	}
+	for isDone := false; !isDone; {
+		s.RunFor(sampleInterval)
+		for n, sampled := range times {
+			sampled.addSample(n)
+		}
+		if s.Now().After(s.announcement.CeremonyDeadline) {
+			s.requireSuccess()
+		}
+		isDone = s.violation != nil || (s.outcome.polynomial != nil && s.hasState(ceremony.StateSucceeded))
+	}
+	return times
+}
+
+func (t *memberTimes) addSample(n *node) {
+	switch elapsed := n.Now().Sub(ceremonyStart); {
+	case t.timeToKey != 0 || n.process.findParticipant(n.epoch) == nil:
+	case n.getReport().Status.State == ceremony.StateSucceeded:
+		t.timeToKey = elapsed
+	case n.getMachine().Phase() == ceremony.PhaseDealing:
+		t.dealingEnd = elapsed
+	case n.getMachine().Phase() == ceremony.PhaseReporting:
+		t.reportWait += sampleInterval
+	}
+}
+
+// computeFloor does not use the product's formula, so that it cannot inherit a mistake.
+func (s *simulation) computeFloor(dealingCount int, burn time.Duration) time.Duration {
+	return max(burn, time.Duration(dealingCount)*burn/time.Duration(s.timing.workerCount))
+}
+
+func (s *simulation) measureRun() measurement {
+	times := s.sampleTimes()
+	result := measurement{highestRound: s.ledger.highestRound, violation: s.violation}
+	if s.violation != nil {
+		return result
+	}
+	finished := s.selectNodes(func(n *node) bool { return n.isHonest() && times[n].timeToKey != 0 })
+	status := finished[0].getReport().Status
+	var floors, windowWaits []time.Duration
+	for _, n := range s.nodes {
+		floors = append(floors, s.computeFloor(status.DealingCount, n.burn))
+		if s.hasHonestComplaint(n.member) && slices.Contains(status.Qualified, s.getMemberID(n.member)) {
+			result.omittedComplaintCount++
+		}
+	}
+	quorumFloor := slices.Sorted(slices.Values(floors))[s.quorum-1]
+	for _, n := range finished {
+		floor := max(floors[n.member-1], quorumFloor)
+		result.timeToKey = max(result.timeToKey, times[n].timeToKey)
+		result.excess = max(result.excess, times[n].timeToKey-floor)
+		dealingWait := max(0, min(times[n].dealingEnd, s.timing.dealingWindow)-floor)
+		windowWaits = append(windowWaits, dealingWait+min(times[n].reportWait, s.timing.complaintWindow))
+		if slices.Contains(status.Absent, s.getMemberID(n.member)) {
+			result.omittedDealerCount++
+		}
+	}
+	result.windowWait = computePercentile(windowWaits, 50)
+	return result
+}
+
+func (s *simulation) hasHonestComplaint(dealer int) bool {
+	return slices.ContainsFunc(s.ledger.dealings[dealer], func(dealing *ceremony.Message) bool {
+		return s.ledger.isAgreed(dealing) && s.ledger.sentCounts[statement{kind: ceremony.KindComplaint, subject: dealing.Hash}] > 0
+	})
+}
+
+// computePercentile returns the lowest value that percent of the values do not exceed.
+func computePercentile[Value cmp.Ordered](values []Value, percent int) Value {
+	return slices.Sorted(slices.Values(values))[(len(values)*percent+99)/100-1]
+}
