@@ -131,6 +131,7 @@ type CeremonyFrame struct {
 	//	*CeremonyFrame_Inventory
 	//	*CeremonyFrame_FetchRequest
 	//	*CeremonyFrame_LivenessCheck
+	//	*CeremonyFrame_RelayRequest
 	Payload       isCeremonyFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -225,6 +226,15 @@ func (x *CeremonyFrame) GetLivenessCheck() *LivenessCheck {
 	return nil
 }
 
+func (x *CeremonyFrame) GetRelayRequest() *RelayRequest {
+	if x != nil {
+		if x, ok := x.Payload.(*CeremonyFrame_RelayRequest); ok {
+			return x.RelayRequest
+		}
+	}
+	return nil
+}
+
 type isCeremonyFrame_Payload interface {
 	isCeremonyFrame_Payload()
 }
@@ -249,6 +259,11 @@ type CeremonyFrame_LivenessCheck struct {
 	LivenessCheck *LivenessCheck `protobuf:"bytes,6,opt,name=liveness_check,json=livenessCheck,proto3,oneof"`
 }
 
+type CeremonyFrame_RelayRequest struct {
+	// Wire version 3.
+	RelayRequest *RelayRequest `protobuf:"bytes,7,opt,name=relay_request,json=relayRequest,proto3,oneof"`
+}
+
 func (*CeremonyFrame_Batch) isCeremonyFrame_Payload() {}
 
 func (*CeremonyFrame_InventoryRequest) isCeremonyFrame_Payload() {}
@@ -258,6 +273,8 @@ func (*CeremonyFrame_Inventory) isCeremonyFrame_Payload() {}
 func (*CeremonyFrame_FetchRequest) isCeremonyFrame_Payload() {}
 
 func (*CeremonyFrame_LivenessCheck) isCeremonyFrame_Payload() {}
+
+func (*CeremonyFrame_RelayRequest) isCeremonyFrame_Payload() {}
 
 // SignedMessage is one statement of a member. docs/ceremony.md specifies the kinds and the signed bytes.
 type SignedMessage struct {
@@ -611,10 +628,12 @@ func (x *FetchRequest) GetId() uint64 {
 
 // LivenessCheck finds members that are connected but do not run the ceremony.
 type LivenessCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsReply       bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// Wire version 3, in a reply: the sender is running, but has no announcement with this ceremony_id.
+	LacksAnnouncement bool `protobuf:"varint,2,opt,name=lacks_announcement,json=lacksAnnouncement,proto3" json:"lacks_announcement,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LivenessCheck) Reset() {
@@ -654,6 +673,59 @@ func (x *LivenessCheck) GetIsReply() bool {
 	return false
 }
 
+func (x *LivenessCheck) GetLacksAnnouncement() bool {
+	if x != nil {
+		return x.LacksAnnouncement
+	}
+	return false
+}
+
+// RelayRequest asks the receiver to forward each new message of some authors. It replaces the sender's previous request.
+type RelayRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bit i%8 of byte i/8 selects share index i+1.
+	Authors       []byte `protobuf:"bytes,1,opt,name=authors,proto3" json:"authors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_mesh_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mesh_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_mesh_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RelayRequest) GetAuthors() []byte {
+	if x != nil {
+		return x.Authors
+	}
+	return nil
+}
+
 var File_mesh_proto protoreflect.FileDescriptor
 
 const file_mesh_proto_rawDesc = "" +
@@ -664,7 +736,7 @@ const file_mesh_proto_rawDesc = "" +
 	"\bceremony\x18\x01 \x01(\v2\x18.tuvara.v1.CeremonyFrameH\x00R\bceremony\x120\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x16.tuvara.v1.BeaconFrameH\x00R\x06beacon\x121\n" +
 	"\x06member\x18\b \x01(\v2\x17.tuvara.v1.MemberReportH\x00R\x06memberB\t\n" +
-	"\apayload\"\xf1\x02\n" +
+	"\apayload\"\xb1\x03\n" +
 	"\rCeremonyFrame\x12\x1f\n" +
 	"\vceremony_id\x18\x01 \x01(\fR\n" +
 	"ceremonyId\x12/\n" +
@@ -672,7 +744,8 @@ const file_mesh_proto_rawDesc = "" +
 	"\x11inventory_request\x18\x03 \x01(\v2\x1b.tuvara.v1.InventoryRequestH\x00R\x10inventoryRequest\x124\n" +
 	"\tinventory\x18\x04 \x01(\v2\x14.tuvara.v1.InventoryH\x00R\tinventory\x12>\n" +
 	"\rfetch_request\x18\x05 \x01(\v2\x17.tuvara.v1.FetchRequestH\x00R\ffetchRequest\x12A\n" +
-	"\x0eliveness_check\x18\x06 \x01(\v2\x18.tuvara.v1.LivenessCheckH\x00R\rlivenessCheckB\t\n" +
+	"\x0eliveness_check\x18\x06 \x01(\v2\x18.tuvara.v1.LivenessCheckH\x00R\rlivenessCheck\x12>\n" +
+	"\rrelay_request\x18\a \x01(\v2\x17.tuvara.v1.RelayRequestH\x00R\frelayRequestB\t\n" +
 	"\apayload\"\xb3\x01\n" +
 	"\rSignedMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
@@ -699,9 +772,12 @@ const file_mesh_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\"6\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"*\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"Y\n" +
 	"\rLivenessCheck\x12\x19\n" +
-	"\bis_reply\x18\x01 \x01(\bR\aisReplyB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12-\n" +
+	"\x12lacks_announcement\x18\x02 \x01(\bR\x11lacksAnnouncement\"(\n" +
+	"\fRelayRequest\x12\x18\n" +
+	"\aauthors\x18\x01 \x01(\fR\aauthorsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_mesh_proto_rawDescOnce sync.Once
@@ -715,7 +791,7 @@ func file_mesh_proto_rawDescGZIP() []byte {
 	return file_mesh_proto_rawDescData
 }
 
-var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_mesh_proto_goTypes = []any{
 	(*MeshFrame)(nil),        // 0: tuvara.v1.MeshFrame
 	(*CeremonyFrame)(nil),    // 1: tuvara.v1.CeremonyFrame
@@ -725,23 +801,25 @@ var file_mesh_proto_goTypes = []any{
 	(*Inventory)(nil),        // 5: tuvara.v1.Inventory
 	(*FetchRequest)(nil),     // 6: tuvara.v1.FetchRequest
 	(*LivenessCheck)(nil),    // 7: tuvara.v1.LivenessCheck
-	(*BeaconFrame)(nil),      // 8: tuvara.v1.BeaconFrame
-	(*MemberReport)(nil),     // 9: tuvara.v1.MemberReport
+	(*RelayRequest)(nil),     // 8: tuvara.v1.RelayRequest
+	(*BeaconFrame)(nil),      // 9: tuvara.v1.BeaconFrame
+	(*MemberReport)(nil),     // 10: tuvara.v1.MemberReport
 }
 var file_mesh_proto_depIdxs = []int32{
-	1, // 0: tuvara.v1.MeshFrame.ceremony:type_name -> tuvara.v1.CeremonyFrame
-	8, // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
-	9, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
-	3, // 3: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
-	4, // 4: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
-	5, // 5: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
-	6, // 6: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
-	7, // 7: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: tuvara.v1.MeshFrame.ceremony:type_name -> tuvara.v1.CeremonyFrame
+	9,  // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
+	10, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
+	3,  // 3: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
+	4,  // 4: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
+	5,  // 5: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
+	6,  // 6: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
+	7,  // 7: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
+	8,  // 8: tuvara.v1.CeremonyFrame.relay_request:type_name -> tuvara.v1.RelayRequest
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -762,6 +840,7 @@ func file_mesh_proto_init() {
 		(*CeremonyFrame_Inventory)(nil),
 		(*CeremonyFrame_FetchRequest)(nil),
 		(*CeremonyFrame_LivenessCheck)(nil),
+		(*CeremonyFrame_RelayRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -769,7 +848,7 @@ func file_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mesh_proto_rawDesc), len(file_mesh_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,12 +8,13 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
-// Domain tags of the four proofs.
+// Domain tags of the proofs.
 const (
 	ConstantTermDomain = "tuvara/dkg/constant-term-proof/v1"
 	EphemeralKeyDomain = "tuvara/dkg/ephemeral-key-proof/v1"
 	complaintDomain    = "tuvara/dkg/complaint-proof/v1"
 	possessionDomain   = "tuvara/dkg/possession-proof/v1"
+	ticketDomain       = "tuvara/dkg/ticket-proof/v1"
 )
 
 // EncodeContext returns ceremonyID followed by each index as a big-endian 32-bit integer.
@@ -49,5 +50,15 @@ func NewComplaintStatement(
 		Context: EncodeContext(ceremonyID, dealer, complainer),
 		Bases:   []bls.G1Affine{curve.Generator, ephemeralKey},
 		Images:  []bls.G1Affine{encryptionKey, sharedPoint},
+	}
+}
+
+// NewTicketStatement states that output is base multiplied by the secret of encryptionKey.
+func NewTicketStatement(context []byte, encryptionKey, base, output bls.G1Affine) Statement {
+	return Statement{
+		Domain:  ticketDomain,
+		Context: context,
+		Bases:   []bls.G1Affine{curve.Generator, base},
+		Images:  []bls.G1Affine{encryptionKey, output},
 	}
 }
