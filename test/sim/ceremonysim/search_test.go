@@ -59,6 +59,7 @@ type search struct {
 	// base holds the settings, and in its plan the fixed parameters.
 	base                      trial
 	delayElite, omissionElite []trialResult
+	failedChecks              []string
 }
 
 func (s *search) drawValue(drawn parameter) string {
@@ -155,9 +156,8 @@ func selectElite(score objective, results ...[]trialResult) []trialResult {
 	return elite[:min(len(elite), eliteSize)]
 }
 
-// runGenerations ends early at a violation.
 func (s *search) runGenerations(t *testing.T, trialCount int) {
-	for count := 0; count < trialCount && (count == 0 || s.delayElite[0].violation == nil); count += generationSize {
+	for count := 0; count < trialCount; count += generationSize {
 		trials := make([]trial, generationSize)
 		for index := range trials {
 			if count <= trialCount/randomTrialDivisor || index == 0 {
@@ -167,21 +167,38 @@ func (s *search) runGenerations(t *testing.T, trialCount int) {
 			}
 			s.normalizePlan(trials[index].plan)
 		}
-		results, previous := runTrials(trials), s.delayElite
+		results := runTrials(trials)
+		for _, result := range results {
+			s.reportNewViolation(t, count+generationSize, result)
+		}
+		results = slices.DeleteFunc(results, func(result trialResult) bool { return result.violation != nil })
+		if len(results) == 0 {
+			return
+		}
+		previous := s.delayElite
 		s.delayElite = selectElite(scoreDelay, results, s.delayElite)
 		s.omissionElite = selectElite(scoreOmissions, results, s.omissionElite)
-		if worst := s.delayElite[0]; count == 0 || worst.violation != nil || worst.getDelay() > previous[0].getDelay() {
+		if worst := s.delayElite[0]; count == 0 || worst.getDelay() > previous[0].getDelay() {
 			t.Logf("after %d trials: %.70s", count+generationSize, worst)
 		}
 	}
 }
 
+func getCheckName(result trialResult) string {
+	name, _, _ := strings.Cut(fmt.Sprint(result.violation), ":")
+	return name
+}
+
+// reportNewViolation reports each check once. The search continues, so that a frequent violation hides no rare one.
+func (s *search) reportNewViolation(t *testing.T, trialCount int, result trialResult) {
+	if result.violation != nil && !slices.Contains(s.failedChecks, getCheckName(result)) {
+		s.failedChecks = append(s.failedChecks, getCheckName(result))
+		reportResult(t, fmt.Sprintf("violation after %d trials", trialCount), s.minimizePlan(scoreDelay, result))
+	}
+}
+
 // minimizePlan resets each parameter without which the score stays within 3%, or the same check fails.
 func (s *search) minimizePlan(score objective, worst trialResult) trialResult {
-	getCheckName := func(result trialResult) string {
-		name, _, _ := strings.Cut(fmt.Sprint(result.violation), ":")
-		return name
-	}
 	minScore := 0.97 * score.computeScore(worst)
 	for _, reset := range slices.Concat(slices.Repeat(parameterGroups, 2)...) {
 		simpler := worst.trial
