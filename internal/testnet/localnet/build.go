@@ -117,8 +117,13 @@ func runBuild(directory, name string, flags []string, environment ...string) (st
 	if directory == "" {
 		return "", errors.New("the package's TestMain does not call localnet.Main")
 	}
+	// Another module, such as bench, lacks the command's dependencies.
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/tuvara-chain/tuvara").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the module's directory: %w", err)
+	}
 	path := filepath.Join(directory, name)
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path)
+	command := exec.Command("go", "-C", strings.TrimSpace(string(root)), "build", "-buildvcs=false", "-o", path)
 	command.Args = append(append(command.Args, flags...), "github.com/tuvara-chain/tuvara/cmd/tuvara")
 	command.Env = append(os.Environ(), environment...)
 	if output, err := command.CombinedOutput(); err != nil {
