@@ -2,9 +2,12 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -30,8 +33,16 @@ const (
 	maxCheckStackSize = 8 << 20
 	// The check may allocate baseCheckHeapSize plus the size of the file.
 	baseCheckHeapSize = 64 << 20
-	heapCheckInterval = 20 * time.Millisecond
+	// The limit on CPU time is far above what a file of the smallest records needs.
+	baseCheckCPUTime    = 5 * time.Second
+	checkCPUTimePerByte = 2 * time.Microsecond
+	usageCheckInterval  = 20 * time.Millisecond
+	// outputTimeout ends the wait for a process that an init function started with the child's output.
+	outputTimeout = 10 * time.Second
 )
+
+// defaultRuntimeSettings keep the host's settings from changing the child's memory use and crash report.
+var defaultRuntimeSettings = []string{"GOGC=", "GOMEMLIMIT=", "GODEBUG=", "GOTRACEBACK="}
 
 // checkReport is the result of verifyFile.
 type checkReport struct {
@@ -53,49 +64,81 @@ func (r checkReport) getError() error {
 func init() {
 	if path := os.Getenv(checkPathVariable); path != "" {
 		debug.SetMaxStack(maxCheckStackSize)
-		go limitHeap(path)
+		go limitResources(path)
+		fmt.Fprint(os.Stderr, checkStartedMarker)
 		fmt.Print(checkStartedMarker)
 		_ = json.NewEncoder(os.Stdout).Encode(verifyFile(path)) // Fails only if the parent has exited.
 		syscall.Exit(0)
 	}
 }
 
-func limitHeap(path string) {
-	limit := uint64(baseCheckHeapSize)
+// limitResources crashes a check that does more work than a valid page tree of that size can cause. It counts CPU
+// time, so that a slow disk or a busy machine is never taken for damage.
+func limitResources(path string) {
+	var fileSize int64
 	if info, err := os.Stat(path); err == nil {
-		limit += uint64(info.Size())
+		fileSize = info.Size()
 	}
-	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-	metrics.Read(heap)
-	limit += 2 * heap[0].Value.Uint64() // A host program's init functions may have allocated.
-	for range time.Tick(heapCheckInterval) {
-		if metrics.Read(heap); heap[0].Value.Uint64() > limit {
+	// A host program's init functions have run.
+	initialHeapSize, initialCPUTime := readUsage()
+	heapLimit := 2*initialHeapSize + baseCheckHeapSize + uint64(fileSize)
+	cpuLimit := initialCPUTime + baseCheckCPUTime + time.Duration(fileSize)*checkCPUTimePerByte
+	for range time.Tick(usageCheckInterval) {
+		if heapSize, cpuTime := readUsage(); heapSize > heapLimit || cpuTime > cpuLimit {
 			panic("the page tree is larger than the file")
 		}
 	}
 }
 
-// checkFile runs verifyFile in a child process, or in this one if the program cannot be started again.
-func checkFile(path string) checkReport {
-	command, err := selfexec.BuildCommand(checkProcessName, checkPathVariable+"="+path)
-	if err != nil {
-		return verifyFile(path)
-	}
+func readUsage() (heapSize uint64, cpuTime time.Duration) {
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(heap)
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
+	return heap[0].Value.Uint64(), time.Duration(usage.Utime.Nano())
+}
+
+// checkFile runs verifyFile in a child process, which it kills when ctx ends. It uses this process only where the
+// program can never be started again.
+func checkFile(ctx context.Context, logger *slog.Logger, path string) checkReport {
 	var output, crashOutput bytes.Buffer
-	command.Stdout, command.Stderr = &output, &crashOutput
-	reaped, _ := selfexec.Start(command, func() {}) // A child that did not start prints no marker.
+	var reaped <-chan struct{}
+	command, err := selfexec.BuildCommand(checkProcessName, checkPathVariable+"="+path)
+	if err == nil {
+		// The host program's init functions run in the child, and may need what they had in this process.
+		command.Args = append(command.Args, os.Args[1:]...)
+		command.Env = slices.Concat(os.Environ(), defaultRuntimeSettings, command.Env)
+		command.Stdout = &output
+		command.Stderr = &crashOutput
+		command.WaitDelay = outputTimeout
+		reaped, err = selfexec.Start(command, func() {})
+	}
+	switch {
+	case errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission):
+		logger.Warn("checking the database without a child process", "error", err)
+		return verifyFile(path)
+	case err != nil:
+		return buildProcessFailure("did not start: %v", err)
+	}
+	defer context.AfterFunc(ctx, func() { _ = command.Process.Kill() })()
 	<-reaped
 	_, encoded, hasStarted := bytes.Cut(output.Bytes(), []byte(checkStartedMarker))
+	_, crashReport, _ := strings.Cut(crashOutput.String(), checkStartedMarker)
 	var report checkReport
+	decodeError := json.NewDecoder(bytes.NewReader(encoded)).Decode(&report)
 	switch {
+	case decodeError == nil:
+		return report
 	case !hasStarted:
-		return verifyFile(path)
+		return buildProcessFailure("ended with %s in this program's initialization, which must be able to run twice: %.200q", command.ProcessState, crashOutput.Bytes())
 	case command.ProcessState.ExitCode() == crashExitCode:
-		return classifyCrash(crashOutput.String())
-	case json.Unmarshal(encoded, &report) != nil:
-		report.Failure = fmt.Sprintf("the process that checks %s ended with %s", FileName, command.ProcessState)
+		return classifyCrash(crashReport)
 	}
-	return report
+	return buildProcessFailure("ended with %s", command.ProcessState)
+}
+
+func buildProcessFailure(format string, arguments ...any) checkReport {
+	return checkReport{Failure: "the process that checks " + FileName + " " + fmt.Sprintf(format, arguments...)}
 }
 
 // externalCrashCauses occur in the first line that the Go runtime prints when a resource limit or another process ends it.
@@ -105,7 +148,7 @@ var externalCrashCauses = []string{"failed to create new OS thread", "pthread_cr
 func classifyCrash(crashOutput string) checkReport {
 	cause, _, _ := strings.Cut(crashOutput, "\n")
 	if slices.ContainsFunc(externalCrashCauses, func(external string) bool { return strings.Contains(cause, external) }) {
-		return checkReport{Failure: fmt.Sprintf("the process that checks %s failed: %.200s", FileName, cause)}
+		return buildProcessFailure("failed: %.200s", cause)
 	}
 	return checkReport{Damage: fmt.Sprintf("its check crashed: %.200s", cause)}
 }

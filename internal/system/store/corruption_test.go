@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/store/storetest"
 )
 
 // metaPageCount is the number of pages at the start of the file that hold no records.
@@ -58,6 +59,18 @@ func TestOverwrittenPageNeverChangesContent(t *testing.T) {
 	}
 	if refusedCount == 0 {
 		t.Error("no damaged file was refused")
+	}
+}
+
+func TestCyclicPageTreeIsRefused(t *testing.T) {
+	directory, refusedCount := t.TempDir(), 0
+	for _, damaged := range storetest.ListCyclicVariants(readFixture(t)) {
+		if checkDamagedFile(t, directory, damaged) {
+			refusedCount++
+		}
+	}
+	if refusedCount == 0 {
+		t.Error("no cyclic file was refused")
 	}
 }
 

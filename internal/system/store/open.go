@@ -1,9 +1,11 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -36,7 +38,12 @@ const (
 // refuses, without changing it, a database that is corrupt, has a newer format,
 // or belongs to another validator or chain.
 func Open(directory string, id chain.ValidatorID, chainID string) (*Store, error) {
-	store, err := openDirectory(directory, id, chainID)
+	return OpenContext(context.Background(), slog.Default(), directory, id, chainID)
+}
+
+// OpenContext is Open with a check of the database that stops when ctx ends.
+func OpenContext(ctx context.Context, logger *slog.Logger, directory string, id chain.ValidatorID, chainID string) (*Store, error) {
+	store, err := openDirectory(directory, id, chainID, func(path string) checkReport { return checkFile(ctx, logger, path) })
 	if errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w; move %s away and restart to catch up from peers, or restore a backup", err, FileName)
 	}
@@ -46,7 +53,7 @@ func Open(directory string, id chain.ValidatorID, chainID string) (*Store, error
 	return store, nil
 }
 
-func openDirectory(directory string, id chain.ValidatorID, chainID string) (*Store, error) {
+func openDirectory(directory string, id chain.ValidatorID, chainID string, check func(path string) checkReport) (*Store, error) {
 	if directory == "" {
 		return nil, errors.New("path is empty")
 	}
@@ -61,7 +68,7 @@ func openDirectory(directory string, id chain.ValidatorID, chainID string) (*Sto
 	if store.directoryLock, err = lockDirectory(directory); err != nil {
 		return nil, err
 	}
-	if err := store.openDatabase(id, chainID); err != nil {
+	if err := store.openDatabase(id, chainID, check); err != nil {
 		return nil, errors.Join(err, unlockDirectory(store.directoryLock))
 	}
 	if err := store.updateSize(); err != nil {
@@ -70,12 +77,12 @@ func openDirectory(directory string, id chain.ValidatorID, chainID string) (*Sto
 	return store, nil
 }
 
-func (s *Store) openDatabase(id chain.ValidatorID, chainID string) error {
+func (s *Store) openDatabase(id chain.ValidatorID, chainID string, check func(path string) checkReport) error {
 	_, err := os.Lstat(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = createDatabase(s.path, id, chainID)
 	} else if err == nil {
-		err = checkDatabase(s.path, id, chainID)
+		err = acceptDatabase(s.path, check(s.path), id, chainID)
 	}
 	if err != nil {
 		return err
@@ -132,10 +139,9 @@ func createDatabase(path string, id chain.ValidatorID, chainID string) error {
 	return os.Rename(temporaryPath, path)
 }
 
-// checkDatabase verifies an existing file and its owner, then syncs it: a killed
+// acceptDatabase checks an existing file's report and owner, then syncs it: a killed
 // process may have left its last commit in the page cache only.
-func checkDatabase(path string, id chain.ValidatorID, chainID string) error {
-	report := checkFile(path)
+func acceptDatabase(path string, report checkReport, id chain.ValidatorID, chainID string) error {
 	metadata, err := report.Metadata, report.getError()
 	// A newer format may fail this release's verification, so its version takes precedence.
 	if version, found := metadata[formatVersionKey]; found && !isSupportedFormat(version) {

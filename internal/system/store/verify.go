@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,8 +22,7 @@ func verifyFile(path string) checkReport {
 	// With the map size of Open, a reference past the end of the file faults here if it would fault there.
 	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout, InitialMmapSize: initialMapSize})
 	if err == nil {
-		defer database.Close()
-		err = database.View(func(transaction *bbolt.Tx) error { return verifyContent(transaction, report.Metadata) })
+		err = verifyDatabase(database, report.Metadata)
 	}
 	// bbolt tries to initialize an empty file, which a read-only descriptor refuses.
 	isSystemError := errors.As(err, new(syscall.Errno)) && !errors.Is(err, syscall.EBADF)
@@ -36,7 +34,20 @@ func verifyFile(path string) checkReport {
 	return report
 }
 
-func verifyContent(transaction *bbolt.Tx, metadata map[string]string) error {
+// verifyDatabase closes database, unless its page tree is damaged: bbolt's check of that tree cannot be stopped, and
+// reports errors without end if the tree has a cycle. Its goroutine then blocks at the second error, and needs the memory
+// map until then.
+func verifyDatabase(database *bbolt.DB, metadata map[string]string) error {
+	transaction, err := database.Begin(false)
+	if err != nil {
+		return errors.Join(err, database.Close())
+	}
+	var treeError error
+	defer func() {
+		if treeError == nil {
+			_ = errors.Join(transaction.Rollback(), database.Close()) // Nothing was written.
+		}
+	}()
 	if err := prefetchFile(transaction.DB().Path(), transaction.Size()); err != nil {
 		return err
 	}
@@ -48,13 +59,17 @@ func verifyContent(transaction *bbolt.Tx, metadata map[string]string) error {
 	if version, found := metadata[formatVersionKey]; found && !isSupportedFormat(version) {
 		return nil
 	}
-	var structureError error
-	for err := range transaction.Check() {
-		structureError = cmp.Or(structureError, err)
+	treeError = <-transaction.Check()
+	if treeError != nil {
+		return treeError
 	}
-	if err := cmp.Or(structureError, verifyPageExtents(transaction)); err != nil {
+	if err := verifyPageExtents(transaction); err != nil {
 		return err
 	}
+	return verifyChecksums(transaction)
+}
+
+func verifyChecksums(transaction *bbolt.Tx) error {
 	var total, expectedTotal uint64
 	err := transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 		if bucket == nil {
