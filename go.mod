@@ -1,10 +1,10 @@
 module github.com/tuvara-chain/tuvara
 
 // A chain that imports this module inherits these versions, so none may exceed CometBFT v0.38's unless gnark-crypto
-// requires it. .ci/steps/53-import checks that, and journal/module-requirements.md says when to make an exception.
+// requires it or it has a fix that the node needs. .ci/steps/53-import checks that, and lists the exceptions.
 go 1.25.7
 
-toolchain go1.26.8
+toolchain go1.27.3
 
 require (
 	github.com/alecthomas/kong v1.17.0
@@ -14,7 +14,7 @@ require (
 	github.com/prometheus/client_golang v1.21.0
 	github.com/prometheus/common v0.62.0
 	github.com/prometheus/procfs v0.15.1
-	go.etcd.io/bbolt v1.3.12
+	go.etcd.io/bbolt v1.5.0
 	go.uber.org/goleak v1.3.0
 	golang.org/x/net v0.58.0
 	golang.org/x/sync v0.22.0
@@ -30,7 +30,7 @@ require (
 	github.com/cespare/xxhash/v2 v2.3.0 // indirect
 	github.com/go-openapi/jsonpointer v0.22.5 // indirect
 	github.com/go-openapi/swag/jsonname v0.25.5 // indirect
-	github.com/klauspost/compress v1.17.11 // indirect
+	github.com/klauspost/compress v1.20.2 // indirect
 	github.com/munnerz/goautoneg v0.0.0-20191010083416-a7dc8b61c822 // indirect
 	github.com/prometheus/client_model v0.6.1 // indirect
 	github.com/santhosh-tekuri/jsonschema/v6 v6.0.3 // indirect

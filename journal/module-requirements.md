@@ -30,3 +30,12 @@ repository has tagged releases on a proxy, nested modules become the better choi
 
 `go list -m all` in the application also lists Tuvara's other requirements, and `x/time` at 0.15.0 instead of 0.3.0. None of
 them is compiled or enters its `go.mod`. Lowering `x/time` would lose an overflow fix in the rate limiter.
+
+## Two exceptions, and a wrong assumption
+
+bbolt 1.3.12 was chosen for its backported fixes, on the assumption that an importer would get it. It did not: CometBFT requires
+a 1.4.0 alpha of April 2024, which sorts higher and lacks them. The import check missed that because it never imported the root
+package. The node now requires 1.5.0, the newest version for Go 1.25, and the check compares the resolved version.
+
+`govulncheck` found 12 reachable advisories: 11 in the standard library of Go 1.26.8, and one in `klauspost/compress`, which the
+Prometheus client imports. `go.mod` now names Go 1.27.3 as its toolchain, which importers ignore, and `compress` 1.20.2.
