@@ -98,7 +98,8 @@ func (n *Node) openBeacon() error {
 			converted := convertRound(round)
 			n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})
 		},
-		Logger: n.config.Logger,
+		RunBackground: n.pacer.RunBackground,
+		Logger:        n.config.Logger,
 	})
 	n.services = append(n.services, n.beacon.Run)
 	return nil
@@ -125,13 +126,21 @@ func (b beaconNetwork) Send(route beacon.Route, payload []byte) {
 
 func (b beaconNetwork) ListLinks() (links []beacon.Link) {
 	for _, link := range b.node.gossip.ListLinks() {
-		links = append(links, beacon.Link{ID: link.ID, Peer: link.Peer, IsOutbound: link.IsOutbound, IsTree: link.IsTree})
+		links = append(links, convertBeaconLink(link))
 	}
 	return links
 }
 
-func (b beaconNetwork) IsMeshVersion2(peer chain.ValidatorID) bool {
-	return b.node.mesh.GetVersion(peer) >= transport.Version2
+func convertBeaconLink(link gossipservice.Link) beacon.Link {
+	return beacon.Link{
+		ID: link.ID, Peer: link.Peer, IsOutbound: link.IsOutbound, IsTree: link.IsTree, IsVersion3: link.WireVersion >= transport.Version3,
+	}
+}
+
+func (b beaconNetwork) SetSources(peers []chain.ValidatorID) { b.node.registry.SetRoundSources(peers) }
+
+func (b beaconNetwork) IsMeshVersion3(peer chain.ValidatorID) bool {
+	return b.node.mesh.GetVersion(peer) >= transport.Version3
 }
 
 func (b beaconNetwork) RequestConnections(peers []chain.ValidatorID) {
@@ -139,7 +148,7 @@ func (b beaconNetwork) RequestConnections(peers []chain.ValidatorID) {
 }
 
 func (b beaconNetwork) HandleLinkOpened(link gossipservice.Link) {
-	b.node.beacon.HandleLinkOpened(beacon.Route{Peer: link.Peer, LinkID: link.ID})
+	b.node.beacon.HandleLinkOpened(convertBeaconLink(link))
 }
 
 func (beaconNetwork) HandleLinkClosed(gossipservice.Link) {}

@@ -2,54 +2,82 @@ package beacon
 
 import "time"
 
-// Production. journal/beacon-dissemination.md compares other values.
+// Production. journal/beacon-dissemination.md and journal/beacon-chain-paced.md compare other values.
 const (
-	// With a third of the members connected but silent, all collectors of one round in 27 are silent. The reserve
-	// collectors get the partial signatures after requestDelay.
+	// currentRoundCount is the number of newest due rounds whose work has the highest priority. In a chain-paced epoch
+	// each of them also has its own timers.
+	currentRoundCount = 64
+
+	// With a third of the members connected but silent, all collectors of one round in 27 are silent.
 	collectorCount        = 3
 	reserveCollectorCount = 9
+	// reserveDelay exceeds the longest round trip between regions, after which a running collector has replied.
+	reserveDelay = 250 * time.Millisecond
 
 	// maxTimerInterval bounds how long a step of the wall clock goes unnoticed.
 	maxTimerInterval = 10 * time.Second
-	// medianPollInterval bounds the wait for a change of the peers' clocks while they hold back a signature.
-	medianPollInterval = time.Second
+	// clockPollInterval bounds the wait for a change of the peers' clocks while they hold back a signature.
+	clockPollInterval = time.Second
 )
+
+// SyncDelay is how long a round may wait for others to share its commit. It leaves that commit 500 ms of 10 s.
+const SyncDelay = 9500 * time.Millisecond
 
 // Requests.
 const (
-	// requestDelay exceeds the time in which pushes reach almost all nodes across regions, so a healthy round causes
-	// few requests. The delay doubles with each attempt, and so does the number of links.
-	requestDelay    = 500 * time.Millisecond
-	maxRequestDelay = 5 * time.Minute
+	// pushTimeout is the time in which pushes reach almost all nodes across regions, so a healthy round causes few
+	// requests.
+	pushTimeout = 350 * time.Millisecond
+	// The delay between two attempts doubles, and so does the number of links.
+	retryDelay    = 500 * time.Millisecond
+	maxRetryDelay = 5 * time.Minute
 	// The first attempt asks this many links and members.
 	firstLinkCount   = 4
 	firstMemberCount = 2
-	// From this attempt on, the peers probably lack the round: backfill only probes, and a member dials the others.
+	// From this attempt on, the peers probably lack the round: backfill only probes, and members are dialed or reached
+	// through relays.
 	firstProbeAttempt = 2
 
 	// Backfill requests backfillWindowSize missed rounds per backfillInterval, over all epochs.
 	backfillWindowSize = 8
 	backfillInterval   = 250 * time.Millisecond
+	// A chain-paced epoch that lacks more rounds than this has had a mistaken release. Backfill then only copies the
+	// rounds that peers hold. The value is three days of blocks at one per second.
+	maxProducedBackfill = 1 << 18
+
+	// highestRoundInterval is the time between two comparisons of an epoch's highest round, each with one link. It
+	// doubles after the epoch has retired.
+	highestRoundInterval = 2 * time.Second
 
 	// FetchTimeout is how long a round is requested for a client.
 	FetchTimeout  = 10 * time.Second
 	maxFetchCount = 32
-	// A round after an epoch's end rarely exists, so its fetch lasts the whole FetchTimeout.
-	maxUnscheduledFetchCount = maxFetchCount / 2
-	// A client's fetch asks all members after at most this delay since the last unanswered request to them.
+	// Fetches for peers, and those of rounds after an epoch's end, which rarely exist, leave room for the others.
+	maxOptionalFetchCount = maxFetchCount / 2
+	// A fetch asks all members after at most this delay since the last unanswered request to them.
 	maxFetchMemberDelay = 4 * time.Second
 )
 
 // Limits of one peer.
 const (
-	// A peer has a request or an unverified round pending in at most maxPeerSlots past rounds, for slotTimeout each.
+	// A peer occupies at most maxPeerSlots slots of one class, for slotTimeout each.
 	maxPeerSlots  = 64
 	slotTimeout   = 4 * time.Second
 	sweepInterval = time.Second
 
 	requestCost = 50 * time.Microsecond
 	signingCost = 2 * time.Millisecond
+	// productionCost covers the requests to all members and the aggregation.
+	productionCost = 10 * time.Millisecond
 	// Honest peers send a few early or repeated signatures per round, and never an invalid one.
 	unusedSignatureCost  = 200 * time.Microsecond
 	invalidSignatureCost = 100 * time.Millisecond
+)
+
+// A productionLimiter uses about a third of this node's own budget at a peer, and half of its share of the peer's reserve.
+const (
+	productionBurst = 24
+	// The rates are rounds per second: of each member, and of all members together.
+	memberProductionRate    = 0.5
+	committeeProductionRate = 25
 )

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 // Epoch is an epoch with a key.
@@ -13,122 +14,159 @@ type Epoch struct {
 	handover.PlannedEpoch
 	Announcement *chain.Announcement
 	Keys         Keys
+	IsStandby    bool
 	// ShareIndex is 0 unless this node holds a share and is not in standby.
 	ShareIndex int
 	// Rounds holds the stored rounds. The Machine takes ownership of it. Another set resets the epoch's state.
 	Rounds *RoundSet
 }
 
+// epochState answers which rounds of an epoch are due, and holds the work on those that this node lacks.
 type epochState struct {
 	Epoch
-	schedule Schedule
-	// lastRound is the last round that members sign. Later ones exist if the end was once later.
-	lastRound uint64
-	pending   map[uint64]*pendingRound
+	isMember bool
+	// schedule applies to a clock-paced epoch, and releasedRound to a chain-paced one.
+	schedule      Schedule
+	releasedRound uint64
+	// confirmedWall is the last result of clock: the latest time that has certainly passed, or zero.
+	clock         timing.ConfirmedClock
+	confirmedWall time.Time
+
+	pending map[uint64]*pendingRound
 	// excluded holds the peers that sent an invalid signature. Their signatures are ignored.
 	excluded map[chain.ValidatorID]bool
+	// missingSince is armed while a due round is missing. Each new round restarts it.
+	missingSince timing.Deadline
 
-	signing  signingState
-	current  currentRequest
-	backfill backfillState
-	// unansweredCount counts the requests to all members since the last new round. The last was sent at unansweredAt.
-	unansweredCount int
-	unansweredAt    time.Duration
+	// failedAttemptCount is the highest number of attempts for one current round since the newest round arrived.
+	failedAttemptCount int
+	memberGates        [priorityCount]memberGate
+	backfill           backfillState
+	comparison         backoff
 }
 
-func newEpochState(epoch Epoch) *epochState {
+func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *epochState {
 	return &epochState{
-		Epoch: epoch, schedule: Schedule{Start: epoch.Start, Period: epoch.BeaconPeriod},
-		pending: map[uint64]*pendingRound{}, excluded: map[chain.ValidatorID]bool{},
+		Epoch:         epoch,
+		isMember:      epoch.Announcement.ShareIndex(self) != 0,
+		schedule:      Schedule{Start: epoch.Start, Period: epoch.BeaconPeriod},
+		releasedRound: releasedRound,
+		pending:       map[uint64]*pendingRound{},
+		excluded:      map[chain.ValidatorID]bool{},
 	}
 }
 
 func (e *epochState) update(epoch Epoch) {
-	lastRound := uint64(math.MaxUint64)
-	switch {
-	case epoch.IsCancelled:
-		lastRound = 0
-	case !epoch.End.IsZero():
-		lastRound = e.schedule.GetCurrentRound(epoch.End.Add(-time.Nanosecond))
-	}
-	if lastRound != e.lastRound || epoch.ShareIndex != e.ShareIndex {
+	previous, previousLastRound := e.Epoch, e.getLastRound()
+	e.Epoch = epoch
+	if e.getLastRound() != previousLastRound || e.ShareIndex != previous.ShareIndex {
 		e.resetBackoff()
 	}
-	e.Epoch, e.lastRound = epoch, lastRound
+	if e.HasMesh != previous.HasMesh {
+		e.comparison = backoff{}
+	}
 }
 
 // resetBackoff is called on evidence that missed rounds have become available.
 func (e *epochState) resetBackoff() {
-	e.unansweredCount = 0
+	clear(e.memberGates[:])
 	if e.backfill.attemptCount > firstProbeAttempt {
 		e.backfill.window = nil
 	}
 }
 
-// canProduce reports whether this node signs and aggregates round once it is due.
-func (e *epochState) canProduce(round uint64) bool { return e.ShareIndex != 0 && round <= e.lastRound }
+// isRetired reports whether the epoch is cancelled, or a later one has started.
+func (e *epochState) isRetired() bool { return !e.HasMesh }
 
-// isCurrent reports whether round is the current one on this node's clock or the median clock, or the next one, which
-// is current on a peer's clock that is ahead.
+// hasScheduledEnd reports whether all nodes can compute the epoch's last round from the announcements.
+func (e *epochState) hasScheduledEnd() bool { return !e.IsChainPaced() && !e.End.IsZero() }
+
+// getLastRound returns the last round that members sign. Later ones exist if the end was once later.
+func (e *epochState) getLastRound() uint64 {
+	switch {
+	case e.IsCancelled:
+		return 0
+	case e.hasScheduledEnd():
+		return e.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
+	case e.isRetired() && !e.IsChainPaced():
+		// A chain-paced successor starts at another time on each node, but the nodes converge on the highest round.
+		return e.Rounds.GetHighest()
+	}
+	return math.MaxUint64
+}
+
+// getReleaseMark includes the verified rounds, because a valid round proves that an honest member had its release.
+func (e *epochState) getReleaseMark() uint64 { return max(e.releasedRound, e.Rounds.GetHighest()) }
+
+// getDueRound returns the highest round that is due, whatever the epoch's end.
+func (e *epochState) getDueRound(wall time.Time) uint64 {
+	if e.IsChainPaced() {
+		return e.getReleaseMark()
+	}
+	return e.schedule.GetCurrentRound(wall)
+}
+
+// isEarly reports whether round must not be served yet. No chain-paced round is.
+func (e *epochState) isEarly(round uint64, wall time.Time) bool {
+	return !e.IsChainPaced() && round > e.schedule.GetCurrentRound(wall)
+}
+
+// getCurrentCount returns how many of the newest due rounds have their own timers.
+func (e *epochState) getCurrentCount() uint64 {
+	if e.IsChainPaced() {
+		return currentRoundCount
+	}
+	return 1
+}
+
+// listMissingCurrent returns the rounds that this node lacks and that are current if dueRound is the highest due one.
+func (e *epochState) listMissingCurrent(dueRound uint64) []uint64 {
+	if dueRound > e.getLastRound() {
+		return nil
+	}
+	return e.Rounds.ListMissing(dueRound, e.getCurrentCount())
+}
+
+// isCurrent reports whether round has its own timers. In a clock-paced epoch it also holds for the next round, which is
+// current on a peer's clock that is ahead.
 func (e *epochState) isCurrent(round uint64, wall time.Time) bool {
-	current := e.schedule.GetCurrentRound(wall)
-	return round == current || round == current+1 || round == e.signing.round
+	dueRound := e.getDueRound(wall)
+	if round > dueRound {
+		return !e.IsChainPaced() && round == dueRound+1
+	}
+	return dueRound-round < e.getCurrentCount() || round == e.getSignableRound()
+}
+
+// canCollect reports whether this node aggregates partial signatures of round, which takes no share.
+func (e *epochState) canCollect(round uint64) bool {
+	return e.isMember && !e.IsStandby && round <= e.getLastRound()
+}
+
+// canSign reports whether this node signs round once it is due.
+func (e *epochState) canSign(round uint64) bool {
+	return e.ShareIndex != 0 && round <= e.getLastRound()
 }
 
 // findNewestRound ignores held rounds that are not due, which exist after the clock has stepped back.
 func (e *epochState) findNewestRound(wall time.Time) uint64 {
-	return e.Rounds.FindNewest(e.schedule.GetCurrentRound(wall))
+	return e.Rounds.FindNewest(e.getDueRound(wall))
 }
 
-// Status describes an epoch's beacon on one node.
-type Status struct {
-	Epoch  uint64
-	Period time.Duration
-	// DueRound is the highest round that is due and not after LastRound.
-	DueRound uint64
-	// LastRound is 0 for a cancelled epoch, and math.MaxUint64 for one without a successor.
-	LastRound uint64
-	// NewestRound is the highest due round that the node holds. NewestDueAt is zero if NewestRound is 0.
-	NewestRound uint64
-	NewestDueAt time.Time
-	// MissingCount counts the rounds up to DueRound that the node lacks.
-	MissingCount uint64
-	Threshold    int
-	IsSigner     bool
-	// ExcludedCount counts the peers that sent an invalid signature.
-	ExcludedCount int
-
-	start time.Time
+// isUnscheduledHighest reports whether round is the highest of a retired epoch, and no schedule implies that it exists.
+// No node would request it, or sign it again.
+func (e *epochState) isUnscheduledHighest(round uint64) bool {
+	return e.isRetired() && round == e.Rounds.GetHighest() && (round > e.getLastRound() || !e.hasScheduledEnd())
 }
 
-// IsStalled reports whether the newest round, or else the epoch's start, is more than two periods before wall.
-func (s Status) IsStalled(wall time.Time) bool {
-	return wall.Sub(Schedule{Start: s.start, Period: s.Period}.GetDueTime(max(s.NewestRound, 1))) > 2*s.Period
+// hasMistakenRelease reports whether more rounds are missing below the highest one than backfill produces.
+func (e *epochState) hasMistakenRelease() bool {
+	return e.IsChainPaced() && e.Rounds.CountMissing(e.Rounds.GetHighest()) > maxProducedBackfill
 }
 
-// GetStatus returns the status of an epoch, unless the Machine lacks it.
-func (m *Machine) GetStatus(wall time.Time, epoch uint64) (Status, bool) {
-	e := m.findEpoch(epoch)
-	if e == nil {
-		return Status{}, false
+func (e *epochState) updateMissingSince(now timing.Instant) {
+	if e.Rounds.CountMissing(min(e.getDueRound(now.Wall), e.getLastRound())) == 0 || e.hasMistakenRelease() {
+		e.missingSince.Stop()
+	} else {
+		e.missingSince.ArmBy(now.Monotonic)
 	}
-	status := Status{
-		Epoch: epoch, Period: e.BeaconPeriod, DueRound: min(e.schedule.GetCurrentRound(wall), e.lastRound),
-		LastRound: e.lastRound, NewestRound: e.findNewestRound(wall),
-		Threshold: e.Announcement.Threshold, IsSigner: e.canProduce(1),
-		ExcludedCount: len(e.excluded), start: e.Start,
-	}
-	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
-	if status.NewestRound > 0 {
-		status.NewestDueAt = e.schedule.GetDueTime(status.NewestRound)
-	}
-	return status, true
-}
-
-// CountPartials returns the number of partial signatures held for an incomplete round.
-func (m *Machine) CountPartials(key Key) int {
-	if e := m.findEpoch(key.Epoch); e != nil && e.pending[key.Round] != nil {
-		return len(e.pending[key.Round].partials)
-	}
-	return 0
 }

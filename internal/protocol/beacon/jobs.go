@@ -23,7 +23,7 @@ type Job struct {
 	round     uint64
 	keys      Keys
 	threshold int
-	sender    chain.ValidatorID
+	candidate candidate
 	partials  []Partial
 
 	signature Signature
@@ -35,39 +35,33 @@ type Job struct {
 }
 
 func (p *pendingRound) canAggregate() bool {
-	return len(p.partials) >= p.epoch.Announcement.Threshold && p.epoch.canProduce(p.Round)
+	return len(p.partials) >= p.epoch.Announcement.Threshold && p.epoch.canCollect(p.Round)
 }
 
-func (p *pendingRound) mustSign() bool { return p.needsPartial && p.epoch.canProduce(p.Round) }
-
-func (m *Machine) isDue(p *pendingRound) bool {
-	return p.Round <= p.epoch.schedule.GetCurrentRound(m.now.Wall)
-}
+func (p *pendingRound) mustSign() bool { return p.signing.isNeeded && p.epoch.canSign(p.Round) }
 
 func (m *Machine) hasJob(p *pendingRound) bool {
-	return !p.isClosed && m.isDue(p) && (p.mustSign() || len(p.candidates) > 0 || p.canAggregate())
+	if p.isClosed || p.isRunning || p.epoch.isEarly(p.Round, m.now.Wall) {
+		return false
+	}
+	return p.mustSign() || len(p.candidates) > 0 || p.canAggregate() || len(p.relay.unverified) > 0
 }
 
 func (m *Machine) queueJob(p *pendingRound) {
-	if p.isQueued || !m.hasJob(p) {
-		return
+	if m.hasJob(p) {
+		m.jobs.pushRound(p, p.epoch.computePriority(p.Round, p.isUrgent, m.now.Wall))
 	}
-	p.isQueued = true
-	index := len(m.jobQueue)
-	if p.epoch.isCurrent(p.Round, m.now.Wall) {
-		index = 0
-	}
-	m.jobQueue = slices.Insert(m.jobQueue, index, p)
 }
 
-// TakeJob returns the most urgent job, or nil. The caller runs it without a lock and passes it to HandleJob. Jobs are
-// taken late, so that of the signatures that arrive together only one is verified.
-func (m *Machine) TakeJob() *Job {
-	for len(m.jobQueue) > 0 {
-		p := m.jobQueue[0]
-		m.jobQueue[0], m.jobQueue = nil, m.jobQueue[1:]
-		// isQueued stays set while the job runs, so a round has one job at a time.
-		if p.isQueued = m.hasJob(p); p.isQueued {
+// HasBackgroundJobs reports whether TakeJob may return a job of ClassBackground.
+func (m *Machine) HasBackgroundJobs() bool { return len(m.jobs[priorityBackfill]) > 0 }
+
+// TakeJob returns the most urgent job of class, or nil. The caller runs it without a lock and passes it to HandleJob. Jobs
+// are taken late, so that of the signatures that arrive together only one is verified.
+func (m *Machine) TakeJob(class Class) *Job {
+	for p := m.jobs.popRound(class); p != nil; p = m.jobs.popRound(class) {
+		if m.hasJob(p) {
+			p.isRunning = true
 			return newJob(p)
 		}
 	}
@@ -80,11 +74,22 @@ func newJob(p *pendingRound) *Job {
 	case p.mustSign():
 		job.kind = jobSign
 	case len(p.candidates) > 0:
-		job.kind, job.sender, job.signature = jobVerify, p.candidates[0].sender, p.candidates[0].signature
+		job.kind = jobVerify
+		job.candidate = p.candidates[0]
+	case !p.canAggregate():
+		job.kind = jobVerify
+		job.candidate = p.relay.unverified[0]
 	default:
-		job.kind, job.partialValidity = jobAggregate, maps.Clone(p.verifiedPartials)
+		job.kind = jobAggregate
+		if p.hasFailedAggregate {
+			job.partialValidity = map[int]bool{}
+		}
 		for _, shareIndex := range slices.Sorted(maps.Keys(p.partials)) {
-			job.partials = append(job.partials, Partial{ShareIndex: shareIndex, Signature: p.partials[shareIndex]})
+			partial := p.partials[shareIndex]
+			job.partials = append(job.partials, Partial{ShareIndex: shareIndex, Signature: partial.signature})
+			if p.hasFailedAggregate && partial.isVerified {
+				job.partialValidity[shareIndex] = true
+			}
 		}
 	}
 	return job
@@ -96,7 +101,7 @@ func (j *Job) Run() {
 	case jobSign:
 		j.signature = j.keys.Sign(j.round)
 	case jobVerify:
-		j.isValid = j.keys.Verify(0, j.round, j.signature)
+		j.isValid = j.keys.Verify(j.candidate.shareIndex, j.round, j.candidate.signature)
 	case jobAggregate:
 		j.aggregatePartials()
 	}
@@ -106,7 +111,8 @@ func (j *Job) Run() {
 // therefore costs at most two aggregations and one verification per member.
 func (j *Job) aggregatePartials() {
 	if j.partialValidity == nil {
-		if j.tryAggregate(j.partials[:j.threshold]) {
+		j.computeAggregate(j.partials[:j.threshold])
+		if j.isValid {
 			return
 		}
 		j.partialValidity = map[int]bool{}
@@ -114,55 +120,64 @@ func (j *Job) aggregatePartials() {
 	var valid []Partial
 	for _, partial := range j.partials {
 		isValid := j.partialValidity[partial.ShareIndex] || j.keys.Verify(partial.ShareIndex, j.round, partial.Signature)
-		if j.partialValidity[partial.ShareIndex] = isValid; isValid {
+		j.partialValidity[partial.ShareIndex] = isValid
+		if isValid {
 			valid = append(valid, partial)
 		}
 		if len(valid) == j.threshold {
-			j.isKeyInconsistent = !j.tryAggregate(valid)
+			j.computeAggregate(valid)
+			j.isKeyInconsistent = !j.isValid
 			return
 		}
 	}
 }
 
-func (j *Job) tryAggregate(partials []Partial) bool {
+func (j *Job) computeAggregate(partials []Partial) {
 	signature, err := j.keys.Aggregate(partials)
-	j.signature, j.isValid = signature, err == nil && j.keys.Verify(0, j.round, signature)
-	return j.isValid
+	j.signature = signature
+	j.isValid = err == nil && j.keys.Verify(0, j.round, signature)
 }
 
 // HandleJob applies the result of a job that has run.
 func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	m.now = now
 	p := job.pending
-	p.isQueued = false
+	p.isRunning = false
 	switch {
-	case p.isClosed || !m.isDue(p):
+	case job.kind == jobVerify && !job.isValid:
+		m.excludePeer(p, job.candidate.sender)
+	case p.isClosed || p.epoch.isEarly(p.Round, now.Wall):
 	case job.kind == jobSign:
 		m.counters.Signed++
-		p.ownPartial = &job.signature
-		m.releasePartial(p)
-	case job.isValid && job.kind == jobVerify:
+		p.signing.signature = &job.signature
+		m.sendPartial(p)
+	case job.kind == jobVerify && job.candidate.shareIndex != 0:
+		m.handleVerifiedPartial(p, job.candidate)
+	case job.kind == jobVerify:
 		m.counters.Received++
-		m.completeRound(p, job.signature, false)
+		m.completeRound(p, job.candidate.signature, false)
 	case job.isValid:
 		m.counters.Aggregated++
 		m.completeRound(p, job.signature, true)
-	case job.kind == jobVerify:
-		m.excludePeer(p, job.sender)
 	case job.isKeyInconsistent:
 		clear(p.partials)
 	default:
-		p.verifiedPartials = job.partialValidity
+		p.hasFailedAggregate = true
 	}
-	for _, shareIndex := range slices.Sorted(maps.Keys(job.partialValidity)) {
-		if !job.partialValidity[shareIndex] {
-			delete(p.verifiedPartials, shareIndex)
-			m.excludePeer(p, p.epoch.Announcement.Members[shareIndex-1].ID)
-		}
-	}
+	m.applyPartialValidity(p, job.partialValidity)
 	m.queueJob(p)
 	m.advance()
 	return m.takeOutput()
+}
+
+func (m *Machine) applyPartialValidity(p *pendingRound, validity map[int]bool) {
+	for _, shareIndex := range slices.Sorted(maps.Keys(validity)) {
+		if !validity[shareIndex] {
+			m.excludePeer(p, p.epoch.Announcement.Members[shareIndex-1].ID)
+		} else if p.hasPartial(shareIndex) {
+			p.partials[shareIndex] = heldPartial{signature: p.partials[shareIndex].signature, isVerified: true}
+		}
+	}
 }
 
 // excludePeer discards the signatures of a peer that sent an invalid one for p, and ignores its later ones in that epoch.
@@ -173,8 +188,10 @@ func (m *Machine) excludePeer(p *pendingRound, peer chain.ValidatorID) {
 	m.output.Violations = append(m.output.Violations, Violation{p.Key, peer})
 	e.excluded[peer] = true
 	shareIndex := e.Announcement.ShareIndex(peer)
+	isFromPeer := func(c candidate) bool { return c.sender == peer }
 	for _, other := range e.pending {
 		delete(other.partials, shareIndex)
-		other.candidates = slices.DeleteFunc(other.candidates, func(c candidate) bool { return c.sender == peer })
+		other.candidates = slices.DeleteFunc(other.candidates, isFromPeer)
+		other.relay.unverified = slices.DeleteFunc(other.relay.unverified, isFromPeer)
 	}
 }

@@ -2,9 +2,13 @@ package beacon
 
 import (
 	"fmt"
+	"math/big"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
+
+const maxBitmapSize = chain.MaxCommitteeSize/8 + 1
 
 // Key identifies a round.
 type Key struct{ Epoch, Round uint64 }
@@ -21,6 +25,10 @@ const (
 	KindRound
 	// KindRequest asks for the group signature, and a member also for its partial signature.
 	KindRequest
+	// KindHighestRound states the sender's highest round of the epoch, and asks for a higher one.
+	KindHighestRound
+	// KindRelayedPartial carries the partial signature of another member, which the sender has verified.
+	KindRelayedPartial
 )
 
 // Message is one frame on the mesh or on gossip's beacon topic.
@@ -28,19 +36,48 @@ type Message struct {
 	Key
 	Kind      Kind
 	Signature Signature
+	// IsUrgent marks a request for a round that is current on the sender, or that a client waits for.
+	IsUrgent bool
+	// Unconnected may be nil. In a request it has a bit for each share index whose partial signature is to be relayed.
+	Unconnected *big.Int
+	// ShareIndex identifies the signer of a relayed partial signature.
+	ShareIndex int
+	// Below, unless it is 0, restricts a comparison of highest rounds to the rounds below it.
+	Below uint64
 }
 
-// DecodeMessage fails if the frame's signature has a wrong length.
+// DecodeMessage fails if a field of the frame has a wrong length or is out of range.
 func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 	message := Message{Key: Key{frame.GetEpoch(), frame.GetRound()}}
 	signature := message.Signature[:]
 	switch payload := frame.GetPayload().(type) {
 	case *wire.BeaconFrame_PartialSignature:
-		message.Kind, signature = KindPartial, payload.PartialSignature
+		message.Kind = KindPartial
+		signature = payload.PartialSignature
 	case *wire.BeaconFrame_GroupSignature:
-		message.Kind, signature = KindRound, payload.GroupSignature
+		message.Kind = KindRound
+		signature = payload.GroupSignature
 	case *wire.BeaconFrame_Request:
+		bitmap := payload.Request.GetUnconnectedMembers()
+		if len(bitmap) > maxBitmapSize {
+			return Message{}, fmt.Errorf("unconnected_members has %d bytes, limit %d", len(bitmap), maxBitmapSize)
+		}
 		message.Kind = KindRequest
+		message.IsUrgent = payload.Request.GetIsUrgent()
+		if len(bitmap) > 0 {
+			message.Unconnected = new(big.Int).SetBytes(bitmap)
+		}
+	case *wire.BeaconFrame_HighestRound:
+		message.Kind = KindHighestRound
+		message.Below = payload.HighestRound.GetBelow()
+	case *wire.BeaconFrame_RelayedPartial:
+		shareIndex := payload.RelayedPartial.GetShareIndex()
+		if shareIndex == 0 || shareIndex > chain.MaxCommitteeSize {
+			return Message{}, fmt.Errorf("share_index is %d, expected 1 to %d", shareIndex, chain.MaxCommitteeSize)
+		}
+		message.Kind = KindRelayedPartial
+		message.ShareIndex = int(shareIndex)
+		signature = payload.RelayedPartial.GetSignature()
 	}
 	if len(signature) != len(message.Signature) {
 		return Message{}, fmt.Errorf("beacon signature has %d bytes, expected %d", len(signature), len(message.Signature))
@@ -58,7 +95,16 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	case KindRound:
 		frame.Payload = &wire.BeaconFrame_GroupSignature{GroupSignature: m.Signature[:]}
 	case KindRequest:
-		frame.Payload = &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{}}
+		request := &wire.BeaconRequest{IsUrgent: m.IsUrgent}
+		if m.Unconnected != nil {
+			request.UnconnectedMembers = m.Unconnected.Bytes()
+		}
+		frame.Payload = &wire.BeaconFrame_Request{Request: request}
+	case KindHighestRound:
+		frame.Payload = &wire.BeaconFrame_HighestRound{HighestRound: &wire.BeaconHighestRound{Below: m.Below}}
+	case KindRelayedPartial:
+		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.ShareIndex), Signature: m.Signature[:]}
+		frame.Payload = &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}
 	}
 	return frame
 }

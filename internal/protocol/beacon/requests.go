@@ -8,7 +8,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
-// maxDoublingCount keeps shifts from overflowing. Both the delay and the number of links are at their limits by then.
+// maxDoublingCount keeps a shift from overflowing. All links are asked by then.
 const maxDoublingCount = 16
 
 // backoff schedules the attempts of one request.
@@ -17,161 +17,187 @@ type backoff struct {
 	dueAt        time.Duration
 }
 
-func computeRequestDelay(attempt int) time.Duration {
-	return min(requestDelay<<min(attempt, maxDoublingCount), maxRequestDelay)
+// purpose says why this node requests a round.
+type purpose uint8
+
+const (
+	purposeCurrent purpose = iota
+	purposeClient
+	// purposePeer is an urgent request of a peer that cannot ask the members itself.
+	purposePeer
+	purposeBackfill
+)
+
+func (p purpose) getPriority() priority {
+	switch p {
+	case purposeCurrent:
+		return priorityCurrent
+	case purposeBackfill:
+		return priorityBackfill
+	}
+	return priorityUrgent
 }
 
-// currentRequest asks for the current round if no push delivers it. attemptCount carries over while rounds stay
-// incomplete, so a stalled beacon costs one attempt per round.
-type currentRequest struct {
+// currentTimers ask for a current round if no push delivers it.
+type currentTimers struct {
 	backoff
-	round uint64
+	// dueSince is the monotonic time at which the round became due.
+	dueSince time.Duration
+	// isBackfilled means that backfill has taken over the requests.
+	isBackfilled bool
 }
 
-// backfillState asks for the missed rounds, a window at a time.
-type backfillState struct {
-	backoff
-	window []uint64
-	// cursor is the last round of the previous window if that round arrived, and the next window follows it. Otherwise it
-	// is 0 and the window is random, so that after a halt the members produce different rounds.
-	cursor uint64
-}
-
-type clientFetch struct {
-	backoff
-	key       Key
-	expiresAt time.Duration
-}
-
-// FetchRound requests a round for FetchTimeout, ahead of backfill. It returns false if too many are being fetched. It
-// does nothing for a round that is not due, or is requested as the current one.
-func (m *Machine) FetchRound(now timing.Instant, key Key) (output Output, isAccepted bool) {
-	m.now = now
-	e := m.findEpoch(key.Epoch)
-	if e == nil || e.Rounds.Contains(key.Round) || m.findFetch(key) != nil {
-		return m.takeOutput(), true
+// advanceCurrentRounds requests the current rounds, and returns the highest round that is left to backfill. Only the
+// highest due round is requested without end, so a stalled beacon costs a few attempts per round.
+func (m *Machine) advanceCurrentRounds(e *epochState) (lastPastRound uint64) {
+	dueRound := e.getDueRound(m.now.Wall)
+	if !e.IsChainPaced() {
+		m.wakeForNextRound(e, dueRound)
 	}
-	if current := e.schedule.GetCurrentRound(now.Wall); key.Round > current || (key.Round == current && current <= e.lastRound) {
-		return m.takeOutput(), true
-	}
-	if len(m.fetches) >= maxFetchCount || (key.Round > e.lastRound && len(m.fetches) >= maxUnscheduledFetchCount) {
-		return m.takeOutput(), false
-	}
-	m.fetches = append(m.fetches, &clientFetch{key: key, expiresAt: now.Monotonic + FetchTimeout})
-	m.advanceFetches()
-	return m.takeOutput(), true
-}
-
-func (m *Machine) findFetch(key Key) *clientFetch {
-	if index := slices.IndexFunc(m.fetches, func(f *clientFetch) bool { return f.key == key }); index >= 0 {
-		return m.fetches[index]
-	}
-	return nil
-}
-
-func (m *Machine) advanceFetches() {
-	m.fetches = slices.DeleteFunc(m.fetches, func(f *clientFetch) bool {
-		e := m.findEpoch(f.key.Epoch)
-		return e == nil || e.Rounds.Contains(f.key.Round) || m.now.Monotonic >= f.expiresAt
-	})
-	for _, f := range m.fetches {
-		m.advanceRequest(m.findEpoch(f.key.Epoch), &f.backoff, []uint64{f.key.Round}, maxFetchMemberDelay)
-		m.wakeBy(f.expiresAt)
-	}
-}
-
-func (m *Machine) advanceCurrentRound(e *epochState) {
-	round := e.schedule.GetCurrentRound(m.now.Wall)
-	untilNextRound := min(e.schedule.GetDueTime(round+1).Sub(m.now.Wall), maxTimerInterval)
-	if e.pending[round+1] != nil || e.canProduce(round+1) {
-		m.wakeAfter(untilNextRound)
-	} else if round < e.lastRound {
-		m.wakeAfter(untilNextRound + requestDelay)
-	}
-	if p := e.pending[round]; p != nil {
+	if p := e.pending[dueRound]; p != nil {
 		m.queueJob(p)
 	}
-	if round == 0 || round > e.lastRound || e.Rounds.Contains(round) {
-		return
+	lastPastRound = dueRound
+	for _, round := range e.listMissingCurrent(dueRound) {
+		p := m.openRound(e, round)
+		if p.timers == nil {
+			m.startTimers(p)
+		}
+		switch timers := p.timers; {
+		case timers.isBackfilled:
+		case round < dueRound && timers.attemptCount > firstProbeAttempt && m.now.Monotonic >= timers.dueAt:
+			timers.isBackfilled = true
+			if round < e.Rounds.GetHighest() {
+				e.resetBackoff()
+			}
+		default:
+			lastPastRound = min(lastPastRound, round-1)
+			m.advanceRequest(e, &timers.backoff, []uint64{round}, purposeCurrent)
+		}
 	}
-	if round != e.current.round {
-		e.current.round = round
-		e.current.dueAt = m.now.Monotonic + e.schedule.GetDueTime(round).Sub(m.now.Wall) + requestDelay
-	}
-	m.advanceRequest(e, &e.current.backoff, []uint64{round}, maxRequestDelay)
+	return lastPastRound
 }
 
-func (m *Machine) advanceBackfill(e *epochState) {
-	b := &e.backfill
-	lastPastRound := max(e.schedule.GetCurrentRound(m.now.Wall), 1) - 1
-	end := min(lastPastRound, max(e.lastRound, e.findNewestRound(m.now.Wall)))
-	b.window = slices.DeleteFunc(b.window, func(round uint64) bool { return round > end || e.Rounds.Contains(round) })
-	missingCount := e.Rounds.CountMissing(end)
-	switch {
-	case missingCount == 0:
-		return
-	case len(b.window) == 0 && m.now.Monotonic < m.backfillAt:
-		m.wakeBy(m.backfillAt)
-		return
-	case len(b.window) == 0:
-		m.backfillAt, b.backoff = m.now.Monotonic+backfillInterval, backoff{}
-		firstIndex := m.config.Rand.Uint64N(missingCount)
-		if b.cursor != 0 {
-			firstIndex, b.cursor = e.Rounds.CountMissing(b.cursor), 0
-		}
-		for offset := range min(missingCount, backfillWindowSize) {
-			b.window = append(b.window, e.Rounds.FindMissing((firstIndex+offset)%missingCount))
-		}
-	case b.attemptCount > firstProbeAttempt && m.now.Monotonic >= b.dueAt:
-		// The random round keeps one that nobody has from blocking the others.
-		b.window = slices.Compact([]uint64{e.Rounds.FindMissing(0), e.Rounds.FindMissing(m.config.Rand.Uint64N(missingCount))})
+func (m *Machine) wakeForNextRound(e *epochState, dueRound uint64) {
+	untilNextRound := min(e.schedule.GetDueTime(dueRound+1).Sub(m.now.Wall), maxTimerInterval)
+	if e.pending[dueRound+1] != nil || e.canCollect(dueRound+1) {
+		m.wakeAfter(untilNextRound)
+	} else if dueRound < e.getLastRound() {
+		m.wakeAfter(untilNextRound + pushTimeout)
 	}
-	m.advanceRequest(e, &b.backoff, b.window, maxRequestDelay)
+}
+
+func (m *Machine) startTimers(p *pendingRound) {
+	e := p.epoch
+	p.timers = &currentTimers{dueSince: m.now.Monotonic}
+	if !e.IsChainPaced() {
+		p.timers.dueSince += e.schedule.GetDueTime(p.Round).Sub(m.now.Wall)
+		// The next round replaces this one, perhaps before its second attempt.
+		p.timers.attemptCount = e.failedAttemptCount
+	}
+	p.timers.dueAt = p.timers.dueSince + pushTimeout
+	m.slots.freeSlots(p)
 }
 
 // advanceRequest makes the next attempt to get rounds, if it is due.
-func (m *Machine) advanceRequest(e *epochState, b *backoff, rounds []uint64, maxMemberDelay time.Duration) {
+func (m *Machine) advanceRequest(e *epochState, b *backoff, rounds []uint64, purpose purpose) {
 	if m.now.Monotonic >= b.dueAt {
-		var links []Route
-		for _, link := range m.config.ListLinks() {
-			links = replaceRoute(links, link.GetRoute())
-		}
-		links = m.drawRoutes(e, links, firstLinkCount<<min(b.attemptCount, maxDoublingCount))
-		members := m.listConnectedMembers(e)
-		if b.attemptCount == 0 || !m.admitMemberRequest(e, slices.Min(rounds), maxMemberDelay) {
-			members = m.drawRoutes(e, members, firstMemberCount)
-		} else if b.attemptCount >= firstProbeAttempt && !e.HasMesh {
-			m.dialMembers(e)
-		}
-		for _, round := range rounds {
-			m.sendRequest(m.openRound(e, round), slices.Concat(links, members))
-		}
-		b.dueAt = m.now.Monotonic + computeRequestDelay(b.attemptCount)
-		b.attemptCount++
+		m.attemptRequest(e, b, rounds, purpose)
 	}
 	m.wakeBy(b.dueAt)
 }
 
-// admitMemberRequest reports whether to ask all members for their partial signatures now. Such requests share one
-// backoff per epoch, because each costs a frame per member.
-func (m *Machine) admitMemberRequest(e *epochState, round uint64, maxDelay time.Duration) bool {
-	if e.unansweredCount > 0 && m.now.Monotonic < e.unansweredAt+min(computeRequestDelay(e.unansweredCount-1), maxDelay) {
-		return false
+func (m *Machine) attemptRequest(e *epochState, b *backoff, rounds []uint64, purpose purpose) {
+	members := m.listConnectedMembers(e)
+	m.updateConfirmedWall(e)
+	asksAllMembers := b.attemptCount > 0 && m.canAskAllMembers(e, slices.Min(rounds), purpose)
+	if asksAllMembers && purpose == purposeBackfill {
+		if m.now.Monotonic < m.backfillLimiter.availableAt {
+			b.dueAt = m.backfillLimiter.availableAt
+			return
+		}
+		m.backfillLimiter.consumeRounds(m.now.Monotonic, len(rounds), len(members))
 	}
-	// Without peers no clock is known, but a request and a dial reveal nothing.
-	if confirmedWall := m.computeConfirmedWall(e); !e.canProduce(round) ||
-		(!confirmedWall.IsZero() && round > e.schedule.GetCurrentRound(confirmedWall)) {
-		return false
+	isProbe := b.attemptCount >= firstProbeAttempt
+	needsRelays := asksAllMembers && (isProbe || len(members)+1 < e.Announcement.Threshold)
+	switch {
+	case asksAllMembers && isProbe && e.isRetired():
+		m.dialMembers(e, len(e.Announcement.Members))
+	case isProbe && purpose == purposeClient && !e.isMember && len(members) <= firstMemberCount:
+		m.dialMembersForClient(e, slices.Min(rounds))
 	}
-	e.unansweredCount, e.unansweredAt = e.unansweredCount+1, m.now.Monotonic
-	return true
+	links := m.selectLinks(e, b.attemptCount, purpose)
+	switch {
+	case asksAllMembers:
+		for level := purpose.getPriority(); level < priorityCount; level++ {
+			e.memberGates[level].recordRequest(m.now.Monotonic)
+		}
+	case purpose == purposeBackfill && len(links) > 0:
+		// A member that lacks the round would sign it, which only backfillLimiter may cause.
+		members = nil
+	default:
+		members = m.drawRoutes(e, members, firstMemberCount)
+	}
+	routes := slices.Concat(links, members)
+	for _, round := range rounds {
+		p := m.openRound(e, round)
+		p.isRequested = true
+		p.isRequestRepeated = p.isRequestRepeated || b.attemptCount > 0
+		p.isUrgent = p.isUrgent || purpose != purposeBackfill
+		p.relay.isRequested = p.relay.isRequested || needsRelays
+		m.sendRequest(p, slices.Clone(routes))
+	}
+	b.dueAt = m.now.Monotonic + timing.ComputeBackoff(retryDelay, maxRetryDelay, b.attemptCount)
+	b.attemptCount++
+	if purpose == purposeCurrent {
+		e.failedAttemptCount = max(e.failedAttemptCount, b.attemptCount)
+	}
 }
 
-func (m *Machine) dialMembers(e *epochState) {
-	for _, member := range e.Announcement.Members {
-		if _, isConnected := m.meshPeers[member.ID]; !isConnected && member.ID != m.config.Self {
-			m.output.Dials = append(m.output.Dials, member.ID)
+// selectLinks returns the gossip routes of one attempt.
+func (m *Machine) selectLinks(e *epochState, attempt int, purpose purpose) []Route {
+	// Other members would take an urgent request on a link for that of a client, and fetch the round in turn.
+	if purpose == purposePeer {
+		return nil
+	}
+	var routes, memberRoutes []Route
+	for _, link := range m.config.ListLinks() {
+		if purpose == purposeClient && !e.isMember && e.Announcement.ShareIndex(link.Peer) != 0 {
+			memberRoutes = replaceRoute(memberRoutes, link.GetRoute())
+		} else {
+			routes = replaceRoute(routes, link.GetRoute())
 		}
+	}
+	doublingCount := min(attempt, maxDoublingCount)
+	return slices.Concat(m.drawRoutes(e, routes, firstLinkCount<<doublingCount), m.drawRoutes(e, memberRoutes, 1<<doublingCount))
+}
+
+// canAskAllMembers reports whether to ask all members for their partial signatures now.
+func (m *Machine) canAskAllMembers(e *epochState, round uint64, purpose purpose) bool {
+	maxDelay := maxRetryDelay
+	if purpose.getPriority() == priorityUrgent {
+		maxDelay = maxFetchMemberDelay
+	}
+	switch {
+	case !e.canCollect(round) || !e.memberGates[purpose.getPriority()].canPass(m.now.Monotonic, maxDelay):
+		return false
+	case e.IsChainPaced():
+		return purpose != purposeBackfill || !e.hasMistakenRelease()
+	}
+	// Without enough peers no time is confirmed, but a request and a dial reveal nothing.
+	return e.confirmedWall.IsZero() || round <= e.getSignableRound()
+}
+
+// dialMembers asks for short-lived connections to at most count random members that have no connection.
+func (m *Machine) dialMembers(e *epochState, count int) {
+	var routes []Route
+	for _, member := range e.Announcement.Members {
+		if !m.meshPeers[member.ID] && member.ID != m.config.Self {
+			routes = append(routes, Route{Peer: member.ID, IsMesh: true})
+		}
+	}
+	for _, route := range m.drawRoutes(e, routes, count) {
+		m.output.Dials = append(m.output.Dials, route.Peer)
 	}
 }
 
@@ -184,25 +210,27 @@ func (m *Machine) drawRoutes(e *epochState, routes []Route, count int) []Route {
 
 // sendRequest modifies routes.
 func (m *Machine) sendRequest(p *pendingRound, routes []Route) {
-	routes = slices.DeleteFunc(routes, func(route Route) bool { return p.epoch.excluded[route.Peer] || p.hasCandidate(route.Peer) })
-	p.isRequested = true
 	// Candidates that arrived early are still unverified if the clock has stepped past their round.
 	m.queueJob(p)
+	// A further reply would not shorten the wait for the CPU.
+	if !p.isUrgent && p.isRequestRepeated && (len(p.candidates) > 0 || p.canAggregate()) {
+		return
+	}
+	routes = slices.DeleteFunc(routes, func(route Route) bool { return p.epoch.excluded[route.Peer] || p.hasCandidate(route.Peer) })
+	message := Message{Key: p.Key, Kind: KindRequest, IsUrgent: p.epoch.isCurrent(p.Round, m.now.Wall) || m.findFetch(p.Key) != nil}
+	if p.relay.isRequested {
+		message.Unconnected = m.findUnconnectedMembers(p.epoch)
+	}
 	m.counters.Requests += uint64(len(routes))
-	m.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest})
+	m.sendMessage(routes, message)
 }
 
 // repeatRequests sends the open requests on a new route, so that a heal or a restart does not wait for their backoff.
-func (m *Machine) repeatRequests(route Route) {
-	for _, e := range m.epochs {
-		if len(e.pending) == 0 || (route.IsMesh && e.Announcement.ShareIndex(route.Peer) == 0) {
-			continue
-		}
-		for _, round := range slices.Sorted(maps.Keys(e.pending)) {
-			if p := e.pending[round]; p.isRequested {
-				m.chargePeer(route.Peer, requestCost)
-				m.sendRequest(p, []Route{route})
-			}
+func (m *Machine) repeatRequests(e *epochState, route Route) {
+	for _, round := range slices.Sorted(maps.Keys(e.pending)) {
+		if p := e.pending[round]; p.isRequested {
+			m.chargePeer(route.Peer, requestCost)
+			m.sendRequest(p, []Route{route})
 		}
 	}
 }
@@ -213,15 +241,16 @@ func (m *Machine) observeProgress(p *pendingRound) {
 	if window := e.backfill.window; len(window) > 0 && window[len(window)-1] == p.Round {
 		e.backfill.cursor = p.Round
 	}
-	if p.isRequested || p.Round != e.findNewestRound(m.now.Wall)+1 {
+	newestRound := e.findNewestRound(m.now.Wall)
+	if p.isRequested || p.Round != newestRound+1 {
 		e.resetBackoff()
 	}
-	if p.Round >= e.current.round {
-		if e.current.attemptCount > firstProbeAttempt {
+	if p.Round > newestRound {
+		if e.failedAttemptCount > firstProbeAttempt {
 			for _, other := range m.epochs {
 				other.resetBackoff()
 			}
 		}
-		e.current.attemptCount = 0
+		e.failedAttemptCount = 0
 	}
 }

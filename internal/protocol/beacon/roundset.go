@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -66,4 +67,43 @@ func (s *RoundSet) FindMissing(index uint64) uint64 {
 		}
 	}
 	return round
+}
+
+// findNext returns the lowest round above one that is not in the set, or 0.
+func (s *RoundSet) findNext(missingRound uint64) uint64 {
+	if index := s.findInterval(missingRound); index < len(s.intervals) {
+		return s.intervals[index].first
+	}
+	return 0
+}
+
+// GetHighest returns the highest round in the set, or 0.
+func (s *RoundSet) GetHighest() uint64 {
+	if len(s.intervals) == 0 {
+		return 0
+	}
+	return s.intervals[len(s.intervals)-1].last
+}
+
+// ListMissing returns those of the count rounds up to last that are not in the set, in ascending order.
+func (s *RoundSet) ListMissing(last, count uint64) []uint64 {
+	var missing []uint64
+	for round := last; round > 0 && last-round < count; round-- {
+		if s.Contains(round) {
+			round = s.intervals[s.findInterval(round)].first
+		} else {
+			missing = append(missing, round)
+		}
+	}
+	slices.Reverse(missing)
+	return missing
+}
+
+// drawIntervalEnd returns 0 or the last round of an interval, each with the same probability.
+func (s *RoundSet) drawIntervalEnd(random *rand.Rand) uint64 {
+	index := random.IntN(len(s.intervals) + 1)
+	if index == len(s.intervals) {
+		return 0
+	}
+	return s.intervals[index].last
 }

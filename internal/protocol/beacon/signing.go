@@ -10,20 +10,28 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// signingState is the progress of the round that is current on the median clock.
+// signingState is the progress of this node's partial signature of one round.
 type signingState struct {
-	round uint64
-	// The reserve collectors get the partial signature at reserveAt if the round is incomplete.
-	reserveAt  time.Duration
-	hasReserve bool
+	// signature is nil until it is computed, which isNeeded asks for.
+	signature *Signature
+	isNeeded  bool
+	// recipients get the signature when the round is due and the signature is computed.
+	recipients []Route
+	// collectorCount is the number of collectors that were selected. The reserve collectors follow at reserveAt.
+	collectorCount int
+	reserveAt      time.Duration
 }
 
-// computeConfirmedWall returns the latest time that has passed on this node's clock and on the median of its connected
-// members' clocks. With fewer members than the threshold, as on short-lived connections or just after a start, the
-// gossip peers that this node chose count too. Without any peer's clock it returns the zero time.
-func (m *Machine) computeConfirmedWall(e *epochState) time.Time {
+func (s *signingState) isStarted() bool { return s.isNeeded || s.signature != nil }
+
+// updateConfirmedWall reads the clocks of a clock-paced epoch's connected members. With too few of them, as on short-lived
+// connections or just after a start, the gossip peers that this node chose count too.
+func (m *Machine) updateConfirmedWall(e *epochState) {
+	if e.IsChainPaced() || !e.isMember {
+		return
+	}
 	routes := m.listConnectedMembers(e)
-	if len(routes)+1 < e.Announcement.Threshold {
+	if len(routes) <= e.Announcement.FaultLimit() || len(routes)+1 < e.Announcement.Threshold {
 		for _, link := range m.config.ListLinks() {
 			if link.IsOutbound {
 				routes = replaceRoute(routes, link.GetRoute())
@@ -36,68 +44,83 @@ func (m *Machine) computeConfirmedWall(e *epochState) time.Time {
 			offsets = append(offsets, offset)
 		}
 	}
-	if len(offsets) == 0 {
-		return time.Time{}
+	previousRound := e.getSignableRound()
+	e.confirmedWall = e.clock.Update(m.now, offsets, e.Announcement.FaultLimit())
+	// The rounds in between have waited for this node's signature.
+	if e.getSignableRound() > previousRound+1 && e.missingSince.IsArmed() && previousRound < e.getLastRound() {
+		clear(e.memberGates[:])
+		e.backfill.backoff = backoff{}
 	}
-	return m.now.ComputeConfirmedWall(offsets)
 }
 
-// advanceSigning sends the current round's partial signature to its collectors.
+// getSignableRound returns the highest round that this node may sign, whatever the epoch's end.
+func (e *epochState) getSignableRound() uint64 { return e.getDueRound(e.confirmedWall) }
+
+// advanceSigning sends the partial signatures of the current rounds to their collectors.
 func (m *Machine) advanceSigning(e *epochState) {
-	s := &e.signing
-	if !e.canProduce(1) || e.Rounds.Contains(e.lastRound) {
-		s.round = 0
+	if !e.canSign(1) || e.Rounds.CountMissing(e.getLastRound()) == 0 {
 		return
 	}
-	confirmedWall := m.computeConfirmedWall(e)
-	round := e.schedule.GetCurrentRound(confirmedWall)
-	if round < min(e.schedule.GetCurrentRound(m.now.Wall), e.lastRound) {
-		m.wakeAfter(medianPollInterval)
-	}
-	if round < e.lastRound {
-		m.wakeAfter(e.schedule.GetDueTime(round + 1).Sub(confirmedWall))
-	}
-	if round == 0 || round > e.lastRound || e.Rounds.Contains(round) {
-		s.round = 0
-		return
-	}
-	p := m.openRound(e, round)
-	switch {
-	case round != s.round:
-		*s = signingState{round: round, reserveAt: m.now.Monotonic + requestDelay}
-		m.releasePartial(p, m.selectCollectors(p, 0, collectorCount)...)
-	case !s.hasReserve && m.now.Monotonic >= s.reserveAt:
-		s.hasReserve = true
-		m.releasePartial(p, m.selectCollectors(p, collectorCount, collectorCount+reserveCollectorCount)...)
-	}
-	if !s.hasReserve {
-		m.wakeBy(s.reserveAt)
-	}
-}
-
-// releasePartial is the only path on which this node signs a round or sends its partial signature. It runs again when
-// the signature is computed, so the guard holds at the moment of sending.
-func (m *Machine) releasePartial(p *pendingRound, recipients ...Route) {
-	e := p.epoch
-	if !e.canProduce(p.Round) || p.Round > e.schedule.GetCurrentRound(m.computeConfirmedWall(e)) {
-		p.needsPartial, p.partialRecipients = false, nil
-		return
-	}
-	for _, route := range recipients {
-		if route.Peer != m.config.Self {
-			p.partialRecipients = replaceRoute(p.partialRecipients, route)
+	m.updateConfirmedWall(e)
+	signableRound := e.getSignableRound()
+	if !e.IsChainPaced() && signableRound < e.getLastRound() {
+		m.wakeAfter(e.schedule.GetDueTime(signableRound + 1).Sub(e.confirmedWall))
+		if e.confirmedWall.IsZero() || signableRound < e.getDueRound(m.now.Wall) {
+			m.wakeAfter(clockPollInterval)
 		}
 	}
-	if p.needsPartial = p.ownPartial == nil; !p.needsPartial {
-		p.partials[e.ShareIndex] = *p.ownPartial
-		m.sendMessage(p.partialRecipients, Message{p.Key, KindPartial, *p.ownPartial})
-		p.partialRecipients = nil
+	missing := e.listMissingCurrent(signableRound)
+	// Just after a start, this node would be its own only collector.
+	if len(missing) > 0 && len(m.meshPeers) == 0 {
+		m.wakeAfter(clockPollInterval)
+		return
+	}
+	for _, round := range missing {
+		m.advanceCollectors(m.openRound(e, round))
+	}
+}
+
+func (m *Machine) advanceCollectors(p *pendingRound) {
+	s := &p.signing
+	if s.collectorCount == 0 {
+		s.reserveAt = m.now.Monotonic + reserveDelay
+	}
+	count := collectorCount + reserveCollectorCount
+	if m.now.Monotonic < s.reserveAt {
+		count = collectorCount
+		m.wakeBy(s.reserveAt)
+	}
+	if count > s.collectorCount {
+		m.sendPartial(p, m.selectCollectors(p, s.collectorCount, count)...)
+		s.collectorCount = count
+	}
+}
+
+// sendPartial is the only path on which this node signs a round or sends its partial signature. It runs again when
+// the signature is computed, so the guard holds at the moment of sending.
+func (m *Machine) sendPartial(p *pendingRound, recipients ...Route) {
+	e, s := p.epoch, &p.signing
+	for _, route := range recipients {
+		if route.Peer != m.config.Self {
+			s.recipients = replaceRoute(s.recipients, route)
+		}
+	}
+	m.updateConfirmedWall(e)
+	if !e.canSign(p.Round) || p.Round > e.getSignableRound() {
+		s.isNeeded = false
+		return
+	}
+	s.isNeeded = s.signature == nil
+	if !s.isNeeded {
+		p.partials[e.ShareIndex] = heldPartial{signature: *s.signature}
+		m.sendMessage(s.recipients, Message{Key: p.Key, Kind: KindPartial, Signature: *s.signature})
+		s.recipients = nil
 	}
 	m.queueJob(p)
 }
 
 // selectCollectors returns the collectors from index start to before end, in the round's order of this node and its
-// connected members of version 2. Members that see the same connections select the same collectors.
+// connected members. Members that see the same connections select the same collectors.
 func (m *Machine) selectCollectors(p *pendingRound, start, end int) []Route {
 	type rankedMember struct {
 		id   chain.ValidatorID
@@ -121,6 +144,6 @@ func (m *Machine) selectCollectors(p *pendingRound, start, end int) []Route {
 
 // isCollector reports whether the other members expect the round from this node.
 func (m *Machine) isCollector(p *pendingRound) bool {
-	return p.epoch.isCurrent(p.Round, m.now.Wall) &&
+	return (p.epoch.isCurrent(p.Round, m.now.Wall) || !p.isRequested) &&
 		slices.Contains(m.selectCollectors(p, 0, collectorCount+reserveCollectorCount), Route{Peer: m.config.Self, IsMesh: true})
 }

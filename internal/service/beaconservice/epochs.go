@@ -25,6 +25,7 @@ type Epochs interface {
 // epochLoader derives the machine's epochs from the handover plan. It reads each epoch's keys and rounds once.
 type epochLoader struct {
 	config  Config
+	archive *archive
 	isStale atomic.Bool
 
 	// mutex makes every event wait for a refresh that is in progress.
@@ -32,8 +33,8 @@ type epochLoader struct {
 	loaded map[uint64]beacon.Epoch
 }
 
-func newEpochLoader(config Config) *epochLoader {
-	loader := &epochLoader{config: config}
+func newEpochLoader(config Config, rounds *archive) *epochLoader {
+	loader := &epochLoader{config: config, archive: rounds}
 	loader.isStale.Store(true)
 	return loader
 }
@@ -54,7 +55,8 @@ func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
 		}
 		epoch, err := l.loadEpoch(planned, snapshot.IsStandby)
 		if err == nil {
-			list, loaded[epoch.Number] = append(list, epoch), epoch
+			list = append(list, epoch)
+			loaded[epoch.Number] = epoch
 		} else if !errors.Is(err, errorkind.Pruned) {
 			l.config.Logger.Error("cannot load the beacon of an epoch", "epoch", planned.Number, "error", err)
 		}
@@ -87,12 +89,14 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 		}
 	}
 	epoch.PlannedEpoch = planned
+	epoch.IsStandby = isStandby
 	if isStandby {
 		epoch.ShareIndex = 0
 	} else if epoch.ShareIndex == 0 && epoch.Announcement.ShareIndex(l.config.Self) != 0 {
 		key, err := l.config.Epochs.GetSigningKey(planned.Number)
 		if err == nil {
-			epoch.ShareIndex, epoch.Keys = key.ShareIndex, l.config.NewKeys(key.Certificate, key.Share)
+			epoch.ShareIndex = key.ShareIndex
+			epoch.Keys = l.config.NewKeys(key.Certificate, key.Share)
 		} else if !errors.Is(err, errorkind.Conflict) {
 			return epoch, err
 		}
@@ -109,6 +113,6 @@ func (l *epochLoader) readEpoch(planned handover.PlannedEpoch) (epoch beacon.Epo
 		return epoch, err
 	}
 	epoch.Keys = l.config.NewKeys(certificate, dkg.Share{})
-	epoch.Rounds, err = readRoundSet(l.config.Store, planned.Number)
+	epoch.Rounds, err = l.archive.readRoundSet(planned.Number)
 	return epoch, err
 }

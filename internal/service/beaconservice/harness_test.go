@@ -47,17 +47,17 @@ type testNetwork struct {
 	sentFrames []*wire.BeaconFrame
 }
 
-// testMember is one node. It implements Epochs, and Network with a mesh only.
+// testMember is one node. It implements Epochs, and Network with frames on the mesh only.
 type testMember struct {
-	network                             *testNetwork
-	id                                  chain.ValidatorID
-	store                               *store.Store
-	keys                                map[uint64]epochs.SigningKey
-	isStandby, isBacklogged, isVersion1 bool
-	prunedEpoch                         atomic.Uint64
-	charges                             map[chain.ValidatorID]time.Duration
-	service                             *Service
-	stop                                func()
+	network                            *testNetwork
+	id                                 chain.ValidatorID
+	store                              *store.Store
+	keys                               map[uint64]epochs.SigningKey
+	isStandby, isBacklogged, isBurning bool
+	prunedEpoch, startedEpoch          atomic.Uint64
+	charges                            map[chain.ValidatorID]time.Duration
+	service                            *Service
+	stop                               func()
 }
 
 // runNetwork calls test with epoch 1 announced to start in one minute, and the first runningCount members started.
@@ -89,9 +89,21 @@ func (n *testNetwork) shutDown() {
 }
 
 func (n *testNetwork) addEpoch(epoch uint64, start time.Time) {
+	n.addAnnouncement(&chain.Announcement{Epoch: epoch, EpochStart: start, Threshold: testThreshold})
+}
+
+// addChainPacedEpoch adds an epoch whose epoch_start is a day ahead.
+func (n *testNetwork) addChainPacedEpoch(epoch uint64) {
+	n.addAnnouncement(&chain.Announcement{
+		ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: chain.ChainPaced,
+		Epoch: epoch, EpochStart: n.start.Add(24 * time.Hour), Threshold: testThreshold,
+	})
+}
+
+func (n *testNetwork) addAnnouncement(announcement *chain.Announcement) {
+	epoch, start := announcement.Epoch, announcement.EpochStart
 	committee := dkgtest.NewCommittee(start.String(), testMemberCount, testThreshold)
 	committee.Dealings = committee.Dealings[:1]
-	announcement := &chain.Announcement{Epoch: epoch, EpochStart: start, Threshold: testThreshold}
 	certificate := &chain.Certificate{Epoch: epoch, CeremonyID: chain.Hash{byte(epoch)}, Outcome: chain.OutcomeSuccess}
 	for _, commitment := range committee.ComputeCommitments() {
 		certificate.Commitments = append(certificate.Commitments, commitment)
@@ -120,7 +132,8 @@ func (n *testNetwork) startMembers(members ...*testMember) {
 		}
 		service := New(Config{
 			Self: member.id, Clock: clocktest.New(), Rand: rand.New(rand.NewPCG(1, 1)), Epochs: member, Store: member.store,
-			Network: member, NewKeys: beacon.NewBLSKeys, OnRound: func(beacon.Round) {},
+			Network: member, NewKeys: beacon.NewBLSKeys, OnRound: func(beacon.Round) {}, RunBackground: member.runBackground,
+			OnEpochStarted: member.startedEpoch.Store,
 		})
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
@@ -181,12 +194,17 @@ func (n *testNetwork) decodeFrame(payload []byte) *wire.BeaconFrame {
 
 // Send also checks, in every test, that no frame leaves before its round's time.
 func (m *testMember) Send(route beacon.Route, payload []byte) {
+	if !route.IsMesh {
+		return
+	}
 	n := m.network
 	frame := n.decodeFrame(payload)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	elapsed := time.Since(m.keys[frame.GetEpoch()].Announcement.EpochStart)
-	if elapsed < 0 || frame.GetRound() == 0 || frame.GetRound() > uint64(elapsed/testPeriod)+1 {
+	announcement := m.keys[frame.GetEpoch()].Announcement
+	elapsed := time.Since(announcement.EpochStart)
+	hasDueTime := !announcement.IsChainPaced() && (frame.GetHighestRound() == nil || frame.GetRound() > 0)
+	if hasDueTime && (elapsed < 0 || frame.GetRound() == 0 || frame.GetRound() > uint64(elapsed/testPeriod)+1) {
 		n.t.Errorf("frame for round %d was sent %s after the epoch's start", frame.GetRound(), elapsed)
 	}
 	n.sentFrames = append(n.sentFrames, frame)
@@ -201,13 +219,28 @@ func (m *testMember) Send(route beacon.Route, payload []byte) {
 	}
 }
 
-func (*testMember) ListLinks() []beacon.Link                               { return nil }
+// ListLinks returns links to non-members that confirm the time, and answer no frame.
+func (*testMember) ListLinks() (links []beacon.Link) {
+	for index := range byte(testThreshold) {
+		links = append(links, beacon.Link{Peer: chain.ValidatorID{0xf0 + index}, IsOutbound: true})
+	}
+	return links
+}
+
 func (*testMember) RequestConnections([]chain.ValidatorID)                 {}
 func (*testMember) GetClockOffset(chain.ValidatorID) (time.Duration, bool) { return 0, true }
 func (m *testMember) IsBacklogged(chain.ValidatorID) bool                  { return m.isBacklogged }
 
-func (m *testMember) IsMeshVersion2(peer chain.ValidatorID) bool {
-	return !m.network.members[peer[0]-1].isVersion1
+func (*testMember) IsMeshVersion3(chain.ValidatorID) bool { return true }
+func (*testMember) SetSources([]chain.ValidatorID)        {}
+
+func (m *testMember) runBackground(ctx context.Context, work func()) error {
+	if m.isBurning {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	work()
+	return nil
 }
 
 func (m *testMember) Charge(peer chain.ValidatorID, cost time.Duration) {

@@ -21,8 +21,10 @@ type Network interface {
 	// Send queues a wire.MeshFrame on a mesh route, or a wire.BeaconFrame on a gossip route.
 	Send(route beacon.Route, payload []byte)
 	ListLinks() []beacon.Link
-	IsMeshVersion2(peer chain.ValidatorID) bool
+	IsMeshVersion3(peer chain.ValidatorID) bool
 	RequestConnections(peers []chain.ValidatorID)
+	// SetSources replaces the identities that are admitted because they may hold rounds that this node lacks.
+	SetSources(peers []chain.ValidatorID)
 	GetClockOffset(peer chain.ValidatorID) (time.Duration, bool)
 	Charge(peer chain.ValidatorID, cost time.Duration)
 	IsBacklogged(peer chain.ValidatorID) bool
@@ -30,8 +32,9 @@ type Network interface {
 
 // PeerConnected reports a new mesh connection.
 func (s *Service) PeerConnected(peer chain.ValidatorID) {
-	route, isVersion2 := beacon.Route{Peer: peer, IsMesh: true}, s.config.Network.IsMeshVersion2(peer)
-	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleConnected(now, route, isVersion2) })
+	route := beacon.Route{Peer: peer, IsMesh: true}
+	isVersion3 := s.config.Network.IsMeshVersion3(peer)
+	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleConnected(now, route, isVersion3) })
 }
 
 // PeerDisconnected reports the end of the mesh connection to peer.
@@ -47,13 +50,16 @@ func (s *Service) HandleFrame(_ context.Context, peer chain.ValidatorID, frame *
 }
 
 // HandleLinkOpened reports a new gossip link.
-func (s *Service) HandleLinkOpened(route beacon.Route) {
-	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleConnected(now, route, true) })
+func (s *Service) HandleLinkOpened(link beacon.Link) {
+	s.handleEvent(func(now timing.Instant) beacon.Output {
+		return s.machine.HandleConnected(now, link.GetRoute(), link.IsVersion3)
+	})
 }
 
 func (s *Service) receiveFrame(from beacon.Route, frame *wire.BeaconFrame) error {
 	message, err := beacon.DecodeMessage(frame)
-	if err != nil || (message.Kind == beacon.KindRequest && s.config.Network.IsBacklogged(from.Peer)) {
+	expectsReply := message.Kind == beacon.KindRequest || message.Kind == beacon.KindHighestRound
+	if err != nil || (expectsReply && s.config.Network.IsBacklogged(from.Peer)) {
 		return err
 	}
 	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleMessage(now, from, message) })
@@ -102,4 +108,13 @@ func (s *Service) sendStoredReply(reply beacon.Envelope) {
 		reply.Message.Signature = signature
 		s.sendEnvelope(reply)
 	}
+}
+
+func (s *Service) publishSources() {
+	s.sourcesMutex.Lock()
+	defer s.sourcesMutex.Unlock()
+	s.mutex.Lock()
+	sources := s.machine.ListSources()
+	s.mutex.Unlock()
+	s.config.Network.SetSources(sources)
 }

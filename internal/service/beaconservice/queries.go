@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
@@ -32,8 +32,18 @@ type (
 	Counters = beacon.Counters
 )
 
-// GetSchedule returns the due times of an epoch's rounds. It is errorkind.NotFound without a success certificate.
+// GetSchedule returns the due times of an epoch's rounds. It is errorkind.Conflict for a chain-paced epoch, and otherwise
+// errorkind.NotFound without a success certificate.
 func (s *Service) GetSchedule(epoch uint64) (beacon.Schedule, error) {
+	record, err := s.getRecordWithKey(epoch)
+	if record.IsChainPaced() {
+		return beacon.Schedule{}, errorkind.Conflict.Errorf("epoch %d is chain-paced, so its rounds have no period and no times", epoch)
+	}
+	return beacon.Schedule{Start: record.Start, Period: record.BeaconPeriod}, err
+}
+
+// getRecordWithKey returns the record of a known epoch also if it fails for lack of a success certificate.
+func (s *Service) getRecordWithKey(epoch uint64) (epochs.Record, error) {
 	record, err := s.config.Epochs.GetRecord(epoch)
 	switch {
 	case err != nil:
@@ -42,7 +52,15 @@ func (s *Service) GetSchedule(epoch uint64) (beacon.Schedule, error) {
 	case !record.HasKey():
 		err = errorkind.NotFound.Errorf("no beacon: this node has no certificate for epoch %d", epoch)
 	}
-	return beacon.Schedule{Start: record.Start, Period: record.BeaconPeriod}, err
+	return record, err
+}
+
+// ListStatuses returns the status of each epoch whose rounds are kept, by start time.
+func (s *Service) ListStatuses() []Status {
+	s.refreshEpochs()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.ListStatuses(timing.Instant(s.config.Clock.Now()))
 }
 
 // GetStatus returns the status of the active epoch, if there is one.
@@ -61,7 +79,7 @@ func (s *Service) GetEpochStatus(epoch uint64) (Status, error) {
 	if status, found := s.findStatus(epoch); found {
 		return status, nil
 	}
-	if _, err := s.GetSchedule(epoch); err != nil {
+	if _, err := s.getRecordWithKey(epoch); err != nil {
 		return Status{}, err
 	}
 	// A snapshot is visible just before its notification.
@@ -83,11 +101,11 @@ func (s *Service) findStatus(epoch uint64) (Status, bool) {
 	s.refreshEpochs()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.machine.GetStatus(s.config.Clock.Now().Wall, epoch)
+	return s.machine.GetStatus(timing.Instant(s.config.Clock.Now()), epoch)
 }
 
-// GetLatestRound returns the active epoch's newest round. It is errorkind.Unavailable if there is none, or if it is more
-// than two periods old.
+// GetLatestRound returns the active epoch's newest round. It is errorkind.Unavailable if there is none, or if it is
+// clock-paced and more than two periods old.
 func (s *Service) GetLatestRound(ctx context.Context) (beacon.Round, error) {
 	status, found := s.GetStatus()
 	if found {
@@ -116,8 +134,8 @@ func (s *Service) GetNewestRound(ctx context.Context, epoch uint64) (beacon.Roun
 	}
 	if errors.Is(err, errorkind.Unavailable) {
 		var stored *beacon.RoundSet
-		stored, err = readRoundSet(s.config.Store, epoch)
-		status.NewestRound = stored.FindNewest(math.MaxUint64)
+		stored, err = s.archive.readRoundSet(epoch)
+		status.NewestRound = stored.GetHighest()
 	}
 	if err != nil {
 		return beacon.Round{}, err
@@ -147,7 +165,11 @@ func (s *Service) GetRound(ctx context.Context, key beacon.Key) (beacon.Round, e
 	if key.Round > status.LastRound {
 		timeout = unscheduledWaitTimeout
 	}
-	isEarly, isFetched := round.DueAt.Sub(s.config.Clock.Now().Wall) > earlyRequestTolerance, true
+	isEarly := round.DueAt.Sub(s.config.Clock.Now().Wall) > earlyRequestTolerance
+	if status.IsChainPaced {
+		isEarly = key.Round > s.GetReleaseMark(key.Epoch)
+	}
+	isFetched := true
 	if !isEarly {
 		s.waitUntil(ctx, timeout, func() bool {
 			isFetched = s.FetchRound(key)
@@ -172,9 +194,11 @@ func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
 	case err != nil:
 		return err
 	case status.LastRound == 0:
-		return errorkind.NotFound.Errorf("epoch %d has no round %d: it is cancelled, or another epoch starts at the same time", round.Epoch, round.Round)
+		return errorkind.NotFound.Errorf("epoch %d has no round %d: it is cancelled, or ended before its first round", round.Epoch, round.Round)
 	case round.Round > status.LastRound:
 		return errorkind.NotFound.Errorf("round %d is after the end of epoch %d, whose last round is %d", round.Round, round.Epoch, status.LastRound)
+	case isEarly && status.IsChainPaced:
+		return errorkind.NotFound.Errorf("round %d of epoch %d is not released: the release mark is %d", round.Round, round.Epoch, status.DueRound)
 	case isEarly:
 		return errorkind.NotFound.Errorf("round %d of epoch %d is not due until %s", round.Round, round.Epoch, round.DueAt.UTC().Format(time.RFC3339))
 	case !status.IsSigner:
@@ -188,11 +212,14 @@ func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
 
 // FindRound returns a round without waiting. Its key and due time are set also if this node lacks it.
 func (s *Service) FindRound(key beacon.Key) (round beacon.Round, found bool, err error) {
-	schedule, err := s.GetSchedule(key.Epoch)
+	record, err := s.getRecordWithKey(key.Epoch)
 	if err != nil {
 		return round, false, err
 	}
-	round = beacon.Round{Key: key, DueAt: schedule.GetDueTime(key.Round)}
+	round.Key = key
+	if !record.IsChainPaced() {
+		round.DueAt = beacon.Schedule{Start: record.Start, Period: record.BeaconPeriod}.GetDueTime(key.Round)
+	}
 	round.Signature, found, err = s.archive.getSignature(key)
 	return round, found, err
 }

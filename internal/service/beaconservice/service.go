@@ -1,5 +1,5 @@
 // Package beaconservice runs the beacon state machine: it stores and serves the rounds, sends the messages, and runs the
-// cryptography one job at a time, outside its lock.
+// cryptography outside its lock, one urgent job and one backfill job at a time.
 //
 // A round is served before it is synced, so a slow disk delays no round. After a crash it is fetched again.
 package beaconservice
@@ -31,7 +31,12 @@ type Config struct {
 	NewKeys func(*chain.Certificate, dkg.Share) beacon.Keys
 	// OnRound is called for each new round, when it can be read. It must not block or call the Service.
 	OnRound func(beacon.Round)
-	Logger  *slog.Logger
+	// OnEpochStarted is like OnRound for a chain-paced epoch that has a verified round. It may be nil, and may be called
+	// again for the same epoch.
+	OnEpochStarted func(epoch uint64)
+	// RunBackground calls work when the burns and a chain node leave CPU time. It fails only when ctx ends.
+	RunBackground func(ctx context.Context, work func()) error
+	Logger        *slog.Logger
 }
 
 // Service runs the beacon of one node. Its methods are safe for concurrent use, also before Run.
@@ -39,14 +44,19 @@ type Service struct {
 	config  Config
 	archive *archive
 	epochs  *epochLoader
+	// lifetime ends when Run returns.
+	lifetime       context.Context
+	cancelLifetime context.CancelFunc
+	// sourcesMutex orders the calls of Network.SetSources.
+	sourcesMutex sync.Mutex
 
 	// mutex guards the remaining fields. It is not held during cryptography or disk access.
 	mutex   sync.Mutex
 	machine *beacon.Machine
 	// timer is nil unless the Service is running.
-	timer        clock.Timer
-	wakeAt       time.Duration
-	isJobRunning bool
+	timer                                    clock.Timer
+	wakeAt                                   time.Duration
+	isForegroundRunning, isBackgroundRunning bool
 	// changed is closed and replaced when a round arrives.
 	changed chan struct{}
 }
@@ -54,8 +64,11 @@ type Service struct {
 // New returns a Service that signs and verifies nothing until Run or Start.
 func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	rounds := newArchive(config.Clock, config.Store)
+	lifetime, cancelLifetime := context.WithCancel(context.Background())
 	return &Service{
-		config: config, archive: newArchive(config.Clock, config.Store), epochs: newEpochLoader(config), changed: make(chan struct{}),
+		config: config, archive: rounds, epochs: newEpochLoader(config, rounds), changed: make(chan struct{}),
+		lifetime: lifetime, cancelLifetime: cancelLifetime,
 		machine: beacon.NewMachine(beacon.Config{
 			Self: config.Self, Rand: config.Rand, ListLinks: config.Network.ListLinks, GetClockOffset: config.Network.GetClockOffset,
 		}),
@@ -65,7 +78,8 @@ func New(config Config) *Service {
 // Run produces and stores rounds until ctx ends, and then returns nil. It returns an error if a write fails.
 func (s *Service) Run(ctx context.Context) error {
 	s.Start()
-	err := s.archive.queue.Run(ctx)
+	err := s.archive.runSyncLoop(ctx)
+	s.cancelLifetime()
 	s.mutex.Lock()
 	s.timer.Stop()
 	s.timer = nil
@@ -84,7 +98,19 @@ func (s *Service) Start() {
 }
 
 // Flush syncs the rounds that have arrived.
-func (s *Service) Flush() error { return s.archive.queue.Flush(true) }
+func (s *Service) Flush() error { return s.archive.syncRounds() }
+
+// SyncRounds is Flush, but returns when ctx ends even if the disk stalls.
+func (s *Service) SyncRounds(ctx context.Context) error {
+	result := make(chan error, 1)
+	go func() { result <- s.Flush() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // NotifyEpochChange must be called after each change of the epochs' snapshot, roles or shares. Every later event sees
 // the change. It takes no lock.
@@ -147,15 +173,27 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 		close(s.changed)
 		s.changed = make(chan struct{})
 	}
+	for _, epoch := range output.StartedEpochs {
+		if s.config.OnEpochStarted != nil {
+			s.config.OnEpochStarted(epoch)
+		}
+	}
 	if s.timer != nil {
 		if output.WakeAt != s.wakeAt {
 			s.wakeAt = output.WakeAt
 			s.timer.Reset(s.wakeAt - now.Monotonic)
 		}
-		s.startJob()
+		s.startForegroundJob()
+		s.startBackgroundJob()
 	}
 	s.mutex.Unlock()
 
+	if output.MustSync {
+		s.archive.requestSync()
+	}
+	if output.HaveSourcesChanged {
+		s.config.Clock.AfterFunc(0, s.publishSources)
+	}
 	for _, charge := range output.Charges {
 		s.config.Network.Charge(charge.Peer, charge.Cost)
 	}
@@ -171,21 +209,45 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 	}
 }
 
-// startJob requires the mutex.
-func (s *Service) startJob() {
-	if s.isJobRunning {
+// startForegroundJob requires the mutex.
+func (s *Service) startForegroundJob() {
+	if s.isForegroundRunning {
 		return
 	}
-	job := s.machine.TakeJob()
-	if job == nil {
+	job := s.machine.TakeJob(beacon.ClassForeground)
+	if job != nil {
+		s.isForegroundRunning = true
+		s.config.Clock.AfterFunc(0, func() { s.runJob(job, &s.isForegroundRunning) })
+	}
+}
+
+// startBackgroundJob requires the mutex.
+func (s *Service) startBackgroundJob() {
+	if s.isForegroundRunning || s.isBackgroundRunning || !s.machine.HasBackgroundJobs() {
 		return
 	}
-	s.isJobRunning = true
+	s.isBackgroundRunning = true
 	s.config.Clock.AfterFunc(0, func() {
-		job.Run()
-		s.handleEvent(func(now timing.Instant) beacon.Output {
-			s.isJobRunning = false
-			return s.machine.HandleJob(now, job)
-		})
+		_ = s.config.RunBackground(s.lifetime, s.runBackgroundJob) // After an error the Service has stopped.
+	})
+}
+
+// runBackgroundJob takes its job only when it has the CPU, so a round that becomes urgent does not wait for that.
+func (s *Service) runBackgroundJob() {
+	s.mutex.Lock()
+	job := s.machine.TakeJob(beacon.ClassBackground)
+	s.isBackgroundRunning = job != nil
+	s.mutex.Unlock()
+	if job != nil {
+		s.runJob(job, &s.isBackgroundRunning)
+	}
+}
+
+// runJob clears isRunning under the mutex.
+func (s *Service) runJob(job *beacon.Job, isRunning *bool) {
+	job.Run()
+	s.handleEvent(func(now timing.Instant) beacon.Output {
+		*isRunning = false
+		return s.machine.HandleJob(now, job)
 	})
 }

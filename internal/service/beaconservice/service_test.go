@@ -260,19 +260,6 @@ func TestScheduleRequiresSuccessCertificate(t *testing.T) {
 	})
 }
 
-func TestOnlyMembersOfVersion2AreCollectors(t *testing.T) {
-	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
-		for index, peer := range network.members[1:] {
-			peer.isVersion1 = index > 0
-			network.members[0].service.PeerConnected(peer.id)
-		}
-		network.advanceTo(1, testLinkDelay)
-		if frames := network.takeSentFrames(); len(frames) != 1 || frames[0].GetPartialSignature() == nil {
-			t.Fatalf("sent frames are %v, expected one partial signature", frames)
-		}
-	})
-}
-
 // A cancellation can return an epoch to retention while its rounds are being deleted.
 func TestRoundsDeletedFromRetainedEpochAreFetchedAgain(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {

@@ -1,7 +1,8 @@
 // Package registry keeps the durable validator registry and decides which identities may connect.
 //
 // A registry is on disk before it takes effect, and its height decreases only when that is forced. The admitted set is
-// the registry plus the members of the active and announced epochs, whom a registry change must not disconnect.
+// the registry plus the members of the active and announced epochs, whom a registry change must not disconnect,
+// and plus the members of retired epochs whose beacon rounds the node lacks.
 package registry
 
 import (
@@ -41,6 +42,8 @@ type Registry struct {
 	current  chain.Registry // sorted by ID
 	members  []chain.ValidatorID
 	admitted []chain.ValidatorID // sorted
+	// roundSources may hold beacon rounds that this node lacks.
+	roundSources []chain.ValidatorID
 	// formerMembers is sorted.
 	formerMembers []chain.ValidatorID
 }
@@ -110,11 +113,16 @@ func (r *Registry) SetMembers(members []chain.ValidatorID) {
 	r.applyChange(func() { r.members = slices.Clone(members) })
 }
 
+// SetRoundSources is like SetMembers for the members of the retired epochs of which this node lacks beacon rounds.
+func (r *Registry) SetRoundSources(sources []chain.ValidatorID) {
+	r.applyChange(func() { r.roundSources = slices.Clone(sources) })
+}
+
 func (r *Registry) applyChange(change func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	change()
-	if admitted := mergeIDs(r.current.Validators, r.members); !slices.Equal(admitted, r.admitted) {
+	if admitted := mergeIDs(r.current.Validators, slices.Concat(r.members, r.roundSources)); !slices.Equal(admitted, r.admitted) {
 		r.admitted = admitted
 		r.config.OnAdmitted(slices.Clone(admitted))
 	}

@@ -82,6 +82,9 @@ func (n *node) scheduleReplay() {
 			return
 		}
 		for _, epoch := range n.world.epochs {
+			if epoch.HasKey() && !n.disk.epochs[epoch.Number].HasKey() {
+				n.certifiedAt[epoch.Number] = n.world.Now()
+			}
 			n.disk.epochs[epoch.Number] = epochs.Record{Epoch: epoch.Epoch, AreRoundsPruned: n.disk.epochs[epoch.Number].AreRoundsPruned}
 		}
 		previous := n.process.plan

@@ -9,6 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 const (
@@ -82,6 +83,9 @@ func (w *world) checkNewRound(n *node, round beacon.Round) {
 	}
 	if !n.isActiveAt(round.Epoch, round.DueAt) {
 		w.counters["round of an inactive epoch received"]++
+		if _, wasServed := n.served[round.Key]; wasServed {
+			w.counters["lost round of an inactive epoch fetched"]++
+		}
 	}
 }
 
@@ -150,25 +154,39 @@ func (w *world) watchRound(epoch *chainEpoch, round uint64) {
 			return
 		}
 		settledAt := w.Now()
-		w.At(dueAt.Add(deliveryTimeout), func() {
-			for side := 0; side < 2 && w.networkFaultAt.Before(settledAt); side++ {
-				w.checkDelivery(epoch, round, filterNodes(expecting, func(n *node) bool {
-					return n.side == side && expectsRound(n) && n.resumedAt[epoch.Number].Before(settledAt) &&
-						n.disturbedAt.Before(settledAt) && n.clock.Skew().Abs() <= maxClockError
-				}))
-			}
-		})
+		for _, timeout := range []time.Duration{deliveryTimeout, deliveryTimeout + timing.RedialTime} {
+			w.At(dueAt.Add(timeout), func() {
+				for side := 0; side < 2 && w.networkFaultAt.Before(settledAt); side++ {
+					w.checkDelivery(epoch, round, timeout, filterNodes(expecting, func(n *node) bool {
+						return n.side == side && expectsRound(n) && n.resumedAt[epoch.Number].Before(settledAt) &&
+							n.disturbedAt.Before(settledAt) && n.clock.Skew().Abs() <= maxClockError
+					}))
+				}
+			})
+		}
+	})
+}
+
+// mayWaitForClocks reports whether each of signers has only f honest members as peers, and may have had them for less than
+// timing.RedialTime at dueAt. It cannot tell them from f malicious members that confirm its wrong clock.
+func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, dueAt time.Time) bool {
+	since := dueAt.Add(-timing.RedialTime)
+	return len(signers) <= epoch.announcement.FaultLimit()+1 && slices.ContainsFunc(signers, func(n *node) bool {
+		return n.disturbedAt.After(since) || n.certifiedAt[epoch.Number].After(since) || w.networkFaultAt.After(since)
 	})
 }
 
 // checkDelivery requires the round on each of nodes that has a path through nodes to a threshold of members.
-func (w *world) checkDelivery(epoch *chainEpoch, round uint64, nodes []*node) {
+func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Duration, nodes []*node) {
 	reached := filterNodes(nodes, func(n *node) bool { return !n.isStandby && slices.Contains(epoch.members, n) })
 	// Members whose clocks are behind hold back the median if they are half of the connected ones.
 	suspectCount := countNodes(epoch.members, func(n *node) bool {
-		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.steppedAt) < deliveryTimeout+settleTime
+		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.steppedAt) < timeout+settleTime
 	})
 	if len(reached) < epoch.announcement.Threshold || suspectCount >= len(reached) {
+		return
+	}
+	if timeout < timing.RedialTime && w.mayWaitForClocks(epoch, reached, epoch.getDueTime(round)) {
 		return
 	}
 	w.counters["delivery checked"]++
@@ -185,7 +203,7 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, nodes []*node) {
 	for index := 0; index < len(reached); index++ {
 		n := reached[index]
 		if !n.hasRound(epoch.getKey(round)) {
-			w.reportViolation(n, "G9: round %v is missing %s after its time", epoch.getKey(round), deliveryTimeout)
+			w.reportViolation(n, "G9: round %v is missing %s after its time", epoch.getKey(round), timeout)
 		}
 		for _, link := range n.process.links {
 			if peer := w.findNode(link.Peer); unreached[peer] {
@@ -206,17 +224,24 @@ func (w *world) checkHeldRounds() {
 	}
 }
 
-// findMissingRound returns a round up to wall that an honest node lacks although its epoch was active at its time. It
-// skips an epoch that a node has pruned, because that can leave too few members or no path.
+// findMissingRound returns a round up to wall that an honest node lacks although its epoch was active at its time, or
+// another honest node holds it. It skips an epoch that a node has pruned, because that can leave too few members or no
+// path.
 func (w *world) findMissingRound(wall time.Time) (*node, beacon.Key) {
 	nodes := w.listHonestRunningNodes()
 	for _, epoch := range w.epochs {
 		if slices.ContainsFunc(nodes, func(n *node) bool { return n.disk.epochs[epoch.Number].AreRoundsPruned }) {
 			continue
 		}
-		for _, n := range nodes {
-			for round := uint64(1); round <= epoch.countDueRounds(wall) && n.isActiveAt(epoch.Number, epoch.getDueTime(round)); round++ {
-				if key := epoch.getKey(round); !n.process.held[key] && !n.hasRound(key) {
+		for round := uint64(1); round <= epoch.countDueRounds(wall); round++ {
+			key := epoch.getKey(round)
+			isExpected := func(n *node) bool { return n.isActiveAt(epoch.Number, epoch.getDueTime(round)) }
+			if !w.produced[key] && !slices.ContainsFunc(nodes, isExpected) {
+				continue
+			}
+			lacking := filterNodes(nodes, func(n *node) bool { return !n.process.held[key] && !n.hasRound(key) })
+			for _, n := range lacking {
+				if len(lacking) < len(nodes) || isExpected(n) {
 					return n, key
 				}
 			}

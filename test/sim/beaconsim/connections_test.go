@@ -88,7 +88,7 @@ func (c *connection) open() {
 		c.sockets[side] = &socket{connection: c, process: p, route: beacon.Route{Peer: peer, IsMesh: c.isMesh, LinkID: c.linkID}}
 		p.sockets[c.sockets[side].route] = c.sockets[side]
 		if !c.isMesh {
-			p.links = append(p.links, beacon.Link{ID: c.linkID, Peer: peer, IsOutbound: side == 0, IsTree: c.isTree})
+			p.links = append(p.links, beacon.Link{ID: c.linkID, Peer: peer, IsOutbound: side == 0, IsTree: c.isTree, IsVersion3: true})
 		}
 	}
 	c.sockets[0].remote, c.sockets[1].remote, c.isBroken = c.sockets[1], c.sockets[0], false
@@ -99,7 +99,7 @@ func (c *connection) open() {
 		if c.isMesh {
 			s.process.service.PeerConnected(s.route.Peer)
 		} else {
-			s.process.service.HandleLinkOpened(s.route)
+			s.process.service.HandleLinkOpened(s.process.links[len(s.process.links)-1])
 		}
 	}
 }
@@ -203,7 +203,9 @@ func (p *process) Send(route beacon.Route, payload []byte) {
 
 func (p *process) ListLinks() []beacon.Link { return p.links }
 
-func (*process) IsMeshVersion2(chain.ValidatorID) bool { return true }
+func (*process) IsMeshVersion3(chain.ValidatorID) bool { return true }
+
+func (p *process) SetSources(peers []chain.ValidatorID) { p.sources = peers }
 
 func (p *process) RequestConnections(peers []chain.ValidatorID) {
 	w := p.node.world

@@ -1,6 +1,7 @@
 package beaconsim
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,6 +36,8 @@ type node struct {
 	disturbedAt, steppedAt time.Time
 	// resumedAt holds for each epoch when a cancellation last moved its end.
 	resumedAt map[uint64]time.Time
+	// certifiedAt holds for each epoch when the node stored its success certificate.
+	certifiedAt map[uint64]time.Time
 
 	busyUntil time.Duration
 	usage     usage
@@ -60,12 +63,10 @@ func (d disk) clone() disk { return disk{maps.Clone(d.epochs), maps.Clone(d.roun
 
 func (d disk) Get(_ store.Bucket, key []byte) ([]byte, error) { return d.rounds[string(key)], nil }
 
-func (d disk) Scan(_ store.Bucket, prefix []byte, visit func(key, value []byte) error) error {
-	for _, key := range slices.Sorted(maps.Keys(d.rounds)) {
+func (d disk) ScanKeys(_ store.Bucket, prefix []byte, visit func(key []byte)) error {
+	for key := range d.rounds {
 		if strings.HasPrefix(key, string(prefix)) {
-			if err := visit([]byte(key), d.rounds[key]); err != nil {
-				return err
-			}
+			visit([]byte(key))
 		}
 	}
 	return nil
@@ -96,6 +97,8 @@ type process struct {
 	meshPeers []bool
 	sockets   map[beacon.Route]*socket
 	links     []beacon.Link
+	// sources are admitted although they have left the registry.
+	sources []chain.ValidatorID
 	// held lists the rounds that this process has output.
 	held map[beacon.Key]bool
 }
@@ -111,6 +114,10 @@ func (n *node) start() {
 	p.budgets = budget.NewTable(w.Elapsed)
 	p.service = beaconservice.New(beaconservice.Config{
 		Self: n.id, Clock: p.clock, Rand: w.Rand, Epochs: n, Store: n.disk, Network: p, OnRound: p.handleRound,
+		RunBackground: func(_ context.Context, work func()) error {
+			work()
+			return nil
+		},
 		NewKeys: func(certificate *chain.Certificate, share dkg.Share) beacon.Keys {
 			keys := hashKeys{node: n, epoch: w.findEpoch(certificate.Epoch), shareIndex: -1}
 			if share != (dkg.Share{}) {
@@ -171,6 +178,7 @@ func (p *process) handleRound(round beacon.Round) {
 	n, w := p.node, p.node.world
 	w.checkNewRound(n, round)
 	p.held[round.Key] = true
+	w.produced[round.Key] = true
 	if _, isServed := n.served[round.Key]; isServed {
 		w.counters["round fetched again"]++
 	} else {

@@ -42,7 +42,9 @@ type world struct {
 	meshByPair map[[2]int]*connection
 	// networkFaultAt is the last time at which the partition changed or a request was lost.
 	networkFaultAt time.Time
-	err            error
+	// produced holds every round that a node has served.
+	produced map[beacon.Key]bool
+	err      error
 }
 
 func getRegionDelay(from, to int) time.Duration {
@@ -54,7 +56,7 @@ func getRegionDelay(from, to int) time.Duration {
 func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	w := &world{
 		Scheduler: sim.NewScheduler(seed), counters: counters, retainCount: 28, maxCommitTime: 10 * time.Millisecond,
-		meshByPair: map[[2]int]*connection{},
+		meshByPair: map[[2]int]*connection{}, produced: map[beacon.Key]bool{},
 	}
 	w.network = sim.NewNetwork(w.Scheduler, sim.Conditions{
 		MinDelay: 400 * time.Microsecond, MaxDelay: 600 * time.Microsecond, ExtraDelay: func(from, to int) time.Duration {
@@ -64,7 +66,8 @@ func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	for index := range nodeCount {
 		n := &node{
 			world: w, index: index, disk: newDisk(), served: map[beacon.Key]time.Time{}, resumedAt: map[uint64]time.Time{},
-			clock: sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
+			certifiedAt: map[uint64]time.Time{},
+			clock:       sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
 		}
 		binary.BigEndian.PutUint32(n.id[:], uint32(index))
 		w.nodes = append(w.nodes, n)

@@ -1,0 +1,63 @@
+package beacon
+
+import "github.com/tuvara-chain/tuvara/internal/protocol/timing"
+
+// needsComparison reports whether peers can hold rounds of which no schedule tells this node. Its chain node may be down,
+// and a retired epoch's members may have signed after its end.
+func (e *epochState) needsComparison() bool { return e.IsChainPaced() || e.isRetired() }
+
+// advanceComparison states this node's highest round to its links: to all when the epoch is loaded or retires, and then to
+// one at a time, in rotation. No peer can postpone it.
+func (m *Machine) advanceComparison(e *epochState) {
+	if !e.needsComparison() {
+		return
+	}
+	b := &e.comparison
+	if m.now.Monotonic >= b.dueAt {
+		routes := m.listVersion3Routes()
+		for index, route := range routes {
+			if b.attemptCount == 0 || index == b.attemptCount%len(routes) {
+				m.sendHighestRound(e, route)
+			}
+		}
+		interval := highestRoundInterval
+		if e.isRetired() {
+			interval = timing.ComputeBackoff(highestRoundInterval, maxRetryDelay, b.attemptCount)
+		}
+		b.dueAt = m.now.Monotonic + interval
+		b.attemptCount++
+	}
+	m.wakeBy(b.dueAt)
+}
+
+func (m *Machine) sendHighestRound(e *epochState, route Route) {
+	m.sendMessage([]Route{route}, Message{Key: Key{e.Number, e.findNewestRound(m.now.Wall)}, Kind: KindHighestRound})
+}
+
+// compareGap asks all links for any round of the gap that contains round. Members sign no round after an epoch's end, so
+// most rounds of such a gap may not exist, and requests for single rounds would rarely find the others.
+func (m *Machine) compareGap(e *epochState, round uint64) {
+	key := Key{e.Number, e.Rounds.FindNewest(round)}
+	m.sendMessage(m.listVersion3Routes(), Message{Key: key, Kind: KindHighestRound, Below: e.Rounds.findNext(round)})
+}
+
+func (m *Machine) listVersion3Routes() (routes []Route) {
+	for _, link := range m.config.ListLinks() {
+		if link.IsVersion3 {
+			routes = append(routes, link.GetRoute())
+		}
+	}
+	return routes
+}
+
+// handleHighestRound ignores a claim above this node's highest round, because only a verified round counts.
+func (m *Machine) handleHighestRound(e *epochState, from Route, message Message) {
+	m.chargePeer(from.Peer, requestCost)
+	last := e.getDueRound(m.now.Wall)
+	if message.Below != 0 {
+		last = min(last, message.Below-1)
+	}
+	if round := e.Rounds.FindNewest(last); round > message.Round {
+		m.sendStoredRound(from, Key{e.Number, round})
+	}
+}

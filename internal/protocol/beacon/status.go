@@ -1,0 +1,99 @@
+package beacon
+
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
+
+// Status describes an epoch's beacon on one node.
+type Status struct {
+	Epoch        uint64
+	IsChainPaced bool
+	// Period is 0 in a chain-paced epoch.
+	Period time.Duration
+	// DueRound is the highest round that is due and not after LastRound: the release mark in a chain-paced epoch.
+	DueRound uint64
+	// LastRound is 0 for a cancelled epoch, and math.MaxUint64 for a chain-paced one or one without a successor.
+	LastRound uint64
+	// NewestRound is the highest due round that the node holds.
+	NewestRound uint64
+	// NewestDueAt is zero if NewestRound is 0, and in a chain-paced epoch.
+	NewestDueAt time.Time
+	// MissingCount counts the rounds up to DueRound that the node lacks.
+	MissingCount uint64
+	// MissingFor is the longer of two times: since a current round that is missing became due, and since the last new
+	// round while any due round is missing.
+	MissingFor time.Duration
+	Threshold  int
+	IsSigner   bool
+	// ExcludedCount counts the peers that sent an invalid signature.
+	ExcludedCount int
+
+	start time.Time
+}
+
+// IsStalled reports whether the newest round of a clock-paced epoch, or else its start, is more than two periods before
+// wall.
+func (s Status) IsStalled(wall time.Time) bool {
+	if s.IsChainPaced {
+		return false
+	}
+	return wall.Sub(Schedule{Start: s.start, Period: s.Period}.GetDueTime(max(s.NewestRound, 1))) > 2*s.Period
+}
+
+// GetStatus returns the status of an epoch, unless the Machine lacks it.
+func (m *Machine) GetStatus(now timing.Instant, epoch uint64) (Status, bool) {
+	e := m.findEpoch(epoch)
+	if e == nil {
+		return Status{}, false
+	}
+	return e.computeStatus(now), true
+}
+
+// ListStatuses returns the status of each epoch, by start time.
+func (m *Machine) ListStatuses(now timing.Instant) []Status {
+	statuses := make([]Status, len(m.epochs))
+	for index, e := range m.epochs {
+		statuses[index] = e.computeStatus(now)
+	}
+	return statuses
+}
+
+func (e *epochState) computeStatus(now timing.Instant) Status {
+	status := Status{
+		Epoch:         e.Number,
+		IsChainPaced:  e.IsChainPaced(),
+		DueRound:      min(e.getDueRound(now.Wall), e.getLastRound()),
+		LastRound:     e.getLastRound(),
+		NewestRound:   e.findNewestRound(now.Wall),
+		Threshold:     e.Announcement.Threshold,
+		IsSigner:      e.canSign(1),
+		ExcludedCount: len(e.excluded),
+		start:         e.Start,
+	}
+	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
+	if !e.IsChainPaced() {
+		status.Period = e.schedule.Period
+		if status.NewestRound > 0 {
+			status.NewestDueAt = e.schedule.GetDueTime(status.NewestRound)
+		}
+	}
+	if e.missingSince.IsArmed() {
+		status.MissingFor = now.Monotonic - e.missingSince.GetTime()
+	}
+	for _, round := range e.listMissingCurrent(status.DueRound) {
+		if p := e.pending[round]; p != nil && p.timers != nil {
+			status.MissingFor = max(status.MissingFor, now.Monotonic-p.timers.dueSince)
+		}
+	}
+	return status
+}
+
+// CountPartials returns the number of partial signatures held for an incomplete round.
+func (m *Machine) CountPartials(key Key) int {
+	if e := m.findEpoch(key.Epoch); e != nil && e.pending[key.Round] != nil {
+		return len(e.pending[key.Round].partials)
+	}
+	return 0
+}

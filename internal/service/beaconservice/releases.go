@@ -1,0 +1,38 @@
+package beaconservice
+
+import (
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+)
+
+// ReleaseRound releases the rounds of a chain-paced epoch up to round, and returns the release mark. The release stays in
+// memory, also if the epoch has no key yet.
+func (s *Service) ReleaseRound(epoch, round uint64) (mark uint64, err error) {
+	if round == 0 {
+		return 0, errorkind.Invalid.Errorf("round is 0, expected at least 1")
+	}
+	record, err := s.config.Epochs.GetRecord(epoch)
+	switch {
+	case err != nil:
+		return 0, err
+	case record.IsCancelled:
+		return 0, errorkind.Conflict.Errorf("epoch %d is cancelled, so its rounds cannot be released", epoch)
+	case !record.IsChainPaced():
+		return 0, errorkind.Conflict.Errorf("epoch %d is clock-paced with beacon_period %s, so its rounds need no release", epoch, record.BeaconPeriod)
+	}
+	s.handleEvent(func(now timing.Instant) beacon.Output {
+		output := s.machine.ReleaseRound(now, beacon.Key{Epoch: epoch, Round: round})
+		mark = s.machine.GetReleaseMark(epoch)
+		return output
+	})
+	return mark, nil
+}
+
+// GetReleaseMark returns the higher of an epoch's release and its highest verified round, or 0 if it is not chain-paced.
+func (s *Service) GetReleaseMark(epoch uint64) uint64 {
+	s.refreshEpochs()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.GetReleaseMark(epoch)
+}

@@ -1,0 +1,177 @@
+package beaconservice
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+)
+
+const chainPacedEpoch = 2
+
+// releaseRound releases round on each of members, and checks the release mark in the reply.
+func releaseRound(t *testing.T, members []*testMember, round, expectedMark uint64) {
+	t.Helper()
+	for _, member := range members {
+		mark, err := member.service.ReleaseRound(chainPacedEpoch, round)
+		if err != nil || mark != expectedMark {
+			t.Fatalf("the release of round %d gave mark %d (%v), expected %d", round, mark, err, expectedMark)
+		}
+	}
+}
+
+func advanceBy(duration time.Duration) {
+	<-time.After(duration)
+	synctest.Wait()
+}
+
+func (m *testMember) isSynced(key beacon.Key) bool {
+	value, err := m.store.Get(roundBucket, encodeKey(key))
+	require.NoError(m.network.t, err)
+	return value != nil
+}
+
+func TestThresholdOfReleasesStartsTheEpochOnAllMembers(t *testing.T) {
+	runNetwork(t, testMemberCount, func(t *testing.T, network *testNetwork) {
+		network.addChainPacedEpoch(chainPacedEpoch)
+		releaseRound(t, network.members[:testThreshold-1], 5, 5)
+		advanceBy(10 * time.Second)
+		last := network.members[testMemberCount-1]
+		requireRoundError(t, last, chainPacedEpoch, 1, errorkind.NotFound, "not released: the release mark is 0")
+		if count := last.service.GetCounters().Signed; count != 0 || last.startedEpoch.Load() != 0 {
+			t.Fatalf("a member without a release has signed %d rounds, and started epoch %d", count, last.startedEpoch.Load())
+		}
+		if status := network.members[0].service.ListStatuses()[1]; status.MissingFor != 10*time.Second || status.DueRound != 5 {
+			t.Fatalf("status is %+v, expected round 5 missing for 10s", status)
+		}
+
+		releaseRound(t, network.members[testThreshold-1:testThreshold], 4, 4)
+		advanceBy(2 * time.Second)
+		for _, member := range network.members {
+			for round := uint64(1); round <= 4; round++ {
+				member.requireRound(chainPacedEpoch, round, 0)
+			}
+			if epoch := member.startedEpoch.Load(); epoch != chainPacedEpoch {
+				t.Fatalf("the started epoch is %d, expected %d", epoch, chainPacedEpoch)
+			}
+		}
+		releaseRound(t, []*testMember{last}, 1, 4)
+		requireRoundError(t, last, chainPacedEpoch, 5, errorkind.NotFound, "the release mark is 4")
+	})
+}
+
+func TestInvalidReleaseChangesNothing(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		network.addChainPacedEpoch(chainPacedEpoch)
+		service := network.members[0].service
+		for key, expected := range map[beacon.Key]error{
+			{Epoch: 1, Round: 1}: errorkind.Conflict, {Epoch: chainPacedEpoch}: errorkind.Invalid, {Epoch: 3, Round: 1}: errorkind.NotFound,
+		} {
+			_, err := service.ReleaseRound(key.Epoch, key.Round)
+			if mark := service.GetReleaseMark(key.Epoch); !errors.Is(err, expected) || mark != 0 {
+				t.Errorf("the release of %v gave %v and mark %d, expected %v and 0", key, err, mark, expected)
+			}
+		}
+		if _, err := service.GetSchedule(chainPacedEpoch); !errors.Is(err, errorkind.Conflict) {
+			t.Errorf("GetSchedule gave %v, expected %v", err, errorkind.Conflict)
+		}
+	})
+}
+
+func TestReleaseBeforeTheCertificateIsKept(t *testing.T) {
+	runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
+		members := network.members[:testThreshold]
+		network.addChainPacedEpoch(chainPacedEpoch)
+		certificate, _ := members[0].GetCertificate(chainPacedEpoch)
+		certificate.Outcome = ""
+		network.startMembers(members...)
+		releaseRound(t, members, 2, 2)
+		certificate.Outcome = chain.OutcomeSuccess
+		for _, member := range members {
+			member.service.NotifyEpochChange()
+		}
+		members[0].requireRound(chainPacedEpoch, 2, testLinkDelay)
+	})
+}
+
+func TestHighestPossibleReleaseLeavesLowerRoundsAvailable(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		network.addChainPacedEpoch(chainPacedEpoch)
+		member := network.members[0]
+		releaseRound(t, network.members[:testThreshold], math.MaxUint64, math.MaxUint64)
+		member.requireRound(chainPacedEpoch, math.MaxUint64, testLinkDelay)
+		advanceBy(30 * time.Second)
+		member.requireRound(chainPacedEpoch, 7, time.Second)
+		if count := member.service.GetCounters().Signed; count != 65 {
+			t.Fatalf("%d rounds are signed, expected the 64 current ones and the client's", count)
+		}
+	})
+}
+
+func TestRoundsShareOneCommitPerTenSeconds(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		network.addChainPacedEpoch(chainPacedEpoch)
+		member := network.members[0]
+		initialCount := member.store.Stats().CommitCount
+		for round := uint64(1); round <= 31; round++ {
+			releaseRound(t, network.members[:testThreshold], round, round)
+			advanceBy(time.Second)
+			if round >= 10 && !member.isSynced(beacon.Key{Epoch: chainPacedEpoch, Round: round - 9}) {
+				t.Fatalf("round %d is not synced 10 s after its release", round-9)
+			}
+		}
+		if count := member.store.Stats().CommitCount - initialCount; count != 3 {
+			t.Fatalf("31 s took %d commits, expected 3", count)
+		}
+		require.NoError(t, member.service.SyncRounds(t.Context()))
+		if !member.isSynced(beacon.Key{Epoch: chainPacedEpoch, Round: 31}) {
+			t.Fatal("round 31 is not synced after SyncRounds")
+		}
+	})
+}
+
+func TestRetirementSyncsTheRounds(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		network.addAnnouncement(&chain.Announcement{
+			ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: chain.ChainPaced,
+			Epoch: chainPacedEpoch, EpochStart: time.Now(), Threshold: testThreshold,
+		})
+		member := network.members[0]
+		network.advanceTo(1, -time.Second)
+		// Round 1 precedes the start of the clock-paced successor, and round 2 follows it.
+		for round := uint64(1); round <= 2; round++ {
+			releaseRound(t, network.members[:testThreshold], round, round)
+			advanceBy(time.Second)
+			member.service.NotifyEpochChange()
+			synctest.Wait()
+			if !member.isSynced(beacon.Key{Epoch: chainPacedEpoch, Round: round}) {
+				t.Fatalf("round %d of the retired epoch is not synced", round)
+			}
+		}
+	})
+}
+
+func TestOnlyBackfillWaitsForTheBurn(t *testing.T) {
+	runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
+		members := network.members[:testThreshold]
+		for _, member := range members {
+			member.isBurning = true
+		}
+		network.addChainPacedEpoch(chainPacedEpoch)
+		network.startMembers(members...)
+		releaseRound(t, members, 20_000, 20_000)
+		advanceBy(40 * time.Second)
+		members[0].requireRound(chainPacedEpoch, 7, time.Second)
+		releaseRound(t, members, 20_001, 20_001)
+		members[1].requireRound(chainPacedEpoch, 20_001, testLinkDelay)
+		if count := members[2].service.GetCounters().Signed; count != 66 {
+			t.Fatalf("%d rounds are signed, expected 65 current ones and the client's", count)
+		}
+	})
+}
