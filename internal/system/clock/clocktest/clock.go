@@ -2,31 +2,36 @@
 package clocktest
 
 import (
-	"sync"
+	"math"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
 
-// startMutex serializes the starts of timers. In a bubble, the Go runtime fires a timer that is already due on the
-// goroutine that starts it, with one race context per bubble. Two concurrent starts crash the race detector.
-var startMutex sync.Mutex
-
-// New returns the system clock with serialized timer starts.
+// New returns the system clock, except that a callback without a delay bypasses the runtime's timers.
+//
+// In a bubble, the Go runtime fires a timer that is already due on the goroutine that starts it, with one race context per
+// bubble. The race detector crashes if another goroutine, or the bubble's own, fires a timer at that moment.
 func New() clock.Clock { return bubbleClock{clock.NewSystem()} }
 
 type bubbleClock struct{ clock.System }
 
 func (c bubbleClock) AfterFunc(delay time.Duration, callback func()) clock.Timer {
-	startMutex.Lock()
-	defer startMutex.Unlock()
-	return bubbleTimer{c.System.AfterFunc(delay, callback)}
+	timer := bubbleTimer{c.System.AfterFunc(math.MaxInt64, callback), callback}
+	timer.Reset(delay)
+	return timer
 }
 
-type bubbleTimer struct{ clock.Timer }
+type bubbleTimer struct {
+	clock.Timer
+	callback func()
+}
 
 func (t bubbleTimer) Reset(delay time.Duration) bool {
-	startMutex.Lock()
-	defer startMutex.Unlock()
-	return t.Timer.Reset(delay)
+	if delay > 0 {
+		return t.Timer.Reset(delay)
+	}
+	wasActive := t.Stop()
+	go t.callback()
+	return wasActive
 }
