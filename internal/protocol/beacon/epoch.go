@@ -59,7 +59,7 @@ func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *e
 func (e *epochState) update(epoch Epoch) {
 	previous, previousLastRound := e.Epoch, e.getLastRound()
 	e.Epoch = epoch
-	if e.getLastRound() != previousLastRound || e.ShareIndex != previous.ShareIndex {
+	if e.getLastRound() != previousLastRound || e.ShareIndex != previous.ShareIndex || e.HasMesh != previous.HasMesh {
 		e.resetBackoff()
 	}
 	if e.HasMesh != previous.HasMesh {
