@@ -1,4 +1,4 @@
-// Command floor prints the wall time of bare burns on one thread, with no node,
+// Command floor prints the wall time of bare burns on -workers threads, with no node,
 // pacer or network: the floor that time to key is compared with.
 package main
 
@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer/burner"
 )
 
@@ -16,24 +17,32 @@ type result struct {
 	BurnCount   int     `json:"burn_count"`
 	CPUSeconds  float64 `json:"cpu_s"`
 	WallSeconds float64 `json:"wall_s"`
-	WallPerCPU  float64 `json:"wall_per_cpu"`
+	// StartedAt locates the burn in the output of cpulog.
+	StartedAt time.Time `json:"started_at"`
 }
 
 func main() {
 	log.SetFlags(0)
 	count := flag.Int("count", 150, "number of burns")
 	burn := flag.Duration("burn", 2500*time.Millisecond, "CPU time of each burn")
+	workerCount := flag.Int("workers", 1, "number of threads, which get equal parts")
 	flag.Parse()
-	if *count < 1 || *burn <= 0 || flag.NArg() > 0 {
-		log.Fatalf("-count is %d, -burn is %s and the arguments are %q; expected positive values and no arguments", *count, *burn, flag.Args())
+	if *count < 1 || *workerCount < 1 || *burn <= 0 || flag.NArg() > 0 {
+		log.Fatalf("-count is %d, -workers is %d, -burn is %s and the arguments are %q; expected positive values and no arguments",
+			*count, *workerCount, *burn, flag.Args())
 	}
 	startedAt := time.Now()
+	burned := make(chan time.Duration)
+	threadCount := min(*workerCount, *count)
+	for range threadCount {
+		go func() { burned <- burner.BurnCPU(pacer.ComputeFloor(*count, *workerCount, *burn)) }()
+	}
 	var cpu time.Duration
-	for range *count {
-		cpu += burner.BurnCPU(*burn)
+	for range threadCount {
+		cpu += <-burned
 	}
 	wall := time.Since(startedAt)
-	if err := json.NewEncoder(os.Stdout).Encode(result{*count, cpu.Seconds(), wall.Seconds(), wall.Seconds() / cpu.Seconds()}); err != nil {
+	if err := json.NewEncoder(os.Stdout).Encode(result{*count, cpu.Seconds(), wall.Seconds(), startedAt}); err != nil {
 		log.Fatal(err)
 	}
 }

@@ -56,8 +56,8 @@ func printBreakdown(output io.Writer, result *observer.EpochResult) error {
 		return err
 	}
 	report := result.Report
-	fmt.Fprintf(output, "epoch %d %s: key %.2f s, mesh %.2f s, %d dials; %d succeeded, %d qualified, %d disqualified\n",
-		report.Epoch, report.Outcome, report.TimeToKeySeconds, report.TimeToMeshSeconds, report.DialCount,
+	fmt.Fprintf(output, "epoch %d %s: key %.2f s; %d succeeded, %d qualified, %d disqualified\n",
+		report.Epoch, report.Outcome, report.TimeToKeySeconds,
 		report.SucceededCount, report.QualifiedCount, report.DisqualifiedCount)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "per member\tmin\tmedian\tmax")

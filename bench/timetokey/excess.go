@@ -11,8 +11,13 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
+
+func computeFloor(dealingCount int) time.Duration {
+	return pacer.ComputeFloor(dealingCount, *workerCount, *burn)
+}
 
 // addExcess adds each member's floor, and its time to key above that floor or above the quorum's if that is higher.
 func (s *samples) addExcess(result *observer.EpochResult) error {
@@ -23,7 +28,7 @@ func (s *samples) addExcess(result *observer.EpochResult) error {
 			continue
 		}
 		seconds := spans[len(spans)-1].end
-		floor := burn.Seconds() * float64((member.Epoch.DealingCount+*workerCount-1) / *workerCount)
+		floor := computeFloor(member.Epoch.DealingCount).Seconds()
 		if *cpuLogDirectory != "" {
 			start := member.Epoch.CeremonyStart
 			before, after, err := readCPULog(filepath.Join(*cpuLogDirectory, member.Host, "cpu.jsonl"), start, start.Add(time.Duration(seconds*1e9)))
