@@ -62,13 +62,14 @@ func TestMultiplicationsMatchReference(t *testing.T) {
 	})
 }
 
-func TestMultiplyByIndexIsExactOutsideTheSubgroup(t *testing.T) {
+func TestAdditionChainIsExactOutsideTheSubgroup(t *testing.T) {
 	orderThreePoint := bls.G1Affine{Y: fp.NewElement(2)}
 	for _, point := range []bls.G1Affine{{}, orderThreePoint, addPoints(Generator, orderThreePoint)} {
 		var expected, product bls.G1Jac
 		for index := 1; index <= 2048; index++ {
 			expected.AddMixed(&point)
-			if MultiplyByIndex(product.FromAffine(&point), index); !product.Equal(&expected) {
+			findChain(index, map[int]additionChain{}).multiply(product.FromAffine(&point))
+			if !product.Equal(&expected) {
 				t.Fatalf("%d * %s is wrong", index, &point)
 			}
 		}
@@ -125,4 +126,14 @@ func FuzzDecodeCurvePoint(f *testing.F) {
 			t.Fatalf("%x is accepted", encoded)
 		}
 	})
+}
+
+// BenchmarkEvaluatePolynomial is the mean over the members of the largest committee.
+func BenchmarkEvaluatePolynomial(b *testing.B) {
+	scalars := make(fr.Vector, 334)
+	scalars.MustSetRandom()
+	coefficients := bls.BatchScalarMultiplicationG1(&Generator, scalars)
+	for index := 0; b.Loop(); index += 617 {
+		EvaluatePolynomial(coefficients, 1+index%1000)
+	}
 }

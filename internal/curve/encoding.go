@@ -2,7 +2,7 @@
 // the DKG and the beacon.
 //
 // Invariants: every argument is public, because the operations take variable time; package secret is for the rest.
-// Only MultiplyByIndex, EvaluatePolynomial and ProjectToSubgroup accept points outside the prime-order subgroup.
+// Only EvaluatePolynomial and ProjectToSubgroup accept points outside the prime-order subgroup.
 // Multiply uses the GLV endomorphism, which gives wrong results there.
 package curve
 

@@ -3,7 +3,6 @@ package curve
 import (
 	"encoding/binary"
 	"math/big"
-	"math/bits"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -47,39 +46,6 @@ func ExpandShortScalar(encoded [ShortScalarSize]byte) fr.Element {
 	low := fr.NewElement(binary.BigEndian.Uint64(encoded[:8]))
 	scalar := fr.NewElement(binary.BigEndian.Uint64(encoded[8:]))
 	return *scalar.Mul(&scalar, &endomorphismEigenvalue).Add(&scalar, &low)
-}
-
-// MultiplyByIndex sets point to index * point for index >= 1, with additions and doublings only.
-func MultiplyByIndex(point *bls.G1Jac, index int) {
-	// The non-adjacent form of index: index = positiveDigits - negativeDigits.
-	single, triple := uint64(index), 3*uint64(index)
-	positiveDigits, negativeDigits := (triple&^single)>>1, (single&^triple)>>1
-	leadingDigit := uint64(1) << (bits.Len64(positiveDigits) - 1)
-	if negativeDigits&(leadingDigit>>2) != 0 {
-		// The prefix (1, 1) equals (1, 0, -1) and saves a doubling.
-		leadingDigit >>= 1
-		positiveDigits |= leadingDigit >> 1
-		negativeDigits &^= leadingDigit >> 1
-	}
-	base := *point
-	for digit := leadingDigit >> 1; digit != 0; digit >>= 1 {
-		point.DoubleAssign()
-		if positiveDigits&digit != 0 {
-			point.AddAssign(&base)
-		} else if negativeDigits&digit != 0 {
-			point.SubAssign(&base)
-		}
-	}
-}
-
-// EvaluatePolynomial returns the sum of index^k * coefficients[k] by Horner's rule, with additions and doublings only.
-func EvaluatePolynomial(coefficients []bls.G1Affine, index int) bls.G1Jac {
-	var value bls.G1Jac
-	for degree := len(coefficients) - 1; degree >= 0; degree-- {
-		MultiplyByIndex(&value, index)
-		value.AddMixed(&coefficients[degree])
-	}
-	return value
 }
 
 // ProjectToSubgroup removes the torsion component of point: it multiplies by h, then by 1/h mod r.
