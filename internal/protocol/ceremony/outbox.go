@@ -9,8 +9,10 @@ import (
 
 // outbox collects the effects of the current event.
 type outbox struct {
-	ceremonyID chain.Hash
-	output     Output
+	// recordSequence is the last number of appendSequence.
+	recordSequence uint32
+	ceremonyID     chain.Hash
+	output         Output
 	// signedMessages leave in one frame to each member.
 	signedMessages []*Message
 }

@@ -3,6 +3,7 @@ package ceremony
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,10 +40,22 @@ func (o *outbox) storeRecord(key string, value []byte) {
 	o.output.Records = append(o.output.Records, Record{Key: key, Value: value})
 }
 
+// appendSequence orders keys by arrival, so that a commit adds pages instead of rewriting those of earlier records. The
+// sequence restarts with the process, so each key also needs a hash.
+func (o *outbox) appendSequence(key []byte) []byte {
+	o.recordSequence++
+	return binary.BigEndian.AppendUint32(key, o.recordSequence)
+}
+
 // storeMessage groups keys by kind and stage, so that a commit of votes does not rewrite the pages of dealings. A
 // round change replaces its author's previous one.
 func (o *outbox) storeMessage(prefix string, message *Message) {
-	key := []byte{byte(message.Kind), byte(message.Stage), byte(message.Author >> 8), byte(message.Author)}
+	key := []byte{byte(message.Kind), byte(message.Stage)}
+	if prefix == messagePrefix && message.Kind != KindRoundChange {
+		key = o.appendSequence(key)
+	} else {
+		key = binary.BigEndian.AppendUint16(key, uint16(message.Author))
+	}
 	if message.Kind != KindRoundChange {
 		key = append(key, message.Hash[:]...)
 	}
@@ -62,7 +75,8 @@ func (c *Ceremony) EncodeSummary() Record {
 }
 
 func (o *outbox) storeResult(result VerifyResult) {
-	o.storeRecord(verificationPrefix+string(result.DealingHash[:]), mustMarshal(&wire.StoredVerification{
+	key := append(o.appendSequence([]byte(verificationPrefix)), result.DealingHash[:]...)
+	o.storeRecord(string(key), mustMarshal(&wire.StoredVerification{
 		Dealer: uint32(result.Dealer), DealingHash: result.DealingHash[:], Share: result.Share[:], Complaint: result.Complaint,
 	}))
 }
