@@ -40,6 +40,7 @@ func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
 		return err
 	}
 	raiseTimerSlack()
+	limitHeapGrowth()
 	node, err := tuvara.Open(config)
 	if err != nil {
 		return err
