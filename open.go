@@ -1,18 +1,23 @@
 package tuvara
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
+	"github.com/tuvara-chain/tuvara/internal/system/startup"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 // Open validates config, binds the node's sockets, locks its data directory and loads its state.
 // The node sends and accepts nothing before [Node.Run]. The caller must call [Node.Close].
-func Open(config Config) (*Node, error) {
+func Open(config Config) (*Node, error) { return OpenContext(context.Background(), config) }
+
+// OpenContext is [Open], but returns an error within about a second after ctx ends. ctx does not affect the opened node.
+func OpenContext(ctx context.Context, config Config) (*Node, error) {
 	config, err := config.normalize()
 	if err != nil {
 		return nil, err
@@ -22,20 +27,38 @@ func Open(config Config) (*Node, error) {
 		n.clock = replacedWallClock{n.clock, config.WallClock}
 	}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
-	steps := []func() error{
-		// These steps can reject config, and write nothing.
-		n.loadKey, n.openPacer, n.openTransport, n.selectAdvertiseAddresses, n.bindHTTP,
-		// These steps use the data directory.
-		n.openStore, n.openRegistry, n.openEpochs, n.openBeacon, n.openGossip, n.openHealth, n.openMesh, n.connectBeacon, n.addHTTPServices,
-	}
-	for _, step := range steps {
-		if err := step(); err != nil {
-			_ = n.Close()
+	for _, step := range n.listStartSteps() {
+		if err := step.Run(ctx, config.Logger, func() { _ = n.Close() }); err != nil {
 			return nil, err
 		}
 	}
 	n.admitMembers(n.epochs.GetMembers())
 	return n, nil
+}
+
+func (n *Node) listStartSteps() []startup.Step {
+	return []startup.Step{
+		// These steps can reject the configuration, and write nothing.
+		{Activity: "reading the key file", Timeout: startup.ShortTimeout, Action: joinActions(n.loadKey)},
+		{Activity: "reading the CPU limits", Timeout: startup.ShortTimeout, Action: joinActions(n.openPacer)},
+		{Activity: "binding the listen address", Timeout: startup.ShortTimeout, Action: joinActions(n.openTransport, n.selectAdvertiseAddresses)},
+		{Activity: "reading the token file and binding the HTTP addresses", Timeout: startup.ShortTimeout, Action: joinActions(n.bindHTTP)},
+		// These steps use the data directory.
+		{Activity: "checking the database", Timeout: startup.LongTimeout, Action: n.openStore},
+		{Activity: "loading the stored state", Timeout: startup.LongTimeout, Action: joinActions(
+			n.openRegistry, n.openEpochs, n.openBeacon, n.openGossip, n.openHealth, n.openMesh, n.connectBeacon, n.addHTTPServices)},
+	}
+}
+
+func joinActions(actions ...func() error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		for _, action := range actions {
+			if err := cmp.Or(action(), context.Cause(ctx)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }
 
 // replacedWallClock takes the time of day from Config.WallClock.
@@ -63,8 +86,8 @@ func (n *Node) openPacer() (err error) {
 	return err
 }
 
-func (n *Node) openStore() (err error) {
-	n.store, err = store.Open(n.config.DataDirectory, n.ID(), n.config.Network.ChainID)
+func (n *Node) openStore(ctx context.Context) (err error) {
+	n.store, err = store.OpenContext(ctx, n.config.Logger, n.config.DataDirectory, n.ID(), n.config.Network.ChainID)
 	if err == nil {
 		n.releases = append(n.releases, n.store.Close)
 	}

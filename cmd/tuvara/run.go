@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/startup"
 )
 
 type runCommand struct {
@@ -41,7 +42,11 @@ func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
 	}
 	raiseTimerSlack()
 	limitHeapGrowth()
-	node, err := tuvara.Open(config)
+	node, err := c.openNode(ctx, config)
+	if err != nil && ctx.Err() != nil {
+		config.Logger.Info("start interrupted", "error", err)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -74,9 +79,18 @@ func (c *runCommand) buildConfig(stderr io.Writer) (tuvara.Config, error) {
 		}
 		config.Seeds = append(config.Seeds, seed)
 	}
-	var err error
-	config.Network, err = chain.LoadNetwork(c.Network)
-	return config, err
+	return config, nil
+}
+
+func (c *runCommand) openNode(ctx context.Context, config tuvara.Config) (*tuvara.Node, error) {
+	loadNetwork := startup.Step{Activity: "reading the network file", Timeout: startup.ShortTimeout, Action: func(context.Context) (err error) {
+		config.Network, err = chain.LoadNetwork(c.Network)
+		return err
+	}}
+	if err := loadNetwork.Run(ctx, config.Logger, func() {}); err != nil {
+		return nil, err
+	}
+	return tuvara.OpenContext(ctx, config)
 }
 
 func (c *runCommand) buildLogger(stderr io.Writer) *slog.Logger {

@@ -37,16 +37,20 @@ func (s Step) Run(ctx context.Context, logger *slog.Logger, cleanUp func()) erro
 	for elapsed := logInterval; ; elapsed += logInterval {
 		select {
 		case err := <-result:
-			if err != nil {
-				cleanUp()
+			if err == nil {
+				return nil
 			}
-			return err
+			cleanUp()
+			if ctx.Err() == nil {
+				return err
+			}
 		case <-time.After(logInterval):
 			logger.Warn("start is slow", "activity", s.Activity, "elapsed", elapsed, "timeout", s.Timeout)
+			continue
 		case <-ctx.Done():
 			abandonAction(result, cleanUp)
-			return fmt.Errorf("%s: %w", s.Activity, context.Cause(ctx))
 		}
+		return fmt.Errorf("%s: %w", s.Activity, context.Cause(ctx))
 	}
 }
 
