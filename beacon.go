@@ -19,9 +19,16 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
+// startWaitTimeout bounds how long a stalled disk delays GetLatestRound.
+const startWaitTimeout = time.Second
+
 // GetLatestRound returns the active epoch's newest verified round.
 // It is [api.ErrUnavailable] if there is none, or if it is more than two periods old.
 func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
+	// A client that has seen a chain-paced epoch's first round must not get the predecessor's while the start is stored.
+	startContext, cancel := context.WithTimeout(ctx, startWaitTimeout)
+	defer cancel()
+	n.epochs.WaitForStarts(startContext)
 	round, err := callService(ctx, n, n.beacon.GetLatestRound)
 	if err != nil {
 		return api.Round{}, err
@@ -87,13 +94,14 @@ func convertRound(round beacon.Round) api.Round {
 
 func (n *Node) openBeacon() error {
 	n.beacon = beaconservice.New(beaconservice.Config{
-		Self:    n.ID(),
-		Clock:   n.clock,
-		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Epochs:  n.epochs,
-		Store:   n.store,
-		Network: beaconNetwork{n.transport, n},
-		NewKeys: beacon.NewBLSKeys,
+		Self:           n.ID(),
+		Clock:          n.clock,
+		Rand:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Epochs:         n.epochs,
+		Store:          n.store,
+		Network:        beaconNetwork{n.transport, n},
+		NewKeys:        beacon.NewBLSKeys,
+		OnEpochStarted: n.epochs.MarkStarted,
 		OnRound: func(round beacon.Round) {
 			converted := convertRound(round)
 			n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})

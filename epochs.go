@@ -4,14 +4,19 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
+
+// overdueRoundDelay exceeds the time in which peers supply a round that they hold or can sign.
+const overdueRoundDelay = 5 * time.Second
 
 // AnnounceEpoch stores a finalized announcement durably and returns its ceremony ID. It is idempotent, and does not undo
 // a cancellation. Different content for a known epoch is [api.ErrConflict], and so is any call on a network with a schedule.
@@ -42,6 +47,13 @@ func (n *Node) PutCertificate(ctx context.Context, certificate *chain.Certificat
 	return err
 }
 
+// ReleaseRound lets the node sign the rounds of a chain-paced epoch up to round, and returns its release mark. A lower
+// round changes nothing. A release stays in memory only, so the caller repeats it after [Open]. Round 0 is
+// [api.ErrInvalid], an unknown epoch is [api.ErrNotFound], and a cancelled or clock-paced one is [api.ErrConflict].
+func (n *Node) ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error) {
+	return callService(ctx, n, func(context.Context) (uint64, error) { return n.beacon.ReleaseRound(epoch, round) })
+}
+
 // readEpoch calls read unless the node has stopped.
 func readEpoch[Result any](n *Node, epoch uint64, read func(uint64) (Result, error)) (Result, error) {
 	return callService(n.lifetime, n, func(context.Context) (Result, error) { return read(epoch) })
@@ -55,6 +67,9 @@ func (n *Node) GetEpoch(epoch uint64) (api.Epoch, error) {
 	}
 	converted := convertView(view)
 	n.addMemberProblems(&converted, view.Announcement)
+	if view.IsChainPaced() {
+		converted.ReleasedRound = n.beacon.GetReleaseMark(epoch)
+	}
 	return converted, nil
 }
 
@@ -103,9 +118,10 @@ func (n *Node) GetTranscript(epoch uint64) ([]api.SignedMessage, error) {
 }
 
 // Sign returns the node's partial signature on [beacon.UserMessage] of message.
-// It is [api.ErrConflict] in standby, for a cancelled epoch, and unless the epoch's state is [api.StateSucceeded].
+// It is [api.ErrConflict] in standby, for a cancelled epoch, and unless the epoch's state is [api.StateSucceeded]. A call for
+// an ended epoch whose share this member lacks makes it obtain that share.
 func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
-	key, err := readEpoch(n, epoch, n.epochs.GetSigningKey)
+	key, err := readEpoch(n, epoch, n.epochs.RequestSigningKey)
 	if err != nil {
 		return beacon.Partial{}, err
 	}
@@ -129,7 +145,9 @@ func (n *Node) openEpochs() (err error) {
 		RedialPeers:        func(peers []chain.ValidatorID) { n.mesh.RedialPeers(peers) },
 		RequestConnections: func(peers []chain.ValidatorID) { n.mesh.RequestConnections(peers) },
 		DeleteRounds:       func(epoch uint64) error { return n.beacon.DeleteRounds(epoch) },
-		SyncRounds:         func(context.Context) error { return nil },
+		SyncRounds:         func(ctx context.Context) error { return n.beacon.SyncRounds(ctx) },
+		HasOverdueRound:    n.hasOverdueRound,
+		HasEndedOnPeers:    func(epoch handover.Epoch) bool { return n.health.exchange.HasEpochEnded(epoch) },
 		OnMembers:          n.handleMemberChange,
 		OnPlanChange: func() {
 			n.gossip.NotifyEpochChange()
@@ -146,6 +164,11 @@ func (n *Node) openEpochs() (err error) {
 		})
 	}
 	return err
+}
+
+func (n *Node) hasOverdueRound(epoch uint64) bool {
+	status, err := n.beacon.GetEpochStatus(epoch)
+	return err == nil && status.MissingFor >= overdueRoundDelay
 }
 
 // admitMembers lets members connect that have left the registry.

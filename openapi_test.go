@@ -1,6 +1,7 @@
 package tuvara_test
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -83,10 +84,13 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 		"PUT /v1/validators":           encodeJSON(t, chain.Registry{Height: 1, Validators: network.File.Validators}),
 		"PUT /v1/node/addresses":       `{"addresses":["` + node.ListenAddress() + `"]}`,
 	}
+	const releaseCall = "PUT /v1/epochs/{epoch}/release"
+	bodies[releaseCall] = `{"round":1}`
+	epoch := "1"
 	var info api.BeaconInfo
 	checkCall := func(caller *nodetest.Node, call string, expectedStatusCode int) {
 		t.Helper()
-		parameters := strings.NewReplacer("{epoch}", "1", "{round}", "1", "{id}", node.ID().String(), "{chain_hash}", info.Hash.String())
+		parameters := strings.NewReplacer("{epoch}", epoch, "{round}", "1", "{id}", node.ID().String(), "{chain_hash}", info.Hash.String())
 		validateExchange(t, operations[call], sendRequest(t, caller, node.APIAddress(), parameters.Replace(call), bodies[call]), expectedStatusCode)
 	}
 
@@ -109,7 +113,23 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 			checkCall(anonymous, call, http.StatusOK)
 		} else {
 			checkCall(anonymous, call, http.StatusUnauthorized)
-			checkCall(node, call, http.StatusOK)
+			checkCall(node, call, cmp.Or(map[string]int{releaseCall: http.StatusConflict}[call], http.StatusOK))
 		}
+	}
+
+	epoch = "2"
+	chainPaced := network.NewVersion2Announcement(2, 4, time.Hour, chain.ChainPaced)
+	bodies["PUT /v1/epochs/{epoch}"] = encodeJSON(t, chainPaced)
+	nodetest.AnnounceEpoch(t, chainPaced, network.Nodes...)
+	releaseRound(t, 2, 1, network.Nodes...)
+	waitForRound(t, 2, 1, node)
+	for _, call := range []string{
+		releaseCall, "PUT /v1/epochs/{epoch}", "GET /v1/epochs/{epoch}", "GET /v1/epochs/{epoch}/announcement", "GET /v1/epochs/{epoch}/certificate",
+		"GET /v1/epochs/{epoch}/beacon/public/latest", "GET /v1/epochs/{epoch}/beacon/health", "GET /v1/beacon/latest", "GET /v1/status",
+	} {
+		checkCall(node, call, http.StatusOK)
+	}
+	for _, suffix := range []string{"info", "chains", "{chain_hash}/info", "{chain_hash}/public/{round}"} {
+		checkCall(node, "GET /v1/epochs/{epoch}/beacon/"+suffix, http.StatusConflict)
 	}
 }

@@ -92,6 +92,29 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/epochs/{epoch}/release:
+    parameters: [{$ref: "#/components/parameters/Epoch"}]
+    put:
+      operationId: releaseRound
+      summary: Release the rounds of a chain-paced epoch up to that of a final block
+      description: |
+        Kept in memory only, so repeat it after a restart of the node. A lower round changes nothing. Accepted on non-members,
+        in standby and before the node has the certificate. 409 for a cancelled or clock-paced epoch.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [round], properties: {round: {type: integer, minimum: 1}}}
+      responses:
+        "200": {$ref: "#/components/responses/ReleaseMark"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/evidence:
     parameters: [{$ref: "#/components/parameters/Epoch"}]
     get:
@@ -138,7 +161,7 @@ paths:
     get:
       operationId: getLatestRound
       summary: Get the active epoch's newest round
-      description: 503 if there is none, or it is more than two periods old.
+      description: 503 if there is none, or it is clock-paced and more than two periods old. A chain-paced round has no time.
       responses:
         "200": {$ref: "#/components/responses/Round"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -151,6 +174,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconChains"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/ChainPaced"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/info:
     parameters: [{$ref: "#/components/parameters/Epoch"}]
@@ -160,6 +184,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconInfo"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/ChainPaced"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/health:
     parameters: [{$ref: "#/components/parameters/Epoch"}]
@@ -200,6 +225,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconInfo"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/ChainPaced"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/{chain_hash}/health:
     parameters: [{$ref: "#/components/parameters/Epoch"}, {$ref: "#/components/parameters/ChainHash"}]
@@ -209,6 +235,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconHealth"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/ChainPaced"}
         "503": {$ref: "#/components/responses/BeaconHealth"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/{chain_hash}/public/latest:
@@ -219,6 +246,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconRound"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/ChainPaced"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/{chain_hash}/public/{round}:
     parameters: [{$ref: "#/components/parameters/Epoch"}, {$ref: "#/components/parameters/ChainHash"}, {$ref: "#/components/parameters/Round"}]
@@ -229,6 +257,7 @@ paths:
         "200": {$ref: "#/components/responses/BeaconRound"}
         "400": {$ref: "#/components/responses/Malformed"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/ChainPaced"}
         "410": {$ref: "#/components/responses/Pruned"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
@@ -442,6 +471,15 @@ components:
             required: [cancelled]
             properties:
               cancelled: {type: boolean}
+    ReleaseMark:
+      description: The higher of the chain node's release and the node's highest verified round.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [round]
+            properties:
+              round: {$ref: "#/components/schemas/Unsigned"}
     Evidence:
       description: The proofs.
       content:
@@ -527,6 +565,9 @@ components:
     Conflict:
       description: The request contradicts the node's state.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    ChainPaced:
+      description: The epoch is chain-paced, so it has neither the period nor the chain hash of drand's format.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Pruned:
       description: The retention limit has removed the data.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -586,7 +627,8 @@ components:
         ceremony_deadline: {$ref: "#/components/schemas/Time"}
         epoch_start: {$ref: "#/components/schemas/Time"}
         threshold: {type: integer, description: "From n-2f (the default) to n-f, where f = (n-1)/3."}
-        protocol_version: {type: integer, default: 1}
+        protocol_version: {type: integer, enum: [1, 2], default: 1}
+        beacon_period: {type: string, example: chain, description: 'Whole seconds such as "30s", or "chain". Required in version 2, and 422 in version 1.'}
     EpochSummary:
       type: object
       required: [epoch, state, phase, reason, ceremony_start, ceremony_deadline, epoch_start, member_count,
@@ -647,6 +689,7 @@ components:
         dealing_round: {$ref: "#/components/schemas/Unsigned"}
         complaint_round: {$ref: "#/components/schemas/Unsigned"}
         pruned: {type: boolean}
+        released_round: {type: integer, description: "The release mark of a chain-paced epoch; omitted while it is 0."}
         members: {type: array, items: {$ref: "#/components/schemas/MemberProgress"}}
         timeline: {type: array, items: {$ref: "#/components/schemas/PhaseChange"}}
     MemberProgress:
@@ -679,6 +722,8 @@ components:
         group_key: {$ref: "#/components/schemas/Point"}
         commitments: {type: array, items: {$ref: "#/components/schemas/Point"}}
         transcript_hash: {$ref: "#/components/schemas/Hash"}
+        qualified: {type: array, items: {type: integer}, description: "Ascending share indexes; only in a version 2 success."}
+        disqualified: {type: array, items: {type: integer}, description: "Ascending share indexes; only in a version 2 success."}
         signatures: {type: array, items: {$ref: "#/components/schemas/MemberSignature"}}
     MemberSignature:
       type: object
@@ -725,7 +770,7 @@ components:
         signature: {$ref: "#/components/schemas/BLSSignature"}
     Round:
       type: object
-      required: [epoch, round, time, randomness, signature]
+      required: [epoch, round, randomness, signature]
       properties:
         epoch: {$ref: "#/components/schemas/Unsigned"}
         round: {$ref: "#/components/schemas/Unsigned"}
@@ -751,7 +796,7 @@ components:
         rtt_ms: {type: number}
     RoundSummary:
       type: object
-      required: [round, time]
+      required: [round]
       properties:
         round: {$ref: "#/components/schemas/Unsigned"}
         time: {$ref: "#/components/schemas/Time"}

@@ -6,10 +6,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara"
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
@@ -109,7 +111,27 @@ func (f fixture) listWrites(b *testing.B) []feature {
 		announcement.CeremonyStart = announcement.CeremonyStart.Add(time.Hour)
 		return announcement
 	}
+	// Each release makes the member sign one further round.
+	const chainPacedEpoch = 1 << 32
+	var round uint64
+	certifyChainPacedEpoch := sync.OnceFunc(func() {
+		announcement := f.network.NewVersion2Announcement(chainPacedEpoch, f.size.memberCount, 3*time.Hour, chain.ChainPaced)
+		nodetest.AnnounceEpoch(b, announcement, f.network.Nodes[:announcement.Quorum()]...)
+		for _, member := range f.network.Nodes[:announcement.Quorum()] {
+			member.WaitForState(b, chainPacedEpoch, api.StateSucceeded)
+		}
+	})
 	return []feature{
+		{
+			name:     "release",
+			callGo:   func() error { return dropResult(node.ReleaseRound(b.Context(), chainPacedEpoch, round)) },
+			callHTTP: func() error { return dropResult(client.ReleaseRound(b.Context(), chainPacedEpoch, round)) },
+			prepareCall: func() error {
+				certifyChainPacedEpoch()
+				round++
+				return nil
+			},
+		},
 		{
 			name:     "put-validators",
 			callGo:   func() error { return node.PutValidators(createRegistry()) },

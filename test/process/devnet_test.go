@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
@@ -50,6 +51,19 @@ func requireEmptyDirectory(t *testing.T, directory string) {
 	t.Helper()
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Fatalf("directory has entries %v (error %v), expected none", entries, err)
+	}
+}
+
+func TestDevnetHandsOverChainPacedEpochs(t *testing.T) {
+	t.Parallel()
+	report := runForReport(t, t.TempDir(), "devnet --validators 6 --committee 4 --epochs 2 --burn 10ms --beacon-period chain --block-interval 200ms", 0, 2)
+	for _, epoch := range report.Epochs {
+		if epoch.SucceededCount != 4 || epoch.RoundCount < 3 {
+			t.Errorf("result is %+v, expected 4 shares and at least 3 rounds", epoch)
+		}
+	}
+	if report.History.AssertionCounts[history.ReleasedRounds] == 0 {
+		t.Errorf("assertions are %v, expected some for G11", report.History.AssertionCounts)
 	}
 }
 

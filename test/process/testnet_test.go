@@ -68,6 +68,10 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 	if _, stderr := runCommand(t, directory, observe+" --output repeated", 1); !strings.Contains(stderr, "already holds epoch 8") {
 		t.Errorf("observe printed %q for a used epoch number", stderr)
 	}
+	chainPaced := runForReport(t, directory, observe+" --output chain --first-epoch 9 --beacon-period chain --block-interval 100ms", 0, 1)
+	if chainPaced.Epochs[0].RoundCount < 3 {
+		t.Errorf("the chain-paced epoch has result %+v, expected at least 3 rounds", chainPaced.Epochs[0])
+	}
 	stdout, _ := runCommand(t, directory, "testnet churn --dir network --history churn.jsonl.gz --rate 20 --duration 3s", 0)
 	var churn multihost.ChurnReport
 	require.NoError(t, json.Unmarshal(stdout, &churn))

@@ -3,7 +3,6 @@
 package reconciler_test
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -11,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara"
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -100,11 +101,7 @@ func TestRunRepairsAnEmptyDiskWithoutANewState(t *testing.T) {
 	state.Epochs[0].Cancelled, state.Epochs[0].Certificate = true, parseSample(t, "success", chain.ParseCertificate)
 	reconciler.Interval = 10 * time.Millisecond
 	reconciler.SetState(state)
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	group.Go(func() { reconciler.Run(ctx) })
-	defer group.Wait()
-	defer cancel()
+	startReconciler(t, reconciler)
 
 	hasChainState := func() bool {
 		view, err := network.Nodes[0].GetEpoch(7)
@@ -117,4 +114,81 @@ func TestRunRepairsAnEmptyDiskWithoutANewState(t *testing.T) {
 		t.Fatal("the empty disk has the old token")
 	}
 	nodetest.WaitUntil(t, "the empty disk has the chain's state", hasChainState)
+}
+
+func addReleasedEpoch(network *nodetest.Network, state api.ChainState, round uint64) api.ChainState {
+	announcement := network.NewVersion2Announcement(8, 4, time.Hour, chain.ChainPaced)
+	state.Epochs = append(state.Epochs, api.ChainEpoch{Announcement: *announcement, ReleasedRound: round})
+	return state
+}
+
+func startReconciler(t *testing.T, reconciler *api.Reconciler) {
+	var group sync.WaitGroup
+	group.Go(func() { reconciler.Run(t.Context()) })
+	t.Cleanup(group.Wait)
+}
+
+func waitForReleaseMark(t *testing.T, node *nodetest.Node, expected uint64) {
+	t.Helper()
+	nodetest.WaitUntil(t, "the node has the release", func() bool {
+		view, _ := node.GetEpoch(8)
+		return view.ReleasedRound == expected
+	})
+}
+
+func TestRunRepeatsTheReleaseAfterARestart(t *testing.T) {
+	network, reconciler, state := startNode(t)
+	reconciler.Interval = 10 * time.Millisecond
+	reconciler.SetState(addReleasedEpoch(network, state, 5))
+	startReconciler(t, reconciler)
+	waitForReleaseMark(t, network.Nodes[0], 5)
+	require.NoError(t, network.Nodes[0].Stop())
+	waitForReleaseMark(t, network.StartNode(t, 0), 5)
+}
+
+// registryBlocker holds each PUT /v1/validators until its context ends, as a stalled disk does.
+type registryBlocker struct {
+	http.Transport
+	blockedCount atomic.Int64
+}
+
+func (b *registryBlocker) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == "/v1/validators" {
+		b.blockedCount.Add(1)
+		<-request.Context().Done()
+	}
+	return b.Transport.RoundTrip(request)
+}
+
+func TestReleaseOvertakesABlockedPass(t *testing.T) {
+	network, reconciler, state := startNode(t)
+	state = addReleasedEpoch(network, state, 1)
+	require.NoError(t, reconciler.Reconcile(t.Context(), state))
+	blocker := &registryBlocker{}
+	reconciler.HTTPClient = &http.Client{Transport: blocker}
+	state.Registry.Height++
+	reconciler.SetState(state)
+	startReconciler(t, reconciler)
+	nodetest.WaitUntil(t, "the pass is blocked", func() bool { return blocker.blockedCount.Load() == 1 })
+
+	state.Epochs = slices.Clone(state.Epochs)
+	state.Epochs[1].ReleasedRound = 2
+	reconciler.SetState(state)
+	waitForReleaseMark(t, network.Nodes[0], 2)
+	if count := blocker.blockedCount.Load(); count != 1 {
+		t.Errorf("the release arrived in pass %d, expected it during pass 1", count)
+	}
+}
+
+func TestEmbeddedNodeNeedsNoHTTP(t *testing.T) {
+	network := nodetest.NewNetwork(t, 4)
+	network.Configs[0].APIAddress = ""
+	node, err := tuvara.Open(network.Configs[0])
+	require.NoError(t, err)
+	defer node.Close()
+	state := addReleasedEpoch(network, api.ChainState{Registry: chain.Registry{Height: 10, Validators: network.File.Validators}}, 3)
+	require.NoError(t, api.NewEmbeddedReconciler(node).Reconcile(t.Context(), state))
+	if view, err := node.GetEpoch(8); err != nil || view.ReleasedRound != 3 || node.GetValidators().Height != 10 {
+		t.Errorf("mark %d, registry height %d and error %v; expected 3 and 10", view.ReleasedRound, node.GetValidators().Height, err)
+	}
 }

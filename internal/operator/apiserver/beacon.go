@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -28,6 +29,8 @@ type drandRequest struct {
 	*http.Request
 	epoch uint64
 	info  api.BeaconInfo
+	// infoErr says why a chain-paced epoch has no info. Its rounds are served all the same.
+	infoErr error
 }
 
 func listBeaconRoutes(config Config) []Route {
@@ -76,19 +79,29 @@ func (h drandHandlers) resolveBeacon(request *http.Request) (drandRequest, error
 		return drandRequest{}, err
 	}
 	info, err := h.node.GetBeaconInfo(epoch)
-	if hash := request.PathValue("chain_hash"); err == nil && hash != "" && !strings.EqualFold(hash, info.Hash.String()) {
+	hash := request.PathValue("chain_hash")
+	if errors.Is(err, api.ErrConflict) && hash == "" {
+		return drandRequest{Request: request, epoch: epoch, infoErr: err}, nil
+	}
+	if err == nil && hash != "" && !strings.EqualFold(hash, info.Hash.String()) {
 		err = api.Errorf(api.ErrNotFound, "chain hash is %.80q, expected %s for epoch %d", hash, info.Hash, epoch)
 	}
 	return drandRequest{Request: request, epoch: epoch, info: info}, err
 }
 
 func (drandHandlers) serveChains(writer http.ResponseWriter, request drandRequest) error {
+	if request.infoErr != nil {
+		return request.infoErr
+	}
 	writeJSON(writer, http.StatusOK, []chain.Hash{request.info.Hash})
 	return nil
 }
 
 func (drandHandlers) serveInfo(writer http.ResponseWriter, request drandRequest) error {
-	setCacheHeaders(writer, immutableDirective, request.getDueTime(1))
+	if request.infoErr != nil {
+		return request.infoErr
+	}
+	request.setCacheHeaders(writer, immutableDirective, 1)
 	writeJSON(writer, http.StatusOK, request.info)
 	return nil
 }
@@ -112,10 +125,12 @@ func (h drandHandlers) serveLatestRound(writer http.ResponseWriter, request dran
 	if err != nil {
 		return err
 	}
-	expiresAt := request.getDueTime(round.Round + 1)
-	lifetime := max(0, expiresAt.Sub(h.clock.Now().Wall))
-	setCacheHeaders(writer, fmt.Sprintf("public, max-age=%d", min(int64(lifetime/time.Second), request.info.Period)), request.getDueTime(round.Round))
-	writer.Header().Set("Expires", expiresAt.Format(http.TimeFormat))
+	if request.infoErr == nil {
+		expiresAt := request.getDueTime(round.Round + 1)
+		lifetime := max(0, expiresAt.Sub(h.clock.Now().Wall))
+		request.setCacheHeaders(writer, fmt.Sprintf("public, max-age=%d", min(int64(lifetime/time.Second), request.info.Period)), round.Round)
+		writer.Header().Set("Expires", expiresAt.Format(http.TimeFormat))
+	}
 	writeJSON(writer, http.StatusOK, round)
 	return nil
 }
@@ -132,7 +147,7 @@ func (h drandHandlers) serveRound(writer http.ResponseWriter, request drandReque
 	if err != nil {
 		return err
 	}
-	setCacheHeaders(writer, immutableDirective, request.getDueTime(number))
+	request.setCacheHeaders(writer, immutableDirective, number)
 	writeJSON(writer, http.StatusOK, round)
 	return nil
 }
@@ -141,7 +156,9 @@ func (r drandRequest) getDueTime(round uint64) time.Time {
 	return time.Unix(r.info.GenesisTime+int64(round-1)*r.info.Period, 0).UTC()
 }
 
-func setCacheHeaders(writer http.ResponseWriter, directive string, modifiedAt time.Time) {
+func (r drandRequest) setCacheHeaders(writer http.ResponseWriter, directive string, round uint64) {
 	writer.Header().Set("Cache-Control", directive)
-	writer.Header().Set("Last-Modified", modifiedAt.Format(http.TimeFormat))
+	if r.infoErr == nil {
+		writer.Header().Set("Last-Modified", r.getDueTime(round).Format(http.TimeFormat))
+	}
 }

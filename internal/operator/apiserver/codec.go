@@ -94,6 +94,11 @@ func parseBody[Value any](request *http.Request, sizeLimit int64, parse func([]b
 	}
 }
 
+// releaseBody is api.ReleaseRequest with a round that can be missing.
+type releaseBody struct {
+	Round *uint64 `json:"round"`
+}
+
 // signBody is api.SignRequest before hex decoding, because encoding/json does not name the field of a text decoder's error.
 type signBody struct {
 	Message *string `json:"message"`
@@ -114,6 +119,6 @@ func parseSignMessage(request *http.Request, sizeLimit int) (message api.HexByte
 }
 
 // decodeBody reads a JSON object of at most sizeLimit bytes that has only the fields of Body.
-func decodeBody[Body signBody | api.AddressesRequest](request *http.Request, sizeLimit int) (*Body, error) {
+func decodeBody[Body signBody | releaseBody | api.AddressesRequest](request *http.Request, sizeLimit int) (*Body, error) {
 	return parseBody(request, int64(sizeLimit), func(body []byte) (*Body, error) { return strictjson.Decode[Body](body, sizeLimit) })
 }

@@ -13,6 +13,7 @@ import (
 const (
 	maxSignBodySize      = 2 << 20
 	maxAddressesBodySize = 16 << 10
+	maxReleaseBodySize   = 4 << 10
 
 	defaultEpochLimit = "32"
 )
@@ -59,6 +60,18 @@ func (h handlers) putCertificate(request *http.Request, epoch uint64) (api.Annou
 		return api.AnnounceReply{}, api.Errorf(api.ErrInvalid, "epoch is %d in the certificate, expected %d as in the path", certificate.Epoch, epoch)
 	}
 	return api.AnnounceReply{CeremonyID: certificate.CeremonyID}, h.node.PutCertificate(request.Context(), certificate)
+}
+
+func (h handlers) releaseRound(request *http.Request, epoch uint64) (api.ReleaseReply, error) {
+	body, err := decodeBody[releaseBody](request, maxReleaseBodySize)
+	if err != nil {
+		return api.ReleaseReply{}, err
+	}
+	if body.Round == nil {
+		return api.ReleaseReply{}, api.Errorf(api.ErrInvalid, "round: missing")
+	}
+	mark, err := h.node.ReleaseRound(request.Context(), epoch, *body.Round)
+	return api.ReleaseReply{Round: mark}, err
 }
 
 func (h handlers) getAnnouncement(_ *http.Request, epoch uint64) (*chain.Announcement, error) {

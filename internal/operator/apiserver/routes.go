@@ -19,6 +19,7 @@ type Node interface {
 	AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error)
 	CancelEpoch(ctx context.Context, epoch uint64) error
 	PutCertificate(ctx context.Context, certificate *chain.Certificate) error
+	ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error)
 	GetEpoch(epoch uint64) (api.Epoch, error)
 	ListEpochs(limit int) ([]api.EpochSummary, error)
 	GetAnnouncement(epoch uint64) (*chain.Announcement, error)
@@ -73,6 +74,7 @@ func ListRoutes(config Config) []Route {
 		{http.MethodGet, "/v1/epochs/{epoch}/announcement", limitMemory(serveEpochJSON(h.getAnnouncement))},
 		{http.MethodGet, "/v1/epochs/{epoch}/certificate", limitMemory(serveEpochJSON(h.getCertificate))},
 		{http.MethodPut, "/v1/epochs/{epoch}/certificate", serveEpochJSON(h.putCertificate)},
+		{http.MethodPut, "/v1/epochs/{epoch}/release", serveEpochJSON(h.releaseRound)},
 		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitMemory(serveEpochJSON(h.getEvidence))},
 		{http.MethodGet, "/v1/epochs/{epoch}/transcript", limitMemory(serveEpochJSON(h.getTranscript))},
 		{http.MethodPost, "/v1/epochs/{epoch}/sign", serveEpochJSON(h.signMessage)},

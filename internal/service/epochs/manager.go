@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
@@ -47,6 +48,10 @@ type Config struct {
 	DeleteRounds func(epoch uint64) error
 	// SyncRounds returns when all verified beacon rounds are on disk. It is called only during Run.
 	SyncRounds func(context.Context) error
+	// HasOverdueRound reports whether a due round of an epoch has failed to arrive, so that it may need this member's share.
+	HasOverdueRound func(epoch uint64) bool
+	// HasEndedOnPeers reports whether most peers claim that a later epoch is active.
+	HasEndedOnPeers func(handover.Epoch) bool
 	// OnMembers receives the first member sets during Run, and then each change.
 	OnMembers func(MemberSets)
 	// OnPlanChange is called after a change of the snapshot, of an epoch's role or result, and after a step of the clock.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
@@ -87,6 +88,7 @@ type testNode struct {
 	deletedRounds                                               sync.Map
 	syncCount                                                   atomic.Int64
 	peerOffsets                                                 atomic.Pointer[[]time.Duration]
+	overdueEpoch, activeEpochOfPeers                            atomic.Uint64
 	isIsolated                                                  atomic.Bool
 }
 
@@ -166,9 +168,11 @@ func (n *testNetwork) openNode(node *testNode) error {
 			node.syncCount.Add(1)
 			return nil
 		},
-		OnMembers:     func(members MemberSets) { node.members.Store(&members) },
-		OnPlanChange:  func() {},
-		OnEpochChange: func(View) { node.eventCount.Add(1) },
+		HasOverdueRound: func(epoch uint64) bool { return node.overdueEpoch.Load() == epoch },
+		HasEndedOnPeers: func(epoch handover.Epoch) bool { return epoch.Number < node.activeEpochOfPeers.Load() },
+		OnMembers:       func(members MemberSets) { node.members.Store(&members) },
+		OnPlanChange:    func() {},
+		OnEpochChange:   func(View) { node.eventCount.Add(1) },
 	})
 	node.Manager, node.stop = manager, sync.OnceFunc(func() {
 		if manager != nil {

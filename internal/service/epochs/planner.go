@@ -83,6 +83,7 @@ func (p *planner) updateRunners(entries []*entry, hasPlanChanged bool) error {
 	var optional []*entry
 	for _, entry := range entries {
 		planned, _ := p.plan.FindEpoch(entry.announcement.Epoch)
+		entry.isShareDeferred.Store(m.canDeferShare(entry, planned))
 		if runner := entry.slot.getRunner(); runner != nil && runner.isArchived != m.isArchived(entry) {
 			m.unloadRunner(entry)
 		} else if runner != nil && hasPlanChanged {

@@ -55,7 +55,7 @@ func convertRole(planned handover.PlannedEpoch) ceremonyrunner.Role {
 // isArchived reports whether the epoch's ceremony may only adopt certificates.
 func (m *Manager) isArchived(entry *entry) bool {
 	record := entry.record.Load()
-	return record.IsCancelled || record.IsTranscriptPruned || !m.isRunning.Load()
+	return record.IsCancelled || record.IsTranscriptPruned || entry.isShareDeferred.Load() || !m.isRunning.Load()
 }
 
 // unloadRunner stops the slot's runner, and returns it or nil. The slot is empty once the queued effects have run.
@@ -96,6 +96,9 @@ func (r *startedRunner) waitUntilUnloaded(ctx context.Context) error {
 // publishResult makes a result visible. The commit queue calls it after the result's records are synced.
 func (m *Manager) publishResult(entry *entry, result *ceremonyrunner.Result) {
 	previous := entry.result.Swap(result).Status
+	if isTakingPart(result.Status) {
+		entry.isShareRequired.Store(true)
+	}
 	// A ceremony that is loaded again passes through states that were already published.
 	if previous.State == result.Status.State && previous.Phase == result.Status.Phase {
 		return

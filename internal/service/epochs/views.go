@@ -118,6 +118,9 @@ func (m *Manager) GetView(number uint64) (View, error) {
 	} else if hasCertificate(status.State) && !hasCertificate(view.Status.State) {
 		view.Status = status.WithOutcomeOf(view.Status)
 	}
+	if found.isShareDeferred.Load() {
+		view.Status.Reason = deferredShareReason
+	}
 	view.copyCertifiedDealers(found.result.Load().Certificate)
 	return view, nil
 }

@@ -22,6 +22,8 @@ type entry struct {
 	record atomic.Pointer[Record]
 	result atomic.Pointer[ceremonyrunner.Result]
 	slot   runnerSlot
+	// The planner sets isShareDeferred, unless isShareRequired.
+	isShareDeferred, isShareRequired atomic.Bool
 
 	// window.mutex guards the remaining fields. The entry stays in memory while useCount is positive.
 	useCount int

@@ -1,0 +1,50 @@
+package epochs
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+)
+
+func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
+	for name, createNeed := range map[string]func(*testing.T, *testNode){
+		"round is overdue": func(_ *testing.T, node *testNode) { node.overdueEpoch.Store(1) },
+		"client signs": func(t *testing.T, node *testNode) {
+			_, err := node.RequestSigningKey(1)
+			expectKind(t, err, errorkind.Conflict)
+		},
+		"successor is cancelled": func(t *testing.T, node *testNode) { require.NoError(t, node.Cancel(t.Context(), 2)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+				replaying, peers := network.nodes[0], network.nodes[1:]
+				missed := []*chain.Announcement{network.runChainPacedEpoch(1, peers), network.runChainPacedEpoch(2, peers)}
+				replaying.activeEpochOfPeers.Store(2)
+				for _, announcement := range missed {
+					// Frames and burns take no time here, so a running node could get its share before the certificate.
+					require.NoError(t, network.openNode(replaying))
+					requireValue(replaying.Announce(announcement))
+					require.NoError(t, replaying.PutCertificate(t.Context(), requireValue(peers[0].GetCertificate(announcement.Epoch))))
+					network.restartNode(replaying)
+					replaying.MarkStarted(announcement.Epoch)
+					advanceClock(time.Minute)
+				}
+				replaying.activeEpochOfPeers.Store(0)
+				advanceClock(time.Minute)
+				expectState(t, replaying, 2, ceremony.StateSucceeded)
+				status := expectState(t, replaying, 1, ceremony.StateCertified).Status
+				if status.VerifiedCount != 0 || status.Reason != deferredShareReason || len(status.Qualified) != 3 || len(status.Absent) != 1 {
+					t.Fatalf("the ended epoch has status %+v, expected no verified dealing and the certificate's lists", status)
+				}
+
+				createNeed(t, replaying)
+				advanceClock(time.Minute)
+				requireValue(replaying.RequestSigningKey(1))
+			})
+		})
+	}
+}
