@@ -1,3 +1,5 @@
+//go:build e2e
+
 package upgrade_test
 
 import (
@@ -29,10 +31,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
-// The fixture is one member's files after epochs 1 to 3 have succeeded and epoch 4 has failed. The release has pruned
+// A fixture is one member's files after epochs 1 to 3 have succeeded and epoch 4 has failed. The release has pruned
 // the transcript of epoch 1. Its key belongs to no real network.
 const (
-	fixtureDirectory = "testdata/release"
+	firstReleaseDirectory = "testdata/first-release"
+	// fixtureDirectory holds the fixture of the latest release.
+	fixtureDirectory = "testdata/second-release"
 	fixtureLastEpoch = 4
 	fixtureDatabase  = "tuvara.db.gz"
 	fixtureKey       = "key"
@@ -50,7 +54,7 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("needs -write-fixture")
 	}
 	options := localnet.Options{
-		NodeCount: 4, Binary: buildRelease(t), Network: chain.Network{BeaconPeriod: time.Second}, ExtraArguments: []string{"--retain-epochs", "3"},
+		NodeCount: 4, Binary: buildRelease(t), Network: chain.Network{BeaconPeriod: time.Second}, ExtraArguments: []string{"--retain-epochs", "2"},
 	}
 	localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
 		node := network.Nodes[0]
@@ -97,23 +101,25 @@ type fixtureNode struct {
 	node   manifest.Node
 	file   *chain.Network
 	client *api.Client
+	// source is the fixture's directory.
+	source string
 }
 
 // runWithFixture uses a private network namespace, because the node dials the loopback addresses in its table.
-func runWithFixture(t *testing.T, test func(fixtureNode)) {
+func runWithFixture(t *testing.T, source string, test func(fixtureNode)) {
 	localnet.RunInNamespaces(t, func() {
 		localnet.Run(t, localnet.Options{NodeCount: 1, StartsStopped: true, PollInterval: 2 * time.Millisecond}, func(_ context.Context, network *localnet.Network) error {
 			node := network.Nodes[0]
-			file, err := chain.LoadNetwork(filepath.Join(fixtureDirectory, fixtureNetwork))
+			file, err := chain.LoadNetwork(filepath.Join(source, fixtureNetwork))
 			require.NoError(t, err)
-			reader, err := gzip.NewReader(bytes.NewReader(readFile(t, fixtureDirectory, fixtureDatabase)))
+			reader, err := gzip.NewReader(bytes.NewReader(readFile(t, source, fixtureDatabase)))
 			require.NoError(t, err)
 			database, err := io.ReadAll(reader)
 			require.NoError(t, errors.Join(err, os.MkdirAll(network.Launcher.DataPath(node), 0o700),
 				os.WriteFile(filepath.Join(network.Launcher.DataPath(node), store.FileName), database, 0o600),
-				os.WriteFile(network.Manifest.KeyPath(node), readFile(t, fixtureDirectory, fixtureKey), 0o600),
+				os.WriteFile(network.Manifest.KeyPath(node), readFile(t, source, fixtureKey), 0o600),
 				manifest.WriteJSON(network.Manifest.NetworkPath(), file)))
-			test(fixtureNode{network, t, node, file, api.NewClient(node.APIAddress, network.Manifest.Token)})
+			test(fixtureNode{network, t, node, file, api.NewClient(node.APIAddress, network.Manifest.Token), source})
 			return nil
 		})
 	})
@@ -139,7 +145,7 @@ func (f fixtureNode) checkContent() {
 	defer f.Launcher.Kill(f.node)
 	var expected durableState
 	actual, err := readDurableState(ctx, f.client, fixtureLastEpoch)
-	require.NoError(t, errors.Join(err, json.Unmarshal(readFile(t, fixtureDirectory, fixtureState), &expected)))
+	require.NoError(t, errors.Join(err, json.Unmarshal(readFile(t, f.source, fixtureState), &expected)))
 	require.NoError(t, expected.checkKeptIn(actual))
 
 	for epoch, counts := range map[uint64]api.MemberCounts{2: {Connected: 1, Dealt: 4, Reported: 4, Confirmed: 4}, 4: {Connected: 1, Dealt: 2, Aborted: 2}} {
@@ -176,9 +182,31 @@ func (f fixtureNode) addPastEpochs(count int) {
 	require.NoError(f.t, database.Write(records...))
 }
 
-func TestDatabaseOfReleaseOpensWholeAfterInterruptedStarts(t *testing.T) {
+// checkPeriodIsPinned expects the node to refuse another beacon_period than the release used.
+func (f fixtureNode) checkPeriodIsPinned() {
+	changed := *f.file
+	changed.BeaconPeriod *= 4
+	require.NoError(f.t, manifest.WriteJSON(f.Manifest.NetworkPath(), &changed))
+	require.NoError(f.t, f.Launcher.StartInstance(launcher.Instance{Node: f.node, MayExit: true}))
+	f.waitUntil(func() error {
+		if f.Launcher.IsRunning(f.node) || !bytes.Contains(f.Launcher.ReadLogTail(f.node, math.MaxInt32), []byte("beacon_period 4s")) {
+			return errors.New("the node has not refused the changed beacon_period")
+		}
+		return nil
+	})
+	require.NoError(f.t, manifest.WriteJSON(f.Manifest.NetworkPath(), f.file))
+}
+
+func TestDatabaseOfSecondReleaseOpensWhole(t *testing.T) {
+	runWithFixture(t, fixtureDirectory, func(f fixtureNode) {
+		f.checkPeriodIsPinned()
+		f.checkContent()
+	})
+}
+
+func TestDatabaseOfFirstReleaseOpensWholeAfterInterruptedStarts(t *testing.T) {
 	const addedCount, killCount = 900, 3
-	runWithFixture(t, func(f fixtureNode) {
+	runWithFixture(t, firstReleaseDirectory, func(f fixtureNode) {
 		f.addPastEpochs(addedCount)
 		for range killCount {
 			countBatches := func() int {
@@ -196,8 +224,7 @@ func TestDatabaseOfReleaseOpensWholeAfterInterruptedStarts(t *testing.T) {
 		}
 		f.checkContent()
 
-		f.file.BeaconPeriod *= 4
-		require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), f.file))
+		f.checkPeriodIsPinned()
 		f.checkContent()
 		f.startNode()
 		if summaries, err := f.client.ListEpochs(t.Context(), 1000); len(summaries) != addedCount+fixtureLastEpoch {
@@ -211,7 +238,7 @@ func TestMeasureStartWithPastEpochs(t *testing.T) {
 		t.Skip("needs -past-epochs")
 	}
 	release := buildRelease(t)
-	runWithFixture(t, func(f fixtureNode) {
+	runWithFixture(t, fixtureDirectory, func(f fixtureNode) {
 		f.addPastEpochs(*pastEpochCount)
 		releaseDirectory := t.TempDir()
 		require.NoError(t, os.CopyFS(releaseDirectory, os.DirFS(f.Launcher.DataPath(f.node))))

@@ -1,3 +1,5 @@
+//go:build e2e
+
 // Package upgrade_test upgrades nodes and databases of the previous release to this checkout.
 package upgrade_test
 

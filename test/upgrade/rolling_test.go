@@ -1,3 +1,5 @@
+//go:build e2e
+
 package upgrade_test
 
 import (
@@ -6,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -35,7 +38,7 @@ const churnRate = 2
 // rollingUpgrade is a network whose nodes move from the previous release to this checkout.
 type rollingUpgrade struct {
 	*localnet.Network
-	binary string
+	binary, releaseBinary string
 	// pending holds the nodes that still run the release, in the order of their upgrades.
 	pending []manifest.Node
 	epoch   uint64
@@ -51,7 +54,7 @@ func TestRollingUpgrade(t *testing.T) {
 			Network:      chain.Network{BeaconPeriod: *beaconPeriod, DealingWindow: *ceremonyTimeout / 20, ComplaintWindow: *ceremonyTimeout / 20},
 			PollInterval: time.Duration(*committeeSize) * 10 * time.Millisecond,
 		}
-		upgrade := &rollingUpgrade{binary: localnet.BuildBinary(t)}
+		upgrade := &rollingUpgrade{binary: localnet.BuildBinary(t), releaseBinary: release}
 		report := localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
 			upgrade.Network = network
 			for _, index := range rand.New(rand.NewPCG(*seed, 0)).Perm(len(network.Nodes)) {
@@ -59,12 +62,12 @@ func TestRollingUpgrade(t *testing.T) {
 			}
 			return upgrade.runEpochs(ctx)
 		})
-		t.Logf("%d stored values survived, %d of them rounds; %d nodes were upgraded during their ceremony; %s",
+		t.Logf("%d stored values survived, %d of them rounds; %d nodes changed their release during their ceremony; %s",
 			upgrade.valueCount.Load(), upgrade.roundCount.Load(), upgrade.midCeremonyCount.Load(), report.History)
 		if upgrade.roundCount.Load() == 0 || upgrade.midCeremonyCount.Load() == 0 {
 			t.Error("expected at least one stored round and one upgrade during a ceremony")
 		}
-		for number := 1; number <= 8; number++ {
+		for number := 1; number <= 11; number++ {
 			if guarantee := history.Guarantee(fmt.Sprint("G", number)); report.History.AssertionCounts[guarantee] == 0 {
 				t.Errorf("the history does not exercise %s", guarantee)
 			}
@@ -72,43 +75,56 @@ func TestRollingUpgrade(t *testing.T) {
 	})
 }
 
-// runEpochs runs one epoch on the release, four on a mixed network and one after the last upgrade.
+// epochStep describes one epoch of the test.
+type epochStep struct {
+	injectFaults func(context.Context, *observer.Watch) error
+	lacksQuorum  bool
+	// period, unless it is 0, selects protocol version 2.
+	period      chain.BeaconPeriod
+	minLeadTime time.Duration
+}
+
+// runEpochs runs one epoch on the release, five on a mixed network and one after the last upgrade. It then changes to
+// protocol version 2.
 func (u *rollingUpgrade) runEpochs(ctx context.Context) error {
 	churn := observer.NewBackground(ctx)
 	defer churn.Stop()
 	churn.Go(func(ctx context.Context) { u.Churn(ctx, churnRate, *seed) })
 	var last *chain.Announcement
-	for _, step := range []struct {
-		injectFaults func(context.Context, *observer.Watch) error
-		lacksQuorum  bool
-	}{
+	for _, step := range []epochStep{
 		{}, {injectFaults: u.upgradeBlockingMinority}, {injectFaults: u.upgradeWhileMembersArePaused},
-		{lacksQuorum: true}, {injectFaults: u.upgradeRestAfterKillingAllMembers}, {},
+		{injectFaults: u.rollBackMembers, minLeadTime: roundSyncDelay}, {lacksQuorum: true},
+		{injectFaults: u.upgradeRestAfterKillingAllMembers}, {},
+		{period: chain.BeaconPeriod(*beaconPeriod)}, {period: chain.ChainPaced},
 	} {
 		var err error
-		if last, err = u.runEpoch(ctx, step.injectFaults, step.lacksQuorum); err != nil {
+		if last, err = u.runEpoch(ctx, step); err != nil {
 			return err
 		}
 	}
 	churn.Stop()
-	return errors.Join(u.RecordHandover(ctx, last, u.Nodes), u.WaitForNewestRecords(ctx, u.Nodes))
+	// RecordHandover also waits for longer than roundSyncDelay.
+	if err := errors.Join(u.RecordHandover(ctx, last, u.Nodes), u.WaitForNewestRecords(ctx, u.Nodes)); err != nil {
+		return err
+	}
+	return u.compareStatesAround(ctx, u.Nodes, func() error { return u.expectReleaseRefusesDatabases(ctx) })
 }
 
-func (u *rollingUpgrade) runEpoch(ctx context.Context, injectFaults func(context.Context, *observer.Watch) error, lacksQuorum bool) (*chain.Announcement, error) {
+func (u *rollingUpgrade) runEpoch(ctx context.Context, step epochStep) (*chain.Announcement, error) {
 	members, err := u.Manifest.SelectCommittee(*committeeSize, uint(u.epoch))
 	if err != nil {
 		return nil, err
 	}
 	u.epoch++
 	plan := observer.Plan{
-		Epoch: u.epoch, Members: members, LeadTime: *ceremonyTimeout / 20, CeremonyTimeout: *ceremonyTimeout / 4,
-		InjectFaults: injectFaults, TranscriptCount: 10,
+		Epoch: u.epoch, Members: members, LeadTime: max(step.minLeadTime, *ceremonyTimeout/20), CeremonyTimeout: *ceremonyTimeout / 4,
+		InjectFaults: step.injectFaults, TranscriptCount: 10, BeaconPeriod: step.period,
 	}
-	if injectFaults != nil {
+	if step.injectFaults != nil {
 		plan.CeremonyTimeout = *ceremonyTimeout
 	}
 	expectedState := api.StateSucceeded
-	if lacksQuorum {
+	if step.lacksQuorum {
 		plan.Down, expectedState = members[:getFaultLimit()+1], api.StateFailed
 		u.Kill(plan.Down)
 	}
@@ -122,10 +138,21 @@ func (u *rollingUpgrade) runEpoch(ctx context.Context, injectFaults func(context
 				u.epoch, member.Epoch.State, member.Name, member.Epoch.EvidenceCount, expectedState)
 		}
 	}
-	if lacksQuorum {
+	if step.lacksQuorum {
 		return result.Announcement, u.Restart(ctx, plan.Down)
 	}
+	if result.Announcement.IsChainPaced() {
+		return result.Announcement, u.releaseRounds(ctx)
+	}
 	return result.Announcement, u.waitForRounds(ctx, members, result.Announcement)
+}
+
+func (u *rollingUpgrade) releaseRounds(ctx context.Context) error {
+	err := observer.ForEach(u.Nodes, func(_ int, node manifest.Node) error {
+		_, err := u.Connect(node).ReleaseRound(ctx, u.epoch, comparedRoundCount)
+		return err
+	})
+	return errors.Join(err, u.ReadReleasedRounds(ctx, u.epoch, 1, comparedRoundCount, u.Nodes, func(api.BeaconRound) {}))
 }
 
 func getFaultLimit() int { return (*committeeSize - 1) / 3 }
@@ -189,9 +216,51 @@ func (u *rollingUpgrade) upgradeOneByOne(ctx context.Context, nodes []manifest.N
 	return nil
 }
 
-// upgradeNodes kills nodes and starts this checkout on their disks. They are cut off meanwhile, so no peer can replace
-// what an upgrade loses.
+// rollBackMembers returns up to f+1 upgraded members to the release while they verify.
+func (u *rollingUpgrade) rollBackMembers(ctx context.Context, watch *observer.Watch) error {
+	upgraded := manifest.Subtract(watch.Members, u.pending)
+	victims := upgraded[:min(len(upgraded), getFaultLimit()+1)]
+	if len(victims) == 0 {
+		return errors.New("no member is upgraded, so none can be rolled back")
+	}
+	if err := watch.WaitForPhase(ctx, victims, api.PhaseVerifying); err != nil {
+		return err
+	}
+	u.pending = append(u.pending, victims...)
+	return u.replaceBinary(ctx, victims, u.releaseBinary)
+}
+
 func (u *rollingUpgrade) upgradeNodes(ctx context.Context, nodes []manifest.Node) error {
+	u.pending = manifest.Subtract(u.pending, nodes)
+	return u.replaceBinary(ctx, nodes, u.binary)
+}
+
+func (u *rollingUpgrade) replaceBinary(ctx context.Context, nodes []manifest.Node, binary string) error {
+	return u.compareStatesAround(ctx, nodes, func() error {
+		for _, node := range nodes {
+			u.Launcher.SetOverrides(node, launcher.Overrides{Binary: binary})
+		}
+		return nil
+	})
+}
+
+// expectReleaseRefusesDatabases starts the release on the disk of each stopped node.
+func (u *rollingUpgrade) expectReleaseRefusesDatabases(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, localnet.Timeout)
+	defer cancel()
+	return observer.ForEach(u.Nodes, func(_ int, node manifest.Node) error {
+		output, err := exec.CommandContext(ctx, u.releaseBinary, "run", "--key", u.Manifest.KeyPath(node), "--network", u.Manifest.NetworkPath(),
+			"--data", u.Launcher.DataPath(node), "--listen", node.PeerAddress, "--api", node.APIAddress).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "has format version 2") {
+			return errors.Join(err, fmt.Errorf("the release printed %q, expected it to refuse format version 2", output))
+		}
+		return nil
+	})
+}
+
+// compareStatesAround kills nodes, calls whileStopped and restarts them. They are cut off meanwhile, so no peer can
+// replace what they lose.
+func (u *rollingUpgrade) compareStatesAround(ctx context.Context, nodes []manifest.Node, whileStopped func() error) error {
 	if err := u.CutOff(ctx, nodes); err != nil {
 		return err
 	}
@@ -200,10 +269,9 @@ func (u *rollingUpgrade) upgradeNodes(ctx context.Context, nodes []manifest.Node
 		return err
 	}
 	u.Kill(nodes)
-	for _, node := range nodes {
-		u.Launcher.SetOverrides(node, launcher.Overrides{Binary: u.binary})
+	if err := whileStopped(); err != nil {
+		return err
 	}
-	u.pending = manifest.Subtract(u.pending, nodes)
 	if err := u.Restart(ctx, nodes); err != nil {
 		return err
 	}

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package upgrade_test
 
 import (
@@ -12,10 +14,12 @@ import (
 )
 
 const (
-	// comparedRoundCount is the number of each epoch's first rounds that are compared.
+	// comparedRoundCount is the number of each epoch's first rounds that are compared however new they are.
 	comparedRoundCount = 3
 	// missingRoundTimeout ends the wait for a round that an isolated node does not hold.
 	missingRoundTimeout = 5 * time.Second
+	// roundSyncDelay exceeds the time from a round's arrival until it is on disk.
+	roundSyncDelay = 11 * time.Second
 )
 
 // durableState is what a node without peers can serve, so what its disk holds.
@@ -63,21 +67,50 @@ func (s *durableState) addEpoch(ctx context.Context, client *api.Client, epoch u
 		return err
 	}
 	certificate, certificateError := client.GetCertificate(ctx, epoch)
-	if err = errors.Join(err, certificateError, addValue(s, prefix+"certificate", certificate)); view.State != api.StateSucceeded {
+	err = errors.Join(err, certificateError, addValue(s, prefix+"certificate", certificate))
+	if view.State == api.StateFailed {
 		return err
 	}
-	partial, signError := client.Sign(ctx, epoch, []byte("upgrade"))
-	info, infoError := client.GetBeaconInfo(ctx, epoch)
-	err = errors.Join(err, signError, infoError, addValue(s, prefix+"signature of the share", partial), addValue(s, prefix+"beacon", info))
-	for number := uint64(1); number <= comparedRoundCount && time.Now().After(view.EpochStart); number++ {
-		roundContext, cancel := context.WithTimeout(ctx, missingRoundTimeout)
-		round, roundError := client.GetBeaconRound(roundContext, epoch, number)
-		if cancel(); roundError != nil {
+	if view.State == api.StateSucceeded {
+		partial, signError := client.Sign(ctx, epoch, []byte("upgrade"))
+		err = errors.Join(err, signError, addValue(s, prefix+"signature of the share", partial))
+	}
+	return errors.Join(err, s.addBeacon(ctx, client, view))
+}
+
+// addBeacon adds the rounds that are old enough to be on disk. Those of a chain-paced epoch must all be.
+func (s *durableState) addBeacon(ctx context.Context, client *api.Client, view api.Epoch) (err error) {
+	lastRound := view.ReleasedRound
+	if lastRound == 0 {
+		info, infoError := client.GetBeaconInfo(ctx, view.Epoch)
+		if infoError != nil {
+			return infoError
+		}
+		err = addValue(s, fmt.Sprintf("epoch %d beacon", view.Epoch), info)
+		lastRound = countSyncedRounds(ctx, client, view, time.Duration(info.Period)*time.Second)
+	}
+	for number := uint64(1); number <= lastRound; number++ {
+		round, roundError := readRound(ctx, client, view.Epoch, number)
+		if roundError != nil {
 			break
 		}
-		err = errors.Join(err, addValue(s, fmt.Sprintf("%sround %d", prefix, number), round))
+		err = errors.Join(err, addValue(s, fmt.Sprintf("epoch %d round %d", view.Epoch, number), round))
 	}
 	return err
+}
+
+func countSyncedRounds(ctx context.Context, client *api.Client, view api.Epoch, period time.Duration) uint64 {
+	if time.Now().Before(view.EpochStart) {
+		return 0
+	}
+	newest, _ := readRound(ctx, client, view.Epoch, 0)
+	return min(newest.Round, uint64(max(comparedRoundCount, (time.Since(view.EpochStart)-roundSyncDelay)/period)))
+}
+
+func readRound(ctx context.Context, client *api.Client, epoch, number uint64) (api.BeaconRound, error) {
+	ctx, cancel := context.WithTimeout(ctx, missingRoundTimeout)
+	defer cancel()
+	return client.GetBeaconRound(ctx, epoch, number)
 }
 
 // checkKeptIn returns an error for each value that later lacks or has changed, and for each older address record.
