@@ -17,20 +17,17 @@ import (
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
-// vectorPath is also read by test/interop, which checks every case with other libraries.
-const vectorPath = "testdata/vectors-v1.json"
-
-var updateVectors = flag.Bool("update", false, "write "+vectorPath+" after adding a case; existing cases must not change")
+var updateVectors = flag.Bool("update", false, "write the vector files after adding a case; existing cases must not change")
 
 type vectorFile struct {
 	ChainID       string              `json:"chain_id"`
 	Announcement  *chain.Announcement `json:"announcement"`
 	Commitments   []chain.Point       `json:"commitments"`
-	Registrations []registrationCase  `json:"registrations"`
+	Registrations []registrationCase  `json:"registrations,omitempty"`
 	Certificates  []certificateCase   `json:"certificates"`
-	Rounds        []roundCase         `json:"rounds"`
-	Aggregations  []aggregationCase   `json:"aggregations"`
-	Evidence      []evidenceCase      `json:"evidence"`
+	Rounds        []roundCase         `json:"rounds,omitempty"`
+	Aggregations  []aggregationCase   `json:"aggregations,omitempty"`
+	Evidence      []evidenceCase      `json:"evidence,omitempty"`
 }
 
 type caseHeader struct {
@@ -92,10 +89,15 @@ func checkResult[Result comparable](t *testing.T, header caseHeader, actual, exp
 
 func TestCasesMatchFrozenVectors(t *testing.T) {
 	f := newFixture(t)
-	actual, err := json.MarshalIndent(vectorFile{
+	compareWithVectors(t, "testdata/vectors-v1.json", vectorFile{
 		chainID, f.announcement, f.commitments,
 		f.buildRegistrationCases(), f.buildCertificateCases(), f.buildRoundCases(), f.buildAggregationCases(), f.buildEvidenceCases(),
-	}, "", "  ")
+	})
+}
+
+// compareWithVectors reads a file that test/interop checks with other libraries.
+func compareWithVectors(t *testing.T, vectorPath string, cases vectorFile) {
+	actual, err := json.MarshalIndent(cases, "", "  ")
 	require.NoError(t, err)
 	actual = append(actual, '\n')
 	if *updateVectors {
@@ -117,9 +119,13 @@ func TestVerifyRegistration(t *testing.T) {
 
 func TestVerifyCertificate(t *testing.T) {
 	f := newFixture(t)
-	for _, c := range f.buildCertificateCases() {
+	checkCertificateCases(t, f.announcement, f.buildCertificateCases())
+}
+
+func checkCertificateCases(t *testing.T, announcement *chain.Announcement, cases []certificateCase) {
+	for _, c := range cases {
 		var outcome chain.Outcome
-		certificate, err := verifier.VerifyCertificate(chainID, f.announcement, c.Data)
+		certificate, err := verifier.VerifyCertificate(chainID, announcement, c.Data)
 		if certificate != nil {
 			outcome = certificate.Outcome
 		}

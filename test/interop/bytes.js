@@ -1,4 +1,5 @@
 // The notation of docs/certificate.md and docs/cryptography.md.
+import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 
 export const fromHex = (text) => Buffer.from(text, "hex");
@@ -11,3 +12,11 @@ export const u64 = (value) => encodeInteger(value, 8);
 /** Concatenates byte arrays and ASCII strings. */
 export const joinBytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
 export const sha256 = (...parts) => createHash("sha256").update(joinBytes(...parts)).digest();
+
+/** Calls decode with a function that reads the next bytes, and requires it to read all of them. */
+export function decodeExactly(bytes, decode) {
+  let offset = 0;
+  const result = decode((length) => bytes.subarray(offset, (offset += length)));
+  assert.equal(offset, bytes.length);
+  return result;
+}

@@ -1,7 +1,7 @@
 // A certificate verifier that follows docs/certificate.md and shares no code with Tuvara.
 import assert from "node:assert/strict";
 import { createPublicKey, verify } from "node:crypto";
-import { fromHex, joinBytes, sha256, toHex, u32, u64 } from "./bytes.js";
+import { decodeExactly, fromHex, joinBytes, sha256, toHex, toInteger, u16, u32, u64 } from "./bytes.js";
 
 /** Returns the group key of a valid success certificate, or null for a valid failure certificate. Throws otherwise. */
 export function verifyCertificate(chainId, announcement, certificate) {
@@ -25,6 +25,8 @@ export function verifyCertificate(chainId, announcement, certificate) {
   };
 
   const { group_key: groupKey, commitments, transcript_hash: transcriptHash } = certificate;
+  const expectsLists = announcement.protocol_version === 2 && certificate.outcome === "success";
+  assert.equal("qualified" in certificate || "disqualified" in certificate, expectsLists, "only a version 2 success has the dealers' lists");
   if (certificate.outcome === "failure") {
     assert.ok(!groupKey && !commitments && !transcriptHash, "failure certificate has success-only fields");
     verifySignatures(faultLimit + 1, "tuvara/abort/v1", []);
@@ -33,9 +35,37 @@ export function verifyCertificate(chainId, announcement, certificate) {
   assert.equal(certificate.outcome, "success");
   assert.equal(commitments.length, threshold, "commitment count differs from the threshold");
   assert.equal(groupKey, commitments[0], "group_key differs from commitments[0]");
-  const digest = sha256("tuvara/result/v1", [0], u32(threshold), ...commitments.map(fromHex), fromHex(transcriptHash));
+  let digest = sha256("tuvara/result/v1", [0], u32(threshold), ...commitments.map(fromHex), fromHex(transcriptHash));
+  if (expectsLists) {
+    const lists = [certificate.qualified, certificate.disqualified];
+    const dealers = lists.flat();
+    assert.ok(lists.every(isAscending) && new Set(dealers).size === dealers.length, "the lists are not ascending and disjoint");
+    assert.ok(dealers.every((index) => members[index - 1]), "a dealer is out of range");
+    assert.ok(certificate.qualified.length > 0 && dealers.length >= members.length - faultLimit, "too few dealers");
+    digest = sha256("tuvara/result/v2", [0], digest, ...lists.flatMap((list) => [list.length, ...list].map(u16)));
+  }
   verifySignatures(members.length - faultLimit, "tuvara/confirmation/v1", digest);
   return groupKey;
+}
+
+const isAscending = (values) => values.slice(1).every((value, index) => value > values[index]);
+
+/** Converts the hex of a certificate's binary form to its JSON form. */
+export function decodeCertificate(data) {
+  return decodeExactly(fromHex(data), (read) => {
+    const readInteger = () => read(2).readUInt16BE();
+    const readList = () => Array.from({ length: readInteger() }, readInteger);
+    const [[format], epoch, id, transcriptHash] = [1, 8, 32, 32].map(read);
+    assert.ok(format === 1 || format === 2, `format version is ${format}`);
+    const [commitmentCount, signatureCount] = [readInteger(), readInteger()];
+    const lists = format === 2 ? { qualified: readList(), disqualified: readList() } : {};
+    const points = Array.from({ length: commitmentCount }, () => toHex(read(48)));
+    const signatures = Array.from({ length: signatureCount }, () => ({ share_index: readInteger(), signature: toHex(read(64)) }));
+    assert.ok(isAscending(signatures.map((entry) => entry.share_index)));
+    assert.ok(points.length > 0 || toInteger(transcriptHash) === 0n);
+    const success = { outcome: "success", group_key: points[0], commitments: points, transcript_hash: toHex(transcriptHash) };
+    return { epoch: Number(toInteger(epoch)), ceremony_id: toHex(id), signatures, ...lists, ...(points.length > 0 ? success : { outcome: "failure" }) };
+  });
 }
 
 /** Node.js uses OpenSSL, which has the same rule as Go. Neither mode of @noble/curves does. */
@@ -51,8 +81,12 @@ export function computeCeremonyId(chainId, announcement, threshold) {
     ...[announcement.ceremony_start, announcement.ceremony_deadline, announcement.epoch_start].map(encodeTime),
     u32(threshold), u32(announcement.members.length),
     ...announcement.members.map((member) => fromHex(member.id + member.encryption_key)),
+    announcement.protocol_version === 2 ? encodePeriod(announcement.beacon_period) : [],
   );
 }
+
+// The tests state periods in seconds only.
+const encodePeriod = (text) => u64(text === "chain" ? 2n ** 64n - 1n : BigInt(/^(\d+)s$/.exec(text)[1]) * 1_000_000_000n);
 
 // Date keeps only milliseconds, so the fraction is parsed separately.
 function encodeTime(text) {

@@ -3,9 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
+import version2Vectors from "../../verifier/testdata/vectors-v2.json" with { type: "json" };
 import vectors from "../../verifier/testdata/vectors-v1.json" with { type: "json" };
-import { fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
-import { computeCeremonyId, verifyCertificate, verifyEd25519 } from "./certificate.js";
+import { decodeExactly, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
+import { computeCeremonyId, decodeCertificate, verifyCertificate, verifyEd25519 } from "./certificate.js";
 import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
 
 const { G1, G2, fields: { Fr } } = bls12_381;
@@ -26,14 +27,6 @@ function isAccepted(check) {
   } catch {
     return false;
   }
-}
-
-/** Calls decode with a function that reads the next bytes, and requires it to read all of them. */
-function decodeExactly(bytes, decode) {
-  let offset = 0;
-  const result = decode((length) => bytes.subarray(offset, (offset += length)));
-  assert.equal(offset, bytes.length);
-  return result;
 }
 
 function decodeVersion1(data, decode) {
@@ -63,17 +56,9 @@ function verifyRegistration({ operator, data }) {
   return { id: toHex(id), encryption_key: toHex(key) };
 }
 
-function verifyBinaryCertificate({ data }) {
-  const certificate = decodeVersion1(data, (read) => {
-    const [epoch, id, transcriptHash, commitmentCount, signatureCount] = [8, 32, 32, 2, 2].map(read);
-    const points = Array.from({ length: commitmentCount.readUInt16BE() }, () => toHex(read(48)));
-    const signatures = Array.from({ length: signatureCount.readUInt16BE() }, () => ({ share_index: read(2).readUInt16BE(), signature: toHex(read(64)) }));
-    assert.ok(signatures.slice(1).every((entry, index) => entry.share_index > signatures[index].share_index));
-    assert.ok(points.length > 0 || isZero(transcriptHash));
-    const success = { outcome: "success", group_key: points[0], commitments: points, transcript_hash: toHex(transcriptHash) };
-    return { epoch: Number(toInteger(epoch)), ceremony_id: toHex(id), signatures, ...(points.length > 0 ? success : { outcome: "failure" }) };
-  });
-  verifyCertificate(chainId, announcement, certificate);
+function verifyBinaryCertificate({ data }, file) {
+  const certificate = decodeCertificate(data);
+  verifyCertificate(chainId, file.announcement, certificate);
   return certificate.outcome;
 }
 
@@ -158,9 +143,10 @@ const checksBySection = {
   registrations: verifyRegistration, certificates: verifyBinaryCertificate, rounds: verifyRound,
   aggregations: aggregatePartials, evidence: verifyEvidence,
 };
-for (const [section, check] of Object.entries(checksBySection)) {
-  test(`the vectors' ${section} have the expected results`, () => {
-    for (const vector of vectors[section]) {
+for (const [file, section] of [...Object.keys(checksBySection).map((name) => [vectors, name]), [version2Vectors, "certificates"]]) {
+  const check = (vector) => checksBySection[section](vector, file);
+  test(`the ${section} of protocol version ${file.announcement.protocol_version ?? 1} have the expected results`, () => {
+    for (const vector of file[section]) {
       if (vector.valid) {
         assert.deepEqual(check(vector), vector.result, vector.name);
       } else {
