@@ -82,6 +82,7 @@ func (n *Node) openGossip() (err error) {
 			OnRecord:        n.handleAddressRecord,
 			OnStandby:       n.handleStandbyChange,
 			IsBusy:          func() bool { return n.pacer.Stats().RunningCount > 0 },
+			IsMember:        func() bool { return n.expectedMeshPeerCount.Load() > 0 },
 		},
 	})
 	if err != nil {

@@ -27,7 +27,7 @@ type Config struct {
 	// scope (loopback, private or public) use that IP as their source.
 	ListenAddress string
 	// AdvertiseAddresses are published to the other validators. The default is ListenAddress, if it names one IP.
-	// "auto" or "auto:PORT" publishes the IP that peers observe, and follows its changes.
+	// "auto" or "auto:PORT" publishes the public IPs at which peers reach the node, and follows their changes.
 	AdvertiseAddresses []string
 	// Seeds are added to those of Network.
 	Seeds []chain.Seed

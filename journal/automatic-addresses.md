@@ -18,3 +18,28 @@ address wrong, until a poll succeeds.
 
 The links of a node whose IP has changed drop packets silently. Waiting 3 s for a pong instead of a whole tick starts the new
 dials 3 to 7 s sooner.
+
+## Publish what a probe proves
+
+Problem: a poll started only on a peer's report, and three exceptions skipped the poll or the probe. In namespaces, commit 1fc052b
+kept a dead address for as long as its old connections lived, published a load balancer's IP or nothing, published a blocked IPv6
+address, and published an IPv6 privacy address. `test/discovery/auto_linux_test.go` fails on it in all of these cases.
+
+A peer could probe only the IP that it observed. A request now names the IP, which gives a validator nothing that its signed record
+did not. One procedure then serves interfaces and winners.
+
+| Option | Result |
+|---|---|
+| One address per family, by the majority of the probers | rejected by calculation: liars are the majority of 8 outbound peers at 8.8% of the nodes, and keep a dead address there |
+| Any address that one peer reaches stays | one liar among 8 peers (96%) keeps the dead address listed, and each move takes two records, the second after an 8 s timeout |
+| The same, but an earlier winner needs all peers once a new one is proven (chosen) | one record per move; liars can only swap two proven addresses |
+
+Wrong guesses that the simulator and the process tests found:
+
+- A withdrawn address stayed a candidate of its search. A liar "reached" it, so it displaced its replacement: 42 records in one test.
+- Letting any proven candidate displace the others would let one liar replace a working address with a blocked interface address.
+- With fewer than three peers of a family, the node dialed another auxiliary link. That closed the previous one, which carried the
+  probe. A node with one seed then never published, in 1 of 2 runs.
+
+The first address now needs a probe too, so a node without inbound ports has no record. `gossip-standby.md` has the consequence.
+The seeds still decide a poll in a new network: behind NAT there is no other source, and the probe follows.

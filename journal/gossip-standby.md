@@ -43,3 +43,19 @@ Versions are no longer times, so `test/discovery` takes publication times from t
 `TestCopiedDiskIsFoundDespiteSlowLookups` failed in 3 of 139 runs under the race detector: the original stood by, and the copy, which nobody could dial,
 stayed active. My first guess was that both had yielded and the copy left standby first. Delaying that did not help (54 of 769 failed). The original
 could also lose the relay's tie-break before the copy had probed. It now defers that tie-break while its own probe reaches itself.
+
+## A spare beside a node without inbound ports
+
+Two processes that nobody can dial met at the relay peer only after two records each, and the lower random nonce yielded. With
+commit 1fc052b on real processes, one run had both active for 41 s, and in the other the spare had not replaced the old process after 2 minutes.
+
+Now every round may be relayed, and a process links to the relay peers from its start until it is known to be reachable. That
+replaced the count of superseded records. It costs three dials per start, and a second round before a record of a dead machine is
+superseded. With one relay peer, a faulty third would defeat one failover in three, so there are three.
+
+- **Without records, nothing says which process is the spare.** `auto` no longer publishes unproven addresses. The nonce now begins
+  with the start time, so the existing tie-break prefers the later process, without a new field.
+- **First guess: a process that has signed a record delays the tie-break,** so that a spare does not yield to an old machine that
+  boots later and is about to yield. It also delayed an old machine by 66 s beside a spare without a record. A contested process now
+  answers relayed challenges as if in standby.
+- One lying prober could end the routine checks for good, by forwarding the probe. All repliers must now reach the process.

@@ -237,7 +237,9 @@ type GossipProbeOptions struct {
 	// The receiver sends padding with the challenge.
 	IsFullSize bool `protobuf:"varint,2,opt,name=is_full_size,json=isFullSize,proto3" json:"is_full_size,omitempty"`
 	// If nobody answers, the receiver sends the challenge on another link of the sender's validator.
-	AllowsRelay   bool `protobuf:"varint,3,opt,name=allows_relay,json=allowsRelay,proto3" json:"allows_relay,omitempty"`
+	AllowsRelay bool `protobuf:"varint,3,opt,name=allows_relay,json=allowsRelay,proto3" json:"allows_relay,omitempty"`
+	// Wire version 3. With port, this IP of 4 or 16 bytes replaces the observed one.
+	Ip            []byte `protobuf:"bytes,4,opt,name=ip,proto3" json:"ip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *GossipProbeOptions) GetAllowsRelay() bool {
 		return x.AllowsRelay
 	}
 	return false
+}
+
+func (x *GossipProbeOptions) GetIp() []byte {
+	if x != nil {
+		return x.Ip
+	}
+	return nil
 }
 
 type GossipLinkStatus struct {
@@ -708,12 +717,13 @@ const file_gossip_proto_rawDesc = "" +
 	"\vobserved_ip\x18\x12 \x01(\fR\n" +
 	"observedIp\x12B\n" +
 	"\rprobe_options\x18\x13 \x01(\v2\x1d.tuvara.v1.GossipProbeOptionsR\fprobeOptions\x12\x18\n" +
-	"\apadding\x18\x14 \x01(\fR\apadding\"m\n" +
+	"\apadding\x18\x14 \x01(\fR\apadding\"}\n" +
 	"\x12GossipProbeOptions\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12 \n" +
 	"\fis_full_size\x18\x02 \x01(\bR\n" +
 	"isFullSize\x12!\n" +
-	"\fallows_relay\x18\x03 \x01(\bR\vallowsRelay\"\x82\x01\n" +
+	"\fallows_relay\x18\x03 \x01(\bR\vallowsRelay\x12\x0e\n" +
+	"\x02ip\x18\x04 \x01(\fR\x02ip\"\x82\x01\n" +
 	"\x10GossipLinkStatus\x12\x19\n" +
 	"\bis_child\x18\x01 \x01(\bR\aisChild\x12\x17\n" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12\x1f\n" +

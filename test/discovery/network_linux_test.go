@@ -1,7 +1,10 @@
+//go:build e2e
+
 package main
 
 import (
 	"context"
+	"flag"
 	"testing"
 	"time"
 
@@ -19,6 +22,8 @@ const (
 	ceremonyTimeout = 2 * time.Minute
 )
 
+var nodeBinary = flag.String("discovery.binary", "", "absolute path of an executable to run in place of this checkout's")
+
 func TestMain(m *testing.M) { localnet.Main(m) }
 
 // localNetwork adds the steps of this package's tests to a network of `tuvara run` processes.
@@ -27,6 +32,7 @@ type localNetwork struct{ *localnet.Network }
 // runLocalNetwork is localnet.Run with short ceremony windows.
 func runLocalNetwork(t *testing.T, options localnet.Options, drive func(context.Context, *localNetwork) error) {
 	t.Helper()
+	options.Binary = *nodeBinary
 	options.Network = chain.Network{DealingWindow: 2 * time.Second, ComplaintWindow: time.Second, BeaconPeriod: getBeaconPeriod(options.NodeCount)}
 	localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error { return drive(ctx, &localNetwork{network}) })
 }

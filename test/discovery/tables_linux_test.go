@@ -22,10 +22,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 )
 
-var (
-	tableSize   = flag.Int("discovery.records", 2000, "number of validators in TestJoinerFetchesFullTable")
-	tableBinary = flag.String("discovery.binary", "", "absolute path of the executable for that test, in place of this checkout's")
-)
+var tableSize = flag.Int("discovery.records", 2000, "number of validators in TestJoinerFetchesFullTable")
 
 // registerStoppedValidators adds count validators to the network file, and stores their records on the disks of holders.
 func (n *localNetwork) registerStoppedValidators(t *testing.T, count int, holders []manifest.Node) {
@@ -51,7 +48,7 @@ func (n *localNetwork) registerStoppedValidators(t *testing.T, count int, holder
 func TestJoinerFetchesFullTable(t *testing.T) {
 	t.Parallel()
 	localnet.RunInNamespaces(t, func() {
-		options := localnet.Options{NodeCount: manifest.SeedCount + 1, StartsStopped: true, Binary: *tableBinary}
+		options := localnet.Options{NodeCount: manifest.SeedCount + 1, StartsStopped: true}
 		runLocalNetwork(t, options, func(ctx context.Context, n *localNetwork) error {
 			seeds, joiner := n.Manifest.SelectSeeds(), n.listNonSeeds()
 			n.registerStoppedValidators(t, *tableSize-len(n.Nodes), seeds)
@@ -66,6 +63,7 @@ func TestJoinerFetchesFullTable(t *testing.T) {
 				require.NoError(t, err)
 				t.Logf("%s disk: full table after %.2f s; %s", disk, fullAt.Sub(startedAt).Seconds(), n.describeUsage(t, joiner[0]))
 			}
+			tables.Since = float64(time.Now().Unix())
 			return tables.Run(ctx, t.Output())
 		})
 	})

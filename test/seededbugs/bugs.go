@@ -79,9 +79,12 @@ var bugs = []bug{
 	{"beacon/extra_signatures_are_free", beaconDirectory + "pending.go", "m.chargePeer(from.Peer, signingCost)", ""},
 	{"beacon/peer_has_no_quota", beaconDirectory + "slots.go", "t[class] >= maxPeerSlots", "false"},
 
-	{"standby/contested_disk_starts_active", detectorFile, "d.isStandby = true\n", "\n"},
+	{"standby/contested_disk_starts_active", detectorFile, "d.isStandby = true\n\t\td.Deadline", "d.Deadline"},
 	{"standby/old_disk_signs_clock_version", detectorFile, "d.signRecord(addresses, 0)", "d.signRecord(addresses, computeClockVersion(now))"},
-	{"standby/isolated_instance_takes_over", detectorFile, "r.replyCount == 0", "false"},
+	{"standby/isolated_instance_takes_over", detectorFile, "r.GetResult().AskedCount == 0", "false"},
+	{"standby/old_machine_ignores_relay", detectorFile, "d.isStandby || d.isContested() || (isLower", "d.isStandby || (!isLower"},
+	{"addresses/unproven_is_published", "internal/protocol/addressvote/attempt.go", "return c.ReachedCount == 0\n", "return false\n"},
+	{"addresses/member_checks_rarely", "internal/protocol/addressvote/tracker.go", "case t.isMember:", "case false:"},
 }
 
 // selectSimulator returns the package of the simulator that runs the bug's file.
@@ -89,7 +92,7 @@ func selectSimulator(seeded bug) string {
 	switch area, _, _ := strings.Cut(seeded.name, "/"); area {
 	case "beacon", "handover":
 		return "./test/sim/beaconsim"
-	case "standby":
+	case "standby", "addresses":
 		return "./test/sim/gossipsim"
 	default:
 		return "./test/sim/ceremonysim"

@@ -2,6 +2,7 @@ package addressvote
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -15,12 +16,24 @@ const (
 	// A poll draws batchSize validators at a time, and maxDrawCount in all.
 	batchSize    = 32
 	maxDrawCount = 256
+	// answerTimeout ends a poll after its last batch.
+	answerTimeout = 3 * time.Second
 )
+
+// Query asks one validator, on a connection of its own, which source IP it observes.
+type Query struct {
+	Search uint64
+	Peer   chain.ValidatorID
+	IsIPv6 bool
+}
 
 // poll counts the reports of one address family.
 type poll struct {
-	id     uint64
-	isIPv6 bool
+	host Host
+	// query has no Peer.
+	query       Query
+	seeds       []chain.ValidatorID
+	trustsSeeds bool
 	// undrawn holds the validators that may still be drawn, in random order.
 	undrawn []chain.ValidatorID
 	drawn   map[chain.ValidatorID]bool
@@ -30,6 +43,60 @@ type poll struct {
 	reports      map[chain.ValidatorID]netip.Addr
 	pendingCount int
 	lastBatchAt  time.Duration
+}
+
+func startPoll(config Config, query Query, trustsSeeds bool) *poll {
+	validators := config.Host.ListValidators()
+	p := &poll{
+		host: config.Host, query: query, seeds: config.Seeds, trustsSeeds: trustsSeeds, faultLimit: (len(validators) - 1) / 3,
+		drawn: map[chain.ValidatorID]bool{}, reports: map[chain.ValidatorID]netip.Addr{},
+	}
+	for _, rank := range config.Random.Perm(len(validators)) {
+		if validators[rank] != config.Self && len(p.undrawn) < maxDrawCount {
+			p.undrawn = append(p.undrawn, validators[rank])
+		}
+	}
+	if trustsSeeds {
+		for _, seed := range p.seeds {
+			p.askValidator(seed)
+		}
+	}
+	return p
+}
+
+func (p *poll) askValidator(peer chain.ValidatorID) {
+	query := p.query
+	query.Peer = peer
+	if _, isAsked := p.reports[peer]; !isAsked && p.host.CanQuery(query) {
+		p.host.StartQuery(query)
+		p.reports[peer] = netip.Addr{}
+		p.pendingCount++
+	}
+}
+
+func (p *poll) addAnswer(peer chain.ValidatorID, ip netip.Addr) {
+	p.pendingCount--
+	p.reports[peer] = ip
+}
+
+// sendQueries draws the next batch of an undecided poll, and further ones while none of their validators can be asked.
+func (p *poll) sendQueries(now time.Duration) {
+	if _, hasWinner := p.findWinner(now); hasWinner {
+		return
+	}
+	for isDue := true; isDue && len(p.undrawn) > 0; isDue = p.pendingCount == 0 {
+		batch := p.undrawn[:min(len(p.undrawn), batchSize)]
+		p.undrawn = p.undrawn[len(batch):]
+		for _, peer := range batch {
+			p.drawn[peer] = true
+			p.askValidator(peer)
+		}
+		p.lastBatchAt = now
+	}
+}
+
+func (p *poll) isExhausted(now time.Duration) bool {
+	return len(p.undrawn) == 0 && (p.pendingCount == 0 || now-p.lastBatchAt >= answerTimeout)
 }
 
 // findLeader returns the IP with the most reports among the voters, that count, and the count of their answers.
@@ -50,8 +117,17 @@ func (p *poll) findLeader(isVoter func(chain.ValidatorID) bool) (leader netip.Ad
 }
 
 // findWinner returns the IP that the malicious validators alone cannot have elected, and that has most of the answers
-// however the pending ones turn out.
-func (p *poll) findWinner() (netip.Addr, bool) {
+// however the pending ones turn out. A new network has no such IP, because no validator has a record yet. There, a poll
+// that trusts the seeds ends with their majority, or with that of all answers if this node is the only seed.
+func (p *poll) findWinner(now time.Duration) (netip.Addr, bool) {
+	pendingCount := p.pendingCount
+	if p.isExhausted(now) {
+		pendingCount = 0
+	}
 	leader, voteCount, answerCount := p.findLeader(func(voter chain.ValidatorID) bool { return p.drawn[voter] })
-	return leader, 2*voteCount-len(p.drawn) >= requiredLead || (voteCount > p.faultLimit && 2*voteCount > answerCount+p.pendingCount)
+	if 2*voteCount-len(p.drawn) >= requiredLead || (voteCount > p.faultLimit && 2*voteCount > answerCount+pendingCount) {
+		return leader, true
+	}
+	leader, voteCount, answerCount = p.findLeader(func(voter chain.ValidatorID) bool { return len(p.seeds) == 0 || slices.Contains(p.seeds, voter) })
+	return leader, p.trustsSeeds && p.isExhausted(now) && 2*voteCount > answerCount
 }

@@ -1,6 +1,10 @@
 package gossip
 
-import "time"
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
+)
 
 // Links.
 const (
@@ -10,6 +14,8 @@ const (
 	// maxAuxiliaryLinks bounds the outbound links to seeds and to peers that were unreachable.
 	maxAuxiliaryLinks = 1
 	maxInboundLinks   = 23
+	// relayPeerCount links lead to the peers at which the processes of a validator meet. They use free inbound slots.
+	relayPeerCount = 3
 	// MaxLinkCount bounds the open gossip connections of a node.
 	MaxLinkCount = randomLinkCount + 1 + maxAuxiliaryLinks + maxInboundLinks
 	// maxInboundLinksPerPeer is 2, so that two instances of one identity do not evict each other in a loop.
@@ -117,9 +123,11 @@ const (
 
 // Probes.
 const (
-	// maxProbesPerLink covers a standby round, a routine check, a reachability check and a new address at once. A probe
-	// ends with its link, so no pool is shared between validators.
-	maxProbesPerLink = 4
+	// maxProbesPerLink covers a standby round, a routine check, a reachability check and all candidate addresses at once.
+	// A probe ends with its link, so no pool is shared between validators.
+	maxProbesPerLink = 3 + addressvote.MaxCandidateCount
+	// probeIPWireVersion is the first version in which a request can name the IP.
+	probeIPWireVersion = 3
 	// paddingSize makes a frame exceed the payload of a 1,500-byte packet.
 	paddingSize = 1500
 )

@@ -44,13 +44,9 @@ func DecodeMessage(payload []byte) (*Message, error) {
 			d.setError(fmt.Errorf("gossip field probe_options.port is %d, limit %d", options.Port, math.MaxUint16))
 		}
 		message.ProbeRequest = standby.Request{Challenge: frame.ProbeRequest, Port: uint16(options.Port), IsFullSize: options.IsFullSize, AllowsRelay: options.AllowsRelay}
+		message.ProbeRequest.IP = d.decodeIP("probe_options.ip", options.Ip)
 	}
-	if len(frame.ObservedIp) > 0 {
-		ip, isValid := netip.AddrFromSlice(frame.ObservedIp)
-		if message.ObservedIP = ip.Unmap(); !isValid {
-			d.setError(fmt.Errorf("gossip field observed_ip has %d bytes, expected 4 or 16", len(frame.ObservedIp)))
-		}
-	}
+	message.ObservedIP = d.decodeIP("observed_ip", frame.ObservedIp)
 	if proof := frame.Proof; proof != nil {
 		message.Proof = &standby.Proof{Challenge: proof.Challenge, IsRelayed: proof.IsRelayed, IsInconclusive: proof.IsInconclusive}
 		d.copyBytes("proof.nonce", message.Proof.Nonce[:], proof.Nonce)
@@ -82,9 +78,18 @@ func (d *decoder) checkCount(field string, count, limit int) {
 }
 
 func (d *decoder) copyBytes(field string, destination, source []byte) {
-	if copy(destination, source); len(source) != len(destination) {
+	copy(destination, source)
+	if len(source) != len(destination) {
 		d.setError(fmt.Errorf("gossip field %s has %d bytes, expected %d", field, len(source), len(destination)))
 	}
+}
+
+func (d *decoder) decodeIP(field string, encoded []byte) netip.Addr {
+	ip, isValid := netip.AddrFromSlice(encoded)
+	if !isValid && len(encoded) > 0 {
+		d.setError(fmt.Errorf("gossip field %s has %d bytes, expected 4 or 16", field, len(encoded)))
+	}
+	return ip.Unmap()
 }
 
 func (d *decoder) decodeRecords(records []*wire.GossipRecord) (entries []*addresstable.Entry) {

@@ -18,6 +18,7 @@ const (
 	purposeParent
 	purposeSeed
 	purposeRedial
+	purposeRelay
 )
 
 type pendingDial struct {
@@ -46,6 +47,8 @@ type dialer struct {
 	// redialQueue holds the last peers whose dial or link failed, oldest first. Both sides of a long partition refill
 	// their links internally, so these redials are what joins them again. An eviction adds random peers.
 	redialQueue []chain.ValidatorID
+	// Each of relayPeers is dialed once per tick, as soon as its record is known. undialedRelayPeers wait for that.
+	relayPeers, undialedRelayPeers []chain.ValidatorID
 }
 
 func (d *dialer) initialize() {
@@ -131,6 +134,33 @@ func (d *dialer) closeSurplusLinks() {
 	d.closeOldestLinks(randomLinkCount, purposeRandom)
 	d.closeOldestLinks(maxAuxiliaryLinks, purposeSeed, purposeRedial)
 	d.closeOldestLinks(0, purposeParent)
+	for _, l := range d.links.listOutboundLinks(purposeRelay) {
+		switch {
+		case len(d.table.Registry()) <= assignedPeerCount && len(d.links.listOutboundLinks(purposeRandom)) < randomLinkCount:
+			l.purpose = purposeRandom // a small network has few other peers
+		case !slices.Contains(d.relayPeers, l.Peer):
+			d.links.closeLink(l)
+		}
+	}
+	d.closeOldestLinks(maxInboundLinks-d.links.countLinks(func(l *link) bool { return !l.IsOutbound }), purposeRelay)
+}
+
+func (d *dialer) setRelayPeers(peers []chain.ValidatorID) {
+	if !slices.Equal(peers, d.relayPeers) {
+		d.relayPeers = peers
+		d.undialedRelayPeers = peers
+		d.closeSurplusLinks()
+	}
+}
+
+func (d *dialer) dialRelayPeers() {
+	for _, peer := range takeValue(&d.undialedRelayPeers) {
+		if d.table.Get(peer) == nil {
+			d.undialedRelayPeers = append(d.undialedRelayPeers, peer)
+		} else if d.canDial(peer) {
+			d.startDial(peer, purposeRelay)
+		}
+	}
 }
 
 func (d *dialer) closeOldestLinks(keptCount int, purposes ...dialPurpose) {
@@ -274,6 +304,7 @@ func (d *dialer) queueRedial(peer chain.ValidatorID, purpose dialPurpose) {
 
 // runTick dials the oldest queued peer. A failure appends the peer again.
 func (d *dialer) runTick() {
+	d.undialedRelayPeers = d.relayPeers
 	if !d.needsLinks() || len(d.redialQueue) == 0 {
 		d.failureCount = 0
 	}

@@ -64,7 +64,7 @@ func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 	frame.ObservedIp = message.ObservedIP.AsSlice()
 	frame.Topic, frame.TopicPayload = uint32(message.Topic), message.TopicPayload
 	if request := message.ProbeRequest; request != (standby.Request{Challenge: request.Challenge}) {
-		frame.ProbeOptions = &wire.GossipProbeOptions{Port: uint32(request.Port), IsFullSize: request.IsFullSize, AllowsRelay: request.AllowsRelay}
+		frame.ProbeOptions = &wire.GossipProbeOptions{Ip: request.IP.AsSlice(), Port: uint32(request.Port), IsFullSize: request.IsFullSize, AllowsRelay: request.AllowsRelay}
 	}
 	if message.IsPadded {
 		frame.Padding = make([]byte, paddingSize)

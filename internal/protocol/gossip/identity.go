@@ -1,10 +1,10 @@
 package gossip
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
@@ -24,12 +24,11 @@ type identity struct {
 	records   *recordFilter
 	committer *committer
 
-	effects                IdentityEffects // of the current step
-	allowPrivateAddresses  bool
-	detector               *standby.Detector
-	vote                   *addressvote.Vote // nil unless the node follows its IP
-	isCheckingReachability bool
-	nextFamilyDialAt       time.Duration
+	effects               IdentityEffects // of the current step
+	allowPrivateAddresses bool
+	detector              *standby.Detector
+	tracker               *addressvote.Tracker // nil unless the node follows its IP
+	reachability          *standby.Check       // nil unless one is running
 }
 
 func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (err error) {
@@ -40,9 +39,9 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 			return err
 		}
 	} else {
-		i.vote = addressvote.New(addressvote.Config{
+		i.tracker = addressvote.NewTracker(addressvote.Config{
 			Self: i.self, Seeds: seeds, Port: config.Advertise.AutoPort, AllowPrivateAddresses: i.allowPrivateAddresses,
-			IsLocalIP: config.IsLocalIP, Random: i.random, Host: i,
+			ListInterfaceIPs: config.ListInterfaceIPs, Random: i.random, Host: i,
 		})
 		if config.StoredOwn != nil {
 			addresses = config.StoredOwn.Addresses
@@ -51,6 +50,7 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 	i.detector, err = standby.NewDetector(i.clock.instant, standby.Config{
 		Key: config.Key, Nonce: config.Nonce, Rules: config.Rules, Random: i.random, Host: i, Addresses: addresses, OwnRecord: config.StoredOwn,
 	})
+	i.selectRelayPeers()
 	return err
 }
 
@@ -58,33 +58,43 @@ func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) 
 
 func (i *identity) runTimers() {
 	if i.detector.Deadline.Expire(i.clock.now) {
+		i.selectRelayPeers()
 		i.detector.Advance(i.clock.instant)
 	}
-	if i.vote != nil && i.vote.Deadline.Expire(i.clock.now) {
-		i.vote.Advance(i.clock.now)
+	if i.reachability != nil && i.reachability.IsFinished {
+		result := takeValue(&i.reachability).GetResult()
+		i.effects.Reachability = &result
+	}
+	if i.tracker != nil && i.tracker.Deadline.Expire(i.clock.now) {
+		i.tracker.Advance(i.clock.now)
 	}
 }
 
-// runTick keeps an outbound link in the family of each automatic address, since only such a link reports its change.
 func (i *identity) runTick() {
+	i.selectRelayPeers()
 	i.detector.HandleTick(i.clock.instant)
-	if i.vote == nil || i.clock.now < i.nextFamilyDialAt {
-		return
-	}
-	published, _ := i.GetPublished()
-	for _, address := range published {
-		endpoint, err := netip.ParseAddrPort(address)
-		if isIPv6 := endpoint.Addr().Is6(); err == nil && !i.links.hasLink(func(l *link) bool { return l.IsOutbound && l.RemoteIP.Is6() == isIPv6 }) {
-			i.nextFamilyDialAt = i.clock.now + familyDialInterval
-			i.dialInFamily(isIPv6)
+}
+
+// selectRelayPeers derives them from the hash of the highest own record, which no other validator controls, or else
+// from the validator's ID. A process of wire version 2 selects only the first.
+func (i *identity) selectRelayPeers() {
+	var peers []chain.ValidatorID
+	if i.detector.NeedsRelayPeers(i.clock.instant) {
+		registry := i.table.Registry()
+		hash := cmp.Or(i.GetHighestRecord().Stamp().HashPrefix, addresstable.Key(i.self))
+		for offset := 0; offset < len(registry) && len(peers) < relayPeerCount; offset++ {
+			if peer := registry[(hash+uint64(offset))%uint64(len(registry))]; peer != i.self {
+				peers = append(peers, peer)
+			}
 		}
 	}
+	i.dialer.setRelayPeers(peers)
 }
 
 func (i *identity) getNextDeadline() timing.Deadline {
 	next := i.detector.Deadline
-	if i.vote != nil && i.vote.Deadline.IsArmed() {
-		next.ArmBy(i.vote.Deadline.GetTime())
+	if i.tracker != nil && i.tracker.Deadline.IsArmed() {
+		next.ArmBy(i.tracker.Deadline.GetTime())
 	}
 	return next
 }
@@ -101,30 +111,35 @@ func (i *identity) sendGreeting(l *link) {
 func (i *identity) receiveMessage(l *link, message *Message) {
 	if message.Challenge != 0 {
 		reply := i.links.composeMessage(l)
-		reply.Proof = i.detector.SignProof(message.Challenge)
+		reply.Proof = i.detector.SignProof(message.Challenge, !message.IsClosing)
 		reply.IsPadded = message.IsPadded
 		l.cost += signatureCost
+		if !message.IsClosing {
+			i.detector.HandleRelayedChallenge(i.clock.instant)
+		}
 	}
 	if message.Proof != nil {
 		i.detector.HandleProof(l.Peer, message.Proof)
 		l.cost += 2 * signatureCost
 	}
-	// A report in another family than the link's is false, or the address of a translator that accepts no connections.
-	if ip := message.ObservedIP; i.vote != nil && ip.BitLen() == l.RemoteIP.BitLen() && !l.reportedIP.IsValid() {
+	if ip := message.ObservedIP; i.tracker != nil && ip.IsValid() && !l.reportedIP.IsValid() {
 		l.reportedIP = ip
-		i.vote.HandleReport(i.clock.now, ip, l.IsOutbound)
+		if ip.Is6() != l.RemoteIP.Is6() {
+			ip = netip.Addr{} // it is false, or the address of a translator that accepts no connections
+		}
+		i.tracker.HandleReport(i.clock.now, ip, l.IsOutbound)
 	}
 }
 
 func (i *identity) overrideAddresses(addresses []string) error {
-	err := i.publishAddresses(addresses)
+	err := i.Publish(addresses)
 	if err == nil {
-		i.vote = nil
+		i.tracker = nil
 	}
 	return err
 }
 
-func (i *identity) publishAddresses(addresses []string) error {
+func (i *identity) Publish(addresses []string) error {
 	normalized, err := addresstable.NormalizeAddresses(addresses, i.allowPrivateAddresses)
 	if err != nil {
 		return err
@@ -137,14 +152,9 @@ func (i *identity) checkReachability() {
 		i.effects.Reachability = &standby.Result{}
 		return
 	}
-	if i.isCheckingReachability {
-		return
+	if i.reachability == nil {
+		i.reachability = i.detector.StartCheck(i.clock.instant, standby.Request{IsFullSize: true}, i.DrawPeers(standby.PeerCount))
 	}
-	i.isCheckingReachability = true
-	i.detector.StartCheck(i.clock.instant, standby.Request{IsFullSize: true}, i.DrawPeers(standby.PeerCount), func(result standby.Result) {
-		i.effects.Reachability = &result
-		i.isCheckingReachability = false
-	})
 }
 
 // drawPeers prefers peers that this node chose, since malicious validators can hold most inbound links. The first one
@@ -177,21 +187,15 @@ func (i *identity) HasInboundLink() bool {
 	return i.links.hasLink(func(l *link) bool { return !l.IsOutbound && !l.isUnresponsive })
 }
 
-// LinkRendezvous dials the peer as a random link: the hash of an own record selects it, which no other validator controls.
-func (i *identity) LinkRendezvous() (chain.ValidatorID, bool) {
-	registry := i.table.Registry()
-	if len(registry) == 0 {
-		return chain.ValidatorID{}, false
-	}
-	peer := registry[i.GetHighestRecord().Stamp().HashPrefix%uint64(len(registry))]
-	if i.table.Get(peer) != nil && i.dialer.canDial(peer) {
-		i.dialer.startDial(peer, purposeRandom)
-	}
-	return peer, i.links.findResponsiveLink(peer) != nil
+func (i *identity) ListRelayPeers() []chain.ValidatorID {
+	return slices.DeleteFunc(slices.Clone(i.dialer.relayPeers), func(peer chain.ValidatorID) bool { return i.links.findResponsiveLink(peer) == nil })
 }
 
 func (i *identity) SendRequest(peer chain.ValidatorID, request standby.Request) {
 	l := i.links.findResponsiveLink(peer)
+	if l.WireVersion < probeIPWireVersion {
+		request.IP = netip.Addr{}
+	}
 	if l.outgoing != nil && l.outgoing.ProbeRequest.Challenge != 0 {
 		l.outgoing = nil // a message holds one request
 	}
@@ -223,39 +227,58 @@ func (i *identity) listFamilyAddresses(peer chain.ValidatorID, isIPv6 bool) []st
 	})
 }
 
-func (i *identity) StartQuery(query addressvote.Query) bool {
-	addresses := i.listFamilyAddresses(query.Peer, query.IsIPv6)
-	if len(addresses) > 0 {
-		i.effects.AddressQueries = append(i.effects.AddressQueries, AddressQuery{Dial: Dial{Peer: query.Peer, Addresses: addresses}, Query: query})
-	}
-	return len(addresses) > 0
+func (i *identity) CanQuery(query addressvote.Query) bool {
+	return len(i.listFamilyAddresses(query.Peer, query.IsIPv6)) > 0
 }
 
-// StartProbe asks peers that observe the endpoint's IP, because a peer dials no other. If too few tried and
-// none succeeded, it links to one more for the next attempt.
-func (i *identity) StartProbe(endpoint netip.AddrPort, report func(isReached bool)) {
-	peers := i.drawPeers(standby.PeerCount, func(l *link) bool { return l.reportedIP == endpoint.Addr() })
-	i.detector.StartCheck(i.clock.instant, standby.Request{Port: endpoint.Port()}, peers, func(result standby.Result) {
-		if report(result.ReachedCount > 0); result.ReachedCount == 0 && result.AskedCount < standby.PeerCount {
-			i.dialInFamily(endpoint.Addr().Is6())
-		}
+func (i *identity) StartQuery(query addressvote.Query) {
+	dial := Dial{Peer: query.Peer, Addresses: i.listFamilyAddresses(query.Peer, query.IsIPv6)}
+	i.effects.AddressQueries = append(i.effects.AddressQueries, AddressQuery{Dial: dial, Query: query})
+}
+
+// hasFamily reports whether the link or the peer's addresses show that the peer has an address family.
+func (i *identity) hasFamily(l *link, isIPv6 bool) bool {
+	return l.RemoteIP.Is6() == isIPv6 || slices.ContainsFunc(i.dialer.listAddresses(l.Peer), func(address string) bool {
+		endpoint, err := netip.ParseAddrPort(address)
+		return err == nil && endpoint.Addr().Is6() == isIPv6
 	})
+}
+
+// StartProbe prefers peers that are known to have the endpoint's family. Without any, it links to one for the
+// next attempt. A peer of wire version 2 dials only the IP that it observes.
+func (i *identity) StartProbe(endpoint netip.AddrPort, peerCount int) func() addressvote.ProbeResult {
+	ip := endpoint.Addr()
+	canAsk := func(l *link) bool { return l.WireVersion >= probeIPWireVersion || l.reportedIP == ip }
+	capable := i.drawPeers(peerCount, func(l *link) bool { return canAsk(l) && i.hasFamily(l, ip.Is6()) })
+	others := i.drawPeers(peerCount-len(capable), func(l *link) bool { return canAsk(l) && !i.hasFamily(l, ip.Is6()) })
+	if len(capable) == 0 {
+		i.dialInFamily(ip.Is6())
+	}
+	check := i.detector.StartCheck(i.clock.instant, standby.Request{IP: ip, Port: endpoint.Port(), IsFullSize: true}, slices.Concat(capable, others))
+	return func() addressvote.ProbeResult {
+		result := addressvote.ProbeResult{AskedCount: len(check.ReachedBy), ReachedCount: len(check.ReachedBy), IsFinished: check.IsFinished}
+		for _, peer := range capable {
+			if !slices.Contains(check.ReachedBy, peer) {
+				result.AskedCount++
+			}
+			if slices.Contains(check.FailedBy, peer) {
+				result.FailedCount++
+			}
+		}
+		return result
+	}
 }
 
 // dialInFamily opens an auxiliary link, because all other links may use the other address family.
 func (i *identity) dialInFamily(isIPv6 bool) {
 	candidate := drawRecord(i.table, i.random, 0, len(i.table.Registry()), func(entry *addresstable.Entry) bool {
+		// A second link would close the seed's link with its probes. Only an older peer needs one, to observe the IP.
+		if l := i.links.findResponsiveLink(entry.Validator); l != nil && l.WireVersion >= probeIPWireVersion {
+			return false
+		}
 		return i.dialer.hasDialSlot(entry.Validator) && len(i.listFamilyAddresses(entry.Validator, isIPv6)) > 0
 	})
 	if candidate != nil {
 		i.dialer.startDialAt(candidate.Validator, i.listFamilyAddresses(candidate.Validator, isIPv6), purposeRedial)
 	}
-}
-
-// Publish does nothing if the operator has published addresses while the vote's probe was running.
-func (i *identity) Publish(addresses []string) error {
-	if i.vote == nil {
-		return nil
-	}
-	return i.publishAddresses(addresses)
 }

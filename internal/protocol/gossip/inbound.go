@@ -41,7 +41,7 @@ func (p *inboundPolicy) admitLink(opened *link) {
 	case len(fromPeer) > maxInboundLinksPerPeer:
 		// The oldest stays, so that one of many instances keeps a link for a whole probe round.
 		p.links.closeLink(fromPeer[len(fromPeer)-2])
-	case len(inbound) > maxInboundLinks:
+	case len(inbound)+len(p.links.listOutboundLinks(purposeRelay)) > maxInboundLinks:
 		evicted := p.selectEvictedLink(opened, inbound)
 		p.sendReferrals(evicted)
 		p.links.closeLink(evicted)

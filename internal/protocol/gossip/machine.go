@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
@@ -20,9 +21,9 @@ type MachineConfig struct {
 	Rules     addresstable.Rules
 	Seeds     []chain.Seed
 	Advertise Advertisement
-	// IsLocalIP reports whether a network interface of this machine has the IP.
-	IsLocalIP func(netip.Addr) bool
-	Registry  addresstable.Registry
+	// ListInterfaceIPs is called only with Advertise.AutoPort.
+	ListInterfaceIPs func() []addressvote.InterfaceIP
+	Registry         addresstable.Registry
 	// Stored holds the entries of all earlier commits, in any order. They are not verified again.
 	Stored []*addresstable.Entry
 	// StoredOwn is the last Commit.Own, if any.
@@ -134,6 +135,7 @@ func (m *Machine) FinishStep() Output {
 			task.run()
 		}
 	}
+	m.dialer.dialRelayPeers()
 	m.tree.sendStatusChanges()
 	next := m.identity.getNextDeadline()
 	for _, task := range m.timerTasks {
@@ -215,6 +217,21 @@ func (m *Machine) SetBusy(isBusy bool) {
 		m.committer.setBusy(m.tree.isBusy)
 		m.dialer.resumeDialing()
 	}
+}
+
+// SetMember tells whether the node is a member of an announced or active committee, and so checks its addresses more often.
+func (m *Machine) SetMember(isMember bool) {
+	if tracker := m.identity.tracker; tracker != nil {
+		tracker.SetMember(m.clock.now, isMember)
+	}
+}
+
+// GetAutoStatus returns false unless the node finds its addresses itself.
+func (m *Machine) GetAutoStatus() (addressvote.Status, bool) {
+	if tracker := m.identity.tracker; tracker != nil {
+		return tracker.GetStatus(), true
+	}
+	return addressvote.Status{}, false
 }
 
 // SetLag tells how late the timers of this process run.
@@ -311,8 +328,8 @@ func (m *Machine) HandleSelfProbeResult(probe SelfProbe, result standby.DirectRe
 
 // HandleAddressAnswer ends query. ip is the zero value if the validator reported none.
 func (m *Machine) HandleAddressAnswer(query AddressQuery, ip netip.Addr) {
-	if vote := m.identity.vote; vote != nil {
-		vote.HandleAnswer(query.Query, ip)
+	if tracker := m.identity.tracker; tracker != nil {
+		tracker.HandleAnswer(query.Query, ip)
 	}
 }
 
@@ -322,7 +339,7 @@ func (m *Machine) HandleCommitted() {
 	m.output.Visible = append(m.output.Visible, visible...)
 	if own != nil && own.Supersedes(m.records.getHighestRecord(m.self)) {
 		m.records.admitChange(change{entry: own})
-		if m.identity.vote != nil {
+		if m.identity.tracker != nil {
 			m.syncer.pingAllLinks() // finds the links that broke when the IP changed
 		}
 	}

@@ -1,13 +1,14 @@
 package gossip
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 )
 
-// probeServer runs the probes that peers request. A peer can direct one only at its own signed addresses, which any
-// node may dial anyway, or at the IP that it connects from.
+// probeServer runs the probes that peers request. A peer can direct one at any address that it could also publish in
+// its record, which any node may dial. A probe sends only a handshake, unless the peer's own identity answers.
 type probeServer struct {
 	links   *linkSet
 	records *recordFilter
@@ -43,10 +44,11 @@ func (s *probeServer) receiveMessage(l *link, message *Message) {
 func (s *probeServer) startProbe(requester *link, request standby.Request) {
 	probe := Probe{Dial: Dial{Peer: requester.Peer}, Request: request, Requester: requester.ID}
 	if request.Port != 0 {
-		probe.Addresses = []string{netip.AddrPortFrom(requester.RemoteIP, request.Port).String()}
+		probe.Addresses = []string{netip.AddrPortFrom(cmp.Or(request.IP, requester.RemoteIP), request.Port).String()}
 	} else if record := s.records.getHighestRecord(requester.Peer); record != nil {
 		probe.Addresses = record.Addresses
 	} else {
+		s.sendResult(requester, probe, nil)
 		return
 	}
 	requester.probeCount++
@@ -55,11 +57,13 @@ func (s *probeServer) startProbe(requester *link, request standby.Request) {
 }
 
 func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
-	requester := s.links.findLink(probe.Requester)
-	if requester == nil {
-		return
+	if requester := s.links.findLink(probe.Requester); requester != nil {
+		requester.probeCount--
+		s.sendResult(requester, probe, proof)
 	}
-	requester.probeCount--
+}
+
+func (s *probeServer) sendResult(requester *link, probe Probe, proof *standby.Proof) {
 	other := s.links.findNewestLink(func(l *link) bool { return l.Peer == probe.Peer && l.Nonce != requester.Nonce && !l.isUnresponsive })
 	switch {
 	case proof != nil && !proof.IsInconclusive:

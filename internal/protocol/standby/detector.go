@@ -33,14 +33,14 @@ const (
 	PeerCount = 3
 
 	roundInterval = 4 * time.Second
-	// failoverRoundCount consecutive rounds without another active process end standby. It is above 1, so that a quick
-	// restart of the active process causes no failover.
+	// failoverRoundCount consecutive rounds without another active process let this one supersede its record. It is above 1,
+	// so that a quick restart causes no failover, and so that both processes have time to link to the relay peers.
 	failoverRoundCount = 2
 	// sharedFailoverRoundCount applies where both processes have answered at one name, so that a round can miss the
 	// active one by chance.
 	sharedFailoverRoundCount = 6
 	// inconclusiveTimeout bounds the time for which inconclusive rounds delay a failover: the name servers may have
-	// stopped with the active process. A live one has by then run a routine check and linked to the rendezvous peer.
+	// stopped with the active process. A live one has by then run a routine check and linked to the relay peers.
 	inconclusiveTimeout = 2 * time.Minute
 	// firstAddressTimeout is the time for which a process without an own record may be active beside another one.
 	firstAddressTimeout = time.Minute
@@ -51,8 +51,8 @@ const (
 
 	initialSupersedeBackoff = 2 * time.Second
 	maxSupersedeBackoff     = 10 * time.Minute
-	// relaySupersedeCount superseded records in a row indicate two processes that nobody can dial.
-	relaySupersedeCount = 2
+	// relayLinkDuration is the time for which a process stays linked to the relay peers after a sign of another process.
+	relayLinkDuration = 2 * time.Minute
 )
 
 var (
@@ -73,8 +73,9 @@ type Host interface {
 	HasInboundLink() bool
 	// DrawPeers returns up to count linked peers.
 	DrawPeers(count int) []chain.ValidatorID
-	// LinkRendezvous returns the peer that every holder of the highest record selects, or dials it and returns false.
-	LinkRendezvous() (chain.ValidatorID, bool)
+	// ListRelayPeers returns the linked ones of the peers that every holder of the highest record selects. The host
+	// dials them while [Detector.NeedsRelayPeers] is true.
+	ListRelayPeers() []chain.ValidatorID
 	SendRequest(peer chain.ValidatorID, request Request)
 	StartDirectProbe(challenge uint64, address string)
 }
@@ -106,7 +107,8 @@ type Detector struct {
 	isDuplicateSuspected bool
 	// isAddressShared means that peers have reached both this and another process in one round.
 	isAddressShared bool
-	// isCheckedWithoutInboundLink means that a routine check has reached this process since its last inbound link closed.
+	// isCheckedWithoutInboundLink means that all peers of a routine check have reached this process since its last inbound
+	// link closed.
 	isCheckedWithoutInboundLink bool
 	// isInconclusive means that the last round did not show which process runs at the addresses.
 	isInconclusive bool
@@ -114,13 +116,15 @@ type Detector struct {
 	inconclusiveUntil time.Duration
 	// tieBreakAt is 0, or the end of the last tieBreakDelay.
 	tieBreakAt time.Duration
+	// relayLinksUntil is the end of the last relayLinkDuration.
+	relayLinksUntil time.Duration
 
-	rounds          []*round
-	decidingRound   *round // one of rounds, or nil
-	emptyRoundCount int
-	supersedeCount  int
+	rounds                      []*round
+	decidingRound, routineRound *round // each is one of rounds, or nil
+	emptyRoundCount             int
+	supersedeCount              int
 
-	nextRoundAt, nextSupersedeAt, nextRoutineCheckAt time.Duration
+	nextRoundAt, nextSupersedeAt, nextRoutineCheckAt, nextRelayedCheckAt time.Duration
 }
 
 // NewDetector returns a detector in standby if the stored record is contested. Otherwise it publishes config.Addresses.
@@ -132,7 +136,7 @@ func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	} else if len(d.addresses) > 0 {
 		return d, d.Publish(now, d.addresses)
 	} else {
-		d.nextRoutineCheckAt = now.Monotonic + firstAddressTimeout
+		d.nextRoundAt = now.Monotonic + firstAddressTimeout
 	}
 	return d, nil
 }
@@ -151,6 +155,8 @@ func (d *Detector) Publish(now timing.Instant, addresses []string) error {
 	case d.isContested() && d.config.Host.GetHighestRecord().Version < addresstable.MaxVersion:
 		return ErrContested
 	case d.own == nil:
+		d.nextRoundAt = now.Monotonic
+		d.isDuplicateSuspected = false
 		return d.signRecord(addresses, computeClockVersion(now))
 	case slices.Equal(d.own.Addresses, addresses):
 		return nil
@@ -159,7 +165,11 @@ func (d *Detector) Publish(now timing.Instant, addresses []string) error {
 }
 
 // HandleRecordChange must follow each change of [Host.GetHighestRecord].
-func (d *Detector) HandleRecordChange() { d.Deadline.ArmBy(0) }
+func (d *Detector) HandleRecordChange() {
+	d.emptyRoundCount = 0
+	d.isDuplicateSuspected = d.isDuplicateSuspected || d.own == nil
+	d.Deadline.ArmBy(0)
+}
 
 // HandleTick must be called every few seconds. It looks for a process that runs from a copy of this disk, and so
 // contests no record. An inbound link shows that this process answers at its IP, but a name can move at any time.
@@ -169,19 +179,31 @@ func (d *Detector) HandleTick(now timing.Instant) {
 		d.isCheckedWithoutInboundLink = false
 		d.expireSupersedeCount(now)
 	}
-	if d.needsRelay() {
-		host.LinkRendezvous()
-	}
-	if d.needsDecision() || now.Monotonic < d.nextRoutineCheckAt {
-		return
-	}
-	if d.own == nil { // without a record of this process, no other one can find it
-		d.nextRoutineCheckAt, d.isDuplicateSuspected = now.Monotonic+routineCheckInterval, true
-		d.Deadline.ArmBy(now.Monotonic)
-	} else if (!host.HasInboundLink() && !d.isCheckedWithoutInboundLink) || slices.ContainsFunc(d.own.Addresses, isName) {
+	isDue := now.Monotonic >= d.nextRoutineCheckAt && !d.isStandby && !d.isContested()
+	if isDue && (!d.isKnownReachable() || slices.ContainsFunc(d.addresses, isName)) {
 		d.nextRoutineCheckAt = now.Monotonic + routineCheckInterval
-		d.StartCheck(now, Request{}, host.DrawPeers(1), func(result Result) { d.isCheckedWithoutInboundLink = result.ReachedCount > 0 })
+		d.routineRound = d.startRelayedRound(now, 1)
 	}
+}
+
+// HandleRelayedChallenge must follow a challenge on a link, which another process has probably caused. Any peer can send
+// one, so it starts at most one round per routineCheckInterval.
+func (d *Detector) HandleRelayedChallenge(now timing.Instant) {
+	d.relayLinksUntil = now.Monotonic + relayLinkDuration
+	if now.Monotonic >= d.nextRelayedCheckAt {
+		d.nextRelayedCheckAt = now.Monotonic + routineCheckInterval
+		d.isDuplicateSuspected = true
+		d.Deadline.ArmBy(now.Monotonic)
+	}
+}
+
+// NeedsRelayPeers reports whether this process looks for another one, or another one could not find it by a dial.
+func (d *Detector) NeedsRelayPeers(now timing.Instant) bool {
+	return d.needsDecision() || d.isInconclusive || now.Monotonic < d.relayLinksUntil || !d.isKnownReachable()
+}
+
+func (d *Detector) isKnownReachable() bool {
+	return d.own != nil && (d.config.Host.HasInboundLink() || d.isCheckedWithoutInboundLink)
 }
 
 func (d *Detector) expireSupersedeCount(now timing.Instant) {
@@ -193,17 +215,21 @@ func (d *Detector) expireSupersedeCount(now timing.Instant) {
 // Advance concludes the finished rounds, and starts a deciding round if one is needed and due.
 func (d *Detector) Advance(now timing.Instant) {
 	for _, r := range slices.Clone(d.rounds) {
-		if !r.isFinished(now.Monotonic) && !d.isReplaced(r) {
+		if !r.canFinish(now.Monotonic) && !d.isReplaced(r) {
 			continue
 		}
 		d.rounds = slices.DeleteFunc(d.rounds, func(other *round) bool { return other == r })
+		r.IsFinished = true
 		d.isInconclusive = r.isInconclusive()
 		if r == d.decidingRound {
 			d.concludeRound(now, r)
 			d.decidingRound = nil
 		} else {
 			d.isDuplicateSuspected = d.isDuplicateSuspected || d.isInconclusive || len(r.listDuplicates(d.config.Nonce)) > 0
-			r.report(Result{AskedCount: r.replyCount, ReachedCount: r.countAnswers(d.config.Nonce, pathPeer)})
+		}
+		if r == d.routineRound {
+			d.isCheckedWithoutInboundLink = len(r.ReachedBy) > 0 && len(r.FailedBy) == 0
+			d.routineRound = nil
 		}
 	}
 	if d.decidingRound == nil && d.needsDecision() {
@@ -227,94 +253,108 @@ func (d *Detector) isContested() bool {
 }
 
 func (d *Detector) needsDecision() bool {
-	return d.isStandby || d.isContested() || (d.isDuplicateSuspected && d.config.Host.GetHighestRecord() != nil)
+	return d.isStandby || d.isContested() || d.isDuplicateSuspected
 }
 
-func (d *Detector) needsRelay() bool {
-	return d.isInconclusive || (d.own != nil && d.supersedeCount >= relaySupersedeCount)
+func (d *Detector) startRelayedRound(now timing.Instant, randomPeerCount int) *round {
+	peers := d.config.Host.DrawPeers(randomPeerCount)
+	for _, peer := range d.config.Host.ListRelayPeers() {
+		if !slices.Contains(peers, peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return d.startRound(now, Request{AllowsRelay: true}, peers)
 }
 
 func (d *Detector) startDecidingRound(now timing.Instant) {
-	host := d.config.Host
-	peers := host.DrawPeers(PeerCount)
-	if d.needsRelay() {
-		if rendezvous, isLinked := host.LinkRendezvous(); isLinked && !slices.Contains(peers, rendezvous) {
-			peers = append(peers, rendezvous)
-		}
+	r := d.startRelayedRound(now, PeerCount)
+	d.decidingRound = r
+	if r.record == nil {
+		return
 	}
-	r := d.startRound(now, Request{AllowsRelay: d.needsRelay()}, peers)
-	d.decidingRound, r.pendingDirectCount = r, len(r.record.Addresses)
+	r.pendingDirectCount = len(r.record.Addresses)
 	// Each address has its own probe, because one that leads back to this process would answer first.
 	for _, address := range r.record.Addresses {
-		host.StartDirectProbe(r.challenge, address)
+		d.config.Host.StartDirectProbe(r.challenge, address)
 	}
 }
 
 // isReplaced reports whether r has found an active process at addresses that this active one does not claim. No later
 // answer can change that result, so the round ends at once.
 func (d *Detector) isReplaced(r *round) bool {
-	return r == d.decidingRound && !d.isStandby && d.isContested() && !slices.Equal(r.record.Addresses, d.addresses) &&
-		slices.ContainsFunc(r.listDuplicates(d.config.Nonce), func(a answer) bool { return a.path != pathRelay })
+	return r == d.decidingRound && !d.isStandby && d.isContested() && !slices.Equal(r.record.Addresses, d.addresses) && len(r.listDuplicates(d.config.Nonce)) > 0
 }
 
 // mustYield decides between this process and a duplicate that answered in r. The one that peers do not reach yields,
-// else the one with the lower nonce. A process in standby never displaces one that is proven to be active.
+// else the one whose record is contested, else the one with the lower nonce, which started earlier. A process in standby
+// never displaces one that is proven to be active.
 func (d *Detector) mustYield(now timing.Instant, r *round, duplicate answer) bool {
 	nonce := d.config.Nonce
-	isReached, isLower := r.countAnswers(nonce, pathPeer) > 0, bytes.Compare(nonce[:], duplicate.nonce[:]) < 0
+	isReached, isLower := len(r.ReachedBy) > 0, bytes.Compare(nonce[:], duplicate.nonce[:]) < 0
 	switch duplicate.path {
 	case pathPeer:
 		return d.isStandby || !isReached || isLower
 	case pathDirect: // a handshake does not tell whether the duplicate is in standby
 		return r.countAnswers(nonce, pathDirect) == 0 || (!isReached && isLower)
 	default:
-		return !isReached && (d.isStandby || (isLower && !d.deferTieBreak(now, r)))
+		return !isReached && (d.isStandby || d.isContested() || (isLower && now.Monotonic >= d.tieBreakAt))
 	}
 }
 
-// deferTieBreak holds while a copy of this disk may still reach this process at the addresses, and yield to it.
-func (d *Detector) deferTieBreak(now timing.Instant, r *round) bool {
-	if d.isContested() || d.supersedeCount >= relaySupersedeCount || r.countAnswers(d.config.Nonce, pathDirect) == 0 {
-		return false
-	}
+// startTieBreakDelay gives a duplicate that only a relay peer has found the time to yield first.
+func (d *Detector) startTieBreakDelay(now timing.Instant) {
 	if d.tieBreakAt == 0 || now.Monotonic > d.tieBreakAt+maxSupersedeBackoff {
 		d.tieBreakAt = now.Monotonic + tieBreakDelay
 	}
-	return now.Monotonic < d.tieBreakAt
 }
 
 func (d *Detector) concludeRound(now timing.Instant, r *round) {
-	duplicates, isReached := r.listDuplicates(d.config.Nonce), r.countAnswers(d.config.Nonce, pathPeer) > 0
-	if len(duplicates) == 0 && d.config.Host.GetHighestRecord().Supersedes(r.record) {
+	duplicates, isReached := r.listDuplicates(d.config.Nonce), len(r.ReachedBy) > 0
+	if highest := d.config.Host.GetHighestRecord(); len(duplicates) == 0 && highest != nil && highest.Supersedes(r.record) {
 		return // the round probed outdated addresses
 	}
 	d.nextRoundAt = now.Monotonic + timing.DrawInterval(d.config.Random, roundInterval)
 	d.isDuplicateSuspected = len(duplicates) > 0
 	d.isAddressShared = d.isAddressShared || (isReached && len(duplicates) > 0)
+	// The duplicate yields if it reaches this process at the addresses.
+	if len(duplicates) > 0 && r.countAnswers(d.config.Nonce, pathDirect) > 0 {
+		d.startTieBreakDelay(now)
+	}
 	if d.isReplaced(r) || slices.ContainsFunc(duplicates, func(a answer) bool { return d.mustYield(now, r, a) }) {
 		if !d.isStandby && !d.isContested() {
 			d.config.Host.DeleteOwnRecord() // the stored record is then contested, so a restart is in standby
 		}
-		d.isStandby, d.emptyRoundCount, d.inconclusiveUntil = true, 0, 0
+		d.isStandby = true
+		d.emptyRoundCount = 0
+		d.inconclusiveUntil = 0
 		return
 	}
-	if r.replyCount == 0 {
+	if r.GetResult().AskedCount == 0 {
 		return // an isolated node cannot tell whether the other process stopped
 	}
 	if d.isStandby && d.isInconclusive {
-		if d.inconclusiveUntil = cmp.Or(d.inconclusiveUntil, now.Monotonic+inconclusiveTimeout); now.Monotonic < d.inconclusiveUntil {
+		d.inconclusiveUntil = cmp.Or(d.inconclusiveUntil, now.Monotonic+inconclusiveTimeout)
+		if now.Monotonic < d.inconclusiveUntil {
 			return
 		}
 	}
-	if d.isStandby {
+	if d.isStandby || d.isContested() {
 		d.emptyRoundCount++
-		if d.emptyRoundCount < failoverRoundCount || (d.isAddressShared && isReached && d.emptyRoundCount < sharedFailoverRoundCount) {
-			return
+		if d.emptyRoundCount >= d.countRequiredRounds(isReached) && now.Monotonic >= d.nextSupersedeAt {
+			d.supersedeHighestRecord(now)
 		}
 	}
-	if (d.isStandby || d.isContested()) && now.Monotonic >= d.nextSupersedeAt {
-		d.supersedeHighestRecord(now)
+}
+
+// countRequiredRounds returns the number of consecutive rounds without another active process that precede a takeover.
+func (d *Detector) countRequiredRounds(isReached bool) int {
+	switch {
+	case isReached && !d.isStandby:
+		return 1
+	case isReached && d.isAddressShared:
+		return sharedFailoverRoundCount
 	}
+	return failoverRoundCount
 }
 
 // supersedeHighestRecord signs even if that record lists the same addresses: the new record is what makes another
@@ -323,7 +363,10 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.expireSupersedeCount(now)
 	backoff := timing.ComputeBackoff(initialSupersedeBackoff, maxSupersedeBackoff, d.supersedeCount)
 	d.nextSupersedeAt = now.Monotonic + timing.DrawInterval(d.config.Random, backoff)
-	d.isStandby, d.emptyRoundCount, d.nextRoundAt = false, 0, now.Monotonic
+	d.isStandby = false
+	d.emptyRoundCount = 0
+	d.nextRoundAt = now.Monotonic
+	d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	d.supersedeCount++
 	if len(d.addresses) > 0 {
 		// The only error is a record with the maximum version, which stays contested.
@@ -336,7 +379,8 @@ func (d *Detector) signRecord(addresses []string, minVersion uint64) error {
 	if version > addresstable.MaxVersion {
 		return fmt.Errorf("own address record has the maximum version %d: register a new identity key", version-1)
 	}
-	d.addresses, d.own = addresses, d.config.Rules.Sign(d.config.Key, version, addresses)
+	d.addresses = addresses
+	d.own = d.config.Rules.Sign(d.config.Key, version, addresses)
 	d.config.Host.StoreOwnRecord(d.own)
 	return nil
 }

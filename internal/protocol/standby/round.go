@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -15,8 +16,9 @@ const roundTimeout = 12 * time.Second
 // Request asks a peer which process answers at the requester's advertised addresses.
 type Request struct {
 	Challenge uint64
-	// Port, if not 0, replaces those addresses with this port of the IP that the peer observes.
+	// Port, if not 0, replaces those addresses with this port of IP, or else of the IP that the peer observes.
 	Port uint16
+	IP   netip.Addr
 	// IsFullSize asks for a challenge and a proof that each fill a packet.
 	IsFullSize bool
 	// AllowsRelay asks the peer, if nobody answers, to send the challenge on another link of the requester's validator.
@@ -25,6 +27,18 @@ type Request struct {
 
 // Result counts the peers that tried a probe, and those that reached this process.
 type Result struct{ AskedCount, ReachedCount int }
+
+// Check holds the replies to one request. Only the Detector modifies it.
+type Check struct {
+	// ReachedBy lists the peers that reached this process, and FailedBy the others that replied.
+	ReachedBy, FailedBy []chain.ValidatorID
+	IsFinished          bool
+}
+
+// GetResult counts the replies.
+func (c *Check) GetResult() Result {
+	return Result{AskedCount: len(c.ReachedBy) + len(c.FailedBy), ReachedCount: len(c.ReachedBy)}
+}
 
 // DirectResult tells which process completed a handshake with this one.
 type DirectResult struct {
@@ -52,35 +66,30 @@ type answer struct {
 
 // round collects the answers to one challenge.
 type round struct {
+	Check
+	// record is nil if the validator has none.
 	record             *addresstable.Entry
 	challenge          uint64
 	deadline           time.Duration
 	pendingPeers       []chain.ValidatorID
 	pendingDirectCount int
-	replyCount         int
 	// inconclusiveCount of the replies were inconclusive.
 	inconclusiveCount    int
 	isDirectInconclusive bool
 	answers              []answer
-	// report is nil for a round that decides about standby.
-	report func(Result)
 }
 
-// isFinished applies the deadline only to peers. A direct probe has its own timeouts, for the lookup and the dial.
-func (r *round) isFinished(now time.Duration) bool {
+// canFinish applies the deadline only to peers. A direct probe has its own timeouts, for the lookup and the dial.
+func (r *round) canFinish(now time.Duration) bool {
 	return r.pendingDirectCount == 0 && (now >= r.deadline || len(r.pendingPeers) == 0)
 }
 
 func (r *round) isInconclusive() bool {
-	return r.isDirectInconclusive || 2*r.inconclusiveCount > r.replyCount
+	return r.isDirectInconclusive || 2*r.inconclusiveCount > r.GetResult().AskedCount
 }
 
-func (r *round) removePeer(peer chain.ValidatorID) (wasPending bool) {
-	index := slices.Index(r.pendingPeers, peer)
-	if index >= 0 {
-		r.pendingPeers = slices.Delete(r.pendingPeers, index, index+1)
-	}
-	return index >= 0
+func (r *round) removePeer(peer chain.ValidatorID) {
+	r.pendingPeers = slices.DeleteFunc(r.pendingPeers, func(pending chain.ValidatorID) bool { return pending == peer })
 }
 
 func (r *round) countAnswers(nonce Nonce, path path) (count int) {
@@ -99,9 +108,9 @@ func (r *round) listDuplicates(self Nonce) []answer {
 	})
 }
 
-// StartCheck sends request, with a fresh challenge, to peers. [Detector.Advance] later calls report.
-func (d *Detector) StartCheck(now timing.Instant, request Request, peers []chain.ValidatorID, report func(Result)) {
-	d.startRound(now, request, peers).report = report
+// StartCheck sends request, with a fresh challenge, to peers.
+func (d *Detector) StartCheck(now timing.Instant, request Request, peers []chain.ValidatorID) *Check {
+	return &d.startRound(now, request, peers).Check
 }
 
 func (d *Detector) startRound(now timing.Instant, request Request, peers []chain.ValidatorID) *round {
@@ -109,7 +118,7 @@ func (d *Detector) startRound(now timing.Instant, request Request, peers []chain
 	for _, peer := range peers {
 		d.config.Host.SendRequest(peer, request)
 	}
-	started := &round{record: d.config.Host.GetHighestRecord(), challenge: request.Challenge, deadline: now.Monotonic + roundTimeout, pendingPeers: peers}
+	started := &round{record: d.config.Host.GetHighestRecord(), challenge: request.Challenge, deadline: now.Monotonic + roundTimeout, pendingPeers: slices.Clone(peers)}
 	d.rounds = append(d.rounds, started)
 	d.Deadline.ArmBy(now.Monotonic)
 	return started
@@ -118,23 +127,31 @@ func (d *Detector) startRound(now timing.Instant, request Request, peers []chain
 // HandleProof counts a peer's reply. The signature keeps a malicious peer from forcing the node into standby.
 func (d *Detector) HandleProof(peer chain.ValidatorID, proof *Proof) {
 	for _, r := range d.rounds {
-		if r.challenge != proof.Challenge || !r.removePeer(peer) {
+		if r.challenge != proof.Challenge || !slices.Contains(r.pendingPeers, peer) {
 			continue
 		}
-		r.replyCount++
+		r.removePeer(peer)
 		d.Deadline.ArmBy(0)
-		if proof.IsInconclusive {
-			r.inconclusiveCount++
-			continue
-		}
-		received := answer{nonce: proof.Nonce, isStandby: !d.verifyProof(activeProofDomain, proof)}
-		if proof.IsRelayed {
-			received.path = pathRelay
-		}
-		if !received.isStandby || d.verifyProof(standbyProofDomain, proof) {
+		received, isValid := d.parseProof(proof)
+		if isValid {
 			r.answers = append(r.answers, received)
+		} else if proof.IsInconclusive {
+			r.inconclusiveCount++
+		}
+		if isValid && received.nonce == d.config.Nonce && received.path == pathPeer {
+			r.ReachedBy = append(r.ReachedBy, peer)
+		} else {
+			r.FailedBy = append(r.FailedBy, peer)
 		}
 	}
+}
+
+func (d *Detector) parseProof(proof *Proof) (received answer, isValid bool) {
+	received = answer{nonce: proof.Nonce, isStandby: !d.verifyProof(activeProofDomain, proof)}
+	if proof.IsRelayed {
+		received.path = pathRelay
+	}
+	return received, !received.isStandby || d.verifyProof(standbyProofDomain, proof)
 }
 
 // HandleDirectResult ends a probe that [Host.StartDirectProbe] started.
@@ -152,7 +169,8 @@ func (d *Detector) HandleDirectResult(challenge uint64, result DirectResult) {
 // HandlePeerLost stops waiting for the replies of a peer to which no link is left.
 func (d *Detector) HandlePeerLost(peer chain.ValidatorID) {
 	for _, r := range d.rounds {
-		if r.removePeer(peer) {
+		if slices.Contains(r.pendingPeers, peer) {
+			r.removePeer(peer)
 			d.Deadline.ArmBy(0)
 		}
 	}

@@ -80,7 +80,8 @@ func (m *connectionManager) start() {
 	for _, task := range m.earlyTasks {
 		m.tasks.Go(task)
 	}
-	m.isStarted, m.earlyTasks = true, nil
+	m.isStarted = true
+	m.earlyTasks = nil
 }
 
 func (m *connectionManager) stop() {
@@ -106,7 +107,8 @@ func (m *connectionManager) startTask(task func()) bool {
 }
 
 func (m *connectionManager) acceptConnection(conn *transport.Conn) {
-	if !m.startTask(func() { m.serveConnection(connection{conn}) }) {
+	isAccepted := m.startTask(func() { m.serveConnection(connection{conn}) })
+	if !isAccepted {
 		conn.Close()
 	}
 }
@@ -131,7 +133,8 @@ func (m *connectionManager) serveConnection(conn connection) {
 		conn.Close()
 		return
 	}
-	if info, err = m.service.OpenLink(conn, info, firstMessage); err == nil {
+	info, err = m.service.OpenLink(conn, info, firstMessage)
+	if err == nil {
 		err = m.readMessages(conn, info)
 	}
 	m.service.logger.Debug("gossip connection closed", "peer", info.Peer, "error", err)

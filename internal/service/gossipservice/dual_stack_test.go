@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,26 +24,34 @@ func deriveIPv6Address(host int, subnet byte) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16(ip), 7400)
 }
 
-// dualStackHost routes an IPv6 dial to the listener on the target's IPv4 address.
+// dualStackHost routes an IPv6 dial to the listener on the target's IPv4 address, if that host has the target now.
 type dualStackHost struct {
 	transport.Network
 	ipv6 transport.Network
+	// assigned maps the IPv4 address of each host to its IPv6 address.
+	assigned *sync.Map
 }
 
 func (h dualStackHost) Dial(ctx context.Context, target netip.AddrPort) (net.Conn, error) {
 	if target.Addr().Is4() {
 		return h.Network.Dial(ctx, target)
 	}
-	return h.ipv6.Dial(ctx, netip.AddrPortFrom(netip.AddrFrom4([4]byte(target.Addr().AsSlice()[12:])), target.Port()))
+	listener := netip.AddrFrom4([4]byte(target.Addr().AsSlice()[12:]))
+	if assigned, _ := h.assigned.Load(listener); assigned != target {
+		return nil, syscall.EHOSTUNREACH
+	}
+	return h.ipv6.Dial(ctx, netip.AddrPortFrom(listener, target.Port()))
 }
 
 func TestDualStackNodeFollowsEachFamily(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peerCount = 6
 		network := &transporttest.Network{Latency: 20 * time.Millisecond}
+		assigned := &sync.Map{}
 		startDualStackNode := func(validator, host int, subnet byte, directory string, advertise gossip.Advertisement) *testNode {
 			transportConfig := network.NewConfig(validator, transporttest.DeriveIP(host))
-			transportConfig.Network = dualStackHost{transportConfig.Network, network.NewHost(deriveIPv6Address(host, subnet).Addr())}
+			transportConfig.Network = dualStackHost{transportConfig.Network, network.NewHost(deriveIPv6Address(host, subnet).Addr()), assigned}
+			assigned.Store(transporttest.DeriveIP(host), deriveIPv6Address(host, subnet))
 			return startNodeOnTransport(t, transportConfig, validator, directory, func(config *Config) {
 				config.Validators, config.Advertise = gossiptest.IDs[:peerCount+1], advertise
 			})

@@ -12,6 +12,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -56,7 +57,7 @@ func startNodeOnTransport(t *testing.T, transportConfig transport.Config, valida
 		Seeds:     []chain.Seed{{ID: gossiptest.IDs[0], Address: transporttest.DeriveAddress(0)}},
 		Advertise: gossip.Advertisement{Addresses: []string{transportConfig.ListenAddress}},
 		Transport: nodeTransport, Store: openStore(t, directory, validator), Hooks: Hooks{Certificates: node.certificates},
-		Clock: clocktest.New(),
+		Clock: clocktest.New(), listInterfaceIPs: func() []addressvote.InterfaceIP { return nil },
 	}
 	for _, option := range options {
 		option(&config)

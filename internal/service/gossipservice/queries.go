@@ -3,6 +3,7 @@ package gossipservice
 import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 )
 
 // SetValidators replaces the validators whose links and records are accepted: the registry and the members of the
@@ -45,6 +46,13 @@ func (r *Runtime) RecordCount() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.machine.GetDurable().Len()
+}
+
+// GetAutoStatus returns the candidate addresses and their probes, or false unless the node finds its addresses itself.
+func (r *Runtime) GetAutoStatus() (addressvote.Status, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.machine.GetAutoStatus()
 }
 
 // DialAddresses returns where to dial id. It uses the newest verified record, which may not be synced yet.

@@ -63,7 +63,8 @@ func (l *RecordLog) EncodeCommit(commit *gossip.Commit, durable *addresstable.Ta
 		for index := 1; index < l.segmentCount; index++ {
 			changes = append(changes, store.Record{Bucket: recordBucket, Key: formatSegmentKey(index)})
 		}
-		*l, entries = RecordLog{}, append(durable.Entries(), entries...)
+		*l = RecordLog{}
+		entries = append(durable.Entries(), entries...)
 	}
 	changes = append(changes, encodeSegment(formatSegmentKey(l.segmentCount), entries...))
 	l.segmentCount++

@@ -68,6 +68,8 @@ type Hooks struct {
 	OnStandby func(bool)
 	// IsBusy reports whether the node is verifying dealings. It then trades delay for fewer packets and commits.
 	IsBusy func() bool
+	// IsMember reports whether the node is a member of an announced or active committee.
+	IsMember func() bool
 }
 
 // RuntimeConfig holds the dependencies of a Runtime.
@@ -128,7 +130,8 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		hooks: config.Hooks, clock: config.Clock, queue: config.Queue, network: config.Network, logger: config.Logger,
 		machine: machine, log: config.Log, wasStandby: machine.IsStandby(), links: map[gossip.LinkID]openLink{}, changed: make(chan struct{}),
 	}
-	r.wakeTimer, r.refreshTimer = r.clock.AfterFunc(time.Hour, r.handleWakeup), r.clock.AfterFunc(time.Hour, r.refreshState)
+	r.wakeTimer = r.clock.AfterFunc(time.Hour, r.handleWakeup)
+	r.refreshTimer = r.clock.AfterFunc(time.Hour, r.refreshState)
 	r.Stop()
 	r.runStep(func(*gossip.Machine) {})
 	return r, nil
@@ -181,10 +184,12 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 		r.queue.Submit(r.log.EncodeCommit(output.Commit, r.machine.GetDurable()), true, r.handleCommitted)
 	}
 	if check := r.reachability; check != nil && output.Reachability != nil {
-		check.result, r.reachability = *output.Reachability, nil
+		check.result = *output.Reachability
+		r.reachability = nil
 		close(check.done)
 	}
-	if isStandby := r.machine.IsStandby(); r.isStandby.Swap(isStandby) != isStandby {
+	if isStandby := r.machine.IsStandby(); isStandby != r.isStandby.Load() {
+		r.isStandby.Store(isStandby)
 		r.signalChange()
 		r.NotifyEpochChange()
 	}
@@ -233,8 +238,9 @@ func (r *Runtime) isBusy() bool { return r.hooks.IsBusy != nil && r.hooks.IsBusy
 
 func (r *Runtime) handleWakeup() {
 	if r.isRunning.Load() {
-		isBusy := r.isBusy()
+		isBusy, isMember := r.isBusy(), r.hooks.IsMember != nil && r.hooks.IsMember()
 		r.Apply(func(machine *gossip.Machine) {
+			machine.SetMember(isMember)
 			r.wakeAt = -1 // the timer is no longer armed
 			machine.SetBusy(isBusy)
 		})

@@ -9,12 +9,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
-	"net/netip"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
@@ -41,6 +40,8 @@ type Config struct {
 	Logger                *slog.Logger
 	// verify replaces the check of a record in tests.
 	verify func(*addresstable.Entry) error
+	// listInterfaceIPs replaces the interfaces of the machine in tests.
+	listInterfaceIPs func() []addressvote.InterfaceIP
 }
 
 // Service is a Runtime with a goroutine for its commits and one for each connection. It is safe for concurrent use.
@@ -67,6 +68,9 @@ func NewService(config Config) (*Service, error) {
 	if config.verify == nil {
 		config.verify = rules.Verify
 	}
+	if config.listInterfaceIPs == nil {
+		config.listInterfaceIPs = listInterfaceIPs
+	}
 	var log RecordLog
 	stored, storedOwn, err := log.Load(config.Store)
 	if err != nil {
@@ -80,7 +84,7 @@ func NewService(config Config) (*Service, error) {
 		Hooks: config.Hooks, Log: log, Clock: config.Clock, Queue: commitqueue.New(config.Clock, config.Store.Write), Network: s.connections, Logger: config.Logger,
 		Machine: gossip.MachineConfig{
 			Key: config.Key, Nonce: standby.Nonce(config.Transport.Nonce()), Rules: rules, Seeds: config.Seeds, Advertise: config.Advertise,
-			IsLocalIP: isLocalIP, Registry: addresstable.NewRegistry(config.Validators), Stored: stored, StoredOwn: storedOwn,
+			ListInterfaceIPs: config.listInterfaceIPs, Registry: addresstable.NewRegistry(config.Validators), Stored: stored, StoredOwn: storedOwn,
 			Random: rand.New(rand.NewChaCha8(seed)), Verify: config.verify,
 		},
 	})
@@ -95,14 +99,6 @@ func NewService(config Config) (*Service, error) {
 	}
 	config.Transport.Handle(transport.KindGossip, s.connections.acceptConnection)
 	return s, nil
-}
-
-func isLocalIP(ip netip.Addr) bool {
-	addresses, _ := net.InterfaceAddrs() // without them, a poll decides
-	return slices.ContainsFunc(addresses, func(address net.Addr) bool {
-		prefix, err := netip.ParsePrefix(address.String())
-		return err == nil && prefix.Addr() == ip
-	})
 }
 
 // Run gossips until ctx ends, and returns nil, or until a write fails. It closes all gossip connections. Call it once.

@@ -6,14 +6,17 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math/big"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// ProcessNonce is random for each Transport. It distinguishes a restart, or a second instance, of one identity.
+// ProcessNonce distinguishes a restart, or a second instance, of one identity. It is the start time in Unix milliseconds
+// (6 bytes) and 10 random bytes, so the later process has the higher nonce.
 type ProcessNonce [16]byte
 
 // String returns the nonce in hex.
@@ -40,7 +43,8 @@ func newIdentity(key ed25519.PrivateKey, chainID string) (*identity, error) {
 		return nil, fmt.Errorf("identity key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 	}
 	local := &identity{id: chain.ValidatorID(key.Public().(ed25519.PublicKey)), protocols: map[string]protocol{}}
-	rand.Read(local.nonce[:])
+	binary.BigEndian.PutUint64(local.nonce[:], uint64(time.Now().UnixMilli())<<16)
+	rand.Read(local.nonce[6:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), SubjectKeyId: local.nonce[:]}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 // falseIP is what all lying validators report.
@@ -144,4 +146,55 @@ func TestSpareThatLearnsNoAddressStandsBy(t *testing.T) {
 	spare.Start()
 	w.RunFor(time.Minute)
 	requireOnlyActive(t, w, old, spare)
+}
+
+func TestAddressIsReplacedWhileOldConnectionsSurvive(t *testing.T) {
+	for name, c := range map[string]struct {
+		isMember      bool
+		configurePeer func(*Host)
+		peerCount     int
+		timeLimit     time.Duration
+	}{
+		"member":                          {true, nil, 0, time.Minute},
+		"non-member":                      {false, nil, 0, 10 * time.Minute},
+		"member, a third lies":            {true, makeLiar, 5, time.Minute},
+		"member, a third is silent":       {true, func(h *Host) { h.Tamper = dropPayload }, 5, time.Minute},
+		"member, peers of wire version 2": {true, func(h *Host) { h.WireVersion = transport.Version2 }, 15, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newCheckedWorld(t, 16)
+			host := w.Hosts[15]
+			host.IsMember = c.isMember
+			advertiseAutomatically(host)
+			for _, peer := range w.Hosts[:c.peerCount] {
+				c.configurePeer(peer)
+			}
+			counts := countPublications(t, w)
+			startWarmNetwork(w)
+			w.RunFor(10*time.Minute + w.DrawDuration(0, 4*time.Minute))
+			host.MoveNewConnections(netip.MustParseAddr("10.200.0.1"))
+			elapsed, err := w.WaitUntil(c.timeLimit, w.CheckActiveInstances)
+			require.NoError(t, err)
+			t.Logf("the new record was durable everywhere after %v", elapsed)
+			w.RunFor(5 * time.Minute)
+			requireAtMost(t, "record count", counts[host.Index], 1)
+		})
+	}
+}
+
+func TestFirstAddressIsPublishedOnlyWhenItAnswers(t *testing.T) {
+	w := newCheckedWorld(t, 16)
+	host := w.Hosts[9]
+	advertiseAutomatically(host)
+	host.IsFirewalled = true
+	counts := countPublications(t, w)
+	w.StartHosts(time.Second)
+	w.RunFor(5 * time.Minute)
+	requireAtMost(t, "record count while the IP drops dials", counts[host.Index], 0)
+	if status, _ := host.process.GetAutoStatus(); status.FailureCount == 0 || len(status.Candidates) != 1 ||
+		status.Candidates[0].Address != host.formatAddress(listenPort) || status.Candidates[0].FailedCount == 0 {
+		t.Errorf("the status is %+v, expected failed probes of %s", status, host.formatAddress(listenPort))
+	}
+	host.IsFirewalled = false
+	waitUntil(t, w, w.CheckActiveInstances)
 }

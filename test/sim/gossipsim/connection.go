@@ -173,7 +173,7 @@ func (e *endpoint) transmit(deliver func()) {
 	w.Network.SendOrdered(from.Index, to.Index, func(isDelivered bool) {
 		switch {
 		case e.isBroken:
-		case !isDelivered || !w.Network.CanReach(to.Index, from.Index) || !to.IsRunning() || e.info.RemoteIP != to.ip || e.peer.info.RemoteIP != from.ip:
+		case !isDelivered || !w.Network.CanReach(to.Index, from.Index) || !to.IsRunning() || !to.hasConnectionsOn(e.info.RemoteIP) || !from.hasConnectionsOn(e.peer.info.RemoteIP):
 			e.isBroken = true
 			w.After(transport.AcknowledgementTimeout, e.fail)
 		case e.peer.isClosed || w.DrawBool(w.Network.Conditions.LossRate):

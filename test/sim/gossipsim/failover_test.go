@@ -138,3 +138,59 @@ func TestLowerNonceYieldsIfBothOrNeitherAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestSpareReplacesNodeWithoutInboundPorts(t *testing.T) {
+	for name, c := range map[string]struct {
+		isSpareFirewalled, isOldAutomatic, isSpareAutomatic bool
+		timeLimit                                           time.Duration
+	}{
+		"spare can be dialed":    {false, false, false, 3 * time.Second},
+		"neither can be dialed":  {true, false, false, 30 * time.Second},
+		"spare has no record":    {true, false, true, 30 * time.Second},
+		"neither has a record":   {true, true, true, 30 * time.Second},
+		"old node has no record": {false, true, false, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newCheckedWorld(t, scenarioSize)
+			old := w.Hosts[9]
+			old.IsFirewalled = true
+			if c.isOldAutomatic {
+				advertiseAutomatically(old)
+			}
+			w.StartHosts(time.Second)
+			w.RunFor(time.Minute + w.DrawDuration(0, time.Minute))
+			spare := w.AddHost(old.Validator)
+			spare.IsFirewalled = c.isSpareFirewalled
+			if c.isSpareAutomatic {
+				advertiseAutomatically(spare)
+			}
+			spare.Start()
+			startedAt := w.Now()
+			if !w.RunUntil(startedAt.Add(c.timeLimit), old.IsStandby) {
+				t.Errorf("the old process is active %v after the start of the spare", c.timeLimit)
+			}
+			t.Logf("both were active for %v", w.Now().Sub(startedAt))
+			requireOnlyActive(t, w, spare, old)
+			spare.Stop(true)
+			if !w.RunUntil(w.Now().Add(G7Timeout), func() bool { return !old.IsStandby() }) {
+				t.Errorf("the old process is in standby %v after the spare has stopped", G7Timeout)
+			}
+		})
+	}
+}
+
+func TestOldMachineThatBootsLaterYieldsToSpareWithoutInboundPorts(t *testing.T) {
+	for delay := time.Minute; delay < 90*time.Second; delay += 6 * time.Second { // covers the phases of the routine check
+		t.Run(delay.String(), func(t *testing.T) {
+			w, old := startFailoverNetwork(t)
+			old.Stop(true)
+			spare := w.AddHost(old.Validator)
+			old.IsFirewalled, spare.IsFirewalled = true, true
+			spare.Start()
+			w.RunFor(delay)
+			old.Start()
+			requireOnlyActive(t, w, spare, old)
+			requireAtMost(t, "count of takeovers", w.Counters["standby left"], 0)
+		})
+	}
+}

@@ -27,6 +27,8 @@ type Host struct {
 	ClockSkew time.Duration
 	// Outcomes stands in for the durable store of announcements and certificates.
 	Outcomes map[uint64]chain.Outcome
+	// IsMember makes the host a member of a committee.
+	IsMember bool
 	// HasSchedule makes the host derive any epoch whose success certificate it receives.
 	HasSchedule bool
 	// WireVersion is the highest version that the host negotiates.
@@ -39,12 +41,12 @@ type Host struct {
 	Tamper  func(*gossip.Message)
 	Traffic Traffic
 
-	world        *World
-	ip           netip.Addr
-	registry     addresstable.Registry
-	process      *process
-	publishCount int
-	stoppedAt    time.Time
+	world          *World
+	ip, previousIP netip.Addr
+	registry       addresstable.Registry
+	process        *process
+	publishCount   int
+	stoppedAt      time.Time
 	// shownVersions holds, per validator, the highest version that a process on this disk has shown.
 	shownVersions map[chain.ValidatorID]uint64
 }
@@ -78,6 +80,14 @@ func (h *Host) SetIP(ip netip.Addr) {
 	delete(h.world.hostsByIP, h.ip)
 	h.ip, h.world.hostsByIP[ip] = ip, h
 }
+
+// MoveNewConnections is SetIP for a router that keeps the established connections on the previous IP.
+func (h *Host) MoveNewConnections(ip netip.Addr) {
+	h.previousIP = h.ip
+	h.SetIP(ip)
+}
+
+func (h *Host) hasConnectionsOn(ip netip.Addr) bool { return ip == h.ip || ip == h.previousIP }
 
 // Stop ends the process and loses unsynced writes. After a power loss, peers are not told that connections closed.
 func (h *Host) Stop(isPowerLoss bool) {

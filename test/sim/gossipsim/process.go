@@ -7,12 +7,12 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
@@ -41,7 +41,8 @@ type process struct {
 func startProcess(h *Host) error {
 	w := h.world
 	p := &process{host: h, startedAt: w.Now()}
-	binary.BigEndian.PutUint64(p.nonce[:], w.Rand.Uint64())
+	binary.BigEndian.PutUint64(p.nonce[:], uint64(w.Now().Add(h.ClockSkew).UnixMilli()))
+	binary.BigEndian.PutUint64(p.nonce[8:], w.Rand.Uint64())
 	clock := sim.NewProcessClock(sim.NewClock(w.Scheduler, h.ClockSkew), p.handleEvent)
 	p.queue, p.budgets = commitqueue.New(clock, p.writeRecords), budget.NewTable(func() time.Duration { return clock.Now().Monotonic })
 	var log gossipservice.RecordLog
@@ -57,11 +58,14 @@ func startProcess(h *Host) error {
 	}
 	p.Runtime, err = gossipservice.NewRuntime(gossipservice.RuntimeConfig{
 		Log: log, Clock: clock, Queue: p.queue, Network: p, Logger: slog.New(slog.DiscardHandler),
-		Hooks: gossipservice.Hooks{Certificates: certificateStore{p}, OnAddressChange: p.observeReceived, OnRecord: p.observeVisible, IsBusy: func() bool { return p.isBusy }},
+		Hooks: gossipservice.Hooks{
+			Certificates: certificateStore{p}, OnAddressChange: p.observeReceived, OnRecord: p.observeVisible,
+			IsBusy: func() bool { return p.isBusy }, IsMember: func() bool { return h.IsMember },
+		},
 		Machine: gossip.MachineConfig{
 			Key: w.keys[h.Validator], Nonce: p.nonce, Rules: rules, Seeds: w.seeds, Advertise: h.Advertise, Registry: h.registry,
 			Stored: stored, StoredOwn: storedOwn, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
-			IsLocalIP: func(netip.Addr) bool { return false },
+			ListInterfaceIPs: func() []addressvote.InterfaceIP { return nil },
 		},
 	})
 	if err != nil {

@@ -1,0 +1,309 @@
+// Package addressvote finds the addresses at which a node can be dialed. [Tracker] is a deterministic state machine
+// without I/O.
+//
+// It has one rule: publish what a probe proves. The candidates are the stable public IPs of the machine's interfaces, and
+// in each address family the IP that wins a poll of the validators. One peer's report is no candidate, because that peer
+// could forward the probe. Nor do a node's eight outbound peers suffice: if a third of the validators lie, they are the
+// majority at one node in eleven.
+//
+// Invariants:
+//   - Only a candidate at which a peer has reached this process is published.
+//   - The last address stays until another one is proven.
+//   - Only a node without any address, in a network of which too few validators answer, lets its seeds decide a poll.
+package addressvote
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
+
+const (
+	// stepInterval is the period in which a running attempt sends queries and evaluates the answers.
+	stepInterval = time.Second
+	// The pause between attempts doubles from initialPause up to the lowest limit that applies.
+	initialPause = time.Second
+	// maxReportPause applies after a peer has reported an unknown IP.
+	maxReportPause = 8 * time.Second
+	// maxMemberPause leaves time for a check and a search within a minute.
+	maxMemberPause   = 15 * time.Second
+	maxUnprovenPause = 30 * time.Second
+	// maxIdlePause leaves time for two checks within ten minutes.
+	maxIdlePause = 4 * time.Minute
+)
+
+// Host is the gossip protocol around a Tracker.
+type Host interface {
+	// ListValidators returns the registry, which the caller must not modify.
+	ListValidators() []chain.ValidatorID
+	// GetPublished returns the addresses of the node's own record. canPublish is false in standby.
+	GetPublished() (addresses []string, canPublish bool)
+	// CanQuery reports whether an address of the peer may be in the query's family.
+	CanQuery(query Query) bool
+	// StartQuery must end in [Tracker.HandleAnswer].
+	StartQuery(query Query)
+	// StartProbe asks up to peerCount peers to dial endpoint. getResult returns their replies so far.
+	StartProbe(endpoint netip.AddrPort, peerCount int) (getResult func() ProbeResult)
+	Publish(addresses []string) error
+}
+
+// InterfaceIP is an IP of one of the machine's network interfaces.
+type InterfaceIP struct {
+	IP netip.Addr
+	// IsTemporary marks an IPv6 privacy address, and one whose prefix is deprecated.
+	IsTemporary bool
+}
+
+// Config is the initial state of a Tracker.
+type Config struct {
+	Self chain.ValidatorID
+	// Seeds does not contain Self.
+	Seeds []chain.ValidatorID
+	// Port is published with each IP.
+	Port                  uint16
+	AllowPrivateAddresses bool
+	ListInterfaceIPs      func() []InterfaceIP
+	Random                *rand.Rand
+	Host                  Host
+}
+
+// Status is the result of the last attempt.
+type Status struct {
+	// Candidates is empty if the machine has no public IP and no poll had a winner.
+	Candidates []CandidateStatus
+	// FailureCount is the number of consecutive searches that proved no address.
+	FailureCount int
+}
+
+// CandidateStatus is the result of the probe of one address.
+type CandidateStatus struct {
+	Address string
+	ProbeResult
+}
+
+// Tracker runs one attempt at a time. A check has a few peers probe the known candidates. A search also polls, asks more
+// peers, and publishes. It runs when a check or a report disagrees with the record, and until an address is proven.
+type Tracker struct {
+	// Deadline is when the host must call Advance.
+	Deadline timing.Deadline
+
+	config   Config
+	isMember bool
+	running  *attempt // or nil
+	status   Status
+	// isStarted is false until the first report. Earlier attempts would have no peer to ask.
+	isStarted   bool
+	needsSearch bool
+	// reportedIP is the last reported IP that was no candidate, or the zero value.
+	reportedIP netip.Addr
+	// interfaceIPs and winners are those that the last attempt and the last search found.
+	interfaceIPs []InterfaceIP
+	winners      []netip.Addr
+	searchCount  uint64
+	pauseCount   int
+	lastEndAt    time.Duration
+}
+
+// NewTracker returns a Tracker that waits for a report.
+func NewTracker(config Config) *Tracker { return &Tracker{config: config} }
+
+// GetStatus returns a value that the caller must not modify.
+func (t *Tracker) GetStatus() Status { return t.status }
+
+// SetMember tells whether the node is a member of an announced or active committee.
+func (t *Tracker) SetMember(now time.Duration, isMember bool) {
+	t.isMember = isMember
+	t.scheduleAttempt(now)
+}
+
+// HandleReport takes the IP that the peer of a new link observes, which may be the zero value. Any validator can open an
+// inbound link at any time, so those count only while no address is proven.
+func (t *Tracker) HandleReport(now time.Duration, ip netip.Addr, isOutbound bool) {
+	t.isStarted = true
+	if t.canPublishIP(ip) && !t.isKnown(ip) && (isOutbound || t.status.FailureCount > 0) {
+		t.reportedIP = ip
+		if t.running != nil && !t.running.isSearch {
+			t.running = nil // it may be waiting on links that broke when the IP changed
+		}
+	}
+	t.scheduleAttempt(now)
+}
+
+// HandleAnswer ends query. ip is the zero value if the validator reported none.
+func (t *Tracker) HandleAnswer(query Query, ip netip.Addr) {
+	if t.running == nil || query.Search != t.searchCount {
+		return
+	}
+	if !t.canPublishIP(ip) || ip.Is6() != query.IsIPv6 {
+		ip = netip.Addr{}
+	}
+	for _, p := range t.running.polls {
+		if p.query.IsIPv6 == query.IsIPv6 {
+			p.addAnswer(query.Peer, ip)
+		}
+	}
+}
+
+// Advance starts, continues or ends an attempt.
+func (t *Tracker) Advance(now time.Duration) {
+	if _, canPublish := t.config.Host.GetPublished(); !canPublish {
+		t.running = nil
+		t.Deadline.ArmBy(now + stepInterval) // an attempt must follow a takeover at once
+		return
+	}
+	if t.running == nil {
+		t.startAttempt()
+	}
+	t.advancePolls(now)
+	t.running.readProbes()
+	published := t.listPublishedIPs()
+	if selected := t.running.selectIPs(published); t.running.isSearch && len(selected) > 0 && !haveSameIPs(selected, published) {
+		t.publishIPs(selected)
+	}
+	if t.running.isFinished() {
+		t.finishAttempt(now)
+	} else {
+		t.Deadline.ArmBy(now + stepInterval)
+	}
+}
+
+func (t *Tracker) scheduleAttempt(now time.Duration) {
+	if !t.isStarted || t.running != nil {
+		return
+	}
+	maxPause := maxIdlePause
+	switch {
+	case t.hasUnknownReport():
+		maxPause = maxReportPause
+	case t.isMember:
+		maxPause = maxMemberPause
+	case t.needsSearch:
+		maxPause = maxUnprovenPause
+	}
+	// The first link needs a moment to fill an empty address table.
+	t.Deadline.ArmBy(max(now+initialPause, t.lastEndAt+timing.ComputeBackoff(initialPause, maxPause, t.pauseCount)))
+}
+
+func (t *Tracker) startAttempt() {
+	published := t.listPublishedIPs()
+	t.running = &attempt{isSearch: t.needsSearch || t.hasUnknownReport() || len(published) == 0}
+	t.reportedIP = netip.Addr{}
+	t.interfaceIPs = t.config.ListInterfaceIPs()
+	if t.running.isSearch {
+		t.searchCount++
+		t.winners = nil
+		for _, isIPv6 := range []bool{false, true} {
+			// The seeds cannot decide the first search, whose address table may be incomplete.
+			trustsSeeds := len(published) == 0 && t.searchCount > 1
+			t.running.polls = append(t.running.polls, startPoll(t.config, Query{Search: t.searchCount, IsIPv6: isIPv6}, trustsSeeds))
+		}
+	}
+	for _, ip := range published {
+		t.addCandidate(ip, originRecord)
+	}
+	for _, ip := range t.winners {
+		t.addCandidate(ip, originPoll)
+	}
+	// On a machine with many IPs, each attempt tries others.
+	for _, index := range t.config.Random.Perm(len(t.interfaceIPs)) {
+		ip, hasSlot := t.interfaceIPs[index].IP, len(t.running.candidates)+len(t.running.polls) < MaxCandidateCount
+		if chain.IsPublicIP(ip) && (hasSlot || slices.Contains(published, ip)) {
+			t.addCandidate(ip, originInterface)
+		}
+	}
+}
+
+func (t *Tracker) addCandidate(ip netip.Addr, origin origin) {
+	// Peers observe a privacy address as the source of all connections, but it expires within days.
+	if origin != originRecord && slices.Contains(t.interfaceIPs, InterfaceIP{IP: ip, IsTemporary: true}) {
+		return
+	}
+	for _, c := range t.running.candidates {
+		if c.ip == ip {
+			c.origin = max(c.origin, origin)
+			return
+		}
+	}
+	getResult := t.config.Host.StartProbe(netip.AddrPortFrom(ip, t.config.Port), t.running.getPeerCount())
+	t.running.candidates = append(t.running.candidates, &candidate{origin: origin, ip: ip, getResult: getResult})
+}
+
+func (t *Tracker) advancePolls(now time.Duration) {
+	var remaining []*poll
+	for _, p := range t.running.polls {
+		p.sendQueries(now)
+		if winner, hasWinner := p.findWinner(now); hasWinner {
+			t.winners = append(t.winners, winner)
+			t.addCandidate(winner, originPoll)
+		} else if !p.isExhausted(now) {
+			remaining = append(remaining, p)
+		}
+	}
+	t.running.polls = remaining
+}
+
+func (t *Tracker) publishIPs(ips []netip.Addr) {
+	addresses := make([]string, len(ips))
+	for index, ip := range ips {
+		addresses[index] = t.formatAddress(ip)
+	}
+	_ = t.config.Host.Publish(addresses) // fails while the own record is contested; the next step or attempt repeats it
+}
+
+func (t *Tracker) finishAttempt(now time.Duration) {
+	finished, published := t.running, t.listPublishedIPs()
+	t.running = nil
+	if !finished.isSearch && !finished.agreesWith(published) {
+		t.needsSearch = true
+		t.Deadline.ArmBy(now)
+		return
+	}
+	t.needsSearch = !finished.provesAny(published)
+	status := Status{}
+	if t.needsSearch {
+		status.FailureCount = t.status.FailureCount + 1
+	}
+	for _, c := range finished.candidates {
+		status.Candidates = append(status.Candidates, CandidateStatus{Address: t.formatAddress(c.ip), ProbeResult: c.ProbeResult})
+	}
+	t.status = status
+	t.pauseCount++
+	if status.FailureCount == 1 {
+		t.pauseCount = 0
+	}
+	t.lastEndAt = now
+	t.scheduleAttempt(now)
+}
+
+func (t *Tracker) formatAddress(ip netip.Addr) string {
+	return netip.AddrPortFrom(ip, t.config.Port).String()
+}
+
+func (t *Tracker) listPublishedIPs() (ips []netip.Addr) {
+	published, _ := t.config.Host.GetPublished()
+	for _, address := range published {
+		if endpoint, err := netip.ParseAddrPort(address); err == nil && endpoint.Port() == t.config.Port {
+			ips = append(ips, endpoint.Addr())
+		}
+	}
+	return ips
+}
+
+func (t *Tracker) hasUnknownReport() bool { return t.reportedIP.IsValid() && !t.isKnown(t.reportedIP) }
+
+func (t *Tracker) isKnown(ip netip.Addr) bool {
+	return slices.Contains(t.listPublishedIPs(), ip) || slices.Contains(t.winners, ip) ||
+		slices.ContainsFunc(t.interfaceIPs, func(local InterfaceIP) bool { return local.IP == ip })
+}
+
+func (t *Tracker) canPublishIP(ip netip.Addr) bool {
+	return ip.IsValid() && (t.config.AllowPrivateAddresses || chain.IsPublicIP(ip))
+}
+
+func haveSameIPs(a, b []netip.Addr) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(ip netip.Addr) bool { return !slices.Contains(b, ip) })
+}
