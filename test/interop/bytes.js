@@ -6,6 +6,7 @@ export const fromHex = (text) => Buffer.from(text, "hex");
 export const toHex = (bytes) => Buffer.from(bytes).toString("hex");
 export const toInteger = (bytes) => BigInt(`0x${toHex(bytes)}`);
 export const encodeInteger = (value, byteCount) => fromHex(BigInt(value).toString(16).padStart(2 * byteCount, "0"));
+export const u16 = (value) => encodeInteger(value, 2);
 export const u32 = (value) => encodeInteger(value, 4);
 export const u64 = (value) => encodeInteger(value, 8);
 
