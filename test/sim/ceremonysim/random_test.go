@@ -41,13 +41,20 @@ func listProtocolVersions() []uint32 {
 func selectSmallSize(seed uint64) int { return 4 + int(seed%10) }
 
 func runRandomScenarios(t *testing.T, seedCount uint64, selectSize func(seed uint64) int) {
-	counters := sim.RunSeeds(t, sim.SeedRange{Count: seedCount}, func(seed uint64, counters sim.Counters) error {
-		counters["runs"]++
-		_, err := RunSeed(seed, selectSize(seed), counters, selectTraceOutput())
-		return err
-	})
-	t.Logf("runs that reached each path:\n%v", counters)
-	if err := counters.RequireCoverage(*coverageFlag, ListPaths()...); err != nil {
+	total := sim.Counters{}
+	for _, version := range listProtocolVersions() {
+		t.Run(fmt.Sprint("version_", version), func(t *testing.T) {
+			total.Merge(sim.RunSeeds(t, sim.SeedRange{Count: seedCount}, func(seed uint64, counters sim.Counters) error {
+				counters["runs"]++
+				_, err := RunSeed(seed, version, selectSize(seed), counters, selectTraceOutput())
+				return err
+			}))
+		})
+	}
+	if testing.Verbose() {
+		t.Logf("runs that reached each path:\n%v", total)
+	}
+	if err := total.RequireCoverage(*coverageFlag, ListPaths()...); err != nil {
 		t.Error(err)
 	}
 }
@@ -57,8 +64,9 @@ func TestRandomScenariosSize4To13(t *testing.T) { runRandomScenarios(t, 60, sele
 func TestSeedReplaysExactly(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 15}, func(seed uint64, _ sim.Counters) error {
 		var traces [2]strings.Builder
-		first, firstErr := RunSeed(seed, selectSmallSize(seed), sim.Counters{}, &traces[0])
-		second, secondErr := RunSeed(seed, selectSmallSize(seed), sim.Counters{}, &traces[1])
+version := 1 + uint32(seed%2)
+		first, firstErr := RunSeed(seed, version, selectSmallSize(seed), sim.Counters{}, &traces[0])
+		second, secondErr := RunSeed(seed, version, selectSmallSize(seed), sim.Counters{}, &traces[1])
 		if first != second || traces[0].String() != traces[1].String() {
 			return fmt.Errorf("replay: fingerprints %x and %x, traces of %d and %d bytes", first, second, traces[0].Len(), traces[1].Len())
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/test/sim"
@@ -22,9 +23,11 @@ const (
 
 // RunSeed simulates the random scenario of a seed, adds the paths that it reaches to counters, and returns the run's
 // fingerprint and first violation. If trace is not nil, it receives one line for each fault, signature and report.
-func RunSeed(seed uint64, memberCount int, counters sim.Counters, trace io.Writer) (fingerprint uint64, err error) {
+func RunSeed(seed uint64, protocolVersion uint32, memberCount int, counters sim.Counters, trace io.Writer) (fingerprint uint64, err error) {
 	scheduler := sim.NewScheduler(seed)
-	s := newSimulation(scheduler, getCommittee(drawCommitteeSpec(scheduler, memberCount)), drawTiming(scheduler, memberCount), counters)
+	spec := drawCommitteeSpec(scheduler, memberCount)
+	spec.protocolVersion = protocolVersion
+	s := newSimulation(scheduler, getCommittee(spec), drawTiming(scheduler, memberCount), counters)
 	s.trace, s.hasGossip = trace, s.DrawBool(0.3)
 	s.traceEvent("committee %+v, timing %+v", s.committeeSpec, s.timing)
 	s.planVersions()
@@ -81,11 +84,11 @@ func drawTiming(scheduler *sim.Scheduler, memberCount int) durations {
 	}
 }
 
-// planVersions may leave some members, or all, at oldestWireVersion.
+// planVersions may leave some members, or all, at oldestWireVersion, whose nodes know only protocol version 1.
 func (s *simulation) planVersions() {
 	rate := drawElement(s.Scheduler, 0, 0, 0, 0.2, 0.6, 1)
 	for _, n := range s.nodes {
-		if s.DrawBool(rate) {
+		if s.DrawBool(rate) && s.protocolVersion != chain.ProtocolVersion2 {
 			n.version = oldestWireVersion
 			s.markReached(pathOldestWireVersion)
 		}
