@@ -132,7 +132,7 @@ func (e *epoch) checkExclusion() {
 func (e *epoch) countSigners(certificate *chain.Certificate) int {
 	expected := statement{kind: ceremony.KindAbort}
 	if certificate.Outcome == chain.OutcomeSuccess {
-		expected = statement{kind: ceremony.KindConfirmation, subject: chain.ResultDigest(certificate.Commitments, certificate.TranscriptHash)}
+		expected = statement{kind: ceremony.KindConfirmation, subject: certificate.ComputeResultDigest()}
 	}
 	signers := map[int]bool{}
 	for _, signature := range certificate.Signatures {
