@@ -58,6 +58,7 @@ var bugs = []bug{
 	{"handover/chain_paced_epoch_starts_by_clock", epochFile, "e.IsChainPaced() && e.HasKey()", "false"},
 	{"handover/keyless_epoch_supersedes", planFile, "IsSuperseded: later.eligible > 0", "IsSuperseded: later.uncancelled > 0"},
 	{"handover/start_is_not_stored", "internal/service/epochs/starts.go", "m.writeRecords(record.encodeMarker(tagVerifiedRound))", "m.writeRecords()"},
+	{"handover/overdue_round_gets_no_share", "internal/service/epochs/shares.go", " && !m.config.HasOverdueRound(planned.Number)", ""},
 	{"handover/format_is_not_raised", "internal/service/epochs/announcements.go", "stored.ProtocolVersion >= chain.ProtocolVersion2", "false"},
 
 	{"beacon/signs_on_own_clock", beaconDirectory + "signing.go", "e.clock.Update(m.now, offsets, e.Announcement.FaultLimit())", "m.now.Wall"},

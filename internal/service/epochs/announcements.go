@@ -114,11 +114,8 @@ func (m *Manager) Cancel(ctx context.Context, number uint64) error {
 }
 
 func (m *Manager) storeCancellation(ctx context.Context, record *Record) error {
-	// No round arrives before Run.
-	if m.isRunning.Load() {
-		if err := m.config.SyncRounds(ctx); err != nil {
-			return err
-		}
+	if err := m.config.SyncRounds(ctx); err != nil {
+		return err
 	}
 	return m.writeRecords(record.encodeMarker(tagCancelled))
 }

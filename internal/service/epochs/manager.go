@@ -46,7 +46,7 @@ type Config struct {
 	RequestConnections, RedialPeers func([]chain.ValidatorID)
 	// DeleteRounds deletes an epoch's beacon rounds durably.
 	DeleteRounds func(epoch uint64) error
-	// SyncRounds returns when all verified beacon rounds are on disk. It is called only during Run.
+	// SyncRounds returns when all verified beacon rounds are on disk.
 	SyncRounds func(context.Context) error
 	// HasOverdueRound reports whether a due round of an epoch has failed to arrive, so that it may need this member's share.
 	HasOverdueRound func(epoch uint64) bool

@@ -98,8 +98,15 @@ func (c *checker) checkDepartedClosed(peers observation[connectionCounts]) {
 	if active == nil || c.faults.hasFault(peers.node, windowStart, peers.end) {
 		return
 	}
+	connected := slices.Concat(later, []*epochRecord{active})
+	for _, epoch := range c.epochs {
+		// Departed members connect to sign released rounds that are missing.
+		if epoch.announcement.IsChainPaced() && epoch.hasUnreadRelease(peers.end) {
+			connected = append(connected, epoch)
+		}
+	}
 	for peer := range *peers.value {
-		sharesCommittee := slices.ContainsFunc(append(later, active), func(epoch *epochRecord) bool {
+		sharesCommittee := slices.ContainsFunc(connected, func(epoch *epochRecord) bool {
 			return epoch.announcement.ShareIndex(peer) > 0 && epoch.announcement.ShareIndex(peers.node) > 0
 		})
 		c.assert(CompleteMesh, sharesCommittee, "%s still holds a mesh connection to %s after the start of epoch %d", peers.instance, peer, active.announcement.Epoch)

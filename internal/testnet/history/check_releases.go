@@ -49,6 +49,13 @@ func (e *epochRecord) findHighestSent(node chain.ValidatorID, at time.Time) (hig
 	return highest
 }
 
+// hasUnreadRelease reports whether a member was sent the release of more rounds than the whole history reads.
+func (e *epochRecord) hasUnreadRelease(at time.Time) bool {
+	return slices.ContainsFunc(e.announcement.Members, func(member chain.Validator) bool {
+		return e.findHighestSent(member.ID, at) > uint64(len(e.rounds))
+	})
+}
+
 // findThresholdRound returns the highest round that getRound reaches for a threshold of the members.
 func (e *epochRecord) findThresholdRound(getRound func(member chain.ValidatorID) uint64) uint64 {
 	rounds := make([]uint64, len(e.announcement.Members))
