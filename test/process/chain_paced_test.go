@@ -93,7 +93,7 @@ func TestWrongClocksNeitherSignNorStartNorPrune(t *testing.T) {
 
 func TestReplayBurnsForEndedEpochOnlyWhenItsRoundNeedsTheShare(t *testing.T) {
 	const epochCount = 3
-	runChainDriver(t, localnet.Options{NodeCount: 5, Burn: 200 * time.Millisecond}, func(d chainDriver) {
+	runChainDriver(t, localnet.Options{NodeCount: 5}, func(d chainDriver) {
 		var announcements []*chain.Announcement
 		for epoch := uint64(1); epoch <= epochCount; epoch++ {
 			announcements = append(announcements, d.certifyChainPacedEpoch(epoch, d.Nodes[:4]))
@@ -104,17 +104,26 @@ func TestReplayBurnsForEndedEpochOnlyWhenItsRoundNeedsTheShare(t *testing.T) {
 		require.NoError(t, d.EraseDisks(replaying))
 		d.restartNodes(replaying)
 		client := d.Connect(replaying[0])
+		d.waitForStatus(replaying, func(status api.Status) bool { return status.GossipPeerCount >= 3 })
 		for _, announcement := range announcements {
+			certificate := d.readCertificate(d.Nodes[1], announcement.Epoch)
+			// Without a burn, the member could verify every dealing between the two calls.
+			d.Pause(d.Nodes[1:4])
 			_, err := client.AnnounceEpoch(d.ctx, announcement)
-			require.NoError(t, errors.Join(err, client.PutCertificate(d.ctx, d.readCertificate(d.Nodes[1], announcement.Epoch))))
+			require.NoError(t, errors.Join(err, client.PutCertificate(d.ctx, certificate)))
+			if announcement.Epoch < epochCount {
+				_, err = d.WaitForEpoch(d.ctx, replaying[0], announcement.Epoch, func(view api.Epoch) bool { return view.Phase == api.PhaseDone })
+				require.NoError(t, err)
+			}
+			d.Resume(d.Nodes[1:4])
 			d.produceRound(replaying, announcement.Epoch, 2)
 			// The replay of an epoch's blocks takes longer than its burns.
 			require.NoError(t, observer.Sleep(d.ctx, 3*time.Second))
 		}
 		d.waitForState(replaying, epochCount, api.StateSucceeded)
 		for epoch := uint64(1); epoch < epochCount; epoch++ {
-			if view, err := client.GetEpoch(d.ctx, epoch); err != nil || view.BurnCPUSeconds > 0 {
-				t.Errorf("the ended epoch %d took %v s of burn (error %v), expected 0", epoch, view.BurnCPUSeconds, err)
+			if view, err := client.GetEpoch(d.ctx, epoch); err != nil || view.VerifiedCount > 1 {
+				t.Errorf("the ended epoch %d has %d verified dealings (error %v), expected at most the own one from before the certificate", epoch, view.VerifiedCount, err)
 			}
 		}
 

@@ -56,7 +56,7 @@ func requireEmptyDirectory(t *testing.T, directory string) {
 
 func TestDevnetHandsOverChainPacedEpochs(t *testing.T) {
 	t.Parallel()
-	report := runForReport(t, t.TempDir(), "devnet --validators 6 --committee 4 --epochs 2 --burn 10ms --beacon-period chain --block-interval 200ms", 0, 2)
+	report := runForReport(t, t.TempDir(), "devnet --validators 6 --committee 4 --epochs 2 --burn 0s --beacon-period chain --block-interval 200ms", 0, 2)
 	for _, epoch := range report.Epochs {
 		if epoch.SucceededCount != 4 || epoch.RoundCount < 3 {
 			t.Errorf("result is %+v, expected 4 shares and at least 3 rounds", epoch)

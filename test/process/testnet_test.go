@@ -59,6 +59,9 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 		}
 		var result observer.EpochResult
 		require.NoError(t, json.Unmarshal(readOutput("result.json"), &result))
+		if version := result.Announcement.ProtocolVersion; version != 2 {
+			t.Errorf("protocol_version is %d, expected 2", version)
+		}
 		member := result.Members[3]
 		if member.Epoch.State != api.StateSucceeded || len(member.Epoch.Timeline) == 0 || member.Before.Metrics == "" || member.After.Metrics == "" {
 			t.Errorf("result of %s is incomplete: %+v", member.Name, member)

@@ -146,7 +146,8 @@ func (i *Injector) Partition(ctx context.Context, sides ...[]manifest.Node) erro
 			}
 		}
 	}
-	return namespace.Partition(ctx, ips...)
+	// nft refuses an empty set.
+	return namespace.Partition(ctx, slices.DeleteFunc(ips, func(side []string) bool { return len(side) == 0 })...)
 }
 
 // CutOff separates each of nodes from every other node.

@@ -182,6 +182,7 @@ func (c *ObserveConfig) runEpoch(ctx context.Context, o *observer.Observer, epoc
 	return o.RunEpoch(ctx, observer.Plan{
 		Epoch: c.FirstEpoch + uint64(epochIndex), Members: members, LeadTime: c.LeadTime, CeremonyTimeout: c.CeremonyTimeout,
 		Down: down, UnreachableTimeout: c.UnreachableTimeout, TranscriptCount: c.TranscriptCount, ReadsMetrics: true,
+		BeaconPeriod: c.BeaconPeriod,
 		SelectFailing: func(announcement *chain.Announcement) ([]manifest.Node, error) {
 			failing = o.OrderByProposer(announcement, members)[:c.FailingProposerCount]
 			o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(failing))
