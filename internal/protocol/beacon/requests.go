@@ -63,9 +63,11 @@ func (m *Machine) advanceCurrentRounds(e *epochState) (lastPastRound uint64) {
 		if p.timers == nil {
 			m.startTimers(p)
 		}
+		// Relays over several hops need the members to request the same round, which backfill rarely does.
+		needsRelayAttempt := round < e.Rounds.GetHighest() && e.canCollect(round) && !p.relay.isRequested
 		switch timers := p.timers; {
 		case timers.isBackfilled:
-		case round < dueRound && timers.attemptCount > firstProbeAttempt && m.now.Monotonic >= timers.dueAt:
+		case round < dueRound && timers.attemptCount > firstProbeAttempt && m.now.Monotonic >= timers.dueAt && !needsRelayAttempt:
 			timers.isBackfilled = true
 			if round < e.Rounds.GetHighest() {
 				e.resetBackoff()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -23,6 +24,11 @@ type chainEpoch struct {
 	handover.Epoch
 	announcement *chain.Announcement
 	members      []*node
+	// blockTimes holds the time at which the block of each chain-paced round became final.
+	blockTimes []time.Time
+	// honestRelease is the highest round that the chain node of an honest member has released.
+	honestRelease      uint64
+	hasMistakenRelease bool
 }
 
 func (e *chainEpoch) getKey(round uint64) beacon.Key {
@@ -30,10 +36,16 @@ func (e *chainEpoch) getKey(round uint64) beacon.Key {
 }
 
 func (e *chainEpoch) getDueTime(round uint64) time.Time {
+	if e.IsChainPaced() {
+		return e.blockTimes[round-1]
+	}
 	return e.Start.Add(time.Duration(round-1) * e.BeaconPeriod)
 }
 
 func (e *chainEpoch) countDueRounds(now time.Time) uint64 {
+	if e.IsChainPaced() {
+		return uint64(sort.Search(len(e.blockTimes), func(index int) bool { return e.blockTimes[index].After(now) }))
+	}
 	return uint64(max(0, now.Sub(e.Start)+e.BeaconPeriod) / e.BeaconPeriod)
 }
 
@@ -43,14 +55,20 @@ func (w *world) announceEpoch(number uint64, members []*node, start time.Time, p
 		Epoch: number, CeremonyStart: start.Add(-time.Minute), CeremonyDeadline: start, EpochStart: start,
 		Threshold: len(members) - 2*((len(members)-1)/3),
 	}
+	if period == chainPaced {
+		announcement.ProtocolVersion = chain.ProtocolVersion2
+		announcement.BeaconPeriod = chain.ChainPaced
+	}
 	for _, member := range members {
 		announcement.Members = append(announcement.Members, chain.Validator{ID: member.id})
 	}
-	epoch := &chainEpoch{handover.NewEpoch(announcement, period), announcement, members}
+	epoch := &chainEpoch{Epoch: handover.NewEpoch(announcement, period), announcement: announcement, members: members}
 	w.epochs = append(w.epochs, epoch)
 	w.logEvent(fmt.Sprintf("epoch %d from %v with period %v", number, start.Sub(sim.StartTime), period), members)
 	w.publishChain()
-	w.watchRound(epoch, epoch.countDueRounds(w.Now())+1)
+	if !epoch.IsChainPaced() {
+		w.watchRound(epoch, epoch.countDueRounds(w.Now())+1)
+	}
 	return epoch
 }
 
@@ -85,10 +103,14 @@ func (n *node) scheduleReplay() {
 			if epoch.HasKey() && !n.disk.epochs[epoch.Number].HasKey() {
 				n.certifiedAt[epoch.Number] = n.world.Now()
 			}
-			n.disk.epochs[epoch.Number] = epochs.Record{Epoch: epoch.Epoch, AreRoundsPruned: n.disk.epochs[epoch.Number].AreRoundsPruned}
+			stored := n.disk.epochs[epoch.Number]
+			record := epochs.Record{Epoch: epoch.Epoch, AreRoundsPruned: stored.AreRoundsPruned}
+			record.HasVerifiedRound = stored.HasVerifiedRound
+			n.disk.epochs[epoch.Number] = record
 		}
 		previous := n.process.plan
 		n.process.applyPlan()
+		n.repeatReleases()
 		for _, planned := range n.process.plan.Epochs {
 			before, _ := previous.FindEpoch(planned.Number)
 			if planned.IsEligible() && !before.End.IsZero() && (planned.End.IsZero() || planned.End.After(before.End)) {

@@ -24,11 +24,33 @@ func isEligible(epoch handover.Epoch) bool {
 	return epoch.Outcome == chain.OutcomeSuccess && !epoch.IsCancelled
 }
 
+func isLater(other, epoch handover.Epoch) bool {
+	return other.Start.After(epoch.Start) || (other.Start.Equal(epoch.Start) && other.Number > epoch.Number)
+}
+
+func hasStartedItself(epoch handover.Epoch, wall time.Time) bool {
+	if epoch.IsChainPaced() && epoch.HasKey() {
+		return epoch.HasVerifiedRound
+	}
+	return !epoch.Start.After(wall)
+}
+
+func (n *node) hasStarted(epoch handover.Epoch, wall time.Time) bool {
+	if hasStartedItself(epoch, wall) {
+		return true
+	}
+	for _, other := range n.disk.epochs {
+		if isLater(other.Epoch, epoch) && isEligible(other.Epoch) && hasStartedItself(other.Epoch, wall) {
+			return true
+		}
+	}
+	return false
+}
+
 // countSuccessors counts the node's epochs that follow epoch, have started at wall, and match.
 func (n *node) countSuccessors(epoch handover.Epoch, wall time.Time, matches func(handover.Epoch) bool) (count int) {
 	for _, other := range n.disk.epochs {
-		isLater := other.Start.After(epoch.Start) || (other.Start.Equal(epoch.Start) && other.Number > epoch.Number)
-		if isLater && !other.Start.After(wall) && matches(other.Epoch) {
+		if isLater(other.Epoch, epoch) && matches(other.Epoch) && n.hasStarted(other.Epoch, wall) {
 			count++
 		}
 	}
@@ -38,14 +60,35 @@ func (n *node) countSuccessors(epoch handover.Epoch, wall time.Time, matches fun
 // isActiveAt reports whether the epoch is the last eligible one that has started at wall, by the node's records.
 func (n *node) isActiveAt(number uint64, wall time.Time) bool {
 	epoch := n.disk.epochs[number].Epoch
-	return isEligible(epoch) && !epoch.Start.After(wall) && n.countSuccessors(epoch, wall, isEligible) == 0
+	return isEligible(epoch) && hasStartedItself(epoch, wall) && n.countSuccessors(epoch, wall, isEligible) == 0
+}
+
+// isScheduled reports whether, by the node's records, a clock-paced epoch must have the round that is due at dueAt.
+func (n *node) isScheduled(number uint64, dueAt time.Time) bool {
+	epoch := n.disk.epochs[number].Epoch
+	successor, found := n.findSuccessor(epoch)
+	if successor.IsChainPaced() {
+		return isEligible(epoch) && n.countSuccessors(epoch, n.clock.Now(), isEligible) == 0
+	}
+	return isEligible(epoch) && (!found || dueAt.Before(successor.Start))
+}
+
+// findSuccessor returns the first eligible epoch after epoch.
+func (n *node) findSuccessor(epoch handover.Epoch) (successor handover.Epoch, found bool) {
+	for _, other := range n.disk.epochs {
+		if isEligible(other.Epoch) && isLater(other.Epoch, epoch) && (!found || isLater(successor, other.Epoch)) {
+			successor = other.Epoch
+			found = true
+		}
+	}
+	return successor, found
 }
 
 // hasMesh is G8's rule for the committees that stay connected.
 func (n *node) hasMesh(epoch handover.Epoch) bool {
 	wall := n.clock.Now()
 	isSuperseded := n.countSuccessors(epoch, wall, func(other handover.Epoch) bool { return !other.IsCancelled }) > 0
-	return n.isActiveAt(epoch.Number, wall) || (!epoch.IsCancelled && (wall.Before(epoch.CeremonyDeadline) || !isSuperseded))
+	return n.isActiveAt(epoch.Number, wall) || (!epoch.IsCancelled && (!n.hasStarted(epoch, wall) || !isSuperseded))
 }
 
 func (w *world) checkPlan(n *node, plan handover.Plan) {
@@ -68,7 +111,11 @@ func (w *world) checkPruning(n *node, epoch handover.Epoch) {
 }
 
 func (w *world) checkValue(n *node, round beacon.Round) {
-	if round.Signature != computeSignature(round.Key, 0) || !round.DueAt.Equal(w.findEpoch(round.Epoch).getDueTime(round.Round)) {
+	var dueAt time.Time
+	if epoch := w.findEpoch(round.Epoch); !epoch.IsChainPaced() {
+		dueAt = epoch.getDueTime(round.Round)
+	}
+	if round.Signature != computeSignature(round.Key, 0) || !round.DueAt.Equal(dueAt) {
 		w.reportViolation(n, "G10: round %v has a wrong value or due time", round.Key)
 	}
 }
@@ -81,7 +128,7 @@ func (w *world) checkNewRound(n *node, round beacon.Round) {
 	if n.process.held[round.Key] && !n.disk.epochs[round.Epoch].AreRoundsPruned {
 		w.reportViolation(n, "round %v has a second event", round.Key)
 	}
-	if !n.isActiveAt(round.Epoch, round.DueAt) {
+	if !round.DueAt.IsZero() && !n.isScheduled(round.Epoch, round.DueAt) {
 		w.counters["round of an inactive epoch received"]++
 		if _, wasServed := n.served[round.Key]; wasServed {
 			w.counters["lost round of an inactive epoch fetched"]++
@@ -93,18 +140,38 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	if message.Kind == beacon.KindRound && message.Signature != computeSignature(message.Key, 0) {
 		w.reportViolation(n, "an invalid round %v is forwarded", message.Key)
 	}
-	if message.Kind != beacon.KindPartial {
+	if message.Kind != beacon.KindPartial && message.Kind != beacon.KindRelayedPartial {
 		return
 	}
 	epoch := w.findEpoch(message.Epoch)
-	dueAt := epoch.getDueTime(message.Round)
 	switch {
 	case !route.IsMesh || epoch.announcement.ShareIndex(route.Peer) == 0:
 		w.reportViolation(n, "a partial signature of %v is sent outside the committee's mesh", message.Key)
+	case message.Kind == beacon.KindRelayedPartial:
+		w.counters["partial signature relayed"]++
+		if message.Signature != computeSignature(message.Key, message.ShareIndex) {
+			w.reportViolation(n, "an invalid partial signature of %v is relayed", message.Key)
+		}
 	case n.isStandby:
 		w.reportViolation(n, "round %v is signed in standby", message.Key)
-	case !n.isActiveAt(message.Epoch, dueAt):
-		w.reportViolation(n, "round %v is signed, but its epoch is cancelled or had ended", message.Key)
+	case !isEligible(n.disk.epochs[message.Epoch].Epoch):
+		w.reportViolation(n, "round %v is signed, but its epoch is cancelled", message.Key)
+	case epoch.IsChainPaced():
+		w.checkReleasedSignature(n, epoch, message.Round)
+	default:
+		w.checkScheduledSignature(n, epoch, message)
+	}
+}
+
+func (w *world) checkScheduledSignature(n *node, epoch *chainEpoch, message beacon.Message) {
+	dueAt := epoch.getDueTime(message.Round)
+	successor, _ := n.findSuccessor(epoch.Epoch)
+	// The epoch manager notices at its next plan that the clock has started a later epoch.
+	planned, _ := n.process.plan.FindEpoch(epoch.Number)
+	isBeforeChainPacedEnd := successor.IsChainPaced() && (message.Round < n.highestRounds[epoch.Number] || planned.HasMesh)
+	switch {
+	case !n.isScheduled(message.Epoch, dueAt) && !isBeforeChainPacedEnd:
+		w.reportViolation(n, "round %v is signed, but its epoch had ended", message.Key)
 	case n.clock.Now().Before(dueAt):
 		w.reportViolation(n, "round %v is signed before it is due on the node's clock", message.Key)
 	case w.Now().Add(maxClockError).Before(dueAt) && !n.process.hasMajorityAhead(epoch):
@@ -147,7 +214,7 @@ func (w *world) watchRound(epoch *chainEpoch, round uint64) {
 	w.At(dueAt.Add(-settleTime), func() {
 		w.watchRound(epoch, round+1)
 		expectsRound := func(n *node) bool {
-			return n.isActiveAt(epoch.Number, dueAt) && !n.disk.epochs[epoch.Number].AreRoundsPruned
+			return n.isScheduled(epoch.Number, dueAt) && !n.disk.epochs[epoch.Number].AreRoundsPruned
 		}
 		expecting := filterNodes(w.listHonestRunningNodes(), expectsRound)
 		if len(expecting) == 0 {
@@ -183,7 +250,7 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	suspectCount := countNodes(epoch.members, func(n *node) bool {
 		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.steppedAt) < timeout+settleTime
 	})
-	if len(reached) < epoch.announcement.Threshold || suspectCount >= len(reached) {
+	if len(reached) < epoch.announcement.Threshold || suspectCount >= len(reached) || w.hasBlockedConnections() {
 		return
 	}
 	if timeout < timing.RedialTime && w.mayWaitForClocks(epoch, reached, epoch.getDueTime(round)) {
@@ -196,14 +263,19 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	if reached[0].countSuccessors(epoch.Epoch, epoch.getDueTime(round), func(handover.Epoch) bool { return true }) > 0 {
 		w.counters["delivery checked after an ineligible epoch's start"]++
 	}
+	w.checkSpread(epoch.getKey(round), timeout, reached, nodes)
+}
+
+// checkSpread requires a round on each of reached, and on each of nodes that has a path to them through nodes.
+func (w *world) checkSpread(key beacon.Key, timeout time.Duration, reached, nodes []*node) {
 	unreached := map[*node]bool{}
 	for _, n := range nodes {
 		unreached[n] = true
 	}
 	for index := 0; index < len(reached); index++ {
 		n := reached[index]
-		if !n.hasRound(epoch.getKey(round)) {
-			w.reportViolation(n, "G9: round %v is missing %s after its time", epoch.getKey(round), timeout)
+		if !n.hasRound(key) {
+			w.reportViolation(n, "G9: round %v is missing %s after its time", key, timeout)
 		}
 		for _, link := range n.process.links {
 			if peer := w.findNode(link.Peer); unreached[peer] {
@@ -235,7 +307,12 @@ func (w *world) findMissingRound(wall time.Time) (*node, beacon.Key) {
 		}
 		for round := uint64(1); round <= epoch.countDueRounds(wall); round++ {
 			key := epoch.getKey(round)
-			isExpected := func(n *node) bool { return n.isActiveAt(epoch.Number, epoch.getDueTime(round)) }
+			isExpected := func(n *node) bool {
+				if epoch.IsChainPaced() {
+					return isEligible(epoch.Epoch)
+				}
+				return n.isScheduled(epoch.Number, epoch.getDueTime(round))
+			}
 			if !w.produced[key] && !slices.ContainsFunc(nodes, isExpected) {
 				continue
 			}
@@ -275,7 +352,7 @@ func (w *world) checkLostRounds() {
 				peer := w.findNode(link.Peer)
 				return !peer.isMalicious && !peer.disk.epochs[key.Epoch].AreRoundsPruned && peer.hasRound(key)
 			}
-			isEarly := w.findEpoch(key.Epoch).getDueTime(key.Round).After(n.clock.Now())
+			isEarly := key.Round > w.findEpoch(key.Epoch).countDueRounds(n.clock.Now())
 			if isEarly || n.disk.epochs[key.Epoch].AreRoundsPruned || n.hasRound(key) || !slices.ContainsFunc(n.process.links, isHolder) {
 				continue
 			}
@@ -289,7 +366,8 @@ func (w *world) checkLostRounds() {
 }
 
 // checkMeshConnections requires that honest nodes hold connections only within the committees that have a mesh. It
-// allows short-lived ones for an epoch that lacks rounds, which happens if some of its members have pruned it.
+// allows short-lived ones for an epoch that lacks rounds, which happens if some of its members have pruned it,
+// and for a retired one whose rounds the chain still releases.
 func (w *world) checkMeshConnections() {
 	for _, c := range w.mesh {
 		a, b := c.ends[0], c.ends[1]
@@ -298,11 +376,13 @@ func (w *world) checkMeshConnections() {
 		}
 		isExpected, isAllowed := false, false
 		for _, epoch := range w.epochs {
+			// The clients of non-members then fetch each round.
+			isAllowed = isAllowed || epoch.hasMistakenRelease
 			if slices.Contains(epoch.members, a) && slices.Contains(epoch.members, b) {
 				isExpected = isExpected || a.hasMesh(epoch.Epoch)
 				isAllowed = isAllowed || slices.ContainsFunc(c.ends[:], func(n *node) bool {
 					status, _ := n.process.service.GetEpochStatus(epoch.Number)
-					return status.MissingCount > 0 && !n.hasMesh(epoch.Epoch)
+					return (status.MissingCount > 0 || epoch == w.adopted) && !n.hasMesh(epoch.Epoch)
 				})
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -30,6 +31,8 @@ type connection struct {
 	// sockets are nil while the connection is closed.
 	sockets  [2]*socket
 	isBroken bool
+	// isBlocked keeps the connection closed, like a firewall.
+	isBlocked bool
 	// requestedUntil keeps a mesh connection open between nodes that do not expect each other.
 	requestedUntil time.Duration
 }
@@ -65,8 +68,7 @@ func (w *world) reconcileConnections() {
 	}
 	for _, c := range slices.Concat(w.links, w.mesh) {
 		a, b := c.ends[0], c.ends[1]
-		isNeeded := a.process != nil && b.process != nil && a.side == b.side &&
-			(!c.isMesh || c.isExpected() || w.Elapsed() < c.requestedUntil)
+		isNeeded := a.process != nil && b.process != nil && a.side == b.side && !c.isBlocked && c.isNeeded()
 		if c.isOpen() && (!isNeeded || c.isBroken || c.sockets[0].process != a.process || c.sockets[1].process != b.process) {
 			c.close()
 		}
@@ -77,6 +79,20 @@ func (w *world) reconcileConnections() {
 }
 
 func (c *connection) isOpen() bool { return c.sockets[0] != nil }
+
+func (c *connection) isNeeded() bool {
+	if c.isMesh {
+		return c.isExpected() || c.ends[0].world.Elapsed() < c.requestedUntil
+	}
+	return c.ends[0].process.isAdmitted(c.ends[1]) && c.ends[1].process.isAdmitted(c.ends[0])
+}
+
+// isAdmitted reports whether peer may have a gossip link.
+func (p *process) isAdmitted(peer *node) bool {
+	return !peer.hasDeparted || slices.Contains(p.sources, peer.id) || slices.ContainsFunc(p.plan.Epochs, func(planned handover.PlannedEpoch) bool {
+		return planned.HasMesh && slices.Contains(peer.world.findEpoch(planned.Number).members, peer)
+	})
+}
 
 func (c *connection) isExpected() bool {
 	return c.ends[0].process.meshPeers[c.ends[1].index] && c.ends[1].process.meshPeers[c.ends[0].index]

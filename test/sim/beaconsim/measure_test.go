@@ -1,6 +1,7 @@
 package beaconsim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ const defaultPeriod = 30 * time.Second
 var (
 	validatorCount = flag.Int("beaconsim.validators", 2000, "number of validators in BenchmarkRounds")
 	committeeSize  = flag.Int("beaconsim.committee", 150, "committee size in BenchmarkRounds")
+	blockInterval  = flag.Duration("beaconsim.block-interval", time.Second, "time between the blocks in BenchmarkRounds; 0 selects a clock-paced epoch")
 	roundCount     = flag.Uint64("beaconsim.rounds", 20, "number of rounds per seed in BenchmarkRounds")
 )
 
@@ -48,7 +50,7 @@ func (g *group) reportMetrics(b *testing.B, name string) {
 // BenchmarkRounds reports the simulated delay of a round across three regions, and its mean cost per node in both
 // directions. Each iteration has its own seed.
 func BenchmarkRounds(b *testing.B) {
-	const period = 5 * time.Second
+	period := cmp.Or(*blockInterval, 5*time.Second)
 	corruptEach := func(w *world, nodes []*node, s strategy) {
 		for _, n := range nodes {
 			w.corruptNode(n, s, period)
@@ -62,6 +64,7 @@ func BenchmarkRounds(b *testing.B) {
 		{"healthy", func(*world, []*node, []*node) {}},
 		{"members_down", func(_ *world, faulty, _ []*node) { applyToEach(faulty, (*node).crash, nil) }},
 		{"invalid_partials", func(w *world, faulty, _ []*node) { corruptEach(w, faulty, invalidPartials) }},
+		{"silent_members", func(w *world, faulty, _ []*node) { corruptEach(w, faulty, silence) }},
 		{"silent_third", func(w *world, faulty, nonMembers []*node) {
 			corruptEach(w, slices.Concat(faulty, filterNodes(nonMembers, func(*node) bool { return w.DrawBool(1.0 / 3) })), silence)
 		}},
@@ -76,8 +79,18 @@ func BenchmarkRounds(b *testing.B) {
 				members := w.drawNodes(*committeeSize)
 				w.drawLinks(randomLinkCount, members)
 				scenario.prepare(w, members[:(len(members)-1)/3], filterNodes(w.nodes, func(n *node) bool { return !slices.Contains(members, n) }))
-				epoch := w.startEpoch(members, period)
-				require.NoError(b, w.run(time.Duration(*roundCount)*period))
+				var epoch *chainEpoch
+				if *blockInterval == 0 {
+					epoch = w.startEpoch(members, period)
+					require.NoError(b, w.run(time.Duration(*roundCount)*period))
+				} else {
+					epoch = w.startChainPacedEpoch(members)
+					for _, n := range w.nodes {
+						n.usage = usage{}
+					}
+					require.NoError(b, w.runBlocks(int(*roundCount), period))
+					require.NoError(b, w.waitForAllRounds(deliveryTimeout))
+				}
 				for _, n := range w.listHonestRunningNodes() {
 					g := groups[slices.Contains(members, n)]
 					for key, servedAt := range n.served {

@@ -32,6 +32,12 @@ type node struct {
 	// A malicious node drops its service's frames. Its strategy sends others.
 	isMalicious, isChainDown, isStandby bool
 	side                                int
+	// chainLag is the time from a block's finality to its release on this node.
+	chainLag time.Duration
+	// hasDeparted means that the node has left the registry.
+	hasDeparted bool
+	// highestRounds holds the highest round of each epoch that the node has ever served.
+	highestRounds map[uint64]uint64
 	// disturbedAt is the time of the node's last start, stop, clock step or change of standby.
 	disturbedAt, steppedAt time.Time
 	// resumedAt holds for each epoch when a cancellation last moved its end.
@@ -99,6 +105,8 @@ type process struct {
 	links     []beacon.Link
 	// sources are admitted although they have left the registry.
 	sources []chain.ValidatorID
+	// releases holds the highest round of each epoch that the chain node has released to this process.
+	releases map[uint64]uint64
 	// held lists the rounds that this process has output.
 	held map[beacon.Key]bool
 }
@@ -109,11 +117,12 @@ func (n *node) String() string {
 
 func (n *node) start() {
 	w := n.world
-	p := &process{node: n, sockets: map[beacon.Route]*socket{}, held: map[beacon.Key]bool{}}
+	p := &process{node: n, sockets: map[beacon.Route]*socket{}, held: map[beacon.Key]bool{}, releases: map[uint64]uint64{}}
 	p.clock = sim.NewProcessClock(n.clock, p.dispatchTimer)
 	p.budgets = budget.NewTable(w.Elapsed)
 	p.service = beaconservice.New(beaconservice.Config{
 		Self: n.id, Clock: p.clock, Rand: w.Rand, Epochs: n, Store: n.disk, Network: p, OnRound: p.handleRound,
+		OnEpochStarted: p.handleEpochStarted,
 		RunBackground: func(_ context.Context, work func()) error {
 			work()
 			return nil
@@ -179,12 +188,25 @@ func (p *process) handleRound(round beacon.Round) {
 	w.checkNewRound(n, round)
 	p.held[round.Key] = true
 	w.produced[round.Key] = true
+	n.highestRounds[round.Epoch] = max(n.highestRounds[round.Epoch], round.Round)
 	if _, isServed := n.served[round.Key]; isServed {
 		w.counters["round fetched again"]++
 	} else {
 		n.served[round.Key] = w.Now().Add(n.getCPUBacklog())
 	}
 	p.clock.AfterFunc(w.DrawDuration(0, w.maxCommitTime), func() { w.reportError(n, p.service.Flush()) })
+}
+
+// handleEpochStarted does what the epoch manager does: it syncs the rounds, and then stores the start.
+func (p *process) handleEpochStarted(epoch uint64) {
+	n := p.node
+	p.clock.AfterFunc(n.world.DrawDuration(0, min(n.world.maxCommitTime, time.Second)), func() {
+		n.world.reportError(n, p.service.Flush())
+		record := n.disk.epochs[epoch]
+		record.HasVerifiedRound = true
+		n.disk.epochs[epoch] = record
+		p.applyPlan()
+	})
 }
 
 // applyPlan does what the epoch manager does: it follows the plan, and prunes by the plan at the median time.

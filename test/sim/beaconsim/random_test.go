@@ -40,10 +40,12 @@ var epochCases = []struct {
 }
 
 // A fault begins on running nodes, and returns the function that ends it.
-var faults = []struct {
+type fault struct {
 	name  string
 	begin func(w *world, nodes []*node) (end func())
-}{
+}
+
+var faults = []fault{
 	{"crash", func(_ *world, nodes []*node) func() { return applyToEach(nodes, (*node).crash, (*node).start) }},
 	{"empty disk", func(_ *world, nodes []*node) func() {
 		return applyToEach(nodes[:1], func(n *node) { n.crash(); n.disk = newDisk() }, (*node).start)
@@ -111,14 +113,14 @@ func (w *world) announceRandomEpoch(start time.Time) *chainEpoch {
 	return w.announceEpoch(number, w.drawNodes(len(w.nodes)/2), start, time.Duration(1+w.Rand.IntN(6))*time.Second)
 }
 
-// runRandomScenario runs a sequence of epochs under faults, ends the faults, and checks that everything is repaired.
-func runRandomScenario(seed uint64, counters sim.Counters) *world {
+// newRandomWorld returns a sparse network in which at most f nodes follow one of candidates each.
+func newRandomWorld(seed uint64, counters sim.Counters, candidates []strategy) *world {
 	w := newWorld(seed, counters, []int{8, 14, 20}[seed%3])
 	w.retainCount, w.maxCommitTime = 1+w.Rand.IntN(4), w.DrawDuration(0, 3*time.Second)
 	w.drawLinks(1, nil)
 	faultLimit := (len(w.nodes)/2 - 1) / 3
 	for _, n := range w.drawNodes(w.Rand.IntN(faultLimit + 1)) {
-		w.corruptNode(n, strategies[w.Rand.IntN(len(strategies))], time.Second)
+		w.corruptNode(n, candidates[w.Rand.IntN(len(candidates))], time.Second)
 		n.clock.Step(time.Duration(w.Rand.IntN(3)-1) * time.Hour)
 	}
 	// Gossip provides a path between honest nodes.
@@ -126,7 +128,12 @@ func runRandomScenario(seed uint64, counters sim.Counters) *world {
 	for index := 1; index < len(honest); index++ {
 		w.addLink(honest[index], honest[w.Rand.IntN(index)], false)
 	}
+	return w
+}
 
+// runRandomScenario runs a sequence of epochs under faults, ends the faults, and checks that everything is repaired.
+func runRandomScenario(seed uint64, counters sim.Counters) *world {
+	w := newRandomWorld(seed, counters, strategies)
 	for index := range 3 + w.Rand.IntN(5) {
 		epochCase := epochCases[0]
 		if index > 0 && w.DrawBool(0.75) {
@@ -134,13 +141,24 @@ func runRandomScenario(seed uint64, counters sim.Counters) *world {
 		}
 		counters["epoch "+epochCase.name]++
 		epochCase.apply(w, w.announceRandomEpoch(w.Now().Add(leadTime)))
-		length := w.DrawDuration(time.Second, 5*leadTime)
-		for range w.Rand.IntN(4) {
-			w.After(w.DrawDuration(0, length), w.injectFault)
-		}
-		_ = w.run(length)
-		w.checkHeldRounds()
+		w.runWithFaults(faults)
 	}
+	w.checkRepair()
+	return w
+}
+
+// runWithFaults runs for a random time, in which up to three of candidates begin.
+func (w *world) runWithFaults(candidates []fault) {
+	length := w.DrawDuration(time.Second, 5*leadTime)
+	for range w.Rand.IntN(4) {
+		w.After(w.DrawDuration(0, length), func() { w.injectFault(candidates) })
+	}
+	_ = w.run(length)
+	w.checkHeldRounds()
+}
+
+// checkRepair waits for the end of the faults, and then requires all rounds and only the expected connections.
+func (w *world) checkRepair() {
 	_ = w.run(maxFaultDuration + maxReplayDelay)
 	if w.waitForAllRounds(repairTimeout) == nil {
 		w.checkLostRounds()
@@ -148,13 +166,12 @@ func runRandomScenario(seed uint64, counters sim.Counters) *world {
 		w.checkHeldRounds()
 		w.checkMeshConnections()
 	}
-	return w
 }
 
-func (w *world) injectFault() {
+func (w *world) injectFault(candidates []fault) {
 	nodes := filterNodes(w.drawNodes(1+w.Rand.IntN(len(w.nodes)*3/4)), func(n *node) bool { return n.process != nil })
 	if len(nodes) > 0 {
-		fault := faults[w.Rand.IntN(len(faults))]
+		fault := candidates[w.Rand.IntN(len(candidates))]
 		w.counters["fault "+fault.name]++
 		w.logEvent("fault "+fault.name, nodes)
 		duration, end := w.DrawDuration(0, maxFaultDuration), fault.begin(w, nodes)
@@ -166,7 +183,7 @@ func (w *world) injectFault() {
 }
 
 func TestRandomScenarios(t *testing.T) {
-	counters := sim.RunSeeds(t, sim.SeedRange{First: 1, Count: 150}, func(seed uint64, counters sim.Counters) error {
+	counters := sim.RunSeeds(t, sim.SeedRange{First: 1, Count: seedCount}, func(seed uint64, counters sim.Counters) error {
 		return runRandomScenario(seed, counters).err
 	})
 	t.Logf("coverage:\n%s", counters)
@@ -185,15 +202,17 @@ func TestRandomScenarios(t *testing.T) {
 	for _, s := range strategies {
 		paths = append(paths, "strategy "+s.name)
 	}
-	if !sim.HasSeedOverride() {
+	if checksCoverage && !sim.HasSeedOverride() {
 		require.NoError(t, counters.RequireCoverage(3, paths...))
 	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(6) {
-		if first, second := runRandomScenario(seed, sim.Counters{}), runRandomScenario(seed, sim.Counters{}); first.Fingerprint() != second.Fingerprint() {
-			t.Errorf("two runs of seed %d differ", seed)
+	for _, runScenario := range []func(uint64, sim.Counters) *world{runRandomScenario, runChainPacedScenario} {
+		for seed := range uint64(replayedSeedCount) {
+			if runScenario(seed, sim.Counters{}).Fingerprint() != runScenario(seed, sim.Counters{}).Fingerprint() {
+				t.Errorf("two runs of seed %d differ", seed)
+			}
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package beaconsim
 
 import (
+	"math"
+	"math/big"
 	"slices"
 	"time"
 
@@ -51,7 +53,36 @@ var (
 		return messages
 	}}
 
-	strategies = []strategy{silence, invalidPartials, invalidRounds, validToSome, earlyRequests}
+	// relayAbuse asks urgently for all partial signatures of past and future rounds, and claims a high round. Rarely it
+	// relays an invalid partial signature in another member's name, after which the receiver ignores it.
+	relayAbuse = strategy{"relay abuse", func(n *node, epoch *chainEpoch, current uint64) []beacon.Message {
+		random := n.world.Rand
+		messages := []beacon.Message{{Key: epoch.getKey(random.Uint64()), Kind: beacon.KindHighestRound}}
+		for _, round := range []uint64{random.Uint64N(current + 1), current, current + 1} {
+			messages = append(messages, beacon.Message{
+				Key: epoch.getKey(round), Kind: beacon.KindRequest, IsUrgent: true, Unconnected: big.NewInt(math.MaxInt64),
+			})
+		}
+		if random.IntN(4) == 0 {
+			messages = append(messages, beacon.Message{
+				Key: epoch.getKey(current), Kind: beacon.KindRelayedPartial, ShareIndex: 1 + random.IntN(len(epoch.members)+1),
+			})
+		}
+		return messages
+	}}
+
+	// futurePartials sends valid partial signatures of more future rounds than a collector keeps.
+	futurePartials = strategy{"future partials", func(n *node, epoch *chainEpoch, current uint64) (messages []beacon.Message) {
+		shareIndex := epoch.announcement.ShareIndex(n.id)
+		for offset := uint64(1); offset <= 70 && shareIndex != 0 && current%8 == 0; offset++ {
+			key := epoch.getKey(current + offset)
+			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindPartial, Signature: computeSignature(key, shareIndex)})
+		}
+		return messages
+	}}
+
+	strategies           = []strategy{silence, invalidPartials, invalidRounds, validToSome, earlyRequests}
+	chainPacedStrategies = slices.Concat(strategies, []strategy{relayAbuse, futurePartials})
 )
 
 // corruptNode makes n follow s on all its connections once per interval, each time in a random epoch.

@@ -40,6 +40,9 @@ type world struct {
 	// mesh holds a connection for each pair that has ever needed one.
 	mesh       []*connection
 	meshByPair map[[2]int]*connection
+	// adopted is the chain-paced epoch whose rounds the blocks release, or nil. haltCount faults stop the blocks.
+	adopted   *chainEpoch
+	haltCount int
 	// networkFaultAt is the last time at which the partition changed or a request was lost.
 	networkFaultAt time.Time
 	// produced holds every round that a node has served.
@@ -66,8 +69,8 @@ func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	for index := range nodeCount {
 		n := &node{
 			world: w, index: index, disk: newDisk(), served: map[beacon.Key]time.Time{}, resumedAt: map[uint64]time.Time{},
-			certifiedAt: map[uint64]time.Time{},
-			clock:       sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
+			certifiedAt: map[uint64]time.Time{}, highestRounds: map[uint64]uint64{},
+			clock: sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
 		}
 		binary.BigEndian.PutUint32(n.id[:], uint32(index))
 		w.nodes = append(w.nodes, n)
