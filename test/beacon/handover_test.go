@@ -1,4 +1,5 @@
-// Package beacon_test tests the beacon on real processes.
+//go:build e2e
+
 package beacon_test
 
 import (
@@ -31,10 +32,36 @@ var (
 
 func TestMain(m *testing.M) { localnet.Main(m) }
 
+// pacing is the beacon_period of a test's announcements.
+type pacing chain.BeaconPeriod
+
+const (
+	version1   pacing = 0
+	chainPaced        = pacing(chain.ChainPaced)
+)
+
+// runWithEachPacing runs test in parallel subtests.
+func runWithEachPacing(t *testing.T, test func(*testing.T, pacing)) {
+	t.Parallel()
+	for name, p := range map[string]pacing{"version_1": version1, "chain_paced": chainPaced} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, p)
+		})
+	}
+}
+
+func releaseRound(ctx context.Context, network *localnet.Network, nodes []manifest.Node, epoch, round uint64) error {
+	return observer.ForEach(nodes, func(_ int, node manifest.Node) error {
+		_, err := network.Connect(node).ReleaseRound(ctx, epoch, round)
+		return err
+	})
+}
+
 // runEpoch runs a ceremony, which must succeed exactly if no member is down.
-func runEpoch(ctx context.Context, network *localnet.Network, number uint64, members, down []manifest.Node) (*chain.Announcement, error) {
+func (p pacing) runEpoch(ctx context.Context, network *localnet.Network, number uint64, members, down []manifest.Node) (*chain.Announcement, error) {
 	result, err := network.RunEpoch(ctx, observer.Plan{
-		Epoch: number, Members: members, Down: down, LeadTime: *leadTime, CeremonyTimeout: *ceremonyTimeout,
+		Epoch: number, Members: members, Down: down, LeadTime: *leadTime, CeremonyTimeout: *ceremonyTimeout, BeaconPeriod: chain.BeaconPeriod(p),
 	})
 	if err != nil {
 		return nil, err
@@ -102,7 +129,7 @@ func TestClientReadsEveryRoundAcrossHandovers(t *testing.T) {
 
 // runUntilStart runs an epoch, and waits for a round of activeEpoch that is due two periods after that epoch's start.
 func (s *sequence) runUntilStart(ctx context.Context, number uint64, members, down []manifest.Node, activeEpoch uint64) error {
-	announcement, err := runEpoch(ctx, s.Network, number, members, down)
+	announcement, err := version1.runEpoch(ctx, s.Network, number, members, down)
 	if err != nil {
 		return err
 	}
@@ -119,8 +146,8 @@ func (s *sequence) runFirstEpoch(ctx context.Context) (err error) {
 		delays, err = roundwatch.MeasureDelays(ctx, s.Nodes, s.Manifest.Token, 1, *roundCount)
 		return err
 	})
-	s.Progress.Printf("round delay on members: %s", delays.FormatPercentiles(s.committees[0]))
-	s.Progress.Printf("round delay on non-members: %s", delays.FormatPercentiles(manifest.Subtract(s.Nodes, s.committees[0])))
+	s.Progress.Printf("round delay on members: %s", roundwatch.FormatPercentiles(delays.ListSamples(s.committees[0])))
+	s.Progress.Printf("round delay on non-members: %s", roundwatch.FormatPercentiles(delays.ListSamples(manifest.Subtract(s.Nodes, s.committees[0]))))
 	return err
 }
 

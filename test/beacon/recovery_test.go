@@ -1,3 +1,5 @@
+//go:build e2e
+
 package beacon_test
 
 import (
@@ -15,16 +17,16 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 )
 
-var releaseBinary = flag.String("beacon.release", "", "absolute path of a binary that speaks only protocol version 1")
+var releaseBinary = flag.String("beacon.release", "", "absolute path of the previous release's binary")
 
 // waitForRounds waits until each of nodes serves the verified rounds of epoch 1 up to lastRound.
 func waitForRounds(ctx context.Context, network *localnet.Network, nodes []manifest.Node, lastRound uint64) error {
 	return network.WaitForEach(ctx, nodes, time.Now().Add(localnet.Timeout), func(node manifest.Node) error {
 		client := network.Connect(node)
-		info, err := client.GetBeaconInfo(ctx, 1)
+		epoch, err := client.GetEpoch(ctx, 1)
 		for number := lastRound; err == nil && number > 0; number-- {
 			round, roundErr := client.GetBeaconRound(ctx, 1, number)
-			err = errors.Join(roundErr, round.Verify(info.PublicKey))
+			err = errors.Join(roundErr, round.Verify(epoch.GroupKey))
 		}
 		return err
 	})
@@ -39,7 +41,7 @@ func TestHaltedEpochIsCompletedAfterItsMembersDeparted(t *testing.T) {
 	localnet.Run(t, localnet.Options{NodeCount: 11, Network: chain.Network{BeaconPeriod: *period}}, func(ctx context.Context, network *localnet.Network) error {
 		// The threshold is 3, so the two remaining members need one that returns.
 		members, down, successors := network.Nodes[4:], network.Nodes[6:], network.Nodes[:4]
-		first, err := runEpoch(ctx, network, 1, members, nil)
+		first, err := version1.runEpoch(ctx, network, 1, members, nil)
 		if err != nil {
 			return err
 		}
@@ -47,7 +49,7 @@ func TestHaltedEpochIsCompletedAfterItsMembersDeparted(t *testing.T) {
 			return err
 		}
 		network.Kill(down)
-		second, err := runEpoch(ctx, network, 2, successors, down)
+		second, err := version1.runEpoch(ctx, network, 2, successors, down)
 		if err != nil {
 			return err
 		}
@@ -82,7 +84,7 @@ func TestMembersOfBothVersionsProduceRoundsTogether(t *testing.T) {
 		if _, err := network.StartNodes(ctx, network.Nodes); err != nil {
 			return err
 		}
-		announcement, err := runEpoch(ctx, network, 1, network.Nodes[1:], nil)
+		announcement, err := version1.runEpoch(ctx, network, 1, network.Nodes[1:], nil)
 		if err != nil {
 			return err
 		}

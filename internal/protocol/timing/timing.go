@@ -36,14 +36,6 @@ func (i Instant) ComputeMedianWall(peerOffsets []time.Duration) time.Time {
 	return i.Wall.Add(offsets[(len(offsets)-1)/2])
 }
 
-// ComputeConfirmedWall returns the latest time that has passed both on this clock and on [Instant.ComputeMedianWall].
-func (i Instant) ComputeConfirmedWall(peerOffsets []time.Duration) time.Time {
-	if median := i.ComputeMedianWall(peerOffsets); median.Before(i.Wall) {
-		return median
-	}
-	return i.Wall
-}
-
 // WakeTime finds the earliest of several monotonic deadlines that lies in the future.
 type WakeTime struct {
 	Now time.Duration

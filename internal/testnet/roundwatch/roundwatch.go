@@ -2,13 +2,16 @@
 package roundwatch
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
@@ -19,70 +22,137 @@ const deliveryTimeout = time.Minute
 // Delays holds the delay of each round on each node, by node name.
 type Delays map[string][]time.Duration
 
-// MeasureDelays follows the round events of nodes through the next roundCount rounds of an epoch, and verifies them. A
-// delay includes the event's path and this machine's clock error.
+// Window is a range of an epoch's rounds that become due at regular times.
+type Window struct {
+	Epoch, FirstRound uint64
+	RoundCount        int
+	// Start is the time of FirstRound.
+	Start    time.Time
+	Interval time.Duration
+}
+
+func (w Window) getDueTime(index int) time.Time { return w.Start.Add(time.Duration(index) * w.Interval) }
+
+// MeasureDelays follows the round events of nodes through the next roundCount rounds of a clock-paced epoch, and verifies
+// them. A delay includes the event's path and this machine's clock error.
 func MeasureDelays(ctx context.Context, nodes []manifest.Node, token string, epoch uint64, roundCount int) (Delays, error) {
 	info, err := api.NewClient(nodes[0].APIAddress, token).GetBeaconInfo(ctx, epoch)
 	if err != nil {
 		return nil, err
 	}
+	schedule := beacon.Schedule{Start: time.Unix(info.GenesisTime, 0), Period: time.Duration(info.Period) * time.Second}
+	return followRounds(ctx, nodes, token, func() Window {
+		firstRound := schedule.GetCurrentRound(time.Now()) + 1
+		return Window{Epoch: epoch, FirstRound: firstRound, RoundCount: roundCount, Start: schedule.GetDueTime(firstRound), Interval: schedule.Period}
+	})
+}
+
+// MeasureReleases is MeasureDelays for a chain-paced epoch. It releases each round of window to all nodes at its time, so
+// several machines can each drive their own nodes. A delay counts from that time, and so includes the release call.
+func MeasureReleases(ctx context.Context, nodes []manifest.Node, token string, window Window) (Delays, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	released := make(chan error, 1)
+	go func() {
+		released <- observer.ForEach(nodes, func(_ int, node manifest.Node) error {
+			return releaseRounds(ctx, api.NewClient(node.APIAddress, token), window)
+		})
+	}()
+	delays, err := followRounds(ctx, nodes, token, func() Window { return window })
+	if err != nil {
+		cancel()
+	}
+	return delays, errors.Join(err, <-released)
+}
+
+func releaseRounds(ctx context.Context, client *api.Client, window Window) error {
+	for index := range window.RoundCount {
+		err := observer.Sleep(ctx, time.Until(window.getDueTime(index)))
+		if err != nil {
+			return err
+		}
+		_, err = client.ReleaseRound(ctx, window.Epoch, window.FirstRound+uint64(index))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followRounds calls selectWindow when the event streams of all nodes are open.
+func followRounds(ctx context.Context, nodes []manifest.Node, token string, selectWindow func() Window) (Delays, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	streams := make([]*api.EventStream, len(nodes))
-	if err := observer.ForEach(nodes, func(index int, node manifest.Node) (err error) {
+	err := observer.ForEach(nodes, func(index int, node manifest.Node) (err error) {
 		streams[index], err = api.NewClient(node.APIAddress, token).StreamEvents(ctx, api.EventRound)
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
+	window := selectWindow()
+	defer time.AfterFunc(time.Until(window.getDueTime(window.RoundCount))+deliveryTimeout, cancel).Stop()
 
-	startedAt := time.Now()
-	endsAt := startedAt.Add(time.Duration(int64(roundCount)*info.Period) * time.Second)
-	defer time.AfterFunc(time.Until(endsAt)+deliveryTimeout, cancel).Stop()
 	var mutex sync.Mutex
 	var readers sync.WaitGroup
 	delays, rounds := Delays{}, map[api.Round]bool{}
 	for index, node := range nodes {
 		readers.Go(func() {
-			for count := 0; count < roundCount; {
-				event, err := streams[index].Next()
-				if err != nil {
-					return
-				}
-				if round := event.Round; round != nil && round.Epoch == epoch && round.Time.After(startedAt) && !round.Time.After(endsAt) {
-					delay := time.Since(round.Time)
-					count++
-					mutex.Lock()
-					delays[node.Name], rounds[*round] = append(delays[node.Name], delay), true
-					mutex.Unlock()
-				}
-			}
+			readRounds(streams[index], window, func(round api.Round, delay time.Duration) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				delays[node.Name] = append(delays[node.Name], delay)
+				rounds[round] = true
+			})
 		})
 	}
+	epoch, err := api.NewClient(nodes[0].APIAddress, token).GetEpoch(ctx, window.Epoch)
 	readers.Wait()
 	for round := range rounds {
-		if err := round.Verify(info.PublicKey); err != nil {
-			return nil, err
-		}
+		err = cmp.Or(err, round.Verify(epoch.GroupKey))
+	}
+	if err != nil {
+		return nil, err
 	}
 	return delays, observer.ForEach(nodes, func(_ int, node manifest.Node) error {
-		if count := len(delays[node.Name]); count < roundCount {
-			return fmt.Errorf("reported %d rounds of epoch %d, expected %d", count, epoch, roundCount)
+		if count := len(delays[node.Name]); count < window.RoundCount {
+			return fmt.Errorf("reported %d rounds of epoch %d, expected %d", count, window.Epoch, window.RoundCount)
 		}
 		return nil
 	})
 }
 
-// FormatPercentiles summarizes the delays of nodes.
-func (d Delays) FormatPercentiles(nodes []manifest.Node) string {
-	var sorted []time.Duration
-	for _, node := range nodes {
-		sorted = append(sorted, d[node.Name]...)
+// readRounds returns after the last round of window, or at the end of stream.
+func readRounds(stream *api.EventStream, window Window, record func(api.Round, time.Duration)) {
+	for count := 0; count < window.RoundCount; {
+		event, err := stream.Next()
+		if err != nil {
+			return
+		}
+		round := event.Round
+		if round == nil || round.Epoch != window.Epoch || round.Round < window.FirstRound || round.Round-window.FirstRound >= uint64(window.RoundCount) {
+			continue
+		}
+		record(*round, time.Since(cmp.Or(round.Time, window.getDueTime(int(round.Round-window.FirstRound)))))
+		count++
 	}
-	if len(sorted) == 0 {
+}
+
+// ListSamples returns the delays of nodes.
+func (d Delays) ListSamples(nodes []manifest.Node) (samples []time.Duration) {
+	for _, node := range nodes {
+		samples = append(samples, d[node.Name]...)
+	}
+	return samples
+}
+
+// FormatPercentiles summarizes samples.
+func FormatPercentiles(samples []time.Duration) string {
+	if len(samples) == 0 {
 		return "no samples"
 	}
-	slices.Sort(sorted)
+	sorted := slices.Sorted(slices.Values(samples))
 	findPercentile := func(percent int) time.Duration {
 		return sorted[(len(sorted)*percent-1)/100].Round(100 * time.Microsecond)
 	}

@@ -94,11 +94,12 @@ func (d disk) DeletePrefix(_ store.Bucket, prefix []byte) error {
 
 // process is one run of a node. It implements beaconservice.Network.
 type process struct {
-	node    *node
-	clock   *sim.ProcessClock
-	service *beaconservice.Service
-	budgets *budget.Table
-	plan    handover.Plan
+	node           *node
+	clock          *sim.ProcessClock
+	service        *beaconservice.Service
+	budgets        *budget.Table
+	plan           handover.Plan
+	confirmedClock timing.ConfirmedClock
 	// meshPeers holds the expected peers, by index.
 	meshPeers []bool
 	sockets   map[beacon.Route]*socket
@@ -209,7 +210,7 @@ func (p *process) handleEpochStarted(epoch uint64) {
 	})
 }
 
-// applyPlan does what the epoch manager does: it follows the plan, and prunes by the plan at the median time.
+// applyPlan does what the epoch manager does: it follows the plan, and prunes by the plan at the confirmed time.
 func (p *process) applyPlan() {
 	n := p.node
 	plan := n.GetSnapshot().ComputePlan(n.clock.Now())
@@ -240,7 +241,7 @@ func (p *process) pruneRounds() {
 		offset, _ := p.GetClockOffset(link.Peer)
 		offsets = append(offsets, offset)
 	}
-	plan := n.GetSnapshot().ComputePlan(timing.Instant(p.clock.Now()).ComputeConfirmedWall(offsets))
+	plan := n.GetSnapshot().ComputePlan(p.confirmedClock.Update(timing.Instant(p.clock.Now()), offsets, n.world.epochs[0].announcement.FaultLimit()))
 	for _, epoch := range n.world.epochs {
 		record, isKnown := n.disk.epochs[epoch.Number]
 		if planned, _ := plan.FindEpoch(epoch.Number); isKnown && !planned.KeepsRounds && !record.AreRoundsPruned {
