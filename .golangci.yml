@@ -1,5 +1,7 @@
 version: "2"
 run:
+  # The language version. The default is the toolchain of go.mod, which an older build of the linter refuses.
+  go: "1.25"
   build-tags: [e2e]
 linters:
   default: standard
