@@ -30,6 +30,11 @@ func (l pipeListener) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
+// halfClosingPipe ends the client's stream at CloseWrite, as a TCP connection does. net/http may close only later.
+type halfClosingPipe struct{ net.Conn }
+
+func (p halfClosingPipe) CloseWrite() error { return p.Close() }
+
 // eventNode implements only Subscribe.
 type eventNode struct {
 	Node
@@ -64,7 +69,7 @@ func TestConnectionEndsAtItsTimeout(t *testing.T) {
 				handler := NewHandler(Config{Node: &eventNode{}, Token: "secret"})
 				go func() { served <- Serve(ctx, listener, handler, slog.New(slog.DiscardHandler)) }()
 				client, server := net.Pipe()
-				listener <- server
+				listener <- halfClosingPipe{server}
 				_, _ = io.WriteString(client, test.request)
 				<-time.After(test.readDelay)
 				reply, _ := io.ReadAll(client)

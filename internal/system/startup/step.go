@@ -58,7 +58,7 @@ func abandonAction(result <-chan error, cleanUp func()) {
 	isClean := make(chan struct{})
 	go func() {
 		defer close(isClean)
-		<-result
+		_ = <-result //nolint:staticcheck // The caller has reported why the action was abandoned.
 		cleanUp()
 	}()
 	select {

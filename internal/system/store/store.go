@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 )
 
 const (
@@ -127,7 +128,7 @@ func (s *Store) Close() error {
 func (s *Store) runTransaction(writable bool, operation func(*bbolt.Tx) error) error {
 	return s.catchFault(func() error {
 		transaction, err := s.database.Begin(writable)
-		if errors.Is(err, bbolt.ErrDatabaseNotOpen) {
+		if errors.Is(err, bolterrors.ErrDatabaseNotOpen) {
 			return ErrClosed
 		} else if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 )
 
 // prefetchSize is the length of one sequential read that fills the page cache.
@@ -26,7 +27,7 @@ func verifyFile(path string) checkReport {
 	}
 	// bbolt tries to initialize an empty file, which a read-only descriptor refuses.
 	isSystemError := errors.As(err, new(syscall.Errno)) && !errors.Is(err, syscall.EBADF)
-	if isSystemError || errors.Is(err, bbolt.ErrTimeout) {
+	if isSystemError || errors.Is(err, bolterrors.ErrTimeout) {
 		report.Failure = fmt.Sprintf("read %s: %v", FileName, err)
 	} else if err != nil {
 		report.Damage = err.Error()
