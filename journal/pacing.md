@@ -96,4 +96,28 @@ child now subtracts the node's CPU time from a preemption. On separate one-core 
 most 0.4 s under a bare burn; the pause's poll interval, which grew by half, now grows by an eighth.
 
 After these changes and a shorter first pause, a bursty job in another cgroup takes 250-251 ms, against 220-221 ms at 149d8b8 and a target of 230 ms.
-The first pause of 20 ms is the suspect; the commits were not bisected.
+
+## Finding the co-tenant's regression
+
+`bench/pacing -placement core-across-cgroups -co-tenants bursty`, five builds side by side on a core each, median (worst) of three trials:
+
+| Commit | 200 ms job | Wall time per burn |
+|---|---|---|
+| 149d8b8 | 226 (227) ms | 1.43 |
+| ee86ec1, the short first pause | 294 (297) ms | 1.31 |
+| ae570cc | 252 (254) ms | 1.31 |
+| 1fc052b | 251 (251) ms | 1.31 |
+| **Pause until the own cores' idle time advances** | 209 (210) ms | 1.29 |
+
+ee86ec1 caused it. Every timer trades the job's time against the burn's, because a pinned burn can learn that its core is still
+busy only by taking it. `/proc/stat` has each core's idle time in steps of 10 ms, which answers that without running. Both figures improved, and
+one of the two pause lengths is gone. Background work uses the same reading.
+
+## Escalations that gained nothing
+
+With 100 s of burn and a timeout of 210 s, one half-second window at speed 0.9 projected a late finish. But normal priority wins
+time only from threads that never sleep. With one worker per core and an idle speed `s`, the most it can reach is `1 / (2 - s)`: 1% more at
+0.9, 10% at 0.7 and 33% at 0.5. The pacer now requires 25%.
+
+I expected that rule to be enough. The test on real processes then escalated two of four members under `--cpu-limit 0.4`, whose
+first window had speeds of 0.29 and 0.32. A moderate gain now needs two consecutive windows.

@@ -55,6 +55,8 @@ const (
 	escalationPeriod = 2 * time.Minute
 	// minEscalationGain is the speedup for which the burn may take CPU time from a chain node.
 	minEscalationGain = 1.25
+	// immediateEscalationGain needs no confirmation by a second window.
+	immediateEscalationGain = 4
 	// escalatedSpeed is the share of a normal-priority thread beside a busy one.
 	escalatedSpeed = 0.5
 	// minSpeed is the kernel's share for an idle-priority thread beside a busy one.

@@ -28,6 +28,8 @@ type policy struct {
 	// projectedSpeed is a moving average of speed, in which a window that escalates counts with the speed to come.
 	projectedSpeed        float64
 	windowCPU, windowWall time.Duration
+	// previousGain is the speedup that escalation promised after the previous window, or 0 if the goal was on time.
+	previousGain float64
 	// escalatedUntil is when idle priority is tried again.
 	escalatedUntil time.Time
 }
@@ -65,21 +67,31 @@ func (p *policy) recordProgress(now time.Time, goal goal, cpu, wall time.Duratio
 		return false
 	}
 	p.speed = max(float64(p.windowCPU)/float64(p.windowWall), minSpeed)
-	// At minSpeed a small backlog appears to finish in time, although a starved child may not run for many seconds.
-	isStarved := p.speed == minSpeed
 	p.windowCPU = 0
 	p.windowWall = 0
-	isLate := isStarved || scaleBySpeed(p.computeWork(goal.jobCount), p.speed) > goal.finishBy.Sub(now)
-	expectedSpeed := p.speed
-	if !goal.finishBy.IsZero() && isLate && p.estimateEscalatedSpeed() >= minEscalationGain*p.speed {
+	var gain float64
+	if p.isLate(now, goal) {
+		gain = p.estimateEscalatedSpeed() / p.speed
+	}
+	if gain >= immediateEscalationGain || min(gain, p.previousGain) >= minEscalationGain {
 		escalated = !now.Before(p.escalatedUntil)
 		p.escalatedUntil = now.Add(escalationPeriod)
 	}
+	p.previousGain = gain
+	expectedSpeed := p.speed
 	if escalated {
 		expectedSpeed = p.estimateEscalatedSpeed()
 	}
 	p.projectedSpeed += (expectedSpeed - p.projectedSpeed) / projectionWindowCount
 	return escalated
+}
+
+func (p *policy) isLate(now time.Time, goal goal) bool {
+	if goal.finishBy.IsZero() {
+		return false
+	}
+	// At minSpeed a small backlog appears to finish in time, although a starved child may not run for many seconds.
+	return p.speed == minSpeed || scaleBySpeed(p.computeWork(goal.jobCount), p.speed) > goal.finishBy.Sub(now)
 }
 
 // estimateEscalatedSpeed returns the most that normal priority can achieve. It assumes that the CPU time which the burns

@@ -74,6 +74,9 @@ func TestJobsOfOtherCeremoniesCauseEscalation(t *testing.T) {
 	if policy.recordProgress(now, goal{150, now.Add(15 * time.Minute)}, 5*time.Second, 10*time.Second) {
 		t.Error("policy escalated for one ceremony at speed 0.5")
 	}
+	if policy.recordProgress(now, goal{300, now.Add(15 * time.Minute)}, 5*time.Second, 10*time.Second) {
+		t.Error("policy escalated after one window at speed 0.5")
+	}
 	if !policy.recordProgress(now, goal{300, now.Add(15 * time.Minute)}, 5*time.Second, 10*time.Second) {
 		t.Error("policy did not escalate for two ceremonies at speed 0.5")
 	}
@@ -109,9 +112,13 @@ func TestLateBacklogEscalatesOnlyWhenThatGainsTime(t *testing.T) {
 	} {
 		policy := newPolicy(Config{Burn: productionBurn, Workers: 4, CPULimit: test.cpuLimit}, test.cores)
 		policy.runningCount.Store(4)
-		now, wall := time.Unix(0, 0), 4*test.duration
+		const step = time.Second
+		now := time.Unix(0, 0)
 		backlog := goal{jobCount: 160, finishBy: now.Add(105 * time.Second)}
-		escalated := policy.recordProgress(now, backlog, time.Duration(test.speed*float64(wall)), wall)
+		for range 4 * test.duration / step {
+			policy.recordProgress(now, backlog, time.Duration(test.speed*float64(step)), step)
+		}
+		escalated := policy.isEscalated(now)
 		if escalated != test.expected {
 			t.Errorf("%s: escalated is %v", name, escalated)
 		}
