@@ -121,3 +121,7 @@ time only from threads that never sleep. With one worker per core and an idle sp
 
 I expected that rule to be enough. The test on real processes then escalated two of four members under `--cpu-limit 0.4`, whose
 first window had speeds of 0.29 and 0.32. A moderate gain now needs two consecutive windows.
+
+The test failed again, with a first window of 0.08, and the cause was no noise. Starting a child took 289 ms on average and up to 504 ms, in 1fc052b
+too. The Go scheduler sleeps for 3 µs before it steals a goroutine, and the child's timer slack of 500 ms applies to that sleep. I inferred that from
+the upper limit and did not trace it. With one `Gosched` that avoids the steal, a start takes 1.1 ms.

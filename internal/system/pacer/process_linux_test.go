@@ -227,3 +227,11 @@ func TestChildSurvivesTheExitOfTheCallersThread(t *testing.T) {
 		t.Errorf("Stats = %+v, expected no child to be lost", stats)
 	}
 }
+
+func BenchmarkChildLifetime(b *testing.B) {
+	for b.Loop() {
+		process, err := startChild(b.Context(), false)
+		require.NoError(b, err)
+		process.terminate()
+	}
+}

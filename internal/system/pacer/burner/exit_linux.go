@@ -25,6 +25,8 @@ func startExitThread() {
 	go func() {
 		runtime.LockOSThread()
 		close(started)
+		// Otherwise another thread steals the main goroutine after a short sleep, which the timer slack extends to 500 ms.
+		runtime.Gosched()
 		// This is a struct pollfd for standard input. Without requested events, only a hangup ends the call.
 		var input [2]int32
 		for errno := syscall.EINTR; errno == syscall.EINTR; {
