@@ -1,20 +1,18 @@
+//go:build e2e
+
 package main
 
 import (
-	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
-	"strconv"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/rpc/client/local"
-	"github.com/cometbft/cometbft/types"
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/store"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -22,250 +20,276 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
-// The timeout only ends a wait that would hang.
-var waitUntil = require.Poller{Interval: 50 * time.Millisecond, Timeout: 2 * time.Minute}.WaitUntil
+const (
+	validatorCount    = 10
+	adoptedEpochCount = 20
+	// outageBlockCount exceeds the 64 newest rounds that a sidecar signs unasked.
+	outageBlockCount = 70
+)
 
-// scenario records the chain's first commit of each height, and can hold every validator in one commit.
-type scenario struct {
-	*localNetwork
-	t *testing.T
-
-	mutex       sync.Mutex
-	state       app.State
-	commitTimes []time.Time
-	epochs      map[uint64]api.ChainEpoch
-	shouldPause func(app.State) bool
-	// pauseContext ends when the chain may continue. It is nil before the first pause.
-	pauseContext context.Context
-	resumeChain  context.CancelFunc
+// A committee of 7 has f = 2, q = 5 and t = 3.
+var scenarioFlags = chainFlags{
+	CommitteeSize: 7, RotationBlocks: 4, LeadTime: time.Second, CeremonyTimeout: 8 * time.Second, HaltThreshold: 4 * time.Second,
+	TimeoutCommit: 100 * time.Millisecond, InitialHeight: 5_200_791, Unregistered: 1,
 }
 
-func TestValidatorsAgreeOnEveryBlocksRandomnessThroughFaults(t *testing.T) {
-	s := &scenario{t: t, epochs: map[uint64]api.ChainEpoch{}}
-	var err error
-	s.localNetwork, err = createNetwork(t.TempDir(), 1, s.recordCommit)
-	require.NoError(t, err)
-	t.Cleanup(s.close)
-	t.Cleanup(s.logSidecarsOnFailure)
-	require.NoError(t, s.startValidators(s.validators[:genesisValidatorCount]...))
+func TestEveryBlockHasOneVerifiedValueThroughFaults(t *testing.T) {
+	s := startScenario(t)
+	synced, replayed, leaving, joining := s.validators[6], s.validators[7], s.validators[8], s.validators[9]
 
-	s.waitForHandover(0)
-	s.waitForHandover(s.failEpoch())
-	s.waitForHandover(s.haltDuringCeremony())
-	active := s.waitForHandover(s.haltBeforeAnnouncement())
-	erased, late := s.listMembers(active)[0], s.validators[genesisValidatorCount]
-	s.eraseSidecarDisk(erased, active.Epoch)
-	s.joinFromGenesis(late)
-	s.waitForHandover(active.Epoch)
-	s.checkRandomness(erased, late)
-}
-
-// failEpoch stops more than f members of the next committee until the chain has cancelled their epoch.
-func (s *scenario) failEpoch() uint64 {
-	announcement := s.pauseAtAnnouncement()
-	stopped := s.listMembers(announcement)[:announcement.FaultLimit()+1]
-	for _, member := range stopped {
-		s.sidecars.Kill(member.sidecar)
+	s.waitForHandover()
+	s.joinValidatorSet(joining)
+	s.killThirdOfSidecars()
+	halt := s.haltDuringCeremony()
+	s.pauseAllSidecars()
+	s.replayToEmptySidecar(replayed)
+	s.restoreByStateSync(synced)
+	s.leaveValidatorSet(leaving)
+	blocks := s.listBlocks()
+	for countEpochs(blocks) < adoptedEpochCount {
+		s.waitForHandover()
+		blocks = s.listBlocks()
 	}
-	s.resumeChain()
-	state := s.pauseWhen("the failed epoch's start has passed", func(state app.State) bool {
-		return s.getDueTime(state.Randomness[len(state.Randomness)-1]).After(announcement.EpochStart)
+
+	s.checkValuesAgainstSidecar(blocks)
+	s.checkChainNodesAgree(blocks)
+	s.checkNoRoundPrecededItsBlock(blocks, halt)
+	s.checkCredits()
+	t.Logf("%d blocks have their values from %d epochs", len(blocks), countEpochs(blocks))
+}
+
+func countEpochs(blocks []app.BlockRandomness) int {
+	return len(slices.CompactFunc(slices.Clone(blocks), func(left, right app.BlockRandomness) bool { return left.Epoch == right.Epoch }))
+}
+
+func (s *scenario) joinValidatorSet(joining *validator) {
+	operator := s.runCommand(s.chainBinary, "operator", "--home", joining.config.RootDir)
+	registration := s.runCommand(s.sidecarBinary, "register", "--key", s.manifest.KeyPath(joining.sidecar), "--chain-id", localChainID, "--operator", operator)
+	s.waitForVotingPower(joining, 0)
+	s.runCommand(s.chainBinary, "join", "--home", joining.config.RootDir, registration)
+	s.waitForVotingPower(joining, 1)
+	s.waitForShareProof(joining)
+}
+
+func (s *scenario) leaveValidatorSet(leaving *validator) {
+	s.runCommand(s.chainBinary, "leave", "--home", leaving.config.RootDir)
+	s.waitForVotingPower(leaving, 0)
+	s.sidecars.Kill(leaving.sidecar)
+	waitUntil(s.t, "the sidecar's registry lacks the validator", func() bool {
+		registry, err := newSidecarClient(s.validators[0]).GetValidators(s.t.Context())
+		return err == nil && !slices.Contains(registry.Validators, leaving.sidecar.Validator)
 	})
-	if epoch, last := s.getEpoch(announcement.Epoch), state.Randomness[len(state.Randomness)-1]; !epoch.Cancelled || last.Epoch >= announcement.Epoch {
-		s.t.Fatalf("epoch %d has Cancelled %t, and block %d uses epoch %d", announcement.Epoch, epoch.Cancelled, last.Height, last.Epoch)
+	s.waitForHandover()
+}
+
+// killThirdOfSidecars leaves every committee at least t members, so values continue. Two of three committees lack a quorum.
+func (s *scenario) killThirdOfSidecars() {
+	killed := s.validators[1:5]
+	s.sidecars.Kill(s.manifest.Nodes[1:5]...)
+	epoch := s.waitForDecision(s.waitForCommitteeWithoutQuorum().Epoch)
+	if expected := validatorCount/3 + 1; !epoch.Cancelled || epoch.Certificate == nil && len(epoch.TimeoutVotes) != expected {
+		s.t.Fatalf("the epoch without a quorum is %+v, expected a cancellation by a certificate or by %d timeout votes", epoch, expected)
 	}
-	require.NoError(s.t, s.startValidators(stopped...))
-	s.resumeChain()
-	return announcement.Epoch
+	s.waitForValues()
+	failed := s.haltUntilCeremonyFails()
+	memberIndex := slices.IndexFunc(killed, func(v *validator) bool { return failed.ShareIndex(v.sidecar.ID()) != 0 })
+	require.NoError(s.t, s.startValidators(killed[memberIndex]))
+	s.waitForHandover()
+	require.NoError(s.t, s.startValidators(killed...))
 }
 
-// haltDuringCeremony stops every CometBFT node from an announcement until that epoch has started. The sidecars hand
-// over by themselves, and the restarted nodes replay their blocks. It returns the number of the epoch before.
-func (s *scenario) haltDuringCeremony() uint64 {
-	announcement := s.pauseAtAnnouncement()
-	s.resumeChain()
-	s.waitForSidecars("hold the announcement", s.listMembers(announcement), func(ctx context.Context, client *api.Client) bool {
-		_, err := client.GetEpoch(ctx, announcement.Epoch)
-		return err == nil
-	})
-	s.stopChainNodes()
-	s.t.Logf("halted; the chain has the certificate of epoch %d: %t", announcement.Epoch, s.getEpoch(announcement.Epoch).Certificate != nil)
-	s.waitForSidecars("serve a round after the handover", s.validators[:genesisValidatorCount], func(ctx context.Context, client *api.Client) bool {
-		round, err := client.GetLatestRound(ctx)
-		return err == nil && round.Time.After(announcement.EpochStart)
-	})
-	require.NoError(s.t, s.startValidators(s.validators[:genesisValidatorCount]...))
-	return announcement.Epoch - 1
-}
-
-// haltBeforeAnnouncement makes the chain announce an epoch with the block time from before a halt, so that its deadline
-// and its start have already passed.
-func (s *scenario) haltBeforeAnnouncement() uint64 {
-	state := s.pauseWhen("a selection has its round", func(state app.State) bool {
-		return state.Selection != nil && state.Requests[len(state.Requests)-1].LastHeight >= state.Selection.Height
-	})
-	haltEnd := time.Now().Add(parameters.LeadTime + parameters.CeremonyTimeout + parameters.InclusionTimeout + 3*parameters.BeaconPeriod)
-	waitUntil(s.t, "the halt ends", func() bool { return time.Now().After(haltEnd) })
-	s.resumeChain()
-	number := state.Epochs[len(state.Epochs)-1].Announcement.Epoch + 1
-	waitUntil(s.t, "the next epoch is decided", func() bool { return s.getEpoch(number).Cancelled || s.getEpoch(number).Certificate != nil })
-	epoch := s.getEpoch(number)
-	if epoch.Announcement.EpochStart.After(haltEnd) {
-		// Only the first block after the halt has the old time, and its proposer's sidecar did not answer in time.
-		return s.haltBeforeAnnouncement()
-	}
-	if !epoch.Cancelled {
-		s.t.Fatalf("epoch %d was announced after its start, but is not cancelled", number)
-	}
-	return number
-}
-
-// eraseSidecarDisk also gives the sidecar a new API token.
-func (s *scenario) eraseSidecarDisk(member *validator, activeEpoch uint64) {
-	s.sidecars.Kill(member.sidecar)
-	require.NoError(s.t, os.RemoveAll(s.sidecars.DataPath(member.sidecar)))
-	require.NoError(s.t, s.startValidators(member))
-	s.waitForSidecars("recover the share", []*validator{member}, func(ctx context.Context, client *api.Client) bool {
-		view, err := client.GetEpoch(ctx, activeEpoch)
-		return err == nil && view.State == api.StateSucceeded
-	})
-}
-
-func (s *scenario) joinFromGenesis(late *validator) {
-	existing := s.validators[0].node
-	result, err := local.New(existing).BroadcastTxSync(s.t.Context(), late.registration)
-	if err != nil || result.Code != 0 {
-		s.t.Fatalf("registration gives %v (%v)", result, err)
-	}
-	require.NoError(s.t, s.startValidators(late))
-	waitUntil(s.t, "the late validator signs a block", func() bool {
-		commit := existing.BlockStore().LoadBlockCommit(existing.BlockStore().Height() - 1)
-		return slices.ContainsFunc(commit.Signatures, func(signature types.CommitSig) bool {
-			return slices.Equal(signature.ValidatorAddress, late.signer.GetAddress())
-		})
-	})
-}
-
-// checkRandomness compares each block's value on every chain node with the round on that validator's sidecar, and
-// checks on the wall clock that the round was not due when the block became final. The sidecars of withNewDisk
-// know only the epochs that are still in the chain's state.
-func (s *scenario) checkRandomness(withNewDisk ...*validator) {
-	final := s.pauseWhen("the next block", func(app.State) bool { return true })
-	for _, block := range final.Randomness {
-		if dueTime, commitTime := s.getDueTime(block), s.commitTimes[block.Height-1]; !dueTime.After(commitTime) {
-			s.t.Errorf("block %d was committed at %s, but its round was due at %s", block.Height, commitTime, dueTime)
+func (s *scenario) waitForCommitteeWithoutQuorum() chain.Announcement {
+	for {
+		announcement := s.waitForAnnouncement()
+		if len(s.listRunningMembers(announcement)) < announcement.Quorum() {
+			return announcement
 		}
 	}
-	s.resumeChain()
+}
+
+func (s *scenario) listRunningMembers(announcement chain.Announcement) []*validator {
+	return slices.DeleteFunc(slices.Clone(s.validators), func(v *validator) bool {
+		return announcement.ShareIndex(v.sidecar.ID()) == 0 || !s.sidecars.IsRunning(v.sidecar)
+	})
+}
+
+// haltUntilCeremonyFails lets the members abort before proposers can vote for a timeout.
+func (s *scenario) haltUntilCeremonyFails() chain.Announcement {
+	announcement := s.waitForCommitteeWithoutQuorum()
+	waitForMembers := func(states ...api.State) {
+		for _, member := range s.listRunningMembers(announcement) {
+			waitUntil(s.t, fmt.Sprintf("epoch %d has a state in %s on %s", announcement.Epoch, states, member.sidecar.Name), func() bool {
+				view, err := newSidecarClient(member).GetEpoch(s.t.Context(), announcement.Epoch)
+				return err == nil && slices.Contains(states, view.State)
+			})
+		}
+	}
+	waitForMembers(api.StateRunning, api.StateTimedOut)
+	killChainNodes(s.validators...)
+	waitForMembers(api.StateFailed)
 	for _, validator := range s.validators {
-		waitUntil(s.t, "each validator has every block", func() bool { return validator.node.BlockStore().Height() > final.Height })
-		chainClient := local.New(validator.node)
-		for _, expected := range final.Randomness {
-			reply, err := chainClient.ABCIQuery(s.t.Context(), "", strconv.AppendInt(nil, expected.Height, 10))
+		require.NoError(s.t, s.startChainNode(validator))
+	}
+	if epoch := s.waitForDecision(announcement.Epoch); !epoch.Cancelled || epoch.Certificate == nil {
+		s.t.Fatalf("the failed epoch is %+v, expected a cancellation by its certificate", epoch)
+	}
+	if retry := getNewestEpoch(s.getState()).Announcement; retry.Epoch != announcement.Epoch+1 || !slices.Equal(retry.Members, announcement.Members) {
+		s.t.Errorf("epoch %d failed during a halt, but epoch %d is no retry with the same members", announcement.Epoch, retry.Epoch)
+	}
+	return announcement
+}
+
+// haltRecord has each sidecar's newest round at the end of a halt, and the highest block that was final on any node.
+type haltRecord struct {
+	rounds      []app.RoundID
+	finalHeight int64
+}
+
+// haltDuringCeremony kills every chain node from an announcement until after its epoch_start. That committee must still
+// be the next one.
+func (s *scenario) haltDuringCeremony() (record haltRecord) {
+	announcement := s.waitForAnnouncement()
+	killChainNodes(s.validators...)
+	waitUntil(s.t, "epoch_start has passed", func() bool { return time.Since(announcement.EpochStart) > time.Second })
+	for _, validator := range s.validators {
+		round, err := newSidecarClient(validator).GetLatestRound(s.t.Context())
+		require.NoError(s.t, err)
+		record.rounds = append(record.rounds, app.RoundID{Epoch: round.Epoch, Round: round.Round})
+		db, err := config.DefaultDBProvider(&config.DBContext{ID: "blockstore", Config: validator.config})
+		require.NoError(s.t, err)
+		record.finalHeight = max(record.finalHeight, store.LoadBlockStoreState(db).Height)
+		require.NoError(s.t, db.Close())
+	}
+	require.NoError(s.t, s.startValidators(s.validators...))
+	epoch := s.waitForDecision(announcement.Epoch)
+	for epoch.Cancelled {
+		epoch = s.waitForDecision(epoch.Announcement.Epoch + 1)
+	}
+	if !slices.Equal(epoch.Announcement.Members, announcement.Members) {
+		s.t.Errorf("epoch %d was announced before the halt, but epoch %d is adopted with other members", announcement.Epoch, epoch.Announcement.Epoch)
+	}
+	s.waitForValues()
+	return record
+}
+
+// pauseAllSidecars makes every call to a sidecar hang. Blocks continue, and get their values afterwards.
+func (s *scenario) pauseAllSidecars() {
+	s.sidecars.Pause(s.manifest.Nodes...)
+	s.waitForState("blocks continue without values", func(state *app.State) bool { return state.Height-state.SettledHeight > outageBlockCount })
+	s.sidecars.Resume(s.manifest.Nodes...)
+	s.waitForValues()
+}
+
+func (s *scenario) restoreByStateSync(target *validator) {
+	trusted, err := s.validators[0].chainClient.Header(s.t.Context(), &scenarioFlags.InitialHeight)
+	require.NoError(s.t, err)
+	stateSync := target.config.StateSync
+	stateSync.Enable = true
+	stateSync.RPCServers = []string{s.validators[0].config.RPC.ListenAddress, s.validators[1].config.RPC.ListenAddress}
+	stateSync.TrustHeight = trusted.Header.Height
+	stateSync.TrustHash = trusted.Header.Hash().String()
+	stateSync.DiscoveryTime = 5 * time.Second // CometBFT's minimum.
+	config.WriteConfigFile(getConfigPath(target.config.RootDir), target.config)
+	s.restartWithEmptyDisks(target)
+	if height := s.getEarliestHeight(target); height <= scenarioFlags.InitialHeight {
+		s.t.Errorf("the earliest block after state sync is %d, expected one after %d", height, scenarioFlags.InitialHeight)
+	}
+}
+
+func (s *scenario) replayToEmptySidecar(target *validator) {
+	oldestNumber := s.waitForValues().Epochs[0].Announcement.Epoch
+	s.restartWithEmptyDisks(target)
+	if height := s.getEarliestHeight(target); height != scenarioFlags.InitialHeight {
+		s.t.Errorf("the earliest block after the replay is %d, expected %d", height, scenarioFlags.InitialHeight)
+	}
+	for number := uint64(1); number < oldestNumber; number++ {
+		view, err := newSidecarClient(target).GetEpoch(s.t.Context(), number)
+		if !errors.Is(err, api.ErrNotFound) {
+			s.t.Errorf("the sidecar has burnt %g s for ended epoch %d (error %v), expected it not to know that epoch", view.BurnCPUSeconds, number, err)
+		}
+	}
+}
+
+// restartWithEmptyDisks keeps only the keys and the signer's state. It returns when the validator serves as a member again.
+func (s *scenario) restartWithEmptyDisks(target *validator) {
+	killChainNodes(target)
+	s.sidecars.Kill(target.sidecar)
+	databases, err := filepath.Glob(filepath.Join(target.config.DBDir(), "*.db"))
+	require.NoError(s.t, err)
+	for _, path := range append(databases, filepath.Dir(target.config.Consensus.WalFile()), s.sidecars.DataPath(target.sidecar)) {
+		require.NoError(s.t, os.RemoveAll(path))
+	}
+	require.NoError(s.t, s.startValidators(target))
+	s.waitForVotingPower(target, 1)
+	s.waitForShareProof(target)
+}
+
+// checkValuesAgainstSidecar verifies each value without the application's code, and that no round is used twice or skipped.
+func (s *scenario) checkValuesAgainstSidecar(blocks []app.BlockRandomness) {
+	client := newSidecarClient(s.validators[0])
+	var previous app.RoundID
+	var groupKey chain.Point
+	for _, block := range blocks {
+		if block.Epoch > previous.Epoch {
+			announcement, err := client.GetAnnouncement(s.t.Context(), block.Epoch)
 			require.NoError(s.t, err)
-			var block app.BlockRandomness
-			require.NoError(s.t, json.Unmarshal(reply.Response.Value, &block))
-			if block != expected {
-				s.t.Fatalf("%s has %v, expected %v", validator.sidecar.Name, block, expected)
+			certificate, err := client.GetCertificate(s.t.Context(), block.Epoch)
+			require.NoError(s.t, err)
+			groupKey, err = chain.VerifyCertificate(localChainID, announcement, certificate)
+			require.NoError(s.t, err)
+			previous = app.RoundID{Epoch: block.Epoch}
+		}
+		previous.Round++
+		if block.RoundID != previous || block.InclusionHeight <= block.Height {
+			s.t.Fatalf("block has %+v, expected %+v in a later block", block, previous)
+		}
+		round, err := client.GetBeaconRound(s.t.Context(), block.Epoch, block.Round)
+		require.NoError(s.t, err)
+		require.NoError(s.t, api.BeaconRound{Round: block.Round, Randomness: block.Value, Signature: round.Signature}.Verify(groupKey))
+	}
+}
+
+func (s *scenario) checkChainNodesAgree(blocks []app.BlockRandomness) {
+	lastHeight := blocks[len(blocks)-1].Height
+	for _, validator := range s.validators {
+		waitUntil(s.t, validator.sidecar.Name+" has the last value", func() bool {
+			_, err := validator.chainClient.getRandomness(s.t.Context(), lastHeight)
+			return err == nil
+		})
+		firstHeight := s.getEarliestHeight(validator)
+		actual, err := validator.chainClient.listRandomness(s.t.Context(), firstHeight, lastHeight)
+		require.NoError(s.t, err)
+		if !slices.Equal(actual, blocks[firstHeight-blocks[0].Height:]) {
+			s.t.Errorf("the values of %s differ from those of the first validator", validator.sidecar.Name)
+		}
+	}
+}
+
+func (s *scenario) checkNoRoundPrecededItsBlock(blocks []app.BlockRandomness, halt haltRecord) {
+	for _, id := range halt.rounds {
+		if !slices.ContainsFunc(blocks, func(block app.BlockRandomness) bool { return block.RoundID == id && block.Height <= halt.finalHeight }) {
+			s.t.Errorf("%+v was public during the halt, but belongs to no block up to %d", id, halt.finalHeight)
+		}
+	}
+}
+
+// checkCredits compares the dealing credits with a sidecar's views of the adopted epochs.
+func (s *scenario) checkCredits() {
+	state := s.waitForValues()
+	s.waitForValues() // The newest adopted epoch of state now has a block.
+	expected := map[chain.ValidatorID]uint64{}
+	for _, block := range s.listBlocks() {
+		if block.Round == 1 && block.Epoch <= state.FindNewestAdoptedEpoch().Announcement.Epoch {
+			view, err := newSidecarClient(s.validators[0]).GetEpoch(s.t.Context(), block.Epoch)
+			require.NoError(s.t, err)
+			for _, id := range view.Qualified {
+				expected[id]++
 			}
-			if !slices.Contains(withNewDisk, validator) || block.Epoch >= final.Epochs[0].Announcement.Epoch {
-				s.checkSidecarRound(validator, block)
-			}
 		}
 	}
-	s.t.Logf("%d validators agree on the randomness of %d blocks", len(s.validators), len(final.Randomness))
-}
-
-func (s *scenario) checkSidecarRound(source *validator, block app.BlockRandomness) {
-	s.waitForSidecars(fmt.Sprintf("serve %+v", block.RoundID), []*validator{source}, func(ctx context.Context, client *api.Client) bool {
-		round, err := client.GetBeaconRound(ctx, block.Epoch, block.Round)
-		if err == nil && block.Value != sha256.Sum256(binary.BigEndian.AppendUint64(round.Randomness[:], uint64(block.Height))) {
-			s.t.Fatalf("%v does not follow from the round %v of %s", block, round, source.sidecar.Name)
-		}
-		return err == nil
-	})
-}
-
-func (s *scenario) recordCommit(_ *validator, state app.State) {
-	s.mutex.Lock()
-	if state.Height > s.state.Height {
-		s.state, s.commitTimes = state, append(s.commitTimes, time.Now())
-		for _, epoch := range state.Epochs {
-			s.epochs[epoch.Announcement.Epoch] = epoch
-		}
-		if s.shouldPause != nil && s.shouldPause(state) {
-			s.shouldPause = nil
-			s.pauseContext, s.resumeChain = context.WithCancel(s.t.Context())
-		}
-	}
-	pauseContext, isNewest := s.pauseContext, state.Height == s.state.Height
-	s.mutex.Unlock()
-	if pauseContext != nil && isNewest {
-		<-pauseContext.Done()
-	}
-}
-
-// pauseWhen holds the chain in the commit of the next block that satisfies condition, until resumeChain.
-func (s *scenario) pauseWhen(description string, condition func(app.State) bool) (state app.State) {
-	s.t.Helper()
-	s.mutex.Lock()
-	s.shouldPause = condition
-	s.mutex.Unlock()
-	waitUntil(s.t, description, func() bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		state = s.state
-		return s.shouldPause == nil
-	})
-	s.t.Logf("%s: block %d: %s", time.Now().Format(time.TimeOnly), state.Height, description)
-	return state
-}
-
-func (s *scenario) pauseAtAnnouncement() chain.Announcement {
-	s.t.Helper()
-	state := s.pauseWhen("an epoch is announced", func(state app.State) bool {
-		epoch := state.FindUndecidedEpoch()
-		return epoch != nil && epoch.Announcement.CeremonyStart.Sub(state.Time) == parameters.LeadTime
-	})
-	return state.FindUndecidedEpoch().Announcement
-}
-
-// waitForHandover returns the first epoch after previous that gives a block its randomness.
-func (s *scenario) waitForHandover(previous uint64) chain.Announcement {
-	s.t.Helper()
-	state := s.pauseWhen(fmt.Sprintf("a block uses an epoch after %d", previous), func(state app.State) bool {
-		return len(state.Randomness) > 0 && state.Randomness[len(state.Randomness)-1].Epoch > previous
-	})
-	s.resumeChain()
-	return s.getEpoch(state.Randomness[len(state.Randomness)-1].Epoch).Announcement
-}
-
-func (s *scenario) waitForSidecars(description string, validators []*validator, condition func(context.Context, *api.Client) bool) {
-	s.t.Helper()
-	for _, validator := range validators {
-		waitUntil(s.t, "sidecars "+description+", next "+validator.sidecar.Name, func() bool { return condition(s.t.Context(), validator.client) })
-	}
-}
-
-func (s *scenario) getEpoch(number uint64) api.ChainEpoch {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.epochs[number]
-}
-
-// getDueTime requires the mutex or a paused chain.
-func (s *scenario) getDueTime(block app.BlockRandomness) time.Time {
-	return s.epochs[block.Epoch].Announcement.EpochStart.Add(time.Duration(block.Round-1) * parameters.BeaconPeriod)
-}
-
-func (s *scenario) listMembers(announcement chain.Announcement) []*validator {
-	return slices.DeleteFunc(slices.Clone(s.validators), func(v *validator) bool { return announcement.ShareIndex(v.sidecar.ID()) == 0 })
-}
-
-func (s *scenario) logSidecarsOnFailure() {
-	if s.t.Failed() {
-		for _, validator := range s.validators {
-			s.t.Logf("%s:\n%s", validator.sidecar.Name, s.sidecars.ReadLogTail(validator.sidecar, 3000))
+	for index, account := range state.Accounts {
+		if dealingCount := expected[s.validators[index].sidecar.ID()]; account.Credits.DealingCount != dealingCount || account.Credits.ShareCount == 0 {
+			s.t.Errorf("account %d has %+v, expected %d dealings and at least 1 share", index, account.Credits, dealingCount)
 		}
 	}
 }

@@ -1,48 +1,65 @@
 // Package app is a CometBFT v0.38 application that gives every block a random value from Tuvara's beacon.
 //
-// Invariants: State depends only on the genesis file and the blocks, so a validator can replay the chain without a
-// sidecar. Only a proposer reads from its sidecar, and every validator verifies what it read. No block waits for the
-// beacon. The state is in memory, so CometBFT replays its stored blocks after a restart.
+// Invariants: State depends only on the genesis file and the blocks, so a node can replay the chain without a sidecar.
+// Each block has one round, which is released only when that block is final. No ABCI call waits for the sidecar.
 package app
 
 import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 
+	database "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
-
-	"github.com/tuvara-chain/tuvara/api"
 )
 
 const (
+	// StateQueryPath is the query for the whole State as JSON.
+	StateQueryPath = "/state"
+
 	codeRejected = 1
 	// maxTransactionCount bounds the signature checks of one block.
 	maxTransactionCount = 64
 )
 
-// Application connects State to CometBFT and to this validator's sidecar. It relies on CometBFT's local client to
-// serialize its methods.
+// Application connects State to CometBFT, to the database and to this validator's sidecar. It relies on CometBFT's
+// local client to serialize its methods.
 type Application struct {
 	abci.BaseApplication
 
-	sidecar    *api.Client
-	reconciler *api.Reconciler
-	onCommit   func(State)
-	state      State
+	db      database.DB
+	sidecar *Sidecar
+	// current is the state after InitChain or the last FinalizeBlock, and settled has that block's values.
+	current encodedState
+	settled []BlockRandomness
+	// committed is the state in db. It is zero before the first block.
+	committed       encodedState
+	snapshotAppHash []byte
 }
 
-// New returns an application at height 0. The caller runs reconciler. onCommit gets the state after each block.
-func New(sidecar *api.Client, reconciler *api.Reconciler, onCommit func(State)) *Application {
-	return &Application{sidecar: sidecar, reconciler: reconciler, onCommit: onCommit}
+// New returns an application with the state in db. The caller runs sidecar.
+func New(db database.DB, sidecar *Sidecar) (*Application, error) {
+	stored, err := loadState(db)
+	if err != nil {
+		return nil, err
+	}
+	application := &Application{db: db, sidecar: sidecar, committed: stored}
+	if stored.State != nil {
+		// Releases are only in the sidecar's memory, and a halted chain has no next block that would repeat them.
+		application.setFinalState(stored, nil)
+	}
+	return application, nil
 }
 
 // Info tells CometBFT from which height to replay.
 func (a *Application) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
-	appHash, err := a.computeAppHash()
-	return &abci.ResponseInfo{LastBlockHeight: a.state.Height, LastBlockAppHash: appHash}, err
+	if a.committed.State == nil {
+		return &abci.ResponseInfo{}, nil
+	}
+	return &abci.ResponseInfo{LastBlockHeight: a.committed.Height, LastBlockAppHash: computeAppHash(a.committed.data)}, nil
 }
 
 // InitChain registers the validators of the genesis file.
@@ -51,28 +68,42 @@ func (a *Application) InitChain(_ context.Context, request *abci.RequestInitChai
 	if err := json.Unmarshal(request.AppStateBytes, &genesis); err != nil {
 		return nil, fmt.Errorf("app_state: %w", err)
 	}
-	if err := genesis.validate(); err != nil {
+	state, err := newGenesisState(request.ChainId, request.InitialHeight, genesis)
+	if err != nil {
 		return nil, fmt.Errorf("app_state: %w", err)
 	}
-	a.state = State{ChainID: request.ChainId, Parameters: genesis.Parameters}
-	for index, transaction := range genesis.Registrations {
-		if err := a.state.applyTransaction(transaction); err != nil {
-			return nil, fmt.Errorf("app_state.Registrations[%d]: %w", index, err)
-		}
+	a.current, err = encodeState(state)
+	response := &abci.ResponseInitChain{AppHash: computeAppHash(a.current.data)}
+	for _, index := range state.listCandidates(genesisHeight) {
+		response.Validators = append(response.Validators, newValidatorUpdate(state.Accounts[index]))
 	}
-	appHash, err := a.computeAppHash()
-	return &abci.ResponseInitChain{AppHash: appHash, Validators: grantVotingPower(a.state.Operators)}, err
+	return response, err
 }
 
-// CheckTx admits only registrations to the mempool. Proposers take certificates and rounds from their sidecars.
+// CheckTx admits a registration, a leave or a share proof that would be valid in the next block.
 func (a *Application) CheckTx(_ context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	response := &abci.ResponseCheckTx{}
-	if kind, payload := splitTransaction(request.Tx); kind != kindRegistration {
-		response.Code, response.Log = codeRejected, fmt.Sprintf("transaction kind is %d, expected %d", kind, kindRegistration)
-	} else if _, _, err := a.state.checkRegistration(payload); err != nil {
-		response.Code, response.Log = codeRejected, err.Error()
-	}
+	response.Code, response.Log = encodeError(a.checkTransaction(request.Tx))
 	return response, nil
+}
+
+func (a *Application) checkTransaction(transaction []byte) error {
+	if kind, _ := splitTransaction(transaction); kind > kindShareProof {
+		return fmt.Errorf("transaction kind is %d, expected %d to %d in the mempool", kind, kindRegistration, kindShareProof)
+	}
+	if a.current.State == nil {
+		return errors.New("the node waits for state sync")
+	}
+	_, err := a.current.beginBlock(a.current.Time).applyTransaction(transaction)
+	return err
+}
+
+// PrepareProposal puts what the sidecar has already delivered before the mempool's transactions. A round that has not
+// arrived is left to the next proposer.
+func (a *Application) PrepareProposal(ctx context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	transactions := append(a.sidecar.listTransactions(a.current.State), request.Txs...)
+	request.Txs = transactions[:min(len(transactions), maxTransactionCount)]
+	return a.BaseApplication.PrepareProposal(ctx, request) // It applies MaxTxBytes.
 }
 
 // ProcessProposal checks only the transaction count: FinalizeBlock ignores an invalid transaction, and an omitted one
@@ -84,50 +115,101 @@ func (a *Application) ProcessProposal(_ context.Context, request *abci.RequestPr
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 }
 
-// FinalizeBlock applies a decided block.
-func (a *Application) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (response *abci.ResponseFinalizeBlock, err error) {
-	response = &abci.ResponseFinalizeBlock{}
-	operatorCount := len(a.state.Operators)
-	a.state.beginBlock(request.Height, request.Time)
-	for _, transaction := range request.Txs {
-		result := &abci.ExecTxResult{}
-		if err := a.state.applyTransaction(transaction); err != nil {
-			result.Code, result.Log = codeRejected, err.Error() // CometBFT hashes Code, but not Log.
+// FinalizeBlock applies a decided block, and releases its round. An application that executes blocks optimistically must
+// not release before this call.
+func (a *Application) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if expected := a.current.Height + 1; request.Height != expected {
+		return nil, fmt.Errorf("block height is %d, expected %d", request.Height, expected)
+	}
+	state, result, err := a.current.applyBlock(request.Time, request.Txs)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := encodeState(state)
+	if err != nil {
+		return nil, err
+	}
+	a.setFinalState(encoded, result.listRandomness())
+
+	response := &abci.ResponseFinalizeBlock{AppHash: computeAppHash(encoded.data)}
+	for _, transaction := range result.transactions {
+		executed := &abci.ExecTxResult{}
+		executed.Code, executed.Log = encodeError(transaction.err) // CometBFT hashes Code and Data, but not Log.
+		if transaction.randomness != nil {
+			executed.Data = transaction.randomness.Value[:]
 		}
-		response.TxResults = append(response.TxResults, result)
+		response.TxResults = append(response.TxResults, executed)
 	}
-	a.state.endBlock()
-	response.ValidatorUpdates = grantVotingPower(a.state.Operators[operatorCount:])
-	response.AppHash, err = a.computeAppHash()
-	return response, err
+	for _, account := range result.changedAccounts {
+		response.ValidatorUpdates = append(response.ValidatorUpdates, newValidatorUpdate(account))
+	}
+	return response, nil
 }
 
-// Commit passes the finalized state to the sidecar, without waiting for it.
+// Commit stores the state.
 func (a *Application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	a.reconciler.SetState(a.state.ChainState)
-	a.onCommit(a.state)
-	return &abci.ResponseCommit{}, nil
+	return &abci.ResponseCommit{}, a.commitState()
 }
 
-// Query returns the BlockRandomness, as JSON, of the decimal height in request.Data.
+// Query returns JSON: the State for StateQueryPath, and without a path the BlockRandomness of the decimal height in
+// request.Data.
 func (a *Application) Query(_ context.Context, request *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	height, _ := strconv.Atoi(string(request.Data)) // An error gives a height that is out of range.
-	if knownCount := len(a.state.Randomness); height < 1 || height > knownCount {
-		return &abci.ResponseQuery{Code: codeRejected, Log: fmt.Sprintf("height is %.32q, but only the first %d blocks have randomness", request.Data, knownCount)}, nil
+	if a.committed.State == nil {
+		return &abci.ResponseQuery{Code: codeRejected, Log: "the node has no block yet"}, nil
 	}
-	value, err := json.Marshal(a.state.Randomness[height-1])
-	return &abci.ResponseQuery{Value: value, Height: a.state.Height}, err
+	value, err := a.readQueryValue(request)
+	response := &abci.ResponseQuery{Value: value, Height: a.committed.Height}
+	response.Code, response.Log = encodeError(err)
+	return response, nil
 }
 
-func (a *Application) computeAppHash() ([]byte, error) {
-	data, err := json.Marshal(a.state)
-	appHash := sha256.Sum256(data)
-	return appHash[:], err
+func (a *Application) readQueryValue(request *abci.RequestQuery) ([]byte, error) {
+	if request.Path == StateQueryPath {
+		return a.committed.data, nil
+	}
+	height, err := strconv.ParseInt(string(request.Data), 10, 64)
+	if err != nil || request.Path != "" {
+		return nil, fmt.Errorf("path is %.32q and data is %.32q, expected path %q or only a decimal height", request.Path, request.Data, StateQueryPath)
+	}
+	if height > a.committed.SettledHeight {
+		return nil, fmt.Errorf("block %d has no value yet: the last one that has is %d", height, a.committed.SettledHeight)
+	}
+	value, err := a.db.Get(encodeKey(randomnessPrefix, height))
+	if err == nil && value == nil {
+		return nil, fmt.Errorf("the value of block %d precedes the genesis file or this node's state sync", height)
+	}
+	return value, err
 }
 
-func grantVotingPower(operators []Operator) (updates []abci.ValidatorUpdate) {
-	for _, operator := range operators {
-		updates = append(updates, abci.Ed25519ValidatorUpdate(operator[:], 1))
+func (a *Application) setFinalState(state encodedState, settled []BlockRandomness) {
+	a.current = state
+	a.settled = settled
+	a.sidecar.setState(state.State)
+}
+
+func (a *Application) commitState() error {
+	if err := saveState(a.db, a.current, a.settled); err != nil {
+		return fmt.Errorf("store the state of block %d: %w", a.current.Height, err)
 	}
-	return updates
+	a.committed = a.current
+	return nil
+}
+
+func computeAppHash(stateData []byte) []byte {
+	appHash := sha256.Sum256(stateData)
+	return appHash[:]
+}
+
+func encodeError(err error) (code uint32, log string) {
+	if err != nil {
+		return codeRejected, err.Error()
+	}
+	return abci.CodeTypeOK, ""
+}
+
+func newValidatorUpdate(account Account) abci.ValidatorUpdate {
+	if !account.IsRegistered() {
+		return abci.Ed25519ValidatorUpdate(account.Operator[:], 0)
+	}
+	return abci.Ed25519ValidatorUpdate(account.Operator[:], account.VotingPower)
 }

@@ -1,115 +1,150 @@
 package app
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
-	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
-// Selection picks a committee from the first CandidateCount validators with the randomness of block Height. The
-// candidates are fixed before that value exists, so nobody can register an ID that suits it.
-type Selection struct {
-	Height         int64
-	CandidateCount int
+var errNoUndecidedEpoch = errors.New("no epoch waits for a certificate")
+
+// Epoch is announced, and then either adopted or cancelled. That decision is final.
+type Epoch struct {
+	Announcement chain.Announcement `json:"announcement"`
+	// Certificate is the first one that a block included, or nil.
+	Certificate *chain.Certificate `json:"certificate,omitempty"`
+	// FirstHeight is the block of round 1. It is 0 unless the epoch is adopted.
+	FirstHeight int64 `json:"first_height,omitempty"`
+	Cancelled   bool  `json:"cancelled,omitempty"`
+	// SpansHalt is true if the chain halted while the epoch was undecided.
+	SpansHalt    bool          `json:"spans_halt,omitempty"`
+	TimeoutVotes []TimeoutVote `json:"timeout_votes,omitempty"`
+	// ProvenShareIndexes lists the members that have proved possession of their share.
+	ProvenShareIndexes []int `json:"proven_share_indexes,omitempty"`
 }
 
-// FindUndecidedEpoch returns the announced epoch that has neither a certificate nor a cancellation, or nil.
-func (s *State) FindUndecidedEpoch() *api.ChainEpoch {
-	if index := len(s.Epochs) - 1; index >= 0 && s.Epochs[index].Certificate == nil && !s.Epochs[index].Cancelled {
-		return &s.Epochs[index]
-	}
-	return nil
+// TimeoutVote is a proposer's statement that its sidecar has no certificate after the deadline.
+type TimeoutVote struct {
+	Operator Operator `json:"operator"`
+	Height   int64    `json:"height"`
 }
 
-// ListAdoptedEpochs returns the epochs whose key the chain has adopted, oldest first.
-func (s *State) ListAdoptedEpochs() []api.ChainEpoch {
-	return slices.DeleteFunc(slices.Clone(s.Epochs), func(epoch api.ChainEpoch) bool { return epoch.Certificate == nil || epoch.Cancelled })
+// IsAdopted reports whether blocks take their values from this epoch's key.
+func (e *Epoch) IsAdopted() bool { return e.FirstHeight != 0 }
+
+// FindUndecidedEpoch returns the epoch that is neither adopted nor cancelled, or nil.
+func (s *State) FindUndecidedEpoch() *Epoch {
+	return findElement(s.Epochs, func(epoch *Epoch) bool { return !epoch.IsAdopted() && !epoch.Cancelled })
 }
 
-// getEpoch returns an epoch that pruneEpochs has kept.
-func (s *State) getEpoch(number uint64) api.ChainEpoch {
-	return s.Epochs[number-s.Epochs[0].Announcement.Epoch]
+// FindNewestAdoptedEpoch returns the epoch of the next block, or nil before the first key.
+func (s *State) FindNewestAdoptedEpoch() *Epoch { return findElement(s.Epochs, (*Epoch).IsAdopted) }
+
+func newCertificateTransaction(certificate *chain.Certificate) ([]byte, error) {
+	data, err := certificate.MarshalBinary()
+	return append([]byte{kindCertificate}, data...), err
 }
 
-// applyCertificate lets the first certificate decide. A failure certificate cancels the epoch, so that sidecars do not
-// activate it if a success certificate also exists.
+// applyCertificate lets the first certificate decide, also after the deadline. The new key signs from the next block on,
+// so no transaction changes its own block's round. The first key also signs for all earlier blocks.
 func (s *State) applyCertificate(payload []byte) error {
 	epoch := s.FindUndecidedEpoch()
 	if epoch == nil {
-		return errors.New("no epoch waits for a certificate")
+		return errNoUndecidedEpoch
 	}
 	certificate, err := verifier.VerifyCertificate(s.ChainID, &epoch.Announcement, payload)
-	hasFailed := errors.Is(err, chain.ErrEpochFailed)
-	if err != nil && !hasFailed {
+	switch {
+	case errors.Is(err, chain.ErrEpochFailed):
+		if err := s.checkDeadlinePassed(epoch); err != nil {
+			return err
+		}
+		epoch.Cancelled = true
+	case err != nil:
 		return err
+	case s.FindNewestAdoptedEpoch() == nil:
+		epoch.FirstHeight = s.SettledHeight + 1
+	default:
+		epoch.FirstHeight = s.Height + 1
 	}
-	epoch.Certificate, epoch.Cancelled = certificate, hasFailed
+	epoch.Certificate = certificate
+	s.creditDealers(epoch)
 	return nil
 }
 
-// cancelOverdueEpoch gives up an epoch before assignRound could choose a round at or after its start. So a block's key
-// never depends on a certificate that a proposer can still include or omit.
-func (s *State) cancelOverdueEpoch() {
+// checkDeadlinePassed precedes every cancellation. A halt during the ceremony has then set SpansHalt, even if proposers
+// held block time back afterwards.
+func (s *State) checkDeadlinePassed(epoch *Epoch) error {
+	if deadline := epoch.Announcement.CeremonyDeadline; s.Time.Before(deadline) {
+		return fmt.Errorf("block time %s is before ceremony_deadline %s of epoch %d", s.Time, deadline, epoch.Announcement.Epoch)
+	}
+	return nil
+}
+
+func newTimeoutVoteTransaction(operatorKey ed25519.PrivateKey, chainID string, epoch uint64) []byte {
+	return operatorMessage{chainID: chainID, kind: kindTimeoutVote, nonce: epoch}.signTransaction(operatorKey)
+}
+
+// applyTimeoutVote cancels the epoch when more than a third of the voting power has voted, each voter in a block of its
+// own. One of them is honest and would have included a certificate, so proposers cannot discard a committee by omitting
+// it. The vote is signed because CometBFT does not authenticate the header's proposer_address.
+func (s *State) applyTimeoutVote(payload []byte) error {
 	epoch := s.FindUndecidedEpoch()
-	if epoch != nil && !s.Time.Add(s.getMaxRoundDelay()).Before(epoch.Announcement.EpochStart) {
-		epoch.Cancelled = true
+	if epoch == nil {
+		return errNoUndecidedEpoch
 	}
-}
-
-// advanceSelection starts or completes the selection of the next committee. A retry is a selection like any other.
-func (s *State) advanceSelection() {
-	adopted := s.ListAdoptedEpochs()
-	switch {
-	case s.FindUndecidedEpoch() != nil:
-	case len(adopted) == 0:
-		s.announceEpoch(len(s.Registry.Validators), chain.Hash{}) // There is no beacon yet.
-	case s.Selection != nil:
-		if s.Selection.Height <= int64(len(s.Randomness)) {
-			s.announceEpoch(s.Selection.CandidateCount, s.Randomness[s.Selection.Height-1].Value)
-			s.Selection = nil
+	if err := s.checkDeadlinePassed(epoch); err != nil {
+		return err
+	}
+	voter, _, err := s.authenticateOperator(kindTimeoutVote, payload, func(*Account) uint64 { return epoch.Announcement.Epoch })
+	if err != nil {
+		return err
+	}
+	if !voter.IsRegistered() {
+		return fmt.Errorf("operator %s is not registered", voter.Operator)
+	}
+	for _, vote := range epoch.TimeoutVotes {
+		if vote.Operator == voter.Operator || vote.Height == s.Height {
+			return fmt.Errorf("block %d has a timeout vote of %s, expected one per block and per operator", vote.Height, vote.Operator)
 		}
-	case s.Time.Sub(adopted[len(adopted)-1].Announcement.EpochStart) >= s.Parameters.RotationDelay:
-		s.Selection = &Selection{Height: s.Height, CandidateCount: len(s.Registry.Validators)}
 	}
+	epoch.TimeoutVotes = append(slices.Clip(epoch.TimeoutVotes), TimeoutVote{Operator: voter.Operator, Height: s.Height})
+	epoch.Cancelled = s.exceedsThirdOfVotingPower(epoch.TimeoutVotes)
+	return nil
 }
 
-// announceEpoch derives the times from block time. That is old in the first block after a halt, so the deadline can be
-// in the past. Such an epoch is cancelled and retried like any other, while the active epoch continues.
-func (s *State) announceEpoch(candidateCount int, randomness chain.Hash) {
-	announcement := chain.Announcement{Epoch: 1}
-	if len(s.Epochs) > 0 {
-		announcement.Epoch = s.Epochs[len(s.Epochs)-1].Announcement.Epoch + 1
+func (s *State) exceedsThirdOfVotingPower(votes []TimeoutVote) bool {
+	hasVoted := make(map[Operator]bool, len(votes))
+	for _, vote := range votes {
+		hasVoted[vote.Operator] = true
 	}
-	seed := binary.BigEndian.AppendUint64(randomness[:], announcement.Epoch)
-	announcement.Members = shuffleValidators(s.Registry.Validators[:candidateCount], seed)[:s.Parameters.CommitteeSize]
-	announcement.CeremonyStart = s.Time.Add(s.Parameters.LeadTime)
-	announcement.CeremonyDeadline = announcement.CeremonyStart.Add(s.Parameters.CeremonyTimeout)
-	earliestStart := announcement.CeremonyDeadline.Add(s.Parameters.InclusionTimeout + s.getMaxRoundDelay())
-	announcement.EpochStart = earliestStart.Add(time.Second).Truncate(time.Second) // drand clients expect whole seconds.
-	s.Epochs = append(s.Epochs, api.ChainEpoch{Announcement: announcement})
+	var votedPower, totalPower int64
+	for _, account := range s.Accounts {
+		if account.IsRegistered() {
+			totalPower += account.VotingPower
+			if hasVoted[account.Operator] {
+				votedPower += account.VotingPower
+			}
+		}
+	}
+	return 3*votedPower > totalPower
 }
 
-func shuffleValidators(validators []chain.Validator, seed []byte) []chain.Validator {
-	ranks := make(map[chain.ValidatorID][]byte, len(validators))
-	for _, validator := range validators {
-		rank := sha256.Sum256(slices.Concat(seed, validator.ID[:]))
-		ranks[validator.ID] = rank[:]
-	}
-	return slices.SortedFunc(slices.Values(validators), func(left, right chain.Validator) int {
-		return bytes.Compare(ranks[left.ID], ranks[right.ID])
-	})
-}
-
-// pruneEpochs removes the epochs before that of the oldest requested round.
+// pruneEpochs removes an adopted epoch when all its blocks have their values. A cancelled epoch stays while it is one of
+// the newest two, so that sidecars get the cancellation. One that misses it never gets a release for that epoch.
 func (s *State) pruneEpochs() {
-	for len(s.Requests) > 0 && s.Epochs[0].Announcement.Epoch < s.Requests[0].Epoch {
-		s.Epochs = s.Epochs[1:]
+	if len(s.Epochs) == 0 {
+		return
 	}
+	var oldestNumber uint64
+	if epoch := s.findEpochOfBlock(s.SettledHeight + 1); epoch != nil {
+		oldestNumber = epoch.Announcement.Epoch
+	}
+	newestNumber := s.Epochs[len(s.Epochs)-1].Announcement.Epoch
+	s.Epochs = slices.DeleteFunc(s.Epochs, func(epoch Epoch) bool {
+		return epoch.Announcement.Epoch < oldestNumber || epoch.Cancelled && epoch.Announcement.Epoch+1 < newestNumber
+	})
 }

@@ -1,22 +1,13 @@
 package app
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/verifier"
 )
-
-// finalityDepth selects the block whose time proves that block H is final. CometBFT's time of block H+2 is the median
-// time of the precommits for H+1, and an honest validator signs those only after it has committed H. The times of H and
-// H+1 can precede that commit by the whole length of a halt, during which the beacon publishes rounds.
-const finalityDepth = 2
 
 // RoundID names one round of one epoch's beacon.
 type RoundID struct {
@@ -24,66 +15,56 @@ type RoundID struct {
 	Round uint64 `json:"round"`
 }
 
-// RoundRequest assigns a round to the blocks after the previous request's, up to LastHeight.
-type RoundRequest struct {
-	RoundID
-	DueTime    time.Time
-	LastHeight int64
-}
-
-// BlockRandomness is a value that nobody knew before block Height was final. Blocks that share a round get different
-// values, which become known together.
+// BlockRandomness is a value that nobody knew before block Height was final. It is public before block InclusionHeight
+// is proposed, so it may only decide what was committed by block Height.
 type BlockRandomness struct {
 	Height int64 `json:"height"`
 	RoundID
-	Value chain.Hash `json:"value"`
+	Value           chain.Hash `json:"value"`
+	InclusionHeight int64      `json:"inclusion_height"`
 }
 
-// getMaxRoundDelay returns how long after the block's time the round that assignRound chooses can be due.
-func (s *State) getMaxRoundDelay() time.Duration {
-	return s.Parameters.ClockMargin + s.Parameters.BeaconPeriod
+// getRoundID returns the round of a block of an adopted epoch. The block before FirstHeight gives round 0.
+func (e *Epoch) getRoundID(height int64) RoundID {
+	return RoundID{Epoch: e.Announcement.Epoch, Round: uint64(height - e.FirstHeight + 1)}
 }
 
-// assignRound gives the blocks that were final at this block's time the first round that was still secret then.
-func (s *State) assignRound() {
-	request := RoundRequest{LastHeight: s.Height - finalityDepth}
-	for _, epoch := range s.ListAdoptedEpochs() {
-		schedule := beacon.Schedule{Start: epoch.Announcement.EpochStart, Period: s.Parameters.BeaconPeriod}
-		// An epoch has only the rounds that are due before its successor starts.
-		if request.Round == 0 || !request.DueTime.Before(schedule.Start) {
-			request.Epoch = epoch.Announcement.Epoch
-			request.Round = schedule.GetCurrentRound(s.Time.Add(s.Parameters.ClockMargin)) + 1
-			request.DueTime = schedule.GetDueTime(request.Round)
-		}
-	}
-	if request.Round == 0 {
-		return // The first request will cover the blocks before the first key.
-	}
-	if last := len(s.Requests) - 1; last >= 0 && s.Requests[last].RoundID == request.RoundID {
-		s.Requests = s.Requests[:last]
-	}
-	s.Requests = append(s.Requests, request)
+// findEpochOfBlock returns the epoch of a block above SettledHeight, or nil before the first key.
+func (s *State) findEpochOfBlock(height int64) *Epoch {
+	return findElement(s.Epochs, func(epoch *Epoch) bool { return epoch.IsAdopted() && epoch.FirstHeight <= height })
 }
 
-// applyRound accepts only the signature of the oldest requested round. That signature is unique, so a proposer can
-// delay a block's randomness but cannot change it.
-func (s *State) applyRound(payload []byte) error {
+// listMissingRounds returns the rounds of the oldest blocks without a value, at most limit.
+func (s *State) listMissingRounds(limit int) (ids []RoundID) {
+	if s.FindNewestAdoptedEpoch() == nil {
+		return nil
+	}
+	for height := s.SettledHeight + 1; height <= s.Height && len(ids) < limit; height++ {
+		ids = append(ids, s.findEpochOfBlock(height).getRoundID(height))
+	}
+	return ids
+}
+
+func newRoundTransaction(signature beacon.Signature) []byte {
+	return append([]byte{kindRound}, signature[:]...)
+}
+
+// applyRound accepts only the round of the oldest block without a value. Its signature is unique, so a proposer can
+// delay a value but can neither change nor skip it.
+func (s *State) applyRound(payload []byte) (*BlockRandomness, error) {
 	if expected := len(beacon.Signature{}); len(payload) != expected {
-		return fmt.Errorf("round payload has %d bytes, expected %d", len(payload), expected)
+		return nil, fmt.Errorf("round payload has %d bytes, expected %d", len(payload), expected)
 	}
-	if len(s.Requests) == 0 {
-		return errors.New("no block waits for a round")
+	height := s.SettledHeight + 1
+	epoch := s.findEpochOfBlock(height)
+	if epoch == nil || height >= s.Height {
+		return nil, errors.New("no final block waits for a round")
 	}
-	request := s.Requests[0]
-	randomness, err := verifier.VerifyRound(s.getEpoch(request.Epoch).Certificate.GroupKey, request.Round, beacon.Signature(payload))
+	id := epoch.getRoundID(height)
+	value, err := verifier.VerifyRound(epoch.Certificate.GroupKey, id.Round, beacon.Signature(payload))
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("block %d, epoch %d: %w", height, id.Epoch, err)
 	}
-	for height := int64(len(s.Randomness)) + 1; height <= request.LastHeight; height++ {
-		value := sha256.Sum256(binary.BigEndian.AppendUint64(randomness[:], uint64(height)))
-		s.Randomness = append(s.Randomness, BlockRandomness{Height: height, RoundID: request.RoundID, Value: value})
-		s.RandomnessHash = sha256.Sum256(slices.Concat(s.RandomnessHash[:], value[:]))
-	}
-	s.Requests = s.Requests[1:]
-	return nil
+	s.SettledHeight = height
+	return &BlockRandomness{Height: height, RoundID: id, Value: value, InclusionHeight: s.Height}, nil
 }

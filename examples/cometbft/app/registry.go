@@ -2,7 +2,6 @@ package app
 
 import (
 	"crypto/ed25519"
-	"encoding/hex"
 	"fmt"
 	"slices"
 
@@ -10,48 +9,127 @@ import (
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
-const registrationDomain = "tuvara-cometbft-example/registration/v1\x00"
+// genesisHeight is the JoinHeight of the genesis file's validators. It precedes every block.
+const genesisHeight = 0
 
-// Operator is a validator's Ed25519 consensus key, which is also its account on this chain.
-type Operator [ed25519.PublicKeySize]byte
+// Account is one operator's stake, registration and credits.
+type Account struct {
+	Operator    Operator `json:"operator"`
+	VotingPower int64    `json:"voting_power"`
+	// Sequence counts the registration and leave transactions, so that no proposer can repeat one.
+	Sequence uint64 `json:"sequence"`
 
-// String returns the argument for "tuvara register --operator".
-func (o Operator) String() string { return hex.EncodeToString(o[:]) }
+	// Validator is the sidecar's registry entry. The operator votes in consensus while it is set.
+	Validator  *chain.Validator `json:"validator,omitempty"`
+	JoinHeight int64            `json:"join_height,omitempty"`
+	// LeaveHeight is the block of the leave transaction, or 0.
+	LeaveHeight int64 `json:"leave_height,omitempty"`
 
-// NewRegistrationTransaction signs the decoded output of "tuvara register" with the operator's key.
-func NewRegistrationTransaction(operatorKey ed25519.PrivateKey, registration []byte) []byte {
-	signature := ed25519.Sign(operatorKey, append([]byte(registrationDomain), registration...))
-	return slices.Concat([]byte{kindRegistration}, operatorKey[ed25519.SeedSize:], signature, registration)
+	Credits Credits `json:"credits"`
 }
 
-func (s *State) applyRegistration(payload []byte) error {
-	operator, validator, err := s.checkRegistration(payload)
-	if err != nil {
-		return err
+// IsRegistered reports whether the account is in the validator set and in the registry.
+func (a *Account) IsRegistered() bool { return a.Validator != nil }
+
+func (a *Account) getSequence() uint64 { return a.Sequence }
+
+// NewRegistrationTransaction signs the decoded output of "tuvara register". sequence is the account's current one.
+func NewRegistrationTransaction(operatorKey ed25519.PrivateKey, chainID string, sequence uint64, registration []byte) []byte {
+	return operatorMessage{chainID: chainID, kind: kindRegistration, nonce: sequence, body: registration}.signTransaction(operatorKey)
+}
+
+// NewLeaveTransaction ends the operator's candidacy. Keep both processes running until the account is not registered.
+func NewLeaveTransaction(operatorKey ed25519.PrivateKey, chainID string, sequence uint64) []byte {
+	return operatorMessage{chainID: chainID, kind: kindLeave, nonce: sequence}.signTransaction(operatorKey)
+}
+
+// FindAccount returns the account of operator, or nil.
+func (s *State) FindAccount(operator Operator) *Account {
+	return findElement(s.Accounts, func(account *Account) bool { return account.Operator == operator })
+}
+
+func (s *State) findAccountByValidatorID(id chain.ValidatorID) *Account {
+	return findElement(s.Accounts, func(account *Account) bool { return account.IsRegistered() && account.Validator.ID == id })
+}
+
+// findElement returns a pointer to the last matching element, or nil.
+func findElement[Element any](elements []Element, matches func(*Element) bool) *Element {
+	for index := len(elements) - 1; index >= 0; index-- {
+		if matches(&elements[index]) {
+			return &elements[index]
+		}
 	}
-	s.Operators = append(s.Operators, operator)
-	s.Registry = chain.Registry{Height: uint64(s.Height), Validators: append(s.Registry.Validators, validator)}
 	return nil
 }
 
-func (s *State) checkRegistration(payload []byte) (operator Operator, validator chain.Validator, err error) {
-	const headerSize = len(operator) + ed25519.SignatureSize
-	if len(payload) < headerSize {
-		return operator, validator, fmt.Errorf("registration payload has %d bytes, expected at least %d", len(payload), headerSize)
+// listCandidates returns the indexes of the accounts that had registered, and had not asked to leave, by block height.
+func (s *State) listCandidates(height int64) (indexes []int) {
+	for index, account := range s.Accounts {
+		if account.IsRegistered() && account.JoinHeight <= height && (account.LeaveHeight == 0 || account.LeaveHeight > height) {
+			indexes = append(indexes, index)
+		}
 	}
-	operator = Operator(payload)
-	signature, registration := payload[len(operator):headerSize], payload[headerSize:]
-	switch {
-	case !slices.Contains(s.Parameters.AllowedOperators, operator):
-		return operator, validator, fmt.Errorf("operator %s is not allowed to register", operator)
-	case slices.Contains(s.Operators, operator):
-		return operator, validator, fmt.Errorf("operator %s is already registered", operator)
-	case !ed25519.Verify(operator[:], append([]byte(registrationDomain), registration...), signature):
-		return operator, validator, fmt.Errorf("signature of operator %s does not verify", operator)
+	return indexes
+}
+
+func (s *State) applyRegistration(payload []byte) error {
+	account, registration, err := s.authenticateOperator(kindRegistration, payload, (*Account).getSequence)
+	if err != nil {
+		return err
 	}
-	validator, err = verifier.VerifyRegistration(s.ChainID, operator.String(), registration)
-	if err == nil && slices.ContainsFunc(s.Registry.Validators, func(other chain.Validator) bool { return other.ID == validator.ID }) {
-		err = fmt.Errorf("id %s is already registered", validator.ID)
+	if err := s.registerValidator(account, registration, s.Height); err != nil {
+		return err
 	}
-	return operator, validator, err
+	account.Sequence++
+	return nil
+}
+
+func (s *State) registerValidator(account *Account, registration []byte, joinHeight int64) error {
+	if account.IsRegistered() {
+		return fmt.Errorf("operator %s is already registered", account.Operator)
+	}
+	validator, err := verifier.VerifyRegistration(s.ChainID, account.Operator.String(), registration)
+	if err != nil {
+		return err
+	}
+	if s.findAccountByValidatorID(validator.ID) != nil {
+		return fmt.Errorf("id %s is already registered", validator.ID)
+	}
+	account.Validator = &validator
+	account.JoinHeight = joinHeight
+	account.LeaveHeight = 0
+	return nil
+}
+
+func (s *State) applyLeave(payload []byte) error {
+	account, _, err := s.authenticateOperator(kindLeave, payload, (*Account).getSequence)
+	if err != nil {
+		return err
+	}
+	if !account.IsRegistered() || account.LeaveHeight != 0 {
+		return fmt.Errorf("operator %s is not registered, or is already leaving", account.Operator)
+	}
+	if remainingCount := len(s.listCandidates(s.Height)) - 1; remainingCount < s.Parameters.CommitteeSize {
+		return fmt.Errorf("%d validators would remain, but committee_size is %d", remainingCount, s.Parameters.CommitteeSize)
+	}
+	account.LeaveHeight = s.Height
+	account.Sequence++
+	return nil
+}
+
+// removeDepartedValidators completes a leave once the validator has no duty left. A member's chain node must release
+// the rounds that its sidecar signs. And the candidates of a selection must not change after its value is known.
+func (s *State) removeDepartedValidators() {
+	if s.SelectionHeight != 0 || s.FindNewestAdoptedEpoch() == nil {
+		return
+	}
+	for index, account := range s.Accounts {
+		if account.IsRegistered() && account.LeaveHeight != 0 && !s.isMember(account.Validator.ID) {
+			s.Accounts[index].Validator = nil
+		}
+	}
+}
+
+func (s *State) isMember(id chain.ValidatorID) bool {
+	return slices.ContainsFunc(s.Epochs, func(epoch Epoch) bool { return !epoch.Cancelled && epoch.Announcement.ShareIndex(id) != 0 })
 }

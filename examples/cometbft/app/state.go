@@ -9,95 +9,124 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// A transaction is one of these bytes, then its payload.
-const (
-	kindRegistration byte = 1
-	kindCertificate  byte = 2
-	kindRound        byte = 3
-)
-
-// Parameters are fixed in the genesis file.
-type Parameters struct {
-	// AllowedOperators may register. It stands in for a staking module.
-	AllowedOperators []Operator
-	CommitteeSize    int
-	// BeaconPeriod equals the beacon_period of the sidecars' network file.
-	BeaconPeriod time.Duration
-	// ClockMargin bounds how far a member's clock is ahead of a validator's.
-	ClockMargin time.Duration
-	// An epoch's steps follow each other after these durations: the previous epoch's start, RotationDelay, the
-	// committee's selection and announcement, LeadTime, ceremony_start, CeremonyTimeout, ceremony_deadline,
-	// InclusionTimeout, and the cancellation unless a block has included the certificate.
-	RotationDelay, LeadTime, CeremonyTimeout, InclusionTimeout time.Duration
-}
-
-// Genesis is the genesis file's app_state.
-type Genesis struct {
-	Parameters
-	// Registrations are results of NewRegistrationTransaction.
-	Registrations [][]byte
-}
-
-func (g Genesis) validate() error {
-	if maxSize := min(len(g.Registrations), chain.MaxCommitteeSize); g.CommitteeSize < chain.MinCommitteeSize || g.CommitteeSize > maxSize {
-		return fmt.Errorf("CommitteeSize is %d, expected %d to %d", g.CommitteeSize, chain.MinCommitteeSize, maxSize)
-	}
-	if shortest := min(g.BeaconPeriod, g.ClockMargin, g.RotationDelay, g.LeadTime, g.CeremonyTimeout, g.InclusionTimeout); shortest <= 0 {
-		return fmt.Errorf("the shortest duration is %s, expected every duration to be positive", shortest)
-	}
-	return nil
-}
-
-// State is the replicated state. Later blocks do not modify a copy of it.
+// State is the replicated state. Its JSON encoding is complete: that is what a node stores, hashes and serves for state
+// sync. Later blocks do not modify a copy of it.
 type State struct {
-	ChainID    string
-	Parameters Parameters
-	Height     int64
-	Time       time.Time
+	ChainID    string     `json:"chain_id"`
+	Parameters Parameters `json:"parameters"`
+	Height     int64      `json:"height"`
+	// Time only sets and checks ceremony deadlines. Proposers influence it, so it selects no round and no committee.
+	Time time.Time `json:"time"`
 
-	// ChainState holds the registry and the epochs. Only the last epoch can be undecided.
-	api.ChainState
-	// Operators[i] registered Registry.Validators[i].
-	Operators []Operator
-	// Selection is the committee selection that waits for its randomness, or nil.
-	Selection *Selection
+	// Accounts has the order of the genesis file.
+	Accounts []Account `json:"accounts"`
+	// RegistryHeight is the last block that added or removed a validator.
+	RegistryHeight int64 `json:"registry_height"`
 
-	// Requests lists the rounds that blocks wait for, oldest first.
-	Requests []RoundRequest
-	// Randomness[i] belongs to block i+1. RandomnessHash is a hash chain over it, which represents it in the app hash.
-	Randomness     []BlockRandomness `json:"-"`
-	RandomnessHash chain.Hash
+	// Epochs is in ascending order. Only the last one can be undecided.
+	Epochs []Epoch `json:"epochs"`
+	// SelectionHeight is the block whose value will select the next committee, or 0.
+	SelectionHeight int64 `json:"selection_height"`
+	// SettledHeight is the last block whose value is on the chain. All earlier blocks have theirs too.
+	SettledHeight int64 `json:"settled_height"`
 }
 
-func (s *State) beginBlock(height int64, blockTime time.Time) {
-	s.Height, s.Time = height, blockTime.UTC()
-	s.Epochs, s.Requests = slices.Clone(s.Epochs), slices.Clone(s.Requests) // The other slices are append-only.
+// blockResult lists the effects of one block.
+type blockResult struct {
+	transactions []transactionResult
+	// changedAccounts have joined or left the validator set.
+	changedAccounts []Account
+}
+
+type transactionResult struct {
+	// randomness is set by an accepted round.
+	randomness *BlockRandomness
+	err        error
+}
+
+// listRandomness returns the values that the block has settled, for consecutive heights.
+func (r blockResult) listRandomness() (settled []BlockRandomness) {
+	for _, transaction := range r.transactions {
+		if transaction.randomness != nil {
+			settled = append(settled, *transaction.randomness)
+		}
+	}
+	return settled
+}
+
+// applyBlock returns the state after the next block. An invalid transaction has no effect.
+func (s *State) applyBlock(blockTime time.Time, transactions [][]byte) (*State, blockResult, error) {
+	var result blockResult
+	next := s.beginBlock(blockTime)
+	for _, transaction := range transactions {
+		randomness, err := next.applyTransaction(transaction)
+		result.transactions = append(result.transactions, transactionResult{randomness, err})
+	}
+	if err := next.advanceEpochs(result.listRandomness()); err != nil {
+		return nil, result, err
+	}
+	next.pruneEpochs()
+	next.removeDepartedValidators()
+	for index, account := range next.Accounts {
+		if account.IsRegistered() != s.Accounts[index].IsRegistered() {
+			result.changedAccounts = append(result.changedAccounts, account)
+			next.RegistryHeight = next.Height
+		}
+	}
+	return next, result, nil
+}
+
+// beginBlock returns a copy of s that the next block's transactions may modify.
+func (s *State) beginBlock(blockTime time.Time) *State {
+	next := *s
+	next.Height++
+	next.Time = blockTime.UTC()
+	next.Accounts = slices.Clone(s.Accounts)
+	next.Epochs = slices.Clone(s.Epochs)
+	if epoch := next.FindUndecidedEpoch(); epoch != nil && next.Time.Sub(s.Time) > s.Parameters.HaltThreshold {
+		epoch.SpansHalt = true
+	}
+	return &next
 }
 
 // applyTransaction changes nothing if it returns an error.
-func (s *State) applyTransaction(transaction []byte) error {
+func (s *State) applyTransaction(transaction []byte) (*BlockRandomness, error) {
 	switch kind, payload := splitTransaction(transaction); kind {
-	case kindRegistration:
-		return s.applyRegistration(payload)
-	case kindCertificate:
-		return s.applyCertificate(payload)
 	case kindRound:
 		return s.applyRound(payload)
+	case kindRegistration:
+		return nil, s.applyRegistration(payload)
+	case kindLeave:
+		return nil, s.applyLeave(payload)
+	case kindCertificate:
+		return nil, s.applyCertificate(payload)
+	case kindTimeoutVote:
+		return nil, s.applyTimeoutVote(payload)
+	case kindShareProof:
+		return nil, s.applyShareProof(payload)
 	default:
-		return fmt.Errorf("transaction kind %d is unknown", kind)
+		return nil, fmt.Errorf("transaction kind %d is unknown", kind)
 	}
 }
 
-func (s *State) endBlock() {
-	s.cancelOverdueEpoch()
-	s.assignRound()
-	s.advanceSelection()
-	s.pruneEpochs()
-}
-
-func splitTransaction(transaction []byte) (kind byte, payload []byte) {
-	if len(transaction) == 0 {
-		return 0, nil
+// buildChainState returns what the sidecar must know. It releases the rounds of the blocks up to s.Height, so that block
+// must be final.
+func (s *State) buildChainState() api.ChainState {
+	chainState := api.ChainState{Registry: chain.Registry{Height: uint64(s.RegistryHeight)}}
+	for _, account := range s.Accounts {
+		if account.IsRegistered() {
+			chainState.Registry.Validators = append(chainState.Registry.Validators, *account.Validator)
+		}
 	}
-	return transaction[0], transaction[1:]
+	// An adopted epoch has the blocks up to the first one of its successor.
+	chainState.Epochs = make([]api.ChainEpoch, len(s.Epochs))
+	lastHeight := s.Height
+	for index, epoch := range slices.Backward(s.Epochs) {
+		chainState.Epochs[index] = api.ChainEpoch{Announcement: epoch.Announcement, Certificate: epoch.Certificate, Cancelled: epoch.Cancelled}
+		if epoch.IsAdopted() {
+			chainState.Epochs[index].ReleasedRound = epoch.getRoundID(lastHeight).Round
+			lastHeight = epoch.FirstHeight - 1
+		}
+	}
+	return chainState
 }

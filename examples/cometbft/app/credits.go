@@ -1,0 +1,78 @@
+package app
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/verifier"
+)
+
+const shareProofDomain = "tuvara-cometbft-example/share-proof/v1\x00"
+
+// Credits counts an operator's provable work in adopted epochs. A real chain pays rewards for it.
+type Credits struct {
+	// DealingCount counts the keys that include a dealing of the operator.
+	DealingCount uint64 `json:"dealing_count"`
+	// ShareCount counts the keys of which it has proved to hold a share.
+	ShareCount uint64 `json:"share_count"`
+}
+
+// shareProof is the payload of kindShareProof, in big-endian order.
+type shareProof struct {
+	Epoch      uint64
+	ShareIndex uint16
+	Signature  beacon.Signature
+}
+
+// creditDealers uses the qualified list, which is equal in all success certificates of an epoch. The signatures are not:
+// whoever assembles a certificate picks any quorum of them.
+func (s *State) creditDealers(epoch *Epoch) {
+	for _, shareIndex := range epoch.Certificate.Qualified {
+		s.getMemberAccount(epoch, shareIndex).Credits.DealingCount++
+	}
+}
+
+func (s *State) getMemberAccount(epoch *Epoch, shareIndex int) *Account {
+	return s.findAccountByValidatorID(epoch.Announcement.Members[shareIndex-1].ID)
+}
+
+// encodeShareChallenge returns the message that a member signs with its share. It differs for each member: from
+// threshold partial signatures on one message, anyone can interpolate those of all other members. The sidecar signs it
+// as a beacon.UserMessage, which is never a round's message, so a proof reveals nothing about any round.
+func (e *Epoch) encodeShareChallenge(shareIndex int) []byte {
+	return binary.BigEndian.AppendUint16(append([]byte(shareProofDomain), e.Certificate.CeremonyID[:]...), uint16(shareIndex))
+}
+
+func newShareProofTransaction(epoch uint64, partial beacon.Partial) ([]byte, error) {
+	proof := shareProof{Epoch: epoch, ShareIndex: uint16(partial.ShareIndex), Signature: partial.Signature}
+	return binary.Append([]byte{kindShareProof}, binary.BigEndian, proof)
+}
+
+// applyShareProof credits a member once per epoch, until that epoch is pruned. The proof needs no operator signature.
+func (s *State) applyShareProof(payload []byte) error {
+	var proof shareProof
+	size, err := binary.Decode(payload, binary.BigEndian, &proof)
+	if err != nil || size != len(payload) {
+		return fmt.Errorf("share proof has %d bytes, expected %d", len(payload), binary.Size(proof))
+	}
+	partial := beacon.Partial{ShareIndex: int(proof.ShareIndex), Signature: proof.Signature}
+	epoch := findElement(s.Epochs, func(epoch *Epoch) bool { return epoch.IsAdopted() && epoch.Announcement.Epoch == proof.Epoch })
+	if epoch == nil {
+		return fmt.Errorf("epoch %d is not adopted, or has ended", proof.Epoch)
+	}
+	if slices.Contains(epoch.ProvenShareIndexes, partial.ShareIndex) {
+		return fmt.Errorf("share index %d of epoch %d is already credited", partial.ShareIndex, proof.Epoch)
+	}
+	key, err := verifier.NewThresholdKey(epoch.Certificate.Commitments, len(epoch.Announcement.Members))
+	if err != nil {
+		return err
+	}
+	if err := key.VerifyPartial(beacon.UserMessage(epoch.encodeShareChallenge(partial.ShareIndex)), partial); err != nil {
+		return err
+	}
+	epoch.ProvenShareIndexes = append(slices.Clip(epoch.ProvenShareIndexes), partial.ShareIndex)
+	s.getMemberAccount(epoch, partial.ShareIndex).Credits.ShareCount++
+	return nil
+}

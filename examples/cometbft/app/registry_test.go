@@ -1,0 +1,111 @@
+package app
+
+import (
+	"slices"
+	"testing"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+func (c *testChain) expectValidatorUpdate(response *abci.ResponseFinalizeBlock, accountIndex int, power int64, validatorCount int) {
+	c.t.Helper()
+	expected := abci.Ed25519ValidatorUpdate(c.current.Accounts[accountIndex].Operator[:], power)
+	if updates := response.ValidatorUpdates; len(updates) != 1 || updates[0].String() != expected.String() {
+		c.t.Errorf("validator updates are %v, expected %v", updates, expected)
+	}
+	if registry := c.current.buildChainState().Registry; registry.Height != uint64(c.current.Height) || len(registry.Validators) != validatorCount {
+		c.t.Errorf("registry is %v, expected %d validators at height %d", registry, validatorCount, c.current.Height)
+	}
+}
+
+func TestRegistrationNeedsTheOperatorAndAnUnusedKey(t *testing.T) {
+	c := newTestChain(t)
+	valid := c.signJoin(7)
+	forged := slices.Clone(valid)
+	forged[1+len(Operator{})] ^= 1
+	key := deriveOperatorKey(7)
+	c.expectRejection("kind 0 is unknown", nil)
+	c.expectRejection("has 19 bytes", valid[:20])
+	c.expectRejection("does not verify", forged)
+	c.expectRejection("does not verify", NewRegistrationTransaction(key, "other", 0, signRegistration(t, 7, 7)))
+	c.expectRejection("does not verify", append([]byte{kindLeave}, valid[1:]...))
+	c.expectRejection("has no account", NewRegistrationTransaction(deriveOperatorKey(9), testChainID, 0, signRegistration(t, 9, 9)))
+	c.expectRejection("not signed for operator", NewRegistrationTransaction(key, testChainID, 0, signRegistration(t, 8, 8)))
+	c.expectRejection("already registered", NewRegistrationTransaction(key, testChainID, 0, signRegistration(t, 0, 7)))
+	c.expectValidatorUpdate(c.commitBlock(valid), 7, 1, 8)
+	c.expectRejection("already registered", NewRegistrationTransaction(key, testChainID, 1, signRegistration(t, 8, 7)))
+}
+
+func TestLeaveCompletesAfterTheLastDuty(t *testing.T) {
+	c := newTestChain(t)
+	id := c.getAnnouncement().Members[0].ID
+	index := c.getAccountIndex(id)
+	c.adoptEpoch()
+	c.commitBlock(c.signLeave(index))
+	c.expectRejection("already leaving", c.signLeave(index))
+	if c.advanceToAnnouncement().ShareIndex(id) != 0 {
+		t.Error("a leaving validator is selected again")
+	}
+	c.adoptEpoch()
+	c.commitBlock()
+	if !c.current.Accounts[index].IsRegistered() {
+		t.Fatal("a member has left while blocks wait for its epoch's rounds")
+	}
+	c.expectValidatorUpdate(c.commitBlock(c.signMissingRounds(maxRoundsPerProposal)...), index, 0, 6)
+}
+
+func TestProposerCannotRepeatRegistrationOrLeave(t *testing.T) {
+	c := newTestChain(t)
+	join := c.signJoin(7)
+	c.commitBlock(join)
+	c.adoptEpoch()
+	leave := c.signLeave(7)
+	c.expectValidatorUpdate(c.commitBlock(leave), 7, 0, 7)
+	c.expectRejection("does not verify", join)
+	c.expectRejection("does not verify", c.signJoin(7), leave)
+}
+
+func TestLeavesKeepEnoughCandidatesForCommittee(t *testing.T) {
+	c := newTestChain(t)
+	c.expectRejection("not registered", c.signLeave(7))
+	c.expectRejection("3 validators would remain", c.signLeave(0), c.signLeave(1), c.signLeave(2), c.signLeave(3))
+}
+
+// signShareProof signs the challenge of challengeIndex with the share of signerIndex, and claims shareIndex.
+func (c *testChain) signShareProof(epoch *Epoch, shareIndex, signerIndex, challengeIndex int) []byte {
+	number := epoch.Announcement.Epoch
+	signature := beacon.Sign(deriveShare(number, signerIndex), beacon.UserMessage(epoch.encodeShareChallenge(challengeIndex)))
+	transaction, err := newShareProofTransaction(number, beacon.Partial{ShareIndex: shareIndex, Signature: signature})
+	require.NoError(c.t, err)
+	return transaction
+}
+
+// Member 1 has signed the certificate but is not qualified, and member 4 is qualified but has not signed.
+func TestCreditsFollowTheQualifiedListAndShareProofs(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	epoch := c.current.FindNewestAdoptedEpoch()
+	proof := c.signShareProof(epoch, 1, 1, 1)
+	c.expectRejection("has 105 bytes", proof[:len(proof)-1])
+	c.expectRejection("has 107 bytes", append(slices.Clip(proof), 0))
+	c.expectRejection("share index is 0", c.signShareProof(epoch, 0, 0, 0))
+	c.expectRejection("share index is 5", c.signShareProof(epoch, 5, 5, 5))
+	c.expectRejection("does not match", c.signShareProof(epoch, 3, 1, 3))
+	// This is the partial signature that interpolation would give if all members signed the challenge of member 1.
+	c.expectRejection("does not match", c.signShareProof(epoch, 3, 3, 1))
+	c.commitBlock(proof, c.signShareProof(epoch, 4, 4, 4))
+	c.expectRejection("already credited", proof)
+	for index, expected := range []Credits{{0, 1}, {1, 0}, {1, 0}, {1, 1}} {
+		if actual := c.current.getMemberAccount(epoch, index+1).Credits; actual != expected {
+			t.Errorf("member %d has %+v, expected %+v", index+1, actual, expected)
+		}
+	}
+
+	c.advanceToAnnouncement()
+	c.adoptEpoch()
+	c.settleBlock()
+	c.expectRejection("has ended", c.signShareProof(epoch, 2, 2, 2))
+}

@@ -1,0 +1,221 @@
+package app
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/beacon"
+)
+
+const (
+	// maxRoundsPerProposal sets how fast values catch up after an outage, and leaves half of a block to the mempool.
+	maxRoundsPerProposal = maxTransactionCount / 2
+	// fetchRetryInterval is short against a block, because a request for a round can arrive before its release.
+	fetchRetryInterval = 25 * time.Millisecond
+	proofRetryInterval = time.Second
+	requestTimeout     = 5 * time.Second
+)
+
+// SidecarConfig connects a chain node to its Tuvara node.
+type SidecarConfig struct {
+	Address, TokenFile string
+	// OperatorKey signs this validator's timeout votes.
+	OperatorKey ed25519.PrivateKey
+	Logger      *slog.Logger
+}
+
+// Sidecar makes every call to the Tuvara node, outside consensus. It sends the final state, and fetches in advance what
+// this validator's next proposal can include.
+type Sidecar struct {
+	config     SidecarConfig
+	client     *api.Client
+	reconciler *api.Reconciler
+
+	// mutex is never held during a call.
+	mutex sync.Mutex
+	state *State
+	// stateChanged is closed when state is replaced.
+	stateChanged chan struct{}
+	rounds       map[RoundID]beacon.Signature
+	// decision is a certificate or timeout vote transaction for decisionEpoch.
+	decision      []byte
+	decisionEpoch uint64
+}
+
+// NewSidecar makes no call before Run.
+func NewSidecar(config SidecarConfig) *Sidecar {
+	reconciler := api.NewReconciler(config.Address, config.TokenFile)
+	reconciler.Logger = config.Logger
+	return &Sidecar{
+		config: config, client: api.NewClient(config.Address, ""), reconciler: reconciler,
+		stateChanged: make(chan struct{}), rounds: map[RoundID]beacon.Signature{},
+	}
+}
+
+// Run drives the Tuvara node until ctx ends. Start it when the chain node has caught up: during a replay, the Tuvara node
+// would take each old epoch for the current one and burn for its share. submit adds a transaction to the mempool.
+func (s *Sidecar) Run(ctx context.Context, submit func(transaction []byte) error) {
+	var group sync.WaitGroup
+	group.Go(func() { s.reconciler.Run(ctx) })
+	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchRounds) })
+	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchDecision) })
+	s.followState(ctx, proofRetryInterval, func(ctx context.Context, state *State) error { return s.proveShare(ctx, state, submit) })
+	group.Wait()
+}
+
+// followState calls task with the newest state after each block, and after retryInterval if it has failed. Failures are
+// usual, such as a certificate that does not exist yet. The reconciler reports a Tuvara node that does not answer.
+func (s *Sidecar) followState(ctx context.Context, retryInterval time.Duration, task func(context.Context, *State) error) {
+	for ctx.Err() == nil {
+		state, stateChanged := s.getState()
+		var retry <-chan time.Time
+		if state != nil {
+			taskContext, cancel := context.WithTimeout(ctx, requestTimeout)
+			err := task(taskContext, state)
+			cancel()
+			if err != nil {
+				s.config.Logger.Debug("sidecar call failed; retrying", "height", state.Height, "error", err)
+				retry = time.After(retryInterval)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-stateChanged:
+		case <-retry:
+		}
+	}
+}
+
+func (s *Sidecar) getState() (*State, <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state, s.stateChanged
+}
+
+// setState takes the state of a final block. It does not block.
+func (s *Sidecar) setState(state *State) {
+	s.reconciler.SetState(state.buildChainState())
+	missing := state.listMissingRounds(maxRoundsPerProposal)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.rounds, func(id RoundID, _ beacon.Signature) bool { return !slices.Contains(missing, id) })
+	s.state = state
+	close(s.stateChanged)
+	s.stateChanged = make(chan struct{})
+}
+
+// listTransactions returns what has been fetched for the block after state. It does not block.
+func (s *Sidecar) listTransactions(state *State) (transactions [][]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if epoch := state.FindUndecidedEpoch(); epoch != nil && epoch.Announcement.Epoch == s.decisionEpoch {
+		transactions = append(transactions, s.decision)
+	}
+	for _, id := range state.listMissingRounds(maxRoundsPerProposal) {
+		signature, isFetched := s.rounds[id]
+		if !isFetched {
+			break
+		}
+		transactions = append(transactions, newRoundTransaction(signature))
+	}
+	return transactions
+}
+
+// fetchRounds requests the missing rounds concurrently, so that a backlog shrinks faster than blocks add to it.
+func (s *Sidecar) fetchRounds(ctx context.Context, state *State) error {
+	var group errgroup.Group
+	for _, id := range state.listMissingRounds(maxRoundsPerProposal) {
+		group.Go(func() error { return s.fetchRound(ctx, id) })
+	}
+	return group.Wait()
+}
+
+func (s *Sidecar) fetchRound(ctx context.Context, id RoundID) error {
+	s.mutex.Lock()
+	_, isFetched := s.rounds[id]
+	s.mutex.Unlock()
+	if isFetched {
+		return nil
+	}
+	round, err := s.client.GetBeaconRound(ctx, id.Epoch, id.Round) // It waits for a released round.
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.rounds[id] = round.Signature
+	return nil
+}
+
+// fetchDecision returns an error until it has the undecided epoch's certificate.
+func (s *Sidecar) fetchDecision(ctx context.Context, state *State) error {
+	epoch := state.FindUndecidedEpoch()
+	if epoch == nil {
+		return nil
+	}
+	number := epoch.Announcement.Epoch
+	certificate, err := s.client.GetCertificate(ctx, number)
+	if errors.Is(err, api.ErrNotFound) && state.checkDeadlinePassed(epoch) == nil && s.hasTimedOut(ctx, number) {
+		s.setDecision(number, newTimeoutVoteTransaction(s.config.OperatorKey, state.ChainID, number))
+	}
+	if err != nil {
+		return err
+	}
+	transaction, err := newCertificateTransaction(certificate)
+	if err != nil {
+		return err
+	}
+	s.setDecision(number, transaction)
+	return nil
+}
+
+// hasTimedOut is false if the Tuvara node is down or lacks the announcement: that says nothing about the ceremony.
+func (s *Sidecar) hasTimedOut(ctx context.Context, epoch uint64) bool {
+	view, err := s.client.GetEpoch(ctx, epoch)
+	return err == nil && view.State == api.StateTimedOut
+}
+
+func (s *Sidecar) setDecision(epoch uint64, transaction []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.decisionEpoch = epoch
+	s.decision = transaction
+}
+
+// proveShare submits this member's share proof. It waits for the epoch's first value, because the mempool of a peer that
+// has not yet adopted the epoch would drop the proof.
+func (s *Sidecar) proveShare(ctx context.Context, state *State, submit func([]byte) error) error {
+	epoch := state.findEpochOfBlock(state.SettledHeight)
+	account := state.FindAccount(GetOperator(s.config.OperatorKey))
+	if epoch == nil || account == nil || !account.IsRegistered() {
+		return nil
+	}
+	shareIndex := epoch.Announcement.ShareIndex(account.Validator.ID)
+	if shareIndex == 0 || slices.Contains(epoch.ProvenShareIndexes, shareIndex) {
+		return nil
+	}
+	token, err := os.ReadFile(s.config.TokenFile) // A Tuvara node with an empty disk generates a new token.
+	if err != nil {
+		return fmt.Errorf("read API token: %w", err)
+	}
+	partial, err := api.NewClient(s.config.Address, string(token)).Sign(ctx, epoch.Announcement.Epoch, epoch.encodeShareChallenge(shareIndex))
+	if err != nil {
+		return err
+	}
+	transaction, err := newShareProofTransaction(epoch.Announcement.Epoch, partial)
+	if err != nil {
+		return err
+	}
+	return submit(transaction)
+}

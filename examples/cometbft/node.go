@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/cli/flags"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cometbft/cometbft/types"
+	"github.com/spf13/viper"
+
+	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
+)
+
+const pollInterval = 50 * time.Millisecond
+
+type homeFlag struct {
+	Home string `required:"" type:"existingdir" placeholder:"DIR" help:"CometBFT's home directory, with config/config.toml."`
+}
+
+func (f homeFlag) loadConfig() (*config.Config, error) {
+	file := viper.New()
+	file.SetConfigFile(getConfigPath(f.Home))
+	if err := file.ReadInConfig(); err != nil {
+		return nil, err
+	}
+	nodeConfig := config.DefaultConfig()
+	if err := file.Unmarshal(nodeConfig); err != nil {
+		return nil, err
+	}
+	nodeConfig.SetRoot(f.Home)
+	return nodeConfig, nodeConfig.ValidateBasic()
+}
+
+func getConfigPath(home string) string {
+	return filepath.Join(home, config.DefaultConfigDir, config.DefaultConfigFileName)
+}
+
+// loadSigner exits the process if a file is invalid, as CometBFT does.
+func loadSigner(nodeConfig *config.Config) *privval.FilePV {
+	return privval.LoadFilePV(nodeConfig.PrivValidatorKeyFile(), nodeConfig.PrivValidatorStateFile())
+}
+
+func getOperatorKey(signer *privval.FilePV) ed25519.PrivateKey { return signer.Key.PrivKey.Bytes() }
+
+type nodeCommand struct {
+	homeFlag
+	Sidecar          string `default:"127.0.0.1:7401" help:"Address of the sidecar's HTTP API."`
+	SidecarTokenFile string `required:"" placeholder:"FILE" help:"File with the sidecar's API token."`
+}
+
+// Run leaves the application's database open until the process exits, because CometBFT's goroutines outlive Stop.
+func (c *nodeCommand) Run(ctx context.Context) error {
+	nodeConfig, err := c.loadConfig()
+	if err != nil {
+		return err
+	}
+	signer := loadSigner(nodeConfig)
+	sidecar := app.NewSidecar(app.SidecarConfig{
+		Address: c.Sidecar, TokenFile: c.SidecarTokenFile, OperatorKey: getOperatorKey(signer), Logger: slog.Default(),
+	})
+	chainNode, err := createChainNode(ctx, nodeConfig, signer, sidecar)
+	if err != nil {
+		return err
+	}
+	if err := chainNode.Start(); err != nil {
+		return err
+	}
+	for ticks := time.Tick(pollInterval); !hasCaughtUp(chainNode) && ctx.Err() == nil; {
+		<-ticks
+	}
+	sidecar.Run(ctx, func(transaction []byte) error { return chainNode.Mempool().CheckTx(transaction, nil, mempool.TxInfo{}) })
+	return chainNode.Stop()
+}
+
+// hasCaughtUp reports whether the node has reached a peer that takes part in consensus. The end of block sync does not
+// prove that: CometBFT also ends it if its first peers lack the old blocks. One peer suffices, so that peers that claim
+// a false height cannot keep the sidecar from its work.
+func hasCaughtUp(chainNode *node.Node) bool {
+	return slices.ContainsFunc(chainNode.Switch().Peers().List(), func(peer p2p.Peer) bool {
+		state, isKnown := peer.Get(types.PeerStateKey).(*consensus.PeerState)
+		return isKnown && state.GetHeight() > 0 && state.GetHeight() <= chainNode.BlockStore().Height()+1
+	})
+}
+
+func createChainNode(ctx context.Context, nodeConfig *config.Config, signer *privval.FilePV, sidecar *app.Sidecar) (*node.Node, error) {
+	db, err := config.DefaultDBProvider(&config.DBContext{ID: "application", Config: nodeConfig})
+	if err != nil {
+		return nil, fmt.Errorf("open the application's database in %s: %w", nodeConfig.DBDir(), err)
+	}
+	application, err := app.New(db, sidecar)
+	if err != nil {
+		return nil, err
+	}
+	nodeKey, err := p2p.LoadOrGenNodeKey(nodeConfig.NodeKeyFile())
+	if err != nil {
+		return nil, err
+	}
+	logger, err := flags.ParseLogLevel(nodeConfig.LogLevel, log.NewTMLogger(log.NewSyncWriter(os.Stderr)), config.DefaultLogLevel)
+	if err != nil {
+		return nil, err
+	}
+	return node.NewNodeWithContext(ctx, nodeConfig, signer, nodeKey, proxy.NewLocalClientCreator(application),
+		node.DefaultGenesisDocProviderFunc(nodeConfig), config.DefaultDBProvider, node.DefaultMetricsProvider(nodeConfig.Instrumentation), logger)
+}

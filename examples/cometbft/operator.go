@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
+)
+
+type operatorCommand struct{ homeFlag }
+
+func (c *operatorCommand) Run() error {
+	nodeConfig, err := c.loadConfig()
+	if err == nil {
+		fmt.Println(app.GetOperator(getOperatorKey(loadSigner(nodeConfig))))
+	}
+	return err
+}
+
+type joinCommand struct {
+	homeFlag
+	Registration string `arg:"" help:"Output of tuvara register."`
+}
+
+func (c *joinCommand) Run(ctx context.Context) error {
+	registration, err := hex.DecodeString(strings.TrimSpace(c.Registration))
+	if err != nil {
+		return fmt.Errorf("registration: %w", err)
+	}
+	return sendOperatorTransaction(ctx, c.homeFlag, func(key ed25519.PrivateKey, chainID string, sequence uint64) []byte {
+		return app.NewRegistrationTransaction(key, chainID, sequence, registration)
+	})
+}
+
+type leaveCommand struct{ homeFlag }
+
+func (c *leaveCommand) Run(ctx context.Context) error {
+	err := sendOperatorTransaction(ctx, c.homeFlag, app.NewLeaveTransaction)
+	if err == nil {
+		fmt.Println("keep the chain node and the sidecar running until the RPC call /status shows voting_power 0")
+	}
+	return err
+}
+
+// sendOperatorTransaction uses the key and the RPC address of the running node in home.
+func sendOperatorTransaction(ctx context.Context, home homeFlag, sign func(key ed25519.PrivateKey, chainID string, sequence uint64) []byte) error {
+	nodeConfig, err := home.loadConfig()
+	if err != nil {
+		return err
+	}
+	client, err := newChainClient(nodeConfig.RPC.ListenAddress)
+	if err != nil {
+		return err
+	}
+	state, err := client.getState(ctx)
+	if err != nil {
+		return err
+	}
+	key := getOperatorKey(loadSigner(nodeConfig))
+	account := state.FindAccount(app.GetOperator(key))
+	if account == nil {
+		return fmt.Errorf("operator %s has no account in the genesis file", app.GetOperator(key))
+	}
+	height, err := client.commitTransaction(ctx, sign(key, state.ChainID, account.Sequence))
+	if err == nil {
+		fmt.Printf("accepted in block %d\n", height)
+	}
+	return err
+}
