@@ -5,7 +5,7 @@
  *  - The network is the set of votes sent. A member may act on any subset at any time, which covers delay,
  *    loss, duplication, reordering and partitions.
  *  - The malicious member has signed every possible vote, so it adds one to every count.
- *  - Both values are proposed in every round, as if every proposer equivocated.
+ *  - Both values are proposed in every round, as if every proposer equivocated. That covers all three kinds of round.
  *  - The round synchronizer (rounds.pml) may report any round at any time, also a lower one than before.
  *
  * Properties: decisionIsUnique (G1), votesAreConsistent (G5), proposalIsAccepted (G3).

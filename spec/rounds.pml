@@ -2,11 +2,13 @@
  * Round synchronizer of internal/protocol/agreement for n = 4, f = 1, q = 3.
  *
  * A member keeps the highest round that each member requested. Its round is the q-th highest request. It requests
- * a later round on a timeout or a suspected proposer, and joins the (f+1)-th highest request. The malicious member
- * sends any request to any subset. A restart loses the requests of other members, which are delivered again.
+ * a later round on a timeout or a suspected proposer, and joins the (f+1)-th highest request, unless it is in round 0
+ * and has not timed out. The malicious member sends any request to any subset.
+ * A restart loses the requests of other members, which are delivered again.
  *
  * Properties: requestIsJustified (the malicious member alone cannot advance a round), and roundsAreEqual (after
- * honest requests are delivered, all honest members are in one round without another timeout).
+ * honest requests are delivered, and round 0 has timed out everywhere, all honest members are in one round without
+ * another timeout).
  */
 
 #define HONEST_COUNT 3
@@ -38,10 +40,12 @@ byte highestTimeoutRequest;
 #define getHighest(holder, count) ((countRequests(holder, 1) >= count) + (countRequests(holder, 2) >= count))
 #define getRound(holder) getHighest(holder, ENTER_COUNT)
 #define getPeer(holder, offset) ((holder + offset) % HONEST_COUNT)
-#define mustJoin(holder) (getHighest(holder, JOIN_COUNT) > getRequest(holder, holder))
+#define hasLeftRoundZero(holder) (getRequest(holder, holder) > 0 || getRound(holder) > 0)
+#define mustJoin(holder) (hasLeftRoundZero(holder) && getHighest(holder, JOIN_COUNT) > getRequest(holder, holder))
 #define isMissing(holder, author) (getRequest(holder, author) < getRequest(author, author))
 #define isIdle(holder) \
-  (!mustJoin(holder) && !isMissing(holder, getPeer(holder, 1)) && !isMissing(holder, getPeer(holder, 2)))
+  (hasLeftRoundZero(holder) && !mustJoin(holder) && \
+   !isMissing(holder, getPeer(holder, 1)) && !isMissing(holder, getPeer(holder, 2)))
 
 inline requestOnTimeout(round) {
   round > getRequest(_pid, _pid);

@@ -1,6 +1,6 @@
 // Package agreement is single-value Byzantine agreement among n members, of which f = (n-1)/3 may be malicious.
-// It combines Tendermint's prevote, precommit and lock rules with a round synchronizer, which skips any number of
-// failed proposers in one message delay.
+// It combines Tendermint's prevote, precommit and lock rules, which make it safe, with a round synchronizer and three
+// ways to find a round's value (see RoundKind), which only determine how soon it decides.
 //
 // An Agreement has no I/O, clock or cryptography. Its voting state is a function of the statements passed to
 // Observe, in any order, so a caller restores it by observing its stored statements again.
@@ -34,6 +34,8 @@ type Statement struct {
 	Step   Step
 	Author int
 	Ballot
+	// Rank is set in a proposal of a lottery round. The lowest rank wins.
+	Rank uint64
 }
 
 // Ballot is a value, identified by its hash, in a round.
@@ -47,8 +49,10 @@ type Config struct {
 	Self       int
 	FaultLimit int
 	Quorum     int
-	// Proposers is a permutation of all members. Round r uses Proposers[r mod n].
+	// Proposers is a permutation of all members. The scheduled round r uses Proposers[r mod n].
 	Proposers []int
+	// HasLottery makes round 0 leaderless, and rounds 1 to f lottery rounds.
+	HasLottery bool
 }
 
 type roundStep struct {
@@ -60,10 +64,15 @@ type roundStep struct {
 type Agreement struct {
 	config Config
 
-	proposals       map[uint32][]chain.Hash
+	// proposals holds the proposals of the lowest rank in each round. There are several if their author equivocates.
+	proposals       map[uint32][]Statement
 	prevoteCounts   map[Ballot]int
 	precommitCounts map[Ballot]int
-	ownSteps        map[roundStep]bool
+	// firstVoters holds the members that have prevoted any value in round 0.
+	firstVoters map[int]bool
+	// quorumRounds holds the highest round in which a value has a prevote quorum.
+	quorumRounds map[chain.Hash]uint32
+	ownSteps     map[roundStep]bool
 
 	// requestedRounds holds each member's highest round change, by share index minus 1.
 	requestedRounds []uint32
@@ -79,15 +88,16 @@ type Agreement struct {
 	lock          *Ballot
 	decision      *Ballot
 
-	timer        roundTimer
-	timeoutCount int
+	timer roundTimer
 }
 
 // New returns an agreement in round 0.
 func New(config Config) *Agreement {
 	return &Agreement{
 		config:          config,
-		proposals:       map[uint32][]chain.Hash{},
+		proposals:       map[uint32][]Statement{},
+		firstVoters:     map[int]bool{},
+		quorumRounds:    map[chain.Hash]uint32{},
 		prevoteCounts:   map[Ballot]int{},
 		precommitCounts: map[Ballot]int{},
 		ownSteps:        map[roundStep]bool{},
@@ -101,7 +111,7 @@ func (a *Agreement) Accepts(statement Statement) bool {
 	if statement.Step == StepRoundChange {
 		return statement.Round > a.requestedRounds[statement.Author-1]
 	}
-	if statement.Step == StepProposal && statement.Author != a.Proposer(statement.Round) {
+	if statement.Step == StepProposal && a.isScheduled(statement.Round) && statement.Author != a.getScheduledProposer(statement.Round) {
 		return false
 	}
 	return statement.Author == a.config.Self || statement.Round <= max(a.round, a.supportedRound)+1
@@ -115,11 +125,15 @@ func (a *Agreement) Observe(statement Statement) {
 		a.observeRoundChange(statement.Author, ballot.Round)
 		return
 	case StepProposal:
-		a.proposals[ballot.Round] = append(a.proposals[ballot.Round], ballot.Value)
+		a.observeProposal(statement)
 	case StepPrevote:
 		a.prevoteCounts[ballot]++
+		if ballot.Round == 0 {
+			a.firstVoters[statement.Author] = true
+		}
 		a.isLockPossible = a.isLockPossible || statement.Author == a.config.Self || a.prevoteCounts[ballot] > a.config.FaultLimit
-		if a.hasPrevoteQuorum(ballot) {
+		if a.prevoteCounts[ballot] >= a.config.Quorum {
+			a.quorumRounds[ballot.Value] = max(a.quorumRounds[ballot.Value], ballot.Round)
 			a.highestQuorum = selectHigher(a.highestQuorum, &ballot)
 		}
 	case StepPrecommit:
@@ -137,6 +151,16 @@ func (a *Agreement) Observe(statement Statement) {
 	}
 }
 
+func (a *Agreement) observeProposal(proposal Statement) {
+	switch best := a.proposals[proposal.Round]; {
+	case a.config.ClassifyRound(proposal.Round) == LeaderlessRound:
+	case len(best) == 0 || proposal.Rank < best[0].Rank:
+		a.proposals[proposal.Round] = []Statement{proposal}
+	case proposal.Rank == best[0].Rank:
+		a.proposals[proposal.Round] = append(best, proposal)
+	}
+}
+
 func (a *Agreement) observeRoundChange(author int, round uint32) {
 	a.requestedRounds[author-1] = max(a.requestedRounds[author-1], round)
 	ascending := slices.Sorted(slices.Values(a.requestedRounds))
@@ -150,55 +174,77 @@ func (a *Agreement) LockHighestQuorum() {
 	a.lock = selectHigher(a.lock, a.highestQuorum)
 }
 
-// Decision returns the decided value, if there is one.
-func (a *Agreement) Decision() (chain.Hash, bool) {
+// GetDecision returns the ballot that has a precommit quorum, if there is one.
+func (a *Agreement) GetDecision() (Ballot, bool) {
 	if a.decision == nil {
-		return chain.Hash{}, false
+		return Ballot{}, false
 	}
-	return a.decision.Value, true
+	return *a.decision, true
 }
 
-// Lock returns the ballot that this member is locked on, if there is one.
-func (a *Agreement) Lock() (Ballot, bool) {
+// GetLock returns the ballot that this member is locked on, if there is one.
+func (a *Agreement) GetLock() (Ballot, bool) {
 	if a.lock == nil {
 		return Ballot{}, false
 	}
 	return *a.lock, true
 }
 
-// CandidateValues returns the values whose content this member needs: the decision, or else the values that it may
+// GetJustification returns a ballot of an earlier round whose prevote quorum the other members need: the one that this
+// member has proposed again in the current round, or else its lock.
+func (a *Agreement) GetJustification() (Ballot, bool) {
+	ballot, hasBallot := a.GetLock()
+	if a.highestQuorum != nil && a.hasSigned(StepProposal) {
+		ballot = *a.highestQuorum
+		hasBallot = true
+	}
+	return ballot, hasBallot && ballot.Round < a.GetRound()
+}
+
+// ListCandidateValues returns the values whose content this member needs: the decision, or else the values that it may
 // have to vote for or propose.
-func (a *Agreement) CandidateValues() []chain.Hash {
+func (a *Agreement) ListCandidateValues() []chain.Hash {
 	if a.decision != nil {
 		return []chain.Hash{a.decision.Value}
 	}
-	values := slices.Clone(a.proposals[a.Round()])
+	var values []chain.Hash
+	for _, proposal := range a.proposals[a.GetRound()] {
+		values = append(values, proposal.Value)
+	}
 	if a.highestQuorum != nil {
 		values = append(values, a.highestQuorum.Value)
 	}
 	return values
 }
 
-// Round returns the current round. A prevote quorum proves that honest members entered its round.
-func (a *Agreement) Round() uint32 {
+// GetRound returns the current round. A prevote quorum proves that honest members entered its round.
+func (a *Agreement) GetRound() uint32 {
 	if a.highestQuorum != nil {
 		return max(a.round, a.highestQuorum.Round)
 	}
 	return a.round
 }
 
-// RequestedRound returns the highest round that this member has asked for.
-func (a *Agreement) RequestedRound() uint32 {
-	return a.requestedRounds[a.config.Self-1]
+// GetRequestedRound returns the highest round that a member has asked for.
+func (a *Agreement) GetRequestedRound(member int) uint32 {
+	return a.requestedRounds[member-1]
 }
 
-// Proposer returns the share index of a round's proposer.
-func (a *Agreement) Proposer(round uint32) int {
-	return a.config.Proposers[round%uint32(len(a.config.Proposers))]
+// GetProposer returns the member whose proposal counts in the current round, or 0 if there is none so far.
+func (a *Agreement) GetProposer() int {
+	round := a.GetRound()
+	if a.isScheduled(round) {
+		return a.getScheduledProposer(round)
+	}
+	if best := a.proposals[round]; len(best) > 0 {
+		return best[0].Author
+	}
+	return 0
 }
 
-func (a *Agreement) hasPrevoteQuorum(ballot Ballot) bool {
-	return a.prevoteCounts[ballot] >= a.config.Quorum
+// IsUnderway reports whether this member was ready before a restart, or at least f+1 honest members were.
+func (a *Agreement) IsUnderway() bool {
+	return a.GetRound() > 0 || a.hasSigned(StepPrevote)
 }
 
 func selectHigher(current, candidate *Ballot) *Ballot {

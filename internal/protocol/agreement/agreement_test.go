@@ -8,9 +8,16 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 var valueA, valueB, ownValue = chain.Hash{0xa}, chain.Hash{0xb}, chain.Hash{0xc}
+
+const testHopTime = time.Second
+
+func newStatement(step Step, author int, ballot Ballot) Statement {
+	return Statement{Step: step, Author: author, Ballot: ballot}
+}
 
 // testMember is one member of a committee whose proposer order is 1 to n.
 type testMember struct {
@@ -28,10 +35,11 @@ func newTestMember(self, memberCount int) *testMember {
 		Agreement: New(Config{Self: self, FaultLimit: faultLimit, Quorum: memberCount - faultLimit, Proposers: proposers}),
 		conditions: Conditions{
 			IsReady:     true,
-			AreAllReady: true,
+			HopTime:     testHopTime,
+			WinsLottery: func(uint32) bool { return false },
 			BuildValue:  func() chain.Hash { return ownValue },
 			IsValid:     func(chain.Hash) bool { return true },
-			IsCensoring: func(chain.Hash) bool { return false },
+			ObjectsTo:   func(chain.Hash) bool { return false },
 			IsSuspected: func(int) bool { return false },
 		},
 	}
@@ -39,7 +47,7 @@ func newTestMember(self, memberCount int) *testMember {
 
 func (m *testMember) observeAll(step Step, ballot Ballot, authors ...int) {
 	for _, author := range authors {
-		m.Observe(Statement{step, author, ballot})
+		m.Observe(newStatement(step, author, ballot))
 	}
 }
 
@@ -52,6 +60,13 @@ func (m *testMember) signAll() []Statement {
 	return signed
 }
 
+// advanceClock moves to the next time at which the agreement asks to be called.
+func (m *testMember) advanceClock() {
+	wake := timing.WakeTime{Now: m.conditions.Now}
+	m.AddDeadlines(&wake)
+	m.conditions.Now = wake.Earliest
+}
+
 func (m *testMember) expectSigned(t *testing.T, expected ...Statement) {
 	t.Helper()
 	if signed := m.signAll(); !slices.Equal(signed, expected) {
@@ -59,21 +74,23 @@ func (m *testMember) expectSigned(t *testing.T, expected ...Statement) {
 	}
 }
 
-func TestMemberVotesBeforeItIsReadyAndDecidesOnQuorum(t *testing.T) {
+func TestMemberPrevotesOnlyWhenReadyAndDecidesOnQuorum(t *testing.T) {
 	member, ballot := newTestMember(4, 4), Ballot{0, valueA}
 	member.conditions.IsReady = false
 	member.observeAll(StepProposal, ballot, 1)
 	member.observeAll(StepPrevote, ballot, 1)
-	member.expectSigned(t, Statement{StepPrevote, 4, ballot})
+	member.expectSigned(t)
+	member.conditions.IsReady = true
+	member.expectSigned(t, newStatement(StepPrevote, 4, ballot))
 	member.observeAll(StepPrevote, ballot, 2)
-	member.expectSigned(t, Statement{StepPrecommit, 4, ballot})
+	member.expectSigned(t, newStatement(StepPrecommit, 4, ballot))
 	member.observeAll(StepPrecommit, ballot, 1)
-	if _, isDecided := member.Decision(); isDecided {
+	if _, isDecided := member.GetDecision(); isDecided {
 		t.Fatal("decided with 2 precommits, expected a quorum of 3")
 	}
 	member.observeAll(StepPrecommit, ballot, 2)
-	if decision, _ := member.Decision(); decision != valueA {
-		t.Fatalf("decided %s, expected %s", decision, valueA)
+	if decision, _ := member.GetDecision(); decision != ballot {
+		t.Fatalf("decided %v, expected %v", decision, ballot)
 	}
 }
 
@@ -84,7 +101,7 @@ func TestLockYieldsOnlyToLaterPrevoteQuorum(t *testing.T) {
 	member.observeAll(StepProposal, Ballot{2, valueB}, 3)
 	member.expectSigned(t)
 	member.observeAll(StepPrevote, Ballot{1, valueB}, 1, 2, 3)
-	member.expectSigned(t, Statement{StepPrevote, 4, Ballot{2, valueB}})
+	member.expectSigned(t, newStatement(StepPrevote, 4, Ballot{2, valueB}))
 }
 
 func TestCatchUpLocksQuorumWithoutOwnPrecommit(t *testing.T) {
@@ -103,104 +120,106 @@ func TestProposerWaitsForAndProposesHighestQuorum(t *testing.T) {
 	member.expectSigned(t)
 	member.observeAll(StepPrevote, Ballot{1, valueB}, 1, 2, 4)
 	member.observeAll(StepPrevote, Ballot{0, valueA}, 4)
-	member.conditions.Now, _ = member.WakeAt(0)
-	member.expectSigned(t, Statement{StepProposal, 3, Ballot{2, valueB}}, Statement{StepPrevote, 3, Ballot{2, valueB}})
+	member.advanceClock()
+	member.expectSigned(t, newStatement(StepProposal, 3, Ballot{2, valueB}), newStatement(StepPrevote, 3, Ballot{2, valueB}))
 }
 
 func TestProposerDoesNotWaitWithAtMostFPrevotes(t *testing.T) {
 	member, ballot := newTestMember(3, 4), Ballot{2, ownValue}
 	member.observeAll(StepPrevote, Ballot{0, valueA}, 1)
 	member.observeAll(StepRoundChange, Ballot{Round: ballot.Round}, 2, 3, 4)
-	member.expectSigned(t, Statement{StepProposal, 3, ballot}, Statement{StepPrevote, 3, ballot})
+	member.expectSigned(t, newStatement(StepProposal, 3, ballot), newStatement(StepPrevote, 3, ballot))
 }
 
 func TestSuspectedProposerSkipsOnlyItsFirstTurn(t *testing.T) {
 	member, ballot := newTestMember(1, 4), Ballot{4, ownValue}
 	member.conditions.IsSuspected = func(proposer int) bool { return proposer == 1 }
-	member.expectSigned(t, Statement{StepRoundChange, 1, Ballot{Round: 1}})
+	member.expectSigned(t, newStatement(StepRoundChange, 1, Ballot{Round: 1}))
 	member.observeAll(StepRoundChange, Ballot{Round: ballot.Round}, 1, 2, 3)
-	member.expectSigned(t, Statement{StepProposal, 1, ballot}, Statement{StepPrevote, 1, ballot})
+	member.expectSigned(t, newStatement(StepProposal, 1, ballot), newStatement(StepPrevote, 1, ballot))
 }
 
 func TestOneRoundChangeSkipsAllSuspectedProposers(t *testing.T) {
 	member := newTestMember(150, 150)
 	member.conditions.IsSuspected = func(proposer int) bool { return proposer <= 49 }
-	member.expectSigned(t, Statement{StepRoundChange, 150, Ballot{Round: 49}})
+	member.expectSigned(t, newStatement(StepRoundChange, 150, Ballot{Round: 49}))
 }
 
 func TestMaliciousMinorityCannotRaiseRound(t *testing.T) {
 	member := newTestMember(7, 7)
 	member.observeAll(StepRoundChange, Ballot{Round: 1000}, 1, 2)
 	member.expectSigned(t)
-	if member.Accepts(Statement{StepPrevote, 1, Ballot{2, valueA}}) || member.Accepts(Statement{StepProposal, 2, Ballot{0, valueA}}) {
+	if member.Accepts(newStatement(StepPrevote, 1, Ballot{2, valueA})) || member.Accepts(newStatement(StepProposal, 2, Ballot{0, valueA})) {
 		t.Fatal("accepted a vote for an unsupported round, or a proposal from another member than the proposer")
 	}
+	member.observeAll(StepRoundChange, Ballot{Round: 1}, 7)
+	member.expectSigned(t)
 	member.observeAll(StepRoundChange, Ballot{Round: 3}, 3)
-	member.expectSigned(t, Statement{StepRoundChange, 7, Ballot{Round: 3}})
+	member.expectSigned(t, newStatement(StepRoundChange, 7, Ballot{Round: 3}))
 }
 
-func TestTimeoutAllowsForLatency(t *testing.T) {
-	member := newTestMember(4, 4)
-	member.conditions.Latency = time.Second
-	member.expectSigned(t)
-	member.conditions.Now = 4*time.Second - 1
-	member.expectSigned(t)
-	member.conditions.Now++
-	member.expectSigned(t, Statement{StepRoundChange, 4, Ballot{Round: 1}})
-}
-
-// timeOutRounds lets count rounds end by timeout, and returns their durations.
-func (m *testMember) timeOutRounds(count int) (durations []time.Duration) {
-	for range count {
-		m.signAll()
-		end, _ := m.WakeAt(m.conditions.Now)
-		durations, m.conditions.Now = append(durations, end-m.conditions.Now), end
-		m.signAll()
-		m.observeAll(StepRoundChange, Ballot{Round: m.RequestedRound()}, m.config.Proposers[:m.config.Quorum-1]...)
-	}
-	return durations
-}
-
-func TestProposalTimeoutIsShortFromThirdTimeoutUntilRoundF(t *testing.T) {
-	member := newTestMember(13, 13)
-	member.conditions.Latency = 300 * time.Millisecond
-	const full, short, doubled = 2600 * time.Millisecond, 600 * time.Millisecond, 4600 * time.Millisecond
-	if durations, expected := member.timeOutRounds(6), []time.Duration{full, full, short, short, short, doubled}; !slices.Equal(durations, expected) {
-		t.Fatalf("round durations are %v, expected %v", durations, expected)
-	}
-}
-
-func TestPrevoteOrFetchRestoresFullTimeout(t *testing.T) {
-	for isValid, expected := range map[bool]time.Duration{true: 2 * baseTimeout, false: baseTimeout} {
-		member := newTestMember(13, 13)
-		member.conditions.IsValid = func(chain.Hash) bool { return isValid }
-		member.timeOutRounds(2)
-		member.observeAll(StepProposal, Ballot{2, valueA}, 3)
-		if duration := member.timeOutRounds(1)[0]; duration != expected {
-			t.Errorf("round duration with isValid = %t is %v, expected %v", isValid, duration, expected)
+func TestScheduledRoundTimeoutGrowsWithVotesAndEveryFPlusOneRounds(t *testing.T) {
+	for _, test := range []struct {
+		round       uint32
+		hasProposal bool
+		hopCount    time.Duration
+	}{{1, false, 3}, {1, true, 6}, {2, false, 6}, {4, false, 12}} {
+		member := newTestMember(4, 4)
+		member.observeAll(StepRoundChange, Ballot{Round: test.round}, 2, 3, 4)
+		if test.hasProposal {
+			member.observeAll(StepProposal, Ballot{test.round, valueA}, member.GetProposer())
 		}
+		member.signAll()
+		member.expectRoundChangeAt(t, test.hopCount*testHopTime, test.round+1)
 	}
+}
+
+func (m *testMember) expectRoundChangeAt(t *testing.T, now time.Duration, round uint32) {
+	t.Helper()
+	m.conditions.Now = now - 1
+	m.expectSigned(t)
+	m.advanceClock()
+	m.expectSigned(t, newStatement(StepRoundChange, m.config.Self, Ballot{Round: round}))
+	if m.conditions.Now != now {
+		t.Errorf("the round change came at %v, expected %v", m.conditions.Now, now)
+	}
+}
+
+func TestMemberJoinsOthersAfterWholeRoundZeroAndLaterAfterItsLocalTimeout(t *testing.T) {
+	member := newTestMember(7, 7)
+	member.conditions.LocalHopTime = testHopTime / 10
+	member.observeAll(StepRoundChange, Ballot{Round: 1}, 1, 2, 3, 4)
+	member.expectSigned(t)
+	member.expectRoundChangeAt(t, timeoutHop*testHopTime, 1)
+	member.observeAll(StepRoundChange, Ballot{Round: 2}, 1, 2, 3)
+	member.expectRoundChangeAt(t, member.conditions.Now+timeoutHop*member.conditions.LocalHopTime, 2)
 }
 
 func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		member := newTestMember(4, 4)
+		hasLottery := rapid.Bool().Draw(t, "hasLottery")
+		member.config.HasLottery = hasLottery
 		var stored []Statement
 		signedSteps, highestRound := map[roundStep]bool{}, uint32(0)
 		for range 150 {
 			statement := Statement{
 				Step:   rapid.SampledFrom([]Step{StepProposal, StepPrevote, StepPrevote, StepRoundChange}).Draw(t, "step"),
 				Author: rapid.IntRange(1, 3).Draw(t, "author"),
-				Ballot: Ballot{rapid.Uint32Range(0, member.Round()+1).Draw(t, "round"), rapid.SampledFrom([]chain.Hash{valueA, valueB}).Draw(t, "value")},
+				Ballot: Ballot{rapid.Uint32Range(0, member.GetRound()+1).Draw(t, "round"), rapid.SampledFrom([]chain.Hash{valueA, valueB}).Draw(t, "value")},
 			}
 			if member.Accepts(statement) && !slices.Contains(stored, statement) {
 				stored = append(stored, statement)
 			}
 			member = newTestMember(4, 4)
+			member.config.HasLottery = hasLottery
+			member.conditions.WinsLottery = func(uint32) bool { return true }
 			for _, restored := range rapid.Permutation(stored).Draw(t, "order") {
 				member.Observe(restored)
 			}
-			for _, signed := range member.signAll() {
+			early := member.signAll()
+			member.conditions.Now = prevoteHop * testHopTime
+			for _, signed := range append(early, member.signAll()...) {
 				stored = append(stored, signed)
 				if signed.Step == StepRoundChange {
 					continue
@@ -214,31 +233,69 @@ func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
 	})
 }
 
-func TestObjectionEndsWhenHalfOfHonestMembersPrevote(t *testing.T) {
-	m, ballot := newTestMember(13, 13), Ballot{0, valueA}
-	m.conditions.IsWasteful = func(chain.Hash) bool { return true }
-	m.observeAll(StepProposal, ballot, 1)
-	m.observeAll(StepPrevote, ballot, 1, 2, 3, 4, 5, 6)
-	m.expectSigned(t)
-	m.observeAll(StepPrevote, ballot, 7)
-	m.expectSigned(t, Statement{StepPrevote, 13, ballot})
+func TestOnlyPrevoteQuorumOverridesObjection(t *testing.T) {
+	for _, round := range []uint32{0, 5, 14} {
+		member, ballot := newTestMember(13, 13), Ballot{round, valueA}
+		member.conditions.ObjectsTo = func(chain.Hash) bool { return true }
+		member.observeAll(StepRoundChange, Ballot{Round: round}, member.config.Proposers...)
+		member.observeAll(StepProposal, ballot, member.GetProposer())
+		member.observeAll(StepPrevote, ballot, 1, 2, 3, 4, 5, 6, 7, 8)
+		member.expectSigned(t)
+		member.observeAll(StepPrevote, ballot, 9)
+		member.expectSigned(t, newStatement(StepPrevote, 13, ballot), newStatement(StepPrecommit, 13, ballot))
+	}
 }
 
-func TestCensoringProposalEndsRoundAtOnceUntilRoundF(t *testing.T) {
-	m := newTestMember(4, 4)
-	m.conditions.IsWasteful = func(chain.Hash) bool { return true }
-	m.conditions.IsCensoring = m.conditions.IsWasteful
-	m.observeAll(StepProposal, Ballot{0, valueA}, 1)
-	m.expectSigned(t, Statement{StepRoundChange, 4, Ballot{Round: 1}})
-	m.observeAll(StepRoundChange, Ballot{Round: 2}, 2, 3, 4)
-	m.observeAll(StepProposal, Ballot{2, valueA}, 3)
-	m.expectSigned(t, Statement{StepPrevote, 4, Ballot{2, valueA}})
+// newLotteryMember returns member 7 of 7, which has just entered round.
+func newLotteryMember(round uint32) *testMember {
+	member := newTestMember(7, 7)
+	member.config.HasLottery = true
+	member.observeAll(StepRoundChange, Ballot{Round: round}, member.config.Proposers...)
+	return member
 }
 
-func TestObjectionEndsAfterFirstFPlusOneRounds(t *testing.T) {
-	m, ballot := newTestMember(4, 4), Ballot{2, valueA}
-	m.conditions.IsWasteful = func(chain.Hash) bool { return true }
-	m.observeAll(StepRoundChange, Ballot{Round: ballot.Round}, 2, 3, 4)
-	m.observeAll(StepProposal, ballot, 3)
-	m.expectSigned(t, Statement{StepPrevote, 4, ballot})
+func TestLeaderlessRoundIgnoresProposalsAndTimesOutOnlyAfterQuorumOfPrevotes(t *testing.T) {
+	member := newLotteryMember(0)
+	member.observeAll(StepProposal, Ballot{0, valueA}, 1)
+	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{0, ownValue}))
+	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2, 3)
+	member.observeAll(StepPrevote, Ballot{0, valueB}, 1, 2)
+	member.conditions.Now = time.Hour
+	member.expectSigned(t)
+	member.observeAll(StepPrevote, Ballot{0, valueB}, 4)
+	member.expectSigned(t)
+	member.expectRoundChangeAt(t, time.Hour+3*testHopTime, 1)
+}
+
+func TestLotteryRoundPrevotesLowestRankAfterTwoHops(t *testing.T) {
+	member := newLotteryMember(1)
+	member.conditions.IsSuspected = func(int) bool { return true }
+	member.Observe(Statement{StepProposal, 1, Ballot{1, valueA}, 20})
+	member.expectSigned(t)
+	member.conditions.Now = prevoteHop*testHopTime - 1
+	member.Observe(Statement{StepProposal, 4, Ballot{1, valueB}, 10})
+	member.Observe(Statement{StepProposal, 2, Ballot{1, valueA}, 30})
+	member.expectSigned(t)
+	member.advanceClock()
+	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{1, valueB}))
+	member.expectRoundChangeAt(t, 4*testHopTime, 2)
+}
+
+func TestLotteryWinnerProposesAndJustifiesLateQuorum(t *testing.T) {
+	member := newLotteryMember(2)
+	member.conditions.WinsLottery = func(uint32) bool { return true }
+	member.expectSigned(t)
+	member.observeAll(StepPrevote, Ballot{1, valueA}, 1, 2, 3, 4, 5)
+	member.advanceClock()
+	member.expectSigned(t, newStatement(StepProposal, 7, Ballot{2, valueA}))
+	if ballot, _ := member.GetJustification(); ballot != (Ballot{1, valueA}) {
+		t.Errorf("the justification is %v, expected the prevote quorum of round 1", ballot)
+	}
+}
+
+func TestRoundsAboveFaultLimitAreScheduled(t *testing.T) {
+	member := newLotteryMember(3)
+	if member.GetProposer() != 4 || member.Accepts(newStatement(StepProposal, 1, Ballot{3, valueA})) {
+		t.Errorf("the proposer of round 3 is %d, expected only member 4", member.GetProposer())
+	}
 }

@@ -1,129 +1,181 @@
 package agreement
 
-import "time"
+import (
+	"time"
 
-const (
-	// baseTimeout is how long a ready member waits for a proposal. It doubles every f+1 rounds, of which one has an
-	// honest proposer, so malicious proposers alone cannot inflate it.
-	baseTimeout         = 2 * time.Second
-	maxTimeoutDoublings = 5
-	// latenciesPerTimeout allows for a commit in progress and the sender's own commit.
-	latenciesPerTimeout = 2
-	// lockWaitDivisor sets the part of a timeout in which a proposer after round 0 collects prevote quorums.
-	lockWaitDivisor = 4
-	// After fullTimeoutCount timeouts the latency has been measured, and a proposal that this member can prevote is awaited
-	// for only the latencies, at least minShortTimeout. That ends after round f, so a wrong measurement costs f short rounds.
-	fullTimeoutCount = 2
-	minShortTimeout  = 500 * time.Millisecond
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
+// RoundKind says where the value of a round comes from.
+type RoundKind uint8
+
+const (
+	// ScheduledRound has one proposer, which everybody knows in advance. One of f+1 such rounds has an honest proposer,
+	// but the faulty members may have the first f turns.
+	ScheduledRound RoundKind = iota
+	// LeaderlessRound has no proposer. Each member prevotes its own value, so it decides if q values are equal.
+	LeaderlessRound
+	// LotteryRound has several proposers with unpredictable ranks, and members prevote the proposal of the lowest. A
+	// silent member costs nothing, and a malicious one has the lowest rank with a probability below 1/3.
+	LotteryRound
+)
+
+// The times of a round are multiples of Conditions.HopTime, counted from its start. Proposers learn the locks in the
+// first hop, their proposals arrive in the second, and voters fetch what they lack in the third.
+const (
+	proposalHop = iota + 1
+	prevoteHop
+	timeoutHop
+)
+
+// maxHopDoublings limits the growth of the hop time. It doubles every f+1 rounds, so malicious proposers alone double it
+// at most once.
+const maxHopDoublings = 6
+
+// ClassifyRound returns the kind of a round. It reads only FaultLimit and HasLottery.
+func (c Config) ClassifyRound(round uint32) RoundKind {
+	switch {
+	case !c.HasLottery || int(round) > c.FaultLimit:
+		return ScheduledRound
+	case round == 0:
+		return LeaderlessRound
+	default:
+		return LotteryRound
+	}
+}
+
+// ComputeRoundTimeout returns how long a member stays in a round in which it has signed voteCount votes, from 0 to 2.
+func (c Config) ComputeRoundTimeout(round uint32, voteCount int, hopTime time.Duration) time.Duration {
+	var hopCount int
+	switch c.ClassifyRound(round) {
+	case ScheduledRound:
+		// A vote adds a whole timeout, because without relays it needs a sync to cross a missing link.
+		hopCount = timeoutHop * (1 + voteCount)
+	case LeaderlessRound:
+		// Members fetch each other's values, and then their entries.
+		hopCount = prevoteHop + voteCount
+	case LotteryRound:
+		hopCount = timeoutHop + voteCount
+	}
+	return time.Duration(hopCount) * c.scaleHopTime(round, hopTime)
+}
+
+func (c Config) scaleHopTime(round uint32, hopTime time.Duration) time.Duration {
+	return hopTime << min(int(round)/(c.FaultLimit+1), maxHopDoublings)
+}
+
+// roundTimer starts when the member is ready, and again in each round. Every honest member prevotes in a leaderless round,
+// so there the timeout starts only with the q-th prevote.
 type roundTimer struct {
 	isRunning bool
 	round     uint32
 	startedAt time.Duration
-	timeout   time.Duration
-	// shortTimeout is 0 in a round that gets the full timeout.
-	shortTimeout time.Duration
-	// isFetching means that a proposal of this round named items which this member lacked. It restores the full timeout.
-	isFetching bool
+	// hopTime and localHopTime are those of the last Conditions.
+	hopTime, localHopTime          time.Duration
+	hasLostLottery, awaitsPrevotes bool
 }
 
 func (a *Agreement) updateTimer(conditions Conditions) {
 	if !conditions.IsReady {
 		return
 	}
-	round := a.Round()
-	if !a.timer.isRunning || a.timer.round != round {
+	if round := a.GetRound(); !a.timer.isRunning || a.timer.round != round {
 		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
-		// Without AreAllReady, one member that is ready early and f malicious requests could use up the first f+1 rounds.
-		if conditions.AreAllReady && a.timeoutCount >= fullTimeoutCount && int(round) <= a.config.FaultLimit {
-			a.timer.shortTimeout = max(minShortTimeout, latenciesPerTimeout*conditions.Latency)
-		}
+		a.timer.awaitsPrevotes = a.config.ClassifyRound(round) == LeaderlessRound
 	}
-	for _, value := range a.proposals[round] {
-		a.timer.isFetching = a.timer.isFetching || !conditions.IsValid(value)
+	if a.timer.awaitsPrevotes && len(a.firstVoters) >= a.config.Quorum {
+		a.timer.awaitsPrevotes = false
+		a.timer.startedAt = conditions.Now
 	}
-	doublings := min(int(round)/(a.config.FaultLimit+1), maxTimeoutDoublings)
-	a.timer.timeout = baseTimeout<<doublings + latenciesPerTimeout*conditions.Latency
+	a.timer.hopTime = conditions.HopTime
+	a.timer.localHopTime = conditions.LocalHopTime
 }
 
-// computeProposalTime leaves time to collect locks, if there can be any. Prevotes that are still in flight can hide a
-// lock and fail this round, but the later proposers have received them.
+func (a *Agreement) computeHopEnd(hop time.Duration) time.Duration {
+	return a.timer.startedAt + hop*a.config.scaleHopTime(a.timer.round, a.timer.hopTime)
+}
+
+// computeProposalTime leaves time to collect locks, if there can be any. A lottery round follows a round in which the
+// values differed, so its proposers always wait, for the items that made them differ.
 func (a *Agreement) computeProposalTime() time.Duration {
-	if a.timer.round == 0 || !a.isLockPossible {
+	if a.isScheduled(a.timer.round) && (a.timer.round == 0 || !a.isLockPossible) {
 		return a.timer.startedAt
 	}
-	if a.timer.shortTimeout != 0 {
-		// Members that expect no lock leave the round after shortTimeout.
-		return a.timer.startedAt + a.timer.shortTimeout/2
-	}
-	return a.timer.startedAt + a.timer.timeout/lockWaitDivisor
+	return a.computeHopEnd(proposalHop)
 }
 
-// computeRoundEnd grants one timeout for the proposal and one more for each vote that this member has cast.
-func (a *Agreement) computeRoundEnd() time.Duration {
-	if a.timer.shortTimeout != 0 && !a.hasSigned(StepPrevote) && !a.hasSigned(StepPrecommit) && !a.timer.isFetching {
-		return a.computeProposalTime() + a.timer.shortTimeout
+func (a *Agreement) computePrevoteTime() time.Duration {
+	if a.config.ClassifyRound(a.timer.round) == LotteryRound {
+		return a.computeHopEnd(prevoteHop)
 	}
-	end := a.timer.startedAt + a.timer.timeout
+	return a.timer.startedAt
+}
+
+func (a *Agreement) computeRoundEnd(hopTime time.Duration) time.Duration {
+	voteCount := 0
 	for _, step := range []Step{StepPrevote, StepPrecommit} {
 		if a.hasSigned(step) {
-			end += a.timer.timeout
+			voteCount++
 		}
 	}
-	return end
+	return a.timer.startedAt + a.config.ComputeRoundTimeout(a.timer.round, voteCount, hopTime)
 }
 
-// selectRoundChange returns the round to ask for because the current one failed, or 0.
+// selectRoundChange returns the round to ask for, or 0.
 func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
-	round := a.Round()
-	if !a.timer.isRunning || a.RequestedRound() > round {
-		return 0
+	round := a.GetRound()
+	hasTimedOut := !a.timer.awaitsPrevotes && conditions.Now >= a.computeRoundEnd(a.timer.hopTime)
+	if (hasTimedOut || a.hasFailedProposer(conditions)) && a.GetRequestedRound(a.config.Self) <= round {
+		next := round + 1
+		for next <= round+uint32(a.config.FaultLimit) && a.isSkipped(next, conditions) {
+			next++
+		}
+		return next
 	}
-	if conditions.Now >= a.computeRoundEnd() {
-		a.timeoutCount++
-	} else if !a.hasFailedProposer(round, conditions) {
-		return 0
+	if a.mustJoin() && (a.supportedRound <= round || conditions.Now >= a.computeRoundEnd(a.timer.localHopTime)) {
+		return a.supportedRound
 	}
-	next := round + 1
-	for next <= round+uint32(a.config.FaultLimit) && a.isSkipped(next, conditions) {
-		next++
-	}
-	return next
+	return 0
 }
 
-// hasFailedProposer ends a round before its timeout. Two proposals split the prevotes, and waiting for them would
-// cost a second timeout. A censoring value would only wait for prevotes that the honest members withhold.
-func (a *Agreement) hasFailedProposer(round uint32, conditions Conditions) bool {
-	switch values := a.proposals[round]; len(values) {
-	case 0:
+// mustJoin reports whether f+1 members ask for a later round than this one does. Joining them makes all members enter a
+// round together. Members become ready at different times, so each gives round 0 its whole timeout. In later rounds it
+// keeps the part that its own machine needs, or a slow member whose vote the quorum lacks would never get to vote.
+func (a *Agreement) mustJoin() bool {
+	requested := a.GetRequestedRound(a.config.Self)
+	return a.supportedRound > requested && max(requested, a.GetRound()) > 0
+}
+
+// hasFailedProposer ends a scheduled round before its timeout. Two proposals split the prevotes.
+func (a *Agreement) hasFailedProposer(conditions Conditions) bool {
+	round := a.GetRound()
+	if len(a.proposals[round]) == 0 {
 		return a.isSkipped(round, conditions)
-	case 1:
-		return a.IsBlocked() && conditions.IsValid(values[0]) && a.objectsTo(values[0], conditions) && conditions.IsCensoring(values[0])
-	default:
-		return true
 	}
+	return a.isScheduled(round) && len(a.proposals[round]) > 1
 }
 
 // isSkipped applies suspicion only to each member's first turn. In a sparsely connected mesh every proposer is
 // suspected by someone, and later turns leave time to relay a proposal.
 func (a *Agreement) isSkipped(round uint32, conditions Conditions) bool {
-	return round < uint32(len(a.config.Proposers)) && conditions.IsSuspected(a.Proposer(round))
+	return a.isScheduled(round) && round < uint32(len(a.config.Proposers)) && conditions.IsSuspected(a.getScheduledProposer(round))
 }
 
-// TimeoutCount returns how many rounds have timed out on this member.
-func (a *Agreement) TimeoutCount() int {
-	return a.timeoutCount
+func (a *Agreement) isScheduled(round uint32) bool {
+	return a.config.ClassifyRound(round) == ScheduledRound
 }
 
-// WakeAt returns the first time after now at which Next may return a statement without new input.
-func (a *Agreement) WakeAt(now time.Duration) (time.Duration, bool) {
-	if a.decision != nil || !a.timer.isRunning {
-		return 0, false
+func (a *Agreement) getScheduledProposer(round uint32) int {
+	return a.config.Proposers[round%uint32(len(a.config.Proposers))]
+}
+
+// AddDeadlines adds the times at which Next may return a statement without new input.
+func (a *Agreement) AddDeadlines(wake *timing.WakeTime) {
+	if a.decision != nil || !a.timer.isRunning || a.timer.awaitsPrevotes {
+		return
 	}
-	if proposalTime := a.computeProposalTime(); a.mustPropose() && proposalTime > now {
-		return proposalTime, true
+	wake.Add(a.computeProposalTime(), a.computePrevoteTime(), a.computeRoundEnd(a.timer.hopTime))
+	if a.mustJoin() {
+		wake.Add(a.computeRoundEnd(a.timer.localHopTime))
 	}
-	end := a.computeRoundEnd()
-	return end, end > now
 }

@@ -27,48 +27,48 @@ type abortCheck struct {
 }
 
 // hasReasonToAbort holds after the deadline if this member knows of no success, and is sure that it has not confirmed.
-func (c *Ceremony) hasReasonToAbort() bool {
-	return c.isExpiredAt(c.clock.Wall) && c.outcome.summary.MayAbort && c.outcome.success == nil &&
-		!c.hasSigned(KindConfirmation) && !c.outcome.hasConfirmationQuorum()
+func (g *signingGuard) hasReasonToAbort() bool {
+	return g.isExpiredAt(g.clock.Wall) && g.outcome.summary.MayAbort && g.outcome.success == nil &&
+		!g.hasSigned(KindConfirmation) && !g.outcome.hasConfirmationQuorum()
 }
 
-func (c *Ceremony) updateAbortCheck() {
-	check, now := &c.abortCheck, c.clock.Monotonic
-	switch redialEnd := c.clock.stableSince + timing.RedialTime; {
-	case c.isStandby || c.hasSigned(KindAbort) || !c.hasReasonToAbort():
+func (g *signingGuard) updateAbortCheck() {
+	check, now := &g.abortCheck, g.clock.Monotonic
+	switch redialEnd := g.clock.stableSince + timing.RedialTime; {
+	case g.isStandby || g.hasSigned(KindAbort) || !g.hasReasonToAbort():
 		*check = abortCheck{}
 	case now < redialEnd:
 		*check = abortCheck{nextCheckAt: redialEnd}
-	case c.memberClocks.computeMedian(c.clock.Instant).Wall.Before(c.announcement.CeremonyDeadline):
+	case g.memberClocks.computeMedian(g.clock.Instant).Wall.Before(g.announcement.CeremonyDeadline):
 		*check = abortCheck{nextCheckAt: now + clockReadInterval}
 	case !check.isSyncing:
 		*check = abortCheck{isSyncing: true}
-		c.sync.Restart()
-	case c.sync.GetSyncedCount() >= c.faultLimit:
+		g.sync.Restart()
+	case g.sync.GetSyncedCount() >= g.faultLimit:
 		if !check.hasEnoughPeers {
 			check.hasEnoughPeers, check.hasEnoughPeersAt = true, now
 		}
-		check.nextCheckAt = check.hasEnoughPeersAt + abortSyncTimeout + latenciesPerAbortSync*c.peers.getLatency()
-		check.isComplete = !c.sync.HasPendingPeer() || now >= check.nextCheckAt
+		check.nextCheckAt = check.hasEnoughPeersAt + abortSyncTimeout + latenciesPerAbortSync*g.peers.getLatency()
+		check.isComplete = !g.sync.HasPendingPeer() || now >= check.nextCheckAt
 	}
 }
 
 // updateAbortPermission stores whether this disk holds everything that this member has signed: it does if a process
 // has used it since before ceremony_start. A clock can be wrong at boot, so the claim needs the clocks of f other
 // members, and the process that made it withdraws it when its clock is corrected.
-func (c *Ceremony) updateAbortPermission() {
-	mayAbort := c.outcome.summary.MayAbort
-	switch isEarly := c.isEarlyProcess(c.clock.Instant); {
-	case c.hasIncompleteDisk:
+func (g *signingGuard) updateAbortPermission() {
+	mayAbort := g.outcome.summary.MayAbort
+	switch isEarly := g.isEarlyProcess(g.clock.Instant); {
+	case g.hasIncompleteDisk:
 		mayAbort = false
-	case c.isStandby || c.Certificate() != nil:
+	case g.isStandby || g.outcome.success != nil || g.outcome.failure != nil:
 	case !mayAbort && isEarly:
-		mayAbort = c.sync.GetSyncedCount() >= c.faultLimit && c.isEarlyProcess(c.memberClocks.computeMedian(c.clock.Instant))
-		c.hasGrantedAbort = mayAbort
-	case mayAbort && c.hasGrantedAbort && !isEarly:
-		mayAbort = c.isEarlyProcess(c.memberClocks.computeMedian(c.clock.Instant))
+		mayAbort = g.sync.GetSyncedCount() >= g.faultLimit && g.isEarlyProcess(g.memberClocks.computeMedian(g.clock.Instant))
+		g.hasGrantedAbort = mayAbort
+	case mayAbort && g.hasGrantedAbort && !isEarly:
+		mayAbort = g.isEarlyProcess(g.memberClocks.computeMedian(g.clock.Instant))
 	}
-	if mayAbort != c.outcome.summary.MayAbort {
-		c.outcome.summary.MayAbort, c.outcome.isDirty = mayAbort, true
+	if mayAbort != g.outcome.summary.MayAbort {
+		g.outcome.summary.MayAbort, g.outcome.isDirty = mayAbort, true
 	}
 }

@@ -33,7 +33,7 @@ const refusalsPerMember = 4
 type admission struct {
 	*committee
 	transcript        *transcript
-	dealings, reports *broadcastRound
+	dealings, reports *stageState
 	verifySignature   func(publicKey ed25519.PublicKey, message, signature []byte) bool
 	accept            func(*Message)
 
@@ -44,7 +44,13 @@ type admission struct {
 	refusalCounts map[int]int
 }
 
-func newAdmission(dealings, reports *broadcastRound, verifySignature func(ed25519.PublicKey, []byte, []byte) bool, accept func(*Message)) *admission {
+// receivedMessage keeps the signed bytes, so that a large body is hashed once.
+type receivedMessage struct {
+	*Message
+	signingBytes []byte
+}
+
+func newAdmission(dealings, reports *stageState, verifySignature func(ed25519.PublicKey, []byte, []byte) bool, accept func(*Message)) *admission {
 	if verifySignature == nil {
 		verifySignature = ed25519.Verify
 	}
@@ -61,27 +67,30 @@ func (a *admission) receiveBatch(sender int, batch *wire.MessageBatch) (time.Dur
 		return 0, err
 	}
 	totalCost := time.Duration(len(messages)) * messageCost
-	for _, message := range messages {
+	received := make([]receivedMessage, len(messages))
+	for index, message := range messages {
 		if err := a.validateFormat(message); err != nil {
 			return totalCost, err
 		}
-		message.Hash = sha256.Sum256(a.buildSigningBytes(message))
+		received[index] = receivedMessage{message, a.buildSigningBytes(message)}
+		message.Hash = sha256.Sum256(received[index].signingBytes)
 	}
-	slices.SortFunc(messages, compareMessages)
-	// A muted member's false complaint ends the checks of its complaints in this batch, which bounds the time for one
+	slices.SortFunc(received, func(a, b receivedMessage) int { return compareMessages(a.Message, b.Message) })
+	// A blocked member's false complaint ends the checks of its complaints in this batch, which bounds the time for one
 	// frame. A later sync fetches a valid one.
 	isFalseComplainer := map[int]bool{}
 	// The second pass admits the messages that the first pass made necessary or admissible.
 	for range 2 {
-		for _, message := range messages {
+		for _, message := range received {
 			if message.Kind == KindComplaint && isFalseComplainer[message.Author] {
 				continue
 			}
-			cost, err := a.receiveMessage(sender, message)
-			if totalCost += cost; err != nil {
+			cost, err := a.receiveMessage(sender, message.Message, message.signingBytes)
+			totalCost += cost
+			if err != nil {
 				return totalCost, err
 			}
-			if message.verdict == verdictFalse && a.transcript.byHash[message.Hash] == nil {
+			if message.verdict == verdictFalse && a.transcript.byKey[message.Hash] == nil {
 				isFalseComplainer[message.Author] = true
 			}
 		}
@@ -89,8 +98,8 @@ func (a *admission) receiveBatch(sender int, batch *wire.MessageBatch) (time.Dur
 	return totalCost, nil
 }
 
-func (a *admission) receiveMessage(sender int, message *Message) (time.Duration, error) {
-	if a.transcript.byHash[message.Hash] != nil {
+func (a *admission) receiveMessage(sender int, message *Message, signingBytes []byte) (time.Duration, error) {
+	if a.transcript.byKey[a.transcript.getKey(message)] != nil {
 		return 0, nil
 	}
 	if message.Kind.IsSignedPerSubject() && a.transcript.find(KindDealing, message.Subject) == nil {
@@ -105,11 +114,15 @@ func (a *admission) receiveMessage(sender int, message *Message) (time.Duration,
 		return 0, nil
 	}
 	author := a.getMemberID(message.Author)
-	if !a.verifySignature(author[:], a.buildSigningBytes(message), message.Signature[:]) {
+	if !a.verifySignature(author[:], signingBytes, message.Signature[:]) {
 		return signatureCheckCost, fmt.Errorf("%s of member %d has an invalid signature %s", message.Kind, message.Author, message.Signature)
 	}
+	if err := a.checkTicket(message); err != nil {
+		return signatureCheckCost, err
+	}
 	if message.Kind == KindComplaint {
-		if message.verdict = a.checkComplaint(message); message.verdict == verdictFalse && a.isMuted(message.Author) {
+		message.verdict = a.checkComplaint(message)
+		if message.verdict == verdictFalse && a.isBlocked(message.Author) {
 			a.markRefused(sender, message, chain.Hash{})
 			return signatureCheckCost + complaintCheckCost + time.Duration(a.announcement.Threshold)*commitmentCheckCost, nil
 		}
@@ -122,20 +135,20 @@ func (a *admission) receiveMessage(sender int, message *Message) (time.Duration,
 	return 0, nil
 }
 
-func (a *admission) isMuted(member int) bool {
-	return member != a.self && a.transcript.isMuted(member)
+func (a *admission) isBlocked(member int) bool {
+	return member != a.self && a.transcript.isBlocked(member)
 }
 
 // isUseless selects the messages to which only a proposal can give a use.
 func (a *admission) isUseless(message *Message) bool {
 	switch message.Kind {
 	case KindDealing:
-		return a.isMuted(message.Author) && !a.isNecessary(message)
+		return a.isBlocked(message.Author) && !a.isNecessary(message)
 	case KindComplaint:
 		dealing, isRefused := a.refused[message.Hash]
 		return a.transcript.proofs[message.Subject] != nil || (isRefused && dealing == chain.Hash{})
 	case KindReveal:
-		return a.dealings.decidedItems != nil && !a.dealings.isDecidedItem(a.transcript.byHash[message.Subject])
+		return a.dealings.isComplete() && !a.dealings.isDecidedEntry(a.transcript.byKey[message.Subject])
 	default:
 		return false
 	}
@@ -143,25 +156,45 @@ func (a *admission) isUseless(message *Message) bool {
 
 // hasPrerequisites is false for a message that has arrived too early. A sync fetches it again.
 func (a *admission) hasPrerequisites(message *Message) bool {
-	if statement, isStatement := message.toStatement(); isStatement && !a.selectRound(message.Stage).agreement.Accepts(statement) {
+	if statement, isStatement := message.toStatement(); isStatement && !a.selectStage(message.Stage).agreement.Accepts(statement) {
 		return false
 	}
-	if message.Kind == KindReveal && (a.dealings.decidedItems == nil || a.transcript.proofs[message.Subject] == nil) {
+	if message.Kind == KindReveal && (!a.dealings.isComplete() || a.transcript.proofs[message.Subject] == nil) {
 		return false
 	}
 	// Only the check of a complaint shows whether it is necessary.
-	return !a.isMuted(message.Author) || message.Kind == KindComplaint || a.isNecessary(message)
+	return !a.isBlocked(message.Author) || message.Kind == KindComplaint || a.isNecessary(message)
 }
 
-func (a *admission) selectRound(stage Stage) *broadcastRound {
+func (a *admission) selectStage(stage Stage) *stageState {
 	if stage == StageDealings {
 		return a.dealings
 	}
 	return a.reports
 }
 
+func (a *admission) checkTicket(message *Message) error {
+	if message.Kind != KindProposal {
+		return nil
+	}
+	if _, ticket := a.splitProposal(message); ticket != nil {
+		return a.session.VerifyTicket(message.Author, int(message.Stage), int(message.Round), *ticket)
+	}
+	return nil
+}
+
+// isRelayable excludes round changes far ahead of this member. Their author can sign any number of them, and the
+// subscriber would charge this member for each.
+func (a *admission) isRelayable(message *Message) bool {
+	if message.Kind != KindRoundChange {
+		return !a.isStoredValue(message)
+	}
+	state := a.selectStage(message.Stage).agreement
+	return message.Round <= max(state.GetRound(), state.GetRequestedRound(a.self))+1
+}
+
 func (a *admission) checkComplaint(complaint *Message) complaintVerdict {
-	dealing := a.transcript.byHash[complaint.Subject]
+	dealing := a.transcript.byKey[complaint.Subject]
 	if a.session.VerifyComplaint(dealing.Author, dealing.Body, complaint.Author, complaint.Body) != nil {
 		return verdictFalse
 	}
@@ -173,9 +206,11 @@ func (a *admission) checkComplaint(complaint *Message) complaintVerdict {
 func (a *admission) isNecessary(message *Message) bool {
 	switch message.Kind {
 	case KindDealing:
-		return a.dealings.isCandidateItem(message.Hash, message.Author)
+		// Members require a dealer's only dealing, so they must all learn whether it has none, one or more.
+		held := a.transcript.listByAuthor(KindDealing, message.Author)
+		return len(held) < 2 || slices.Contains(held[:2], message) || a.dealings.isCandidateEntry(message.Hash, message.Author)
 	case KindReport:
-		return a.reports.isCandidateItem(message.Hash, message.Author)
+		return a.reports.isCandidateEntry(message.Hash, message.Author)
 	case KindComplaint:
 		return message.verdict == verdictValid
 	case KindReveal:
@@ -206,22 +241,22 @@ func (a *admission) markRefused(sender int, message *Message, missingDealing cha
 
 // isMissing reports whether a sync should fetch a message.
 func (a *admission) isMissing(hash chain.Hash) bool {
-	if a.transcript.byHash[hash] != nil {
+	if a.transcript.findByKey(hash) != nil {
 		return false
 	}
 	dealing, isRefused := a.refused[hash]
-	return !isRefused || a.transcript.find(KindDealing, dealing) != nil || a.dealings.isCandidateItem(hash, 0)
+	return !isRefused || a.transcript.find(KindDealing, dealing) != nil || a.dealings.isCandidateEntry(hash, 0)
 }
 
-// listAdvertised returns the hashes for the inventory. Of a muted member it lists one violation and what is necessary,
+// listAdvertised returns the hashes for the inventory. Of a blocked member it lists one violation and what is necessary,
 // so that honest members do not keep fetching each other's variants of its messages.
 func (a *admission) listAdvertised(group messageGroup) []chain.Hash {
 	messages := a.transcript.byGroup[group]
 	hashes := make([]chain.Hash, 0, len(messages))
 	for _, message := range messages {
-		if !a.transcript.isMuted(message.Author) || a.isNecessary(message) ||
+		if !a.transcript.isBlocked(message.Author) || a.isNecessary(message) ||
 			slices.Contains(a.transcript.violations[message.Author][0].messages, message) {
-			hashes = append(hashes, message.Hash)
+			hashes = append(hashes, a.transcript.getKey(message))
 		}
 	}
 	return hashes

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 )
 
 // BenchmarkMember runs one member through a ceremony without faults, with all its cryptography but no I/O. The other
@@ -33,10 +32,10 @@ func runCeremony(b *testing.B, f *fixture) {
 			deliver(author, message)
 		}
 	}
-	decide := func(round *broadcastRound) chain.Hash {
+	decide := func(round *stageState) chain.Hash {
 		value := round.buildValue()
-		deliver(round.agreement.Proposer(0),
-			Message{Kind: KindProposal, Stage: round.stage, Subject: value, Body: transcriptsync.JoinHashes(round.values[value].hashes)})
+		deliver(round.agreement.GetProposer(),
+			Message{Kind: KindProposal, Stage: round.stage, Subject: value, Body: round.values.getBody(value)})
 		deliverFromAll(Message{Kind: KindPrevote, Stage: round.stage, Subject: value})
 		deliverFromAll(Message{Kind: KindPrecommit, Stage: round.stage, Subject: value})
 		return value

@@ -4,9 +4,10 @@
 // Its state is a transcript of signed messages, the results of verification jobs, a summary and the certificates.
 // Everything else is derived from those, so a restart replays the stored records and continues.
 //
-// A Ceremony decides what to sign. Its parts own the rest of the state: admission what enters the transcript, a
-// broadcastRound when to agree and on what, verification the burns, outcome the key and the certificates, peerTable who
-// answers, clockState how far the clocks can be trusted, and package transcriptsync the repair of missed messages.
+// A Ceremony decides what to sign. Its parts own the state: signingGuard whether signing is safe, admission what enters
+// the transcript, a stageState when to agree and on what, verification the burns, outcome the key and the certificates,
+// peerTable who answers, relayTable the detours around missing links, and package transcriptsync the repair of missed
+// messages.
 //
 // Invariants, if the caller follows the contract of Output:
 //   - The member never signs two conflicting messages, and never both a confirmation and an abort.
@@ -51,6 +52,9 @@ type Config struct {
 	GetClockOffset func(member int) (time.Duration, bool)
 	// IsBacklogged reports whether the send queue to a member is so long that its requests get no answer. It may be nil.
 	IsBacklogged func(member int) bool
+	// ReportsMissingAnnouncement reports whether a connected member would answer a liveness check even without this
+	// ceremony's announcement. It may be nil.
+	ReportsMissingAnnouncement func(member int) bool
 	// IsArchived means that the epoch is pruned or cancelled, or that the caller only reads it. The records then
 	// need not include the transcript. The ceremony reports its result and adopts certificates, but never signs,
 	// verifies or sends.
@@ -95,28 +99,20 @@ type Ceremony struct {
 	config Config
 
 	clock             clockState
-	memberClocks      *memberClocks
+	guard             *signingGuard
+	relays            *relayTable
 	peers             *peerTable
 	transcript        *transcript
 	admission         *admission
 	sync              *transcriptsync.Syncer
-	dealings, reports *broadcastRound
+	dealings, reports *stageState
 	verification      *verification
 	outcome           *outcome
 	outbox            outbox
 
 	// preparedDealing is the body of this member's dealing.
 	preparedDealing []byte
-	isStandby       bool
 	isRetired       bool
-	// hasEarlierSigner means that another process may have signed for this member, whatever the clock says.
-	hasEarlierSigner bool
-	// hasIncompleteDisk means that such a process did not use this disk.
-	hasIncompleteDisk bool
-	isCaughtUp        bool
-	abortCheck        abortCheck
-	// hasGrantedAbort means that this process has set may_abort in the summary.
-	hasGrantedAbort bool
 	// hasUnsignedReveal means that another member waits for a reveal which this member may not sign yet.
 	hasUnsignedReveal   bool
 	storedEvidenceCount int
@@ -129,16 +125,22 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Ceremony{committee: committee, config: config, transcript: newTranscript(), outbox: outbox{ceremonyID: committee.id}}
-	c.memberClocks = newMemberClocks(committee.faultLimit, config.GetClockOffset)
-	c.peers = newPeerTable(committee, &c.clock, &c.outbox)
-	c.dealings = newBroadcastRound(StageDealings, config.DealingWindow, c.transcript, c.peers, nil)
-	c.reports = newBroadcastRound(StageReports, config.ComplaintWindow-config.ComplaintWindow/skipReserveDivisor, c.transcript, c.peers, c.dealings)
+	c := &Ceremony{committee: committee, config: config, preparedDealing: config.Dealing, outbox: outbox{ceremonyID: committee.id}}
+	c.transcript = newTranscript(committee)
+	c.peers = newPeerTable(committee, config, &c.clock, &c.outbox)
+	c.relays = newRelayTable(c.peers, &c.outbox)
 	c.verification = newVerification(committee, config.Key.EncryptionSecret(), config.JobLimit)
+	lottery := newLottery(committee, config.Key)
+	c.dealings = newStageState(StageDealings, dealingRules{c.transcript, c.verification}, config.DealingWindow, c.transcript, c.peers, lottery)
+	c.reports = newStageState(StageReports, selectReportRules(c.dealings), config.ComplaintWindow, c.transcript, c.peers, lottery)
 	c.outcome = newOutcome(committee, c.transcript, config.Key.Validator())
 	c.admission = newAdmission(c.dealings, c.reports, config.VerifySignature, c.acceptMessage)
 	c.sync = c.newSyncer()
-	c.preparedDealing = config.Dealing
+	c.guard = &signingGuard{
+		committee: committee, clock: &c.clock, peers: c.peers, transcript: c.transcript, sync: c.sync, outcome: c.outcome,
+		dealings: c.dealings, reports: c.reports,
+		memberClocks: newMemberClocks(committee.faultLimit, config.GetClockOffset), startedAt: config.StartedAt,
+	}
 	if err := c.restore(records); err != nil {
 		return nil, fmt.Errorf("restore epoch %d: %w", config.Announcement.Epoch, err)
 	}
@@ -160,21 +162,15 @@ func (c *Ceremony) HandleTimer(now timing.Instant) Output {
 // another instance has signed under its identity.
 func (c *Ceremony) HandleStandby(now timing.Instant, isStandby bool) Output {
 	c.setClock(now)
-	if c.isStandby && !isStandby {
-		c.config.StartedAt, c.clock.stableSince = now.Monotonic, now.Monotonic
-		c.hasEarlierSigner = c.hasEarlierSigner || c.isStarted()
-		c.hasIncompleteDisk, c.isCaughtUp = c.hasEarlierSigner, false
-		c.peers.extendRedialGrace()
-		c.sync.Restart()
-	}
-	c.isStandby = isStandby
+	c.guard.setStandby(isStandby)
 	return c.advance()
 }
 
 // HandleResult takes the result of a job from Output.Jobs.
 func (c *Ceremony) HandleResult(now timing.Instant, result VerifyResult) Output {
 	c.setClock(now)
-	if c.verification.finishJob(result) {
+	wasRunning := c.verification.finishJob(result)
+	if wasRunning {
 		c.outbox.storeResult(result)
 		c.outcome.addJobTimes(result)
 	}
@@ -184,7 +180,8 @@ func (c *Ceremony) HandleResult(now timing.Instant, result VerifyResult) Output 
 // HandleCertificate adopts a certificate that the caller has verified against the announcement.
 func (c *Ceremony) HandleCertificate(now timing.Instant, certificate *chain.Certificate) Output {
 	c.setClock(now)
-	if c.adoptCertificate(certificate) {
+	isNew := c.adoptCertificate(certificate)
+	if isNew {
 		c.outbox.storeCertificate(certificate)
 	}
 	return c.advance()
@@ -193,7 +190,8 @@ func (c *Ceremony) HandleCertificate(now timing.Instant, certificate *chain.Cert
 // HandleCancellation archives the ceremony for good. The caller stops all jobs, and sets IsArchived from then on.
 func (c *Ceremony) HandleCancellation(now timing.Instant) Output {
 	c.setClock(now)
-	c.config.IsArchived, c.outcome.isDirty = true, true
+	c.config.IsArchived = true
+	c.outcome.isDirty = true
 	return c.advance()
 }
 
@@ -214,8 +212,8 @@ func (c *Ceremony) setClock(now timing.Instant) {
 	if isFirstEvent {
 		c.peers.extendRedialGrace()
 	}
-	if c.memberClocks.isOutdated(&c.clock) {
-		c.memberClocks.readClocks(&c.clock, c.peers.listConnected())
+	if c.guard.memberClocks.isOutdated(&c.clock) {
+		c.guard.readMemberClocks()
 	}
 	c.sync.SetTime(now.Monotonic, c.peers.getLatency())
 }
@@ -223,14 +221,15 @@ func (c *Ceremony) setClock(now timing.Instant) {
 // advance takes every step that the current state permits, in protocol order, and returns the event's effects.
 func (c *Ceremony) advance() Output {
 	if c.isParticipant() {
-		c.updateAbortPermission()
-		c.updateCatchUp()
+		c.guard.updateAbortPermission()
+		c.guard.updateCatchUp()
 		c.deal()
-		c.advanceBroadcast(c.dealings)
+		c.verification.isEnabled = c.canBurn()
+		c.advanceStage(c.dealings)
 		c.outcome.setVerifiedCount(c.verification.countResults())
 		c.complain()
 		c.report()
-		c.advanceBroadcast(c.reports)
+		c.advanceStage(c.reports)
 		c.outcome.deriveGroupKey(c.dealings, c.reports)
 		c.revealShares()
 		c.deriveShare()
@@ -268,7 +267,10 @@ func (c *Ceremony) computeWakeTime() time.Duration {
 		c.sync.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
-		wake.Add(c.abortCheck.nextCheckAt)
+		wake.Add(c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime())
+	}
+	if wake.Earliest == never {
+		return 0
 	}
 	return wake.Earliest
 }
@@ -281,7 +283,12 @@ func (c *Ceremony) isParticipant() bool {
 func (c *Ceremony) acceptMessage(message *Message) {
 	c.outbox.storeMessage(messagePrefix, message)
 	c.adopt(message)
-	c.hasIncompleteDisk = c.hasIncompleteDisk || message.Author == c.self
+	if message.Author == c.self {
+		c.guard.recordEarlierSignature(true)
+	}
+	if c.admission.isRelayable(message) {
+		c.relays.queueMessage(message)
+	}
 	switch message.Kind {
 	case KindDealing, KindProposal:
 		c.sync.ResetBackoff()
@@ -293,7 +300,9 @@ func (c *Ceremony) acceptMessage(message *Message) {
 
 // adopt inserts a message that this process did not sign.
 func (c *Ceremony) adopt(message *Message) {
-	c.hasEarlierSigner = c.hasEarlierSigner || message.Author == c.self
+	if message.Author == c.self {
+		c.guard.recordEarlierSignature(false)
+	}
 	c.insert(message)
 }
 
@@ -301,11 +310,17 @@ func (c *Ceremony) adopt(message *Message) {
 func (c *Ceremony) insert(message *Message) {
 	c.transcript.add(message)
 	c.outcome.addParticipant(message)
-	c.dealings.observeMessage(message, c.sync.GetPeriodCount())
-	c.reports.observeMessage(message, c.sync.GetPeriodCount())
+	c.dealings.observeMessage(message)
+	c.reports.observeMessage(message)
+	if message.Kind == KindDealing {
+		c.verification.offerDealing(c.transcript.listByAuthor(KindDealing, message.Author))
+	}
+	if message.verdict == verdictValid {
+		c.reports.collectHeldItems()
+	}
 	for index, group := range syncGroups {
-		// Any message can change which messages of a muted member are necessary.
-		if group == message.getGroup() || c.transcript.mutedCount > 0 {
+		// Any message can change which messages of a blocked member are necessary.
+		if group == message.getGroup() || c.transcript.blockedCount > 0 {
 			c.sync.InvalidateGroup(index)
 		}
 	}
@@ -322,7 +337,7 @@ func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
 		message := template
 		message.Author, message.Signature = signature.ShareIndex, signature.Signature
 		message.Hash = sha256.Sum256(c.buildSigningBytes(&message))
-		if c.transcript.byHash[message.Hash] == nil {
+		if c.transcript.byKey[message.Hash] == nil {
 			c.adopt(&message)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
 )
 
 const (
@@ -98,12 +99,52 @@ func (c *committee) isValidBody(message *Message) bool {
 	case KindReport:
 		return c.isValidAccusationList(message.Body)
 	case KindProposal:
-		count := size / hashSize
-		return size%hashSize == 0 && count >= c.quorum && count <= c.memberCount &&
-			message.Subject == sha256.Sum256(message.Body)
+		return c.isValidProposalBody(message)
 	default:
 		return size == 0
 	}
+}
+
+// describeAgreement returns the configuration of both agreements, without their proposer orders.
+func (c *committee) describeAgreement() agreement.Config {
+	return agreement.Config{Self: c.self, FaultLimit: c.faultLimit, Quorum: c.quorum, HasLottery: c.isVersion2()}
+}
+
+func (c *committee) isVersion2() bool {
+	return c.announcement.ProtocolVersion == chain.ProtocolVersion2
+}
+
+// isLeaderless reports whether a proposal or vote belongs to a leaderless round.
+func (c *committee) isLeaderless(statement *Message) bool {
+	return c.describeAgreement().ClassifyRound(statement.Round) == agreement.LeaderlessRound
+}
+
+// isStoredValue selects the proposals of a leaderless round, which are sent only to members that fetch them.
+func (c *committee) isStoredValue(message *Message) bool {
+	return message.Kind == KindProposal && c.isLeaderless(message)
+}
+
+// splitProposal returns the hashes of a well-formed proposal's entries, and in a lottery round the ticket that follows them.
+func (c *committee) splitProposal(proposal *Message) ([]byte, *dkg.Ticket) {
+	if c.describeAgreement().ClassifyRound(proposal.Round) != agreement.LotteryRound {
+		return proposal.Body, nil
+	}
+	size := len(proposal.Body) - dkg.TicketSize
+	return proposal.Body[:size], (*dkg.Ticket)(proposal.Body[size:])
+}
+
+func (c *committee) isValidProposalBody(proposal *Message) bool {
+	if c.describeAgreement().ClassifyRound(proposal.Round) == agreement.LotteryRound && len(proposal.Body) < dkg.TicketSize {
+		return false
+	}
+	minCount := c.quorum
+	if c.isVersion2() && proposal.Stage == StageReports {
+		minCount = 0
+	}
+	hashes, ticket := c.splitProposal(proposal)
+	count := len(hashes) / hashSize
+	return len(hashes)%hashSize == 0 && count >= minCount && count <= c.memberCount && proposal.Subject == sha256.Sum256(hashes) &&
+		(ticket == nil || IsWinningTicket(*ticket, c.memberCount))
 }
 
 func (c *committee) computeMaxBodySize() int {

@@ -3,27 +3,32 @@ package ceremony
 import (
 	"bytes"
 	"crypto/sha256"
-	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// proposeInNextRound enters the next round with another member as its proposer, and delivers a proposal of items.
-func (f *fixture) proposeInNextRound(items []chain.Hash) *Message {
-	round := f.dealings.agreement.Round() + 1
-	if f.dealings.agreement.Proposer(round) == f.self {
+// selectNextRound returns the next round that has another member as its proposer.
+func (f *fixture) selectNextRound() (round uint32, proposer int) {
+	round = f.dealings.agreement.GetRound() + 1
+	order := ProposerOrder(f.id, StageDealings, f.memberCount)
+	if order[int(round)%f.memberCount] == f.self {
 		round++
 	}
+	return round, order[int(round)%f.memberCount]
+}
+
+// proposeInNextRound enters the round of selectNextRound, and delivers a proposal of items.
+func (f *fixture) proposeInNextRound(items []chain.Hash) *Message {
+	round, proposer := f.selectNextRound()
 	for member := 2; member <= 4; member++ {
 		f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: StageDealings, Round: round}))
 	}
 	body := transcriptsync.JoinHashes(items)
-	proposal := f.signAs(f.dealings.agreement.Proposer(round),
+	proposal := f.signAs(proposer,
 		Message{Kind: KindProposal, Stage: StageDealings, Round: round, Subject: sha256.Sum256(body), Body: body})
 	f.deliverMessages(proposal)
 	return proposal
@@ -40,16 +45,14 @@ func TestProposedItemIsFetchedFromProposerWhileAnotherPeerWithholdsIt(t *testing
 	f := newFixture(t)
 	delivered, withheld := f.signAs(2, Message{Kind: KindDealing}), f.signAs(3, Message{Kind: KindDealing})
 	f.deliverMessages(delivered)
-	proposer := f.proposeInNextRound([]chain.Hash{chain.Hash(f.outcome.summary.DealingHash), delivered.Hash, withheld.Hash}).Author
+	_, proposer := f.selectNextRound()
 	f.finishSync(proposer)
 	withholder := 2 + (proposer-1)%3
 	if !hasFetchRequest(f.deliverInventory(withholder, withheld.Hash[:]), withholder, withheld.Hash) {
 		t.Fatalf("no fetch from member %d, which advertised the dealing", withholder)
 	}
-	f.runUntil(testStart.Add(urgentSync.MinInterval))
-	f.finishSync(proposer)
-	// The fetch may have to follow a periodic inventory request.
-	if !hasFetchRequest(f.runUntil(testStart.Add(time.Second)), proposer, withheld.Hash) && !hasFetchRequest(f.finishSync(proposer), proposer, withheld.Hash) {
+	f.proposeInNextRound([]chain.Hash{chain.Hash(f.outcome.summary.DealingHash), delivered.Hash, withheld.Hash})
+	if !hasFetchRequest(f.runUntil(testStart.Add(f.peers.getHopTime())), proposer, withheld.Hash) {
 		t.Errorf("no fetch from proposer %d while member %d withholds the dealing", proposer, withholder)
 	}
 }
@@ -76,7 +79,7 @@ func TestInventoryRebuildIsChargedOnlyForChangedGroup(t *testing.T) {
 
 func TestBackloggedMemberGetsNoAnswer(t *testing.T) {
 	f := newFixture(t)
-	f.config.IsBacklogged = func(member int) bool { return member == 2 }
+	f.peers.isBacklogged = func(member int) bool { return member == 2 }
 	for _, request := range []*wire.CeremonyFrame{
 		{Payload: &wire.CeremonyFrame_InventoryRequest{InventoryRequest: &wire.InventoryRequest{}}},
 		{Payload: &wire.CeremonyFrame_FetchRequest{FetchRequest: &wire.FetchRequest{Hashes: f.outcome.summary.DealingHash}}},
@@ -99,7 +102,7 @@ func TestFetchReplyIsTruncated(t *testing.T) {
 	}
 }
 
-func TestBatchChecksOneFalseComplaintPerMutedMember(t *testing.T) {
+func TestBatchChecksOneFalseComplaintPerBlockedMember(t *testing.T) {
 	f := newFixture(t)
 	malformed := f.signAs(3, Message{Kind: KindDealing})
 	f.deliverMessages(malformed)
@@ -115,7 +118,7 @@ func TestBatchChecksOneFalseComplaintPerMutedMember(t *testing.T) {
 	_, proof := f.session.VerifyDealing(3, malformed.Body, 2, f.keys[1].EncryptionSecret())
 	f.deliverMessages(f.signAs(2, Message{Kind: KindComplaint, Subject: malformed.Hash, Body: proof}))
 	if f.transcript.proofs[malformed.Hash] == nil {
-		t.Error("the muted member's valid complaint in a later batch was dropped")
+		t.Error("the blocked member's valid complaint in a later batch was dropped")
 	}
 }
 
@@ -128,15 +131,20 @@ func TestLockedMemberSyncsWithProposerOfAnotherValue(t *testing.T) {
 		f.deliverMessages(dealing)
 		hashes = append(hashes, dealing.Hash)
 	}
-	locked := f.proposeInNextRound(hashes[:3])
+	locked := f.proposeInNextRound(hashes)
 	for member := 2; member <= 3; member++ {
 		f.deliverMessages(f.signAs(member, Message{Kind: KindPrevote, Stage: StageDealings, Round: locked.Round, Subject: locked.Subject}))
 	}
-	if member, _ := f.dealings.selectRepair(math.MaxInt32); member != 0 {
-		t.Errorf("after a precommit the member syncs with member %d, expected none", member)
+	if f.dealings.agreement.IsBlocked(f.clock.Monotonic) {
+		t.Error("the member is blocked after its precommit")
 	}
 	other := f.proposeInNextRound(hashes[1:])
-	if member, _ := f.dealings.selectRepair(math.MaxInt32); member != other.Author {
-		t.Errorf("the member syncs with member %d, expected proposer %d", member, other.Author)
+	// Without periodic syncs, only the proposal causes a request.
+	f.sync = f.newSyncer()
+	f.sync.SetConnection(other.Author, true)
+	f.dealings.fetcher.sendRequests(f.dealings, f.sync)
+	f.sync.Advance(noSync)
+	if envelopes := f.takeOutput().Envelopes; len(envelopes) != 1 || envelopes[0].Frame.GetInventoryRequest() == nil {
+		t.Errorf("the member sent %v, expected an inventory request to proposer %d", envelopes, other.Author)
 	}
 }

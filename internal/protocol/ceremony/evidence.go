@@ -5,7 +5,7 @@ import (
 )
 
 // maxViolations is how many conflicting signatures and false complaints are kept per member. After that the member is
-// muted: only those of its messages are kept that the protocol needs.
+// blocked: only those of its messages are kept that the protocol needs.
 const maxViolations = 4
 
 const (
@@ -42,9 +42,11 @@ func (t *transcript) collectEvidence(message *Message) {
 	if len(conflicting) > 0 {
 		t.addViolation(evidence{evidenceConflictingSignatures, message.Author, []*Message{conflicting[0], message}})
 	}
-	switch dealing := t.byHash[message.Subject]; message.verdict {
+	switch dealing := t.byKey[message.Subject]; message.verdict {
 	case verdictValid:
 		t.proofs[dealing.Hash] = message
+		t.proofsByKey[computeProofKey(dealing.Hash)] = message
+		t.provers[message.Author] = true
 		t.evidence = append(t.evidence, evidence{evidenceInvalidDealing, dealing.Author, []*Message{dealing, message}})
 	case verdictFalse:
 		t.addViolation(evidence{evidenceFalseComplaint, message.Author, []*Message{dealing, message}})
@@ -55,11 +57,15 @@ func (t *transcript) addViolation(violation evidence) {
 	t.evidence = append(t.evidence, violation)
 	t.violations[violation.offender] = append(t.violations[violation.offender], violation)
 	if len(t.violations[violation.offender]) == maxViolations {
-		t.mutedCount++
+		t.blockedCount++
 	}
 }
 
-func (t *transcript) isMuted(member int) bool {
+func (t *transcript) hasViolation(member int) bool {
+	return len(t.violations[member]) > 0
+}
+
+func (t *transcript) isBlocked(member int) bool {
 	return len(t.violations[member]) >= maxViolations
 }
 

@@ -24,9 +24,9 @@ func toInstant(wall time.Time) timing.Instant {
 // fixture is member 1 of a committee whose other members the test plays.
 type fixture struct {
 	*Ceremony
-	t       testing.TB
-	keys    []*keyfile.Key
-	records map[string]Record
+	t          testing.TB
+	keys       []*keyfile.Key
+	records    map[string]Record
 	// inventoryIDs holds the id of the last inventory request to each member.
 	inventoryIDs map[int]uint64
 }
@@ -34,9 +34,17 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture { return newFixtureOfSize(t, 4) }
 
 func newFixtureOfSize(t testing.TB, memberCount int) *fixture {
+	return newVersionedFixture(t, memberCount, chain.ProtocolVersion)
+}
+
+func newVersionedFixture(t testing.TB, memberCount int, protocolVersion uint32) *fixture {
 	f := &fixture{t: t, records: map[string]Record{}, inventoryIDs: map[int]uint64{}}
 	announcement := &chain.Announcement{
 		Epoch: 1, CeremonyStart: testStart, CeremonyDeadline: testDeadline, EpochStart: testStart.Add(time.Hour),
+	}
+	announcement.ProtocolVersion = protocolVersion
+	if protocolVersion == chain.ProtocolVersion2 {
+		announcement.BeaconPeriod = chain.ChainPaced
 	}
 	for index := range memberCount {
 		f.keys = append(f.keys, keyfile.FromSeed([32]byte{byte(index), byte(index >> 8)}))
@@ -60,7 +68,7 @@ func (f *fixture) restart(now time.Time) {
 		f.t.Fatal(err)
 	}
 	for member := 2; member <= f.memberCount; member++ {
-		f.storeOutput(f.HandleConnection(toInstant(now), member, 2))
+		f.storeOutput(f.HandleConnection(toInstant(now), member, relayWireVersion))
 	}
 }
 

@@ -19,13 +19,18 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Out
 	c.setClock(now)
 	if c.isPeer(member) {
 		isFirstConnection := version != 0 && !c.peers.states[member].wasConnected
-		if isFirstConnection && c.hasSigned(KindDealing) && !c.hasEarlierSigner && c.dealings.decidedItems == nil && !c.isStandby {
+		if isFirstConnection && c.guard.hasSigned(KindDealing) && !c.guard.hasEarlierSigner && !c.dealings.isComplete() && !c.guard.isStandby {
 			// The announcement came so late that this member dealt before its mesh had formed.
 			c.outbox.sendMessages([]int{member}, c.transcript.listByAuthor(KindDealing, c.self))
 		}
+		if isFirstConnection && (c.config.ReportsMissingAnnouncement == nil || !c.config.ReportsMissingAnnouncement(member)) {
+			c.peers.awaitAnnouncement(member)
+		}
 		c.peers.setConnection(member, version)
+		c.guard.memberClocks.hasConnectionChange = true
+		c.relays.resetPeer(member)
 		c.sync.SetConnection(member, version != 0)
-		if c.selectSyncRate() != noSync || c.abortCheck.isSyncing {
+		if c.selectSyncRate() != noSync || c.guard.abortCheck.isSyncing {
 			c.sync.QueuePass(member)
 		}
 	}
@@ -48,13 +53,21 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 	if !c.isPeer(sender) {
 		return 0, nil
 	}
+	if frame.GetLivenessCheck().GetLacksAnnouncement() {
+		c.peers.awaitAnnouncement(sender)
+		return 0, nil
+	}
+	if !c.peers.states[sender].hasSentFrame {
+		c.relays.resetPeer(sender)
+	}
 	c.peers.recordFrame(sender)
-	if isRequest(frame) && c.config.IsBacklogged != nil && c.config.IsBacklogged(sender) {
+	if isRequest(frame) && c.peers.isBacklogged(sender) {
 		return 0, nil
 	}
 	switch payload := frame.GetPayload().(type) {
 	case *wire.CeremonyFrame_Batch:
 		cost, err := c.admission.receiveBatch(sender, payload.Batch)
+		c.relays.forwardMessages(sender)
 		if err == nil {
 			c.sync.HandleBatch(sender, payload.Batch)
 		}
@@ -70,6 +83,8 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return time.Duration(len(payload.Inventory.GetHashes())/hashSize) * hashCost, c.sync.HandleInventory(sender, payload.Inventory)
 	case *wire.CeremonyFrame_FetchRequest:
 		return c.answerFetch(sender, payload.FetchRequest)
+	case *wire.CeremonyFrame_RelayRequest:
+		return 0, c.relays.handleRequest(sender, payload.RelayRequest)
 	case *wire.CeremonyFrame_LivenessCheck:
 		if payload.LivenessCheck.GetIsReply() {
 			c.peers.recordReply(sender)
@@ -79,6 +94,16 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 	}
 	// Any other payload belongs to a later version.
 	return 0, nil
+}
+
+// AnswerWithoutAnnouncement returns the reply to a frame of a ceremony that this node does not know, or nil. It tells the
+// sender that this node is running, so that it waits for this node's dealing.
+func AnswerWithoutAnnouncement(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
+	if check := frame.GetLivenessCheck(); check == nil || check.GetIsReply() || len(frame.GetCeremonyId()) != hashSize {
+		return nil
+	}
+	reply := &wire.LivenessCheck{IsReply: true, LacksAnnouncement: true}
+	return &wire.CeremonyFrame{CeremonyId: frame.GetCeremonyId(), Payload: &wire.CeremonyFrame_LivenessCheck{LivenessCheck: reply}}
 }
 
 func isRequest(frame *wire.CeremonyFrame) bool {
@@ -98,7 +123,7 @@ func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Dur
 	var messages []*Message
 	hashes := transcriptsync.SplitHashes(request.GetHashes())
 	for size := 0; len(hashes) > 0; hashes = hashes[1:] {
-		message := c.transcript.byHash[hashes[0]]
+		message := c.transcript.findByKey(hashes[0])
 		if message == nil {
 			continue
 		}

@@ -21,6 +21,8 @@ type memberClocks struct {
 	connectedOffsets []time.Duration
 	correction       time.Duration
 	readAt           time.Duration
+	// hasConnectionChange means that a connection opened or closed after readAt.
+	hasConnectionChange bool
 }
 
 func newMemberClocks(faultLimit int, getOffset func(member int) (time.Duration, bool)) *memberClocks {
@@ -30,14 +32,16 @@ func newMemberClocks(faultLimit int, getOffset func(member int) (time.Duration, 
 	return &memberClocks{faultLimit: faultLimit, getOffset: getOffset, readings: map[int]timing.Instant{}}
 }
 
-// isOutdated also holds after a step or pause, and until a verdict is possible.
+// isOutdated also holds after a step or pause, and after each change of a connection until a verdict is possible.
 func (m *memberClocks) isOutdated(clock *clockState) bool {
-	return clock.Monotonic >= m.readAt+clockReadInterval || clock.stableSince == clock.Monotonic || len(m.connectedOffsets) <= m.faultLimit
+	return clock.Monotonic >= m.readAt+clockReadInterval || clock.stableSince == clock.Monotonic ||
+		(m.hasConnectionChange && len(m.connectedOffsets) <= m.faultLimit)
 }
 
 // readClocks takes time linear in the committee size.
 func (m *memberClocks) readClocks(clock *clockState, connected []int) {
 	m.readAt = clock.Monotonic
+	m.hasConnectionChange = false
 	m.connectedOffsets = m.connectedOffsets[:0]
 	for _, member := range connected {
 		if offset, isKnown := m.getOffset(member); isKnown {

@@ -32,14 +32,21 @@ const (
 	KindAbort        = chain.KindAbort
 )
 
-// Stage identifies one of the two broadcast rounds. It is 0 in messages that belong to neither agreement.
+// Stage identifies one of the two stages. It is 0 in messages that belong to neither agreement.
 type Stage uint32
 
-// The two broadcast rounds.
+// The two stages.
 const (
 	StageDealings Stage = 1
 	StageReports  Stage = 2
 )
+
+func (s Stage) getItemKind() Kind {
+	if s == StageDealings {
+		return KindDealing
+	}
+	return KindReport
+}
 
 // MaxBatchLength is the largest number of messages in one frame. It fits a prevote quorum of the largest committee.
 const MaxBatchLength = 1024

@@ -73,8 +73,8 @@ func (o *outcome) setVerifiedCount(count int) {
 }
 
 // deriveGroupKey computes the qualified set and the public polynomial from the two decisions.
-func (o *outcome) deriveGroupKey(dealings, reports *broadcastRound) {
-	if o.qualifiedDealings != nil || dealings.decidedItems == nil || reports.decidedItems == nil {
+func (o *outcome) deriveGroupKey(dealings, reports *stageState) {
+	if o.qualifiedDealings != nil || !dealings.isComplete() || !reports.isComplete() {
 		return
 	}
 	o.classifyDealers(dealings, reports)
@@ -119,23 +119,22 @@ func (o *outcome) buildUnsignedSuccess() *chain.Certificate {
 	return certificate
 }
 
-func (o *outcome) classifyDealers(dealings, reports *broadcastRound) {
-	isAccused := map[int]bool{}
-	for _, report := range reports.decidedItems {
-		for _, dealer := range decodeAccusations(report.Body) {
-			isAccused[dealer] = true
-		}
-	}
+func (o *outcome) classifyDealers(dealings, reports *stageState) {
+	isAccused := collectAccusedDealers(reports.decidedEntries)
 	summary := o.summary
-	summary.Absent, summary.Disqualified, summary.Qualified, o.qualifiedDealings = nil, nil, nil, []*Message{}
+	summary.Absent = nil
+	summary.Disqualified = nil
+	summary.Qualified = nil
+	o.qualifiedDealings = []*Message{}
 	for dealer := 1; dealer <= o.memberCount; dealer++ {
-		switch dealing := dealings.findDecidedItem(dealer); {
+		switch dealing := dealings.findDecidedEntry(dealer); {
 		case dealing == nil:
 			summary.Absent = append(summary.Absent, uint32(dealer))
 		case isAccused[dealer]:
 			summary.Disqualified = append(summary.Disqualified, uint32(dealer))
 		default:
-			summary.Qualified, o.qualifiedDealings = append(summary.Qualified, uint32(dealer)), append(o.qualifiedDealings, dealing)
+			summary.Qualified = append(summary.Qualified, uint32(dealer))
+			o.qualifiedDealings = append(o.qualifiedDealings, dealing)
 		}
 	}
 }

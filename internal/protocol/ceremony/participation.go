@@ -2,17 +2,31 @@ package ceremony
 
 import "github.com/tuvara-chain/tuvara/internal/wire"
 
+// memberBitmap is a set of members. Bit i%8 of byte i/8 stands for share index i+1.
+type memberBitmap []byte
+
+func (b *memberBitmap) add(member int) {
+	index := member - 1
+	*b = append(*b, make([]byte, max(0, index/8+1-len(*b)))...)
+	(*b)[index/8] |= 1 << (index % 8)
+}
+
+func (b *memberBitmap) contains(member int) bool {
+	index := member - 1
+	return index/8 < len(*b) && (*b)[index/8]&(1<<(index%8)) != 0
+}
+
 // selectParticipants returns the summary's bitmap of the authors of a kind, or nil if it keeps none.
-func selectParticipants(summary *wire.StoredSummary, kind Kind) *[]byte {
+func selectParticipants(summary *wire.StoredSummary, kind Kind) *memberBitmap {
 	switch kind {
 	case KindDealing:
-		return &summary.Dealt
+		return (*memberBitmap)(&summary.Dealt)
 	case KindReport:
-		return &summary.Reported
+		return (*memberBitmap)(&summary.Reported)
 	case KindConfirmation:
-		return &summary.Confirmed
+		return (*memberBitmap)(&summary.Confirmed)
 	case KindAbort:
-		return &summary.Aborted
+		return (*memberBitmap)(&summary.Aborted)
 	default:
 		return nil
 	}
@@ -20,16 +34,12 @@ func selectParticipants(summary *wire.StoredSummary, kind Kind) *[]byte {
 
 // addParticipant records a message's author in the summary.
 func (o *outcome) addParticipant(message *Message) {
-	bitmap, index := selectParticipants(o.summary, message.Kind), message.Author-1
-	if bitmap == nil || o.hasParticipant(message.Kind, message.Author) {
-		return
+	if bitmap := selectParticipants(o.summary, message.Kind); bitmap != nil && !bitmap.contains(message.Author) {
+		bitmap.add(message.Author)
+		o.hasNewParticipants = true
 	}
-	*bitmap = append(*bitmap, make([]byte, max(0, index/8+1-len(*bitmap)))...)
-	(*bitmap)[index/8] |= 1 << (index % 8)
-	o.hasNewParticipants = true
 }
 
 func (o *outcome) hasParticipant(kind Kind, member int) bool {
-	bitmap, index := *selectParticipants(o.summary, kind), member-1
-	return index/8 < len(bitmap) && bitmap[index/8]&(1<<(index%8)) != 0
+	return selectParticipants(o.summary, kind).contains(member)
 }

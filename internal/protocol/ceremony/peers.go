@@ -1,67 +1,104 @@
 package ceremony
 
 import (
+	"crypto/sha256"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
 
 const (
-	// livenessTimeout, plus two latencies, is how long a connected member may leave a liveness check unanswered before
-	// it is silent: nobody waits for its item or its proposal then.
-	livenessTimeout = time.Second
-	// livenessCheckInterval limits the checks of an awaited member, which may be busy with its burns.
-	livenessCheckInterval = 3 * time.Second
-	// redialGrace, plus two latencies, is the time in which a running member connects or reconnects.
-	redialGrace = 2 * time.Second
-	// announcementGrace is how long a connected member that has sent no frame yet may still be waiting for its chain
-	// node's announcement.
+	// minHopTime covers a round trip between distant regions: a message, and the skew of its sender's timer.
+	minHopTime = 300 * time.Millisecond
+	// hopTimePerMember covers sending one message to a member, and checking one from it.
+	hopTimePerMember = 250 * time.Microsecond
+	// maxRoundTrip caps the measured round trip.
+	maxRoundTrip = 15 * time.Second
+	// failureTimeout is the time, beyond message delays, in which a running member connects or answers.
+	failureTimeout = 2 * time.Second
+	// announcementGrace is how long a running member may still be waiting for its chain node's announcement.
 	announcementGrace = 10 * time.Second
-	// maxLatencyIncrease limits the effect on the timeouts of one measurement that spanned a partition.
-	maxLatencyIncrease = 5 * time.Second
 
 	never = time.Duration(math.MaxInt64)
 )
+
+// relayWireVersion is the first wire version with RelayRequest.
+const relayWireVersion = 3
 
 // peerTable is the failure detector: it knows which members are connected and answer, and how fast. A wrong suspicion
 // can cost a member its turn or its item's inclusion, but never affects safety.
 type peerTable struct {
 	*committee
-	clock  *clockState
-	outbox *outbox
+	clock        *clockState
+	outbox       *outbox
+	isBacklogged func(member int) bool
 
+	// order is a secret permutation of the members, so that malicious ones cannot tell on which peers this one relies.
+	order []int
 	// states is indexed by share index.
 	states []peerState
 	// meshGrewAt is when this member began to dial, or last connected to a member for the first time. Members that
 	// receive the announcement one after another keep renewing it.
-	meshGrewAt time.Duration
-
-	// quorumReplies holds the members that have answered since quorumCheckAt. It is nil once they are a quorum.
-	quorumReplies map[int]bool
-	quorumCheckAt time.Duration
-	quorumLatency time.Duration
+	meshGrewAt     time.Duration
+	connectedCount int
+	roundTrip      roundTripMeter
 }
 
 type peerState struct {
-	// version is 0 without a connection.
-	version      int
-	wasConnected bool
+	orderIndex int
+	// version is the connection's wire version, or 0 without one. hasSentFrame also refers to that connection.
+	version                    int
+	hasSentFrame, wasConnected bool
 	// disconnectedAt is when a connection closed on which the member was not silent.
 	disconnectedAt time.Duration
-	// announcementDeadline is the end of announcementGrace, or 0 after the member's first frame.
+	// announcementDeadline is the end of announcementGrace, which a member gets once, or 0 after its first frame.
 	announcementDeadline time.Duration
+	hadGrace             bool
 	// hasOpenCheck means that no frame has arrived since the liveness check at checkedAt.
-	hasOpenCheck           bool
-	checkedAt, nextCheckAt time.Duration
+	hasOpenCheck bool
+	checkedAt    time.Duration
 }
 
-func newPeerTable(committee *committee, clock *clockState, outbox *outbox) *peerTable {
-	return &peerTable{committee: committee, clock: clock, outbox: outbox, states: make([]peerState, committee.memberCount+1)}
+func newPeerTable(committee *committee, config Config, clock *clockState, outbox *outbox) *peerTable {
+	t := &peerTable{committee: committee, clock: clock, outbox: outbox, isBacklogged: config.IsBacklogged, states: make([]peerState, committee.memberCount+1)}
+	if t.isBacklogged == nil {
+		t.isBacklogged = func(int) bool { return false }
+	}
+	seed := config.Key.DealingSeed()
+	random := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tuvara/sync-order/v1\x00"), t.id[:], seed[:]))))
+	for orderIndex, memberIndex := range random.Perm(t.memberCount) {
+		t.order = append(t.order, memberIndex+1)
+		t.states[memberIndex+1].orderIndex = orderIndex
+	}
+	return t
 }
 
-// getLatency returns the measured time that a message and its answer take. Every timeout allows for it.
+func (t *peerTable) compareOrder(a, b int) int {
+	return t.states[a].orderIndex - t.states[b].orderIndex
+}
+
+// getLatency returns the measured time that a request and its answer take.
 func (t *peerTable) getLatency() time.Duration {
-	return t.clock.getLocalLatency() + t.quorumLatency
+	return t.clock.getLocalLatency() + t.roundTrip.getEstimate()
+}
+
+// getHopTime returns the time in which a message of each member reaches the others. It is the unit of the agreement's timers.
+func (t *peerTable) getHopTime() time.Duration {
+	return computeNetworkHopTime(t.memberCount, t.roundTrip.getEstimate()) + t.getLocalHopTime()
+}
+
+func computeNetworkHopTime(memberCount int, roundTrip time.Duration) time.Duration {
+	return max(minHopTime, roundTrip) + time.Duration(memberCount)*hopTimePerMember
+}
+
+// getLocalHopTime allows for the sender's commit. A lottery needs each proposal within one hop, so it also allows for a
+// commit in progress.
+func (t *peerTable) getLocalHopTime() time.Duration {
+	if t.describeAgreement().HasLottery {
+		return 2 * t.clock.getLocalLatency()
+	}
+	return t.clock.getLocalLatency()
 }
 
 func (t *peerTable) extendRedialGrace() {
@@ -74,14 +111,28 @@ func (t *peerTable) setConnection(member, version int) {
 		state.disconnectedAt = t.clock.Monotonic
 	}
 	if version != 0 && !state.wasConnected {
-		state.wasConnected, state.announcementDeadline = true, t.clock.Monotonic+announcementGrace
+		state.wasConnected = true
 		t.extendRedialGrace()
 	}
-	state.version, state.hasOpenCheck, state.nextCheckAt = version, false, 0
+	t.connectedCount += min(version, 1) - min(state.version, 1)
+	state.version = version
+	state.hasSentFrame = false
+	state.hasOpenCheck = false
+}
+
+// awaitAnnouncement takes a member that is running, but may not have loaded this ceremony yet.
+func (t *peerTable) awaitAnnouncement(member int) {
+	if state := &t.states[member]; !state.hadGrace {
+		state.hadGrace = true
+		state.announcementDeadline = t.clock.Monotonic + announcementGrace
+	}
 }
 
 func (t *peerTable) recordFrame(member int) {
-	t.states[member].hasOpenCheck, t.states[member].announcementDeadline = false, 0
+	state := &t.states[member]
+	state.hasSentFrame = true
+	state.hasOpenCheck = false
+	state.announcementDeadline = 0
 }
 
 func (t *peerTable) isConnected(member int) bool {
@@ -96,50 +147,92 @@ func (t *peerTable) isResponsive(member int) bool {
 	return member == t.self || (t.isConnected(member) && t.clock.Monotonic < t.computeFailureTime(member))
 }
 
-// computeFailureTime returns when another member counts as failed, unless it connects or answers.
+func (t *peerTable) canRelay(member int) bool {
+	return t.states[member].version >= relayWireVersion && t.states[member].hasSentFrame
+}
+
+// computeFailureTime returns when a member counts as failed, unless it connects or answers.
 func (t *peerTable) computeFailureTime(member int) time.Duration {
 	switch state := &t.states[member]; {
-	case state.version == 0:
-		return max(t.meshGrewAt, state.disconnectedAt) + redialGrace + 2*t.getLatency()
+	case member != t.self && state.version == 0:
+		return max(t.meshGrewAt, state.disconnectedAt) + failureTimeout + 2*t.getLatency()
 	case state.hasOpenCheck:
-		return max(state.checkedAt+livenessTimeout+2*t.getLatency(), state.announcementDeadline)
+		return max(t.computeSuspicionTime(member)+failureTimeout, state.announcementDeadline)
 	default:
 		return never
 	}
 }
 
-// checkMembers sends a liveness check to those connected members for which one is due.
-func (t *peerTable) checkMembers(members []int) {
-	t.sendChecks(slices.DeleteFunc(members, func(member int) bool {
-		state := &t.states[member]
-		return state.version == 0 || state.hasOpenCheck || t.clock.Monotonic < state.nextCheckAt
-	}))
-}
-
-// checkQuorum runs after a round has timed out, so that all other paused or unreachable proposers cost one liveness
-// timeout together instead of a round each.
-func (t *peerTable) checkQuorum() {
-	if t.quorumReplies == nil {
-		t.quorumReplies, t.quorumCheckAt = map[int]bool{t.self: true}, t.clock.Monotonic
+// computeSuspicionTime returns when a member loses its turn as a scheduled proposer, unless it answers.
+func (t *peerTable) computeSuspicionTime(member int) time.Duration {
+	switch state := &t.states[member]; {
+	case member != t.self && state.version == 0:
+		return 0
+	case state.hasOpenCheck:
+		return state.checkedAt + 2*t.getHopTime()
+	default:
+		return never
 	}
-	t.sendChecks(t.selectMembers(func(member int) bool { return t.isConnected(member) && !t.states[member].hasOpenCheck }))
 }
 
-func (t *peerTable) sendChecks(members []int) {
+// checkLiveness sends a liveness check to each selected member that is connected and has answered the last one.
+func (t *peerTable) checkLiveness(isSelected func(member int) bool) {
+	members := t.selectMembers(func(member int) bool {
+		return t.isConnected(member) && !t.states[member].hasOpenCheck && isSelected(member)
+	})
 	for _, member := range members {
-		state := &t.states[member]
-		state.hasOpenCheck, state.checkedAt, state.nextCheckAt = true, t.clock.Monotonic, t.clock.Monotonic+livenessCheckInterval
+		t.states[member].hasOpenCheck = true
+		t.states[member].checkedAt = t.clock.Monotonic
 	}
 	t.outbox.sendLivenessCheck(members, false)
 }
 
-// recordReply also measures how long a quorum takes to answer, so that a committee on overloaded machines does not fail
-// f+1 rounds before its timeouts double. Malicious members can raise that time only to the slowest honest member's.
+// measureRoundTrip runs after a failed round. It checks all members, so all silent proposers are found together.
+func (t *peerTable) measureRoundTrip() {
+	t.roundTrip.startSample(t.clock.Monotonic)
+	t.checkLiveness(func(int) bool { return true })
+}
+
+// recordReply ends a sample when all but f of the connected members have answered, so that f members cannot prolong it.
+// It waits for at least f answers, so with fewer than f honest peers only maxRoundTrip bounds the sample.
 func (t *peerTable) recordReply(member int) {
-	if t.quorumReplies == nil {
+	meter := &t.roundTrip
+	if meter.replies == nil {
 		return
 	}
-	if t.quorumReplies[member] = true; len(t.quorumReplies) >= t.quorum {
-		t.quorumLatency, t.quorumReplies = min(t.clock.Monotonic-t.quorumCheckAt, 2*t.quorumLatency+maxLatencyIncrease), nil
+	meter.replies[member] = true
+	if len(meter.replies) < max(t.faultLimit, t.connectedCount-t.faultLimit) {
+		return
 	}
+	sample := meter.finishSample(t.clock.Monotonic)
+	if sample > meter.getEstimate()+minHopTime {
+		t.measureRoundTrip()
+	}
+}
+
+// roundTripMeter measures how long the members take to answer, so that a committee on overloaded machines or slow links
+// does not fail f+1 rounds before its hop time doubles.
+type roundTripMeter struct {
+	// replies holds the members that have answered since startedAt. It is nil between samples.
+	replies   map[int]bool
+	startedAt time.Duration
+	samples   [2]time.Duration
+}
+
+// getEstimate returns the lower of the last two samples, because one may have spanned a pause or a partition.
+func (m *roundTripMeter) getEstimate() time.Duration {
+	return min(m.samples[0], m.samples[1])
+}
+
+func (m *roundTripMeter) startSample(now time.Duration) {
+	if m.replies == nil {
+		m.replies = map[int]bool{}
+		m.startedAt = now
+	}
+}
+
+func (m *roundTripMeter) finishSample(now time.Duration) time.Duration {
+	m.replies = nil
+	m.samples = [2]time.Duration{m.samples[1], min(now-m.startedAt, maxRoundTrip)}
+	return m.samples[1]
 }

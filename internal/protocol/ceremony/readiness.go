@@ -1,146 +1,95 @@
 package ceremony
 
-import (
-	"math"
-	"slices"
-	"time"
+import "time"
 
-	"github.com/tuvara-chain/tuvara/chain"
-)
+// itemCollector holds each member's first valid item of a stage, and decides when this member is ready: when it stops
+// waiting for more. With q items it could vote, but a healthy member's dealing or complaint must not be left out. So it
+// waits for each member that answers, or may be about to connect. These waits run concurrently, and the window bounds them.
+type itemCollector struct {
+	rules      stageRules
+	window     time.Duration
+	transcript *transcript
+	peers      *peerTable
 
-// quietPeriod, plus one latency, is the time without a new item after which the missing ones are not just in flight.
-const quietPeriod = 250 * time.Millisecond
+	byAuthor []*Message
+	count    int
+	isReady  bool
 
-// silenceGrace is how much longer than for a silent proposer a member waits for a silent member's useful item.
-const silenceGrace = 2 * time.Second
-
-// reportGrace, plus two latencies, is how long after the first q reports those without a known complaint are awaited.
-// The members' burns end at different times, so a longer wait would always be used up. A complaint that comes later still
-// gives evidence, and recovery gives its author the share.
-const reportGrace = 250 * time.Millisecond
-
-// Within earlyReportPeriod of the first q dealings, a member that lags slightly may have verified few of them. Its report
-// is then awaited for earlyReportGrace plus two latencies, or while reports keep arriving.
-const (
-	earlyReportPeriod = 10 * time.Second
-	earlyReportGrace  = time.Second
-)
-
-// settlementPeriodCount is the number of sync periods in which a message reaches nearly all members from one of them.
-const settlementPeriodCount = 8
-
-// readiness decides when a member stops waiting for items. With q of them it could propose, but a healthy member's
-// dealing or accusation should not be left out. So it waits for each such member that is connected and answers, or may
-// be about to connect. The window only bounds that wait.
-type readiness struct {
-	window    time.Duration
+	// quorumAt is the time of the first event with q items, once hasQuorum is set.
 	hasQuorum bool
 	quorumAt  time.Duration
-	isReady   bool
-	// quietAt is quietPeriod after the last item, and livenessCheckAt is when the missing members are checked next.
-	quietAt, livenessCheckAt time.Duration
-	nextCheckAt              time.Duration
+	// quietAt is one hop after the last item. The missing ones are then not just in flight.
+	quietAt time.Duration
+	// livenessCheckAt is when the missing members are checked next.
+	livenessCheckAt time.Duration
+	wakeAt          time.Duration
 }
 
-func (s *readiness) recordItem(peers *peerTable) {
-	s.quietAt = peers.clock.Monotonic + quietPeriod + peers.getLatency()
-	s.livenessCheckAt = s.quietAt
+func newItemCollector(rules stageRules, window time.Duration, transcript *transcript, peers *peerTable) *itemCollector {
+	return &itemCollector{rules: rules, window: window, transcript: transcript, peers: peers, byAuthor: make([]*Message, peers.memberCount+1)}
 }
 
-// updateReadiness takes isWaitingFree, which means that the burns will outlast the agreement, so that even failed
-// members are awaited.
-func (r *broadcastRound) updateReadiness(isWaitingFree bool) {
-	s, now := &r.readiness, r.peers.clock.Monotonic
-	if s.isReady || r.itemCount < r.quorum {
+func (c *itemCollector) offerItem(item *Message) {
+	if c.hasItem(item.Author) || !c.rules.isValidItem(item) {
 		return
 	}
-	if !s.hasQuorum {
-		s.hasQuorum, s.quorumAt = true, now
+	c.byAuthor[item.Author] = item
+	c.count++
+	c.quietAt = c.peers.clock.Monotonic + c.peers.getHopTime()
+	c.livenessCheckAt = c.quietAt
+}
+
+func (c *itemCollector) hasItem(author int) bool {
+	return c.byAuthor[author] != nil
+}
+
+func (c *itemCollector) listItems() []*Message {
+	items := make([]*Message, 0, c.count)
+	for _, item := range c.byAuthor {
+		if item != nil {
+			items = append(items, item)
+		}
 	}
-	if now >= s.livenessCheckAt {
-		s.livenessCheckAt = now + livenessCheckInterval
-		r.peers.checkMembers(slices.DeleteFunc(r.listMissingMembers(), func(member int) bool { return !r.isItemUseful(member) }))
+	return items
+}
+
+func (c *itemCollector) listMissingMembers() []int {
+	return c.peers.selectMembers(func(member int) bool { return !c.hasItem(member) })
+}
+
+// updateReadiness waits for nobody once the agreement isUnderway: f+1 honest members have then waited, and they object
+// to a value without a healthy member's item.
+func (c *itemCollector) updateReadiness(isUnderway bool) {
+	now := c.peers.clock.Monotonic
+	if c.isReady || c.count < c.peers.quorum {
+		return
+	}
+	if !c.hasQuorum {
+		c.hasQuorum = true
+		c.quorumAt = now
 	}
 	waitEnd := time.Duration(0)
-	if isWaitingFree && r.itemCount < r.memberCount {
-		waitEnd = never
+	for member := 1; member <= c.peers.memberCount && waitEnd <= now; member++ {
+		waitEnd = c.computeWaitEnd(member)
 	}
-	for member := 1; member <= r.memberCount && waitEnd <= now; member++ {
-		waitEnd = r.computeWaitEnd(member)
+	waitEnd = min(waitEnd, c.quorumAt+c.window)
+	c.isReady = isUnderway || now >= waitEnd
+	if !c.isReady && now >= c.livenessCheckAt {
+		c.livenessCheckAt = now + failureTimeout/2
+		c.peers.checkLiveness(func(member int) bool { return c.computeWaitEnd(member) == never })
 	}
-	waitEnd = min(waitEnd, s.quorumAt+s.window)
-	s.isReady, s.nextCheckAt = now >= waitEnd, min(waitEnd, s.livenessCheckAt)
+	c.wakeAt = min(waitEnd, c.livenessCheckAt)
 }
 
 // computeWaitEnd returns until when a member's item is awaited if nothing more arrives.
-func (r *broadcastRound) computeWaitEnd(member int) time.Duration {
-	if r.items[member].message != nil || len(r.transcript.violations[member]) > 0 {
+func (c *itemCollector) computeWaitEnd(member int) time.Duration {
+	if c.hasItem(member) || c.transcript.hasViolation(member) {
 		return 0
 	}
-	s, waitEnd := &r.readiness, never
-	if member != r.self {
-		waitEnd = r.peers.computeFailureTime(member)
+	failureAt := c.peers.computeFailureTime(member)
+	if c.peers.isConnected(member) && failureAt > c.quorumAt {
+		// While other items arrive, this member's own backlog may hide the answer.
+		failureAt = max(failureAt, c.quietAt)
 	}
-	if r.peers.isConnected(member) && waitEnd != never {
-		waitEnd = max(waitEnd+silenceGrace, s.quietAt)
-	}
-	if !r.isItemUseful(member) {
-		waitEnd = min(waitEnd, r.computeReportGraceEnd())
-	}
-	return waitEnd
-}
-
-func (r *broadcastRound) computeReportGraceEnd() time.Duration {
-	start := r.readiness.quorumAt + 2*r.peers.getLatency()
-	earlyEnd := min(max(start+earlyReportGrace, r.readiness.quietAt), r.dealings.readiness.quorumAt+earlyReportPeriod)
-	return max(start+reportGrace, earlyEnd)
-}
-
-// isItemUseful reports whether a member's item is known to affect the key: any dealing, and a complainer's report.
-func (r *broadcastRound) isItemUseful(member int) bool {
-	return r.stage == StageDealings || r.items[member].hasComplaint
-}
-
-func (r *broadcastRound) listMissingMembers() []int {
-	return r.selectMembers(func(member int) bool { return r.items[member].message == nil })
-}
-
-// isWasteful reports whether a valid value lacks a protected dealing. Members burn those first, and withhold their
-// prevotes from such a value, so that neither a censoring proposer nor a late second dealing can waste the burns.
-//
-// A dealing is protected if it arrived before this member was ready, so that an honest proposer soon holds it too. It
-// loses that if a second dealing of its dealer turns up before the first has settled, because an honest proposer may
-// then hold either.
-func (r *broadcastRound) isWasteful(hash chain.Hash) bool {
-	return r.lacksProtectedDealing(hash, math.MaxInt)
-}
-
-// lacksProtectedDealing considers only the dealings that have settled by syncPeriod.
-func (r *broadcastRound) lacksProtectedDealing(hash chain.Hash, syncPeriod int) bool {
-	proposed := r.resolveValue(hash)
-	for member, own := range r.items {
-		for len(proposed) > 0 && proposed[0].Author < member {
-			proposed = proposed[1:]
-		}
-		if own.isProtected && own.settledPeriod <= syncPeriod && (len(proposed) == 0 || proposed[0] != own.message) {
-			return true
-		}
-	}
-	return false
-}
-
-// listBurnOrder returns the decided dealings or, until then, each dealer's first, beginning with the protected ones.
-func (r *broadcastRound) listBurnOrder() []*Message {
-	if r.decidedItems != nil {
-		return r.decidedItems
-	}
-	order := make([]*Message, 0, r.itemCount)
-	for _, isProtected := range []bool{true, false} {
-		for _, item := range r.items {
-			if item.message != nil && item.isProtected == isProtected {
-				order = append(order, item.message)
-			}
-		}
-	}
-	return order
+	return c.rules.computeWaitEnd(member, failureAt, c.quorumAt+c.peers.getHopTime())
 }

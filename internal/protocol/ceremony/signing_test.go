@@ -29,7 +29,7 @@ func TestProposerOrderMatchesGoldenVector(t *testing.T) {
 
 func (f *fixture) requireAbort(isExpected bool, situation string) {
 	f.t.Helper()
-	if f.hasSigned(KindAbort) != isExpected {
+	if f.guard.hasSigned(KindAbort) != isExpected {
 		f.t.Fatalf("%s: state is %s, and an abort is signed: %v; expected %v", situation, f.State(), !isExpected, isExpected)
 	}
 }
@@ -39,7 +39,7 @@ func (f *fixture) stepClock(step time.Duration) {
 }
 
 func (f *fixture) setPeerClockOffset(offset time.Duration) {
-	f.memberClocks.getOffset = func(int) (time.Duration, bool) { return offset, true }
+	f.guard.memberClocks.getOffset = func(int) (time.Duration, bool) { return offset, true }
 	f.runUntil(f.clock.Wall.Add(clockReadInterval))
 }
 
@@ -106,10 +106,10 @@ func TestAbortNeedsMedianClock(t *testing.T) {
 
 func TestConfirmationNeedsMedianClock(t *testing.T) {
 	f := newFixture(t)
-	if !f.canSign(KindConfirmation) {
+	if !f.guard.canSign(KindConfirmation) {
 		t.Fatal("the member cannot confirm before the deadline")
 	}
-	if f.setPeerClockOffset(time.Hour); f.canSign(KindConfirmation) {
+	if f.setPeerClockOffset(time.Hour); f.guard.canSign(KindConfirmation) {
 		t.Error("the member can confirm although the other clocks have passed the deadline")
 	}
 }
@@ -145,7 +145,7 @@ func TestAbortOutlastsBackwardClockStep(t *testing.T) {
 	f.restart(testStart)
 	f.finishSync(2)
 	f.finishSync(3)
-	if f.isCatchingUp() || f.canSign(KindConfirmation) {
+	if f.guard.isCatchingUp() || f.guard.canSign(KindConfirmation) {
 		t.Fatal("the member has not caught up, or can confirm after its abort")
 	}
 }
@@ -159,7 +159,7 @@ func TestStandbySignsNothing(t *testing.T) {
 	}
 	f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
 	f.requireAbort(false, "in standby")
-	if f.canSign(KindReveal) {
+	if f.guard.canSign(KindReveal) {
 		t.Error("the member can sign in standby")
 	}
 }
@@ -170,7 +170,7 @@ func TestCatchUpLocksThePrevoteQuorumOfBothStages(t *testing.T) {
 	clear(f.records)
 	f.restart(testStart.Add(time.Second))
 	expected := chain.Hash{1}
-	rounds := []*broadcastRound{f.dealings, f.reports}
+	rounds := []*stageState{f.dealings, f.reports}
 	for _, round := range rounds {
 		for member := 2; member <= 4; member++ {
 			f.deliverMessages(f.signAs(member, Message{Kind: KindRoundChange, Stage: round.stage, Round: 1}))
@@ -179,7 +179,7 @@ func TestCatchUpLocksThePrevoteQuorumOfBothStages(t *testing.T) {
 	}
 	f.runWithAnswers(testStart.Add(3*time.Second), 2, 3)
 	for _, round := range rounds {
-		if lock, isLocked := round.agreement.Lock(); !isLocked || lock.Value != expected {
+		if lock, isLocked := round.agreement.GetLock(); !isLocked || lock.Value != expected {
 			t.Errorf("stage %d has lock %v, expected value %s", round.stage, lock, expected)
 		}
 	}

@@ -44,7 +44,7 @@ func (c *Ceremony) State() State {
 		return StateCertified
 	case c.outcome.failure != nil:
 		return StateFailed
-	case c.isExpiredAt(c.clock.Wall):
+	case c.guard.isExpiredAt(c.clock.Wall):
 		return StateTimedOut
 	default:
 		return StateRunning
@@ -58,21 +58,21 @@ func (c *Ceremony) Phase() Phase {
 		return PhaseDone
 	case c.self == 0:
 		return PhaseObserving
-	case c.isStandby:
+	case c.guard.isStandby:
 		return PhaseStandby
-	case !c.isStarted():
+	case !c.guard.isStarted():
 		return PhaseWaiting
-	case c.isCatchingUp():
+	case c.guard.isCatchingUp():
 		return PhaseCatchingUp
-	case c.dealings.decidedItems == nil && !c.dealings.readiness.isReady:
+	case !c.dealings.isComplete() && !c.dealings.items.isReady:
 		return PhaseDealing
-	case c.dealings.decidedItems == nil:
+	case !c.dealings.isComplete():
 		return PhaseDealingAgreement
 	case !c.verification.isComplete() && c.outcome.keyError == nil:
 		return PhaseVerifying
-	case c.reports.decidedItems == nil && !c.reports.readiness.isReady:
+	case !c.reports.isComplete() && !c.reports.items.isReady:
 		return PhaseReporting
-	case c.reports.decidedItems == nil:
+	case !c.reports.isComplete():
 		return PhaseComplaintAgreement
 	case c.outcome.summary.Share == nil && c.outcome.keyError == nil:
 		return PhaseRecovering
@@ -83,11 +83,11 @@ func (c *Ceremony) Phase() Phase {
 
 // countDealings returns the number of agreed dealings, or before the first decision the number held.
 func (c *Ceremony) countDealings() int {
-	if c.dealings.decidedItems != nil {
-		return len(c.dealings.decidedItems)
+	if c.dealings.isComplete() {
+		return len(c.dealings.decidedEntries)
 	}
 	// Only the summary is available before the first event, and after pruning.
-	return max(c.dealings.itemCount, int(c.outcome.summary.VerifiedCount), len(c.outcome.summary.Qualified)+len(c.outcome.summary.Disqualified))
+	return max(c.dealings.items.count, int(c.outcome.summary.VerifiedCount), len(c.outcome.summary.Qualified)+len(c.outcome.summary.Disqualified))
 }
 
 // RemainingJobCount returns the number of dealings that this member holds and still has to verify.
@@ -107,13 +107,22 @@ func (c *Ceremony) Status() Status {
 		BurnCPU:       time.Duration(c.outcome.summary.BurnCpuNanoseconds),
 		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
 		EvidenceCount: len(c.transcript.evidence),
-		DealingRound:  c.dealings.agreement.Round(), ComplaintRound: c.reports.agreement.Round(),
+		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
 		HasUnsignedReveal: c.hasUnsignedReveal,
 		Members:           make([]MemberProgress, c.memberCount),
 	}
 	copy(status.DealingHash[:], c.outcome.summary.DealingHash)
-	if c.outcome.success != nil {
-		status.GroupKey, status.Commitments = c.outcome.success.GroupKey, slices.Clone(c.outcome.success.Commitments)
+	if success := c.outcome.success; success != nil {
+		status.GroupKey = success.GroupKey
+		status.Commitments = slices.Clone(success.Commitments)
+		if c.isVersion2() && len(status.Qualified) == 0 {
+			status.Qualified = listIDs(c, success.Qualified)
+			status.Disqualified = listIDs(c, success.Disqualified)
+			status.Absent = listIDs(c, c.selectMembers(func(member int) bool {
+				_, isQualified := slices.BinarySearch(success.Qualified, member)
+				return !isQualified && !slices.Contains(success.Disqualified, member)
+			}))
+		}
 	}
 	if hasNoKey := status.State == StateFailed || status.State == StateTimedOut; hasNoKey && c.outcome.summary.Dealt != nil && len(status.Qualified) == 0 {
 		status.Absent = listIDs(c, c.selectMembers(func(member int) bool { return !c.outcome.hasParticipant(KindDealing, member) }))
@@ -171,23 +180,21 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	}
 }
 
-func (r *broadcastRound) explainStatus() (string, []int) {
-	if _, isDecided := r.agreement.Decision(); isDecided {
-		return fmt.Sprintf("fetching the agreed %ss", r.itemKind), nil
+func (s *stageState) explainStatus() (string, []int) {
+	itemKind := s.stage.getItemKind()
+	if _, isDecided := s.agreement.GetDecision(); isDecided {
+		return fmt.Sprintf("fetching the agreed %ss", itemKind), nil
 	}
-	if !r.readiness.isReady {
-		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", r.itemKind, r.itemCount,
-			r.memberCount, r.quorum), r.listMissingMembers()
+	if !s.items.isReady {
+		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", itemKind, s.items.count,
+			s.memberCount, s.quorum), s.items.listMissingMembers()
 	}
-	number := r.agreement.Round()
-	lacksMessage := func(kind Kind, member int) bool {
-		return len(r.transcript.bySlot[slot{topic{kind: kind, stage: r.stage, round: number}, member}]) == 0
+	round := s.agreement.GetRound()
+	if proposer := s.agreement.GetProposer(); proposer != 0 && !s.transcript.hasStatement(KindProposal, s.stage, round, proposer) {
+		return fmt.Sprintf("waiting for the proposal of round %d on the %ss", round, itemKind), []int{proposer}
 	}
-	if proposer := r.agreement.Proposer(number); lacksMessage(KindProposal, proposer) {
-		return fmt.Sprintf("waiting for the proposal of round %d on the %ss", number, r.itemKind), []int{proposer}
-	}
-	return fmt.Sprintf("waiting for the votes of round %d on the %ss", number, r.itemKind),
-		r.selectMembers(func(member int) bool { return lacksMessage(KindPrevote, member) })
+	return fmt.Sprintf("waiting for the votes of round %d on the %ss", round, itemKind),
+		s.selectMembers(func(member int) bool { return !s.transcript.hasStatement(KindPrevote, s.stage, round, member) })
 }
 
 func listIDs[Index int | uint32](c *Ceremony, members []Index) []chain.ValidatorID {

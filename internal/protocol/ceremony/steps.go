@@ -10,54 +10,74 @@ import (
 // path. It exceeds clockCheckInterval, so an event falls into it.
 const dealingPreparationTime = 2 * clockCheckInterval
 
+// sign signs, stores and broadcasts a message, unless the guard refuses it or this member already has a message in
+// its slot. It reports whether it did.
+func (c *Ceremony) sign(unsigned Message) bool {
+	unsigned.Author = c.self
+	isReplacement := unsigned.Kind == KindRoundChange
+	if (!isReplacement && len(c.transcript.bySlot[unsigned.getSlot()]) > 0) || !c.guard.canSign(unsigned.Kind) {
+		return false
+	}
+	message := unsigned
+	message.Sign(c.id, c.config.Key)
+	c.outbox.storeMessage(messagePrefix, &message)
+	c.outbox.output.MustSync = true
+	if !c.isStoredValue(&message) {
+		c.outbox.signedMessages = append(c.outbox.signedMessages, &message)
+	}
+	c.insert(&message)
+	c.sync.ResetBackoff()
+	return true
+}
+
 func (c *Ceremony) deal() {
 	summary := c.outcome.summary
 	if summary.DealingHash != nil {
 		return
 	}
-	isStartNear := c.isStarted() || c.announcement.CeremonyStart.Sub(c.clock.Wall) <= dealingPreparationTime
-	if !c.hasSigned(KindDealing) && isStartNear && !c.isExpired() && c.preparedDealing == nil {
+	isStartNear := c.guard.isStarted() || c.announcement.CeremonyStart.Sub(c.clock.Wall) <= dealingPreparationTime
+	if !c.guard.hasSigned(KindDealing) && isStartNear && !c.guard.isExpired() && c.preparedDealing == nil {
 		c.preparedDealing = c.session.Deal(c.self, c.config.Key.DealingSeed())
 	}
 	if c.preparedDealing != nil {
 		c.sign(Message{Kind: KindDealing, Body: c.preparedDealing})
 	}
 	if own := c.transcript.listByAuthor(KindDealing, c.self); len(own) > 0 {
-		summary.DealingHash, c.outcome.isDirty = own[0].Hash[:], true
+		summary.DealingHash = own[0].Hash[:]
+		c.outcome.isDirty = true
 	}
 }
 
-func (c *Ceremony) advanceBroadcast(round *broadcastRound) {
-	if round.decidedItems != nil {
-		return
-	}
-	round.updateReadiness(round == c.dealings && c.canBurn() && c.verification.hasLongBacklog(c.dealings))
-	if c.canSign(KindPrevote) {
-		syncPeriod := c.sync.GetPeriodCount()
-		for message, ok := round.selectStatement(syncPeriod); ok && c.sign(message); {
-			message, ok = round.selectStatement(syncPeriod)
+func (c *Ceremony) advanceStage(stage *stageState) {
+	if !stage.isComplete() {
+		stage.items.updateReadiness(stage.agreement.IsUnderway())
+		if c.guard.canSign(KindPrevote) {
+			stage.signStatements(c.sign)
+			stage.forwarder.forwardJustification(stage, &c.outbox)
 		}
-		round.forwardLock(&c.outbox)
+		stage.updateDecision()
+		if stage == c.dealings && stage.isComplete() {
+			c.outbox.output.CancelledJobs = c.verification.setAgreedDealings(stage.decidedEntries)
+			c.reports.collectHeldItems()
+		}
 	}
-	if round.updateDecision() && round == c.dealings {
-		c.outbox.output.CancelledJobs = c.verification.setAgreedDealings(round.decidedItems)
-		c.reports.collectReports()
-	}
+	stage.forwarder.forwardDecision(stage, &c.outbox)
 }
 
+// canBurn holds until the deadline has passed on both the own and the corrected clock, since either may be wrong.
 func (c *Ceremony) canBurn() bool {
-	isUseless := c.outcome.success == nil && (c.outcome.failure != nil || c.isExpired())
-	return c.isStarted() && !c.isStandby && c.outcome.keyError == nil && !isUseless
+	isExpired := c.guard.isExpired() && c.guard.isExpiredAt(c.clock.Wall)
+	isUseless := c.outcome.success == nil && (c.outcome.failure != nil || isExpired)
+	return c.guard.isStarted() && !c.guard.isStandby && c.outcome.keyError == nil && !isUseless
 }
 
 func (c *Ceremony) scheduleJobs() {
-	if c.canBurn() {
-		c.outbox.output.Jobs = c.verification.startJobs(c.dealings)
-	}
+	c.verification.isEnabled = c.canBurn()
+	c.outbox.output.Jobs = c.verification.startJobs()
 }
 
 func (c *Ceremony) complain() {
-	if !c.canSign(KindComplaint) {
+	if !c.guard.canSign(KindComplaint) {
 		return
 	}
 	for _, result := range c.verification.unsignedComplaints {
@@ -72,11 +92,11 @@ func (c *Ceremony) complain() {
 
 // report accuses only the dealers that cheated this member, so even an empty disk reproduces the same report.
 func (c *Ceremony) report() {
-	if _, isDecided := c.reports.agreement.Decision(); isDecided || !c.verification.isComplete() || c.hasSigned(KindReport) {
+	if _, isDecided := c.reports.agreement.GetDecision(); isDecided || !c.verification.isComplete() || c.guard.hasSigned(KindReport) {
 		return
 	}
 	var body []byte
-	for _, dealing := range c.dealings.decidedItems {
+	for _, dealing := range c.dealings.decidedEntries {
 		if len(c.verification.results[dealing.Hash].Complaint) > 0 {
 			body = binary.BigEndian.AppendUint16(body, uint16(dealing.Author))
 		}
@@ -111,15 +131,15 @@ func (c *Ceremony) deriveShare() {
 
 func (c *Ceremony) confirmOrAbort() {
 	summary := c.outcome.summary
-	isConfirmationDue := summary.Share != nil && !c.hasSigned(KindConfirmation) && c.canSign(KindConfirmation)
-	if isConfirmationDue || c.abortCheck.isSyncing {
+	isConfirmationDue := summary.Share != nil && !c.guard.hasSigned(KindConfirmation) && c.guard.canSign(KindConfirmation)
+	if isConfirmationDue || c.guard.abortCheck.isSyncing {
 		// Neither message can be taken back, so it must not rest on outdated clocks.
-		c.memberClocks.readClocks(&c.clock, c.peers.listConnected())
+		c.guard.readMemberClocks()
 	}
 	if isConfirmationDue {
 		c.sign(Message{Kind: KindConfirmation, Subject: chain.Hash(summary.ResultDigest)})
 	}
-	c.updateAbortCheck()
+	c.guard.updateAbortCheck()
 	c.sign(Message{Kind: KindAbort})
 }
 

@@ -1,9 +1,6 @@
 package ceremony
 
 import (
-	"crypto/sha256"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -18,7 +15,7 @@ type messageGroup struct {
 }
 
 // syncGroups is part of the wire format. A message depends only on earlier groups and its own: a vote on round changes,
-// a muted member's proposal on votes and its item on a proposal, a complaint on its dealing, and a reveal on a complaint.
+// a blocked member's proposal on votes and its item on a proposal, a complaint on its dealing, and a reveal on a complaint.
 var syncGroups = [...]messageGroup{
 	{KindConfirmation, 0}, {KindAbort, 0},
 	{KindRoundChange, StageDealings}, {KindPrevote, StageDealings}, {KindPrecommit, StageDealings}, {KindProposal, StageDealings},
@@ -43,16 +40,8 @@ var (
 )
 
 func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
-	order := make([]int, c.memberCount)
-	for index := range order {
-		order[index] = index + 1
-	}
-	// The order is secret, so that malicious members cannot tell which member will relay a message to which.
-	seed := c.config.Key.DealingSeed()
-	random := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tuvara/sync-order/v1\x00"), c.id[:], seed[:]))))
-	random.Shuffle(len(order), func(a, b int) { order[a], order[b] = order[b], order[a] })
 	return transcriptsync.New(transcriptsync.Config{
-		PeerOrder:  order,
+		PeerOrder:  c.peers.order,
 		GroupCount: len(syncGroups),
 		ListHashes: func(group int) []chain.Hash { return c.admission.listAdvertised(syncGroups[group]) },
 		IsMissing:  c.admission.isMissing,
@@ -66,13 +55,13 @@ func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 
 func (c *Ceremony) selectSyncRate() transcriptsync.Rate {
 	isFinished := c.Certificate() != nil && !c.NeedsShare() && !c.hasUnsignedReveal
-	isBurning := c.dealings.decidedItems != nil && len(c.verification.inFlight) > 0 && !c.isCatchingUp()
+	isBurning := c.dealings.isComplete() && len(c.verification.inFlight) > 0 && !c.guard.isCatchingUp()
 	switch {
-	case c.isStandby || (isFinished && c.isRetired):
+	case c.guard.isStandby || (isFinished && c.isRetired):
 		return noSync
-	case isFinished || isBurning || !c.isStarted():
+	case isFinished || isBurning || !c.guard.isStarted():
 		return backgroundSync
-	case c.isExpired():
+	case c.guard.isExpired():
 		return lateSync
 	default:
 		return urgentSync
@@ -80,14 +69,16 @@ func (c *Ceremony) selectSyncRate() transcriptsync.Rate {
 }
 
 func (c *Ceremony) advanceSync() {
-	if c.isStandby {
+	if c.guard.isStandby {
 		return
 	}
 	rate := c.selectSyncRate()
 	c.sync.Advance(rate)
-	for _, round := range []*broadcastRound{c.dealings, c.reports} {
-		if member, hashes := round.selectRepair(c.sync.GetPeriodCount()); member != 0 && rate != noSync {
-			c.sync.FetchFrom(member, hashes)
-		}
+	if rate != noSync && !c.guard.isCatchingUp() {
+		c.dealings.fetcher.sendRequests(c.dealings, c.sync)
+		c.reports.fetcher.sendRequests(c.reports, c.sync)
+	}
+	if c.Certificate() == nil {
+		c.relays.sendRequests()
 	}
 }

@@ -2,6 +2,7 @@ package ceremony
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"maps"
 	"slices"
 
@@ -41,36 +42,44 @@ func (m *Message) getSlot() slot {
 // transcript indexes the authenticated messages that this member holds. Only a round change ever leaves it, when its
 // author asks for a higher round.
 type transcript struct {
-	byHash  map[chain.Hash]*Message
+	*committee
+	// byKey holds each message under the key by which members fetch it; see getKey.
+	byKey   map[chain.Hash]*Message
 	bySlot  map[slot][]*Message
 	byTopic map[topic][]*Message
 	byGroup map[messageGroup][]*Message
 	// proofs maps the hash of a faulty dealing to one valid complaint against it.
-	proofs   map[chain.Hash]*Message
-	evidence []evidence
+	proofs map[chain.Hash]*Message
+	// proofsByKey holds the same complaints under computeProofKey, and provers their authors.
+	proofsByKey map[chain.Hash]*Message
+	provers     map[int]bool
+	evidence    []evidence
 	// violations holds each member's conflicting signatures and false complaints.
-	violations map[int][]evidence
-	mutedCount int
+	violations   map[int][]evidence
+	blockedCount int
 }
 
-func newTranscript() *transcript {
+func newTranscript(committee *committee) *transcript {
 	return &transcript{
-		byHash:     map[chain.Hash]*Message{},
-		bySlot:     map[slot][]*Message{},
-		byTopic:    map[topic][]*Message{},
-		byGroup:    map[messageGroup][]*Message{},
-		proofs:     map[chain.Hash]*Message{},
-		violations: map[int][]evidence{},
+		committee:   committee,
+		proofsByKey: map[chain.Hash]*Message{},
+		provers:     map[int]bool{},
+		byKey:       map[chain.Hash]*Message{},
+		bySlot:      map[slot][]*Message{},
+		byTopic:     map[topic][]*Message{},
+		byGroup:     map[messageGroup][]*Message{},
+		proofs:      map[chain.Hash]*Message{},
+		violations:  map[int][]evidence{},
 	}
 }
 
 func (t *transcript) add(message *Message) {
 	key := message.getSlot()
-	t.byHash[message.Hash] = message
+	t.byKey[t.getKey(message)] = message
 	t.byGroup[message.getGroup()] = append(t.byGroup[message.getGroup()], message)
 	if message.Kind == KindRoundChange {
 		for _, replaced := range t.bySlot[key] {
-			delete(t.byHash, replaced.Hash)
+			delete(t.byKey, replaced.Hash)
 			t.byGroup[message.getGroup()] = slices.DeleteFunc(t.byGroup[message.getGroup()], func(other *Message) bool { return other == replaced })
 		}
 		t.bySlot[key] = []*Message{message}
@@ -79,6 +88,36 @@ func (t *transcript) add(message *Message) {
 	t.collectEvidence(message)
 	t.bySlot[key] = append(t.bySlot[key], message)
 	t.byTopic[message.getTopic()] = append(t.byTopic[message.getTopic()], message)
+}
+
+// getKey returns a message's hash, except for a proposal of a leaderless round. That only stores a value, so one
+// proposal per value is enough, whoever signed it.
+func (t *transcript) getKey(message *Message) chain.Hash {
+	if t.isStoredValue(message) {
+		return computeValueKey(message.Stage, message.Subject)
+	}
+	return message.Hash
+}
+
+func computeValueKey(stage Stage, value chain.Hash) chain.Hash {
+	return sha256.Sum256(slices.Concat([]byte("tuvara/value-key/v1\x00"), []byte{byte(stage)}, value[:]))
+}
+
+// computeProofKey returns the key that fetches any valid complaint against a dealing.
+func computeProofKey(dealing chain.Hash) chain.Hash {
+	return sha256.Sum256(slices.Concat([]byte("tuvara/proof-key/v1\x00"), dealing[:]))
+}
+
+// findByKey returns the message that answers a fetch, or nil.
+func (t *transcript) findByKey(key chain.Hash) *Message {
+	if message := t.byKey[key]; message != nil {
+		return message
+	}
+	return t.proofsByKey[key]
+}
+
+func (t *transcript) hasStatement(kind Kind, stage Stage, round uint32, author int) bool {
+	return len(t.bySlot[slot{topic{kind: kind, stage: stage, round: round}, author}]) > 0
 }
 
 // listByAuthor returns a member's dealings, reports, confirmations or aborts.
@@ -92,18 +131,22 @@ func (t *transcript) hasMessage(kind Kind, author int) bool {
 
 // find returns the message with a hash if it has the expected kind, else nil.
 func (t *transcript) find(kind Kind, hash chain.Hash) *Message {
-	if message := t.byHash[hash]; message != nil && message.Kind == kind {
+	if message := t.byKey[hash]; message != nil && message.Kind == kind {
 		return message
 	}
 	return nil
 }
 
 func (t *transcript) listAll() []*Message {
-	return slices.SortedFunc(maps.Values(t.byHash), compareMessages)
+	return slices.SortedFunc(maps.Values(t.byKey), compareMessages)
 }
 
 // compareMessages is a total order in which a message follows the messages that it depends on.
 func compareMessages(a, b *Message) int {
 	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Stage, b.Stage), cmp.Compare(a.Round, b.Round),
 		cmp.Compare(a.Author, b.Author), transcriptsync.CompareHashes(a.Hash, b.Hash))
+}
+
+func compareAuthor(message *Message, author int) int {
+	return message.Author - author
 }

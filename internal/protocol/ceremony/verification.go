@@ -45,6 +45,15 @@ type verification struct {
 
 	results  map[chain.Hash]VerifyResult
 	inFlight []*Message
+	// isEnabled is false while this member must not burn.
+	isEnabled bool
+	// queue holds the dealings without a job. Those after sealedCount arrived since the last result, and ascend by dealer.
+	// So a late dealing cannot overtake the others, and its dealer's second one has time to turn up.
+	queue       []*Message
+	sealedCount int
+	// contested holds the dealings that left the queue because their dealer has signed another. They are burned last.
+	contested   []*Message
+	dealerCount int
 	// startedDealers holds the dealers with a result or a job.
 	startedDealers map[int]bool
 	// agreed is nil before the first decision. agreedResultCount of its dealings have a result.
@@ -61,12 +70,43 @@ func newVerification(committee *committee, secret *dkg.EncryptionSecret, jobLimi
 	}
 }
 
+// offerDealing takes a dealer's dealings, in the order of their arrival, whenever one is added.
+func (v *verification) offerDealing(dealings []*Message) {
+	first := dealings[0]
+	if len(dealings) == 1 {
+		v.dealerCount++
+	}
+	switch {
+	case v.agreed != nil || v.startedDealers[first.Author]:
+	case len(dealings) == 1:
+		index, _ := slices.BinarySearchFunc(v.queue[v.sealedCount:], first.Author, compareAuthor)
+		v.queue = slices.Insert(v.queue, v.sealedCount+index, first)
+	case len(dealings) == 2:
+		v.contested = append(v.contested, v.removeQueued(slices.Index(v.queue, first)))
+	}
+}
+
+func (v *verification) removeQueued(index int) *Message {
+	dealing := v.queue[index]
+	v.queue = slices.Delete(v.queue, index, index+1)
+	if index < v.sealedCount {
+		v.sealedCount--
+	}
+	return dealing
+}
+
 // setAgreedDealings takes the first decision, and returns the hashes of the running jobs that it has made useless.
 func (v *verification) setAgreedDealings(dealings []*Message) (cancelled []chain.Hash) {
 	v.agreed = dealings
+	v.queue = nil
+	v.sealedCount = 0
+	v.contested = nil
 	for _, dealing := range dealings {
 		if v.hasResult(dealing) {
 			v.agreedResultCount++
+		}
+		if !v.isStarted(dealing) {
+			v.queue = append(v.queue, dealing)
 		}
 	}
 	v.inFlight = slices.DeleteFunc(v.inFlight, func(dealing *Message) bool {
@@ -79,42 +119,35 @@ func (v *verification) setAgreedDealings(dealings []*Message) (cancelled []chain
 	return cancelled
 }
 
-func (v *verification) countUnstartedJobs(dealings *broadcastRound) int {
-	if v.agreed != nil {
-		return len(v.agreed) - v.agreedResultCount - len(v.inFlight)
-	}
-	return dealings.itemCount - len(v.startedDealers)
+func (v *verification) countUnfinishedJobs() int {
+	return len(v.inFlight) + len(v.queue) + len(v.contested)
 }
 
 // hasLongBacklog reports whether more than half of the dealings wait for a busy worker. The burns of the second half
-// overlap with the agreement.
-func (v *verification) hasLongBacklog(dealings *broadcastRound) bool {
-	freeWorkerCount := v.jobLimit - len(v.inFlight)
-	return v.countUnstartedJobs(dealings)-freeWorkerCount > dealings.itemCount/2
+// outlast the agreement, so waiting costs no time until then.
+func (v *verification) hasLongBacklog() bool {
+	return v.isEnabled && v.countUnfinishedJobs()-v.jobLimit > v.dealerCount/2
 }
 
 // startJobs offers one job per worker, and all jobs once fewer than two per worker are left. The caller then divides them
 // among the workers, so that none is idle before the end.
-func (v *verification) startJobs(dealings *broadcastRound) (jobs []VerifyJob) {
-	limit, unstartedCount := v.jobLimit, v.countUnstartedJobs(dealings)
-	if len(v.inFlight)+unstartedCount < 2*v.jobLimit {
-		limit = 2*v.jobLimit - 1
+func (v *verification) startJobs() (jobs []VerifyJob) {
+	limit := v.countUnfinishedJobs()
+	if limit >= 2*v.jobLimit {
+		limit = v.jobLimit
 	}
-	if len(v.inFlight) >= limit || unstartedCount <= 0 {
-		return nil
-	}
-	for _, dealing := range dealings.listBurnOrder() {
-		if (v.agreed == nil && v.startedDealers[dealing.Author]) || v.hasResult(dealing) || slices.Contains(v.inFlight, dealing) {
-			continue
+	for v.isEnabled && len(v.inFlight) < limit {
+		if len(v.queue) == 0 {
+			v.queue = append(v.queue, v.contested[0])
+			v.contested = v.contested[1:]
 		}
-		v.inFlight, v.startedDealers[dealing.Author] = append(v.inFlight, dealing), true
+		dealing := v.removeQueued(0)
+		v.inFlight = append(v.inFlight, dealing)
+		v.startedDealers[dealing.Author] = true
 		jobs = append(jobs, VerifyJob{
 			Dealer: dealing.Author, DealingHash: dealing.Hash,
 			dealing: dealing.Body, session: v.session, recipient: v.self, secret: v.secret,
 		})
-		if len(v.inFlight) == limit {
-			break
-		}
 	}
 	return jobs
 }
@@ -130,6 +163,7 @@ func (v *verification) finishJob(result VerifyResult) bool {
 		v.agreedResultCount++
 	}
 	v.addResult(result)
+	v.sealedCount = len(v.queue)
 	return true
 }
 
@@ -144,6 +178,10 @@ func (v *verification) addResult(result VerifyResult) {
 func (v *verification) hasResult(dealing *Message) bool {
 	_, ok := v.results[dealing.Hash]
 	return ok
+}
+
+func (v *verification) isStarted(dealing *Message) bool {
+	return v.hasResult(dealing) || slices.Contains(v.inFlight, dealing)
 }
 
 // countResults counts all results until the first decision, and those of the agreed dealings after it.

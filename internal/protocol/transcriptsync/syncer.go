@@ -90,7 +90,6 @@ type peer struct {
 	pass       *pass
 	request    *request
 	// required holds hashes to fetch from this peer even if another one was asked for them.
-	// A pass with that member follows.
 	required []chain.Hash
 	// totalFetchTime is how long fetches from this peer have held their claims. Peers with less are asked first.
 	totalFetchTime time.Duration
@@ -138,11 +137,10 @@ func (s *Syncer) QueuePass(member int) {
 }
 
 // FetchFrom requests messages from a connected member that is known to hold them, whoever else was asked for them.
-// A pass with that member follows.
 func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
 	if p := &s.peers[member]; p.isConnected {
 		p.required = hashes
-		s.startPass(p)
+		s.activatePeer(p)
 		s.sendRequests()
 	}
 }
@@ -266,6 +264,10 @@ func (s *Syncer) startPass(p *peer) {
 	if p.pass == nil {
 		p.pass, p.nextPassAt = &pass{}, s.now+minPassInterval
 	}
+	s.activatePeer(p)
+}
+
+func (s *Syncer) activatePeer(p *peer) {
 	if !p.isActive {
 		p.isActive, s.active = true, append(s.active, p)
 	}

@@ -59,7 +59,10 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 		StartedAt:      runner.startedAt,
 		GetClockOffset: func(member int) (time.Duration, bool) { return r.config.GetClockOffset(runner.getMemberID(member)) },
 		IsBacklogged:   runner.isBacklogged,
-		IsArchived:     isArchived,
+		ReportsMissingAnnouncement: func(member int) bool {
+			return r.reportsMissingAnnouncement(runner.getMemberID(member))
+		},
+		IsArchived: isArchived,
 	}, records)
 	if err != nil {
 		return nil, err

@@ -113,6 +113,7 @@ func (r *Runner) Cancel() {
 
 // HandleFrame processes a peer's frame and charges the peer for it. It returns false if the ceremony is not running.
 func (r *Runner) HandleFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) bool {
+	r.runtime.markReading(peer)
 	return r.handleEvent(func(now timing.Instant) ceremony.Output {
 		output, err := r.machine.HandleFrame(now, r.shareIndexes[peer], frame)
 		if err != nil {

@@ -78,6 +78,8 @@ type Runtime struct {
 	jobs              sync.WaitGroup
 	invalidFrameLog   rate.Sometimes
 	invalidFrameCount atomic.Uint64
+	// readingPeers holds the IDs of the peers that have sent a ceremony frame on their current connection.
+	readingPeers sync.Map
 
 	mutex sync.Mutex
 	// runners are started and not stopped.
@@ -112,6 +114,7 @@ func New(config Config) *Runtime {
 func (r *Runtime) HandleConnection(peer chain.ValidatorID, version int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.readingPeers.Delete(peer)
 	if version == 0 {
 		delete(r.versions, peer)
 	} else {

@@ -37,7 +37,11 @@ func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame
 	copy(ceremonyID[:], frame.GetCeremonyId())
 	now := m.readClock()
 	requested := m.window.noteRequest(ceremonyID, peer, now)
-	if requested == nil || m.isArchived(requested) {
+	if requested == nil {
+		m.runtime.HandleUnknownFrame(peer, m.config.GetVersion(peer), frame)
+		return nil
+	}
+	if m.isArchived(requested) {
 		return nil
 	}
 	if runner := requested.slot.getRunner(); runner != nil {

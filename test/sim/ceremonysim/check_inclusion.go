@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -34,7 +35,7 @@ func (p *participant) recordHeldItems(stage ceremony.Stage) {
 		return
 	}
 	inclusion.hasPrevoted[p.member] = true
-	held := map[chain.Hash]bool{}
+	held, isReported := map[chain.Hash]bool{}, map[int]bool{}
 	for _, record := range p.disk.Snapshot() {
 		message := p.decodeRecord(record)
 		if message == nil {
@@ -49,9 +50,17 @@ func (p *participant) recordHeldItems(stage ceremony.Stage) {
 		if stage == ceremony.StageReports && message.Kind == ceremony.KindComplaint && decodeStoredMessage(record).GetVerdict() == validVerdict {
 			held[message.Subject] = true
 		}
+		if message.Kind == ceremony.KindReport && !p.ledger.byzantine[message.Author] {
+			for dealer := range slices.Chunk(message.Body, 2) {
+				isReported[int(binary.BigEndian.Uint16(dealer))] = true
+			}
+		}
 	}
 	for hash := range held {
-		inclusion.holderCounts[hash]++
+		// A value of version 1 lists reports, so it cannot contain a complaint that nobody has reported.
+		if stage == ceremony.StageDealings || p.isVersion2() || isReported[p.ledger.byHash[hash].Author] {
+			inclusion.holderCounts[hash]++
+		}
 	}
 }
 

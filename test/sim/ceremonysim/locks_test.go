@@ -12,10 +12,11 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// runForEachStage passes test the proposer order of a stage.
+// runForEachStage passes test the proposer order of a stage. It uses version 1, whose first rounds follow that order.
 func runForEachStage(t *testing.T, test func(s *simulation, stage ceremony.Stage, proposers []int) error) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
-		s, stage := newStableSimulation(seed, 7, counters), stages[seed%2]
+		spec := committeeSpec{protocolVersion: chain.ProtocolVersion, memberCount: 7, timeout: fullTimeout}
+		s, stage := newTimedSimulation(seed, spec, defaultTiming, counters), stages[seed%2]
 		s.timing.dealingWindow, s.timing.complaintWindow = time.Second, time.Second
 		err := test(s, stage, ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount))
 		return cmp.Or(s.violation, err)
@@ -59,6 +60,8 @@ func TestNextProposerLearnsLockWithoutSync(t *testing.T) {
 		for _, n := range s.nodes {
 			n.makeMalicious(withheldFetchReplies)
 		}
+		// The author of the late item is ready at once, and must not time out before the others are.
+		s.timing.dealingWindow = 500 * time.Millisecond
 		s.getNode(proposers[3]).delayItem(stage)
 		var values []chain.Hash
 		hasRoundEnded := false

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// deliverDealingToOneMember makes the last f proposers malicious. Only one honest member ever receives the first one's
-// dealing, and they turn each request of that member into a round change.
+// deliverDealingToOneMember makes the last f proposers malicious. Only one honest member receives the first one's
+// dealing before the others prevote, and they turn each request of that member into a round change.
 func (s *simulation) deliverDealingToOneMember() (attacks []attack) {
 	lastProposers := s.listLastProposers(s.faultLimit + 1)
 	objector, malicious := lastProposers[0], lastProposers[1:]
@@ -22,20 +21,23 @@ func (s *simulation) deliverDealingToOneMember() (attacks []attack) {
 			attacks = append(attacks, a)
 		}})
 	}
+	hasOtherVoter := false
+	s.sendHooks = append(s.sendHooks, func(author *node, message *ceremony.Message) {
+		hasOtherVoter = hasOtherVoter || (message.Kind == ceremony.KindPrevote && author.isHonest() && author != objector)
+	})
 	s.isDropUnnoticed = true
 	s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
-		return message.Kind == ceremony.KindDealing && message.Author == malicious[0].member && recipient != objector.member
+		return !hasOtherVoter && message.Kind == ceremony.KindDealing && message.Author == malicious[0].member && recipient != objector.member
 	})
 	return attacks
 }
 
-func TestMemberThatIsReadyEarlyKeepsFullTimeout(t *testing.T) {
-	const roundTimeout, maxRound = 2 * time.Second, 4
+func TestMemberThatIsReadyEarlyUsesUpNoRound(t *testing.T) {
 	s := newRegionalSimulation(0)
 	s.deliverDealingToOneMember()
-	s.RunFor(ceremonyStart.Sub(s.Now()) + maxRound*roundTimeout)
-	if round := s.ledger.highestRound; round == 0 || round > maxRound || s.violation != nil {
-		t.Errorf("round is %d and the violation is %v, expected round 1 to %d", round, s.violation, maxRound)
+	s.RunFor(ceremonyStart.Sub(s.Now()) + s.timing.dealingWindow)
+	if round := s.ledger.highestRound; round > 1 || s.violation != nil {
+		t.Errorf("the highest request is for round %d and the violation is %v, expected at most round 1", round, s.violation)
 	}
 }
 

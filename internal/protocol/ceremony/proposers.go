@@ -1,0 +1,62 @@
+package ceremony
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
+)
+
+// meanProposerCount is the expected number of winning tickets in a lottery round. With f faulty members, fewer than one
+// round in 2,000 has no honest winner.
+const meanProposerCount = 12
+
+// ProposerOrder returns the share indexes in the order in which they propose in the scheduled rounds of a stage.
+func ProposerOrder(ceremonyID chain.Hash, stage Stage, memberCount int) []int {
+	order := make([]int, memberCount)
+	ranks := make([]chain.Hash, memberCount+1)
+	for index := range order {
+		order[index] = index + 1
+		input := slices.Concat([]byte("tuvara/proposer-order/v1\x00"), ceremonyID[:], []byte{byte(stage)})
+		ranks[index+1] = sha256.Sum256(binary.BigEndian.AppendUint32(input, uint32(index+1)))
+	}
+	slices.SortFunc(order, func(a, b int) int { return transcriptsync.CompareHashes(ranks[a], ranks[b]) })
+	return order
+}
+
+// IsWinningTicket reports whether a ticket lets its holder propose in a lottery round.
+func IsWinningTicket(ticket dkg.Ticket, memberCount int) bool {
+	return ticket.ComputeRank()/meanProposerCount <= math.MaxUint64/uint64(memberCount)
+}
+
+// lottery draws this member's tickets.
+type lottery struct {
+	*committee
+	// secret is nil if the announcement lists another encryption key, with which no ticket would be valid.
+	secret *dkg.EncryptionSecret
+}
+
+func newLottery(committee *committee, key Key) *lottery {
+	l := &lottery{committee: committee}
+	if l.self != 0 && l.announcement.Members[l.self-1] == key.Validator() {
+		l.secret = key.EncryptionSecret()
+	}
+	return l
+}
+
+// drawTicket returns nil unless the round has a lottery and this member's ticket wins.
+func (l *lottery) drawTicket(stage Stage, round uint32) []byte {
+	if l.secret == nil || l.describeAgreement().ClassifyRound(round) != agreement.LotteryRound {
+		return nil
+	}
+	ticket := l.session.DrawTicket(l.self, int(stage), int(round), l.secret)
+	if !IsWinningTicket(ticket, l.memberCount) {
+		return nil
+	}
+	return ticket[:]
+}

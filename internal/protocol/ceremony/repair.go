@@ -1,0 +1,176 @@
+package ceremony
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
+	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
+)
+
+const (
+	// fetchesPerHop is how many members are asked for one message in a hop, since up to a third do not answer.
+	fetchesPerHop = 3
+	// maxFetchesPerValue bounds the duplicates when all replies are slow. The periodic syncs continue after it.
+	maxFetchesPerValue = 12
+	// decisionFanout is the number of peers to which a member forwards a decision. Each of those forwards it in turn.
+	decisionFanout = 12
+)
+
+// valueFetcher requests what this member lacks of a value from the members that proposed or prevoted it, which hold all of
+// it. A periodic sync would find the same messages, but not within a round.
+type valueFetcher struct {
+	sources map[chain.Hash]*valueSources
+	// leaderlessValues holds the values that were prevoted in round 0. Their voters require their entries of every later
+	// proposer.
+	leaderlessValues []chain.Hash
+	// requestCounts holds the requests for each key in the hop that ends at hopEnd.
+	requestCounts map[chain.Hash]int
+	hopEnd        time.Duration
+	wakeAt        time.Duration
+}
+
+type valueSources struct {
+	// holders starts with the askedCount members that were asked.
+	holders    []int
+	askedCount int
+	// isChecked means that nothing more can be requested in this hop.
+	isChecked                 bool
+	hasProposal, isLeaderless bool
+}
+
+// addHolder takes a proposal or a prevote.
+func (f *valueFetcher) addHolder(message *Message, isLeaderless bool) {
+	if f.sources == nil {
+		f.sources = map[chain.Hash]*valueSources{}
+	}
+	sources := f.sources[message.Subject]
+	if sources == nil {
+		sources = &valueSources{}
+		f.sources[message.Subject] = sources
+	}
+	if isLeaderless && !sources.isLeaderless {
+		sources.isLeaderless = true
+		f.leaderlessValues = append(f.leaderlessValues, message.Subject)
+	}
+	if message.Kind == KindProposal && !sources.hasProposal {
+		// The earlier requests were for the value itself, and the next are for its entries.
+		sources.hasProposal = true
+		sources.askedCount = 0
+		sources.isChecked = false
+	}
+	if !slices.Contains(sources.holders, message.Author) {
+		sources.isChecked = sources.isChecked && sources.askedCount < len(sources.holders)
+		sources.holders = append(sources.holders, message.Author)
+	}
+}
+
+// sendRequests waits while items are arriving from their authors.
+func (f *valueFetcher) sendRequests(s *stageState, syncer *transcriptsync.Syncer) {
+	now := s.peers.clock.Monotonic
+	f.wakeAt = 0
+	if s.isComplete() || len(f.sources) == 0 {
+		return
+	}
+	if !s.items.isReady && now < s.items.quietAt {
+		f.wakeAt = s.items.quietAt
+		return
+	}
+	if now >= f.hopEnd {
+		f.hopEnd = now + s.peers.getHopTime()
+		f.requestCounts = map[chain.Hash]int{}
+		for _, sources := range f.sources {
+			sources.isChecked = false
+		}
+	}
+	for _, value := range s.agreement.ListCandidateValues() {
+		f.requestValue(value, s, syncer)
+	}
+	for _, value := range f.leaderlessValues {
+		f.requestValue(value, s, syncer)
+	}
+	if s.agreement.IsBlocked(now) {
+		// Only the proposer is sure to hold the proofs of the value, and the prevote quorum that justifies it.
+		syncer.QueuePass(s.agreement.GetProposer())
+	}
+}
+
+func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *transcriptsync.Syncer) {
+	sources := f.sources[value]
+	if sources == nil || sources.askedCount >= min(len(sources.holders), maxFetchesPerValue) || s.values.isValid(value) {
+		return
+	}
+	f.wakeAt = f.hopEnd
+	if sources.isChecked {
+		return
+	}
+	sources.isChecked = true
+	keys := s.values.listMissingKeys(value)
+	isDue := func(key chain.Hash) bool { return f.requestCounts[key] < fetchesPerHop }
+	for sources.askedCount < maxFetchesPerValue && slices.ContainsFunc(keys, isDue) {
+		holder := sources.takeHolder(s.peers)
+		if holder == 0 {
+			return
+		}
+		for _, key := range keys {
+			f.requestCounts[key]++
+		}
+		if sources.hasProposal || sources.isLeaderless {
+			syncer.FetchFrom(holder, slices.Clone(keys))
+		} else {
+			// Only the values of a leaderless round have keys.
+			syncer.QueuePass(holder)
+		}
+	}
+}
+
+// takeHolder returns the responsive holder that comes first in the secret peer order and was not asked yet, or 0.
+func (v *valueSources) takeHolder(peers *peerTable) int {
+	remaining := v.holders[v.askedCount:]
+	slices.SortFunc(remaining, peers.compareOrder)
+	index := slices.IndexFunc(remaining, func(member int) bool { return member != peers.self && peers.isResponsive(member) })
+	if index < 0 {
+		return 0
+	}
+	remaining[0], remaining[index] = remaining[index], remaining[0]
+	v.askedCount++
+	return remaining[0]
+}
+
+// quorumForwarder passes on the quorums that this member has acted on. Malicious members can complete a quorum at one
+// member alone, and the others would lose rounds until a sync found it.
+type quorumForwarder struct {
+	forwardedJustification agreement.Ballot
+	// isInformed marks the members that were sent the decision, by their index in the secret peer order.
+	isInformed [decisionFanout]bool
+}
+
+// forwardJustification sends a prevote quorum of an earlier round, once, to the members that have not precommitted it. The
+// next proposer then proposes a value that this member can vote for, and the voters accept this member's proposal.
+func (f *quorumForwarder) forwardJustification(s *stageState, outbox *outbox) {
+	ballot, isNeeded := s.agreement.GetJustification()
+	if !isNeeded || ballot == f.forwardedJustification {
+		return
+	}
+	f.forwardedJustification = ballot
+	recipients := s.selectMembers(func(member int) bool {
+		return s.peers.isConnected(member) && !s.transcript.hasStatement(KindPrecommit, s.stage, ballot.Round, member)
+	})
+	outbox.sendMessages(recipients, s.transcript.byTopic[topic{KindPrevote, s.stage, ballot.Round, ballot.Value}])
+}
+
+// forwardDecision sends the precommit quorum, once, to some members that ask for a later round, in which this one would
+// not vote.
+func (f *quorumForwarder) forwardDecision(s *stageState, outbox *outbox) {
+	ballot, isDecided := s.agreement.GetDecision()
+	if !isDecided {
+		return
+	}
+	for index, member := range s.peers.order[:min(decisionFanout, s.memberCount)] {
+		if !f.isInformed[index] && s.agreement.GetRequestedRound(member) > ballot.Round && s.peers.isConnected(member) {
+			f.isInformed[index] = true
+			outbox.sendMessages([]int{member}, s.transcript.byTopic[topic{KindPrecommit, s.stage, ballot.Round, ballot.Value}])
+		}
+	}
+}

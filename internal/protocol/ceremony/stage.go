@@ -1,0 +1,200 @@
+package ceremony
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
+
+// stageState emulates one use of a broadcast channel: it collects one signed item from at least q members, then agrees on
+// a value. Its stageRules say what the items and the entries of a value are.
+type stageState struct {
+	*committee
+	stage      Stage
+	rules      stageRules
+	transcript *transcript
+	peers      *peerTable
+
+	items     *itemCollector
+	values    *valueTable
+	agreement *agreement.Agreement
+	lottery   *lottery
+	fetcher   valueFetcher
+	forwarder quorumForwarder
+
+	// requiredEntries is what this member held at the first prevote of this process, and nil before it.
+	requiredEntries []*Message
+	// decidedEntries is nil until the agreement has decided and this member holds every entry of the decision.
+	decidedEntries []*Message
+	decision       chain.Hash
+}
+
+func newStageState(stage Stage, rules stageRules, window time.Duration, transcript *transcript, peers *peerTable, lottery *lottery) *stageState {
+	config := peers.describeAgreement()
+	config.Proposers = ProposerOrder(peers.id, stage, peers.memberCount)
+	return &stageState{
+		committee: peers.committee, stage: stage, rules: rules, transcript: transcript, peers: peers, lottery: lottery,
+		items:     newItemCollector(rules, window, transcript, peers),
+		values:    newValueTable(stage, rules, transcript),
+		agreement: agreement.New(config),
+	}
+}
+
+// observeMessage takes every message after it has entered the transcript.
+func (s *stageState) observeMessage(message *Message) {
+	if message.Kind == s.stage.getItemKind() {
+		s.items.offerItem(message)
+	}
+	statement, isStatement := message.toStatement()
+	if !isStatement || message.Stage != s.stage {
+		return
+	}
+	switch message.Kind {
+	case KindProposal:
+		body, ticket := s.splitProposal(message)
+		if ticket != nil {
+			statement.Rank = ticket.ComputeRank()
+		}
+		s.values.addValue(message.Subject, body)
+		s.fetcher.addHolder(message, s.isLeaderless(message))
+	case KindPrevote:
+		s.fetcher.addHolder(message, s.isLeaderless(message))
+	}
+	s.agreement.Observe(statement)
+}
+
+// collectHeldItems runs after an event that can make held items valid.
+func (s *stageState) collectHeldItems() {
+	for _, item := range s.transcript.byGroup[messageGroup{kind: s.stage.getItemKind()}] {
+		s.items.offerItem(item)
+	}
+}
+
+// signStatements passes each message that the agreement needs now to sign, until that refuses one.
+func (s *stageState) signStatements(sign func(Message) bool) {
+	conditions := agreement.Conditions{
+		Now:          s.peers.clock.Monotonic,
+		IsReady:      s.items.isReady,
+		HopTime:      s.peers.getHopTime(),
+		LocalHopTime: s.peers.getLocalHopTime(),
+		BuildValue:   s.buildValue,
+		IsValid:      s.values.isValid,
+		ObjectsTo:    s.objectsTo,
+		IsSuspected:  s.isSuspected,
+		WinsLottery:  func(round uint32) bool { return s.lottery.drawTicket(s.stage, round) != nil },
+	}
+	for {
+		statement, isDue := s.agreement.Next(conditions)
+		if !isDue {
+			return
+		}
+		message := s.buildMessage(kindsByStep[statement.Step], statement.Ballot)
+		if message.Kind == KindPrevote && s.requiredEntries == nil {
+			s.requiredEntries = s.listHeldEntries()
+		}
+		if message.Kind == KindPrevote && s.isLeaderless(&message) && s.transcript.byKey[computeValueKey(s.stage, message.Subject)] == nil {
+			// The value reaches the disk with the vote, so that every voter can serve it.
+			sign(s.buildMessage(KindProposal, statement.Ballot))
+		}
+		if !sign(message) {
+			return
+		}
+		if message.Kind == KindRoundChange {
+			s.peers.measureRoundTrip()
+		}
+	}
+}
+
+func (s *stageState) buildMessage(kind Kind, ballot agreement.Ballot) Message {
+	message := Message{Kind: kind, Stage: s.stage, Round: ballot.Round, Subject: ballot.Value}
+	if kind == KindProposal {
+		message.Body = slices.Concat(s.values.getBody(ballot.Value), s.lottery.drawTicket(s.stage, ballot.Round))
+	}
+	return message
+}
+
+func (s *stageState) buildValue() chain.Hash {
+	return s.values.addEntries(s.rules.selectValue(s.listHeldEntries(), s.agreement.GetRound()))
+}
+
+func (s *stageState) listHeldEntries() []*Message {
+	return s.rules.listEntries(s.items)
+}
+
+// objectsTo reports whether a value omits what this member held at its first prevote. Any quorum contains one of f+1
+// honest members, so what that many held is in the decision. Later arrivals are not required, or faulty members could
+// fail every round with a new one.
+func (s *stageState) objectsTo(value chain.Hash) bool {
+	required := s.requiredEntries
+	if required == nil {
+		required = s.listHeldEntries()
+	}
+	entries := s.values.resolve(value)
+	var omitted []*Message
+	remaining := entries
+	for _, entry := range required {
+		for len(remaining) > 0 && remaining[0].Author < entry.Author {
+			remaining = remaining[1:]
+		}
+		if len(remaining) == 0 || remaining[0] != entry {
+			omitted = append(omitted, entry)
+		}
+	}
+	return len(omitted) > 0 && !s.rules.permitsOmission(omitted, entries, s.agreement.GetRound())
+}
+
+func (s *stageState) isSuspected(member int) bool {
+	return !s.items.hasItem(member) || s.transcript.hasViolation(member) || s.peers.clock.Monotonic >= s.peers.computeSuspicionTime(member)
+}
+
+// updateDecision sets decidedEntries as soon as it can.
+func (s *stageState) updateDecision() {
+	if ballot, isDecided := s.agreement.GetDecision(); isDecided {
+		s.decision = ballot.Value
+		s.decidedEntries = s.values.resolve(ballot.Value)
+	}
+}
+
+func (s *stageState) isComplete() bool {
+	return s.decidedEntries != nil
+}
+
+func (s *stageState) findDecidedEntry(author int) *Message {
+	index, isFound := slices.BinarySearchFunc(s.decidedEntries, author, compareAuthor)
+	if !isFound {
+		return nil
+	}
+	return s.decidedEntries[index]
+}
+
+func (s *stageState) isDecidedEntry(message *Message) bool {
+	return s.findDecidedEntry(message.Author) == message
+}
+
+// isCandidateEntry reports whether a hash belongs to a value that is decided or may be voted for. A value that also
+// names another item of author is invalid, so one proposal admits at most one item of a blocked member. author is 0 if
+// it is unknown.
+func (s *stageState) isCandidateEntry(hash chain.Hash, author int) bool {
+	return slices.ContainsFunc(s.agreement.ListCandidateValues(), func(value chain.Hash) bool {
+		isSecondItem := func(item *Message) bool { return item.Hash != hash && s.values.containsEntry(value, item.Hash) }
+		return s.values.containsEntry(value, hash) && !slices.ContainsFunc(s.transcript.listByAuthor(s.stage.getItemKind(), author), isSecondItem)
+	})
+}
+
+func (s *stageState) addDeadlines(wake *timing.WakeTime) {
+	if s.isComplete() {
+		return
+	}
+	wake.Add(s.fetcher.wakeAt)
+	if !s.items.isReady {
+		wake.Add(s.items.wakeAt)
+		return
+	}
+	s.agreement.AddDeadlines(wake)
+	if proposer := s.agreement.GetProposer(); proposer != 0 {
+		wake.Add(s.peers.computeSuspicionTime(proposer))
+	}
+}

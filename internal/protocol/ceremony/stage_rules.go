@@ -1,0 +1,184 @@
+package ceremony
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+const (
+	// roundsPerWastedBurn is the number of failed rounds after which a member tolerates one more wasted burn per worker.
+	roundsPerWastedBurn = 8
+	// firstOmittingRound is the first round whose proposers omit the dealers with several dealings.
+	firstOmittingRound = 2
+)
+
+// stageRules is what differs between the stages. An item is what each member contributes, and a value is a list of
+// entries by ascending author. Validity may change from false to true as messages arrive, but never back.
+type stageRules interface {
+	isValidItem(item *Message) bool
+	// computeWaitEnd returns until when a missing item is awaited. failureAt is when its author counts as failed, and
+	// lateAt is one hop after the q-th item.
+	computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration
+
+	getEntryKind() Kind
+	// listEntries returns the entries that this member holds, never nil. selectValue picks its own value from them.
+	listEntries(items *itemCollector) []*Message
+	selectValue(entries []*Message, round uint32) []*Message
+	isValidEntry(entry *Message) bool
+	// listEntryProofs returns the keys of the messages that can be fetched to make an entry valid.
+	listEntryProofs(entry chain.Hash) []chain.Hash
+	// permitsOmission reports whether a value is acceptable although it lacks some entries of this member's own.
+	permitsOmission(omitted, entries []*Message, round uint32) bool
+}
+
+// dealingRules describe the first stage. Its items and entries are dealings, whatever their content.
+type dealingRules struct {
+	transcript   *transcript
+	verification *verification
+}
+
+func (dealingRules) isValidItem(*Message) bool                   { return true }
+func (dealingRules) getEntryKind() Kind                          { return KindDealing }
+func (dealingRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
+func (dealingRules) isValidEntry(*Message) bool                  { return true }
+func (dealingRules) listEntryProofs(chain.Hash) []chain.Hash     { return nil }
+
+// computeWaitEnd awaits even a failed dealer while the remaining burns will outlast the agreement.
+func (r dealingRules) computeWaitEnd(_ int, failureAt, _ time.Duration) time.Duration {
+	if r.verification.hasLongBacklog() {
+		return never
+	}
+	return failureAt
+}
+
+// selectValue omits the dealers that have signed several dealings once a proposer has failed with them, unless that wastes
+// burns which delay the key. Members may have burned different ones, so any choice would make some of them burn again.
+func (r dealingRules) selectValue(dealings []*Message, round uint32) []*Message {
+	uncontested := slices.DeleteFunc(slices.Clone(dealings), r.isContested)
+	if round < firstOmittingRound || len(uncontested) < r.transcript.quorum || r.verification.hasLongBacklog() {
+		return dealings
+	}
+	return uncontested
+}
+
+func (r dealingRules) isContested(dealing *Message) bool {
+	return len(r.transcript.listByAuthor(KindDealing, dealing.Author)) > 1
+}
+
+// permitsOmission requires each dealer's only dealing, and limits what the other dealers can cost: the burns that the value
+// wastes while this member has a long backlog, and the burns that it adds after that.
+func (r dealingRules) permitsOmission(omitted, entries []*Message, round uint32) bool {
+	hasLongBacklog := r.verification.hasLongBacklog()
+	burnCount := 0
+	for _, dealing := range omitted {
+		if !r.isContested(dealing) {
+			return false
+		}
+		_, isReplaced := slices.BinarySearchFunc(entries, dealing.Author, compareAuthor)
+		if r.verification.isStarted(dealing) && (isReplaced || hasLongBacklog) {
+			burnCount++
+		}
+	}
+	return burnCount <= (1+int(round)/roundsPerWastedBurn)*r.verification.jobLimit
+}
+
+// reportItems describe the items of the second stage in both protocol versions.
+type reportItems struct {
+	transcript *transcript
+	dealings   *stageState
+}
+
+func selectReportRules(dealings *stageState) stageRules {
+	items := reportItems{dealings.transcript, dealings}
+	if dealings.isVersion2() {
+		return complaintRules{items}
+	}
+	return reportRules{items}
+}
+
+func (reportItems) selectValue(entries []*Message, _ uint32) []*Message { return entries }
+
+// isValidItem requires the first decision as the subject, and a proof against each accused dealer's agreed dealing.
+func (r reportItems) isValidItem(report *Message) bool {
+	return r.dealings.isComplete() && report.Subject == r.dealings.decision &&
+		!slices.ContainsFunc(decodeAccusations(report.Body), func(dealer int) bool {
+			dealing := r.dealings.findDecidedEntry(dealer)
+			return dealing == nil || r.transcript.proofs[dealing.Hash] == nil
+		})
+}
+
+// computeWaitEnd ends the wait one hop after the q-th report. The members' burns end at different times, so a longer wait
+// would always be used up. But after a short burn, a member that lags slightly may have verified nothing yet, so it has
+// at least failureTimeout after the q-th dealing. A complaint that comes later still gives evidence and a recovery.
+func (r reportItems) computeWaitEnd(_ int, failureAt, lateAt time.Duration) time.Duration {
+	return min(failureAt, max(lateAt, r.dealings.items.quorumAt+failureTimeout))
+}
+
+// complaintRules describe the second stage of version 2. Its entries are the agreed dealings that are proven faulty, so
+// members with the same complaints have the same value, whichever reports they hold.
+//
+// A ready member holds q valid reports, and requires every dealing that they accuse. So of every dealing that a decision
+// leaves qualified, q members have reported a valid share, which is what a recovery needs.
+type complaintRules struct{ reportItems }
+
+func (complaintRules) getEntryKind() Kind                             { return KindDealing }
+func (complaintRules) permitsOmission(_, _ []*Message, _ uint32) bool { return false }
+
+func (r complaintRules) listEntries(*itemCollector) []*Message {
+	faulty := []*Message{}
+	for _, dealing := range r.dealings.decidedEntries {
+		if r.transcript.proofs[dealing.Hash] != nil {
+			faulty = append(faulty, dealing)
+		}
+	}
+	return faulty
+}
+
+func (r complaintRules) isValidEntry(dealing *Message) bool {
+	return r.dealings.isDecidedEntry(dealing) && r.transcript.proofs[dealing.Hash] != nil
+}
+
+func (complaintRules) listEntryProofs(dealing chain.Hash) []chain.Hash {
+	return []chain.Hash{computeProofKey(dealing)}
+}
+
+// reportRules describe the second stage of version 1. Its entries are reports, so only a reported complaint counts.
+type reportRules struct{ reportItems }
+
+func (reportRules) getEntryKind() Kind                          { return KindReport }
+func (reportRules) listEntries(items *itemCollector) []*Message { return items.listItems() }
+func (r reportRules) isValidEntry(report *Message) bool         { return r.isValidItem(report) }
+func (reportRules) listEntryProofs(chain.Hash) []chain.Hash     { return nil }
+
+func (r reportRules) computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration {
+	if r.transcript.provers[author] {
+		return failureAt
+	}
+	return r.reportItems.computeWaitEnd(author, failureAt, lateAt)
+}
+
+// permitsOmission requires each accusation, in any report. A proposer may refuse the report of an author with violations.
+func (r reportRules) permitsOmission(omitted, reports []*Message, _ uint32) bool {
+	isAccused := collectAccusedDealers(reports)
+	return !slices.ContainsFunc(omitted, func(report *Message) bool {
+		return !r.transcript.hasViolation(report.Author) &&
+			slices.ContainsFunc(decodeAccusations(report.Body), func(dealer int) bool { return !isAccused[dealer] })
+	})
+}
+
+// collectAccusedDealers returns the dealers that a value of the second stage disqualifies, in either version.
+func collectAccusedDealers(entries []*Message) map[int]bool {
+	isAccused := map[int]bool{}
+	for _, entry := range entries {
+		if entry.Kind == KindDealing {
+			isAccused[entry.Author] = true
+			continue
+		}
+		for _, dealer := range decodeAccusations(entry.Body) {
+			isAccused[dealer] = true
+		}
+	}
+	return isAccused
+}
