@@ -18,8 +18,9 @@ type strategy struct {
 // strategyGroups are drawn with equal probability. A group holds the variants of one kind of attack.
 var strategyGroups = [][]strategy{
 	{badShareForOne, badShareForMany}, {badShareForSlow}, listMalformedDealings(), listFalseComplaints(),
-	{torsionCommitments, rogueKey, copiedEphemeralKey}, {twoDealings}, {withheldDealing}, listReplays(),
-	{equivocatingProposer}, {censoringProposer}, {silentProposer, lateProposer}, {doubleVotes},
+	{torsionCommitments, rogueKey, copiedEphemeralKey}, {twoDealings, alternatingDealings}, {withheldDealing}, listReplays(),
+	{equivocatingProposer}, {censoringProposer}, {earlyProposer, wastefulProposer}, {silentProposer, lateProposer},
+	{doubleVotes}, {eagerVotes},
 	{confirmationAndAbort, abortAfterConfirmation, withheldOutcome},
 	{withheldVotes, selectiveDelivery, silence}, {invalidReveals, roundInflation}, {flood, paddedProposal}, {blockedAuthor, distinctViolations},
 	{withheldFetchReplies, falseInventories}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock},

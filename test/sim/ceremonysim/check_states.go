@@ -149,9 +149,7 @@ func (p *participant) checkSuccess(current *ceremonyrunner.Result) {
 		mustSucceed(chain.VerifyCertificate(p.chainID, p.announcement, current.Certificate))
 		p.outcome.polynomial = mustSucceed(dkg.ParsePolynomial(current.Certificate.Commitments))
 		p.outcome.qualified = current.Status.Qualified
-		if p.checksInclusion {
-			p.checkInclusion(current.Status)
-		}
+		p.checkInclusion(current.Status)
 	}
 	if current.Share.PublicShare() != p.outcome.polynomial.PublicShare(p.member) {
 		p.reportViolation("G2 share: the share of member %d does not match the certified polynomial", p.member)

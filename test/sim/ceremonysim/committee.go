@@ -48,6 +48,7 @@ type committee struct {
 	keys []*keyfile.Key
 	// results holds the checks of honest dealings, which are most of the CPU time of a run.
 	results       memo[resultKey, ceremony.VerifyResult]
+	tickets       memo[slot, dkg.Ticket]
 	dealingBodies memo[int, []byte]
 }
 

@@ -29,8 +29,7 @@ type epoch struct {
 	// sendHooks run when a signed message first leaves its author.
 	sendHooks []func(author *node, message *ceremony.Message)
 	// forgeHooks run when an attacker has signed a new message.
-	forgeHooks      []func(message *ceremony.Message)
-	checksInclusion bool
+	forgeHooks []func(message *ceremony.Message)
 	// dropRules make the network lose every matching message, whoever relays it.
 	dropRules []func(recipient int, message *ceremony.Message) bool
 	// isDropUnnoticed lets a reply complete its fetch although a rule has removed messages from it.

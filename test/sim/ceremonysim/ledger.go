@@ -106,7 +106,7 @@ func (e *epoch) recordMessage(message *ceremony.Message) {
 	message.Hash = e.computeHash(message)
 	e.ledger.bySignature[message.Signature], e.ledger.byHash[message.Hash] = message, message
 	if message.Kind == ceremony.KindProposal {
-		e.ledger.values[message.Subject] = message.Body
+		e.ledger.values[message.Subject] = e.getValue(message)
 	}
 	if message.Kind == ceremony.KindDealing {
 		e.ledger.dealings[message.Author] = append(e.ledger.dealings[message.Author], message)

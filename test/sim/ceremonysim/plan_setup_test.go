@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -32,7 +33,6 @@ type planSetup struct {
 
 func (s *simulation) applyPlan(applied plan) {
 	setup := &planSetup{simulation: s, plan: applied}
-	s.checksInclusion = true
 	setup.selectFaultyMembers()
 	setup.orderHonestMembers()
 	setup.removeHonestLinks()
@@ -54,9 +54,10 @@ func (s *planSetup) selectFaultyMembers() {
 		if !isRelative {
 			count = min(s.faultLimit, mustSucceed(strconv.Atoi(s.plan[name])))
 		}
-		order := ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount)
-		candidates = append(candidates, order[:count]...)
-		excluded = append(excluded, order[count])
+		for turn := range count {
+			candidates = append(candidates, s.findProposer(stage, turn))
+		}
+		excluded = append(excluded, s.findProposer(stage, count))
 	}
 	others := slices.DeleteFunc(s.drawMembers(s.memberCount), func(member int) bool { return slices.Contains(excluded, member) })
 	for _, member := range append(candidates, others...) {
@@ -64,6 +65,20 @@ func (s *planSetup) selectFaultyMembers() {
 			s.faulty = append(s.faulty, member)
 		}
 	}
+}
+
+// findProposer returns the member whose proposal counts in a round. turn counts the rounds with proposals, from 0.
+func (s *planSetup) findProposer(stage ceremony.Stage, turn int) int {
+	order, round := ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount), uint32(turn)
+	if s.isVersion2() {
+		round++
+	}
+	if !s.isLotteryRound(round) {
+		return order[round]
+	}
+	return slices.MinFunc(order, func(a, b int) int {
+		return cmp.Compare(s.drawTicket(a, stage, round).ComputeRank(), s.drawTicket(b, stage, round).ComputeRank())
+	})
 }
 
 func (s *planSetup) orderHonestMembers() {

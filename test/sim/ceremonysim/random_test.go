@@ -64,7 +64,7 @@ func TestRandomScenariosSize4To13(t *testing.T) { runRandomScenarios(t, 60, sele
 func TestSeedReplaysExactly(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 15}, func(seed uint64, _ sim.Counters) error {
 		var traces [2]strings.Builder
-version := 1 + uint32(seed%2)
+		version := 1 + uint32(seed%2)
 		first, firstErr := RunSeed(seed, version, selectSmallSize(seed), sim.Counters{}, &traces[0])
 		second, secondErr := RunSeed(seed, version, selectSmallSize(seed), sim.Counters{}, &traces[1])
 		if first != second || traces[0].String() != traces[1].String() {

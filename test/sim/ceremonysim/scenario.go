@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/test/sim"
@@ -88,7 +87,7 @@ func drawTiming(scheduler *sim.Scheduler, memberCount int) durations {
 func (s *simulation) planVersions() {
 	rate := drawElement(s.Scheduler, 0, 0, 0, 0.2, 0.6, 1)
 	for _, n := range s.nodes {
-		if s.DrawBool(rate) && s.protocolVersion != chain.ProtocolVersion2 {
+		if s.DrawBool(rate) && !s.isVersion2() {
 			n.version = oldestWireVersion
 			s.markReached(pathOldestWireVersion)
 		}

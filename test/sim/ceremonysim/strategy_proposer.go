@@ -1,7 +1,6 @@
 package ceremonysim
 
 import (
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -21,8 +20,11 @@ var equivocatingProposer = strategy{"equivocating_proposer", func(a attack) {
 }}
 
 func (a attack) forgeOtherProposal(proposal *ceremony.Message) *ceremony.Message {
-	items := splitItems(proposal)
-	if len(items) > a.quorum {
+	items := a.splitItems(proposal)
+	if len(items) == 0 {
+		return a.forgeProposal(proposal, [][]byte{a.drawBytes(hashSize)})
+	}
+	if len(items) > a.quorum || a.hasFaultyDealingEntries(proposal.Stage) {
 		return a.forgeProposal(proposal, items[1:])
 	}
 	slices.Reverse(items)
@@ -39,6 +41,9 @@ var earlyProposer = strategy{"early_proposer", func(a attack) {
 	})
 	for _, stage := range stages {
 		round := slices.Index(ceremony.ProposerOrder(a.ceremonyID, stage, a.memberCount), a.member)
+		if a.isVersion2() {
+			round = 0
+		}
 		hashes, count := make([][]byte, a.memberCount+1), 0
 		a.observeKind(getItemKind(stage), func(item *ceremony.Message) {
 			if hashes[item.Author] != nil {
@@ -46,7 +51,7 @@ var earlyProposer = strategy{"early_proposer", func(a attack) {
 			}
 			hashes[item.Author] = item.Hash[:]
 			count++
-			if count == a.quorum {
+			if count == a.quorum && !a.hasFaultyDealingEntries(stage) {
 				proposal := a.forgeProposal(&ceremony.Message{Kind: ceremony.KindProposal, Stage: stage, Round: uint32(round)}, hashes)
 				a.After(a.timing.maxDelay, func() { a.publishMessages(proposal, a.forgeVote(ceremony.KindPrevote, proposal)) })
 			}
@@ -61,7 +66,7 @@ var wastefulProposer = strategy{"wasteful_proposer", func(a attack) {
 		if proposal.Stage != ceremony.StageDealings || a.isForged(proposal) {
 			return proposal
 		}
-		items := splitItems(proposal)
+		items := a.splitItems(proposal)
 		items = items[len(items)-a.quorum:]
 		var replacements []*ceremony.Message
 		for index, hash := range items {
@@ -76,9 +81,17 @@ var wastefulProposer = strategy{"wasteful_proposer", func(a attack) {
 	})
 }}
 
-// censoringProposer proposes exactly q items. It leaves out reports with accusations first, then items of honest members.
+// censoringProposer proposes exactly q items. It leaves out reports with accusations first, then items of honest
+// members. In the second stage of version 2 it disqualifies nobody.
 var censoringProposer = strategy{"censoring_proposer", func(a attack) {
-	a.rewriteValue(func(_ int, items [][]byte) [][]byte {
+	a.rewriteKind(ceremony.KindProposal, func(_ int, proposal *ceremony.Message) *ceremony.Message {
+		if a.isForged(proposal) {
+			return proposal
+		}
+		if a.hasFaultyDealingEntries(proposal.Stage) {
+			return a.forgeProposal(proposal, nil)
+		}
+		items := a.splitItems(proposal)
 		surplusCount := len(items) - a.quorum
 		for _, isCensored := range []func(*ceremony.Message) bool{
 			func(item *ceremony.Message) bool { return item.Kind == ceremony.KindReport && len(item.Body) > 0 },
@@ -92,7 +105,7 @@ var censoringProposer = strategy{"censoring_proposer", func(a attack) {
 				return true
 			})
 		}
-		return items
+		return a.forgeProposal(proposal, items)
 	})
 }}
 
@@ -107,25 +120,4 @@ func (a attack) delayProposals(delay time.Duration) {
 		a.After(delay, func() { a.sendMessages([]int{recipient}, proposal) })
 		return nil
 	})
-}
-
-// rewriteValue replaces the item hashes in the proposals of the member's state machine.
-func (a attack) rewriteValue(rewrite func(recipient int, items [][]byte) [][]byte) {
-	a.rewriteKind(ceremony.KindProposal, func(recipient int, proposal *ceremony.Message) *ceremony.Message {
-		if a.isForged(proposal) {
-			return proposal
-		}
-		return a.forgeProposal(proposal, rewrite(recipient, splitItems(proposal)))
-	})
-}
-
-func splitItems(proposal *ceremony.Message) [][]byte {
-	return slices.Collect(slices.Chunk(proposal.Body, hashSize))
-}
-
-func (a attack) forgeProposal(original *ceremony.Message, items [][]byte) *ceremony.Message {
-	forged := *original
-	forged.Body = slices.Concat(items...)
-	forged.Subject = sha256.Sum256(forged.Body)
-	return a.forgeMessage(forged)
 }

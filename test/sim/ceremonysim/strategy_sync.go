@@ -50,7 +50,7 @@ var withheldProposalItems = strategy{"withheld_proposal_items", func(a attack) {
 	})
 	a.observeKind(ceremony.KindProposal, func(proposal *ceremony.Message) {
 		for recipient := 1; recipient <= a.memberCount; recipient++ {
-			payload := &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Id: requestIDs[recipient], Hashes: proposal.Body}}
+			payload := &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Id: requestIDs[recipient], Hashes: a.getValue(proposal)}}
 			a.process.sendPacket(recipient, a.buildFrame(&wire.CeremonyFrame{Payload: payload}))
 		}
 	})

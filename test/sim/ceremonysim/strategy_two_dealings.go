@@ -22,6 +22,16 @@ var twoDealings = strategy{"two_dealings", func(a attack) {
 	})
 }}
 
+// alternatingDealings sends a second valid dealing to every other member, so that no q members have the same value.
+var alternatingDealings = strategy{"alternating_dealings", func(a attack) {
+	a.rewriteKind(ceremony.KindDealing, func(recipient int, first *ceremony.Message) *ceremony.Message {
+		if recipient%2 == 0 {
+			return a.forgeSecondDealing()
+		}
+		return first
+	})
+}}
+
 // forgeSecondDealing returns the same valid dealing on each call.
 func (a attack) forgeSecondDealing() *ceremony.Message {
 	if a.secondDealing == nil {

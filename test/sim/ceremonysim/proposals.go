@@ -1,0 +1,53 @@
+package ceremonysim
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+)
+
+func (c *committee) isVersion2() bool {
+	return c.announcement.ProtocolVersion == chain.ProtocolVersion2
+}
+
+func (c *committee) isLotteryRound(round uint32) bool {
+	return c.isVersion2() && round >= 1 && int(round) <= c.faultLimit
+}
+
+// hasFaultyDealingEntries reports whether the values of a stage list the dealings to disqualify instead of q items.
+func (c *committee) hasFaultyDealingEntries(stage ceremony.Stage) bool {
+	return c.isVersion2() && stage == ceremony.StageReports
+}
+
+func (c *committee) drawTicket(member int, stage ceremony.Stage, round uint32) dkg.Ticket {
+	return c.tickets.getOrCompute(slot{statement{stage: stage, round: round}, member}, func() dkg.Ticket {
+		return c.session.DrawTicket(member, int(stage), int(round), c.keys[member].EncryptionSecret())
+	})
+}
+
+// getValue returns the body of a proposal without its ticket.
+func (c *committee) getValue(proposal *ceremony.Message) []byte {
+	if c.isLotteryRound(proposal.Round) {
+		return proposal.Body[:len(proposal.Body)-dkg.TicketSize]
+	}
+	return proposal.Body
+}
+
+func (c *committee) splitItems(proposal *ceremony.Message) [][]byte {
+	return slices.Collect(slices.Chunk(c.getValue(proposal), hashSize))
+}
+
+// forgeProposal adds the member's ticket in a lottery round, even if it does not win.
+func (a attack) forgeProposal(original *ceremony.Message, items [][]byte) *ceremony.Message {
+	forged := *original
+	forged.Body = slices.Concat(items...)
+	forged.Subject = sha256.Sum256(forged.Body)
+	if a.isLotteryRound(forged.Round) {
+		ticket := a.drawTicket(a.member, forged.Stage, forged.Round)
+		forged.Body = append(forged.Body, ticket[:]...)
+	}
+	return a.forgeMessage(forged)
+}
