@@ -162,7 +162,7 @@ func TestScheduledRoundTimeoutGrowsWithVotesAndEveryFPlusOneRounds(t *testing.T)
 	for _, test := range []struct {
 		round       uint32
 		hasProposal bool
-		hopCount    time.Duration
+		hopCount    int
 	}{{1, false, 3}, {1, true, 6}, {2, false, 6}, {4, false, 12}} {
 		member := newTestMember(4, 4)
 		member.observeAll(StepRoundChange, Ballot{Round: test.round}, 2, 3, 4)
@@ -170,7 +170,7 @@ func TestScheduledRoundTimeoutGrowsWithVotesAndEveryFPlusOneRounds(t *testing.T)
 			member.observeAll(StepProposal, Ballot{test.round, valueA}, member.GetProposer())
 		}
 		member.signAll()
-		member.expectRoundChangeAt(t, test.hopCount*testHopTime, test.round+1)
+		member.expectRoundChangeAt(t, time.Duration(test.hopCount)*testHopTime, test.round+1)
 	}
 }
 
@@ -250,6 +250,9 @@ func TestOnlyPrevoteQuorumOverridesObjection(t *testing.T) {
 func newLotteryMember(round uint32) *testMember {
 	member := newTestMember(7, 7)
 	member.config.HasLottery = true
+	if round > 0 {
+		member.observeAll(StepPrevote, Ballot{0, ownValue}, 7)
+	}
 	member.observeAll(StepRoundChange, Ballot{Round: round}, member.config.Proposers...)
 	return member
 }
@@ -298,4 +301,10 @@ func TestRoundsAboveFaultLimitAreScheduled(t *testing.T) {
 	if member.GetProposer() != 4 || member.Accepts(newStatement(StepProposal, 1, Ballot{3, valueA})) {
 		t.Errorf("the proposer of round 3 is %d, expected only member 4", member.GetProposer())
 	}
+}
+
+func TestMemberThatIsReadyAfterLeaderlessRoundStillPrevotesInIt(t *testing.T) {
+	member := newLotteryMember(0)
+	member.observeAll(StepRoundChange, Ballot{Round: 1}, member.config.Proposers...)
+	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{0, ownValue}))
 }

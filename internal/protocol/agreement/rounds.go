@@ -91,8 +91,8 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 	a.timer.localHopTime = conditions.LocalHopTime
 }
 
-func (a *Agreement) computeHopEnd(hop time.Duration) time.Duration {
-	return a.timer.startedAt + hop*a.config.scaleHopTime(a.timer.round, a.timer.hopTime)
+func (a *Agreement) computeHopEnd(hop int) time.Duration {
+	return a.timer.startedAt + time.Duration(hop)*a.config.scaleHopTime(a.timer.round, a.timer.hopTime)
 }
 
 // computeProposalTime leaves time to collect locks, if there can be any. A lottery round follows a round in which the

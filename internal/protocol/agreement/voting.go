@@ -35,6 +35,10 @@ func (a *Agreement) Next(conditions Conditions) (Statement, bool) {
 	}
 	a.updateTimer(conditions)
 	round := a.GetRound()
+	if a.config.HasLottery && round > 0 && a.timer.isRunning && len(a.ownSteps) == 0 && a.lock == nil {
+		// The first prevote fixes what this member requires. Without it, a new item in each round would make it object.
+		return a.buildStatement(StepPrevote, Ballot{0, conditions.BuildValue()}), true
+	}
 	if value, ok := a.selectProposal(conditions); ok {
 		return a.buildStatement(StepProposal, Ballot{round, value}), true
 	}

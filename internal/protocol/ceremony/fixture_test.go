@@ -24,9 +24,9 @@ func toInstant(wall time.Time) timing.Instant {
 // fixture is member 1 of a committee whose other members the test plays.
 type fixture struct {
 	*Ceremony
-	t          testing.TB
-	keys       []*keyfile.Key
-	records    map[string]Record
+	t       testing.TB
+	keys    []*keyfile.Key
+	records map[string]Record
 	// inventoryIDs holds the id of the last inventory request to each member.
 	inventoryIDs map[int]uint64
 }

@@ -13,6 +13,8 @@ const (
 	minHopTime = 300 * time.Millisecond
 	// hopTimePerMember covers sending one message to a member, and checking one from it.
 	hopTimePerMember = 250 * time.Microsecond
+	// commitsPerLotteryHop includes a commit in progress, because a lottery needs each proposal within one hop.
+	commitsPerLotteryHop = 2
 	// maxRoundTrip caps the measured round trip.
 	maxRoundTrip = 15 * time.Second
 	// failureTimeout is the time, beyond message delays, in which a running member connects or answers.
@@ -92,11 +94,10 @@ func computeNetworkHopTime(memberCount int, roundTrip time.Duration) time.Durati
 	return max(minHopTime, roundTrip) + time.Duration(memberCount)*hopTimePerMember
 }
 
-// getLocalHopTime allows for the sender's commit. A lottery needs each proposal within one hop, so it also allows for a
-// commit in progress.
+// getLocalHopTime allows for the sender's commit.
 func (t *peerTable) getLocalHopTime() time.Duration {
 	if t.describeAgreement().HasLottery {
-		return 2 * t.clock.getLocalLatency()
+		return commitsPerLotteryHop * t.clock.getLocalLatency()
 	}
 	return t.clock.getLocalLatency()
 }

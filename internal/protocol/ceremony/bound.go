@@ -1,0 +1,30 @@
+package ceremony
+
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
+)
+
+const (
+	// hopsPerRoundChange covers the requests of f+1 members, and those of the members that join them.
+	hopsPerRoundChange = 2
+	// hopsOutsideRounds covers the dealings, complaints, reports, reveals and confirmations, and in each stage the prevotes
+	// that start the timeout of round 0.
+	hopsOutsideRounds = 7
+)
+
+// ComputeDelayBound returns how much later than without them, apart from f burns, f faulty members can make a version 2
+// ceremony succeed if each agreement decides by lastRound. That is always so for 2f+1. For a lastRound up to f, it fails
+// in each stage with a probability of about 3^-lastRound. roundTrip and commitTime bound those of the honest members.
+func ComputeDelayBound(announcement *chain.Announcement, network *chain.Network, roundTrip, commitTime time.Duration, lastRound int) time.Duration {
+	rounds := agreement.Config{FaultLimit: announcement.FaultLimit(), HasLottery: true}
+	hopTime := computeNetworkHopTime(len(announcement.Members), roundTrip) + commitsPerLotteryHop*commitTime
+	bound := network.DealingWindow + network.ComplaintWindow + hopsOutsideRounds*hopTime
+	for round := range uint32(lastRound + 1) {
+		const stageCount, voteCount = 2, 2
+		bound += stageCount * (rounds.ComputeRoundTimeout(round, voteCount, hopTime) + hopsPerRoundChange*hopTime)
+	}
+	return bound
+}
