@@ -34,9 +34,12 @@ export class Network {
     return Object.assign(node, JSON.parse(await Promise.race([started, exited.then(([code]) => assert.fail(`node exited with code ${code}`))])));
   }
 
-  createAnnouncement(epoch, timeoutMs) {
+  createAnnouncement(epoch, timeoutMs, beaconPeriod = "5s") {
     const deadline = new Date(Date.now() + timeoutMs);
-    return { epoch, members: this.validators, ceremony_start: new Date(), ceremony_deadline: deadline, epoch_start: deadline };
+    return {
+      epoch, members: this.validators, ceremony_start: new Date(), ceremony_deadline: deadline, epoch_start: deadline,
+      protocol_version: 2, beacon_period: beaconPeriod,
+    };
   }
 
   announceEpoch({ epoch, ...body }, nodes = this.nodes) {
@@ -47,9 +50,13 @@ export class Network {
     return this.#sendEpochRequest("DELETE", epoch, undefined, nodes);
   }
 
-  async #sendEpochRequest(method, epoch, body, nodes) {
+  releaseRound(epoch, round, nodes = this.nodes) {
+    return this.#sendEpochRequest("PUT", `${epoch}/release`, { round }, nodes);
+  }
+
+  async #sendEpochRequest(method, path, body, nodes) {
     await Promise.all(nodes.map(async (node) => {
-      const response = await fetch(`http://${node.api}/v1/epochs/${epoch}`,
+      const response = await fetch(`http://${node.api}/v1/epochs/${path}`,
         { method, headers: { Authorization: `Bearer ${this.#token}` }, body: JSON.stringify(body) });
       assert.ok(response.ok, await response.text());
     }));

@@ -30,6 +30,11 @@ test("the status page follows a running node", async (t) => {
       await page.setViewportSize({ width, height: 700 });
       await page.emulateMedia({ colorScheme });
       assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+      assert.ok(await page.locator("#history").evaluate((history) => history.scrollWidth <= history.clientWidth), "the list of epochs is cut off");
+      for (const link of await page.locator("#epochs a").all()) {
+        const box = await link.boundingBox();
+        assert.ok(box.width >= 44 && box.height >= 44, `a link has ${box.width} by ${box.height} pixels`);
+      }
       if (!process.env.SCREENSHOT_DIRECTORY) continue;
       await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}-${width}.png`), fullPage: true, caret: "initial" });
     }
@@ -40,7 +45,7 @@ test("the status page follows a running node", async (t) => {
 
   await t.test("shows a node without peers, and the chain ID as text", async () => {
     await page.goto(`http://${(await network.startNextNode()).api}/`);
-    await waitForText("#verdict", "no gossip peer");
+    await waitForText("#verdict.pending", "no gossip peer");
     await waitForText("#identity", chainID);
     await checkLayout("alone");
   });
@@ -48,35 +53,44 @@ test("the status page follows a running node", async (t) => {
   await t.test("projects no finish without a quorum", async () => {
     await network.announceEpoch(network.createAnnouncement(0, 3_600_000));
     await waitForText("#ceremony-next", "cannot finish");
+    assert.equal(await page.locator("#verdict.ok").count(), 0);
     assert.doesNotMatch(await page.locator("#ceremony-facts").innerText(), /Projected/);
     await checkLayout("no-quorum");
     await network.cancelEpoch(0);
   });
 
-  await t.test("shows a failed epoch with its absent members and the next step", async () => {
+  await t.test("shows a failed epoch with its missing members and the next step", async () => {
     const abortCount = memberCount - quorum + 1;
     await startNodesUpTo(abortCount);
     await network.announceEpoch(network.createAnnouncement(1, 5000));
     await waitForText("#conditions .critical", "Epoch 1 failed");
     await waitForText("#ceremony-next", "announces another");
-    assert.deepEqual(await page.locator("#member-lists .absent li").allInnerTexts(), network.validators.slice(abortCount).map(({ id }) => id));
-    assert.equal(await countMembers(".aborted"), abortCount);
+    assert.deepEqual(await page.locator("#member-lists .missing li").allInnerTexts(), network.validators.slice(abortCount).map(({ id }) => id));
+    assert.equal(await countMembers(".dealt"), abortCount);
+    assert.equal(await page.locator("#progress .marker:visible").count(), 3);
     await checkLayout("failed");
     await network.cancelEpoch(1);
     await page.locator("#verdict.ok").waitFor();
     await waitForText("#epochs", "failed cancelled");
+    await page.getByRole("link", { name: "1", exact: true }).click();
+    await waitForText("#ceremony-reason", `cancelled this epoch; this node holds the dealings of ${abortCount} of ${memberCount} members`);
+    await page.getByRole("link", { name: "Follow the current epoch" }).click();
   });
 
   await startNodesUpTo(memberCount - 1);
   const announcement = network.createAnnouncement(2, 15_000 + 600 * memberCount);
-  await t.test("lists the offline member of a running ceremony", async () => {
+  await t.test("lists the members' problems in a running ceremony", async () => {
     await network.announceEpoch(announcement, network.nodes.slice(0, quorum - 1));
     await page.locator("#members .dealt").nth(quorum - 2).waitFor();
-    await waitForText("#member-lists .disconnected", network.validators.at(-1).id);
+    await waitForText("#member-lists .unreachable", network.validators.at(-1).id);
+    await waitForText("#member-lists .announcement_missing", network.validators.at(-2).id);
+    await waitForText("#ceremony-next", "at risk");
     await checkLayout("running");
   });
 
-  await t.test("shows the group key and the latest round without a reload", async () => {
+  await t.test("shows the group key and the latest round without a reload, and keeps a selection", async () => {
+    const { id } = network.validators[1];
+    assert.ok(await page.evaluate((text) => window.find(text), id), "a search does not find a healthy member");
     await network.startNextNode();
     await network.announceEpoch(announcement);
     await waitForText("#ceremony-state", "succeeded");
@@ -84,6 +98,7 @@ test("the status page follows a running node", async (t) => {
     await waitForText("#ceremony-facts", certificate.group_key);
     assert.ok(await countMembers(".confirmed") >= certificate.signatures.length);
     await waitForText("#node-facts", /Latest round\d+, \d+s old/);
+    assert.equal(await page.evaluate(() => getSelection().toString()), id);
     await checkLayout("succeeded");
   });
 
@@ -97,6 +112,20 @@ test("the status page follows a running node", async (t) => {
     await page.getByRole("link", { name: "Follow the current epoch" }).click();
     await waitForText("#ceremony-title", `Epoch ${largestEpoch}`);
     assert.deepEqual(browserErrors, []);
+  });
+
+  await t.test("shows a chain-paced round without an age", async () => {
+    await network.announceEpoch(network.createAnnouncement(3, 300_000, "chain"));
+    await network.releaseRound(3, 2);
+    await waitForText("#node-facts", "Active epoch3Latest round2Mesh");
+  });
+
+  await t.test("lists the missing signers of a stalled beacon beside a later epoch", async () => {
+    await Promise.all(network.nodes.slice(2).map((node) => node.stop()));
+    await network.releaseRound(3, 3, network.nodes.slice(0, 2));
+    await waitForText("#conditions .critical", "The beacon of epoch 3");
+    assert.deepEqual(await page.locator("#signers li").allInnerTexts(), network.validators.slice(2).map(({ id }) => id));
+    await checkLayout("stalled");
   });
 
   await t.test("reports an unknown epoch and a stopped node", async () => {

@@ -12,6 +12,12 @@ const phaseNames = {
   standby: "In standby",
 };
 
+const problemNames = {
+  disqualified: "disqualified", missing: "did not finish", absent: "absent", announcement_missing: "without the announcement",
+  announcement_mismatch: "with another announcement", encryption_key_mismatch: "with a wrong encryption key",
+  cpu_insufficient: "with too little CPU", unreachable: "unreachable", awaited: "connected, and waited for",
+};
+
 const getElement = (id) => document.getElementById(id);
 
 function createElement(tag, className, ...children) {
@@ -21,13 +27,42 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
-// Leaves unchanged content in place, which preserves text selections, focus and tooltips.
-function setChildren(id, ...children) {
-  const element = getElement(id);
-  const updated = element.cloneNode();
-  updated.append(...children);
-  if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
+const createKeyedElement = (key, ...parameters) => Object.assign(createElement(...parameters), { key });
+
+// Updates nodes in place, which preserves text selections and focus. Nodes correspond by their key, else by their index.
+function patchChildren(parent, updated) {
+  const mapChildren = (node) => new Map([...node.childNodes].map((child, index) => [child.key ?? `${index} ${child.nodeName}`, child]));
+  const existing = mapChildren(parent);
+  const expected = mapChildren(updated);
+  for (const [key, child] of existing) {
+    if (!expected.has(key)) child.remove();
+  }
+  let next = parent.firstChild;
+  for (const [key, child] of expected) {
+    const node = existing.get(key) ?? child;
+    if (node === next) next = next.nextSibling;
+    else parent.insertBefore(node, next);
+    if (!node.isEqualNode(child)) patchNode(node, child);
+  }
 }
+
+function patchNode(node, updated) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    node.data = updated.data;
+    return;
+  }
+  for (const name of node.getAttributeNames()) {
+    if (!updated.hasAttribute(name)) node.removeAttribute(name);
+  }
+  for (const { name, value } of updated.attributes) {
+    // The content security policy forbids setting the style attribute.
+    if (name === "style") node.style.cssText = value;
+    else node.setAttribute(name, value);
+  }
+  patchChildren(node, updated);
+}
+
+const setChildren = (id, ...children) => patchChildren(getElement(id), createElement("div", "", ...children));
 
 // Epoch numbers and heights are 64-bit integers, which a JavaScript number would round.
 function preserveLargeInteger(_key, value, context) {
@@ -56,18 +91,20 @@ const computeQuorum = (epoch) => epoch.member_count - Math.floor((epoch.member_c
 const countMembers = (epoch, field) => epoch.members.filter((member) => member[field]).length;
 const isRunning = (epoch) => epoch.state === "running" && !epoch.cancelled;
 const lacksKey = (epoch) => ["failed", "timed_out"].includes(epoch.state);
-const lacksQuorum = (epoch) => isRunning(epoch) && epoch.share_index > 0 && countMembers(epoch, "connected") < computeQuorum(epoch);
-const findLastMessage = (member) => ["confirmed", "aborted", "reported", "dealt"].find((field) => member[field]);
-const isAbsent = (epoch, member) => !findLastMessage(member) && (lacksKey(epoch) || epoch.absent.includes(member.id));
+const isTakingPart = (epoch) => isRunning(epoch) && epoch.share_index > 0 && epoch.phase !== "standby";
+const countHealthyMembers = (epoch) => epoch.member_count - countMembers(epoch, "problem");
+const lacksQuorum = (epoch) => isTakingPart(epoch) && countHealthyMembers(epoch) < computeQuorum(epoch);
+const hasMesh = (epoch, status) => [status.active_epoch, ...status.announced_epochs].includes(epoch.epoch);
+const findStall = (status) => [...status.conditions, ...status.pending_conditions ?? []].find(({ code }) => code === "beacon_stalled");
 
 function renderFacts(id, facts) {
   const entries = Object.entries(facts).filter(([, value]) => value !== undefined);
   setChildren(id, ...entries.map(([name, value]) =>
-    createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))));
+    createKeyedElement(name, "div", "", createElement("dt", "", name), createElement("dd", "", value))));
 }
 
-function renderVerdict(isOK, label, text) {
-  getElement("verdict").className = isOK ? "ok" : "attention";
+function renderVerdict(className, label, text) {
+  getElement("verdict").className = className;
   setChildren("verdict-label", `${label}:`);
   setChildren("verdict-text", text);
   document.title = `${label} · Tuvara`;
@@ -76,21 +113,30 @@ function renderVerdict(isOK, label, text) {
 function createCondition(condition) {
   // An action quotes its commands in backticks.
   const action = condition.action.split("`").map((part, index) => index % 2 ? createElement("code", "", part) : part);
-  return createElement("li", `condition ${condition.severity}`,
+  return createKeyedElement(condition.code, "li", `condition ${condition.severity}`,
     createElement("h2", "", capitalizeText(condition.message)),
     createElement("p", "", ...action),
-    createElement("p", "muted", `${capitalizeText(condition.severity)} since ${formatTime(condition.since)}`));
+    createElement("p", "secondary", `${capitalizeText(condition.severity)} since ${formatTime(condition.since)}`));
+}
+
+function describeRound(round, now) {
+  if (!round) return "none";
+  return round.time ? `${round.round}, ${formatDuration(measureAge(round.time, now))} old` : round.round;
 }
 
 function renderStatus(status) {
-  const { conditions, latest_round: round } = status;
-  const problemCount = `${conditions.length} ${conditions.length === 1 ? "problem" : "problems"}`;
-  renderVerdict(status.on_time, status.on_time ? "OK" : "Attention", conditions.length > 0 ? problemCount : spellOutNames(status.summary));
+  const { conditions } = status;
+  const summary = spellOutNames(status.summary);
+  if (conditions.length > 0) renderVerdict("attention", "Attention", `${conditions.length} ${conditions.length === 1 ? "problem" : "problems"}`);
+  else if (!status.on_time) renderVerdict("attention", "Attention", summary);
+  else if (status.pending_conditions) renderVerdict("pending", "Pending", summary);
+  else renderVerdict("ok", "OK", summary);
   setChildren("conditions", ...conditions.map(createCondition));
-  setChildren("identity", `${status.chain_id} · validator ${status.id} · ${status.addresses.join(", ")} · ${status.version}`);
+  const identity = [status.chain_id, `validator ${status.id}`, status.standby && "in standby", status.addresses.join(", "), status.version];
+  setChildren("identity", identity.filter(Boolean).join(" · "));
   renderFacts("node-facts", {
     "Active epoch": status.active_epoch ?? "none",
-    "Latest round": round ? `${round.round}, ${formatDuration(measureAge(round.time, status.time))} old` : "none",
+    "Latest round": describeRound(status.latest_round, status.time),
     "Mesh peers": `${status.mesh_peer_count} of ${status.expected_mesh_peer_count}`,
     "Gossip links": status.gossip_peer_count,
     "Address records": `${status.record_count} of ${status.validator_count}`,
@@ -107,7 +153,7 @@ function createProgressBar(name, value, total, markerValue, text) {
   marker.style.left = formatPercent(markerValue);
   marker.hidden = !markerValue;
   return createElement("div", "progress",
-    createElement("span", "muted", name), createElement("div", "track", fill, marker), createElement("span", "", text));
+    createElement("span", "secondary", name), createElement("div", "track", fill, marker), createElement("span", "", text));
 }
 
 function createTimeBar(epoch, now) {
@@ -132,31 +178,46 @@ function createMessageBars(epoch) {
   ];
 }
 
-function classifyMember(epoch, member, shareIndex, hasMesh) {
-  const isOwn = shareIndex === epoch.share_index;
-  const labels = [
-    epoch.disqualified.includes(member.id) ? "disqualified" : findLastMessage(member),
-    isAbsent(epoch, member) && "absent",
-    hasMesh && !member.connected && !isOwn && "disconnected",
-    isRunning(epoch) && epoch.waiting_for.includes(member.id) && "awaited",
-    isOwn && "own",
-  ].filter(Boolean);
-  return { id: member.id, shareIndex, labels };
-}
-
-function createMemberCell({ id, shareIndex, labels }) {
-  return Object.assign(createElement("li", ["member", ...labels].join(" "), shareIndex), { title: `${id}\n${labels.join(", ")}` });
-}
-
-// Lists each missing member once, under the first heading that applies.
-function createMemberLists(members) {
-  const headings = { disqualified: "Disqualified", absent: "Absent", disconnected: "Not connected", awaited: "Connected, and waited for" };
-  const findHeadingLabel = (member) => Object.keys(headings).find((label) => member.labels.includes(label));
-  return Object.entries(headings).flatMap(([label, heading]) => {
-    const items = members.filter((member) => findHeadingLabel(member) === label).map((member) =>
-      Object.assign(createElement("li", "", createElement("code", "", member.id)), { value: member.shareIndex }));
-    return items.length === 0 ? [] : [createElement("h3", "", `${heading}: ${items.length}`), createElement("ol", label, ...items)];
+// Returns each member's last message and problems. A non-member knows only what the certificate lists.
+function classifyMembers(epoch, status) {
+  const knowsConnections = epoch.share_index > 0 && !status.standby && hasMesh(epoch, status);
+  return epoch.members.map((member, index) => {
+    const message = ["confirmed", "reported", "dealt"].find((field) => member[field]);
+    const holds = {
+      disqualified: epoch.disqualified?.includes(member.id),
+      missing: epoch.missing?.includes(member.id),
+      absent: !message && epoch.absent?.includes(member.id),
+      unreachable: knowsConnections && !member.connected,
+      awaited: isRunning(epoch) && !member.problem && epoch.waiting_for.includes(member.id),
+    };
+    const problems = Object.keys(problemNames).filter((problem) => holds[problem] || problem === member.problem);
+    return { id: member.id, shareIndex: index + 1, isOwn: index + 1 === epoch.share_index, message, problems };
   });
+}
+
+const describeMember = ({ isOwn, message, problems }) =>
+  [isOwn && "this node", message, ...problems.map((problem) => problemNames[problem])].filter(Boolean).join(", ");
+
+function createMemberCell(member) {
+  const classes = ["member", member.isOwn && "own", member.message, ...member.problems].filter(Boolean);
+  return Object.assign(createElement("li", classes.join(" "), member.shareIndex), { title: `${member.id}\n${describeMember(member)}` });
+}
+
+const createMemberItem = ({ id, shareIndex }, ...details) =>
+  Object.assign(createKeyedElement(id, "li", "", createElement("code", "", id), ...details), { value: shareIndex });
+
+const createMemberList = (name, members) => members.length === 0 ? [] : createKeyedElement(name, "div", name,
+  createElement("h3", "", `${capitalizeText(problemNames[name])}: ${members.length}`),
+  createElement("ol", "ids", ...members.map((member) => createMemberItem(member))));
+
+// Lists each member that has a problem once, under its first one.
+const createProblemLists = (members) =>
+  Object.keys(problemNames).flatMap((name) => createMemberList(name, members.filter(({ problems }) => problems[0] === name)));
+
+function renderStall(epoch, status) {
+  const unreachable = epoch ? classifyMembers(epoch, status).filter(({ problems }) => problems.includes("unreachable")) : [];
+  getElement("signers").hidden = unreachable.length === 0;
+  setChildren("signers", ...[createElement("h2", "", `Signers of the stalled epoch ${epoch?.epoch}`), createMemberList("unreachable", unreachable)].flat());
 }
 
 function createBadges(epoch) {
@@ -166,38 +227,36 @@ function createBadges(epoch) {
 }
 
 function describeProgress(epoch, now) {
-  if (epoch.cancelled) return "The chain has cancelled this epoch";
   const timeUntilStart = measureAge(now, epoch.ceremony_start);
   if (isRunning(epoch) && timeUntilStart > 0) return `The ceremony starts in ${formatDuration(timeUntilStart)}`;
-  if (lacksKey(epoch) && epoch.share_index > 0) {
-    const presentCount = epoch.members.filter(findLastMessage).length;
-    return `The deadline passed without a key. ${presentCount} of ${epoch.member_count} members took part, and ${computeQuorum(epoch)} must confirm`;
-  }
   return capitalizeText([phaseNames[epoch.phase], spellOutNames(epoch.reason)].filter(Boolean).join(": "));
 }
 
-function describeNextStep(epoch, status, hasMesh) {
+function describeNextStep(epoch, status) {
   if (lacksQuorum(epoch)) {
-    return `It cannot finish until ${computeQuorum(epoch)} members are connected; now there are ${countMembers(epoch, "connected")}.`;
+    const quorum = computeQuorum(epoch);
+    const connectedCount = countMembers(epoch, "connected");
+    if (connectedCount < quorum) return `It cannot finish until ${quorum} members are connected; now there are ${connectedCount}.`;
+    return `It is at risk until ${quorum} members are without a problem; now there are ${countHealthyMembers(epoch)}.`;
   }
-  if (!lacksKey(epoch) && !epoch.cancelled) return "";
-  const beacon = status.active_epoch === null ? "There is no beacon" : `The beacon of epoch ${status.active_epoch} continues`;
-  if (!hasMesh) return `${beacon} until another epoch starts with a key.`;
-  return `Next, the chain cancels this epoch and announces another, or the schedule's next epoch follows. ${beacon} until that one starts with a key.`;
+  if (!lacksKey(epoch) || !hasMesh(epoch, status)) return "";
+  const meanwhile = status.active_epoch === null ? "There is no beacon" : `Epoch ${status.active_epoch} stays active`;
+  return `Next, the chain cancels this epoch and announces another, or the schedule's next epoch follows. ${meanwhile} until that one starts with a key.`;
 }
 
 function renderCeremony(epoch, status) {
   const isMember = epoch.share_index > 0;
-  const hasMesh = [status.active_epoch, ...status.announced_epochs].includes(epoch.epoch);
-  const members = epoch.members.map((member, index) => classifyMember(epoch, member, index + 1, hasMesh));
+  const members = classifyMembers(epoch, status);
   setChildren("ceremony-title", `Epoch ${epoch.epoch}`);
   setChildren("ceremony-state", ...createBadges(epoch));
   setChildren("ceremony-reason", describeProgress(epoch, status.time));
-  setChildren("ceremony-next", describeNextStep(epoch, status, hasMesh));
+  setChildren("ceremony-next", describeNextStep(epoch, status));
   setChildren("progress", ...(isRunning(epoch) ? [createTimeBar(epoch, status.time)] : []), ...(isMember ? createMessageBars(epoch) : []));
   getElement("member-view").hidden = !isMember;
   setChildren("members", ...members.map(createMemberCell));
-  setChildren("member-lists", ...createMemberLists(members));
+  setChildren("member-lists", ...createProblemLists(members));
+  setChildren("committee-title", `All members of epoch ${epoch.epoch}`);
+  setChildren("committee-members", ...members.map((member) => createMemberItem(member, createElement("p", "secondary", describeMember(member)))));
   renderFacts("ceremony-facts", {
     "Committee": `${epoch.member_count} members, threshold ${epoch.threshold}`,
     "Start": formatTime(epoch.ceremony_start),
@@ -205,6 +264,7 @@ function renderCeremony(epoch, status) {
     "Deadline": formatTime(epoch.ceremony_deadline),
     "Ceremony ID": epoch.ceremony_id,
     "Group key": epoch.group_key,
+    "Released round": epoch.released_round,
   });
 }
 
@@ -216,10 +276,10 @@ function createEpochRow(epoch, activeEpoch) {
     createElement("span", "", ...createBadges(epoch)),
     epoch.member_count,
     epoch.share_index > 0 ? `member ${epoch.share_index}` : "not a member",
-    formatTime(epoch.epoch_start),
+    epoch.chain_paced ? "at its first released round" : formatTime(epoch.epoch_start),
     epoch.group_key ? `${epoch.group_key.slice(0, 24)}…` : "",
   ];
-  return createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
+  return createKeyedElement(epoch.epoch, "tr", "", ...cells.map((cell) => createElement("td", "", cell)));
 }
 
 async function refreshPage() {
@@ -227,12 +287,15 @@ async function refreshPage() {
   const [status, recent] = await Promise.all([fetchJSON("v1/status"), fetchJSON(`v1/epochs?limit=${recentEpochCount}`)]);
   const pinnedNumber = selection.match(/^#(\d+)$/)?.[1];
   const epochNumber = pinnedNumber ?? status.next_epoch ?? status.active_epoch;
-  const [selected] = epochNumber === null ? [{}] : await Promise.allSettled([fetchJSON(`v1/epochs/${epochNumber}`)]);
+  const fetchEpoch = (number) => number === null ? null : fetchJSON(`v1/epochs/${number}`);
+  const [selected, stalled] = await Promise.allSettled([epochNumber, findStall(status)?.epoch ?? null].map(fetchEpoch));
   if (selection !== location.hash) return;
   renderStatus(status);
+  renderStall(stalled.value, status);
   getElement("pinned").hidden = !pinnedNumber;
   setChildren("pinned-text", `The page stays on epoch ${pinnedNumber}.`);
   getElement("ceremony").hidden = !selected.value;
+  getElement("committee").hidden = !selected.value;
   if (selected.value) renderCeremony(selected.value, status);
   getElement("ceremony-error").hidden = !selected.reason;
   setChildren("ceremony-error", [400, 404].includes(selected.reason?.status)
@@ -244,7 +307,7 @@ async function refreshPage() {
 }
 
 function renderFailure() {
-  renderVerdict(false, "No reply", "the node does not answer, so the values below are out of date. Check that it is running.");
+  renderVerdict("attention", "No reply", "the node does not answer, so the values below are out of date. Check that it is running.");
   getElement("content").className = "stale";
 }
 
