@@ -14,7 +14,7 @@ func convertView(view epochs.View) api.Epoch {
 	epoch := api.Epoch{
 		Epoch: view.Number, CeremonyID: view.CeremonyID, State: api.State(status.State), Phase: api.Phase(status.Phase),
 		Reason: status.Reason, WaitingFor: copyList(status.WaitingFor), ProjectedFinish: view.ProjectedFinish,
-		CeremonyStart: view.CeremonyStart, CeremonyDeadline: view.CeremonyDeadline, EpochStart: view.Start,
+		CeremonyStart: view.CeremonyStart, CeremonyDeadline: view.CeremonyDeadline, EpochStart: view.Start, ChainPaced: view.IsChainPaced(),
 		MemberCount: len(status.Members), Threshold: view.Announcement.Threshold,
 		GroupKey: status.GroupKey, Commitments: copyList(status.Commitments),
 		ShareIndex: status.ShareIndex, PublicShare: status.PublicShare, DealingHash: status.DealingHash,

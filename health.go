@@ -98,8 +98,11 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 	defer timer.Stop()
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for {
+	for isTick := false; ; {
 		facts := n.evaluateHealth().facts
+		if isTick {
+			n.health.members.HandleTick(facts.NeedsMemberChecks())
+		}
 		if !facts.IsStandby && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {
 			probes.Go(func() { _ = n.health.prober.ProbeAddresses(ctx) }) // Fails only when the node stops.
 		}
@@ -107,10 +110,11 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-n.health.epochChanges:
+			isTick = false
 		case <-timer.C:
-			timer.Reset(health.TickInterval)
-			n.health.members.HandleTick(facts.NeedsMemberChecks())
+			isTick = true
 			n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
+			timer.Reset(health.TickInterval)
 		}
 	}
 }
@@ -165,9 +169,7 @@ func (n *Node) evaluateHealth() evaluation {
 	collector.addLoad()
 	collector.addConnectivity()
 	collector.addDisagreements()
-	if beacon, found := n.beacon.GetStatus(); found {
-		facts.Beacon = health.Beacon{IsStalled: beacon.IsStalled(facts.Now.Wall), NewestRound: beacon.NewestRound, DueRound: beacon.DueRound}
-	}
+	facts.Beacons = n.beacon.ListStatuses()
 	n.health.members.PublishReport(collector.views)
 	conditions, pending := n.health.tracker.EvaluateFacts(facts)
 	return evaluation{facts, conditions, pending}
@@ -258,7 +260,9 @@ func (c *factCollector) addConnectivity() {
 	}
 	ownRecord, _ := c.node.gossip.Record(c.node.ID())
 	c.facts.Reachability = c.node.health.prober.UpdateInputs(ownRecord.Addresses, triggers)
-	c.facts.GossipPeerCount, c.facts.ForeignChainPeerCount = len(peers), c.node.transport.CountForeignChainPeers()
+	c.facts.AutoAddress, _ = c.node.gossip.GetAutoStatus()
+	c.facts.GossipPeerCount = len(peers)
+	c.facts.ForeignChainPeerCount = c.node.transport.CountForeignChainPeers()
 	c.facts.ClockSkew = c.node.transport.ClockSkew()
 }
 

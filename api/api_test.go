@@ -91,6 +91,17 @@ func TestAssessProgress(t *testing.T) {
 	}
 }
 
+func TestShareOfChainPacedEpochIsLateFromItsFirstRelease(t *testing.T) {
+	for releasedRound, now := range []time.Time{time.Unix(2, 0), time.Unix(0, 0)} {
+		epoch := api.Epoch{
+			State: api.StateCertified, Phase: api.PhaseVerifying, ShareIndex: 1, EpochStart: time.Unix(1, 0), ChainPaced: true, ReleasedRound: uint64(releasedRound),
+		}
+		if onTime, sentence := epoch.AssessProgress(now); onTime != (releasedRound == 0) {
+			t.Errorf("released round %d: got %t, %q", releasedRound, onTime, sentence)
+		}
+	}
+}
+
 func FuzzHexBytes(f *testing.F) {
 	for _, seed := range []string{"", "00fF", "0", "zz"} {
 		f.Add([]byte(seed))

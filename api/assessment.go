@@ -26,7 +26,8 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	case e.State == StateCertified && e.ShareIndex == 0:
 		return true, fmt.Sprintf("epoch %d has its key; this node is not a member", e.Epoch)
 	case e.State == StateCertified:
-		onTime = now.Before(e.EpochStart) && e.Phase == PhaseVerifying
+		needsShare := e.ReleasedRound > 0 || (!e.ChainPaced && !now.Before(e.EpochStart))
+		onTime = !needsShare && e.Phase == PhaseVerifying
 		sentence = "has its key, but this node has no share yet"
 	case e.State == StateFailed:
 		sentence = "failed"

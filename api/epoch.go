@@ -84,9 +84,11 @@ type Epoch struct {
 	CeremonyStart    time.Time           `json:"ceremony_start"`
 	CeremonyDeadline time.Time           `json:"ceremony_deadline"`
 	EpochStart       time.Time           `json:"epoch_start"`
-	MemberCount      int                 `json:"member_count"`
-	Threshold        int                 `json:"threshold"`
-	GroupKey         chain.Point         `json:"group_key,omitzero"`
+	// ChainPaced means that the first released round starts the epoch, and that EpochStart only orders it.
+	ChainPaced  bool        `json:"chain_paced,omitempty"`
+	MemberCount int         `json:"member_count"`
+	Threshold   int         `json:"threshold"`
+	GroupKey    chain.Point `json:"group_key,omitzero"`
 	// Commitments is the public polynomial; its first coefficient is GroupKey.
 	Commitments []chain.Point `json:"commitments"`
 	// ShareIndex counts from 1. It is 0 on a node that is not a member.
@@ -127,18 +129,20 @@ type Epoch struct {
 
 // EpochSummary is the part of Epoch whose size does not depend on the committee.
 type EpochSummary struct {
-	Epoch            uint64      `json:"epoch"`
-	State            State       `json:"state"`
-	Phase            Phase       `json:"phase"`
-	Reason           string      `json:"reason"`
-	ProjectedFinish  time.Time   `json:"projected_finish,omitzero"`
-	CeremonyStart    time.Time   `json:"ceremony_start"`
-	CeremonyDeadline time.Time   `json:"ceremony_deadline"`
-	EpochStart       time.Time   `json:"epoch_start"`
-	MemberCount      int         `json:"member_count"`
-	ShareIndex       int         `json:"share_index"`
-	GroupKey         chain.Point `json:"group_key,omitzero"`
-	Cancelled        bool        `json:"cancelled"`
+	Epoch            uint64    `json:"epoch"`
+	State            State     `json:"state"`
+	Phase            Phase     `json:"phase"`
+	Reason           string    `json:"reason"`
+	ProjectedFinish  time.Time `json:"projected_finish,omitzero"`
+	CeremonyStart    time.Time `json:"ceremony_start"`
+	CeremonyDeadline time.Time `json:"ceremony_deadline"`
+	EpochStart       time.Time `json:"epoch_start"`
+	// ChainPaced means that the first released round starts the epoch, and that EpochStart only orders it.
+	ChainPaced  bool        `json:"chain_paced,omitempty"`
+	MemberCount int         `json:"member_count"`
+	ShareIndex  int         `json:"share_index"`
+	GroupKey    chain.Point `json:"group_key,omitzero"`
+	Cancelled   bool        `json:"cancelled"`
 }
 
 // Summary returns the fixed-size part of e.
@@ -146,7 +150,7 @@ func (e Epoch) Summary() EpochSummary {
 	return EpochSummary{
 		Epoch: e.Epoch, State: e.State, Phase: e.Phase, Reason: e.Reason, ProjectedFinish: e.ProjectedFinish,
 		CeremonyStart: e.CeremonyStart, CeremonyDeadline: e.CeremonyDeadline, EpochStart: e.EpochStart,
-		MemberCount: e.MemberCount, ShareIndex: e.ShareIndex, GroupKey: e.GroupKey, Cancelled: e.Cancelled,
+		MemberCount: e.MemberCount, ShareIndex: e.ShareIndex, GroupKey: e.GroupKey, Cancelled: e.Cancelled, ChainPaced: e.ChainPaced,
 	}
 }
 

@@ -30,6 +30,7 @@ const (
 	ConditionEpochWithoutKey       ConditionCode = "epoch_without_key"
 	ConditionShareMissing          ConditionCode = "share_missing"
 	ConditionBeaconStalled         ConditionCode = "beacon_stalled"
+	ConditionRoundsMissing         ConditionCode = "rounds_missing"
 )
 
 // Severity grades a health condition.

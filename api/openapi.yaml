@@ -642,6 +642,7 @@ components:
         ceremony_start: {$ref: "#/components/schemas/Time"}
         ceremony_deadline: {$ref: "#/components/schemas/Time"}
         epoch_start: {$ref: "#/components/schemas/Time"}
+        chain_paced: {type: boolean, description: "The first released round starts the epoch, and epoch_start only orders it."}
         member_count: {$ref: "#/components/schemas/Unsigned"}
         share_index: {type: integer, description: "From 1; 0 on a node that is not a member."}
         cancelled: {type: boolean}
@@ -661,6 +662,7 @@ components:
         ceremony_start: {$ref: "#/components/schemas/Time"}
         ceremony_deadline: {$ref: "#/components/schemas/Time"}
         epoch_start: {$ref: "#/components/schemas/Time"}
+        chain_paced: {type: boolean, description: "The first released round starts the epoch, and epoch_start only orders it."}
         member_count: {$ref: "#/components/schemas/Unsigned"}
         share_index: {type: integer, description: "From 1; 0 on a node that is not a member."}
         cancelled: {type: boolean}

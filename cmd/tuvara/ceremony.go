@@ -57,7 +57,8 @@ func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {
 	addRow(epoch.State == api.StateRunning && !epoch.ProjectedFinish.IsZero() && !epoch.LacksQuorum() && !epoch.Cancelled,
 		"Projected finish", formatRelativeTime(epoch.ProjectedFinish, now))
 	addRow(true, "Deadline", formatRelativeTime(epoch.CeremonyDeadline, now))
-	addRow(true, "Epoch start", formatRelativeTime(epoch.EpochStart, now))
+	addRow(!epoch.ChainPaced, "Epoch start", formatRelativeTime(epoch.EpochStart, now))
+	addRow(epoch.ChainPaced, "Epoch start", "at its first released round")
 	addRow(true, "Committee", fmt.Sprintf("%d members, quorum %d, threshold %d", epoch.MemberCount, epoch.Quorum(), epoch.Threshold))
 	addRow(isMember, "Share index", fmt.Sprint(epoch.ShareIndex))
 	addRow(isMember && !epoch.Pruned, "Members", fmt.Sprintf("%d connected, %d dealt, %d reported, %d confirmed, %d aborted",

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
@@ -22,8 +23,9 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	expectCommand(t, 0, "PENDING: this node has no gossip peer", "status")
 	expectCommand(t, 1, "no epoch is announced", "ceremony")
 	expectCommand(t, 1, "--seed", "doctor")
-	nodetest.WaitUntil(t, "the condition's delay has passed", func() bool { return !node.GetStatus().OnTime })
-	expectCommand(t, 0, "ATTENTION: this node has no gossip peer", "status")
+	require.NoError(t, node.PutValidators(chain.Registry{Height: 1, Validators: network.File.Validators[1:]}))
+	expectCommand(t, 0, "ATTENTION: validator "+node.ID().String()+" is not in the registry", "status")
+	require.NoError(t, node.PutValidators(chain.Registry{Height: 2, Validators: network.File.Validators}))
 
 	announcement, missing := network.NewAnnouncement(1, 4, time.Hour), network.File.Validators[3].ID.Short()
 	nodetest.AnnounceEpoch(t, announcement, node, network.StartNode(t, 1), network.StartNode(t, 2))

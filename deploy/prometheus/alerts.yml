@@ -159,6 +159,13 @@ groups:
           summary: A beacon round that is due or released is missing.
           action: Run tuvara status and tuvara peers.
 
+      - alert: TuvaraRoundsMissing
+        expr: tuvara_health_condition{code="rounds_missing"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot obtain rounds of a past epoch.
+          action: Run tuvara status, and contact the operators of that epoch's members.
+
       # These rules need the scrape result or a history.
       - alert: TuvaraNodeDown
         expr: up{job="tuvara"} == 0

@@ -10,7 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
@@ -31,27 +34,37 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		needsNamespaces, stepsClock bool
 		extraNodeCount              int
 	}{
-		"stalled-beacon":    {run: stallBeacon},
-		"failed-epoch":      {run: failEpoch},
-		"no-quorum":         {run: stopMembersBeforeCeremony},
-		"chain-node-down":   {run: withholdAnnouncement},
-		"other-ceremony":    {run: shiftAnnouncement},
-		"chain-id":          {run: func(n *network) { editNetworkFile(n, func(file *chain.Network) { file.ChainID = "other" }) }},
-		"beacon-period":     {run: func(n *network) { editNetworkFile(n, func(file *chain.Network) { file.BeaconPeriod *= 2 }) }},
-		"registry":          {run: registerWrongEntries},
-		"closed-port":       {run: advertiseClosedPort},
-		"deleted-database":  {run: deleteDatabase},
-		"failover":          {run: startSecondInstance},
-		"no-peers":          {run: stopAllPeers},
-		"slow-cpu":          {run: raiseBurn},
-		"late-share":        {run: delayShare},
-		"hung-sync":         {run: delaySyncs, needsNamespaces: true},
-		"small-disk":        {run: shrinkDisk, needsNamespaces: true},
-		"large-packet-loss": {run: announceOverLossyPath, needsNamespaces: true},
-		"stalled-links":     {run: joinOverLossyPath, needsNamespaces: true, extraNodeCount: 20},
-		"firewall":          {run: blockInboundPort, needsNamespaces: true, extraNodeCount: 10},
-		"paused-members":    {run: pauseMembersBeforeCeremony},
-		"clock":             {run: stepClock, stepsClock: true},
+		"stalled-beacon":        {run: stallBeacon},
+		"failed-epoch":          {run: failEpoch},
+		"no-quorum":             {run: stopMembersBeforeCeremony},
+		"chain-node-down":       {run: withholdAnnouncement},
+		"other-ceremony":        {run: shiftAnnouncement},
+		"chain-id":              {run: func(n *network) { editNetworkFile(n, func(file *chain.Network) { file.ChainID = "other" }) }},
+		"beacon-period":         {run: func(n *network) { editNetworkFile(n, func(file *chain.Network) { file.BeaconPeriod *= 2 }) }},
+		"registry":              {run: registerWrongEntries},
+		"closed-port":           {run: advertiseClosedPort},
+		"deleted-database":      {run: deleteDatabase},
+		"failover":              {run: startSecondInstance},
+		"no-peers":              {run: stopAllPeers},
+		"slow-cpu":              {run: raiseBurn},
+		"late-share":            {run: delayShare},
+		"hung-sync":             {run: delaySyncs, needsNamespaces: true},
+		"small-disk":            {run: shrinkDisk, needsNamespaces: true},
+		"large-packet-loss":     {run: announceOverLossyPath, needsNamespaces: true},
+		"stalled-links":         {run: joinOverLossyPath, needsNamespaces: true, extraNodeCount: 20},
+		"firewall":              {run: blockInboundPort, needsNamespaces: true, extraNodeCount: 10},
+		"paused-members":        {run: pauseMembersBeforeCeremony},
+		"member-problems":       {run: announceToFaultyMembers, extraNodeCount: 5},
+		"paused-during-burn":    {run: func(n *network) { silenceMembersDuringBurn(n, n.Launcher.Pause, n.Launcher.Resume) }, extraNodeCount: 5},
+		"cut-off-during-burn":   {run: cutOffMembersDuringBurn, needsNamespaces: true, extraNodeCount: 5},
+		"paused-signers":        {run: pauseSigners},
+		"stopped-after-dealing": {run: stopMembersAfterDealing},
+		"lost-disk":             {run: loseDiskBeforeEpochStart},
+		"catching-up":           {run: restartAmongMembersWithoutAnnouncement},
+		"released-round":        {run: stallReleasedRounds},
+		"past-rounds":           {run: stopOutgoingCommittee, extraNodeCount: 3},
+		"auto-closed-port":      {run: advertiseClosedAutomaticPort, needsNamespaces: true},
+		"clock":                 {run: stepClock, stepsClock: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -95,15 +108,17 @@ func failEpoch(n *network) {
 	announcement := newAnnouncement(1, n.Nodes, 0, 3*time.Second)
 	n.announceEpoch(announcement, running...)
 	n.expectConditions(api.ConditionEpochWithoutKey)
-	for _, node := range running {
-		require.NoError(n.t, n.newClient(node).CancelEpoch(n.t.Context(), 1))
-	}
+	n.cancelEpoch(1, running...)
 	n.startNodes(n.Nodes...)
 }
 
 func stopMembersBeforeCeremony(n *network) {
 	n.announceEpoch(newAnnouncement(1, n.Nodes, 2*time.Hour, time.Hour), n.Nodes...)
 	n.Launcher.Kill(n.Nodes[:2]...)
+	require.Poller{Interval: 250 * time.Millisecond, Timeout: 10 * time.Second}.WaitUntil(n.t, "quorum_unreachable is pending", func() bool {
+		pending := n.getStatus(n.subject).PendingConditions
+		return len(pending) == 1 && pending[0].Code == api.ConditionQuorumUnreachable
+	})
 	n.expectConditions(api.ConditionQuorumUnreachable)
 	n.startNodes(n.Nodes...)
 }
@@ -134,9 +149,7 @@ func shiftAnnouncement(n *network) {
 	n.announceEpoch(newAnnouncement(1, n.Nodes, time.Hour+time.Second, time.Hour), n.subject)
 	n.expectConditions(api.ConditionAnnouncementMismatch)
 	n.expectNoConditionLogged(n.others)
-	n.Launcher.Kill(n.subject)
-	require.NoError(n.t, os.RemoveAll(n.Launcher.DataPath(n.subject)))
-	n.startNodes(n.subject)
+	n.restartWithEmptyDisk(n.subject)
 	n.announceEpoch(announcement, n.subject)
 }
 
@@ -172,6 +185,19 @@ func advertiseClosedPort(n *network) {
 	n.expectConditions(api.ConditionAddressUnreachable)
 	_, err = n.newClient(n.subject).PutAddresses(n.t.Context(), []string{n.subject.PeerAddress})
 	require.NoError(n.t, err)
+}
+
+// advertiseClosedAutomaticPort needs a namespace, because peers also probe the addresses of the machine's interfaces.
+func advertiseClosedAutomaticPort(n *network) {
+	address := netip.MustParseAddrPort(n.subject.PeerAddress)
+	closed := netip.AddrPortFrom(address.Addr(), address.Port()+10)
+	n.Launcher.SetOverrides(n.subject, launcher.Overrides{AdvertiseAddress: fmt.Sprintf("auto:%d", closed.Port())})
+	n.restartWithEmptyDisk(n.subject)
+	n.expectConditions(api.ConditionAddressUnreachable)
+	if summary := n.getStatus(n.subject).Summary; !strings.Contains(summary, closed.String()) {
+		n.t.Errorf("the summary is %q, expected it to name %s", summary, closed)
+	}
+	n.restartNode(n.subject)
 }
 
 // dropLargePackets exempts the API port, because Prometheus scrapes the same IP.
@@ -234,6 +260,13 @@ func startSecondInstance(n *network) {
 	n.expectConditions(api.ConditionStandby)
 	expectUnready(n)
 	n.expectNoConditionLogged([]manifest.Node{spare})
+	standby, active := n.getStatus(n.subject), n.getStatus(spare)
+	if !slices.Equal(standby.Addresses, []string{n.subject.PeerAddress}) || !strings.HasSuffix(standby.Summary, spare.PeerAddress) {
+		n.t.Errorf("the process in standby has addresses %q and summary %q, expected its own address and then the spare's", standby.Addresses, standby.Summary)
+	}
+	if expected := netip.MustParseAddrPort(n.subject.PeerAddress).Addr().String(); active.SecondProcessIP != expected {
+		n.t.Errorf("second_process_ip of the active process is %q, expected %q", active.SecondProcessIP, expected)
+	}
 	n.Launcher.Kill(spare)
 }
 
@@ -248,7 +281,7 @@ func raiseBurn(n *network) {
 	n.Launcher.Kill(n.Nodes[0])
 	announcement := newAnnouncement(1, n.Nodes, 0, 10*time.Minute)
 	n.announceEpoch(announcement, n.Nodes[1:]...)
-	n.expectConditions(api.ConditionCPUInsufficient, api.ConditionCeremonyLate)
+	n.expectConditions(api.ConditionQuorumAtRisk, api.ConditionCPUInsufficient, api.ConditionCeremonyLate)
 	n.restartNode(n.subject)
 	n.startNodes(n.Nodes[0])
 	n.announceEpoch(announcement, n.Nodes[0])

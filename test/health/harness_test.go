@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -76,7 +77,10 @@ func listValidators(nodes []manifest.Node) (validators []chain.Validator) {
 
 func newAnnouncement(epoch uint64, members []manifest.Node, leadTime, timeout time.Duration) *chain.Announcement {
 	start := time.Now().Add(leadTime)
-	return &chain.Announcement{Epoch: epoch, Members: listValidators(members), CeremonyStart: start, CeremonyDeadline: start.Add(timeout), EpochStart: start.Add(timeout)}
+	return &chain.Announcement{
+		Epoch: epoch, Members: listValidators(members), CeremonyStart: start, CeremonyDeadline: start.Add(timeout), EpochStart: start.Add(timeout),
+		ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: chain.BeaconPeriod(2 * time.Second),
+	}
 }
 
 func (n *network) announceEpoch(announcement *chain.Announcement, nodes ...manifest.Node) {
@@ -137,11 +141,14 @@ func (n *network) waitForCodes(node manifest.Node, expected ...api.ConditionCode
 func (n *network) expectConditions(expected ...api.ConditionCode) {
 	n.t.Helper()
 	n.waitForCodes(n.subject, expected...)
-	if status, err := n.newClient(n.subject).GetStatus(n.t.Context()); err != nil || status.OnTime {
-		n.t.Errorf("status is %+v with error %v, expected on_time false", status, err)
+	status := n.getStatus(n.subject)
+	if status.OnTime || len(status.Conditions) != len(expected) {
+		n.t.Errorf("status is %+v, expected on_time false and the conditions %q", status, expected)
 	}
-	for _, code := range expected {
-		n.prometheus.waitForSeries(n.t, fmt.Sprintf(`ALERTS{code=%q,instance=%q,alertstate="firing"}`, code, n.subject.APIAddress))
+	for _, condition := range status.Conditions {
+		code := condition.Code
+		n.prometheus.waitForSeries(n.t, fmt.Sprintf(`ALERTS{code=%q,severity=%q,instance=%q,alertstate="firing"}`, code, condition.Severity, n.subject.APIAddress))
+		n.prometheus.waitForSeries(n.t, fmt.Sprintf(`count(ALERTS{code=%q,instance=%q}) == 1`, code, n.subject.APIAddress))
 		if log := readFile(n.t, n.Launcher.LogPath(n.subject)); !strings.Contains(log, `raised" code=`+string(code)) {
 			n.t.Errorf("the log does not report %s:\n%s", code, log)
 		}
@@ -190,4 +197,24 @@ func (n *network) waitForView(node manifest.Node, epoch uint64, description stri
 func (n *network) waitForState(node manifest.Node, epoch uint64, expected api.State) api.Epoch {
 	n.t.Helper()
 	return n.waitForView(node, epoch, "state "+string(expected), func(view api.Epoch) bool { return view.State == expected })
+}
+
+func (n *network) getStatus(node manifest.Node) api.Status {
+	n.t.Helper()
+	status, err := n.newClient(node).GetStatus(n.t.Context())
+	require.NoError(n.t, err)
+	return status
+}
+
+func (n *network) cancelEpoch(epoch uint64, nodes ...manifest.Node) {
+	n.t.Helper()
+	for _, node := range nodes {
+		require.NoError(n.t, n.newClient(node).CancelEpoch(n.t.Context(), epoch))
+	}
+}
+
+func (n *network) restartWithEmptyDisk(node manifest.Node) {
+	n.Launcher.Kill(node)
+	require.NoError(n.t, os.RemoveAll(n.Launcher.DataPath(node)))
+	n.startNodes(node)
 }

@@ -3,7 +3,9 @@
 package health_test
 
 import (
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,15 +14,49 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
 )
 
+// runIsolated gives the network a file system of its own and a higher CPU priority, because other tests can stall a shared
+// disk or core for longer than a short ceremony's timeout.
+func runIsolated(t *testing.T, options localnet.Options, test func(*network)) {
+	prepareTest(t)
+	localnet.RunInNamespaces(t, func() {
+		localnet.BuildBinary(t)
+		// The test in the namespaces has its own process group, and the nodes inherit its priority.
+		err := syscall.Setpriority(syscall.PRIO_PGRP, 0, -15)
+		if err != nil {
+			t.Logf("the nodes compete with other tests for the CPU: setpriority: %v", err)
+		}
+		// Every later t.TempDir is in the same parent directory.
+		directory := filepath.Dir(t.TempDir())
+		require.NoError(t, namespace.MountSmallDisk(directory, 4<<30))
+		t.Cleanup(func() { require.NoError(t, namespace.UnmountSmallDisk(directory)) })
+		runNetwork(t, options, func(n *network) {
+			defer n.logCommitTimesOnFailure()
+			test(n)
+		})
+	})
+}
+
+func (n *network) logCommitTimesOnFailure() {
+	if !n.t.Failed() {
+		return
+	}
+	for _, query := range []string{
+		"rate(tuvara_store_commit_seconds_total[1h]) / rate(tuvara_store_commits_total[1h])", "max_over_time(tuvara_store_running_commit_seconds[1h])",
+	} {
+		series, err := n.prometheus.querySeries(query)
+		n.t.Logf("%s is %s with error %v", query, series, err)
+	}
+}
+
+// The chain changes to protocol version 2, and then to chain-paced epochs.
 // In each epoch two members are offline, one node restarts on another IP during the ceremony, and one publishes a record.
 func TestHealthyNetworkRaisesNothing(t *testing.T) {
 	const epochCount, committeeSize, epochLength = 20, 10, 6 * time.Second
-	// The timeout allows for several agreement rounds, so three epochs are announced at a time.
-	const ceremonyTimeout = 3 * epochLength
-	prepareTest(t)
-	runNetwork(t, localnet.Options{NodeCount: 16, Burn: 2 * time.Millisecond}, func(n *network) {
+	const version1Count, clockPacedCount, roundsPerEpoch = 6, 10, 5
+	runIsolated(t, localnet.Options{NodeCount: 16, Burn: 2 * time.Millisecond}, func(n *network) {
 		nodes := slices.Clone(n.Nodes)
 		// The first nodes never restart, so that nothing resets their delays.
 		stable := nodes[:4]
@@ -34,9 +70,19 @@ func TestHealthyNetworkRaisesNothing(t *testing.T) {
 			n.Launcher.Kill(offline...)
 			running := manifest.Subtract(nodes, offline)
 			n.startNodes(running...)
-			announcements = append(announcements, newAnnouncement(uint64(index+1), members, 0, ceremonyTimeout))
+			announcements = append(announcements, newAnnouncement(uint64(index+1), members, 0, epochLength))
+			switch {
+			case index < version1Count:
+				announcements[index].ProtocolVersion = 1
+				announcements[index].BeaconPeriod = 0
+			case index >= clockPacedCount:
+				announcements[index].BeaconPeriod = chain.ChainPaced
+			}
 			for _, announcement := range announcements {
 				n.announceEpoch(announcement, running...)
+				if announcement.IsChainPaced() && announcement != announcements[index] {
+					n.releaseRound(announcement.Epoch, roundsPerEpoch, running...)
+				}
 			}
 			if moved := &nodes[len(stable)+index%(len(nodes)-len(stable))]; n.Launcher.IsRunning(*moved) {
 				moved.PeerAddress, moved.SpareAddress = moved.SpareAddress, moved.PeerAddress
@@ -49,6 +95,9 @@ func TestHealthyNetworkRaisesNothing(t *testing.T) {
 				view, _ := n.newClient(stable[0]).GetEpoch(t.Context(), uint64(index+1))
 				return view.GroupKey != chain.Point{}
 			})
+			if announcements[index].IsChainPaced() {
+				n.releaseRound(announcements[index].Epoch, roundsPerEpoch, running...)
+			}
 			// The other tests keep the machine busy, so idle priority is slow.
 			checks, err := n.newClient(stable[3]).RunChecks(t.Context())
 			if err != nil || !slices.ContainsFunc(checks, func(check api.Check) bool { return check.Name == "cpu" && check.Result == api.CheckPassed }) {

@@ -5,7 +5,6 @@ package health_test
 import (
 	"io"
 	"net"
-	"os"
 	"sync"
 	"testing"
 	"time"
@@ -90,9 +89,7 @@ func TestStandbyAndEmptyDiskRecoverBehindReadinessProxies(t *testing.T) {
 		announcement := newAnnouncement(1, n.Nodes, 0, time.Hour)
 		n.announceEpoch(announcement, n.Nodes...)
 		n.waitForState(n.subject, 1, api.StateSucceeded)
-		n.Launcher.Kill(n.subject)
-		require.NoError(t, os.RemoveAll(n.Launcher.DataPath(n.subject)))
-		n.startNodes(n.subject)
+		n.restartWithEmptyDisk(n.subject)
 		n.announceEpoch(announcement, n.subject)
 		n.waitForState(n.subject, 1, api.StateSucceeded)
 	})

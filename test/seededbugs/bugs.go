@@ -88,6 +88,10 @@ var bugs = []bug{
 	{"beacon/extra_signatures_are_free", beaconDirectory + "pending.go", "m.chargePeer(from.Peer, signingCost)", ""},
 	{"beacon/peer_has_no_quota", beaconDirectory + "slots.go", "t[class] >= maxPeerSlots", "false"},
 
+	{"health/late_reply_checks_nobody", "internal/operator/health/members.go", "hasLateReply && m.tick", "false && m.tick"},
+	{"health/full_checks_are_unlimited", "internal/operator/health/members.go", "m.tick + fullCheckTicks", "0"},
+	{"health/peer_without_report_is_faulty", "internal/operator/health/members.go", "report == nil || len(report.Epochs)", "len(report.GetEpochs())"},
+
 	{"standby/contested_disk_starts_active", detectorFile, "d.isStandby = true\n\t\td.Deadline", "d.Deadline"},
 	{"standby/old_disk_signs_clock_version", detectorFile, "d.signRecord(addresses, 0)", "d.signRecord(addresses, computeClockVersion(now))"},
 	{"standby/isolated_instance_takes_over", detectorFile, "r.GetResult().AskedCount == 0", "false"},

@@ -23,6 +23,12 @@ const (
 	criticalClockSkew = 10 * time.Second
 	// minClockPeerCount is the smallest number of clocks whose median one peer cannot choose.
 	minClockPeerCount = 3
+
+	// certificateDelay covers the arrival of an existing certificate after its announcement.
+	certificateDelay = 20 * time.Second
+	// A released round is pending after minRoundDelay, which a healthy network stays below, and stalled after stallDelay.
+	minRoundDelay = 3 * time.Second
+	stallDelay    = 15 * time.Second
 )
 
 func reportIf(holds bool, format string, arguments ...any) finding {
@@ -77,11 +83,21 @@ func detectWrongEncryptionKey(f *Facts) finding {
 }
 
 func detectUnreachableAddress(f *Facts) finding {
-	if f.Reachability.FailureCount >= minProbeFailures {
-		return finding{isCertain: true, message: "peers cannot connect to, or exchange full-size frames with, " + strings.Join(f.Reachability.Addresses, ", ")}
+	const prefix = "peers cannot connect to, or exchange full-size frames with, "
+	published := f.Reachability.Addresses
+	if len(published) > 0 && f.Reachability.FailureCount >= minProbeFailures {
+		return finding{isCertain: true, message: prefix + strings.Join(published, ", ")}
 	}
-	return reportIf(len(f.Reachability.Addresses) == 0 && f.GossipPeerCount >= minWitnessCount,
-		"this node has published no address, because peers cannot connect to the IP that they observe")
+	var failed []string
+	for _, candidate := range f.AutoAddress.Candidates {
+		if candidate.FailedCount >= minWitnessCount && f.AutoAddress.FailureCount > 0 {
+			failed = append(failed, candidate.Address)
+		}
+	}
+	if len(failed) > 0 {
+		return finding{isCertain: f.AutoAddress.FailureCount >= minProbeFailures, message: prefix + strings.Join(failed, ", ") + ", which --advertise auto found"}
+	}
+	return reportIf(len(published) == 0 && f.GossipPeerCount > 0, "this node has published no address, because it knows none at which peers reach it")
 }
 
 func detectMissingPeers(f *Facts) finding {
@@ -169,14 +185,20 @@ func detectEpochWithoutKey(f *Facts) finding {
 			// A node that catches up can get a retired epoch's certificate before that of its successor.
 			return finding{epoch: &epoch.Number, isCertain: epoch.HasMesh, message: fmt.Sprintf("epoch %d failed; %s until a later epoch starts with a key", epoch.Number, consequence)}
 		case !f.Now.Wall.Before(epoch.CeremonyDeadline):
-			// An epoch that was loaded after its deadline is timed out only until its certificate arrives.
-			witnessed := f.findAnnounced(func(view *api.Epoch) bool {
-				return view.Epoch == epoch.Number && len(view.Timeline) > 0 && view.Timeline[0].At.Before(view.CeremonyDeadline)
-			})
-			return finding{epoch: &epoch.Number, isCertain: witnessed != nil, message: fmt.Sprintf("epoch %d timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
+			return finding{epoch: &epoch.Number, isCertain: isTimeoutCertain(f.findView(epoch.Number)), message: fmt.Sprintf("epoch %d timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
 		}
 	}
 	return finding{}
+}
+
+// isTimeoutCertain is false if this process learned of the epoch near or after its deadline: it is then timed out until its
+// certificate arrives.
+func isTimeoutCertain(epoch *api.Epoch) bool {
+	if epoch == nil || len(epoch.Timeline) == 0 {
+		return false
+	}
+	timeout := epoch.CeremonyDeadline.Sub(epoch.CeremonyStart)
+	return epoch.CeremonyDeadline.Sub(epoch.Timeline[0].At) >= min(certificateDelay, timeout/2)
 }
 
 func detectMissingShare(f *Facts) finding {
@@ -192,12 +214,37 @@ func detectMissingShare(f *Facts) finding {
 	return finding{epoch: &epoch.Epoch, message: fmt.Sprintf("epoch %d has a key, and this member is not obtaining its share (%s)", epoch.Epoch, epoch.Reason)}
 }
 
+// detectStalledBeacon covers a chain-paced epoch that is not active, because the chain waits for its rounds too.
 func detectStalledBeacon(f *Facts) finding {
-	if f.Active == nil || !f.Beacon.IsStalled {
-		return finding{}
+	for _, beacon := range f.Beacons {
+		found := finding{epoch: &beacon.Epoch}
+		switch {
+		case beacon.IsChainPaced && beacon.MissingFor >= minRoundDelay && f.countStartedSuccessors(beacon.Epoch) <= 1:
+			found.isCertain = beacon.MissingFor >= stallDelay
+			found.message = fmt.Sprintf("the beacon of epoch %d lacks %d of its %d released rounds", beacon.Epoch, beacon.MissingCount, beacon.DueRound)
+		case f.Active != nil && f.Active.Epoch == beacon.Epoch && beacon.IsStalled(f.Now.Wall):
+			found.message = fmt.Sprintf("the beacon of epoch %d is %d rounds behind", beacon.Epoch, beacon.DueRound-beacon.NewestRound)
+		default:
+			continue
+		}
+		found.message += describeSigners(f.findView(beacon.Epoch))
+		return found
 	}
-	message := fmt.Sprintf("the beacon of epoch %d is %d rounds behind", f.Active.Epoch, f.Beacon.DueRound-f.Beacon.NewestRound)
-	return finding{epoch: &f.Active.Epoch, message: message + describeSigners(f.Active)}
+	return finding{}
+}
+
+// detectMissingRounds finds nothing while the backfill of any past epoch makes progress.
+func detectMissingRounds(f *Facts) (found finding) {
+	for _, beacon := range f.Beacons {
+		if beacon.MissingFor == 0 || f.countStartedSuccessors(beacon.Epoch) == 0 {
+			continue
+		}
+		if beacon.MissingFor < stallDelay {
+			return finding{}
+		}
+		found = finding{epoch: &beacon.Epoch, message: fmt.Sprintf("this node lacks %d rounds of the past epoch %d, and obtains none", beacon.MissingCount, beacon.Epoch)}
+	}
+	return found
 }
 
 // describeSigners returns a clause about the members that this one reaches, or "" on a non-member.

@@ -8,10 +8,13 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
@@ -45,7 +48,9 @@ type Facts struct {
 	ValidatorCount, GossipPeerCount, ForeignChainPeerCount int
 	ClockSkew                                              time.Duration
 	Reachability                                           Reachability
-	Disagreements                                          Disagreements
+	// AutoAddress is zero without --advertise auto.
+	AutoAddress   addressvote.Status
+	Disagreements Disagreements
 	// WrongKeySource names the registry or an announcement that lists another encryption key, or is empty.
 	WrongKeySource string
 
@@ -55,7 +60,8 @@ type Facts struct {
 	Plan         handover.Plan
 	IsCatchingUp bool
 	Load         Load
-	Beacon       Beacon
+	// Beacons describe the epochs whose rounds are kept, in ascending order.
+	Beacons []beacon.Status
 }
 
 // Load is the verification work of the next ceremony, or of a typical one.
@@ -70,10 +76,12 @@ type Load struct {
 // IsExcessive holds above half of the timeout, where the pacer competes with the chain node.
 func (l Load) IsExcessive() bool { return l.Duration > l.Timeout/2 }
 
-// Beacon describes the active epoch's beacon.
-type Beacon struct {
-	IsStalled             bool
-	NewestRound, DueRound uint64
+// findView returns the active or announced epoch with the given number, or nil.
+func (f *Facts) findView(number uint64) *api.Epoch {
+	if f.Active != nil && f.Active.Epoch == number {
+		return f.Active
+	}
+	return f.findAnnounced(func(epoch *api.Epoch) bool { return epoch.Epoch == number })
 }
 
 func (f *Facts) findAnnounced(matches func(*api.Epoch) bool) *api.Epoch {
@@ -88,4 +96,17 @@ func (f *Facts) findAnnounced(matches func(*api.Epoch) bool) *api.Epoch {
 // NeedsMemberChecks reports whether silent members matter now: before the result of a ceremony, and in a stalled beacon.
 func (f *Facts) NeedsMemberChecks() bool {
 	return f.findAnnounced((*api.Epoch).IsTakingPart) != nil || detectStalledBeacon(f).message != ""
+}
+
+// countStartedSuccessors returns the number of eligible epochs after the given one that have started.
+func (f *Facts) countStartedSuccessors(number uint64) (count int) {
+	for _, planned := range slices.Backward(f.Plan.Epochs) {
+		if planned.Number == number {
+			break
+		}
+		if planned.IsEligible() && planned.HasStarted {
+			count++
+		}
+	}
+	return count
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
@@ -61,7 +62,8 @@ func TestEveryRuleFollowsItsCausesAndIsDocumented(t *testing.T) {
 
 func TestCauseHidesItsSymptomUntilThatHadTimeToClear(t *testing.T) {
 	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
-	facts.Active, facts.Beacon.IsStalled = &api.Epoch{}, true
+	facts.Active = &api.Epoch{}
+	facts.Beacons = []beacon.Status{{Period: time.Second}}
 	expectCodesAfter(t, tracker, facts, time.Second)
 	facts.Now.Wall = facts.Now.Wall.Add(time.Hour)
 	expectCodesAfter(t, tracker, facts, time.Second)
@@ -71,7 +73,7 @@ func TestCauseHidesItsSymptomUntilThatHadTimeToClear(t *testing.T) {
 	facts.RunningCommitTime = 0
 	expectCodesAfter(t, tracker, facts, time.Second)
 	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionBeaconStalled)
-	facts.Beacon.IsStalled = false
+	facts.Beacons = nil
 	expectCodesAfter(t, tracker, facts, 0)
 }
 
@@ -104,6 +106,26 @@ func TestShareOfAComingEpochIsMissingUnlessItIsBeingVerified(t *testing.T) {
 	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionShareMissing)
 }
 
+func TestMissingReleasedRoundStallsARecentEpochOnly(t *testing.T) {
+	for number, expected := range []api.ConditionCode{api.ConditionRoundsMissing, api.ConditionBeaconStalled, api.ConditionBeaconStalled, api.ConditionBeaconStalled} {
+		tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+		for index := range uint64(4) {
+			facts.Plan.Epochs = append(facts.Plan.Epochs, handover.PlannedEpoch{Epoch: handover.Epoch{Number: index, Outcome: chain.OutcomeSuccess}, HasStarted: index <= 2})
+		}
+		facts.Beacons = []beacon.Status{{Epoch: uint64(number), IsChainPaced: true}}
+		expectCodesAfter(t, tracker, facts, time.Hour)
+		facts.Beacons[0].MissingCount = 1
+		facts.Beacons[0].MissingFor = 14 * time.Second
+		expectCodesAfter(t, tracker, facts, 11*time.Second)
+		facts.Beacons[0].MissingFor = 15 * time.Second
+		var delay time.Duration
+		if expected == api.ConditionRoundsMissing {
+			delay = 30 * time.Second
+		}
+		expectCodesAfter(t, tracker, facts, delay, expected)
+	}
+}
+
 func TestFailedEpochCountsUntilItIsCancelledOrALaterOneIsActive(t *testing.T) {
 	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
 	failed := handover.Epoch{Number: 1, Start: facts.Now.Wall.Add(-time.Hour), Outcome: chain.OutcomeFailure}
@@ -122,6 +144,8 @@ func TestOnlyAWitnessedTimeoutSkipsTheDelay(t *testing.T) {
 	deadline := facts.Now.Wall.Add(-time.Second)
 	facts.Plan = handover.ComputePlan([]handover.Epoch{{CeremonyDeadline: deadline, Start: deadline}}, facts.Now.Wall, 28)
 	facts.Announced = []api.Epoch{{State: api.StateTimedOut, CeremonyDeadline: deadline, Timeline: []api.PhaseChange{{At: facts.Now.Wall}}}}
+	expectCodesAfter(t, tracker, facts, time.Second)
+	facts.Announced[0].Timeline[0].At = deadline.Add(-time.Second)
 	expectCodesAfter(t, tracker, facts, time.Second)
 	facts.Announced[0].Timeline[0].At = deadline.Add(-time.Minute)
 	expectCodesAfter(t, tracker, facts, 0, api.ConditionEpochWithoutKey)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -25,7 +26,8 @@ const (
 	silentTicks = 2
 	// fullCheckTicks limits the checks of all members, which one malicious member can trigger.
 	fullCheckTicks = 6
-	// heldReportTicks covers the hold of a connection, and the backoff until the next one.
+	// A held connection lasts at least minHoldTicks. heldReportTicks also covers the backoff until the next one.
+	minHoldTicks    = int(mesh.HoldTimeout/TickInterval) - 1
 	heldReportTicks = 11
 )
 
@@ -116,10 +118,10 @@ func (m *MemberMonitor) PeerDisconnected(peer chain.ValidatorID) {
 	m.setConnected(peer, false)
 }
 
-// setConnected keeps only the report of a held connection, because its sender closes each one and is still running.
+// setConnected keeps only the report of a connection that was held until its timeout, because that peer still runs.
 func (m *MemberMonitor) setConnected(peer chain.ValidatorID, isConnected bool) {
 	state := m.members[peer]
-	if state == nil || !state.report.GetIsHeld() {
+	if state == nil || !state.report.GetIsHeld() || m.tick-state.reportTick < minHoldTicks {
 		state = &memberState{}
 		m.members[peer] = state
 	}

@@ -107,14 +107,20 @@ func TestPeerWithoutReportsHasNoProblemWhileConnected(t *testing.T) {
 	c.expectProblem(api.ProblemUnreachable, false, c.ids...)
 }
 
-func TestHeldReportOutlastsItsConnectionAndExpires(t *testing.T) {
+func TestHeldReportOutlastsOnlyAFullHoldAndExpires(t *testing.T) {
 	c := newTestCommittee(t, 1)
 	c.queueFrame(c.MemberMonitor, c.ids[0], c.peers[c.ids[0]].EncodeHeldReport())
 	c.expectProblem(api.ProblemUnreachable, true, c.ids...)
 	c.queueFrame(c.MemberMonitor, c.ids[0], NewMemberMonitor(nil).EncodeHeldReport())
 	c.deliverFrames()
 	c.PeerDisconnected(c.ids[0])
-	c.runTicks(heldReportTicks - 1)
+	c.expectProblem(api.ProblemUnreachable, false, c.ids...)
+
+	c.queueFrame(c.MemberMonitor, c.ids[0], NewMemberMonitor(nil).EncodeHeldReport())
+	c.deliverFrames()
+	c.runTicks(minHoldTicks)
+	c.PeerDisconnected(c.ids[0])
+	c.runTicks(heldReportTicks - minHoldTicks - 1)
 	c.expectProblem(api.ProblemAnnouncementMissing, false, c.ids...)
 	c.runTicks(2)
 	c.expectProblem(api.ProblemUnreachable, false, c.ids...)

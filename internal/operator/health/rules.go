@@ -29,7 +29,7 @@ type finding struct {
 	isCritical, isCertain bool
 }
 
-const unreachableAction = "Open the TCP port in the firewall, forward it through any NAT, or correct --advertise. " +
+const unreachableAction = "Open the TCP port in the firewall, forward it through any NAT, or pass the right --advertise HOST:PORT. " +
 	"If connections open and then time out, lower the interface's MTU."
 
 var rules = []rule{
@@ -122,7 +122,7 @@ var rules = []rule{
 		action: "Run `tuvara ceremony` to see what it waits for. If it is verification, free CPU time.",
 	},
 	{
-		code: api.ConditionEpochWithoutKey, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectEpochWithoutKey,
+		code: api.ConditionEpochWithoutKey, severity: api.SeverityCritical, delay: certificateDelay, detect: detectEpochWithoutKey,
 		causes: []api.ConditionCode{api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionAnnouncementMismatch},
 		action: "Run `tuvara ceremony` on a member to see who was missing. The chain must cancel the epoch and announce another; " +
 			"with a schedule, the next epoch replaces it.",
@@ -136,11 +136,19 @@ var rules = []rule{
 			"`tuvara ceremony` shows the progress.",
 	},
 	{
-		code: api.ConditionBeaconStalled, severity: api.SeverityCritical, delay: 15 * time.Second, detect: detectStalledBeacon,
+		code: api.ConditionBeaconStalled, severity: api.SeverityCritical, delay: stallDelay, detect: detectStalledBeacon,
 		causes: []api.ConditionCode{
 			api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionAnnouncementMismatch, api.ConditionAnnouncementMissing,
 		},
 		action: "Run `tuvara peers`. If this node is connected, too few members are signing: contact their operators.",
+	},
+	{
+		code: api.ConditionRoundsMissing, severity: api.SeverityWarning, delay: 30 * time.Second, detect: detectMissingRounds,
+		causes: []api.ConditionCode{
+			api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionNoGossipPeers, api.ConditionAnnouncementMismatch,
+			api.ConditionBeaconStalled,
+		},
+		action: "No peer has these rounds. Ask the operators of that epoch's members to run their nodes, which then sign them.",
 	},
 }
 

@@ -81,9 +81,12 @@ func writeBeacon(w seriesWriter, status *beaconservice.Status, counters beaconse
 	if status == nil {
 		return
 	}
-	w.writeGauge("beacon_period_seconds", "Time between the active epoch's rounds.", status.Period.Seconds())
+	if !status.IsChainPaced {
+		w.writeGauge("beacon_period_seconds", "Time between the active epoch's rounds; absent if it is chain-paced.", status.Period.Seconds())
+	}
+	w.writeGauge("beacon_missing_rounds", "Due or released rounds of the active epoch that this node lacks.", float64(status.MissingCount))
 	w.writeGauge("beacon_round", "Newest round of the active epoch; 0 if there is none.", float64(status.NewestRound))
-	w.writeGauge("beacon_due_round", "Highest round of the active epoch that is due.", float64(status.DueRound))
+	w.writeGauge("beacon_due_round", "Highest round of the active epoch that is due or released.", float64(status.DueRound))
 	if status.NewestRound > 0 {
 		writeTime(w, "beacon_round_timestamp_seconds", "Due time of the newest round.", status.NewestDueAt)
 		w.writeGauge("beacon_round_delay_seconds", "Time from the last round's due time until this node held it.", counters.LastRoundDelay.Seconds())
