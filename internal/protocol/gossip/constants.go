@@ -41,8 +41,6 @@ const (
 	seedHedgeDelay     = time.Second
 	initialDialBackoff = 20 * time.Millisecond
 	maxDialBackoff     = 5 * time.Second
-	// familyDialInterval separates the dials that look for a link in one address family.
-	familyDialInterval = time.Minute
 	// maxQueuedRedials is the number of failed peers that are remembered for redial.
 	maxQueuedRedials = 4
 )

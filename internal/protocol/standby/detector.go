@@ -313,7 +313,8 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 	if highest := d.config.Host.GetHighestRecord(); len(duplicates) == 0 && highest != nil && highest.Supersedes(r.record) {
 		return // the round probed outdated addresses
 	}
-	d.nextRoundAt = now.Monotonic + timing.DrawInterval(d.config.Random, roundInterval)
+	// Silent peers shorten the pause by as much as they extend the round.
+	d.nextRoundAt = min(now.Monotonic+timing.DrawInterval(d.config.Random, roundInterval), r.deadline)
 	d.isDuplicateSuspected = len(duplicates) > 0
 	d.isAddressShared = d.isAddressShared || (isReached && len(duplicates) > 0)
 	// The duplicate yields if it reaches this process at the addresses.
