@@ -32,9 +32,10 @@ const (
 )
 
 type candidate struct {
-	origin    origin
-	ip        netip.Addr
-	getResult func() ProbeResult
+	origin     origin
+	ip         netip.Addr
+	getResult  func() ProbeResult
+	isRepeated bool
 	ProbeResult
 }
 

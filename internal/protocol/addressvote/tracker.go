@@ -130,7 +130,24 @@ func (t *Tracker) HandleReport(now time.Duration, ip netip.Addr, isOutbound bool
 			t.running = nil // it may be waiting on links that broke when the IP changed
 		}
 	}
+	if t.running != nil && isOutbound {
+		t.repeatUnansweredProbe(ip)
+	}
 	t.scheduleAttempt(now)
+}
+
+// repeatUnansweredProbe uses a new link for the winner of a poll, because the change of the IP may have broken all others.
+func (t *Tracker) repeatUnansweredProbe(ip netip.Addr) {
+	for _, c := range t.running.candidates {
+		if c.ip == ip && c.origin == originPoll && c.ReachedCount+c.FailedCount == 0 && !c.isRepeated {
+			c.isRepeated = true
+			c.getResult = t.startProbe(ip)
+		}
+	}
+}
+
+func (t *Tracker) startProbe(ip netip.Addr) func() ProbeResult {
+	return t.config.Host.StartProbe(netip.AddrPortFrom(ip, t.config.Port), t.running.getPeerCount())
 }
 
 // HandleAnswer ends query. ip is the zero value if the validator reported none.
@@ -228,8 +245,7 @@ func (t *Tracker) addCandidate(ip netip.Addr, origin origin) {
 			return
 		}
 	}
-	getResult := t.config.Host.StartProbe(netip.AddrPortFrom(ip, t.config.Port), t.running.getPeerCount())
-	t.running.candidates = append(t.running.candidates, &candidate{origin: origin, ip: ip, getResult: getResult})
+	t.running.candidates = append(t.running.candidates, &candidate{origin: origin, ip: ip, getResult: t.startProbe(ip)})
 }
 
 func (t *Tracker) advancePolls(now time.Duration) {

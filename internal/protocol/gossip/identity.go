@@ -249,8 +249,11 @@ func (i *identity) hasFamily(l *link, isIPv6 bool) bool {
 func (i *identity) StartProbe(endpoint netip.AddrPort, peerCount int) func() addressvote.ProbeResult {
 	ip := endpoint.Addr()
 	canAsk := func(l *link) bool { return l.WireVersion >= probeIPWireVersion || l.reportedIP == ip }
-	capable := i.drawPeers(peerCount, func(l *link) bool { return canAsk(l) && i.hasFamily(l, ip.Is6()) })
-	others := i.drawPeers(peerCount-len(capable), func(l *link) bool { return canAsk(l) && !i.hasFamily(l, ip.Is6()) })
+	isCapable := func(l *link) bool { return canAsk(l) && i.hasFamily(l, ip.Is6()) }
+	// After a change of the IP, only the links whose peers observe the new one may still work.
+	capable := i.drawPeers(peerCount/2, func(l *link) bool { return isCapable(l) && l.IsOutbound && l.reportedIP == ip })
+	capable = append(capable, i.drawPeers(peerCount-len(capable), func(l *link) bool { return isCapable(l) && !slices.Contains(capable, l.Peer) })...)
+	others := i.drawPeers(peerCount-len(capable), func(l *link) bool { return canAsk(l) && !isCapable(l) })
 	if len(capable) == 0 {
 		i.dialInFamily(ip.Is6())
 	}
