@@ -171,6 +171,8 @@ func (p *process) readInbox(member int) {
 		}
 		if recipient := p.findParticipant(p.findEpoch(next.frame)); recipient != nil {
 			recipient.handlePacket(next.sender.node, next.packet)
+		} else {
+			p.runtime.HandleUnknownFrame(id, connection.version, next.frame)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -73,9 +74,27 @@ func runTrial(t trial) trialResult {
 		s.network.Conditions.ExtraDelay = getRegionDelay
 		s.applyPlan(t.plan)
 		result.measurement = s.measureRun()
-		return result.violation
+		if s.isVersion2() {
+			s.checkDelayBound(result.measurement)
+		}
+		return s.violation
 	})
 	return result
+}
+
+// checkDelayBound checks G12.
+func (s *simulation) checkDelayBound(measured measurement) {
+	roundTrip, commitTime := 2*(getRegionDelay(1, 2)+s.timing.maxDelay), s.timing.commitLatency
+	for _, n := range s.nodes {
+		commitTime = max(commitTime, n.commitLatency)
+	}
+	network := &chain.Network{DealingWindow: s.timing.dealingWindow, ComplaintWindow: s.timing.complaintWindow}
+	lastRound := min(int(measured.highestRound), 2*s.faultLimit+1)
+	limit := s.computeFloor(s.memberCount, s.timing.burn) + s.computeFloor(s.faultLimit, s.timing.burn) +
+		ceremony.ComputeDelayBound(s.announcement, network, roundTrip, commitTime*5/4, lastRound)
+	if measured.timeToKey > limit {
+		s.reportViolation("G12 bound: the time to key is %v with requests up to round %d, expected at most %v", measured.timeToKey, measured.highestRound, limit)
+	}
 }
 
 // runTrials uses GOMAXPROCS goroutines, and keeps the order.
