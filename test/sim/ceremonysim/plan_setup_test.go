@@ -100,8 +100,8 @@ func (s *planSetup) removeHonestLinks() {
 	maxRemovedCount := min(peerCount-(s.faultLimit+1), peerCount/2)
 	removedCounts := map[int]int{}
 	if !s.plan.isDefault("wrong_clock") {
-		// One more link keeps the right clocks a majority against this one and f false ones.
-		removedCounts[s.victim] = 1
+		// With one more link, this clock and f false ones are not a majority of any member's peers.
+		maxRemovedCount--
 	}
 	for index, first := range s.honest {
 		for _, second := range s.honest[:index] {
