@@ -50,6 +50,10 @@ var bugs = []bug{
 	{"sync/stops_after_first_page", "internal/protocol/transcriptsync/pass.go", "len(p.pass.cursor) == 0", "true"},
 
 	{"order/late_share_before_ceremony", runnerDirectory + "order.go", "return 0", "return 3"},
+	{"order/never_pauses_a_burn", runnerDirectory + "jobqueue.go", "length-laxity < minSlice", "true"},
+	{"order/first_slice_completes_the_burn", runnerDirectory + "workers.go", " && result.BurnCPU >= p.config.Verifier.Burn()", ""},
+	{"order/escalates_without_gain", "internal/system/pacer/policy.go", ">= minEscalationGain", "> 0"},
+	{"order/backfill_competes_with_burns", "internal/system/pacer/background.go", "case !hasCapacity:", "case false:"},
 	{"order/ignores_active_epoch", runnerDirectory + "order.go", "return 1", "return 2"},
 	{"order/latest_deadline_first", runnerDirectory + "order.go", "!first.isUndecided(now)", "true"},
 
