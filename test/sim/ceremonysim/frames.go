@@ -71,6 +71,11 @@ func (s *simulation) findEpoch(frame *wire.CeremonyFrame) *epoch {
 func (p *process) sendPayload(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
 	recipient, outgoing := p.shareIndexes[peer], p.decodePayload(payload)
 	sender := p.findParticipant(p.findEpoch(outgoing.frame))
+	if sender == nil {
+		// The frame says that this node lacks the announcement.
+		p.sendPacket(recipient, outgoing)
+		return true
+	}
 	for _, message := range outgoing.messages {
 		if message.Author == p.member {
 			sender.checkSend(sender.ledger.bySignature[message.Signature])
