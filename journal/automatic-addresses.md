@@ -40,6 +40,8 @@ Wrong guesses that the simulator and the process tests found:
 - Letting any proven candidate displace the others would let one liar replace a working address with a blocked interface address.
 - With fewer than three peers of a family, the node dialed another auxiliary link. That closed the previous one, which carried the
   probe. A node with one seed then never published, in 1 of 2 runs.
+- After a change of the IP, most links are broken but not yet closed. A probe through eight random ones raised the simulated time for 20
+  changes from 25 to 39 s. Preferring peers that observe the new IP gave 35 s, and repeating an unanswered probe on a new link 25 to 26 s.
 
 The first address now needs a probe too, so a node without inbound ports has no record. `gossip-standby.md` has the consequence.
 The seeds still decide a poll in a new network: behind NAT there is no other source, and the probe follows.

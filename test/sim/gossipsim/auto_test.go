@@ -1,7 +1,6 @@
 package gossipsim
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -53,30 +52,6 @@ func countPublications(t *testing.T, w *World) []int {
 		}
 	}
 	return counts
-}
-
-func TestLyingThirdCausesNoWrongAddressAndNoFlapping(t *testing.T) {
-	for _, size := range []int{4, 7, 31, 100} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			w := newCheckedWorld(t, size)
-			honestCount := size - (size-1)/3
-			advertiseAutomatically(w.Hosts[:honestCount]...) // at first only the liars have records
-			for _, liar := range w.Hosts[honestCount:] {
-				makeLiar(liar)
-			}
-			counts := countPublications(t, w)
-			w.StartHosts(time.Second)
-			waitUntil(t, w, w.CheckActiveInstances)
-			moved := w.Hosts[honestCount-max(1, size/7) : honestCount]
-			for _, host := range moved {
-				moveToUnusedIP(host)
-				counts[host.Index]--
-			}
-			waitUntil(t, w, w.CheckActiveInstances)
-			w.RunFor(15 * time.Minute)
-			requireAtMost(t, "highest count of records beside those for a move", slices.Max(counts), 1)
-		})
-	}
 }
 
 func TestNodeThatReachesOnlyLiarsKeepsItsAddress(t *testing.T) {

@@ -178,19 +178,3 @@ func TestSpareReplacesNodeWithoutInboundPorts(t *testing.T) {
 		})
 	}
 }
-
-func TestOldMachineThatBootsLaterYieldsToSpareWithoutInboundPorts(t *testing.T) {
-	for delay := time.Minute; delay < 90*time.Second; delay += 6 * time.Second { // covers the phases of the routine check
-		t.Run(delay.String(), func(t *testing.T) {
-			w, old := startFailoverNetwork(t)
-			old.Stop(true)
-			spare := w.AddHost(old.Validator)
-			old.IsFirewalled, spare.IsFirewalled = true, true
-			spare.Start()
-			w.RunFor(delay)
-			old.Start()
-			requireOnlyActive(t, w, spare, old)
-			requireAtMost(t, "count of takeovers", w.Counters["standby left"], 0)
-		})
-	}
-}

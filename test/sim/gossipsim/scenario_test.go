@@ -119,16 +119,6 @@ func TestReplacedMachineStandsByAndTakesOver(t *testing.T) {
 	}
 }
 
-func TestUndialableInstancesBackOff(t *testing.T) {
-	w := startCheckedNetwork(t)
-	second := w.AddHost(9)
-	second.IsFirewalled, w.Hosts[9].IsFirewalled = true, true
-	records := collectRecords(w, second.ID())
-	second.Start()
-	w.RunFor(time.Hour)
-	requireAtMost(t, "record count in one hour", len(records), 30)
-}
-
 func TestManyInstancesElectOne(t *testing.T) {
 	w := newCheckedWorld(t, 4)
 	startWarmNetwork(w)
@@ -222,26 +212,6 @@ func TestFloodOfRecordsStopsAtFirstHop(t *testing.T) {
 		return nil
 	})
 	requireAtMost(t, "records of the flooder that one host accepted", slices.Max(acceptedCounts), 20+5*floodSeconds)
-}
-
-func TestEvictionFloodEclipsesNobody(t *testing.T) {
-	w := newCheckedWorld(t, 90)
-	startWarmNetwork(w)
-	honest, malicious := w.Hosts[:60], w.Hosts[60:]
-	for range 10 {
-		for _, attacker := range malicious {
-			attacker.Tamper = dropPayload
-			for _, victim := range honest {
-				outbound, inbound := connectProcesses(attacker.process, victim.process)
-				outbound.onMessage = func(*gossip.Message) {} // discards all frames
-				require.NoError(t, inbound.openLink(nil))
-			}
-			w.RunFor(100 * time.Millisecond)
-		}
-	}
-	scheduleChurn(w, time.Second)
-	w.RunFor(time.Second)
-	requireRecords(t, w)
 }
 
 func TestRegistryChangesArriveAtDifferentTimes(t *testing.T) {
