@@ -28,9 +28,14 @@ const (
 	timeoutHop
 )
 
-// maxHopDoublings limits the growth of the hop time. It doubles every f+1 rounds, so malicious proposers alone double it
-// at most once.
-const maxHopDoublings = 6
+const (
+	// maxHopDoublings limits the growth of the hop time. It doubles every f+1 rounds, so malicious proposers alone double it
+	// at most once.
+	maxHopDoublings = 6
+	// firstDoubledLotteryRound brings the first doubling forward. Malicious members win all earlier lotteries in only one
+	// agreement of 80, so a hop time that is too short is the likelier cause.
+	firstDoubledLotteryRound = 5
+)
 
 // ClassifyRound returns the kind of a round. It reads only FaultLimit and HasLottery.
 func (c Config) ClassifyRound(round uint32) RoundKind {
@@ -61,7 +66,11 @@ func (c Config) ComputeRoundTimeout(round uint32, voteCount int, hopTime time.Du
 }
 
 func (c Config) scaleHopTime(round uint32, hopTime time.Duration) time.Duration {
-	return hopTime << min(int(round)/(c.FaultLimit+1), maxHopDoublings)
+	doublings := min(int(round)/(c.FaultLimit+1), maxHopDoublings)
+	if c.HasLottery && round >= firstDoubledLotteryRound {
+		doublings = max(doublings, 1)
+	}
+	return hopTime << doublings
 }
 
 // roundTimer starts when the member is ready, and again in each round. Every honest member prevotes in a leaderless round,
@@ -124,7 +133,7 @@ func (a *Agreement) computeRoundEnd(hopTime time.Duration) time.Duration {
 // selectRoundChange returns the round to ask for, or 0.
 func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
 	round := a.GetRound()
-	hasTimedOut := !a.timer.awaitsPrevotes && conditions.Now >= a.computeRoundEnd(a.timer.hopTime)
+	hasTimedOut := !a.timer.awaitsPrevotes && conditions.Now >= a.computeRoundEnd(max(a.timer.hopTime, a.timer.localHopTime))
 	if (hasTimedOut || a.hasFailedProposer(conditions)) && a.GetRequestedRound(a.config.Self) <= round {
 		next := round + 1
 		for next <= round+uint32(a.config.FaultLimit) && a.isSkipped(next, conditions) {
@@ -174,7 +183,7 @@ func (a *Agreement) AddDeadlines(wake *timing.WakeTime) {
 	if a.decision != nil || !a.timer.isRunning || a.timer.awaitsPrevotes {
 		return
 	}
-	wake.Add(a.computeProposalTime(), a.computePrevoteTime(), a.computeRoundEnd(a.timer.hopTime))
+	wake.Add(a.computeProposalTime(), a.computePrevoteTime(), a.computeRoundEnd(max(a.timer.hopTime, a.timer.localHopTime)))
 	if a.mustJoin() {
 		wake.Add(a.computeRoundEnd(a.timer.localHopTime))
 	}

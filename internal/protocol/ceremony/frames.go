@@ -87,9 +87,9 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return 0, c.relays.handleRequest(sender, payload.RelayRequest)
 	case *wire.CeremonyFrame_LivenessCheck:
 		if payload.LivenessCheck.GetIsReply() {
-			c.peers.recordReply(sender)
+			c.peers.recordReply(sender, payload.LivenessCheck)
 		} else {
-			c.outbox.sendLivenessCheck([]int{sender}, true)
+			c.peers.answerCheck(sender)
 		}
 	}
 	// Any other payload belongs to a later version.

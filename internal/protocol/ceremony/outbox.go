@@ -37,8 +37,8 @@ func (o *outbox) sendMessages(recipients []int, messages []*Message) *wire.Messa
 	return batch
 }
 
-func (o *outbox) sendLivenessCheck(recipients []int, isReply bool) {
-	payload := &wire.CeremonyFrame_LivenessCheck{LivenessCheck: &wire.LivenessCheck{IsReply: isReply}}
+func (o *outbox) sendLivenessCheck(recipients []int, check *wire.LivenessCheck) {
+	payload := &wire.CeremonyFrame_LivenessCheck{LivenessCheck: check}
 	o.send(Envelope{Recipients: recipients, Frame: &wire.CeremonyFrame{Payload: payload}, IsImmediate: true})
 }
 

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 const (
@@ -45,6 +47,7 @@ type peerTable struct {
 	meshGrewAt     time.Duration
 	connectedCount int
 	roundTrip      roundTripMeter
+	latencies      latencyReports
 }
 
 type peerState struct {
@@ -85,9 +88,19 @@ func (t *peerTable) getLatency() time.Duration {
 	return t.clock.getLocalLatency() + t.roundTrip.getEstimate()
 }
 
-// getHopTime returns the time in which a message of each member reaches the others. It is the unit of the agreement's timers.
+// getHopTime returns the time in which a message of each member reaches the others.
 func (t *peerTable) getHopTime() time.Duration {
 	return computeNetworkHopTime(t.memberCount, t.roundTrip.getEstimate()) + t.getLocalHopTime()
+}
+
+// getCommonHopTime returns the unit of the agreement's timers. A lottery round needs it to be about equal on all members,
+// so it allows for the (f+1)-th slowest machine, which is no slower than an honest one, instead of this one.
+func (t *peerTable) getCommonHopTime() time.Duration {
+	reported := t.latencies.ascending
+	if len(reported) < t.quorum-1 {
+		return t.getHopTime()
+	}
+	return computeNetworkHopTime(t.memberCount, t.roundTrip.getEstimate()) + commitsPerLotteryHop*reported[len(reported)-1-t.faultLimit]
 }
 
 func computeNetworkHopTime(memberCount int, roundTrip time.Duration) time.Duration {
@@ -185,7 +198,7 @@ func (t *peerTable) checkLiveness(isSelected func(member int) bool) {
 		t.states[member].hasOpenCheck = true
 		t.states[member].checkedAt = t.clock.Monotonic
 	}
-	t.outbox.sendLivenessCheck(members, false)
+	t.outbox.sendLivenessCheck(members, &wire.LivenessCheck{})
 }
 
 // measureRoundTrip runs after a failed round. It checks all members, so all silent proposers are found together.
@@ -194,9 +207,20 @@ func (t *peerTable) measureRoundTrip() {
 	t.checkLiveness(func(int) bool { return true })
 }
 
+func (t *peerTable) answerCheck(member int) {
+	reply := &wire.LivenessCheck{IsReply: true}
+	if t.isVersion2() {
+		reply.LocalLatencyMilliseconds = uint32(t.clock.getLocalLatency().Milliseconds())
+	}
+	t.outbox.sendLivenessCheck([]int{member}, reply)
+}
+
 // recordReply ends a sample when all but f of the connected members have answered, so that f members cannot prolong it.
 // It waits for at least f answers, so with fewer than f honest peers only maxRoundTrip bounds the sample.
-func (t *peerTable) recordReply(member int) {
+func (t *peerTable) recordReply(member int, reply *wire.LivenessCheck) {
+	if t.isVersion2() {
+		t.latencies.setLatency(member, time.Duration(reply.GetLocalLatencyMilliseconds())*time.Millisecond)
+	}
 	meter := &t.roundTrip
 	if meter.replies == nil {
 		return
@@ -209,31 +233,4 @@ func (t *peerTable) recordReply(member int) {
 	if sample > meter.getEstimate()+minHopTime {
 		t.measureRoundTrip()
 	}
-}
-
-// roundTripMeter measures how long the members take to answer, so that a committee on overloaded machines or slow links
-// does not fail f+1 rounds before its hop time doubles.
-type roundTripMeter struct {
-	// replies holds the members that have answered since startedAt. It is nil between samples.
-	replies   map[int]bool
-	startedAt time.Duration
-	samples   [2]time.Duration
-}
-
-// getEstimate returns the lower of the last two samples, because one may have spanned a pause or a partition.
-func (m *roundTripMeter) getEstimate() time.Duration {
-	return min(m.samples[0], m.samples[1])
-}
-
-func (m *roundTripMeter) startSample(now time.Duration) {
-	if m.replies == nil {
-		m.replies = map[int]bool{}
-		m.startedAt = now
-	}
-}
-
-func (m *roundTripMeter) finishSample(now time.Duration) time.Duration {
-	m.replies = nil
-	m.samples = [2]time.Duration{m.samples[1], min(now-m.startedAt, maxRoundTrip)}
-	return m.samples[1]
 }

@@ -78,7 +78,7 @@ func (s *stageState) signStatements(sign func(Message) bool) {
 	conditions := agreement.Conditions{
 		Now:          s.peers.clock.Monotonic,
 		IsReady:      s.items.isReady,
-		HopTime:      s.peers.getHopTime(),
+		HopTime:      s.peers.getCommonHopTime(),
 		LocalHopTime: s.peers.getLocalHopTime(),
 		BuildValue:   s.buildValue,
 		IsValid:      s.values.isValid,

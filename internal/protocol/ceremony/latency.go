@@ -1,0 +1,52 @@
+package ceremony
+
+import (
+	"slices"
+	"time"
+)
+
+// roundTripMeter measures how long the members take to answer, so that a committee on overloaded machines or slow links
+// does not fail f+1 rounds before its hop time doubles.
+type roundTripMeter struct {
+	// replies holds the members that have answered since startedAt. It is nil between samples.
+	replies   map[int]bool
+	startedAt time.Duration
+	samples   [2]time.Duration
+}
+
+// getEstimate returns the lower of the last two samples, because one may have spanned a pause or a partition.
+func (m *roundTripMeter) getEstimate() time.Duration {
+	return min(m.samples[0], m.samples[1])
+}
+
+func (m *roundTripMeter) startSample(now time.Duration) {
+	if m.replies == nil {
+		m.replies = map[int]bool{}
+		m.startedAt = now
+	}
+}
+
+func (m *roundTripMeter) finishSample(now time.Duration) time.Duration {
+	m.replies = nil
+	m.samples = [2]time.Duration{m.samples[1], min(now-m.startedAt, maxRoundTrip)}
+	return m.samples[1]
+}
+
+// latencyReports holds the local latency that each other member has reported last.
+type latencyReports struct {
+	byMember  map[int]time.Duration
+	ascending []time.Duration
+}
+
+func (r *latencyReports) setLatency(member int, latency time.Duration) {
+	if r.byMember == nil {
+		r.byMember = map[int]time.Duration{}
+	}
+	if previous, isKnown := r.byMember[member]; isKnown {
+		index, _ := slices.BinarySearch(r.ascending, previous)
+		r.ascending = slices.Delete(r.ascending, index, index+1)
+	}
+	r.byMember[member] = latency
+	index, _ := slices.BinarySearch(r.ascending, latency)
+	r.ascending = slices.Insert(r.ascending, index, latency)
+}
