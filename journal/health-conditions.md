@@ -33,3 +33,4 @@ of 58 epochs really failed. It now announces at the same rate with an 18 s timeo
 too, for another reason: the test announced to one node after another, and each call took 1 to 2 s, probably on a
 contended disk, so members learned of the ceremony near its deadline. It now announces in parallel, as separate chain
 nodes do. It still requires every key, a round of every epoch, and no condition or alert.
+The timeout is [6 s again](member-problems.md#the-healthy-networks-6-s-timeout).

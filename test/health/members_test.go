@@ -142,6 +142,8 @@ func restartAmongMembersWithoutAnnouncement(n *network) {
 	announcement := newAnnouncement(1, n.Nodes, 0, time.Hour)
 	n.announceEpoch(announcement, n.subject)
 	n.restartNode(n.subject)
+	// Until the mesh has dialed enough members, quorum_unreachable hides both conditions.
+	n.waitForProblems(slices.Repeat([]api.MemberProblem{api.ProblemAnnouncementMissing}, len(n.others))...)
 	n.expectConditions(api.ConditionQuorumAtRisk, api.ConditionCatchingUp)
 	require.NoError(n.t, n.newClient(n.subject).CheckReady(n.t.Context()))
 	n.announceEpoch(announcement, n.others...)
