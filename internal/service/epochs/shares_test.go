@@ -43,7 +43,8 @@ func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
 
 				createNeed(t, replaying)
 				advanceClock(time.Minute)
-				requireValue(replaying.RequestSigningKey(1))
+				_, err := replaying.RequestSigningKey(1)
+				require.NoError(t, err)
 			})
 		})
 	}
