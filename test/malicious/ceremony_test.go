@@ -29,7 +29,7 @@ var (
 	memberCountFlag = flag.Int("malicious.members", 0, "run every strategy and flood against a committee of this size")
 	binaryFlag      = flag.String("malicious.binary", "", "run this tuvara executable instead of building one")
 	seedFlag        = flag.Uint64("malicious.seed", 0, "seed of the strategies' random choices")
-	versionFlag = flag.Uint("malicious.version", chain.ProtocolVersion2, "protocol version")
+	versionFlag     = flag.Uint("malicious.version", chain.ProtocolVersion2, "protocol version")
 	leadTimeFlag    = flag.Duration("malicious.lead", 2*time.Second, "time from the announcement to ceremony_start")
 )
 
@@ -102,9 +102,9 @@ func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Valida
 	for number := uint64(1); ; number++ {
 		draft := chain.Announcement{Epoch: number, Members: members, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline}
 		draft.ProtocolVersion = uint32(*versionFlag)
-if draft.ProtocolVersion == chain.ProtocolVersion2 {
-draft.BeaconPeriod = chain.ChainPaced
-}
+		if draft.ProtocolVersion == chain.ProtocolVersion2 {
+			draft.BeaconPeriod = chain.ChainPaced
+		}
 		announcement, err := draft.Normalize()
 		require.NoError(t, err)
 		var proposers []int

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,12 +19,21 @@ import (
 // lateVictimStrategy needs a victim that gets the announcement after all others have their key.
 const lateVictimStrategy = "bad_share_for_offline"
 
-var (
-	// defaultStrategies produce each kind of evidence and a recovery.
-	defaultStrategies = []string{"rogue_key", "false_complaint/wrong_shared_point", "double_votes", "dependent_messages", lateVictimStrategy}
-	// prerequisites holds the strategies that give another one its occasion.
-	prerequisites = map[string][]string{"withheld_fetch_replies": {"withheld_votes"}}
-)
+// defaultStrategies produce each kind of evidence and a recovery.
+var defaultStrategies = []string{"rogue_key", "false_complaint/wrong_shared_point", "double_votes", "dependent_messages", lateVictimStrategy}
+
+// addPrerequisites returns a strategy with those that give it an occasion to act.
+func addPrerequisites(name string) []string {
+	switch {
+	case name == "withheld_fetch_replies":
+		return []string{name, "withheld_votes"}
+	case *versionFlag == chain.ProtocolVersion2 && (strings.HasSuffix(name, "_proposer") || name == "padded_proposal"):
+		// Members propose only after their values have differed.
+		return []string{name, "alternating_dealings", "withheld_votes"}
+	default:
+		return []string{name}
+	}
+}
 
 // listCeremonies returns the strategies of each ceremony. All malicious members use the same one, except that the
 // variants of a strategy share a ceremony if there are enough members.
@@ -50,7 +60,7 @@ func TestHonestProcessesAgreeOnKey(t *testing.T) {
 			t.Parallel()
 			runCeremony(t, chain.Network{DealingWindow: window, ComplaintWindow: (window / 3).Truncate(time.Millisecond)}, func(ctx context.Context, c *attackedCeremony) error {
 				c.start(ctx, t, func(member int) []string {
-					return append([]string{names[member%len(names)]}, prerequisites[names[0]]...)
+					return addPrerequisites(names[member%len(names)])
 				})
 				// The victim may join late.
 				c.runCoalition(c.maliciousCount * (len(c.honest) - 1))

@@ -38,6 +38,11 @@ type objective func(measurement) float64
 
 func scoreDelay(m measurement) float64 { return m.getDelay().Seconds() }
 
+// scoreDisruption also rewards failed rounds that the burns still hide, which are the first step towards a delay.
+func scoreDisruption(m measurement) float64 {
+	return scoreDelay(m) + 0.2*float64(m.highestRound) + 0.02*m.windowWait.Seconds()
+}
+
 func scoreOmissions(m measurement) float64 {
 	return float64(m.omittedDealerCount) + float64(m.omittedComplaintCount)/fullSize
 }
@@ -76,6 +81,11 @@ func (s *search) drawGroup(changed plan, group parameterGroup) {
 		if index == 0 || s.random.DrawBool(0.3) {
 			changed[drawn.name] = s.drawValue(drawn)
 		}
+	}
+	if group[0].name == "complaint.delay" && s.random.DrawBool(0.7) {
+		// A faulty member has a valid complaint only against an accomplice, and can publish it at any later step.
+		changed["bad_shares"] = "accomplice"
+		changed["complaint.after"] = s.drawValue(parameters["complaint.after"])
 	}
 }
 
@@ -176,10 +186,10 @@ func (s *search) runGenerations(t *testing.T, trialCount int) {
 			return
 		}
 		previous := s.delayElite
-		s.delayElite = selectElite(scoreDelay, results, s.delayElite)
+		s.delayElite = selectElite(scoreDisruption, results, s.delayElite)
 		s.omissionElite = selectElite(scoreOmissions, results, s.omissionElite)
 		if worst := s.delayElite[0]; count == 0 || worst.getDelay() > previous[0].getDelay() {
-			t.Logf("after %d trials: %.70s", count+generationSize, worst)
+			t.Logf("after %d trials: %v", count+generationSize, worst)
 		}
 	}
 }
@@ -197,23 +207,39 @@ func (s *search) reportNewViolation(t *testing.T, trialCount int, result trialRe
 	}
 }
 
-// minimizePlan resets each parameter without which the score stays within 3%, or the same check fails.
+// minimizePlan resets the parameters without which the score stays within 3%, or the same check fails. Each pass tries
+// them singly, and then as many of the needless ones together as it can.
 func (s *search) minimizePlan(score objective, worst trialResult) trialResult {
 	minScore := 0.97 * score.computeScore(worst)
-	for _, reset := range slices.Concat(slices.Repeat(parameterGroups, 2)...) {
-		simpler := worst.trial
-		simpler.plan = maps.Clone(worst.plan)
-		delete(simpler.plan, reset.name)
-		s.normalizePlan(simpler.plan)
-		if maps.Equal(simpler.plan, worst.plan) {
-			continue
-		}
-		result := runTrial(simpler)
-		if score.computeScore(result) >= minScore && getCheckName(result) == getCheckName(worst) {
-			worst = result
-		}
+	isMilder := func(result trialResult) bool {
+		return score.computeScore(result) < minScore || getCheckName(result) != getCheckName(worst)
 	}
-	return worst
+	for {
+		names := slices.DeleteFunc(slices.Sorted(maps.Keys(worst.plan)), func(name string) bool { return s.base.plan[name] != "" })
+		var singles, prefixes []trial
+		for _, name := range names {
+			singles = append(singles, s.resetParameter(worst.trial, name))
+		}
+		simpler := worst.trial
+		for index, result := range runTrials(singles) {
+			if !isMilder(result) && simpler.plan[names[index]] != "" {
+				simpler = s.resetParameter(simpler, names[index])
+				prefixes = append(prefixes, simpler)
+			}
+		}
+		equivalent := slices.DeleteFunc(runTrials(prefixes), isMilder)
+		if len(equivalent) == 0 {
+			return worst
+		}
+		worst = equivalent[len(equivalent)-1]
+	}
+}
+
+func (s *search) resetParameter(original trial, name string) trial {
+	original.plan = maps.Clone(original.plan)
+	delete(original.plan, name)
+	s.normalizePlan(original.plan)
+	return original
 }
 
 // runSettings runs test for each protocol version and worker count that the flags select.

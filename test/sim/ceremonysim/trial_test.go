@@ -37,8 +37,10 @@ type measurement struct {
 	timeToKey time.Duration
 	// excess is the worst member's time to key minus its floor, or minus the q-th lowest floor if that is higher.
 	excess time.Duration
-	// windowWait is the part of the excess in which the median member waited for items, within the two windows.
+	// windowWait is the part of the excess in which a member waited for items, within the two windows.
 	windowWait time.Duration
+	// lateBurnTime is the part of the delay in which a member burned dealings that arrived late in the window.
+	lateBurnTime time.Duration
 	// omittedDealerCount counts healthy members, and omittedComplaintCount the qualified dealers that cheated one.
 	omittedDealerCount, omittedComplaintCount int
 	highestRound                              uint32
@@ -54,8 +56,9 @@ type trialResult struct {
 func (m measurement) getDelay() time.Duration { return m.excess - m.windowWait }
 
 func (r trialResult) String() string {
-	text := fmt.Sprintf("delay %.2f s, excess %.2f s, key %.2f s, round %d, omitted %d dealers and %d complaints",
-		r.getDelay().Seconds(), r.excess.Seconds(), r.timeToKey.Seconds(), r.highestRound, r.omittedDealerCount, r.omittedComplaintCount)
+	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, round %d, omitted %d dealers and %d complaints",
+		r.getDelay().Seconds(), r.lateBurnTime.Seconds(), r.excess.Seconds(), r.timeToKey.Seconds(),
+		r.highestRound, r.omittedDealerCount, r.omittedComplaintCount)
 	if r.violation != nil {
 		text = r.violation.Error()
 	}
@@ -115,6 +118,8 @@ func runTrials(trials []trial) []trialResult {
 // memberTimes holds one member's times. dealingEnd and timeToKey count from ceremony_start.
 type memberTimes struct {
 	dealingEnd, reportWait, timeToKey time.Duration
+	// remainingJobCount is the number of unverified dealings at dealingEnd.
+	remainingJobCount int
 }
 
 // sampleTimes runs until every honest, online member has its share, and checks G3.
@@ -144,9 +149,17 @@ func (t *memberTimes) addSample(n *node) {
 		t.timeToKey = elapsed
 	case n.getMachine().Phase() == ceremony.PhaseDealing:
 		t.dealingEnd = elapsed
-	case n.getMachine().Phase() == ceremony.PhaseReporting:
+	case elapsed == t.dealingEnd+sampleInterval:
+		t.remainingJobCount = n.getMachine().RemainingJobCount()
+	case n.getMachine().Phase() == ceremony.PhaseReporting && n.hasReportQuorum():
 		t.reportWait += sampleInterval
 	}
+}
+
+// hasReportQuorum reports whether the complaint window can have begun. Until then a member waits for the others' burns.
+func (n *node) hasReportQuorum() bool {
+	isMissing := func(member ceremony.MemberProgress) bool { return !member.Reported }
+	return len(slices.DeleteFunc(n.getMachine().Status().Members, isMissing)) >= n.quorum
 }
 
 // computeFloor does not use the product's formula, so that it cannot inherit a mistake.
@@ -162,7 +175,7 @@ func (s *simulation) measureRun() measurement {
 	}
 	finished := s.selectNodes(func(n *node) bool { return n.isHonest() && times[n].timeToKey != 0 })
 	status := finished[0].getReport().Status
-	var floors, windowWaits []time.Duration
+	var floors, dealingWaits, burnWaits, reportWaits []time.Duration
 	for _, n := range s.nodes {
 		floors = append(floors, s.computeFloor(status.DealingCount, n.burn))
 		if s.hasHonestComplaint(n.member) && slices.Contains(status.Qualified, s.getMemberID(n.member)) {
@@ -174,13 +187,17 @@ func (s *simulation) measureRun() measurement {
 		floor := max(floors[n.member-1], quorumFloor)
 		result.timeToKey = max(result.timeToKey, times[n].timeToKey)
 		result.excess = max(result.excess, times[n].timeToKey-floor)
-		dealingWait := max(0, min(times[n].dealingEnd, s.timing.dealingWindow)-floor)
-		windowWaits = append(windowWaits, dealingWait+min(times[n].reportWait, s.timing.complaintWindow))
+		dealingEnd := min(times[n].dealingEnd, s.timing.dealingWindow)
+		dealingWaits = append(dealingWaits, max(0, dealingEnd-floor))
+		burnEnd := dealingEnd + time.Duration(times[n].remainingJobCount)*n.burn/time.Duration(s.timing.workerCount)
+		burnWaits = append(burnWaits, burnEnd-floor)
+		reportWaits = append(reportWaits, min(times[n].reportWait, s.timing.complaintWindow))
 		if slices.Contains(status.Absent, s.getMemberID(n.member)) {
 			result.omittedDealerCount++
 		}
 	}
-	result.windowWait = computePercentile(windowWaits, 50)
+	result.lateBurnTime = max(0, slices.Max(burnWaits)-slices.Max(dealingWaits))
+	result.windowWait = slices.Max(dealingWaits) + slices.Max(reportWaits)
 	return result
 }
 
