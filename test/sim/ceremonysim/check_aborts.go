@@ -24,6 +24,9 @@ type observedClock struct {
 }
 
 func (c *observedClock) Now() clock.Reading {
+	if c.process.isPausingBurn {
+		return c.Clock.Now()
+	}
 	skew := c.process.clock.Skew()
 	c.process.recordDisruption((skew - c.lastSkew).Abs())
 	c.lastSkew = skew

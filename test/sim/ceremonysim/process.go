@@ -26,6 +26,8 @@ type process struct {
 	isPaused     bool
 	isStandby    bool
 	isCommitting bool
+	// isPausingBurn means that the worker pool is handling the end of a slice, which is no event of a state machine.
+	isPausingBurn bool
 	// isBusy means that an action is running, so production code may hold a lock.
 	isBusy  bool
 	backlog []func()

@@ -39,7 +39,9 @@ func (v verifier) StartSlice(slice ceremonyrunner.Slice, finish func(ceremony.Ve
 			if result.BurnCPU >= v.burn {
 				result = owner.completeJob(job)
 			}
+			v.isPausingBurn = result.BurnCPU < v.burn
 			finish(result, nil)
+			v.isPausingBurn = false
 		}
 	})
 	return func() {
