@@ -76,7 +76,6 @@ type Syncer struct {
 
 	rate                                       Rate
 	orderIndex                                 int
-	periodCount                                int
 	lastPeriodAt, lastProgressAt, backoffStart time.Duration
 }
 
@@ -188,11 +187,6 @@ func (s *Syncer) ReportProgress() {
 	s.lastProgressAt = s.now
 }
 
-// GetPeriodCount returns how many times the periodic passes were due.
-func (s *Syncer) GetPeriodCount() int {
-	return s.periodCount
-}
-
 // Advance starts the passes and sends the requests that are due.
 func (s *Syncer) Advance(rate Rate) {
 	if rate != s.rate {
@@ -232,7 +226,6 @@ func (s *Syncer) computePeriodEnd() time.Duration {
 
 func (s *Syncer) startPeriodicPasses() {
 	s.lastPeriodAt = s.now
-	s.periodCount++
 	order, startedCount := s.config.PeerOrder, 0
 	for attempt := 0; attempt < len(order) && startedCount < s.rate.PeerCount; attempt++ {
 		s.orderIndex = (s.orderIndex + 1) % len(order)

@@ -251,12 +251,15 @@ func TestReconnectingCausesOnePassPerInterval(t *testing.T) {
 func TestProgressPostponesPeriodicPassesByAtMostOneInterval(t *testing.T) {
 	rate := Rate{time.Second, time.Second, 1}
 	m := newTestMember(t, 4, nil)
+	periodTimes := map[time.Duration]bool{}
 	for m.now < 10*rate.MinInterval {
 		m.ReportProgress()
 		m.ResetBackoff()
 		m.runUntil(m.now+rate.MinInterval/4, rate)
+		periodTimes[m.lastPeriodAt] = true
 	}
-	if count := m.GetPeriodCount(); count != 5 {
+	// The first time is the start of the rate.
+	if count := len(periodTimes) - 1; count != 5 {
 		t.Errorf("period count is %d after 10 intervals, expected 5", count)
 	}
 }

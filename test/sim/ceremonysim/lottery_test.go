@@ -41,7 +41,10 @@ func (r *roundSplitter) installStrategy(a attack) {
 		a.corruptShares([]int{a.member})
 		a.rewriteKind(ceremony.KindComplaint, reserve(ceremony.StageReports))
 	}
-	a.withholdKind(ceremony.KindReport)
+	a.rewriteKind(ceremony.KindReport, func(_ int, report *ceremony.Message) *ceremony.Message {
+		// With a valid report, the member is not skipped as a scheduled proposer.
+		return a.forgeMessage(ceremony.Message{Kind: ceremony.KindReport, Subject: report.Subject})
+	})
 	a.rewriteKind(ceremony.KindProposal, func(_ int, proposal *ceremony.Message) *ceremony.Message {
 		return a.forgeProposal(proposal, [][]byte{make([]byte, a.quorum*hashSize)})
 	})
@@ -80,7 +83,7 @@ func (r *roundSplitter) findFirstHonestWin(stage ceremony.Stage) uint32 {
 	return uint32(2*r.faultLimit + 1)
 }
 
-// With -sim.size=150 -sim.seeds=0-99 -v the test prints the delays of docs/ceremony.md.
+// With -sim.size=150 -sim.seeds=0-99 -v the test prints the distribution of the delay at full size.
 func TestFirstLotteryWithHonestWinnerDecides(t *testing.T) {
 	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) {
 		if base.protocolVersion != chain.ProtocolVersion2 {
