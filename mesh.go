@@ -40,6 +40,7 @@ func (n *Node) openMesh() error {
 		Addresses:        n.gossip.DialAddresses,
 		Handler:          meshservice.Router{Ceremonies: n.epochs, Beacon: n.beacon, Members: n.health.members, Charge: n.transport.Charge},
 		EncodeHoldNotice: n.health.members.EncodeHeldReport,
+		Clock:            n.clock,
 		Logger:           n.config.Logger,
 	})
 	n.services = append(n.services, n.mesh.Run)

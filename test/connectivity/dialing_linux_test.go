@@ -2,6 +2,7 @@ package connectivity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -67,7 +68,7 @@ func TestNodesConnectThroughDeadNameServersNAT64AndProxies(t *testing.T) {
 	localnet.RunInNamespaces(t, func() {
 		proxyIP := netip.MustParseAddr("64:ff9b::198.51.100.1")
 		require.NoError(t, namespace.Root.RunIP(t.Context(), "address add "+proxyIP.String()+" dev lo nodad"))
-		startNameServers(t, proxyIP)
+		startNameServers(t, proxyIP, 2)
 		nodes := localnet.ReserveNodes(t, 4)
 		var overrides []launcher.Overrides
 		for index, node := range nodes {
@@ -79,11 +80,32 @@ func TestNodesConnectThroughDeadNameServersNAT64AndProxies(t *testing.T) {
 	})
 }
 
-// startNameServers configures two name servers that never reply, and a third that resolves every name to ip.
-func startNameServers(t *testing.T, ip netip.Addr) {
+func TestUnansweredAAAAQueriesDelayMeshLittle(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	localnet.RunInNamespaces(t, func() {
+		startNameServers(t, netip.MustParseAddr("127.0.0.1"), 0)
+		nodes := localnet.ReserveNodes(t, 4)
+		for index := range nodes {
+			nodes[index].PeerAddress = fmt.Sprintf("node%d.test:%d", index, peerPort+index)
+		}
+		localnet.Run(t, localnet.Options{Nodes: nodes, StartsStopped: true, Binary: *binaryPath}, func(ctx context.Context, network *localnet.Network) error {
+			for index, node := range network.Nodes {
+				network.Launcher.SetOverrides(node, launcher.Overrides{ListenAddress: fmt.Sprintf("127.0.0.1:%d", peerPort+index)})
+			}
+			_, err := network.StartNodes(ctx, network.Nodes)
+			require.NoError(t, errors.Join(err, announceEpoch(ctx, network, network.Nodes, leadTime)))
+			return requireMeshWithin(ctx, t, network, 4*time.Second)
+		})
+	})
+}
+
+// startNameServers configures deadCount name servers that never reply, and one that resolves every name to ip. For an
+// IPv4 address it ignores AAAA queries.
+func startNameServers(t *testing.T, ip netip.Addr, deadCount int) {
 	var configuration string
 	var server net.PacketConn
-	for _, host := range []string{"127.0.53.1", "127.0.53.2", "127.0.53.3"} {
+	for _, host := range []string{"127.0.53.1", "127.0.53.2", "127.0.53.3"}[:deadCount+1] {
 		listener, err := net.ListenPacket("udp", host+":53")
 		require.NoError(t, err)
 		t.Cleanup(func() { listener.Close() })
@@ -101,10 +123,15 @@ func startNameServers(t *testing.T, ip netip.Addr) {
 				return
 			}
 			message.Response, message.Authoritative, message.Additionals = true, true, nil
-			if question := message.Questions[0]; question.Type == dnsmessage.TypeAAAA {
-				message.Answers = []dnsmessage.Resource{{
-					Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}, Body: &dnsmessage.AAAAResource{AAAA: ip.As16()},
-				}}
+			question := message.Questions[0]
+			header := dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class}
+			switch isIPv6Query := question.Type == dnsmessage.TypeAAAA; {
+			case isIPv6Query && ip.Is4():
+				continue
+			case isIPv6Query:
+				message.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AAAAResource{AAAA: ip.As16()}}}
+			case ip.Is4():
+				message.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AResource{A: ip.As4()}}}
 			}
 			if reply, err := message.Pack(); err == nil {
 				_, _ = server.WriteTo(reply, client) // the resolver repeats its query

@@ -2,6 +2,8 @@ package connectivity
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -57,6 +59,26 @@ func runPartition(t *testing.T, minorityCount int) {
 		t.Logf("result: %.2f dials per second and member of the minority; full mesh %s after the heal", dialRate, elapsed)
 		return err
 	})
+}
+
+// One side restarts while it is cut off, so after the heal neither side meets a process that it has known.
+func TestMeshAfterPartitionWithRestart(t *testing.T) {
+	runWithMesh(t, 0, func(ctx context.Context, network *localnet.Network) error {
+		majority, minority := network.Nodes[:*memberCount*2/3], network.Nodes[*memberCount*2/3:]
+		require.NoError(t, network.Partition(ctx, majority, minority))
+		network.Kill(minority)
+		require.NoError(t, errors.Join(network.Restart(ctx, minority), observer.Sleep(ctx, *faultDuration), network.Heal(ctx)))
+		return requireMeshWithin(ctx, t, network, 10*time.Second)
+	})
+}
+
+func requireMeshWithin(ctx context.Context, t *testing.T, network *localnet.Network, limit time.Duration) error {
+	elapsed, err := waitForMesh(ctx, network, network.Nodes, len(network.Nodes)-1)
+	t.Logf("result: full mesh after %s", elapsed)
+	if err == nil && elapsed > limit {
+		return fmt.Errorf("the mesh took %s, expected at most %s", elapsed, limit)
+	}
+	return err
 }
 
 func TestMeshAfterRestart(t *testing.T) {

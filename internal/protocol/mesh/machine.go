@@ -160,10 +160,13 @@ func (m *Machine) HandleConnection(now time.Time, connection Connection) Output 
 	return m.finishEvent(now)
 }
 
-// HandleDialFailure takes the failure of the dial in progress.
-func (m *Machine) HandleDialFailure(now time.Time, id chain.ValidatorID) Output {
+// HandleDialFailure takes the failure of the dial in progress. isUnreachable is false if the peer has no address or its
+// host refused the connection, neither of which suggests a partition.
+func (m *Machine) HandleDialFailure(now time.Time, id chain.ValidatorID, isUnreachable bool) Output {
 	if peer := m.peersByID[id]; peer != nil && peer.isDialing {
-		peer.isDialing, peer.isLost = false, true
+		peer.isDialing = false
+		peer.isLost = true
+		peer.isUnreachable = isUnreachable
 		limit := MaxBackoff
 		if peer.isExpected {
 			limit = min(limit, time.Duration(countPeers(m.peers).lost)*BackoffPerLostPeer)
@@ -232,8 +235,8 @@ func (m *Machine) expirePeer(now time.Time, peer *peerState) {
 }
 
 // recordEvidence updates the dial schedule for a connection that peer is about to get. A retry that succeeds, or a lost
-// process that dials again, shows that a path has healed, so the other lost peers are dialed. A new process shows
-// only that it has started.
+// peer that dials again, shows that a path has healed, so the other lost peers are dialed. A new process on a host that
+// was reachable shows only that it has started.
 func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Connection) {
 	isOwnDial := connection.Outbound && peer.isDialing
 	// A retry's duration can include the rest of an outage.
@@ -243,9 +246,8 @@ func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Conn
 	if !connection.Outbound && !peer.dialsFirst && peer.isExpected {
 		m.scheduler.lastProgressAt = now
 	}
-	hasRestarted := peer.lastNonce != Nonce{} && peer.lastNonce != connection.Nonce
-	hasHealed := isOwnDial && peer.isRetrying && !hasRestarted ||
-		!connection.Outbound && peer.isLost && connection.Nonce == peer.lastNonce
+	hasReturned := isOwnDial && peer.isRetrying || !connection.Outbound && peer.isLost
+	hasHealed := hasReturned && (peer.isUnreachable || connection.Nonce == peer.lastNonce)
 	if peer.isLost {
 		peer.backoff = MinBackoff
 	}
@@ -319,7 +321,11 @@ func (m *Machine) cancelDial(peer *peerState) {
 
 func (m *Machine) stopDialing(peer *peerState) {
 	m.cancelDial(peer)
-	peer.isLost, peer.healDelay, peer.evidenceAt, peer.retryAt = false, 0, time.Time{}, time.Time{}
+	peer.isLost = false
+	peer.isUnreachable = false
+	peer.healDelay = 0
+	peer.evidenceAt = time.Time{}
+	peer.retryAt = time.Time{}
 }
 
 func (m *Machine) closeConnection(peer *peerState) {

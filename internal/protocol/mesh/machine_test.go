@@ -53,7 +53,7 @@ func TestDialBudgetLimitsRateAndStarvesNoPeer(t *testing.T) {
 		for pending := output.Dials; len(pending) > 0; pending = append(pending[1:], output.Dials...) {
 			isDialed[pending[0]] = true
 			dialCount++
-			pending = append(pending, machine.HandleDialFailure(now, pending[0]).Dials...)
+			pending = append(pending, machine.HandleDialFailure(now, pending[0], false).Dials...)
 			output = machine.HandleAddressChange(now, pending[0])
 		}
 		elapsed := now.Sub(testStartTime)
@@ -161,7 +161,7 @@ func TestConcurrentDialsAreBoundedUntilTheyLookUnanswered(t *testing.T) {
 	if len(output.Dials) != MaxConcurrentDials {
 		t.Fatalf("%d dials started, expected %d", len(output.Dials), MaxConcurrentDials)
 	}
-	if output = machine.HandleDialFailure(testStartTime, output.Dials[0]); len(output.Dials) != 1 {
+	if output = machine.HandleDialFailure(testStartTime, output.Dials[0], false); len(output.Dials) != 1 {
 		t.Fatalf("%d dials followed a failure, expected 1", len(output.Dials))
 	}
 	if count := len(machine.HandleTimer(testStartTime.Add(minDialSlotTime + 4*initialDialTime)).Dials); count != MaxConcurrentDials {
@@ -180,7 +180,7 @@ func TestFlappingPeerCausesFewDialsToOfflinePeers(t *testing.T) {
 	for now := testStartTime; now.Sub(testStartTime) < duration; output = machine.HandleTimer(now) {
 		for pending := output.Dials; len(pending) > 0; pending = append(pending[1:], output.Dials...) {
 			dialCounts[pending[0] == flapping]++
-			output = machine.HandleDialFailure(now, pending[0])
+			output = machine.HandleDialFailure(now, pending[0], false)
 			if connection := (Connection{Peer: flapping}); pending[0] == flapping {
 				pending = slices.Concat(pending, output.Dials, machine.HandleConnection(now, connection).Dials)
 				output = machine.HandleDisconnection(now, connection)
@@ -259,7 +259,7 @@ func checkArbitraryEvents(t *rapid.T) {
 		"HandleDialFailure": func(t *rapid.T) {
 			id := peerGenerator.Draw(t, "peer")
 			isDialing[id] = false
-			checkOutput(machine.HandleDialFailure(now, id))
+			checkOutput(machine.HandleDialFailure(now, id, rapid.Bool().Draw(t, "isUnreachable")))
 		},
 		"HandleAddressChange": func(t *rapid.T) { checkOutput(machine.HandleAddressChange(now, peerGenerator.Draw(t, "peer"))) },
 		"RedialPeers":         func(t *rapid.T) { checkOutput(machine.RedialPeers(now, rapid.SliceOf(peerGenerator).Draw(t, "peers"))) },

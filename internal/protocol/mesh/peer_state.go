@@ -29,6 +29,8 @@ type peerState struct {
 	isRetrying bool
 	// isLost is true from a failed dial until the next connection.
 	isLost bool
+	// isUnreachable is true for a lost peer whose host did not answer the last dial.
+	isUnreachable bool
 	// evidenceAt, if not zero, is when a dial is due because the peer is probably reachable. Otherwise retryAt applies.
 	evidenceAt, retryAt time.Time
 	backoff             time.Duration

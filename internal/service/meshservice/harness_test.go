@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
+	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
@@ -68,7 +69,7 @@ func (c *testCluster) startUnpublishedNode(index, hostIndex int) *testNode {
 		c.t.Fatal(err)
 	}
 	node := &testNode{id: transporttest.DeriveID(index), transport: nodeTransport}
-	node.Service = NewService(Config{Self: node.id, Transport: nodeTransport, Addresses: c.getAddresses, Handler: node})
+	node.Service = NewService(Config{Self: node.id, Transport: nodeTransport, Addresses: c.getAddresses, Handler: node, Clock: clocktest.New()})
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	for _, run := range []func(context.Context) error{nodeTransport.Run, node.Run} {

@@ -3,15 +3,18 @@ package meshservice
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
@@ -25,6 +28,8 @@ type Config struct {
 	// EncodeHoldNotice, if not nil, returns the one frame that is sent on a held connection of transport.Version3. It is
 	// called like Addresses.
 	EncodeHoldNotice func() []byte
+	// Clock defaults to the system's.
+	Clock clock.Clock
 	// Logger defaults to no output.
 	Logger *slog.Logger
 }
@@ -35,7 +40,7 @@ type Service struct {
 	config    Config
 	dialCount atomic.Uint64
 	tasks     sync.WaitGroup
-	timer     *time.Timer
+	timer     clock.Timer
 
 	mutex                         sync.Mutex
 	isStarted, isStopped          bool
@@ -52,14 +57,18 @@ func NewService(config Config) *Service {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	if config.Clock == nil {
+		config.Clock = clock.NewSystem()
+	}
 	s := &Service{
 		config:            config,
-		timer:             time.NewTimer(0),
 		machine:           mesh.NewMachine(config.Self, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		connections:       map[mesh.Connection]*transport.Conn{},
 		sessions:          map[chain.ValidatorID]*session{},
 		dialCancellations: map[chain.ValidatorID]context.CancelFunc{},
 	}
+	s.timer = config.Clock.AfterFunc(time.Hour, func() { s.handleEvent(s.machine.HandleTimer) })
+	s.timer.Stop()
 	config.Transport.Handle(transport.KindMesh, s.addConnection)
 	config.Transport.Handle(transport.KindTransient, s.addConnection)
 	return s
@@ -72,16 +81,10 @@ func (s *Service) Run(ctx context.Context) error {
 		return s.machine.SetPeers(now, s.initialPeers)
 	})
 	s.RequestConnections(s.initialRequests)
-	for {
-		select {
-		case <-s.timer.C:
-			s.handleEvent(s.machine.HandleTimer)
-		case <-ctx.Done():
-			s.stopTasks()
-			s.tasks.Wait()
-			return nil
-		}
-	}
+	<-ctx.Done()
+	s.stopTasks()
+	s.tasks.Wait()
+	return nil
 }
 
 // SetPeers replaces the set of expected peers. The own ID and duplicates are ignored.
@@ -165,7 +168,7 @@ func (s *Service) handleEvent(event func(now time.Time) mesh.Output) bool {
 		s.mutex.Unlock()
 		return false
 	}
-	closed := s.applyOutput(event(time.Now()))
+	closed := s.applyOutput(event(s.readClock()))
 	s.mutex.Unlock()
 	// Closing a socket waits until its reader has been scheduled, which must not delay Send.
 	for _, conn := range closed {
@@ -173,6 +176,9 @@ func (s *Service) handleEvent(event func(now time.Time) mesh.Output) bool {
 	}
 	return true
 }
+
+// readClock returns the monotonic time in the form that the Machine takes.
+func (s *Service) readClock() time.Time { return time.Unix(0, 0).Add(s.config.Clock.Now().Monotonic) }
 
 // applyOutput requires the mutex, and returns the connections that the caller must close.
 func (s *Service) applyOutput(output mesh.Output) (closed []*transport.Conn) {
@@ -203,7 +209,7 @@ func (s *Service) applyOutput(output mesh.Output) (closed []*transport.Conn) {
 	if output.WakeAt.IsZero() {
 		s.timer.Stop()
 	} else {
-		s.timer.Reset(time.Until(output.WakeAt))
+		s.timer.Reset(output.WakeAt.Sub(s.readClock()))
 	}
 	return closed
 }
@@ -215,6 +221,7 @@ func (s *Service) cancelDial(peer chain.ValidatorID) {
 }
 
 func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.ValidatorID) {
+	isUnreachable := false
 	if addresses := s.config.Addresses(peer); len(addresses) > 0 {
 		s.dialCount.Add(1)
 		conn, err := s.config.Transport.Dial(ctx, kind, peer, addresses)
@@ -223,13 +230,14 @@ func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.
 			return
 		}
 		s.config.Logger.Debug("mesh dial failed", "error", err)
+		isUnreachable = !errors.Is(err, syscall.ECONNREFUSED)
 	}
 	s.handleEvent(func(now time.Time) mesh.Output {
 		if ctx.Err() != nil {
 			return s.machine.HandleTimer(now)
 		}
 		s.cancelDial(peer)
-		return s.machine.HandleDialFailure(now, peer)
+		return s.machine.HandleDialFailure(now, peer, isUnreachable)
 	})
 }
 

@@ -51,9 +51,9 @@ func TestCrossedDialsLeaveOneConnection(t *testing.T) {
 			fallback.SetPeers([]chain.ValidatorID{preferred.id})
 			advanceTime(testLatency)
 			fallback.mutex.Lock()
-			fallbackDialAt := fallback.machine.HandleTimer(time.Now()).WakeAt
+			fallbackDialAt := fallback.machine.HandleTimer(fallback.readClock()).WakeAt
 			fallback.mutex.Unlock()
-			advanceTime(time.Until(fallbackDialAt) + offset)
+			advanceTime(fallbackDialAt.Sub(fallback.readClock()) + offset)
 			preferred.SetPeers([]chain.ValidatorID{fallback.id})
 
 			advanceTime(2 * time.Second)

@@ -2,9 +2,13 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
+	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
@@ -54,8 +58,39 @@ func isUsableSource(source, target netip.Addr) bool {
 		chain.IsPublicIP(source) == chain.IsPublicIP(extractNAT64Target(target))
 }
 
+// resolutionDelay is how long a lookup that has one family's addresses waits for the other's (RFC 8305, section 3). It is
+// longer than that document's, because a later answer serves only the next dial.
+const resolutionDelay = 500 * time.Millisecond
+
+// LookupIP asks for each family separately, because some name servers never answer queries for one of them.
 func (*systemNetwork) LookupIP(ctx context.Context, name string) ([]netip.Addr, error) {
-	return net.DefaultResolver.LookupNetIP(ctx, "ip", name)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var answers [2][]netip.Addr
+	var failures [2]error
+	var lookups sync.WaitGroup
+	for index, family := range []string{"ip6", "ip4"} {
+		lookups.Go(func() {
+			answers[index], failures[index] = net.DefaultResolver.LookupNetIP(ctx, family, name)
+			if failures[index] == nil {
+				time.AfterFunc(resolutionDelay, cancel)
+			}
+		})
+	}
+	lookups.Wait()
+	if ips := slices.Concat(answers[:]...); len(ips) > 0 {
+		return ips, nil
+	}
+	// The name is missing only if both lookups say so.
+	if isNameMissing(failures[0]) {
+		return nil, failures[1]
+	}
+	return nil, failures[0]
+}
+
+func isNameMissing(err error) bool {
+	var dnsError *net.DNSError
+	return errors.As(err, &dnsError) && dnsError.IsNotFound
 }
 
 func getIP(address net.Addr) netip.Addr {

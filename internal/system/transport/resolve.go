@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -53,8 +52,7 @@ func (t *Transport) resolveHost(ctx context.Context, host string) ([]netip.Addr,
 	ctx, cancel := t.startTimeout(ctx, LookupTimeout)
 	defer cancel()
 	ips, err := t.config.Network.LookupIP(ctx, host)
-	var dnsError *net.DNSError
-	if err == nil || errors.As(err, &dnsError) && dnsError.IsNotFound {
+	if err == nil || isNameMissing(err) {
 		return ips, err
 	}
 	if ctx.Err() != nil {

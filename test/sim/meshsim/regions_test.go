@@ -13,6 +13,10 @@ const benchmarkMemberCount = 150
 
 var regionRoundTripMilliseconds = [3][3]int{{1, 90, 160}, {90, 1, 240}, {160, 240, 1}}
 
+func computeRegionDelay(from, to int) time.Duration {
+	return time.Duration(regionRoundTripMilliseconds[from%3][to%3]) * time.Millisecond / 2
+}
+
 // BenchmarkThreeRegions reports the worst simulated time to mesh, and the mean dials per new connection, of 150
 // members. CPU time is not simulated.
 func BenchmarkThreeRegions(b *testing.B) {
@@ -39,6 +43,9 @@ func BenchmarkThreeRegions(b *testing.B) {
 			name := fmt.Sprintf("%d cut off for %s", cutCount, duration)
 			runRegionScenario(b, name, cutCount*(benchmarkMemberCount-cutCount), func(c *cluster) { c.runPartition(cutCount, duration) })
 		}
+	}
+	for _, duration := range []time.Duration{15 * time.Second, 40 * time.Second, 4 * time.Minute} {
+		runRegionScenario(b, fmt.Sprintf("50 restarted and cut off for %s", duration), 50*100+50*49/2, func(c *cluster) { c.runPartitionWithRestart(50, duration) })
 	}
 	for _, startSpread := range []time.Duration{0, time.Second, 3 * time.Second, 10 * time.Second} {
 		runRegionScenario(b, fmt.Sprintf("restart over %s", startSpread), pairCount, func(c *cluster) {
@@ -82,9 +89,7 @@ func runRegionScenario(b *testing.B, name string, connectionCount int, prepare f
 func newRegionCluster(seed uint64) *cluster {
 	c := newCluster(seed, benchmarkMemberCount*4/3, sim.Counters{})
 	c.maxGossipDelay = 3 * time.Second
-	c.network.Conditions.ExtraDelay = func(from, to int) time.Duration {
-		return time.Duration(regionRoundTripMilliseconds[from%3][to%3]) * time.Millisecond / 2
-	}
+	c.network.Conditions.ExtraDelay = computeRegionDelay
 	c.setCommittees(c.validators[:benchmarkMemberCount])
 	c.RunFor(time.Minute + c.DrawDuration(0, transport.HeartbeatInterval))
 	clear(c.counters)
@@ -128,6 +133,33 @@ func (c *cluster) runPartition(cutCount int, duration time.Duration) {
 	c.network.Partition(hosts[:cutCount], hosts[cutCount:])
 	c.RunFor(duration)
 	c.network.Heal()
+}
+
+// runPartitionWithRestart is runPartition, during which the separated members restart at random times.
+func (c *cluster) runPartitionWithRestart(cutCount int, duration time.Duration) {
+	for _, v := range c.validators[:cutCount] {
+		c.After(time.Second, func() { v.process.kill(false) })
+		c.After(c.DrawDuration(2*time.Second, duration/2), func() { c.restartValidator(v, v.process.host, v.process.records) })
+	}
+	c.runPartition(cutCount, duration)
+}
+
+func TestMeshHealsSoonAfterSideHasRestarted(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 200}, func(seed uint64, counters sim.Counters) error {
+		c := newCluster(seed, 6+int(seed%25), counters)
+		c.network.Conditions.ExtraDelay = computeRegionDelay
+		c.setCommittees(c.validators)
+		c.RunFor(time.Minute)
+		if seed%2 == 1 {
+			for _, v := range c.validators[len(c.validators)*5/6:] {
+				v.process.kill(true)
+			}
+		}
+		c.RunFor(3 * time.Minute)
+		c.runPartitionWithRestart(len(c.validators)/3, c.DrawDuration(5*time.Second, 3*time.Minute))
+		_, err := c.waitForMesh(10 * time.Second)
+		return err
+	})
 }
 
 func TestOfflineMembersCostFewDials(t *testing.T) {
