@@ -43,9 +43,9 @@ func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
 	raiseTimerSlack()
 	limitHeapGrowth()
 	node, err := c.openNode(ctx, config)
-	if err != nil && ctx.Err() != nil {
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		config.Logger.Info("start interrupted", "error", err)
-		return nil
+		return nil //nolint:nilerr // A requested stop is a success, during the start as after it.
 	}
 	if err != nil {
 		return err

@@ -203,7 +203,9 @@ func isTimeoutCertain(epoch *api.Epoch) bool {
 
 func detectMissingShare(f *Facts) finding {
 	lacksShare := func(epoch *api.Epoch) bool { return epoch.ShareIndex > 0 && epoch.State == api.StateCertified }
-	if f.Active != nil && lacksShare(f.Active) {
+	// A chain-paced epoch can start as soon as q members have finished. The others have until the deadline.
+	isOnTime := f.Active != nil && f.Active.Phase == api.PhaseVerifying && f.Now.Wall.Before(f.Active.CeremonyDeadline)
+	if f.Active != nil && lacksShare(f.Active) && !isOnTime {
 		return finding{epoch: &f.Active.Epoch, message: fmt.Sprintf("this node is a member of the active epoch %d and has no share yet", f.Active.Epoch)}
 	}
 	// Only verification takes long. In any other phase the node waits for messages that it cannot fetch.

@@ -106,6 +106,17 @@ func TestShareOfAComingEpochIsMissingUnlessItIsBeingVerified(t *testing.T) {
 	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionShareMissing)
 }
 
+func TestSlowerMemberOfActiveEpochMissesShareOnlyAfterDeadline(t *testing.T) {
+	facts := newHealthyFacts()
+	facts.Active = &api.Epoch{State: api.StateCertified, ShareIndex: 1, Phase: api.PhaseVerifying}
+	for timeLeft, isExpected := range map[time.Duration]bool{time.Second: false, 0: true} {
+		facts.Active.CeremonyDeadline = facts.Now.Wall.Add(timeLeft)
+		if found := detectMissingShare(facts); (found.message != "") != isExpected {
+			t.Errorf("finding %v before the deadline is %q, expected one: %t", timeLeft, found.message, isExpected)
+		}
+	}
+}
+
 func TestMissingReleasedRoundStallsARecentEpochOnly(t *testing.T) {
 	for number, expected := range []api.ConditionCode{api.ConditionRoundsMissing, api.ConditionBeaconStalled, api.ConditionBeaconStalled, api.ConditionBeaconStalled} {
 		tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
