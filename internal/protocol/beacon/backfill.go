@@ -6,6 +6,8 @@ import "slices"
 type backfillState struct {
 	backoff
 	window []uint64
+	// end is the highest round that backfill requests.
+	end uint64
 	// cursor is the last round of the previous window if that round arrived, and the next window follows it. Otherwise it
 	// is 0 and the window is random, so that after a halt the members produce different rounds.
 	cursor uint64
@@ -41,12 +43,10 @@ func (m *Machine) advanceBackfill(e *epochState, lastPastRound uint64) {
 		}
 	case b.attemptCount > firstProbeAttempt && m.now.Monotonic >= b.dueAt:
 		// The random round keeps one that nobody has from blocking the others.
-		randomRound := e.Rounds.FindMissing(m.drawMissingIndex(e, missingCount))
-		b.window = slices.Compact([]uint64{e.Rounds.FindMissing(0), randomRound})
-		if randomRound > e.getLastRound() {
-			m.compareGap(e, randomRound)
-		}
+		b.window = slices.Compact([]uint64{e.Rounds.FindMissing(0), e.Rounds.FindMissing(m.drawMissingIndex(e, missingCount))})
+		m.compareGaps(e)
 	}
+	b.end = end
 	m.advanceRequest(e, &b.backoff, b.window, purposeBackfill)
 }
 

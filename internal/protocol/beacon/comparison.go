@@ -34,11 +34,14 @@ func (m *Machine) sendHighestRound(e *epochState, route Route) {
 	m.sendMessage([]Route{route}, Message{Key: Key{e.Number, e.findNewestRound(m.now.Wall)}, Kind: KindHighestRound})
 }
 
-// compareGap asks all links for any round of the gap that contains round. Members sign no round after an epoch's end, so
-// most rounds of such a gap may not exist, and requests for single rounds would rarely find the others.
-func (m *Machine) compareGap(e *epochState, round uint64) {
-	key := Key{e.Number, e.Rounds.FindNewest(round)}
-	m.sendMessage(m.listVersion3Routes(), Message{Key: key, Kind: KindHighestRound, Below: e.Rounds.findNext(round)})
+// compareGaps asks all links for any round of the gaps after an epoch's end, or of a random selection of them. Members sign
+// no such round, so most may not exist, and requests for single rounds would rarely find the others.
+func (m *Machine) compareGaps(e *epochState) {
+	gaps := e.Rounds.listGapsAfter(e.getLastRound())
+	m.config.Rand.Shuffle(len(gaps), func(i, j int) { gaps[i], gaps[j] = gaps[j], gaps[i] })
+	for _, gap := range gaps[:min(len(gaps), maxComparedGapCount)] {
+		m.sendMessage(m.listVersion3Routes(), Message{Key: Key{e.Number, gap.first - 1}, Kind: KindHighestRound, Below: gap.last + 1})
+	}
 }
 
 func (m *Machine) listVersion3Routes() (routes []Route) {

@@ -28,6 +28,8 @@ const (
 	// pushTimeout is the time in which pushes reach almost all nodes across regions, so a healthy round causes few
 	// requests.
 	pushTimeout = 350 * time.Millisecond
+	// maxTimerRestart bounds how long pushes of earlier rounds postpone the timers of a round.
+	maxTimerRestart = 2 * time.Second
 	// The delay between two attempts doubles, and so does the number of links.
 	retryDelay    = 500 * time.Millisecond
 	maxRetryDelay = 5 * time.Minute
@@ -48,6 +50,7 @@ const (
 	// highestRoundInterval is the time between two comparisons of an epoch's highest round, each with one link. It
 	// doubles after the epoch has retired.
 	highestRoundInterval = 2 * time.Second
+	maxComparedGapCount  = 16
 
 	// FetchTimeout is how long a round is requested for a client.
 	FetchTimeout  = 10 * time.Second

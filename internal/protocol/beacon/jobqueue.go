@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -46,15 +47,23 @@ func (e *epochState) computePriority(round uint64, isUrgent bool, wall time.Time
 	return priorityBackfill
 }
 
-// jobQueue holds the pending rounds that may have a job, in FIFO order per priority. A round whose priority has risen is in
-// several lists.
+// jobQueue holds the pending rounds that may have a job, in one list per priority. A round whose priority has risen is in
+// several lists. Current rounds are ordered by descending epoch and ascending round, so that in a burst the first ones
+// complete before the last ones are signed. The other lists are FIFO.
 type jobQueue [priorityCount][]*pendingRound
 
 func (q *jobQueue) pushRound(p *pendingRound, level priority) {
-	if !p.isQueued[level] {
-		p.isQueued[level] = true
-		q[level] = append(q[level], p)
+	if p.isQueued[level] {
+		return
 	}
+	p.isQueued[level] = true
+	index := len(q[level])
+	if level == priorityCurrent {
+		index, _ = slices.BinarySearchFunc(q[level], p, func(a, b *pendingRound) int {
+			return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.Round, b.Round))
+		})
+	}
+	q[level] = slices.Insert(q[level], index, p)
 }
 
 // popRound returns the first round of class, or nil.

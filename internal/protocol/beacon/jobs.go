@@ -165,6 +165,9 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 		p.hasFailedAggregate = true
 	}
 	m.applyPartialValidity(p, job.partialValidity)
+	if len(m.jobs[priorityCurrent]) > 0 {
+		m.restartLaterTimers(p)
+	}
 	m.queueJob(p)
 	m.advance()
 	return m.takeOutput()

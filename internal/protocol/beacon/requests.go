@@ -113,15 +113,23 @@ func (m *Machine) attemptRequest(e *epochState, b *backoff, rounds []uint64, pur
 	members := m.listConnectedMembers(e)
 	m.updateConfirmedWall(e)
 	asksAllMembers := b.attemptCount > 0 && m.canAskAllMembers(e, slices.Min(rounds), purpose)
+	if asksAllMembers && purpose == purposeCurrent {
+		asksAllMembers = m.isAmongCollectors(e.pending[rounds[0]], (collectorCount+reserveCollectorCount)<<min(b.attemptCount, maxDoublingCount))
+	}
 	if asksAllMembers && purpose == purposeBackfill {
 		if m.now.Monotonic < m.backfillLimiter.availableAt {
 			b.dueAt = m.backfillLimiter.availableAt
 			return
 		}
+		// All members draw from the same missing rounds, and each round needs only a few producers.
+		share := 1 + e.Rounds.CountMissing(e.backfill.end)/uint64(1+len(members)/collectorCount)
+		rounds = rounds[:min(uint64(len(rounds)), share)]
+		e.backfill.window = rounds
 		m.backfillLimiter.consumeRounds(m.now.Monotonic, len(rounds), len(members))
 	}
 	isProbe := b.attemptCount >= firstProbeAttempt
-	needsRelays := asksAllMembers && (isProbe || len(members)+1 < e.Announcement.Threshold)
+	// For a current round the collectors have already failed. Other rounds are mostly produced without relays.
+	needsRelays := asksAllMembers && (purpose == purposeCurrent || isProbe || len(members)+1 < e.Announcement.Threshold)
 	switch {
 	case asksAllMembers && isProbe && e.isRetired():
 		m.dialMembers(e, len(e.Announcement.Members))
@@ -243,6 +251,9 @@ func (m *Machine) observeProgress(p *pendingRound) {
 	if window := e.backfill.window; len(window) > 0 && window[len(window)-1] == p.Round {
 		e.backfill.cursor = p.Round
 	}
+	if !p.isRequested {
+		m.restartLaterTimers(p)
+	}
 	newestRound := e.findNewestRound(m.now.Wall)
 	if p.isRequested || p.Round != newestRound+1 {
 		e.resetBackoff()
@@ -254,5 +265,21 @@ func (m *Machine) observeProgress(p *pendingRound) {
 			}
 		}
 		e.failedAttemptCount = 0
+	}
+}
+
+// restartLaterTimers is called on evidence that the current rounds after p are queued behind it, and not lost: p was
+// pushed, or its job leaves others waiting. After a burst of releases their timers would otherwise multiply the work just
+// when the CPU is short.
+func (m *Machine) restartLaterTimers(p *pendingRound) {
+	e := p.epoch
+	for _, round := range e.listMissingCurrent(e.getDueRound(m.now.Wall)) {
+		later := e.pending[round]
+		if round <= p.Round || later == nil || later.timers == nil {
+			continue
+		}
+		restartedAt := min(m.now.Monotonic, later.timers.dueSince+maxTimerRestart)
+		later.timers.dueAt = max(later.timers.dueAt, restartedAt+pushTimeout)
+		later.signing.reserveAt = max(later.signing.reserveAt, restartedAt+reserveDelay)
 	}
 }

@@ -69,12 +69,16 @@ func (s *RoundSet) FindMissing(index uint64) uint64 {
 	return round
 }
 
-// findNext returns the lowest round above one that is not in the set, or 0.
-func (s *RoundSet) findNext(missingRound uint64) uint64 {
-	if index := s.findInterval(missingRound); index < len(s.intervals) {
-		return s.intervals[index].first
+// listGapsAfter returns the ranges of missing rounds that end after round and before the highest one.
+func (s *RoundSet) listGapsAfter(round uint64) (gaps []interval) {
+	previousLast := uint64(0)
+	for _, i := range s.intervals {
+		if i.first-1 > round {
+			gaps = append(gaps, interval{previousLast + 1, i.first - 1})
+		}
+		previousLast = i.last
 	}
-	return 0
+	return gaps
 }
 
 // GetHighest returns the highest round in the set, or 0.

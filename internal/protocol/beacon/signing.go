@@ -144,6 +144,10 @@ func (m *Machine) selectCollectors(p *pendingRound, start, end int) []Route {
 
 // isCollector reports whether the other members expect the round from this node.
 func (m *Machine) isCollector(p *pendingRound) bool {
-	return (p.epoch.isCurrent(p.Round, m.now.Wall) || !p.isRequested) &&
-		slices.Contains(m.selectCollectors(p, 0, collectorCount+reserveCollectorCount), Route{Peer: m.config.Self, IsMesh: true})
+	return (p.epoch.isCurrent(p.Round, m.now.Wall) || !p.isRequested) && m.isAmongCollectors(p, collectorCount+reserveCollectorCount)
+}
+
+// isAmongCollectors reports whether this node is among the first count members in the round's order.
+func (m *Machine) isAmongCollectors(p *pendingRound, count int) bool {
+	return slices.Contains(m.selectCollectors(p, 0, count), Route{Peer: m.config.Self, IsMesh: true})
 }

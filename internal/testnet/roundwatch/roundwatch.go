@@ -31,7 +31,9 @@ type Window struct {
 	Interval time.Duration
 }
 
-func (w Window) getDueTime(index int) time.Time { return w.Start.Add(time.Duration(index) * w.Interval) }
+func (w Window) getDueTime(index int) time.Time {
+	return w.Start.Add(time.Duration(index) * w.Interval)
+}
 
 // MeasureDelays follows the round events of nodes through the next roundCount rounds of a clock-paced epoch, and verifies
 // them. A delay includes the event's path and this machine's clock error.

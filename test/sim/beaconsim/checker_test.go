@@ -234,12 +234,22 @@ func (w *world) watchRound(epoch *chainEpoch, round uint64) {
 	})
 }
 
-// mayWaitForClocks reports whether each of signers has only f honest members as peers, and may have had them for less than
-// timing.RedialTime at dueAt. It cannot tell them from f malicious members that confirm its wrong clock.
-func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, dueAt time.Time) bool {
-	since := dueAt.Add(-timing.RedialTime)
-	return len(signers) <= epoch.announcement.FaultLimit()+1 && slices.ContainsFunc(signers, func(n *node) bool {
-		return n.disturbedAt.After(since) || n.certifiedAt[epoch.Number].After(since) || w.networkFaultAt.After(since)
+// mayWaitForClocks reports whether each of signers has too few honest members as peers to prove the time at once, and
+// may have had them for less than timing.RedialTime. It cannot tell them from malicious members that confirm a wrong clock.
+func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout time.Duration) bool {
+	peerCount := len(signers) - 1
+	connectedCount := countNodes(epoch.members, func(n *node) bool { return n.process != nil && n.side == signers[0].side }) - 1
+	behindCount := countNodes(epoch.members, func(n *node) bool { return n.clock.Skew() < -maxClockError })
+	if peerCount > epoch.announcement.FaultLimit() && 2*behindCount < connectedCount {
+		return false
+	}
+	if timeout > timing.RedialTime {
+		// The mesh of a retired epoch closes, and the time starts again with the short-lived connections.
+		return slices.ContainsFunc(signers, func(n *node) bool { return !n.hasMesh(n.disk.epochs[epoch.Number].Epoch) })
+	}
+	since := w.Now().Add(-timeout - timing.RedialTime)
+	return w.networkFaultAt.After(since) || slices.ContainsFunc(epoch.members, func(n *node) bool {
+		return n.disturbedAt.After(since) || n.certifiedAt[epoch.Number].After(since) || n.resumedAt[epoch.Number].After(since)
 	})
 }
 
@@ -253,7 +263,7 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	if len(reached) < epoch.announcement.Threshold || suspectCount >= len(reached) || w.hasBlockedConnections() {
 		return
 	}
-	if timeout < timing.RedialTime && w.mayWaitForClocks(epoch, reached, epoch.getDueTime(round)) {
+	if w.mayWaitForClocks(epoch, reached, timeout) {
 		return
 	}
 	w.counters["delivery checked"]++

@@ -91,3 +91,17 @@ func TestBackfillDelaysNoCurrentRoundAndThrottlesNoMember(t *testing.T) {
 		}
 	}
 }
+
+// Each timer that fires adds work, so an overload must not sustain itself.
+func TestBurstOfReleasesDrainsOnSlowMembers(t *testing.T) {
+	w, members := newLinkedWorld(250, 150)
+	for _, n := range members[:49] {
+		w.corruptNode(n, silence, time.Hour)
+	}
+	w.startChainPacedEpoch(members)
+	w.slowdown = 4
+	w.finalizeBlocks(120)
+	require.NoError(t, w.runBlocks(15, 200*time.Millisecond))
+	w.requireBlockDelay(t, 25, 200*time.Millisecond, members[49:], 600*time.Millisecond)
+	require.NoError(t, w.waitForAllRounds(time.Second))
+}

@@ -161,6 +161,7 @@ func (n *node) setStandby(isStandby bool) {
 }
 
 func (n *node) useCPU(duration time.Duration) {
+	duration *= time.Duration(n.world.slowdown)
 	n.usage.cpuTime += duration
 	n.busyUntil = max(n.busyUntil, n.world.Elapsed()) + duration
 }

@@ -210,7 +210,8 @@ func TestRandomScenarios(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	for _, runScenario := range []func(uint64, sim.Counters) *world{runRandomScenario, runChainPacedScenario} {
 		for seed := range uint64(replayedSeedCount) {
-			if runScenario(seed, sim.Counters{}).Fingerprint() != runScenario(seed, sim.Counters{}).Fingerprint() {
+			first, second := runScenario(seed, sim.Counters{}), runScenario(seed, sim.Counters{})
+			if first.Fingerprint() != second.Fingerprint() {
 				t.Errorf("two runs of seed %d differ", seed)
 			}
 		}

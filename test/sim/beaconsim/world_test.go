@@ -31,6 +31,8 @@ type world struct {
 	counters      sim.Counters
 	retainCount   int
 	maxCommitTime time.Duration
+	// slowdown multiplies every CPU time.
+	slowdown int
 	// backlogRate is the probability that a request is not answered.
 	backlogRate float64
 
@@ -58,7 +60,7 @@ func getRegionDelay(from, to int) time.Duration {
 // newWorld returns a world of running nodes without gossip links.
 func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	w := &world{
-		Scheduler: sim.NewScheduler(seed), counters: counters, retainCount: 28, maxCommitTime: 10 * time.Millisecond,
+		Scheduler: sim.NewScheduler(seed), counters: counters, retainCount: 28, slowdown: 1, maxCommitTime: 10 * time.Millisecond,
 		meshByPair: map[[2]int]*connection{}, produced: map[beacon.Key]bool{},
 	}
 	w.network = sim.NewNetwork(w.Scheduler, sim.Conditions{

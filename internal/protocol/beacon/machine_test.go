@@ -1,0 +1,120 @@
+package beacon
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const (
+	testPeriod = 30 * time.Second
+	// clockLead is the time since the epoch's start, on the member's clock and on that of each of its peers.
+	clockLead = 2 * time.Hour
+)
+
+// testMember is the first of 150 members, and has no gossip link.
+type testMember struct {
+	*Machine
+	now timing.Instant
+	// peers holds the routes to the other members.
+	peers []Route
+}
+
+func newTestMember(period chain.BeaconPeriod) *testMember {
+	announcement := &chain.Announcement{Epoch: 1, EpochStart: time.Unix(1_800_000_000, 0), Threshold: 52, BeaconPeriod: period}
+	var routes []Route
+	for index := range byte(150) {
+		announcement.Members = append(announcement.Members, chain.Validator{ID: chain.ValidatorID{index + 1}})
+		routes = append(routes, Route{Peer: chain.ValidatorID{index + 1}, IsMesh: true})
+	}
+	member := &testMember{
+		Machine: NewMachine(Config{
+			Self: routes[0].Peer, Rand: rand.New(rand.NewPCG(1, 1)), ListLinks: func() []Link { return nil },
+			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return 0, true },
+		}),
+		now:   timing.Instant{Wall: announcement.EpochStart.Add(clockLead), Monotonic: time.Second},
+		peers: routes[1:],
+	}
+	member.SetEpochs(member.now, []Epoch{{
+		PlannedEpoch: handover.PlannedEpoch{Epoch: handover.NewEpoch(announcement, testPeriod), IsActive: true, HasMesh: true},
+		Announcement: announcement, Keys: NewBLSKeys(&chain.Certificate{}, dkg.Share{31: 1}), ShareIndex: 1, Rounds: &RoundSet{},
+	}})
+	return member
+}
+
+// runJobs returns the number of sent messages with a partial signature.
+func (m *testMember) runJobs() (partialCount int) {
+	m.HandleTimer(m.now)
+	for _, class := range []Class{ClassForeground, ClassBackground} {
+		for job := m.TakeJob(class); job != nil; job = m.TakeJob(class) {
+			job.Run()
+			for _, envelope := range m.HandleJob(m.now, job).Messages {
+				if envelope.Message.Kind == KindPartial {
+					partialCount++
+				}
+			}
+		}
+	}
+	return partialCount
+}
+
+// The member's clock may be two hours ahead, and its first f connections may be malicious members that report that time.
+func TestFirstPeersCannotConfirmClockThatIsAhead(t *testing.T) {
+	for peerCount, expectsPartials := range map[int]bool{1: false, 49: false, 50: true} {
+		member := newTestMember(0)
+		for _, route := range member.peers[:peerCount] {
+			member.HandleConnected(member.now, route, true)
+		}
+		for round := range uint64(clockLead / testPeriod) {
+			member.HandleMessage(member.now, member.peers[0], Message{Key: Key{1, round + 2}, Kind: KindRequest})
+		}
+		if partialCount := member.runJobs(); (partialCount > 0) != expectsPartials {
+			t.Errorf("with %d peers the member sent %d partial signatures, expected any: %t", peerCount, partialCount, expectsPartials)
+		}
+	}
+}
+
+func TestCollectorKeepsBoundedPartialsAboveItsMarkAndSignsNone(t *testing.T) {
+	const roundCount = 1000
+	member := newTestMember(chain.ChainPaced)
+	senders := member.peers[:2]
+	for _, route := range senders {
+		member.HandleConnected(member.now, route, true)
+		for round := range uint64(roundCount) {
+			for _, kind := range []Kind{KindRequest, KindPartial, KindHighestRound} {
+				member.HandleMessage(member.now, route, Message{Key: Key{1, round + 1}, Kind: kind, IsUrgent: true})
+			}
+		}
+	}
+	heldCount := 0
+	for round := range uint64(roundCount) {
+		heldCount += member.CountPartials(Key{1, round + 1})
+	}
+	sentCount := member.runJobs()
+	if mark := member.GetReleaseMark(1); heldCount != 64*len(senders) || sentCount != 0 || mark != 0 {
+		t.Errorf("%d partial signatures are held, %d were sent, and the mark is %d; expected 64 per sender, 0 and 0", heldCount, sentCount, mark)
+	}
+}
+
+func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
+	relay := func(shareIndex uint32, signatureSize int) *wire.BeaconFrame {
+		relayed := &wire.BeaconRelayedPartial{ShareIndex: shareIndex, Signature: make([]byte, signatureSize)}
+		return &wire.BeaconFrame{Payload: &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}}
+	}
+	for name, frame := range map[string]*wire.BeaconFrame{
+		"share index 0":    relay(0, 96),
+		"high share index": relay(chain.MaxCommitteeSize+1, 96),
+		"short signature":  relay(1, 95),
+		"long bitmap":      {Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{UnconnectedMembers: make([]byte, maxBitmapSize+1)}}},
+	} {
+		if _, err := DecodeMessage(frame); err == nil {
+			t.Errorf("the frame with %s was accepted", name)
+		}
+	}
+}
