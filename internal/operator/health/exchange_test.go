@@ -55,6 +55,30 @@ func TestDisagreementNeedsTwoPeersAndMoreThanAThird(t *testing.T) {
 	}
 }
 
+func TestEpochHasEndedOnMostPeersOnlyIfNoneStillReportsIt(t *testing.T) {
+	epoch := newRecord(2, 0, 0)
+	earlier := newPublishedExchange(0, newRecord(1, 0, 0))
+	current := newPublishedExchange(0, newRecord(1, 0, 0), epoch)
+	later := newPublishedExchange(0, newRecord(3, 0, 0))
+	for name, test := range map[string]struct {
+		peers    []*Exchange
+		expected bool
+	}{
+		"one peer":                      {[]*Exchange{later}, false},
+		"half of the peers":             {[]*Exchange{later, later, earlier, earlier}, false},
+		"all but a peer that is behind": {[]*Exchange{later, later, earlier}, true},
+		"all but the only honest peer":  {[]*Exchange{later, later, later, later, current}, false},
+	} {
+		exchange := newPublishedExchange(0, epoch)
+		for index, peer := range test.peers {
+			addReport(exchange, byte(index), true, peer.payload)
+		}
+		if hasEnded := exchange.HasEpochEnded(epoch.Epoch); hasEnded != test.expected {
+			t.Errorf("%s: HasEpochEnded is %t", name, hasEnded)
+		}
+	}
+}
+
 func TestUnchangedReportIsSentOncePerLink(t *testing.T) {
 	sendCount := 0
 	exchange := NewExchange(func(gossip.LinkID, []byte) { sendCount++ })

@@ -50,7 +50,7 @@ type Config struct {
 	SyncRounds func(context.Context) error
 	// HasOverdueRound reports whether a due round of an epoch has failed to arrive, so that it may need this member's share.
 	HasOverdueRound func(epoch uint64) bool
-	// HasEndedOnPeers reports whether most peers claim that a later epoch is active.
+	// HasEndedOnPeers reports whether the peers agree that a later epoch is active.
 	HasEndedOnPeers func(handover.Epoch) bool
 	// OnMembers receives the first member sets during Run, and then each change.
 	OnMembers func(MemberSets)
