@@ -30,3 +30,14 @@ Kept readings only move the clock forward. A suspended machine's monotonic clock
 behind, and turning the clock back on their word would allow a late confirmation.
 
 Aborts keep the median of the connected clocks: `f+1` members that meet must be able to abort, and they already wait 20 s.
+
+## Review
+
+A model that wrote none of this code found no way for `f` members to move a verdict, by offsets that overflow or by the order of connections.
+Two cases are weaker than in the second release, and were left alone:
+
+- A member whose clock is behind, and that has had links to at most `f` members, can confirm after the deadline; the median stopped it.
+  It cannot also abort, so the late certificate contradicts no other. Letting fewer peers stop it would let `f` malicious ones do so.
+- `beaconsim` allows 20 s more for a clock-paced round while only `f+1` signers run after a disturbance. At 150, `t` is `f+3`.
+
+`ceremonysim`'s deadline check now follows the same majority rule as the code, so it cannot find a fault in that rule.
