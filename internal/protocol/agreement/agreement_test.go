@@ -267,7 +267,7 @@ func TestLeaderlessRoundIgnoresProposalsAndTimesOutOnlyAfterQuorumOfPrevotes(t *
 	member.expectSigned(t)
 	member.observeAll(StepPrevote, Ballot{0, valueB}, 4)
 	member.expectSigned(t)
-	member.expectRoundChangeAt(t, time.Hour+3*testHopTime, 1)
+	member.expectRoundChangeAt(t, time.Hour+2*testHopTime, 1)
 }
 
 func TestLotteryRoundPrevotesLowestRankAfterTwoHops(t *testing.T) {

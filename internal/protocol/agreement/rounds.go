@@ -57,8 +57,8 @@ func (c Config) ComputeRoundTimeout(round uint32, voteCount int, hopTime time.Du
 		// A vote adds a whole timeout, because without relays it needs a sync to cross a missing link.
 		hopCount = timeoutHop * (1 + voteCount)
 	case LeaderlessRound:
-		// Members fetch each other's values, and then their entries.
-		hopCount = prevoteHop + voteCount
+		// After their prevotes, members fetch each other's values in one hop, and their entries in the next.
+		hopCount = 2 * max(1, voteCount)
 	case LotteryRound:
 		hopCount = timeoutHop + voteCount
 	}

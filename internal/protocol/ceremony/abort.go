@@ -46,7 +46,8 @@ func (g *signingGuard) updateAbortCheck() {
 		g.sync.Restart()
 	case g.sync.GetSyncedCount() >= g.faultLimit:
 		if !check.hasEnoughPeers {
-			check.hasEnoughPeers, check.hasEnoughPeersAt = true, now
+			check.hasEnoughPeers = true
+			check.hasEnoughPeersAt = now
 		}
 		check.nextCheckAt = check.hasEnoughPeersAt + abortSyncTimeout + latenciesPerAbortSync*g.peers.getLatency()
 		check.isComplete = !g.sync.HasPendingPeer() || now >= check.nextCheckAt
@@ -69,6 +70,7 @@ func (g *signingGuard) updateAbortPermission() {
 		mayAbort = g.isEarlyProcess(g.memberClocks.computeMedian(g.clock.Instant))
 	}
 	if mayAbort != g.outcome.summary.MayAbort {
-		g.outcome.summary.MayAbort, g.outcome.isDirty = mayAbort, true
+		g.outcome.summary.MayAbort = mayAbort
+		g.outcome.isDirty = true
 	}
 }

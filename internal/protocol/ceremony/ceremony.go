@@ -335,7 +335,8 @@ func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
 	}
 	for _, signature := range certificate.Signatures {
 		message := template
-		message.Author, message.Signature = signature.ShareIndex, signature.Signature
+		message.Author = signature.ShareIndex
+		message.Signature = signature.Signature
 		message.Hash = sha256.Sum256(c.buildSigningBytes(&message))
 		if c.transcript.byKey[message.Hash] == nil {
 			c.adopt(&message)

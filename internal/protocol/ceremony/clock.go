@@ -33,7 +33,8 @@ func (s *clockState) setTime(now timing.Instant) {
 	isStepped := s.Wall.IsZero() || now.Wall.Sub(s.ConvertToWall(now.Monotonic)).Abs() > stepTolerance
 	isPaused := false
 	if delay := now.Monotonic - s.wakeAt; s.wakeAt != 0 && delay >= 0 {
-		s.timerDelays, isPaused = [2]time.Duration{s.timerDelays[1], delay}, delay > pauseTolerance
+		s.timerDelays = [2]time.Duration{s.timerDelays[1], delay}
+		isPaused = delay > pauseTolerance
 	}
 	if isStepped || isPaused {
 		s.stableSince = now.Monotonic

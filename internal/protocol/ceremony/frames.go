@@ -134,6 +134,7 @@ func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Dur
 		messages = append(messages, message)
 	}
 	batch := c.outbox.sendMessages([]int{member}, messages)
-	batch.FetchId, batch.UnansweredCount = request.GetId(), uint32(len(hashes))
+	batch.FetchId = request.GetId()
+	batch.UnansweredCount = uint32(len(hashes))
 	return time.Duration(len(messages)) * messageCost, nil
 }

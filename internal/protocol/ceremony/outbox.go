@@ -22,7 +22,8 @@ func (o *outbox) takeOutput(listRecipients func() []int) Output {
 		o.sendMessages(listRecipients(), messages)
 	}
 	output := o.output
-	o.output, o.signedMessages = Output{}, nil
+	o.output = Output{}
+	o.signedMessages = nil
 	return output
 }
 

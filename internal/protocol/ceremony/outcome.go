@@ -56,7 +56,8 @@ func (o *outcome) takeChange(hasEnded bool) bool {
 	if !o.isDirty && (!o.hasNewParticipants || !hasEnded) {
 		return false
 	}
-	o.isDirty, o.hasNewParticipants = false, false
+	o.isDirty = false
+	o.hasNewParticipants = false
 	return true
 }
 
@@ -68,7 +69,8 @@ func (o *outcome) addJobTimes(result VerifyResult) {
 
 func (o *outcome) setVerifiedCount(count int) {
 	if uint32(count) != o.summary.VerifiedCount {
-		o.summary.VerifiedCount, o.isDirty = uint32(count), true
+		o.summary.VerifiedCount = uint32(count)
+		o.isDirty = true
 	}
 }
 
@@ -164,7 +166,9 @@ func (o *outcome) deriveShare(results map[chain.Hash]VerifyResult) bool {
 		return false
 	}
 	publicShare := share.PublicShare()
-	o.summary.Share, o.summary.PublicShare, o.isDirty = share[:], publicShare[:], true
+	o.summary.Share = share[:]
+	o.summary.PublicShare = publicShare[:]
+	o.isDirty = true
 	return true
 }
 
@@ -250,7 +254,8 @@ func (o *outcome) buildCertificate() *chain.Certificate {
 	default:
 		return nil
 	}
-	certificate.Epoch, certificate.CeremonyID = o.announcement.Epoch, o.id
+	certificate.Epoch = o.announcement.Epoch
+	certificate.CeremonyID = o.id
 	for _, message := range slices.SortedFunc(slices.Values(signers), compareMessages) {
 		certificate.Signatures = append(certificate.Signatures,
 			chain.MemberSignature{ShareIndex: message.Author, Signature: message.Signature})

@@ -171,7 +171,7 @@ func (t *peerTable) computeFailureTime(member int) time.Duration {
 	case member != t.self && state.version == 0:
 		return max(t.meshGrewAt, state.disconnectedAt) + failureTimeout + 2*t.getLatency()
 	case state.hasOpenCheck:
-		return max(t.computeSuspicionTime(member)+failureTimeout, state.announcementDeadline)
+		return max(state.checkedAt+t.getHopTime()+failureTimeout, state.announcementDeadline)
 	default:
 		return never
 	}

@@ -142,7 +142,8 @@ func (c *committee) decodeStoredMessage(data []byte) (*Message, error) {
 	if err := c.validateFormat(message); err != nil {
 		return nil, err
 	}
-	message.Hash, message.verdict = sha256.Sum256(c.buildSigningBytes(message)), complaintVerdict(stored.GetVerdict())
+	message.Hash = sha256.Sum256(c.buildSigningBytes(message))
+	message.verdict = complaintVerdict(stored.GetVerdict())
 	return message, nil
 }
 
@@ -190,6 +191,7 @@ func (o *outcome) restoreSummary(data []byte) error {
 		return fmt.Errorf("result_digest %x, transcript_hash %x and %d commitments do not form a key",
 			summary.ResultDigest, summary.TranscriptHash, len(summary.Commitments))
 	}
-	o.summary, o.isDirty = summary, false
+	o.summary = summary
+	o.isDirty = false
 	return nil
 }
