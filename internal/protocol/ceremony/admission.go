@@ -216,6 +216,11 @@ func (a *admission) isNecessary(message *Message) bool {
 	case KindReveal:
 		return false
 	case KindProposal:
+		prevotes := a.transcript.byTopic[topic{KindPrevote, message.Stage, message.Round, message.Subject}]
+		if a.isLeaderless(message) && slices.ContainsFunc(prevotes, func(prevote *Message) bool { return !a.isBlocked(prevote.Author) }) {
+			// This may be the only copy of the value that its voter serves.
+			return true
+		}
 		return a.isSupported(topic{KindPrevote, message.Stage, message.Round, message.Subject}) ||
 			a.isSupported(topic{KindPrecommit, message.Stage, message.Round, message.Subject})
 	case KindPrevote, KindPrecommit, KindConfirmation:

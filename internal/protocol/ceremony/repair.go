@@ -6,36 +6,41 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 )
 
 const (
-	// fetchesPerHop is how many members are asked for one message in a hop, since up to a third do not answer.
-	fetchesPerHop = 3
-	// maxFetchesPerValue bounds the duplicates when all replies are slow. The periodic syncs continue after it.
-	maxFetchesPerValue = 12
+	// firstFetchCount is how many members are asked for a message at first, since up to a third do not answer.
+	firstFetchCount = 3
+	// maxRetryBytes bounds the replies to all further requests of a stage, which are duplicates if the first were only slow.
+	// The periodic syncs continue after it.
+	maxRetryBytes = 32 << 20
 	// decisionFanout is the number of peers to which a member forwards a decision. Each of those forwards it in turn.
 	decisionFanout = 12
 )
 
 // valueFetcher requests what this member lacks of a value from the members that proposed or prevoted it, which hold all of
-// it. A periodic sync would find the same messages, but not within a round.
+// it. A periodic sync would find the same messages, but not within a round. After a hop without an answer it asks f+1
+// members, because f of a value's voters may only pretend to hold it.
 type valueFetcher struct {
 	sources map[chain.Hash]*valueSources
 	// leaderlessValues holds the values that were prevoted in round 0. Their voters require their entries of every later
 	// proposer.
 	leaderlessValues []chain.Hash
-	// requestCounts holds the requests for each key in the hop that ends at hopEnd.
-	requestCounts map[chain.Hash]int
-	hopEnd        time.Duration
-	wakeAt        time.Duration
+	requestCounts    map[chain.Hash]int
+	retryBytes       int
+	wake             timing.WakeTime
 }
 
 type valueSources struct {
 	// holders starts with the askedCount members that were asked.
 	holders    []int
 	askedCount int
-	// isChecked means that nothing more can be requested in this hop.
+	// retryAt is one hop after the first requests, or 0 before them.
+	retryAt    time.Duration
+	isRetrying bool
+	// isChecked means that no request is due before retryAt or a new holder.
 	isChecked                 bool
 	hasProposal, isLeaderless bool
 }
@@ -44,6 +49,7 @@ type valueSources struct {
 func (f *valueFetcher) addHolder(message *Message, isLeaderless bool) {
 	if f.sources == nil {
 		f.sources = map[chain.Hash]*valueSources{}
+		f.requestCounts = map[chain.Hash]int{}
 	}
 	sources := f.sources[message.Subject]
 	if sources == nil {
@@ -58,10 +64,10 @@ func (f *valueFetcher) addHolder(message *Message, isLeaderless bool) {
 		// The earlier requests were for the value itself, and the next are for its entries.
 		sources.hasProposal = true
 		sources.askedCount = 0
-		sources.isChecked = false
+		sources.retryAt = 0
 	}
+	sources.isChecked = false
 	if !slices.Contains(sources.holders, message.Author) {
-		sources.isChecked = sources.isChecked && sources.askedCount < len(sources.holders)
 		sources.holders = append(sources.holders, message.Author)
 	}
 }
@@ -69,20 +75,13 @@ func (f *valueFetcher) addHolder(message *Message, isLeaderless bool) {
 // sendRequests waits while items are arriving from their authors.
 func (f *valueFetcher) sendRequests(s *stageState, syncer *transcriptsync.Syncer) {
 	now := s.peers.clock.Monotonic
-	f.wakeAt = 0
+	f.wake = timing.WakeTime{Now: now}
 	if s.isComplete() || len(f.sources) == 0 {
 		return
 	}
 	if !s.items.isReady && now < s.items.quietAt {
-		f.wakeAt = s.items.quietAt
+		f.wake.Add(s.items.quietAt)
 		return
-	}
-	if now >= f.hopEnd {
-		f.hopEnd = now + s.peers.getHopTime()
-		f.requestCounts = map[chain.Hash]int{}
-		for _, sources := range f.sources {
-			sources.isChecked = false
-		}
 	}
 	for _, value := range s.agreement.ListCandidateValues() {
 		f.requestValue(value, s, syncer)
@@ -98,20 +97,34 @@ func (f *valueFetcher) sendRequests(s *stageState, syncer *transcriptsync.Syncer
 
 func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *transcriptsync.Syncer) {
 	sources := f.sources[value]
-	if sources == nil || sources.askedCount >= min(len(sources.holders), maxFetchesPerValue) || s.values.isValid(value) {
+	if sources == nil || s.values.isValid(value) {
 		return
 	}
-	f.wakeAt = f.hopEnd
-	if sources.isChecked {
+	if sources.retryAt == 0 {
+		sources.retryAt = f.wake.Now + s.peers.getHopTime()
+	}
+	f.wake.Add(sources.retryAt)
+	if !sources.isRetrying && f.wake.Now >= sources.retryAt {
+		sources.isRetrying = true
+		sources.isChecked = false
+	}
+	holderLimit := max(firstFetchCount, s.faultLimit+1)
+	if sources.isChecked || sources.askedCount >= holderLimit {
 		return
 	}
 	sources.isChecked = true
 	keys := s.values.listMissingKeys(value)
-	isDue := func(key chain.Hash) bool { return f.requestCounts[key] < fetchesPerHop }
-	for sources.askedCount < maxFetchesPerValue && slices.ContainsFunc(keys, isDue) {
-		holder := sources.takeHolder(s.peers)
+	for sources.askedCount < holderLimit && len(keys) > 0 {
+		isRetry := !slices.ContainsFunc(keys, func(key chain.Hash) bool { return f.requestCounts[key] < firstFetchCount })
+		if isRetry && (!sources.isRetrying || f.retryBytes >= maxRetryBytes) {
+			return
+		}
+		holder := sources.takeHolder(s)
 		if holder == 0 {
 			return
+		}
+		if isRetry {
+			f.retryBytes += min(len(keys)*s.session.DealingSize(), maxFetchReplySize)
 		}
 		for _, key := range keys {
 			f.requestCounts[key]++
@@ -126,10 +139,12 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 }
 
 // takeHolder returns the responsive holder that comes first in the secret peer order and was not asked yet, or 0.
-func (v *valueSources) takeHolder(peers *peerTable) int {
+func (v *valueSources) takeHolder(s *stageState) int {
 	remaining := v.holders[v.askedCount:]
-	slices.SortFunc(remaining, peers.compareOrder)
-	index := slices.IndexFunc(remaining, func(member int) bool { return member != peers.self && peers.isResponsive(member) })
+	slices.SortFunc(remaining, s.peers.compareOrder)
+	index := slices.IndexFunc(remaining, func(member int) bool {
+		return member != s.self && s.peers.isResponsive(member) && !s.transcript.hasViolation(member)
+	})
 	if index < 0 {
 		return 0
 	}

@@ -25,8 +25,10 @@ type stageState struct {
 	fetcher   valueFetcher
 	forwarder quorumForwarder
 
-	// requiredEntries is what this member held at the first prevote of this process, and nil before it.
+	// requiredEntries is what this member held at its first prevote. It is nil until this process has prevoted.
 	requiredEntries []*Message
+	// leaderlessValue is what this member prevoted in a leaderless round. It restores requiredEntries after a restart.
+	leaderlessValue chain.Hash
 	// decidedEntries is nil until the agreement has decided and this member holds every entry of the decision.
 	decidedEntries []*Message
 	decision       chain.Hash
@@ -61,6 +63,9 @@ func (s *stageState) observeMessage(message *Message) {
 		s.values.addValue(message.Subject, body)
 		s.fetcher.addHolder(message, s.isLeaderless(message))
 	case KindPrevote:
+		if message.Author == s.self && s.isLeaderless(message) {
+			s.leaderlessValue = message.Subject
+		}
 		s.fetcher.addHolder(message, s.isLeaderless(message))
 	}
 	s.agreement.Observe(statement)
@@ -92,8 +97,8 @@ func (s *stageState) signStatements(sign func(Message) bool) {
 			return
 		}
 		message := s.buildMessage(kindsByStep[statement.Step], statement.Ballot)
-		if message.Kind == KindPrevote && s.requiredEntries == nil {
-			s.requiredEntries = s.listHeldEntries()
+		if message.Kind == KindPrevote {
+			s.requiredEntries = s.listRequiredEntries()
 		}
 		if message.Kind == KindPrevote && s.isLeaderless(&message) && s.transcript.byKey[computeValueKey(s.stage, message.Subject)] == nil {
 			// The value reaches the disk with the vote, so that every voter can serve it.
@@ -124,18 +129,24 @@ func (s *stageState) listHeldEntries() []*Message {
 	return s.rules.listEntries(s.items)
 }
 
+func (s *stageState) listRequiredEntries() []*Message {
+	if s.requiredEntries != nil {
+		return s.requiredEntries
+	}
+	if prevoted := s.values.resolve(s.leaderlessValue); prevoted != nil {
+		return prevoted
+	}
+	return s.listHeldEntries()
+}
+
 // objectsTo reports whether a value omits what this member held at its first prevote. Any quorum contains one of f+1
 // honest members, so what that many held is in the decision. Later arrivals are not required, or faulty members could
 // fail every round with a new one.
 func (s *stageState) objectsTo(value chain.Hash) bool {
-	required := s.requiredEntries
-	if required == nil {
-		required = s.listHeldEntries()
-	}
 	entries := s.values.resolve(value)
 	var omitted []*Message
 	remaining := entries
-	for _, entry := range required {
+	for _, entry := range s.listRequiredEntries() {
 		for len(remaining) > 0 && remaining[0].Author < entry.Author {
 			remaining = remaining[1:]
 		}
@@ -188,7 +199,7 @@ func (s *stageState) addDeadlines(wake *timing.WakeTime) {
 	if s.isComplete() {
 		return
 	}
-	wake.Add(s.fetcher.wakeAt)
+	wake.Add(s.fetcher.wake.Earliest)
 	if !s.items.isReady {
 		wake.Add(s.items.wakeAt)
 		return

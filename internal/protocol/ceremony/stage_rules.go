@@ -73,7 +73,9 @@ func (r dealingRules) permitsOmission(omitted, entries []*Message, round uint32)
 	hasLongBacklog := r.verification.hasLongBacklog()
 	burnCount := 0
 	for _, dealing := range omitted {
-		if !r.isContested(dealing) {
+		// A node of wire version 2 refuses every dealing of a blocked member, and passes on only one of its violations.
+		mayBeRefused := !r.transcript.isVersion2() && r.transcript.hasViolation(dealing.Author)
+		if !r.isContested(dealing) && !mayBeRefused {
 			return false
 		}
 		_, isReplaced := slices.BinarySearchFunc(entries, dealing.Author, compareAuthor)

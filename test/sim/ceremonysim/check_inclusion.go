@@ -66,18 +66,28 @@ func (p *participant) recordHeldItems(stage ceremony.Stage) {
 
 // checkInclusion requires that the decisions contain each complaint, and each dealer's only dealing, that f+1 correct
 // members held at their first prevote of that stage.
-func (e *epoch) checkInclusion(status ceremony.Status) {
-	for dealer := 1; dealer <= e.memberCount; dealer++ {
-		id, dealings := e.getMemberID(dealer), e.ledger.dealings[dealer]
+func (p *participant) checkInclusion(status ceremony.Status) {
+	for dealer := 1; dealer <= p.memberCount; dealer++ {
+		id, dealings := p.getMemberID(dealer), p.ledger.dealings[dealer]
 		for _, dealing := range dealings {
-			count := e.ledger.inclusions[ceremony.StageDealings].holderCounts[dealing.Hash]
-			if count > e.faultLimit && len(dealings) == 1 && slices.Contains(status.Absent, id) {
-				e.reportViolation("G6 inclusion: dealer %d is absent, but %d correct members held its dealing at their first prevote", dealer, count)
+			count := p.ledger.inclusions[ceremony.StageDealings].holderCounts[dealing.Hash]
+			if count > p.faultLimit && len(dealings) == 1 && slices.Contains(status.Absent, id) && (p.isVersion2() || !p.isProvenMalicious(dealer)) {
+				p.reportViolation("G6 inclusion: dealer %d is absent, but %d correct members held its dealing at their first prevote", dealer, count)
 			}
-			count = e.ledger.inclusions[ceremony.StageReports].holderCounts[dealing.Hash]
-			if count > e.faultLimit && e.ledger.isAgreed(dealing) && slices.Contains(status.Qualified, id) {
-				e.reportViolation("G6 inclusion: dealer %d is qualified, but %d correct members held a complaint at their first prevote", dealer, count)
+			count = p.ledger.inclusions[ceremony.StageReports].holderCounts[dealing.Hash]
+			if count > p.faultLimit && p.ledger.isAgreed(dealing) && slices.Contains(status.Qualified, id) {
+				p.reportViolation("G6 inclusion: dealer %d is qualified, but %d correct members held a complaint at their first prevote", dealer, count)
 			}
 		}
 	}
+}
+
+// isProvenMalicious reports whether a running member holds conflicting signatures or a false complaint of a member.
+func (p *participant) isProvenMalicious(member int) bool {
+	return slices.ContainsFunc(p.nodes, func(n *node) bool {
+		holder := n.process.findParticipant(p.epoch)
+		return holder != nil && slices.ContainsFunc(holder.machine.Evidence(), func(evidence ceremony.Evidence) bool {
+			return evidence.Offender == p.getMemberID(member) && evidence.Kind != "invalid_dealing"
+		})
+	})
 }
