@@ -9,7 +9,7 @@ import (
 
 const (
 	// minBackgroundShare is the part of a core that background work gets on a saturated machine.
-	minBackgroundShare = 0.03
+	minBackgroundShare = 0.01
 	// creditPerIdleTime lets background work use two thirds of the last free core. The other third shows that it is free.
 	creditPerIdleTime = 2
 	// maxBackgroundCredit is how long background work competes with a chain node that has just woken.
@@ -46,7 +46,7 @@ func (b *backgroundBudget) refill(now time.Time, idleTime time.Duration, hasCapa
 }
 
 // RunBackground calls work, which should take at most 10 ms, on the calling goroutine. It first waits until the burns,
-// other programs, Config.CPULimit and the quotas leave CPU time for it, but all calls together always get 3% of a core.
+// other programs, Config.CPULimit and the quotas leave CPU time for it, but all calls together always get 1% of a core.
 // Calls run one at a time, in FIFO order. It fails only when ctx ends.
 func (p *Pacer) RunBackground(ctx context.Context, work func()) error {
 	err := p.backgroundSlot.Acquire(ctx, 1)

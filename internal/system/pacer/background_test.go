@@ -34,7 +34,7 @@ func TestBackgroundWorkTakesOnlyIdleTime(t *testing.T) {
 				worked += backgroundCost
 			}
 		}
-		if share := worked.Seconds() / elapsed.Seconds(); math.Abs(share-test.expectedShare) > 0.01 {
+		if share := worked.Seconds() / elapsed.Seconds(); math.Abs(share-test.expectedShare) > 0.005 {
 			t.Errorf("%s: background work had %.3f of a core, expected %.3f", name, share, test.expectedShare)
 		}
 	}
@@ -56,8 +56,8 @@ func TestBackgroundWorkYieldsToJobsAndEndsWithItsContext(t *testing.T) {
 				worked += backgroundCost
 			})
 		}
-		if !errors.Is(err, context.DeadlineExceeded) || worked < 280*time.Millisecond || worked > 340*time.Millisecond {
-			t.Errorf("background work ended with %v after %s, expected the deadline after 3%% of 10s", err, worked)
+		if !errors.Is(err, context.DeadlineExceeded) || worked < 100*time.Millisecond || worked > 140*time.Millisecond {
+			t.Errorf("background work ended with %v after %s, expected the deadline after 1%% of 10s", err, worked)
 		}
 	})
 }
