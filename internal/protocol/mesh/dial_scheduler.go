@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -17,8 +16,6 @@ import (
 type dialScheduler struct {
 	budget                  *rate.Limiter
 	nextProbeAt, lastHealAt time.Time
-	// lastProgressAt is when a preferred dialer's inbound connection last arrived.
-	lastProgressAt time.Time
 	// dialTime is the median of recentDialTimes, the durations of the last successful dials.
 	dialTime        time.Duration
 	recentDialTimes []time.Duration
@@ -28,8 +25,8 @@ type dialScheduler struct {
 // peerCounts summarizes the expected peers.
 type peerCounts struct {
 	total, lost, connected int
-	// These count the peers of which this node is the preferred dialer. A pending one is unconnected and not lost.
-	preferred, unconnected, pending int
+	// These count the peers of which this node is the preferred dialer.
+	preferred, unconnected int
 }
 
 func countPeers(peers []*peerState) (counts peerCounts) {
@@ -50,9 +47,6 @@ func countPeers(peers []*peerState) (counts peerCounts) {
 		counts.preferred++
 		if peer.connection == nil {
 			counts.unconnected++
-			if !peer.isLost && (peer.isDialing || !peer.evidenceAt.IsZero()) {
-				counts.pending++
-			}
 		}
 	}
 	return counts
@@ -153,26 +147,7 @@ func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*
 // is only slow or has not started yet. This node's own preferred dials are a sample of that, so the delay grows with
 // their duration and with the share of them that has not succeeded.
 func (s *dialScheduler) getFallbackTime(dialAt time.Time, counts peerCounts) time.Time {
-	if 3*counts.pending > counts.total {
-		return dialAt.Add(maxFallbackDelay)
-	}
-	dialTime := s.dialTime
-	if counts.pending > 0 { // the samples may all be from nearby peers
-		dialTime = max(dialTime, initialDialTime)
-	}
-	// The 2 discounts a small sample. The third of the peers that may be down adds 1% of FallbackDelay.
-	failedShare := float64(counts.unconnected) / float64(counts.preferred+2)
-	// Inbound connections that keep arriving show that the peers are slow, if most have arrived, or still starting, if
-	// own dials have failed. Otherwise they are only the peers' regular retries.
-	inboundShare := float64(counts.connected-counts.preferred+counts.unconnected) / float64(max(1, counts.total-counts.preferred))
-	postponementLimit := scaleDuration(maxPostponement+4*dialTime, min(1, math.Pow(inboundShare, 4)+2*failedShare))
-	postponement := min(max(0, s.lastProgressAt.Sub(dialAt)), postponementLimit)
-	// A connection reaches the accepting end half a round trip after the dialer has it.
-	delay := postponement + minFallbackDelay + dialTime*3/2 + scaleDuration(FallbackDelay, math.Pow(failedShare, 4))
-	// A dial time that distance cannot explain is queueing, which varies by multiples between overloaded peers.
-	return dialAt.Add(min(delay+16*max(0, dialTime-2*initialDialTime), maxFallbackDelay))
-}
-
-func scaleDuration(duration time.Duration, factor float64) time.Duration {
-	return time.Duration(factor * float64(duration))
+	failedShare := float64(counts.unconnected) / float64(max(1, counts.preferred))
+	delay := minFallbackDelay + 2*s.dialTime + time.Duration(failedShare*failedShare*float64(FallbackDelay))
+	return dialAt.Add(delay)
 }

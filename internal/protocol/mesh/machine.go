@@ -243,9 +243,6 @@ func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Conn
 	if isOwnDial && !peer.isRetrying {
 		m.scheduler.recordDialTime(now, now.Sub(peer.lastDialAt))
 	}
-	if !connection.Outbound && !peer.dialsFirst && peer.isExpected {
-		m.scheduler.lastProgressAt = now
-	}
 	hasReturned := isOwnDial && peer.isRetrying || !connection.Outbound && peer.isLost
 	hasHealed := hasReturned && (peer.isUnreachable || connection.Nonce == peer.lastNonce)
 	if peer.isLost {

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -65,19 +64,18 @@ func TestDialBudgetLimitsRateAndStarvesNoPeer(t *testing.T) {
 	}
 }
 
-func TestFallbackDialIsPostponedWhilePreferredDialsComplete(t *testing.T) {
+func TestReconnectingPeerCannotPostponeFallbackDial(t *testing.T) {
 	peers := slices.DeleteFunc(makeIDs(200)[1:], func(id chain.ValidatorID) bool { return IsPreferredDialer(chain.ValidatorID{}, id) })
 	machine, now := newTestMachine(), testStartTime
 	machine.SetPeers(now, peers)
 	for _, id := range peers[1:] {
 		machine.HandleConnection(now, Connection{Peer: id})
 	}
-	// The second peer reconnects in a loop, which must not postpone the dial to the first without limit.
+	// The second peer reconnects in a loop, which must not postpone the dial to the first.
 	for len(machine.HandleConnection(now, Connection{Peer: peers[1]}).Dials) == 0 && now.Sub(testStartTime) < time.Minute {
 		now = now.Add(10 * time.Millisecond)
 	}
-	inboundShare := 1 - 1/float64(len(peers))
-	expected := scaleDuration(maxPostponement+4*initialDialTime, math.Pow(inboundShare, 4)) + minFallbackDelay + initialDialTime*3/2
+	expected := minFallbackDelay + 2*initialDialTime
 	if delay := now.Sub(testStartTime); (delay - expected).Abs() > 10*time.Millisecond {
 		t.Errorf("the dial started after %s, expected %s", delay, expected)
 	}
@@ -89,13 +87,13 @@ func TestFallbackDelayFollowsOnlyRecentDialTimes(t *testing.T) {
 	for _, id := range ids {
 		peers[IsPreferredDialer(chain.ValidatorID{}, id)] = id
 	}
-	for sampleAge, isDelayed := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+	for sampleAge, dialTime := range map[time.Duration]time.Duration{time.Second: 5 * time.Second, time.Hour: initialDialTime} {
 		machine, now := newTestMachine(), testStartTime.Add(5*time.Second)
 		machine.SetPeers(testStartTime, []chain.ValidatorID{peers[true]})
 		machine.HandleConnection(now, Connection{Peer: peers[true], Outbound: true})
 		now = now.Add(sampleAge)
 		delay := machine.SetPeers(now, []chain.ValidatorID{peers[true], peers[false]}).WakeAt.Sub(now)
-		if (delay == maxFallbackDelay) != isDelayed || (delay < time.Second) == isDelayed {
+		if delay != minFallbackDelay+2*dialTime {
 			t.Errorf("%s after a dial of 5 s, the fallback delay is %s", sampleAge, delay)
 		}
 	}

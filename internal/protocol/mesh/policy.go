@@ -39,10 +39,7 @@ const (
 const (
 	minFallbackDelay = 100 * time.Millisecond
 	// FallbackDelay is added while none of this node's own preferred dials has succeeded.
-	FallbackDelay   = 16 * time.Second
-	maxPostponement = 8 * time.Second
-	// maxFallbackDelay bounds the sum. It applies while preferred dials to more than a third of the peers are in progress.
-	maxFallbackDelay = time.Minute
+	FallbackDelay = 8 * time.Second
 	// initialDialTime, two round trips between continents, applies until a dial has succeeded.
 	initialDialTime = 500 * time.Millisecond
 	maxDialTime     = 10 * time.Second
