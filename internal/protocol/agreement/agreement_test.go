@@ -308,3 +308,12 @@ func TestMemberThatIsReadyAfterLeaderlessRoundStillPrevotesInIt(t *testing.T) {
 	member.observeAll(StepRoundChange, Ballot{Round: 1}, member.config.Proposers...)
 	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{0, ownValue}))
 }
+
+func TestLotteryHopTimeGrowsOnlyDuringLongRounds(t *testing.T) {
+	config := Config{FaultLimit: 49, HasLottery: true}
+	for round, factor := range map[uint32]int{4: 1, 5: 2, 7: 4, 12: 16, 13: 1, 50: 2} {
+		if hopTime, expected := config.scaleHopTime(round, testHopTime), time.Duration(factor)*testHopTime; hopTime != expected {
+			t.Errorf("hop time of round %d is %v, expected %v", round, hopTime, expected)
+		}
+	}
+}

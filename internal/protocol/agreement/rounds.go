@@ -32,9 +32,11 @@ const (
 	// maxHopDoublings limits the growth of the hop time. It doubles every f+1 rounds, so malicious proposers alone double it
 	// at most once.
 	maxHopDoublings = 6
-	// firstDoubledLotteryRound brings the first doubling forward. Malicious members win all earlier lotteries in only one
-	// agreement of 80, so a hop time that is too short is the likelier cause.
-	firstDoubledLotteryRound = 5
+	// With a lottery, the hop time also doubles every two rounds from firstLongRound to lastLongRound. Malicious members win
+	// all earlier lotteries in only one agreement of 80, so a slow honest member is the likelier cause. The growth ends
+	// because the remaining rounds would otherwise make the worst case last hours.
+	firstLongRound = 5
+	lastLongRound  = 12
 )
 
 // ClassifyRound returns the kind of a round. It reads only FaultLimit and HasLottery.
@@ -67,8 +69,8 @@ func (c Config) ComputeRoundTimeout(round uint32, voteCount int, hopTime time.Du
 
 func (c Config) scaleHopTime(round uint32, hopTime time.Duration) time.Duration {
 	doublings := min(int(round)/(c.FaultLimit+1), maxHopDoublings)
-	if c.HasLottery && round >= firstDoubledLotteryRound {
-		doublings = max(doublings, 1)
+	if c.HasLottery && round >= firstLongRound && round <= lastLongRound {
+		doublings = max(doublings, 1+int(round-firstLongRound)/2)
 	}
 	return hopTime << doublings
 }

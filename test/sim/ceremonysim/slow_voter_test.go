@@ -1,0 +1,46 @@
+//go:build e2e
+
+package ceremonysim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// uselessFirstPrevotes starts the timeout of a leaderless round before the slowest members have prevoted.
+var uselessFirstPrevotes = strategy{"useless_first_prevotes", func(a attack) {
+	a.At(ceremonyStart, func() {
+		for _, stage := range stages {
+			a.broadcastMessages(a.forgeMessage(ceremony.Message{Kind: ceremony.KindPrevote, Stage: stage, Subject: chain.Hash{1}}))
+		}
+	})
+}}
+
+// The malicious members ask for every later round and vote for no value of the others. So each quorum needs the one member with a slow disk,
+// but no round change does.
+func TestSlowDiskOfOneNeededVoterCostsFewRounds(t *testing.T) {
+	for _, version := range listProtocolVersions() {
+		for _, commitLatency := range []time.Duration{500 * time.Millisecond, time.Second, 2 * time.Second, 5 * time.Second} {
+			t.Run(fmt.Sprintf("version_%d/%v", version, commitLatency), func(t *testing.T) {
+				t.Parallel()
+				s := newTimedSimulation(0, committeeSpec{protocolVersion: version, memberCount: *sizeFlag, timeout: fullTimeout}, defaultTiming, sim.Counters{})
+				for _, n := range s.nodes[:s.faultLimit] {
+					n.makeMalicious(withheldVotes, roundInflation, uselessFirstPrevotes)
+				}
+				s.nodes[s.faultLimit].commitLatency = commitLatency
+				result := s.measureRun()
+				t.Logf("excess %v, round %d", result.excess, result.highestRound)
+				require.NoError(t, result.violation)
+				if limit := 10*time.Second + 30*commitLatency; version == 2 && (result.highestRound > 12 || result.excess > limit) {
+					t.Errorf("expected a decision by round 12, and an excess of at most %v", limit)
+				}
+			})
+		}
+	}
+}
