@@ -84,3 +84,41 @@ Each bug was seeded alone, and `TestMeshFormsAfterFaults` caught each in its def
 | No fallback dial | 6 | No connection after three minutes |
 | Backoff cap of 10 minutes | 6 | No connection after three minutes |
 | Departed members stay connected | 1 | Connection to a departed member |
+
+## A side that restarts while it is cut off
+
+One pair connected 32 s after such a heal. A returning peer counted as a healed path only if its process was the known one, so
+that a mass restart would not redial everybody at each start. After this heal no process is known, and the last pairs waited for
+their backoff. A new simulated scenario showed it at once: 17.1 s after a cut of 15 s, and 30.6 s after one of 4 minutes.
+
+The process was the wrong thing to look at. The failed dial already says whether the path was broken: a host without a running node
+refuses the connection, and a partition does not answer. With that rule alone the two cases took 14.6 and 1.6 s. The 14.6 s were the
+fallback delay, below. A firewall that resets connections still looks like a stopped process, so there a restarted side waits for its retries.
+
+The test on 12 processes passes on the old code too; only the simulation, in 2 of 200 seeds, fails on it.
+
+## One formula for the fallback delay
+
+The delay had become a fitted curve with five special cases. The alternative is `100 ms + 2 * dial time + 8 s * failed share^2`. It
+needs no cap, because dial times are capped at 10 s. The curve with the heal rule above is commit 3a28eb2.
+
+| Simulated: worst time of three seeds, dials per connection | Fitted curve | **Formula** |
+|---|---|---|
+| Rotation | 0.7 s, 1.00 | 0.7 s, 1.03 |
+| Restart of one with 49 offline (the curve without the heal rule) | 1.4 s, 2.05 | 2.4 s, 2.38 |
+| Restart of all over 3 s | 3.6 s, 1.78 | 3.5 s, 1.89 |
+| Restart of all over 10 s | 7.4 s, 1.81 | 3.5 s, 2.11 |
+| 50 restart during a cut of 15 s | 14.6 s, 1.41 | 2.3 s, 1.41 |
+
+| 100 processes, three alternating runs | Fitted curve | **Formula** |
+|---|---|---|
+| Six cores, restart of all (s) | 15.8, 8.6, 13.3 | 1.6, 2.2, 1.8 |
+| Its dials | 6,291, 6,548, 6,355 | 6,717, 6,482, 6,777 |
+| One shared core, cold start (s) | 6.9, 8.6, 10.1 | 11.9, 15.8, 5.2 |
+| Its dials, of at least 4,950 | 4,950 each | 4,967, 5,055, 4,952 |
+| One shared core, restart of all (s) | 21.0, 29.6, unfinished after a 100 s test | 4.4, 13.4, 8.4 |
+
+Overload was the reason for most of the special cases, and I expected the formula to double the dials there. It added at most 2%:
+while a node is overloaded its own dials have not succeeded either, so the last term already holds the fallback back. Compilations
+shared that one core, so its cold-start times decide nothing. The formula misses the goal of 2 dials per pair in the slowest restart,
+and is kept because that restart takes half the time.
