@@ -31,6 +31,12 @@ linters:
           allow:
             - $gostd
             - github.com/tuvara-chain/tuvara/internal/strictjson
+        blackbox:
+          files: ["**/test/promises/blackbox/**"]
+          list-mode: strict
+          allow:
+            - $gostd
+            - github.com/consensys/gnark-crypto
         public:
           files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{curve,dkg,wire}/**", "!$test"]
           list-mode: lax

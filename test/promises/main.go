@@ -1,119 +1,104 @@
 // Command promises checks a tuvara binary against its documentation, as a black box.
 //
 // Each scenario runs real nodes in a new network namespace, injects faults, and appends every request, reply and fault
-// to a record file. A separate pass reads only those files and counts assertions and violations per promise.
+// to a history file. A separate pass reads only those files and counts assertions and violations per promise.
 //
 //	go run ./test/clockbuild bin/tuvara-clock
 //	go run ./test/promises -binary bin/tuvara-clock -committee 150
 //	go run ./test/promises -check DIRECTORY
 //
-// It imports no package of this module: formats and formulas come from docs/ and api/openapi.yaml. A run needs Linux,
-// unshare, ip and nft. The seed fixes committees, faulty nodes and fault phases; keys and scheduling differ per run.
-// The record contains the test network's secret keys.
+// The scenarios and checks are in package blackbox, which imports nothing of this module. This package gives it the
+// launcher, fault injector and recorder of internal/testnet. A run needs Linux and nft. The seed fixes committees, faulty
+// nodes and fault phases; keys and scheduling differ per run. The history contains the test network's secret keys.
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
+	"github.com/tuvara-chain/tuvara/test/promises/blackbox"
 )
 
 const (
-	namespaceVariable = "PROMISES_OUTPUT_DIRECTORY"
-	recordFileName    = "record.jsonl"
-	minCommitteeSize  = 16
-	maxCommitteeSize  = 200
+	minCommitteeSize = 16
+	maxCommitteeSize = 200
 )
 
-// scenarios are keyed by the name of their subdirectory in the output directory.
-var scenarios = map[string]func(*scenario){"ceremonies": (*scenario).runCeremonies, "handovers": (*scenario).runHandovers}
-
-func listScenarioNames() []string { return slices.Sorted(maps.Keys(scenarios)) }
-
 func main() {
-	binary := flag.String("binary", "", "path of the tuvara binary that test/clockbuild writes")
-	seed := flag.Uint64("seed", uint64(rand.Uint32()), "seed of the fault schedule; random by default")
-	committeeSize := flag.Int("committee", 150, "members per epoch; a fifth as many non-members also run")
-	parentDirectory := flag.String("directory", "/dev/shm", "parent of the output directory")
-	isParallel := flag.Bool("parallel", false, "run the scenarios at the same time, which takes half as long and twice the cores")
+	var config blackbox.Config
+	flag.StringVar(&config.Binary, "binary", "", "path of the tuvara binary that test/clockbuild writes")
+	flag.Uint64Var(&config.Seed, "seed", uint64(rand.Uint32()), "seed of the fault schedule; random by default")
+	flag.IntVar(&config.CommitteeSize, "committee", 150, "members per epoch; a fifth as many non-members also run")
+	flag.StringVar(&config.Directory, "directory", "/dev/shm", "parent of the output directory")
+	scenarioList := flag.String("scenarios", strings.Join(blackbox.ListScenarios(), ","), "scenarios to run or check")
+	isParallel := flag.Bool("parallel", false, "run the scenarios at the same time")
 	checkDirectory := flag.String("check", "", "check the records in this output directory and run no nodes")
 	flag.Parse()
 
+	names := strings.Split(*scenarioList, ",")
 	var err error
-	switch outputDirectory := os.Getenv(namespaceVariable); {
+	switch {
+	case slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(blackbox.ListScenarios(), name) }):
+		err = fmt.Errorf("-scenarios is %q, expected some of %q", *scenarioList, blackbox.ListScenarios())
 	case *checkDirectory != "":
-		err = checkRecordFiles(*checkDirectory)
-	case *committeeSize < minCommitteeSize || *committeeSize > maxCommitteeSize:
-		err = fmt.Errorf("-committee is %d, expected %d to %d", *committeeSize, minCommitteeSize, maxCommitteeSize)
-	case outputDirectory != "":
-		err = runScenario(*binary, outputDirectory, *seed, *committeeSize)
+		err = checkRecords(*checkDirectory, names)
+	case config.CommitteeSize < minCommitteeSize || config.CommitteeSize > maxCommitteeSize:
+		err = fmt.Errorf("-committee is %d, expected %d to %d", config.CommitteeSize, minCommitteeSize, maxCommitteeSize)
+	case namespace.IsInside():
+		config.Scenario = names[0]
+		log.SetPrefix(config.Scenario + " ")
+		err = recordScenario(config)
 	default:
-		err = runScenarios(*binary, *parentDirectory, *seed, *isParallel)
+		err = runScenarios(config, names, *isParallel)
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runScenarios(binary, parentDirectory string, seed uint64, isParallel bool) error {
-	if _, err := exec.LookPath(binary); err != nil {
+func runScenarios(config blackbox.Config, names []string, isParallel bool) error {
+	if _, err := exec.LookPath(config.Binary); err != nil {
 		return fmt.Errorf("-binary: %w", err)
 	}
-	outputDirectory := must(os.MkdirTemp(parentDirectory, "promises-"))
-	log.Printf("seed %d, output directory %s", seed, outputDirectory)
+	outputDirectory, err := os.MkdirTemp(config.Directory, "promises-")
+	if err != nil {
+		return err
+	}
+	log.Printf("seed %d, output directory %s", config.Seed, outputDirectory)
 	var group sync.WaitGroup
-	runErrors := make([]error, len(scenarios))
-	for index, name := range listScenarioNames() {
-		group.Go(func() { runErrors[index] = runInNamespace(filepath.Join(outputDirectory, name), seed) })
+	runErrors := make([]error, len(names))
+	for index, name := range names {
+		group.Go(func() { runErrors[index] = runInNamespace(name, filepath.Join(outputDirectory, name), config.Seed) })
 		if !isParallel {
 			group.Wait()
 		}
 	}
 	group.Wait()
-	return errors.Join(append(runErrors, checkRecordFiles(outputDirectory))...)
+	return errors.Join(append(runErrors, checkRecords(outputDirectory, names))...)
 }
 
-// runInNamespace records one scenario. The PID namespace ends all nodes when the driver exits.
-func runInNamespace(directory string, seed uint64) error {
-	panicOnError(os.Mkdir(directory, 0o700))
-	arguments := []string{"--map-root-user", "--net", "--pid", "--kill-child", must(os.Executable()), fmt.Sprint("-seed=", seed)}
-	if os.Getuid() == 0 {
-		arguments = arguments[1:]
+func runInNamespace(name, directory string, seed uint64) error {
+	arguments := slices.Concat(os.Args[1:], []string{"-scenarios", name, "-directory", directory, "-seed", fmt.Sprint(seed)})
+	exitCode, err := namespace.Rerun(context.Background(), arguments, os.Stdout, os.Stderr)
+	if exitCode != 0 {
+		return fmt.Errorf("scenario %s ended with exit code %d", name, exitCode)
 	}
-	command := exec.Command("unshare", append(arguments, os.Args[1:]...)...)
-	command.Env = append(os.Environ(), namespaceVariable+"="+directory)
-	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	return command.Run()
+	return err
 }
 
-func checkRecordFiles(outputDirectory string) error {
-	total := newReport()
-	for _, name := range listScenarioNames() {
-		entries, err := readRecord(filepath.Join(outputDirectory, name, recordFileName))
-		if err != nil {
-			return err
-		}
-		total.addScenario(name, checkRecord(entries))
-	}
-	return total.printReport(os.Stdout)
-}
-
-// must panics on an error of the test environment. Errors of the product go into the record.
-func must[T any](value T, err error) T {
-	panicOnError(err)
-	return value
-}
-
-func panicOnError(err error) {
-	if err != nil {
-		panic(err)
-	}
+func checkRecords(outputDirectory string, names []string) error {
+	return blackbox.CheckRecords(os.Stdout, names, func(name string) ([]blackbox.Entry, error) {
+		return readRecord(filepath.Join(outputDirectory, name, historyFileName))
+	})
 }

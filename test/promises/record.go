@@ -1,188 +1,84 @@
 package main
 
 import (
-	"bytes"
-	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"os"
-	"sync"
-	"time"
+	"strings"
+	"unique"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
+	"github.com/tuvara-chain/tuvara/test/promises/blackbox"
 )
 
-type entryKind string
+const historyFileName = "history.jsonl.gz"
 
-const (
-	kindSetup    entryKind = "setup"     // Validators, with their key seeds.
-	kindAnnounce entryKind = "announce"  // The chain finalized Announcement.
-	kindNoQuorum entryKind = "no_quorum" // More than f members are unreachable for the whole ceremony of Announcement.
-	kindCall     entryKind = "call"      // An HTTP request; Status 0 means no reply.
-	kindLocal    entryKind = "local"     // A command or a file; Status is its exit code or mode.
-	kindStart    entryKind = "start"     // A process started; Path is its peer address and Request its API token.
-	kindResume   entryKind = "resume"    // A paused process continued.
-	kindFault    entryKind = "fault"     // A kill, pause, partition, heal or disk change.
-	kindClock    entryKind = "clock"     // Between Start and End, Node's wall clock stepped to the true time plus ClockOffset.
-	kindCancel   entryKind = "cancel"    // Every running node has acknowledged the cancellation of Announcement.
-	kindLog      entryKind = "log"       // Body is a node's standard error.
-	kindGoal     entryKind = "goal"      // Goal must be reached between Start and End.
-)
-
-// entry is one line of the record. Disk counts the rollbacks and losses of Node's data directory.
-type entry struct {
-	Kind                        entryKind
-	Node, Disk, Status          int
-	Start, End                  time.Time
-	Method, Path, Request, Body string        `json:",omitempty"`
-	AllowOrigin, CacheControl   string        `json:",omitempty"`
-	ClockOffset                 time.Duration `json:",omitempty"`
-	Expected                    *expectation  `json:",omitempty"`
-	Goal                        *goal         `json:",omitempty"`
-	Announcement                *announcement `json:",omitempty"`
-	Validators                  []keyFile     `json:",omitempty"`
-}
-
-// expectation is the documented Status of one operation, and Text that its output must contain.
-type expectation struct {
-	Promise promise
-	Status  int
-	Text    string
-}
-
-type hexBytes []byte
-
-func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
-
-func (h *hexBytes) UnmarshalText(text []byte) (err error) {
-	*h, err = hex.AppendDecode(nil, text)
-	return err
-}
-
-type validator struct {
-	ID            string   `json:"id"`
-	EncryptionKey hexBytes `json:"encryption_key"`
-}
-
-type keyFile struct {
-	validator
-	Seed hexBytes
-}
-
-type announcement struct {
-	Epoch         int         `json:"epoch"`
-	Members       []validator `json:"members"`
-	CeremonyStart time.Time   `json:"ceremony_start"`
-	Deadline      time.Time   `json:"ceremony_deadline"`
-	EpochStart    time.Time   `json:"epoch_start"`
-	Threshold     int         `json:"threshold,omitempty"`
-}
-
-// epochView decodes both a summary and a full view.
-type epochView struct {
-	Epoch                           int
-	State, Phase                    string
-	GroupKey                        hexBytes `json:"group_key"`
-	ShareIndex                      int      `json:"share_index"`
-	PublicShare                     hexBytes `json:"public_share"`
-	DealingHash                     string   `json:"dealing_hash"`
-	Qualified, Absent, Disqualified []string
-	Pruned, Cancelled               bool
-}
-
-type epochList struct{ Epochs []epochView }
-
-type indexedSignature struct {
-	ShareIndex int `json:"share_index"`
-	Signature  hexBytes
-}
-
-type certificate struct {
-	Epoch          int
-	Outcome        string
-	CeremonyID     hexBytes `json:"ceremony_id"`
-	GroupKey       hexBytes `json:"group_key"`
-	TranscriptHash hexBytes `json:"transcript_hash"`
-	Commitments    []hexBytes
-	Signatures     []indexedSignature
-}
-
-type addressRecord struct {
-	ID        string
-	Version   uint64
-	Addresses []string
-}
-
-type addressTable struct{ Records []addressRecord }
-
-func (t addressTable) indexByID() map[string]addressRecord {
-	records := map[string]addressRecord{}
-	for _, record := range t.Records {
-		records[record.ID] = record
+// RecordEntry stores an entry as a note. The bodies of a call go to the recorder instead, which removes repetitions.
+func (t *testbed) RecordEntry(entry blackbox.Entry) {
+	if !entry.IsCall() {
+		t.recorder.RecordNote(encodeNote(entry))
+		return
 	}
-	return records
-}
-
-type peerList struct{ Peers []struct{ ID, Kind string } }
-
-type nodeStatus struct {
-	RegistryHeight int `json:"registry_height"`
-	ActiveEpoch    int `json:"active_epoch"`
-}
-
-type recorder struct {
-	mutex sync.Mutex
-	file  *os.File
-}
-
-func (r *recorder) appendEntry(e entry) entry {
-	if e.End.IsZero() {
-		e.End = time.Now()
+	node, reply := t.getNode(entry.Node), entry.Body
+	call := &history.Call{
+		Node: node.ID(), Instance: node.Name, Start: entry.Start, End: entry.End,
+		Method: entry.Method, Path: entry.Path, Request: history.EncodeBody([]byte(entry.Request)), Status: entry.Status,
 	}
-	line := encodeJSON(e) + "\n"
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	must(r.file.WriteString(line))
-	return e
+	if entry.Status == 0 {
+		call.Error = reply
+	}
+	entry.Request, entry.Body = "", ""
+	call.Note = encodeNote(entry)
+	t.recorder.RecordCall(call, []byte(reply))
 }
 
-func readRecord(path string) ([]entry, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	lines := bytes.Split(bytes.TrimSpace(content), []byte("\n"))
-	entries, lineErrors := make([]entry, len(lines)), make([]error, len(lines))
-	runParallel(listIndexes(len(lines)), func(index int) {
-		if err := json.Unmarshal(lines[index], &entries[index]); err != nil {
-			lineErrors[index] = fmt.Errorf("%s:%d: %w", path, index+1, err)
+func encodeNote(entry blackbox.Entry) json.RawMessage {
+	note, _ := json.Marshal(entry) // Every field can be encoded.
+	return note
+}
+
+// readRecord returns the entries that RecordEntry stored in the history file at path.
+func readRecord(path string) (entries []blackbox.Entry, _ error) {
+	var messages messageTable
+	err := history.ReadFile(path, func(stored history.Entry) (err error) {
+		var entry blackbox.Entry
+		note := stored.Note
+		if call := stored.Call; call != nil {
+			note = call.Note
+			// Most bodies occur many times.
+			entry.Request = unique.Make(history.DecodeBody(call.Request)).Value()
+			entry.Body = unique.Make(history.DecodeBody(call.Reply)).Value()
+			if call.MessageIndexes != nil {
+				entry.Body, err = messages.restoreTranscript(call)
+			}
 		}
+		if note == nil || err != nil {
+			return err
+		}
+		err = json.Unmarshal(note, &entry)
+		entries = append(entries, entry)
+		return err
 	})
-	return entries, errors.Join(lineErrors...)
+	if err != nil {
+		return nil, fmt.Errorf("history %q: %w", path, err)
+	}
+	return entries, nil
 }
 
-func encodeJSON[T any](value T) string { return string(must(json.Marshal(value))) }
+// messageTable holds what history.Call.MessageIndexes refers to.
+type messageTable []json.RawMessage
 
-// decodeJSON returns the zero value for malformed text, which satisfies no goal.
-func decodeJSON[T any](text string) T {
-	var value, zero T
-	if json.Unmarshal([]byte(text), &value) != nil {
-		return zero
+func (m *messageTable) restoreTranscript(call *history.Call) (string, error) {
+	var added struct{ Messages []json.RawMessage }
+	if err := json.Unmarshal(call.Reply, &added); err != nil {
+		return "", err
 	}
-	return value
-}
-
-func listIndexes(count int) []int {
-	indexes := make([]int, count)
-	for index := range indexes {
-		indexes[index] = index
+	*m = append(*m, added.Messages...)
+	var listed []string
+	for _, index := range call.MessageIndexes {
+		if index < 0 || index >= len(*m) {
+			return "", fmt.Errorf("message index is %d, expected 0 to %d", index, len(*m)-1)
+		}
+		listed = append(listed, string((*m)[index]))
 	}
-	return indexes
-}
-
-func runParallel[T any](items []T, action func(T)) {
-	var group sync.WaitGroup
-	for _, item := range items {
-		group.Go(func() { action(item) })
-	}
-	group.Wait()
+	return `{"messages":[` + strings.Join(listed, ",") + "]}", nil
 }

@@ -43,6 +43,16 @@ func (i *Injector) loseDisks(nodes []manifest.Node, change func(directory string
 // EraseDisks kills nodes and deletes their data directories. The fault ends with their restart.
 func (i *Injector) EraseDisks(nodes []manifest.Node) error { return i.loseDisks(nodes, os.RemoveAll) }
 
+// BackUpDisks copies the data directories of nodes, which must be stopped or paused.
+func (i *Injector) BackUpDisks(nodes []manifest.Node) error {
+	return i.forEachDisk(nodes, backUpDirectory)
+}
+
+// RestoreDisks kills nodes and rolls their data directories back to the copies of BackUpDisks.
+func (i *Injector) RestoreDisks(nodes []manifest.Node) error {
+	return i.loseDisks(nodes, restoreDirectory)
+}
+
 // replaceDisks restarts f members with empty disks, during the ceremony and again after their success.
 func (s *script) replaceDisks(ctx context.Context) error { return s.loseDisksTwice(ctx, os.RemoveAll) }
 
@@ -50,7 +60,7 @@ func (s *script) replaceDisks(ctx context.Context) error { return s.loseDisksTwi
 // first member is confirming, and after their success.
 func (s *script) restoreOldDisks(ctx context.Context) error {
 	s.Pause(s.victims)
-	if err := s.forEachDisk(s.victims, backUpDirectory); err != nil {
+	if err := s.BackUpDisks(s.victims); err != nil {
 		return err
 	}
 	s.Resume(s.victims)

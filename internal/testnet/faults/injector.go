@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/testnet/history"
@@ -23,12 +24,17 @@ import (
 // startTimeout limits the time from a process's start until its API replies.
 const startTimeout = time.Minute
 
-// Injector injects and removes faults. It is not safe for concurrent use.
+// stopTimeout is the time between SIGTERM and SIGKILL.
+const stopTimeout = time.Minute
+
+// Injector injects and removes faults. Its exported methods are safe for concurrent use.
 type Injector struct {
 	observer *observer.Observer
 	launcher *launcher.Launcher
 	random   *rand.Rand
-	paused   []manifest.Node
+
+	pauseMutex sync.Mutex
+	paused     []manifest.Node
 }
 
 // NewInjector returns an injector whose random choices follow seed.
@@ -63,8 +69,16 @@ func (i *Injector) drawDuration(shortest, longest time.Duration) time.Duration {
 func (i *Injector) Kill(nodes []manifest.Node) {
 	i.beginFault(history.FaultDown, nodes)
 	i.launcher.Kill(nodes...)
+	i.pauseMutex.Lock()
+	defer i.pauseMutex.Unlock()
 	i.paused = manifest.Subtract(i.paused, nodes)
 	i.observer.Recorder.EndFault(history.FaultPaused, manifest.CollectIDs(nodes))
+}
+
+// Terminate stops node with SIGTERM.
+func (i *Injector) Terminate(node manifest.Node) {
+	i.beginFault(history.FaultDown, []manifest.Node{node})
+	i.launcher.Terminate(node, stopTimeout)
 }
 
 // Restart starts those of nodes that are down, and waits until each has served its address table. The
@@ -115,6 +129,8 @@ func (i *Injector) moveAddresses(nodes []manifest.Node) {
 
 // Pause sends SIGSTOP to nodes.
 func (i *Injector) Pause(nodes []manifest.Node) {
+	i.pauseMutex.Lock()
+	defer i.pauseMutex.Unlock()
 	i.beginFault(history.FaultPaused, nodes)
 	i.launcher.Pause(nodes...)
 	i.paused = append(i.paused, nodes...)
@@ -122,6 +138,8 @@ func (i *Injector) Pause(nodes []manifest.Node) {
 
 // Resume sends SIGCONT to nodes.
 func (i *Injector) Resume(nodes []manifest.Node) {
+	i.pauseMutex.Lock()
+	defer i.pauseMutex.Unlock()
 	i.launcher.Resume(nodes...)
 	i.paused = manifest.Subtract(i.paused, nodes)
 	i.endFault(history.FaultPaused, nodes)
@@ -130,6 +148,8 @@ func (i *Injector) Resume(nodes []manifest.Node) {
 // Partition silently drops all packets between different sides. No partition may be in effect. The first
 // side must hold the most members; only its nodes do not count as faulty.
 func (i *Injector) Partition(ctx context.Context, sides ...[]manifest.Node) error {
+	i.pauseMutex.Lock()
+	defer i.pauseMutex.Unlock()
 	// On a busy machine nft takes longer than an agreement, so the nodes are stopped until it has finished.
 	// That is not recorded as a fault, and so excuses nothing.
 	running := manifest.Subtract(i.observer.Manifest.Nodes, i.paused)
@@ -140,10 +160,7 @@ func (i *Injector) Partition(ctx context.Context, sides ...[]manifest.Node) erro
 	ips := make([][]string, len(sides))
 	for index, side := range sides {
 		for _, node := range side {
-			for _, address := range []string{node.PeerAddress, node.SpareAddress} {
-				ip, _, _ := net.SplitHostPort(address) // Generated addresses are valid.
-				ips[index] = append(ips[index], ip)
-			}
+			ips[index] = append(ips[index], getIP(node.PeerAddress), getIP(node.SpareAddress))
 		}
 	}
 	// nft refuses an empty set.
@@ -156,7 +173,21 @@ func (i *Injector) CutOff(ctx context.Context, nodes []manifest.Node) error {
 	return i.Partition(ctx, slices.AppendSeq([][]manifest.Node{others}, slices.Chunk(nodes, 1))...)
 }
 
-// Heal ends the partition.
+// CutLinks silently drops all packets between the peer addresses of each pair. It makes no node faulty, and replaces any partition.
+func (i *Injector) CutLinks(ctx context.Context, pairs [][2]manifest.Node) error {
+	ips := make([][2]string, len(pairs))
+	for index, pair := range pairs {
+		ips[index] = [2]string{getIP(pair[0].PeerAddress), getIP(pair[1].PeerAddress)}
+	}
+	return namespace.CutLinks(ctx, ips)
+}
+
+func getIP(address string) string {
+	ip, _, _ := net.SplitHostPort(address) // Generated addresses are valid.
+	return ip
+}
+
+// Heal ends the partition, and restores cut links.
 func (i *Injector) Heal(ctx context.Context) error {
 	if err := namespace.Heal(ctx); err != nil {
 		return err

@@ -48,7 +48,7 @@ func (s *script) startDuplicate(ctx context.Context) error {
 
 // describeDuplicate uses two ports of node's spare IP that address churn never publishes.
 func describeDuplicate(node manifest.Node) manifest.Node {
-	spareIP, _, _ := net.SplitHostPort(node.SpareAddress) // Generated addresses are valid.
+	spareIP := getIP(node.SpareAddress)
 	node.Name += "-duplicate"
 	node.PeerAddress, node.APIAddress = net.JoinHostPort(spareIP, "7400"), net.JoinHostPort(spareIP, "7401")
 	return node

@@ -191,7 +191,7 @@ func (b *builder) addPeers(second int, meshPeers ...int) {
 
 func (b *builder) checkHistory() *Result {
 	decoded := newRecord()
-	require.NoError(b.t, decoded.readEntries(bytes.NewReader(b.content.Bytes())))
+	require.NoError(b.t, decodeEntries(bytes.NewReader(b.content.Bytes()), decoded.newReader().addEntry))
 	return checkRecord(decoded)
 }
 

@@ -90,7 +90,7 @@ func (r *Result) String() string {
 func CheckFiles(paths ...string) (*Result, error) {
 	decoded := newRecord()
 	for _, path := range paths {
-		if err := decoded.readFile(path); err != nil {
+		if err := ReadFile(path, decoded.newReader().addEntry); err != nil {
 			return nil, fmt.Errorf("history %q: %w", path, err)
 		}
 	}

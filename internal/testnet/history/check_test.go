@@ -279,7 +279,7 @@ func FuzzCheckHistory(f *testing.F) {
 	f.Add(buildValidHistory(f).content.Bytes())
 	f.Fuzz(func(t *testing.T, content []byte) {
 		decoded := newRecord()
-		if decoded.readEntries(bytes.NewReader(content)) != nil {
+		if decodeEntries(bytes.NewReader(content), decoded.newReader().addEntry) != nil {
 			return
 		}
 		result := checkRecord(decoded)

@@ -123,7 +123,7 @@ func (c Convergence) String() string {
 // ascending outages restarts their time limits.
 func MeasureConvergence(path string, outages []Outage) (Convergence, *Result, error) {
 	decoded := newRecord()
-	if err := decoded.readFile(path); err != nil {
+	if err := ReadFile(path, decoded.newReader().addEntry); err != nil {
 		return nil, nil, fmt.Errorf("history %q: %w", path, err)
 	}
 	for _, outage := range outages {

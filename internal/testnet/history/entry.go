@@ -18,6 +18,8 @@ type Entry struct {
 	Call   *Call   `json:"call,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
 	Sample *Sample `json:"sample,omitempty"`
+	// Note is a driver's input for a checker of its own.
+	Note json.RawMessage `json:"note,omitempty"`
 }
 
 // Header is the first entry of a file.
@@ -48,6 +50,8 @@ type Call struct {
 	MessageIndexes []int `json:"message_indexes,omitempty"`
 	// Error is set if no complete reply arrived.
 	Error string `json:"error,omitempty"`
+	// Note is like Entry.Note.
+	Note json.RawMessage `json:"note,omitempty"`
 }
 
 // replyKey identifies the calls among which a reply can be Repeated.

@@ -23,8 +23,6 @@ type reader struct {
 	fileHeader *Header
 	// messages holds what Call.MessageIndexes refers to.
 	messages []api.SignedMessage
-	// previousReplies holds the body that a Repeated call refers to.
-	previousReplies map[replyKey]json.RawMessage
 	// announcementBodies holds the last body parsed for each epoch, which is sent to thousands of nodes.
 	announcementBodies map[uint64]json.RawMessage
 	lastRepliedAt      map[chain.ValidatorID]time.Time
@@ -38,7 +36,8 @@ func newRecord() *record {
 	}
 }
 
-func (r *record) readFile(path string) error {
+// ReadFile calls visit with each entry of a history file, in order. A Repeated call has its Reply.
+func ReadFile(path string, visit func(Entry) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -48,14 +47,11 @@ func (r *record) readFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return r.readEntries(decompressor)
+	return decodeEntries(decompressor, visit)
 }
 
-func (r *record) readEntries(input io.Reader) error {
-	fileReader := &reader{
-		record: r, previousReplies: map[replyKey]json.RawMessage{},
-		announcementBodies: map[uint64]json.RawMessage{}, lastRepliedAt: map[chain.ValidatorID]time.Time{},
-	}
+func decodeEntries(input io.Reader, visit func(Entry) error) error {
+	previousReplies := map[replyKey]json.RawMessage{}
 	decoder := json.NewDecoder(input)
 	for entryNumber := 1; ; entryNumber++ {
 		var entry Entry
@@ -63,13 +59,22 @@ func (r *record) readEntries(input io.Reader) error {
 		if errors.Is(err, io.EOF) && entryNumber > 1 {
 			return nil
 		}
+		if call := entry.Call; call != nil && call.Repeated {
+			call.Reply = previousReplies[call.getReplyKey()]
+		} else if call != nil && call.Error == "" && call.MessageIndexes == nil {
+			previousReplies[call.getReplyKey()] = call.Reply
+		}
 		if err == nil {
-			err = fileReader.addEntry(entry)
+			err = visit(entry)
 		}
 		if err != nil {
 			return fmt.Errorf("entry %d: %w", entryNumber, err)
 		}
 	}
+}
+
+func (r *record) newReader() *reader {
+	return &reader{record: r, announcementBodies: map[uint64]json.RawMessage{}, lastRepliedAt: map[chain.ValidatorID]time.Time{}}
 }
 
 func (r *reader) addEntry(entry Entry) error {
@@ -87,8 +92,8 @@ func (r *reader) addEntry(entry Entry) error {
 		r.convergence.samples = append(r.convergence.samples, *entry.Sample)
 	case entry.Call != nil:
 		return r.addCall(entry.Call)
-	default:
-		return errors.New("none of header, call, fault and sample is set")
+	case entry.Note == nil:
+		return errors.New("none of header, call, fault, sample and note is set")
 	}
 	return nil
 }
@@ -107,12 +112,6 @@ func (r *reader) addCall(call *Call) error {
 	if call.Error != "" && resource != releaseResource {
 		return nil
 	}
-	if call.Repeated {
-		call.Reply = r.previousReplies[call.getReplyKey()]
-	} else if call.Error == "" {
-		r.previousReplies[call.getReplyKey()] = call.Reply
-	}
-
 	if isEpochCall {
 		number, err := strconv.ParseUint(numberText, 10, 64)
 		if err != nil {

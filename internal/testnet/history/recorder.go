@@ -84,7 +84,15 @@ func (r *Recorder) writeEntry(entry Entry) {
 	}
 }
 
-func (r *Recorder) recordCall(call *Call, reply []byte) {
+// RecordNote records note, which this package's checker ignores.
+func (r *Recorder) RecordNote(note json.RawMessage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.writeEntry(Entry{Note: note})
+}
+
+// RecordCall records a finished call with the body of its reply.
+func (r *Recorder) RecordCall(call *Call, reply []byte) {
 	var transcript rawTranscript
 	if strings.HasSuffix(call.Path, "/transcript") && json.Unmarshal(reply, &transcript) == nil && len(transcript.Messages) > 0 {
 		r.recordTranscript(call, transcript)
@@ -98,7 +106,7 @@ func (r *Recorder) recordCall(call *Call, reply []byte) {
 		r.lastReplies[call.getReplyKey()] = replyDigest
 	}
 	if !call.Repeated {
-		call.Reply = encodeBody(reply)
+		call.Reply = EncodeBody(reply)
 	}
 	r.writeEntry(Entry{Call: call})
 }
@@ -123,12 +131,22 @@ func (r *Recorder) recordTranscript(call *Call, transcript rawTranscript) {
 	r.writeEntry(Entry{Call: call})
 }
 
-func encodeBody(body []byte) json.RawMessage {
+// EncodeBody returns body as Call.Request and Call.Reply hold it.
+func EncodeBody(body []byte) json.RawMessage {
 	if len(body) == 0 || json.Valid(body) {
 		return body
 	}
 	quoted, _ := json.Marshal(string(body)) // Every string can be encoded.
 	return quoted
+}
+
+// DecodeBody reverses EncodeBody, except that JSON has lost its white space.
+func DecodeBody(encoded json.RawMessage) string {
+	var text string
+	if bytes.HasPrefix(encoded, []byte(`"`)) && json.Unmarshal(encoded, &text) == nil {
+		return text
+	}
+	return string(encoded)
 }
 
 // WrapTransport returns a transport that sends requests through base and records them as calls to node.
@@ -155,12 +173,12 @@ func (t *recordingTransport) RoundTrip(request *http.Request) (*http.Response, e
 		if err != nil {
 			return nil, err
 		}
-		call.Request = encodeBody(content)
+		call.Request = EncodeBody(content)
 	}
 	response, err := t.base.RoundTrip(request)
 	if err != nil {
 		call.End, call.Error = time.Now(), describeError(request, err)
-		t.recorder.recordCall(call, nil)
+		t.recorder.RecordCall(call, nil)
 		return nil, err
 	}
 	call.Status = response.StatusCode
@@ -199,7 +217,7 @@ func (b *recordingBody) Read(buffer []byte) (int, error) {
 func (b *recordingBody) Close() error {
 	if !b.isClosed {
 		b.isClosed, b.call.End = true, time.Now()
-		b.recorder.recordCall(b.call, b.content.Bytes())
+		b.recorder.RecordCall(b.call, b.content.Bytes())
 	}
 	return b.body.Close()
 }

@@ -48,7 +48,7 @@ type Config struct {
 	BindHost string
 	// ExtraArguments are appended to every `tuvara run` command.
 	ExtraArguments []string
-	// OnExit is called when a process exits without a call of Kill or Close, unless Instance.MayExit is set.
+	// OnExit is called when a process exits without a call of Kill, Terminate or Close, unless Instance.MayExit is set.
 	OnExit func(error)
 }
 
@@ -84,11 +84,12 @@ type Launcher struct {
 	group   *process.Group
 	waiters sync.WaitGroup
 
-	mutex     sync.Mutex
-	processes map[string]*nodeProcess
-	overrides map[string]Overrides
-	cpuTimes  map[string]time.Duration
-	isClosed  bool
+	mutex      sync.Mutex
+	processes  map[string]*nodeProcess
+	overrides  map[string]Overrides
+	cpuTimes   map[string]time.Duration
+	exitStates map[string]*os.ProcessState
+	isClosed   bool
 }
 
 // New returns a launcher with no node running. The caller must call Close.
@@ -106,6 +107,7 @@ func New(config Config) (*Launcher, error) {
 	return &Launcher{
 		config: config, group: group,
 		processes: map[string]*nodeProcess{}, overrides: map[string]Overrides{}, cpuTimes: map[string]time.Duration{},
+		exitStates: map[string]*os.ProcessState{},
 	}, nil
 }
 
@@ -228,6 +230,7 @@ func (l *Launcher) waitForExit(instance Instance, running *nodeProcess, stdout i
 	l.mutex.Lock()
 	delete(l.processes, instance.Name)
 	l.cpuTimes[instance.Name] += state.UserTime() + state.SystemTime()
+	l.exitStates[instance.Name] = state
 	isExpected := running.isKilled || l.isClosed || instance.MayExit
 	l.mutex.Unlock()
 	close(running.exited)
@@ -265,6 +268,24 @@ func (l *Launcher) Kill(nodes ...manifest.Node) {
 	}
 }
 
+// Terminate sends SIGTERM to node, and SIGKILL after timeout, and waits until it has exited.
+func (l *Launcher) Terminate(node manifest.Node, timeout time.Duration) {
+	for _, terminated := range l.sendSignal(syscall.SIGTERM, []manifest.Node{node}) {
+		select {
+		case <-terminated.exited:
+		case <-time.After(timeout):
+			l.Kill(node)
+		}
+	}
+}
+
+// GetExitState returns the state of node's last exited process, or nil if none has exited.
+func (l *Launcher) GetExitState(node manifest.Node) *os.ProcessState {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.exitStates[node.Name]
+}
+
 // Pause sends SIGSTOP to nodes.
 func (l *Launcher) Pause(nodes ...manifest.Node) { l.sendSignal(syscall.SIGSTOP, nodes) }
 
@@ -276,7 +297,7 @@ func (l *Launcher) sendSignal(signal syscall.Signal, nodes []manifest.Node) (sig
 	defer l.mutex.Unlock()
 	for _, node := range nodes {
 		if running := l.processes[node.Name]; running != nil {
-			running.isKilled = running.isKilled || signal == syscall.SIGKILL
+			running.isKilled = running.isKilled || signal == syscall.SIGKILL || signal == syscall.SIGTERM
 			_ = running.command.Process.Signal(signal) // Fails only if the process has exited.
 			signaled = append(signaled, running)
 		}

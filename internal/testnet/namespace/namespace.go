@@ -71,5 +71,14 @@ func Partition(ctx context.Context, sides ...[]string) error {
 	return Root.SetInputRules(ctx, append(rules, formatRule(slices.Concat(sides...), "drop"))...)
 }
 
-// Heal ends a partition.
+// CutLinks silently drops the packets between each pair of IPv4 addresses, in both directions.
+func CutLinks(ctx context.Context, pairs [][2]string) error {
+	var elements []string
+	for _, pair := range pairs {
+		elements = append(elements, pair[0]+" . "+pair[1], pair[1]+" . "+pair[0])
+	}
+	return Root.SetInputRules(ctx, "ip saddr . ip daddr { "+strings.Join(elements, ", ")+" } drop")
+}
+
+// Heal undoes Partition and CutLinks.
 func Heal(ctx context.Context) error { return Root.SetRules(ctx, "") }

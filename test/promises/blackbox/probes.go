@@ -1,10 +1,11 @@
-package main
+package blackbox
 
 import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -90,12 +91,12 @@ func (s *scenario) probeAccess(node int) {
 		"/v1/node/addresses": http.MethodPut, "/v1/epochs/1/sign": http.MethodPost,
 		"/v1/epochs/1/certificate": http.MethodPut, formatEpochPath(rejectedEpoch, ""): http.MethodDelete} {
 		for _, token := range []string{"", "wrong"} {
-			s.sendRequest(&process{api: p.api, token: token, disk: p.disk}, entry{Node: node, Method: method, Path: path,
+			s.sendRequest(&process{api: p.api, token: token, disk: p.disk}, Entry{Node: node, Method: method, Path: path,
 				Request: "{}", Expected: &expectation{accessControl, http.StatusUnauthorized, ""}}, "")
 		}
 	}
 	for host, status := range map[string]int{"localhost": http.StatusOK, "other.invalid": http.StatusForbidden} {
-		s.sendRequest(p, entry{Node: node, Method: http.MethodGet, Path: "/v1/status", Expected: &expectation{accessControl, status, ""}}, host)
+		s.sendRequest(p, Entry{Node: node, Method: http.MethodGet, Path: "/v1/status", Expected: &expectation{accessControl, status, ""}}, host)
 	}
 }
 
@@ -107,28 +108,30 @@ func (s *scenario) probeStandby(node int, a announcement) {
 
 func (s *scenario) probeCommands(a announcement, verifyExitCode int) {
 	node := s.failoverNode
-	announcementPath, certificatePath := s.getPath(node, "announcement"), s.getPath(node, "certificate")
+	announcementPath, certificatePath := filepath.Join(s.directory, "announcement.json"), filepath.Join(s.directory, "certificate.json")
 	panicOnError(os.WriteFile(certificatePath, []byte(s.get(node, formatEpochPath(a.Epoch, "/certificate")).Body), 0o600))
 	for _, exitCode := range []int{verifyExitCode, 1} {
 		panicOnError(os.WriteFile(announcementPath, []byte(encodeJSON(a)), 0o600))
-		s.runCommand(expectation{commandLine, exitCode, ""}, "verify", "--network", s.getNetworkPath(), "--announcement", announcementPath, certificatePath)
+		s.runCommand(expectation{commandLine, exitCode, ""}, "verify", "--network", s.testbed.GetFiles(node).Network, "--announcement", announcementPath, certificatePath)
 		a.EpochStart = a.EpochStart.Add(1) // The certificate is invalid for this announcement.
 	}
 	for _, name := range []string{"status", "peers", "ceremony"} {
 		s.runCommand(expectation{commandLine, 0, ""}, name, "--api", s.machines[node].process.Load().api)
 	}
-	s.runCommand(expectation{commandLine, 1, ""}, "keygen", "--key", s.getPath(node, "key"))
+	s.runCommand(expectation{commandLine, 1, ""}, "keygen", "--key", s.testbed.GetFiles(node).Key)
 	s.expectRefusedStart(node, node, "locked by another process")
 }
 
 func (s *scenario) expectRefusedStart(keyNode, dataNode int, message string) {
-	s.runCommand(expectation{startupChecks, 1, message}, s.buildRunArguments(keyNode, dataNode, "127.2.0.1:7400", "127.2.0.1:7401")...)
+	files := s.testbed.GetFiles(dataNode)
+	s.runCommand(expectation{startupChecks, 1, message}, "run", "--listen", "127.2.0.1:7400", "--api", "127.2.0.1:7401",
+		"--network", files.Network, "--key", s.testbed.GetFiles(keyNode).Key, "--data", files.Data)
 }
 
 func (s *scenario) probeStoppedNode() {
 	s.expectRefusedStart(1, 0, "belongs to")
 	for _, size := range []int64{5 * 4096, 0} {
-		panicOnError(os.Truncate(s.getPath(0, "data/tuvara.db"), size))
+		panicOnError(os.Truncate(filepath.Join(s.testbed.GetFiles(0).Data, "tuvara.db"), size))
 		s.expectRefusedStart(0, 0, "database is corrupt")
 	}
 }

@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"fmt"
@@ -23,7 +23,7 @@ type goal struct {
 	MeshLimit []string        `json:",omitempty"` // Both ends of every mesh connection are in MeshLimit.
 }
 
-func (g *goal) isSatisfiedBy(reply entry, nodeID string) bool {
+func (g *goal) isSatisfiedBy(reply Entry, nodeID string) bool {
 	if reply.Status != http.StatusOK || !strings.Contains(reply.Body, g.Text) {
 		return false
 	}
@@ -57,7 +57,7 @@ func (g *goal) matchesMesh(list peerList, nodeID string) bool {
 	return !slices.ContainsFunc(g.Mesh, func(id string) bool { return connectionCounts[id] != 1 })
 }
 
-func findEpoch(reply entry, epoch int) epochView {
+func findEpoch(reply Entry, epoch int) epochView {
 	for _, view := range decodeJSON[epochList](reply.Body).Epochs {
 		if view.Epoch == epoch {
 			return view
@@ -69,7 +69,7 @@ func findEpoch(reply entry, epoch int) epochView {
 // waitForGoal records g and polls until it is reached or deadline passes. The checker gives the verdict.
 func (n *network) waitForGoal(g goal, deadline time.Time) {
 	start := time.Now()
-	n.appendEntry(entry{Kind: kindGoal, Goal: &g, Start: start, End: deadline})
+	n.appendEntry(Entry{Kind: kindGoal, Goal: &g, Start: start, End: deadline})
 	var lateCount atomic.Int32
 	runParallel(g.Nodes, func(node int) {
 		for delay := 500 * time.Millisecond; !g.isSatisfiedBy(n.get(node, g.Path), n.keys[node].ID); {

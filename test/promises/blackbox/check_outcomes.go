@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"bytes"
@@ -21,9 +21,9 @@ func (c *checker) checkEpochViews() {
 	qualifiedSets, dealingHashes := map[int]string{}, map[string]string{}
 	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
 		a, id := c.announcements[r.epoch], c.keys[r.Node].ID
-		c.assert(noDisqualified, len(view.Disqualified) == 0, r.entry, "an honest dealer is disqualified")
+		c.assert(noDisqualified, len(view.Disqualified) == 0, r.Entry, "an honest dealer is disqualified")
 		if view.DealingHash != "" {
-			c.assert(noConflict, matchesFirst(dealingHashes, fmt.Sprint(id, r.epoch), view.DealingHash), r.entry, "dealing_hash changed")
+			c.assert(noConflict, matchesFirst(dealingHashes, fmt.Sprint(id, r.epoch), view.DealingHash), r.Entry, "dealing_hash changed")
 		}
 		if view.State != "succeeded" {
 			return
@@ -32,28 +32,28 @@ func (c *checker) checkEpochViews() {
 			c.polynomials[r.epoch] = derivePolynomial(a, c.keys, view.Qualified)
 		}
 		if !view.Pruned {
-			c.assert(oneKey, matchesFirst(qualifiedSets, r.epoch, encodeJSON(view.Qualified)), r.entry, "qualified sets differ")
+			c.assert(oneKey, matchesFirst(qualifiedSets, r.epoch, encodeJSON(view.Qualified)), r.Entry, "qualified sets differ")
 			c.assert(noDisqualified, len(view.Qualified) >= a.getQuorum() && len(view.Qualified)+len(view.Absent) == len(a.Members),
-				r.entry, "expected at least q qualified dealers, and all others absent")
+				r.Entry, "expected at least q qualified dealers, and all others absent")
 		}
 		index := a.getShareIndex(id)
 		c.assert(matchingShare, index > 0 && view.ShareIndex == index &&
 			bytes.Equal(view.PublicShare, computePublicKey(evaluatePolynomial(c.polynomials[r.epoch], index))),
-			r.entry, "share_index or public_share differs from the derived one")
+			r.Entry, "share_index or public_share differs from the derived one")
 	})
 }
 
 // checkStates checks the states and keys that nodes report, against each other and against the deadline.
 func (c *checker) checkStates() {
-	groupKeys, outcomes, firstSuccesses := map[int]string{}, map[int]string{}, map[storedEpoch]*entry{}
-	firstOutcomes := map[storedEpoch]*entry{}
+	groupKeys, outcomes, firstSuccesses := map[int]string{}, map[int]string{}, map[storedEpoch]*Entry{}
+	firstOutcomes := map[storedEpoch]*Entry{}
 	for _, e := range c.entries[kindNoQuorum] {
 		outcomes[e.Announcement.Epoch] = "failure"
 	}
 	checkOutcome := func(r reply, epoch int, outcome string, groupKey hexBytes) {
-		c.assert(oneOutcome, matchesFirst(outcomes, epoch, outcome), r.entry, fmt.Sprintf("epoch %d: unexpected %s", epoch, outcome))
+		c.assert(oneOutcome, matchesFirst(outcomes, epoch, outcome), r.Entry, fmt.Sprintf("epoch %d: unexpected %s", epoch, outcome))
 		if outcome == "success" {
-			c.assert(oneKey, len(groupKey) > 0 && matchesFirst(groupKeys, epoch, string(groupKey)), r.entry, "group_key differs or is missing")
+			c.assert(oneKey, len(groupKey) > 0 && matchesFirst(groupKeys, epoch, string(groupKey)), r.Entry, "group_key differs or is missing")
 		}
 	}
 	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
@@ -61,14 +61,14 @@ func (c *checker) checkStates() {
 			key, outcome := storedEpoch{r.getDiskID(), view.Epoch}, stateOutcomes[view.State]
 			if outcome != "" {
 				checkOutcome(r, view.Epoch, outcome, view.GroupKey)
-				matchesFirst(firstOutcomes, key, r.entry)
+				matchesFirst(firstOutcomes, key, r.Entry)
 			}
 			if view.State == "succeeded" {
-				matchesFirst(firstSuccesses, key, r.entry)
+				matchesFirst(firstSuccesses, key, r.Entry)
 			}
 			if isBefore(firstOutcomes[key], r) {
 				c.assert(durableSuccess, view.State == "succeeded" || outcome != "" && !isBefore(firstSuccesses[key], r),
-					r.entry, fmt.Sprintf("epoch %d regressed to %s", view.Epoch, view.State))
+					r.Entry, fmt.Sprintf("epoch %d regressed to %s", view.Epoch, view.State))
 			}
 			c.checkDeadline(r, view)
 		}
@@ -82,27 +82,27 @@ func (c *checker) checkStates() {
 	c.checkRepliesAfterSuccess(firstSuccesses)
 }
 
-func isBefore(earlier *entry, r reply) bool { return earlier != nil && earlier.End.Before(r.Start) }
+func isBefore(earlier *Entry, r reply) bool { return earlier != nil && earlier.End.Before(r.Start) }
 
 func (c *checker) checkDeadline(r reply, view epochView) {
 	deadline := c.announcements[view.Epoch].Deadline
 	description := fmt.Sprintf("epoch %d is %s, %v after its deadline", view.Epoch, view.State, r.Start.Sub(deadline))
-	earliest, latest := c.getClockRange(r.entry)
+	earliest, latest := c.getClockRange(r.Entry)
 	switch view.State {
 	case "failed": // An abort needs the median clock, which is the true time.
-		c.assert(failureDeclared, !r.End.Before(deadline), r.entry, description)
+		c.assert(failureDeclared, !r.End.Before(deadline), r.Entry, description)
 	case "timed_out":
-		c.assert(failureDeclared, !latest.Before(deadline), r.entry, description)
+		c.assert(failureDeclared, !latest.Before(deadline), r.Entry, description)
 	case "running":
 		isRecent := func(moment time.Time) bool { return moment.Before(r.End) && r.Start.Sub(moment) < reactionTimeout }
 		c.assert(failureDeclared, earliest.Sub(deadline) < reactionTimeout ||
 			slices.ContainsFunc(slices.Concat(c.entries[kindStart], c.entries[kindResume]),
-				func(e *entry) bool { return e.Node == r.Node && isRecent(e.End) }), r.entry, description)
+				func(e *Entry) bool { return e.Node == r.Node && isRecent(e.End) }), r.Entry, description)
 	}
 }
 
 // checkRepliesAfterSuccess expects the same certificate and a usable share for as long as a disk lasts.
-func (c *checker) checkRepliesAfterSuccess(firstSuccesses map[storedEpoch]*entry) {
+func (c *checker) checkRepliesAfterSuccess(firstSuccesses map[storedEpoch]*Entry) {
 	certificates := map[storedEpoch]string{}
 	for _, r := range slices.Concat(c.replies["GET {epoch}/certificate"], c.replies["POST {epoch}/sign"]) {
 		key := storedEpoch{r.getDiskID(), r.epoch}
@@ -110,11 +110,11 @@ func (c *checker) checkRepliesAfterSuccess(firstSuccesses map[storedEpoch]*entry
 		case !isBefore(firstSuccesses[key], r) || r.Status == http.StatusServiceUnavailable:
 		case r.Expected != nil && r.Expected.Status != http.StatusOK: // The probe expects a refusal.
 		case r.Method == http.MethodGet:
-			c.assert(durableSuccess, r.Status == http.StatusOK && matchesFirst(certificates, key, r.Body), r.entry, "the certificate changed")
+			c.assert(durableSuccess, r.Status == http.StatusOK && matchesFirst(certificates, key, r.Body), r.Entry, "the certificate changed")
 		case c.mayBeCancelled(r, r.epoch) && r.Status == http.StatusConflict:
 		default:
 			mayStandBy := slices.ContainsFunc(c.keys[r.Node+1:], func(other keyFile) bool { return other.ID == c.keys[r.Node].ID })
-			c.assert(durableSuccess, r.Status == http.StatusOK || mayStandBy && r.Status == http.StatusConflict, r.entry, "no partial signature")
+			c.assert(durableSuccess, r.Status == http.StatusOK || mayStandBy && r.Status == http.StatusConflict, r.Entry, "no partial signature")
 		}
 	}
 }
@@ -124,21 +124,21 @@ func (c *checker) checkCertificates() {
 	forEachSuccess(c, "GET {epoch}/certificate", func(r reply, body certificate) {
 		if key := r.Path + r.Body; !verified[key] {
 			verified[key] = true
-			c.assert(validCertificate, verifyCertificate(c.announcements[r.epoch], body), r.entry, "invalid certificate")
+			c.assert(validCertificate, verifyCertificate(c.announcements[r.epoch], body), r.Entry, "invalid certificate")
 		}
 		if key := r.Path + string(body.computeResultDigest()); !verified[key] {
 			verified[key] = true
 			polynomial := c.polynomials[r.epoch]
 			for degree, commitment := range body.Commitments {
 				c.assert(keyDerivation, degree < len(polynomial) && bytes.Equal(commitment, computePublicKey(polynomial[degree])),
-					r.entry, fmt.Sprintf("commitment %d is not the sum of the qualified dealers'", degree))
+					r.Entry, fmt.Sprintf("commitment %d is not the sum of the qualified dealers'", degree))
 			}
 		}
 	})
 	for node, key := range c.keys {
 		identity := ed25519.NewKeyFromSeed(key.deriveSeed("identity"))
 		c.assert(keyDerivation, ed25519.PublicKey(decodeID(key.ID)).Equal(identity.Public()) &&
-			bytes.Equal(key.EncryptionKey, computePublicKey(key.deriveEncryptionSecret())), &entry{Node: node}, "registry entry differs from the derived one")
+			bytes.Equal(key.EncryptionKey, computePublicKey(key.deriveEncryptionSecret())), &Entry{Node: node}, "registry entry differs from the derived one")
 	}
 }
 

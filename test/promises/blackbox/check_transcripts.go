@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"bytes"
@@ -61,15 +61,15 @@ func (c *checker) checkTranscripts() {
 			verified[key] = true
 			statement := fmt.Sprintf("epoch %d, %s of %s, stage %d, round %d", r.epoch, m.Kind, m.Author, m.Stage, m.Round)
 			c.assert(validMessage, a.getShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, hash) &&
-				ed25519.Verify(decodeID(m.Author), signed, m.Signature), r.entry, "invalid: "+statement)
+				ed25519.Verify(decodeID(m.Author), signed, m.Signature), r.Entry, "invalid: "+statement)
 			c.assert(noDisqualified, m.Kind != "complaint" && m.Kind != "reveal" && (m.Kind != "report" || len(m.Body) == 0),
-				r.entry, "accuses an honest dealer: "+statement)
+				r.Entry, "accuses an honest dealer: "+statement)
 			if m.Kind == "abort" || m.Kind == "confirmation" {
 				statement = fmt.Sprintf("epoch %d, outcome of %s", r.epoch, m.Author)
 			}
 			c.assert(noConflict, matchesFirst(statements, statement, string(hash)) ||
 				slices.Contains([]string{"proposal", "prevote", "precommit"}, m.Kind) && c.lostDiskDuring(m.Author, a),
-				r.entry, "two messages for "+statement)
+				r.Entry, "two messages for "+statement)
 		}
 	})
 }
@@ -80,6 +80,6 @@ func (c *checker) checkEvidence() {
 		for _, evidence := range list.Evidence {
 			allowed = allowed && evidence.Kind == "conflicting_signatures" && c.lostDiskDuring(evidence.Offender, c.announcements[r.epoch])
 		}
-		c.assert(noConflict, allowed, r.entry, "evidence against an honest member")
+		c.assert(noConflict, allowed, r.Entry, "evidence against an honest member")
 	})
 }

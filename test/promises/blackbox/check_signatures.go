@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"bytes"
@@ -34,16 +34,16 @@ func (c *checker) checkPartialSignatures() {
 		a, message, key := c.announcements[r.epoch], encodeSigningMessage(r.Request), r.Path+r.Request
 		index := a.getShareIndex(c.keys[r.Node].ID)
 		expected := signMessage(evaluatePolynomial(c.polynomials[r.epoch], index), message)
-		if !c.assert(partialSignature, index > 0 && partial.ShareIndex == index && bytes.Equal(partial.Signature, expected), r.entry, "invalid partial signature") {
+		if !c.assert(partialSignature, index > 0 && partial.ShareIndex == index && bytes.Equal(partial.Signature, expected), r.Entry, "invalid partial signature") {
 			return
 		}
 		if pending[key] == nil {
 			pending[key] = map[int][]byte{}
 		}
 		if pending[key][index] = partial.Signature; len(pending[key]) == a.getThreshold() {
-			c.assert(partialSignature, verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.entry, "t partial signatures do not combine")
+			c.assert(partialSignature, verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.Entry, "t partial signatures do not combine")
 			delete(pending[key], index)
-			c.assert(partialSignature, !verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.entry, "t-1 partial signatures combine")
+			c.assert(partialSignature, !verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.Entry, "t-1 partial signatures combine")
 			delete(pending, key)
 		}
 	})
@@ -57,6 +57,6 @@ func (c *checker) checkBeaconInfo() {
 		expected.Metadata.BeaconID = fmt.Sprintf("%s-%d", chainID, r.epoch)
 		expected.Hash = hashParts(encodeUint32(expected.Period), encodeUint64(expected.GenesisTime), expected.PublicKey,
 			expected.GroupHash, []byte(expected.Metadata.BeaconID))
-		c.assert(validBeacon, encodeJSON(info) == encodeJSON(expected), r.entry, "expected "+encodeJSON(expected))
+		c.assert(validBeacon, encodeJSON(info) == encodeJSON(expected), r.Entry, "expected "+encodeJSON(expected))
 	})
 }

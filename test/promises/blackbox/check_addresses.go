@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ func (c *checker) checkAddresses() {
 			published[fmt.Sprint(c.keys[e.Node].ID, decodeJSON[addressRecord](e.Request).Addresses)] = true
 		}
 		if e.Status == http.StatusOK && (isChange || e.Path == "/v1/addresses") {
-			repliesByDisk[e.getDiskID()] = append(repliesByDisk[e.getDiskID()], reply{entry: e})
+			repliesByDisk[e.getDiskID()] = append(repliesByDisk[e.getDiskID()], reply{Entry: e})
 		}
 	}
 	for _, replies := range repliesByDisk {
@@ -39,7 +39,7 @@ func (c *checker) checkDiskAddresses(replies []reply, published map[string]bool)
 		var regressed, unpublished string
 		for earlierIndex, earlier := range replies[:index] {
 			for _, record := range tables[earlierIndex].Records {
-				if current[record.ID].Version < record.Version && isBefore(earlier.entry, r) {
+				if current[record.ID].Version < record.Version && isBefore(earlier.Entry, r) {
 					regressed = fmt.Sprint(record, " became ", current[record.ID])
 				}
 			}
@@ -49,8 +49,8 @@ func (c *checker) checkDiskAddresses(replies []reply, published map[string]bool)
 				unpublished = fmt.Sprint(record, " was never published")
 			}
 		}
-		c.assert(addressOrder, regressed == "", r.entry, regressed)
-		c.assert(addressAuthentic, unpublished == "", r.entry, unpublished)
+		c.assert(addressOrder, regressed == "", r.Entry, regressed)
+		c.assert(addressAuthentic, unpublished == "", r.Entry, unpublished)
 	}
 }
 
@@ -63,7 +63,7 @@ func (c *checker) checkAddressVersions() {
 			changes = append(changes, e)
 		}
 	}
-	slices.SortStableFunc(changes, func(a, b *entry) int { return a.End.Compare(b.End) })
+	slices.SortStableFunc(changes, func(a, b *Entry) int { return a.End.Compare(b.End) })
 	maxVersions := map[int]uint64{}
 	for _, e := range changes {
 		maxVersion, known := maxVersions[e.Node]
@@ -89,6 +89,6 @@ func (c *checker) checkGossipLimit() {
 				connectionCount++
 			}
 		}
-		c.assert(gossipLimit, connectionCount <= maxGossipConnectionCount, r.entry, fmt.Sprint(connectionCount, " gossip connections"))
+		c.assert(gossipLimit, connectionCount <= maxGossipConnectionCount, r.Entry, fmt.Sprint(connectionCount, " gossip connections"))
 	})
 }

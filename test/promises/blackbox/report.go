@@ -1,6 +1,7 @@
-package main
+package blackbox
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -81,7 +82,24 @@ func newReport() *report {
 	return &report{assertionCounts: map[promise]int{}, violations: map[promise][]string{}}
 }
 
+// CheckRecords checks the record of each scenario in names, and prints the result for each promise. It returns an error
+// if a promise has a violation or, with all scenarios, no assertion.
+func CheckRecords(output io.Writer, names []string, readRecord func(name string) ([]Entry, error)) error {
+	total := newReport()
+	readErrors := make([]error, len(names))
+	runParallel(listIndexes(len(names)), func(index int) {
+		entries, err := readRecord(names[index])
+		readErrors[index] = err
+		if err == nil {
+			total.addScenario(names[index], checkRecord(entries))
+		}
+	})
+	return errors.Join(append(readErrors, total.printReport(output, len(names) == len(scenarios)))...)
+}
+
 func (r *report) addScenario(name string, other *report) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for p, count := range other.assertionCounts {
 		r.assertionCounts[p] += count
 		for _, violation := range other.violations[p] {
@@ -91,7 +109,7 @@ func (r *report) addScenario(name string, other *report) {
 }
 
 // assert counts one assertion of p about e, and a violation with the description if condition is false.
-func (r *report) assert(p promise, condition bool, e *entry, description string) bool {
+func (r *report) assert(p promise, condition bool, e *Entry, description string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.assertionCounts[p]++
@@ -102,8 +120,7 @@ func (r *report) assert(p promise, condition bool, e *entry, description string)
 	return condition
 }
 
-// printReport returns an error if a promise has a violation or no assertion.
-func (r *report) printReport(output io.Writer) error {
+func (r *report) printReport(output io.Writer, requiresAssertions bool) error {
 	failedCount := 0
 	fmt.Fprintf(output, "%-44s %10s %10s\n", "promise", "assertions", "violations")
 	for _, p := range allPromises {
@@ -112,7 +129,7 @@ func (r *report) printReport(output io.Writer) error {
 		for _, violation := range violations[:min(len(violations), printedViolationCount)] {
 			fmt.Fprintln(output, "    "+violation)
 		}
-		if len(violations) > 0 || r.assertionCounts[p] == 0 {
+		if len(violations) > 0 || requiresAssertions && r.assertionCounts[p] == 0 {
 			failedCount++
 		}
 	}

@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 )
 
 // getClockRange bounds the wall clock on which the reply e can rest. A node has reactionTimeout to follow a step.
-func (c *checker) getClockRange(e *entry) (earliest, latest time.Time) {
+func (c *checker) getClockRange(e *Entry) (earliest, latest time.Time) {
 	offsets := []time.Duration{0}
 	for _, step := range c.entries[kindClock] {
 		switch {
@@ -23,15 +23,15 @@ func (c *checker) getClockRange(e *entry) (earliest, latest time.Time) {
 }
 
 func (c *checker) indexEligibility() {
-	c.firstKeys, c.cancellations = map[storedEpoch]*entry{}, map[storedEpoch]*entry{}
+	c.firstKeys, c.cancellations = map[storedEpoch]*Entry{}, map[storedEpoch]*Entry{}
 	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
 		for _, view := range list.Epochs {
 			if stateOutcomes[view.State] == "success" {
-				matchesFirst(c.firstKeys, storedEpoch{r.getDiskID(), view.Epoch}, r.entry)
+				matchesFirst(c.firstKeys, storedEpoch{r.getDiskID(), view.Epoch}, r.Entry)
 			}
 		}
 	})
-	forEachSuccess(c, "DELETE {epoch}", func(r reply, _ struct{}) { matchesFirst(c.cancellations, storedEpoch{r.getDiskID(), r.epoch}, r.entry) })
+	forEachSuccess(c, "DELETE {epoch}", func(r reply, _ struct{}) { matchesFirst(c.cancellations, storedEpoch{r.getDiskID(), r.epoch}, r.Entry) })
 }
 
 func (c *checker) isCancelled(r reply, epoch int) bool {
@@ -45,7 +45,7 @@ func (c *checker) mayBeCancelled(r reply, epoch int) bool {
 }
 
 // findCancellation returns nil for an epoch that the chain never cancelled.
-func (c *checker) findCancellation(epoch int) *entry {
+func (c *checker) findCancellation(epoch int) *Entry {
 	for _, e := range c.entries[kindCancel] {
 		if e.Announcement.Epoch == epoch {
 			return e
@@ -77,7 +77,7 @@ func (c *checker) checkTranscriptRetention() {
 				successorCount++
 			}
 		}
-		c.assert(pruning, successorCount >= retainedEpochCount, r.entry, "the transcript is pruned early")
+		c.assert(pruning, successorCount >= retainedEpochCount, r.Entry, "the transcript is pruned early")
 	})
 }
 
@@ -85,20 +85,20 @@ func (c *checker) checkActiveEpochs() {
 	forEachSuccess(c, "GET /v1/status", func(r reply, status nodeStatus) { c.checkActiveEpoch(r, status.ActiveEpoch) })
 	forEachSuccess(c, "GET "+latestRoundPath, func(r reply, round timedRound) {
 		c.checkActiveEpoch(r, round.Epoch)
-		earliest, _ := c.getClockRange(r.entry)
-		c.assert(latestRound, earliest.Sub(round.Time) <= 2*beaconPeriod, r.entry, "expected 503 for a round of this age")
+		earliest, _ := c.getClockRange(r.Entry)
+		c.assert(latestRound, earliest.Sub(round.Time) <= 2*beaconPeriod, r.Entry, "expected 503 for a round of this age")
 	})
 }
 
 // checkActiveEpoch takes 0 for no active epoch.
 func (c *checker) checkActiveEpoch(r reply, active int) {
-	earliest, latest := c.getClockRange(r.entry)
+	earliest, latest := c.getClockRange(r.Entry)
 	activeStart := c.announcements[active].EpochStart
 	c.assert(activeEpoch, active == 0 || c.polynomials[active] != nil && !activeStart.After(latest) && !c.isCancelled(r, active),
-		r.entry, fmt.Sprintf("active epoch %d has no key, has not started or is cancelled", active))
+		r.Entry, fmt.Sprintf("active epoch %d has no key, has not started or is cancelled", active))
 	for epoch, a := range c.announcements {
 		if isBefore(c.firstKeys[storedEpoch{r.getDiskID(), epoch}], r) && !c.mayBeCancelled(r, epoch) && earliest.Sub(a.EpochStart) > reactionTimeout {
-			c.assert(activeEpoch, !activeStart.Before(a.EpochStart), r.entry, fmt.Sprintf("active epoch %d precedes the eligible epoch %d", active, epoch))
+			c.assert(activeEpoch, !activeStart.Before(a.EpochStart), r.Entry, fmt.Sprintf("active epoch %d precedes the eligible epoch %d", active, epoch))
 		}
 	}
 }
@@ -107,13 +107,13 @@ func (c *checker) checkCancellations() {
 	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
 		for _, view := range list.Epochs {
 			if view.Cancelled || c.isCancelled(r, view.Epoch) {
-				c.assert(cancellation, view.Cancelled && c.mayBeCancelled(r, view.Epoch), r.entry, fmt.Sprintf("epoch %d has cancelled=%t", view.Epoch, view.Cancelled))
+				c.assert(cancellation, view.Cancelled && c.mayBeCancelled(r, view.Epoch), r.Entry, fmt.Sprintf("epoch %d has cancelled=%t", view.Epoch, view.Cancelled))
 			}
 		}
 	})
 	for _, r := range c.replies["POST {epoch}/sign"] {
 		if c.isCancelled(r, r.epoch) {
-			c.assert(cancellation, r.Status == http.StatusConflict, r.entry, "expected 409 after the cancellation")
+			c.assert(cancellation, r.Status == http.StatusConflict, r.Entry, "expected 409 after the cancellation")
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"encoding/base64"
@@ -23,7 +23,7 @@ func (c *checker) checkFormats() {
 	}
 	for _, e := range c.entries[kindLog] {
 		for line := range strings.Lines(e.Body) {
-			c.assert(noCrash, json.Valid([]byte(line)) && !strings.Contains(line, "node failed"), &entry{Node: e.Node, Body: line}, "unexpected log line")
+			c.assert(noCrash, json.Valid([]byte(line)) && !strings.Contains(line, "node failed"), &Entry{Node: e.Node, Body: line}, "unexpected log line")
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"context"
@@ -16,7 +16,7 @@ const (
 )
 
 // subscribeNodes records the stream at template.Path of each node until the returned function is called.
-func (n *network) subscribeNodes(nodes []int, template entry) (stop func()) {
+func (n *network) subscribeNodes(nodes []int, template Entry) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	for _, node := range nodes {
@@ -26,7 +26,7 @@ func (n *network) subscribeNodes(nodes []int, template entry) (stop func()) {
 }
 
 // recordEvents records the event stream of node as one call, from its reply header until ctx ends.
-func (n *network) recordEvents(ctx context.Context, node int, e entry) {
+func (n *network) recordEvents(ctx context.Context, node int, e Entry) {
 	p := n.machines[node].process.Load()
 	e.Kind, e.Node, e.Disk, e.Method, e.Expected = kindCall, node, p.disk, http.MethodGet, &expectation{eventStream, http.StatusOK, ""}
 	response, err := n.client.Transport.RoundTrip(must(http.NewRequestWithContext(ctx, e.Method, "http://"+p.api+e.Path, nil)))
@@ -59,7 +59,7 @@ func (c *checker) checkEvents() {
 }
 
 func (c *checker) checkPolledChanges(stream reply, streamed map[string]bool, replies []reply) {
-	var baseline *entry
+	var baseline *Entry
 	known := map[string]bool{}
 	for _, r := range replies {
 		if r.Node != stream.Node || r.Status != http.StatusOK || r.Start.Before(stream.Start) || stream.End.Sub(r.End) < reactionTimeout {
@@ -67,7 +67,7 @@ func (c *checker) checkPolledChanges(stream reply, streamed map[string]bool, rep
 		}
 		checkValue := func(value string) {
 			if !known[value] && isBefore(baseline, r) {
-				c.assert(eventStream, streamed[value], r.entry, "no event for "+value)
+				c.assert(eventStream, streamed[value], r.Entry, "no event for "+value)
 			}
 			known[value] = true
 		}
@@ -78,7 +78,7 @@ func (c *checker) checkPolledChanges(stream reply, streamed map[string]bool, rep
 			checkValue(fmt.Sprintln(view.Epoch, view.State))
 		}
 		if baseline == nil {
-			baseline = r.entry
+			baseline = r.Entry
 		}
 	}
 }

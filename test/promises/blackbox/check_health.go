@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"slices"
@@ -24,9 +24,9 @@ func (c *checker) checkConditions() {
 		forEachSuccess(c, route, func(r reply, list conditionList) {
 			for _, listed := range list.Conditions {
 				c.assert(noFalseCondition, slices.Contains(possibleConditions, listed.Code) || listed.Code == "standby" && c.hasSecondInstance(r.Node),
-					r.entry, "no fault explains the condition "+listed.Code)
+					r.Entry, "no fault explains the condition "+listed.Code)
 				c.assert(statusCodes, (listed.Severity == "warning" || listed.Severity == "critical") && listed.Message != "" && listed.Action != "" && !listed.Since.IsZero(),
-					r.entry, "a field is missing in the condition "+listed.Code)
+					r.Entry, "a field is missing in the condition "+listed.Code)
 			}
 		})
 	}

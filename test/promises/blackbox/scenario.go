@@ -1,7 +1,6 @@
-package main
+package blackbox
 
 import (
-	"fmt"
 	"log"
 	"net/http"
 	"slices"
@@ -76,7 +75,7 @@ func (s *scenario) announceEpoch(epoch int, members []int, timeout time.Duration
 	deadline := start.Add(timeout).Truncate(time.Second)
 	a := announcement{Epoch: epoch, Members: s.listValidators(members), CeremonyStart: start, Deadline: deadline, EpochStart: deadline}
 	log.Printf("epoch %d announced", a.Epoch)
-	s.appendEntry(entry{Kind: kindAnnounce, Announcement: &a})
+	s.appendEntry(Entry{Kind: kindAnnounce, Announcement: &a})
 	s.announcements = append(s.announcements, a)
 	runParallel(s.validators, s.sendChainState)
 	return a
@@ -91,7 +90,7 @@ func (s *scenario) replayOnlySince(active announcement) {
 func (s *scenario) runEpochWithinLimit() (announcement, []int) {
 	members := s.selectCommittee(1)
 	faulty := shuffleCopy(s.random, members)[:s.faultLimit]
-	defer s.subscribeNodes(excludeNodes(s.validators, faulty), entry{Path: eventsPath})()
+	defer s.subscribeNodes(excludeNodes(s.validators, faulty), Entry{Path: eventsPath})()
 	a := s.announceEpoch(1, members, s.getCeremonyTimeout())
 	var group sync.WaitGroup
 	var side []int
@@ -155,9 +154,9 @@ func (s *scenario) runEpochWithoutQuorum(previous announcement) {
 	s.partitionNodes(faulty[:third])
 	runParallel(faulty[third:2*third], s.pauseNode)
 	runParallel(faulty[2*third:], s.killNode)
-	defer s.subscribeNodes(excludeNodes(s.validators, faulty), entry{Path: roundEventsPath, Announcement: &previous})()
+	defer s.subscribeNodes(excludeNodes(s.validators, faulty), Entry{Path: roundEventsPath, Announcement: &previous})()
 	a := s.announceEpoch(2, members, shortCeremonyTimeout)
-	s.appendEntry(entry{Kind: kindNoQuorum, Announcement: &a})
+	s.appendEntry(Entry{Kind: kindNoQuorum, Announcement: &a})
 	s.waitForRound(beaconContinues, excludeNodes(s.validators, faulty), previous, previous.getRoundAt(a.CeremonyStart)+1)
 	time.Sleep(time.Until(a.Deadline))
 	s.waitForState(failureDeclared, faulty[:third], a.Epoch, a.Deadline.Add(reactionTimeout), "timed_out")
@@ -197,8 +196,8 @@ func (s *scenario) runEpochWithMassRestart() (announcement, []int) {
 	a := s.announceEpoch(4, members, s.getCeremonyTimeout())
 	s.waitForPhase(members[0], a, 1+s.random.IntN(len(ceremonyPhases)-2))
 	runParallel(members, s.killNode)
-	for _, node := range members[:len(members)/3] {
-		s.machines[node].moveCount += min(node, 1) // Seed 0 stays reachable for nodes with empty disks.
+	for _, node := range excludeNodes(members[:len(members)/3], []int{s.seedNode}) { // Nodes with empty disks need one seed.
+		s.machines[node].moveCount++
 	}
 	s.healNetwork()
 	s.waitForState(restartResumes, members, a.Epoch, a.Deadline, "succeeded")
@@ -243,7 +242,7 @@ func (s *scenario) readEpoch(epoch int) {
 		for _, suffix := range []string{"", "/certificate", "/evidence", "/beacon/info"} {
 			s.get(node, formatEpochPath(epoch, suffix))
 		}
-		s.callNode(entry{Node: node, Method: http.MethodPost, Path: formatEpochPath(epoch, "/sign"), Request: signRequest})
+		s.callNode(Entry{Node: node, Method: http.MethodPost, Path: formatEpochPath(epoch, "/sign"), Request: signRequest})
 	})
 }
 
@@ -296,7 +295,7 @@ func (s *scenario) runTotalOutage(a announcement, members []int) {
 		s.expectReply(node, "GET "+latestRoundPath, "", expectation{latestRound, http.StatusServiceUnavailable, ""})
 	})
 	runParallel(survivors[1:], s.killNode)
-	s.setFirewall(fmt.Sprintf("tcp dport %d drop", peerPort))
+	panicOnError(s.testbed.PartitionNodes(slices.Collect(slices.Chunk(s.validators, 1))...))
 	runParallel(s.validators, s.startNode)
 	s.readEpoch(a.Epoch)
 	healTime := s.healNetwork()

@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"encoding/json"
@@ -19,27 +19,27 @@ type diskID struct{ node, disk int }
 
 // reply is a call that got a response. epoch is the number in its path, or 0.
 type reply struct {
-	*entry
+	*Entry
 	epoch int
 }
 
-func (e *entry) getDiskID() diskID { return diskID{e.Node, e.Disk} }
+func (e *Entry) getDiskID() diskID { return diskID{e.Node, e.Disk} }
 
 // checker indexes a record. Two replies are ordered only if one ended before the other started.
 type checker struct {
 	*report
 	keys          []keyFile
 	announcements map[int]announcement
-	entries       map[entryKind][]*entry
+	entries       map[entryKind][]*Entry
 	replies       map[string][]reply     // By method and path, with "{epoch}" for the prefix "/v1/epochs/N".
 	polynomials   map[int][]fr.Element   // By epoch; derived from the key files.
-	firstKeys     map[storedEpoch]*entry // The first list of epochs that shows a success certificate.
-	cancellations map[storedEpoch]*entry // The first acknowledged DELETE.
+	firstKeys     map[storedEpoch]*Entry // The first list of epochs that shows a success certificate.
+	cancellations map[storedEpoch]*Entry // The first acknowledged DELETE.
 }
 
-func checkRecord(entries []entry) *report {
+func checkRecord(entries []Entry) *report {
 	c := &checker{report: newReport(),
-		announcements: map[int]announcement{}, entries: map[entryKind][]*entry{},
+		announcements: map[int]announcement{}, entries: map[entryKind][]*Entry{},
 		replies: map[string][]reply{}, polynomials: map[int][]fr.Element{}}
 	for index := range entries {
 		c.indexEntry(&entries[index])
@@ -53,7 +53,7 @@ func checkRecord(entries []entry) *report {
 	return c.report
 }
 
-func (c *checker) indexEntry(e *entry) {
+func (c *checker) indexEntry(e *Entry) {
 	c.entries[e.Kind] = append(c.entries[e.Kind], e)
 	if expected := e.Expected; expected != nil {
 		c.assert(expected.Promise, e.Status == expected.Status && strings.Contains(e.Body, expected.Text), e,
@@ -85,7 +85,7 @@ func (c *checker) hasSecondInstance(node int) bool {
 func forEachSuccess[T any](c *checker, route string, visit func(reply, T)) {
 	for _, r := range c.replies[route] {
 		var body T
-		if r.Status == http.StatusOK && c.assert(statusCodes, json.Unmarshal([]byte(r.Body), &body) == nil, r.entry, "body does not decode") {
+		if r.Status == http.StatusOK && c.assert(statusCodes, json.Unmarshal([]byte(r.Body), &body) == nil, r.Entry, "body does not decode") {
 			visit(r, body)
 		}
 	}
@@ -100,8 +100,8 @@ func matchesFirst[K, V comparable](values map[K]V, key K, value V) bool {
 }
 
 func (c *checker) checkGoals() {
-	runParallel(c.entries[kindGoal], func(e *entry) {
-		satisfied, lastReplies := map[int]bool{}, map[int]entry{}
+	runParallel(c.entries[kindGoal], func(e *Entry) {
+		satisfied, lastReplies := map[int]bool{}, map[int]Entry{}
 		for _, call := range c.entries[kindCall] {
 			if call.Path == e.Goal.Path && !satisfied[call.Node] && !call.Start.Before(e.Start) && !call.End.After(e.End) {
 				satisfied[call.Node], lastReplies[call.Node] = e.Goal.isSatisfiedBy(*call, c.keys[call.Node].ID), *call
@@ -116,17 +116,17 @@ func (c *checker) checkGoals() {
 }
 
 func (c *checker) checkDurablePuts() {
-	epochPuts, registryPuts := map[diskID][]reply{}, map[diskID]*entry{}
+	epochPuts, registryPuts := map[diskID][]reply{}, map[diskID]*Entry{}
 	forEachSuccess(c, "PUT {epoch}", func(r reply, _ struct{}) { epochPuts[r.getDiskID()] = append(epochPuts[r.getDiskID()], r) })
-	forEachSuccess(c, "PUT /v1/validators", func(r reply, _ struct{}) { matchesFirst(registryPuts, r.getDiskID(), r.entry) })
+	forEachSuccess(c, "PUT /v1/validators", func(r reply, _ struct{}) { matchesFirst(registryPuts, r.getDiskID(), r.Entry) })
 	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
 		c.assert(durablePut, !slices.ContainsFunc(epochPuts[r.getDiskID()], func(put reply) bool {
 			return put.End.Before(r.Start) && !slices.ContainsFunc(list.Epochs, func(view epochView) bool { return view.Epoch == put.epoch })
-		}), r.entry, "an acknowledged announcement is missing")
+		}), r.Entry, "an acknowledged announcement is missing")
 	})
 	forEachSuccess(c, "GET /v1/status", func(r reply, status nodeStatus) {
 		if put := registryPuts[r.getDiskID()]; put != nil && put.End.Before(r.Start) {
-			c.assert(durablePut, status.RegistryHeight == registryHeight, r.entry, "registry_height differs from the acknowledged one")
+			c.assert(durablePut, status.RegistryHeight == registryHeight, r.Entry, "registry_height differs from the acknowledged one")
 		}
 	})
 }

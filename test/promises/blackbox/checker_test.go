@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"bytes"
@@ -38,17 +38,17 @@ func newFixture() *fixture {
 }
 
 // buildCall returns a call to node 0 that starts after all earlier ones have ended.
-func (f *fixture) buildCall(request, body string) entry {
+func (f *fixture) buildCall(request, body string) Entry {
 	f.now = f.now.Add(time.Second)
 	method, path, _ := strings.Cut(request, " ")
-	return entry{Kind: kindCall, Method: method, Path: path, Request: signRequest, Status: http.StatusOK, Body: body, AllowOrigin: "*", Start: f.now, End: f.now}
+	return Entry{Kind: kindCall, Method: method, Path: path, Request: signRequest, Status: http.StatusOK, Body: body, AllowOrigin: "*", Start: f.now, End: f.now}
 }
 
-func (f *fixture) buildState(state string, groupKey []byte) entry {
+func (f *fixture) buildState(state string, groupKey []byte) Entry {
 	return f.buildCall("GET /v1/epochs", encodeJSON(epochList{[]epochView{{Epoch: 1, State: state, GroupKey: groupKey}}}))
 }
 
-func (f *fixture) buildView(change func(*epochView)) entry {
+func (f *fixture) buildView(change func(*epochView)) Entry {
 	view := epochView{Epoch: 1, State: "succeeded", GroupKey: computePublicKey(f.polynomial[0]), ShareIndex: 1,
 		PublicShare: computePublicKey(evaluatePolynomial(f.polynomial, 1)), DealingHash: "aa", Qualified: f.ids}
 	change(&view)
@@ -62,11 +62,11 @@ func (f *fixture) buildMessage(node int, kind string, subject []byte) signedMess
 	return m
 }
 
-func (f *fixture) buildTranscript(messages ...signedMessage) entry {
+func (f *fixture) buildTranscript(messages ...signedMessage) Entry {
 	return f.buildCall("GET /v1/epochs/1/transcript", encodeJSON(transcript{messages}))
 }
 
-func (f *fixture) buildCertificate(change func(*certificate)) entry {
+func (f *fixture) buildCertificate(change func(*certificate)) Entry {
 	body := certificate{Epoch: 1, Outcome: "success", CeremonyID: f.computeCeremonyID(), GroupKey: computePublicKey(f.polynomial[0]),
 		TranscriptHash: hashParts(), Commitments: []hexBytes{computePublicKey(f.polynomial[0]), computePublicKey(f.polynomial[1])}}
 	for node := range f.getQuorum() {
@@ -76,23 +76,23 @@ func (f *fixture) buildCertificate(change func(*certificate)) entry {
 	return f.buildCall("GET /v1/epochs/1/certificate", encodeJSON(body))
 }
 
-func (f *fixture) buildRound(round, signedRound int) entry {
+func (f *fixture) buildRound(round, signedRound int) Entry {
 	signature := signMessage(f.polynomial[0], hashParts(encodeUint64(int64(signedRound))))
 	call := f.buildCall("GET "+formatRoundPath(1, round), encodeJSON(beaconRound{round, hashParts(signature), signature}))
 	call.CacheControl = "public, max-age=604800"
 	return call
 }
 
-func (f *fixture) buildPartial(signerIndex int) entry {
+func (f *fixture) buildPartial(signerIndex int) Entry {
 	signature := signMessage(evaluatePolynomial(f.polynomial, signerIndex), encodeSigningMessage(signRequest))
 	return f.buildCall("POST /v1/epochs/1/sign", encodeJSON(indexedSignature{1, signature}))
 }
 
-func (f *fixture) buildTable(version uint64, address string) entry {
+func (f *fixture) buildTable(version uint64, address string) Entry {
 	return f.buildCall("GET /v1/addresses", encodeJSON(addressTable{[]addressRecord{{f.ids[1], version, []string{address}}}}))
 }
 
-func (f *fixture) buildPeers(kind string, nodes ...int) entry {
+func (f *fixture) buildPeers(kind string, nodes ...int) Entry {
 	var list peerList
 	for _, node := range nodes {
 		list.Peers = append(list.Peers, struct{ ID, Kind string }{f.ids[node], kind})
@@ -101,18 +101,18 @@ func (f *fixture) buildPeers(kind string, nodes ...int) entry {
 }
 
 // buildGoal returns a goal for node 0 whose only reply is call, and whose deadline is margin after it.
-func buildGoal(g goal, call entry, margin time.Duration) []entry {
+func buildGoal(g goal, call Entry, margin time.Duration) []Entry {
 	g.Nodes, g.Path = []int{0}, call.Path
-	return []entry{{Kind: kindGoal, Goal: &g, Start: call.Start.Add(-time.Millisecond), End: call.End.Add(margin)}, call}
+	return []Entry{{Kind: kindGoal, Goal: &g, Start: call.Start.Add(-time.Millisecond), End: call.End.Add(margin)}, call}
 }
 
-func changeEntry(e entry, change func(*entry)) entry {
+func changeEntry(e Entry, change func(*Entry)) Entry {
 	change(&e)
 	return e
 }
 
-func (f *fixture) buildValidRecord() []entry {
-	return slices.Concat([]entry{
+func (f *fixture) buildValidRecord() []Entry {
+	return slices.Concat([]Entry{
 		{Kind: kindSetup, Validators: f.keys},
 		{Kind: kindAnnounce, Announcement: &f.announcement},
 		{Kind: kindStart, Node: 1, Path: "127.1.1.1:7400", Request: "0123456789-api-token-of-node-one"},
@@ -121,7 +121,7 @@ func (f *fixture) buildValidRecord() []entry {
 		f.buildState("succeeded", computePublicKey(f.polynomial[0])), f.buildView(func(*epochView) {}), f.buildCertificate(func(*certificate) {}),
 		f.buildTranscript(f.buildMessage(1, "prevote", hashParts()), f.buildMessage(1, "confirmation", hashParts())),
 		f.buildRound(1, 1), f.buildPartial(1), f.buildTable(5, "127.1.1.1:7400"),
-		changeEntry(f.buildTable(4, "127.1.1.1:7400"), func(e *entry) { e.Disk = 1 }),
+		changeEntry(f.buildTable(4, "127.1.1.1:7400"), func(e *Entry) { e.Disk = 1 }),
 	}, buildGoal(goal{Promise: fullMesh, Mesh: f.ids, MeshLimit: f.ids}, f.buildPeers("mesh", 1, 2, 3), 0))
 }
 
@@ -130,65 +130,65 @@ func TestValidRecordHasNoViolationButIsIncomplete(t *testing.T) {
 	if len(result.violations) > 0 {
 		t.Errorf("violations = %v, expected none", result.violations)
 	}
-	if result.printReport(io.Discard) == nil {
+	if result.printReport(io.Discard, true) == nil {
 		t.Error("printReport accepted a record in which some promises have no assertion")
 	}
 }
 
-func TestDoctoredRecordViolatesItsPromise(t *testing.T) {
+func TestCorruptedRecordViolatesItsPromise(t *testing.T) {
 	f := newFixture()
 	valid := f.buildValidRecord()
 	groupKey, otherKey, share := computePublicKey(f.polynomial[0]), computePublicKey(fr.One()), evaluatePolynomial(f.polynomial, 3)
 	forged := f.buildMessage(2, "prevote", nil)
 	forged.Signature[0]++
-	setOtherNode := func(e *entry) { e.Node = 2 }
+	setOtherNode := func(e *Entry) { e.Node = 2 }
 	succeeded := goal{Promise: successInTime, Epoch: 1, States: []string{"succeeded"}}
 	for name, test := range map[string]struct {
 		violated promise
-		added    []entry
+		added    []Entry
 	}{
-		"second key":             {oneKey, []entry{changeEntry(f.buildState("certified", otherKey), setOtherNode)}},
-		"lost share":             {durableSuccess, []entry{f.buildState("certified", groupKey)}},
-		"lost certificate":       {durableSuccess, []entry{changeEntry(f.buildCall("GET /v1/epochs/1/certificate", ""), func(e *entry) { e.Status = 404 })}},
-		"wrong share":            {matchingShare, []entry{f.buildView(func(v *epochView) { v.PublicShare = otherKey })}},
+		"second key":             {oneKey, []Entry{changeEntry(f.buildState("certified", otherKey), setOtherNode)}},
+		"lost share":             {durableSuccess, []Entry{f.buildState("certified", groupKey)}},
+		"lost certificate":       {durableSuccess, []Entry{changeEntry(f.buildCall("GET /v1/epochs/1/certificate", ""), func(e *Entry) { e.Status = 404 })}},
+		"wrong share":            {matchingShare, []Entry{f.buildView(func(v *epochView) { v.PublicShare = otherKey })}},
 		"no success":             {successInTime, buildGoal(succeeded, f.buildState("timed_out", nil), 0)},
 		"late success":           {successInTime, buildGoal(succeeded, f.buildState("succeeded", groupKey), -1)},
-		"both outcomes":          {oneOutcome, []entry{changeEntry(f.buildState("failed", nil), setOtherNode)}},
-		"success without quorum": {oneOutcome, []entry{{Kind: kindNoQuorum, Announcement: &f.announcement}}},
-		"running after deadline": {failureDeclared, []entry{changeEntry(f.buildState("running", nil), setOtherNode)}},
-		"early timeout":          {failureDeclared, []entry{changeEntry(f.buildState("timed_out", nil), func(e *entry) { e.End = f.CeremonyStart })}},
-		"second prevote":         {noConflict, []entry{f.buildTranscript(f.buildMessage(1, "prevote", nil))}},
-		"confirmation and abort": {noConflict, []entry{f.buildTranscript(f.buildMessage(1, "abort", nil))}},
-		"second dealing":         {noConflict, []entry{f.buildView(func(v *epochView) { v.DealingHash = "bb" })}},
-		"evidence":               {noConflict, []entry{f.buildCall("GET /v1/epochs/1/evidence", `{"evidence":[{"kind":"conflicting_signatures"}]}`)}},
-		"disqualification":       {noDisqualified, []entry{f.buildView(func(v *epochView) { v.Disqualified = f.ids[:1] })}},
-		"older record":           {addressOrder, []entry{f.buildTable(4, "127.1.1.1:7400")}},
-		"lost record":            {addressOrder, []entry{f.buildCall("GET /v1/addresses", "{}")}},
+		"both outcomes":          {oneOutcome, []Entry{changeEntry(f.buildState("failed", nil), setOtherNode)}},
+		"success without quorum": {oneOutcome, []Entry{{Kind: kindNoQuorum, Announcement: &f.announcement}}},
+		"running after deadline": {failureDeclared, []Entry{changeEntry(f.buildState("running", nil), setOtherNode)}},
+		"early timeout":          {failureDeclared, []Entry{changeEntry(f.buildState("timed_out", nil), func(e *Entry) { e.End = f.CeremonyStart })}},
+		"second prevote":         {noConflict, []Entry{f.buildTranscript(f.buildMessage(1, "prevote", nil))}},
+		"confirmation and abort": {noConflict, []Entry{f.buildTranscript(f.buildMessage(1, "abort", nil))}},
+		"second dealing":         {noConflict, []Entry{f.buildView(func(v *epochView) { v.DealingHash = "bb" })}},
+		"evidence":               {noConflict, []Entry{f.buildCall("GET /v1/epochs/1/evidence", `{"evidence":[{"kind":"conflicting_signatures"}]}`)}},
+		"disqualification":       {noDisqualified, []Entry{f.buildView(func(v *epochView) { v.Disqualified = f.ids[:1] })}},
+		"older record":           {addressOrder, []Entry{f.buildTable(4, "127.1.1.1:7400")}},
+		"lost record":            {addressOrder, []Entry{f.buildCall("GET /v1/addresses", "{}")}},
 		"stale record":           {addressSpread, buildGoal(goal{Promise: addressSpread, Records: []addressRecord{{ID: f.ids[1], Version: 6}}}, f.buildTable(5, "127.1.1.1:7400"), 0)},
-		"unpublished address":    {addressAuthentic, []entry{f.buildTable(6, "127.1.9.9:7400")}},
+		"unpublished address":    {addressAuthentic, []Entry{f.buildTable(6, "127.1.9.9:7400")}},
 		"missing connection":     {fullMesh, buildGoal(goal{Promise: fullMesh, Mesh: f.ids}, f.buildPeers("mesh", 1, 2), 0)},
 		"duplicate connection":   {fullMesh, buildGoal(goal{Promise: fullMesh, Mesh: f.ids}, f.buildPeers("mesh", 1, 2, 3, 3), 0)},
 		"departed connection":    {departedClosed, buildGoal(goal{Promise: departedClosed, MeshLimit: f.ids[:3]}, f.buildPeers("mesh", 3), 0)},
-		"33 gossip connections":  {gossipLimit, []entry{f.buildPeers("gossip", make([]int, 33)...)}},
-		"too few signers":        {validCertificate, []entry{f.buildCertificate(func(c *certificate) { c.Signatures = c.Signatures[1:] })}},
-		"duplicate signer":       {validCertificate, []entry{f.buildCertificate(func(c *certificate) { c.Signatures = append(c.Signatures, c.Signatures[0]) })}},
-		"forged confirmation":    {validCertificate, []entry{f.buildCertificate(func(c *certificate) { c.Signatures[0].Signature[0]++ })}},
-		"wrong commitment":       {keyDerivation, []entry{f.buildCertificate(func(c *certificate) { c.Commitments[1] = otherKey })}},
-		"forged message":         {validMessage, []entry{f.buildTranscript(forged)}},
-		"wrong partial":          {partialSignature, []entry{f.buildPartial(2)}},
-		"wrong round":            {validBeacon, []entry{f.buildRound(2, 3)}},
-		"early round":            {beaconSchedule, []entry{f.buildRound(1000, 1000)}},
-		"status 500":             {statusCodes, []entry{changeEntry(f.buildCall("GET /", `{"error":"x"}`), func(e *entry) { e.Status = 500 })}},
-		"lost announcement":      {durablePut, []entry{f.buildCall("GET /v1/epochs", "{}")}},
-		"lost registry":          {durablePut, []entry{f.buildCall("GET /v1/status", "{}")}},
-		"missing event": {eventStream, []entry{changeEntry(f.buildCall("GET "+eventsPath, ""), func(e *entry) { e.End = e.End.Add(time.Minute) }),
+		"33 gossip connections":  {gossipLimit, []Entry{f.buildPeers("gossip", make([]int, 33)...)}},
+		"too few signers":        {validCertificate, []Entry{f.buildCertificate(func(c *certificate) { c.Signatures = c.Signatures[1:] })}},
+		"duplicate signer":       {validCertificate, []Entry{f.buildCertificate(func(c *certificate) { c.Signatures = append(c.Signatures, c.Signatures[0]) })}},
+		"forged confirmation":    {validCertificate, []Entry{f.buildCertificate(func(c *certificate) { c.Signatures[0].Signature[0]++ })}},
+		"wrong commitment":       {keyDerivation, []Entry{f.buildCertificate(func(c *certificate) { c.Commitments[1] = otherKey })}},
+		"forged message":         {validMessage, []Entry{f.buildTranscript(forged)}},
+		"wrong partial":          {partialSignature, []Entry{f.buildPartial(2)}},
+		"wrong round":            {validBeacon, []Entry{f.buildRound(2, 3)}},
+		"early round":            {beaconSchedule, []Entry{f.buildRound(1000, 1000)}},
+		"status 500":             {statusCodes, []Entry{changeEntry(f.buildCall("GET /", `{"error":"x"}`), func(e *Entry) { e.Status = 500 })}},
+		"lost announcement":      {durablePut, []Entry{f.buildCall("GET /v1/epochs", "{}")}},
+		"lost registry":          {durablePut, []Entry{f.buildCall("GET /v1/status", "{}")}},
+		"missing event": {eventStream, []Entry{changeEntry(f.buildCall("GET "+eventsPath, ""), func(e *Entry) { e.End = e.End.Add(time.Minute) }),
 			f.buildTable(5, "127.1.1.1:7400"), f.buildTable(6, "127.1.1.1:7400")}},
-		"share in reply":     {noSecrets, []entry{f.buildCall("GET /", fmt.Sprintf("share %x", share.Marshal()))}},
-		"seed in log":        {noSecrets, []entry{{Kind: kindLog, Body: encodeJSON(f.keys[2].Seed)}}},
-		"token in log":       {noSecrets, []entry{{Kind: kindLog, Body: `"0123456789-api-token-of-node-one"`}}},
-		"panic in log":       {noCrash, []entry{{Kind: kindLog, Body: "panic: nil map\n"}}},
-		"readable key file":  {fileModes, []entry{{Kind: kindLocal, Status: 0o644, Expected: &expectation{fileModes, 0o600, ""}}}},
-		"missing error text": {startupChecks, []entry{{Kind: kindLocal, Status: 1, Expected: &expectation{startupChecks, 1, "locked"}}}},
+		"share in reply":     {noSecrets, []Entry{f.buildCall("GET /", fmt.Sprintf("share %x", share.Marshal()))}},
+		"seed in log":        {noSecrets, []Entry{{Kind: kindLog, Body: encodeJSON(f.keys[2].Seed)}}},
+		"token in log":       {noSecrets, []Entry{{Kind: kindLog, Body: `"0123456789-api-token-of-node-one"`}}},
+		"panic in log":       {noCrash, []Entry{{Kind: kindLog, Body: "panic: nil map\n"}}},
+		"readable key file":  {fileModes, []Entry{{Kind: kindLocal, Status: 0o644, Expected: &expectation{fileModes, 0o600, ""}}}},
+		"missing error text": {startupChecks, []Entry{{Kind: kindLocal, Status: 1, Expected: &expectation{startupChecks, 1, "locked"}}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if violations := checkRecord(slices.Concat(valid, test.added)).violations; len(violations[test.violated]) == 0 {

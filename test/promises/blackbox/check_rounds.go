@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"bytes"
@@ -34,7 +34,7 @@ func decodeRoundEvents(stream reply) (rounds []timedRound) {
 
 // checkBeaconRounds checks every round from drand's routes, from latestRoundPath and from event streams.
 func (c *checker) checkBeaconRounds() {
-	checked, firstReplies := map[string]bool{}, map[storedRound]*entry{}
+	checked, firstReplies := map[string]bool{}, map[storedRound]*Entry{}
 	checkRound := func(r reply, epoch int, round beaconRound) {
 		path, dueTime := formatRoundPath(epoch, round.Round), c.announcements[epoch].getRoundTime(round.Round)
 		key := path + encodeJSON(round)
@@ -43,15 +43,15 @@ func (c *checker) checkBeaconRounds() {
 				verifySignature(c.getGroupKey(epoch), hashParts(encodeUint64(int64(round.Round))), round.Signature)
 			c.checkEpochEnd(r, epoch, dueTime)
 		}
-		c.assert(validBeacon, checked[key], r.entry, "invalid round "+path)
-		c.assert(beaconSchedule, round.Round >= 1 && !r.End.Before(dueTime), r.entry, "the round is served early")
+		c.assert(validBeacon, checked[key], r.Entry, "invalid round "+path)
+		c.assert(beaconSchedule, round.Round >= 1 && !r.End.Before(dueTime), r.Entry, "the round is served early")
 		if stored := (storedRound{r.getDiskID(), path}); !isBefore(firstReplies[stored], r) {
-			firstReplies[stored] = r.entry
+			firstReplies[stored] = r.Entry
 		}
 	}
 	checkTimedRound := func(r reply, round timedRound) {
 		checkRound(r, round.Epoch, round.beaconRound)
-		c.assert(stableRound, round.Time.Equal(c.announcements[round.Epoch].getRoundTime(round.Round)), r.entry, "time differs from the round's due time")
+		c.assert(stableRound, round.Time.Equal(c.announcements[round.Epoch].getRoundTime(round.Round)), r.Entry, "time differs from the round's due time")
 	}
 	for _, stream := range c.replies["GET "+roundEventsPath] {
 		for _, round := range decodeRoundEvents(stream) {
@@ -61,25 +61,25 @@ func (c *checker) checkBeaconRounds() {
 	forEachSuccess(c, "GET "+latestRoundPath, checkTimedRound)
 	forEachSuccess(c, "GET {epoch}/beacon/public/", func(r reply, round beaconRound) {
 		checkRound(r, r.epoch, round)
-		c.assert(validBeacon, isLatestRoute(r.Path) || r.Path == formatRoundPath(r.epoch, round.Round), r.entry, "round differs from the requested one")
+		c.assert(validBeacon, isLatestRoute(r.Path) || r.Path == formatRoundPath(r.epoch, round.Round), r.Entry, "round differs from the requested one")
 	})
 	c.checkRoundRefusals(firstReplies)
 	c.checkLatestRoutes(firstReplies)
 }
 
 // checkLatestRoutes rejects a latest round whose successor the same process has served, if that is due on its clock.
-func (c *checker) checkLatestRoutes(firstReplies map[storedRound]*entry) {
+func (c *checker) checkLatestRoutes(firstReplies map[storedRound]*Entry) {
 	forEachSuccess(c, "GET {epoch}/beacon/public/", func(r reply, round beaconRound) {
 		next := firstReplies[storedRound{r.getDiskID(), formatRoundPath(r.epoch, round.Round+1)}]
 		if !isLatestRoute(r.Path) || !isBefore(next, r) {
 			return
 		}
-		hasRestarted := slices.ContainsFunc(c.entries[kindStart], func(start *entry) bool {
+		hasRestarted := slices.ContainsFunc(c.entries[kindStart], func(start *Entry) bool {
 			return start.Node == r.Node && start.End.After(next.Start) && start.Start.Before(r.End)
 		})
-		earliest, _ := c.getClockRange(r.entry)
+		earliest, _ := c.getClockRange(r.Entry)
 		c.assert(drandRoutes, hasRestarted || earliest.Before(c.announcements[r.epoch].getRoundTime(round.Round+1)),
-			r.entry, "the node has served a later round")
+			r.Entry, "the node has served a later round")
 	})
 }
 
@@ -90,7 +90,7 @@ func isLatestRoute(path string) bool {
 // checkEpochEnd expects that at dueTime t members could still take epoch as active, as after a late certificate.
 func (c *checker) checkEpochEnd(r reply, epoch int, dueTime time.Time) {
 	if cancel := c.findCancellation(epoch); cancel != nil {
-		c.assert(cancellation, dueTime.Before(cancel.End), r.entry, "the round is due after the cancellation")
+		c.assert(cancellation, dueTime.Before(cancel.End), r.Entry, "the round is due after the cancellation")
 	}
 	a := c.announcements[epoch]
 	for _, successor := range c.listSuccessors(epoch, dueTime) {
@@ -106,23 +106,23 @@ func (c *checker) checkEpochEnd(r reply, epoch int, dueTime time.Time) {
 				signerCount++
 			}
 		}
-		c.assert(beaconSchedule, signerCount >= a.getThreshold(), r.entry, fmt.Sprintf("the round is due after epoch %d became active", successor))
+		c.assert(beaconSchedule, signerCount >= a.getThreshold(), r.Entry, fmt.Sprintf("the round is due after epoch %d became active", successor))
 	}
 }
 
 // checkRoundRefusals allows 410 only past the retention limit, and for a served round otherwise only 503 near a restart.
-func (c *checker) checkRoundRefusals(firstReplies map[storedRound]*entry) {
+func (c *checker) checkRoundRefusals(firstReplies map[storedRound]*Entry) {
 	for _, r := range c.replies["GET {epoch}/beacon/public/"] {
 		first := firstReplies[storedRound{r.getDiskID(), r.Path}]
 		switch {
 		case r.Status == http.StatusGone && c.polynomials[r.epoch] != nil:
-			c.assert(stableRound, len(c.listSuccessors(r.epoch, r.End)) > retainedEpochCount, r.entry, "the round is pruned early")
+			c.assert(stableRound, len(c.listSuccessors(r.epoch, r.End)) > retainedEpochCount, r.Entry, "the round is pruned early")
 		case isBefore(first, r):
-			isNearRestart := slices.ContainsFunc(c.entries[kindStart], func(start *entry) bool {
+			isNearRestart := slices.ContainsFunc(c.entries[kindStart], func(start *Entry) bool {
 				return start.Node == r.Node && start.End.After(first.End) && r.End.Sub(start.End).Abs() < recoveryTimeout
 			})
 			c.assert(stableRound, r.Status == http.StatusOK || r.Status == http.StatusServiceUnavailable && isNearRestart,
-				r.entry, "the node served this round at "+first.End.Format("15:04:05.000"))
+				r.Entry, "the node served this round at "+first.End.Format("15:04:05.000"))
 		}
 	}
 }
@@ -136,7 +136,7 @@ func (c *checker) checkRoundEvents() {
 		}
 		for round := a.getRoundAt(stream.Start) + 1; a.getRoundTime(round+2).Before(stream.End) && c.listSuccessors(a.Epoch, a.getRoundTime(round)) == nil; round++ {
 			eventCount := eventCounts[formatRoundPath(a.Epoch, round)]
-			c.assert(everyRound, eventCount == 1, stream.entry, fmt.Sprintf("%d events for round %d of epoch %d", eventCount, round, a.Epoch))
+			c.assert(everyRound, eventCount == 1, stream.Entry, fmt.Sprintf("%d events for round %d of epoch %d", eventCount, round, a.Epoch))
 		}
 	}
 }
@@ -145,6 +145,6 @@ func (c *checker) checkBeaconHeaders() {
 	for _, r := range slices.Concat(c.replies["GET {epoch}/beacon/public/"], c.replies["GET {epoch}/beacon/info"], c.replies["GET "+latestRoundPath]) {
 		isImmutable := r.Status == http.StatusOK && !isLatestRoute(r.Path)
 		c.assert(drandRoutes, r.AllowOrigin == "*" && strings.Contains(r.CacheControl, "max-age=604800") == isImmutable,
-			r.entry, fmt.Sprintf("Access-Control-Allow-Origin is %q and Cache-Control is %q", r.AllowOrigin, r.CacheControl))
+			r.Entry, fmt.Sprintf("Access-Control-Allow-Origin is %q and Cache-Control is %q", r.AllowOrigin, r.CacheControl))
 	}
 }

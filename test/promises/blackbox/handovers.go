@@ -1,4 +1,4 @@
-package main
+package blackbox
 
 import (
 	"encoding/hex"
@@ -93,7 +93,7 @@ func (s *scenario) runEpochWithClocksPastDeadline(previous announcement, absent 
 	members := s.selectCommittee(2)
 	present := excludeNodes(members, absent)
 	ahead := excludeNodes(present, excludeNodes(s.validators, s.getWindow(1)))[:previous.getThreshold()]
-	defer s.subscribeNodes(excludeNodes(s.validators, absent), entry{Path: roundEventsPath, Announcement: &previous})()
+	defer s.subscribeNodes(excludeNodes(s.validators, absent), Entry{Path: roundEventsPath, Announcement: &previous})()
 	uninformed := s.order[0]
 	s.machines[uninformed].isChainDown = true
 	a := s.announceEpoch(2, members, abortDelay+s.getHandoverTimeout())
@@ -128,7 +128,7 @@ func (s *scenario) runAbandonedEpoch(present, absent []int) {
 func (s *scenario) cancelEpoch(a announcement) {
 	s.cancelled[a.Epoch] = true
 	runParallel(s.validators, s.sendChainState)
-	s.appendEntry(entry{Kind: kindCancel, Announcement: &a})
+	s.appendEntry(Entry{Kind: kindCancel, Announcement: &a})
 	log.Printf("epoch %d cancelled", a.Epoch)
 }
 

@@ -1,0 +1,49 @@
+// Package blackbox holds the scenarios and the checks of the command promises.
+//
+// It imports no package of this module, which the linter enforces. Its requests, reply formats and signature formulas
+// come from docs/ and api/openapi.yaml, so it cannot share a mistake with the node's code.
+package blackbox
+
+import (
+	"os"
+	"time"
+)
+
+// NetworkSpec describes the network of a Testbed.
+type NetworkSpec struct {
+	ChainID                                      string
+	DealingWindow, ComplaintWindow, BeaconPeriod time.Duration
+	// Machines holds the validators, followed by a spare machine with the key of FailoverNode.
+	Machines     []Endpoints
+	FailoverNode int
+}
+
+// Endpoints are the addresses of one process. A partition also covers NextPeer, the address after the node's next move.
+type Endpoints struct{ Peer, NextPeer, API string }
+
+// Files are the paths of one node.
+type Files struct{ Network, Key, Data, Log string }
+
+// Testbed launches nodes, injects faults and stores the record. A node is an index into NetworkSpec.Machines.
+// Methods are called concurrently.
+type Testbed interface {
+	GetFiles(node int) Files
+	RecordEntry(Entry)
+
+	// StartNode appends arguments to those of `tuvara run`, and does not wait for the API.
+	StartNode(node int, endpoints Endpoints, arguments ...string) error
+	KillNode(node int) *os.ProcessState
+	TerminateNode(node int) *os.ProcessState
+	PauseNode(node int)
+	ResumeNode(node int)
+
+	BackUpDisk(node int) error
+	// ReplaceDisk gives a stopped node its backup, or an empty disk.
+	ReplaceDisk(node int, useBackup bool) error
+	SetClockOffset(node int, offset time.Duration) error
+
+	// PartitionNodes, CutLinks and HealNetwork each replace the effect of the others.
+	PartitionNodes(sides ...[]int) error
+	CutLinks(pairs [][2]int) error
+	HealNetwork() error
+}
