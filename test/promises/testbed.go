@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"log"
 	"os"
@@ -11,13 +12,16 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/testnet/faults"
 	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+	"github.com/tuvara-chain/tuvara/test/malicious"
 	"github.com/tuvara-chain/tuvara/test/promises/blackbox"
+	"github.com/tuvara-chain/tuvara/test/sim/ceremonysim"
 )
 
 // testbed implements blackbox.Testbed on internal/testnet.
@@ -160,3 +164,21 @@ func (t *testbed) CutLinks(pairs [][2]int) error {
 }
 
 func (t *testbed) HealNetwork() error { return t.injector.Heal(context.Background()) }
+
+func (t *testbed) StartCoalition(spec blackbox.CoalitionSpec) (func() ([]string, error), error) {
+	config := ceremonysim.CoalitionConfig{Network: &t.network, Strategies: map[int][]string{}, Victim: len(spec.Members), Seed: spec.Seed}
+	if err := json.Unmarshal([]byte(spec.Announcement), &config.Announcement); err != nil {
+		return nil, err
+	}
+	for index, names := range spec.Strategies {
+		config.Strategies[index+1] = names
+	}
+	for _, node := range spec.Members {
+		key, err := keyfile.Load(t.keyPaths[node])
+		if err != nil {
+			return nil, err
+		}
+		config.Keys = append(config.Keys, key)
+	}
+	return malicious.Start(context.Background(), t.listNodes(spec.Members...), config)
+}

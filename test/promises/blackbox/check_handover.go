@@ -31,6 +31,10 @@ func (c *checker) indexEligibility() {
 			}
 		}
 	})
+	c.firstStarts = map[storedEpoch]*Entry{}
+	forEachSuccess(c, "GET /v1/status", func(r reply, status nodeStatus) {
+		matchesFirst(c.firstStarts, storedEpoch{r.getDiskID(), status.ActiveEpoch}, r.Entry)
+	})
 	forEachSuccess(c, "DELETE {epoch}", func(r reply, _ struct{}) { matchesFirst(c.cancellations, storedEpoch{r.getDiskID(), r.epoch}, r.Entry) })
 }
 
@@ -54,11 +58,15 @@ func (c *checker) findCancellation(epoch int) *Entry {
 	return nil
 }
 
+func (c *checker) mayHaveStarted(epoch int, moment time.Time) bool {
+	return !c.getDueTime(epoch, 1).After(moment)
+}
+
 // listSuccessors returns the epochs after epoch that have started at moment, have a key and are never cancelled.
 func (c *checker) listSuccessors(epoch int, moment time.Time) (successors []int) {
 	for number, a := range c.announcements {
-		if a.EpochStart.After(c.announcements[epoch].EpochStart) && !a.EpochStart.After(moment) &&
-			c.polynomials[number] != nil && c.findCancellation(number) == nil {
+		if a.EpochStart.After(c.announcements[epoch].EpochStart) && c.mayHaveStarted(number, moment) &&
+			c.hasKey(number) && c.findCancellation(number) == nil {
 			successors = append(successors, number)
 		}
 	}
@@ -73,7 +81,7 @@ func (c *checker) checkTranscriptRetention() {
 		}
 		successorCount := 0
 		for number, a := range c.announcements {
-			if a.EpochStart.After(c.announcements[r.epoch].EpochStart) && !a.EpochStart.After(r.End) && c.polynomials[number] != nil {
+			if a.EpochStart.After(c.announcements[r.epoch].EpochStart) && c.mayHaveStarted(number, r.End) && c.hasKey(number) {
 				successorCount++
 			}
 		}
@@ -86,7 +94,7 @@ func (c *checker) checkActiveEpochs() {
 	forEachSuccess(c, "GET "+latestRoundPath, func(r reply, round timedRound) {
 		c.checkActiveEpoch(r, round.Epoch)
 		earliest, _ := c.getClockRange(r.Entry)
-		c.assert(latestRound, earliest.Sub(round.Time) <= 2*beaconPeriod, r.Entry, "expected 503 for a round of this age")
+		c.assert(latestRound, c.announcements[round.Epoch].isChainPaced() || earliest.Sub(round.Time) <= 2*beaconPeriod, r.Entry, "expected 503 for a round of this age")
 	})
 }
 
@@ -94,10 +102,18 @@ func (c *checker) checkActiveEpochs() {
 func (c *checker) checkActiveEpoch(r reply, active int) {
 	earliest, latest := c.getClockRange(r.Entry)
 	activeStart := c.announcements[active].EpochStart
-	c.assert(activeEpoch, active == 0 || c.polynomials[active] != nil && !activeStart.After(latest) && !c.isCancelled(r, active),
+	if c.announcements[active].isChainPaced() {
+		latest = r.End // Releases have the true time.
+	}
+	c.assert(activeEpoch, active == 0 || c.hasKey(active) && c.mayHaveStarted(active, latest) && !c.isCancelled(r, active),
 		r.Entry, fmt.Sprintf("active epoch %d has no key, has not started or is cancelled", active))
 	for epoch, a := range c.announcements {
-		if isBefore(c.firstKeys[storedEpoch{r.getDiskID(), epoch}], r) && !c.mayBeCancelled(r, epoch) && earliest.Sub(a.EpochStart) > reactionTimeout {
+		stored := storedEpoch{r.getDiskID(), epoch}
+		hasStarted := isBefore(c.firstKeys[stored], r) && earliest.Sub(a.EpochStart) > reactionTimeout
+		if a.isChainPaced() {
+			hasStarted = isBefore(c.firstStarts[stored], r)
+		}
+		if hasStarted && !c.mayBeCancelled(r, epoch) {
 			c.assert(activeEpoch, !activeStart.Before(a.EpochStart), r.Entry, fmt.Sprintf("active epoch %d precedes the eligible epoch %d", active, epoch))
 		}
 	}

@@ -55,12 +55,31 @@ func selectValue[T any](isCorrupted bool, correct, corrupted T) T {
 	return correct
 }
 
-// Each case builds a correct record, and one that differs from it in one value.
+// corruptionCase builds a correct record, and one that differs from it in one value.
+type corruptionCase struct {
+	violated promise
+	build    func(f *fixture, isCorrupted bool) []Entry
+}
+
+func runCorruptionCases(t *testing.T, buildFixture func() *fixture, cases map[string]corruptionCase) {
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			findViolations := func(isCorrupted bool) map[promise][]string {
+				f := buildFixture()
+				return checkRecord(slices.Concat(f.buildValidRecord(), test.build(f, isCorrupted))).violations
+			}
+			if violations := findViolations(false); len(violations) > 0 {
+				t.Errorf("violations of the correct record = %v, expected none", violations)
+			}
+			if violations := findViolations(true); len(violations[test.violated]) == 0 {
+				t.Errorf("violations of the corrupted record = %v, expected one of %q", violations, test.violated)
+			}
+		})
+	}
+}
+
 func TestOneCorruptedValueViolatesItsPromise(t *testing.T) {
-	for name, test := range map[string]struct {
-		violated promise
-		build    func(f *fixture, isCorrupted bool) []Entry
-	}{
+	runCorruptionCases(t, newFixture, map[string]corruptionCase{
 		"eligible epoch is not active": {activeEpoch, func(f *fixture, isCorrupted bool) []Entry {
 			return []Entry{f.buildStatus(selectValue(isCorrupted, 1, 0))}
 		}},
@@ -136,18 +155,5 @@ func TestOneCorruptedValueViolatesItsPromise(t *testing.T) {
 		"condition without action": {statusCodes, func(f *fixture, isCorrupted bool) []Entry {
 			return []Entry{f.buildCall("GET "+healthPath, encodeJSON(conditionList{[]condition{{"catching_up", "warning", "message", selectValue(isCorrupted, "action", ""), f.now}}}))}
 		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			findViolations := func(isCorrupted bool) map[promise][]string {
-				f := newFixture()
-				return checkRecord(slices.Concat(f.buildValidRecord(), test.build(f, isCorrupted))).violations
-			}
-			if violations := findViolations(false); len(violations) > 0 {
-				t.Errorf("violations of the correct record = %v, expected none", violations)
-			}
-			if violations := findViolations(true); len(violations[test.violated]) == 0 {
-				t.Errorf("violations of the corrupted record = %v, expected one of %q", violations, test.violated)
-			}
-		})
-	}
+	})
 }

@@ -16,30 +16,59 @@ type storedEpoch struct {
 
 var stateOutcomes = map[string]string{"succeeded": "success", "certified": "success", "failed": "failure"}
 
-// checkEpochViews also fills c.polynomials, which the other checks read.
+// checkEpochViews also fills c.polynomials and c.commitments, which the other checks read.
 func (c *checker) checkEpochViews() {
 	qualifiedSets, dealingHashes := map[int]string{}, map[string]string{}
 	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
 		a, id := c.announcements[r.epoch], c.keys[r.Node].ID
-		c.assert(noDisqualified, len(view.Disqualified) == 0, r.Entry, "an honest dealer is disqualified")
+		c.assert(noDisqualified, !slices.ContainsFunc(view.Disqualified, c.isHonest), r.Entry, "an honest dealer is disqualified")
 		if view.DealingHash != "" {
 			c.assert(noConflict, matchesFirst(dealingHashes, fmt.Sprint(id, r.epoch), view.DealingHash), r.Entry, "dealing_hash changed")
 		}
 		if view.State != "succeeded" {
 			return
 		}
-		if c.polynomials[r.epoch] == nil {
-			c.polynomials[r.epoch] = derivePolynomial(a, c.keys, view.Qualified)
+		if !c.hasKey(r.epoch) {
+			c.deriveKey(a, view)
 		}
 		if !view.Pruned {
 			c.assert(oneKey, matchesFirst(qualifiedSets, r.epoch, encodeJSON(view.Qualified)), r.Entry, "qualified sets differ")
-			c.assert(noDisqualified, len(view.Qualified) >= a.getQuorum() && len(view.Qualified)+len(view.Absent) == len(a.Members),
-				r.Entry, "expected at least q qualified dealers, and all others absent")
+			agreedCount := len(view.Qualified) + len(view.Disqualified)
+			c.assert(noDisqualified, agreedCount >= a.getQuorum() && agreedCount+len(view.Absent) == len(a.Members),
+				r.Entry, "expected at least q agreed dealers, and all others absent")
 		}
 		index := a.getShareIndex(id)
 		c.assert(matchingShare, index > 0 && view.ShareIndex == index &&
-			bytes.Equal(view.PublicShare, computePublicKey(evaluatePolynomial(c.polynomials[r.epoch], index))),
+			bytes.Equal(view.PublicShare, c.getPublicShare(r.epoch, index)),
 			r.Entry, "share_index or public_share differs from the derived one")
+	})
+}
+
+// deriveKey cannot derive the polynomial of a malicious dealer, which may deal any.
+func (c *checker) deriveKey(a announcement, view epochView) {
+	if slices.ContainsFunc(view.Qualified, c.isMalicious) {
+		c.commitments[a.Epoch] = view.Commitments
+		return
+	}
+	c.polynomials[a.Epoch] = derivePolynomial(a, c.keys, view.Qualified)
+	for _, coefficient := range c.polynomials[a.Epoch] {
+		c.commitments[a.Epoch] = append(c.commitments[a.Epoch], computePublicKey(coefficient))
+	}
+}
+
+// checkDealerLists expects the same lists in all certificates and views of a version 2 epoch, also on non-members.
+func (c *checker) checkDealerLists() {
+	lists := map[int]string{}
+	forEachSuccess(c, "GET {epoch}/certificate", func(r reply, body certificate) {
+		if c.announcements[r.epoch].ProtocolVersion == 2 && body.Outcome == "success" {
+			c.assert(dealerLists, matchesFirst(lists, r.epoch, fmt.Sprint(body.Qualified, body.Disqualified)), r.Entry, "the lists differ")
+		}
+	})
+	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
+		if a := c.announcements[r.epoch]; a.ProtocolVersion == 2 && stateOutcomes[view.State] == "success" {
+			c.assert(dealerLists, matchesFirst(lists, r.epoch, fmt.Sprint(a.listShareIndexes(view.Qualified), a.listShareIndexes(view.Disqualified))),
+				r.Entry, "the lists differ from the certificate's")
+		}
 	})
 }
 
@@ -128,9 +157,9 @@ func (c *checker) checkCertificates() {
 		}
 		if key := r.Path + string(body.computeResultDigest()); !verified[key] {
 			verified[key] = true
-			polynomial := c.polynomials[r.epoch]
+			expected := c.commitments[r.epoch]
 			for degree, commitment := range body.Commitments {
-				c.assert(keyDerivation, degree < len(polynomial) && bytes.Equal(commitment, computePublicKey(polynomial[degree])),
+				c.assert(keyDerivation, degree < len(expected) && bytes.Equal(commitment, expected[degree]),
 					r.Entry, fmt.Sprintf("commitment %d is not the sum of the qualified dealers'", degree))
 			}
 		}
@@ -140,6 +169,15 @@ func (c *checker) checkCertificates() {
 		c.assert(keyDerivation, ed25519.PublicKey(decodeID(key.ID)).Equal(identity.Public()) &&
 			bytes.Equal(key.EncryptionKey, computePublicKey(key.deriveEncryptionSecret())), &Entry{Node: node}, "registry entry differs from the derived one")
 	}
+}
+
+func hasValidDealerLists(a announcement, body certificate) bool {
+	dealers := slices.Sorted(slices.Values(slices.Concat(body.Qualified, body.Disqualified)))
+	if a.ProtocolVersion != 2 || body.Outcome != "success" {
+		return body.Qualified == nil && body.Disqualified == nil
+	}
+	return len(body.Qualified) > 0 && len(dealers) >= a.getQuorum() && slices.IsSorted(body.Qualified) && slices.IsSorted(body.Disqualified) &&
+		dealers[0] >= 1 && dealers[len(dealers)-1] <= len(a.Members) && len(slices.Compact(slices.Clone(dealers))) == len(dealers)
 }
 
 func verifyCertificate(a announcement, body certificate) bool {
@@ -159,5 +197,5 @@ func verifyCertificate(a announcement, body certificate) bool {
 		id := decodeID(a.Members[index-1].ID)
 		valid = valid && ed25519.Verify(id, slices.Concat(encodeTag(tag), []byte(body.CeremonyID), id, subject), signature.Signature)
 	}
-	return valid && len(signers) >= minSignerCount && body.Epoch == a.Epoch && bytes.Equal(body.CeremonyID, a.computeCeremonyID())
+	return valid && hasValidDealerLists(a, body) && len(signers) >= minSignerCount && body.Epoch == a.Epoch && bytes.Equal(body.CeremonyID, a.computeCeremonyID())
 }

@@ -36,7 +36,7 @@ func decodeRoundEvents(stream reply) (rounds []timedRound) {
 func (c *checker) checkBeaconRounds() {
 	checked, firstReplies := map[string]bool{}, map[storedRound]*Entry{}
 	checkRound := func(r reply, epoch int, round beaconRound) {
-		path, dueTime := formatRoundPath(epoch, round.Round), c.announcements[epoch].getRoundTime(round.Round)
+		path, dueTime := formatRoundPath(epoch, round.Round), c.getDueTime(epoch, round.Round)
 		key := path + encodeJSON(round)
 		if _, found := checked[key]; !found {
 			checked[key] = bytes.Equal(round.Randomness, hashParts(round.Signature)) &&
@@ -44,14 +44,22 @@ func (c *checker) checkBeaconRounds() {
 			c.checkEpochEnd(r, epoch, dueTime)
 		}
 		c.assert(validBeacon, checked[key], r.Entry, "invalid round "+path)
-		c.assert(beaconSchedule, round.Round >= 1 && !r.End.Before(dueTime), r.Entry, "the round is served early")
+		schedule := beaconSchedule
+		if c.announcements[epoch].isChainPaced() {
+			schedule = releasedRound
+		}
+		c.assert(schedule, round.Round >= 1 && !r.End.Before(dueTime), r.Entry, "the round is served early")
 		if stored := (storedRound{r.getDiskID(), path}); !isBefore(firstReplies[stored], r) {
 			firstReplies[stored] = r.Entry
 		}
 	}
 	checkTimedRound := func(r reply, round timedRound) {
 		checkRound(r, round.Epoch, round.beaconRound)
-		c.assert(stableRound, round.Time.Equal(c.announcements[round.Epoch].getRoundTime(round.Round)), r.Entry, "time differs from the round's due time")
+		var expected time.Time
+		if a := c.announcements[round.Epoch]; !a.isChainPaced() {
+			expected = a.getRoundTime(round.Round)
+		}
+		c.assert(stableRound, round.Time.Equal(expected), r.Entry, "time differs from the round's due time")
 	}
 	for _, stream := range c.replies["GET "+roundEventsPath] {
 		for _, round := range decodeRoundEvents(stream) {
@@ -78,7 +86,8 @@ func (c *checker) checkLatestRoutes(firstReplies map[storedRound]*Entry) {
 			return start.Node == r.Node && start.End.After(next.Start) && start.Start.Before(r.End)
 		})
 		earliest, _ := c.getClockRange(r.Entry)
-		c.assert(drandRoutes, hasRestarted || earliest.Before(c.announcements[r.epoch].getRoundTime(round.Round+1)),
+		a := c.announcements[r.epoch]
+		c.assert(drandRoutes, hasRestarted || !a.isChainPaced() && earliest.Before(a.getRoundTime(round.Round+1)),
 			r.Entry, "the node has served a later round")
 	})
 }
@@ -93,9 +102,16 @@ func (c *checker) checkEpochEnd(r reply, epoch int, dueTime time.Time) {
 		c.assert(cancellation, dueTime.Before(cancel.End), r.Entry, "the round is due after the cancellation")
 	}
 	a := c.announcements[epoch]
+	if a.isChainPaced() {
+		return // It signs every release, also after its end.
+	}
 	for _, successor := range c.listSuccessors(epoch, dueTime) {
-		keyTimes := map[string]time.Time{} // By validator ID: when the last of its disks showed the successor's key.
-		for stored, e := range c.firstKeys {
+		observations := c.firstKeys
+		if c.announcements[successor].isChainPaced() {
+			observations = c.firstStarts
+		}
+		keyTimes := map[string]time.Time{} // By validator ID: when the last of its disks showed the successor's key or start.
+		for stored, e := range observations {
 			if id := c.keys[e.Node].ID; stored.epoch == successor && e.End.After(keyTimes[id]) {
 				keyTimes[id] = e.End
 			}
@@ -115,7 +131,7 @@ func (c *checker) checkRoundRefusals(firstReplies map[storedRound]*Entry) {
 	for _, r := range c.replies["GET {epoch}/beacon/public/"] {
 		first := firstReplies[storedRound{r.getDiskID(), r.Path}]
 		switch {
-		case r.Status == http.StatusGone && c.polynomials[r.epoch] != nil:
+		case r.Status == http.StatusGone && c.hasKey(r.epoch):
 			c.assert(stableRound, len(c.listSuccessors(r.epoch, r.End)) > retainedEpochCount, r.Entry, "the round is pruned early")
 		case isBefore(first, r):
 			isNearRestart := slices.ContainsFunc(c.entries[kindStart], func(start *Entry) bool {
@@ -134,7 +150,10 @@ func (c *checker) checkRoundEvents() {
 		for _, round := range decodeRoundEvents(stream) {
 			eventCounts[formatRoundPath(round.Epoch, round.Round)]++
 		}
-		for round := a.getRoundAt(stream.Start) + 1; a.getRoundTime(round+2).Before(stream.End) && c.listSuccessors(a.Epoch, a.getRoundTime(round)) == nil; round++ {
+		for round := 1; stream.End.Sub(c.getDueTime(a.Epoch, round)) > 2*beaconPeriod; round++ {
+			if dueTime := c.getDueTime(a.Epoch, round); !dueTime.After(stream.Start) || c.listSuccessors(a.Epoch, dueTime) != nil {
+				continue
+			}
 			eventCount := eventCounts[formatRoundPath(a.Epoch, round)]
 			c.assert(everyRound, eventCount == 1, stream.Entry, fmt.Sprintf("%d events for round %d of epoch %d", eventCount, round, a.Epoch))
 		}

@@ -1,7 +1,6 @@
 package blackbox
 
 import (
-	"bytes"
 	"fmt"
 )
 
@@ -19,22 +18,24 @@ type beaconInfo struct {
 	Metadata        struct{ BeaconID string }
 }
 
-func (c *checker) getGroupKey(epoch int) []byte {
-	return computePublicKey(evaluatePolynomial(c.polynomials[epoch], 0))
+func (c *checker) getGroupKey(epoch int) []byte { return c.getPublicShare(epoch, 0) }
+
+func (c *checker) getPublicShare(epoch, index int) []byte {
+	return c.publicShares.getOrCompute([2]int{epoch, index}, func() []byte { return evaluateCommitments(c.commitments[epoch], index) })
 }
 
 func encodeSigningMessage(request string) []byte {
 	return append([]byte("tuvara/sign/v1:"), hashParts(decodeJSON[struct{ Message hexBytes }](request).Message)...)
 }
 
-// checkPartialSignatures compares each with the derived share's signature, and combines every t on one message.
+// checkPartialSignatures verifies each under its member's public share, and combines every t on one message.
 func (c *checker) checkPartialSignatures() {
 	pending := map[string]map[int][]byte{}
 	forEachSuccess(c, "POST {epoch}/sign", func(r reply, partial indexedSignature) {
 		a, message, key := c.announcements[r.epoch], encodeSigningMessage(r.Request), r.Path+r.Request
 		index := a.getShareIndex(c.keys[r.Node].ID)
-		expected := signMessage(evaluatePolynomial(c.polynomials[r.epoch], index), message)
-		if !c.assert(partialSignature, index > 0 && partial.ShareIndex == index && bytes.Equal(partial.Signature, expected), r.Entry, "invalid partial signature") {
+		isValid := verifySignature(c.getPublicShare(r.epoch, index), message, partial.Signature)
+		if !c.assert(partialSignature, index > 0 && partial.ShareIndex == index && isValid, r.Entry, "invalid partial signature") {
 			return
 		}
 		if pending[key] == nil {
@@ -57,6 +58,6 @@ func (c *checker) checkBeaconInfo() {
 		expected.Metadata.BeaconID = fmt.Sprintf("%s-%d", chainID, r.epoch)
 		expected.Hash = hashParts(encodeUint32(expected.Period), encodeUint64(expected.GenesisTime), expected.PublicKey,
 			expected.GroupHash, []byte(expected.Metadata.BeaconID))
-		c.assert(validBeacon, encodeJSON(info) == encodeJSON(expected), r.Entry, "expected "+encodeJSON(expected))
+		c.assert(validBeacon, !a.isChainPaced() && encodeJSON(info) == encodeJSON(expected), r.Entry, "expected "+encodeJSON(expected))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"math/big"
 	"slices"
 )
 
@@ -29,6 +30,28 @@ func (m signedMessage) encodeSignedBytes(ceremonyID []byte) []byte {
 		return slices.Concat(prefix, subject)
 	}
 	return slices.Concat(prefix, encodeUint32(m.Stage), encodeUint32(m.Round), subject, hashParts(m.Body))
+}
+
+// listAccused returns the IDs of the dealers that m accuses, with "" for one that is unknown.
+func (t transcript) listAccused(a announcement, m signedMessage) (ids []string) {
+	switch m.Kind {
+	case "complaint", "reveal":
+		for _, dealing := range t.Messages {
+			if bytes.Equal(dealing.Hash, m.Subject) {
+				return []string{dealing.Author}
+			}
+		}
+		return []string{""}
+	case "report":
+		for encoded := range slices.Chunk(m.Body, 2) {
+			index := int(new(big.Int).SetBytes(encoded).Int64())
+			if index < 1 || index > len(a.Members) {
+				return []string{""}
+			}
+			ids = append(ids, a.Members[index-1].ID)
+		}
+	}
+	return ids
 }
 
 // lostDiskDuring reports whether id was rolled back during the ceremony, so that it may have forgotten a vote.
@@ -62,9 +85,14 @@ func (c *checker) checkTranscripts() {
 			statement := fmt.Sprintf("epoch %d, %s of %s, stage %d, round %d", r.epoch, m.Kind, m.Author, m.Stage, m.Round)
 			c.assert(validMessage, a.getShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, hash) &&
 				ed25519.Verify(decodeID(m.Author), signed, m.Signature), r.Entry, "invalid: "+statement)
-			c.assert(noDisqualified, m.Kind != "complaint" && m.Kind != "reveal" && (m.Kind != "report" || len(m.Body) == 0),
-				r.Entry, "accuses an honest dealer: "+statement)
-			if m.Kind == "abort" || m.Kind == "confirmation" {
+			if c.isMalicious(m.Author) {
+				continue
+			}
+			c.assert(noDisqualified, !slices.ContainsFunc(body.listAccused(a, m), c.isHonest), r.Entry, "accuses an honest dealer: "+statement)
+			switch m.Kind {
+			case "complaint", "reveal":
+				statement += fmt.Sprintf(", subject %x", m.Subject)
+			case "abort", "confirmation":
 				statement = fmt.Sprintf("epoch %d, outcome of %s", r.epoch, m.Author)
 			}
 			c.assert(noConflict, matchesFirst(statements, statement, string(hash)) ||
@@ -78,7 +106,8 @@ func (c *checker) checkEvidence() {
 	forEachSuccess(c, "GET {epoch}/evidence", func(r reply, list evidenceList) {
 		allowed := true
 		for _, evidence := range list.Evidence {
-			allowed = allowed && evidence.Kind == "conflicting_signatures" && c.lostDiskDuring(evidence.Offender, c.announcements[r.epoch])
+			allowed = allowed && (c.isMalicious(evidence.Offender) ||
+				evidence.Kind == "conflicting_signatures" && c.lostDiskDuring(evidence.Offender, c.announcements[r.epoch]))
 		}
 		c.assert(noConflict, allowed, r.Entry, "evidence against an honest member")
 	})

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
@@ -31,25 +33,40 @@ type checker struct {
 	keys          []keyFile
 	announcements map[int]announcement
 	entries       map[entryKind][]*Entry
-	replies       map[string][]reply     // By method and path, with "{epoch}" for the prefix "/v1/epochs/N".
-	polynomials   map[int][]fr.Element   // By epoch; derived from the key files.
-	firstKeys     map[storedEpoch]*Entry // The first list of epochs that shows a success certificate.
-	cancellations map[storedEpoch]*Entry // The first acknowledged DELETE.
+	replies       map[string][]reply        // By method and path, with "{epoch}" for the prefix "/v1/epochs/N".
+	polynomials   map[int][]fr.Element      // By epoch; derived from the key files, unless a malicious dealer is qualified.
+	commitments   map[int][]hexBytes        // By epoch; those of polynomials, or else the first that a node reported.
+	publicShares  cache[[2]int, []byte]     // By epoch and share index.
+	dueTimes      cache[[2]int, time.Time]  // By epoch and round.
+	releases      map[int]map[int][]release // By epoch and node.
+	firstStarts   map[storedEpoch]*Entry    // The first status that shows the epoch as active.
+	firstKeys     map[storedEpoch]*Entry    // The first list of epochs that shows a success certificate.
+	cancellations map[storedEpoch]*Entry    // The first acknowledged DELETE.
+}
+
+// cache is safe for concurrent use.
+type cache[K comparable, V any] struct{ results sync.Map }
+
+func (c *cache[K, V]) getOrCompute(key K, compute func() V) V {
+	getResult, _ := c.results.LoadOrStore(key, sync.OnceValue(compute))
+	return getResult.(func() V)()
 }
 
 func checkRecord(entries []Entry) *report {
 	c := &checker{report: newReport(),
 		announcements: map[int]announcement{}, entries: map[entryKind][]*Entry{},
-		replies: map[string][]reply{}, polynomials: map[int][]fr.Element{}}
+		replies: map[string][]reply{}, polynomials: map[int][]fr.Element{}, commitments: map[int][]hexBytes{}}
 	for index := range entries {
 		c.indexEntry(&entries[index])
 	}
 	c.checkEpochViews()
 	c.indexEligibility()
+	c.indexReleases()
 	runParallel([]func(){c.checkGoals, c.checkStates, c.checkCertificates, c.checkTranscripts, c.checkEvidence,
 		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
 		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets, c.checkActiveEpochs, c.checkCancellations, c.checkTranscriptRetention,
-		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions, c.checkAddressVersions}, func(check func()) { check() })
+		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions, c.checkAddressVersions,
+		c.checkReleaseMarks, c.checkDealerLists, c.checkProblems}, func(check func()) { check() })
 	return c.report
 }
 
@@ -76,6 +93,14 @@ func (c *checker) indexEntry(e *Entry) {
 		c.replies[route] = append(c.replies[route], reply{e, epoch})
 	}
 }
+
+func (c *checker) isMalicious(id string) bool {
+	return slices.ContainsFunc(c.entries[kindMalicious], func(e *Entry) bool { return c.keys[e.Node].ID == id })
+}
+
+func (c *checker) isHonest(id string) bool { return !c.isMalicious(id) }
+
+func (c *checker) hasKey(epoch int) bool { return c.commitments[epoch] != nil }
 
 func (c *checker) hasSecondInstance(node int) bool {
 	return slices.ContainsFunc(slices.Concat(c.keys[:node], c.keys[node+1:]), func(other keyFile) bool { return other.ID == c.keys[node].ID })

@@ -6,12 +6,14 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"math/big"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
@@ -24,9 +26,12 @@ type fixture struct {
 	now        time.Time
 }
 
-func newFixture() *fixture {
+func newFixture() *fixture { return newFixtureWithVersion(1, "") }
+
+func newFixtureWithVersion(version int, period string) *fixture {
 	start := time.Unix(1_800_000_000, 0)
-	f := &fixture{announcement: announcement{Epoch: 1, CeremonyStart: start, Deadline: start.Add(time.Minute), EpochStart: start.Add(time.Minute)}}
+	f := &fixture{announcement: announcement{Epoch: 1, ProtocolVersion: version, BeaconPeriod: period,
+		CeremonyStart: start, Deadline: start.Add(time.Minute), EpochStart: start.Add(time.Minute)}}
 	for index := range 4 {
 		key := keyFile{Seed: hashParts(encodeUint32(index))}
 		key.ID = hex.EncodeToString(ed25519.NewKeyFromSeed(key.deriveSeed("identity"))[32:])
@@ -35,6 +40,12 @@ func newFixture() *fixture {
 	}
 	f.polynomial, f.now = derivePolynomial(f.announcement, f.keys, f.ids), f.EpochStart.Add(time.Minute)
 	return f
+}
+
+func signMessage(secret fr.Element, message []byte) []byte {
+	point := must(bls.HashToG2(message, []byte(signatureDomain)))
+	encoded := point.ScalarMultiplication(&point, secret.BigInt(new(big.Int))).Bytes()
+	return encoded[:]
 }
 
 // buildCall returns a call to node 0 that starts after all earlier ones have ended.
@@ -48,9 +59,13 @@ func (f *fixture) buildState(state string, groupKey []byte) Entry {
 	return f.buildCall("GET /v1/epochs", encodeJSON(epochList{[]epochView{{Epoch: 1, State: state, GroupKey: groupKey}}}))
 }
 
+func (f *fixture) listCommitments() []hexBytes {
+	return []hexBytes{computePublicKey(f.polynomial[0]), computePublicKey(f.polynomial[1])}
+}
+
 func (f *fixture) buildView(change func(*epochView)) Entry {
 	view := epochView{Epoch: 1, State: "succeeded", GroupKey: computePublicKey(f.polynomial[0]), ShareIndex: 1,
-		PublicShare: computePublicKey(evaluatePolynomial(f.polynomial, 1)), DealingHash: "aa", Qualified: f.ids}
+		PublicShare: computePublicKey(evaluatePolynomial(f.polynomial, 1)), DealingHash: "aa", Qualified: f.ids, Commitments: f.listCommitments()}
 	change(&view)
 	return f.buildCall("GET /v1/epochs/1", encodeJSON(view))
 }
@@ -68,7 +83,10 @@ func (f *fixture) buildTranscript(messages ...signedMessage) Entry {
 
 func (f *fixture) buildCertificate(change func(*certificate)) Entry {
 	body := certificate{Epoch: 1, Outcome: "success", CeremonyID: f.computeCeremonyID(), GroupKey: computePublicKey(f.polynomial[0]),
-		TranscriptHash: hashParts(), Commitments: []hexBytes{computePublicKey(f.polynomial[0]), computePublicKey(f.polynomial[1])}}
+		TranscriptHash: hashParts(), Commitments: f.listCommitments()}
+	if f.ProtocolVersion == 2 {
+		body.Qualified = f.listShareIndexes(f.ids)
+	}
 	for node := range f.getQuorum() {
 		body.Signatures = append(body.Signatures, indexedSignature{node + 1, f.buildMessage(node, "confirmation", body.computeResultDigest()).Signature})
 	}
@@ -120,6 +138,7 @@ func (f *fixture) buildValidRecord() []Entry {
 		f.buildCall("PUT /v1/epochs/1", "{}"), f.buildCall("PUT /v1/validators", "{}"),
 		f.buildState("succeeded", computePublicKey(f.polynomial[0])), f.buildView(func(*epochView) {}), f.buildCertificate(func(*certificate) {}),
 		f.buildTranscript(f.buildMessage(1, "prevote", hashParts()), f.buildMessage(1, "confirmation", hashParts())),
+		f.buildRelease(1, 1, 1), f.buildRelease(2, 1, 1),
 		f.buildRound(1, 1), f.buildPartial(1), f.buildTable(5, "127.1.1.1:7400"),
 		changeEntry(f.buildTable(4, "127.1.1.1:7400"), func(e *Entry) { e.Disk = 1 }),
 	}, buildGoal(goal{Promise: fullMesh, Mesh: f.ids, MeshLimit: f.ids}, f.buildPeers("mesh", 1, 2, 3), 0))

@@ -32,6 +32,15 @@ func (a announcement) getFaultLimit() int { return (len(a.Members) - 1) / 3 }
 func (a announcement) getQuorum() int     { return len(a.Members) - a.getFaultLimit() }
 func (a announcement) getThreshold() int  { return len(a.Members) - 2*a.getFaultLimit() }
 
+func (a announcement) isChainPaced() bool { return a.BeaconPeriod == chainPaced }
+
+func (a announcement) listShareIndexes(ids []string) (indexes []int) {
+	for _, id := range ids {
+		indexes = append(indexes, a.getShareIndex(id))
+	}
+	return indexes
+}
+
 // getShareIndex returns 0 for a non-member.
 func (a announcement) getShareIndex(id string) int {
 	return 1 + slices.IndexFunc(a.Members, func(member validator) bool { return member.ID == id })
@@ -46,11 +55,16 @@ func (a announcement) getRoundAt(moment time.Time) int {
 }
 
 func (a announcement) computeCeremonyID() []byte {
-	parts := [][]byte{encodeTag("ceremony"), encodeUint32(len(chainID)), []byte(chainID), encodeUint32(1),
+	parts := [][]byte{encodeTag("ceremony"), encodeUint32(len(chainID)), []byte(chainID), encodeUint32(max(1, a.ProtocolVersion)),
 		encodeUint64(int64(a.Epoch)), encodeUint64(a.CeremonyStart.UnixNano()), encodeUint64(a.Deadline.UnixNano()),
 		encodeUint64(a.EpochStart.UnixNano()), encodeUint32(a.getThreshold()), encodeUint32(len(a.Members))}
 	for _, member := range a.Members {
 		parts = append(parts, decodeID(member.ID), member.EncryptionKey)
+	}
+	if a.isChainPaced() {
+		parts = append(parts, encodeUint64(-1))
+	} else if a.ProtocolVersion == 2 {
+		parts = append(parts, encodeUint64(int64(must(time.ParseDuration(a.BeaconPeriod)))))
 	}
 	return hashParts(parts...)
 }
@@ -60,7 +74,15 @@ func (c certificate) computeResultDigest() []byte {
 	for _, commitment := range c.Commitments {
 		parts = append(parts, commitment)
 	}
-	return hashParts(append(parts, c.TranscriptHash)...)
+	digest := hashParts(append(parts, c.TranscriptHash)...)
+	if c.Qualified == nil {
+		return digest
+	}
+	var lists []byte
+	for _, value := range slices.Concat([]int{len(c.Qualified)}, c.Qualified, []int{len(c.Disqualified)}, c.Disqualified) {
+		lists = binary.BigEndian.AppendUint16(lists, uint16(value))
+	}
+	return hashParts([]byte("tuvara/result/v2\x00"), digest, lists)
 }
 
 func (k keyFile) deriveSeed(name string) []byte {
@@ -104,9 +126,17 @@ func computePublicKey(secret fr.Element) []byte {
 	return encoded[:]
 }
 
-func signMessage(secret fr.Element, message []byte) []byte {
-	point := must(bls.HashToG2(message, []byte(signatureDomain)))
-	encoded := point.ScalarMultiplication(&point, secret.BigInt(new(big.Int))).Bytes()
+// evaluateCommitments returns the public share at index, or nil if a commitment is not a point.
+func evaluateCommitments(commitments []hexBytes, index int) []byte {
+	var sum bls.G1Affine
+	for _, commitment := range slices.Backward(commitments) {
+		var point bls.G1Affine
+		if _, err := point.SetBytes(commitment); err != nil {
+			return nil
+		}
+		sum.ScalarMultiplication(&sum, big.NewInt(int64(index))).Add(&sum, &point)
+	}
+	encoded := sum.Bytes()
 	return encoded[:]
 }
 

@@ -21,6 +21,7 @@ type goal struct {
 	Records   []addressRecord `json:",omitempty"` // The table has at least these versions, and any Addresses given.
 	Mesh      []string        `json:",omitempty"` // A node in Mesh has one mesh connection to each other one.
 	MeshLimit []string        `json:",omitempty"` // Both ends of every mesh connection are in MeshLimit.
+	Members   []memberView    `json:",omitempty"` // The epoch's members have exactly these problems.
 }
 
 func (g *goal) isSatisfiedBy(reply Entry, nodeID string) bool {
@@ -30,6 +31,8 @@ func (g *goal) isSatisfiedBy(reply Entry, nodeID string) bool {
 	switch {
 	case g.States != nil:
 		return slices.Contains(g.States, findEpoch(reply, g.Epoch).State)
+	case g.Members != nil:
+		return slices.Equal(decodeJSON[epochView](reply.Body).Members, g.Members)
 	case g.Records != nil:
 		table := decodeJSON[addressTable](reply.Body).indexByID()
 		return !slices.ContainsFunc(g.Records, func(expected addressRecord) bool {
@@ -110,7 +113,7 @@ func (n *network) waitForAddresses(healTime time.Time) {
 	runParallel(n.validators, func(node int) {
 		id := n.keys[node].ID
 		reply := n.expectReply(node, "GET /v1/addresses/"+id, "", expectation{statusCodes, http.StatusOK, id})
-		records[node] = addressRecord{ID: id, Version: decodeJSON[addressRecord](reply.Body).Version}
+		records[slices.Index(n.validators, node)] = addressRecord{ID: id, Version: decodeJSON[addressRecord](reply.Body).Version}
 	})
 	n.waitForGoal(goal{Promise: addressSpread, Nodes: n.validators, Path: "/v1/addresses", Records: records}, healTime.Add(gossipTimeout))
 }

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"encoding/hex"
 	"log"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -95,7 +96,7 @@ func (s *scenario) runEpochWithClocksPastDeadline(previous announcement, absent 
 	ahead := excludeNodes(present, excludeNodes(s.validators, s.getWindow(1)))[:previous.getThreshold()]
 	defer s.subscribeNodes(excludeNodes(s.validators, absent), Entry{Path: roundEventsPath, Announcement: &previous})()
 	uninformed := s.order[0]
-	s.machines[uninformed].isChainDown = true
+	s.machines[uninformed].isChainDown.Store(true)
 	a := s.announceEpoch(2, members, abortDelay+s.getHandoverTimeout())
 	runParallel(ahead, func(node int) { s.setClockOffset(node, time.Hour) })
 	stepTime := time.Now()
@@ -110,7 +111,7 @@ func (s *scenario) runEpochWithClocksPastDeadline(previous announcement, absent 
 	runParallel(ahead, s.correctClock)
 	s.waitForState(wrongClocks, present, a.Epoch, a.Deadline, "succeeded")
 	group.Wait()
-	s.machines[uninformed].isChainDown = false
+	s.machines[uninformed].isChainDown.Store(false)
 	s.sendChainState(uninformed)
 	s.waitForState(certificateSpread, excludeNodes(s.validators, members), a.Epoch, time.Now().Add(recoveryTimeout), "certified")
 	s.readEpoch(a.Epoch)
@@ -177,6 +178,11 @@ func (s *scenario) runLateShares(a announcement, absent []int) {
 		s.restartNode(node)
 		s.expectReply(node, "GET "+path, "", expectation{chainOverride, http.StatusOK, body})
 	})
+	if a.ProtocolVersion == 2 { // The share of an ended epoch is obtained only on demand.
+		defer s.startWorkers(1, time.Second, func(*rand.Rand) {
+			runParallel(absent, func(node int) { s.requestSignature(node, a.Epoch) })
+		})()
+	}
 	s.waitForState(lateShare, absent, a.Epoch, s.healNetwork().Add(recoveryTimeout), "succeeded")
 	s.readEpoch(a.Epoch)
 	s.waitForRound(everyRound, absent, a, 1)

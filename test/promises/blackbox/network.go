@@ -32,7 +32,7 @@ type process struct {
 type machine struct {
 	process         atomic.Pointer[process]
 	disk, moveCount int
-	isChainDown     bool
+	isChainDown     atomic.Bool
 }
 
 // network is the client of all nodes, and acts as their chain. The last machine is a spare for a second instance of one validator.
@@ -106,7 +106,7 @@ func (n *network) startNode(node int) {
 }
 
 func (n *network) sendChainState(node int) {
-	if n.machines[node].isChainDown {
+	if n.machines[node].isChainDown.Load() {
 		return
 	}
 	if n.registry != "" {

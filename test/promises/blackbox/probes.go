@@ -54,6 +54,12 @@ func (s *scenario) probeAPI(a announcement) {
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.EpochStart = m.Deadline.Add(-1) }), invalid("epoch_start")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.getThreshold() - 1 }), invalid("threshold")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.getQuorum() + 1 }), invalid("threshold")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion, m.BeaconPeriod = 1, chainPaced }), invalid("beacon_period")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion, m.BeaconPeriod = 2, "" }), invalid("beacon_period")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion = 3 }), invalid("protocol_version")},
+		{"PUT /v1/epochs/1", modify(a.Epoch, func(m *announcement) { m.ProtocolVersion, m.BeaconPeriod = 2, "1s" }), conflict},
+		{"PUT /v1/epochs/1/release", encodeRelease(1), expectation{releaseCalls, http.StatusConflict, ""}},
+		{"PUT " + rejectedPath + "/release", encodeRelease(1), expectation{releaseCalls, http.StatusNotFound, ""}},
 		{"PUT " + rejectedPath, encodeJSON(a), invalid("epoch")},
 		{"PUT " + rejectedPath, "{", status(http.StatusBadRequest)},
 		{"PUT " + rejectedPath, strings.Repeat(" ", 1<<20) + "{}", status(http.StatusRequestEntityTooLarge)},
@@ -88,7 +94,7 @@ func (s *scenario) probeAPI(a announcement) {
 func (s *scenario) probeAccess(node int) {
 	p := s.machines[node].process.Load()
 	for path, method := range map[string]string{"/v1/epochs/1": http.MethodPut, "/v1/validators": http.MethodPut,
-		"/v1/node/addresses": http.MethodPut, "/v1/epochs/1/sign": http.MethodPost,
+		"/v1/node/addresses": http.MethodPut, "/v1/epochs/1/sign": http.MethodPost, "/v1/epochs/1/release": http.MethodPut,
 		"/v1/epochs/1/certificate": http.MethodPut, formatEpochPath(rejectedEpoch, ""): http.MethodDelete} {
 		for _, token := range []string{"", "wrong"} {
 			s.sendRequest(&process{api: p.api, token: token, disk: p.disk}, Entry{Node: node, Method: method, Path: path,
@@ -119,20 +125,24 @@ func (s *scenario) probeCommands(a announcement, verifyExitCode int) {
 		s.runCommand(expectation{commandLine, 0, ""}, name, "--api", s.machines[node].process.Load().api)
 	}
 	s.runCommand(expectation{commandLine, 1, ""}, "keygen", "--key", s.testbed.GetFiles(node).Key)
-	s.expectRefusedStart(node, node, "locked by another process")
+	s.expectRefusedStart(s.testbed.GetFiles(node), "locked by another process")
 }
 
-func (s *scenario) expectRefusedStart(keyNode, dataNode int, message string) {
-	files := s.testbed.GetFiles(dataNode)
+func (s *scenario) expectRefusedStart(files Files, message string) {
 	s.runCommand(expectation{startupChecks, 1, message}, "run", "--listen", "127.2.0.1:7400", "--api", "127.2.0.1:7401",
-		"--network", files.Network, "--key", s.testbed.GetFiles(keyNode).Key, "--data", files.Data)
+		"--network", files.Network, "--key", files.Key, "--data", files.Data)
 }
 
 func (s *scenario) probeStoppedNode() {
-	s.expectRefusedStart(1, 0, "belongs to")
+	files := s.testbed.GetFiles(0)
+	s.expectRefusedStart(Files{Network: files.Network, Key: s.testbed.GetFiles(1).Key, Data: files.Data}, "belongs to")
+	changedPath := filepath.Join(s.directory, "changed-network.json")
+	changed := strings.Replace(string(must(os.ReadFile(files.Network))), encodeJSON(beaconPeriod.String()), `"1s"`, 1)
+	panicOnError(os.WriteFile(changedPath, []byte(changed), 0o600))
+	s.expectRefusedStart(Files{Network: changedPath, Key: files.Key, Data: files.Data}, "beacon_period")
 	for _, size := range []int64{5 * 4096, 0} {
-		panicOnError(os.Truncate(filepath.Join(s.testbed.GetFiles(0).Data, "tuvara.db"), size))
-		s.expectRefusedStart(0, 0, "database is corrupt")
+		panicOnError(os.Truncate(filepath.Join(files.Data, "tuvara.db"), size))
+		s.expectRefusedStart(files, "database is corrupt")
 	}
 }
 

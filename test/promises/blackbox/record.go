@@ -10,18 +10,20 @@ import (
 type entryKind string
 
 const (
-	kindSetup    entryKind = "setup"     // Validators, with their key seeds.
-	kindAnnounce entryKind = "announce"  // The chain finalized Announcement.
-	kindNoQuorum entryKind = "no_quorum" // More than f members are unreachable for the whole ceremony of Announcement.
-	kindCall     entryKind = "call"      // An HTTP request; Status 0 means no reply.
-	kindLocal    entryKind = "local"     // A command or a file; Status is its exit code or mode.
-	kindStart    entryKind = "start"     // A process started; Path is its peer address and Request its API token.
-	kindResume   entryKind = "resume"    // A paused process continued.
-	kindExit     entryKind = "exit"      // A process was stopped; Status is its exit code.
-	kindClock    entryKind = "clock"     // Between Start and End, Node's wall clock stepped to the true time plus ClockOffset.
-	kindCancel   entryKind = "cancel"    // Every running node has acknowledged the cancellation of Announcement.
-	kindLog      entryKind = "log"       // Body is a node's standard error.
-	kindGoal     entryKind = "goal"      // Goal must be reached between Start and End.
+	kindSetup     entryKind = "setup"     // Validators, with their key seeds.
+	kindAnnounce  entryKind = "announce"  // The chain finalized Announcement.
+	kindNoQuorum  entryKind = "no_quorum" // More than f members are unreachable for the whole ceremony of Announcement.
+	kindCall      entryKind = "call"      // An HTTP request; Status 0 means no reply.
+	kindLocal     entryKind = "local"     // A command or a file; Status is its exit code or mode.
+	kindStart     entryKind = "start"     // A process started; Path is its peer address and Request its API token.
+	kindResume    entryKind = "resume"    // A paused process continued.
+	kindExit      entryKind = "exit"      // A process was stopped; Status is its exit code.
+	kindClock     entryKind = "clock"     // Between Start and End, Node's wall clock stepped to the true time plus ClockOffset.
+	kindCancel    entryKind = "cancel"    // Every running node has acknowledged the cancellation of Announcement.
+	kindMalicious entryKind = "malicious" // Node is malicious in every ceremony.
+	kindCause     entryKind = "cause"     // From End on, a fault explains the health condition Path on Node.
+	kindLog       entryKind = "log"       // Body is a node's standard error.
+	kindGoal      entryKind = "goal"      // Goal must be reached between Start and End.
 )
 
 // Entry is one event of the record. Disk counts the rollbacks and losses of Node's data directory.
@@ -65,12 +67,14 @@ type keyFile struct {
 }
 
 type announcement struct {
-	Epoch         int         `json:"epoch"`
-	Members       []validator `json:"members"`
-	CeremonyStart time.Time   `json:"ceremony_start"`
-	Deadline      time.Time   `json:"ceremony_deadline"`
-	EpochStart    time.Time   `json:"epoch_start"`
-	Threshold     int         `json:"threshold,omitempty"`
+	Epoch           int         `json:"epoch"`
+	Members         []validator `json:"members"`
+	CeremonyStart   time.Time   `json:"ceremony_start"`
+	Deadline        time.Time   `json:"ceremony_deadline"`
+	EpochStart      time.Time   `json:"epoch_start"`
+	Threshold       int         `json:"threshold,omitempty"`
+	ProtocolVersion int         `json:"protocol_version,omitempty"`
+	BeaconPeriod    string      `json:"beacon_period,omitempty"`
 }
 
 // epochView decodes both a summary and a full view.
@@ -83,7 +87,12 @@ type epochView struct {
 	DealingHash                     string   `json:"dealing_hash"`
 	Qualified, Absent, Disqualified []string
 	Pruned, Cancelled               bool
+	Commitments                     []hexBytes
+	ReleaseMark                     int `json:"released_round"`
+	Members                         []memberView
 }
+
+type memberView struct{ ID, Problem string }
 
 type epochList struct{ Epochs []epochView }
 
@@ -93,13 +102,14 @@ type indexedSignature struct {
 }
 
 type certificate struct {
-	Epoch          int
-	Outcome        string
-	CeremonyID     hexBytes `json:"ceremony_id"`
-	GroupKey       hexBytes `json:"group_key"`
-	TranscriptHash hexBytes `json:"transcript_hash"`
-	Commitments    []hexBytes
-	Signatures     []indexedSignature
+	Epoch                   int
+	Outcome                 string
+	CeremonyID              hexBytes `json:"ceremony_id"`
+	GroupKey                hexBytes `json:"group_key"`
+	TranscriptHash          hexBytes `json:"transcript_hash"`
+	Commitments             []hexBytes
+	Signatures              []indexedSignature
+	Qualified, Disqualified []int
 }
 
 type addressRecord struct {

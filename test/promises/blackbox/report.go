@@ -27,6 +27,14 @@ const (
 	beaconContinues   promise = "G9 a keyless epoch never stops the beacon"
 	everyRound        promise = "G9 every validator gets every round"
 	stableRound       promise = "G10 served rounds stay, with their time"
+	releasedRound     promise = "G11 no round before its release"
+	boundedDelay      promise = "G12 bounded delay"
+	combinedFaults    promise = "G3 success under combined faults"
+	includedDealer    promise = "G6 healthy dealers are qualified"
+	leaverRounds      promise = "G9 rounds of validators that left"
+	releaseCalls      promise = "releases and the release mark"
+	dealerLists       promise = "certificates list the dealers"
+	memberProblems    promise = "members' problems are shown, and true"
 	activeEpoch       promise = "the last eligible epoch is active"
 	cancellation      promise = "cancellation is durable and ends signing"
 	chainOverride     promise = "the chain's certificate and forced registry"
@@ -65,6 +73,7 @@ const (
 var allPromises = []promise{oneKey, durableSuccess, matchingShare, successInTime, oneOutcome, failureDeclared,
 	restartResumes, noConflict, noDisqualified, shareAfterReturn, lateShare, addressOrder, addressSpread, fullMesh, departedClosed,
 	beaconContinues, everyRound, stableRound, activeEpoch, cancellation, chainOverride, wrongClocks, latestRound,
+	releasedRound, boundedDelay, combinedFaults, includedDealer, leaverRounds, releaseCalls, dealerLists, memberProblems,
 	drandRoutes, conditionRaised, noFalseCondition,
 	addressAuthentic, addressVersion, gossipLimit, validCertificate, certificateSpread, validMessage, keyDerivation, partialSignature,
 	validBeacon, beaconSchedule, beaconAvailable, beaconThreshold, standby, statusCodes, accessControl, idempotence,

@@ -70,15 +70,34 @@ func (s *scenario) selectCommittee(window int) []int {
 	return shuffleCopy(s.random, s.getWindow(window))
 }
 
+// announceEpoch announces a clock-paced epoch. Protocol versions alternate, and the seed's parity selects the first.
 func (s *scenario) announceEpoch(epoch int, members []int, timeout time.Duration) announcement {
+	s.usesVersion2 = !s.usesVersion2
+	period := ""
+	if s.usesVersion2 {
+		period = beaconPeriod.String()
+	}
+	a := s.buildAnnouncement(epoch, members, timeout, period)
+	s.sendAnnouncement(a)
+	return a
+}
+
+// buildAnnouncement selects protocol version 1 if period is empty.
+func (s *scenario) buildAnnouncement(epoch int, members []int, timeout time.Duration, period string) announcement {
 	start := time.Now().Add(announcementLead).Round(0)
 	deadline := start.Add(timeout).Truncate(time.Second)
-	a := announcement{Epoch: epoch, Members: s.listValidators(members), CeremonyStart: start, Deadline: deadline, EpochStart: deadline}
-	log.Printf("epoch %d announced", a.Epoch)
+	a := announcement{Epoch: epoch, Members: s.listValidators(members), CeremonyStart: start, Deadline: deadline, EpochStart: deadline, BeaconPeriod: period}
+	if period != "" {
+		a.ProtocolVersion = 2
+	}
+	return a
+}
+
+func (s *scenario) sendAnnouncement(a announcement) {
+	log.Printf("epoch %d announced in version %d", a.Epoch, max(1, a.ProtocolVersion))
 	s.appendEntry(Entry{Kind: kindAnnounce, Announcement: &a})
 	s.announcements = append(s.announcements, a)
 	runParallel(s.validators, s.sendChainState)
-	return a
 }
 
 // replayOnlySince makes the chain repeat only the active epoch and later ones.
@@ -216,7 +235,7 @@ func (s *scenario) waitForRecovery(a announcement, members []int, healTime time.
 	group.Go(func() { s.waitForAddresses(healTime) })
 	s.waitForMesh(members, a.CeremonyStart.Add(-announcementLead))
 	group.Wait()
-	states := make([]string, len(s.validators))
+	states := make([]string, len(s.machines))
 	runParallel(s.validators, func(node int) { states[node] = findEpoch(s.get(node, "/v1/epochs"), a.Epoch).State })
 	deadline := time.Now().Add(recoveryTimeout)
 	if succeeded = slices.Contains(states, "succeeded"); succeeded {
@@ -242,8 +261,12 @@ func (s *scenario) readEpoch(epoch int) {
 		for _, suffix := range []string{"", "/certificate", "/evidence", "/beacon/info"} {
 			s.get(node, formatEpochPath(epoch, suffix))
 		}
-		s.callNode(Entry{Node: node, Method: http.MethodPost, Path: formatEpochPath(epoch, "/sign"), Request: signRequest})
+		s.requestSignature(node, epoch)
 	})
+}
+
+func (s *scenario) requestSignature(node, epoch int) {
+	s.callNode(Entry{Node: node, Method: http.MethodPost, Path: formatEpochPath(epoch, "/sign"), Request: signRequest})
 }
 
 // waitForRound first asks 500 ms before round is due, so that an early reply is recorded.

@@ -19,6 +19,7 @@ import (
 const (
 	chainID            = "promise-check"
 	beaconPeriod       = 4 * time.Second
+	chainPaced         = "chain"
 	retainedEpochCount = 2
 	dealingWindow      = 3 * time.Second
 	complaintWindow    = 2 * time.Second
@@ -36,6 +37,7 @@ type scenario struct {
 	random                                            *rand.Rand
 	order                                             []int
 	committeeSize, faultLimit, failoverNode, seedNode int
+	usesVersion2                                      bool // In the last call of announceEpoch.
 }
 
 // Config describes one run of a scenario.
@@ -48,7 +50,9 @@ type Config struct {
 	CommitteeSize     int
 }
 
-var scenarios = map[string]func(*scenario){"ceremonies": (*scenario).runCeremonies, "handovers": (*scenario).runHandovers}
+var scenarios = map[string]func(*scenario){
+	"ceremonies": (*scenario).runCeremonies, "combined": (*scenario).runCombined, "handovers": (*scenario).runHandovers,
+}
 
 // ListScenarios returns the names of all scenarios.
 func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarios)) }
@@ -74,7 +78,7 @@ func RunScenario(config Config, testbed Testbed) {
 		machines: make([]machine, len(order)+1), cancelled: map[int]bool{}, certificates: map[int]string{},
 		client: http.Client{Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute}}}
 	s := &scenario{network: n, random: rand.New(rand.NewPCG(config.Seed, 0)), order: order, committeeSize: config.CommitteeSize,
-		faultLimit: (config.CommitteeSize - 1) / 3, failoverNode: order[config.CommitteeSize-1]}
+		faultLimit: (config.CommitteeSize - 1) / 3, failoverNode: order[config.CommitteeSize-1], usesVersion2: config.Seed%2 == 1}
 	s.readConfiguration()
 	s.waitForAddresses(s.healNetwork())
 	scenarios[config.Scenario](s)
@@ -93,7 +97,7 @@ func (n *network) listRunning(nodes []int) []int {
 func (s *scenario) recordFiles(node int) {
 	files := s.testbed.GetFiles(node)
 	content, err := os.ReadFile(files.Log)
-	if node == len(s.validators) && errors.Is(err, os.ErrNotExist) {
+	if node == len(s.order) && errors.Is(err, os.ErrNotExist) {
 		return // The scenario has no failover.
 	}
 	s.appendEntry(Entry{Kind: kindLog, Node: node, Body: string(must(content, err))})

@@ -24,6 +24,16 @@ type Endpoints struct{ Peer, NextPeer, API string }
 // Files are the paths of one node.
 type Files struct{ Network, Key, Data, Log string }
 
+// CoalitionSpec describes the malicious members of one ceremony. No process may run with their keys.
+type CoalitionSpec struct {
+	// Announcement is JSON, and Members are its nodes in order.
+	Announcement string
+	Members      []int
+	// Strategies holds the names of the strategies of each of the first members. All others are honest.
+	Strategies [][]string
+	Seed       uint64
+}
+
 // Testbed launches nodes, injects faults and stores the record. A node is an index into NetworkSpec.Machines.
 // Methods are called concurrently.
 type Testbed interface {
@@ -46,4 +56,8 @@ type Testbed interface {
 	PartitionNodes(sides ...[]int) error
 	CutLinks(pairs [][2]int) error
 	HealNetwork() error
+
+	// StartCoalition runs malicious members until stop is called. That returns the strategies that acted, and an error if
+	// an honest member sent the coalition an invalid frame or conflicting messages.
+	StartCoalition(CoalitionSpec) (stop func() ([]string, error), err error)
 }

@@ -1,9 +1,8 @@
-//go:build e2e
-
 package malicious
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +17,9 @@ import (
 
 const (
 	advanceInterval = 5 * time.Millisecond
-	redialDelay     = 20 * time.Millisecond
+	// A member redials after minRedialDelay, which doubles with each failed dial.
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = time.Second
 )
 
 // maliciousMembers implements ceremonysim.RemoteMesh on real connections.
@@ -47,6 +48,28 @@ func (c wrongClock) Now() clock.Reading {
 	reading := c.System.Now()
 	reading.Wall = reading.Wall.Add(c.offset)
 	return reading
+}
+
+// Start runs the members in config.Strategies, which must be the first of nodes, with a mesh link to each other member.
+// stop returns the strategies that acted, and the result of Coalition.Close.
+func Start(ctx context.Context, nodes []manifest.Node, config ceremonysim.CoalitionConfig) (stop func() ([]string, error), _ error) {
+	tasks := observer.NewBackground(ctx)
+	m, err := startMembers(tasks, nodes, config)
+	if err != nil {
+		tasks.Stop()
+		return nil, err
+	}
+	for member := range config.Strategies {
+		for peer := len(config.Strategies) + 1; peer <= len(nodes); peer++ {
+			m.connectMesh(link{member, peer}, true)
+		}
+	}
+	m.runCoalition(0)
+	return func() ([]string, error) {
+		tasks.Stop()
+		used := slices.DeleteFunc(ceremonysim.ListStrategies(), func(name string) bool { return !m.coalition.HasUsed(name) })
+		return used, m.coalition.Close()
+	}, nil
 }
 
 // startMembers opens the transports of the members in config.Strategies, which must be the first of nodes.
@@ -93,10 +116,12 @@ func (m *maliciousMembers) runCoalition(linkCount int) {
 func (m *maliciousMembers) keepConnected(ends link, kind transport.Kind, use func(*transport.Conn)) {
 	peer := m.nodes[ends.peer-1]
 	m.tasks.Go(func(ctx context.Context) {
-		for observer.Sleep(ctx, redialDelay) == nil {
+		for delay := minRedialDelay; observer.Sleep(ctx, delay) == nil; {
+			delay = min(2*delay, maxRedialDelay)
 			if conn, err := m.transports[ends.member-1].Dial(ctx, kind, peer.ID(), []string{peer.PeerAddress}); err == nil {
 				use(conn)
 				conn.CloseAfterFlush()
+				delay = minRedialDelay
 			}
 		}
 	})
