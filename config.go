@@ -96,7 +96,8 @@ func (c Config) normalize() (Config, error) {
 	network := *c.Network
 	network.Seeds = slices.Concat(network.Seeds, c.Seeds)
 	var err error
-	if c.Network, err = network.Normalize(); err != nil {
+	c.Network, err = network.Normalize()
+	if err != nil {
 		return Config{}, fmt.Errorf("Config.Network (--network): %w", err)
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

@@ -36,14 +36,17 @@ func formatListenerAddress(listener net.Listener) string {
 
 func (n *Node) bindHTTP() (err error) {
 	if n.config.APITokenFile != "" {
-		if n.http.token, err = apiserver.ReadToken(n.config.APITokenFile); err != nil {
+		n.http.token, err = apiserver.ReadToken(n.config.APITokenFile)
+		if err != nil {
 			return fmt.Errorf("Config.APITokenFile (--api-token-file): %w", err)
 		}
 	}
-	if n.http.apiListener, err = n.bindListener(n.config.APIAddress); err != nil {
+	n.http.apiListener, err = n.bindListener(n.config.APIAddress)
+	if err != nil {
 		return fmt.Errorf("Config.APIAddress (--api) %q: %w", n.config.APIAddress, err)
 	}
-	if n.http.metricsListener, err = n.bindListener(n.config.MetricsAddress); err != nil {
+	n.http.metricsListener, err = n.bindListener(n.config.MetricsAddress)
+	if err != nil {
 		return fmt.Errorf("Config.MetricsAddress (--metrics-listen) %q: %w", n.config.MetricsAddress, err)
 	}
 	return nil
@@ -69,7 +72,8 @@ func (n *Node) bindListener(address string) (net.Listener, error) {
 
 func (n *Node) addHTTPServices() (err error) {
 	if n.http.apiListener != nil && n.http.token == "" {
-		if n.http.token, err = apiserver.ReadOrCreateToken(filepath.Join(n.config.DataDirectory, defaultTokenFileName)); err != nil {
+		n.http.token, err = apiserver.ReadOrCreateToken(filepath.Join(n.config.DataDirectory, defaultTokenFileName))
+		if err != nil {
 			return fmt.Errorf("load the API token: %w", err)
 		}
 	}

@@ -22,7 +22,8 @@ func (n *Node) ListEpochs(limit int) ([]api.EpochSummary, error) {
 	summaries, now := make([]api.EpochSummary, len(records)), n.clock.Now().Wall
 	for index, record := range records {
 		key := summaryKey{record, now.Before(record.CeremonyDeadline)}
-		if summaries[index], err = n.summaries.getSummary(key, n.GetEpoch); err != nil {
+		summaries[index], err = n.summaries.getSummary(key, n.GetEpoch)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -120,7 +120,8 @@ func Aggregate(partials []Partial) (Signature, error) {
 	points := make([]bls.G2Affine, len(partials))
 	for position, partial := range partials {
 		var err error
-		if points[position], err = decodeSignature(partial.Signature, bls.NoSubgroupChecks()); err != nil {
+		points[position], err = decodeSignature(partial.Signature, bls.NoSubgroupChecks())
+		if err != nil {
 			return Signature{}, fmt.Errorf("share index %d: %w", partial.ShareIndex, err)
 		}
 		indexes[position] = partial.ShareIndex

@@ -68,26 +68,33 @@ func (a *Announcement) UnmarshalJSON(data []byte) error { return parseInto(a, da
 
 func (d *announcementJSON) parseFields(epoch uint64) (announcement *Announcement, err error) {
 	announcement = &Announcement{Epoch: epoch}
-	if announcement.Members, err = parseValidators("members", d.Members); err != nil {
+	announcement.Members, err = parseValidators("members", d.Members)
+	if err != nil {
 		return nil, err
 	}
-	if announcement.CeremonyStart, err = parseTime("ceremony_start", d.CeremonyStart); err != nil {
+	announcement.CeremonyStart, err = parseTime("ceremony_start", d.CeremonyStart)
+	if err != nil {
 		return nil, err
 	}
-	if announcement.CeremonyDeadline, err = parseTime("ceremony_deadline", d.CeremonyDeadline); err != nil {
+	announcement.CeremonyDeadline, err = parseTime("ceremony_deadline", d.CeremonyDeadline)
+	if err != nil {
 		return nil, err
 	}
-	if announcement.EpochStart, err = parseTime("epoch_start", d.EpochStart); err != nil {
+	announcement.EpochStart, err = parseTime("epoch_start", d.EpochStart)
+	if err != nil {
 		return nil, err
 	}
-	if announcement.Threshold, err = parseOptionalInteger("threshold", d.Threshold); err != nil {
+	announcement.Threshold, err = parseOptionalInteger("threshold", d.Threshold)
+	if err != nil {
 		return nil, err
 	}
-	if announcement.ProtocolVersion, err = parseOptionalInteger("protocol_version", d.ProtocolVersion); err != nil {
+	announcement.ProtocolVersion, err = parseOptionalInteger("protocol_version", d.ProtocolVersion)
+	if err != nil {
 		return nil, err
 	}
 	if d.BeaconPeriod != nil {
-		if announcement.BeaconPeriod, err = ParseBeaconPeriod(*d.BeaconPeriod); err != nil {
+		announcement.BeaconPeriod, err = ParseBeaconPeriod(*d.BeaconPeriod)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -53,7 +53,8 @@ func ParseCertificate(data []byte) (*Certificate, error) {
 	}
 	certificate.Qualified = slices.Sorted(slices.Values(document.Qualified))
 	certificate.Disqualified = slices.Sorted(slices.Values(document.Disqualified))
-	if certificate.Signatures, err = parseSignatures(document.Signatures); err != nil {
+	certificate.Signatures, err = parseSignatures(document.Signatures)
+	if err != nil {
 		return nil, err
 	}
 	if err := certificate.validate(); err != nil {

@@ -48,11 +48,13 @@ func (n *Network) Normalize() (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if network.Seeds, err = normalizeSeeds(n.Seeds); err != nil {
+	network.Seeds, err = normalizeSeeds(n.Seeds)
+	if err != nil {
 		return nil, err
 	}
 	if n.Schedule != nil {
-		if network.Schedule, err = n.Schedule.normalize(len(n.Validators)); err != nil {
+		network.Schedule, err = n.Schedule.normalize(len(n.Validators))
+		if err != nil {
 			return nil, err
 		}
 	}

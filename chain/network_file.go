@@ -57,23 +57,29 @@ func ParseNetwork(data []byte) (*Network, error) {
 		return nil, err
 	}
 	network := &Network{ChainID: strings.TrimSpace(document.ChainID), AllowPrivateAddresses: document.AllowPrivateAddresses}
-	if network.Validators, err = parseValidators("validators", document.Validators); err != nil {
+	network.Validators, err = parseValidators("validators", document.Validators)
+	if err != nil {
 		return nil, err
 	}
-	if network.Seeds, err = parseSeeds(document.Seeds); err != nil {
+	network.Seeds, err = parseSeeds(document.Seeds)
+	if err != nil {
 		return nil, err
 	}
-	if network.DealingWindow, err = parseDuration("dealing_window", document.DealingWindow); err != nil {
+	network.DealingWindow, err = parseDuration("dealing_window", document.DealingWindow)
+	if err != nil {
 		return nil, err
 	}
-	if network.ComplaintWindow, err = parseDuration("complaint_window", document.ComplaintWindow); err != nil {
+	network.ComplaintWindow, err = parseDuration("complaint_window", document.ComplaintWindow)
+	if err != nil {
 		return nil, err
 	}
-	if network.BeaconPeriod, err = parseDuration("beacon_period", document.BeaconPeriod); err != nil {
+	network.BeaconPeriod, err = parseDuration("beacon_period", document.BeaconPeriod)
+	if err != nil {
 		return nil, err
 	}
 	if document.Schedule != nil {
-		if network.Schedule, err = parseSchedule(document.Schedule); err != nil {
+		network.Schedule, err = parseSchedule(document.Schedule)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -97,19 +103,24 @@ func parseSeeds(texts []string) ([]Seed, error) {
 
 func parseSchedule(document *scheduleJSON) (schedule *Schedule, err error) {
 	schedule = &Schedule{Seed: document.Seed}
-	if schedule.GenesisTime, err = parseTime("schedule.genesis_time", document.GenesisTime); err != nil {
+	schedule.GenesisTime, err = parseTime("schedule.genesis_time", document.GenesisTime)
+	if err != nil {
 		return nil, err
 	}
-	if schedule.CommitteeSize, err = parseOptionalInteger("schedule.committee_size", document.CommitteeSize); err != nil {
+	schedule.CommitteeSize, err = parseOptionalInteger("schedule.committee_size", document.CommitteeSize)
+	if err != nil {
 		return nil, err
 	}
-	if schedule.EpochLength, err = parseDuration("schedule.epoch_length", document.EpochLength); err != nil {
+	schedule.EpochLength, err = parseDuration("schedule.epoch_length", document.EpochLength)
+	if err != nil {
 		return nil, err
 	}
-	if schedule.CeremonyTimeout, err = parseDuration("schedule.ceremony_timeout", document.CeremonyTimeout); err != nil {
+	schedule.CeremonyTimeout, err = parseDuration("schedule.ceremony_timeout", document.CeremonyTimeout)
+	if err != nil {
 		return nil, err
 	}
-	if schedule.ProtocolVersion, err = parseOptionalInteger("schedule.protocol_version", document.ProtocolVersion); err != nil {
+	schedule.ProtocolVersion, err = parseOptionalInteger("schedule.protocol_version", document.ProtocolVersion)
+	if err != nil {
 		return nil, err
 	}
 	return schedule, nil

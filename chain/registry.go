@@ -40,7 +40,8 @@ func ParseRegistry(data []byte) (*Registry, error) {
 		return nil, errors.New("height is missing")
 	}
 	registry := &Registry{Height: *document.Height}
-	if registry.Validators, err = parseValidators("validators", document.Validators); err != nil {
+	registry.Validators, err = parseValidators("validators", document.Validators)
+	if err != nil {
 		return nil, err
 	}
 	if err := registry.Validate(); err != nil {

@@ -46,7 +46,8 @@ func ParsePolynomial[P ~[48]byte](commitments []P) (*Polynomial, error) {
 	coefficients := make([]bls.G1Affine, len(commitments))
 	for degree, commitment := range commitments {
 		var err error
-		if coefficients[degree], err = curve.DecodeSubgroupPoint(commitment); err != nil {
+		coefficients[degree], err = curve.DecodeSubgroupPoint(commitment)
+		if err != nil {
 			return nil, fmt.Errorf("commitments[%d]: %w", degree, err)
 		}
 	}

@@ -129,7 +129,8 @@ func (s *Session) decodeCommitments(dealing []byte) (layout.Dealing, []bls.G1Aff
 	}
 	commitments := make([]bls.G1Affine, s.threshold)
 	for degree := range commitments {
-		if commitments[degree], err = curve.DecodeCurvePoint(*fields.Commitment(degree)); err != nil {
+		commitments[degree], err = curve.DecodeCurvePoint(*fields.Commitment(degree))
+		if err != nil {
 			return fields, nil, fmt.Errorf("commitment %d: %w", degree, err)
 		}
 	}

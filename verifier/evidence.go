@@ -46,7 +46,8 @@ func VerifyEvidence(chainID string, announcement *chain.Announcement, data []byt
 	ceremonyID := announcement.CeremonyID(chainID)
 	var hashes [len(messages)]chain.Hash
 	for index, message := range messages {
-		if hashes[index], err = authenticateMessage(ceremonyID, announcement, message); err != nil {
+		hashes[index], err = authenticateMessage(ceremonyID, announcement, message)
+		if err != nil {
 			return Verdict{}, fmt.Errorf("messages[%d]: %w", index, err)
 		}
 	}

@@ -78,11 +78,13 @@ func (c *devnetCommand) buildConfig() (config devnet.Config, err error) {
 		ProtocolVersion: c.ProtocolVersion, BlockInterval: c.BlockInterval,
 	}
 	if c.Faults != "" {
-		if config.Scenario, err = faults.ParseScenario(c.Faults); err != nil {
+		config.Scenario, err = faults.ParseScenario(c.Faults)
+		if err != nil {
 			return config, fmt.Errorf("--faults: %w", err)
 		}
 	}
-	if config.Binary, err = os.Executable(); err != nil {
+	config.Binary, err = os.Executable()
+	if err != nil {
 		return config, err
 	}
 	err = config.Normalize()

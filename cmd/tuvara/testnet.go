@@ -79,10 +79,12 @@ type testnetStartCommand struct {
 
 func (c *testnetStartCommand) Run(ctx context.Context, stderr errorWriter) (err error) {
 	config := launcher.Config{DataDirectory: c.Data, LogDirectory: cmp.Or(c.Logs, c.Data), Burn: c.Burn, BindHost: c.Bind, ExtraArguments: c.RunFlags}
-	if config.Manifest, err = manifest.Load(c.Dir); err != nil {
+	config.Manifest, err = manifest.Load(c.Dir)
+	if err != nil {
 		return err
 	}
-	if config.Binary, err = os.Executable(); err != nil {
+	config.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	return multihost.RunHost(ctx, config, c.Host, observer.NewProgress(stderr.Writer))
@@ -101,7 +103,8 @@ func (c *testnetChurnCommand) Run(ctx context.Context, stdout io.Writer, stderr 
 		return fmt.Errorf("--duration is %s, expected a positive duration", c.Duration)
 	}
 	config := multihost.ChurnConfig{Rate: c.Rate, Seed: c.Seed, HistoryPath: c.History}
-	if config.Manifest, err = manifest.Load(c.Dir); err != nil {
+	config.Manifest, err = manifest.Load(c.Dir)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

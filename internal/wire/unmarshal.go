@@ -48,7 +48,8 @@ func (s *scanner) checkMessage(data []byte, descriptor protoreflect.MessageDescr
 		}
 		field := descriptor.Fields().ByNumber(number)
 		if unique := findUniqueDescriptor(field, wireType); unique == nil {
-			if s.itemCount++; s.itemCount > s.itemLimit {
+			s.itemCount++
+			if s.itemCount > s.itemLimit {
 				return fmt.Errorf("payload has over %d list items and unknown fields", s.itemLimit)
 			}
 		} else if slices.Contains(seen, unique) {

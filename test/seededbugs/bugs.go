@@ -59,7 +59,7 @@ var bugs = []bug{
 
 	{"budget/ceremony_frames_are_free", runnerDirectory + "runner.go", "r.runtime.config.Charge(peer, output.Cost)", ""},
 	{"budget/answers_backlogged_peer", runnerDirectory + "effects.go", " || r.runtime.config.IsBacklogged(r.getMemberID(member))", ""},
-	{"budget/reads_from_debtor", "internal/system/transport/receive.go", "; delay > 0;", "; delay < 0;"},
+	{"budget/reads_from_throttled_peer", "internal/system/transport/receive.go", "; delay > 0;", "; delay < 0;"},
 	{"budget/pool_has_no_quota", "internal/system/budget/pool.go", " || p.usedByPeer[peer] >= p.quota", ""},
 
 	{"handover/cancelled_epoch_is_eligible", epochFile, "e.HasKey() && !e.IsCancelled", "e.HasKey()"},

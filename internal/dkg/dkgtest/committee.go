@@ -29,7 +29,8 @@ func NewCommittee(label string, memberCount, threshold int) *Committee {
 		committee.Keys = append(committee.Keys, secret.PublicKey())
 	}
 	var err error
-	if committee.Session, err = dkg.NewSession(DeriveSeed(label, "ceremony", 0), threshold, committee.Keys); err != nil {
+	committee.Session, err = dkg.NewSession(DeriveSeed(label, "ceremony", 0), threshold, committee.Keys)
+	if err != nil {
 		panic(err)
 	}
 	for dealer := 1; dealer <= memberCount; dealer++ {

@@ -179,7 +179,8 @@ func (o *outcome) computeShare(results map[chain.Hash]VerifyResult) (dkg.Share, 
 		parts[index] = result.Share
 		if len(result.Complaint) > 0 {
 			var err error
-			if parts[index], err = o.session.RecoverShare(o.self, o.collectRevealedShares(dealing)); err != nil {
+			parts[index], err = o.session.RecoverShare(o.self, o.collectRevealedShares(dealing))
+			if err != nil {
 				return dkg.Share{}, err
 			}
 		}

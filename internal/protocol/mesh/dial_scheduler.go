@@ -9,7 +9,7 @@ import (
 
 // dialScheduler decides when each needed peer without a connection is dialed.
 //
-// A dial with evidence starts at once: the peer is new, has a new address, or another lost peer answers again. A retry
+// A dial with a trigger starts at once: the peer is new, has a new address, or another lost peer answers again. A retry
 // waits for the peer's backoff. But many lost peers probably have one cause, so one of them tells as much as all: the
 // node then ignores the backoffs and retries one peer per ProbeInterval. In any partition all sides but one are in that
 // state, so a heal is noticed within that interval.
@@ -108,7 +108,7 @@ func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*
 		if !peer.isNeeded() || peer.connection != nil || peer.isDialing && !peer.hasNewAddress {
 			continue
 		}
-		dialAt := peer.evidenceAt
+		dialAt := peer.triggerAt
 		if !isProbing || !peer.isLost && (!isCutOff || peer.isUnstable()) {
 			dialAt = selectEarlier(dialAt, peer.retryAt)
 		} else if !peer.retryAt.IsZero() && (probed == nil || peer.isProbedBefore(probed)) {

@@ -87,7 +87,8 @@ func (m *Machine) SetPeers(now time.Time, ids []chain.ValidatorID) Output {
 	}
 	for _, peer := range m.peers {
 		if peer.isExpected && !isListed[peer.id] {
-			if peer.isExpected = false; !peer.isNeeded() {
+			peer.isExpected = false
+			if !peer.isNeeded() {
 				m.stopDialing(peer)
 				m.closeConnection(peer)
 			}
@@ -110,7 +111,7 @@ func (m *Machine) RequestConnections(now time.Time, ids []chain.ValidatorID) Out
 func (m *Machine) RedialPeers(now time.Time, ids []chain.ValidatorID) Output {
 	for _, id := range ids {
 		if peer := m.peersByID[id]; peer != nil && peer.connection == nil {
-			peer.addDirectEvidence(now)
+			peer.addDirectTrigger(now)
 		}
 	}
 	return m.finishEvent(now)
@@ -130,7 +131,7 @@ func (m *Machine) HandleAddressChange(now time.Time, id chain.ValidatorID) Outpu
 		m.checkConnection(now, peer)
 	default:
 		peer.hasNewAddress = true
-		peer.addDirectEvidence(now)
+		peer.addDirectTrigger(now)
 	}
 	return m.finishEvent(now)
 }
@@ -149,7 +150,7 @@ func (m *Machine) HandleConnection(now time.Time, connection Connection) Output 
 	case !peer.isNeeded() && !m.admitUnneeded(connection):
 		m.output.Closed = append(m.output.Closed, connection)
 	default:
-		m.recordEvidence(now, peer, connection)
+		m.recordTrigger(now, peer, connection)
 		m.stopDialing(peer)
 		m.closeConnection(peer)
 		peer.connection, peer.connectedAt, peer.lastNonce = &connection, now, connection.Nonce
@@ -199,7 +200,7 @@ func (m *Machine) finishEvent(now time.Time) Output {
 		// Any process reads a transient connection, also one in standby, which would keep the active one from being dialed.
 		if peer.isExpected && peer.connection != nil && peer.connection.IsTransient && peer.connection.Outbound {
 			m.closeConnection(peer)
-			peer.addEvidence(now)
+			peer.addTrigger(now)
 		}
 		if !peer.isNeeded() && peer.connection == nil {
 			delete(m.peersByID, peer.id)
@@ -211,8 +212,8 @@ func (m *Machine) finishEvent(now time.Time) Output {
 	due, wakeAt := m.scheduler.selectDials(now, m.peers)
 	for _, peer := range due {
 		m.cancelDial(peer)
-		peer.isDialing, peer.isRetrying, peer.lastDialAt = true, peer.evidenceAt.IsZero() || peer.evidenceAt.After(now), now
-		peer.hasNewAddress, peer.evidenceAt, peer.retryAt = false, time.Time{}, time.Time{}
+		peer.isDialing, peer.isRetrying, peer.lastDialAt = true, peer.triggerAt.IsZero() || peer.triggerAt.After(now), now
+		peer.hasNewAddress, peer.triggerAt, peer.retryAt = false, time.Time{}, time.Time{}
 		m.output.Dials = append(m.output.Dials, peer.id)
 	}
 	output := m.output
@@ -225,7 +226,8 @@ func (m *Machine) expirePeer(now time.Time, peer *peerState) {
 	if expiry := peer.getExpiry(); expiry.IsZero() || expiry.After(now) {
 		return
 	}
-	if peer.leasedUntil = (time.Time{}); peer.isExpected {
+	peer.leasedUntil = (time.Time{})
+	if peer.isExpected {
 		return
 	}
 	m.stopDialing(peer)
@@ -234,10 +236,10 @@ func (m *Machine) expirePeer(now time.Time, peer *peerState) {
 	}
 }
 
-// recordEvidence updates the dial schedule for a connection that peer is about to get. A retry that succeeds, or a lost
+// recordTrigger updates the dial schedule for a connection that peer is about to get. A retry that succeeds, or a lost
 // peer that dials again, shows that a path has healed, so the other lost peers are dialed. A new process on a host that
 // was reachable shows only that it has started.
-func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Connection) {
+func (m *Machine) recordTrigger(now time.Time, peer *peerState, connection Connection) {
 	isOwnDial := connection.Outbound && peer.isDialing
 	// A retry's duration can include the rest of an outage.
 	if isOwnDial && !peer.isRetrying {
@@ -253,8 +255,8 @@ func (m *Machine) recordEvidence(now time.Time, peer *peerState, connection Conn
 	}
 	m.scheduler.lastHealAt = now
 	for _, other := range m.peers {
-		if other.isNeeded() && other.connection == nil && !other.isUnstable() && other.evidenceAt.IsZero() {
-			other.addEvidence(selectLater(now, other.lastDialAt.Add(other.healDelay)))
+		if other.isNeeded() && other.connection == nil && !other.isUnstable() && other.triggerAt.IsZero() {
+			other.addTrigger(selectLater(now, other.lastDialAt.Add(other.healDelay)))
 			other.healDelay = min(max(MinRedialInterval, backoffFactor*other.healDelay), MaxBackoff)
 		}
 	}
@@ -290,7 +292,7 @@ func (m *Machine) requirePeer(now time.Time, id chain.ValidatorID) *peerState {
 	peer := m.peersByID[id]
 	if peer == nil {
 		peer = m.addPeer(id)
-		peer.addEvidence(now)
+		peer.addTrigger(now)
 	} else if peer.connection != nil && !peer.isActive {
 		m.activateConnection(peer)
 	}
@@ -303,8 +305,8 @@ func (m *Machine) activateConnection(peer *peerState) {
 }
 
 func (m *Machine) checkConnection(now time.Time, peer *peerState) {
-	if peer.isActive && !peer.nextDirectEvidenceAt.After(now) {
-		peer.nextDirectEvidenceAt = now.Add(MinRedialInterval)
+	if peer.isActive && !peer.nextDirectTriggerAt.After(now) {
+		peer.nextDirectTriggerAt = now.Add(MinRedialInterval)
 		m.output.Heartbeats = append(m.output.Heartbeats, *peer.connection)
 	}
 }
@@ -321,7 +323,7 @@ func (m *Machine) stopDialing(peer *peerState) {
 	peer.isLost = false
 	peer.isUnreachable = false
 	peer.healDelay = 0
-	peer.evidenceAt = time.Time{}
+	peer.triggerAt = time.Time{}
 	peer.retryAt = time.Time{}
 }
 

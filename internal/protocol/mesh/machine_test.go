@@ -167,7 +167,7 @@ func TestConcurrentDialsAreBoundedUntilTheyLookUnanswered(t *testing.T) {
 	}
 }
 
-// One peer answers each refused dial with a short connection, so it keeps giving evidence of a heal.
+// One peer answers each refused dial with a short connection, so it keeps looking like a heal.
 func TestFlappingPeerCausesFewDialsToOfflinePeers(t *testing.T) {
 	const duration = time.Hour
 	ids := makeIDs(50)

@@ -25,18 +25,18 @@ type peerState struct {
 	lastDialAt time.Time
 	// hasNewAddress lets the next dial replace the one in progress.
 	hasNewAddress bool
-	// isRetrying is true if the last dial had no evidence.
+	// isRetrying is true if the last dial had no trigger.
 	isRetrying bool
 	// isLost is true from a failed dial until the next connection.
 	isLost bool
 	// isUnreachable is true for a lost peer whose host did not answer the last dial.
 	isUnreachable bool
-	// evidenceAt, if not zero, is when a dial is due because the peer is probably reachable. Otherwise retryAt applies.
-	evidenceAt, retryAt time.Time
-	backoff             time.Duration
-	// nextDirectEvidenceAt limits the rate of evidence about this peer itself.
-	nextDirectEvidenceAt time.Time
-	// healDelay is the time after lastDialAt before another peer's return counts as evidence. It grows with each use.
+	// triggerAt, if not zero, is when a dial is due because the peer is probably reachable. Otherwise retryAt applies.
+	triggerAt, retryAt time.Time
+	backoff            time.Duration
+	// nextDirectTriggerAt limits the rate of triggers from this peer itself.
+	nextDirectTriggerAt time.Time
+	// healDelay is the time after lastDialAt before another peer's return counts as a trigger. It grows with each use.
 	healDelay time.Duration
 }
 
@@ -66,14 +66,14 @@ func (p *peerState) isReplacedBy(candidate Connection) bool {
 	return !isCrossed || candidate.Outbound == p.dialsFirst
 }
 
-// addEvidence never postpones a dial.
-func (p *peerState) addEvidence(dialAt time.Time) { p.evidenceAt = selectEarlier(p.evidenceAt, dialAt) }
+// addTrigger never postpones a dial.
+func (p *peerState) addTrigger(dialAt time.Time) { p.triggerAt = selectEarlier(p.triggerAt, dialAt) }
 
-// addDirectEvidence makes a dial due at once, but at most once per MinRedialInterval.
-func (p *peerState) addDirectEvidence(now time.Time) {
-	dialAt := selectLater(now, p.nextDirectEvidenceAt)
-	if p.evidenceAt.IsZero() || p.evidenceAt.After(dialAt) {
-		p.evidenceAt, p.nextDirectEvidenceAt = dialAt, dialAt.Add(MinRedialInterval)
+// addDirectTrigger makes a dial due at once, but at most once per MinRedialInterval.
+func (p *peerState) addDirectTrigger(now time.Time) {
+	dialAt := selectLater(now, p.nextDirectTriggerAt)
+	if p.triggerAt.IsZero() || p.triggerAt.After(dialAt) {
+		p.triggerAt, p.nextDirectTriggerAt = dialAt, dialAt.Add(MinRedialInterval)
 	}
 }
 

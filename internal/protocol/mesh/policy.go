@@ -31,7 +31,7 @@ const (
 	// of the measured dial time, so that silent addresses do not delay the other peers.
 	MaxConcurrentDials = 96
 	minDialSlotTime    = 500 * time.Millisecond
-	// MinRedialInterval separates the dials, and the heartbeats, that evidence starts for one peer.
+	// MinRedialInterval separates the dials, and the heartbeats, that triggers start for one peer.
 	MinRedialInterval = time.Second
 )
 

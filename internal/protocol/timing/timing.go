@@ -28,6 +28,11 @@ func (i Instant) ConvertToWall(monotonic time.Duration) time.Time {
 	return i.Wall.Add(monotonic - i.Monotonic)
 }
 
+// HasSteppedSince reports whether the two clocks have advanced by amounts that differ by more than tolerance.
+func (i Instant) HasSteppedSince(earlier Instant, tolerance time.Duration) bool {
+	return i.Wall.Sub(earlier.ConvertToWall(i.Monotonic)).Abs() > tolerance
+}
+
 // ComputeMedianWall returns the median of this clock and the peers' clocks. Each of peerOffsets is a peer's wall clock
 // minus this one. An even count has the lower median.
 func (i Instant) ComputeMedianWall(peerOffsets []time.Duration) time.Time {

@@ -109,7 +109,8 @@ func (l *epochLoader) readEpoch(planned handover.PlannedEpoch) (epoch beacon.Epo
 	if err != nil {
 		return epoch, err
 	}
-	if epoch.Announcement, err = l.config.Epochs.GetAnnouncement(planned.Number); err != nil {
+	epoch.Announcement, err = l.config.Epochs.GetAnnouncement(planned.Number)
+	if err != nil {
 		return epoch, err
 	}
 	epoch.Keys = l.config.NewKeys(certificate, dkg.Share{})

@@ -60,7 +60,7 @@ func (s *Service) ListStatuses() []Status {
 	s.refreshEpochs()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.machine.ListStatuses(timing.Instant(s.config.Clock.Now()))
+	return s.machine.ListStatuses(s.config.Clock.Now())
 }
 
 // GetStatus returns the status of the active epoch, if there is one.
@@ -101,7 +101,7 @@ func (s *Service) findStatus(epoch uint64) (Status, bool) {
 	s.refreshEpochs()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.machine.GetStatus(timing.Instant(s.config.Clock.Now()), epoch)
+	return s.machine.GetStatus(s.config.Clock.Now(), epoch)
 }
 
 // GetLatestRound returns the active epoch's newest round. It is errorkind.Unavailable if there is none, or if it is

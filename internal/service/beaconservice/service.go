@@ -162,7 +162,7 @@ func (s *Service) handleEvent(handle func(timing.Instant) beacon.Output) {
 // stepMachine passes one event to the machine and applies its output.
 func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 	s.mutex.Lock()
-	now := timing.Instant(s.config.Clock.Now())
+	now := s.config.Clock.Now()
 	output := handle(now)
 	for _, envelope := range output.Messages {
 		s.sendEnvelope(envelope)

@@ -159,7 +159,7 @@ func (r *Runner) handleEvent(event func(now timing.Instant) ceremony.Output) boo
 	return r.isRunning
 }
 
-func (r *Runner) readClock() timing.Instant { return timing.Instant(r.runtime.config.Clock.Now()) }
+func (r *Runner) readClock() timing.Instant { return r.runtime.config.Clock.Now() }
 
 func (r *Runner) getMemberID(member int) chain.ValidatorID {
 	return r.announcement.Members[member-1].ID

@@ -210,7 +210,7 @@ func (m *Manager) writeRecords(records ...store.Record) error {
 	return err
 }
 
-func (m *Manager) readClock() timing.Instant { return timing.Instant(m.config.Ceremonies.Clock.Now()) }
+func (m *Manager) readClock() timing.Instant { return m.config.Ceremonies.Clock.Now() }
 
 // signal wakes a loop. Wakeups coalesce in its one-element buffer.
 type signal chan struct{}

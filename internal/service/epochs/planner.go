@@ -74,7 +74,7 @@ func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
 }
 
 func hasClockStepped(before, after timing.Instant) bool {
-	return after.Wall.Sub(before.ConvertToWall(after.Monotonic)).Abs() >= minClockStep || after.Wall.Before(before.Wall)
+	return after.HasSteppedSince(before, minClockStep) || after.Wall.Before(before.Wall)
 }
 
 // updateRunners starts the ceremonies that this node needs, and unloads those that no member needs.

@@ -128,7 +128,8 @@ func (w *window) updateRecord(entry *entry, change func(*Record)) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	record := *entry.record.Load()
-	if change(&record); record == *entry.record.Load() {
+	change(&record)
+	if record == *entry.record.Load() {
 		return false
 	}
 	entry.record.Store(&record)

@@ -12,7 +12,6 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 )
@@ -122,7 +121,7 @@ type Runtime struct {
 
 // NewRuntime runs the machine's first step, which may queue the node's own record. No timer runs before Start.
 func NewRuntime(config RuntimeConfig) (*Runtime, error) {
-	machine, err := gossip.NewMachine(timing.Instant(config.Clock.Now()), config.Machine)
+	machine, err := gossip.NewMachine(config.Clock.Now(), config.Machine)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +173,7 @@ func reportRecords(hook func(*addresstable.Entry), entries []*addresstable.Entry
 func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := timing.Instant(r.clock.Now())
+	now := r.clock.Now()
 	r.machine.BeginStep(now)
 	r.machine.SetLag(r.network.GetLag())
 	event(r.machine)

@@ -81,15 +81,15 @@ func TestLargestHonestTransferIsNotDelayed(t *testing.T) {
 	}
 }
 
-func TestDebtOutlastsSweepsAndFullAccountsAreRemoved(t *testing.T) {
+func TestDeficitOutlastsSweepsAndFullAccountsAreRemoved(t *testing.T) {
 	f := newFixture()
 	f.Charge(honestPeer, time.Minute)
 	delay := f.GetDelay(honestPeer)
 	if f.now += delay - time.Second; delay < sweepInterval || f.GetDelay(honestPeer) == 0 {
-		t.Errorf("the debt ended before its delay of %s", delay)
+		t.Errorf("the deficit ended before its delay of %s", delay)
 	}
-	if f.now += time.Hour; f.GetDelay(honestPeer) != 0 || len(f.accounts) != 0 || len(f.debtors) != 0 {
-		t.Errorf("%d accounts and %d debtors remain, expected none", len(f.accounts), len(f.debtors))
+	if f.now += time.Hour; f.GetDelay(honestPeer) != 0 || len(f.accounts) != 0 || len(f.throttledAccounts) != 0 {
+		t.Errorf("%d accounts and %d throttled accounts remain, expected none", len(f.accounts), len(f.throttledAccounts))
 	}
 }
 

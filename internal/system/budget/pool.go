@@ -37,7 +37,8 @@ func (p *Pool) Release(peer chain.ValidatorID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.usedCount--
-	if p.usedByPeer[peer]--; p.usedByPeer[peer] == 0 {
+	p.usedByPeer[peer]--
+	if p.usedByPeer[peer] == 0 {
 		delete(p.usedByPeer, peer)
 	}
 }

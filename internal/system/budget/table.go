@@ -1,8 +1,8 @@
 // Package budget limits what one validator can make this node spend, across its connections and protocols.
 //
 // A cost is an estimate of CPU time. Each validator has an allowance that no other validator can use. A cost beyond it
-// is taken from a reserve that all validators share, and what the reserve lacks becomes the validator's debt. The
-// transport reads nothing from a validator in debt. While there are debtors, the reserve's refill repays their debts in
+// is taken from a reserve that all validators share, and what the reserve lacks becomes the validator's deficit. The
+// transport reads nothing from a validator with a deficit. While validators are throttled, the reserve's refill covers their deficits in
 // equal parts. So a bulk transfer from one peer is not delayed, and k flooding peers together get at most
 // k*PeerRate + SharedRate of CPU time per second.
 package budget
@@ -37,7 +37,7 @@ const (
 )
 
 const (
-	// minDelay makes a debtor's reader wake for many frames at once, because a wakeup costs more than a small frame.
+	// minDelay makes a throttled validator's reader wake for many frames at once, because a wakeup costs more than a small frame.
 	minDelay      = 100 * time.Millisecond
 	sweepInterval = time.Minute
 )
@@ -52,13 +52,13 @@ type Table struct {
 	mutex sync.Mutex
 	// A validator without an account has its whole allowance.
 	accounts           map[chain.ValidatorID]*account
-	debtors            []*account
+	throttledAccounts  []*account
 	reserve            time.Duration
 	updatedAt, sweptAt time.Duration
 }
 
 type account struct {
-	// balance is negative for a debtor.
+	// balance is negative for a throttled validator.
 	balance   time.Duration
 	updatedAt time.Duration
 }
@@ -82,43 +82,44 @@ func (t *Table) Charge(peer chain.ValidatorID, cost time.Duration) {
 		t.accounts[peer] = charged
 	}
 	charged.refillBalance(now)
-	wasDebtor := charged.balance < 0
+	wasThrottled := charged.balance < 0
 	charged.balance -= cost
 	borrowed := min(t.reserve, max(0, -charged.balance))
 	t.reserve -= borrowed
 	charged.balance += borrowed
-	if charged.balance < 0 && !wasDebtor {
-		t.debtors = append(t.debtors, charged)
+	if charged.balance < 0 && !wasThrottled {
+		t.throttledAccounts = append(t.throttledAccounts, charged)
 	}
 }
 
-// GetDelay returns 0 unless peer is in debt, and then the time after which the caller should ask again.
+// GetDelay returns 0 unless peer has a deficit, and then the time after which the caller should ask again.
 func (t *Table) GetDelay(peer chain.ValidatorID) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	debtor := t.accounts[peer]
-	if debtor == nil || debtor.balance >= 0 {
+	throttled := t.accounts[peer]
+	if throttled == nil || throttled.balance >= 0 {
 		return 0
 	}
-	if t.advanceTime(); debtor.balance >= 0 {
+	t.advanceTime()
+	if throttled.balance >= 0 {
 		return 0
 	}
-	rate := PeerRate + SharedRate/time.Duration(len(t.debtors))
-	return max(minDelay, time.Duration(float64(-debtor.balance)/rate.Seconds()))
+	rate := PeerRate + SharedRate/time.Duration(len(t.throttledAccounts))
+	return max(minDelay, time.Duration(float64(-throttled.balance)/rate.Seconds()))
 }
 
-// advanceTime refills the reserve and the debtors' accounts, and returns the current time.
+// advanceTime refills the reserve and the throttled accounts, and returns the current time.
 func (t *Table) advanceTime() time.Duration {
 	now := t.getMonotonic()
 	refill := computeRefill(SharedRate, now-t.updatedAt)
 	t.updatedAt = now
-	share := refill / time.Duration(max(1, len(t.debtors)))
-	t.debtors = slices.DeleteFunc(t.debtors, func(debtor *account) bool {
-		debtor.refillBalance(now)
-		repaid := min(share, max(0, -debtor.balance))
-		refill -= repaid
-		debtor.balance += repaid
-		return debtor.balance >= 0
+	share := refill / time.Duration(max(1, len(t.throttledAccounts)))
+	t.throttledAccounts = slices.DeleteFunc(t.throttledAccounts, func(throttled *account) bool {
+		throttled.refillBalance(now)
+		refilled := min(share, max(0, -throttled.balance))
+		refill -= refilled
+		throttled.balance += refilled
+		return throttled.balance >= 0
 	})
 	t.reserve = min(SharedBurst, t.reserve+refill)
 	if now-t.sweptAt >= sweepInterval {

@@ -1,15 +1,14 @@
 // Package clock is the services' only source of the time of day, so that tests and simulators can step it.
 package clock
 
-import "time"
+import (
+	"time"
 
-// Reading is one reading of both clocks. It converts to the state machines' timing.Instant.
-type Reading struct {
-	// Wall is the time of day. It has no monotonic reading, so comparisons follow a step of the clock.
-	Wall time.Time
-	// Monotonic is the time since the process started. It never decreases.
-	Monotonic time.Duration
-}
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+)
+
+// Reading is one reading of both clocks.
+type Reading = timing.Instant
 
 // Timer is the part of [time.Timer] that [Clock.AfterFunc] offers.
 type Timer interface {

@@ -35,7 +35,8 @@ func startChild(ctx context.Context, escalated bool) (*child, error) {
 	}
 	command.Stdout = childOutput
 	c := &child{replies: replies, escalated: escalated}
-	if c.requests, err = command.StdinPipe(); err == nil {
+	c.requests, err = command.StdinPipe()
+	if err == nil {
 		c.reaped, err = selfexec.Start(command, setTimerSlack)
 	}
 	_ = childOutput.Close() // The child has its own descriptor.

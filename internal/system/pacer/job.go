@@ -97,7 +97,8 @@ func (j *job) ensureChild(ctx context.Context) (err error) {
 		return nil
 	}
 	j.discardChild()
-	if j.process, err = startChild(ctx, escalated); err != nil {
+	j.process, err = startChild(ctx, escalated)
+	if err != nil {
 		return err
 	}
 	j.pacer.childStartCount.Add(1)

@@ -65,7 +65,8 @@ func openDirectory(directory string, id chain.ValidatorID, chainID string, check
 		return nil, err
 	}
 	store := &Store{path: filepath.Join(directory, FileName), commitSlot: make(chan struct{}, 1)}
-	if store.directoryLock, err = lockDirectory(directory); err != nil {
+	store.directoryLock, err = lockDirectory(directory)
+	if err != nil {
 		return nil, err
 	}
 	if err := store.openDatabase(id, chainID, check); err != nil {
@@ -91,7 +92,8 @@ func (s *Store) openDatabase(id chain.ValidatorID, chainID string, check func(pa
 	if err := errors.Join(restrictMode(filepath.Dir(s.path)), restrictMode(s.path), s.directoryLock.Sync()); err != nil {
 		return err
 	}
-	if s.fileIdentity, err = os.Stat(s.path); err != nil {
+	s.fileIdentity, err = os.Stat(s.path)
+	if err != nil {
 		return err
 	}
 	s.database, err = openBolt(s.path, true)

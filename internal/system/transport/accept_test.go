@@ -168,14 +168,14 @@ func TestReconnectLoopSpendsOnlyItsOwnBudget(t *testing.T) {
 		}
 		_, err := other.Probe(t.Context(), server.id, []string{server.Address()})
 		require.NoError(t, err)
-		expectAcceptedCount(t, server, affordableCount+1) // the last one causes the debt
+		expectAcceptedCount(t, server, affordableCount+1) // the last one causes the deficit
 		advanceTime(time.Second)
 		_, err = flooder.Probe(t.Context(), server.id, []string{server.Address()})
 		require.NoError(t, err)
 	})
 }
 
-func TestRefusalOfDebtorIsDelayed(t *testing.T) {
+func TestRefusalOfThrottledPeerIsDelayed(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		network.Latency = time.Microsecond
 		client, server := startNode(t, network, 0), startNode(t, network, 1)

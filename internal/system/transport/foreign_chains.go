@@ -42,7 +42,8 @@ func (table *foreignChainTable) recordDial(now time.Duration, peer chain.Validat
 	if table.refusedAt == nil {
 		table.refusedAt = map[chain.ValidatorID]time.Duration{}
 	}
-	if table.removeExpired(now); len(table.refusedAt) < maxForeignChainPeers {
+	table.removeExpired(now)
+	if len(table.refusedAt) < maxForeignChainPeers {
 		table.refusedAt[peer] = now
 	}
 }

@@ -81,7 +81,8 @@ func (table *handshakeTable) removeSlots(isRemoved func(*handshakeSlot) bool) {
 		if !isRemoved(slot) {
 			return false
 		}
-		if slot.source.slotCount--; slot.source.slotCount == 0 {
+		slot.source.slotCount--
+		if slot.source.slotCount == 0 {
 			delete(table.sources, slot.source.prefix)
 		}
 		return true

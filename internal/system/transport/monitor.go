@@ -53,7 +53,8 @@ func (c *Conn) handleTick(isBusy bool) {
 		kind = frameSuspension
 		c.suspendedTicks.Store(suspensionTicks)
 	}
-	if state.isDue[kind] = true; isIdle {
+	state.isDue[kind] = true
+	if isIdle {
 		c.startWriter()
 	}
 }

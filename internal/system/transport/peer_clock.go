@@ -82,8 +82,7 @@ func (c *Conn) handleHeartbeat(heartbeat frame) {
 func (t *Transport) readClock() clock.Reading {
 	now := t.config.Clock.Now()
 	origin, announced := getClockOrigin(now).UnixMicro(), t.announcedClockOrigin.Load()
-	step := time.Duration(origin-announced) * time.Microsecond
-	if step.Abs() > clockTolerance && t.announcedClockOrigin.CompareAndSwap(announced, origin) {
+	if now.HasSteppedSince(clock.Reading{Wall: time.UnixMicro(announced)}, clockTolerance) && t.announcedClockOrigin.CompareAndSwap(announced, origin) {
 		for _, conn := range t.listConnections() {
 			conn.sendClockFrame(frameClockRequest)
 		}

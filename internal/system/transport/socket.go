@@ -79,7 +79,8 @@ func (r *recordCounter) countRecords(data []byte) (count int) {
 	for len(data) > r.remainingSize {
 		copied := copy(r.header[r.headerSize:], data[r.remainingSize:])
 		data, r.remainingSize = data[r.remainingSize+copied:], 0
-		if r.headerSize += copied; r.headerSize == len(r.header) {
+		r.headerSize += copied
+		if r.headerSize == len(r.header) {
 			r.headerSize, r.remainingSize = 0, int(binary.BigEndian.Uint16(r.header[3:]))
 			count++
 		}

@@ -253,7 +253,8 @@ func (t *Transport) removeConnection(conn *Conn) bool {
 	if index < 0 {
 		return false
 	}
-	if t.connections[peer] = slices.Delete(t.connections[peer], index, index+1); len(t.connections[peer]) == 0 {
+	t.connections[peer] = slices.Delete(t.connections[peer], index, index+1)
+	if len(t.connections[peer]) == 0 {
 		delete(t.connections, peer)
 	}
 	t.connectionCount--

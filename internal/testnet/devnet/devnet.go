@@ -45,7 +45,8 @@ func Run(ctx context.Context, config Config, progress *observer.Progress, keep K
 	}
 	isTemporary := config.Directory == ""
 	if isTemporary {
-		if config.Directory, err = os.MkdirTemp("", "tuvara-devnet-"); err != nil {
+		config.Directory, err = os.MkdirTemp("", "tuvara-devnet-")
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -124,7 +125,8 @@ func (r *run) execute(ctx context.Context, keep KeepFunc) (*observer.Report, err
 }
 
 func (r *run) drive(ctx context.Context, o *observer.Observer, report *observer.Report) (err error) {
-	if report.TimeToTablesSeconds, err = o.WaitForTables(ctx, r.network.Nodes, discoveryTimeout); err != nil {
+	report.TimeToTablesSeconds, err = o.WaitForTables(ctx, r.network.Nodes, discoveryTimeout)
+	if err != nil {
 		return err
 	}
 	churn := observer.NewBackground(ctx)

@@ -112,7 +112,8 @@ func Observe(ctx context.Context, config ObserveConfig, progress *observer.Progr
 		func(o *observer.Observer, report *observer.Report) (err error) {
 			o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(down))
 			running := manifest.Subtract(config.Manifest.Nodes, down)
-			if report.TimeToTablesSeconds, err = o.WaitForTables(ctx, running, config.DiscoveryTimeout); err != nil {
+			report.TimeToTablesSeconds, err = o.WaitForTables(ctx, running, config.DiscoveryTimeout)
+			if err != nil {
 				return err
 			}
 			return config.runEpochs(ctx, o, report, down)

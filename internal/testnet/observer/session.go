@@ -22,7 +22,8 @@ func RunSession(config Config, historyPath string, externalFaults bool, drive fu
 	if err := config.Recorder.Close(); err != nil {
 		return report, errors.Join(driveError, err)
 	}
-	if report.History, err = history.CheckFiles(historyPath); err != nil {
+	report.History, err = history.CheckFiles(historyPath)
+	if err != nil {
 		return report, errors.Join(driveError, err)
 	}
 	return report, errors.Join(driveError, report.History.Err())

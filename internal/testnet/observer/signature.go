@@ -35,7 +35,8 @@ func (w *Watch) verifyThresholdSignature(ctx context.Context, signers []manifest
 	message := []byte(cryptorand.Text())
 	partials := make([]beacon.Partial, len(signers))
 	err = ForEach(signers, func(index int, signer manifest.Node) (err error) {
-		if partials[index], err = w.observer.Connect(signer).Sign(ctx, epoch, message); err != nil {
+		partials[index], err = w.observer.Connect(signer).Sign(ctx, epoch, message)
+		if err != nil {
 			return err
 		}
 		return beacon.Verify(polynomial.PublicShare(w.Announcement.ShareIndex(signer.ID())), beacon.UserMessage(message), partials[index].Signature)

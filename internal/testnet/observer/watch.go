@@ -84,7 +84,8 @@ func (w *Watch) pollMember(ctx context.Context, member manifest.Node) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	view := w.views[member.ID()]
-	if view.isReachable = err == nil; view.isReachable {
+	view.isReachable = err == nil
+	if view.isReachable {
 		if epoch.State == api.StateSucceeded && view.Epoch.State != api.StateSucceeded {
 			view.succeededAt = findDoneTime(epoch)
 		}
