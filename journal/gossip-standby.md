@@ -59,3 +59,8 @@ superseded. With one relay peer, a faulty third would defeat one failover in thr
   boots later and is about to yield. It also delayed an old machine by 66 s beside a spare without a record. A contested process now
   answers relayed challenges as if in standby.
 - One lying prober could end the routine checks for good, by forwarding the probe. All repliers must now reach the process.
+
+## Review of rounds without a record
+
+A model that wrote none of this code found a crash. A deciding round may begin before the validator has any record, and any peer can cause
+one. If the process then published its first address and saw a higher record within that round, `isReplaced` read the round's nil record.

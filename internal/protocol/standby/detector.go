@@ -282,7 +282,8 @@ func (d *Detector) startDecidingRound(now timing.Instant) {
 // isReplaced reports whether r has found an active process at addresses that this active one does not claim. No later
 // answer can change that result, so the round ends at once.
 func (d *Detector) isReplaced(r *round) bool {
-	return r == d.decidingRound && !d.isStandby && d.isContested() && !slices.Equal(r.record.Addresses, d.addresses) && len(r.listDuplicates(d.config.Nonce)) > 0
+	return r == d.decidingRound && r.record != nil && !d.isStandby && d.isContested() &&
+		!slices.Equal(r.record.Addresses, d.addresses) && len(r.listDuplicates(d.config.Nonce)) > 0
 }
 
 // mustYield decides between this process and a duplicate that answered in r. The one that peers do not reach yields,
