@@ -50,3 +50,28 @@ rounds and times within 1 s.
 
 The latency is first measured after a timeout, so the first rounds are still lost. The measurement is capped at 5 s; a delay
 that a 12 s timeout does not cover still waits for the doubling.
+
+## Review of version 2's agreement
+
+A model that wrote none of the code read it at 3134459, and attacked it with unit fixtures and directed simulations. It found no
+violation of G1, G5, G6 or secrecy, and five ways to delay the key. Four come from objections, which no longer end by themselves.
+
+| Attack | Effect | Fix |
+|---|---|---|
+| Version 1: a member gets itself blocked, and gives its only dealing to one upgraded member | The second release never admits that dealing, so the holder objects to all its proposers (G3). The simulator cannot show this: its old nodes run the new rules. | Version 1 does not require the dealing of a member with violations. |
+| One member gets a complaint just before its first prevote. The `f` malicious ones prevote its value and answer no fetch. | At 150, four seeds decided in rounds 3, 3, 2 and 2 instead of 1, after 4.2 to 5.4 s. At 31 it had no effect. | After a hop, `f+1` voters are asked. |
+| A malicious member is the first to sign that value's stored proposal, and gets itself blocked | Nobody admits the only copy that the voter serves. | One prevote of an unblocked member makes it necessary. |
+| One new item per round goes to a member that has restarted | It had forgotten what it required, and objected again. | Its round 0 prevote restores that. |
+| The malicious members ask for every round, and one honest member commits in 1, 2 or 5 s | Its vote completes each quorum too late. At 31: 13, 22 and 113 s; the second release took 5, 8 and 62 s in a similar run. | Rounds 5 to 12 grow. Version 1 was left at 4, 22 and 131 s, and its failed rounds grow with `f`. |
+
+These attacks failed, by reading unless a run is named:
+
+- A decided value that nobody serves: each voter's commit holds the value, its entries and their proofs.
+- Disqualifying an honest dealer, or leaving fewer than `t` valid shares: every honest prevote needs the proofs and `q` reports.
+- Several ranks for one ticket: its point is canonical and in the subgroup. A complaint cannot reveal one, because the dealer must know its ephemeral secret.
+- An own signature that leaves before its commit: only requests and liveness checks bypass the queue.
+- A shortened burn: a result counts only when its slices sum to the burn, and a restart keeps no partial one.
+- Using up the retry budget with a value of entries that do not exist: two seeds at 150 decided in round 1.
+
+Left alone: a member can subscribe to all authors at every relay, which costs each one transcript per malicious member, less than fetches can. Nodes
+of the second release prevote before they are ready, so inclusion counts only upgraded holders. `locks_test.go` covers only version 1.
