@@ -59,7 +59,7 @@ violation of G1, G5, G6 or secrecy, and five ways to delay the key. Four come fr
 | Attack | Effect | Fix |
 |---|---|---|
 | Version 1: a member gets itself blocked, and gives its only dealing to one upgraded member | The second release never admits that dealing, so the holder objects to all its proposers (G3). The simulator cannot show this: its old nodes run the new rules. | Version 1 does not require the dealing of a member with violations. |
-| One member gets a complaint just before its first prevote. The `f` malicious ones prevote its value and answer no fetch. | At 150, four seeds decided in rounds 3, 3, 2 and 2 instead of 1, after 4.2 to 5.4 s. At 31 it had no effect. | After a hop, `f+1` voters are asked. |
+| Four members each get another complaint just before their first prevote. The `f` malicious ones prevote their values and answer no fetch. | At 150, four seeds decided in rounds 3, 3, 2 and 2 instead of 1, after 4.2 to 5.4 s. At 31 it had no effect. | After a hop, `f+1` voters are asked. |
 | A malicious member is the first to sign that value's stored proposal, and gets itself blocked | Nobody admits the only copy that the voter serves. | One prevote of an unblocked member makes it necessary. |
 | One new item per round goes to a member that has restarted | It had forgotten what it required, and objected again. | Its round 0 prevote restores that. |
 | The malicious members ask for every round, and one honest member commits in 1, 2 or 5 s | Its vote completes each quorum too late. At 31: 13, 22 and 113 s; the second release took 5, 8 and 62 s in a similar run. | Rounds 5 to 12 grow. Version 1 was left at 4, 22 and 131 s, and its failed rounds grow with `f`. |
