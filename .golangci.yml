@@ -77,6 +77,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/protocol/timing
             - github.com/tuvara-chain/tuvara/internal/system
           deny:
             - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }

@@ -23,17 +23,16 @@ type clockState struct {
 	// stepSettlesAt is timing.RedialTime after the last step of the wall clock.
 	stepSettlesAt time.Duration
 	// wakeAt is the last Output.WakeAt.
-	wakeAt time.Duration
-	// timerDelays holds how late the last two timers were.
-	timerDelays   [2]time.Duration
+	wakeAt        time.Duration
+	lag           timing.LagMeter
 	commitLatency time.Duration
 }
 
 func (s *clockState) setTime(now timing.Instant) {
-	isStepped := s.Wall.IsZero() || now.Wall.Sub(s.ConvertToWall(now.Monotonic)).Abs() > stepTolerance
+	isStepped := s.Wall.IsZero() || now.HasSteppedSince(s.Instant, stepTolerance)
 	isPaused := false
 	if delay := now.Monotonic - s.wakeAt; s.wakeAt != 0 && delay >= 0 {
-		s.timerDelays = [2]time.Duration{s.timerDelays[1], delay}
+		s.lag.AddSample(now.Monotonic, delay)
 		isPaused = delay > pauseTolerance
 	}
 	if isStepped || isPaused {
@@ -47,10 +46,9 @@ func (s *clockState) setTime(now timing.Instant) {
 
 func (s *clockState) hasJustStepped() bool { return s.Monotonic < s.stepSettlesAt }
 
-// getLocalLatency returns the delay that this machine adds to a message. An overloaded machine runs every timer late,
-// while a pause delays only one.
+// getLocalLatency returns the delay that this machine adds to a message.
 func (s *clockState) getLocalLatency() time.Duration {
-	return s.commitLatency + min(s.timerDelays[0], s.timerDelays[1])
+	return s.commitLatency + s.lag.GetSustained()
 }
 
 // addWallDeadlines adds times of day, and a periodic check because the wall clock may step past them.

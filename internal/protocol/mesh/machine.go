@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
 // Nonce identifies one process of a validator.
@@ -172,7 +173,7 @@ func (m *Machine) HandleDialFailure(now time.Time, id chain.ValidatorID, isUnrea
 		if peer.isExpected {
 			limit = min(limit, time.Duration(countPeers(m.peers).lost)*BackoffPerLostPeer)
 		}
-		peer.scheduleRetry(now, min(backoffFactor*peer.backoff, limit), m.random)
+		peer.scheduleRetry(now, timing.ComputeBackoff(peer.backoff, limit, doublingsPerFailure), m.random)
 	}
 	return m.finishEvent(now)
 }
@@ -183,7 +184,7 @@ func (m *Machine) HandleDisconnection(now time.Time, connection Connection) Outp
 		peer.connection, peer.isActive = nil, false
 		backoff := MinBackoff
 		if now.Sub(peer.connectedAt) < minStableDuration {
-			backoff = min(backoffFactor*peer.backoff, BackoffPerLostPeer)
+			backoff = timing.ComputeBackoff(peer.backoff, BackoffPerLostPeer, doublingsPerFailure)
 		}
 		peer.scheduleRetry(now, backoff, m.random)
 	}
@@ -257,7 +258,7 @@ func (m *Machine) recordTrigger(now time.Time, peer *peerState, connection Conne
 	for _, other := range m.peers {
 		if other.isNeeded() && other.connection == nil && !other.isUnstable() && other.triggerAt.IsZero() {
 			other.addTrigger(selectLater(now, other.lastDialAt.Add(other.healDelay)))
-			other.healDelay = min(max(MinRedialInterval, backoffFactor*other.healDelay), MaxBackoff)
+			other.healDelay = max(MinRedialInterval, timing.ComputeBackoff(other.healDelay, MaxBackoff, doublingsPerFailure))
 		}
 	}
 }

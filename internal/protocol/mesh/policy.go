@@ -47,9 +47,9 @@ const (
 
 // Retries.
 const (
-	// MinBackoff bounds the delay after a stable connection has ended. Each failure multiplies it by backoffFactor.
-	MinBackoff    = 500 * time.Millisecond
-	backoffFactor = 4
+	// MinBackoff bounds the delay after a stable connection has ended. Each failure quadruples it.
+	MinBackoff          = 500 * time.Millisecond
+	doublingsPerFailure = 2
 	// BackoffPerLostPeer times the number of lost peers bounds the backoff, so that a node's rate of retries is constant.
 	BackoffPerLostPeer = 15 * time.Second
 	// MaxBackoff and maxProbeCycle let a retry complete within the three minutes of G8.

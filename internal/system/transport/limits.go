@@ -56,9 +56,7 @@ const (
 	// HandshakeTimeout bounds the TLS handshake at either end. It is long because the peer may be the overloaded end.
 	HandshakeTimeout = 30 * time.Second
 
-	lagFactor   = 8
-	maxLag      = 10 * time.Second
-	lagHalfLife = 15 * time.Second
+	lagFactor = 8
 )
 
 // Handshakes and buffers.

@@ -2,28 +2,27 @@ package transport
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 )
 
-// lagMeter measures how late this process's timers run, which is how long any of its goroutines waits for a CPU.
+// lagMeter is a timing.LagMeter that is safe for concurrent use.
 type lagMeter struct {
-	mutex  sync.Mutex
-	peak   time.Duration
-	peakAt time.Duration
+	mutex sync.Mutex
+	meter timing.LagMeter
 }
 
-// addSample returns the highest recent lag, which halves every lagHalfLife.
+// addSample returns the highest recent lag.
 func (m *lagMeter) addSample(now, lag time.Duration) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	decayed := time.Duration(float64(m.peak) * math.Exp2(-float64(max(0, now-m.peakAt))/float64(lagHalfLife)))
-	m.peak, m.peakAt = max(decayed, min(lag, maxLag)), now
-	return m.peak
+	m.meter.AddSample(now, lag)
+	return m.meter.GetPeak(now)
 }
 
-// GetLag returns how late this process's timers have recently run, at most maxLag. It is near 0 unless the process is
+// GetLag returns how late this process's timers have recently run, at most timing.MaxPeakLag. It is near 0 unless the process is
 // overloaded or was paused.
 func (t *Transport) GetLag() time.Duration { return t.lag.addSample(t.config.Clock.Now().Monotonic, 0) }
 
