@@ -17,7 +17,7 @@ import (
 var (
 	traceFlag    = flag.Bool("sim.trace", false, "print every fault, signature and report; use it with one seed")
 	coverageFlag = flag.Int("sim.coverage", 0, "require that each fault, strategy and rare path is reached in this many runs")
-	versionFlag  = flag.Uint("sim.version", 0, "protocol version; 0 tests both")
+	versionFlag  = flag.Uint("sim.version", 0, "protocol version; 0 selects version 1 in directed tests, and both in the others")
 	largeFlag    = flag.Bool("sim.large", false, "run the tests with 150 members")
 )
 

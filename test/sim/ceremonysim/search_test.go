@@ -282,25 +282,29 @@ func TestSearch(t *testing.T) {
 	})
 }
 
-// TestPlan runs one plan with each seed, and prints the distribution of its delay.
-func TestPlan(t *testing.T) {
-	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) {
-		var mutex sync.Mutex
-		var delays []time.Duration
-		sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
-			seeded := base
-			seeded.seed = seed
-			result := runTrial(seeded)
-			reportResult(t, "result", result)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if result.violation != nil {
-				result.excess = fullTimeout
-			}
-			delays = append(delays, result.getDelay())
-			return nil
-		})
-		t.Logf("delay of %d seeds: p50 %v, p99 %v, maximum %v",
-			len(delays), computePercentile(delays, 50), computePercentile(delays, 99), slices.Max(delays))
+// runPlanSeeds runs one plan with each seed, and prints the distribution of its delay.
+func runPlanSeeds(t *testing.T, base trial, defaultRange sim.SeedRange) (results []trialResult) {
+	var mutex sync.Mutex
+	var delays []time.Duration
+	sim.RunSeeds(t, defaultRange, func(seed uint64, _ sim.Counters) error {
+		seeded := base
+		seeded.seed = seed
+		result := runTrial(seeded)
+		reportResult(t, "result", result)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if result.violation != nil {
+			result.excess = fullTimeout
+		}
+		results = append(results, result)
+		delays = append(delays, result.getDelay())
+		return nil
 	})
+	t.Logf("delay of %d seeds: p50 %v, p99 %v, maximum %v",
+		len(delays), computePercentile(delays, 50), computePercentile(delays, 99), slices.Max(delays))
+	return results
+}
+
+func TestPlan(t *testing.T) {
+	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) { runPlanSeeds(t, base, sim.SeedRange{Count: 1}) })
 }

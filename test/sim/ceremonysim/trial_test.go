@@ -66,12 +66,16 @@ func (r trialResult) String() string {
 		text, r.protocolVersion, r.memberCount, r.workerCount, r.seed, r.plan)
 }
 
+func (t trial) scaleWorkerCount() int {
+	return max(1, (t.workerCount*t.memberCount+fullSize/2)/fullSize)
+}
+
 func runTrial(t trial) trialResult {
 	result := trialResult{trial: t}
 	result.violation = sim.RunSeed(t.seed, sim.Counters{}, func(seed uint64, counters sim.Counters) error {
 		timing := defaultTiming
 		timing.leadTime = trialLeadTime
-		timing.workerCount = max(1, (t.workerCount*t.memberCount+fullSize/2)/fullSize)
+		timing.workerCount = t.scaleWorkerCount()
 		spec := committeeSpec{protocolVersion: t.protocolVersion, memberCount: t.memberCount, timeout: fullTimeout}
 		s := newTimedSimulation(seed, spec, timing, counters)
 		s.network.Conditions.ExtraDelay = getRegionDelay
