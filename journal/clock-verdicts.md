@@ -34,10 +34,10 @@ Aborts keep the median of the connected clocks: `f+1` members that meet must be 
 ## Review
 
 A model that wrote none of this code found no way for `f` members to move a verdict, by offsets that overflow or by the order of connections.
-Two cases are weaker than in the second release, and were left alone:
+Two cases were weaker than in the second release:
 
-- A member whose clock is behind, and that has had links to at most `f` members, can confirm after the deadline; the median stopped it.
-  It cannot also abort, so the late certificate contradicts no other. Letting fewer peers stop it would let `f` malicious ones do so.
+- A member whose clock is behind, and that has had links to at most `f` members, could confirm after the deadline. The median stops it
+  again. Malicious members can abuse that only where they are most of such a member's peers, which the assumptions exclude.
 - `beaconsim` allows 20 s more for a clock-paced round while only `f+1` signers run after a disturbance. At 150, `t` is `f+3`.
 
 `ceremonysim`'s deadline check now follows the same majority rule as the code, so it cannot find a fault in that rule.

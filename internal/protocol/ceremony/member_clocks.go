@@ -63,7 +63,11 @@ func (m *memberClocks) computeCorrection(clock *clockState) time.Duration {
 	for _, reading := range m.readings {
 		offsets = append(offsets, reading.ConvertToWall(clock.Monotonic).Sub(clock.Wall))
 	}
-	lowest, _, _ := timing.ComputeOffsetRange(offsets, m.faultLimit)
+	lowest, _, isKnown := timing.ComputeOffsetRange(offsets, m.faultLimit)
+	if !isKnown {
+		// Too few clocks to turn this one back may still stop a confirmation after the deadline.
+		lowest = clock.ComputeMedianWall(offsets).Sub(clock.Wall)
+	}
 	return max(lowest, lowestConnected, 0)
 }
 

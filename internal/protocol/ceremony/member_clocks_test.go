@@ -1,0 +1,32 @@
+package ceremony
+
+import (
+	"testing"
+	"time"
+)
+
+func TestClockCorrection(t *testing.T) {
+	const faultLimit, ahead, behind = 3, time.Hour, -time.Hour
+	for name, test := range map[string]struct {
+		offsets  []time.Duration
+		expected time.Duration
+	}{
+		"f peers cannot turn the clock back":    {[]time.Duration{behind, behind, behind}, 0},
+		"f+1 peers turn it back":                {[]time.Duration{behind, behind, behind, behind}, behind},
+		"f of more peers cannot advance it":     {[]time.Duration{ahead, ahead, ahead, 0}, 0},
+		"f+1 peers advance it":                  {[]time.Duration{ahead, ahead, ahead, ahead, 0}, ahead},
+		"f+1 peers without a majority do not":   {[]time.Duration{ahead, ahead, ahead, ahead, 0, 0, 0, 0}, 0},
+		"the median of few peers advances it":   {[]time.Duration{ahead, ahead}, ahead},
+		"one peer does not outvote this member": {[]time.Duration{ahead}, 0},
+	} {
+		clocks := newMemberClocks(faultLimit, func(member int) (time.Duration, bool) { return test.offsets[member], true })
+		var connected []int
+		for member := range test.offsets {
+			connected = append(connected, member)
+		}
+		clocks.readClocks(&clockState{Instant: toInstant(testStart)}, connected)
+		if clocks.correction != test.expected {
+			t.Errorf("%s: correction is %v, expected %v", name, clocks.correction, test.expected)
+		}
+	}
+}
