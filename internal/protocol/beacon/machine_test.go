@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"math/big"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -99,6 +100,27 @@ func TestCollectorKeepsBoundedPartialsAboveItsMarkAndSignsNone(t *testing.T) {
 	sentCount := member.runJobs()
 	if mark := member.GetReleaseMark(1); heldCount != 64*len(senders) || sentCount != 0 || mark != 0 {
 		t.Errorf("%d partial signatures are held, %d were sent, and the mark is %d; expected 64 per sender, 0 and 0", heldCount, sentCount, mark)
+	}
+}
+
+// The receiver would otherwise ignore this honest member for the rest of the epoch.
+func TestInvalidPartialIsNotRelayed(t *testing.T) {
+	const signerShareIndex = 3
+	member := newTestMember(chain.ChainPaced)
+	key := Key{1, 1}
+	subscriber, signer := member.peers[0], member.peers[signerShareIndex-2]
+	member.ReleaseRound(member.now, key)
+	member.HandleMessage(member.now, subscriber, Message{Key: key, Kind: KindRequest, Unconnected: big.NewInt(1 << signerShareIndex)})
+	member.runJobs()
+	sent := member.HandleMessage(member.now, signer, Message{Key: key, Kind: KindPartial}).Messages
+	job := member.TakeJob(ClassForeground)
+	if len(sent) > 0 || job == nil {
+		t.Fatalf("the member sent %v, expected a verification first", sent)
+	}
+	job.Run()
+	output := member.HandleJob(member.now, job)
+	if len(output.Messages) > 0 || len(output.Violations) != 1 || output.Violations[0].Peer != signer.Peer {
+		t.Fatalf("the output is %+v, expected only the signer's violation", output)
 	}
 }
 
