@@ -6,6 +6,8 @@ Its shell commands were tested, but a shell has no replay, no halt and no second
 
 ## Which round a block uses
 
+The chosen rule was wrong too, and [chain-paced epochs](chain-paced-reference-chain.md) replaced it.
+
 | Rule | Result |
 |---|---|
 | The proposer includes the latest round | Not built: the proposer knows the value, and can choose among recent ones |
