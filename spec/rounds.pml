@@ -7,8 +7,8 @@
  * A restart loses the requests of other members, which are delivered again.
  *
  * Properties: requestIsJustified (the malicious member alone cannot advance a round), and roundsAreEqual (after
- * honest requests are delivered, and round 0 has timed out everywhere, all honest members are in one round without
- * another timeout).
+ * honest requests are delivered, and round 0 has timed out everywhere, all honest members are in one round once
+ * they have joined). The model has no time, so it covers any delay before a member joins.
  */
 
 #define HONEST_COUNT 3

@@ -13,7 +13,7 @@ import (
 
 var valueA, valueB, ownValue = chain.Hash{0xa}, chain.Hash{0xb}, chain.Hash{0xc}
 
-const testHopTime = time.Second
+const testHopTime = 300 * time.Millisecond
 
 func newStatement(step Step, author int, ballot Ballot) Statement {
 	return Statement{Step: step, Author: author, Ballot: ballot}
@@ -155,7 +155,7 @@ func TestMaliciousMinorityCannotRaiseRound(t *testing.T) {
 	member.observeAll(StepRoundChange, Ballot{Round: 1}, 7)
 	member.expectSigned(t)
 	member.observeAll(StepRoundChange, Ballot{Round: 3}, 3)
-	member.expectSigned(t, newStatement(StepRoundChange, 7, Ballot{Round: 3}))
+	member.expectRoundChangeAt(t, 2*timeoutHop*testHopTime, 3)
 }
 
 func TestScheduledRoundTimeoutGrowsWithVotesAndEveryFPlusOneRounds(t *testing.T) {
@@ -185,14 +185,21 @@ func (m *testMember) expectRoundChangeAt(t *testing.T, now time.Duration, round 
 	}
 }
 
-func TestMemberJoinsOthersAfterWholeRoundZeroAndLaterAfterItsLocalTimeout(t *testing.T) {
+func TestRequestsOfFPlusOneMembersShortenOnlyLaterScheduledRoundsByAThird(t *testing.T) {
 	member := newTestMember(7, 7)
-	member.conditions.LocalHopTime = testHopTime / 10
 	member.observeAll(StepRoundChange, Ballot{Round: 1}, 1, 2, 3, 4)
 	member.expectSigned(t)
-	member.expectRoundChangeAt(t, timeoutHop*testHopTime, 1)
+	member.expectRoundChangeAt(t, 3*testHopTime, 1)
+	member.observeAll(StepRoundChange, Ballot{Round: 4}, 1, 2, 3)
+	member.expectRoundChangeAt(t, 5*testHopTime, 2)
+}
+
+func TestRequestsOfFPlusOneMembersEndLotteryRoundAfterLocalTimeout(t *testing.T) {
+	member := newLotteryMember(1)
+	member.conditions.LocalHopTime = testHopTime / 10
 	member.observeAll(StepRoundChange, Ballot{Round: 2}, 1, 2, 3)
-	member.expectRoundChangeAt(t, member.conditions.Now+timeoutHop*member.conditions.LocalHopTime, 2)
+	member.expectSigned(t)
+	member.expectRoundChangeAt(t, timeoutHop*member.conditions.LocalHopTime, 2)
 }
 
 func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {

@@ -132,29 +132,47 @@ func (a *Agreement) computeRoundEnd(hopTime time.Duration) time.Duration {
 	return a.timer.startedAt + a.config.ComputeRoundTimeout(a.timer.round, voteCount, hopTime)
 }
 
+// computeTimeoutTime returns when this member asks for the next round. That is earlier once f+1 members have asked, so that
+// all enter the next round together. Members become ready at different times, so round 0 is never cut short.
+func (a *Agreement) computeTimeoutTime() time.Duration {
+	hopTime := a.timer.hopTime
+	switch round := a.timer.round; {
+	case round == 0 || a.supportedRound <= round:
+	case a.isScheduled(round):
+		// f of the requests may be malicious, and one from a member that only lacks a link to the proposer.
+		hopTime = hopTime * prevoteHop / timeoutHop
+	default:
+		hopTime = 0
+	}
+	// A slow member whose vote the quorum lacks must get to vote.
+	return a.computeRoundEnd(max(hopTime, a.timer.localHopTime))
+}
+
+// computeJoinTime returns when a member that is still in its round asks for a distant one that f+1 members ask for. Any
+// sooner, one member's wrong suspicions and f malicious requests would skip honest proposers.
+func (a *Agreement) computeJoinTime() time.Duration {
+	return a.computeTimeoutTime() + timeoutHop*a.timer.hopTime
+}
+
 // selectRoundChange returns the round to ask for, or 0.
 func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
-	round := a.GetRound()
-	hasTimedOut := !a.timer.awaitsPrevotes && conditions.Now >= a.computeRoundEnd(max(a.timer.hopTime, a.timer.localHopTime))
-	if (hasTimedOut || a.hasFailedProposer(conditions)) && a.GetRequestedRound(a.config.Self) <= round {
+	round, requested := a.GetRound(), a.GetRequestedRound(a.config.Self)
+	hasTimedOut := !a.timer.awaitsPrevotes && conditions.Now >= a.computeTimeoutTime()
+	switch {
+	case requested <= round && (hasTimedOut || a.hasFailedProposer(conditions)):
 		next := round + 1
 		for next <= round+uint32(a.config.FaultLimit) && a.isSkipped(next, conditions) {
 			next++
 		}
 		return next
-	}
-	if a.mustJoin() && (a.supportedRound <= round || conditions.Now >= a.computeRoundEnd(a.timer.localHopTime)) {
+	case requested < min(round, a.supportedRound):
+		// Other members may need this request to enter the round.
+		return min(round, a.supportedRound)
+	case requested < a.supportedRound && hasTimedOut && conditions.Now >= a.computeJoinTime():
 		return a.supportedRound
+	default:
+		return 0
 	}
-	return 0
-}
-
-// mustJoin reports whether f+1 members ask for a later round than this one does. Joining them makes all members enter a
-// round together. Members become ready at different times, so each gives round 0 its whole timeout. In later rounds it
-// keeps the part that its own machine needs, or a slow member whose vote the quorum lacks would never get to vote.
-func (a *Agreement) mustJoin() bool {
-	requested := a.GetRequestedRound(a.config.Self)
-	return a.supportedRound > requested && max(requested, a.GetRound()) > 0
 }
 
 // hasFailedProposer ends a scheduled round before its timeout. Two proposals split the prevotes.
@@ -185,8 +203,5 @@ func (a *Agreement) AddDeadlines(wake *timing.WakeTime) {
 	if a.decision != nil || !a.timer.isRunning || a.timer.awaitsPrevotes {
 		return
 	}
-	wake.Add(a.computeProposalTime(), a.computePrevoteTime(), a.computeRoundEnd(max(a.timer.hopTime, a.timer.localHopTime)))
-	if a.mustJoin() {
-		wake.Add(a.computeRoundEnd(a.timer.localHopTime))
-	}
+	wake.Add(a.computeProposalTime(), a.computePrevoteTime(), a.computeTimeoutTime(), a.computeJoinTime())
 }

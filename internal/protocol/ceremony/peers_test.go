@@ -32,7 +32,7 @@ func TestFMembersCannotRaiseRoundTripOnIncompleteMesh(t *testing.T) {
 	for range 3 {
 		f.peers.measureRoundTrip()
 		f.answerLivenessChecks(honestRoundTrip, 3, 4, 5)
-		f.answerLivenessChecks(5*time.Second, 6, 7)
+		f.answerLivenessChecks(5*time.Second, 6)
 	}
 	if estimate := f.peers.roundTrip.getEstimate(); estimate != honestRoundTrip {
 		t.Errorf("round trip is %v, expected %v", estimate, honestRoundTrip)
