@@ -26,3 +26,21 @@ still aborts. The model now states that limit.
 
 The price: `failed` comes no earlier than 20 s after the announcement, and a member that never reached `f` others before it
 crashed does not abort.
+
+## Review at 2a7483d
+
+A model that wrote none of the code [read it once](handover.md#review-at-2a7483d).
+Left alone at that commit, from reading and not reproduced:
+
+- A member without connected members takes its own clock as the median. If it derived its share after the deadline and its clock then
+  steps back, it confirms late, as 847ca2c did. Refusing would also stop a member that is cut off from confirming in time. [Whose clock decides](clock-verdicts.md) has the later rule.
+
+Tests that their authors had changed:
+
+| Test or rule | As strict? |
+|---|---|
+| `TestMemberWithEmptyDiskNeverAborts` | It gained a wrong clock, but lost the expected `timed_out`. Restored. |
+| `TestAbortOutlastsBackwardClockStep` | Yes; the abort's sync is asserted in `TestAbortWaitsForSyncsAfterDeadline`. It now also asserts its preconditions. |
+| `TestStandbySignsNothing` | Its text was unchanged, but under the new abort rule no member would have aborted in its steps. It now gives the member time and answers. |
+| `TestRestartedMemberAbortsOnlyAfterCatchUp`, `TestLockedMemberSyncs…`, `TestBatchChecksOneFalseComplaint…`, `TestDealingFlood…` | Yes. |
+| Double signers that abort after confirming; clock steps that no reading saw | Yes. |

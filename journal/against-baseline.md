@@ -67,15 +67,15 @@ These gains come from the named entries, and were not measured again unless the 
 | 5b32a95 | Postpone fallback dials | Overloaded cold start from 7.0-7.5 to 4.3-5.0 s, and from about 20,800 to 12,000 dials. Cost: a restart of all from 4.0-5.4 to 7.6-8.0 s | [mesh-dialing](mesh-dialing.md) |
 | c913189 | End the redial storm | Not measured alone; the likely cause of the idle gain above | [gossip-links](gossip-links.md) |
 | e3a2e73 | Shorter pause between gossip commits | Worst time until durable from 2.5 to 1.8 s; one run each on a loaded machine | [gossip-dissemination](gossip-dissemination.md) |
-| 5482d79 | Fetch from the proposer | Simulated withholding at 150: first decision from 115 s or more to 1.1 s | [review](review.md) |
-| 3c60ead | Rate limit before decoding | Time not measured alone; 3 of a reconnecting peer's 40 frames are processed, not 40 | [review](review.md) |
+| 5482d79 | Fetch from the proposer | Simulated withholding at 150: first decision from 115 s or more to 1.1 s | [agreement](agreement.md#review-at-c913189) |
+| 3c60ead | Rate limit before decoding | Time not measured alone; 3 of a reconnecting peer's 40 frames are processed, not 40 | [peer-budget](peer-budget.md#review-at-c913189) |
 | 929b3bf | Halve the accept rate | A flood's cost from 38% to at most 28% of a core. Cost: a flooded mesh of 12 from 0.2-0.4 to 0.6-1.1 s | [handshakes](handshakes.md) |
 | ba8318f, ca31bef | Round timeouts allow for the quorum's latency | Together, with simulated delays of 2.5 to 8.75 s: time to key from 98-622 to 62-97 s | [agreement](agreement.md) |
 | f70770d | Ask the peers with the least fetch time first | Time not measured alone; it unblocks a member in one simulated schedule | [simulation](simulation.md) |
 | 0418ea9 | Take a joiner's record before it needs a slot | Not measured alone | [gossip-links](gossip-links.md) |
 | 411de39 | Always escalate a starved burn | Beside 60 busy loops: median time to key from 2.3-2.6 to 0.8-2.0 s; the worst epoch was slower | [soak](soak.md) |
 | 7fc6427 | Delay rate refusals | A request flood from 8.5-10.1 to at most 4.9 CPU-seconds | [handshakes](handshakes.md) |
-| 49ec83a | Charge a gossip frame four units | A ping flood from 7.2-10.1 to at most 3.5 CPU-seconds | [design-pass](design-pass.md) |
+| 49ec83a | Charge a gossip frame four units | A ping flood from 7.2-10.1 to at most 3.5 CPU-seconds | [peer-budget](peer-budget.md#the-cost-of-a-small-gossip-frame-in-the-first-release) |
 
 ## Superseded figures
 

@@ -20,11 +20,11 @@ so a member that timed out still votes for a late proposal. The safety argument 
   malicious members can withhold their prevotes, and complete an old quorum at one honest member just after each new
   proposal. That member refuses every round. The lock is therefore the own precommit; only catch-up adopts a quorum.
 - **Certificates as message types.** A quorum is `q` ordinary votes in one frame instead, so storage, sync and restart
-  have one kind of object. The cost: a muted equivocator's vote may be needed to complete a quorum. It is admitted once
+  have one kind of object. The cost: a blocked equivocator's vote may be needed to complete a quorum. It is admitted once
   `f+1` others have voted the same way.
 - **Two messages per slot as the only flood limit.** 49 members can hand each honest member different false complaints
   in each of 101 slots. Honest inventories then never converge, and every sync fetches thousands of refused messages.
-  Members are muted after four offences, and their unneeded messages leave the inventory.
+  Members are blocked after four violations, and their unneeded messages leave the inventory.
 - **Timeouts that grow with each failure.** 49 silent proposers would inflate them. But a fixed 2 s fails every round
   when a commit takes longer than that, so the timeout adds a multiple of the measured latency.
 - **Proofs inside reports.** 49 cheating dealers would cost every member 49 x 101 proof checks. Complaints are separate
@@ -75,3 +75,34 @@ These attacks failed, by reading unless a run is named:
 
 Left alone: a member can subscribe to all authors at every relay, which costs each one transcript per malicious member, less than fetches can. Nodes
 of the second release prevote before they are ready, so inclusion counts only upgraded holders. `locks_test.go` covers only version 1.
+
+## Review at c913189
+
+A model that wrote none of the code reviewed the DKG, the agreement and the signing path in under half an hour. This is not an audit. It found no way
+to split or forge a key, or to learn a share. It found eight defects in liveness, resource limits, durability and
+interoperability. Two are below; the others are in [peer-budget.md](peer-budget.md#review-at-c913189), [storage.md](storage.md#review-at-c913189) and
+[dkg-mathematics.md](dkg-mathematics.md#review-at-c913189).
+
+Each test failed before its fix (5482d79, 3c60ead, 669a676). No wire or dealing bytes changed.
+
+| Defect | Fix | Test |
+|---|---|---|
+| A hash was fetched from one peer at a time, and the fetch timeout equals a round. A peer that advertised a proposal's items and withheld them made rounds with honest proposers fail. | Fetch from the proposer regardless | `TestWithheldItemsDoNotDefeatHonestProposers`, `TestProposedItemIsFetchedFromProposerWhileAnotherPeerWithholdsIt` |
+| Tendermint assumes that the quorum behind a proposal reaches everyone in time. Here a member locked on another value depended on the periodic sync for it. | Sync with the proposer | `TestLockedMemberSyncsWithProposerOfAnotherValue` |
+
+The first defect, as simulated time to the first decision with `f` malicious members and only honest proposers, seeds 0 to 2
+(`go test ./internal/sim/ceremonysim -run WithheldItems -v`, with `-sim.large` for 150):
+
+| Members | Before | After |
+|---|---|---|
+| 13 | 13.6 to 20.8 s, round 4 or 5 | 1.1 s, round 0 |
+| 150 | 115 s, round 28; two seeds were undecided when the run was stopped after 400 s of real time | 1.1 s, round 0 |
+
+The simulator already withheld fetch replies, but its attacker was rarely the first to advertise an item. This one
+delays its inventory until the proposal appears.
+
+Found sound by reading, and the source:
+
+- **Agreement.** The lock and unlock rules equal the paper's. A member precommits without holding the value, which is
+  safe because `f+1` honest prevoters hold it. It never votes in an earlier round, also after a restart.
+- Tendermint: the algorithm and its description in `consensus.tex` of the `tendermint/spec` repository; not the proofs.

@@ -45,3 +45,21 @@ Wrong guesses that the simulator and the process tests found:
 
 The first address now needs a probe too, so a node without inbound ports has no record. `gossip-standby.md` has the consequence.
 The seeds still decide a poll in a new network: behind NAT there is no other source, and the probe follows.
+
+## Review before the second release
+
+A model that wrote none of the code [read it](gossip-standby.md#review-before-the-second-release). Each test fails without its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A connection through NAT64 was described by its IPv4 target, so `auto` would accept the translator's address. | It is described by the address that was dialed. | `TestIPv6OnlyHostDialsThroughNAT64` |
+| A dual-stack node whose links all used IPv4 kept a stale IPv6 address, and repeated its poll. | It opens an auxiliary link in that family. | `TestDualStackNodeFollowsEachFamily`: 2 of 9 runs failed before, 0 of 150 after |
+
+Wrong guess for the second fault. The first fix dialed when the probe started. That link replaced the one auxiliary link, which carried the
+probe, and 7 of 60 runs failed. A random link would avoid that, but would let the few validators of one family displace all
+others. The dial now follows a failed probe.
+
+Left alone then; "version 1" is the first release's wire version:
+
+- A poll that cannot be won, for example among peers of version 1, repeats each minute with up to 256 dials.
+- A dual-stack node adds its second family only once a link uses it, and never withdraws a family.

@@ -51,3 +51,28 @@ failing that, a partial signature. That also covers rounds that every member mis
 On 32 saturated cores, two runs each had maxima of 311 and 399 ms without a ceremony, and 606 and 1,926 ms during one. A
 round costs the 150 members 3.1 to 3.6 CPU-seconds together, so that setup measured the machine. With a core per member
 the target holds.
+
+## Review at c913189
+
+A model that wrote none of the code [read it briefly](agreement.md#review-at-c913189). It found this sound:
+
+- **Beacon.** Every served signature passed a subgroup and a pairing check. No round is signed before its time, and
+  user messages and rounds differ in length.
+
+## Review at 2a7483d
+
+A model that wrote none of the code [read it once](handover.md#review-at-2a7483d). Each test of a finding failed before its fix.
+
+| Finding | Why the tests missed it | Test |
+|---|---|---|
+| Readers without a token could occupy all 32 fetches with rounds after an epoch's end, so the fetch of a missed round was refused. Such rounds now get half. | The test checked the bound, not who gets it. | `TestRequestsAfterTheEpochsEndLeaveRoomForFetches` |
+| If a cancellation returned an epoch to retention while its rounds were being deleted, the beacon kept listing them as held, and never fetched them again. | The simulator's pruning is one step. | `TestRoundsDeletedFromRetainedEpochAreFetchedAgain` |
+| Each aggregation counted, charged and logged the round's earlier invalid partial signatures again: 15 for 5. | Only the excluded peers were counted. | `TestInvalidPartialIsCountedOnce` |
+
+Tests that their authors had changed:
+
+| Test or rule | As strict? |
+|---|---|
+| Beacon simulator, G8 | No: the exemption for short-lived connections also excused a required connection that was closed. Restored; seeds 1 to 600 pass. |
+| Beacon simulator, G9 after a cancellation | Weaker, and accepted: rounds due within about 10 s of it have only the final check's limit. The old rule demanded a round before it was scheduled for 10 s. |
+| Beacon simulator, G10 and flood; the service's standby test | Yes. The standby test still allows 4 s, because the call before it waits for 10 s. |

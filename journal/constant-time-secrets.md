@@ -38,3 +38,9 @@ kyber's assembly on a busy machine, so the ratio at t = 52 moved between 0.18 an
 
 **Evidence.** `bench/timingleak` finds gnark-crypto's leak with |t| of 75 to 800, and none in the new code (|t| at most 1.7).
 It measures whole operations from the same process, so it says nothing about cache traces; those rest on circl's source.
+
+## Review at c913189
+
+A model that wrote none of the code [read it briefly](agreement.md#review-at-c913189). Open at that commit, before this decision:
+
+- Scalar multiplication is blinded, not constant-time, and the dealer's scalars are not blinded. Leakage was not measured.

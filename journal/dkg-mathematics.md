@@ -62,3 +62,21 @@ The total is 0.04% of the burn, so I stopped.
 
 The two subgroup bugs were caught only by tests that forge a matching proof. Moving a point out of the subgroup in a
 finished message also breaks its proof, so such a test passes with the subgroup check removed.
+
+## Review at c913189
+
+A model that wrote none of the code [read it briefly](agreement.md#review-at-c913189). The test failed before its fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| Nodes accept signatures under small-order keys, and the JavaScript verifier rejected them. One member could make served certificates fail there. | ZIP-215; the rule is documented, and `TestSignaturesUnderSmallOrderKeysVerify` pins Go's behaviour | `certificate.test.js` |
+
+Found sound by reading, with excerpts of gnark-crypto 0.22.0, and the source:
+
+- **DKG.** Proofs bind the ceremony, the prover and the whole statement. A complaint reveals a Diffie-Hellman value only
+  for an ephemeral key whose dealer proved knowledge of it. Shares are revealed only for a qualified dealing that is
+  proven faulty. A copied encryption key gives neither a share nor a valid complaint. The five cofactor conditions hold.
+- **gnark-crypto.** `ClearCofactor` is an addition chain without GLV. Decoding rejects invalid flags, non-canonical
+  coordinates and non-residues, also with `NoSubgroupChecks`.
+- Joint-Feldman: only the abstract and opening of Gennaro, Jarecki, Krawczyk and Rabin (1999). The comparison with that
+  protocol is from memory. ePrint 2021/005 was not opened.

@@ -118,3 +118,32 @@ At e7fa3fc all 152 cases of `--list-faults` ran once, each alone on an 8-core vi
 1001 to 1152, data was on tmpfs, and the flags were `--validators 160 --committee 150 --epochs 1 --burn 1ms --lead-time 10s
 --ceremony-timeout 90s` (two epochs for `no-quorum*` and `handover`). These were new seeds, so they add to the runs above
 and do not replace them.
+
+## Review at 2a7483d
+
+A model that wrote none of the code [read it once](handover.md#review-at-2a7483d). Tests that their authors had changed:
+
+| Test or rule | As strict? |
+|---|---|
+| Split scenarios, 61bbb6d | Yes: a side above `f` must still decide, a smaller one must not abort, and the heal must still end in `failed`. |
+| History checker, 61bbb6d | The exemptions match cancellation, wrong clocks and the redial time. Two gaps: departed members are checked only on nodes that showed a key, and G10 rejects only 404 after a served round, not 410 or 503. |
+
+## Review at cc3fbd4
+
+Another model, which wrote none of the product, [read the later changes](wasted-burns.md#review-at-cc3fbd4) to these checks.
+
+| Check or test | As strict as the documents? |
+|---|---|
+| History checker, G10 | It now rejects a 410 for a served round, unless two later epochs that may have a key have started. It does not know `--retain-epochs`, and still accepts 503. `test/process` and `test/beacon` pass. |
+| Promise check: round 0 | No: any valid round passed. It must now not be older than one that the process has served. |
+| Promise check: pruning | Yes for rounds. Early pruning of a transcript was probed on one node, after a failed split only. Every reply is now checked. With both additions, committee 16 passed with seed 520384186. |
+| The other five changed rows of [promise-check.md](promise-check.md) | Yes. |
+| 7a7fc65 | Yes: goals and limits are unchanged, and from committee 16 both stopped nodes are in the first two committees but not the last. Late shares of a retired epoch still have no promise check at 150. |
+
+## Review before the second release
+
+A model that wrote none of the code [read it](gossip-standby.md#review-before-the-second-release). It judged a test that had changed:
+
+| Test | Judgement |
+|---|---|
+| `haltBeforeAnnouncement` | As strict: it repeats only if the fault was not injected, never after a wrong result. |

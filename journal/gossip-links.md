@@ -70,3 +70,32 @@ evictions cause. With 300 of 2,000 validators evicting, both together take 7.2 s
 Seeds were drawn with replacement under one backoff, so 15 dead seeds of 16 cost up to 105 s. A node now tries each once per
 pass, and doubles its dials each second: 5.7 to 6.1 s for 60 joiners in 17 simulated seeds, with seeds that drop packets.
 A stagger of 250 ms was rejected, because it is shorter than a handshake between regions and would multiply the seeds' load.
+
+## A joiner was evicted before its first frame
+
+`TestFullSeedTakesTheRecordOfEveryJoiner` failed under the race detector on an overloaded machine. It sends 39 records
+10 ms apart, and used the real clock because of the mutex below. On the virtual clock it passes 100 of 100 runs, and fails
+10 of 10 if the seed does not wait for a joiner's first frame.
+
+| Finding | Change |
+|---|---|
+| `closeGracefully` waited for a mutex that `Receive` holds across a socket read, which stops the clock of `testing/synctest`. | A channel guards the reader. `TestCloseAfterFlushEndsPendingReceive` hangs without it. |
+
+With all records sent at one instant it fails 22 of 30 runs, so the race is in the product. `serveConnection` opens the link
+and handles its first frame in two critical sections, and another joiner can evict the link between them. The evicted
+joiner still gets its referrals and pushes its record on each new link, so this costs time and not the record. The fix is
+to handle both in one critical section, which `serveConnection` now does when the peer's budget covers the frame. A peer
+over its budget still waits as an evictable link, because the link limits are what bounds such connections. The test now
+also sends simultaneously, 8 times per run: it fails 10 of 10 runs without the fix and passes 40 of 40 with it.
+
+Before that fix, a model that had not written the move to the virtual clock reviewed it, with mutations in a separate clone.
+
+**3540574, the full-seed test: less strict, and it hides the race above.** The assertion is the same, and the test fails
+20 of 20 runs without the wait for the first frame. But the virtual clock finishes each joiner before the next one sends,
+so the test can no longer reach the interleaving on which it failed. At 49ec83a it passes 20 of 20 runs, and fails 17 of 20
+with simultaneous sends. The product needs the fix, and the test needs a case with simultaneous sends.
+
+The cost is derived from the code, not measured. A node with 23 inbound links discards the evicted dialer's whole first
+frame: its record, summary and outcomes, or a probe's challenge. The joiner has to publish through a referral or redial
+the seed, and the probe counts as unanswered. No stored data is lost. The promise check at that commit spread the records
+of 180 nodes in 1.6 s from a cold start, against the 60 s of G7.

@@ -12,3 +12,19 @@ without pools or budgets. It now runs `gossipservice.Runtime`.
 
 A shared pool with a quota was the first plan for probes. Enough validators fill any such pool, whereas links are bounded
 already. Only the connections that wait for their first frame use one, and a full pool there refuses nobody.
+
+## Review before the second release
+
+A model that wrote none of the code [read it](gossip-standby.md#review-before-the-second-release).
+
+The quota of connections that wait for a first frame was right, and now has `TestSilentConnectionsHaveAQuota`. Left alone then:
+
+- 64 malicious validators can fill the 256 waiting slots. Further probes then need an inbound slot, or are inconclusive.
+
+Tests that their authors had changed:
+
+| Test | Judgement |
+|---|---|
+| The discovery flood test, deleted | **Weaker; restored.** Its successor had no CPU or disk limit, twice the memory limit and no record delivery, and CI skipped it. `TestLastingFloodStaysWithinResourceLimits` has the old limits, though most patterns flood one protocol, not both. In one run of all 21: at most 4.4 of 8 CPU-seconds, 34 of 100 MiB, and 1 of 8 MiB of disk. |
+| `TestSustainedEvictionPreservesG7` | Accepted: the attacker pauses only after a refusal, and for less time than its eviction tokens need to refill. One run each: 5.3 s with the pause, 3.5 s without. |
+| Convergence checker | The three deleted cases need versions that are times. A record without a recorded call or restart now counts from its first sample, which is **weaker and stays so**. The check of the fault window has a test again. |

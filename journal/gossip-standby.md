@@ -64,3 +64,32 @@ superseded. With one relay peer, a faulty third would defeat one failover in thr
 
 A model that wrote none of this code found a crash. A deciding round may begin before the validator has any record, and any peer can cause
 one. If the process then published its first address and saw a higher record within that round, `isReplaced` read the round's nil record.
+
+## Review before the second release
+
+A model that wrote none of this code read the production files of gossip, standby, the address vote, the mesh, the
+transport, the budgets, the key file, the wire decoder, the HTTP server, health, the verifier, the DKG and the curve
+packages. It read `api` and `chain` in part (not the parsers of announcements, registries and network files), and not the
+page or the list of metrics. Compatibility with the release was judged by reading; no release binary ran. The reviews of
+tests are the same model's. Reading found no leaked secret, panic or deadlock.
+Its other findings are in the entries of their decisions, under this heading.
+
+Each test fails without its fix. They run on the in-memory network or in the simulator, not on real processes.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A probe had 8 s including DNS, and any failure meant "nobody there". With lookups of 10 s, a replaced machine took over from its live replacement. | A failed lookup, or a handshake without a proof, is inconclusive. The direct probe resolves first, and its round waits for it. After an inconclusive round, both processes link to the relay peer. | `TestNameServerFailureEndsNoStandby`; the handshake case has none |
+| With such lookups, two copies of one disk both stayed active. | An inconclusive routine check starts a deciding round. | `TestCopiedDiskIsFoundDespiteSlowLookups` |
+| A spare with `--advertise auto` that learned no address, as among peers of version 1, stayed active beside the old machine. | After a minute it probes the old record. | `TestSpareThatLearnsNoAddressStandsBy` |
+| Standby on a copied disk ended at a restart, because no record was contested. | The process that yields deletes its marker of the own record. | `TestStandbyOnCopiedDiskSurvivesRestart` |
+| The backlog filter dropped a probe's challenge, so the peer reported a live node as absent. | A probe's connection gets its one reply. | `TestBackloggedPeerGetsNoReplyButTheProofOfItsProbe` |
+
+Options for the first fault. If a failed lookup never counted, a name server that stopped with the active machine would prevent the
+failover, so it counts after 2 minutes. Longer lookups at the peers would delay `address_unreachable` beyond its 60 s.
+
+Left alone then; "version 1" is the first release's wire version:
+
+- If a name stays unresolvable for 2 minutes and the relay peer is down, malicious or of version 1, standby still ends.
+  Peers of version 1 report every failed probe as "nobody there".
+- If the lookups of all three asked peers take over 8 s, `address_unreachable` is raised for a name that works.
+- A backlog on a mesh connection also drops that peer's gossip pings, which costs a redial.

@@ -38,3 +38,42 @@ These were decided by argument; only the chosen options were built.
   members as expected peers, and they held those connections unread. A chain node supplies the current certificate too.
 - The first test of a clock that is behind at boot erased three disks before the deadline. The members ran the ceremony again
   and succeeded, so nobody reached the abort rule.
+
+## Review at c913189
+
+A model that wrote none of the code [read it briefly](agreement.md#review-at-c913189).
+Open at that commit, from reading and not reproduced:
+
+- A mesh peer can keep every retained epoch in memory by sending frames for it.
+
+## Review at 2a7483d
+
+A model that wrote none of this code read the production code of `internal/service/{epochs,registry,beaconservice,ceremonyrunner,commitqueue}`,
+`internal/protocol/{handover,beacon,ceremony,transcriptsync,agreement}`, `internal/system/{store,pacer,selfexec,cgroup}` and the root
+package's epoch and beacon wiring, at 2a7483d. It was one reading with directed tests, not a proof. Later changes to the agreement and
+the readiness rules are not covered. The same model wrote the fixes, and [another](wasted-burns.md#review-at-cc3fbd4) reviewed them. The audit found no way to two keys,
+to a conflicting signature or to a lost share. Its other findings are in the entries of their decisions, under this heading.
+Each test here failed before its fix.
+
+| Finding | Why the tests missed it | Test |
+|---|---|---|
+| A node whose clock alone was ahead answered 410 for the newest round of an epoch that it still held (G10). The promise check found this; the reading had passed over that path as harmless. | The test asked for a stored round by number only. | `TestRoundsStopAtTheNextEpochAndArePruned` |
+| After `Close`, `GetBeaconInfo` returned the store's error for an epoch that is not in memory. | The call was not in the test. | `TestClosedNodeSignsAndStoresNothing` |
+
+No simulator runs `epochs.Manager`. `TestConcurrentCallsLeaveTheActiveEpochWithItsShare` now calls it concurrently with
+certificates, cancellations, reads, standby and clock steps. It found nothing in 150 seeds, nor in 20 with the race detector.
+
+Left alone at that commit, from reading and not reproduced:
+
+- With a `schedule`, a clock that is ahead stores a future epoch, and so freezes its `beacon_period`. If the period changes before that
+  epoch, this node keeps the old one. Waiting for the median clock would delay every start.
+- The first start after an upgrade refuses a longer `beacon_period`, but cannot detect a shorter one.
+
+Tests that their authors had changed:
+
+| Test or rule | As strict? |
+|---|---|
+| `TestPrunedTranscriptIsGone` | Yes. Its old setup contradicts the rule that pruning needs the peers' clocks. |
+| The three corrected setups in this entry and [epoch-index.md](epoch-index.md) | Judged from their descriptions. Two had not reached the behaviour under test. The third shows a real limit: a late share needs the current epoch's certificate too. |
+| The process test that also cancels the failed epoch | Judged from its description. It follows the rule that an uncancelled epoch keeps its mesh until a later one starts. |
+| A spare inherits its member's protocol version | Narrower: a change of version during a ceremony is left to `test/upgrade`. |

@@ -67,3 +67,28 @@ monitor thread had 18% to 31% of the CPU time in the profiles under the quota.
 
 The lag of the own timers was chosen over the duration of past handshakes, because a peer can inflate the latter. The bound of
 96 concurrent dials has no effect at this size; it is for committees of several hundred.
+
+## Mutations of the connection budget
+
+A model that had not written the change to this test reviewed it.
+
+**7fc6427, the budget test: equally strict, and it hides no fault.** Sequential dials would refill the budget during
+each delayed refusal, so the change is needed to keep the exact expected count.
+
+| Mutation | Old test | New test |
+|---|---|---|
+| None, 10 runs | passes | passes |
+| No charge; charging the claimed identity; one budget for all; double rate; burst plus one | detects each | detects each |
+| No `hasToken` check before the handshake | misses | misses; the new `TestRateRefusalIsDelayed` detects it |
+| The result of `spendToken` is ignored | misses | misses |
+
+The last row is a gap in both versions: neither covers concurrent handshakes that all pass `hasToken` for the last token.
+
+## Review at c913189
+
+A model that wrote none of the code [read it briefly](agreement.md#review-at-c913189). It found these sound, with excerpts of Go 1.26.8's `crypto/tls` and `crypto/ed25519`:
+
+- **Identity key.** It signs TLS transcripts (which start with 64 spaces), one DER certificate (0x30), and messages under
+  distinct, zero-terminated `tuvara/` tags.
+- **crypto/tls.** `VerifyConnection` runs before the peer's signature is checked. The transport spends a validator's
+  connection budget only after the handshake, and resumption is off.

@@ -34,3 +34,15 @@ too, for another reason: the test announced to one node after another, and each 
 contended disk, so members learned of the ceremony near its deadline. It now announces in parallel, as separate chain
 nodes do. It still requires every key, a round of every epoch, and no condition or alert.
 The timeout is [6 s again](member-problems.md#the-healthy-networks-6-s-timeout).
+
+## Review before the second release
+
+A model that wrote none of the code [read it](gossip-standby.md#review-before-the-second-release). Tests that their authors had changed:
+
+| Test | Judgement |
+|---|---|
+| `TestViewsSayWhatTheNodeWaitsFor` | **Weaker; restored.** No test checked the `ATTENTION` label any more. |
+| `TestHealthyNetworkRaisesNothing` | The ceremony timeout went from 6 to 18 s after a failure. Accepted: a round's base timeout is 2 s, two members are offline, and no guarantee promises 6 s. The log shows overload, but **the cause of the miss is unconfirmed**. Parallel announcements change no assertion. |
+| Large-packet loss | As strict: only the API port is exempt. |
+| Alert cases, `deploy/*_test.go` | Replaced by alerts that must fire in a real Prometheus. These are matched by `code`, so no test pins the names of the condition alerts. |
+| Status page | Not reviewed. |

@@ -122,3 +122,25 @@ Overload was the reason for most of the special cases, and I expected the formul
 while a node is overloaded its own dials have not succeeded either, so the last term already holds the fallback back. Compilations
 shared that one core, so its cold-start times decide nothing. The formula misses the goal of 2 dials per pair in the slowest restart,
 and is kept because that restart takes half the time.
+
+## A test that rejected crossed redials
+
+`.ci/run` at 49ec83a passed the builds and linters, and failed in `go test ./...` on `TestHandlerErrorClosesConnection`
+alone. It was not rerun, so the race detector and `.ci/steps` did not run in this check.
+
+The test expects exactly one `connected` event after the disconnection. Both ends redial with unseeded jitter. If the
+dials cross, the preferred dialer's connection can replace the other, and `Handler` documents a second `PeerConnected`
+for that. The test fails 19 of 1,000 runs alone, and 22 of 1,000 before 7fc6427. In 1,000 instrumented runs, all 30 with
+the extra event had a third dial, and every run ended with one connection at each end. The fault is in the test's
+expectation. It was not corrected at that commit.
+
+## Review before the second release
+
+A model that wrote none of the code [read it](gossip-standby.md#review-before-the-second-release). Tests that their authors had changed:
+
+| Test | Judgement |
+|---|---|
+| `checkArbitraryEvents` | **Weaker; restored.** Held connections had 10 minutes to close (now 30 s), and the timer bound equalled G8's 180 s (now 150 s). |
+| `TestFallbackDialIsPostponedWhilePreferredDialsComplete` | **Weaker; restored.** The tolerance had grown from 10 ms to 3 s. |
+| Mesh simulator's pause | The harness was wrong; the change only lengthens pauses. |
+| `TestAddressFloodStartsOneDialPerInterval`, `TestQueuedFramesShareWrites`, `TestCloseAfterFlushDeliversFramesDespiteUnreadInput`, `TestTwoInstancesCauseNoDialStorm`, `TestRefusalOfDebtorIsDelayed`, the router's test | As strict, for the new constants. |

@@ -40,3 +40,33 @@ Fetching missing items from the proposer at once made it upload 35 to 54 MB at 3
 still forming, against medians of 11 to 13 MB; that the largest uploader was the proposer is a guess. Two periodic syncs now
 go first if the items may still come from their authors. At 80 members neither version had such a peak, so the gain is
 unconfirmed. The peak with equivocating dealers remains.
+
+## Review at c913189
+
+A model that wrote none of the code [read it briefly](agreement.md#review-at-c913189).
+Open at that commit, from reading and not reproduced:
+
+- A withholding peer still delays other fetches (catch-up, relayed votes, decided items) by about 2 s per attempt.
+- The lock after catch-up is best effort: a sync counts as finished even if it dropped votes that arrived before their
+  round changes. Such a member already counts as malicious.
+
+## Review at 2a7483d
+
+A model that wrote none of the code [read it once](handover.md#review-at-2a7483d). The tests of its finding failed before the fix.
+
+| Finding | Why the tests missed it | Test |
+|---|---|---|
+| A commit that spanned a pause or stall of 10 minutes set the latency to 10 minutes. A request sent before the next commit was repeated after 40 minutes, and blocked other syncs with its peer, so a returning member stayed without its share (G6). | No test lost a request just after a stall. The first two versions of the new test also passed: the next commit resets the latency within 200 ms. | `TestStalledCommitDoesNotPostponeLaterRetries`, `TestLatencyFollowsSlowDiskButNotOneStall` |
+
+Left alone at that commit, from reading and not reproduced:
+
+- An inventory of version 1 has no request ID. One that waits for a commit while its recipient restarts can complete the new process's
+  pass with that one peer.
+
+Tests that their authors had changed:
+
+| Test or rule | As strict? |
+|---|---|
+| `TestTwoPeersCannotWithholdMessageAlternately` | No: one of twelve orders was left. Restored. |
+| `TestProposedItemIsFetchedFromProposer…` | The delay of 1 s follows the new rule and is below the request timeout. The assertion that no second peer is asked was lost; it is now in the previous test. |
+| `TestInventoryRebuildIsCharged…` | No: equal digests were no longer covered. Restored as `TestRebuildIsCountedWhenDigestsMatch`. |

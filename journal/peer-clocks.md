@@ -23,3 +23,9 @@ A slow reply that is consistent with the old estimate keeps it. So an overloaded
 
 The first heartbeat of a connection is used before any confirmation, because a node whose own clock is ahead needs it before
 it signs. Under a CPU quota that raised a false `clock_skew` condition, so the displayed skew uses only confirmed estimates.
+
+## Review before the second release
+
+A model that wrote none of the code [read it](gossip-standby.md#review-before-the-second-release). Left alone then:
+
+- Inbound gossip links count in the median of the peers' clocks, so many malicious dialers can move it.

@@ -81,3 +81,11 @@ Worst excess in seconds at 150 simulated members. Each row adds one change.
 150 members on eight cores, burn 0, one offline, three alternating runs: 35.9, 36.6 and 35.5 s to the key at 847ca2c, against
 9.3, 9.7 and 9.5 s, which is the CPU time of the members divided by the cores. A member's median CPU time stayed the same, 0.65
 to 0.78 s against 0.70 to 0.76 s, now with constant-time secrets and still without the timer slack.
+
+## Review at 2a7483d
+
+A model that wrote none of the code [read it once](handover.md#review-at-2a7483d). It judged a test that had changed:
+
+| Test or rule | As strict? |
+|---|---|
+| `TestOnlyComplainersReportIsAwaitedForTheWindow` | No, and not restorable: the product leaves out a slow member's complaint against the last dealer that it verifies. That is the trade-off of this decision, not an error of the first test. |

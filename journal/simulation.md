@@ -12,10 +12,10 @@ machine behind a rewriting proxy, which keeps a strategy to about ten lines and 
 | Fault | Evidence | Fix |
 |---|---|---|
 | A restarted member of a retired epoch never synced, so it never caught up and never revealed. A cheated member stayed without a share. | `G6 late share`, 2 of 1,000 seeds | It syncs while it owes a reveal. |
-| After a flood, catch-up did not finish on links with round trips above the fetch timeout: every peer advertised messages of muted members that the restarted member never admits. | `G3 liveness`, 1 of 2,000 seeds at size 31; 3 of 120,000 small seeds show the same pattern | The first sync with a peer skips messages that were already declined. `TestCatchUpAfterFloodOnSlowLinks` fails without it. |
+| After a flood, catch-up did not finish on links with round trips above the fetch timeout: every peer advertised messages of blocked members that the restarted member never admits. | `G3 liveness`, 1 of 2,000 seeds at size 31; 3 of 120,000 small seeds show the same pattern | The first sync with a peer skips messages that were already declined. `TestCatchUpAfterFloodOnSlowLinks` fails without it. |
 | Two peers that withhold fetch replies were asked for a message in turns until the deadline. | `G3 liveness`, 1 of 120,000 seeds | Peers are asked in order of their total fetch time. |
 | A `timed_out` member of a retired epoch never synced. | `G6 late share`, 1 of 60 seeds | It syncs on connect and every 30 s. |
-| One proposal admitted `n` dealings of a muted member. | `bounded state`, 14 of 1,000 seeds | A value admits one item per author. |
+| One proposal admitted `n` dealings of a blocked member. | `bounded state`, 14 of 1,000 seeds | A value admits one item per author. |
 | Members at half speed delayed the others by 10.6 s, with a 10 s window: the round change past their turns came after it. | duration test, 13 members | Readiness comes at nine tenths of the window: 9.6 s. |
 | An equivocating proposer cost two timeouts. | 50.3 s against 33.0 s without faults, 13 members | Two proposals end the round: 37.4 s. |
 | Two scans over all members ran on every event. | 40% of a CPU profile at 150 | They run after a change. Three runs each on a shared machine: 33.9, 43.8, 45.6 CPU-s before; 30.3, 34.2, 36.3 after. |
@@ -46,7 +46,7 @@ Each was applied alone to a copy, and run against `TestRandomScenariosSize4To13`
 | Unchecked reveal | G3 liveness | 65 |
 | Reveal without a proof | secrecy | 3 |
 | No muting | bounded state | 18 |
-| Votes of muted members never admitted | G3 liveness | 55 |
+| Votes of blocked members never admitted | G3 liveness | 55 |
 | No signature check | authenticity | 3 |
 | Signing in standby | G5 standby | 7 |
 | No joining of `f+1` round changes | **none in 3,000 seeds**; `rounds.pml` catches the same mutation | |
@@ -104,3 +104,9 @@ rose from 482.6 s to 505.9 s, because timeouts now also allow for the quorum's r
 
 Seeds 0 to 129,999 at sizes 4 to 13 and 0 to 99 at size 150 all passed, with every path reached at least 500 times.
 At e7fa3fc, whose state machines are the same, so did seeds 0 to 2,015 at size 31 and 6,400 seeds of the gossip simulator.
+
+## No race detector
+
+| Finding | Change |
+|---|---|
+| Under the race detector `gossipsim` had not finished after five minutes. | A simulation has one goroutine, so CI runs the simulators only without the detector. |

@@ -72,3 +72,44 @@ One check was lost: that a branch key equals its child's first key. bbolt checks
 
 With 7,305 stored epochs the node's peak resident size was 242 MB, because rebuilding the free list maps every page. `MADV_DONTNEED` afterwards
 lowered only the later size. The free list is now stored, at the cost in the table above. The check itself still reads the whole file.
+
+## Review at c913189
+
+A model that wrote none of the code [read it briefly](agreement.md#review-at-c913189). The test failed before its fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| The transcript API returned own messages before their commit. After a crash, a client could hold a vote that the node had forgotten (G5). | Transcript and evidence wait for the commit | `TestTranscriptWaitsUntilSignedMessagesAreSynced` |
+
+Found sound by reading, with excerpts of bbolt 1.5.0:
+
+- **Runtime.** The lock order is followed, sends follow their commits, and a failed write runs no effect. Indexes and
+  lengths from a frame are validated before use; no reachable panic was found.
+- **bbolt.** It syncs data pages, then the meta page. `NoSync` applies only to a temporary file that is synced before its rename.
+- **Secrets.** The key file, database and token are created with mode 0600, and the data directory with 0700. No log
+  call or reply that was read contains a secret. The token comparison is constant-time.
+
+Open at that commit, from reading and not reproduced:
+
+- A node starts with a world-readable key file. Only `tuvara doctor` reports it.
+
+## Review at 2a7483d
+
+A model that wrote none of the code [read it once](handover.md#review-at-2a7483d). The second test failed before its fix.
+
+| Finding | Why the tests missed it | Test |
+|---|---|---|
+| At a thread limit the process that checks the database crashes. The node called an intact file corrupt, and advised moving it away, with its shares. Seen in 3 of 36 starts under `prlimit --nproc` of 9 to 14. | Only damaged files crashed the check. | `TestCrashFromResourceLimitIsNoCorruption`, on the crash's text; written with the fix |
+| A shared directory as `--data`, such as `/tmp` under root, lost its access for other users. | Only private directories were tried. | `TestOpenKeepsModeOfSharedDirectory` |
+
+Left alone at that commit, from reading and not reproduced:
+
+- With 4,096 effects waiting for a stalled disk, a mesh reader that receives a ceremony frame stops, and with it that connection's
+  beacon frames. The member still sends its partial signatures.
+- A shared data directory without the sticky bit still loses its access for other users.
+
+Tests that their authors had changed:
+
+| Test or rule | As strict? |
+|---|---|
+| Pacer and store, cfcf47d | Yes. The sum over ceremonies is now asserted in `ceremonyrunner`; the corruption tests kept every assertion. |

@@ -118,3 +118,11 @@ unflooded runs took 25 to 39 s.
 | `liveness_check_flood`, shared cores | 44.6 | 1.13 | 3.0 | 36 |
 | `duplicate_dealing_flood`, shared cores | 33.6 | 0.85 | 5.0 | 103 |
 | `invalid_signature_flood`, shared cores | 46.9 | 1.19 | 1.5 | 37 |
+
+## Review at 2a7483d
+
+A model that wrote none of the code [read it once](handover.md#review-at-2a7483d). It judged a test that had changed:
+
+| Test or rule | As strict? |
+|---|---|
+| `findAnnouncement`, 4f1fc0b | Yes: malicious members lead four rounds instead of one, and no assertion changed. |

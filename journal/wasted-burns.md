@@ -61,3 +61,23 @@ members vote or fetch still gets the full timeout: late equivocating proposers c
   member still fails one round per 2 s during the window.
 - Skipping by doubling distances was not built. It would meet the target in these two scenarios, but the order is a hash, so
   malicious proposers are as likely at the visited positions as at the first ones. It improves neither the mean nor the worst case.
+
+## Review at cc3fbd4
+
+Another model, which wrote none of the product, read the changes from 2a7483d to cc3fbd4. It found no violation of G1 to G6, and no
+defect in the fixes to standby, automatic addresses, the beacon, the store and the commit queue. This too was one reading.
+
+The agreement's changes decide only when a member proposes or asks for a round. The voting and lock rules and the messages are
+unchanged. Short timeouts and objections end after round `f`, so a slow network or `f` malicious members can waste those rounds, but no
+later ones. A proposer without its own item now skips its first turn, as the members of 847ca2c already expect. No mixed network was run
+for this review. The random ceremony simulation passed 300 new seeds at sizes 4 to 13 and 30 at size 31, from seed 880001.
+
+**Fixed in 196052e; it cost time only.** A malicious proposer can send its value to only the next honest proposers. They prevote it, so each later
+waits 500 ms for locks, while the members that expect no lock leave a short round after 500 ms. A unit test showed these two times; the
+attack was not simulated. Up to `f` short rounds can fail, an estimated 30 s at 150 members. Waiting `shortTimeout/2` in
+`computeProposalTime` passed that test and the lock, excess and random simulations.
+
+| Check or test | As strict as the documents? |
+|---|---|
+| `TestProposerWaitsForAndProposesHighestQuorum`, `TestProposalTimeoutIsShortFromThirdTimeoutUntilRoundF` | Yes: they assert the documented rules exactly, and the case without a wait has its own test. |
+| `TestLoneObjectorDoesNotDefeatHonestProposers` | Its scenario was narrowed after a failure. The first one remains as `TestMemberThatIsReadyEarlyKeepsFullTimeout`, which only limits the rate of rounds and does not run to success. So one early member and `f` malicious ones can fail honest rounds during the window, which no guarantee excludes. |
