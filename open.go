@@ -87,7 +87,7 @@ func (n *Node) openPacer() (err error) {
 }
 
 func (n *Node) openStore(ctx context.Context) (err error) {
-	n.store, err = store.OpenContext(ctx, n.config.Logger, n.config.DataDirectory, n.ID(), n.config.Network.ChainID)
+	n.store, err = store.Open(ctx, n.config.Logger, n.config.DataDirectory, n.ID(), n.config.Network.ChainID)
 	if err == nil {
 		n.releases = append(n.releases, n.store.Close)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +30,7 @@ type tuvaraNode struct {
 
 func startTuvaraNode(config nodeConfig) (_ node, err error) {
 	n := &tuvaraNode{nodeConfig: config}
-	if n.store, err = store.Open(config.dataDirectory, n.getValidatorID(config.record.Owner), chainID); err != nil {
+	if n.store, err = store.Open(context.Background(), slog.Default(), config.dataDirectory, n.getValidatorID(config.record.Owner), chainID); err != nil {
 		return nil, err
 	}
 	n.transport, err = transport.Listen(transport.Config{

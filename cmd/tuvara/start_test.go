@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,7 +27,7 @@ func buildRunCommand(t *testing.T, network *nodetest.Network, overrides ...strin
 func TestProcessRefusesCyclicDatabase(t *testing.T) {
 	network := nodetest.NewNetwork(t, 1)
 	directory := network.Configs[0].DataDirectory
-	database, err := store.Open(directory, network.File.Validators[0].ID, network.File.ChainID)
+	database, err := store.Open(t.Context(), slog.Default(), directory, network.File.Validators[0].ID, network.File.ChainID)
 	require.NoError(t, err)
 	var records []store.Record
 	for index := range byte(100) {

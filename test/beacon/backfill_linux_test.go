@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"testing"
 	"time"
@@ -171,7 +172,7 @@ func TestStoredRoundsTakeNoMemoryAtStart(t *testing.T) {
 		emptyBytes := measurePeakMemory(0)
 
 		// The node runs alone, so nobody reads these signatures.
-		database, err := store.Open(network.Launcher.DataPath(subject), subject.ID(), chainID)
+		database, err := store.Open(t.Context(), slog.Default(), network.Launcher.DataPath(subject), subject.ID(), chainID)
 		require.NoError(t, err)
 		records := make([]store.Record, storedCount)
 		for index := range records {

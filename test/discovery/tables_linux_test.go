@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func (n *localNetwork) registerStoppedValidators(t *testing.T, count int, holder
 	}
 	require.NoError(t, manifest.WriteJSON(n.Manifest.NetworkPath(), network))
 	for _, node := range holders {
-		database, err := store.Open(n.Launcher.DataPath(node), node.ID(), network.ChainID)
+		database, err := store.Open(t.Context(), slog.Default(), n.Launcher.DataPath(node), node.ID(), network.ChainID)
 		require.NoError(t, err)
 		err = database.Write(new(gossipservice.RecordLog).EncodeCommit(&commit, addresstable.NewTable(nil, nil))...)
 		require.NoError(t, errors.Join(err, database.Close()))

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"flag"
 	"io"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -168,7 +169,7 @@ func (f fixtureNode) addPastEpochs(count int) {
 		members[index] = keyfile.FromSeed([32]byte{byte(index)}).Validator()
 	}
 	members[0] = f.file.Validators[0]
-	database, err := store.Open(f.Launcher.DataPath(f.node), members[0].ID, f.file.ChainID)
+	database, err := store.Open(f.t.Context(), slog.Default(), f.Launcher.DataPath(f.node), members[0].ID, f.file.ChainID)
 	require.NoError(f.t, err)
 	defer database.Close()
 	var records []store.Record

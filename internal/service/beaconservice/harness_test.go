@@ -2,6 +2,7 @@ package beaconservice
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -126,7 +127,7 @@ func (n *testNetwork) startMembers(members ...*testMember) {
 	for _, member := range members {
 		if member.store == nil {
 			var err error
-			if member.store, err = store.Open(n.t.TempDir(), member.id, "test"); err != nil {
+			if member.store, err = store.Open(n.t.Context(), slog.Default(), n.t.TempDir(), member.id, "test"); err != nil {
 				n.t.Fatal(err)
 			}
 		}

@@ -51,7 +51,7 @@ func newFixture(t *testing.T) *fixture {
 	for index := range testMemberCount {
 		f.keys = append(f.keys, keyfile.FromSeed([32]byte{byte(index)}))
 	}
-	database, err := store.Open(t.TempDir(), f.keys[0].ID(), testChainID)
+	database, err := store.Open(t.Context(), slog.Default(), t.TempDir(), f.keys[0].ID(), testChainID)
 	require.NoError(t, err)
 	t.Cleanup(func() { database.Close() })
 	clock := sim.NewProcessClock(sim.NewClock(f.scheduler, 0), func(callback func()) { callback() })

@@ -3,6 +3,7 @@ package epochs
 import (
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,7 @@ func (n *testNetwork) storeOlderEpochs(node *testNode, epochCount int, records .
 		announcement.EpochStart = announcement.CeremonyDeadline
 		records = append(records, store.Record{Bucket: announcementBucket, Key: encodeNumber(announcement.Epoch), Value: requireValue(json.Marshal(announcement))})
 	}
-	database := requireValue(store.Open(node.directory, node.key.ID(), n.file.ChainID))
+	database := requireValue(store.Open(n.t.Context(), slog.Default(), node.directory, node.key.ID(), n.file.ChainID))
 	require.NoError(n.t, errors.Join(database.Write(records...), database.Close()))
 }
 

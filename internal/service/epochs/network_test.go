@@ -133,7 +133,7 @@ func requireValue[Value any](value Value, err error) Value {
 func (n *testNetwork) openNode(node *testNode) error {
 	node.stop()
 	id, logger, file := node.key.ID(), slog.New(slog.DiscardHandler), n.file
-	database := requireValue(store.Open(node.directory, id, file.ChainID))
+	database := requireValue(store.Open(n.t.Context(), slog.Default(), node.directory, id, file.ChainID))
 	workers := requireValue(pacer.New(pacer.Config{Workers: 1, CPULimit: 1, Logger: logger}))
 	getOffset := func() time.Duration { return -time.Duration(node.clockOffset.Load()) }
 	manager, err := Open(Config{

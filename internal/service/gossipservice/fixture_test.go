@@ -2,6 +2,7 @@ package gossipservice
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +29,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 var waitUntil = require.Poller{Interval: 100 * time.Millisecond, Timeout: time.Minute}.WaitUntil
 
 func openStore(t *testing.T, directory string, validator int) *store.Store {
-	database, err := store.Open(directory, gossiptest.IDs[validator], gossiptest.Rules.ChainID)
+	database, err := store.Open(t.Context(), slog.Default(), directory, gossiptest.IDs[validator], gossiptest.Rules.ChainID)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	return database

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -27,7 +28,7 @@ type fixture struct {
 
 func openFixture(t *testing.T, directory string) *fixture {
 	t.Helper()
-	database, err := store.Open(directory, chain.ValidatorID{1}, "test")
+	database, err := store.Open(t.Context(), slog.Default(), directory, chain.ValidatorID{1}, "test")
 	if err != nil {
 		t.Fatal(err)
 	}

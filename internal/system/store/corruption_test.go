@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +21,7 @@ const metaPageCount = 2
 func checkDamagedFile(t testing.TB, directory string, damaged []byte) (refused bool) {
 	t.Helper()
 	writeDatabaseFile(t, directory, damaged)
-	store, err := Open(directory, testID, testChainID)
+	store, err := Open(t.Context(), slog.Default(), directory, testID, testChainID)
 	if err != nil {
 		if !errors.Is(err, ErrCorrupt) || !bytes.Equal(damaged, readDatabaseFile(t, directory)) {
 			t.Fatalf("Open returned %v, expected ErrCorrupt and an unchanged file", err)

@@ -52,7 +52,7 @@ func TestHostInitializationGetsItsEnvironment(t *testing.T) {
 }
 
 func TestFailedHostInitializationIsNoCorruption(t *testing.T) {
-	_, err := Open(createFixtureDirectory(t, failsSuffix), testID, testChainID)
+	_, err := Open(t.Context(), slog.Default(), createFixtureDirectory(t, failsSuffix), testID, testChainID)
 	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "the host cannot initialize") {
 		t.Errorf("Open returned %v, expected the host's error", err)
 	}
@@ -61,8 +61,8 @@ func TestFailedHostInitializationIsNoCorruption(t *testing.T) {
 func TestCancellationKillsBlockedCheck(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := OpenContext(ctx, slog.Default(), createFixtureDirectory(t, blocksSuffix), testID, testChainID)
+	_, err := Open(ctx, slog.Default(), createFixtureDirectory(t, blocksSuffix), testID, testChainID)
 	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "killed") {
-		t.Errorf("OpenContext returned %v, expected a killed check", err)
+		t.Errorf("Open returned %v, expected a killed check", err)
 	}
 }

@@ -36,13 +36,8 @@ const (
 
 // Open locks directory and opens its database, creating both if needed. It
 // refuses, without changing it, a database that is corrupt, has a newer format,
-// or belongs to another validator or chain.
-func Open(directory string, id chain.ValidatorID, chainID string) (*Store, error) {
-	return OpenContext(context.Background(), slog.Default(), directory, id, chainID)
-}
-
-// OpenContext is Open with a check of the database that stops when ctx ends.
-func OpenContext(ctx context.Context, logger *slog.Logger, directory string, id chain.ValidatorID, chainID string) (*Store, error) {
+// or belongs to another validator or chain. The check of the database stops when ctx ends.
+func Open(ctx context.Context, logger *slog.Logger, directory string, id chain.ValidatorID, chainID string) (*Store, error) {
 	store, err := openDirectory(directory, id, chainID, func(path string) checkReport { return checkFile(ctx, logger, path) })
 	if errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w; move %s away and restart to catch up from peers, or restore a backup", err, FileName)

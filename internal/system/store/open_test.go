@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,7 +27,7 @@ func readDatabaseFile(t testing.TB, directory string) []byte {
 func requireRefusal(t *testing.T, directory string, id chain.ValidatorID, chainID, expectedText string) {
 	t.Helper()
 	before := readDatabaseFile(t, directory)
-	if _, err := Open(directory, id, chainID); err == nil || !strings.Contains(err.Error(), expectedText) {
+	if _, err := Open(t.Context(), slog.Default(), directory, id, chainID); err == nil || !strings.Contains(err.Error(), expectedText) {
 		t.Fatalf("Open returned %v, expected an error containing %q", err, expectedText)
 	}
 	if !bytes.Equal(before, readDatabaseFile(t, directory)) {
@@ -56,7 +57,7 @@ func TestOpenEnablesSyncing(t *testing.T) {
 func TestOpenRefusesLockedDirectory(t *testing.T) {
 	directory := t.TempDir()
 	store := openStore(t, directory)
-	if _, err := Open(directory, testID, testChainID); !errors.Is(err, ErrLocked) {
+	if _, err := Open(t.Context(), slog.Default(), directory, testID, testChainID); !errors.Is(err, ErrLocked) {
 		t.Fatalf("second Open returned %v, expected ErrLocked", err)
 	}
 	require.NoError(t, store.Close())
@@ -86,7 +87,7 @@ func TestOpenRefusesPathThatIsNotADirectory(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(file, nil, 0o600))
 	for _, path := range []string{"", file, filepath.Join(file, "data")} {
-		if _, err := Open(path, testID, testChainID); err == nil {
+		if _, err := Open(t.Context(), slog.Default(), path, testID, testChainID); err == nil {
 			t.Errorf("Open(%q) succeeded, expected an error", path)
 		}
 	}

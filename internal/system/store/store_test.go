@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func openStore(t testing.TB, directory string) *Store {
 	t.Helper()
-	store, err := Open(directory, testID, testChainID)
+	store, err := Open(t.Context(), slog.Default(), directory, testID, testChainID)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() }) // Fails in the corruption tests.
 	return store
