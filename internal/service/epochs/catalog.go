@@ -15,11 +15,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// The keys of the first three buckets are big-endian epoch numbers.
+// The keys of the first two buckets are big-endian epoch numbers.
 const (
 	announcementBucket store.Bucket = "announcements"
-	// prunedBucket marks pruned transcripts in the form that releases without the index read.
-	prunedBucket store.Bucket = "pruned_epochs"
 	// positionBucket maps an epoch to its position: epoch_start in Unix nanoseconds and the number, both big-endian.
 	positionBucket store.Bucket = "epoch_positions"
 	// indexBucket maps a position and a tag to the epoch's descriptor or to an empty marker. Each fact has its own key, so

@@ -16,6 +16,8 @@ const (
 	migrationBatchSize = 64
 	// olderRoundBucket is where releases without the index keep beacon rounds, by big-endian epoch and round.
 	olderRoundBucket store.Bucket = "beacon_rounds"
+	// olderPrunedBucket is where they mark pruned transcripts, by big-endian epoch.
+	olderPrunedBucket store.Bucket = "pruned_epochs"
 )
 
 // indexOlderEpochs indexes the announcements that a release without the index has stored, and freezes the current
@@ -76,7 +78,7 @@ func (m *Manager) indexAnnouncements(page []store.Record) error {
 
 // buildIndexRecords also copies who took part from the transcript to the summary, which outlives it.
 func (m *Manager) buildIndexRecords(announcement *chain.Announcement) ([]store.Record, error) {
-	prunedMarker, err := m.config.Store.Get(prunedBucket, encodeNumber(announcement.Epoch))
+	prunedMarker, err := m.config.Store.Get(olderPrunedBucket, encodeNumber(announcement.Epoch))
 	if err != nil {
 		return nil, err
 	}

@@ -71,14 +71,14 @@ func (m *Manager) readPruningCandidates(now time.Time) (plan handover.Plan, cand
 	return plan, candidates, err
 }
 
-// pruneTranscript archives the ceremony, and then deletes its transcript atomically with the markers.
+// pruneTranscript archives the ceremony, and then deletes its transcript atomically with the marker.
 func (m *Manager) pruneTranscript(pruned *entry) error {
 	m.window.updateRecord(pruned, func(record *Record) { record.IsTranscriptPruned = true })
 	if err := m.unloadRunner(pruned).waitUntilUnloaded(m.lifetime); err != nil {
 		return err
 	}
 	record := pruned.record.Load()
-	records := []store.Record{record.encodeMarker(tagTranscriptPruned), {Bucket: prunedBucket, Key: encodeNumber(record.Number), Value: []byte{1}}}
+	records := []store.Record{record.encodeMarker(tagTranscriptPruned)}
 	err := m.config.Store.Scan(ceremonyrunner.Bucket, ceremonyrunner.BuildKey(record.Number, ceremony.TranscriptPrefix), func(key, _ []byte) error {
 		records = append(records, store.Record{Bucket: ceremonyrunner.Bucket, Key: key})
 		return nil
