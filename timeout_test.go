@@ -4,11 +4,13 @@ package tuvara_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
@@ -66,5 +68,53 @@ func TestOlderInstanceStandsByAndTakesOver(t *testing.T) {
 	nodetest.WaitUntil(t, "the older instance leaves standby", func() bool { return len(changes) == 2 })
 	if entered, left := <-changes, <-changes; !*entered.Standby || *left.Standby || older.CheckReady() != nil {
 		t.Errorf("standby events %t, %t and readiness %v", *entered.Standby, *left.Standby, older.CheckReady())
+	}
+}
+
+// A member returns to three missed epochs just before a ceremony.
+func TestRunningCeremonyPrecedesLateShares(t *testing.T) {
+	t.Parallel()
+	const memberCount, burn = 4, 300 * time.Millisecond
+	network := nodetest.NewNetwork(t, memberCount)
+	network.File.DealingWindow, network.Configs[0].Burn, network.Configs[0].Workers = time.Second, burn, 1
+	for index := range memberCount {
+		network.StartNode(t, index)
+	}
+	node := network.Nodes[0]
+	var missed []*chain.Announcement
+	for epoch := range uint64(3) {
+		missed = append(missed, network.NewAnnouncement(1+epoch, memberCount, time.Minute))
+		nodetest.AnnounceEpoch(t, missed[epoch], network.Nodes[1:]...)
+	}
+	for _, announcement := range missed {
+		network.Nodes[1].WaitForState(t, announcement.Epoch, api.StateSucceeded)
+	}
+	countLateBurns := func() (count int) {
+		for _, announcement := range missed {
+			view, err := node.GetEpoch(announcement.Epoch)
+			require.NoError(t, err)
+			count += view.VerifiedCount
+		}
+		return count
+	}
+	for _, announcement := range missed {
+		certificate, err := network.Nodes[1].GetCertificate(announcement.Epoch)
+		nodetest.AnnounceEpoch(t, announcement, node)
+		require.NoError(t, errors.Join(err, node.PutCertificate(t.Context(), certificate)))
+	}
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(4, memberCount, time.Minute), network.Nodes...)
+	// Each count is taken between two views in which the ceremony has started to verify and has dealings left.
+	var lateCounts []int
+	nodetest.WaitUntil(t, "epoch 4 has succeeded", func() bool {
+		before, _ := node.GetEpoch(4)
+		count := countLateBurns()
+		after, _ := node.GetEpoch(4)
+		if before.VerifiedCount > 0 && before.DealingCount >= before.Quorum() && after.VerifiedCount < after.DealingCount {
+			lateCounts = append(lateCounts, count)
+		}
+		return after.State == api.StateSucceeded
+	})
+	if lateCounts = slices.Compact(lateCounts); len(lateCounts) == 0 || len(lateCounts) > 2 {
+		t.Errorf("late shares had %v burns while the ceremony had dealings to verify, expected at most one more", lateCounts)
 	}
 }

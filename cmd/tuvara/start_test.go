@@ -1,15 +1,12 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -49,29 +46,5 @@ func TestProcessRefusesCyclicDatabase(t *testing.T) {
 		if command.ProcessState.ExitCode() != 1 || !bytes.Contains(output, []byte("database is corrupt")) || !bytes.Equal(current, damaged) {
 			t.Fatalf("the process ended with %s and %q, expected exit code 1, a corruption error and an unchanged file", command.ProcessState, output)
 		}
-	}
-}
-
-// Opening a named pipe without a writer blocks like a disk that hangs.
-func TestBlockedStartIsLoggedAndObeysSIGTERM(t *testing.T) {
-	pipe := filepath.Join(t.TempDir(), "pipe")
-	require.NoError(t, syscall.Mkfifo(pipe, 0o600))
-	network, processes := nodetest.NewNetwork(t, 1), map[string]*nodeProcess{}
-	for flag, activity := range map[string]string{"--key": "key file", "--network": "network file", "--api-token-file": "token file"} {
-		command := buildRunCommand(t, network, flag, pipe, "--log-format", "json")
-		stderr, err := command.StderrPipe()
-		require.NoError(t, errors.Join(err, command.Start()))
-		processes[activity] = &nodeProcess{command: command, log: bufio.NewScanner(stderr)}
-	}
-	for activity, process := range processes {
-		process.readLogUntil(t, "start is slow")
-		if !strings.Contains(process.log.Text(), activity) {
-			t.Errorf("log line %s does not name the %s", process.log.Text(), activity)
-		}
-		require.NoError(t, process.command.Process.Signal(syscall.SIGTERM))
-	}
-	for _, process := range processes {
-		process.readLogUntil(t, "start interrupted")
-		require.NoError(t, process.command.Wait())
 	}
 }

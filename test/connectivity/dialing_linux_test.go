@@ -1,3 +1,5 @@
+//go:build e2e
+
 package connectivity
 
 import (
@@ -44,7 +46,6 @@ func TestFIPSNodesConnectToEachOtherAndToOtherNodes(t *testing.T) {
 
 // One node listens on the loopback interface of its own host. No peer reaches it, so it must dial all of them.
 func TestNodeThatListensOnLoopbackDialsOtherHosts(t *testing.T) {
-	skipUnlessLong(t)
 	t.Parallel()
 	localnet.RunInNamespaces(t, func() {
 		require.NoError(t, namespace.AddLocalRange(t.Context(), netip.MustParsePrefix("198.51.100.0/24")))
@@ -63,7 +64,6 @@ func TestNodeThatListensOnLoopbackDialsOtherHosts(t *testing.T) {
 
 // Every node advertises a name. Its only answer, from the third name server, is a NAT64 address, where a proxy listens.
 func TestNodesConnectThroughDeadNameServersNAT64AndProxies(t *testing.T) {
-	skipUnlessLong(t)
 	t.Parallel()
 	localnet.RunInNamespaces(t, func() {
 		proxyIP := netip.MustParseAddr("64:ff9b::198.51.100.1")
@@ -81,7 +81,6 @@ func TestNodesConnectThroughDeadNameServersNAT64AndProxies(t *testing.T) {
 }
 
 func TestUnansweredAAAAQueriesDelayMeshLittle(t *testing.T) {
-	skipUnlessLong(t)
 	t.Parallel()
 	localnet.RunInNamespaces(t, func() {
 		startNameServers(t, netip.MustParseAddr("127.0.0.1"), 0)

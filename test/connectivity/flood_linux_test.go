@@ -1,3 +1,5 @@
+//go:build e2e
+
 package connectivity
 
 import (
@@ -85,7 +87,6 @@ func encodeFrame(epoch api.Epoch, frame *wire.CeremonyFrame) []byte {
 
 // The other 100 members are down, so all CPU time of the one running member is due to the flood.
 func TestFloodedMemberKeepsItsMemoryAndCore(t *testing.T) {
-	skipUnlessLong(t)
 	for _, pattern := range floodPatterns {
 		t.Run(pattern.name, func(t *testing.T) {
 			t.Parallel()

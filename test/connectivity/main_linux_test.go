@@ -1,3 +1,5 @@
+//go:build e2e
+
 package connectivity
 
 import (
@@ -17,20 +19,12 @@ import (
 )
 
 var (
-	runsLongTests = flag.Bool("connectivity.long", false, "run the tests that take long or need namespaces")
 	binaryPath    = flag.String("connectivity.binary", "", "absolute path of the tuvara executable; by default it is built")
 	memberCount   = flag.Int("connectivity.members", 12, "committee size of the recovery tests")
 	faultDuration = flag.Duration("connectivity.duration", 45*time.Second, "duration of each outage or flood")
 )
 
 func TestMain(m *testing.M) { localnet.Main(m) }
-
-func skipUnlessLong(t *testing.T) {
-	t.Helper()
-	if !*runsLongTests {
-		t.Skip("set -connectivity.long to run this test")
-	}
-}
 
 // announceEpoch announces epoch 1, with all nodes as members and a ceremony that starts after leadTime, to receivers.
 func announceEpoch(ctx context.Context, network *localnet.Network, receivers []manifest.Node, leadTime time.Duration) error {

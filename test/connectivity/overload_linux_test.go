@@ -1,3 +1,5 @@
+//go:build e2e
+
 package connectivity
 
 import (
@@ -22,7 +24,6 @@ var cgroupPath = flag.String("connectivity.cgroup", "", "directory of a cgroup w
 func TestOverloadedCommitteeGetsKey(t *testing.T) {
 	// The nodes pay for each poll from their quota.
 	const pollInterval = 15 * time.Second
-	skipUnlessLong(t)
 	localnet.Run(t, localnet.Options{NodeCount: 40, Binary: *binaryPath}, func(ctx context.Context, network *localnet.Network) error {
 		for _, node := range network.Nodes {
 			if *cgroupPath != "" {

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package connectivity
 
 import (
@@ -17,7 +19,6 @@ import (
 const leadTime = time.Hour
 
 func runWithMesh(t *testing.T, offlineCount int, test func(context.Context, *localnet.Network) error) {
-	skipUnlessLong(t)
 	t.Parallel()
 	localnet.RunInNamespaces(t, func() {
 		localnet.Run(t, localnet.Options{NodeCount: *memberCount, Binary: *binaryPath}, func(ctx context.Context, network *localnet.Network) error {

@@ -64,7 +64,7 @@ func RunSeeds(t testing.TB, defaultRange SeedRange, run RunFunc) Counters {
 	t.Helper()
 	total, failures := runRange(cmp.Or(seedOverride, defaultRange), run)
 	for _, failure := range failures {
-		t.Errorf("seed %d: %v\nreplay in this package: go test -run '^%s$' -sim.seeds=%d",
+		t.Errorf("seed %d: %v\nreplay in this package: go test -tags e2e -run '^%s$' -sim.seeds=%d",
 			failure.seed, failure.err, t.Name(), failure.seed)
 	}
 	return total

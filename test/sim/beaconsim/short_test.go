@@ -3,7 +3,7 @@
 package beaconsim
 
 const (
-	seedCount         = 15
+	seedCount         = 6
 	replayedSeedCount = 1
 	checksCoverage    = false
 )

@@ -12,6 +12,11 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
+const (
+	randomSeedCount   = 60
+	replayedSeedCount = 15
+)
+
 func TestRandomScenariosSize31(t *testing.T) {
 	runRandomScenarios(t, 2, func(uint64) int { return 31 })
 }

@@ -59,10 +59,12 @@ func runRandomScenarios(t *testing.T, seedCount uint64, selectSize func(seed uin
 	}
 }
 
-func TestRandomScenariosSize4To13(t *testing.T) { runRandomScenarios(t, 60, selectSmallSize) }
+func TestRandomScenariosSize4To13(t *testing.T) {
+	runRandomScenarios(t, randomSeedCount, selectSmallSize)
+}
 
 func TestSeedReplaysExactly(t *testing.T) {
-	sim.RunSeeds(t, sim.SeedRange{Count: 15}, func(seed uint64, _ sim.Counters) error {
+	sim.RunSeeds(t, sim.SeedRange{Count: replayedSeedCount}, func(seed uint64, _ sim.Counters) error {
 		var traces [2]strings.Builder
 		version := 1 + uint32(seed%2)
 		first, firstErr := RunSeed(seed, version, selectSmallSize(seed), sim.Counters{}, &traces[0])

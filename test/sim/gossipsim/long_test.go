@@ -12,6 +12,11 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
+const (
+	randomSeedCount = 150
+	checksCoverage  = true
+)
+
 func TestSustainedEvictionPreservesG7(t *testing.T) {
 	t.Parallel()
 	w := NewWorld(Config{Seed: *worldSeed, ValidatorCount: 200, SeedCount: 2, Conditions: RegionConditions(), MaxCommitTime: 50 * time.Millisecond})

@@ -190,7 +190,7 @@ func (r *faultRun) healAndCheck() error {
 }
 
 func TestRandomFaults(t *testing.T) {
-	counters := sim.RunSeeds(t, sim.SeedRange{First: 1, Count: 150}, func(seed uint64, counters sim.Counters) error {
+	counters := sim.RunSeeds(t, sim.SeedRange{First: 1, Count: randomSeedCount}, func(seed uint64, counters sim.Counters) error {
 		w, err := runRandomFaults(seed)
 		counters.Merge(w.Counters)
 		return err
@@ -200,7 +200,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, adversary := range adversaries {
 		paths = append(paths, adversary.name)
 	}
-	if err := counters.RequireCoverage(5, paths...); err != nil && !sim.HasSeedOverride() {
+	if err := counters.RequireCoverage(5, paths...); err != nil && checksCoverage && !sim.HasSeedOverride() {
 		t.Error(err)
 	}
 }

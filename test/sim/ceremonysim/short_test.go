@@ -1,0 +1,8 @@
+//go:build !e2e
+
+package ceremonysim
+
+const (
+	randomSeedCount   = 10
+	replayedSeedCount = 4
+)

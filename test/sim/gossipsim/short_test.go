@@ -1,0 +1,8 @@
+//go:build !e2e
+
+package gossipsim
+
+const (
+	randomSeedCount = 20
+	checksCoverage  = false
+)
