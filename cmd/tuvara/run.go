@@ -45,7 +45,7 @@ func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
 	node, err := c.openNode(ctx, config)
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		config.Logger.Info("start interrupted", "error", err)
-		return nil //nolint:nilerr // A requested stop is a success, during the start as after it.
+		return nil
 	}
 	if err != nil {
 		return err
