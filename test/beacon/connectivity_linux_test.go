@@ -58,7 +58,9 @@ func TestRoundsOfMembersThatLeftTheRegistryReachEveryValidator(t *testing.T) {
 	const withheldCount = 5
 	runWithEachPacing(t, func(t *testing.T, p pacing) {
 		runWithFirewall(t, 10, func(ctx context.Context, network *localnet.Network) error {
-			validators, departing := network.Nodes[:6], network.Nodes[6:]
+			// Seeds keep their gossip links without being registered.
+			departing := manifest.Subtract(network.Nodes, network.Manifest.SelectSeeds())[:4]
+			validators := manifest.Subtract(network.Nodes, departing)
 			first, err := p.runEpoch(ctx, network, 1, departing, nil)
 			require.NoError(t, err)
 			if p == version1 {
