@@ -39,7 +39,8 @@ func (s *Session) VerifyDealing(
 		return Share{}, []byte{layout.KindMalformedDealing}
 	}
 	sharedPoint := encryptionSecret.scalar.ComputeSharedPoint(checked.ephemeralKey)
-	if share, err = s.decryptShare(checked, dealer, recipient, sharedPoint); err == nil {
+	share, err = s.decryptShare(checked, dealer, recipient, sharedPoint)
+	if err == nil {
 		return share, nil
 	}
 	revealedPoint, _ := curve.DecodeSubgroupPoint(sharedPoint) // It is a multiple of a subgroup point.

@@ -41,7 +41,8 @@ func resolveEnvironment(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, er
 // trimValues removes the white space around the values of a repeatable flag, and the empty value after a final comma.
 func trimValues(values []string) (trimmed []string) {
 	for _, value := range values {
-		if value = strings.TrimSpace(value); value != "" {
+		value = strings.TrimSpace(value)
+		if value != "" {
 			trimmed = append(trimmed, value)
 		}
 	}

@@ -39,7 +39,8 @@ func (a *Agreement) Next(conditions Conditions) (Statement, bool) {
 		// The first prevote fixes what this member requires. Without it, a new item in each round would make it object.
 		return a.buildStatement(StepPrevote, Ballot{0, conditions.BuildValue()}), true
 	}
-	if value, ok := a.selectProposal(conditions); ok {
+	value, ok := a.selectProposal(conditions)
+	if ok {
 		return a.buildStatement(StepProposal, Ballot{round, value}), true
 	}
 	if value, ok := a.selectPrevote(conditions); ok {

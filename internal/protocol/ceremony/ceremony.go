@@ -249,7 +249,8 @@ func (c *Ceremony) takeOutput() Output {
 		}
 	}
 	c.storedEvidenceCount = len(c.transcript.evidence)
-	if c.outcome.takeChange(c.State() != StateRunning) {
+	hasChanged := c.outcome.takeChange(c.State() != StateRunning)
+	if hasChanged {
 		c.outbox.output.Records = append(c.outbox.output.Records, c.EncodeSummary())
 	}
 	output := c.outbox.takeOutput(c.peers.listConnected)

@@ -124,7 +124,11 @@ func (c *Ceremony) revealShares() {
 }
 
 func (c *Ceremony) deriveShare() {
-	if c.verification.isComplete() && c.outcome.deriveShare(c.verification.results) {
+	if !c.verification.isComplete() {
+		return
+	}
+	isDerived := c.outcome.deriveShare(c.verification.results)
+	if isDerived {
 		c.outbox.output.MustSync = true
 	}
 }

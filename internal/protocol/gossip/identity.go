@@ -57,7 +57,8 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) }
 
 func (i *identity) runTimers() {
-	if i.detector.Deadline.Expire(i.clock.now) {
+	isDetectorDue := i.detector.Deadline.Expire(i.clock.now)
+	if isDetectorDue {
 		i.selectRelayPeers()
 		i.detector.Advance(i.clock.instant)
 	}
@@ -65,7 +66,11 @@ func (i *identity) runTimers() {
 		result := takeValue(&i.reachability).GetResult()
 		i.effects.Reachability = &result
 	}
-	if i.tracker != nil && i.tracker.Deadline.Expire(i.clock.now) {
+	if i.tracker == nil {
+		return
+	}
+	isTrackerDue := i.tracker.Deadline.Expire(i.clock.now)
+	if isTrackerDue {
 		i.tracker.Advance(i.clock.now)
 	}
 }

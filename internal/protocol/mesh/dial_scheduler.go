@@ -135,7 +135,8 @@ func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*
 	probeAt := selectLater(s.nextProbeAt, probed.lastDialAt.Add(ProbeInterval))
 	if !probeAt.After(now) {
 		s.nextProbeAt = now.Add(counts.getProbeInterval())
-		if probeAt = s.nextProbeAt; !slices.Contains(due, probed) {
+		probeAt = s.nextProbeAt
+		if !slices.Contains(due, probed) {
 			due = append(due, probed)
 		}
 	}

@@ -148,9 +148,12 @@ func (m *Machine) HandleConnection(now time.Time, connection Connection) Output 
 		m.output.Closed = append(m.output.Closed, connection)
 		// The peer may have dialed because it lost the current connection.
 		m.output.Heartbeats = append(m.output.Heartbeats, *peer.connection)
-	case !peer.isNeeded() && !m.admitUnneeded(connection):
+	case !peer.isNeeded() && !m.mayKeepUnneeded(connection):
 		m.output.Closed = append(m.output.Closed, connection)
 	default:
+		if !peer.isNeeded() && connection.IsTransient {
+			m.evictOldestRequester(connection)
+		}
 		m.recordTrigger(now, peer, connection)
 		m.stopDialing(peer)
 		m.closeConnection(peer)
@@ -263,21 +266,26 @@ func (m *Machine) recordTrigger(now time.Time, peer *peerState, connection Conne
 	}
 }
 
-// admitUnneeded reports whether a connection of a validator that this node does not need stays open.
-func (m *Machine) admitUnneeded(connection Connection) bool {
-	if connection.Outbound {
-		return false
+// mayKeepUnneeded reports whether a connection of a validator that this node does not need stays open.
+func (m *Machine) mayKeepUnneeded(connection Connection) bool {
+	return !connection.Outbound && (connection.IsTransient || len(m.listCompetingPeers(connection)) < MaxHeldConnections)
+}
+
+// evictOldestRequester frees a slot for a transient connection if all are taken.
+func (m *Machine) evictOldestRequester(connection Connection) {
+	if others := m.listCompetingPeers(connection); len(others) >= MaxTransientConnections {
+		m.closeConnection(slices.MinFunc(others, func(a, b *peerState) int { return a.connectedAt.Compare(b.connectedAt) }))
 	}
-	var others []*peerState
+}
+
+// listCompetingPeers returns the other unneeded peers that count against the same limit as connection.
+func (m *Machine) listCompetingPeers(connection Connection) (others []*peerState) {
 	for _, peer := range m.peers {
 		if !peer.isNeeded() && peer.id != connection.Peer && peer.isRequester() == connection.IsTransient {
 			others = append(others, peer)
 		}
 	}
-	if connection.IsTransient && len(others) >= MaxTransientConnections {
-		m.closeConnection(slices.MinFunc(others, func(a, b *peerState) int { return a.connectedAt.Compare(b.connectedAt) }))
-	}
-	return connection.IsTransient || len(others) < MaxHeldConnections
+	return others
 }
 
 // addPeer inserts the state at a random index, so that the members do not all dial the same peer first.

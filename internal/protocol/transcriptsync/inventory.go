@@ -96,7 +96,8 @@ func (v *inventory) buildPage(digests, cursor []byte) *wire.Inventory {
 			}
 			hashes = hashes[start:]
 		}
-		if page = append(page, hashes[:min(len(hashes), v.pageLength-len(page))]...); len(page) == v.pageLength {
+		page = append(page, hashes[:min(len(hashes), v.pageLength-len(page))]...)
+		if len(page) == v.pageLength {
 			return &wire.Inventory{Hashes: JoinHashes(page), NextCursor: append([]byte{byte(index)}, page[len(page)-1][:]...)}
 		}
 	}

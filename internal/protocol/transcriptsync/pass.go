@@ -123,7 +123,8 @@ func (s *Syncer) sendRequests() {
 }
 
 func (s *Syncer) continuePeer(p *peer) {
-	if hashes := s.takeHashes(&p.required, requiredFetchLength, nil); hashes != nil {
+	hashes := s.takeHashes(&p.required, requiredFetchLength, nil)
+	if hashes != nil {
 		s.startRequest(p, hashes)
 		return
 	}

@@ -145,7 +145,8 @@ func (c catalog) visitDescending(upperKey []byte, pageSize int, visit func(Recor
 			return err
 		}
 		for _, stored := range page {
-			if upperKey = stored.Key; len(upperKey) != positionSize+1 {
+			upperKey = stored.Key
+			if len(upperKey) != positionSize+1 {
 				return fmt.Errorf("%w: epoch index key %x has %d bytes, expected %d", store.ErrCorrupt, upperKey, len(upperKey), positionSize+1)
 			}
 			if tag := indexTag(upperKey[positionSize]); tag != tagDescriptor {

@@ -69,8 +69,12 @@ func (m *Manager) adoptCertificate(ctx context.Context, certificate *chain.Certi
 				return nil
 			}
 			runner, err := m.startRunner(certified)
-			if err != nil || runner.HandleCertificate(certificate) {
+			if err != nil {
 				return err
+			}
+			isHandled := runner.HandleCertificate(certificate)
+			if isHandled {
+				return nil
 			}
 			if err := runner.waitUntilUnloaded(ctx); err != nil {
 				return err

@@ -49,8 +49,11 @@ func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame
 		return nil
 	}
 	planned, _ := m.GetSnapshot().ComputePlan(now.Wall).FindEpoch(requested.announcement.Epoch)
-	if !planned.HasMesh && !m.window.reserveServingPosition(requested) {
-		return nil
+	if !planned.HasMesh {
+		isReserved := m.window.reserveServingPosition(requested)
+		if !isReserved {
+			return nil
+		}
 	}
 	return m.useEntry(requested.announcement.Epoch, requested.announcement, func(used *entry) error {
 		runner, err := m.startRunner(used)

@@ -57,7 +57,8 @@ func (m *Manager) loadWindow(now time.Time) error {
 func (m *Manager) indexOutcome(entry *entry) {
 	if certificate := entry.result.Load().Certificate; certificate != nil {
 		tag := tagByOutcome[certificate.Outcome]
-		if m.window.updateRecord(entry, func(record *Record) { record.applyMarker(tag) }) {
+		hasChanged := m.window.updateRecord(entry, func(record *Record) { record.applyMarker(tag) })
+		if hasChanged {
 			m.queue.Submit([]store.Record{entry.record.Load().encodeMarker(tag)}, false, nil)
 		}
 	}

@@ -29,7 +29,8 @@ func (m *Manager) indexOlderEpochs() error {
 		if len(page) > 0 {
 			after = page[len(page)-1].Key
 		}
-		if page, err = m.config.Store.ReadPage(announcementBucket, after, migrationBatchSize, store.Ascending); len(page) == 0 {
+		page, err = m.config.Store.ReadPage(announcementBucket, after, migrationBatchSize, store.Ascending)
+		if len(page) == 0 {
 			break
 		}
 		err = m.indexAnnouncements(page)

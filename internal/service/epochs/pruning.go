@@ -74,7 +74,8 @@ func (m *Manager) readPruningCandidates(now time.Time) (plan handover.Plan, cand
 // pruneTranscript archives the ceremony, and then deletes its transcript atomically with the marker.
 func (m *Manager) pruneTranscript(pruned *entry) error {
 	m.window.updateRecord(pruned, func(record *Record) { record.IsTranscriptPruned = true })
-	if err := m.unloadRunner(pruned).waitUntilUnloaded(m.lifetime); err != nil {
+	runner := m.unloadRunner(pruned)
+	if err := runner.waitUntilUnloaded(m.lifetime); err != nil {
 		return err
 	}
 	record := pruned.record.Load()

@@ -91,7 +91,8 @@ func (w *window) acquireEntry(number uint64, read *entry, readAtEvictionCount ui
 		w.entries[number], w.entriesByID[read.record.Load().CeremonyID] = read, read
 		w.publishSnapshot()
 	}
-	if acquired = w.entries[number]; acquired != nil {
+	acquired = w.entries[number]
+	if acquired != nil {
 		acquired.useCount++
 	}
 	return acquired, w.evictionCount

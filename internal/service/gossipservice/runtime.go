@@ -270,7 +270,8 @@ func (r *Runtime) refreshState() {
 }
 
 func (r *Runtime) applyPendingRegistry() {
-	if registry := r.pendingRegistry.Swap(nil); registry != nil {
+	registry := r.pendingRegistry.Swap(nil)
+	if registry != nil {
 		r.machine.SetRegistry(*registry)
 	}
 }

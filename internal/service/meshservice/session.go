@@ -48,7 +48,8 @@ func (s *Service) runSession(peer chain.ValidatorID) {
 		}
 		s.mutex.Unlock()
 
-		if isConnected = conn != nil; !isConnected {
+		isConnected = conn != nil
+		if !isConnected {
 			s.config.Handler.PeerDisconnected(peer)
 			continue
 		}

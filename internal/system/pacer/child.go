@@ -44,7 +44,8 @@ func startChild(ctx context.Context, escalated bool) (*child, error) {
 		return nil, errors.Join(err, replies.Close())
 	}
 	c.Process = command.Process
-	if err = c.sendRequest(0); err == nil {
+	err = c.sendRequest(0)
+	if err == nil {
 		_, err = c.receiveReply(ctx, stallTimeout)
 	}
 	if err != nil {

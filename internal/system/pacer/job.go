@@ -79,7 +79,8 @@ func (j *job) burnInChild(ctx context.Context, length time.Duration) (time.Durat
 			return cpu, err
 		}
 		stalledFor += window
-		if cpu = burner.ReadProcessCPU(j.process.Pid) - initialCPU; cpu > j.sampledCPU {
+		cpu = burner.ReadProcessCPU(j.process.Pid) - initialCPU
+		if cpu > j.sampledCPU {
 			stalledFor = 0
 		}
 		j.recordProgress(cpu)
@@ -127,7 +128,8 @@ func (j *job) releaseChild() {
 func (j *job) recordProgress(stepCPU time.Duration) {
 	now, pacer := time.Now(), j.pacer
 	stepCPU = max(stepCPU, j.sampledCPU)
-	if pacer.policy.recordProgress(now, j.goal, stepCPU-j.sampledCPU, now.Sub(j.sampledAt)) {
+	hasEscalated := pacer.policy.recordProgress(now, j.goal, stepCPU-j.sampledCPU, now.Sub(j.sampledAt))
+	if hasEscalated {
 		pacer.escalationCount.Add(1)
 		pacer.config.Logger.Warn("verification is projected to finish late, escalating to normal priority",
 			"job_count", j.goal.jobCount, "time_left", j.goal.finishBy.Sub(now), "speed", pacer.policy.getSpeed())

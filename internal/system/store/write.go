@@ -124,7 +124,8 @@ func (s *Store) commitChanges(changes []change) error {
 	startedAt := time.Now()
 	var committed bool
 	err := s.runTransaction(true, func(transaction *bbolt.Tx) (err error) {
-		if committed, err = applyChanges(transaction, changes); err != nil || !committed {
+		committed, err = applyChanges(transaction, changes)
+		if err != nil || !committed {
 			return err
 		}
 		return transaction.Commit()

@@ -70,7 +70,8 @@ func (t *Transport) newConn(socket *socket, stream *tls.Conn, info ConnInfo) (*C
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	socket.spendBudget = c.spendBudget
 	c.rtt.Store(int64(socket.getRTT()))
-	if !t.addConnection(c) {
+	isAdded := t.addConnection(c)
+	if !isAdded {
 		c.Close()
 		return nil, ErrClosed
 	}
@@ -99,7 +100,8 @@ func (c *Conn) closeWithCause(cause error) {
 	// Frames are self-delimiting, so TLS's close_notify, which can block, is not needed to detect truncation.
 	c.socket.Close()
 	cause = context.Cause(c.ctx)
-	if c.transport.removeConnection(c) && (errors.Is(cause, ErrReceiveTimeout) || errors.Is(cause, syscall.ETIMEDOUT)) {
+	wasOpen := c.transport.removeConnection(c)
+	if wasOpen && (errors.Is(cause, ErrReceiveTimeout) || errors.Is(cause, syscall.ETIMEDOUT)) {
 		c.transport.handleTimeout()
 	}
 	c.sendMutex.Lock()

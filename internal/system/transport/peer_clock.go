@@ -72,7 +72,8 @@ func (c *Conn) handleHeartbeat(heartbeat frame) {
 	case frameSuspension:
 		c.suspendedTicks.Store(suspensionTicks)
 	}
-	if c.peerClock.addSample(c.transport.config.Clock.Now(), heartbeat, c.Info().RTT) {
+	needsRequest := c.peerClock.addSample(c.transport.config.Clock.Now(), heartbeat, c.Info().RTT)
+	if needsRequest {
 		c.sendClockFrame(frameClockRequest)
 	}
 }

@@ -35,7 +35,8 @@ func (t *Transport) ResolveAddress(ctx context.Context, address string) ([]netip
 	}
 	var targets []netip.AddrPort
 	for _, ip := range ips {
-		if ip = ip.Unmap(); t.config.AllowPrivateAddresses || chain.IsPublicIP(extractNAT64Target(ip)) {
+		ip = ip.Unmap()
+		if t.config.AllowPrivateAddresses || chain.IsPublicIP(extractNAT64Target(ip)) {
 			targets = append(targets, netip.AddrPortFrom(ip, uint16(port)))
 		}
 	}
@@ -89,7 +90,8 @@ func extractNAT64Target(ip netip.Addr) netip.Addr {
 func (t *Transport) translateToNAT64(ctx context.Context, ip netip.Addr) (netip.Addr, bool) {
 	answers, _ := t.resolveHost(ctx, nat64ProbeName) // a failed lookup means no NAT64
 	for _, answer := range answers {
-		if answer = answer.Unmap(); answer.Is6() && slices.Equal(answer.AsSlice()[12:], nat64ProbeIP.AsSlice()) {
+		answer = answer.Unmap()
+		if answer.Is6() && slices.Equal(answer.AsSlice()[12:], nat64ProbeIP.AsSlice()) {
 			return netip.AddrFromSlice(append(answer.AsSlice()[:12], ip.AsSlice()...))
 		}
 	}

@@ -76,7 +76,8 @@ func (t *Transport) limitTotalBacklog() {
 // updateBacklog requires sendMutex.
 func (c *Conn) updateBacklog() {
 	backlog := int64(max(0, c.sendState.queue.size+c.sendState.writingSize-BacklogSize))
-	if previous := c.backlog.Swap(backlog); previous != backlog {
+	previous := c.backlog.Swap(backlog)
+	if previous != backlog {
 		c.transport.totalBacklog.Add(backlog - previous)
 	}
 }
@@ -165,7 +166,8 @@ func (c *Conn) writeQueuedFrames() error {
 	defer buffers.record.Reset(nil)
 	c.socket.startBatch(buffers.batch)
 	for {
-		if next, ok := c.dequeueFrame(); !ok || writeFrame(buffers.record, next) != nil {
+		next, ok := c.dequeueFrame()
+		if !ok || writeFrame(buffers.record, next) != nil {
 			return cmp.Or(buffers.record.Flush(), c.socket.finishBatch())
 		}
 	}

@@ -241,7 +241,8 @@ func (a *convergenceAnalysis) analyzeMesh(samples []Sample, p *Period) {
 		if !sample.At.Before(p.end) {
 			break
 		}
-		if completeAt = p.end; sample.IsMeshComplete {
+		completeAt = p.end
+		if sample.IsMeshComplete {
 			completeAt = p.clipTime(sample.At)
 		}
 	}

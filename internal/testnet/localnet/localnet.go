@@ -135,7 +135,8 @@ func (n *Network) StartNodes(ctx context.Context, nodes []manifest.Node) (float6
 // WaitForEpoch polls node until its view of the epoch satisfies condition, and returns that view.
 func (n *Network) WaitForEpoch(ctx context.Context, node manifest.Node, number uint64, condition func(api.Epoch) bool) (epoch api.Epoch, err error) {
 	err = n.WaitUntil(ctx, time.Now().Add(Timeout), func() (err error) {
-		if epoch, err = n.Connect(node).GetEpoch(ctx, number); err == nil && !condition(epoch) {
+		epoch, err = n.Connect(node).GetEpoch(ctx, number)
+		if err == nil && !condition(epoch) {
 			return fmt.Errorf("epoch %d on %s: state %q, phase %q, reason %q", number, node.Name, epoch.State, epoch.Phase, epoch.Reason)
 		}
 		return err

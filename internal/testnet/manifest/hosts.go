@@ -67,7 +67,8 @@ func parseHostLine(fields []string, basePort int) (host string, nodeCount int, e
 	}
 	nodeCount = 1
 	if len(fields) == 2 {
-		if nodeCount, err = strconv.Atoi(fields[1]); err != nil || nodeCount < 1 {
+		nodeCount, err = strconv.Atoi(fields[1])
+		if err != nil || nodeCount < 1 {
 			return "", 0, fmt.Errorf("node count %q is not a positive integer", fields[1])
 		}
 	}

@@ -46,7 +46,8 @@ func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
 			nodeCPU = ReadProcessCPU(syscall.Getppid())
 			elapsed -= nodeCPU - previousNodeCPU
 		}
-		if y.recordQuantum(cpu-previousCPU, elapsed) && burned < duration && wall.After(y.sharingEnd) {
+		isContended := y.recordQuantum(cpu-previousCPU, elapsed)
+		if isContended && burned < duration && wall.After(y.sharingEnd) {
 			waitForFreeCore()
 			y.recordPause(wall, time.Now())
 			cpu, wall = readThreadClock(), time.Now()
