@@ -30,6 +30,9 @@ const (
 	// A validator evicts another one's link at most once per evictionInterval after a burst.
 	evictionInterval = 10 * time.Minute
 	evictionBurst    = 3
+	// A node lists its table to at most one joiner per catchUpInterval after a burst.
+	catchUpInterval = 250 * time.Millisecond
+	catchUpBurst    = 4
 
 	// LagFactor times the lag extends the timeouts of dials and replies, which take several steps at both ends.
 	LagFactor = 8

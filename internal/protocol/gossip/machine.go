@@ -288,6 +288,9 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 		return nil
 	}
 	defer func() { m.output.Cost += takeValue(&l.cost) }()
+	if !l.IsOutbound && !l.hasReceived {
+		message = m.inbound.limitCatchUp(l, message)
+	}
 	m.syncer.markResponsive(l)
 	if err := m.records.receiveRecords(l, message); err != nil {
 		m.links.closeLink(l)

@@ -3,8 +3,10 @@ package gossipservice
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -24,6 +26,8 @@ const (
 	maxWaitingConnections        = 256
 	maxWaitingConnectionsPerPeer = 4
 	firstFrameTimeout            = 10 * time.Second
+	// maxOpeningConnections bounds those, together with the ones that wait for an overloaded Runtime.
+	maxOpeningConnections = 2 * maxWaitingConnections
 )
 
 // connection is a [Connection] on the transport.
@@ -58,6 +62,7 @@ type connectionManager struct {
 	*transport.Transport
 	service      *Service
 	waitingSlots *budget.Pool
+	openingCount atomic.Int32
 
 	ctx    context.Context // ends at stop
 	cancel context.CancelFunc
@@ -127,18 +132,29 @@ func (m *connectionManager) StartDial(dial gossip.Dial) {
 
 func (m *connectionManager) serveConnection(conn connection) {
 	defer context.AfterFunc(m.ctx, conn.Close)()
+	info, err := m.openLink(conn)
+	if err == nil {
+		err = m.readMessages(conn, info)
+		m.service.Apply(func(machine *gossip.Machine) { machine.HandleLinkClosed(info.ID) })
+	}
+	m.service.logger.Debug("gossip connection closed", "peer", info.Peer, "error", err)
+}
+
+// openLink closes conn if it returns an error.
+func (m *connectionManager) openLink(conn connection) (gossip.LinkInfo, error) {
 	info := conn.describeLink()
+	openingCount := m.openingCount.Add(1)
+	defer m.openingCount.Add(-1)
+	if openingCount > maxOpeningConnections && !info.IsOutbound {
+		conn.Close()
+		return info, fmt.Errorf("%d connections are opening, limit %d", openingCount, maxOpeningConnections)
+	}
 	firstMessage, err := m.receiveFirstMessage(conn, info)
 	if err != nil {
 		conn.Close()
-		return
+		return info, err
 	}
-	info, err = m.service.OpenLink(conn, info, firstMessage)
-	if err == nil {
-		err = m.readMessages(conn, info)
-	}
-	m.service.logger.Debug("gossip connection closed", "peer", info.Peer, "error", err)
-	m.service.Apply(func(machine *gossip.Machine) { machine.HandleLinkClosed(info.ID) })
+	return m.service.OpenLink(conn, info, firstMessage)
 }
 
 // receiveFirstMessage waits for the first frame of an inbound connection. Without a slot it returns nil at once: the
