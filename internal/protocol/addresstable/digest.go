@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	maxDepth     = 64 / bitsPerLevel
 	// maxListedCount is the size up to which the stamps of a range are shorter than the digests of its 16 parts.
 	maxListedCount = 20
+	// hashBufferSize is a multiple of the sizes of a stamp and of a SHA-256 block.
+	hashBufferSize = 1536
 )
 
 // KeyRange is the set of keys that share their first 4*Depth bits with FirstKey. The zero value holds all keys.
@@ -44,17 +47,21 @@ type Digest struct {
 func (t *Table) ComputeDigest(keys KeyRange) Digest {
 	digest := Digest{KeyRange: keys}
 	hasher := sha256.New()
-	buffer := make([]byte, 0, 24)
-	for _, entry := range t.getSlots(keys) {
-		if entry == nil {
+	buffer := make([]byte, 0, hashBufferSize)
+	for _, stamp := range t.getStamps(keys) {
+		if stamp.isZero() {
 			continue
 		}
-		stamp := entry.Stamp()
-		buffer = binary.BigEndian.AppendUint64(buffer[:0], stamp.Key)
+		if len(buffer) == hashBufferSize {
+			hasher.Write(buffer)
+			buffer = buffer[:0]
+		}
+		buffer = binary.BigEndian.AppendUint64(buffer, stamp.Key)
 		buffer = binary.BigEndian.AppendUint64(buffer, stamp.Version)
-		hasher.Write(binary.BigEndian.AppendUint64(buffer, stamp.HashPrefix))
+		buffer = binary.BigEndian.AppendUint64(buffer, stamp.HashPrefix)
 		digest.Count++
 	}
+	hasher.Write(buffer)
 	if digest.Count > 0 {
 		copy(digest.Hash[:], hasher.Sum(nil))
 	}
@@ -77,9 +84,7 @@ func (t *Table) Reconcile(remote Digest) (stamps []Stamp, digests []Digest) {
 		}
 		return nil, digests
 	}
-	for _, entry := range t.List(remote.KeyRange) {
-		stamps = append(stamps, entry.Stamp())
-	}
+	stamps = slices.DeleteFunc(slices.Clone(t.getStamps(remote.KeyRange)), Stamp.isZero)
 	if remote.Count > 0 {
 		// The peer answers an empty digest with its stamps and no further digest.
 		digests = []Digest{{KeyRange: remote.KeyRange}}

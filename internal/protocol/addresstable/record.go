@@ -88,6 +88,8 @@ func (s Stamp) Supersedes(other Stamp) bool {
 	return cmp.Or(cmp.Compare(s.Version, other.Version), cmp.Compare(s.HashPrefix, other.HashPrefix)) > 0
 }
 
+func (s Stamp) isZero() bool { return s == Stamp{} }
+
 // Rules are the network parameters that decide whether a record is valid.
 type Rules struct {
 	ChainID               string

@@ -10,15 +10,17 @@ import (
 // Table holds the highest entry of each validator. Methods that take keys or stamps consider registered validators
 // only. A Table is not safe for concurrent use.
 type Table struct {
-	registry     Registry
-	registered   []*Entry // by rank; nil where no record is known
+	registry   Registry
+	registered []*Entry // by rank; nil where no record is known
+	// stamps holds the stamps of registered, so that anti-entropy reads contiguous memory.
+	stamps       []Stamp
 	unregistered map[chain.ValidatorID]*Entry
 	entryCount   int
 }
 
 // NewTable returns a table with the highest of entries for each validator.
 func NewTable(registry Registry, entries []*Entry) *Table {
-	table := &Table{registry: registry, registered: make([]*Entry, len(registry)), unregistered: map[chain.ValidatorID]*Entry{}}
+	table := &Table{registry: registry, registered: make([]*Entry, len(registry)), stamps: make([]Stamp, len(registry)), unregistered: map[chain.ValidatorID]*Entry{}}
 	for _, entry := range entries {
 		table.Put(entry)
 	}
@@ -56,6 +58,7 @@ func (t *Table) Put(entry *Entry) bool {
 	}
 	if rank, isRegistered := t.registry.Rank(entry.Validator); isRegistered {
 		t.registered[rank] = entry
+		t.stamps[rank] = entry.Stamp()
 	} else {
 		t.unregistered[entry.Validator] = entry
 	}
@@ -79,15 +82,17 @@ func SortEntries(entries []*Entry) {
 
 // List returns the entries in keys, in ascending order of validator.
 func (t *Table) List(keys KeyRange) []*Entry {
-	return slices.DeleteFunc(slices.Clone(t.getSlots(keys)), func(entry *Entry) bool { return entry == nil })
+	start, end := t.registry.findRanks(keys)
+	return slices.DeleteFunc(slices.Clone(t.registered[start:end]), func(entry *Entry) bool { return entry == nil })
 }
 
 // Lacks reports whether stamp supersedes the entry of a validator with its key.
 func (t *Table) Lacks(stamp Stamp) bool {
-	return slices.ContainsFunc(t.getSlots(SingleKey(stamp.Key)), func(entry *Entry) bool { return stamp.Supersedes(entry.Stamp()) })
+	return slices.ContainsFunc(t.getStamps(SingleKey(stamp.Key)), stamp.Supersedes)
 }
 
-func (t *Table) getSlots(keys KeyRange) []*Entry {
+// getStamps has the zero stamp for each validator without a record.
+func (t *Table) getStamps(keys KeyRange) []Stamp {
 	start, end := t.registry.findRanks(keys)
-	return t.registered[start:end]
+	return t.stamps[start:end]
 }

@@ -34,6 +34,11 @@ const (
 	catchUpInterval = 250 * time.Millisecond
 	catchUpBurst    = 4
 
+	// A node dials only fillingLinkCount links while its table grows by minTableGrowth records per tableGrowthTimeout.
+	fillingLinkCount   = 3
+	minTableGrowth     = 128
+	tableGrowthTimeout = 2 * meanTickInterval
+
 	// LagFactor times the lag extends the timeouts of dials and replies, which take several steps at both ends.
 	LagFactor = 8
 

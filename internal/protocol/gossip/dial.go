@@ -34,6 +34,7 @@ type dialer struct {
 	table  tableReader
 	links  *linkSet
 	tree   *pushTree
+	growth *tableGrowth
 	seeds  []chain.Seed
 
 	assignedPeers []chain.ValidatorID
@@ -190,9 +191,17 @@ func (d *dialer) resumeDialing() {
 	}
 }
 
-func (d *dialer) needsLinks() bool { return d.countMissingRandomLinks() > 0 || d.tree.needsParent() }
+func (d *dialer) needsLinks() bool { return d.countMissingRandomLinks() > 0 || d.needsParent() }
+
+func (d *dialer) needsParent() bool { return !d.growth.isFilling() && d.tree.needsParent() }
+
+// postponesDials reports whether the dials of auxiliary links must wait until the table is filled.
+func (d *dialer) postponesDials() bool { return d.growth.isFilling() }
 
 func (d *dialer) countMissingRandomLinks() int {
+	if d.growth.isFilling() {
+		return fillingLinkCount - len(d.links.listOutboundLinks(purposeRandom))
+	}
 	count := randomLinkCount - len(d.links.listOutboundLinks(purposeRandom))
 	if d.clock.now > d.rotateAt {
 		count++
@@ -201,7 +210,7 @@ func (d *dialer) countMissingRandomLinks() int {
 }
 
 func (d *dialer) dialMissingLinks() {
-	if d.tree.needsParent() && d.countRecentDials(purposeParent) == 0 {
+	if d.needsParent() && d.countRecentDials(purposeParent) == 0 {
 		d.seekParent()
 	}
 	for range d.countMissingRandomLinks() - d.countRecentDials(purposeRandom) {
@@ -304,6 +313,10 @@ func (d *dialer) queueRedial(peer chain.ValidatorID, purpose dialPurpose) {
 
 // runTick dials the oldest queued peer. A failure appends the peer again.
 func (d *dialer) runTick() {
+	if d.postponesDials() {
+		d.resumeDialing()
+		return
+	}
 	d.undialedRelayPeers = d.relayPeers
 	if !d.needsLinks() || len(d.redialQueue) == 0 {
 		d.failureCount = 0

@@ -2,9 +2,11 @@ package gossip
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
@@ -25,6 +27,17 @@ func newLinkedMachine(t testing.TB, stored ...*addresstable.Entry) *Machine {
 	machine.HandleCommitted()
 	openInboundLink(t, machine, 1, 1)
 	return machine
+}
+
+// buildLargeRegistry adds validators to gossiptest.IDs, and returns their unsigned records.
+func buildLargeRegistry() (registry addresstable.Registry, entries []*addresstable.Entry) {
+	ids := slices.Clone(gossiptest.IDs)
+	for index := range 2 * maxFrameStamps {
+		id := chain.ValidatorID{byte(index), byte(index >> 8)}
+		ids = append(ids, id)
+		entries = append(entries, addresstable.NewEntry(addresstable.Record{Validator: id, Version: 1}))
+	}
+	return addresstable.NewRegistry(ids), entries
 }
 
 func openInboundLink(t testing.TB, machine *Machine, id LinkID, validator int) Output {

@@ -106,11 +106,9 @@ func TestProbeEvictsNoLinkAndUnregisteredPeerGetsNone(t *testing.T) {
 }
 
 func TestSeedListsItsTableToFewJoinersAndRefersTheOthers(t *testing.T) {
-	ids := append(gossiptest.MakeList(2*maxFrameStamps, func(index uint64) chain.ValidatorID { return chain.ValidatorID{byte(index), byte(index >> 8)} }), gossiptest.IDs...)
-	machine := newLinkedMachine(t, gossiptest.MakeList(2*maxFrameStamps, func(index uint64) *addresstable.Entry {
-		return addresstable.NewEntry(addresstable.Record{Validator: ids[index], Version: 1})
-	})...)
-	machine.SetRegistry(addresstable.NewRegistry(ids))
+	registry, entries := buildLargeRegistry()
+	machine := newLinkedMachine(t, entries...)
+	machine.SetRegistry(registry)
 	machine.FinishStep()
 	summary := &Message{Digests: []addresstable.Digest{{}}}
 	for index := range 2 * catchUpBurst {

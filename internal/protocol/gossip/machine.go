@@ -68,6 +68,7 @@ type Machine struct {
 	inbound      *inboundPolicy
 	tree         *pushTree
 	quiet        *quietMode
+	growth       *tableGrowth
 	dialer       *dialer
 	seeds        *seedDialer
 	records      *recordFilter
@@ -92,7 +93,8 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.spreader = &spreader{self: self, clock: clock, table: table, links: m.links}
 	m.quiet = &quietMode{clock: clock, links: m.links, unconfirmed: map[uint64]time.Duration{}}
 	m.tree = &pushTree{self: self, clock: clock, random: random, table: table, links: m.links, onParentChange: m.spreader.announceBacklog, quiet: m.quiet}
-	m.dialer = &dialer{self: self, clock: clock, random: random, table: table, links: m.links, tree: m.tree, seeds: config.Seeds}
+	m.growth = &tableGrowth{clock: clock, table: table, lastLength: table.Len(), grownAt: clock.now}
+	m.dialer = &dialer{self: self, clock: clock, random: random, table: table, links: m.links, tree: m.tree, growth: m.growth, seeds: config.Seeds}
 	m.seeds = &seedDialer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer}
 	m.records = &recordFilter{clock: clock, table: table, tree: m.tree, verify: config.Verify, onChange: m.handleChange, limits: map[chain.ValidatorID]*changeLimit{}}
 	m.certificates = newCertificateExchange(clock, m.links)
@@ -363,6 +365,7 @@ func (m *Machine) handleQuietParentMessage(parent *link, message *Message) {
 func (m *Machine) handleChange(c change) {
 	m.quiet.observeChange(c)
 	m.syncer.observeChange()
+	m.growth.observeChange()
 	m.output.Received = append(m.output.Received, c.entry)
 	m.committer.stageRecord(c.entry)
 	m.spreader.spreadChange(c)

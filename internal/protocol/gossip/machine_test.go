@@ -115,3 +115,25 @@ func TestPeersThatReopenLinksCannotTakeAnotherLinksTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeDialsFewLinksOnlyWhileItFillsALargeTable(t *testing.T) {
+	for _, becomesFull := range []bool{false, true} {
+		registry, entries := buildLargeRegistry()
+		machine := newLinkedMachine(t)
+		machine.records.verify = func(*addresstable.Entry) error { return nil }
+		machine.SetRegistry(registry)
+		deliverMessage(t, machine, 1, &Message{Fetched: entries[:minTableGrowth]})
+		if count := machine.dialer.countRecentDials(purposeRandom) + machine.dialer.countRecentDials(purposeParent); count != fillingLinkCount {
+			t.Errorf("%d dials are pending while the table grows, expected %d", count, fillingLinkCount)
+		}
+		if becomesFull {
+			deliverMessage(t, machine, 1, &Message{Fetched: entries})
+		} else {
+			machine.BeginStep(testTime.Add(tableGrowthTimeout))
+			machine.FinishStep()
+		}
+		if count := machine.dialer.countRecentDials(purposeRandom); count != randomLinkCount {
+			t.Errorf("%d random dials are pending after the growth (full table: %t), expected %d", count, becomesFull, randomLinkCount)
+		}
+	}
+}

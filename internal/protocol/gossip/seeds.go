@@ -53,7 +53,7 @@ func (s *seedDialer) isConnected() bool {
 func (s *seedDialer) dialSeeds() {
 	isConnected := s.isConnected()
 	isUnneeded := func(seed chain.ValidatorID) bool {
-		isKnown := s.contacted[seed] || (!s.isSeed && s.table.Get(seed) != nil)
+		isKnown := s.contacted[seed] || (!s.isSeed && (s.table.Get(seed) != nil || s.dialer.postponesDials()))
 		return (isConnected && isKnown) || !s.dialer.canDial(seed)
 	}
 	s.untried = slices.DeleteFunc(s.untried, isUnneeded)

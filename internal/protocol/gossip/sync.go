@@ -81,7 +81,7 @@ func (s *syncer) checkLiveness() {
 	silent := s.links.filterLinks(isPingPending)
 	for _, l := range silent {
 		l.isUnresponsive = true
-		if s.dialer.canDial(l.Peer) && s.table.Get(l.Peer) != nil {
+		if s.dialer.canDial(l.Peer) && s.table.Get(l.Peer) != nil && !s.dialer.postponesDials() {
 			s.dialer.startDial(l.Peer, purposeRedial)
 		}
 	}
