@@ -19,7 +19,7 @@ for which an older one closes the link.
 
 ## Three cold starts on 48 machines
 
-Each had 417 processes per eight cores, all waiting for four seeds that started last.
+Each had 417 processes per eight cores, all waiting for four seeds that started last. The intermediate counts are from one to three sampled tables.
 
 1. **Stuck at 10,700 records after 4 minutes.** The seeds listed their table to each joiner, and evicted it before it could fetch.
    Connections queued for the runtime's lock until the seeds had no descriptors left. My `GOMEMLIMIT` of 56 MiB, meant for the packed

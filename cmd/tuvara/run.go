@@ -18,7 +18,7 @@ type runCommand struct {
 	Network   string   `required:"" env:"TUVARA_NETWORK" placeholder:"FILE" help:"Network file."`
 	Data      string   `required:"" env:"TUVARA_DATA" placeholder:"DIR" help:"Data directory; created if it does not exist."`
 	Listen    string   `required:"" env:"TUVARA_LISTEN" placeholder:"HOST:PORT" help:"Address for peer connections. If it names one IP, dials to addresses of the same scope use that IP as their source."`
-	Advertise []string `env:"TUVARA_ADVERTISE" placeholder:"HOST:PORT" help:"Address to publish; repeatable. auto[:PORT] publishes the IP that peers observe and follows its changes. Default: the listen address, if it names one IP."`
+	Advertise []string `env:"TUVARA_ADVERTISE" placeholder:"HOST:PORT" help:"Address to publish; repeatable. auto[:PORT] publishes the IPs at which peers reach the node and follows their changes. Default: the listen address, if it names one IP."`
 	Seed      []string `env:"TUVARA_SEED" placeholder:"ID@HOST:PORT" help:"Seed in addition to those of the network file; repeatable."`
 
 	API            string   `group:"HTTP" env:"TUVARA_API" default:"${default_api}" placeholder:"HOST:PORT" help:"Address of the HTTP API. Default: ${default}."`

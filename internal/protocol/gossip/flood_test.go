@@ -100,8 +100,9 @@ func TestProbeEvictsNoLinkAndUnregisteredPeerGetsNone(t *testing.T) {
 	}
 	require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: 100, Peer: gossiptest.IDs[30]}, Probe{Request: standby.Request{Challenge: 1}}.BuildMessage()))
 	require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: 101, Peer: chain.ValidatorID{1}}, nil))
-	if closed := machine.FinishStep().ClosedLinks; !slices.Equal(closed, []LinkID{100, 101}) {
-		t.Errorf("closed links are %v, expected [100 101]", closed)
+	require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: 102, Peer: chain.ValidatorID{2}, IsOutbound: true}, nil))
+	if closed := machine.FinishStep().ClosedLinks; !slices.Equal(closed, []LinkID{100, 101, 102}) {
+		t.Errorf("closed links are %v, expected [100 101 102]", closed)
 	}
 }
 

@@ -245,7 +245,10 @@ func (m *Machine) SetLag(lag time.Duration) { m.clock.lag = lag }
 func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
 	opened := m.links.addLink(info)
 	m.spreader.handleLinkOpened(opened)
-	if !info.IsOutbound && !m.table.Registry().Contains(info.Peer) && !slices.Contains(m.seeds.others, info.Peer) {
+	if !m.table.Registry().Contains(info.Peer) && !slices.Contains(m.seeds.others, info.Peer) {
+		if info.IsOutbound { // the peer has left the registry during the dial
+			m.dialer.failDial(info.Peer)
+		}
 		m.links.closeLink(opened)
 		return nil
 	}
