@@ -1,5 +1,7 @@
 # When to stop waiting for dealings and reports
 
+These are the rules of the second release; [lottery.md](lottery.md) says what replaced some of them.
+
 ## Problem
 
 A member waited the whole dealing window for an offline dealer, and the whole complaint window for a connected member that

@@ -1,5 +1,7 @@
 # Bounding the burns that malicious members can waste
 
+These are the rules of the second release; [lottery.md](lottery.md) says what replaced some of them.
+
 ## The attack
 
 Members burn before the first decision. The malicious members delay it: one withholds its dealing for the window, and 47

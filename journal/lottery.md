@@ -1,0 +1,87 @@
+# An agreement whose delay does not grow with f
+
+## Problem
+
+One proposer picked each value, and timers replaced it. At 150 members, crashed proposers cost up to 22 s and malicious ones 46 to
+104 s. Three faults came from the same rules. With 2% of the links missing, a member needed a malicious reply for its quorum, so the
+malicious members set its timeouts and stopped the key. Members prevoted before they were ready, so a quick proposer omitted healthy
+dealers. And any `q` reports were a valid value, so a cheating proposer stayed qualified.
+
+## Roofline
+
+A step is one commit and one message delay: 10 + 125 ms in the three simulated regions.
+
+| From the `q`-th last burn to the key | Delays | Sequential commits | Time |
+|---|---|---|---|
+| With a proposer: report, proposal, prevote, precommit, confirmation, then the certificate's commit | 5 | 6 | 0.69 s |
+| Without one | 4 | 5 | 0.55 s |
+| With members that stop during the burn: one hop of waiting for their reports | 4 | 5 | 0.9 s |
+| Each round that malicious members fail | a timeout and 1 | 2 or 3 | 0.9 to 1.6 s |
+
+A whole ceremony needs 8 sequential commits without proposers, and 10 with them. Any deterministic agreement can be forced to `f+1`
+rounds, so no choice of timers brings the worst attack near 10 s. That takes randomness.
+
+## Candidates
+
+The delay beyond the floor and the windows' waits, in seconds: 49 members, the workers of 16 at 150, commit d80d0ce,
+`bench/agreementdesigns/run 49`. Each alternative is a patch there. The faulty members are the first proposers. The last three columns
+lack two links per member, and the last has three seeds of `TestFirstLotteryWithHonestWinnerDecides`.
+
+| Design | Paused | Withheld votes | Silent proposers too | Split rounds |
+|---|---|---|---|---|
+| 1. Scheduled rounds, bounded; what version 1 uses | 2.3 | 0.65 | 18.2 | 23.1 to 23.4 |
+| 2. A leaderless round 0, then scheduled rounds | 0.5 | 0.5 | 0.5 | 21.6 to 22.9 |
+| 3. A leaderless round 0, then lotteries (chosen) | 0.5 | 0.5 | 0.5 | 4.8, 6.0, 10.0 |
+| 3 without relays | 0.5 | 6.4 | 4.6 | 11.2, 15.4, 20.4 |
+| 3 without fetches from a value's voters | 0.5 | 0.5 | 0.5 | 4.8, 10.0, 11.8 |
+
+The cost of 1 and 2 is per malicious proposer, so it would triple at 150. At that size (commit be08005, with withheld reports too),
+paused proposers cost design 1 2.5 s and design 3 0.5 s. Split rounds cost design 3 5.2 to 6.9 s; 7.4 to 9.7 s without the fetches, and 52 to
+99 s without relays.
+
+With 100 seeds of split rounds at commit bf112b3, the first lottery with an honest winner always decided:
+
+| Members, workers | Median | 99th seed | Worst |
+|---|---|---|---|
+| 150, 16 | 6.3 s | 9.8 s | 16.2 s |
+| 31, 1 | 2.2 s | 4.5 s | 7.3 s |
+
+The first row includes 2.5 s for the burn of a dealing that arrives at the end of the window. Its 99th seed is lucky: five lost lotteries
+in the two stages have a probability of 1.7%, and would cost 11 s. If all `f` dealings arrive that late, their burns alone take 7.7 s.
+
+With 400 ms per commit and a 1 s beacon, seven processes needed 9.3 commit times in the median of six ceremonies, and at most 10.2.
+
+## Rejected on paper
+
+- **Ranks from a public hash.** The malicious members would know which rounds they win, and a chain proposer could search for a good
+  ceremony ID. Every member already has an encryption key, and a complaint's proof makes that a verifiable random function.
+- **Every member proposes.** At 1,000 members that is 32 MB and 1,000 proofs per member and round.
+- **Only lotteries.** The bound would hold only with high probability, and version 1 needs the scheduled rounds anyway.
+- **The report as the first prevote.** It saves a step, but a complaint against the last dealer would come too late or split round 0.
+- **The best acceptable proposal instead of the best.** It defeats invalid proposals, but the winner can as well send a valid one to half.
+- **Proposals sent with the round change, or precommits for the round just left.** Malicious members can then complete a quorum at one
+  member after each proposal, and its lock fails every round.
+- **Relays chosen by the sender.** Each malicious message could reach every member `n` times.
+
+## Wrong guesses
+
+- Only the second agreement was to be leaderless. The first needs it too: what a member requires is fixed by its first prevote, and
+  without an early one, a new dealing before each round makes it object to every honest proposer. Version 1 keeps that cost.
+- Each member's own commit time in its hop. With `f` members at 200 ms and withheld votes, all lotteries failed (31 members: rounds 11 to 13).
+  Doubling kept the ratio between the hops. With the `(f+1)`-th highest reported latency and a doubling in round 5, seven of nine seeds
+  decided by round 2 and two in round 8. The two changes were not measured apart.
+- Joining `f+1` round changes at once. In a scheduled round, one member without a link to the proposer and `f` malicious requests then
+  skipped it. At 19 members the worst of six seeds fell from 19 to 1.6 s when the others kept two thirds of the timeout.
+- The first comparison showed no gain from the lottery. Its attackers withheld their reports, so they were skipped as proposers.
+- A complaint of version 1 cannot be forced into the decision without its report, because the value lists reports.
+- `spec/values.pml` was written after the first code, and found nothing. The [review](agreement.md#review-of-version-2s-agreement) found five delays that no model covers.
+
+## Rules that went
+
+The short timeout, the settling of dealings, the override by half of the honest members and the end of objections after round `f`; the
+last two contradict the rule that timely items are in the decision. `TestLoneObjectorDoesNotDefeatHonestProposers` dropped one dealing between honest
+members forever, which that rule cannot survive, so it now drops it until the others have prevoted.
+
+Readiness and rounds have five durations (`minHopTime`, `hopTimePerMember`, `maxRoundTrip`, `failureTimeout`, `announcementGrace`) and five
+counts (three hops per round, `commitsPerLotteryHop`, `maxHopDoublings`, and the first and last long round), instead of 18 constants. Two more
+round numbers belong to the rule against wasted burns.
