@@ -158,7 +158,8 @@ func (s *scenario) runDeparture(blocks *blockProducer, leavers []int, epoch, suc
 	s.waitForReleasedRounds(beaconAvailable, leavers, epoch, lastRound, lastRound)
 	s.waitForReleasedRounds(everyRound, remaining, successor, 1, 1)
 	s.waitForActiveEpoch(remaining, successor)
-	runParallel(shuffleCopy(s.random, s.validators)[:s.faultLimit], s.restartNode)
+	// The restart ends the leavers' connections, which could outlast a short partition.
+	runParallel(slices.Concat(leavers, shuffleCopy(s.random, remaining)[:s.faultLimit]), s.restartNode)
 	blocks.setEpoch(0)
 	haltTime := s.healNetwork()
 	s.waitForReleasedRounds(leaverRounds, remaining, epoch, 1, lastRound)
