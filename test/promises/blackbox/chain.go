@@ -26,7 +26,7 @@ func (s *scenario) startBlocks() (_ *blockProducer, stop func()) {
 			b.lastRounds[b.epoch]++
 		}
 		for epoch, round := range b.lastRounds {
-			s.releaseRound(s.validators, epoch, round)
+			s.releaseRound(s.order, epoch, round)
 		}
 	})
 }

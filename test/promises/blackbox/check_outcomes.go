@@ -21,7 +21,7 @@ func (c *checker) checkEpochViews() {
 	qualifiedSets, dealingHashes := map[int]string{}, map[string]string{}
 	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
 		a, id := c.announcements[r.epoch], c.keys[r.Node].ID
-		c.assert(noDisqualified, !slices.ContainsFunc(view.Disqualified, c.isHonest), r.Entry, "an honest dealer is disqualified")
+		c.assert(noDisqualified, c.areAllMalicious(a, view.Disqualified), r.Entry, "an honest dealer is disqualified")
 		if view.DealingHash != "" {
 			c.assert(noConflict, matchesFirst(dealingHashes, fmt.Sprint(id, r.epoch), view.DealingHash), r.Entry, "dealing_hash changed")
 		}
@@ -46,7 +46,7 @@ func (c *checker) checkEpochViews() {
 
 // deriveKey cannot derive the polynomial of a malicious dealer, which may deal any.
 func (c *checker) deriveKey(a announcement, view epochView) {
-	if slices.ContainsFunc(view.Qualified, c.isMalicious) {
+	if slices.ContainsFunc(view.Qualified, func(id string) bool { return c.isMalicious(a, id) }) {
 		c.commitments[a.Epoch] = view.Commitments
 		return
 	}

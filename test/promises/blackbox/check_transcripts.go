@@ -85,10 +85,10 @@ func (c *checker) checkTranscripts() {
 			statement := fmt.Sprintf("epoch %d, %s of %s, stage %d, round %d", r.epoch, m.Kind, m.Author, m.Stage, m.Round)
 			c.assert(validMessage, a.getShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, hash) &&
 				ed25519.Verify(decodeID(m.Author), signed, m.Signature), r.Entry, "invalid: "+statement)
-			if c.isMalicious(m.Author) {
+			if c.isMalicious(a, m.Author) {
 				continue
 			}
-			c.assert(noDisqualified, !slices.ContainsFunc(body.listAccused(a, m), c.isHonest), r.Entry, "accuses an honest dealer: "+statement)
+			c.assert(noDisqualified, c.areAllMalicious(a, body.listAccused(a, m)), r.Entry, "accuses an honest dealer: "+statement)
 			switch m.Kind {
 			case "complaint", "reveal":
 				statement += fmt.Sprintf(", subject %x", m.Subject)
@@ -106,7 +106,7 @@ func (c *checker) checkEvidence() {
 	forEachSuccess(c, "GET {epoch}/evidence", func(r reply, list evidenceList) {
 		allowed := true
 		for _, evidence := range list.Evidence {
-			allowed = allowed && (c.isMalicious(evidence.Offender) ||
+			allowed = allowed && (c.isMalicious(c.announcements[r.epoch], evidence.Offender) ||
 				evidence.Kind == "conflicting_signatures" && c.lostDiskDuring(evidence.Offender, c.announcements[r.epoch]))
 		}
 		c.assert(noConflict, allowed, r.Entry, "evidence against an honest member")

@@ -94,11 +94,13 @@ func (c *checker) indexEntry(e *Entry) {
 	}
 }
 
-func (c *checker) isMalicious(id string) bool {
-	return slices.ContainsFunc(c.entries[kindMalicious], func(e *Entry) bool { return c.keys[e.Node].ID == id })
+func (c *checker) isMalicious(a announcement, id string) bool {
+	return slices.ContainsFunc(c.entries[kindMalicious], func(e *Entry) bool { return c.keys[e.Node].ID == id && e.End.Before(a.CeremonyStart) })
 }
 
-func (c *checker) isHonest(id string) bool { return !c.isMalicious(id) }
+func (c *checker) areAllMalicious(a announcement, ids []string) bool {
+	return !slices.ContainsFunc(ids, func(id string) bool { return !c.isMalicious(a, id) })
+}
 
 func (c *checker) hasKey(epoch int) bool { return c.commitments[epoch] != nil }
 

@@ -27,11 +27,7 @@ func (s *scenario) runCombined() {
 
 	leavers := s.order[:max(minLeaverCount, len(s.order)-s.committeeSize)]
 	malicious := s.order[len(leavers):][:s.faultLimit/2]
-	runParallel(malicious, func(node int) {
-		s.killNode(node)
-		s.appendEntry(Entry{Kind: kindMalicious, Node: node})
-	})
-	s.validators = excludeNodes(s.validators, malicious)
+	s.makeMalicious(malicious)
 	stopChurn := s.startWorkers(1, churnInterval, s.changeAddress)
 	blocks, stopBlocks := s.startBlocks()
 
@@ -40,12 +36,16 @@ func (s *scenario) runCombined() {
 	s.waitForEpochStart(first.announcement, first.members, excludeNodes(first.running, first.wrongClock))
 	s.endFaultMix(first)
 
-	s.runChangeToChainPacing(blocks, s.drawFaultMix(s.getWindow(2), malicious))
+	second := s.drawFaultMix(s.getWindow(2), malicious)
+	s.runChangeToChainPacing(blocks, second)
 	third := s.runEpochWithoutFaults(3, leavers)
 	blocks.setEpoch(third.Epoch)
 	s.waitForReleasedRounds(everyRound, s.validators, 2, 1, blocks.getLastRound(2))
 
-	last := s.drawFaultMix(excludeNodes(s.order, leavers), malicious)
+	committee := excludeNodes(s.order, leavers)
+	allMalicious := committee[:(len(committee)-1)/3]
+	s.makeMalicious(excludeNodes(allMalicious, malicious))
+	last := s.drawFaultMix(committee, allMalicious)
 	stopEvents := s.subscribeNodes(last.running, Entry{Path: roundEventsPath, Announcement: &third})
 	s.beginFaultMix(last, s.buildAnnouncement(4, last.members, chainPacedTimeout, chainPaced))
 	s.waitForState(boundedDelay, last.present, 4, last.announcement.CeremonyStart.Add(delayBound), "succeeded")
@@ -54,9 +54,18 @@ func (s *scenario) runCombined() {
 	stopChurn()
 
 	s.runDeparture(blocks, leavers, third.Epoch, last.announcement.Epoch)
-	s.probePruning(excludeNodes(first.present, leavers), http.StatusGone)
+	s.probePruning(excludeNodes(first.present, slices.Concat(leavers, allMalicious, second.offline)), http.StatusGone)
 	stopBlocks()
 	stopReaders()
+}
+
+// makeMalicious stops nodes for the rest of the scenario, so that a coalition can use their keys.
+func (s *scenario) makeMalicious(nodes []int) {
+	runParallel(nodes, func(node int) {
+		s.killNode(node)
+		s.appendEntry(Entry{Kind: kindMalicious, Node: node})
+	})
+	s.validators = excludeNodes(s.validators, nodes)
 }
 
 // runEpochWithProblems announces a ceremony far ahead, in which f+1 members have one of four problems, and cancels it.
@@ -94,7 +103,7 @@ func (s *scenario) runEpochWithProblems() {
 }
 
 // runChangeToChainPacing releases round 1 of epoch 2 on t-1 members and all non-members, which must yield nothing, and then on
-// one more. Blocks follow, while some nodes restart and others get no releases.
+// one more. Blocks follow, while some nodes restart and others get no releases. The offline members return with empty disks.
 func (s *scenario) runChangeToChainPacing(blocks *blockProducer, mix *faultMix) {
 	const epoch = 2
 	s.runDisturbedCeremony(mix, s.buildAnnouncement(epoch, mix.members, chainPacedTimeout, chainPaced))
@@ -117,6 +126,7 @@ func (s *scenario) runChangeToChainPacing(blocks *blockProducer, mix *faultMix) 
 	time.Sleep(2 * blockInterval)
 	s.waitForReleasedRounds(everyRound, mix.running, epoch, 1, blocks.getLastRound(epoch))
 	s.setChainDown(mix.lagging, false)
+	runParallel(mix.offline, func(node int) { s.replaceDisk(node, false) })
 	s.endFaultMix(mix)
 }
 

@@ -20,7 +20,7 @@ const (
 	kindExit      entryKind = "exit"      // A process was stopped; Status is its exit code.
 	kindClock     entryKind = "clock"     // Between Start and End, Node's wall clock stepped to the true time plus ClockOffset.
 	kindCancel    entryKind = "cancel"    // Every running node has acknowledged the cancellation of Announcement.
-	kindMalicious entryKind = "malicious" // Node is malicious in every ceremony.
+	kindMalicious entryKind = "malicious" // Node is malicious in every ceremony that starts after End.
 	kindCause     entryKind = "cause"     // From End on, a fault explains the health condition Path on Node.
 	kindLog       entryKind = "log"       // Body is a node's standard error.
 	kindGoal      entryKind = "goal"      // Goal must be reached between Start and End.

@@ -149,7 +149,7 @@ func (s *scenario) startWorkers(workerCount int, interval time.Duration, action 
 
 // changeAddress makes a Zipf-distributed node publish its listen address and a closed port, in random order.
 func (s *scenario) changeAddress(random *rand.Rand) {
-	node := int(rand.NewZipf(random, 1.2, 1, uint64(len(s.validators)-1)).Uint64())
+	node := int(rand.NewZipf(random, 1.2, 1, uint64(len(s.order)-1)).Uint64())
 	p := s.machines[node].process.Load()
 	if p == nil || node == s.failoverNode {
 		return
