@@ -1,21 +1,31 @@
 # Black-box check of the documented promises
 
-The product's launcher, client and history checker share types and assumptions with the node, so they can share its
-mistakes. `test/promises` was written from the README, `docs/` and `api/openapi.yaml`, by models that neither wrote nor read the
-node's source. It records every request and reply, and a second pass judges only the record. A promise without any assertion
-fails the run. `go test ./test/promises` shows on 64 doctored records that the checker can fail.
+The product's client and history checker share types and assumptions with the node, so they can share its mistakes.
+`test/promises` was written from the README, `docs/` and `api/openapi.yaml`, by models that wrote none of the node. It records
+every request and reply, and a second pass judges only the record. A promise without any assertion fails the run.
+`go test ./test/promises/...` shows on 77 corrupted records that the checker can fail.
 
 ```sh
 go run ./test/clockbuild bin/tuvara-clock && go run ./test/promises -binary bin/tuvara-clock -committee 150
 ```
 
-The seed is random unless `-seed` gives one. A run needs Linux, `unshare`, `ip` and `nft`, and has only been run as root. At
-committee 150 it took 691 s on 16 cores. `.ci/steps/76-promises` runs committee 16, in 228 s on three shared cores with the build.
+The seed is random unless `-seed` gives one. A run needs Linux and `nft`, and has only been run as root.
+
+## One test stack, two checkers
+
+The check had its own launcher, fault injector, namespaces and recorder. It now uses those of `internal/testnet`.
+
+| Option | Result |
+|---|---|
+| Scenarios on `api.Client`, with only the checks in an independent package | Rejected: the requests would have the product's own encoding, and invalid ones could not be sent |
+| Scenarios and checks in `blackbox`, which reaches the stack through one interface | Chosen. `depguard` allows that package only the standard library and gnark-crypto |
+| One checker | Not done. `history` verifies with `chain`, `dkg` and `beacon`, and derives its time limits from recorded faults, so that it can judge any testnet. `blackbox` derives keys from the key files, takes its limits from the scenario, and knows malicious members. Both check G1 to G11, and merging them would lose either the independence or the testnet's checks |
 
 ## Scenarios
 
 Each has its own network, with a rotating committee, a fifth as many non-members, Zipf-distributed address changes and 16
-readers. Nodes retain two epochs, and the beacon period is 4 s.
+readers. Nodes retain two epochs, and the beacon period is 4 s. In `ceremonies` and `handovers` all epochs are clock-paced and
+alternate between the protocol versions; the seed's parity selects the first.
 
 | Scenario | Epoch | Faults |
 |---|---|---|
@@ -29,11 +39,100 @@ readers. Nodes retain two epochs, and the beacon period is 4 s.
 | | 30 | It is cancelled while it is active, and `f` nodes restart. Epoch 2 resumes |
 | | 60 | The two members return, get the retired epoch 2's certificate from the chain, and derive their shares |
 | | 5 | A member is cut off during the ceremony and fails over by the runbook. Another's clock passes `epoch_start` early |
+| `combined` | 9 | It is announced 20 minutes ahead, `f+1` members have one of four problems, and it is cancelled |
+| | 1 | Version 1. `f/2` members are malicious, with four seeded strategies each, and the rest of `f` are offline. So the quorum needs every other member. Each of those lacks at least two links (6 at committee 150), and three independent draws of `f/2` get a wrong clock, a restart at a seeded phase, and the announcement 3 s after `ceremony_start` |
+| | 2 | The same in version 2, chain-paced. Round 1 is released on `t-1` members and all non-members for 10 s, and then on one more. Blocks follow, with restarts and chain nodes that release nothing. The offline members return with empty disks |
+| | 3 | A small committee without faults |
+| | 4 | All `f` are malicious, with the same missing links and wrong clocks, while epoch 3 signs blocks |
+| | 3 to 4 | All members of epoch 3 leave the registry, are cut off for its last five rounds, and restart, as do `f` others. Then the chain halts |
 
 The documents give no bound for "at the deadline", "at the epoch change" and "when it returns". The check allows 5 s, 5 s
 and 60 s, chosen before the first run. It also allows 5 s to follow a clock step, where the handover page says 1 s.
+G12 gets 109 s: both windows, and the bound for round 13. The malicious members are those of `test/malicious`. They act only in
+ceremonies and sign no round, so the check of G11 requires the release on `t` members, and not only on one.
 
-## Runs
+## Promises
+
+The report has one line for each name in the last column.
+
+| Page | Promise | Checked as |
+|---|---|---|
+| README, guarantees | One key per epoch, also with malicious members | G1 one key per epoch |
+| | Key, share and certificate survive a restart; a lost disk gives the same share | G2 success survives restarts; G2 share matches the key |
+| | Success with `f` faulty members; a wrong clock is not a fault | G3 success with f faulty members; G3 success under combined faults; wrong clocks of a minority fail no epoch |
+| | No success without a quorum, never both outcomes, and a verdict at the deadline | Both G4 lines |
+| | A restarted member resumes and contradicts nothing | Both G5 lines |
+| | Only proof disqualifies; healthy dealers are included; absent members get their shares, in version 2 on demand | The four G6 lines |
+| | Records never regress, and spread in 60 s | Both G7 lines |
+| | One connection per pair in 3 minutes, and none to departed members | Both G8 lines |
+| | Every validator gets every round, through failed epochs and after the signers left | The three G9 lines |
+| | A served round keeps its value and time, and stays available | G10 served rounds stay, with their time |
+| | No round and no release mark before the release, whatever the clocks say | G11 no round before its release |
+| | `f` faulty members delay the key by a bounded time | G12 bounded delay |
+| handover, chain integration | The last eligible epoch that has started is active; a chain-paced start is durable and needs no `epoch_start` | the last eligible epoch is active |
+| | A cancellation is durable, ends signing and resumes the predecessor | cancellation is durable and ends signing |
+| | The chain can supply a certificate, and force a registry | the chain's certificate and forced registry |
+| | Transcripts and rounds are pruned at their limits and never earlier, also by a wrong clock | pruning |
+| beacon | Rounds and `/info` verify, no round is early or outlasts the handover, and `t` members are necessary and sufficient | beacon rounds and info verify; beacon rounds keep the schedule; t members produce beacon rounds; t-1 members produce no round |
+| HTTP API | Releases: the mark in the reply, 404 above it, 409 for a cancelled or clock-paced epoch and for `/info` | releases and the release mark |
+| | The latest round is recent, or its chain is halted | the latest round is at most 2 periods old |
+| | Routes, statuses, limits on bodies, errors that name the field, headers, the token | API status codes and reply formats; drand's routes and headers; API token and Host check |
+| | Writes are idempotent and durable, streams have no gaps, and no output has a secret | PUT is idempotent, conflicts are 409; acknowledged PUTs are durable; event streams have no gaps; no secrets in replies or logs |
+| certificate | The signed bytes and rules of both versions; every validator gets the certificate | certificates verify; certificates reach all validators |
+| | The dealer lists are equal in all certificates and views, also on non-members | certificates list the dealers |
+| ceremony, cryptography, verifier | The bytes of messages, the derivation of keys, and partial signatures | transcript messages verify; keys follow the documented derivation; partial signatures verify and combine |
+| gossip | Records hold only published addresses, versions count changes, and links are limited | records hold published addresses; record versions count changes, not time; at most 32 gossip connections |
+| gossip, runbook | An empty spare takes over, standby survives a restart and ends in 30 s | standby and failover |
+| monitoring | Conditions appear in 60 s, have a cause, and clear | Both lines for health conditions |
+| | Each member's problem is shown until the result | members' problems are shown, and true |
+| | One log line per event | no crash, one JSON line per log event |
+| command line, storage, network file | Exit codes and file modes; a locked, foreign or corrupt directory and a changed `beacon_period` are refused | commands start and exit as documented; file modes; unusable data directories are refused |
+
+## Checks that changed with the documents
+
+| Before | Now |
+|---|---|
+| No round is due after the next epoch's start, also if that epoch failed | After a failed epoch such rounds are required, on every validator. None is due once fewer than `t` members lack a started successor's key, or after a cancellation |
+| Members serve rounds | Every validator does |
+| Round 0 is 404 | It is the latest round |
+| Epoch 1's transcript and rounds are 410 in epoch 4 | Only successors with a key count. The transcript is 410 after two, and rounds are 200 then and 410 after three. Any earlier 410 for a round is a violation |
+| `timed_out` and `failed` only after the deadline | `timed_out` by the node's clock, `failed` by the true time |
+| Signing works after `succeeded` | Until a cancellation, and is 409 after it |
+| Failback within 60 s; 75 s for a ceremony | 30 s; 75 s at committee 150, and less below |
+| Nobody is disqualified, accused or in the evidence; `q` dealers are qualified | Only malicious members are; `q` dealers are qualified or disqualified |
+| Every key is derived from the key files | Unless a malicious dealer is qualified. Shares and signatures are then checked against the certificate's commitments |
+| A returning member obtains a retired epoch's share unasked | In version 2 a client asks it to sign |
+| 13 conditions can follow from the faults | Also `quorum_at_risk` and `rounds_missing`, and others where the scenario records their cause |
+
+## Not checked
+
+| Promise | Reason |
+|---|---|
+| Malicious beacon signers and gossip peers; both certificates for one epoch; budgets, frame and handshake limits; that evidence verifies | The coalition acts only in ceremonies and does not flood. The simulators and `test/malicious` cover these |
+| Added delay, one-way partitions, members that accept no connections, a majority of wrong clocks | Not in the scenarios |
+| G2, G5, G7 and G10 across power loss; stopping on a full disk | SIGKILL loses no unsynced write |
+| G3 and G12 with the 2.5 s burn; G12's probabilities; pacing; busy nodes; no burn for a cancelled or ended epoch; all performance figures | Every 15th node burns 1 ms and the others nothing |
+| G5 for conflicting messages that no sampled transcript, no evidence and no malicious member holds; that a timely complaint is in the decision; G8 in the kernel's socket table | A client cannot see them |
+| `schedule`, `--advertise auto`, the change from chain-paced to clock-paced, mixed releases, other thresholds, joining the registry, DNS, IPv6, network file syntax | The scenarios have one configuration |
+| That health conditions appear, other than `clock_skew`, `announcement_missing`, `quorum_unreachable`, `quorum_at_risk`, `epoch_without_key` and a clock-paced `beacon_stalled`; their minimum delays; the problem `cpu_insufficient`; `missing` after a failure | Not written |
+| `doctor` verdicts, metric values, the status page's content, connection and subscriber limits, `standby` and `registry` events, `register` | Not written |
+| The Go library, the verifier, `drand-client`, the reference chain, `devnet`, `testnet`, the guides' commands, deployment files, macOS | Outside a black-box run of `tuvara run` |
+
+## Runs with version 2
+
+Every run is listed, and no seed ran twice. Unless stated, a run had three cores of a shared machine.
+
+| Commit | Committee | Scenarios | Seed | Violations |
+|---|---|---|---|---|
+| 91a6781 | 16 | The earlier two, in version 1 | 1133414796 | The checker's mistake: it did not know `quorum_at_risk` |
+| 91a6781 | 16 | `combined` | 364923427 | The scenario crashed on an index of its own |
+| 18cfdc3 | 16 | All | 1934874049 | The checker's mistake: the member with another announcement rightly lists all others as `announcement_mismatch` |
+| 9065a91 | 49 | `combined` | 1266107361 | None |
+| 8328823 | 16 | All | 150759318 | None |
+| 1756682 | 150, on 11 cores | `combined` | 4064995724 | None. Until here, epoch 4 had `f/2` malicious members, and no disk was emptied |
+| 54aeba1 | 16 | `combined` | 3105042381 | None |
+
+## Runs before the second release
 
 Every run is listed, and no seed ran twice. All but those at 150 had three cores of a shared machine.
 
@@ -57,90 +156,7 @@ Every run is listed, and no seed ran twice. All but those at 150 had three cores
 | Failback time | The runbook said that standby ends after 10 to 30 s. It ended between 5.5 and 7.5 s, twice | The runbook says "within 30 s" |
 | The scenario's mistake | From committee 30, the two stopped "members" were not all members, so two goals could not be met. Late shares were therefore not tested in the run at 150 | 7a7fc65, with the same goals and limits |
 
-## Promises
-
-The counts are those of seed 3593369643.
-
-| Promise | Assertions |
-|---|---|
-| G1 one key per epoch | 145,126 |
-| G2 success survives restarts | 155,788 |
-| G2 share matches the key | 1,803 |
-| G3 success with f faulty members | 113 |
-| G4 one outcome, no success without quorum | 157,442 |
-| G4 failure is declared at the deadline | 58,271 |
-| G5 restarted members resume | 31 |
-| G5 no conflicting signatures | 5,766 |
-| G6 no disqualification without proof | 5,541 |
-| G6 returning members get their shares | 155 |
-| G6 shares of retired epochs are recovered | 2 |
-| G7 records never regress | 3,000 |
-| G7 records spread within 60 s | 333 |
-| G8 one connection per pair within 3 min | 217 |
-| G8 connections to departed members close | 218 |
-| G9 a keyless epoch never stops the beacon | 203 |
-| G9 every validator gets every round | 693 |
-| G10 served rounds stay, with their time | 11,473 |
-| the last eligible epoch is active | 28,374 |
-| cancellation is durable and ends signing | 39,031 |
-| the chain's certificate and forced registry | 49 |
-| wrong clocks of a minority fail no epoch | 61 |
-| the latest round is at most 2 periods old | 8,831 |
-| drand's routes and headers | 28,559 |
-| health conditions appear within 60 s | 43 |
-| health conditions are true, and clear | 1,963 |
-| records hold published addresses | 3,000 |
-| record versions count changes, not time | 1,306 |
-| at most 32 gossip connections | 2,660 |
-| certificates verify | 159 |
-| certificates reach all validators | 73 |
-| transcript messages verify | 1,289 |
-| keys follow the documented derivation | 164 |
-| partial signatures verify and combine | 1,514 |
-| beacon rounds and info verify | 18,314 |
-| beacon rounds keep the schedule | 13,649 |
-| t members produce beacon rounds | 48 |
-| t-1 members produce no round | 10 |
-| standby and failover | 19 |
-| API status codes and reply formats | 329,529 |
-| API token and Host check | 28 |
-| PUT is idempotent, conflicts are 409 | 2,276 |
-| acknowledged PUTs are durable | 64,612 |
-| event streams have no gaps | 1,806 |
-| pruning | 696 |
-| no secrets in replies or logs | 130,421 |
-| file modes | 304 |
-| unusable data directories are refused | 8 |
-| commands start and exit as documented | 458 |
-| no crash, one JSON line per log event | 3,054 |
-
-## Checks that changed with the documents
-
-| Before | Now |
-|---|---|
-| No round is due after the next epoch's start, also if that epoch failed | After a failed epoch such rounds are required, on every validator. None is due once fewer than `t` members lack a started successor's key, or after a cancellation |
-| Members serve rounds | Every validator does |
-| Round 0 is 404 | It is the latest round |
-| Epoch 1's transcript and rounds are 410 in epoch 4 | Only successors with a key count. The transcript is 410 after two, and rounds are 200 then and 410 after three. Any earlier 410 for a round is a violation |
-| `timed_out` and `failed` only after the deadline | `timed_out` by the node's clock, `failed` by the true time |
-| Signing works after `succeeded` | Until a cancellation, and is 409 after it |
-| Failback within 60 s; 75 s for a ceremony | 30 s; 75 s at committee 150, and less below |
-
-## Not checked
-
-| Promise | Reason |
-|---|---|
-| G1, G3 and G6 with malicious members; complaints, recovery and evidence of real offences; both certificates for one epoch; budgets, frame and handshake limits | They need a peer that speaks the wire protocol |
-| Added delay, one-way partitions, members that accept no connections, a majority of wrong clocks | Not in the scenarios |
-| G2, G5, G7 and G10 across power loss; stopping on a full disk | SIGKILL loses no unsynced write |
-| G3 with the 2.5 s burn; pacing; busy nodes; no burn after a cancellation; all performance figures | Every 15th node burns 1 ms and the others nothing |
-| G5 for conflicting messages that no sampled transcript and no evidence holds; G8 in the kernel's socket table | A client cannot see them |
-| `schedule`, `--advertise auto`, a changed `beacon_period`, mixed versions, other thresholds, joining and leaving the registry, DNS, IPv6, network file syntax | The scenarios have one configuration |
-| That health conditions appear, other than `clock_skew`, `announcement_missing`, `quorum_unreachable`, `epoch_without_key` and `beacon_stalled`; their minimum delays | Not written |
-| `doctor` verdicts, metric values, the status page's content, connection and subscriber limits, `standby` and `registry` events, `register` | Not written |
-| The Go library, the verifier, `drand-client`, `devnet`, `testnet`, deployment files, macOS | Outside a black-box run of `tuvara run` |
-
-## Runs on the release
+## Runs before the first release
 
 The first version had only the scenario `ceremonies` and 37 promises. It ran at committee 150 on a shared 32-core machine:
 seed 1 at 6934ab8 and seed 2 at c68ca2b, at load 100 to 800, then seeds 4, 5 and 6 at 49ec83a, 7816a58 and e53a22d without a violation.
