@@ -107,10 +107,14 @@ func (f *fetcher) advanceSource(s *fetchSource) {
 	}
 }
 
-// fillWindow waits until half of the window is free, so that the requests of a catch-up share frames.
+// fillWindow waits until half of the window is free, so that the requests of a catch-up share frames. Deferred
+// offers come first, so that a stream of new ones cannot postpone a withheld item.
 func (f *fetcher) fillWindow(s *fetchSource, timeoutAt time.Duration) {
 	if len(s.window) > fetchWindowSize/2 {
 		return
+	}
+	for ; len(s.deferred) > 0 && s.deferred[0].dueAt <= f.clock.now && len(s.window) < fetchWindowSize; s.deferred = s.deferred[1:] {
+		f.requestIfLacking(s, s.deferred[0].stamp)
 	}
 	for ; len(s.offered) > 0 && len(s.window) < fetchWindowSize; s.offered = s.offered[1:] {
 		stamp := s.offered[0]
@@ -119,9 +123,6 @@ func (f *fetcher) fillWindow(s *fetchSource, timeoutAt time.Duration) {
 		} else {
 			f.requestIfLacking(s, stamp)
 		}
-	}
-	for ; len(s.deferred) > 0 && s.deferred[0].dueAt <= f.clock.now && len(s.window) < fetchWindowSize; s.deferred = s.deferred[1:] {
-		f.requestIfLacking(s, s.deferred[0].stamp)
 	}
 }
 
