@@ -60,3 +60,29 @@ time missed none. [The current figures](../docs/reference-chain.md#measurements)
 - I expected a failure certificate from 3 or 4 running members of 7. None came in two minutes: a member dials for 20 s before it
   aborts, and timeout votes had cancelled each 8 s ceremony by then. The test now halts the chain to get one.
 - Of 14 bugs seeded into the application, one survived: the outgoing epoch's release kept growing after the handover. It now has a test.
+
+## Review
+
+A model that wrote none of this code read the application and ran directed tests. With at most `f` malicious members it found no way
+to choose or foresee a value, to make app hashes differ, or to get unearned credit. It fixed these:
+
+| Finding | Fix | Test |
+|---|---|---|
+| One block interval above the halt threshold repeated a failed committee. By CometBFT's default timeouts, three consecutive silent proposers take 15 s, the default threshold, in every rotation. A committee without a quorum was then never replaced. | Sum the excess over the threshold, and retry only above half of the ceremony timeout. A limit on the attempts would have let repeated halts discard a committee. | `TestSlowBlocksDoNotKeepFailedCommittee` |
+| After a halt that began after the deadline, the first proposer chose between the known committee and a new selection. | Such a halt does not count. | `TestHaltAfterDeadlineGivesNoChoiceBetweenRetryAndSelection` |
+| Selection ignored voting power: 14 accounts with 2% of it could sign alone in 913 of 1,000 committees of 4. | Draw each seat by voting power. | `TestManySmallAccountsRarelyHoldThresholdOfSeats` |
+| Generated networks had voting power 1, at which `f` validators backdate blocks and so can hide a halt. | Voting power 10. | `TestFaultyValidatorsCannotBackdateBlock` |
+| A leave could have any body, so one account could fill the blocks of honest proposers. | It has none. | `TestLeaveHasNoBody` |
+| The genesis file allowed 20,000 validators, but CometBFT refuses vote bitmaps above 10,000 (read, not run). | That is the limit. | `TestInvalidGenesisIsRefused` |
+
+The tests of the first design had two checks that their replacements lacked, and that are back: a success certificate does not reverse
+a failure certificate, and every sidecar serves the blocks' values. An announcement whose deadline has already passed is tested only
+in the application, because separate processes cannot be halted at a given block.
+
+Left alone:
+
+- Just under a third of the voting power gets `t` seats in 39% of the committees of 150. No rule of the chain changes that; the guide has the figures.
+- The committees before the first key are public, so `f+1` members of one know which one follows if they fail it.
+- `CheckTx` verifies a share proof under the lock that consensus uses, and anybody can send an invalid one. An account can also sign
+  one leave in any number of ways, and fill the mempool until one is included. Both need the fees and sentry nodes of a real chain.
+- A peer that claims a low height starts the sidecar during a replay. That costs burns, and releases nothing early.

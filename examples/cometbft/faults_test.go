@@ -52,6 +52,7 @@ func TestEveryBlockHasOneVerifiedValueThroughFaults(t *testing.T) {
 	}
 
 	s.checkValuesAgainstSidecar(blocks)
+	s.checkSidecarsAgree(blocks, slices.DeleteFunc(slices.Clone(s.validators), func(v *validator) bool { return v == leaving }))
 	s.checkChainNodesAgree(blocks)
 	s.checkNoRoundPrecededItsBlock(blocks, halt)
 	s.checkCredits()
@@ -67,7 +68,7 @@ func (s *scenario) joinValidatorSet(joining *validator) {
 	registration := s.runCommand(s.sidecarBinary, "register", "--key", s.manifest.KeyPath(joining.sidecar), "--chain-id", localChainID, "--operator", operator)
 	s.waitForVotingPower(joining, 0)
 	s.runCommand(s.chainBinary, "join", "--home", joining.config.RootDir, registration)
-	s.waitForVotingPower(joining, 1)
+	s.waitForVotingPower(joining, validatorVotingPower)
 	s.waitForShareProof(joining)
 }
 
@@ -220,7 +221,7 @@ func (s *scenario) restartWithEmptyDisks(target *validator) {
 		require.NoError(s.t, os.RemoveAll(path))
 	}
 	require.NoError(s.t, s.startValidators(target))
-	s.waitForVotingPower(target, 1)
+	s.waitForVotingPower(target, validatorVotingPower)
 	s.waitForShareProof(target)
 }
 
@@ -246,6 +247,21 @@ func (s *scenario) checkValuesAgainstSidecar(blocks []app.BlockRandomness) {
 		round, err := client.GetBeaconRound(s.t.Context(), block.Epoch, block.Round)
 		require.NoError(s.t, err)
 		require.NoError(s.t, api.BeaconRound{Round: block.Round, Randomness: block.Value, Signature: round.Signature}.Verify(groupKey))
+	}
+}
+
+func (s *scenario) checkSidecarsAgree(blocks []app.BlockRandomness, validators []*validator) {
+	for _, validator := range validators {
+		client := newSidecarClient(validator)
+		for _, block := range blocks {
+			if _, err := client.GetAnnouncement(s.t.Context(), block.Epoch); errors.Is(err, api.ErrNotFound) && block != blocks[len(blocks)-1] {
+				continue // The epoch began and ended while this sidecar was down.
+			}
+			waitUntil(s.t, fmt.Sprintf("%s serves the value of %+v", validator.sidecar.Name, block), func() bool {
+				round, err := client.GetBeaconRound(s.t.Context(), block.Epoch, block.Round)
+				return err == nil && round.Randomness == block.Value
+			})
+		}
 	}
 }
 

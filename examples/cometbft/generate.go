@@ -24,13 +24,17 @@ import (
 // gossipDelay replaces CometBFT's 100 ms, which each of a block's three steps would pay twice.
 const gossipDelay = 20 * time.Millisecond
 
+// validatorVotingPower is above 1 because CometBFT accepts a median of the precommits' times that is rounded down. At 1,
+// f of 3f+1 validators could backdate blocks.
+const validatorVotingPower = 10
+
 // chainFlags have defaults for a demonstration, with a handover every few seconds.
 type chainFlags struct {
 	CommitteeSize   int           `default:"5" help:"Members per epoch."`
 	RotationBlocks  int64         `default:"20" help:"Blocks from a handover to the selection of the next committee."`
 	LeadTime        time.Duration `default:"2s" help:"Time from an announcement to its ceremony."`
 	CeremonyTimeout time.Duration `default:"1m" help:"Time from a ceremony's start to its deadline."`
-	HaltThreshold   time.Duration `default:"15s" help:"Block interval above which a failed committee gets another attempt."`
+	HaltThreshold   time.Duration `default:"15s" help:"Block interval above which the chain counts as halted. A failed committee gets another attempt if halts took half of its ceremony timeout."`
 	TimeoutCommit   time.Duration `default:"250ms" help:"CometBFT's pause between blocks."`
 	InitialHeight   int64         `default:"1" help:"Height of the first block."`
 	Unregistered    int           `default:"0" help:"Number of nodes, from the last, that start without voting power and can join later."`
@@ -123,7 +127,7 @@ func buildGenesis(flags chainFlags, sidecars *manifest.Manifest, configs []*conf
 		LeadTime: flags.LeadTime, CeremonyTimeout: flags.CeremonyTimeout, HaltThreshold: flags.HaltThreshold,
 	}}
 	for index, sidecar := range sidecars.Nodes {
-		account := app.GenesisAccount{Operator: app.GetOperator(getOperatorKey(loadSigner(configs[index]))), VotingPower: 1}
+		account := app.GenesisAccount{Operator: app.GetOperator(getOperatorKey(loadSigner(configs[index]))), VotingPower: validatorVotingPower}
 		if index < len(configs)-flags.Unregistered {
 			key, err := keyfile.Load(sidecars.KeyPath(sidecar))
 			if err != nil {

@@ -129,7 +129,7 @@ func TestInvalidGenesisIsRefused(t *testing.T) {
 		"listed twice":              func(g *Genesis) { g.Accounts[8] = g.Accounts[7] },
 		"[1]: voting_power is 0":    func(g *Genesis) { g.Accounts[1].VotingPower = 0 },
 		"not signed for operator":   func(g *Genesis) { g.Accounts[7].Registration = g.Accounts[0].Registration },
-		"has 20001 entries":         func(g *Genesis) { g.Accounts = make([]GenesisAccount, maxAccountCount+1) },
+		"has 10001 entries":         func(g *Genesis) { g.Accounts = make([]GenesisAccount, maxAccountCount+1) },
 	} {
 		genesis := buildGenesis(t, genesisValidatorCount, accountCount)
 		modify(&genesis)

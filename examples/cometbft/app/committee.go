@@ -1,10 +1,10 @@
 package app
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/big"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -12,7 +12,7 @@ import (
 
 // advanceEpochs takes the next step towards a new committee at the end of a block.
 //
-// A selection fixes its candidates in one block, and shuffles them with that block's value. Nobody knows the value until
+// A selection fixes its candidates in one block, and draws from them with that block's value. Nobody knows the value until
 // the block is final, and nothing that a later block includes or omits changes the result.
 func (s *State) advanceEpochs(settled []BlockRandomness) error {
 	if s.FindUndecidedEpoch() != nil {
@@ -24,9 +24,10 @@ func (s *State) advanceEpochs(settled []BlockRandomness) error {
 	}
 	number := previous.Announcement.Epoch + 1
 	switch adopted := s.FindNewestAdoptedEpoch(); {
-	case previous.Cancelled && previous.SpansHalt:
+	case previous.Cancelled && previous.HaltDuration > s.Parameters.CeremonyTimeout/2:
 		// The first proposer after a halt has an old block time, and can announce a deadline that has passed. A new
-		// selection would let it discard a committee that it already knows.
+		// selection would let it discard a committee that it already knows. Shorter halts give no retry: silent proposers
+		// can cause them in every attempt, and a committee without a quorum would never be replaced.
 		return s.announceEpoch(number, previous.Announcement.Members)
 	case adopted == nil && s.Height == s.SettledHeight+1:
 		// The time of the first block is genesis_time, which can be long past.
@@ -45,16 +46,24 @@ func (s *State) advanceEpochs(settled []BlockRandomness) error {
 	return nil
 }
 
-// selectCommittee ranks the candidates of block height by a hash of seed and their account index.
+// selectCommittee gives each seat to one of the remaining candidates of block height, in proportion to voting power.
 func (s *State) selectCommittee(height int64, seed chain.Hash) (members []chain.Validator) {
 	candidates := s.listCandidates(height)
-	ranks := make([]chain.Hash, len(s.Accounts))
+	var remainingPower int64
 	for _, index := range candidates {
-		ranks[index] = sha256.Sum256(binary.BigEndian.AppendUint64(seed[:], uint64(index)))
+		remainingPower += s.Accounts[index].VotingPower
 	}
-	slices.SortFunc(candidates, func(left, right int) int { return bytes.Compare(ranks[left][:], ranks[right][:]) })
-	for _, index := range candidates[:s.Parameters.CommitteeSize] {
-		members = append(members, *s.Accounts[index].Validator)
+	for seat := range uint64(s.Parameters.CommitteeSize) {
+		hash := sha256.Sum256(binary.BigEndian.AppendUint64(seed[:], seat))
+		offset := new(big.Int).Mod(new(big.Int).SetBytes(hash[:]), big.NewInt(remainingPower)).Int64()
+		position := 0
+		for ; offset >= s.Accounts[candidates[position]].VotingPower; position++ {
+			offset -= s.Accounts[candidates[position]].VotingPower
+		}
+		selected := &s.Accounts[candidates[position]]
+		members = append(members, *selected.Validator)
+		remainingPower -= selected.VotingPower
+		candidates = slices.Delete(candidates, position, position+1)
 	}
 	return members
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/verifier"
@@ -20,8 +21,8 @@ type Epoch struct {
 	// FirstHeight is the block of round 1. It is 0 unless the epoch is adopted.
 	FirstHeight int64 `json:"first_height,omitempty"`
 	Cancelled   bool  `json:"cancelled,omitempty"`
-	// SpansHalt is true if the chain halted while the epoch was undecided.
-	SpansHalt    bool          `json:"spans_halt,omitempty"`
+	// HaltDuration sums the excess over HaltThreshold of the block intervals that began before the deadline.
+	HaltDuration time.Duration `json:"halt_duration_ns,omitempty"`
 	TimeoutVotes []TimeoutVote `json:"timeout_votes,omitempty"`
 	// ProvenShareIndexes lists the members that have proved possession of their share.
 	ProvenShareIndexes []int `json:"proven_share_indexes,omitempty"`
@@ -75,7 +76,7 @@ func (s *State) applyCertificate(payload []byte) error {
 	return nil
 }
 
-// checkDeadlinePassed precedes every cancellation. A halt during the ceremony has then set SpansHalt, even if proposers
+// checkDeadlinePassed precedes every cancellation. A halt during the ceremony is then in HaltDuration, even if proposers
 // held block time back afterwards.
 func (s *State) checkDeadlinePassed(epoch *Epoch) error {
 	if deadline := epoch.Announcement.CeremonyDeadline; s.Time.Before(deadline) {

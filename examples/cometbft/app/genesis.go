@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxAccountCount keeps the state within one snapshot chunk.
-	maxAccountCount = 20_000
+	// maxAccountCount is the largest validator set whose messages CometBFT accepts. The state then fits one snapshot chunk.
+	maxAccountCount = types.MaxVotesCount
 	maxVotingPower  = types.MaxTotalVotingPower / maxAccountCount
 )
 
@@ -24,7 +24,7 @@ type Parameters struct {
 	LeadTime        time.Duration `json:"lead_time_ns"`
 	CeremonyTimeout time.Duration `json:"ceremony_timeout_ns"`
 	// HaltThreshold is the interval between two blocks above which the chain counts as halted. It must be far above the
-	// usual interval, and a ceremony that starts this late must still meet its deadline.
+	// usual interval, and a ceremony must fit into half of CeremonyTimeout less HaltThreshold.
 	HaltThreshold time.Duration `json:"halt_threshold_ns"`
 }
 

@@ -174,6 +174,96 @@ func TestAnnouncementWithOldBlockTimeDiscardsNoCommittee(t *testing.T) {
 	}
 }
 
+// Consecutive proposers that are silent cause such an interval in each rotation of the proposers.
+func TestSlowBlocksDoNotKeepFailedCommittee(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	c.advanceToAnnouncement()
+	for range 3 {
+		c.commitBlock()
+		c.commitBlockAt(c.current.Time.Add(2 * testParameters.HaltThreshold))
+	}
+	c.advanceToDeadline()
+	c.commitBlock(c.signCertificate(chain.OutcomeFailure))
+	if c.current.SelectionHeight != c.current.Height {
+		t.Error("a committee that had most of its ceremony's time is announced again, expected a new selection")
+	}
+}
+
+func TestHaltAfterDeadlineGivesNoChoiceBetweenRetryAndSelection(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	c.advanceToAnnouncement()
+	c.advanceToDeadline()
+	for _, interval := range blockIntervals {
+		fork := c.forkChain()
+		fork.commitBlockAt(c.current.Time.Add(interval), c.signCertificate(chain.OutcomeFailure))
+		if fork.current.SelectionHeight != fork.current.Height {
+			t.Errorf("with interval %s the failed committee is announced again, expected a new selection", interval)
+		}
+	}
+}
+
+func TestHaltsDuringOneCeremonyAddUp(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	failed := c.advanceToAnnouncement()
+	for c.current.Time.Before(failed.CeremonyDeadline) {
+		c.commitBlockAt(c.current.Time.Add(3 * testParameters.HaltThreshold))
+	}
+	c.commitBlock(c.signCertificate(chain.OutcomeFailure))
+	if c.current.SelectionHeight != 0 || !slices.Equal(c.getAnnouncement().Members, failed.Members) {
+		t.Error("proposers have discarded a committee by spreading a halt over several blocks")
+	}
+}
+
+func TestManySmallAccountsRarelyHoldThresholdOfSeats(t *testing.T) {
+	const largeCount, smallCount, selectionCount, threshold = 7, 14, 20_000, 2
+	genesis := buildGenesis(t, largeCount+smallCount, largeCount+smallCount)
+	for index := range largeCount {
+		genesis.Accounts[index].VotingPower = 100
+	}
+	c := openChain(t, database.NewMemDB()).startChain(genesis, 1)
+	capturedCount, seatCounts := 0, make([]int, largeCount+smallCount)
+	for seed := range selectionCount {
+		smallSeatCount := 0
+		for _, member := range c.current.selectCommittee(genesisHeight, deriveSeed(seed)) {
+			index := c.getAccountIndex(member.ID)
+			seatCounts[index]++
+			if index >= largeCount {
+				smallSeatCount++
+			}
+		}
+		if smallSeatCount >= threshold {
+			capturedCount++
+		}
+	}
+	if capturedCount > selectionCount/100 {
+		t.Errorf("2%% of the voting power can sign alone in %d of %d committees, expected at most 1%%", capturedCount, selectionCount)
+	}
+	// The means are 11,135 for a large account and 147 for a small one.
+	large, small := seatCounts[:largeCount], seatCounts[largeCount:]
+	if slices.Min(large) < 10_800 || slices.Max(large) > 11_500 || slices.Min(small) < 100 || slices.Max(small) > 200 {
+		t.Errorf("seat counts are %v and %v, expected 10,800 to 11,500 and 100 to 200", large, small)
+	}
+}
+
+func TestSuccessCertificateDoesNotReverseFailure(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	c.advanceToAnnouncement()
+	c.advanceToDeadline()
+	success, failure := c.signCertificate(chain.OutcomeSuccess), c.signCertificate(chain.OutcomeFailure)
+	c.expectRejection("no epoch waits", failure, success)
+	c.commitBlock(failure)
+	c.expectRejection("no epoch waits", success)
+	c.expectRejection("no epoch waits", failure)
+	c.commitBlock()
+	if block := c.settleBlock(); block.Epoch != 1 {
+		t.Errorf("the block after the cancellation has %+v, expected a round of epoch 1", block)
+	}
+}
+
 func TestThirdOfVotingPowerCannotCancelByOmittingTheCertificate(t *testing.T) {
 	genesis := buildGenesis(t, genesisValidatorCount, accountCount)
 	genesis.Accounts[0].VotingPower = 2
@@ -203,6 +293,8 @@ func TestThirdOfVotingPowerCannotCancelByOmittingTheCertificate(t *testing.T) {
 	if second := c.current.buildChainState().Epochs[1]; !second.Cancelled || second.ReleasedRound != 0 {
 		t.Errorf("the sidecar gets %+v after votes of 4/9, expected a cancellation without a release", second)
 	}
+	c.expectRejection("no epoch waits", success)
+	c.advanceToAnnouncement()
 	c.expectRejection("epoch is 2, expected 3", success)
 }
 

@@ -102,9 +102,12 @@ func (s *State) registerValidator(account *Account, registration []byte, joinHei
 }
 
 func (s *State) applyLeave(payload []byte) error {
-	account, _, err := s.authenticateOperator(kindLeave, payload, (*Account).getSequence)
+	account, body, err := s.authenticateOperator(kindLeave, payload, (*Account).getSequence)
 	if err != nil {
 		return err
+	}
+	if len(body) > 0 {
+		return fmt.Errorf("the body of a leave has %d bytes, expected 0", len(body))
 	}
 	if !account.IsRegistered() || account.LeaveHeight != 0 {
 		return fmt.Errorf("operator %s is not registered, or is already leaving", account.Operator)

@@ -68,6 +68,12 @@ func TestProposerCannotRepeatRegistrationOrLeave(t *testing.T) {
 	c.expectRejection("does not verify", c.signJoin(7), leave)
 }
 
+// The mempool would admit any number of such transactions of one account, and honest proposers would fill blocks with them.
+func TestLeaveHasNoBody(t *testing.T) {
+	padded := operatorMessage{chainID: testChainID, kind: kindLeave, body: make([]byte, 1000)}
+	newTestChain(t).expectRejection("has 1000 bytes", padded.signTransaction(deriveOperatorKey(0)))
+}
+
 func TestLeavesKeepEnoughCandidatesForCommittee(t *testing.T) {
 	c := newTestChain(t)
 	c.expectRejection("not registered", c.signLeave(7))

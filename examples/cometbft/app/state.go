@@ -83,8 +83,8 @@ func (s *State) beginBlock(blockTime time.Time) *State {
 	next.Time = blockTime.UTC()
 	next.Accounts = slices.Clone(s.Accounts)
 	next.Epochs = slices.Clone(s.Epochs)
-	if epoch := next.FindUndecidedEpoch(); epoch != nil && next.Time.Sub(s.Time) > s.Parameters.HaltThreshold {
-		epoch.SpansHalt = true
+	if epoch := next.FindUndecidedEpoch(); epoch != nil && s.Time.Before(epoch.Announcement.CeremonyDeadline) {
+		epoch.HaltDuration += max(0, next.Time.Sub(s.Time)-s.Parameters.HaltThreshold)
 	}
 	return &next
 }
