@@ -144,3 +144,11 @@ A model that wrote none of the code [read it](gossip-standby.md#review-before-th
 | `TestFallbackDialIsPostponedWhilePreferredDialsComplete` | **Weaker; restored.** The tolerance had grown from 10 ms to 3 s. |
 | Mesh simulator's pause | The harness was wrong; the change only lengthens pauses. |
 | `TestAddressFloodStartsOneDialPerInterval`, `TestQueuedFramesShareWrites`, `TestCloseAfterFlushDeliversFramesDespiteUnreadInput`, `TestTwoInstancesCauseNoDialStorm`, `TestRefusalOfDebtorIsDelayed`, the router's test | As strict, for the new constants. |
+
+## Review of both rules
+
+A model that wrote neither read them, and found no way for malicious members to break G8. It left two effects alone:
+
+- A member that ignores a dial and then connects looks like a healed path. Repeating that during a partition raises the other peers' heal
+  delay to `MaxBackoff`, so the real heal can take that long. The second release allowed the same with an unchanged process.
+- Members that answer slowly can be the last dial samples, and so raise the fallback delay to at most 28 s. Its cap was 60 s.
