@@ -10,11 +10,12 @@ import (
 
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
 // TicketSize is the size of a [Ticket] in bytes.
-const TicketSize = curve.CompressedSize + proof.Size
+const TicketSize = layout.TicketSize
 
 const ticketBaseDomain = "TUVARA-TICKET-V01-with-BLS12381G1_XMD:SHA-256_SSWU_RO_"
 

@@ -16,6 +16,8 @@ const (
 	KindInvalidShare byte = 2
 	// ShareComplaintSize is the size in bytes of a complaint of kind KindInvalidShare.
 	ShareComplaintSize = 1 + curve.CompressedSize + proof.Size
+	// TicketSize is the size in bytes of a lottery ticket.
+	TicketSize = curve.CompressedSize + proof.Size
 
 	ephemeralKeyProofOffset = curve.UncompressedSize
 	constantTermProofOffset = ephemeralKeyProofOffset + proof.Size
