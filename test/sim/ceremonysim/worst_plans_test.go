@@ -1,0 +1,85 @@
+//go:build e2e
+
+package ceremonysim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// withheldSupport makes every quorum depend on all honest members, some of which have no link to each other.
+const withheldSupport = `missing_links=2 fetch_reply.delay=never confirmation.delay=never
+	prevote/1.delay=never precommit/1.delay=never round_change/1.delay=never
+	prevote/2.delay=never precommit/2.delay=never round_change/2.delay=never `
+
+// worstPlans holds attacks, most of them results of TestSearch, each with a seed at which it was effective.
+var worstPlans = []struct {
+	name string
+	seed uint64
+	// positions is omitted with -sim.large, where the seed draws the faulty members.
+	positions, text string
+}{
+	{"late_liveness_replies", 0, "leading/1=2 leading/2=2", withheldSupport +
+		`proposal/1.delay=never proposal/2.delay=never liveness_reply.delay=3s liveness_reply.growth=1.9`},
+	{"inflated_latency", 973, "leading/2=f", `missing_links=2 clock_skew=100ms slow_commit=200ms victims=proposers/1
+		dealing.delay=22s fetch_reply.delay=never inventory_request.delay=4s inventory_request.from=half
+		liveness_reply.delay=2.5s liveness_reply.growth=1.3 prevote/1.delay=never prevote/1.to=half prevote/2.conflict=all
+		precommit/2.delay=3s rounds=round_inflation script=confirmation_and_abort voter=eager_votes voter.from=last`},
+	{"skipped_proposers", 490, "leading/1=4 leading/2=half", `missing_links=2 slow_commit=200ms rounds=round_inflation
+		bad_shares=accomplice bad_shares.from=second_half dealing.delay=29s prevote/1.delay=never proposer=early_proposer
+		report.conflict=all`},
+	{"lone_suspicions", 5, "leading/1=1", `missing_links=2 rounds=round_inflation prevote/1.delay=never precommit/1.delay=never
+		dealing.conflict=half proposal/1.conflict=half`},
+	{"late_conflicting_dealings", 888, "leading/1=1 leading/2=1", `missing_links=2 batch.delay=1s dealing.delay=29s
+		dealing.conflict=last script=two_dealings fetch_reply.delay=never fetch_reply.to=second_half proposal/1.delay=300ms
+		report.delay=never round_change/1.conflict=last round_change/1.delay=600ms voter=double_votes voter.from=half`},
+	{"dealings_after_the_window", 305, "leading/1=1", `dealing.delay=never proposer=wasteful_proposer victims=proposers/1
+		batch.delay=never batch.to=last inventory.delay=never inventory.to=all_but_one report.conflict=one
+		liveness_reply.delay=29s liveness_reply.to=all_but_one missing_links=2`},
+	{"split_values", 191, "leading/1=1 leading/2=1", `missing_links=2 dealing.conflict=all_but_f
+		bad_shares=accomplice bad_shares.from=all_but_one complaint.delay=29s complaint.to=second_half fetch_reply.delay=2s
+		inventory.delay=800ms inventory_request.after=round/2 inventory_request.delay=0s prevote/2.delay=never proposal/2.conflict=f+1`},
+	{"late_complaints", 0, "leading/2=2", withheldSupport + `bad_shares=accomplice report.delay=never
+		complaint.after=prevote/2 complaint.delay=0s complaint.to=half proposal/2.conflict=half`},
+}
+
+// maxPlanDelays bounds the delay apart from f burns, for the positions of worstPlans at the default size.
+var maxPlanDelays = map[uint32]time.Duration{chain.ProtocolVersion: time.Minute, chain.ProtocolVersion2: 10 * time.Second}
+
+// With -sim.large -sim.seeds=0-99 -v the test prints the figures of docs/performance/ceremony.md.
+func TestWorstPlansStayWithinLimits(t *testing.T) {
+	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) {
+		for _, worst := range worstPlans {
+			t.Run(worst.name, func(t *testing.T) {
+				base.plan = mustSucceed(parsePlan(worst.text + " " + worst.positions))
+				if *largeFlag {
+					base.plan = mustSucceed(parsePlan(worst.text))
+					base.memberCount = fullSize
+				}
+				for _, result := range runPlanSeeds(t, base, sim.SeedRange{First: worst.seed, Count: 4}) {
+					faultBurnTime := time.Duration((result.memberCount-1)/3) * defaultTiming.burn / time.Duration(result.scaleWorkerCount())
+					if limit := maxPlanDelays[result.protocolVersion] + faultBurnTime; !*largeFlag && result.getDelay() > limit {
+						t.Errorf("expected a delay of at most %v: %v", limit, result)
+					}
+				}
+			})
+		}
+	})
+}
+
+// A member without a link to one honest member needs a malicious reply for its quorum. Only a large committee has enough
+// rounds for those replies to inflate its timeouts past the deadline.
+func TestLateLivenessRepliesDoNotStopTheKey(t *testing.T) {
+	runSettings(t, []int{1}, func(t *testing.T, base trial) {
+		base.plan = mustSucceed(parsePlan(worstPlans[0].text))
+		base.memberCount = fullSize
+		for _, result := range runPlanSeeds(t, base, sim.SeedRange{Count: 3}) {
+			if limit := maxPlanDelays[result.protocolVersion]; result.getDelay() > limit {
+				t.Errorf("expected a delay of at most %v: %v", limit, result)
+			}
+		}
+	})
+}
