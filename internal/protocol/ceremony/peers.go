@@ -112,7 +112,8 @@ func (t *peerTable) getLocalHopTime() time.Duration {
 	if t.describeAgreement().HasLottery {
 		return commitsPerLotteryHop * t.clock.getLocalLatency()
 	}
-	return t.clock.getLocalLatency()
+	// A scheduled proposal takes up to two commits, and has three hops.
+	return t.clock.getLocalLatency() * 2 / 3
 }
 
 func (t *peerTable) extendRedialGrace() {
