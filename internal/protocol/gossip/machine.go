@@ -133,7 +133,8 @@ func (m *Machine) BeginStep(now timing.Instant) {
 func (m *Machine) FinishStep() Output {
 	m.identity.runTimers()
 	for _, task := range m.timerTasks {
-		if task.deadline.Expire(m.clock.now) {
+		isDue := task.deadline.Expire(m.clock.now)
+		if isDue {
 			task.run()
 		}
 	}
