@@ -130,7 +130,10 @@ Every run is listed, and no seed ran twice. Unless stated, a run had three cores
 | 9065a91 | 49 | `combined` | 1266107361 | None |
 | 8328823 | 16 | All | 150759318 | None |
 | 1756682 | 150, on 11 cores | `combined` | 4064995724 | None. Until here, epoch 4 had `f/2` malicious members, and no disk was emptied |
+| 1756682 | 150, on 11 cores | `ceremonies` | 1093842304 | None |
+| 1756682 | 150, on 11 cores | `handovers` | 868429321 | None |
 | 54aeba1 | 16 | `combined` | 3105042381 | None |
+| 0e71f0b | 16 | All, as the CI step | 3342060263 | None. It took 239 s with the build |
 
 ## Runs before the second release
 
