@@ -8,7 +8,7 @@ liveness check was a key within 30 minutes, which a committee of 13 meets even w
 
 ## Design
 
-The search measures time instead of waiting for a failure, and has no script for the attack. A plan has about 140 parameters: for each kind of
+The search measures time instead of waiting for a failure, and has no script for the attack. A plan has over 150 parameters: for each kind of
 message or frame, who delays, drops or equivocates it towards whom, from which step on, and how the delay grows; the faulty members'
 positions; missing links, clocks and slow disks. The kinds of frame come from the protobuf descriptor, so the relay request of version 2 was
 covered without a change. A genetic algorithm keeps eight plans for the delay and eight for omitted items.
@@ -38,9 +38,39 @@ second agreement, and votes that are late or conflicting. That is the inflation 
 | With a complete mesh | 7 s |
 | At 61 members | 49 s |
 | At 150 members | **1,428 s**, round 199 |
+| At 150 members, without the late liveness replies | 112 s |
 
 So the search found the mechanism, and a key after 24 minutes instead of 24 seconds. It did not reach the 30 minutes of the attack that was
-written for it. The result at 61 shows that a plan's effect depends on which links are missing, so one seed at full size proves little.
+written for it, which as a plan (`late_liveness_replies`) does leave 1fc052b without a key. The result at 61 shows that a plan's effect depends on which links are missing, so one seed at full size proves little.
+
+## On the new agreement
+
+| Finding | Before | After its fix |
+|---|---|---|
+| `f` honest members commit in 200 ms and the faulty ones withhold votes. The others left each lottery round before the slow votes arrived. | every lottery round failed | 7.5 s for the worst kept plan with slow commits |
+| One member without a link to a scheduled proposer asked for the next round, and `f` inflated requests made all follow. Only malicious proposers kept their turns. | 73 s and round 23, version 1 at 19 members | 7.2 s |
+| Conflicting dealings just before the window ends | 11.6 s at 150, of which 7.7 s are burns | not fixed: G12 allows those burns |
+| `f` false clocks and one wrong honest clock stop a member that has links to only `f+1` honest members | no key | not fixed: plans now keep one more link when a clock is wrong |
+
+Version 1 cannot meet the whole inclusion rule. Its values list reports, so a complaint whose author never reports stays out of the decision,
+however many members hold it (random seeds 58, 127, 144 and 268). The check there counts only complaints that a correct member has reported.
+
+The search is weak where three things must coincide within 100 ms. The attack that feeds a new complaint to half of the members before
+each lottery was written as a directed test, and its worst seed (16 s) exceeds what the search found.
+
+## The tail on real processes
+
+`bench/tail` first ran version 2 with 13 members: p99 5.0 s in 135 ceremonies. A silent dealer cost 3.6 s. In both slower cases a killed or cut-off
+member returned as the others became ready, and its dealing split round 0, which added 1.4 s. Both waits were then shortened by a hop.
+
+With 31 members and 21 networks on 32 cores, p99 was 3.6, 4.6 and 4.9 s. The three slowest ceremonies (5.4 to 6.2 s) had several members restart on
+other addresses and return within 1.6 s. The healthy members were ready after 1.5 to 2.4 s, round 0 split, and round 1 decided 3.0 to 4.5 s later,
+instead of about 1.2 s. For this kind of fault version 2 is worse than 1fc052b, whose proposer needs no equal values (at most 3.6 s).
+
+The probable cause is the hop time. It includes a multiple of the members' local latency, which counts late timers, and restarts make timers late on a
+busy machine. 300 ms of lag would explain the figures. That is inferred from the code: the hop time was not logged. It agrees with a run of the same
+fault on a third of the load, in which 91 ceremonies took at most 2.6 s, but that run does not show how many of them split round 0. A shorter hop
+would fail rounds on machines that are really slow, so nothing was changed.
 
 ## What failed
 
