@@ -29,6 +29,8 @@ var (
 const (
 	maxFloodedMemory   = 200 << 20
 	maxFloodedSlowdown = 2
+	// A flooder is running, so the others await its dealing for the whole window, however short their burns are.
+	minFloodedTimeLimit = chain.DefaultDealingWindow + 3*time.Second
 )
 
 // floodCost is what a ceremony cost its victim. cpuTime excludes the burn.
@@ -48,8 +50,15 @@ func TestFloodedMemberStaysBounded(t *testing.T) {
 	}
 	checkFlood := func(name string, patterns ...floodPattern) {
 		t.Run(name, func(t *testing.T) {
-			if cost := measureFlood(t, patterns...); cost.peakMemory > maxFloodedMemory || cost.timeToKey > maxFloodedSlowdown*unflooded.timeToKey {
-				t.Errorf("expected at most %d MiB, and %d times the unflooded %v", maxFloodedMemory>>20, maxFloodedSlowdown, unflooded.timeToKey)
+			cost := measureFlood(t, patterns...)
+			slowdownLimit := maxFloodedSlowdown * unflooded.timeToKey
+			timeLimit := max(slowdownLimit, minFloodedTimeLimit)
+			if cost.peakMemory > maxFloodedMemory || cost.timeToKey > timeLimit {
+				t.Errorf("expected at most %d MiB and %v; unflooded, the key took %v", maxFloodedMemory>>20, timeLimit, unflooded.timeToKey)
+			}
+			// The window must not hide the flood's cost.
+			if addedTime := cost.cpuTime - unflooded.cpuTime; unflooded.timeToKey+addedTime > slowdownLimit {
+				t.Errorf("the flood cost %v of CPU time, expected at most %v", addedTime, slowdownLimit-unflooded.timeToKey)
 			}
 		})
 	}
