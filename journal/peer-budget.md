@@ -83,7 +83,7 @@ A model that wrote none of the code [read it](gossip-standby.md#review-before-th
 
 The flooded member's test entered CI with seven members, whose burns take 12.5 s. It failed: 31.9 s against a limit of 25.7 s.
 The flood cost about 2 CPU-seconds; the rest was the dealing window. A flooder is running but never deals, and since a member
-prevotes only when it is ready, nobody may end that wait early. With 150 members the limit had always exceeded the window.
+prevotes only when it is ready, nobody may end that wait early. For a flood of one needed member, that is slower than the second release. With 150 members the limit had always exceeded the window.
 
 The first reaction was to lengthen the burn until the test passed, which a second model rejected: it hid the changed behaviour.
 The burn is restored. The limit now names the window, and a new check keeps the factor of two for the CPU time that the flood adds.

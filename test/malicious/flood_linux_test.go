@@ -29,7 +29,7 @@ var (
 const (
 	maxFloodedMemory   = 200 << 20
 	maxFloodedSlowdown = 2
-	// A flooder is running, so the others await its dealing for the whole window, however short their burns are.
+	// A flooder is running, so the victim awaits its dealing for the whole window, however short its burns are.
 	minFloodedTimeLimit = chain.DefaultDealingWindow + 3*time.Second
 )
 
