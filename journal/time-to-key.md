@@ -63,3 +63,25 @@ On one machine with a 20 ms burn, the burn's new pauses for other cgroups first 
 21.1, because the burns paused for each other. Ending the pauses under lasting contention gave 19.3 to 19.8 s, against 18.9 to 19.9 s with no pauses at all.
 
 At 1,000 members the observer's history had 446 MB after compression. Its check took minutes, and found no violation.
+
+## Version 2 on four-core machines
+
+The bare burn now runs on the members' own machines. It takes 1.8 s more than its floor at the median, and 2.6 s at worst. Medians of the
+three alternating runs without faults, in seconds after the start:
+
+| | Bare burn | 1fc052b | 2041863 |
+|---|---|---|---|
+| The median member's last burn ends | 96.0 | 97.5 | 96.2 |
+| Its key | | 98.5 | 97.2 |
+
+The 1.3 s are what [the last burns](last-burns.md) predict, 1.25 s. The faster [start of a child](pacing.md) does not show here; in `bench/pacing`
+the wall time of six burns fell from 1.03 to 1.003 times their CPU time. From the `q`-th last burn to the key both versions take 0.8 s.
+
+With 49 members stopped the quorum needs the slowest machine. From its last burn to the slowest key, 1fc052b took 1.3, 2.3 and 0.6 s, and version 2
+took 1.2, 0.2 and 0.2 s. A slow machine hides the wait for the stopped members, so equal machines would show about 1.2 s each time.
+
+Without faults the slowest member was always a machine with 2 to 4 s of steal time per core. It lost up to 4.4 s beyond that, where the one bare burn
+lost at most 2.6 s. One run of the control is too few to tell whether the node causes that.
+
+The earlier full-burn runs on one-core machines, with 2,000 validators, address changes and a partition, were not repeated. Their figures are in
+`docs/performance/time-to-key.md` at 1fc052b.
