@@ -73,7 +73,8 @@ With 400 ms per commit and a 1 s beacon, seven processes needed 9.3 commit times
 - Joining `f+1` round changes at once. In a scheduled round, one member without a link to the proposer and `f` malicious requests then
   skipped it. At 19 members the worst of six seeds fell from 19 to 1.6 s when the others kept two thirds of the timeout.
 - A whole commit in each hop of version 1. With 3 s per commit and 49 silent proposers in each stage, 150 members missed the deadline.
-  Two commits per timeout took that case at 13 members from 189 to 149 s, the time of the second release.
+  Two commits per timeout took that case at 13 members from 189 to 149 s, the time of the second release. At 150 it now takes 1,391 s, and 1,432 s
+  with proposers that equivocate late.
 - The first comparison showed no gain from the lottery. Its attackers withheld their reports, so they were skipped as proposers.
 - A complaint of version 1 cannot be forced into the decision without its report, because the value lists reports.
 - `spec/values.pml` was written after the first code, and found nothing. The [review](agreement.md#review-of-version-2s-agreement) found five delays that no model covers.

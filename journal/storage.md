@@ -113,3 +113,15 @@ Tests that their authors had changed:
 | Test or rule | As strict? |
 |---|---|
 | Pacer and store, cfcf47d | Yes. The sum over ceremonies is now asserted in `ceremonyrunner`; the corruption tests kept every assertion. |
+
+## A check that never ended
+
+A branch page that refers to itself makes bbolt's check report errors without end, and the node drained all of them. It now stops at the first.
+The child also has a limit on CPU time, not wall time, because an operator discards a database that is called corrupt, and a slow disk must not cause that.
+Of 2,000 files with random damage in the page headers, 1,637 were refused unchanged and the rest opened with the right content; the slowest took 1.3 s.
+
+The child had almost no environment, so a host program's `init` could fail there, and the check then ran in the host. It now gets the host's
+environment and arguments, and any other failure is an error. Running the check before every `init` of the host, as the burn process does, is
+impossible, because bbolt needs package `os`.
+
+A step that is blocked in a system call cannot be cancelled. So each step of a start runs in a goroutine that the caller can abandon.
