@@ -134,6 +134,8 @@ Every run is listed, and no seed ran twice. Unless stated, a run had three cores
 | 1756682 | 150, on 11 cores | `handovers` | 868429321 | None |
 | 54aeba1 | 16 | `combined` | 3105042381 | None |
 | 0e71f0b | 16 | All, as the CI step | 3342060263 | None. It took 239 s with the build |
+| f04ab71 | 150, on 24 cores | All, with `-parallel` | 3264102755 | None, in 2,552,346 assertions of 58 promises. It took 315 s |
+| f04ab71 | 150, on 24 cores | The same, with the other parity | 420349478 | None, in 2,665,363 assertions. It took 308 s |
 
 ## Runs before the second release
 
