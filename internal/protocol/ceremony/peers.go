@@ -94,10 +94,11 @@ func (t *peerTable) getHopTime() time.Duration {
 }
 
 // getCommonHopTime returns the unit of the agreement's timers. A lottery round needs it to be about equal on all members,
-// so it allows for the (f+1)-th slowest machine, which is no slower than an honest one, instead of this one.
+// so it allows for the (f+1)-th slowest machine, which is no slower than an honest one, instead of this one. That
+// must not take q reports: a member with a missing link would then depend on a malicious one.
 func (t *peerTable) getCommonHopTime() time.Duration {
 	reported := t.latencies.ascending
-	if len(reported) < t.quorum-1 {
+	if len(reported) <= t.faultLimit {
 		return t.getHopTime()
 	}
 	return computeNetworkHopTime(t.memberCount, t.roundTrip.getEstimate()) + commitsPerLotteryHop*reported[len(reported)-1-t.faultLimit]

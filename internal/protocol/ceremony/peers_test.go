@@ -124,3 +124,14 @@ func TestCommonHopTimeFollowsOnlyMoreThanFSlowMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestCommonHopTimeNeedsNoQuorumOfReports(t *testing.T) {
+	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
+	f.SetCommitLatency(time.Minute)
+	for index := range f.faultLimit + 1 {
+		f.deliverFrame(2+index, f.buildLivenessFrame(true))
+	}
+	if hopTime, expected := f.peers.getCommonHopTime(), computeNetworkHopTime(f.memberCount, 0); hopTime != expected {
+		t.Errorf("hop time after f+1 reports is %v, expected %v", hopTime, expected)
+	}
+}
