@@ -72,7 +72,8 @@ With 400 ms per commit and a 1 s beacon, seven processes needed 9.3 commit times
   decided by round 2 and two in round 8. The two changes were not measured apart.
 - Using the reported latencies only once `q` members had reported. A slow member with a missing link then needed a malicious reply, and without it
   kept its own long hop, so every lottery failed. The search found that after 400 trials, when 7,000 earlier ones had not: 15 to 23 s at 19 members,
-  and 98 to 101 s at 49. With `f+1` reports the same plan takes 5.8 to 8.4 s and 4.9 to 8.5 s.
+  and 98 to 101 s at 49. With `f+1` reports the same plan takes 5.8 to 8.4 s and 4.9 to 8.5 s. The next search found
+  another plan that needs slow commits, which `docs/performance/ceremony.md` has. Its cause is not traced; without the slow commits it costs 1 s.
 - Joining `f+1` round changes at once. In a scheduled round, one member without a link to the proposer and `f` malicious requests then
   skipped it. At 19 members the worst of six seeds fell from 19 to 1.6 s when the others kept two thirds of the timeout.
 - A whole commit in each hop of version 1. With 3 s per commit and 49 silent proposers in each stage, 150 members missed the deadline.
