@@ -1,3 +1,7 @@
+// The validator and its dependencies take longer to compile than all tests of this package take to run.
+
+//go:build e2e
+
 package tuvara_test
 
 import (

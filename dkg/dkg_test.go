@@ -14,6 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func drawCommittee(t *rapid.T) *dkgtest.Committee {
@@ -23,6 +24,7 @@ func drawCommittee(t *rapid.T) *dkgtest.Committee {
 }
 
 func TestSharesMatchPublicPolynomial(t *testing.T) {
+	require.E2E(t)
 	rapid.Check(t, func(t *rapid.T) {
 		committee := drawCommittee(t)
 		commitments := committee.ComputeCommitments()
@@ -41,6 +43,7 @@ func TestSharesMatchPublicPolynomial(t *testing.T) {
 }
 
 func TestAnyThresholdSharesRecoverAnyShare(t *testing.T) {
+	require.E2E(t)
 	rapid.Check(t, func(t *rapid.T) {
 		committee := drawCommittee(t)
 		session := committee.Session

@@ -79,8 +79,20 @@ func findDetectingTest(seeded bug) (string, error) {
 	return "", errors.New("all tests pass")
 }
 
-// buildOverlay writes the changed files into directory, checks that they compile, and returns the Go command's flag.
+// buildOverlay is writeOverlay, and also checks that the changed files compile.
 func buildOverlay(directory string, applied ...bug) (string, error) {
+	overlayFlag, err := writeOverlay(directory, applied...)
+	if err != nil {
+		return "", err
+	}
+	if output, err := exec.Command("go", "build", overlayFlag, ".").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("compile: %w\n%s", err, output)
+	}
+	return overlayFlag, nil
+}
+
+// writeOverlay writes the changed files into directory, and returns the Go command's flag.
+func writeOverlay(directory string, applied ...bug) (string, error) {
 	replacements := map[string]string{}
 	for index, seeded := range applied {
 		source, err := os.ReadFile(cmp.Or(replacements[seeded.file], seeded.file))
@@ -99,9 +111,6 @@ func buildOverlay(directory string, applied ...bug) (string, error) {
 	overlay, err := json.Marshal(struct{ Replace map[string]string }{replacements})
 	if err = errors.Join(err, os.WriteFile(path, overlay, 0o600)); err != nil {
 		return "", err
-	}
-	if output, err := exec.Command("go", "build", "-overlay="+path, ".").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("compile: %w\n%s", err, output)
 	}
 	return "-overlay=" + path, nil
 }

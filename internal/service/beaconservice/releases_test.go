@@ -101,6 +101,7 @@ func TestReleaseBeforeTheCertificateIsKept(t *testing.T) {
 }
 
 func TestHighestPossibleReleaseLeavesLowerRoundsAvailable(t *testing.T) {
+	require.E2E(t)
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		network.addChainPacedEpoch(chainPacedEpoch)
 		member := network.members[0]
@@ -158,6 +159,7 @@ func TestRetirementSyncsTheRounds(t *testing.T) {
 }
 
 func TestOnlyBackfillWaitsForTheBurn(t *testing.T) {
+	require.E2E(t)
 	runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
 		members := network.members[:testThreshold]
 		for _, member := range members {

@@ -82,6 +82,7 @@ func TestAnnouncementStoredDuringDowngradeIsKept(t *testing.T) {
 }
 
 func TestStartDoesNotDependOnNumberOfPastEpochs(t *testing.T) {
+	require.E2E(t)
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		for index, epochCount := range []int{2 * indexPageSize, 8 * indexPageSize} {
 			network.nodes[index].isIsolated.Store(true)

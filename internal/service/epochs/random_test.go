@@ -14,6 +14,7 @@ import (
 
 // The simulators run the ceremonies' runtime, but not the Manager that loads and unloads it.
 func TestConcurrentCallsLeaveTheActiveEpochWithItsShare(t *testing.T) {
+	require.E2E(t)
 	const epochCount, callerCount = 6, 3
 	for seed := range uint64(epochCount) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {

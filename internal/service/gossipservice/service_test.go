@@ -151,6 +151,7 @@ func TestRecordLogCompactsWithoutLoss(t *testing.T) {
 }
 
 func TestFullSeedTakesTheRecordOfEveryJoiner(t *testing.T) {
+	require.E2E(t)
 	t.Run("sequential sends", func(t *testing.T) { checkFullSeedTakesRecords(t, 10*time.Millisecond) })
 	// The scheduler decides how simultaneous frames interleave, so one run can miss an eviction before a first frame.
 	for range 8 {

@@ -106,6 +106,7 @@ func TestChildIsReusedThenReapedAndAccounted(t *testing.T) {
 }
 
 func TestUnusedChildExits(t *testing.T) {
+	require.E2E(t)
 	pacer := newPacer(t, Config{Burn: time.Millisecond, Workers: 1})
 	requireFullBurn(t, pacer, startJob(t.Context(), pacer, newOverdueBacklog(100)))
 	waitUntilChildrenAreReaped(t)
@@ -181,6 +182,7 @@ func pinThread() error {
 }
 
 func TestStarvedJobEscalatesWithoutRoot(t *testing.T) {
+	require.E2E(t)
 	if command := buildSubprocess(t); command != nil {
 		if os.Geteuid() == 0 {
 			runAsNobody(t, command)

@@ -44,6 +44,7 @@ func TestTruncatedFileIsRefused(t *testing.T) {
 }
 
 func TestOverwrittenPageNeverChangesContent(t *testing.T) {
+	require.E2E(t)
 	fixture, directory := readFixture(t), t.TempDir()
 	pages := slices.Collect(slices.Chunk(fixture, pageSize))
 	replacements := append(slices.Clone(pages[metaPageCount:]), make([]byte, pageSize), bytes.Repeat([]byte{0xff}, pageSize))

@@ -53,6 +53,7 @@ func readBucket(t rapid.TB, store *Store, bucket Bucket, prefix string) map[stri
 }
 
 func TestStoreMatchesMapModel(t *testing.T) {
+	require.E2E(t)
 	buckets := []Bucket{"a", "ab"}
 	rapid.Check(t, func(rt *rapid.T) {
 		directory := t.TempDir()

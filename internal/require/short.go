@@ -1,0 +1,11 @@
+//go:build !e2e
+
+package require
+
+import "testing"
+
+// E2E skips a slow test unless the build tag e2e is set.
+func E2E(t testing.TB) {
+	t.Helper()
+	t.Skip("needs -tags e2e")
+}

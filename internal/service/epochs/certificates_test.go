@@ -1,0 +1,62 @@
+package epochs
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+)
+
+func TestEmptyDiskKeepsActiveEpochUntilItsCertificateArrives(t *testing.T) {
+	require.E2E(t)
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		active := network.runEpoch(1, network.nodes[1:])
+		for epoch := range uint64(2 * handover.GossipWindowSize) {
+			announceTo(network.nodes[:1], network.newAnnouncement(2+epoch))
+		}
+		advanceClock(2 * time.Minute)
+		requireValue(node.Announce(active))
+		advanceClock(time.Minute)
+		if !node.LacksSuccessCertificate(1) || node.LacksSuccessCertificate(999) || node.window.findEntry(1) != nil {
+			t.Fatal("expected epoch 1 to lack its certificate outside the window, and the unknown epoch not to")
+		}
+		require.NoError(t, node.AcceptCertificate(requireValue(network.nodes[1].GetCertificate(1))))
+		advanceClock(time.Minute)
+		expectActive(t, node, 1)
+		expectState(t, node, 1, ceremony.StateSucceeded)
+	})
+}
+
+func TestOnlyValidCertificateIsStoredAlsoBeforeRun(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		observer := network.nodes[testMemberCount]
+		network.runEpoch(1, network.nodes)
+		require.NoError(t, network.openNode(observer))
+		certificate := requireValue(network.nodes[0].GetCertificate(1))
+		forged := *certificate
+		forged.TranscriptHash[0]++
+		expectKind(t, observer.PutCertificate(t.Context(), &forged), errorkind.Invalid)
+		forged.Epoch++
+		expectKind(t, observer.PutCertificate(t.Context(), &forged), errorkind.NotFound)
+		expectState(t, observer, 1, ceremony.StateTimedOut)
+
+		unblock, stored := observer.blockWrites(), make(chan error, 1)
+		go func() { stored <- observer.PutCertificate(t.Context(), certificate) }()
+		synctest.Wait()
+		if expectState(t, observer, 1, ceremony.StateTimedOut); len(stored) > 0 {
+			t.Error("PutCertificate returned before the commit")
+		}
+		unblock()
+		require.NoError(t, <-stored)
+		expectActive(t, observer, 1)
+		network.restartNode(observer)
+		expectState(t, observer, 1, ceremony.StateCertified)
+		_, err := observer.GetSigningKey(1)
+		expectKind(t, err, errorkind.Conflict)
+	})
+}

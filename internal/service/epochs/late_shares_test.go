@@ -1,0 +1,119 @@
+package epochs
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+func TestMemberObtainsSharesOfRetiredEpochs(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		absent, peer := network.nodes[0], network.nodes[1]
+		absent.stop()
+		missed := []*chain.Announcement{network.runEpoch(1, network.nodes[1:]), network.runEpoch(2, network.nodes[1:])}
+		eventCount := peer.eventCount.Load()
+		network.restartNode(absent)
+		for _, announcement := range missed {
+			requireValue(absent.Announce(announcement))
+		}
+		advanceClock(2 * time.Minute)
+		for _, announcement := range missed {
+			key, expected := requireValue(absent.GetSigningKey(announcement.Epoch)), requireValue(peer.GetCertificate(announcement.Epoch))
+			if key.Certificate.GroupKey != expected.GroupKey {
+				t.Errorf("key of epoch %d is %s, expected %s", announcement.Epoch, key.Certificate.GroupKey, expected.GroupKey)
+			}
+		}
+		if peer.eventCount.Load() != eventCount || peer.countRunners() != 1 {
+			t.Errorf("serving a retired epoch caused %d events and left %d runners, expected 0 and 1", peer.eventCount.Load()-eventCount, peer.countRunners())
+		}
+	})
+}
+
+// The other members have restarted, so each must catch up with the departed committee before it reveals.
+func TestCheatedMemberRecoversShareOverRequestedConnections(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		victim, dealer, present := network.nodes[0], network.nodes[3], network.nodes[1:]
+		announcement := requireValue(network.newAnnouncement(1).Normalize())
+		dealer.clockOffset.Store(int64(time.Second))
+		requireValue(dealer.Announce(announcement))
+		synctest.Wait()
+		honestDealing := requireValue(dealer.ListTranscript(t.Context(), 1))[0].Body
+		dealer.stop()
+		dealer.clockOffset.Store(0)
+		dealer.directory = t.TempDir()
+		network.restartNode(dealer)
+
+		var encryptionKeys [][48]byte
+		for _, member := range announcement.Members {
+			encryptionKeys = append(encryptionKeys, member.EncryptionKey)
+		}
+		ceremonyID := announcement.CeremonyID(network.file.ChainID)
+		session := requireValue(dkg.NewSession(ceremonyID, announcement.Threshold, encryptionKeys))
+		forged := &ceremony.Message{Kind: ceremony.KindDealing, Author: 4, Body: dkgtest.CorruptShares(session, honestDealing, 1)}
+		forged.Sign(ceremonyID, dealer.key)
+		frame := &wire.CeremonyFrame{CeremonyId: ceremonyID[:], Payload: &wire.CeremonyFrame_Batch{Batch: ceremony.EncodeBatch([]*ceremony.Message{forged})}}
+		announceTo(present, announcement)
+		for _, node := range present {
+			require.NoError(t, node.HandleFrame(t.Context(), victim.key.ID(), frame))
+		}
+		advanceClock(time.Minute)
+		successor := network.runEpoch(2, present)
+
+		network.connectsOnRequest.Store(true)
+		for _, node := range network.nodes {
+			network.restartNode(node)
+		}
+		for _, missed := range []*chain.Announcement{successor, announcement} {
+			requireValue(victim.Announce(missed))
+			require.NoError(t, victim.PutCertificate(t.Context(), requireValue(dealer.GetCertificate(missed.Epoch))))
+		}
+		advanceClock(2 * time.Minute)
+		if status := expectState(t, victim, 1, ceremony.StateSucceeded).Status; status.EvidenceCount != 1 || present[0].countRunners() != 1 {
+			t.Errorf("the member has %d items of evidence, and its peer %d runners; expected 1 and 1", status.EvidenceCount, present[0].countRunners())
+		}
+	})
+}
+
+func TestUnreachableLateShareIsRequestedWithoutCatchingUp(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		absent := network.nodes[0]
+		missed := []*chain.Announcement{network.runEpoch(1, network.nodes[1:]), network.runEpoch(2, network.nodes[1:])}
+		for _, peer := range network.nodes[1:] {
+			peer.stop()
+		}
+		for _, announcement := range missed {
+			requireValue(absent.Announce(announcement))
+			require.NoError(t, absent.PutCertificate(t.Context(), requireValue(network.nodes[1].GetCertificate(announcement.Epoch))))
+		}
+		advanceClock(3*connectionRequestInterval - planInterval)
+		if absent.CatchingUp() || absent.requestCount.Load() != 3 {
+			t.Errorf("catching up %t after %d connection requests, expected false and 3", absent.CatchingUp(), absent.requestCount.Load())
+		}
+	})
+}
+
+func TestRequestedEpochsAreServedInRotation(t *testing.T) {
+	epochs, servedEpochs := newWindow(1), map[*entry]bool{}
+	for number := range uint64(3*maxServedEpochs - 1) {
+		epochs.entries[number] = &entry{announcement: &chain.Announcement{Epoch: number}, requestedUntil: time.Hour}
+	}
+	for interval := range 3 {
+		served := epochs.assignServingPositions(epochs.listEntries(), timing.Instant{Monotonic: time.Duration(interval) * servingInterval})
+		for _, requested := range epochs.entries {
+			if epochs.reserveServingPosition(requested) {
+				servedEpochs[requested] = true
+			}
+		}
+		if len(served) != maxServedEpochs || len(servedEpochs) != min(len(epochs.entries), (interval+1)*maxServedEpochs) {
+			t.Fatalf("interval %d serves %d epochs, and %d so far", interval, len(served), len(servedEpochs))
+		}
+	}
+}

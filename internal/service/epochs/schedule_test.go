@@ -1,0 +1,70 @@
+package epochs
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+)
+
+func (n *testNetwork) startSchedule() {
+	n.file.Schedule = &chain.Schedule{GenesisTime: time.Now().Add(time.Second), CommitteeSize: len(n.nodes), EpochLength: time.Minute, CeremonyTimeout: 30 * time.Second}
+	for _, node := range n.nodes {
+		n.restartNode(node)
+	}
+}
+
+func TestScheduleIsFollowedAfterClockSteps(t *testing.T) {
+	require.E2E(t)
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		network.startSchedule()
+		for index, offset := range []time.Duration{time.Hour, -time.Hour, 3 * time.Minute, 0} {
+			advanceClock(40 * time.Second)
+			node.clockOffset.Store(int64(offset))
+			advanceClock(12 * time.Second)
+			node.clockOffset.Store(0)
+			advanceClock(68 * time.Second)
+			last := uint64(2*index + 2)
+			expectActive(t, node, last)
+			expectState(t, node, last, ceremony.StateSucceeded)
+			if announced := node.GetSnapshot().ComputePlan(time.Now()).ListAnnounced(); len(announced) != 1 || announced[0].Number != last+1 || node.CatchingUp() {
+				t.Fatalf("after offset %s the announced epochs are %+v and catching up is %t, expected only %d", offset, announced, node.CatchingUp(), last+1)
+			}
+		}
+	})
+}
+
+func TestScheduleDerivesEpochOfOfferedCertificate(t *testing.T) {
+	require.E2E(t)
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		network.startSchedule()
+		node.stop()
+		advanceClock(80 * time.Second)
+		network.nodes[1].stop()
+		network.nodes[2].stop()
+		advanceClock(5 * time.Minute)
+		network.restartNode(node)
+		expectKind(t, node.Cancel(t.Context(), 1), errorkind.Conflict)
+		certificate := requireValue(network.nodes[3].GetCertificate(2))
+		for _, epoch := range []uint64{0, 3, math.MaxUint64} {
+			forged := *certificate
+			forged.Epoch = epoch
+			expectKind(t, node.AcceptCertificate(&forged), errorkind.Invalid)
+			_, err := node.GetRecord(epoch)
+			expectKind(t, err, errorkind.NotFound)
+		}
+		if !node.LacksSuccessCertificate(2) {
+			t.Error("the node does not ask for the certificate of an epoch that it missed")
+		}
+		require.NoError(t, node.AcceptCertificate(certificate))
+		advanceClock(20 * time.Second)
+		expectActive(t, node, 2)
+		expectState(t, node, 2, ceremony.StateSucceeded)
+	})
+}
