@@ -38,7 +38,7 @@ linters:
             - $gostd
             - github.com/consensys/gnark-crypto
         public:
-          files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{curve,dkg,wire}/**", "!$test"]
+          files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{curve,dkg,timing,wire}/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/tuvara-chain/tuvara/chain
@@ -60,6 +60,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/timing
             - github.com/tuvara-chain/tuvara/internal/protocol
           deny:
             - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }
@@ -77,7 +78,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
-            - github.com/tuvara-chain/tuvara/internal/protocol/timing
+            - github.com/tuvara-chain/tuvara/internal/timing
             - github.com/tuvara-chain/tuvara/internal/system
           deny:
             - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }
@@ -91,6 +92,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/timing
             - github.com/tuvara-chain/tuvara/internal/protocol
             - github.com/tuvara-chain/tuvara/internal/system
             - github.com/tuvara-chain/tuvara/internal/service
@@ -106,6 +108,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/timing
             - github.com/tuvara-chain/tuvara/internal/protocol
             - github.com/tuvara-chain/tuvara/internal/system
             - github.com/tuvara-chain/tuvara/internal/service
@@ -125,7 +128,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/protocol/
+        path-except: internal/(protocol|timing)/
 formatters:
   enable:
     - gofmt

@@ -10,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/startup"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Open validates config, binds the node's sockets, locks its data directory and loads its state.
@@ -67,7 +68,7 @@ type replacedWallClock struct {
 	readWall func() time.Time
 }
 
-func (c replacedWallClock) Now() clock.Reading {
+func (c replacedWallClock) Now() timing.Instant {
 	reading := c.Clock.Now()
 	reading.Wall = c.readWall().Round(0)
 	return reading

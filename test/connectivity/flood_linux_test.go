@@ -23,6 +23,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -139,7 +140,7 @@ func runFlood(ctx context.Context, t *testing.T, network *localnet.Network, patt
 // fastClock refills a flooding peer's own budgets, which would otherwise slow its reading.
 type fastClock struct{ clock.System }
 
-func (c fastClock) Now() clock.Reading {
+func (c fastClock) Now() timing.Instant {
 	now := c.System.Now()
 	now.Monotonic *= 1000
 	return now

@@ -12,6 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/test/sim/ceremonysim"
 )
 
@@ -44,7 +45,7 @@ type wrongClock struct {
 	offset time.Duration
 }
 
-func (c wrongClock) Now() clock.Reading {
+func (c wrongClock) Now() timing.Instant {
 	reading := c.System.Now()
 	reading.Wall = reading.Wall.Add(c.offset)
 	return reading

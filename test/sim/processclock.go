@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // ProcessClock is the [clock.Clock] of one simulated process.
@@ -20,8 +21,8 @@ func NewProcessClock(wall *Clock, dispatch func(callback func())) *ProcessClock 
 }
 
 // Now implements [clock.Clock].
-func (c *ProcessClock) Now() clock.Reading {
-	return clock.Reading{Wall: c.wall.Now(), Monotonic: c.wall.scheduler.Elapsed() - c.startedAt}
+func (c *ProcessClock) Now() timing.Instant {
+	return timing.Instant{Wall: c.wall.Now(), Monotonic: c.wall.scheduler.Elapsed() - c.startedAt}
 }
 
 // AfterFunc implements [clock.Clock].

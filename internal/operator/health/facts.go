@@ -16,7 +16,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
-	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // ReadinessFacts are the facts that decide whether peers' connections should be routed to this process. A load balancer
@@ -38,7 +38,7 @@ type Disk struct {
 // Facts is what a node knows about itself at one time.
 type Facts struct {
 	ReadinessFacts
-	Now     clock.Reading
+	Now     timing.Instant
 	Network *chain.Network
 	// IsDiagnosis means that an operator asked for the doctor's checks. They also grade the clock against a single peer,
 	// and the CPU of a node that is in no committee.

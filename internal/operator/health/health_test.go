@@ -20,12 +20,13 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 func newHealthyFacts() *Facts {
 	return &Facts{
 		ReadinessFacts: ReadinessFacts{IsAdmitted: true, Disk: Disk{FreeBytes: 10 << 30}},
-		Now:            clock.Reading{Wall: time.Unix(1_800_000_000, 0)}, Network: &chain.Network{ChainID: "test"},
+		Now:            timing.Instant{Wall: time.Unix(1_800_000_000, 0)}, Network: &chain.Network{ChainID: "test"},
 		ValidatorCount: 10, GossipPeerCount: 8, Reachability: Reachability{Addresses: []string{"node:1"}, AskedCount: 3, ReachedCount: 3},
 		Load: Load{DealingCount: 150, Duration: 375 * time.Second, Timeout: 30 * time.Minute},
 	}

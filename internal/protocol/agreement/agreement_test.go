@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 var valueA, valueB, ownValue = chain.Hash{0xa}, chain.Hash{0xb}, chain.Hash{0xc}
@@ -62,9 +62,9 @@ func (m *testMember) signAll() []Statement {
 
 // advanceClock moves to the next time at which the agreement asks to be called.
 func (m *testMember) advanceClock() {
-	wake := timing.WakeTime{Now: m.conditions.Now}
-	m.AddDeadlines(&wake)
-	m.conditions.Now = wake.Earliest
+	var wake timing.Deadline
+	m.AddDeadlines(m.conditions.Now, &wake)
+	m.conditions.Now = wake.GetTime()
 }
 
 func (m *testMember) expectSigned(t *testing.T, expected ...Statement) {

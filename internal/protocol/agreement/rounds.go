@@ -3,7 +3,7 @@ package agreement
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // RoundKind says where the value of a round comes from.
@@ -199,9 +199,9 @@ func (a *Agreement) getScheduledProposer(round uint32) int {
 }
 
 // AddDeadlines adds the times at which Next may return a statement without new input.
-func (a *Agreement) AddDeadlines(wake *timing.WakeTime) {
+func (a *Agreement) AddDeadlines(now time.Duration, wake *timing.Deadline) {
 	if a.decision != nil || !a.timer.isRunning || a.timer.awaitsPrevotes {
 		return
 	}
-	wake.Add(a.computeProposalTime(), a.computePrevoteTime(), a.computeTimeoutTime(), a.computeJoinTime())
+	wake.ArmByNext(now, a.computeProposalTime(), a.computePrevoteTime(), a.computeTimeoutTime(), a.computeJoinTime())
 }

@@ -29,7 +29,7 @@ func (m *Machine) advanceBackfill(e *epochState, lastPastRound uint64) {
 	case missingCount == 0:
 		return
 	case len(b.window) == 0 && m.now.Monotonic < m.backfillAt:
-		m.wakeBy(m.backfillAt)
+		m.output.WakeAt.ArmBy(m.backfillAt)
 		return
 	case len(b.window) == 0:
 		m.backfillAt = m.now.Monotonic + backfillInterval

@@ -1,6 +1,6 @@
 package beacon
 
-import "github.com/tuvara-chain/tuvara/internal/protocol/timing"
+import "github.com/tuvara-chain/tuvara/internal/timing"
 
 // needsComparison reports whether peers can hold rounds of which no schedule tells this node. Its chain node may be down,
 // and a retired epoch's members may have signed after its end.
@@ -27,7 +27,7 @@ func (m *Machine) advanceComparison(e *epochState) {
 		b.dueAt = m.now.Monotonic + interval
 		b.attemptCount++
 	}
-	m.wakeBy(b.dueAt)
+	m.output.WakeAt.ArmBy(b.dueAt)
 }
 
 func (m *Machine) sendHighestRound(e *epochState, route Route) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // fetch requests one round for a client of this node or of a peer, ahead of backfill.
@@ -75,7 +75,7 @@ func (m *Machine) advanceFetches() {
 	})
 	for _, f := range m.fetches {
 		m.advanceRequest(m.findEpoch(f.key.Epoch), &f.backoff, []uint64{f.key.Round}, f.purpose)
-		m.wakeBy(f.expiresAt)
+		m.output.WakeAt.ArmBy(f.expiresAt)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 type jobKind uint8

@@ -3,7 +3,7 @@ package beacon
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // memberGate is the backoff that an epoch's requests to all members share, because each costs a frame per member. A new

@@ -22,7 +22,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Route identifies the mesh connection or one gossip link to a peer.
@@ -97,8 +97,8 @@ type Output struct {
 	HaveSourcesChanged bool
 	Charges            []Charge
 	Violations         []Violation
-	// WakeAt is the monotonic time of the next call of HandleTimer.
-	WakeAt time.Duration
+	// WakeAt is when to call HandleTimer. It replaces the previous value.
+	WakeAt timing.Deadline
 }
 
 // Counters count events since the start of the process.
@@ -227,7 +227,7 @@ func (m *Machine) ListSources() (ids []chain.ValidatorID) {
 
 // advance derives every timer from the current wall clock again, so a clock step leaves no stale one.
 func (m *Machine) advance() {
-	m.output.WakeAt = m.now.Monotonic + maxTimerInterval
+	m.output.WakeAt = timing.NewDeadline(m.now.Monotonic + maxTimerInterval)
 	var sourceEpochs []*epochState
 	for _, e := range slices.Backward(m.epochs) {
 		m.advanceSigning(e)
@@ -262,10 +262,8 @@ func (m *Machine) findEpoch(number uint64) *epochState {
 	return nil
 }
 
-func (m *Machine) wakeBy(monotonic time.Duration) { m.output.WakeAt = min(m.output.WakeAt, monotonic) }
-
 func (m *Machine) wakeAfter(delay time.Duration) {
-	m.wakeBy(m.now.Monotonic + min(delay, maxTimerInterval))
+	m.output.WakeAt.ArmBy(m.now.Monotonic + min(delay, maxTimerInterval))
 }
 
 func (m *Machine) sendMessage(routes []Route, message Message) {

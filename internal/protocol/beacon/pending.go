@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // pendingRound is a round that this node lacks and works on. Each of its lists has a bounded number of entries per peer.

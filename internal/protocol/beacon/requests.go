@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // maxDoublingCount keeps a shift from overflowing. All links are asked by then.
@@ -106,7 +106,7 @@ func (m *Machine) advanceRequest(e *epochState, b *backoff, rounds []uint64, pur
 	if m.now.Monotonic >= b.dueAt {
 		m.attemptRequest(e, b, rounds, purpose)
 	}
-	m.wakeBy(b.dueAt)
+	m.output.WakeAt.ArmBy(b.dueAt)
 }
 
 func (m *Machine) attemptRequest(e *epochState, b *backoff, rounds []uint64, purpose purpose) {

@@ -88,7 +88,7 @@ func (m *Machine) advanceCollectors(p *pendingRound) {
 	count := collectorCount + reserveCollectorCount
 	if m.now.Monotonic < s.reserveAt {
 		count = collectorCount
-		m.wakeBy(s.reserveAt)
+		m.output.WakeAt.ArmBy(s.reserveAt)
 	}
 	if count > s.collectorCount {
 		m.sendPartial(p, m.selectCollectors(p, s.collectorCount, count)...)

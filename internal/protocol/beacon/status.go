@@ -3,7 +3,7 @@ package beacon
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Status describes an epoch's beacon on one node.

@@ -3,7 +3,7 @@ package ceremony
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (

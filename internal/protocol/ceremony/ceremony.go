@@ -23,8 +23,8 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -77,8 +77,8 @@ type Output struct {
 	Jobs []VerifyJob
 	// CancelledJobs holds the DealingHash of running jobs that the key does not use. The caller stops them.
 	CancelledJobs []chain.Hash
-	// WakeAt is the monotonic time at which to call HandleTimer. It replaces the previous value; zero means never.
-	WakeAt time.Duration
+	// WakeAt is when to call HandleTimer. It replaces the previous value.
+	WakeAt timing.Deadline
 	// Cost is the estimated CPU time that a frame caused after decoding, for the sender's budget.
 	Cost time.Duration
 }
@@ -259,8 +259,8 @@ func (c *Ceremony) takeOutput() Output {
 	return output
 }
 
-func (c *Ceremony) computeWakeTime() time.Duration {
-	wake := timing.WakeTime{Now: c.clock.Monotonic}
+func (c *Ceremony) computeWakeTime() timing.Deadline {
+	var wake timing.Deadline
 	if c.Certificate() == nil {
 		c.clock.addWallDeadlines(&wake, c.announcement.CeremonyStart, c.announcement.CeremonyDeadline)
 	}
@@ -268,12 +268,12 @@ func (c *Ceremony) computeWakeTime() time.Duration {
 		c.sync.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
-		wake.Add(c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime())
+		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime())
 	}
-	if wake.Earliest == never {
-		return 0
+	if wake.GetTime() == never {
+		wake.Stop()
 	}
-	return wake.Earliest
+	return wake
 }
 
 func (c *Ceremony) isParticipant() bool {

@@ -3,7 +3,7 @@ package ceremony
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (
@@ -23,7 +23,7 @@ type clockState struct {
 	// stepSettlesAt is timing.RedialTime after the last step of the wall clock.
 	stepSettlesAt time.Duration
 	// wakeAt is the last Output.WakeAt.
-	wakeAt        time.Duration
+	wakeAt        timing.Deadline
 	lag           timing.LagMeter
 	commitLatency time.Duration
 }
@@ -31,7 +31,8 @@ type clockState struct {
 func (s *clockState) setTime(now timing.Instant) {
 	isStepped := s.Wall.IsZero() || now.HasSteppedSince(s.Instant, stepTolerance)
 	isPaused := false
-	if delay := now.Monotonic - s.wakeAt; s.wakeAt != 0 && delay >= 0 {
+	if s.wakeAt.IsDue(now.Monotonic) {
+		delay := now.Monotonic - s.wakeAt.GetTime()
 		s.lag.AddSample(now.Monotonic, delay)
 		isPaused = delay > pauseTolerance
 	}
@@ -52,11 +53,11 @@ func (s *clockState) getLocalLatency() time.Duration {
 }
 
 // addWallDeadlines adds times of day, and a periodic check because the wall clock may step past them.
-func (s *clockState) addWallDeadlines(wake *timing.WakeTime, deadlines ...time.Time) {
-	wake.Add(s.Monotonic.Truncate(clockCheckInterval) + clockCheckInterval)
+func (s *clockState) addWallDeadlines(wake *timing.Deadline, deadlines ...time.Time) {
+	wake.ArmBy(s.Monotonic.Truncate(clockCheckInterval) + clockCheckInterval)
 	for _, deadline := range deadlines {
 		if delay := deadline.Sub(s.Wall); delay > 0 && delay <= clockCheckInterval {
-			wake.Add(s.Monotonic + delay)
+			wake.ArmBy(s.Monotonic + delay)
 		}
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -112,8 +112,8 @@ func (f *fixture) deliverMessages(messages ...*Message) Output {
 func (f *fixture) runUntil(end time.Time) (output Output) {
 	for f.clock.Wall.Before(end) {
 		delay := end.Sub(f.clock.Wall)
-		if f.clock.wakeAt != 0 {
-			delay = min(delay, f.clock.wakeAt-f.clock.Monotonic)
+		if f.clock.wakeAt.IsArmed() {
+			delay = min(delay, f.clock.wakeAt.GetTime()-f.clock.Monotonic)
 		}
 		next := f.HandleTimer(f.clock.Add(delay))
 		f.storeOutput(next)

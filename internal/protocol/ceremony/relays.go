@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -46,10 +46,10 @@ func (t *relayTable) resetPeer(member int) {
 
 // sendRequests tells the relays which members this one is not connected to, if that is due.
 func (t *relayTable) sendRequests() {
-	isDue := t.update.Expire(t.peers.clock.Monotonic)
-	if !isDue {
+	if !t.update.IsDue(t.peers.clock.Monotonic) {
 		return
 	}
+	t.update.Stop()
 	var unconnected memberBitmap
 	for _, member := range t.peers.order {
 		if member != t.peers.self && !t.peers.isConnected(member) {

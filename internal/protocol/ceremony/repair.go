@@ -6,8 +6,8 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (
@@ -30,7 +30,7 @@ type valueFetcher struct {
 	leaderlessValues []chain.Hash
 	requestCounts    map[chain.Hash]int
 	retryBytes       int
-	wake             timing.WakeTime
+	wake             timing.Deadline
 }
 
 type valueSources struct {
@@ -75,12 +75,12 @@ func (f *valueFetcher) addHolder(message *Message, isLeaderless bool) {
 // sendRequests waits while items are arriving from their authors.
 func (f *valueFetcher) sendRequests(s *stageState, syncer *transcriptsync.Syncer) {
 	now := s.peers.clock.Monotonic
-	f.wake = timing.WakeTime{Now: now}
+	f.wake.Stop()
 	if s.isComplete() || len(f.sources) == 0 {
 		return
 	}
 	if !s.items.isReady && now < s.items.quietAt {
-		f.wake.Add(s.items.quietAt)
+		f.wake.ArmBy(s.items.quietAt)
 		return
 	}
 	for _, value := range s.agreement.ListCandidateValues() {
@@ -100,11 +100,12 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 	if sources == nil || s.values.isValid(value) {
 		return
 	}
+	now := s.peers.clock.Monotonic
 	if sources.retryAt == 0 {
-		sources.retryAt = f.wake.Now + s.peers.getHopTime()
+		sources.retryAt = now + s.peers.getHopTime()
 	}
-	f.wake.Add(sources.retryAt)
-	if !sources.isRetrying && f.wake.Now >= sources.retryAt {
+	f.wake.ArmByNext(now, sources.retryAt)
+	if !sources.isRetrying && now >= sources.retryAt {
 		sources.isRetrying = true
 		sources.isChecked = false
 	}

@@ -3,8 +3,8 @@ package ceremony
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // signingGuard knows whether this process may sign: what time it is, and whether another process may have signed for

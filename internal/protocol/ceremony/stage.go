@@ -6,7 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // stageState emulates one use of a broadcast channel: it collects one signed item from at least q members, then agrees on
@@ -195,17 +195,18 @@ func (s *stageState) isCandidateEntry(hash chain.Hash, author int) bool {
 	})
 }
 
-func (s *stageState) addDeadlines(wake *timing.WakeTime) {
+func (s *stageState) addDeadlines(wake *timing.Deadline) {
 	if s.isComplete() {
 		return
 	}
-	wake.Add(s.fetcher.wake.Earliest)
+	now := s.peers.clock.Monotonic
+	wake.ArmByNext(now, s.fetcher.wake.GetTime())
 	if !s.items.isReady {
-		wake.Add(s.items.wakeAt)
+		wake.ArmByNext(now, s.items.wakeAt)
 		return
 	}
-	s.agreement.AddDeadlines(wake)
+	s.agreement.AddDeadlines(now, wake)
 	if proposer := s.agreement.GetProposer(); proposer != 0 {
-		wake.Add(s.peers.computeSuspicionTime(proposer))
+		wake.ArmByNext(now, s.peers.computeSuspicionTime(proposer))
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // fetcher requests the items that peers announce.

@@ -9,9 +9,9 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 var testTime = timing.Instant{Wall: time.Unix(1_900_000_000, 0)}

@@ -10,7 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // identity connects the node's own record to the links. It implements [standby.Host] and [addressvote.Host].
@@ -57,8 +57,8 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) }
 
 func (i *identity) runTimers() {
-	isDetectorDue := i.detector.Deadline.Expire(i.clock.now)
-	if isDetectorDue {
+	if i.detector.Deadline.IsDue(i.clock.now) {
+		i.detector.Deadline.Stop()
 		i.selectRelayPeers()
 		i.detector.Advance(i.clock.instant)
 	}
@@ -66,11 +66,8 @@ func (i *identity) runTimers() {
 		result := takeValue(&i.reachability).GetResult()
 		i.effects.Reachability = &result
 	}
-	if i.tracker == nil {
-		return
-	}
-	isTrackerDue := i.tracker.Deadline.Expire(i.clock.now)
-	if isTrackerDue {
+	if i.tracker != nil && i.tracker.Deadline.IsDue(i.clock.now) {
+		i.tracker.Deadline.Stop()
 		i.tracker.Advance(i.clock.now)
 	}
 }
@@ -98,8 +95,8 @@ func (i *identity) selectRelayPeers() {
 
 func (i *identity) getNextDeadline() timing.Deadline {
 	next := i.detector.Deadline
-	if i.tracker != nil && i.tracker.Deadline.IsArmed() {
-		next.ArmBy(i.tracker.Deadline.GetTime())
+	if i.tracker != nil {
+		next.Merge(i.tracker.Deadline)
 	}
 	return next
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // MachineConfig is the initial state of a Machine.
@@ -133,8 +133,8 @@ func (m *Machine) BeginStep(now timing.Instant) {
 func (m *Machine) FinishStep() Output {
 	m.identity.runTimers()
 	for _, task := range m.timerTasks {
-		isDue := task.deadline.Expire(m.clock.now)
-		if isDue {
+		if task.deadline.IsDue(m.clock.now) {
+			task.deadline.Stop()
 			task.run()
 		}
 	}
@@ -142,9 +142,7 @@ func (m *Machine) FinishStep() Output {
 	m.tree.sendStatusChanges()
 	next := m.identity.getNextDeadline()
 	for _, task := range m.timerTasks {
-		if task.deadline.IsArmed() {
-			next.ArmBy(task.deadline.GetTime())
-		}
+		next.Merge(*task.deadline)
 	}
 	output := takeValue(&m.output)
 	output.Messages, output.ClosedLinks = m.links.takeEffects()
@@ -152,7 +150,7 @@ func (m *Machine) FinishStep() Output {
 	output.Probes = m.probes.takeProbes()
 	output.Commit = m.committer.takeCommit()
 	output.IdentityEffects = m.identity.takeEffects()
-	output.WakeAt = next.GetTime()
+	output.WakeAt = next
 	return output
 }
 

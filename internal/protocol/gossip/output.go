@@ -7,6 +7,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Output lists the effects of one step.
@@ -28,7 +29,7 @@ type Output struct {
 	Certificates CertificateWork
 	Cost         time.Duration
 	// WakeAt is the monotonic time by which the next step must run. It replaces the previous one.
-	WakeAt time.Duration
+	WakeAt timing.Deadline
 }
 
 // IdentityEffects are the effects that concern the node's own addresses.

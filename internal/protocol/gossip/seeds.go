@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // seedDialer dials the seeds that the node still needs. A node without outbound links needs any seed. Other nodes need a

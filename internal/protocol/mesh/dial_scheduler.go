@@ -1,10 +1,13 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // dialScheduler decides when each needed peer without a connection is dialed.
@@ -15,11 +18,11 @@ import (
 // state, so a heal is noticed within that interval.
 type dialScheduler struct {
 	budget                  *rate.Limiter
-	nextProbeAt, lastHealAt time.Time
+	nextProbeAt, lastHealAt time.Duration
 	// dialTime is the median of recentDialTimes, the durations of the last successful dials.
 	dialTime        time.Duration
 	recentDialTimes []time.Duration
-	lastSampleAt    time.Time
+	lastSampleAt    time.Duration
 }
 
 // peerCounts summarizes the expected peers.
@@ -60,17 +63,17 @@ func (c peerCounts) getProbeInterval() time.Duration {
 	return min(ProbeInterval, maxProbeCycle/time.Duration(c.lost))
 }
 
-func (s *dialScheduler) recordDialTime(now time.Time, duration time.Duration) {
+func (s *dialScheduler) recordDialTime(now time.Duration, duration time.Duration) {
 	const sampleCount = 9
 	s.lastSampleAt = now
 	s.recentDialTimes = append(s.recentDialTimes[max(0, len(s.recentDialTimes)+1-sampleCount):], min(duration, maxDialTime))
 	s.dialTime = slices.Sorted(slices.Values(s.recentDialTimes))[(len(s.recentDialTimes)-1)/2]
 }
 
-// selectDials returns the peers to dial now, and when to ask again or zero.
-func (s *dialScheduler) selectDials(now time.Time, peers []*peerState) (due []*peerState, wakeAt time.Time) {
+// selectDials returns the peers to dial now, and when to ask again.
+func (s *dialScheduler) selectDials(now time.Duration, peers []*peerState) (due []*peerState, wakeAt timing.Deadline) {
 	// The samples of a past overload must not delay later fallback dials.
-	if now.Sub(s.lastSampleAt) > MaxBackoff && s.dialTime > initialDialTime {
+	if now-s.lastSampleAt > MaxBackoff && s.dialTime > initialDialTime {
 		s.dialTime, s.recentDialTimes = initialDialTime, nil
 	}
 	due, wakeAt = s.listDuePeers(now, peers)
@@ -78,28 +81,31 @@ func (s *dialScheduler) selectDials(now time.Time, peers []*peerState) (due []*p
 		return nil, wakeAt
 	}
 	slotTime := minDialSlotTime + 4*s.dialTime
-	slotCount, slotFreedAt := MaxConcurrentDials, now.Add(slotTime)
+	slotCount, slotFreedAt := MaxConcurrentDials, now+slotTime
 	for _, peer := range peers {
 		if !peer.isDialing {
 			continue
 		}
-		if freedAt := peer.lastDialAt.Add(slotTime); freedAt.After(now) {
-			slotCount, slotFreedAt = slotCount-1, selectEarlier(slotFreedAt, freedAt)
+		if freedAt := peer.lastDialAt + slotTime; freedAt > now {
+			slotCount--
+			slotFreedAt = min(slotFreedAt, freedAt)
 		}
 	}
-	tokenCount := int(s.budget.TokensAt(now))
+	budgetTime := time.Unix(0, 0).Add(now)
+	tokenCount := int(s.budget.TokensAt(budgetTime))
 	if count := max(0, min(slotCount, tokenCount)); count < len(due) {
 		if tokenCount < slotCount {
-			slotFreedAt = now.Add(time.Second / DialsPerSecond)
+			slotFreedAt = now + time.Second/DialsPerSecond
 		}
-		slices.SortStableFunc(due, func(a, b *peerState) int { return a.lastDialAt.Compare(b.lastDialAt) })
-		due, wakeAt = due[:count], selectEarlier(wakeAt, slotFreedAt)
+		slices.SortStableFunc(due, func(a, b *peerState) int { return cmp.Compare(a.lastDialAt, b.lastDialAt) })
+		due = due[:count]
+		wakeAt.ArmBy(slotFreedAt)
 	}
-	s.budget.AllowN(now, len(due))
+	s.budget.AllowN(budgetTime, len(due))
 	return due, wakeAt
 }
 
-func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*peerState, wakeAt time.Time) {
+func (s *dialScheduler) listDuePeers(now time.Duration, peers []*peerState) (due []*peerState, wakeAt timing.Deadline) {
 	counts := countPeers(peers)
 	isCutOff := 3*counts.lost > counts.total
 	isProbing := isCutOff || counts.lost > maxRetriedPeers
@@ -110,45 +116,46 @@ func (s *dialScheduler) listDuePeers(now time.Time, peers []*peerState) (due []*
 		}
 		dialAt := peer.triggerAt
 		if !isProbing || !peer.isLost && (!isCutOff || peer.isUnstable()) {
-			dialAt = selectEarlier(dialAt, peer.retryAt)
-		} else if !peer.retryAt.IsZero() && (probed == nil || peer.isProbedBefore(probed)) {
+			dialAt.Merge(peer.retryAt)
+		} else if peer.retryAt.IsArmed() && (probed == nil || peer.isProbedBefore(probed)) {
 			probed = peer
 		}
-		if !peer.dialsFirst && !dialAt.IsZero() {
+		if !peer.dialsFirst && dialAt.IsArmed() {
 			// The backoff plus the fallback delay could exceed the limit of G8.
-			latest := peer.lastDialAt.Add(maxProbeCycle)
-			isCapped := peer.isLost && dialAt.Before(latest)
-			dialAt = s.getFallbackTime(dialAt, counts)
+			latest := peer.lastDialAt + maxProbeCycle
+			isCapped := peer.isLost && dialAt.GetTime() < latest
+			dialAt = timing.NewDeadline(s.getFallbackTime(dialAt.GetTime(), counts))
 			if isCapped {
-				dialAt = selectEarlier(dialAt, latest)
+				dialAt.ArmBy(latest)
 			}
 		}
-		if dialAt.IsZero() || dialAt.After(now) {
-			wakeAt = selectEarlier(wakeAt, dialAt)
-		} else {
+		if dialAt.IsDue(now) {
 			due = append(due, peer)
+		} else {
+			wakeAt.Merge(dialAt)
 		}
 	}
 	if probed == nil {
 		return due, wakeAt
 	}
-	probeAt := selectLater(s.nextProbeAt, probed.lastDialAt.Add(ProbeInterval))
-	if !probeAt.After(now) {
-		s.nextProbeAt = now.Add(counts.getProbeInterval())
+	probeAt := max(s.nextProbeAt, probed.lastDialAt+ProbeInterval)
+	if probeAt <= now {
+		s.nextProbeAt = now + counts.getProbeInterval()
 		probeAt = s.nextProbeAt
 		if !slices.Contains(due, probed) {
 			due = append(due, probed)
 		}
 	}
-	return due, selectEarlier(wakeAt, probeAt)
+	wakeAt.ArmBy(probeAt)
+	return due, wakeAt
 }
 
 // getFallbackTime returns when the end that is not preferred starts a dial that the preferred end would start at
 // dialAt. The fallback reaches a peer that has backed off, or that cannot connect to this node. It is wasted if the peer
 // is only slow or has not started yet. This node's own preferred dials are a sample of that, so the delay grows with
 // their duration and with the share of them that has not succeeded.
-func (s *dialScheduler) getFallbackTime(dialAt time.Time, counts peerCounts) time.Time {
+func (s *dialScheduler) getFallbackTime(dialAt time.Duration, counts peerCounts) time.Duration {
 	failedShare := float64(counts.unconnected) / float64(max(1, counts.preferred))
 	delay := minFallbackDelay + 2*s.dialTime + time.Duration(failedShare*failedShare*float64(FallbackDelay))
-	return dialAt.Add(delay)
+	return dialAt + delay
 }

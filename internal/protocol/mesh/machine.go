@@ -10,6 +10,7 @@
 package mesh
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Nonce identifies one process of a validator.
@@ -46,12 +47,12 @@ type Output struct {
 	Activated []Connection
 	// Heartbeats are connections that may be half-open; a write reveals it.
 	Heartbeats []Connection
-	// WakeAt is when to call HandleTimer, or zero for never. It replaces the previous value.
-	WakeAt time.Time
+	// WakeAt is when to call HandleTimer. It replaces the previous value.
+	WakeAt timing.Deadline
 }
 
 // Machine decides which peers to dial and which connections to keep. It is not safe for concurrent use. The times
-// passed to it must come from a monotonic clock.
+// passed to it are readings of [timing.Instant.Monotonic].
 type Machine struct {
 	self      chain.ValidatorID
 	random    *rand.Rand
@@ -66,7 +67,7 @@ func NewMachine(self chain.ValidatorID, random *rand.Rand) *Machine {
 	return &Machine{
 		self:      self,
 		random:    random,
-		scheduler: dialScheduler{budget: rate.NewLimiter(DialsPerSecond, DialBurst), dialTime: initialDialTime},
+		scheduler: dialScheduler{budget: rate.NewLimiter(DialsPerSecond, DialBurst), dialTime: initialDialTime, lastHealAt: distantPast},
 		peersByID: map[chain.ValidatorID]*peerState{},
 	}
 }
@@ -78,7 +79,7 @@ func (m *Machine) IsExpected(id chain.ValidatorID) bool {
 }
 
 // SetPeers replaces the set of expected peers. The own ID and duplicates are ignored.
-func (m *Machine) SetPeers(now time.Time, ids []chain.ValidatorID) Output {
+func (m *Machine) SetPeers(now time.Duration, ids []chain.ValidatorID) Output {
 	isListed := make(map[chain.ValidatorID]bool, len(ids))
 	for _, id := range ids {
 		isListed[id] = true
@@ -99,17 +100,17 @@ func (m *Machine) SetPeers(now time.Time, ids []chain.ValidatorID) Output {
 }
 
 // RequestConnections keeps connections to further validators for LeaseDuration from now.
-func (m *Machine) RequestConnections(now time.Time, ids []chain.ValidatorID) Output {
+func (m *Machine) RequestConnections(now time.Duration, ids []chain.ValidatorID) Output {
 	for _, id := range ids {
 		if id != m.self {
-			m.requirePeer(now, id).leasedUntil = now.Add(LeaseDuration)
+			m.requirePeer(now, id).leasedUntil = timing.NewDeadline(now + LeaseDuration)
 		}
 	}
 	return m.finishEvent(now)
 }
 
 // RedialPeers dials those of ids that are needed and have no connection, regardless of their backoff.
-func (m *Machine) RedialPeers(now time.Time, ids []chain.ValidatorID) Output {
+func (m *Machine) RedialPeers(now time.Duration, ids []chain.ValidatorID) Output {
 	for _, id := range ids {
 		if peer := m.peersByID[id]; peer != nil && peer.connection == nil {
 			peer.addDirectTrigger(now)
@@ -120,7 +121,7 @@ func (m *Machine) RedialPeers(now time.Time, ids []chain.ValidatorID) Output {
 
 // HandleAddressChange takes a validator's new address record. A dial to its old address is replaced. A connection may
 // have broken with the old address, so it gets a heartbeat; for the own ID all connections do.
-func (m *Machine) HandleAddressChange(now time.Time, id chain.ValidatorID) Output {
+func (m *Machine) HandleAddressChange(now time.Duration, id chain.ValidatorID) Output {
 	peer := m.peersByID[id]
 	switch {
 	case id == m.self:
@@ -138,7 +139,7 @@ func (m *Machine) HandleAddressChange(now time.Time, id chain.ValidatorID) Outpu
 }
 
 // HandleConnection takes a new inbound or outbound connection.
-func (m *Machine) HandleConnection(now time.Time, connection Connection) Output {
+func (m *Machine) HandleConnection(now time.Duration, connection Connection) Output {
 	peer := m.peersByID[connection.Peer]
 	if peer == nil {
 		peer = m.addPeer(connection.Peer)
@@ -167,7 +168,7 @@ func (m *Machine) HandleConnection(now time.Time, connection Connection) Output 
 
 // HandleDialFailure takes the failure of the dial in progress. isUnreachable is false if the peer has no address or its
 // host refused the connection, neither of which suggests a partition.
-func (m *Machine) HandleDialFailure(now time.Time, id chain.ValidatorID, isUnreachable bool) Output {
+func (m *Machine) HandleDialFailure(now time.Duration, id chain.ValidatorID, isUnreachable bool) Output {
 	if peer := m.peersByID[id]; peer != nil && peer.isDialing {
 		peer.isDialing = false
 		peer.isLost = true
@@ -182,11 +183,11 @@ func (m *Machine) HandleDialFailure(now time.Time, id chain.ValidatorID, isUnrea
 }
 
 // HandleDisconnection takes the end of a connection.
-func (m *Machine) HandleDisconnection(now time.Time, connection Connection) Output {
+func (m *Machine) HandleDisconnection(now time.Duration, connection Connection) Output {
 	if peer := m.peersByID[connection.Peer]; peer != nil && peer.connection != nil && *peer.connection == connection {
 		peer.connection, peer.isActive = nil, false
 		backoff := MinBackoff
-		if now.Sub(peer.connectedAt) < minStableDuration {
+		if now-peer.connectedAt < minStableDuration {
 			backoff = timing.ComputeBackoff(peer.backoff, BackoffPerLostPeer, doublingsPerFailure)
 		}
 		peer.scheduleRetry(now, backoff, m.random)
@@ -195,47 +196,52 @@ func (m *Machine) HandleDisconnection(now time.Time, connection Connection) Outp
 }
 
 // HandleTimer starts the dials, and ends the leases and holds, that are due. It may be called at any time.
-func (m *Machine) HandleTimer(now time.Time) Output { return m.finishEvent(now) }
+func (m *Machine) HandleTimer(now time.Duration) Output { return m.finishEvent(now) }
 
-func (m *Machine) finishEvent(now time.Time) Output {
-	var expiry time.Time
+func (m *Machine) finishEvent(now time.Duration) Output {
+	var expiry timing.Deadline
 	m.peers = slices.DeleteFunc(m.peers, func(peer *peerState) bool {
 		m.expirePeer(now, peer)
 		// Any process reads a transient connection, also one in standby, which would keep the active one from being dialed.
 		if peer.isExpected && peer.connection != nil && peer.connection.IsTransient && peer.connection.Outbound {
 			m.closeConnection(peer)
-			peer.addTrigger(now)
+			peer.triggerAt.ArmBy(now)
 		}
 		if !peer.isNeeded() && peer.connection == nil {
 			delete(m.peersByID, peer.id)
 			return true
 		}
-		expiry = selectEarlier(expiry, peer.getExpiry())
+		expiry.Merge(peer.getExpiry())
 		return false
 	})
 	due, wakeAt := m.scheduler.selectDials(now, m.peers)
 	for _, peer := range due {
 		m.cancelDial(peer)
-		peer.isDialing, peer.isRetrying, peer.lastDialAt = true, peer.triggerAt.IsZero() || peer.triggerAt.After(now), now
-		peer.hasNewAddress, peer.triggerAt, peer.retryAt = false, time.Time{}, time.Time{}
+		peer.isDialing = true
+		peer.isRetrying = !peer.triggerAt.IsDue(now)
+		peer.lastDialAt = now
+		peer.hasNewAddress = false
+		peer.triggerAt.Stop()
+		peer.retryAt.Stop()
 		m.output.Dials = append(m.output.Dials, peer.id)
 	}
 	output := m.output
-	output.WakeAt = selectEarlier(expiry, wakeAt)
+	output.WakeAt = wakeAt
+	output.WakeAt.Merge(expiry)
 	m.output = Output{}
 	return output
 }
 
-func (m *Machine) expirePeer(now time.Time, peer *peerState) {
-	if expiry := peer.getExpiry(); expiry.IsZero() || expiry.After(now) {
+func (m *Machine) expirePeer(now time.Duration, peer *peerState) {
+	if !peer.getExpiry().IsDue(now) {
 		return
 	}
-	peer.leasedUntil = (time.Time{})
+	peer.leasedUntil.Stop()
 	if peer.isExpected {
 		return
 	}
 	m.stopDialing(peer)
-	if !peer.isRequester() || !peer.getExpiry().After(now) {
+	if !peer.isRequester() || peer.getExpiry().IsDue(now) {
 		m.closeConnection(peer)
 	}
 }
@@ -243,24 +249,24 @@ func (m *Machine) expirePeer(now time.Time, peer *peerState) {
 // recordTrigger updates the dial schedule for a connection that peer is about to get. A retry that succeeds, or a lost
 // peer that dials again, shows that a path has healed, so the other lost peers are dialed. A new process on a host that
 // was reachable shows only that it has started.
-func (m *Machine) recordTrigger(now time.Time, peer *peerState, connection Connection) {
+func (m *Machine) recordTrigger(now time.Duration, peer *peerState, connection Connection) {
 	isOwnDial := connection.Outbound && peer.isDialing
 	// A retry's duration can include the rest of an outage.
 	if isOwnDial && !peer.isRetrying {
-		m.scheduler.recordDialTime(now, now.Sub(peer.lastDialAt))
+		m.scheduler.recordDialTime(now, now-peer.lastDialAt)
 	}
 	hasReturned := isOwnDial && peer.isRetrying || !connection.Outbound && peer.isLost
 	hasHealed := hasReturned && (peer.isUnreachable || connection.Nonce == peer.lastNonce)
 	if peer.isLost {
 		peer.backoff = MinBackoff
 	}
-	if !hasHealed || now.Sub(m.scheduler.lastHealAt) < ProbeInterval {
+	if !hasHealed || now-m.scheduler.lastHealAt < ProbeInterval {
 		return
 	}
 	m.scheduler.lastHealAt = now
 	for _, other := range m.peers {
-		if other.isNeeded() && other.connection == nil && !other.isUnstable() && other.triggerAt.IsZero() {
-			other.addTrigger(selectLater(now, other.lastDialAt.Add(other.healDelay)))
+		if other.isNeeded() && other.connection == nil && !other.isUnstable() && !other.triggerAt.IsArmed() {
+			other.triggerAt.ArmBy(max(now, other.lastDialAt+other.healDelay))
 			other.healDelay = max(MinRedialInterval, timing.ComputeBackoff(other.healDelay, MaxBackoff, doublingsPerFailure))
 		}
 	}
@@ -274,7 +280,7 @@ func (m *Machine) mayKeepUnneeded(connection Connection) bool {
 // evictOldestRequester frees a slot for a transient connection if all are taken.
 func (m *Machine) evictOldestRequester(connection Connection) {
 	if others := m.listCompetingPeers(connection); len(others) >= MaxTransientConnections {
-		m.closeConnection(slices.MinFunc(others, func(a, b *peerState) int { return a.connectedAt.Compare(b.connectedAt) }))
+		m.closeConnection(slices.MinFunc(others, func(a, b *peerState) int { return cmp.Compare(a.connectedAt, b.connectedAt) }))
 	}
 }
 
@@ -290,18 +296,18 @@ func (m *Machine) listCompetingPeers(connection Connection) (others []*peerState
 
 // addPeer inserts the state at a random index, so that the members do not all dial the same peer first.
 func (m *Machine) addPeer(id chain.ValidatorID) *peerState {
-	peer := &peerState{id: id, dialsFirst: IsPreferredDialer(m.self, id), backoff: MinBackoff}
+	peer := &peerState{id: id, dialsFirst: IsPreferredDialer(m.self, id), backoff: MinBackoff, lastDialAt: distantPast}
 	m.peersByID[id] = peer
 	m.peers = slices.Insert(m.peers, m.random.IntN(len(m.peers)+1), peer)
 	return peer
 }
 
 // requirePeer returns the state of a validator that the caller then marks as expected or leased.
-func (m *Machine) requirePeer(now time.Time, id chain.ValidatorID) *peerState {
+func (m *Machine) requirePeer(now time.Duration, id chain.ValidatorID) *peerState {
 	peer := m.peersByID[id]
 	if peer == nil {
 		peer = m.addPeer(id)
-		peer.addTrigger(now)
+		peer.triggerAt.ArmBy(now)
 	} else if peer.connection != nil && !peer.isActive {
 		m.activateConnection(peer)
 	}
@@ -313,9 +319,9 @@ func (m *Machine) activateConnection(peer *peerState) {
 	m.output.Activated = append(m.output.Activated, *peer.connection)
 }
 
-func (m *Machine) checkConnection(now time.Time, peer *peerState) {
-	if peer.isActive && !peer.nextDirectTriggerAt.After(now) {
-		peer.nextDirectTriggerAt = now.Add(MinRedialInterval)
+func (m *Machine) checkConnection(now time.Duration, peer *peerState) {
+	if peer.isActive && peer.nextDirectTriggerAt <= now {
+		peer.nextDirectTriggerAt = now + MinRedialInterval
 		m.output.Heartbeats = append(m.output.Heartbeats, *peer.connection)
 	}
 }
@@ -332,8 +338,8 @@ func (m *Machine) stopDialing(peer *peerState) {
 	peer.isLost = false
 	peer.isUnreachable = false
 	peer.healDelay = 0
-	peer.triggerAt = time.Time{}
-	peer.retryAt = time.Time{}
+	peer.triggerAt.Stop()
+	peer.retryAt.Stop()
 }
 
 func (m *Machine) closeConnection(peer *peerState) {

@@ -11,7 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-var testStartTime = time.Unix(1_900_000_000, 0)
+const testStartTime = time.Duration(0)
 
 func makeIDs(count int) []chain.ValidatorID {
 	ids := make([]chain.ValidatorID, count)
@@ -55,11 +55,11 @@ func TestDialBudgetLimitsRateAndStarvesNoPeer(t *testing.T) {
 			pending = append(pending, machine.HandleDialFailure(now, pending[0], false).Dials...)
 			output = machine.HandleAddressChange(now, pending[0])
 		}
-		elapsed := now.Sub(testStartTime)
+		elapsed := now - testStartTime
 		if limit := DialBurst + 1 + int(elapsed.Seconds()*DialsPerSecond); dialCount > limit || elapsed > time.Minute {
 			t.Fatalf("%d dials (limit %d) reached %d peers in %s", dialCount, limit, len(isDialed), elapsed)
 		}
-		now = output.WakeAt
+		now = output.WakeAt.GetTime()
 		output = machine.HandleTimer(now)
 	}
 }
@@ -72,11 +72,11 @@ func TestReconnectingPeerCannotPostponeFallbackDial(t *testing.T) {
 		machine.HandleConnection(now, Connection{Peer: id})
 	}
 	// The second peer reconnects in a loop, which must not postpone the dial to the first.
-	for len(machine.HandleConnection(now, Connection{Peer: peers[1]}).Dials) == 0 && now.Sub(testStartTime) < time.Minute {
-		now = now.Add(10 * time.Millisecond)
+	for len(machine.HandleConnection(now, Connection{Peer: peers[1]}).Dials) == 0 && now-testStartTime < time.Minute {
+		now += 10 * time.Millisecond
 	}
 	expected := minFallbackDelay + 2*initialDialTime
-	if delay := now.Sub(testStartTime); (delay - expected).Abs() > 10*time.Millisecond {
+	if delay := now - testStartTime; (delay - expected).Abs() > 10*time.Millisecond {
 		t.Errorf("the dial started after %s, expected %s", delay, expected)
 	}
 }
@@ -88,11 +88,11 @@ func TestFallbackDelayFollowsOnlyRecentDialTimes(t *testing.T) {
 		peers[IsPreferredDialer(chain.ValidatorID{}, id)] = id
 	}
 	for sampleAge, dialTime := range map[time.Duration]time.Duration{time.Second: 5 * time.Second, time.Hour: initialDialTime} {
-		machine, now := newTestMachine(), testStartTime.Add(5*time.Second)
+		machine, now := newTestMachine(), testStartTime+5*time.Second
 		machine.SetPeers(testStartTime, []chain.ValidatorID{peers[true]})
 		machine.HandleConnection(now, Connection{Peer: peers[true], Outbound: true})
-		now = now.Add(sampleAge)
-		delay := machine.SetPeers(now, []chain.ValidatorID{peers[true], peers[false]}).WakeAt.Sub(now)
+		now += sampleAge
+		delay := machine.SetPeers(now, []chain.ValidatorID{peers[true], peers[false]}).WakeAt.GetTime() - now
 		if delay != minFallbackDelay+2*dialTime {
 			t.Errorf("%s after a dial of 5 s, the fallback delay is %s", sampleAge, delay)
 		}
@@ -106,7 +106,7 @@ func TestAddressFloodStartsOneDialPerInterval(t *testing.T) {
 	dialCounts := map[chain.ValidatorID]int{}
 	for elapsed := time.Duration(0); elapsed < 100*MinRedialInterval; elapsed += 10 * time.Millisecond {
 		for _, id := range ids {
-			for _, dialed := range machine.HandleAddressChange(testStartTime.Add(elapsed), id).Dials {
+			for _, dialed := range machine.HandleAddressChange(testStartTime+elapsed, id).Dials {
 				dialCounts[dialed]++
 			}
 		}
@@ -129,7 +129,7 @@ func TestHeldConnectionsAreBoundedAndLeaveRoomForPeers(t *testing.T) {
 			t.Fatalf("connection from %s gives %+v", id.Short(), output)
 		}
 	}
-	if count := len(machine.HandleTimer(testStartTime.Add(HoldTimeout)).Closed); count != MaxHeldConnections {
+	if count := len(machine.HandleTimer(testStartTime + HoldTimeout).Closed); count != MaxHeldConnections {
 		t.Errorf("%d held connections were closed, expected %d", count, MaxHeldConnections)
 	}
 }
@@ -139,7 +139,7 @@ func TestTransientConnectionsAreBoundedAndEvictTheOldest(t *testing.T) {
 	machine, now := newTestMachine(), testStartTime
 	var closed []Connection
 	for _, id := range ids {
-		now = now.Add(time.Millisecond)
+		now += time.Millisecond
 		output := machine.HandleConnection(now, Connection{Peer: id, IsTransient: true})
 		if closed = append(closed, output.Closed...); len(output.Activated) != 1 {
 			t.Fatalf("connection from %s gives %+v", id.Short(), output)
@@ -148,7 +148,7 @@ func TestTransientConnectionsAreBoundedAndEvictTheOldest(t *testing.T) {
 	if len(closed) != 1 || closed[0].Peer != ids[0] {
 		t.Errorf("closed %+v, expected the first connection", closed)
 	}
-	if count := len(machine.HandleTimer(now.Add(TransientTimeout)).Closed); count != MaxTransientConnections {
+	if count := len(machine.HandleTimer(now + TransientTimeout).Closed); count != MaxTransientConnections {
 		t.Errorf("%d transient connections were closed, expected %d", count, MaxTransientConnections)
 	}
 }
@@ -162,7 +162,7 @@ func TestConcurrentDialsAreBoundedUntilTheyLookUnanswered(t *testing.T) {
 	if output = machine.HandleDialFailure(testStartTime, output.Dials[0], false); len(output.Dials) != 1 {
 		t.Fatalf("%d dials followed a failure, expected 1", len(output.Dials))
 	}
-	if count := len(machine.HandleTimer(testStartTime.Add(minDialSlotTime + 4*initialDialTime)).Dials); count != MaxConcurrentDials {
+	if count := len(machine.HandleTimer(testStartTime + minDialSlotTime + 4*initialDialTime).Dials); count != MaxConcurrentDials {
 		t.Errorf("%d dials started beside the unanswered ones, expected %d", count, MaxConcurrentDials)
 	}
 }
@@ -175,7 +175,7 @@ func TestFlappingPeerCausesFewDialsToOfflinePeers(t *testing.T) {
 	machine := newTestMachine()
 	dialCounts := map[bool]int{}
 	output := machine.SetPeers(testStartTime, ids)
-	for now := testStartTime; now.Sub(testStartTime) < duration; output = machine.HandleTimer(now) {
+	for now := testStartTime; now-testStartTime < duration; output = machine.HandleTimer(now) {
 		for pending := output.Dials; len(pending) > 0; pending = append(pending[1:], output.Dials...) {
 			dialCounts[pending[0] == flapping]++
 			output = machine.HandleDialFailure(now, pending[0], false)
@@ -184,7 +184,7 @@ func TestFlappingPeerCausesFewDialsToOfflinePeers(t *testing.T) {
 				output = machine.HandleDisconnection(now, connection)
 			}
 		}
-		now = output.WakeAt
+		now = output.WakeAt.GetTime()
 	}
 	if limit := int(duration/ProbeInterval) + len(ids)*int(duration/MaxBackoff); dialCounts[false] > limit || dialCounts[true] < 100 {
 		t.Errorf("%d returns caused %d other dials, expected at most %d", dialCounts[true], dialCounts[false], limit)
@@ -229,7 +229,7 @@ func checkArbitraryEvents(t *rapid.T) {
 		if len(isConnected) != len(isOpen) {
 			t.Fatalf("%d connections are open to %d peers", len(isOpen), len(isConnected))
 		}
-		isDialDue := output.WakeAt.After(now) && output.WakeAt.Sub(now) <= maxProbeCycle
+		isDialDue := output.WakeAt.GetTime() > now && output.WakeAt.GetTime()-now <= maxProbeCycle
 		for _, id := range expectedPeers {
 			if !isConnected[id] && !isDialing[id] && !isDialDue {
 				t.Fatalf("no connection, dial or timer for %s", id.Short())
@@ -265,19 +265,19 @@ func checkArbitraryEvents(t *rapid.T) {
 			checkOutput(machine.RequestConnections(now, rapid.SliceOf(peerGenerator).Draw(t, "peers")))
 		},
 		"HandleTimer": func(*rapid.T) { checkOutput(machine.HandleTimer(now)) },
-		"AdvanceTime": func(t *rapid.T) { now = now.Add(time.Duration(rapid.IntRange(1, 40).Draw(t, "seconds")) * time.Second) },
+		"AdvanceTime": func(t *rapid.T) { now += time.Duration(rapid.IntRange(1, 40).Draw(t, "seconds")) * time.Second },
 	})
 	expectedPeers = nil
-	checkOutput(machine.SetPeers(now.Add(max(HoldTimeout, LeaseDuration)), nil))
+	checkOutput(machine.SetPeers(now+max(HoldTimeout, LeaseDuration), nil))
 	for connection := range isOpen {
 		if !connection.IsTransient || connection.Outbound {
 			t.Fatalf("connection %d outlasts its hold and its lease", connection.ID)
 		}
 	}
-	output := machine.SetPeers(now.Add(TransientTimeout), nil)
+	output := machine.SetPeers(now+TransientTimeout, nil)
 	checkOutput(output)
-	if len(isOpen) != 0 || len(machine.peersByID) != 0 || !output.WakeAt.IsZero() {
-		t.Fatalf("without peers, %d connections, %d states and timer %s remain", len(isOpen), len(machine.peersByID), output.WakeAt)
+	if len(isOpen) != 0 || len(machine.peersByID) != 0 || output.WakeAt.IsArmed() {
+		t.Fatalf("without peers, %d connections, %d states and timer %s remain", len(isOpen), len(machine.peersByID), output.WakeAt.GetTime())
 	}
 }
 

@@ -5,24 +5,28 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
+
+// distantPast is the time of an event that has not occurred. It precedes the start by more than any interval of the policy.
+const distantPast = -time.Hour
 
 // peerState describes a validator that this node needs, or that has a connection to it.
 type peerState struct {
 	id          chain.ValidatorID
 	isExpected  bool
-	leasedUntil time.Time // zero without a lease
+	leasedUntil timing.Deadline
 	// dialsFirst is true if this node is the pair's preferred dialer.
 	dialsFirst bool
 
 	connection  *Connection
 	isActive    bool
-	connectedAt time.Time
+	connectedAt time.Duration
 	// lastNonce is that of the current or the last connection.
 	lastNonce Nonce
 
 	isDialing  bool
-	lastDialAt time.Time
+	lastDialAt time.Duration
 	// hasNewAddress lets the next dial replace the one in progress.
 	hasNewAddress bool
 	// isRetrying is true if the last dial had no trigger.
@@ -31,16 +35,16 @@ type peerState struct {
 	isLost bool
 	// isUnreachable is true for a lost peer whose host did not answer the last dial.
 	isUnreachable bool
-	// triggerAt, if not zero, is when a dial is due because the peer is probably reachable. Otherwise retryAt applies.
-	triggerAt, retryAt time.Time
+	// triggerAt, if armed, is when a dial is due because the peer is probably reachable. Otherwise retryAt applies.
+	triggerAt, retryAt timing.Deadline
 	backoff            time.Duration
 	// nextDirectTriggerAt limits the rate of triggers from this peer itself.
-	nextDirectTriggerAt time.Time
+	nextDirectTriggerAt time.Duration
 	// healDelay is the time after lastDialAt before another peer's return counts as a trigger. It grows with each use.
 	healDelay time.Duration
 }
 
-func (p *peerState) isNeeded() bool { return p.isExpected || !p.leasedUntil.IsZero() }
+func (p *peerState) isNeeded() bool { return p.isExpected || p.leasedUntil.IsArmed() }
 
 // isRequester reports whether the connection is open for the peer's lease.
 func (p *peerState) isRequester() bool {
@@ -55,7 +59,7 @@ func (p *peerState) isProbedBefore(other *peerState) bool {
 	if p.isLost != other.isLost {
 		return other.isLost
 	}
-	return p.lastDialAt.Before(other.lastDialAt)
+	return p.lastDialAt < other.lastDialAt
 }
 
 // isReplacedBy reports whether candidate replaces the current connection. For crossed dials both ends choose the
@@ -66,45 +70,28 @@ func (p *peerState) isReplacedBy(candidate Connection) bool {
 	return !isCrossed || candidate.Outbound == p.dialsFirst
 }
 
-// addTrigger never postpones a dial.
-func (p *peerState) addTrigger(dialAt time.Time) { p.triggerAt = selectEarlier(p.triggerAt, dialAt) }
-
 // addDirectTrigger makes a dial due at once, but at most once per MinRedialInterval.
-func (p *peerState) addDirectTrigger(now time.Time) {
-	dialAt := selectLater(now, p.nextDirectTriggerAt)
-	if p.triggerAt.IsZero() || p.triggerAt.After(dialAt) {
-		p.triggerAt, p.nextDirectTriggerAt = dialAt, dialAt.Add(MinRedialInterval)
+func (p *peerState) addDirectTrigger(now time.Duration) {
+	dialAt := max(now, p.nextDirectTriggerAt)
+	if !p.triggerAt.IsDue(dialAt) {
+		p.triggerAt.ArmBy(dialAt)
+		p.nextDirectTriggerAt = dialAt + MinRedialInterval
 	}
 }
 
 // scheduleRetry draws the delay from the upper half of backoff. The jitter prevents synchronized retries.
-func (p *peerState) scheduleRetry(now time.Time, backoff time.Duration, random *rand.Rand) {
+func (p *peerState) scheduleRetry(now time.Duration, backoff time.Duration, random *rand.Rand) {
 	p.backoff = backoff
-	p.retryAt = now.Add(backoff - time.Duration(random.Int64N(int64(backoff/2))))
+	p.retryAt = timing.NewDeadline(now + backoff - time.Duration(random.Int64N(int64(backoff/2))))
 }
 
-// getExpiry returns the end of the lease, or of a connection that this node does not need, or zero.
-func (p *peerState) getExpiry() time.Time {
+// getExpiry returns the end of the lease, or of a connection that this node does not need.
+func (p *peerState) getExpiry() timing.Deadline {
 	switch {
 	case p.isNeeded():
 		return p.leasedUntil
 	case p.isRequester():
-		return p.connectedAt.Add(TransientTimeout)
+		return timing.NewDeadline(p.connectedAt + TransientTimeout)
 	}
-	return p.connectedAt.Add(HoldTimeout)
-}
-
-// selectEarlier treats the zero time as never.
-func selectEarlier(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
-}
-
-func selectLater(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
+	return timing.NewDeadline(p.connectedAt + HoldTimeout)
 }

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -204,16 +204,16 @@ func (s *Syncer) Advance(rate Rate) {
 }
 
 // AddDeadlines adds the times at which Advance has work without another event.
-func (s *Syncer) AddDeadlines(wake *timing.WakeTime) {
+func (s *Syncer) AddDeadlines(wake *timing.Deadline) {
 	if s.rate.PeerCount > 0 {
-		wake.Add(s.computePeriodEnd())
+		wake.ArmByNext(s.now, s.computePeriodEnd())
 	}
 	if len(s.queued) > 0 {
-		wake.Add(s.creditResetAt)
+		wake.ArmByNext(s.now, s.creditResetAt)
 	}
 	for _, p := range s.active {
 		if p.request != nil {
-			wake.Add(p.request.claimDeadline, p.request.retryAt)
+			wake.ArmByNext(s.now, p.request.claimDeadline, p.request.retryAt)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -107,9 +107,9 @@ func (m *testMember) deliverPage(member int, page *wire.Inventory) {
 
 func (m *testMember) runUntil(end time.Duration, rate Rate) {
 	for m.Advance(rate); m.now < end; m.Advance(rate) {
-		wake := timing.WakeTime{Now: m.now, Earliest: end}
+		wake := timing.NewDeadline(end)
 		m.AddDeadlines(&wake)
-		m.SetTime(wake.Earliest, 0)
+		m.SetTime(wake.GetTime(), 0)
 	}
 }
 

@@ -2,8 +2,8 @@ package beaconservice
 
 import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // ReleaseRound releases the rounds of a chain-paced epoch up to round, and returns the release mark. The release stays in

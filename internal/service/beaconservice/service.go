@@ -10,13 +10,12 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Config holds the dependencies of a Service.
@@ -54,8 +53,7 @@ type Service struct {
 	mutex   sync.Mutex
 	machine *beacon.Machine
 	// timer is nil unless the Service is running.
-	timer                                    clock.Timer
-	wakeAt                                   time.Duration
+	timer                                    *clock.WakeTimer
 	isForegroundRunning, isBackgroundRunning bool
 	// changed is closed and replaced when a round arrives.
 	changed chan struct{}
@@ -94,7 +92,8 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) Start() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.timer = s.config.Clock.AfterFunc(0, s.handleTimer)
+	s.timer = clock.NewWakeTimer(s.config.Clock, s.handleTimer)
+	s.timer.SetDeadline(timing.NewDeadline(0))
 }
 
 // Flush syncs the rounds that have arrived.
@@ -141,7 +140,6 @@ func (s *Service) GetCounters() Counters {
 func (s *Service) handleTimer() {
 	s.mutex.Lock()
 	isRunning := s.timer != nil
-	s.wakeAt = -1
 	s.mutex.Unlock()
 	if isRunning {
 		s.handleEvent(s.machine.HandleTimer)
@@ -179,10 +177,7 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 		}
 	}
 	if s.timer != nil {
-		if output.WakeAt != s.wakeAt {
-			s.wakeAt = output.WakeAt
-			s.timer.Reset(s.wakeAt - now.Monotonic)
-		}
+		s.timer.SetDeadline(output.WakeAt)
 		s.startForegroundJob()
 		s.startBackgroundJob()
 	}

@@ -32,7 +32,7 @@ func (r *Runner) applyOutput(output ceremony.Output) {
 		r.runtime.config.Queue.Submit(nil, false, func() { r.publishResult(result) })
 	}
 	r.runtime.workers.updateRunner(r, r.describeDemand(), output.Jobs, output.CancelledJobs)
-	r.armTimer(output.WakeAt)
+	r.timer.SetDeadline(output.WakeAt)
 }
 
 func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {
@@ -88,15 +88,4 @@ func (r *Runner) isBacklogged(member int) bool {
 func (r *Runner) publishResult(result *Result) {
 	r.durable.Store(result)
 	r.onPublish(result)
-}
-
-func (r *Runner) armTimer(wakeAt time.Duration) {
-	switch wakeAt {
-	case r.wakeAt:
-	case 0:
-		r.timer.Stop()
-	default:
-		r.timer.Reset(wakeAt - r.readClock().Monotonic)
-	}
-	r.wakeAt = wakeAt
 }

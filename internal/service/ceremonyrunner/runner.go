@@ -8,8 +8,8 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -46,9 +46,8 @@ type Runner struct {
 	resultCount int
 	// submitted is the last result that was queued for publication.
 	submitted *Result
-	// timer is nil before Start. It is armed for the monotonic time wakeAt, unless that is 0.
-	timer  clock.Timer
-	wakeAt time.Duration
+	// timer is nil before Start.
+	timer *clock.WakeTimer
 }
 
 // Start lets the ceremony take part. The commit queue calls onPublish after each change of the state or phase is on
@@ -64,7 +63,7 @@ func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	}
 	runtime.runners = append(runtime.runners, r)
 	r.role, r.onPublish, r.isRunning = role, onPublish, true
-	r.timer = runtime.config.Clock.AfterFunc(0, r.handleTimer)
+	r.timer = clock.NewWakeTimer(runtime.config.Clock, r.handleTimer)
 	r.machine.SetRetired(role.IsRetired)
 	now := r.readClock()
 	if r.startedAt != runtime.startedAt {
@@ -143,7 +142,6 @@ func (r *Runner) handleResult(result ceremony.VerifyResult) {
 
 func (r *Runner) handleTimer() {
 	r.handleEvent(func(now timing.Instant) ceremony.Output {
-		r.wakeAt = 0
 		return r.machine.HandleTimer(now)
 	})
 }

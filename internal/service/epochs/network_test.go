@@ -25,6 +25,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -44,7 +45,7 @@ type steppedClock struct {
 	offset *atomic.Int64
 }
 
-func (c steppedClock) Now() clock.Reading {
+func (c steppedClock) Now() timing.Instant {
 	reading := c.Clock.Now()
 	reading.Wall = reading.Wall.Add(time.Duration(c.offset.Load()))
 	return reading

@@ -7,9 +7,9 @@ import (
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 func TestPruningKeepsShareCertificateAndParticipants(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // pendingStarts holds the chain-paced epochs that have a verified round and no marker on disk yet. Each one's channel

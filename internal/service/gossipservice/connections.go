@@ -13,6 +13,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
@@ -210,7 +211,7 @@ func (m *connectionManager) StartAddressQuery(query gossip.AddressQuery) {
 // exchangeMessage sends request on a connection of its own. It returns the reply, an empty message if no process of
 // the peer runs at the addresses, or else an inconclusive proof.
 func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dial, request *gossip.Message) *gossip.Message {
-	ctx, cancel := context.WithTimeout(ctx, m.extendTimeout(ProbeTimeout))
+	ctx, cancel := clock.WithTimeout(ctx, m.service.clock, m.extendTimeout(ProbeTimeout))
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
 	inconclusive := &gossip.Message{Proof: &standby.Proof{IsInconclusive: true}}
@@ -254,7 +255,7 @@ func (m *connectionManager) probeAddress(peer chain.ValidatorID, address string)
 	for index, target := range targets {
 		resolved[index] = target.String()
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, m.extendTimeout(ProbeTimeout))
+	ctx, cancel := clock.WithTimeout(m.ctx, m.service.clock, m.extendTimeout(ProbeTimeout))
 	defer cancel()
 	return m.Probe(ctx, peer, resolved)
 }

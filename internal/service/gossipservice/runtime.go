@@ -14,6 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Estimated CPU times, which are charged to the peer in addition to [gossip.Output.Cost].
@@ -110,8 +111,7 @@ type Runtime struct {
 	mutex      sync.Mutex
 	machine    *gossip.Machine
 	log        RecordLog
-	wakeTimer  clock.Timer
-	wakeAt     time.Duration
+	wakeTimer  *clock.WakeTimer
 	links      map[gossip.LinkID]openLink
 	lastLinkID gossip.LinkID
 	// changed is closed and replaced after each commit and each change of standby.
@@ -129,7 +129,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		hooks: config.Hooks, clock: config.Clock, queue: config.Queue, network: config.Network, logger: config.Logger,
 		machine: machine, log: config.Log, wasStandby: machine.IsStandby(), links: map[gossip.LinkID]openLink{}, changed: make(chan struct{}),
 	}
-	r.wakeTimer = r.clock.AfterFunc(time.Hour, r.handleWakeup)
+	r.wakeTimer = clock.NewWakeTimer(r.clock, r.handleWakeup)
 	r.refreshTimer = r.clock.AfterFunc(time.Hour, r.refreshState)
 	r.Stop()
 	r.runStep(func(*gossip.Machine) {})
@@ -139,7 +139,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 // Start runs the timers.
 func (r *Runtime) Start() {
 	r.isRunning.Store(true)
-	r.wakeTimer.Reset(0)
+	r.wakeTimer.SetDeadline(timing.NewDeadline(0))
 	r.NotifyEpochChange()
 }
 
@@ -192,9 +192,8 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 		r.signalChange()
 		r.NotifyEpochChange()
 	}
-	if output.WakeAt != r.wakeAt && r.isRunning.Load() {
-		r.wakeAt = output.WakeAt
-		r.wakeTimer.Reset(r.wakeAt - now.Monotonic)
+	if r.isRunning.Load() {
+		r.wakeTimer.SetDeadline(output.WakeAt)
 	}
 	return output
 }
@@ -240,7 +239,6 @@ func (r *Runtime) handleWakeup() {
 		isBusy, isMember := r.isBusy(), r.hooks.IsMember != nil && r.hooks.IsMember()
 		r.Apply(func(machine *gossip.Machine) {
 			machine.SetMember(isMember)
-			r.wakeAt = -1 // the timer is no longer armed
 			machine.SetBusy(isBusy)
 		})
 	}

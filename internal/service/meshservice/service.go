@@ -40,7 +40,7 @@ type Service struct {
 	config    Config
 	dialCount atomic.Uint64
 	tasks     sync.WaitGroup
-	timer     clock.Timer
+	timer     *clock.WakeTimer
 
 	mutex                         sync.Mutex
 	isStarted, isStopped          bool
@@ -67,8 +67,7 @@ func NewService(config Config) *Service {
 		sessions:          map[chain.ValidatorID]*session{},
 		dialCancellations: map[chain.ValidatorID]context.CancelFunc{},
 	}
-	s.timer = config.Clock.AfterFunc(time.Hour, func() { s.handleEvent(s.machine.HandleTimer) })
-	s.timer.Stop()
+	s.timer = clock.NewWakeTimer(config.Clock, func() { s.handleEvent(s.machine.HandleTimer) })
 	config.Transport.Handle(transport.KindMesh, s.addConnection)
 	config.Transport.Handle(transport.KindTransient, s.addConnection)
 	return s
@@ -76,7 +75,7 @@ func NewService(config Config) *Service {
 
 // Run maintains the mesh until ctx ends. It then closes every connection, waits for the Handler, and returns nil.
 func (s *Service) Run(ctx context.Context) error {
-	s.handleEvent(func(now time.Time) mesh.Output {
+	s.handleEvent(func(now time.Duration) mesh.Output {
 		s.isStarted = true
 		return s.machine.SetPeers(now, s.initialPeers)
 	})
@@ -89,7 +88,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 // SetPeers replaces the set of expected peers. The own ID and duplicates are ignored.
 func (s *Service) SetPeers(peers []chain.ValidatorID) {
-	s.handleEvent(func(now time.Time) mesh.Output {
+	s.handleEvent(func(now time.Duration) mesh.Output {
 		if !s.isStarted {
 			s.initialPeers = slices.Clone(peers)
 			return mesh.Output{}
@@ -101,7 +100,7 @@ func (s *Service) SetPeers(peers []chain.ValidatorID) {
 // RequestConnections connects to validators that need not be expected peers, for mesh.LeaseDuration from now. The
 // caller repeats it while it needs them. Both ends report such a connection to their Handler.
 func (s *Service) RequestConnections(peers []chain.ValidatorID) {
-	s.handleEvent(func(now time.Time) mesh.Output {
+	s.handleEvent(func(now time.Duration) mesh.Output {
 		if !s.isStarted {
 			s.initialRequests = append(s.initialRequests, peers...)
 			return mesh.Output{}
@@ -112,12 +111,12 @@ func (s *Service) RequestConnections(peers []chain.ValidatorID) {
 
 // RedialPeers dials those of peers that are expected and disconnected, regardless of their backoff.
 func (s *Service) RedialPeers(peers []chain.ValidatorID) {
-	s.handleEvent(func(now time.Time) mesh.Output { return s.machine.RedialPeers(now, peers) })
+	s.handleEvent(func(now time.Duration) mesh.Output { return s.machine.RedialPeers(now, peers) })
 }
 
 // NotifyAddressChange reports that Config.Addresses has a new result for a validator.
 func (s *Service) NotifyAddressChange(id chain.ValidatorID) {
-	s.handleEvent(func(now time.Time) mesh.Output { return s.machine.HandleAddressChange(now, id) })
+	s.handleEvent(func(now time.Duration) mesh.Output { return s.machine.HandleAddressChange(now, id) })
 }
 
 // Send queues a frame for peer, and returns false if there is no connection. Frames queued on a connection that ends
@@ -162,13 +161,13 @@ func (s *Service) Peers() []transport.ConnInfo {
 func (s *Service) DialCount() uint64 { return s.dialCount.Load() }
 
 // handleEvent calls event under the mutex and applies its output. It returns false if the Service has stopped.
-func (s *Service) handleEvent(event func(now time.Time) mesh.Output) bool {
+func (s *Service) handleEvent(event func(now time.Duration) mesh.Output) bool {
 	s.mutex.Lock()
 	if s.isStopped {
 		s.mutex.Unlock()
 		return false
 	}
-	closed := s.applyOutput(event(s.readClock()))
+	closed := s.applyOutput(event(s.config.Clock.Now().Monotonic))
 	s.mutex.Unlock()
 	// Closing a socket waits until its reader has been scheduled, which must not delay Send.
 	for _, conn := range closed {
@@ -176,9 +175,6 @@ func (s *Service) handleEvent(event func(now time.Time) mesh.Output) bool {
 	}
 	return true
 }
-
-// readClock returns the monotonic time in the form that the Machine takes.
-func (s *Service) readClock() time.Time { return time.Unix(0, 0).Add(s.config.Clock.Now().Monotonic) }
 
 // applyOutput requires the mutex, and returns the connections that the caller must close.
 func (s *Service) applyOutput(output mesh.Output) (closed []*transport.Conn) {
@@ -206,11 +202,7 @@ func (s *Service) applyOutput(output mesh.Output) (closed []*transport.Conn) {
 			conn.SendHeartbeat()
 		}
 	}
-	if output.WakeAt.IsZero() {
-		s.timer.Stop()
-	} else {
-		s.timer.Reset(output.WakeAt.Sub(s.readClock()))
-	}
+	s.timer.SetDeadline(output.WakeAt)
 	return closed
 }
 
@@ -232,7 +224,7 @@ func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.
 		s.config.Logger.Debug("mesh dial failed", "error", err)
 		isUnreachable = !errors.Is(err, syscall.ECONNREFUSED)
 	}
-	s.handleEvent(func(now time.Time) mesh.Output {
+	s.handleEvent(func(now time.Duration) mesh.Output {
 		if ctx.Err() != nil {
 			return s.machine.HandleTimer(now)
 		}
@@ -247,7 +239,7 @@ func (s *Service) addConnection(conn *transport.Conn) {
 	if s.config.EncodeHoldNotice != nil && !info.Outbound && info.Version >= transport.Version3 {
 		holdNotice = s.config.EncodeHoldNotice()
 	}
-	isAdded := s.handleEvent(func(now time.Time) mesh.Output {
+	isAdded := s.handleEvent(func(now time.Duration) mesh.Output {
 		s.lastConnectionID++
 		connection := mesh.Connection{
 			ID: s.lastConnectionID, Peer: info.Peer, Nonce: mesh.Nonce(info.Nonce),

@@ -51,9 +51,9 @@ func TestCrossedDialsLeaveOneConnection(t *testing.T) {
 			fallback.SetPeers([]chain.ValidatorID{preferred.id})
 			advanceTime(testLatency)
 			fallback.mutex.Lock()
-			fallbackDialAt := fallback.machine.HandleTimer(fallback.readClock()).WakeAt
+			fallbackDialAt := fallback.machine.HandleTimer(fallback.config.Clock.Now().Monotonic).WakeAt
 			fallback.mutex.Unlock()
-			advanceTime(fallbackDialAt.Sub(fallback.readClock()) + offset)
+			advanceTime(fallbackDialAt.GetTime() - fallback.config.Clock.Now().Monotonic + offset)
 			preferred.SetPeers([]chain.ValidatorID{fallback.id})
 
 			advanceTime(2 * time.Second)

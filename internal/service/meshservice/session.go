@@ -57,7 +57,7 @@ func (s *Service) runSession(peer chain.ValidatorID) {
 		err := s.deliverFrames(peer, conn)
 		conn.Close()
 		s.config.Logger.Debug("mesh connection ended", "peer", peer.Short(), "error", err)
-		s.handleEvent(func(now time.Time) mesh.Output {
+		s.handleEvent(func(now time.Duration) mesh.Output {
 			delete(s.connections, connection)
 			return s.machine.HandleDisconnection(now, connection)
 		})

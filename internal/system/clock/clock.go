@@ -4,11 +4,8 @@ package clock
 import (
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
-
-// Reading is one reading of both clocks.
-type Reading = timing.Instant
 
 // Timer is the part of [time.Timer] that [Clock.AfterFunc] offers.
 type Timer interface {
@@ -18,7 +15,7 @@ type Timer interface {
 
 // Clock reads the time and runs timers on the monotonic clock.
 type Clock interface {
-	Now() Reading
+	Now() timing.Instant
 	AfterFunc(delay time.Duration, callback func()) Timer
 }
 
@@ -31,9 +28,9 @@ type System struct {
 func NewSystem() System { return System{origin: time.Now()} }
 
 // Now implements [Clock].
-func (s System) Now() Reading {
+func (s System) Now() timing.Instant {
 	now := time.Now()
-	return Reading{Wall: now.Round(0), Monotonic: now.Sub(s.origin)}
+	return timing.Instant{Wall: now.Round(0), Monotonic: now.Sub(s.origin)}
 }
 
 // AfterFunc implements [Clock].

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // peerClock estimates the wall clock at the other end of a connection. The estimate advances with the local monotonic
@@ -28,7 +28,7 @@ type peerClock struct {
 }
 
 // addSample takes a heartbeat that arrived at now, and reports whether the caller must send a frameClockRequest.
-func (p *peerClock) addSample(now clock.Reading, heartbeat frame, rtt time.Duration) (needsRequest bool) {
+func (p *peerClock) addSample(now timing.Instant, heartbeat frame, rtt time.Duration) (needsRequest bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	sample, expected := heartbeat.sentAt.Add(rtt/2-now.Monotonic), p.origin
@@ -56,14 +56,14 @@ func (p *peerClock) addSample(now clock.Reading, heartbeat frame, rtt time.Durat
 	return needsRequest
 }
 
-func (p *peerClock) getOffset(now clock.Reading, needsConfirmation bool) (time.Duration, bool) {
+func (p *peerClock) getOffset(now timing.Instant, needsConfirmation bool) (time.Duration, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return min(max(p.origin.Sub(getClockOrigin(now)), -maxClockOffset), maxClockOffset), p.hasSample && (p.isConfirmed || !needsConfirmation)
 }
 
 // getClockOrigin returns the wall clock at monotonic time 0, which changes when the wall clock steps.
-func getClockOrigin(now clock.Reading) time.Time { return now.Wall.Add(-now.Monotonic) }
+func getClockOrigin(now timing.Instant) time.Time { return now.Wall.Add(-now.Monotonic) }
 
 func (c *Conn) handleHeartbeat(heartbeat frame) {
 	switch heartbeat.kind {
@@ -80,10 +80,10 @@ func (c *Conn) handleHeartbeat(heartbeat frame) {
 
 // readClock returns the current time. After a step it sends the new time to every peer, and asks for theirs, because
 // a suspended machine's monotonic clock stops, which looks like a step.
-func (t *Transport) readClock() clock.Reading {
+func (t *Transport) readClock() timing.Instant {
 	now := t.config.Clock.Now()
 	origin, announced := getClockOrigin(now).UnixMicro(), t.announcedClockOrigin.Load()
-	if now.HasSteppedSince(clock.Reading{Wall: time.UnixMicro(announced)}, clockTolerance) && t.announcedClockOrigin.CompareAndSwap(announced, origin) {
+	if now.HasSteppedSince(timing.Instant{Wall: time.UnixMicro(announced)}, clockTolerance) && t.announcedClockOrigin.CompareAndSwap(announced, origin) {
 		for _, conn := range t.listConnections() {
 			conn.sendClockFrame(frameClockRequest)
 		}
@@ -130,7 +130,7 @@ func (t *Transport) ClockSkew() time.Duration {
 }
 
 // selectClockOffset prefers the newest connection, because an older one may belong to a process that has ended.
-func selectClockOffset(now clock.Reading, connections []*Conn, needsConfirmation bool) (time.Duration, bool) {
+func selectClockOffset(now timing.Instant, connections []*Conn, needsConfirmation bool) (time.Duration, bool) {
 	for _, conn := range slices.Backward(connections) {
 		if offset, ok := conn.peerClock.getOffset(now, needsConfirmation); ok {
 			return offset, true

@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 type steppedClock struct {
@@ -18,9 +19,9 @@ type steppedClock struct {
 	wallOffset, monotonicOffset atomic.Int64
 }
 
-func (c *steppedClock) Now() clock.Reading {
+func (c *steppedClock) Now() timing.Instant {
 	now := c.System.Now()
-	return clock.Reading{
+	return timing.Instant{
 		Wall:      now.Wall.Add(time.Duration(c.wallOffset.Load())),
 		Monotonic: now.Monotonic + time.Duration(c.monotonicOffset.Load()),
 	}

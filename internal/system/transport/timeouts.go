@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // lagMeter is a timing.LagMeter that is safe for concurrent use.

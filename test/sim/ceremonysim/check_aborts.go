@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (
@@ -23,7 +24,7 @@ type observedClock struct {
 	lastSkew time.Duration
 }
 
-func (c *observedClock) Now() clock.Reading {
+func (c *observedClock) Now() timing.Instant {
 	if c.process.isPausingBurn {
 		return c.Clock.Now()
 	}

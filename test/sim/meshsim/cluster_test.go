@@ -91,7 +91,7 @@ func (c *cluster) deliverRecord(receiver *process, owner *validator) {
 	receiver.scheduleTask(c.DrawDuration(0, c.maxGossipDelay), func() {
 		if known, ok := receiver.records[owner.id]; !ok || known.version < record.version {
 			receiver.records[owner.id] = record
-			receiver.applyOutput(receiver.machine.HandleAddressChange(c.Now(), owner.id))
+			receiver.applyOutput(receiver.machine.HandleAddressChange(c.Elapsed(), owner.id))
 		}
 	})
 }

@@ -78,6 +78,6 @@ func (d *dial) fail(reason string) {
 	if p := d.dialer; p.dials[d.peer] == d {
 		p.cluster.counters[reason]++
 		delete(p.dials, d.peer)
-		p.applyOutput(p.machine.HandleDialFailure(p.cluster.Now(), d.peer, reason != "no address" && reason != "connection refused"))
+		p.applyOutput(p.machine.HandleDialFailure(p.cluster.Elapsed(), d.peer, reason != "no address" && reason != "connection refused"))
 	}
 }

@@ -66,7 +66,7 @@ var faults = []fault{
 		receiver := c.drawValidator().process
 		for range 100 {
 			receiver.scheduleTask(c.DrawDuration(0, min(duration, 5*time.Second)), func() {
-				receiver.applyOutput(receiver.machine.HandleAddressChange(c.Now(), victim.id))
+				receiver.applyOutput(receiver.machine.HandleAddressChange(c.Elapsed(), victim.id))
 			})
 		}
 	}},

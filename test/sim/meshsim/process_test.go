@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -20,7 +21,7 @@ type process struct {
 
 	machine       *mesh.Machine
 	timer         *sim.Event
-	wakeAt        time.Time
+	wakeAt        timing.Deadline
 	peers         []chain.ValidatorID
 	isExpected    map[chain.ValidatorID]bool
 	leasedUntil   map[chain.ValidatorID]time.Time
@@ -83,7 +84,7 @@ func (p *process) setPeers(peers []*validator) {
 		p.peers = append(p.peers, peer.id)
 		p.isExpected[peer.id] = peer != p.validator
 	}
-	output := p.machine.SetPeers(p.cluster.Now(), p.peers)
+	output := p.machine.SetPeers(p.cluster.Elapsed(), p.peers)
 	p.cluster.counters["held connection activated"] += len(output.Activated)
 	p.cluster.counters["departed connection closed"] += len(output.Closed)
 	p.applyOutput(output)
@@ -98,7 +99,7 @@ func (p *process) requestConnections(peers []chain.ValidatorID) {
 	for _, id := range peers {
 		p.leasedUntil[id] = p.cluster.Now().Add(mesh.LeaseDuration)
 	}
-	p.applyOutput(p.machine.RequestConnections(p.cluster.Now(), peers))
+	p.applyOutput(p.machine.RequestConnections(p.cluster.Elapsed(), peers))
 }
 
 func (p *process) needsPeer(id chain.ValidatorID) bool {
@@ -138,17 +139,17 @@ func (p *process) applyOutput(output mesh.Output) {
 	p.setTimer(output.WakeAt)
 }
 
-func (p *process) setTimer(wakeAt time.Time) {
-	if wakeAt.Equal(p.wakeAt) {
+func (p *process) setTimer(wakeAt timing.Deadline) {
+	if wakeAt == p.wakeAt {
 		return
 	}
 	p.wakeAt = wakeAt
 	p.timer.Cancel()
-	if wakeAt.IsZero() {
+	if !wakeAt.IsArmed() {
 		return
 	}
-	p.timer = p.scheduleTask(wakeAt.Sub(p.cluster.Now()), func() {
-		output := p.machine.HandleTimer(p.cluster.Now())
+	p.timer = p.scheduleTask(wakeAt.GetTime()-p.cluster.Elapsed(), func() {
+		output := p.machine.HandleTimer(p.cluster.Elapsed())
 		p.cluster.counters["hold expired"] += len(output.Closed)
 		p.applyOutput(output)
 	})
@@ -176,7 +177,7 @@ func (p *process) reportSocket(s *socket) {
 	s.reportedAt = c.Now()
 	p.sockets[s.connection] = s
 	previous := p.activeSockets[s.connection.Peer]
-	p.applyOutput(p.machine.HandleConnection(c.Now(), s.connection))
+	p.applyOutput(p.machine.HandleConnection(c.Elapsed(), s.connection))
 	if previous != nil {
 		p.checkDuplicateResolution(previous, s)
 	}

@@ -119,7 +119,7 @@ func (c *cluster) runCeremonyWithout(offlineCount int) {
 	c.setCommittees(c.validators[:benchmarkMemberCount])
 	for _, v := range c.validators {
 		p := v.process
-		p.scheduleTask(time.Minute, func() { p.applyOutput(p.machine.RedialPeers(c.Now(), p.peers)) })
+		p.scheduleTask(time.Minute, func() { p.applyOutput(p.machine.RedialPeers(c.Elapsed(), p.peers)) })
 	}
 	c.RunFor(time.Minute + 400*time.Second)
 }

@@ -80,7 +80,7 @@ func (s *socket) reportDisconnection() {
 	p.scheduleTask(p.drawSchedulingDelay(), func() {
 		if s.isActive() {
 			p.removeSocket(s)
-			p.applyOutput(p.machine.HandleDisconnection(p.cluster.Now(), s.connection))
+			p.applyOutput(p.machine.HandleDisconnection(p.cluster.Elapsed(), s.connection))
 		}
 	})
 }

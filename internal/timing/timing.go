@@ -40,19 +40,3 @@ func (i Instant) ComputeMedianWall(peerOffsets []time.Duration) time.Time {
 	slices.Sort(offsets)
 	return i.Wall.Add(offsets[(len(offsets)-1)/2])
 }
-
-// WakeTime finds the earliest of several monotonic deadlines that lies in the future.
-type WakeTime struct {
-	Now time.Duration
-	// Earliest is 0 while there is none.
-	Earliest time.Duration
-}
-
-// Add ignores the deadlines that are not after Now.
-func (w *WakeTime) Add(deadlines ...time.Duration) {
-	for _, deadline := range deadlines {
-		if deadline > w.Now && (w.Earliest == 0 || deadline < w.Earliest) {
-			w.Earliest = deadline
-		}
-	}
-}
