@@ -10,9 +10,8 @@ import (
 
 	"github.com/tuvara-chain/tuvara/internal/operator/apiserver"
 	"github.com/tuvara-chain/tuvara/internal/operator/metrics"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
-
-const defaultTokenFileName = "api-token"
 
 // httpEndpoints holds the optional HTTP listeners; one that is off is nil.
 type httpEndpoints struct {
@@ -72,7 +71,7 @@ func (n *Node) bindListener(address string) (net.Listener, error) {
 
 func (n *Node) addHTTPServices() (err error) {
 	if n.http.apiListener != nil && n.http.token == "" {
-		n.http.token, err = apiserver.ReadOrCreateToken(filepath.Join(n.config.DataDirectory, defaultTokenFileName))
+		n.http.token, err = apiserver.ReadOrCreateToken(filepath.Join(n.config.DataDirectory, store.TokenFileName))
 		if err != nil {
 			return fmt.Errorf("load the API token: %w", err)
 		}

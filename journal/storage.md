@@ -106,7 +106,9 @@ Left alone at that commit, from reading and not reproduced:
 
 - With 4,096 effects waiting for a stalled disk, a mesh reader that receives a ceremony frame stops, and with it that connection's
   beacon frames. The member still sends its partial signatures.
-- A shared data directory without the sticky bit still loses its access for other users.
+- A shared data directory without the sticky bit still loses its access for other users. A later audit reproduced that: `--data` with another
+  service's parent directory locked that service out. A directory now keeps its mode if it holds any other entry. Never changing it would
+  leave a restored, world-writable directory open to a replaced database.
 
 Tests that their authors had changed:
 

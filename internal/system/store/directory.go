@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -64,8 +65,8 @@ func unlockDirectory(directory *os.File) error {
 }
 
 // restrictMode makes the database private to its owner. A directory's group keeps its right to read, which it may need
-// for the API token. A mount point that belongs to another user keeps its mode, and so does a directory that the sticky
-// bit marks as shared, such as /tmp; the files in them are still restricted.
+// for the API token. A mount point that belongs to another user keeps its mode, and so does a shared directory; the
+// database in them is still restricted.
 func restrictMode(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -75,11 +76,19 @@ func restrictMode(path string) error {
 	if info.IsDir() {
 		denied = 0o027
 	}
-	if info.Mode()&denied == 0 || (info.IsDir() && info.Mode()&fs.ModeSticky != 0) {
+	if info.Mode()&denied == 0 || (info.IsDir() && isSharedDirectory(path, info.Mode())) {
 		return nil
 	}
 	if err := os.Chmod(path, info.Mode()&^denied); err != nil && !info.IsDir() && info.Mode()&0o007 != 0 {
 		return fmt.Errorf("%s has mode %#o and holds secret shares: %w; run `chmod 600` on it as its owner", FileName, info.Mode().Perm(), err)
 	}
 	return nil
+}
+
+// isSharedDirectory reports whether other programs may need the directory: it has the sticky bit, or holds their files.
+func isSharedDirectory(path string, mode fs.FileMode) bool {
+	entries, err := os.ReadDir(path)
+	return err != nil || mode&fs.ModeSticky != 0 || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return !slices.Contains([]string{FileName, TokenFileName, "lost+found"}, entry.Name())
+	})
 }

@@ -125,3 +125,12 @@ func TestOpenKeepsModeOfSharedDirectory(t *testing.T) {
 		t.Errorf("Stat(%s) = %v, %v; expected mode %v", directory, info, err, expected)
 	}
 }
+
+func TestOpenKeepsModeOfDirectoryWithOtherFiles(t *testing.T) {
+	directory, expected := t.TempDir(), os.ModeDir|0o775
+	require.NoError(t, errors.Join(os.Chmod(directory, expected), os.Mkdir(filepath.Join(directory, "other-service"), 0o700)))
+	openStore(t, directory)
+	if info, err := os.Stat(directory); err != nil || info.Mode() != expected {
+		t.Errorf("Stat(%s) = %v, %v; expected mode %v", directory, info, err, expected)
+	}
+}

@@ -26,6 +26,8 @@ import (
 const (
 	// FileName is the database file inside the data directory.
 	FileName = "tuvara.db"
+	// TokenFileName is the only other file that a node keeps there.
+	TokenFileName = "api-token"
 	// FormatVersion is the newest database format that this release opens.
 	FormatVersion = 2
 	// initialFormatVersion is the format of a new database, which older releases open too: see [BuildFormatRecord].
