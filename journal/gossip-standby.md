@@ -93,3 +93,8 @@ Left alone then; "version 1" is the first release's wire version:
   Peers of version 1 report every failed probe as "nobody there".
 - If the lookups of all three asked peers take over 8 s, `address_unreachable` is raised for a name that works.
 - A backlog on a mesh connection also drops that peer's gossip pings, which costs a redial.
+
+A later audit fixed the first: the 2 minutes count only while a relay peer replies (`TestFailedLookupsEndStandbyOnlyWhileARelayPeerReplies`).
+Without DNS and without all three relay peers, a running process and a stopped one look the same. One validator that is down costs
+less than two processes that sign, and the operator can still force the takeover. Trying further relay peers was rejected by reasoning: two
+processes that reach different peers would stop at different ones.

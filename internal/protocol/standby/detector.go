@@ -39,8 +39,8 @@ const (
 	// sharedFailoverRoundCount applies where both processes have answered at one name, so that a round can miss the
 	// active one by chance.
 	sharedFailoverRoundCount = 6
-	// inconclusiveTimeout bounds the time for which inconclusive rounds delay a failover: the name servers may have
-	// stopped with the active process. A live one has by then run a routine check and linked to the relay peers.
+	// inconclusiveTimeout bounds the time for which inconclusive rounds delay a failover while a relay peer replies: the name
+	// servers may have stopped with the active process. A live one has by then run a routine check and linked to that peer.
 	inconclusiveTimeout = 2 * time.Minute
 	// firstAddressTimeout is the time for which a process without an own record may be active beside another one.
 	firstAddressTimeout = time.Minute
@@ -335,6 +335,9 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 		return // an isolated node cannot tell whether the other process stopped
 	}
 	if d.isStandby && d.isInconclusive {
+		if !slices.ContainsFunc(d.config.Host.ListRelayPeers(), r.hasReply) {
+			d.inconclusiveUntil = 0 // only a relay peer could have found the other process
+		}
 		d.inconclusiveUntil = cmp.Or(d.inconclusiveUntil, now.Monotonic+inconclusiveTimeout)
 		if now.Monotonic < d.inconclusiveUntil {
 			return

@@ -88,6 +88,10 @@ func (r *round) isInconclusive() bool {
 	return r.isDirectInconclusive || 2*r.inconclusiveCount > r.GetResult().AskedCount
 }
 
+func (r *round) hasReply(peer chain.ValidatorID) bool {
+	return slices.Contains(r.ReachedBy, peer) || slices.Contains(r.FailedBy, peer)
+}
+
 func (r *round) removePeer(peer chain.ValidatorID) {
 	r.pendingPeers = slices.DeleteFunc(r.pendingPeers, func(pending chain.ValidatorID) bool { return pending == peer })
 }
