@@ -8,12 +8,10 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
-const maxListedEpochs = 1000
-
 // ListEpochs returns up to limit epochs in descending order of epoch_start, then of number. The limit is from 1 to 1000.
 func (n *Node) ListEpochs(limit int) ([]api.EpochSummary, error) {
-	if limit < 1 || limit > maxListedEpochs {
-		return nil, api.Errorf(api.ErrInvalid, "limit is %d, expected 1 to %d", limit, maxListedEpochs)
+	if limit < 1 || limit > api.MaxListedEpochs {
+		return nil, api.Errorf(api.ErrInvalid, "limit is %d, expected 1 to %d", limit, api.MaxListedEpochs)
 	}
 	records, err := callService(n.lifetime, n, func(context.Context) ([]epochs.Record, error) { return n.epochs.ListRecords(limit) })
 	if err != nil {

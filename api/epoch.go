@@ -127,6 +127,9 @@ type Epoch struct {
 	Timeline []PhaseChange `json:"timeline"`
 }
 
+// MaxListedEpochs is the highest limit of [Client.ListEpochs].
+const MaxListedEpochs = 1000
+
 // EpochSummary is the part of Epoch whose size does not depend on the committee.
 type EpochSummary struct {
 	Epoch            uint64    `json:"epoch"`

@@ -219,7 +219,7 @@ func (r *Reconciler) reconcileRegistry(ctx context.Context, node reconciledNode,
 
 func (r *Reconciler) reconcileEpochs(ctx context.Context, node reconciledNode, epochs []ChainEpoch) error {
 	// An epoch that higher numbers push out of this list is sent again, which changes nothing.
-	summaries, err := node.ListEpochs(ctx, 2*len(epochs)+1)
+	summaries, err := node.ListEpochs(ctx, min(2*len(epochs)+1, MaxListedEpochs))
 	if err != nil {
 		return err
 	}

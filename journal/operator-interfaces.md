@@ -73,3 +73,8 @@ about 6 ms are package initialization and 3 ms the flag parser, and neither has 
 `tuvara run` gives its threads a timer slack of 1 ms. For `devnet --validators 20 --committee 20 --burn 5ms --epochs 1`
 under `perf stat`, three alternating runs had 64,000 to 67,000 context switches without it and 41,000 to 48,000 with it.
 CPU time was within the noise: 6.6 to 6.9 s against 6.1 to 7.1 s.
+
+## The reconciler's list of epochs
+
+An audit by a model found that the reconciler asked for twice as many epochs as its state has, and the API refuses a limit above 1,000. A chain
+that keeps all epochs in that state would have announced none after 125 days (`TestStateMayHaveMoreEpochsThanTheNodeLists`).

@@ -78,6 +78,14 @@ func TestReconcileSendsOnlyWhatTheNodeLacks(t *testing.T) {
 	expectRequests("PUT epochs/7/certificate")
 }
 
+func TestStateMayHaveMoreEpochsThanTheNodeLists(t *testing.T) {
+	network, reconciler, state := startNode(t)
+	state.Epochs = append(slices.Repeat(state.Epochs, 500), api.ChainEpoch{Announcement: *network.NewAnnouncement(8, 4, time.Hour)})
+	require.NoError(t, reconciler.Reconcile(t.Context(), state))
+	_, err := network.Nodes[0].GetEpoch(8)
+	require.NoError(t, err)
+}
+
 func TestConflictsAreReportedAndDelayNothingElse(t *testing.T) {
 	network, reconciler, state := startNode(t)
 	node := network.Nodes[0]
