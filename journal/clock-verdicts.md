@@ -41,3 +41,9 @@ Two cases were weaker than in the second release:
 - `beaconsim` allows 20 s more for a clock-paced round while only `f+1` signers run after a disturbance. At 150, `t` is `f+3`.
 
 `ceremonysim`'s deadline check now follows the same majority rule as the code, so it cannot find a fault in that rule.
+
+A later audit asked whether a member without any reading can confirm late. By reading, it cannot: each connection begins with a heartbeat, and a
+restarted member signs only after a sync with `f+1` others. But the median applied only up to `f` readings. With `f` right clocks and one
+false one, a slow member stayed uncorrected, although it was corrected without that liar. The median now always applies, and
+`TestClockCorrection` expects the opposite for that case. It is the mirror image of `f` liars and one honest peer, which now stop a
+member until it has known `f-1` honest clocks. The assumption that most peers have the right time selects the first reading.

@@ -63,12 +63,9 @@ func (m *memberClocks) computeCorrection(clock *clockState) time.Duration {
 	for _, reading := range m.readings {
 		offsets = append(offsets, reading.ConvertToWall(clock.Monotonic).Sub(clock.Wall))
 	}
-	lowest, _, isKnown := timing.ComputeOffsetRange(offsets, m.faultLimit)
-	if !isKnown {
-		// Too few clocks to turn this one back may still stop a confirmation after the deadline.
-		lowest = clock.ComputeMedianWall(offsets).Sub(clock.Wall)
-	}
-	return max(lowest, lowestConnected, 0)
+	lowest, _, _ := timing.ComputeOffsetRange(offsets, m.faultLimit)
+	// A majority of at most f clocks cannot turn this one back, but may still stop a confirmation after the deadline.
+	return max(lowest, lowestConnected, clock.ComputeMedianWall(offsets).Sub(clock.Wall), 0)
 }
 
 // computeMedian returns now with the median wall clock of this member and the connected ones.

@@ -13,7 +13,8 @@ func TestClockCorrection(t *testing.T) {
 	}{
 		"f peers cannot turn the clock back":    {[]time.Duration{behind, behind, behind}, 0},
 		"f+1 peers turn it back":                {[]time.Duration{behind, behind, behind, behind}, behind},
-		"f of more peers cannot advance it":     {[]time.Duration{ahead, ahead, ahead, 0}, 0},
+		"f of twice as many cannot advance it":  {[]time.Duration{ahead, ahead, ahead, 0, 0}, 0},
+		"one of f+1 peers cannot hold it back":  {[]time.Duration{ahead, ahead, ahead, 0}, ahead},
 		"f+1 peers advance it":                  {[]time.Duration{ahead, ahead, ahead, ahead, 0}, ahead},
 		"f+1 peers without a majority do not":   {[]time.Duration{ahead, ahead, ahead, ahead, 0, 0, 0, 0}, 0},
 		"the median of few peers advances it":   {[]time.Duration{ahead, ahead}, ahead},
