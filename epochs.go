@@ -141,6 +141,7 @@ func (n *Node) openEpochs() (err error) {
 		Store:              n.store,
 		RetainEpochs:       n.config.RetainEpochs,
 		ListClockOffsets:   n.transport.ListClockOffsets,
+		CountValidators:    func() int { return len(n.registry.Admitted()) },
 		GetVersion:         func(peer chain.ValidatorID) int { return n.mesh.GetVersion(peer) },
 		RedialPeers:        func(peers []chain.ValidatorID) { n.mesh.RedialPeers(peers) },
 		RequestConnections: func(peers []chain.ValidatorID) { n.mesh.RequestConnections(peers) },

@@ -29,3 +29,9 @@ it signs. Under a CPU quota that raised a false `clock_skew` condition, so the d
 A model that wrote none of the code [read it](gossip-standby.md#review-before-the-second-release). Left alone then:
 
 - Inbound gossip links count in the median of the peers' clocks, so many malicious dialers can move it.
+
+A later audit reproduced it: nine dialers moved the median of a node with four honest peers by an hour
+(`TestInboundGossipPeersDoNotOutvoteDialedOnes`). Ignoring inbound links always would leave a seed of a small network with few clocks or none,
+so they count only below four other peers, as for health reports. Just after a start that holds everywhere, and pruning accepted the
+word of more peers than the committee's `f`, although they need not be members. It now uses the fault limit of all validators, so a
+node of a large network prunes 20 s after its start at the earliest.

@@ -40,6 +40,8 @@ type Config struct {
 	RetainEpochs int
 	// ListClockOffsets returns each connected peer's wall clock minus this node's.
 	ListClockOffsets func() []time.Duration
+	// CountValidators returns the number of identities that may connect.
+	CountValidators func() int
 	// GetVersion returns the protocol version of the mesh connection to a peer.
 	GetVersion func(chain.ValidatorID) int
 	// RequestConnections opens short-lived mesh connections, and RedialPeers ends the backoff of expected ones.

@@ -87,7 +87,7 @@ type testNode struct {
 	beforeWrite                                                 atomic.Pointer[func() error]
 	members                                                     atomic.Pointer[MemberSets]
 	deletedRounds                                               sync.Map
-	syncCount                                                   atomic.Int64
+	syncCount, addedValidatorCount                              atomic.Int64
 	peerOffsets                                                 atomic.Pointer[[]time.Duration]
 	overdueEpoch, activeEpochOfPeers                            atomic.Uint64
 	isIsolated                                                  atomic.Bool
@@ -158,6 +158,7 @@ func (n *testNetwork) openNode(node *testNode) error {
 			}
 			return []time.Duration{getOffset(), getOffset()}
 		},
+		CountValidators:    func() int { return 4 + int(node.addedValidatorCount.Load()) },
 		GetVersion:         func(chain.ValidatorID) int { return transport.Version2 },
 		RequestConnections: func(peers []chain.ValidatorID) { n.handleConnectionRequest(node, peers) },
 		RedialPeers:        func([]chain.ValidatorID) {},

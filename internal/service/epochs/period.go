@@ -31,8 +31,8 @@ func (m *Manager) pinBeaconPeriod() error {
 		return err
 	}
 	if expected := cmp.Or(lastPeriod, pinnedPeriod, period); period != expected {
-		return fmt.Errorf("the network file has beacon_period %s, but this data directory was used with %s: restore that value; "+
-			"to change the period, announce epochs with protocol_version 2 and their own beacon_period", period, expected)
+		return fmt.Errorf("the network file has beacon_period %s, but this data directory was used with %s: restore that value, "+
+			"or start with an empty data directory if it was a mistake; to change the period, announce epochs with protocol_version 2 and their own beacon_period", period, expected)
 	}
 	return m.writeRecords(store.Record{Bucket: networkBucket, Key: []byte(beaconPeriodKey), Value: encodeNumber(uint64(period))})
 }

@@ -22,7 +22,8 @@ func (m *Manager) pruneEpochs(now timing.Instant) (isComplete bool, err error) {
 	if hasClockStepped(now, m.readClock()) {
 		return false, nil
 	}
-	confirmedWall := m.pruningClock.Update(now, offsets, m.window.findHighestFaultLimit())
+	// Gossip peers need not be members, so the fault limit is that of all validators.
+	confirmedWall := m.pruningClock.Update(now, offsets, (m.config.CountValidators()-1)/3)
 	hasVerifiedRound := slices.ContainsFunc(m.GetSnapshot().Epochs, func(epoch handover.Epoch) bool { return epoch.HasVerifiedRound })
 	if confirmedWall.IsZero() && !hasVerifiedRound {
 		return false, nil

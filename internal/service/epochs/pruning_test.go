@@ -87,6 +87,14 @@ func TestWrongClockPrunesNothing(t *testing.T) {
 }
 
 func TestFirstPeerCannotConfirmWrongClockForPruning(t *testing.T) {
+	expectNoPruningByFirstPeers(t, 1)
+}
+
+func TestThirdOfValidatorsCannotConfirmWrongClockForPruning(t *testing.T) {
+	expectNoPruningByFirstPeers(t, 20)
+}
+
+func expectNoPruningByFirstPeers(t *testing.T, peerCount int) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]
 		network.runEpoch(1, network.nodes)
@@ -98,7 +106,9 @@ func TestFirstPeerCannotConfirmWrongClockForPruning(t *testing.T) {
 		}
 		node.stop()
 		node.clockOffset.Store(int64(2 * time.Hour))
-		node.peerOffsets.Store(&[]time.Duration{0})
+		offsets := make([]time.Duration, peerCount)
+		node.peerOffsets.Store(&offsets)
+		node.addedValidatorCount.Store(int64(3 * (peerCount - 1)))
 		network.restartNode(node)
 		advanceClock(timing.RedialTime / 2)
 		node.peerOffsets.Store(nil)

@@ -75,13 +75,6 @@ func (w *window) listEntries() []*entry {
 	return slices.Collect(maps.Values(w.entries))
 }
 
-func (w *window) findHighestFaultLimit() (highest int) {
-	for _, entry := range w.listEntries() {
-		highest = max(highest, entry.announcement.FaultLimit())
-	}
-	return highest
-}
-
 // acquireEntry increments the useCount of the epoch's entry. If there is none, it adds read, provided that no entry was
 // evicted since readAtEvictionCount: an evicted one could have changed the epoch after it was read.
 func (w *window) acquireEntry(number uint64, read *entry, readAtEvictionCount uint64) (acquired *entry, evictionCount uint64) {

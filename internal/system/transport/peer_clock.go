@@ -100,8 +100,12 @@ func (t *Transport) GetClockOffset(peer chain.ValidatorID) (time.Duration, bool)
 	return selectClockOffset(now, t.connections[peer], false)
 }
 
-// ListClockOffsets returns the result of GetClockOffset for each validator that has one, in ascending order. It omits
-// validators with only transient connections, which any number of them can open.
+// minSelectedClockCount is below the number of gossip peers that a node dials, except in a small network.
+const minSelectedClockCount = 4
+
+// ListClockOffsets returns the results of GetClockOffset in ascending order, for the mesh peers and the gossip peers that
+// this node dialed. Any validator can open the other connections, so inbound gossip peers count only if there are
+// too few of the former, and transient ones never.
 func (t *Transport) ListClockOffsets() []time.Duration { return t.listClockOffsets(false) }
 
 func (t *Transport) listClockOffsets(needsConfirmation bool) []time.Duration {
@@ -109,11 +113,21 @@ func (t *Transport) listClockOffsets(needsConfirmation bool) []time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isLasting := func(conn *Conn) bool { return conn.info.Kind != KindTransient }
-	offsets := make([]time.Duration, 0, len(t.connections))
+	isSelected := func(conn *Conn) bool {
+		return conn.info.Kind == KindMesh || (conn.info.Kind == KindGossip && conn.info.Outbound)
+	}
+	var offsets, inboundOffsets []time.Duration
 	for _, connections := range t.connections {
-		if offset, ok := selectClockOffset(now, connections, needsConfirmation); ok && slices.ContainsFunc(connections, isLasting) {
+		switch offset, isKnown := selectClockOffset(now, connections, needsConfirmation); {
+		case !isKnown:
+		case slices.ContainsFunc(connections, isSelected):
 			offsets = append(offsets, offset)
+		case slices.ContainsFunc(connections, isLasting):
+			inboundOffsets = append(inboundOffsets, offset)
 		}
+	}
+	if len(offsets) < minSelectedClockCount {
+		offsets = append(offsets, inboundOffsets...)
 	}
 	slices.Sort(offsets)
 	return offsets

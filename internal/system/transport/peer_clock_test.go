@@ -147,6 +147,35 @@ func TestClockSkewIgnoresFirstHeartbeatThatWaitedUnread(t *testing.T) {
 	})
 }
 
+func TestInboundGossipPeersDoNotOutvoteDialedOnes(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		const dialedCount, inboundCount = 4, 9
+		subject := startNode(t, network, 0)
+		openLink := func(client, server *testNode, serverIndex int) {
+			outbound, err := client.Dial(t.Context(), transport.KindGossip, server.id, []string{transporttest.DeriveAddress(serverIndex)})
+			require.NoError(t, err)
+			go discardFrames(outbound)
+			go discardFrames(<-server.accepted)
+		}
+		expectClocks := func(expectedCount int, expectedSkew time.Duration) {
+			t.Helper()
+			advanceTime(time.Minute)
+			if offsets, skew := subject.ListClockOffsets(), subject.ClockSkew(); len(offsets) != expectedCount || (skew-expectedSkew).Abs() > testLatency {
+				t.Fatalf("the offsets are %v and the skew is %s, expected %d offsets and %s", offsets, skew, expectedCount, expectedSkew)
+			}
+		}
+		for index := range inboundCount {
+			dialer, _ := startClockNode(t, network, 100+index, time.Hour)
+			openLink(dialer, subject, 0)
+		}
+		expectClocks(inboundCount, -time.Hour)
+		for index := 1; index <= dialedCount; index++ {
+			openLink(subject, startNode(t, network, index), index)
+		}
+		expectClocks(dialedCount, 0)
+	})
+}
+
 func encodeClockReply(sentAt time.Time) []byte {
 	return binary.BigEndian.AppendUint64([]byte{255, 255, 255, 254}, uint64(sentAt.UnixMicro()))
 }
