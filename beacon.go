@@ -151,6 +151,14 @@ func (b beaconNetwork) IsMeshVersion3(peer chain.ValidatorID) bool {
 	return b.node.mesh.GetVersion(peer) >= transport.Version3
 }
 
+func (b beaconNetwork) FindPeriod(route beacon.Route, epoch uint64) (time.Duration, bool) {
+	if !route.IsMesh {
+		return b.node.health.exchange.FindPeriod(route.LinkID, epoch)
+	}
+	period, hasReport := b.node.health.members.FindPeriod(route.Peer, epoch)
+	return period, hasReport || !b.IsMeshVersion3(route.Peer)
+}
+
 func (b beaconNetwork) RequestConnections(peers []chain.ValidatorID) {
 	b.node.mesh.RequestConnections(peers)
 }

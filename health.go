@@ -13,7 +13,6 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
-	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
@@ -170,7 +169,7 @@ func (n *Node) evaluateHealth() evaluation {
 	collector.addConnectivity()
 	collector.addDisagreements()
 	facts.Beacons = n.beacon.ListStatuses()
-	n.health.members.PublishReport(collector.views)
+	n.health.members.PublishReport(collector.views, facts.Plan)
 	conditions, pending := n.health.tracker.EvaluateFacts(facts)
 	return evaluation{facts, conditions, pending}
 }
@@ -267,16 +266,10 @@ func (c *factCollector) addConnectivity() {
 }
 
 func (c *factCollector) addDisagreements() {
-	var records []epochs.Record
-	for _, view := range c.views {
-		if record, err := c.node.epochs.GetRecord(view.Epoch); err == nil {
-			records = append(records, record)
-		}
-	}
-	c.node.health.exchange.PublishReport(c.facts.Network.BeaconPeriod, records)
+	c.node.health.exchange.PublishReport(c.facts.Network.BeaconPeriod, c.views, c.facts.Plan)
 	active, _ := c.facts.Plan.FindActive()
 	c.facts.Disagreements = c.node.health.exchange.CompareReports(active.Start, func(number uint64) bool {
-		_, err := c.node.epochs.GetRecord(number)
-		return err == nil
+		_, isPlanned := c.facts.Plan.FindEpoch(number)
+		return isPlanned
 	})
 }

@@ -52,3 +52,38 @@ func TestShorterNetworkPeriodRevealsNoFutureRound(t *testing.T) {
 		expectKind(t, err, api.ErrNotFound)
 	}
 }
+
+// Members 0 and 1 are enough for a round. They start with empty disks and a shorter period, which version 1 takes from
+// the network file.
+func TestWrongPeriodOnEmptyDiskRevealsNoFutureRound(t *testing.T) {
+	t.Parallel()
+	const period = time.Hour
+	network := nodetest.NewNetwork(t, 4)
+	shortened := *network.File
+	network.File.BeaconPeriod = period
+	network.Configs[0].Network = &shortened
+	network.Configs[1].Network = &shortened
+	for index := range network.Nodes {
+		network.StartNode(t, index)
+	}
+	announcement := network.NewAnnouncement(1, 4, time.Hour)
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes...)
+	for _, member := range network.Nodes {
+		member.WaitForState(t, 1, api.StateSucceeded)
+		nodetest.WaitUntil(t, "the mesh is complete", func() bool { return member.GetStatus().MeshPeerCount == 3 })
+	}
+
+	for expected := uint64(1); expected <= 2; expected++ {
+		network.SetWallClock(announcement.EpochStart.Add(time.Duration(expected)*period - period/2))
+		for _, member := range network.Nodes[:2] {
+			var latest *api.RoundSummary
+			nodetest.WaitUntil(t, "the member has the round", func() bool {
+				latest = member.GetStatus().LatestRound
+				return latest != nil && latest.Round >= expected
+			})
+			if latest.Round != expected {
+				t.Fatalf("the latest round is %d, expected %d", latest.Round, expected)
+			}
+		}
+	}
+}

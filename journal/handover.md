@@ -69,6 +69,16 @@ Left alone at that commit, from reading and not reproduced:
   epoch, this node keeps the old one. Waiting for the median clock would delay every start.
 - The first start after an upgrade refuses a longer `beacon_period`, but cannot detect a shorter one.
 
+The period can no longer change, which removes the first. An audit by another model reproduced the second, which any empty disk shares: two
+of four members with 1 s in place of an hour produced round 1,801 while round 1 was due (`TestWrongPeriodOnEmptyDiskRevealsNoFutureRound`).
+Only the last option was built.
+
+| Option | Fault |
+|---|---|
+| Sign nothing during `network_mismatch` | That takes a third of eight gossip peers, so malicious validators could stop many honest signers. |
+| Sign at most one round above the highest verified one | `f` malicious members and the mistaken one advance that mark by themselves. |
+| **A peer that reports a longer period counts as a clock at which only its rounds are due** | Members of 1fc052b report no period on the mesh, and the node still serves wrong due times. Peers gain nothing, because they can already report any clock. |
+
 Tests that their authors had changed:
 
 | Test or rule | As strict? |

@@ -46,3 +46,10 @@ A model that wrote none of the code [read it](gossip-standby.md#review-before-th
 | Large-packet loss | As strict: only the API port is exempt. |
 | Alert cases, `deploy/*_test.go` | Replaced by alerts that must fire in a real Prometheus. These are matched by `code`, so no test pins the names of the condition alerts. |
 | Status page | Not reviewed. |
+
+## Audit of the third release
+
+A model that wrote none of this code found one read in the evaluation that waits for a commit. When peers reported an unknown epoch, the node
+looked for it on disk, and that read blocks while the epoch's own announcement is being synced. So a disk that stalled in that commit hung
+health, status and metrics, instead of raising `disk_stalled`. The existing scenario stalled a registry commit first, and missed it. The
+evaluation now reads only the plan; the scenario `hung-announcement` covers it.

@@ -158,7 +158,7 @@ func (x *HealthEpoch) GetProblem() uint32 {
 // MemberReport is what a member tells its fellow members about itself, from wire version 3. It is never relayed.
 type MemberReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The epochs of HealthReport, with problem and without start_milliseconds and beacon_period_seconds.
+	// The epochs of HealthReport, with problem.
 	Epochs []*HealthEpoch `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// Asks for the receiver's report.
 	NeedsReply bool `protobuf:"varint,2,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`

@@ -49,6 +49,7 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		"slow-cpu":              {run: raiseBurn},
 		"late-share":            {run: delayShare},
 		"hung-sync":             {run: delaySyncs, needsNamespaces: true},
+		"hung-announcement":     {run: delayAnnouncementSync, needsNamespaces: true},
 		"small-disk":            {run: shrinkDisk, needsNamespaces: true},
 		"large-packet-loss":     {run: announceOverLossyPath, needsNamespaces: true},
 		"stalled-links":         {run: joinOverLossyPath, needsNamespaces: true, extraNodeCount: 20},
@@ -297,13 +298,38 @@ func delayShare(n *network) {
 	n.restartNode(n.subject)
 }
 
-// delaySyncs attaches strace, for which the user namespace gives the capability.
-func delaySyncs(n *network) {
-	n.startBeacon(n.Nodes, n.Nodes)
+// startSyncDelay attaches strace, for which the user namespace gives the capability.
+func startSyncDelay(n *network) (stop func()) {
 	tracer := exec.CommandContext(n.t.Context(), "strace", "-qq", "-f", "-o", os.DevNull, "-e", "trace=fdatasync",
 		"-e", "inject=fdatasync:delay_enter=400s", "-p", strconv.Itoa(n.Launcher.GetProcessID(n.subject)))
 	tracer.Stderr = n.t.Output()
 	require.NoError(n.t, tracer.Start())
+	return func() {
+		require.NoError(n.t, tracer.Process.Kill())
+		_ = tracer.Wait() // Reports the signal.
+	}
+}
+
+// delayAnnouncementSync hangs the commit of an epoch that the peers report.
+func delayAnnouncementSync(n *network) {
+	stop := startSyncDelay(n)
+	var epoch uint64
+	waitUntil(n.t, "a commit hangs", func() bool {
+		ctx, cancel := context.WithTimeout(n.t.Context(), 3*time.Second)
+		defer cancel()
+		epoch++
+		announcement := newAnnouncement(epoch, n.others, time.Hour, time.Hour)
+		_, err := n.newClient(n.subject).AnnounceEpoch(ctx, announcement)
+		n.announceEpoch(announcement, n.others...)
+		return err != nil
+	})
+	n.expectConditions(api.ConditionDiskStalled)
+	stop()
+}
+
+func delaySyncs(n *network) {
+	n.startBeacon(n.Nodes, n.Nodes)
+	stop := startSyncDelay(n)
 	registry := chain.Registry{Validators: listValidators(n.Nodes)}
 	waitUntil(n.t, "a commit hangs", func() bool {
 		ctx, cancel := context.WithTimeout(n.t.Context(), 3*time.Second)
@@ -319,8 +345,7 @@ func delaySyncs(n *network) {
 	}()
 	n.expectConditions(api.ConditionDiskStalled)
 	expectUnready(n)
-	require.NoError(n.t, tracer.Process.Kill())
-	_ = tracer.Wait() // Reports the signal.
+	stop()
 	require.NoError(n.t, <-announced)
 }
 

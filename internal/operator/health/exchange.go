@@ -11,9 +11,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
-	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -62,14 +63,11 @@ func NewExchange(sendPayload func(gossip.LinkID, []byte)) *Exchange {
 	return &Exchange{sendPayload: sendPayload, links: map[gossip.LinkID]*linkState{}}
 }
 
-// PublishReport sets this node's report: its configured period, and up to MaxReportedEpochs epochs.
-func (e *Exchange) PublishReport(beaconPeriod time.Duration, records []epochs.Record) {
+// PublishReport sets this node's report: its configured period, and its views of up to MaxReportedEpochs epochs of plan.
+func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan) {
 	report := &wire.HealthReport{BeaconPeriodSeconds: uint32(beaconPeriod / time.Second)}
-	for _, record := range records {
-		report.Epochs = append(report.Epochs, &wire.HealthEpoch{
-			Number: record.Number, StartMilliseconds: record.Start.UnixMilli(),
-			CeremonyIdPrefix: getPrefix(record.CeremonyID), BeaconPeriodSeconds: uint32(record.BeaconPeriod / time.Second),
-		})
+	for _, view := range views {
+		report.Epochs = append(report.Epochs, encodeEpoch(view, plan))
 	}
 	payload, _ := proto.Marshal(report) // A message of integers always encodes.
 	e.mutex.Lock()
@@ -81,6 +79,14 @@ func (e *Exchange) PublishReport(beaconPeriod time.Duration, records []epochs.Re
 	e.payload = payload
 	for id := range e.links {
 		e.sendPayload(id, payload)
+	}
+}
+
+func encodeEpoch(view api.Epoch, plan handover.Plan) *wire.HealthEpoch {
+	planned, _ := plan.FindEpoch(view.Epoch)
+	return &wire.HealthEpoch{
+		Number: view.Epoch, StartMilliseconds: view.EpochStart.UnixMilli(),
+		CeremonyIdPrefix: getPrefix(view.CeremonyID), BeaconPeriodSeconds: uint32(planned.BeaconPeriod / time.Second),
 	}
 }
 
@@ -115,6 +121,23 @@ func (e *Exchange) HandlePayload(link gossipservice.Link, payload []byte) {
 	if state := e.links[link.ID]; state != nil {
 		state.report = report
 	}
+}
+
+// FindPeriod returns the beacon period that a link's peer reports for an epoch, or 0. It returns false without a report.
+func (e *Exchange) FindPeriod(id gossip.LinkID, number uint64) (time.Duration, bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	report := cmp.Or(e.links[id], &linkState{}).report
+	return findPeriod(report.GetEpochs(), number), report != nil
+}
+
+func findPeriod(reported []*wire.HealthEpoch, number uint64) time.Duration {
+	for _, epoch := range reported {
+		if epoch.Number == number {
+			return time.Duration(epoch.BeaconPeriodSeconds) * time.Second
+		}
+	}
+	return 0
 }
 
 // CompareReports compares the peers' reports with this node's. An epoch that starts before activeStart is not missing.

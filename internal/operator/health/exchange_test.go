@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
@@ -17,7 +18,13 @@ func newRecord(number uint64, ceremonyID byte, period time.Duration) epochs.Reco
 
 func newPublishedExchange(period time.Duration, records ...epochs.Record) *Exchange {
 	exchange := NewExchange(func(gossip.LinkID, []byte) {})
-	exchange.PublishReport(period, records)
+	var views []api.Epoch
+	var plan handover.Plan
+	for _, record := range records {
+		views = append(views, api.Epoch{Epoch: record.Number, EpochStart: record.Start, CeremonyID: record.CeremonyID})
+		plan.Epochs = append(plan.Epochs, handover.PlannedEpoch{Epoch: record.Epoch})
+	}
+	exchange.PublishReport(period, views, plan)
 	return exchange
 }
 
@@ -84,7 +91,7 @@ func TestUnchangedReportIsSentOncePerLink(t *testing.T) {
 	exchange := NewExchange(func(gossip.LinkID, []byte) { sendCount++ })
 	for peer := range byte(3) {
 		addReport(exchange, peer, true, nil)
-		exchange.PublishReport(time.Second, nil)
+		exchange.PublishReport(time.Second, nil, handover.Plan{})
 	}
 	if sendCount != 3 {
 		t.Errorf("sent %d reports, expected 3", sendCount)

@@ -4,7 +4,7 @@
 // Invariants:
 //   - Each condition is declared once, in rules.
 //   - A condition is listed once it has held for its delay, unless a listed condition is its direct or indirect cause.
-//   - A peer's claim counts as one vote, or as one faulty member. It never affects readiness or any protocol.
+//   - A peer's claim counts as one vote, or as one faulty member. It never affects readiness or a running ceremony.
 package health
 
 import (

@@ -1,9 +1,8 @@
 package health
 
 import (
+	"cmp"
 	"context"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -20,12 +20,11 @@ import (
 const (
 	// TickInterval trades wakeups against the time until a condition that nobody asks for is logged.
 	TickInterval = 5 * time.Second
-	// checksPerTick trades frames during the burn against the time to find the first silent member.
-	checksPerTick = 3
+	// checkTicks is the age of a member's last report at which it is asked for another. With silentTicks and the delay of
+	// quorum_at_risk, it stays below one minute.
+	checkTicks = 5
 	// silentTicks is the time that a member has for its reply.
 	silentTicks = 2
-	// fullCheckTicks limits the checks of all members, which one malicious member can trigger.
-	fullCheckTicks = 6
 	// A held connection lasts at least minHoldTicks. heldReportTicks also covers the backoff until the next one.
 	minHoldTicks    = int(mesh.HoldTimeout/TickInterval) - 1
 	heldReportTicks = 11
@@ -37,16 +36,14 @@ var ownProblems = []api.MemberProblem{"", api.ProblemEncryptionKeyMismatch, api.
 // MemberMonitor finds the problems of this node's fellow members. It is safe for concurrent use.
 //
 // A member sends its report when a mesh connection opens, when the report changes and on request. The requests find
-// silent members: a few are checked per tick, whatever the committee's size, and all of them once a reply is late.
+// silent members, also while the burn suspends heartbeats. A request holds a report, so one exchange serves both ends.
 type MemberMonitor struct {
 	sendFrame func(chain.ValidatorID, []byte)
 
 	mutex   sync.Mutex
 	report  *wire.MemberReport
 	members map[chain.ValidatorID]*memberState
-	// checkQueue is the rest of a random permutation of members.
-	checkQueue              []chain.ValidatorID
-	tick, nextFullCheckTick int
+	tick    int
 }
 
 type memberState struct {
@@ -63,11 +60,11 @@ func NewMemberMonitor(sendFrame func(chain.ValidatorID, []byte)) *MemberMonitor 
 	return &MemberMonitor{sendFrame: sendFrame, report: &wire.MemberReport{}, members: map[chain.ValidatorID]*memberState{}}
 }
 
-// PublishReport sets this node's report from its views of up to MaxReportedEpochs epochs.
-func (m *MemberMonitor) PublishReport(views []api.Epoch) {
+// PublishReport sets this node's report from its views of up to MaxReportedEpochs epochs of plan.
+func (m *MemberMonitor) PublishReport(views []api.Epoch, plan handover.Plan) {
 	report := &wire.MemberReport{}
 	for _, view := range views {
-		epoch := &wire.HealthEpoch{Number: view.Epoch, CeremonyIdPrefix: getPrefix(view.CeremonyID)}
+		epoch := encodeEpoch(view, plan)
 		if view.ShareIndex > 0 {
 			epoch.Problem = uint32(slices.Index(ownProblems, view.Members[view.ShareIndex-1].Problem))
 		}
@@ -146,40 +143,18 @@ func (m *MemberMonitor) HandleFrame(_ context.Context, peer chain.ValidatorID, r
 func (m *MemberMonitor) HandleTick(checksMembers bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	hasLateReply := false
-	for peer, state := range m.members {
-		hasLateReply = hasLateReply || (state.requestTick > 0 && state.requestTick == m.tick)
-		if !state.isConnected && !m.hasHeldReport(state) {
-			delete(m.members, peer)
-		}
-	}
 	m.tick++
-	if !checksMembers {
-		return
-	}
 	payload := encodeMemberReport(&wire.MemberReport{Epochs: m.report.Epochs, NeedsReply: true})
-	for _, peer := range m.takeDueChecks(hasLateReply) {
-		state := m.members[peer]
-		if state != nil && state.report != nil && !state.report.IsHeld && state.requestTick == 0 {
+	for peer, state := range m.members {
+		canReply := state.report != nil && !state.report.IsHeld
+		switch {
+		case !state.isConnected && !m.hasHeldReport(state):
+			delete(m.members, peer)
+		case checksMembers && canReply && state.requestTick == 0 && m.tick-state.reportTick >= checkTicks:
 			state.requestTick = m.tick
 			m.sendFrame(peer, payload)
 		}
 	}
-}
-
-func (m *MemberMonitor) takeDueChecks(hasLateReply bool) []chain.ValidatorID {
-	if hasLateReply && m.tick >= m.nextFullCheckTick {
-		m.nextFullCheckTick = m.tick + fullCheckTicks
-		return slices.Collect(maps.Keys(m.members))
-	}
-	queue := m.checkQueue
-	if len(queue) == 0 {
-		queue = slices.Collect(maps.Keys(m.members))
-		rand.Shuffle(len(queue), func(a, b int) { queue[a], queue[b] = queue[b], queue[a] })
-	}
-	count := min(checksPerTick, len(queue))
-	m.checkQueue = queue[count:]
-	return queue[:count]
 }
 
 func (m *MemberMonitor) hasHeldReport(state *memberState) bool {
@@ -207,6 +182,14 @@ func (m *MemberMonitor) FindProblem(view *api.Epoch, member api.MemberProgress) 
 		return api.ProblemUnreachable
 	}
 	return ownProblem
+}
+
+// FindPeriod is [Exchange.FindPeriod] for a peer with a mesh connection.
+func (m *MemberMonitor) FindPeriod(peer chain.ValidatorID, number uint64) (time.Duration, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	report := cmp.Or(m.members[peer], &memberState{}).report
+	return findPeriod(report.GetEpochs(), number), report != nil
 }
 
 func readProblems(report *wire.MemberReport, view *api.Epoch) (announcementProblem, ownProblem api.MemberProblem) {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -35,12 +37,12 @@ func newTestCommittee(t *testing.T, peerCount int) *testCommittee {
 			c.queueFrame(c.peers[peer], chain.ValidatorID{}, payload)
 		}
 	})
-	c.PublishReport([]api.Epoch{c.view})
+	c.PublishReport([]api.Epoch{c.view}, handover.Plan{})
 	for index := range peerCount {
 		id := chain.ValidatorID{1, byte(index >> 8), byte(index)}
 		c.ids = append(c.ids, id)
 		c.peers[id] = NewMemberMonitor(func(_ chain.ValidatorID, payload []byte) { c.queueFrame(c.MemberMonitor, id, payload) })
-		c.peers[id].PublishReport([]api.Epoch{c.view})
+		c.peers[id].PublishReport([]api.Epoch{c.view}, handover.Plan{})
 		c.peers[id].PeerConnected(chain.ValidatorID{})
 		c.PeerConnected(id)
 	}
@@ -92,7 +94,7 @@ func TestMemberReportsItsOwnProblem(t *testing.T) {
 		{[]api.Epoch{newOwnView(0, 1, api.ProblemCPUInsufficient), c.view}, ""},
 		{slices.Repeat([]api.Epoch{newOwnView(0, 1, "")}, MaxReportedEpochs), ""},
 	} {
-		c.peers[c.ids[0]].PublishReport(test.views)
+		c.peers[c.ids[0]].PublishReport(test.views, handover.Plan{})
 		c.expectProblem(test.expected, true, c.ids[0])
 		c.expectProblem("", true, c.ids[1])
 	}
@@ -129,28 +131,35 @@ func TestHeldReportOutlastsOnlyAFullHoldAndExpires(t *testing.T) {
 	}
 }
 
-func TestOneLateReplyRevealsAllSilentMembers(t *testing.T) {
+func TestSilentMembersShowInTimeForAConditionWithinAMinute(t *testing.T) {
+	index := slices.IndexFunc(rules, func(r rule) bool { return r.code == api.ConditionQuorumAtRisk })
+	tickCount := int((time.Minute-rules[index].delay)/TickInterval) - 1
 	c := newTestCommittee(t, 999)
-	c.HandleTick(false)
-	c.runTicks(100)
-	if c.sentCount != 100*checksPerTick {
-		t.Errorf("sent %d frames to a healthy committee, expected %d", c.sentCount, 100*checksPerTick)
+	for step, pausedCount := range []int{1, 2, 3, 4, 5, 333} {
+		c.runTicks(step)
+		c.paused = c.ids[:pausedCount]
+		c.runTicks(tickCount)
+		c.expectProblem(api.ProblemUnreachable, true, c.paused...)
+		c.expectProblem("", true, c.ids[pausedCount:]...)
 	}
-	c.paused = slices.Clone(c.checkQueue[:333])
-	c.runTicks(2 + silentTicks)
-	c.expectProblem(api.ProblemUnreachable, true, c.paused...)
-	c.expectProblem("", true, c.checkQueue[333:]...)
 }
 
-func TestLateRepliesCauseBoundedTraffic(t *testing.T) {
-	const peerCount, tickCount = 149, 10 * fullCheckTicks
-	c := newTestCommittee(t, peerCount)
-	for range tickCount / 2 {
-		c.HandleTick(true)
-		c.runTicks(1)
-	}
-	if limit := 10*peerCount + tickCount*checksPerTick; c.sentCount > limit {
-		t.Errorf("sent %d frames, expected at most %d", c.sentCount, limit)
+func TestChecksCauseBoundedTraffic(t *testing.T) {
+	const peerCount, checkCount, checkInterval = 149, 12, 25 * time.Second
+	for _, ticksPerReply := range []int{1, 2} {
+		c := newTestCommittee(t, peerCount)
+		for tick := range int(checkCount * checkInterval / TickInterval) {
+			c.HandleTick(true)
+			if tick%ticksPerReply == 0 {
+				c.deliverFrames()
+			}
+		}
+		for range 100 {
+			c.HandleTick(false)
+		}
+		if c.sentCount > checkCount*peerCount {
+			t.Errorf("sent %d frames, expected at most %d", c.sentCount, checkCount*peerCount)
+		}
 	}
 }
 

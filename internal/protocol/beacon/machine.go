@@ -51,6 +51,9 @@ type Config struct {
 	ListLinks func() []Link
 	// GetClockOffset returns a connected peer's wall clock minus this node's.
 	GetClockOffset func(chain.ValidatorID) (time.Duration, bool)
+	// FindPeriod returns the beacon period that a peer reports for an epoch, or 0. It returns false while the peer's first
+	// report is awaited.
+	FindPeriod func(route Route, epoch uint64) (time.Duration, bool)
 }
 
 // Round is a verified group signature.

@@ -37,6 +37,7 @@ func newTestMember(period chain.BeaconPeriod) *testMember {
 	member := &testMember{
 		Machine: NewMachine(Config{
 			Self: routes[0].Peer, Rand: rand.New(rand.NewPCG(1, 1)), ListLinks: func() []Link { return nil },
+			FindPeriod:     func(Route, uint64) (time.Duration, bool) { return 0, true },
 			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return 0, true },
 		}),
 		now:   timing.Instant{Wall: announcement.EpochStart.Add(clockLead), Monotonic: time.Second},

@@ -40,7 +40,7 @@ func (m *Machine) updateConfirmedWall(e *epochState) {
 	}
 	var offsets []time.Duration
 	for _, route := range routes {
-		if offset, isKnown := m.config.GetClockOffset(route.Peer); isKnown {
+		if offset, isKnown := m.readClockOffset(e, route); isKnown {
 			offsets = append(offsets, offset)
 		}
 	}
@@ -51,6 +51,20 @@ func (m *Machine) updateConfirmedWall(e *epochState) {
 		clear(e.memberGates[:])
 		e.backfill.backoff = backoff{}
 	}
+}
+
+// readClockOffset counts a peer with a longer period as a clock at which only that peer's rounds are due. Version 1 takes the
+// period from the network file, and a member with a wrong one would otherwise sign rounds early.
+func (m *Machine) readClockOffset(e *epochState, route Route) (time.Duration, bool) {
+	offset, hasOffset := m.config.GetClockOffset(route.Peer)
+	if e.Announcement.BeaconPeriod != 0 {
+		return offset, hasOffset
+	}
+	period, hasReport := m.config.FindPeriod(route, e.Number)
+	if peerWall := m.now.Wall.Add(offset); period > e.BeaconPeriod && peerWall.After(e.Start) {
+		offset = e.schedule.GetDueTime(Schedule{Start: e.Start, Period: period}.GetCurrentRound(peerWall)).Sub(m.now.Wall)
+	}
+	return offset, hasOffset && hasReport
 }
 
 // getSignableRound returns the highest round that this node may sign, whatever the epoch's end.

@@ -229,6 +229,7 @@ func (*testMember) ListLinks() (links []beacon.Link) {
 }
 
 func (*testMember) RequestConnections([]chain.ValidatorID)                 {}
+func (*testMember) FindPeriod(beacon.Route, uint64) (time.Duration, bool)  { return 0, true }
 func (*testMember) GetClockOffset(chain.ValidatorID) (time.Duration, bool) { return 0, true }
 func (m *testMember) IsBacklogged(chain.ValidatorID) bool                  { return m.isBacklogged }
 

@@ -68,7 +68,8 @@ func New(config Config) *Service {
 		config: config, archive: rounds, epochs: newEpochLoader(config, rounds), changed: make(chan struct{}),
 		lifetime: lifetime, cancelLifetime: cancelLifetime,
 		machine: beacon.NewMachine(beacon.Config{
-			Self: config.Self, Rand: config.Rand, ListLinks: config.Network.ListLinks, GetClockOffset: config.Network.GetClockOffset,
+			Self: config.Self, Rand: config.Rand, ListLinks: config.Network.ListLinks,
+			GetClockOffset: config.Network.GetClockOffset, FindPeriod: config.Network.FindPeriod,
 		}),
 	}
 }

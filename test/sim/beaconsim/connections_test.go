@@ -234,6 +234,8 @@ func (p *process) GetClockOffset(peer chain.ValidatorID) (time.Duration, bool) {
 	return p.node.world.findNode(peer).clock.Skew() - p.node.clock.Skew(), true
 }
 
+func (*process) FindPeriod(beacon.Route, uint64) (time.Duration, bool) { return 0, true }
+
 func (p *process) Charge(peer chain.ValidatorID, cost time.Duration) { p.budgets.Charge(peer, cost) }
 
 // IsBacklogged is true at random, so that requests are lost without the end of a connection.
