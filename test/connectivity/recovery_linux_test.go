@@ -62,13 +62,20 @@ func runPartition(t *testing.T, minorityCount int) {
 	})
 }
 
-// One side restarts while it is cut off, so after the heal neither side meets a process that it has known.
-func TestMeshAfterPartitionWithRestart(t *testing.T) {
+func TestMeshAfterPartitionWithRestart(t *testing.T) { runPartitionWithRestart(t, *memberCount/3) }
+
+// The larger side has lost too few peers to probe, and backs off. So only the smaller side can notice the heal, although it
+// meets no process that it has known.
+func TestMeshAfterPartitionWithRestartOfMajority(t *testing.T) {
+	runPartitionWithRestart(t, *memberCount-min(*memberCount/4, 16))
+}
+
+func runPartitionWithRestart(t *testing.T, restartedCount int) {
 	runWithMesh(t, 0, func(ctx context.Context, network *localnet.Network) error {
-		majority, minority := network.Nodes[:*memberCount*2/3], network.Nodes[*memberCount*2/3:]
-		require.NoError(t, network.Partition(ctx, majority, minority))
-		network.Kill(minority)
-		require.NoError(t, errors.Join(network.Restart(ctx, minority), observer.Sleep(ctx, *faultDuration), network.Heal(ctx)))
+		others, restarted := network.Nodes[:*memberCount-restartedCount], network.Nodes[*memberCount-restartedCount:]
+		require.NoError(t, network.Partition(ctx, others, restarted))
+		network.Kill(restarted)
+		require.NoError(t, errors.Join(network.Restart(ctx, restarted), observer.Sleep(ctx, *faultDuration), network.Heal(ctx)))
 		return requireMeshWithin(ctx, t, network, 10*time.Second)
 	})
 }
