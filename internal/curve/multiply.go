@@ -34,6 +34,9 @@ var (
 
 // Multiply returns scalar * point in variable time. point must be in the subgroup.
 func Multiply(point bls.G1Affine, scalar fr.Element) bls.G1Jac {
+	if point == Generator {
+		return multiplyGenerator(scalar)
+	}
 	var product bls.G1Jac
 	product.FromAffine(&point)
 	return *product.ScalarMultiplication(&product, scalar.BigInt(new(big.Int)))

@@ -81,15 +81,16 @@ func (s Scalar) Bytes() [curve.ScalarSize]byte {
 // MultiplyToPublic returns s * base for use in variable-time code, so the product must not be a secret. It panics
 // unless NewPublicKey accepts base.
 func (s Scalar) MultiplyToPublic(base bls.G1Affine) bls.G1Affine {
-	point := circl.G1Generator()
-	if base != curve.Generator {
+	var point circl.G1
+	if base == curve.Generator {
+		point = s.multiplyGenerator()
+	} else {
 		key, err := NewPublicKey(base)
 		if err != nil {
 			panic(fmt.Sprintf("base %s: %v", &base, err))
 		}
-		point = &key.converted
+		point.ScalarMult(&s.value, &key.converted)
 	}
-	point.ScalarMult(&s.value, point)
 	product, err := curve.DecodeCurvePoint([curve.UncompressedSize]byte(point.Bytes()))
 	if err != nil {
 		panic(fmt.Sprintf("decode a multiple of %s: %v", &base, err))

@@ -2,8 +2,10 @@ package secret
 
 import (
 	"math/big"
+	"reflect"
 	"testing"
 
+	circl "github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"pgregory.net/rapid"
@@ -57,4 +59,26 @@ func TestPointMultiplicationsMatchGnark(t *testing.T) {
 			t.Fatalf("signature under %x differs from %s", encoded, expected)
 		}
 	})
+}
+
+func countWords(t *testing.T, valueType reflect.Type) (wordCount int) {
+	switch valueType.Kind() {
+	case reflect.Uint64:
+		return 1
+	case reflect.Array:
+		return valueType.Len() * countWords(t, valueType.Elem())
+	case reflect.Struct:
+		for index := range valueType.NumField() {
+			wordCount += countWords(t, valueType.Field(index).Type)
+		}
+	default:
+		t.Errorf("a point contains a %s, expected only words", valueType)
+	}
+	return wordCount
+}
+
+func TestPointConsistsOfWords(t *testing.T) {
+	if wordCount := countWords(t, reflect.TypeFor[circl.G1]()); wordCount != len(pointWords{}) {
+		t.Errorf("a point has %d words, expected %d", wordCount, len(pointWords{}))
+	}
 }
