@@ -89,7 +89,7 @@ func (s Scalar) MultiplyToPublic(base bls.G1Affine) bls.G1Affine {
 		if err != nil {
 			panic(fmt.Sprintf("base %s: %v", &base, err))
 		}
-		point.ScalarMult(&s.value, &key.converted)
+		point = s.multiplyKey(key)
 	}
 	product, err := curve.DecodeCurvePoint([curve.UncompressedSize]byte(point.Bytes()))
 	if err != nil {
@@ -100,9 +100,7 @@ func (s Scalar) MultiplyToPublic(base bls.G1Affine) bls.G1Affine {
 
 // ComputeSharedPoint returns the compressed Diffie-Hellman value s * key.
 func (s Scalar) ComputeSharedPoint(key *PublicKey) [curve.CompressedSize]byte {
-	var product circl.G1
-	product.ScalarMult(&s.value, &key.converted)
-	return [curve.CompressedSize]byte(product.BytesCompressed())
+	return [curve.CompressedSize]byte(s.multiplyKey(key).BytesCompressed())
 }
 
 // SignPoint returns the compressed BLS signature s * messagePoint. It panics if messagePoint is outside the subgroup.
