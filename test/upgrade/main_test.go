@@ -20,9 +20,18 @@ const builtReleaseVariable = "UPGRADE_TEST_RELEASE"
 var (
 	releaseCommit = flag.String("release-commit", "", "build the previous release from this commit of the repository")
 	releaseBinary = flag.String("release-binary", "", "absolute path of the previous release's executable, in place of -release-commit")
+	currentBinary = flag.String("binary", "", "absolute path of the executable to upgrade to, in place of a build of this checkout")
 )
 
 func TestMain(m *testing.M) { localnet.Main(m) }
+
+// buildCurrentBinary returns the path of the executable to upgrade to.
+func buildCurrentBinary(t *testing.T) string {
+	if *currentBinary != "" {
+		return *currentBinary
+	}
+	return localnet.BuildBinary(t)
+}
 
 // buildRelease returns the path of the previous release's executable.
 func buildRelease(t *testing.T) string {

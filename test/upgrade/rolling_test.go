@@ -25,11 +25,12 @@ import (
 )
 
 var (
-	committeeSize   = flag.Int("committee", 7, "members per committee; the network has a third more validators")
-	ceremonyTimeout = flag.Duration("ceremony-timeout", 24*time.Second, "timeout of a ceremony with faults; the others get a quarter")
-	beaconPeriod    = flag.Duration("beacon-period", time.Second, "the network's beacon_period")
-	burn            = flag.Duration("burn", 50*time.Millisecond, "CPU time per dealing")
-	seed            = flag.Uint64("seed", 1, "seed for the order of the upgrades and the address changes")
+	committeeSize    = flag.Int("committee", 7, "members per committee; the network has a third more validators")
+	ceremonyTimeout  = flag.Duration("ceremony-timeout", 24*time.Second, "timeout of a ceremony with faults")
+	faultFreeTimeout = flag.Duration("fault-free-timeout", 6*time.Second, "timeout of the other ceremonies")
+	beaconPeriod     = flag.Duration("beacon-period", time.Second, "the network's beacon_period")
+	burn             = flag.Duration("burn", 50*time.Millisecond, "CPU time per dealing")
+	seed             = flag.Uint64("seed", 1, "seed for the order of the upgrades and the address changes")
 )
 
 // churnRate is in address changes per second.
@@ -54,7 +55,7 @@ func TestRollingUpgrade(t *testing.T) {
 			Network:      chain.Network{BeaconPeriod: *beaconPeriod, DealingWindow: *ceremonyTimeout / 20, ComplaintWindow: *ceremonyTimeout / 20},
 			PollInterval: time.Duration(*committeeSize) * 10 * time.Millisecond,
 		}
-		upgrade := &rollingUpgrade{binary: localnet.BuildBinary(t), releaseBinary: release}
+		upgrade := &rollingUpgrade{binary: buildCurrentBinary(t), releaseBinary: release}
 		report := localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
 			upgrade.Network = network
 			for _, index := range rand.New(rand.NewPCG(*seed, 0)).Perm(len(network.Nodes)) {
@@ -117,7 +118,7 @@ func (u *rollingUpgrade) runEpoch(ctx context.Context, step epochStep) (*chain.A
 	}
 	u.epoch++
 	plan := observer.Plan{
-		Epoch: u.epoch, Members: members, LeadTime: max(step.minLeadTime, *ceremonyTimeout/20), CeremonyTimeout: *ceremonyTimeout / 4,
+		Epoch: u.epoch, Members: members, LeadTime: max(step.minLeadTime, *ceremonyTimeout/20), CeremonyTimeout: *faultFreeTimeout,
 		InjectFaults: step.injectFaults, TranscriptCount: 10, BeaconPeriod: step.period,
 	}
 	if step.injectFaults != nil {
