@@ -1,8 +1,8 @@
 // Command powerloss checks that nothing a node has sent or reported is lost when its machine loses power.
 //
-// It records every message that a member holds from another member, every reported success and every address record,
-// until all members stop replying. The operator then restarts them with their links to each other blocked, so that none
-// can fetch anything back, and the history's checker compares each member's state with the record.
+// It records every message that a member holds from another member, every reported success, every address record and
+// every beacon round, until all members stop replying. The operator then restarts them with their links to each other
+// blocked, so that none can fetch anything back, and each member's state is compared with the record.
 package main
 
 import (
@@ -52,32 +52,7 @@ func runCheck(directory, historyPath string, epoch uint64, committeeSize int, ti
 	}
 	config := observer.Config{Manifest: network, Progress: observer.NewProgress(os.Stderr), PollInterval: pollInterval}
 	report, err := observer.RunSession(config, historyPath, true, func(o *observer.Observer, _ *observer.Report) error {
-		pollUntil := func(isDone func(manifest.Node) bool) error {
-			return observer.ForEach(members, func(_ int, member manifest.Node) (err error) {
-				for err == nil && !isDone(member) {
-					err = observer.Sleep(ctx, pollInterval)
-				}
-				return err
-			})
-		}
-		err := pollUntil(func(member manifest.Node) bool {
-			err := recordState(ctx, o.Connect(member), epoch)
-			return err != nil && !errors.Is(err, api.ErrNotFound)
-		})
-		log.Print("all members are down")
-		o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(members))
-		err = errors.Join(err, pollUntil(func(member manifest.Node) bool { return recordState(ctx, o.Connect(member), epoch) == nil }))
-		return errors.Join(err, observer.ForEach(members, func(_ int, member manifest.Node) error {
-			// The checker skips an epoch whose announcement is not in the history.
-			if _, err := o.Connect(member).GetAnnouncement(ctx, epoch); err != nil {
-				return err
-			}
-			peers, err := o.Connect(member).GetPeers(ctx)
-			if len(peers) > 0 {
-				return fmt.Errorf("the member has %d connections, expected none: it could have fetched lost data", len(peers))
-			}
-			return err
-		}))
+		return observePowerLoss(ctx, o, members, epoch)
 	})
 	if err == nil && report.History.AssertionCounts[history.ConsistentSigning] == 0 {
 		return errors.New("all members stopped replying before any had signed a message")
@@ -86,9 +61,53 @@ func runCheck(directory, historyPath string, epoch uint64, committeeSize int, ti
 	return err
 }
 
+// observePowerLoss records the members' state until they are all down, and again after their restart.
+func observePowerLoss(ctx context.Context, o *observer.Observer, members []manifest.Node, epoch uint64) error {
+	clients := make([]*api.Client, len(members))
+	rounds := make([]servedRounds, len(members))
+	for index, member := range members {
+		clients[index] = o.Connect(member)
+		clients[index].HTTPClient.Timeout = requestTimeout
+		rounds[index].epoch = epoch
+	}
+	pollUntil := func(isDone func(index int) bool) error {
+		return observer.ForEach(members, func(index int, _ manifest.Node) (err error) {
+			for err == nil && !isDone(index) {
+				err = observer.Sleep(ctx, pollInterval)
+			}
+			return err
+		})
+	}
+	err := pollUntil(func(index int) bool {
+		rounds[index].recordNewRounds(ctx, clients[index])
+		err := recordState(ctx, clients[index], epoch)
+		return err != nil && !errors.Is(err, api.ErrNotFound)
+	})
+	var syncedCount uint64
+	for _, served := range rounds {
+		syncedCount += served.countSyncedRounds()
+	}
+	log.Printf("all members are down; together they had to sync %d rounds", syncedCount)
+	o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(members))
+	err = errors.Join(err, pollUntil(func(index int) bool { return recordState(ctx, clients[index], epoch) == nil }))
+	return errors.Join(err, observer.ForEach(members, func(index int, _ manifest.Node) error {
+		// The checker skips an epoch whose announcement is not in the history.
+		if _, err := clients[index].GetAnnouncement(ctx, epoch); err != nil {
+			return err
+		}
+		if err := rounds[index].checkSyncedRounds(ctx, clients[index]); err != nil {
+			return err
+		}
+		peers, err := clients[index].GetPeers(ctx)
+		if len(peers) > 0 {
+			return fmt.Errorf("the member has %d connections, expected none: it could have fetched lost data", len(peers))
+		}
+		return err
+	}))
+}
+
 // recordState reads everything that a member must have on disk once it has shown it.
 func recordState(ctx context.Context, client *api.Client, epoch uint64) error {
-	client.HTTPClient.Timeout = requestTimeout
 	var statusError, transcriptError, tableError error
 	var requests sync.WaitGroup
 	requests.Go(func() { _, statusError = client.GetEpoch(ctx, epoch) })
