@@ -1,4 +1,4 @@
-// Command seededbugs applies deliberate bugs one at a time, and requires that a test of `go test -tags e2e ./...` fails for each.
+// Command seededbugs applies deliberate bugs one at a time, and requires that the test that each names then fails.
 //
 //	go run ./test/seededbugs [-run REGEXP]
 //
@@ -20,10 +20,16 @@ import (
 	"time"
 )
 
+// maxPackageDepth is the highest number of elements in a detector's directory.
+const maxPackageDepth = 4
+
 // bug replaces the only occurrence of original in file.
 type bug struct {
 	name, file            string
 	original, replacement string
+	// detector is PACKAGE.PREFIX: the last element of a directory, and the prefix of the tests of which one must fail.
+	// To find the test for a new bug, run it with the prefix "Test".
+	detector string
 }
 
 func main() {
@@ -51,44 +57,48 @@ func main() {
 	}
 }
 
-// findDetectingTest returns the first test that fails with the bug and passes without it. It tries the bug's own
-// package, then the simulators, then all others.
+// findDetectingTest returns the first test of the bug's detector that fails with the bug. It must pass without it.
 func findDetectingTest(seeded bug) (string, error) {
 	directory, err := os.MkdirTemp("", "seededbugs")
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(directory)
-	overlayFlag, err := buildOverlay(directory, seeded)
+	overlayFlag, overlayError := writeOverlay(directory, seeded)
+	arguments, detectorError := resolveDetector(seeded.detector)
+	if err := errors.Join(overlayError, detectorError); err != nil {
+		return "", err
+	}
+	failed, err := runTests(overlayFlag, arguments...)
 	if err != nil {
 		return "", err
 	}
-	for _, pattern := range []string{"./" + filepath.Dir(seeded.file), selectSimulator(seeded), "./..."} {
-		failed, err := runTests(overlayFlag, pattern)
-		if err != nil {
-			return "", err
-		}
-		if failed.Test == "" {
-			continue
-		}
-		if control, err := runTests("", failed.Package, "-run=^"+failed.Test+"$"); err != nil || control.Test != "" {
-			return "", errors.Join(fmt.Errorf("%s also fails without the bug", failed.Test), err)
-		}
-		return filepath.Base(failed.Package) + "." + failed.Test, nil
+	if failed.Test == "" {
+		return "", fmt.Errorf("%s passes", seeded.detector)
 	}
-	return "", errors.New("all tests pass")
+	control, err := runTests("", failed.Package, "-run=^"+failed.Test+"$")
+	if err != nil || control.Test != "" {
+		return "", errors.Join(fmt.Errorf("%s also fails without the bug", failed.Test), err)
+	}
+	return filepath.Base(failed.Package) + "." + failed.Test, nil
 }
 
-// buildOverlay is writeOverlay, and also checks that the changed files compile.
-func buildOverlay(directory string, applied ...bug) (string, error) {
-	overlayFlag, err := writeOverlay(directory, applied...)
-	if err != nil {
-		return "", err
+// resolveDetector returns the arguments of `go test` that select the detector's tests.
+func resolveDetector(detector string) ([]string, error) {
+	name, prefix, _ := strings.Cut(detector, ".")
+	for depth := range maxPackageDepth {
+		paths, err := filepath.Glob(strings.Repeat("*/", depth) + name + "/*_test.go")
+		if err != nil {
+			return nil, err
+		}
+		for _, path := range paths {
+			source, err := os.ReadFile(path)
+			if err != nil || bytes.Contains(source, []byte("\nfunc "+prefix)) {
+				return []string{"./" + filepath.Dir(path), "-run=^" + prefix}, err
+			}
+		}
 	}
-	if output, err := exec.Command("go", "build", overlayFlag, ".").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("compile: %w\n%s", err, output)
-	}
-	return overlayFlag, nil
+	return nil, fmt.Errorf("no directory named %s has a test that starts with %s", name, prefix)
 }
 
 // writeOverlay writes the changed files into directory, and returns the Go command's flag.
@@ -121,7 +131,7 @@ type testEvent struct{ Action, Package, Test string }
 // runTests returns the first failed top-level test, or a zero event. GOFLAGS carries the overlay, so that it also
 // applies to the executables that tests build.
 func runTests(overlayFlag string, arguments ...string) (testEvent, error) {
-	command := exec.Command("go", append([]string{"test", "-tags=e2e", "-json", "-failfast", "-vet=off"}, arguments...)...)
+	command := exec.Command("go", append([]string{"test", "-tags=e2e", "-json", "-failfast", "-vet=off", "-timeout=5m"}, arguments...)...)
 	command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+overlayFlag)
 	command.Stderr = os.Stderr
 	output, err := command.Output()
@@ -133,7 +143,7 @@ func runTests(overlayFlag string, arguments ...string) (testEvent, error) {
 		}
 	}
 	if err != nil {
-		return testEvent{}, fmt.Errorf("go test %v ended without a failed test: %w", arguments, err)
+		return testEvent{}, fmt.Errorf("go test %v ended without a failed test: %w\n%s", arguments, err, output[max(0, len(output)-2000):])
 	}
 	return testEvent{}, nil
 }
