@@ -93,7 +93,8 @@ func (m *healthMonitor) notifyEpochChange() {
 }
 
 func (n *Node) monitorHealth(ctx context.Context) error {
-	timer := time.NewTimer(health.TickInterval)
+	ticks := make(chan struct{}, 1)
+	timer := n.clock.AfterFunc(health.TickInterval, func() { ticks <- struct{}{} })
 	defer timer.Stop()
 	var probes sync.WaitGroup
 	defer probes.Wait()
@@ -110,7 +111,7 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 			return nil
 		case <-n.health.epochChanges:
 			isTick = false
-		case <-timer.C:
+		case <-ticks:
 			isTick = true
 			n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
 			timer.Reset(health.TickInterval)

@@ -65,7 +65,8 @@ type Node struct {
 // Run runs the node until ctx ends or Close is called, and then returns nil.
 // It returns an error if the node stops itself, as it does when a write fails. A Node runs only once.
 func (n *Node) Run(ctx context.Context) error {
-	if n.started.Swap(true) {
+	wasStarted := n.started.Swap(true)
+	if wasStarted {
 		return errors.New("the node has already been run: open a new one")
 	}
 	n.runMutex.Lock()

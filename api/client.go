@@ -80,7 +80,8 @@ func fetchReply[Reply any](ctx context.Context, c *Client, method, path string, 
 		return reply, err
 	}
 	defer response.Body.Close()
-	if reply, err = decodeReply[Reply](response, maxReplySize); err != nil {
+	reply, err = decodeReply[Reply](response, maxReplySize)
+	if err != nil {
 		return reply, fmt.Errorf("%s %s%s: read reply: %w", method, c.baseURL, path, err)
 	}
 	return reply, nil

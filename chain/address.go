@@ -73,7 +73,8 @@ func NormalizeAddress(hostPort string) (string, error) {
 	if err != nil || port == 0 {
 		return "", fmt.Errorf("address %s has port %s, expected 1 to 65535", quoteValue(hostPort), quoteValue(portText))
 	}
-	if host, err = normalizeHost(host); err != nil {
+	host, err = normalizeHost(host)
+	if err != nil {
 		return "", fmt.Errorf("address %s: %w", quoteValue(hostPort), err)
 	}
 	return net.JoinHostPort(host, strconv.FormatUint(port, 10)), nil

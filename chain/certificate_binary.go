@@ -88,7 +88,8 @@ func (c *Certificate) UnmarshalBinary(data []byte) error {
 		decoded.Commitments = append(decoded.Commitments, Point(commitment))
 	}
 	if len(decoded.Commitments) > 0 {
-		decoded.Outcome, decoded.GroupKey = OutcomeSuccess, decoded.Commitments[0]
+		decoded.Outcome = OutcomeSuccess
+		decoded.GroupKey = decoded.Commitments[0]
 	}
 	for entry := range slices.Chunk(data[signaturesOffset:], signatureEntrySize) {
 		decoded.Signatures = append(decoded.Signatures, MemberSignature{

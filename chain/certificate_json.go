@@ -100,7 +100,8 @@ func (c Certificate) MarshalJSON() ([]byte, error) {
 		Signatures: make([]memberSignatureJSON, len(c.Signatures)),
 	}
 	if c.Outcome == OutcomeSuccess {
-		document.GroupKey, document.TranscriptHash = c.GroupKey.String(), c.TranscriptHash.String()
+		document.GroupKey = c.GroupKey.String()
+		document.TranscriptHash = c.TranscriptHash.String()
 		for _, commitment := range c.Commitments {
 			document.Commitments = append(document.Commitments, commitment.String())
 		}

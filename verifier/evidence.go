@@ -116,7 +116,8 @@ func checkComplaint(ceremonyID chain.Hash, announcement *chain.Announcement, dea
 	verdict := Verdict{Violation: FalseComplaint, Offender: complaint.Author, ProvesMalice: true}
 	dealer, complainer := announcement.ShareIndex(dealing.Author), announcement.ShareIndex(complaint.Author)
 	if session.VerifyComplaint(dealer, dealing.Body, complainer, complaint.Body) == nil {
-		verdict.Violation, verdict.Offender = InvalidDealing, dealing.Author
+		verdict.Violation = InvalidDealing
+		verdict.Offender = dealing.Author
 	}
 	return verdict, nil
 }

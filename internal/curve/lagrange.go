@@ -30,7 +30,8 @@ func ComputeLagrangeCoefficients(indexes []int, target int) ([]fr.Element, error
 		if denominator.IsZero() {
 			return nil, fmt.Errorf("share index %d occurs more than once", indexes[position])
 		}
-		coefficients[position], denominators[position] = numerator, denominator
+		coefficients[position] = numerator
+		denominators[position] = denominator
 	}
 	for position, inverse := range fr.BatchInvert(denominators) {
 		coefficients[position].Mul(&coefficients[position], &inverse)

@@ -76,7 +76,8 @@ func parseNumber(name, text string) (uint64, error) {
 func parseBody[Value any](request *http.Request, sizeLimit int64, parse func([]byte) (Value, error)) (value Value, err error) {
 	var body []byte
 	if request.ContentLength <= sizeLimit {
-		if body, err = io.ReadAll(io.LimitReader(request.Body, sizeLimit+1)); err != nil {
+		body, err = io.ReadAll(io.LimitReader(request.Body, sizeLimit+1))
+		if err != nil {
 			return value, api.Errorf(api.ErrMalformed, "read request body: %w", err)
 		}
 	}

@@ -41,7 +41,8 @@ func limitMemory(next http.Handler) http.Handler {
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), replySlotTimeout)
 		defer cancel()
-		if slots.Acquire(ctx, 1) != nil {
+		err := slots.Acquire(ctx, 1)
+		if err != nil {
 			writeError(writer, api.Errorf(api.ErrUnavailable, "the limit of %d concurrent large replies on this route is reached", replySlotCount))
 			return
 		}
@@ -57,7 +58,8 @@ func limitAnonymousStreams(next http.Handler) http.Handler {
 	slots := semaphore.NewWeighted(maxAnonymousStreams)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isAuthorized(request) {
-			if !slots.TryAcquire(1) {
+			isAcquired := slots.TryAcquire(1)
+			if !isAcquired {
 				writeError(writer, api.Errorf(api.ErrUnavailable, "the limit of %d event subscribers without the token is reached", maxAnonymousStreams))
 				return
 			}

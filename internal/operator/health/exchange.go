@@ -112,8 +112,12 @@ func (e *Exchange) HandleLinkClosed(link gossipservice.Link) {
 // HandlePayload implements [gossipservice.TopicHandler]. It ignores an invalid report.
 func (e *Exchange) HandlePayload(link gossipservice.Link, payload []byte) {
 	const maxPayloadSize = 4096
+	if len(payload) > maxPayloadSize {
+		return
+	}
 	report := &wire.HealthReport{}
-	if len(payload) > maxPayloadSize || wire.Unmarshal(payload, report) != nil || len(report.Epochs) > MaxReportedEpochs {
+	err := wire.Unmarshal(payload, report)
+	if err != nil || len(report.Epochs) > MaxReportedEpochs {
 		return
 	}
 	e.mutex.Lock()

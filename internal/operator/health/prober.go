@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -50,7 +51,8 @@ type Prober struct {
 	clock    clock.Clock
 	askPeers func(context.Context) (askedCount, reachedCount int, err error)
 	// slot is held during a probe.
-	slot *semaphore.Weighted
+	slot      *semaphore.Weighted
+	isProbing atomic.Bool
 
 	mutex  sync.Mutex
 	result Reachability
@@ -80,14 +82,12 @@ func (p *Prober) UpdateInputs(addresses []string, triggers ProbeTriggers) Reacha
 
 // IsProbeDue reports whether the node should call ProbeAddresses now.
 func (p *Prober) IsProbeDue() bool {
-	if !p.slot.TryAcquire(1) {
-		return false
-	}
-	defer p.slot.Release(1)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now, interval := p.clock.Now().Monotonic, idleProbeInterval
 	switch {
+	case p.isProbing.Load():
+		return false
 	case p.probedAt == 0:
 		return now-p.changedAt >= firstProbeDelay
 	case p.result.FailureCount > 0 && p.result.FailureCount < minProbeFailures:
@@ -105,6 +105,8 @@ func (p *Prober) ProbeAddresses(ctx context.Context) error {
 		return err
 	}
 	defer p.slot.Release(1)
+	p.isProbing.Store(true)
+	defer p.isProbing.Store(false)
 	p.mutex.Lock()
 	isFresh := p.result.AskedCount > 0 && p.clock.Now().Monotonic-p.probedAt < minProbeInterval
 	addresses, triggers := p.result.Addresses, p.triggers

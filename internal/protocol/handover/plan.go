@@ -90,7 +90,8 @@ func ComputePlanDescending(epochs iter.Seq[Epoch], now time.Time, retainCount in
 		}
 		planned.IsActive = epoch.IsEligible() && age == 0
 		planned.HasMesh = planned.IsActive || (!epoch.IsCancelled && later.uncancelled == 0)
-		planned.KeepsTranscript, planned.KeepsRounds = age < retainCount || planned.HasMesh, age <= retainCount || planned.HasMesh
+		planned.KeepsTranscript = age < retainCount || planned.HasMesh
+		planned.KeepsRounds = age <= retainCount || planned.HasMesh
 		// The active epoch and its eligible predecessor have a reserved position in the window.
 		planned.IsGossiped = epoch.IsEligible() && age <= 1
 		if planned.KeepsRounds || (!epoch.IsCancelled && later.uncancelled < GossipWindowSize) {

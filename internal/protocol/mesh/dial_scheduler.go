@@ -74,7 +74,8 @@ func (s *dialScheduler) recordDialTime(now time.Duration, duration time.Duration
 func (s *dialScheduler) selectDials(now time.Duration, peers []*peerState) (due []*peerState, wakeAt timing.Deadline) {
 	// The samples of a past overload must not delay later fallback dials.
 	if now-s.lastSampleAt > MaxBackoff && s.dialTime > initialDialTime {
-		s.dialTime, s.recentDialTimes = initialDialTime, nil
+		s.dialTime = initialDialTime
+		s.recentDialTimes = nil
 	}
 	due, wakeAt = s.listDuePeers(now, peers)
 	if len(due) == 0 {

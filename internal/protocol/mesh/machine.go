@@ -158,7 +158,9 @@ func (m *Machine) HandleConnection(now time.Duration, connection Connection) Out
 		m.recordTrigger(now, peer, connection)
 		m.stopDialing(peer)
 		m.closeConnection(peer)
-		peer.connection, peer.connectedAt, peer.lastNonce = &connection, now, connection.Nonce
+		peer.connection = &connection
+		peer.connectedAt = now
+		peer.lastNonce = connection.Nonce
 		if peer.isNeeded() || connection.IsTransient {
 			m.activateConnection(peer)
 		}
@@ -185,7 +187,8 @@ func (m *Machine) HandleDialFailure(now time.Duration, id chain.ValidatorID, isU
 // HandleDisconnection takes the end of a connection.
 func (m *Machine) HandleDisconnection(now time.Duration, connection Connection) Output {
 	if peer := m.peersByID[connection.Peer]; peer != nil && peer.connection != nil && *peer.connection == connection {
-		peer.connection, peer.isActive = nil, false
+		peer.connection = nil
+		peer.isActive = false
 		backoff := MinBackoff
 		if now-peer.connectedAt < minStableDuration {
 			backoff = timing.ComputeBackoff(peer.backoff, BackoffPerLostPeer, doublingsPerFailure)
@@ -349,5 +352,6 @@ func (m *Machine) closeConnection(peer *peerState) {
 	m.output.Closed = append(m.output.Closed, *peer.connection)
 	// One event can both activate and close a connection.
 	m.output.Activated = slices.DeleteFunc(m.output.Activated, func(activated Connection) bool { return activated == *peer.connection })
-	peer.connection, peer.isActive = nil, false
+	peer.connection = nil
+	peer.isActive = false
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -66,7 +68,9 @@ func (s *Syncer) AnswerInventoryRequest(member int, request *wire.InventoryReque
 	s.config.Send(member, &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: reply}})
 	if own := s.peers[member].request; own != nil && own.hashes == nil && own.retryCount > 0 && !own.isRenewed {
 		// The peer has probably just learned of the ceremony, and dropped the earlier requests.
-		own.retryAt, own.retryCount, own.isRenewed = s.now, 0, true
+		own.retryAt = s.now
+		own.retryCount = 0
+		own.isRenewed = true
 	}
 	return hashCount + len(reply.GetHashes())/hashSize, isDifferent, nil
 }
@@ -146,7 +150,8 @@ func (s *Syncer) continuePeer(p *peer) {
 		if !p.isSynced {
 			s.syncedCount++
 		}
-		p.pass, p.isSynced = nil, true
+		p.pass = nil
+		p.isSynced = true
 		s.startCredit += 2
 	}
 }
@@ -219,7 +224,7 @@ func (s *Syncer) checkRequest(p *peer) {
 		s.SetConnection(p.member, p.isConnected)
 	default:
 		request.retryCount++
-		request.retryAt = s.now + s.computeTimeout()<<request.retryCount
+		request.retryAt = s.now + timing.ComputeBackoff(s.computeTimeout(), math.MaxInt64, request.retryCount)
 		s.sendRequest(p)
 	}
 }
@@ -227,7 +232,8 @@ func (s *Syncer) checkRequest(p *peer) {
 func (s *Syncer) finishRequest(p *peer) {
 	if p.request != nil {
 		s.releaseClaims(p)
-		p.request, s.hasWork = nil, true
+		p.request = nil
+		s.hasWork = true
 	}
 }
 
@@ -239,5 +245,6 @@ func (s *Syncer) releaseClaims(p *peer) {
 		delete(s.claims, hash)
 	}
 	p.totalFetchTime += s.now - p.request.sentAt
-	p.request.claimDeadline, s.hasWork = 0, true
+	p.request.claimDeadline = 0
+	s.hasWork = true
 }

@@ -111,7 +111,8 @@ func New(config Config) *Syncer {
 
 // SetTime sets the monotonic time, and the measured latency by which timeouts and intervals grow.
 func (s *Syncer) SetTime(now, latency time.Duration) {
-	s.now, s.latency = now, latency
+	s.now = now
+	s.latency = latency
 }
 
 // SetConnection reports that a connection opened or was replaced, or that it closed.
@@ -131,7 +132,8 @@ func (s *Syncer) InvalidateGroup(group int) {
 // QueuePass asks for a pass with a connected member.
 func (s *Syncer) QueuePass(member int) {
 	if p := &s.peers[member]; p.isConnected && !p.isQueued {
-		p.isQueued, s.queued = true, append(s.queued, p)
+		p.isQueued = true
+		s.queued = append(s.queued, p)
 	}
 }
 
@@ -149,7 +151,8 @@ func (s *Syncer) Restart() {
 	s.syncedCount = 0
 	for _, member := range s.config.PeerOrder {
 		s.SetConnection(member, s.peers[member].isConnected)
-		s.peers[member].isSynced, s.peers[member].nextPassAt = false, 0
+		s.peers[member].isSynced = false
+		s.peers[member].nextPassAt = 0
 		s.QueuePass(member)
 	}
 }
@@ -190,7 +193,9 @@ func (s *Syncer) ReportProgress() {
 // Advance starts the passes and sends the requests that are due.
 func (s *Syncer) Advance(rate Rate) {
 	if rate != s.rate {
-		s.rate, s.lastPeriodAt, s.backoffStart = rate, s.now, s.now
+		s.rate = rate
+		s.lastPeriodAt = s.now
+		s.backoffStart = s.now
 	}
 	for _, p := range s.active {
 		s.checkRequest(p)
@@ -238,7 +243,8 @@ func (s *Syncer) startPeriodicPasses() {
 
 func (s *Syncer) startQueuedPasses() {
 	if len(s.queued) > 0 && s.now >= s.creditResetAt {
-		s.startCredit, s.creditResetAt = queuedPassBurst, s.now+queuedPassInterval
+		s.startCredit = queuedPassBurst
+		s.creditResetAt = s.now + queuedPassInterval
 	}
 	s.queued = slices.DeleteFunc(s.queued, func(p *peer) bool {
 		if p.isConnected && p.pass == nil {
@@ -255,14 +261,16 @@ func (s *Syncer) startQueuedPasses() {
 
 func (s *Syncer) startPass(p *peer) {
 	if p.pass == nil {
-		p.pass, p.nextPassAt = &pass{}, s.now+minPassInterval
+		p.pass = &pass{}
+		p.nextPassAt = s.now + minPassInterval
 	}
 	s.activatePeer(p)
 }
 
 func (s *Syncer) activatePeer(p *peer) {
 	if !p.isActive {
-		p.isActive, s.active = true, append(s.active, p)
+		p.isActive = true
+		s.active = append(s.active, p)
 	}
 	s.hasWork = true
 }

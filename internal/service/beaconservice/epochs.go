@@ -43,7 +43,8 @@ func newEpochLoader(config Config, rounds *archive) *epochLoader {
 func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.isStale.Swap(false) {
+	wasStale := l.isStale.Swap(false)
+	if !wasStale {
 		return
 	}
 	snapshot := l.config.Epochs.GetSnapshot()
@@ -84,7 +85,8 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 	}
 	epoch, isLoaded := l.loaded[planned.Number]
 	if !isLoaded {
-		if epoch, err = l.readEpoch(planned); err != nil {
+		epoch, err = l.readEpoch(planned)
+		if err != nil {
 			return epoch, err
 		}
 	}

@@ -70,7 +70,11 @@ func (s *Service) receiveFrame(from beacon.Route, frame *wire.BeaconFrame) error
 // HandleGossipPayload processes a payload of gossip's beacon topic.
 func (s *Service) HandleGossipPayload(from beacon.Route, payload []byte) {
 	var frame wire.BeaconFrame
-	if wire.Unmarshal(payload, &frame) != nil || s.receiveFrame(from, &frame) != nil {
+	err := wire.Unmarshal(payload, &frame)
+	if err == nil {
+		err = s.receiveFrame(from, &frame)
+	}
+	if err != nil {
 		s.config.Network.Charge(from.Peer, malformedPayloadCost)
 	}
 }

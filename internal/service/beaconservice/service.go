@@ -115,7 +115,8 @@ func (s *Service) SyncRounds(ctx context.Context) error {
 // NotifyEpochChange must be called after each change of the epochs' snapshot, roles or shares. Every later event sees
 // the change. It takes no lock.
 func (s *Service) NotifyEpochChange() {
-	if !s.epochs.isStale.Swap(true) {
+	wasStale := s.epochs.isStale.Swap(true)
+	if !wasStale {
 		s.config.Clock.AfterFunc(0, s.handleTimer)
 	}
 }

@@ -62,8 +62,10 @@ func (r *Runner) Start(role Role, onPublish func(*Result)) {
 		return
 	}
 	runtime.runners = append(runtime.runners, r)
-	r.role, r.onPublish, r.isRunning = role, onPublish, true
-	r.timer = clock.NewWakeTimer(runtime.config.Clock, r.handleTimer)
+	r.role = role
+	r.onPublish = onPublish
+	r.isRunning = true
+	r.timer = clock.NewWakeTimer(runtime.config.Clock, func() { r.handleEvent(r.machine.HandleTimer) })
 	r.machine.SetRetired(role.IsRetired)
 	now := r.readClock()
 	if r.startedAt != runtime.startedAt {
@@ -137,12 +139,6 @@ func (r *Runner) handleResult(result ceremony.VerifyResult) {
 	r.handleEvent(func(now timing.Instant) ceremony.Output {
 		r.resultCount++
 		return r.machine.HandleResult(now, result)
-	})
-}
-
-func (r *Runner) handleTimer() {
-	r.handleEvent(func(now timing.Instant) ceremony.Output {
-		return r.machine.HandleTimer(now)
 	})
 }
 

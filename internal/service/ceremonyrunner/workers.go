@@ -34,7 +34,8 @@ func (p *workerPool) updateRunner(runner *Runner, current demand, added []ceremo
 	defer p.mutex.Unlock()
 	index := p.findQueue(runner)
 	if index < 0 {
-		index, p.queues = len(p.queues), append(p.queues, &jobQueue{runner: runner})
+		index = len(p.queues)
+		p.queues = append(p.queues, &jobQueue{runner: runner})
 	}
 	queue := p.queues[index]
 	queue.demand = current

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (
@@ -46,17 +47,18 @@ type Queue struct {
 	mustSync      bool
 	// isFlushing means that Flush has taken a requested sync or an effect, and has not finished it.
 	isFlushing bool
-	// lazyTimer sets isLazyCommitDue at the monotonic time lazyDeadline. It is nil while no record waits for it.
-	lazyTimer       clock.Timer
-	lazyDeadline    time.Duration
-	isLazyCommitDue bool
+	// lazyDeadline is armed while records wait for a commit to share. lazyTimer wakes Run then.
+	lazyDeadline timing.Deadline
+	lazyTimer    *clock.WakeTimer
 	// taken is closed when the queued effects are taken.
 	taken chan struct{}
 }
 
 // New returns a Queue that commits with write, which must return only when the records are synced.
-func New(clock clock.Clock, write func(...store.Record) error) *Queue {
-	return &Queue{clock: clock, write: write, workSignal: make(chan struct{}, 1), taken: make(chan struct{})}
+func New(source clock.Clock, write func(...store.Record) error) *Queue {
+	q := &Queue{clock: source, write: write, workSignal: make(chan struct{}, 1), taken: make(chan struct{})}
+	q.lazyTimer = clock.NewWakeTimer(source, q.sendWakeup)
+	return q
 }
 
 // Submit queues records, which are written atomically, and an optional effect. With mustSync, this and all later
@@ -86,7 +88,8 @@ func (q *Queue) addRecords(records []store.Record, maxDelay time.Duration) {
 		return
 	}
 	if len(q.writes) == 0 || q.lastWriteSize >= maxWriteSize {
-		q.writes, q.lastWriteSize = append(q.writes, nil), 0
+		q.writes = append(q.writes, nil)
+		q.lastWriteSize = 0
 	}
 	q.writes[len(q.writes)-1] = append(q.writes[len(q.writes)-1], records...)
 	for _, record := range records {
@@ -95,20 +98,8 @@ func (q *Queue) addRecords(records []store.Record, maxDelay time.Duration) {
 	if q.mustSync {
 		return
 	}
-	deadline := q.clock.Now().Monotonic + maxDelay
-	if q.lazyTimer == nil {
-		q.lazyTimer, q.lazyDeadline = q.clock.AfterFunc(maxDelay, q.requestLazyCommit), deadline
-	} else if deadline < q.lazyDeadline {
-		q.lazyDeadline = deadline
-		q.lazyTimer.Reset(maxDelay)
-	}
-}
-
-func (q *Queue) requestLazyCommit() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.isLazyCommitDue = true
-	q.sendWakeup()
+	q.lazyDeadline.ArmBy(q.clock.Now().Monotonic + maxDelay)
+	q.lazyTimer.SetDeadline(q.lazyDeadline)
 }
 
 // IsSynced reports whether every sync and effect that was submitted has finished. The caller may then run an effect
@@ -123,7 +114,7 @@ func (q *Queue) IsSynced() bool {
 func (q *Queue) HasWork() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.mustSync || q.isLazyCommitDue || len(q.effects) > 0
+	return q.mustSync || q.lazyDeadline.IsDue(q.clock.Now().Monotonic) || len(q.effects) > 0
 }
 
 // Sync returns when all queued records are synced and all queued effects have run.
@@ -188,7 +179,8 @@ func (q *Queue) StartFlush(forceSync bool, startWrite func(records []store.Recor
 		case err != nil:
 			q.writeError = fmt.Errorf("commit %d records: %w", len(writes[0]), err)
 		case len(writes) > 1:
-			writes[0], writes = nil, writes[1:]
+			writes[0] = nil
+			writes = writes[1:]
 			startWrite(writes[0], finish)
 		default:
 			q.latency.Store(int64(min(q.clock.Now().Monotonic-startedAt, 2*q.GetLatency()+maxLatencyIncrease)))
@@ -211,15 +203,17 @@ func (q *Queue) takeWork(forceSync bool) (writes [][]store.Record, effects []fun
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isFlushing = q.mustSync || len(q.effects) > 0
-	if q.mustSync || q.isLazyCommitDue || forceSync {
-		if q.lazyTimer != nil {
-			q.lazyTimer.Stop()
-		}
-		writes, q.writes = q.writes, nil
-		q.mustSync, q.isLazyCommitDue, q.lazyTimer = false, false, nil
+	if q.mustSync || q.lazyDeadline.IsDue(q.clock.Now().Monotonic) || forceSync {
+		q.lazyDeadline.Stop()
+		q.lazyTimer.Stop()
+		writes = q.writes
+		q.writes = nil
+		q.mustSync = false
 	}
 	close(q.taken)
-	effects, q.effects, q.taken = q.effects, nil, make(chan struct{})
+	effects = q.effects
+	q.effects = nil
+	q.taken = make(chan struct{})
 	return writes, effects
 }
 

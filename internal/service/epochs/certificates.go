@@ -50,7 +50,8 @@ func (m *Manager) PutCertificate(ctx context.Context, certificate *chain.Certifi
 func (m *Manager) adoptCertificate(ctx context.Context, certificate *chain.Certificate) error {
 	announcement, err := m.GetAnnouncement(certificate.Epoch)
 	if m.isDerivable(err) {
-		if announcement, err = m.network.DeriveAnnouncement(certificate.Epoch); err != nil {
+		announcement, err = m.network.DeriveAnnouncement(certificate.Epoch)
+		if err != nil {
 			return errorkind.Invalid.Errorf("%w", err)
 		}
 	}

@@ -102,7 +102,9 @@ func Open(config Config) (*Manager, error) {
 		window: newWindow(config.RetainEpochs),
 	}
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
-	config.Ceremonies.Store, config.Ceremonies.Queue, config.Ceremonies.OnFailure = config.Store, m.queue, m.stop
+	config.Ceremonies.Store = config.Store
+	config.Ceremonies.Queue = m.queue
+	config.Ceremonies.OnFailure = m.stop
 	m.runtime = ceremonyrunner.New(config.Ceremonies)
 
 	var committer sync.WaitGroup

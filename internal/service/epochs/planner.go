@@ -45,7 +45,8 @@ func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
 	m := p.manager
 	// The first call counts as a step, because the clock may have been another in Open.
 	hasStepped := hasClockStepped(p.appliedAt, now)
-	if m.isWindowStale.Swap(false) || hasStepped {
+	wasStale := m.isWindowStale.Swap(false)
+	if wasStale || hasStepped {
 		if err := m.loadWindow(now.Wall); err != nil {
 			return 0, err
 		}
@@ -55,7 +56,9 @@ func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
 	plan := snapshot.ComputePlan(now.Wall)
 	hasChanged := hasStepped || snapshot.IsStandby != p.isStandby || !slices.Equal(plan.Epochs, p.plan.Epochs)
 	previousWall := p.appliedAt.Wall
-	p.plan, p.isStandby, p.appliedAt = plan, snapshot.IsStandby, now
+	p.plan = plan
+	p.isStandby = snapshot.IsStandby
+	p.appliedAt = now
 	if hasChanged {
 		m.config.OnMembers(m.collectMembers(plan, p.isStandby))
 		m.config.OnPlanChange()

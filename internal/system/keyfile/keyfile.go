@@ -110,7 +110,7 @@ func createSyncedFile(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close(), directory.Sync()); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close(), directory.Sync()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

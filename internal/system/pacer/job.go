@@ -23,7 +23,8 @@ type job struct {
 
 func (j *job) runBurn(ctx context.Context, length time.Duration) (burned time.Duration, err error) {
 	config := j.pacer.config
-	j.process, j.sampledAt = j.pacer.pool.takeChild(), time.Now()
+	j.process = j.pacer.pool.takeChild()
+	j.sampledAt = time.Now()
 	defer j.releaseChild()
 	for burned < length {
 		if err := context.Cause(ctx); err != nil {
@@ -134,5 +135,6 @@ func (j *job) recordProgress(stepCPU time.Duration) {
 		pacer.config.Logger.Warn("verification is projected to finish late, escalating to normal priority",
 			"job_count", j.goal.jobCount, "time_left", j.goal.finishBy.Sub(now), "speed", pacer.policy.getSpeed())
 	}
-	j.sampledAt, j.sampledCPU = now, stepCPU
+	j.sampledAt = now
+	j.sampledCPU = stepCPU
 }

@@ -40,7 +40,9 @@ func (g *quotaGate) computePause(now time.Time) time.Duration {
 		credit := float64(g.credit-(usage-g.usage)) + g.cores*float64(elapsed)
 		limit := float64(maxQuotaCredit) * max(1, g.cores)
 		g.isPaused = credit < 0 || (g.isPaused && credit < limit)
-		g.sampledAt, g.usage, g.credit = now, usage, time.Duration(max(min(credit, limit), -float64(maxQuotaDebt)))
+		g.sampledAt = now
+		g.usage = usage
+		g.credit = time.Duration(max(min(credit, limit), -float64(maxQuotaDebt)))
 	}
 	if !g.isPaused {
 		return 0

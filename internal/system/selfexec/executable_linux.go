@@ -7,6 +7,7 @@ import (
 
 // setExecutable uses a path that works even after an upgrade has replaced the program's file.
 func setExecutable(command *exec.Cmd) error {
-	command.Path, command.SysProcAttr = "/proc/self/exe", &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Path = "/proc/self/exe"
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return nil
 }

@@ -116,7 +116,8 @@ func (s *Store) takePending() ([]change, error) {
 	if s.unsynced != nil {
 		return nil, s.unsynced.err
 	}
-	s.unsynced, taken.startedAt = taken, time.Now()
+	s.unsynced = taken
+	taken.startedAt = time.Now()
 	return taken.changes, nil
 }
 

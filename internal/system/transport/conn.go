@@ -106,7 +106,8 @@ func (c *Conn) closeWithCause(cause error) {
 	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	c.sendState.queue, c.sendState.writingSize = sendQueue{}, 0
+	c.sendState.queue = sendQueue{}
+	c.sendState.writingSize = 0
 	c.updateBacklog()
 }
 

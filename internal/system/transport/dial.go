@@ -39,7 +39,6 @@ func (t *Transport) Probe(ctx context.Context, peer chain.ValidatorID, addresses
 }
 
 func (t *Transport) dialPeer(ctx context.Context, kind Kind, peer chain.ValidatorID, addresses []string) (*Conn, error) {
-	t.counters.dialCount.Add(1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
@@ -82,7 +81,8 @@ func (t *Transport) connectTarget(ctx context.Context, target netip.AddrPort) (n
 		return nil, target, fmt.Errorf("connect to %s: %w", target, context.Cause(connectContext))
 	}
 	if errors.Is(err, syscall.ENETUNREACH) && target.Addr().Is4() && chain.IsPublicIP(target.Addr()) {
-		if translated, ok := t.translateToNAT64(ctx, target.Addr()); ok {
+		translated, ok := t.translateToNAT64(ctx, target.Addr())
+		if ok {
 			return t.connectTarget(ctx, netip.AddrPortFrom(translated, target.Port()))
 		}
 	}
@@ -108,7 +108,9 @@ func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn
 	// handshake. One attempt passes, and cannot be cancelled afterwards. Otherwise the peer could replace a connection
 	// that this node keeps with one that it discards.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		if !stopCancellation() || d.isCommitted.Swap(true) {
+		isStopped := stopCancellation()
+		isFirst := isStopped && d.isCommitted.CompareAndSwap(false, true)
+		if !isFirst {
 			return nil, context.Canceled
 		}
 		return &t.identity.certificate, nil

@@ -100,7 +100,8 @@ func (local *identity) verifyPeer(state tls.ConnectionState, info *ConnInfo) err
 		return fmt.Errorf("process nonce has %d bytes, expected %d", len(certificate.SubjectKeyId), len(info.Nonce))
 	}
 	info.Nonce = ProcessNonce(certificate.SubjectKeyId)
-	info.Kind, info.Version = negotiated.kind, negotiated.version
+	info.Kind = negotiated.kind
+	info.Version = negotiated.version
 	return nil
 }
 

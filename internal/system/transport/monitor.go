@@ -64,7 +64,11 @@ func (c *Conn) handleTick(isBusy bool) {
 func (t *Transport) handleTimeout() {
 	t.counters.timeoutCount.Add(1)
 	now, checkAt := t.config.Clock.Now().Monotonic, t.nextCheckAt.Load()
-	if now >= time.Duration(checkAt) && t.nextCheckAt.CompareAndSwap(checkAt, int64(now+HeartbeatInterval)) {
+	if now < time.Duration(checkAt) {
+		return
+	}
+	isFirst := t.nextCheckAt.CompareAndSwap(checkAt, int64(now+HeartbeatInterval))
+	if isFirst {
 		for _, conn := range t.listConnections() {
 			conn.SendHeartbeat()
 		}

@@ -34,7 +34,8 @@ func (p *peerClock) addSample(now timing.Instant, heartbeat frame, rtt time.Dura
 	sample, expected := heartbeat.sentAt.Add(rtt/2-now.Monotonic), p.origin
 	if !p.isConfirmed {
 		expected = getClockOrigin(now)
-		p.origin, p.hasSample = sample, true
+		p.origin = sample
+		p.hasSample = true
 	}
 	lag, replyDelay := expected.Sub(sample), now.Monotonic-p.requestedAt
 	isReply := p.isAwaitingReply && heartbeat.kind == frameClockReply
@@ -48,11 +49,14 @@ func (p *peerClock) addSample(now timing.Instant, heartbeat frame, rtt time.Dura
 	case p.isAwaitingReply:
 		return false
 	default:
-		p.isAwaitingReply, p.requestedAt = true, now.Monotonic
+		p.isAwaitingReply = true
+		p.requestedAt = now.Monotonic
 		return true
 	}
-	p.origin, p.isConfirmed = sample, true
-	p.isAwaitingReply, p.requestedAt = needsRequest, now.Monotonic
+	p.origin = sample
+	p.isConfirmed = true
+	p.isAwaitingReply = needsRequest
+	p.requestedAt = now.Monotonic
 	return needsRequest
 }
 
@@ -83,7 +87,11 @@ func (c *Conn) handleHeartbeat(heartbeat frame) {
 func (t *Transport) readClock() timing.Instant {
 	now := t.config.Clock.Now()
 	origin, announced := getClockOrigin(now).UnixMicro(), t.announcedClockOrigin.Load()
-	if now.HasSteppedSince(timing.Instant{Wall: time.UnixMicro(announced)}, clockTolerance) && t.announcedClockOrigin.CompareAndSwap(announced, origin) {
+	if !now.HasSteppedSince(timing.Instant{Wall: time.UnixMicro(announced)}, clockTolerance) {
+		return now
+	}
+	isFirst := t.announcedClockOrigin.CompareAndSwap(announced, origin)
+	if isFirst {
 		for _, conn := range t.listConnections() {
 			conn.sendClockFrame(frameClockRequest)
 		}

@@ -26,7 +26,8 @@ func (q *sendQueue) pop() (payload []byte, ok bool) {
 		if len(payloads) == 0 {
 			continue
 		}
-		payload, payloads[0] = payloads[0], nil
+		payload = payloads[0]
+		payloads[0] = nil
 		q.payloads[priority] = payloads[1:]
 		if len(payloads) == 1 {
 			q.payloads[priority] = nil // releases the backing array

@@ -42,7 +42,7 @@ func (c *Conn) Receive() ([]byte, error) {
 func (c *Conn) lockReader()   { c.readSemaphore <- struct{}{} }
 func (c *Conn) unlockReader() { <-c.readSemaphore }
 
-// admitFrame waits between a frame's header and its payload of size bytes. So a peer in debt occupies no buffer, and
+// admitFrame waits between a frame's header and its payload of size bytes. So a throttled peer occupies no buffer, and
 // TCP's flow control slows it.
 func (c *Conn) admitFrame(size int) error {
 	if err := c.spendBudget(budget.EstimateFrameCost(size)); err != nil || size <= LargeFrameSize {
@@ -51,7 +51,7 @@ func (c *Conn) admitFrame(size int) error {
 	return c.acquireLargeFrameSlot()
 }
 
-// spendBudget charges cost to the peer, and waits until it is out of debt.
+// spendBudget charges cost to the peer, and waits until it has no deficit.
 func (c *Conn) spendBudget(cost time.Duration) error {
 	t := c.transport
 	t.Charge(c.info.Peer, cost)
@@ -86,8 +86,11 @@ func (c *Conn) acquireLargeFrameSlot() error {
 
 // checkReceiveProgress is called once per monitor tick.
 func (c *Conn) checkReceiveProgress(isSuspended bool) error {
-	if !isSuspended && c.socket.isReading.Load() && c.socket.readTicks.Add(1) >= receiveTicks {
-		return fmt.Errorf("%w: no data for %s", ErrReceiveTimeout, ReceiveTimeout)
+	if !isSuspended && c.socket.isReading.Load() {
+		readTicks := c.socket.readTicks.Add(1)
+		if readTicks >= receiveTicks {
+			return fmt.Errorf("%w: no data for %s", ErrReceiveTimeout, ReceiveTimeout)
+		}
 	}
 	ticks := c.largeFrameTicks.Load()
 	isOverdue := ticks > 0 && c.largeFrameTicks.CompareAndSwap(ticks, ticks+1) && ticks > largeFrameTicks

@@ -190,7 +190,8 @@ func (c *Conn) dequeueFrame() (frame, bool) {
 	state := &c.sendState
 	state.ticksSinceWrite = 0
 	if kind := slices.Index(state.isDue[:], true); kind >= 0 {
-		state.isDue[kind], state.ticksSinceHeartbeat = false, 0
+		state.isDue[kind] = false
+		state.ticksSinceHeartbeat = 0
 		return frame{kind: frameKind(kind), sentAt: c.transport.config.Clock.Now().Wall}, true
 	}
 	payload, ok := state.queue.pop()

@@ -78,10 +78,12 @@ type recordCounter struct {
 func (r *recordCounter) countRecords(data []byte) (count int) {
 	for len(data) > r.remainingSize {
 		copied := copy(r.header[r.headerSize:], data[r.remainingSize:])
-		data, r.remainingSize = data[r.remainingSize+copied:], 0
+		data = data[r.remainingSize+copied:]
+		r.remainingSize = 0
 		r.headerSize += copied
 		if r.headerSize == len(r.header) {
-			r.headerSize, r.remainingSize = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+			r.headerSize = 0
+			r.remainingSize = int(binary.BigEndian.Uint16(r.header[3:]))
 			count++
 		}
 	}

@@ -24,7 +24,11 @@ func (m *lagMeter) addSample(now, lag time.Duration) time.Duration {
 
 // GetLag returns how late this process's timers have recently run, at most timing.MaxPeakLag. It is near 0 unless the process is
 // overloaded or was paused.
-func (t *Transport) GetLag() time.Duration { return t.lag.addSample(t.config.Clock.Now().Monotonic, 0) }
+func (t *Transport) GetLag() time.Duration {
+	t.lag.mutex.Lock()
+	defer t.lag.mutex.Unlock()
+	return t.lag.meter.GetPeak(t.config.Clock.Now().Monotonic)
+}
 
 // startTimeout returns a context that ends with the cause context.DeadlineExceeded after timeout plus lagFactor times the
 // measured lag. An overloaded process thus finishes its handshakes late, instead of repeating them.

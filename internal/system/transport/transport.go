@@ -71,8 +71,6 @@ type Stats struct {
 	FramesSent, FramesReceived uint64
 	// WriteCount counts socket writes.
 	WriteCount uint64
-	// DialCount counts calls of Dial and Probe.
-	DialCount uint64
 	// RefusedHandshakeCount counts inbound TCP connections that did not complete a handshake.
 	RefusedHandshakeCount uint64
 	// ThrottleCount counts the waits of Conn.Receive for a validator's budget.
@@ -84,8 +82,8 @@ type Stats struct {
 }
 
 type counters struct {
-	bytesSent, bytesReceived, framesSent, framesReceived, writeCount, dialCount, refusedHandshakeCount atomic.Uint64
-	throttleCount, timeoutCount                                                                        atomic.Uint64
+	bytesSent, bytesReceived, framesSent, framesReceived, writeCount, refusedHandshakeCount atomic.Uint64
+	throttleCount, timeoutCount                                                             atomic.Uint64
 }
 
 // Transport is one node's listener and dialer. It is safe for concurrent use.
@@ -208,7 +206,6 @@ func (t *Transport) Stats() Stats {
 		FramesSent:            t.counters.framesSent.Load(),
 		FramesReceived:        t.counters.framesReceived.Load(),
 		WriteCount:            t.counters.writeCount.Load(),
-		DialCount:             t.counters.dialCount.Load(),
 		RefusedHandshakeCount: t.counters.refusedHandshakeCount.Load(),
 		ThrottleCount:         t.counters.throttleCount.Load(),
 		TimeoutCount:          t.counters.timeoutCount.Load(),
