@@ -53,7 +53,7 @@ func TestRollingUpgrade(t *testing.T) {
 		options := localnet.Options{
 			NodeCount: *committeeSize + *committeeSize/3, Binary: release, Burn: *burn,
 			Network:      chain.Network{BeaconPeriod: *beaconPeriod, DealingWindow: *ceremonyTimeout / 20, ComplaintWindow: *ceremonyTimeout / 20},
-			PollInterval: time.Duration(*committeeSize) * 10 * time.Millisecond,
+			PollInterval: localnet.DefaultPollInterval + time.Duration(*committeeSize)*3*time.Millisecond,
 		}
 		upgrade := &rollingUpgrade{binary: buildCurrentBinary(t), releaseBinary: release}
 		report := localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
