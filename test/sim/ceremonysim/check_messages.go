@@ -31,7 +31,7 @@ func (p *participant) checkNewMessages(records []store.Record) {
 		p.recordMessage(message)
 		p.traceEvent("member %d signs %s stage %d round %d subject %.8s", p.member, message.Kind, message.Stage, message.Round, message.Subject)
 		if p.isHonest() {
-			p.ledger.highestRound = max(p.ledger.highestRound, message.Round)
+			p.ledger.recordRound(message)
 			p.checkSigningConditions(message)
 			p.checkCatchUp(message)
 		}

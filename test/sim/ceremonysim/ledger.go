@@ -48,6 +48,8 @@ type ledger struct {
 	confirmedDigest chain.Hash
 	// highestRound is the highest round in a message that an honest member signed.
 	highestRound uint32
+	// prevoteRounds holds the last round of each stage in which an honest member prevoted.
+	prevoteRounds map[ceremony.Stage]uint32
 }
 
 // statement is the content of a message apart from its author and body.
@@ -66,11 +68,18 @@ type slot struct {
 
 func newLedger() ledger {
 	return ledger{
-		dealings: map[int][]*ceremony.Message{}, inclusions: newInclusionLedgers(),
+		dealings: map[int][]*ceremony.Message{}, inclusions: newInclusionLedgers(), prevoteRounds: map[ceremony.Stage]uint32{},
 		byzantine: map[int]bool{}, followsRunbook: map[int]bool{}, faultyDealers: map[int]bool{},
 		bySignature: map[chain.Signature]*ceremony.Message{}, byHash: map[chain.Hash]*ceremony.Message{},
 		values: map[chain.Hash][]byte{}, isSent: map[*ceremony.Message]bool{}, sentBySlot: map[slot]*ceremony.Message{},
 		sentCounts: map[statement]int{}, locks: map[slot]*ceremony.Message{}, decisions: map[ceremony.Stage]chain.Hash{},
+	}
+}
+
+func (l *ledger) recordRound(message *ceremony.Message) {
+	l.highestRound = max(l.highestRound, message.Round)
+	if message.Kind == ceremony.KindPrevote {
+		l.prevoteRounds[message.Stage] = max(l.prevoteRounds[message.Stage], message.Round)
 	}
 }
 

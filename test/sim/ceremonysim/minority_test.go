@@ -55,7 +55,7 @@ func TestDecoyVotersDoNotHideWhatOneMemberRequires(t *testing.T) {
 			result := s.measureRun()
 			limit := splitter.findFirstHonestWin(ceremony.StageReports)
 			t.Logf("seed %d: delay %v, round %d, limit %d", seed, result.getDelay(), lastRound, limit)
-			if lastRound > limit {
+			if int(lastRound) > limit {
 				t.Errorf("seed %d: the second stage reached round %d, expected at most round %d", seed, lastRound, limit)
 			}
 			return result.violation

@@ -15,7 +15,7 @@ var scriptChoices = []struct {
 	strategies []strategy
 }{
 	{"proposer", []strategy{censoringProposer, earlyProposer, wastefulProposer, equivocatingProposer, paddedProposal}},
-	{"voter", []strategy{eagerVotes, doubleVotes}},
+	{"voter", []strategy{eagerVotes, doubleVotes, uselessFirstPrevotes}},
 	{"rounds", []strategy{roundInflation}},
 	{"script", []strategy{
 		twoDealings, listMalformedDealings()[0], listFalseComplaints()[0], withheldProposalItems, falseInventories,
@@ -34,12 +34,16 @@ type planSetup struct {
 func (s *simulation) applyPlan(applied plan) {
 	setup := &planSetup{simulation: s, plan: applied}
 	setup.selectFaultyMembers()
-	setup.orderHonestMembers()
-	setup.removeHonestLinks()
-	setup.configureHonestMachines()
-	setup.installStrategies()
-	setup.installRules()
-	setup.scheduleStops()
+	setup.installFaults()
+}
+
+func (s *planSetup) installFaults() {
+	s.orderHonestMembers()
+	s.removeHonestLinks()
+	s.configureHonestMachines()
+	s.installStrategies()
+	s.installRules()
+	s.scheduleStops()
 }
 
 // selectFaultyMembers makes the leading proposers of each stage faulty and the next one honest, and draws the rest.
@@ -68,7 +72,7 @@ func (s *planSetup) selectFaultyMembers() {
 }
 
 // findProposer returns the member whose proposal counts in a round. turn counts the rounds with proposals, from 0.
-func (s *planSetup) findProposer(stage ceremony.Stage, turn int) int {
+func (s *simulation) findProposer(stage ceremony.Stage, turn int) int {
 	order, round := ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount), uint32(turn)
 	if s.isVersion2() {
 		round++
@@ -121,7 +125,7 @@ func (s *planSetup) configureHonestMachines() {
 		s.getNode(member).clock.Step(s.DrawDuration(-skew, skew))
 	}
 	s.getNode(s.victim).clock.Step(s.plan.getDuration("wrong_clock"))
-	for _, member := range s.honest[:s.faultLimit] {
+	for _, member := range s.selectSubset(s.honest, s.plan.getValue("slow_commit.on")) {
 		s.getNode(member).commitLatency = s.plan.getDuration("slow_commit")
 	}
 }
@@ -141,6 +145,12 @@ func (s *planSetup) installStrategies() {
 	for _, member := range s.faulty {
 		s.getNode(member).makeMalicious()
 		s.getNode(member).attacker.clockError = s.plan.getDuration("claimed_clock")
+	}
+	if !s.plan.isDefault("split_rounds") {
+		s.installRoundSplitter()
+	}
+	if !s.plan.isDefault("claimed_latency") {
+		s.addStrategy("claimed_latency", strategy{"claimed_latency", func(a attack) { a.claimHighLatency(s.selectRecipients("claimed_latency")) }})
 	}
 	if !s.plan.isDefault("bad_shares") {
 		s.addStrategy("bad_shares", strategy{"bad_shares", func(a attack) { a.corruptShares(s.selectCheatedMembers(a.member)) }})

@@ -43,8 +43,23 @@ func scoreDisruption(m measurement) float64 {
 	return scoreDelay(m) + 0.2*float64(m.highestRound) + 0.02*m.windowWait.Seconds()
 }
 
+// scoreExtraRounds ignores the attacker's luck and the burns of late dealings, which would hide a fault of the lottery.
+func scoreExtraRounds(m measurement) float64 { return float64(m.extraRoundCount) }
+
 func scoreOmissions(m measurement) float64 {
 	return float64(m.omittedDealerCount) + float64(m.omittedComplaintCount)/fullSize
+}
+
+// searchGoal selects parents by one objective, and simplifies the worst of them by another.
+type searchGoal struct {
+	label                   string
+	selection, minimization objective
+}
+
+var searchGoals = [...]searchGoal{
+	{"longest", scoreDisruption, scoreDelay},
+	{"most omissions", scoreOmissions, scoreOmissions},
+	{"most extra rounds", scoreExtraRounds, scoreExtraRounds},
 }
 
 func (o objective) computeScore(result trialResult) float64 {
@@ -62,9 +77,10 @@ func (o objective) sortWorstFirst(results []trialResult) {
 type search struct {
 	random *sim.Scheduler
 	// base holds the settings, and in its plan the fixed parameters.
-	base                      trial
-	delayElite, omissionElite []trialResult
-	failedChecks              []string
+	base trial
+	// elites holds the worst results for each of searchGoals.
+	elites       [len(searchGoals)][]trialResult
+	failedChecks []string
 }
 
 func (s *search) drawValue(drawn parameter) string {
@@ -107,9 +123,10 @@ func (s *search) drawTrial() trial {
 func (s *search) drawSeed() uint64 { return s.random.Rand.Uint64N(1000) }
 
 func (s *search) drawParent() trial {
-	elite := s.delayElite
-	if scoreOmissions(s.omissionElite[0].measurement) > 0 && s.random.DrawBool(0.2) {
-		elite = s.omissionElite
+	goalIndex := s.random.Rand.IntN(len(searchGoals))
+	elite := s.elites[goalIndex]
+	if searchGoals[goalIndex].selection(elite[0].measurement) == 0 {
+		elite = s.elites[0]
 	}
 	return elite[min(s.random.Rand.IntN(len(elite)), s.random.Rand.IntN(len(elite)))].trial
 }
@@ -185,10 +202,11 @@ func (s *search) runGenerations(t *testing.T, trialCount int) {
 		if len(results) == 0 {
 			return
 		}
-		previous := s.delayElite
-		s.delayElite = selectElite(scoreDisruption, results, s.delayElite)
-		s.omissionElite = selectElite(scoreOmissions, results, s.omissionElite)
-		if worst := s.delayElite[0]; count == 0 || worst.getDelay() > previous[0].getDelay() {
+		previous := s.elites[0]
+		for index, goal := range searchGoals {
+			s.elites[index] = selectElite(goal.selection, results, s.elites[index])
+		}
+		if worst := s.elites[0][0]; count == 0 || worst.getDelay() > previous[0].getDelay() {
 			t.Logf("after %d trials: %v", count+generationSize, worst)
 		}
 	}
@@ -273,9 +291,10 @@ func TestSearch(t *testing.T) {
 		sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
 			s := &search{random: sim.NewScheduler(seed), base: base}
 			s.runGenerations(t, *trialsFlag)
-			reportResult(t, "longest", s.minimizePlan(scoreDelay, s.delayElite[0]))
-			if worst := s.omissionElite[0]; scoreOmissions(worst.measurement) > 0 {
-				reportResult(t, "most omissions", s.minimizePlan(scoreOmissions, worst))
+			for index, goal := range searchGoals {
+				if elite := s.elites[index]; len(elite) > 0 && goal.minimization(elite[0].measurement) > 0 {
+					reportResult(t, goal.label, s.minimizePlan(goal.minimization, elite[0]))
+				}
 			}
 			return nil
 		})

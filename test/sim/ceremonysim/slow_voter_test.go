@@ -7,20 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
-
-// uselessFirstPrevotes starts the timeout of a leaderless round before the slowest members have prevoted.
-var uselessFirstPrevotes = strategy{"useless_first_prevotes", func(a attack) {
-	a.At(ceremonyStart, func() {
-		for _, stage := range stages {
-			a.broadcastMessages(a.forgeMessage(ceremony.Message{Kind: ceremony.KindPrevote, Stage: stage, Subject: chain.Hash{1}}))
-		}
-	})
-}}
 
 // The malicious members ask for every later round and vote for no value of the others. So each quorum needs the one member with a slow disk,
 // but no round change does.

@@ -70,3 +70,12 @@ var confirmationAndAbort = strategy{"confirmation_and_abort", func(a attack) {
 		}
 	})
 }}
+
+// uselessFirstPrevotes starts the timeout of a leaderless round before the slowest members have prevoted.
+var uselessFirstPrevotes = strategy{"useless_first_prevotes", func(a attack) {
+	a.At(ceremonyStart, func() {
+		for _, stage := range stages {
+			a.broadcastMessages(a.forgeMessage(ceremony.Message{Kind: ceremony.KindPrevote, Stage: stage, Subject: chain.Hash{1}}))
+		}
+	})
+}}

@@ -44,7 +44,9 @@ type measurement struct {
 	// omittedDealerCount counts healthy members, and omittedComplaintCount the qualified dealers that cheated one.
 	omittedDealerCount, omittedComplaintCount int
 	highestRound                              uint32
-	violation                                 error
+	// extraRoundCount counts the rounds of version 2 that followed each stage's first lottery with an honest winner.
+	extraRoundCount int
+	violation       error
 }
 
 type trialResult struct {
@@ -56,9 +58,9 @@ type trialResult struct {
 func (m measurement) getDelay() time.Duration { return m.excess - m.windowWait }
 
 func (r trialResult) String() string {
-	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, round %d, omitted %d dealers and %d complaints",
+	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, round %d (%d extra), omitted %d dealers and %d complaints",
 		r.getDelay().Seconds(), r.lateBurnTime.Seconds(), r.excess.Seconds(), r.timeToKey.Seconds(),
-		r.highestRound, r.omittedDealerCount, r.omittedComplaintCount)
+		r.highestRound, r.extraRoundCount, r.omittedDealerCount, r.omittedComplaintCount)
 	if r.violation != nil {
 		text = r.violation.Error()
 	}
@@ -173,7 +175,7 @@ func (s *simulation) computeFloor(dealingCount int, burn time.Duration) time.Dur
 
 func (s *simulation) measureRun() measurement {
 	times := s.sampleTimes()
-	result := measurement{highestRound: s.ledger.highestRound, violation: s.violation}
+	result := measurement{highestRound: s.ledger.highestRound, extraRoundCount: s.countExtraRounds(), violation: s.violation}
 	if s.violation != nil {
 		return result
 	}
@@ -203,6 +205,26 @@ func (s *simulation) measureRun() measurement {
 	result.lateBurnTime = max(0, slices.Max(burnWaits)-slices.Max(dealingWaits))
 	result.windowWait = slices.Max(dealingWaits) + slices.Max(reportWaits)
 	return result
+}
+
+func (s *simulation) countExtraRounds() (count int) {
+	if !s.isVersion2() {
+		return 0
+	}
+	for stage, round := range s.ledger.prevoteRounds {
+		count += max(0, int(round)-s.findFirstHonestWin(stage))
+	}
+	return count
+}
+
+// findFirstHonestWin returns the first lottery round of a stage in which an honest member has the lowest rank, or 2f+1.
+func (s *simulation) findFirstHonestWin(stage ceremony.Stage) int {
+	for turn := range s.faultLimit {
+		if s.getNode(s.findProposer(stage, turn)).isHonest() {
+			return turn + 1
+		}
+	}
+	return 2*s.faultLimit + 1
 }
 
 func (s *simulation) hasHonestComplaint(dealer int) bool {
