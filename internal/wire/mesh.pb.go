@@ -632,10 +632,8 @@ type LivenessCheck struct {
 	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// Wire version 3, in a reply: the sender is running, but has no announcement with this ceremony_id.
 	LacksAnnouncement bool `protobuf:"varint,2,opt,name=lacks_announcement,json=lacksAnnouncement,proto3" json:"lacks_announcement,omitempty"`
-	// Protocol version 2, in a reply: the delay that the sender's disk and CPU add to its messages.
-	LocalLatencyMilliseconds uint32 `protobuf:"varint,3,opt,name=local_latency_milliseconds,json=localLatencyMilliseconds,proto3" json:"local_latency_milliseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LivenessCheck) Reset() {
@@ -680,13 +678,6 @@ func (x *LivenessCheck) GetLacksAnnouncement() bool {
 		return x.LacksAnnouncement
 	}
 	return false
-}
-
-func (x *LivenessCheck) GetLocalLatencyMilliseconds() uint32 {
-	if x != nil {
-		return x.LocalLatencyMilliseconds
-	}
-	return 0
 }
 
 // RelayRequest asks the receiver to forward each new message of some authors. It replaces the sender's previous request.
@@ -781,11 +772,10 @@ const file_mesh_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\"6\n" +
 	"\fFetchRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\x97\x01\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"Y\n" +
 	"\rLivenessCheck\x12\x19\n" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12-\n" +
-	"\x12lacks_announcement\x18\x02 \x01(\bR\x11lacksAnnouncement\x12<\n" +
-	"\x1alocal_latency_milliseconds\x18\x03 \x01(\rR\x18localLatencyMilliseconds\"(\n" +
+	"\x12lacks_announcement\x18\x02 \x01(\bR\x11lacksAnnouncement\"(\n" +
 	"\fRelayRequest\x12\x18\n" +
 	"\aauthors\x18\x01 \x01(\fR\aauthorsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 

@@ -68,8 +68,8 @@ type Agreement struct {
 	proposals       map[uint32][]Statement
 	prevoteCounts   map[Ballot]int
 	precommitCounts map[Ballot]int
-	// firstVoters holds the members that have prevoted any value in round 0.
-	firstVoters map[int]bool
+	// voters holds the members that have prevoted any value in each round.
+	voters map[uint32]map[int]bool
 	// quorumRounds holds the highest round in which a value has a prevote quorum.
 	quorumRounds map[chain.Hash]uint32
 	ownSteps     map[roundStep]bool
@@ -96,7 +96,7 @@ func New(config Config) *Agreement {
 	return &Agreement{
 		config:          config,
 		proposals:       map[uint32][]Statement{},
-		firstVoters:     map[int]bool{},
+		voters:          map[uint32]map[int]bool{},
 		quorumRounds:    map[chain.Hash]uint32{},
 		prevoteCounts:   map[Ballot]int{},
 		precommitCounts: map[Ballot]int{},
@@ -128,9 +128,10 @@ func (a *Agreement) Observe(statement Statement) {
 		a.observeProposal(statement)
 	case StepPrevote:
 		a.prevoteCounts[ballot]++
-		if ballot.Round == 0 {
-			a.firstVoters[statement.Author] = true
+		if a.voters[ballot.Round] == nil {
+			a.voters[ballot.Round] = map[int]bool{}
 		}
+		a.voters[ballot.Round][statement.Author] = true
 		a.isLockPossible = a.isLockPossible || statement.Author == a.config.Self || a.prevoteCounts[ballot] > a.config.FaultLimit
 		if a.prevoteCounts[ballot] >= a.config.Quorum {
 			a.quorumRounds[ballot.Value] = max(a.quorumRounds[ballot.Value], ballot.Round)

@@ -35,7 +35,7 @@ func newTestMember(self, memberCount int) *testMember {
 		Agreement: New(Config{Self: self, FaultLimit: faultLimit, Quorum: memberCount - faultLimit, Proposers: proposers}),
 		conditions: Conditions{
 			IsReady:     true,
-			HopTime:     testHopTime,
+			Hop:         HopTimes{Minimum: testHopTime, Measured: testHopTime},
 			WinsLottery: func(uint32) bool { return false },
 			BuildValue:  func() chain.Hash { return ownValue },
 			IsValid:     func(chain.Hash) bool { return true },
@@ -196,10 +196,10 @@ func TestRequestsOfFPlusOneMembersShortenOnlyLaterScheduledRoundsByAThird(t *tes
 
 func TestRequestsOfFPlusOneMembersEndLotteryRoundAfterLocalTimeout(t *testing.T) {
 	member := newLotteryMember(1)
-	member.conditions.LocalHopTime = testHopTime / 10
+	member.conditions.Hop.Local = testHopTime / 10
 	member.observeAll(StepRoundChange, Ballot{Round: 2}, 1, 2, 3)
 	member.expectSigned(t)
-	member.expectRoundChangeAt(t, timeoutHop*member.conditions.LocalHopTime, 2)
+	member.expectRoundChangeAt(t, timeoutHop*member.conditions.Hop.Local, 2)
 }
 
 func TestRestoredMemberNeverVotesTwiceOrInEarlierRound(t *testing.T) {
@@ -289,6 +289,42 @@ func TestLotteryRoundPrevotesLowestRankAfterTwoHops(t *testing.T) {
 	member.advanceClock()
 	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{1, valueB}))
 	member.expectRoundChangeAt(t, 4*testHopTime, 2)
+}
+
+func TestLotteryTimesDependOnOwnDiskButNotOnMeasuredHop(t *testing.T) {
+	member, ballot := newLotteryMember(1), Ballot{1, ownValue}
+	member.conditions.Hop = HopTimes{Minimum: testHopTime, Local: testHopTime / 3, Measured: time.Minute}
+	member.conditions.WinsLottery = func(uint32) bool { return true }
+	member.expectSigned(t)
+	for step, expected := range []time.Duration{StepProposal: testHopTime * 2 / 3, StepPrevote: testHopTime * 7 / 3} {
+		member.advanceClock()
+		member.expectSigned(t, newStatement(Step(step), 7, ballot))
+		if member.conditions.Now != expected {
+			t.Errorf("step %d came at %v, expected %v", step, member.conditions.Now, expected)
+		}
+	}
+}
+
+func TestPrevotesOfFPlusOneMembersEndWaitForProposals(t *testing.T) {
+	member, ballot := newLotteryMember(1), Ballot{1, valueA}
+	member.observeAll(StepProposal, ballot, 1)
+	member.observeAll(StepPrevote, ballot, 1, 2)
+	member.observeAll(StepPrevote, Ballot{1, valueB}, 1, 2)
+	member.expectSigned(t)
+	member.observeAll(StepPrevote, ballot, 3)
+	member.expectSigned(t, newStatement(StepPrevote, 7, ballot))
+}
+
+func TestSplitLeaderlessRoundEndsWhenNothingIsAwaited(t *testing.T) {
+	member := newLotteryMember(0)
+	member.conditions.IsSuspected = func(member int) bool { return member == 6 }
+	member.observeAll(StepPrevote, Ballot{0, valueA}, 1, 2, 3, 4)
+	member.expectSigned(t, newStatement(StepPrevote, 7, Ballot{0, ownValue}))
+	member.conditions.IsValid = func(value chain.Hash) bool { return value != valueB }
+	member.observeAll(StepPrevote, Ballot{0, valueB}, 5)
+	member.expectSigned(t)
+	member.conditions.IsValid = func(chain.Hash) bool { return true }
+	member.expectSigned(t, newStatement(StepRoundChange, 7, Ballot{Round: 1}))
 }
 
 func TestLotteryWinnerProposesAndJustifiesLateQuorum(t *testing.T) {

@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -20,7 +21,17 @@ const (
 	LotteryRound
 )
 
-// The times of a round are multiples of Conditions.HopTime, counted from its start. Proposers learn the locks in the
+// HopTimes holds estimates of a hop: the time in which a message of each member reaches the others.
+type HopTimes struct {
+	// Minimum is equal on all members.
+	Minimum time.Duration
+	// Local is the time that this member's own disk and CPU need per hop.
+	Local time.Duration
+	// Measured includes Local and the delay of the network.
+	Measured time.Duration
+}
+
+// The times of a round are multiples of a hop, counted from its start. Proposers learn the locks in the
 // first hop, their proposals arrive in the second, and voters fetch what they lack in the third.
 const (
 	proposalHop = iota + 1
@@ -81,8 +92,8 @@ type roundTimer struct {
 	isRunning bool
 	round     uint32
 	startedAt time.Duration
-	// hopTime and localHopTime are those of the last Conditions.
-	hopTime, localHopTime          time.Duration
+	// hop is that of the last Conditions.
+	hop                            HopTimes
 	hasLostLottery, awaitsPrevotes bool
 }
 
@@ -94,30 +105,37 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
 		a.timer.awaitsPrevotes = a.config.ClassifyRound(round) == LeaderlessRound
 	}
-	if a.timer.awaitsPrevotes && len(a.firstVoters) >= a.config.Quorum {
+	if a.timer.awaitsPrevotes && len(a.voters[0]) >= a.config.Quorum {
 		a.timer.awaitsPrevotes = false
 		a.timer.startedAt = conditions.Now
 	}
-	a.timer.hopTime = conditions.HopTime
-	a.timer.localHopTime = conditions.LocalHopTime
+	a.timer.hop = conditions.Hop
 }
 
-func (a *Agreement) computeHopEnd(hop int) time.Duration {
-	return a.timer.startedAt + time.Duration(hop)*a.config.scaleHopTime(a.timer.round, a.timer.hopTime)
+func (a *Agreement) computeHopEnd(hop int, hopTime time.Duration) time.Duration {
+	return a.timer.startedAt + time.Duration(hop)*a.config.scaleHopTime(a.timer.round, hopTime)
 }
 
 // computeProposalTime leaves time to collect locks, if there can be any. A lottery round follows a round in which the
-// values differed, so its proposers always wait, for the items that made them differ.
+// values differed, so its proposers always wait, for the items that made them differ. A slow one starts early enough
+// for its proposal to arrive with the others.
 func (a *Agreement) computeProposalTime() time.Duration {
-	if a.isScheduled(a.timer.round) && (a.timer.round == 0 || !a.isLockPossible) {
+	switch {
+	case !a.isScheduled(a.timer.round):
+		return a.computeHopEnd(proposalHop, a.timer.hop.Minimum) - a.timer.hop.Local
+	case a.timer.round > 0 && a.isLockPossible:
+		return a.computeHopEnd(proposalHop, a.timer.hop.Measured)
+	default:
 		return a.timer.startedAt
 	}
-	return a.computeHopEnd(proposalHop)
 }
 
+// computePrevoteTime leaves time for all proposals of a lottery. Like computeProposalTime it uses no time that peers
+// influence, because they could make one member prevote before the others propose. A slow member may have entered the
+// round on its own request, a commit ahead of the others. It waits that much longer, unless an honest member has prevoted.
 func (a *Agreement) computePrevoteTime() time.Duration {
-	if a.config.ClassifyRound(a.timer.round) == LotteryRound {
-		return a.computeHopEnd(prevoteHop)
+	if a.config.ClassifyRound(a.timer.round) == LotteryRound && len(a.voters[a.timer.round]) <= a.config.FaultLimit {
+		return a.computeHopEnd(prevoteHop, a.timer.hop.Minimum) + a.timer.hop.Local
 	}
 	return a.timer.startedAt
 }
@@ -135,7 +153,7 @@ func (a *Agreement) computeRoundEnd(hopTime time.Duration) time.Duration {
 // computeTimeoutTime returns when this member asks for the next round. That is earlier once f+1 members have asked, so that
 // all enter the next round together. Members become ready at different times, so round 0 is never cut short.
 func (a *Agreement) computeTimeoutTime() time.Duration {
-	hopTime := a.timer.hopTime
+	hopTime := a.timer.hop.Measured
 	switch round := a.timer.round; {
 	case round == 0 || a.supportedRound <= round:
 	case a.isScheduled(round):
@@ -145,13 +163,13 @@ func (a *Agreement) computeTimeoutTime() time.Duration {
 		hopTime = 0
 	}
 	// A slow member whose vote the quorum lacks must get to vote.
-	return a.computeRoundEnd(max(hopTime, a.timer.localHopTime))
+	return a.computeRoundEnd(max(hopTime, a.timer.hop.Local))
 }
 
 // computeJoinTime returns when a member that is still in its round asks for a distant one that f+1 members ask for. Any
 // sooner, one member's wrong suspicions and f malicious requests would skip honest proposers.
 func (a *Agreement) computeJoinTime() time.Duration {
-	return a.computeTimeoutTime() + timeoutHop*a.timer.hopTime
+	return a.computeTimeoutTime() + timeoutHop*a.timer.hop.Measured
 }
 
 // selectRoundChange returns the round to ask for, or 0.
@@ -159,7 +177,7 @@ func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
 	round, requested := a.GetRound(), a.GetRequestedRound(a.config.Self)
 	hasTimedOut := !a.timer.awaitsPrevotes && conditions.Now >= a.computeTimeoutTime()
 	switch {
-	case requested <= round && (hasTimedOut || a.hasFailedProposer(conditions)):
+	case requested <= round && (hasTimedOut || a.hasFailedProposer(conditions) || a.isSplit(conditions)):
 		next := round + 1
 		for next <= round+uint32(a.config.FaultLimit) && a.isSkipped(next, conditions) {
 			next++
@@ -182,6 +200,20 @@ func (a *Agreement) hasFailedProposer(conditions Conditions) bool {
 		return a.isSkipped(round, conditions)
 	}
 	return a.isScheduled(round) && len(a.proposals[round]) > 1
+}
+
+// isSplit ends a leaderless round without a quorum before its timeout, if no prevote is awaited and no value is left to fetch.
+func (a *Agreement) isSplit(conditions Conditions) bool {
+	if a.config.ClassifyRound(a.GetRound()) != LeaderlessRound || a.timer.awaitsPrevotes || a.highestQuorum != nil {
+		return false
+	}
+	for ballot := range a.prevoteCounts {
+		if !conditions.IsValid(ballot.Value) {
+			return false
+		}
+	}
+	isAwaited := func(member int) bool { return !a.voters[0][member] && !conditions.IsSuspected(member) }
+	return !slices.ContainsFunc(a.config.Proposers, isAwaited)
 }
 
 // isSkipped applies suspicion only to each member's first turn. In a sparsely connected mesh every proposer is

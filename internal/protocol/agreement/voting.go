@@ -12,9 +12,7 @@ type Conditions struct {
 	Now time.Duration
 	// IsReady is true once this member has a value of its own. Until then it signs only precommits.
 	IsReady bool
-	// HopTime is the time in which a message of each member reaches the others. LocalHopTime is the time that this
-	// member's own disk and CPU need per hop.
-	HopTime, LocalHopTime time.Duration
+	Hop     HopTimes
 	// BuildValue returns this member's own value. It is called only if IsReady.
 	BuildValue func() chain.Hash
 	// IsValid reports whether this member holds the whole value and may vote for it.

@@ -87,7 +87,7 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return 0, c.relays.handleRequest(sender, payload.RelayRequest)
 	case *wire.CeremonyFrame_LivenessCheck:
 		if payload.LivenessCheck.GetIsReply() {
-			c.peers.recordReply(sender, payload.LivenessCheck)
+			c.peers.recordReply(sender)
 		} else {
 			c.peers.answerCheck(sender)
 		}

@@ -1,9 +1,6 @@
 package ceremony
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // roundTripMeter measures how long the members take to answer, so that a committee on overloaded machines or slow links
 // does not fail f+1 rounds before its hop time doubles.
@@ -30,23 +27,4 @@ func (m *roundTripMeter) finishSample(now time.Duration) time.Duration {
 	m.replies = nil
 	m.samples = [2]time.Duration{m.samples[1], min(now-m.startedAt, maxRoundTrip)}
 	return m.samples[1]
-}
-
-// latencyReports holds the local latency that each other member has reported last.
-type latencyReports struct {
-	byMember  map[int]time.Duration
-	ascending []time.Duration
-}
-
-func (r *latencyReports) setLatency(member int, latency time.Duration) {
-	if r.byMember == nil {
-		r.byMember = map[int]time.Duration{}
-	}
-	if previous, isKnown := r.byMember[member]; isKnown {
-		index, _ := slices.BinarySearch(r.ascending, previous)
-		r.ascending = slices.Delete(r.ascending, index, index+1)
-	}
-	r.byMember[member] = latency
-	index, _ := slices.BinarySearch(r.ascending, latency)
-	r.ascending = slices.Insert(r.ascending, index, latency)
 }

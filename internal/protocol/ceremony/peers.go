@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -47,7 +48,6 @@ type peerTable struct {
 	meshGrewAt     time.Duration
 	connectedCount int
 	roundTrip      roundTripMeter
-	latencies      latencyReports
 }
 
 type peerState struct {
@@ -93,15 +93,8 @@ func (t *peerTable) getHopTime() time.Duration {
 	return computeNetworkHopTime(t.memberCount, t.roundTrip.getEstimate()) + t.getLocalHopTime()
 }
 
-// getCommonHopTime returns the unit of the agreement's timers. A lottery round needs it to be about equal on all members,
-// so it allows for the (f+1)-th slowest machine, which is no slower than an honest one, instead of this one. That
-// must not take q reports: a member with a missing link would then depend on a malicious one.
-func (t *peerTable) getCommonHopTime() time.Duration {
-	reported := t.latencies.ascending
-	if len(reported) <= t.faultLimit {
-		return t.getHopTime()
-	}
-	return computeNetworkHopTime(t.memberCount, t.roundTrip.getEstimate()) + commitsPerLotteryHop*reported[len(reported)-1-t.faultLimit]
+func (t *peerTable) getHopTimes() agreement.HopTimes {
+	return agreement.HopTimes{Minimum: computeNetworkHopTime(t.memberCount, 0), Local: t.getLocalHopTime(), Measured: t.getHopTime()}
 }
 
 func computeNetworkHopTime(memberCount int, roundTrip time.Duration) time.Duration {
@@ -210,19 +203,12 @@ func (t *peerTable) measureRoundTrip() {
 }
 
 func (t *peerTable) answerCheck(member int) {
-	reply := &wire.LivenessCheck{IsReply: true}
-	if t.isVersion2() {
-		reply.LocalLatencyMilliseconds = uint32(t.clock.getLocalLatency().Milliseconds())
-	}
-	t.outbox.sendLivenessCheck([]int{member}, reply)
+	t.outbox.sendLivenessCheck([]int{member}, &wire.LivenessCheck{IsReply: true})
 }
 
 // recordReply ends a sample when all but f of the connected members have answered, so that f members cannot prolong it.
 // It waits for at least f answers, so with fewer than f honest peers only maxRoundTrip bounds the sample.
-func (t *peerTable) recordReply(member int, reply *wire.LivenessCheck) {
-	if t.isVersion2() {
-		t.latencies.setLatency(member, time.Duration(reply.GetLocalLatencyMilliseconds())*time.Millisecond)
-	}
+func (t *peerTable) recordReply(member int) {
 	meter := &t.roundTrip
 	if meter.replies == nil {
 		return

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -104,34 +103,5 @@ func TestRelayForwardsEachRequestedMessageOnce(t *testing.T) {
 	}
 	if _, err := f.HandleFrame(f.clock.Instant, 4, f.buildRelayFrame([]byte{0, 1})); err == nil {
 		t.Error("a request for member 9 of 7 was accepted")
-	}
-}
-
-func TestCommonHopTimeFollowsOnlyMoreThanFSlowMembers(t *testing.T) {
-	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
-	f.SetCommitLatency(time.Minute)
-	fastHopTime := computeNetworkHopTime(f.memberCount, 0)
-	for slowCount, expected := range map[int]time.Duration{f.faultLimit: fastHopTime, f.faultLimit + 1: fastHopTime + 2*time.Second} {
-		for member := 2; member <= f.memberCount; member++ {
-			reply := f.buildLivenessFrame(true)
-			if member < 2+slowCount {
-				reply.GetLivenessCheck().LocalLatencyMilliseconds = 1000
-			}
-			f.deliverFrame(member, reply)
-		}
-		if hopTime := f.peers.getCommonHopTime(); hopTime != expected {
-			t.Errorf("hop time with %d slow members is %v, expected %v", slowCount, hopTime, expected)
-		}
-	}
-}
-
-func TestCommonHopTimeNeedsNoQuorumOfReports(t *testing.T) {
-	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
-	f.SetCommitLatency(time.Minute)
-	for index := range f.faultLimit + 1 {
-		f.deliverFrame(2+index, f.buildLivenessFrame(true))
-	}
-	if hopTime, expected := f.peers.getCommonHopTime(), computeNetworkHopTime(f.memberCount, 0); hopTime != expected {
-		t.Errorf("hop time after f+1 reports is %v, expected %v", hopTime, expected)
 	}
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// firstFetchCount is how many members are asked for a message at first, since up to a third do not answer.
-	firstFetchCount = 3
+	// minFetchCount is how many members are at first asked for large messages, since up to a third do not answer.
+	minFetchCount = 3
 	// maxRetryBytes bounds the replies to all further requests of a stage, which are duplicates if the first were only slow.
 	// The periodic syncs continue after it.
 	maxRetryBytes = 32 << 20
@@ -21,8 +21,8 @@ const (
 )
 
 // valueFetcher requests what this member lacks of a value from the members that proposed or prevoted it, which hold all of
-// it. A periodic sync would find the same messages, but not within a round. After a hop without an answer it asks f+1
-// members, because f of a value's voters may only pretend to hold it.
+// it. A periodic sync would find the same messages, but not within a round. It asks f+1 members, because f of a
+// value's voters may only pretend to hold it: at once as far as their replies together are small, and otherwise after a hop.
 type valueFetcher struct {
 	sources map[chain.Hash]*valueSources
 	// leaderlessValues holds the values that were prevoted in round 0. Their voters require their entries of every later
@@ -109,14 +109,18 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 		sources.isRetrying = true
 		sources.isChecked = false
 	}
-	holderLimit := max(firstFetchCount, s.faultLimit+1)
+	holderLimit := max(minFetchCount, s.faultLimit+1)
 	if sources.isChecked || sources.askedCount >= holderLimit {
 		return
 	}
 	sources.isChecked = true
 	keys := s.values.listMissingKeys(value)
+	replySize := min(len(keys)*s.session.DealingSize(), maxFetchReplySize)
+	isFirstAttempt := func(key chain.Hash) bool {
+		return f.requestCounts[key] < max(minFetchCount, maxFetchReplySize/replySize)
+	}
 	for sources.askedCount < holderLimit && len(keys) > 0 {
-		isRetry := !slices.ContainsFunc(keys, func(key chain.Hash) bool { return f.requestCounts[key] < firstFetchCount })
+		isRetry := !slices.ContainsFunc(keys, isFirstAttempt)
 		if isRetry && (!sources.isRetrying || f.retryBytes >= maxRetryBytes) {
 			return
 		}
@@ -125,7 +129,7 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 			return
 		}
 		if isRetry {
-			f.retryBytes += min(len(keys)*s.session.DealingSize(), maxFetchReplySize)
+			f.retryBytes += replySize
 		}
 		for _, key := range keys {
 			f.requestCounts[key]++

@@ -81,15 +81,14 @@ func (s *stageState) collectHeldItems() {
 // signStatements passes each message that the agreement needs now to sign, until that refuses one.
 func (s *stageState) signStatements(sign func(Message) bool) {
 	conditions := agreement.Conditions{
-		Now:          s.peers.clock.Monotonic,
-		IsReady:      s.items.isReady,
-		HopTime:      s.peers.getCommonHopTime(),
-		LocalHopTime: s.peers.getLocalHopTime(),
-		BuildValue:   s.buildValue,
-		IsValid:      s.values.isValid,
-		ObjectsTo:    s.objectsTo,
-		IsSuspected:  s.isSuspected,
-		WinsLottery:  func(round uint32) bool { return s.lottery.drawTicket(s.stage, round) != nil },
+		Now:         s.peers.clock.Monotonic,
+		IsReady:     s.items.isReady,
+		Hop:         s.peers.getHopTimes(),
+		BuildValue:  s.buildValue,
+		IsValid:     s.values.isValid,
+		ObjectsTo:   s.objectsTo,
+		IsSuspected: s.isSuspected,
+		WinsLottery: func(round uint32) bool { return s.lottery.drawTicket(s.stage, round) != nil },
 	}
 	for {
 		statement, isDue := s.agreement.Next(conditions)

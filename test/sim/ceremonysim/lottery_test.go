@@ -28,7 +28,6 @@ func TestFirstLotteryWithHonestWinnerDecides(t *testing.T) {
 			// The timeout is part of the ceremony ID, so each seed draws other tickets.
 			spec := committeeSpec{protocolVersion: base.protocolVersion, memberCount: base.memberCount, timeout: fullTimeout + time.Duration(seed)*time.Second}
 			s := newTimedSimulation(seed, spec, timing, counters)
-			s.network.Conditions.ExtraDelay = getRegionDelay
 			setup := &planSetup{simulation: s, plan: plan{"missing_links": "2", "split_rounds": "half"}}
 			setup.faulty = s.listFirstProposers(ceremony.StageReports)
 			setup.installFaults()
@@ -45,4 +44,19 @@ func TestFirstLotteryWithHonestWinnerDecides(t *testing.T) {
 		})
 		t.Logf("delay of %d seeds: p50 %v, p99 %v, maximum %v", len(delays), computePercentile(delays, 50), computePercentile(delays, 99), slices.Max(delays))
 	})
+}
+
+// Every quorum needs the slow members, whose timers start and run differently from the others'.
+func TestSlowDisksFailNoLotteryWithHonestWinner(t *testing.T) {
+	for _, slow := range []string{"last", "f", "all_but_one"} {
+		for _, attack := range []string{"", "rounds=round_inflation split_rounds.proposals=valid split_rounds.delay=200ms"} {
+			text := "split_rounds=half missing_links=2 leading/1=0 leading/2=0 slow_commit=200ms slow_commit.on=" + slow + " " + attack
+			base := trial{protocolVersion: chain.ProtocolVersion2, memberCount: 25, workerCount: 16, plan: mustSucceed(parsePlan(text))}
+			for _, result := range runPlanSeeds(t, base, sim.SeedRange{First: 3, Count: 6}) {
+				if result.extraRoundCount > 0 {
+					t.Errorf("expected no extra round: %v", result)
+				}
+			}
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
-	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // triggerTable runs actions when the honest members reach a step of the protocol.
@@ -187,16 +186,4 @@ func (a attack) forgeConflict(message ceremony.Message) *ceremony.Message {
 		message.Subject = a.drawHash()
 	}
 	return a.forgeMessage(message)
-}
-
-// claimHighLatency tells the recipients that the member's disk is slower than any other.
-func (a attack) claimHighLatency(recipients []int) {
-	reply := &wire.LivenessCheck{IsReply: true, LocalLatencyMilliseconds: math.MaxUint32}
-	a.packetInterceptors = append(a.packetInterceptors, func(recipient int, outgoing packet) bool {
-		isTaken := outgoing.frame.GetLivenessCheck().GetIsReply() && slices.Contains(recipients, recipient)
-		if isTaken {
-			a.process.sendPacket(recipient, a.buildFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_LivenessCheck{LivenessCheck: reply}}))
-		}
-		return isTaken
-	})
 }

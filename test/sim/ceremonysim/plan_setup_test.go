@@ -128,6 +128,13 @@ func (s *planSetup) configureHonestMachines() {
 	for _, member := range s.selectSubset(s.honest, s.plan.getValue("slow_commit.on")) {
 		s.getNode(member).commitLatency = s.plan.getDuration("slow_commit")
 	}
+	distant, delay := s.getNode(s.honest[len(s.honest)-1]).address, s.plan.getDuration("slow_link")
+	s.network.Conditions.ExtraDelay = func(from, to int) time.Duration {
+		if from == distant || to == distant {
+			return getRegionDelay(from, to) + delay
+		}
+		return getRegionDelay(from, to)
+	}
 }
 
 func (s *planSetup) selectSenders(name string) []int {
@@ -148,9 +155,6 @@ func (s *planSetup) installStrategies() {
 	}
 	if !s.plan.isDefault("split_rounds") {
 		s.installRoundSplitter()
-	}
-	if !s.plan.isDefault("claimed_latency") {
-		s.addStrategy("claimed_latency", strategy{"claimed_latency", func(a attack) { a.claimHighLatency(s.selectRecipients("claimed_latency")) }})
 	}
 	if !s.plan.isDefault("bad_shares") {
 		s.addStrategy("bad_shares", strategy{"bad_shares", func(a attack) { a.corruptShares(s.selectCheatedMembers(a.member)) }})

@@ -92,7 +92,7 @@ func listParameterGroups() []parameterGroup {
 		{{"wrong_clock", strings.Fields("0s 1h -1h")}},
 		{{"claimed_clock", strings.Fields("0s 2h -2h")}},
 		{{"slow_commit", strings.Fields("0s 50ms 200ms")}, {"slow_commit.on", strings.Fields("f last f+1 all_but_one all")}},
-		{{"claimed_latency", append([]string{"none"}, subsetValues...)}, {"claimed_latency.from", subsetValues}},
+		{{"slow_link", strings.Fields("0s 50ms 200ms")}},
 		{
 			{"split_rounds", append([]string{"none"}, subsetValues...)},
 			{"split_rounds.delay", strings.Fields("400ms 600ms 800ms 0s 200ms")}, {"split_rounds.stages", strings.Fields("both second")},

@@ -80,11 +80,10 @@ func runTrial(t trial) trialResult {
 		timing.workerCount = t.scaleWorkerCount()
 		spec := committeeSpec{protocolVersion: t.protocolVersion, memberCount: t.memberCount, timeout: fullTimeout}
 		s := newTimedSimulation(seed, spec, timing, counters)
-		s.network.Conditions.ExtraDelay = getRegionDelay
 		s.applyPlan(t.plan)
 		result.measurement = s.measureRun()
 		if s.isVersion2() {
-			s.checkDelayBound(result.measurement)
+			s.checkDelayBound(result.measurement, t.plan.getDuration("slow_link"))
 		}
 		return s.violation
 	})
@@ -92,8 +91,8 @@ func runTrial(t trial) trialResult {
 }
 
 // checkDelayBound checks G12.
-func (s *simulation) checkDelayBound(measured measurement) {
-	roundTrip, commitTime := 2*(getRegionDelay(1, 2)+s.timing.maxDelay), s.timing.commitLatency
+func (s *simulation) checkDelayBound(measured measurement, extraDelay time.Duration) {
+	roundTrip, commitTime := 2*(getRegionDelay(1, 2)+s.timing.maxDelay+extraDelay), s.timing.commitLatency
 	for _, n := range s.nodes {
 		commitTime = max(commitTime, n.commitLatency)
 	}
