@@ -31,11 +31,17 @@ linters:
           allow:
             - $gostd
             - github.com/tuvara-chain/tuvara/internal/strictjson
-        blackbox:
-          files: ["**/test/promises/blackbox/**"]
+        checkers:
+          files:
+            - "**/test/promises/blackbox/**"
+            - "**/internal/testnet/{history,reference}/**"
+            # These only write validator IDs, or measure convergence. The tests build their histories with the node's code.
+            - "!**/internal/testnet/history/{entry,recorder,convergence}.go"
+            - "!**/internal/testnet/history/*_test.go"
           list-mode: strict
           allow:
             - $gostd
+            - github.com/tuvara-chain/tuvara/internal/testnet/reference
             - github.com/consensys/gnark-crypto
         public:
           files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{curve,dkg,timing,wire}/**", "!$test"]

@@ -98,7 +98,7 @@ func runInNamespace(name, directory string, seed uint64) error {
 }
 
 func checkRecords(outputDirectory string, names []string) error {
-	return blackbox.CheckRecords(os.Stdout, names, func(name string) ([]blackbox.Entry, error) {
+	return blackbox.CheckRecords(os.Stdout, names, func(name string) (blackbox.Record, error) {
 		return readRecord(filepath.Join(outputDirectory, name, historyFileName))
 	})
 }

@@ -36,8 +36,25 @@ func encodeNote(entry blackbox.Entry) json.RawMessage {
 	return note
 }
 
-// readRecord returns the entries that RecordEntry stored in the history file at path.
-func readRecord(path string) (entries []blackbox.Entry, _ error) {
+func readRecord(path string) (blackbox.Record, error) {
+	record := blackbox.Record{AssertionCounts: map[string]int{}, Violations: map[string][]string{}}
+	safety, err := history.CheckSafety(path)
+	if err != nil {
+		return record, err
+	}
+	for guarantee, count := range safety.AssertionCounts {
+		record.AssertionCounts[string(guarantee)] = count
+	}
+	for _, violation := range safety.Violations {
+		guarantee := string(violation.Guarantee)
+		record.Violations[guarantee] = append(record.Violations[guarantee], violation.Message)
+	}
+	record.Entries, err = readEntries(path)
+	return record, err
+}
+
+// readEntries returns the entries that RecordEntry stored in the history file at path.
+func readEntries(path string) (entries []blackbox.Entry, _ error) {
 	var messages messageTable
 	err := history.ReadFile(path, func(stored history.Entry) (err error) {
 		var entry blackbox.Entry

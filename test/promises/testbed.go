@@ -116,6 +116,8 @@ func (t *testbed) StartNode(node int, endpoints blackbox.Endpoints, arguments ..
 	t.nodes[node].SpareAddress = endpoints.NextPeer
 	t.nodes[node].APIAddress = endpoints.API
 	t.mutex.Unlock()
+	t.endFault(history.FaultDiskLost, node)
+	t.endFault(history.FaultDown, node)
 	t.launcher.SetOverrides(t.getNode(node), launcher.Overrides{Arguments: arguments, Environment: []string{"GOMAXPROCS=2"}})
 	return t.launcher.StartInstance(launcher.Instance{Node: t.getNode(node), KeyPath: t.keyPaths[node]})
 }
@@ -137,6 +139,11 @@ func (t *testbed) ResumeNode(node int) { t.injector.Resume(t.listNodes(node)) }
 func (t *testbed) BackUpDisk(node int) error { return t.injector.BackUpDisks(t.listNodes(node)) }
 
 func (t *testbed) ReplaceDisk(node int, useBackup bool) error {
+	if node == len(t.manifest.Nodes) {
+		// The spare has no disk yet, and the other instance of its validator loses none.
+		t.beginFault(history.FaultDuplicate, node)
+		return nil
+	}
 	if useBackup {
 		return t.injector.RestoreDisks(t.listNodes(node))
 	}
@@ -164,6 +171,21 @@ func (t *testbed) CutLinks(pairs [][2]int) error {
 }
 
 func (t *testbed) HealNetwork() error { return t.injector.Heal(context.Background()) }
+
+func (t *testbed) beginFault(kind history.FaultKind, node int) {
+	t.recorder.BeginFault(kind, manifest.CollectIDs(t.listNodes(node)))
+}
+
+func (t *testbed) endFault(kind history.FaultKind, node int) {
+	t.recorder.EndFault(kind, manifest.CollectIDs(t.listNodes(node)))
+}
+
+func (t *testbed) MarkMalicious(node int) { t.beginFault(history.FaultMalicious, node) }
+
+func (t *testbed) MarkMisinformed(node int) func() {
+	t.beginFault(history.FaultMisinformed, node)
+	return func() { t.endFault(history.FaultMisinformed, node) }
+}
 
 func (t *testbed) StartCoalition(spec blackbox.CoalitionSpec) (func() ([]string, error), error) {
 	config := ceremonysim.CoalitionConfig{Network: &t.network, Strategies: map[int][]string{}, Victim: len(spec.Members), Seed: spec.Seed}

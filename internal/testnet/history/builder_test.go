@@ -228,3 +228,14 @@ func (b *builder) signRound(number uint64) api.BeaconRound {
 	require.NoError(b.t, err)
 	return api.BeaconRound{Round: number, Randomness: signature.Randomness(), Signature: signature}
 }
+
+func (b *builder) addSummary(second, node int, state api.State, groupKey chain.Point) {
+	summary := api.EpochSummary{Epoch: 1, State: state, GroupKey: groupKey}
+	b.addCall(second, node, Call{Path: "/v1/epochs?limit=32", Reply: fmt.Appendf(nil, `{"epochs":[%s]}`, encodeJSON(b.t, summary))})
+}
+
+func (b *builder) addRoundEvent(second int, number uint64, dueAt time.Time) {
+	signed := b.signRound(number)
+	round := api.Round{Epoch: 1, Round: number, Time: dueAt, Randomness: signed.Randomness, Signature: signed.Signature}
+	b.addCall(second, nonMember, Call{Path: "/v1/events?kind=round", Reply: EncodeBody(fmt.Appendf(nil, "data: {\"round\":%s}\n\n", encodeJSON(b.t, round)))})
+}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/tuvara-chain/tuvara/api"
 )
 
 // The time limits that the checker enforces. A recording must continue for that long before it can show
@@ -88,13 +86,33 @@ func (r *Result) String() string {
 // CheckFiles checks the history files at paths, which must belong to one network, as one history.
 // An error means that a file could not be read; violations are in the result.
 func CheckFiles(paths ...string) (*Result, error) {
+	decoded, err := readRecord(paths...)
+	if err != nil {
+		return nil, err
+	}
+	return checkRecord(decoded), nil
+}
+
+// CheckSafety is CheckFiles without the checks that have a time limit. It suits a driver that enforces limits of its
+// own, or that injects faults without a FaultKind, such as missing links.
+func CheckSafety(path string) (*Result, error) {
+	decoded, err := readRecord(path)
+	if err != nil {
+		return nil, err
+	}
+	c := newChecker(decoded)
+	c.checkSafety()
+	return c.buildResult(), nil
+}
+
+func readRecord(paths ...string) (*record, error) {
 	decoded := newRecord()
 	for _, path := range paths {
 		if err := ReadFile(path, decoded.newReader().addEntry); err != nil {
 			return nil, fmt.Errorf("history %q: %w", path, err)
 		}
 	}
-	return checkRecord(decoded), nil
+	return decoded, nil
 }
 
 type checker struct {
@@ -103,31 +121,56 @@ type checker struct {
 	violations      map[Violation]bool
 }
 
-func checkRecord(decoded *record) *Result {
+func newChecker(decoded *record) *checker {
 	c := &checker{record: decoded, assertionCounts: map[Guarantee]int{}, violations: map[Violation]bool{}}
-	maps.DeleteFunc(c.epochs, func(_ uint64, epoch *epochRecord) bool { return epoch.announcement == nil })
+	maps.DeleteFunc(c.epochs, func(_ int, epoch *epochRecord) bool { return epoch.announcement == nil })
 	for _, epoch := range c.epochs {
+		epoch.states = mergeSeries(epoch.views, epoch.summaries)
 		for view := range epoch.views.visitReplies {
 			epoch.noteView(c.faults, view)
 		}
 	}
+	return c
+}
+
+func checkRecord(decoded *record) *Result {
+	c := newChecker(decoded)
+	c.checkSafety()
+	c.checkTimeLimits()
+	return c.buildResult()
+}
+
+func (c *checker) checkSafety() {
 	for _, epoch := range c.epochs {
-		e := &epochChecker{checker: c, epochRecord: epoch, validRounds: map[api.BeaconRound]bool{}}
+		e := &epochChecker{c, epoch}
 		e.checkUniqueKey()
-		e.checkDurableSuccess()
-		e.checkTimelySuccess()
-		e.checkCleanFailure()
+		e.checkCertificates()
+		e.checkShares()
+		e.checkDurableOutcomes()
+		e.checkUniqueOutcome()
 		e.checkConsistentSigning()
 		e.checkDurableMessages()
-		e.checkNoExclusion()
-		e.checkStableRounds()
+		e.checkAccusations()
+		e.checkRoundValues()
 		e.checkReleasedRounds()
 	}
 	c.checkAddressOrder()
+}
+
+func (c *checker) checkTimeLimits() {
+	for _, epoch := range c.epochs {
+		e := &epochChecker{c, epoch}
+		e.checkTimelySuccess()
+		e.checkCleanFailure()
+		e.checkLateShares()
+		e.checkServedRoundsStay()
+	}
 	c.checkAddressDelivery()
 	c.checkMesh()
 	c.checkLiveBeacon()
+}
 
+func (c *checker) buildResult() *Result {
 	result := &Result{CallCount: c.callCount, AssertionCounts: c.assertionCounts, Violations: slices.AppendSeq([]Violation{}, maps.Keys(c.violations))}
 	slices.SortFunc(result.Violations, func(a, b Violation) int {
 		return cmp.Or(compareGuarantees(a.Guarantee, b.Guarantee), cmp.Compare(a.Message, b.Message))
@@ -147,7 +190,6 @@ func (c *checker) assert(guarantee Guarantee, holds bool, format string, argumen
 type epochChecker struct {
 	*checker
 	*epochRecord
-	validRounds map[api.BeaconRound]bool
 }
 
 func (e *epochChecker) assert(guarantee Guarantee, holds bool, format string, arguments ...any) {

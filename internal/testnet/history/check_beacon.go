@@ -1,12 +1,12 @@
 package history
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 // minPruningSuccessorCount later epochs with a key must start before rounds are pruned, at the lowest --retain-epochs.
@@ -15,17 +15,51 @@ const minPruningSuccessorCount = 2
 // roundSyncLimit is the longest time from a round's arrival until it is on disk.
 const roundSyncLimit = 10 * time.Second
 
-// checkStableRounds checks G10: a served round is valid, which makes it unique, and is later reported neither as unknown
-// nor as pruned too early. The parameters that give its due time never change.
-func (e *epochChecker) checkStableRounds() {
+// checkRoundValues checks the first half of G10: a served round is valid, which makes it unique, and its due time never changes.
+func (e *epochChecker) checkRoundValues() {
 	first := e.findBeaconInfo()
 	for info := range e.beaconInfos.visitReplies {
 		isEqual := *info.value == *first && first.GenesisTime == e.announcement.EpochStart.Unix()
 		e.assert(StableRounds, isEqual, "%s serves beacon parameters %+v, expected %+v from epoch_start", info.instance, *info.value, *first)
 	}
+	verified := map[uint64]*beaconRound{}
+	for number, reply := range e.visitServedRounds {
+		round, known := reply.value, verified[number]
+		if known == nil && (len(e.groupKey) == 0 || reference.VerifyRound(e.groupKey, number, round.Randomness, round.Signature)) {
+			known = round
+			verified[number] = round
+		}
+		isValid := known != nil && round.Round == number && bytes.Equal(round.Signature, known.Signature) && bytes.Equal(round.Randomness, known.Randomness)
+		e.assert(StableRounds, isValid, "%s serves an invalid value for round %d", reply.instance, number)
+	}
+	for reply := range e.timedRounds.visitReplies {
+		round := reply.value
+		if dueAt, isKnown := e.computeDueTime(round.Round); isKnown || e.announcement.IsChainPaced() {
+			e.assert(StableRounds, round.Time.Equal(dueAt), "%s gives round %d the time %s, expected %s", reply.instance, round.Round, round.Time, dueAt)
+		}
+	}
+}
+
+// visitServedRounds yields the rounds of all routes, each with the number that was requested, or else with its own.
+func (e *epochRecord) visitServedRounds(yield func(uint64, observation[beaconRound]) bool) {
 	for number, replies := range e.rounds {
 		for reply := range replies.visitReplies {
-			e.assertValidRound(reply.instance, number, *reply.value)
+			if !yield(number, reply) {
+				return
+			}
+		}
+	}
+	for reply := range mergeSeries(e.newestRounds, e.timedRounds).visitReplies {
+		if !yield(reply.value.Round, reply) {
+			return
+		}
+	}
+}
+
+// checkServedRoundsStay checks the second half of G10: a served round is later reported neither as unknown nor as pruned too early.
+func (e *epochChecker) checkServedRoundsStay() {
+	for number, replies := range e.rounds {
+		for reply := range replies.visitReplies {
 			for _, later := range replies[reply.instance] {
 				if isOnSameDisk(e.faults, reply, later) {
 					e.assert(StableRounds, later.status != http.StatusNotFound || e.mayHaveLostMark(reply, later),
@@ -36,18 +70,11 @@ func (e *epochChecker) checkStableRounds() {
 			}
 		}
 	}
-	for reply := range e.latestRounds.visitReplies {
-		if round := reply.value; round.Epoch == e.announcement.Epoch {
-			e.assertValidRound(reply.instance, round.Round, api.BeaconRound{Round: round.Round, Randomness: round.Randomness, Signature: round.Signature})
-			dueAt, isKnown := e.computeDueTime(round.Round)
-			e.assert(StableRounds, !isKnown || round.Time.Sub(dueAt).Abs() < time.Second, "%s gives round %d the time %s, expected %s", reply.instance, round.Round, round.Time, dueAt)
-		}
-	}
 }
 
 // mayHaveLostMark reports whether the node crashed before it had synced a served round of a chain-paced epoch, and may
 // not have learned of that round again at the later call.
-func (e *epochChecker) mayHaveLostMark(served, later observation[api.BeaconRound]) bool {
+func (e *epochChecker) mayHaveLostMark(served, later observation[beaconRound]) bool {
 	return e.announcement.IsChainPaced() &&
 		e.faults.hasFault(served.node, served.start, served.end.Add(roundSyncLimit), FaultDown, FaultExternal, faultUnreachable) &&
 		e.faults.hasFault(later.node, later.start.Add(-ReactionTimeLimit), later.end)
@@ -55,7 +82,7 @@ func (e *epochChecker) mayHaveLostMark(served, later observation[api.BeaconRound
 
 // mayBePruned reports whether enough later epochs may have had a key, and have started on node's clock, by the given time.
 // A cancelled one counts, because its cancellation does not undo the pruning.
-func (e *epochChecker) mayBePruned(node chain.ValidatorID, at time.Time) bool {
+func (e *epochChecker) mayBePruned(node validatorID, at time.Time) bool {
 	epochs, successorCount := e.listEpochsDescending(), 0
 	hadWrongClock := e.faults.hasFault(node, time.Time{}, at, FaultWrongClock)
 	for _, later := range epochs[:slices.Index(epochs, e.epochRecord)] {
@@ -66,17 +93,7 @@ func (e *epochChecker) mayBePruned(node chain.ValidatorID, at time.Time) bool {
 	return successorCount >= minPruningSuccessorCount
 }
 
-func (e *epochChecker) assertValidRound(instance string, number uint64, round api.BeaconRound) {
-	if e.groupKey == (chain.Point{}) {
-		return
-	}
-	if !e.validRounds[round] {
-		e.validRounds[round] = round.Verify(e.groupKey) == nil
-	}
-	e.assert(StableRounds, e.validRounds[round] && round.Round == number, "%s serves an invalid value for round %d", instance, number)
-}
-
-func (e *epochRecord) findBeaconInfo() *api.BeaconInfo {
+func (e *epochRecord) findBeaconInfo() *beaconInfo {
 	for info := range e.beaconInfos.visitReplies {
 		return info.value
 	}
@@ -111,7 +128,7 @@ func (c *checker) checkLiveBeacon() {
 	}
 }
 
-func (c *checker) isRoundRequired(epoch *epochRecord, number uint64, reply observation[api.BeaconRound]) bool {
+func (c *checker) isRoundRequired(epoch *epochRecord, number uint64, reply observation[beaconRound]) bool {
 	if reply.status == http.StatusGone {
 		return false
 	}
@@ -123,7 +140,7 @@ func (c *checker) isRoundRequired(epoch *epochRecord, number uint64, reply obser
 	return isKnown && isDecided && c.findRunningBeacon(reply.node, dueAt, dueAt, reply.end) == epoch
 }
 
-func (c *checker) checkLatestRound(reply observation[api.Round]) {
+func (c *checker) checkLatestRound(reply observation[beaconRound]) {
 	active := c.findRunningBeacon(reply.node, reply.start.Add(-ReactionTimeLimit), reply.end.Add(clockTolerance), reply.end)
 	if active == nil {
 		return
@@ -140,20 +157,20 @@ func (c *checker) checkLatestRound(reply observation[api.Round]) {
 
 // findRunningBeacon returns the epoch that was certainly active on node from start to end. It returns nil unless node and
 // a threshold of that epoch's share holders were fault-free for long enough before start, and until repliedAt.
-func (c *checker) findRunningBeacon(node chain.ValidatorID, start, end, repliedAt time.Time) *epochRecord {
+func (c *checker) findRunningBeacon(node validatorID, start, end, repliedAt time.Time) *epochRecord {
 	active, _ := c.findEligibleEpoch(node, start, repliedAt)
 	if active == nil || c.faults.hasFault(node, start.Add(-GossipTimeLimit), repliedAt) || c.mayBeSuperseded(active, end) ||
-		len(c.findSigners(active, start, repliedAt)) < active.announcement.Threshold {
+		len(c.findSigners(active, start, repliedAt)) < active.announcement.GetThreshold() {
 		return nil
 	}
 	return active
 }
 
 // findSigners returns the members that held their share at start, and were fault-free for long enough before, and until end.
-func (c *checker) findSigners(epoch *epochRecord, start, end time.Time) map[chain.ValidatorID]bool {
-	signers := map[chain.ValidatorID]bool{}
+func (c *checker) findSigners(epoch *epochRecord, start, end time.Time) map[validatorID]bool {
+	signers := map[validatorID]bool{}
 	for _, views := range epoch.views {
-		success, hasShare := findFirst(views, api.StateSucceeded)
+		success, hasShare := findFirst(views, stateSucceeded)
 		if hasShare && success.end.Before(start) && !c.faults.hasFault(success.node, start.Add(-GossipTimeLimit), end) &&
 			!c.faults.hasFault(success.node, success.end, end, FaultDiskLost) {
 			signers[success.node] = true

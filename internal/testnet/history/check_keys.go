@@ -1,108 +1,127 @@
 package history
 
 import (
+	"bytes"
 	"net/http"
+	"reflect"
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/beacon"
-	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 // checkUniqueKey checks G1: all replies and certificates name one key, and all successes one polynomial.
 func (e *epochChecker) checkUniqueKey() {
-	var firstKey chain.Point
+	var firstKey []byte
 	var firstInstance string
-	compareKey := func(instance string, key chain.Point) {
-		if firstKey == (chain.Point{}) {
+	compareKey := func(instance string, key []byte, isRequired bool) {
+		if len(firstKey) == 0 {
 			firstKey, firstInstance = key, instance
 		}
-		if key != (chain.Point{}) {
-			e.assert(UniqueKey, key == firstKey, "%s reports group key %s, but %s reports %s", instance, key, firstInstance, firstKey)
+		if len(key) > 0 || isRequired {
+			e.assert(UniqueKey, len(key) > 0 && bytes.Equal(key, firstKey), "%s reports group key %x, but %s reports %x", instance, key, firstInstance, firstKey)
 		}
 	}
-	ceremonyID := e.announcement.CeremonyID(e.chainID)
-	firstSuccess, _ := e.findEarliest(api.StateSucceeded)
-	for view := range e.views.visitReplies {
-		e.assert(UniqueKey, view.value.ceremonyID == ceremonyID, "%s reports ceremony ID %s, expected %s", view.instance, view.value.ceremonyID, ceremonyID)
-		compareKey(view.instance, view.value.groupKey)
-		if view.value.state == api.StateSucceeded {
-			isEqual := slices.Equal(view.value.commitments, firstSuccess.value.commitments) && slices.Equal(view.value.qualified, firstSuccess.value.qualified)
-			e.assert(UniqueKey, isEqual, "%s and %s report different commitments or qualified sets", view.instance, firstSuccess.instance)
-		}
+	for view := range e.states.visitReplies {
+		compareKey(view.instance, view.value.GroupKey, view.value.hasKey())
 	}
 	for certificate := range e.certificates.visitReplies {
-		compareKey(certificate.instance, certificate.value.GroupKey)
+		compareKey(certificate.instance, certificate.value.GroupKey, certificate.value.IsSuccess())
+	}
+
+	ceremonyID := e.announcement.ComputeCeremonyID(e.chainID)
+	first, _ := e.findEarliest(stateSucceeded)
+	for view := range e.views.visitReplies {
+		e.assert(UniqueKey, bytes.Equal(view.value.CeremonyID, ceremonyID) || e.misinformed[view.node],
+			"%s reports ceremony ID %x, expected %x", view.instance, view.value.CeremonyID, ceremonyID)
+		if view.value.hasShare() {
+			isEqual := reflect.DeepEqual(view.value.Commitments, first.value.Commitments) && slices.Equal(view.value.Qualified, first.value.Qualified)
+			e.assert(UniqueKey, isEqual, "%s and %s report different commitments or qualified sets", view.instance, first.instance)
+		}
 	}
 }
 
-// checkDurableSuccess checks G2: a node that reports success has the matching share and a valid
-// certificate, and keeps them until its disk is lost.
-func (e *epochChecker) checkDurableSuccess() {
-	for certificate := range e.certificates.visitReplies {
-		if certificate.value.Outcome == chain.OutcomeSuccess {
-			_, err := chain.VerifyCertificate(e.chainID, e.announcement, certificate.value)
-			e.assert(DurableSuccess, err == nil, "%s serves an invalid success certificate: %v", certificate.instance, err)
+// checkCertificates checks that each certificate is valid, for G2 or G4.
+func (e *epochChecker) checkCertificates() {
+	for instance, replies := range e.certificates {
+		var previous *reference.Certificate
+		for _, reply := range replies {
+			if reply.value == nil || reflect.DeepEqual(reply.value, previous) {
+				continue
+			}
+			previous = reply.value
+			guarantee := CleanFailure
+			if reply.value.IsSuccess() {
+				guarantee = DurableSuccess
+			}
+			err := reply.value.Verify(e.chainID, *e.announcement)
+			e.assert(guarantee, err == nil, "%s serves an invalid %s certificate: %v", instance, reply.value.Outcome, err)
 		}
 	}
-	firstSuccess, found := e.findEarliest(api.StateSucceeded)
+}
+
+// checkShares checks the first half of G2: a node that reports success or signs has the share that matches the key.
+func (e *epochChecker) checkShares() {
+	first, found := e.findEarliest(stateSucceeded)
 	if !found {
 		return
 	}
-	commitments := firstSuccess.value.commitments
-	polynomial, err := dkg.ParsePolynomial(commitments)
-	isValid := err == nil && len(commitments) == e.announcement.Threshold && commitments[0] == firstSuccess.value.groupKey
-	e.assert(DurableSuccess, isValid, "%s reports succeeded without %d valid commitments that begin with the group key", firstSuccess.instance, e.announcement.Threshold)
+	commitments, threshold := first.value.Commitments, e.announcement.GetThreshold()
+	polynomial, err := reference.ParsePolynomial(commitments)
+	isValid := err == nil && len(commitments) == threshold && bytes.Equal(commitments[0], first.value.GroupKey)
+	e.assert(DurableSuccess, isValid, "%s reports succeeded without %d valid commitments that begin with the group key", first.instance, threshold)
 	if !isValid {
 		return
 	}
-	for _, views := range e.views {
-		if success, ok := findFirst(views, api.StateSucceeded); ok {
-			e.checkShare(success, polynomial)
-			e.checkSuccessPersists(views)
+	publicShares := map[int][]byte{}
+	getShare := func(node validatorID) (index int, publicShare []byte) {
+		index = e.announcement.GetShareIndex(node)
+		if publicShares[index] == nil {
+			publicShares[index] = polynomial.ComputePublicShare(index)
 		}
+		return index, publicShares[index]
+	}
+	for view := range e.views.visitReplies {
+		if view.value.hasShare() {
+			index, publicShare := getShare(view.node)
+			e.assert(DurableSuccess, index > 0 && view.value.ShareIndex == index && bytes.Equal(view.value.PublicShare, publicShare),
+				"%s reports succeeded with public share %x at index %d, expected %x at index %d",
+				view.instance, view.value.PublicShare, view.value.ShareIndex, publicShare, index)
+		}
+	}
+	for reply := range e.signatures.visitReplies {
+		index, publicShare := getShare(reply.node)
+		isValid := reference.VerifySignature(publicShare, reference.EncodeUserMessage(reply.value.message), reply.value.Signature)
+		e.assert(DurableSuccess, isValid && index > 0 && reply.value.ShareIndex == index, "the partial signature of %s does not match share %d", reply.instance, index)
 	}
 }
 
-// checkShare compares the share, the certificate and the signatures of one instance with its first success.
-func (e *epochChecker) checkShare(success observation[epochView], polynomial *dkg.Polynomial) {
-	shareIndex := e.announcement.ShareIndex(success.node)
-	e.assert(DurableSuccess, shareIndex > 0, "%s reports succeeded, but is not a member", success.instance)
-	if shareIndex == 0 {
-		return
+// checkDurableOutcomes checks the second half of G2: a node keeps its outcome, share and certificate until its disk is lost.
+func (e *epochChecker) checkDurableOutcomes() {
+	for _, holds := range []func(*epochView) bool{(*epochView).hasShare, (*epochView).hasOutcome} {
+		visitLaterReplies(e, holds, e.states, func(earlier, later observation[epochView]) {
+			e.assert(DurableSuccess, later.value != nil && holds(later.value), "%s reported %s, and later %s", later.instance, earlier.value.State, describeState(later))
+		})
 	}
-	publicShare := chain.Point(polynomial.PublicShare(shareIndex))
-	for _, view := range e.views[success.instance] {
-		if view.value != nil && view.value.state == api.StateSucceeded {
-			e.assert(DurableSuccess, view.value.shareIndex == shareIndex && view.value.publicShare == publicShare && view.value.groupKey != chain.Point{},
-				"%s reports succeeded with public share %s at index %d, expected a group key and %s at index %d",
-				view.instance, view.value.publicShare, view.value.shareIndex, publicShare, shareIndex)
+	previous := map[string]observation[reference.Certificate]{}
+	visitLaterReplies(e, (*epochView).hasShare, e.certificates, func(_ observation[epochView], later observation[reference.Certificate]) {
+		e.assert(DurableSuccess, later.value != nil && later.value.IsSuccess(),
+			"%s reported succeeded, then served no success certificate (status %d)", later.instance, later.status)
+		if earlier, found := previous[later.instance]; found && !e.faults.hasFault(later.node, earlier.start, later.end, FaultDiskLost) {
+			e.assert(DurableSuccess, reflect.DeepEqual(earlier.value, later.value), "the certificate of %s changed after its success", later.instance)
 		}
-	}
-	for _, certificate := range e.certificates[success.instance] {
-		if isOnSameDisk(e.faults, success, certificate) && certificate.status != http.StatusServiceUnavailable {
-			e.assert(DurableSuccess, certificate.value != nil && certificate.value.Outcome == chain.OutcomeSuccess,
-				"%s reported succeeded, then served no success certificate (status %d)", success.instance, certificate.status)
-		}
-	}
-	for _, signature := range e.signatures[success.instance] {
-		if signature.value != nil {
-			err := beacon.Verify(publicShare, beacon.UserMessage(signature.value.message), signature.value.Signature)
-			e.assert(DurableSuccess, err == nil && signature.value.ShareIndex == shareIndex, "the partial signature of %s does not match share %d", success.instance, shareIndex)
-		}
-	}
+		previous[later.instance] = later
+	})
 }
 
-func (e *epochChecker) checkSuccessPersists(views []observation[epochView]) {
-	var lastSuccess *observation[epochView]
-	for _, view := range views {
-		isSuccess := view.value != nil && view.value.state == api.StateSucceeded
-		if lastSuccess != nil && isOnSameDisk(e.faults, *lastSuccess, view) && view.status != http.StatusServiceUnavailable {
-			e.assert(DurableSuccess, isSuccess, "%s reported succeeded, and later %s", view.instance, describeState(view))
-		}
-		if isSuccess {
-			lastSuccess = &view
+// visitLaterReplies visits each of replies that follows, on the same disk, a state that satisfies holds. It skips status 503.
+func visitLaterReplies[T any](e *epochChecker, holds func(*epochView) bool, replies series[T], visit func(observation[epochView], observation[T])) {
+	for instance, states := range e.states {
+		states = slices.DeleteFunc(slices.Clone(states), func(view observation[epochView]) bool { return view.value == nil || !holds(view.value) })
+		for _, later := range replies[instance] {
+			count := countEndedBefore(states, later.start)
+			if count > 0 && isOnSameDisk(e.faults, states[count-1], later) && later.status != http.StatusServiceUnavailable {
+				visit(states[count-1], later)
+			}
 		}
 	}
 }
@@ -116,5 +135,5 @@ func describeState(view observation[epochView]) string {
 	if view.value == nil {
 		return http.StatusText(view.status)
 	}
-	return string(view.value.state)
+	return string(view.value.State)
 }

@@ -3,35 +3,43 @@ package history
 import (
 	"slices"
 	"time"
-
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// checkAddressOrder checks the first half of G7: no version in a node's table ever decreases.
+// checkAddressOrder checks the first half of G7: no version that a node has shown or acknowledged ever decreases.
 func (c *checker) checkAddressOrder() {
-	visitConsecutive(c.faults, c.tables, func(instance string, earlier, later *versionTable) {
-		for owner, version := range *earlier {
-			c.assertVersionOrder(instance, owner, version, (*later)[owner])
-		}
-	})
-	visitConsecutive(c.faults, c.ownRecords, func(instance string, earlier, later *api.AddressRecord) {
-		c.assertVersionOrder(instance, earlier.ID, earlier.Version, later.Version)
-	})
+	for instance, tables := range c.tables {
+		c.checkVersionOrder(tables, tables)
+		c.checkVersionOrder(c.ownRecords[instance], tables)
+	}
+	for _, ownRecords := range c.ownRecords {
+		c.checkVersionOrder(ownRecords, ownRecords)
+	}
 }
 
-func (c *checker) assertVersionOrder(instance string, owner chain.ValidatorID, earlier, later uint64) {
-	c.assert(NewestAddress, later >= earlier, "%s replaced version %d of the record of %s with version %d", instance, earlier, owner, later)
-}
-
-// visitConsecutive visits each pair of consecutive replies that one instance gave from the same disk.
-func visitConsecutive[T any](faults faultTable, replies series[T], visit func(instance string, earlier, later *T)) {
-	previous := map[string]observation[T]{}
-	for reply := range replies.visitReplies {
-		if earlier, ok := previous[reply.instance]; ok && isOnSameDisk(faults, earlier, reply) {
-			visit(reply.instance, earlier.value, reply.value)
+// checkVersionOrder compares each of replies with the highest versions in those of sources that precede it on its disk.
+func (c *checker) checkVersionOrder(sources, replies []observation[versionTable]) {
+	highest := versionTable{}
+	var lastSource observation[versionTable]
+	for _, reply := range slices.SortedFunc(slices.Values(replies), func(a, b observation[versionTable]) int { return a.start.Compare(b.start) }) {
+		for ; len(sources) > 0 && sources[0].end.Before(reply.start); sources = sources[1:] {
+			if sources[0].value == nil {
+				continue
+			}
+			if c.faults.hasFault(reply.node, lastSource.start, sources[0].end, FaultDiskLost) {
+				clear(highest)
+			}
+			lastSource = sources[0]
+			for owner, version := range *lastSource.value {
+				highest[owner] = max(highest[owner], version)
+			}
 		}
-		previous[reply.instance] = reply
+		if reply.value == nil || !isOnSameDisk(c.faults, lastSource, reply) {
+			continue
+		}
+		for owner, earlier := range highest {
+			later := (*reply.value)[owner]
+			c.assert(NewestAddress, later >= earlier, "%s replaced version %d of the record of %s with version %d", reply.instance, earlier, owner, later)
+		}
 	}
 }
 
@@ -45,9 +53,9 @@ func (c *checker) checkAddressDelivery() {
 			if own.end.After(table.start) || c.faults.hasFault(own.node, own.start, table.end, FaultDiskLost, FaultDuplicate) {
 				continue
 			}
-			published[own.node] = max(published[own.node], own.value.Version)
+			published[own.node] = max(published[own.node], (*own.value)[own.node])
 			if own.end.Before(windowStart) && c.areFaultFree(own.node, table.node, windowStart, table.end) {
-				overdue[own.node] = max(overdue[own.node], own.value.Version)
+				overdue[own.node] = max(overdue[own.node], (*own.value)[own.node])
 			}
 		}
 		for owner, newest := range published {
@@ -59,7 +67,7 @@ func (c *checker) checkAddressDelivery() {
 	}
 }
 
-func (c *checker) areFaultFree(first, second chain.ValidatorID, start, end time.Time) bool {
+func (c *checker) areFaultFree(first, second validatorID, start, end time.Time) bool {
 	return !c.faults.hasFault(first, start, end) && !c.faults.hasFault(second, start, end)
 }
 
@@ -78,7 +86,7 @@ func (c *checker) checkMembersConnected(peers observation[connectionCounts]) {
 	windowStart := peers.start.Add(-MeshTimeLimit)
 	windowEnd := peers.end.Add(clockTolerance)
 	for _, epoch := range c.epochs {
-		if epoch.announcement.ShareIndex(peers.node) == 0 || !epoch.isAnnouncedBefore(peers.node, windowStart) ||
+		if epoch.announcement.GetShareIndex(peers.node) == 0 || !epoch.isAnnouncedBefore(peers.node, windowStart) ||
 			!c.requiresMesh(epoch, peers.node, windowStart, windowEnd) {
 			continue
 		}
@@ -107,13 +115,13 @@ func (c *checker) checkDepartedClosed(peers observation[connectionCounts]) {
 	}
 	for peer := range *peers.value {
 		sharesCommittee := slices.ContainsFunc(connected, func(epoch *epochRecord) bool {
-			return epoch.announcement.ShareIndex(peer) > 0 && epoch.announcement.ShareIndex(peers.node) > 0
+			return epoch.announcement.GetShareIndex(peer) > 0 && epoch.announcement.GetShareIndex(peers.node) > 0
 		})
 		c.assert(CompleteMesh, sharesCommittee, "%s still holds a mesh connection to %s after the start of epoch %d", peers.instance, peer, active.announcement.Epoch)
 	}
 }
 
-func (e *epochRecord) isAnnouncedBefore(node chain.ValidatorID, at time.Time) bool {
+func (e *epochRecord) isAnnouncedBefore(node validatorID, at time.Time) bool {
 	announcedAt, isAnnounced := e.announcedAt[node]
 	return isAnnounced && announcedAt.Before(at)
 }

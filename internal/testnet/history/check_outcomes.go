@@ -1,37 +1,33 @@
 package history
 
 import (
-	"errors"
 	"slices"
 	"time"
-
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
 )
 
 // checkTimelySuccess checks G3: with at most f faulty members, no other member is without its key at the deadline.
 func (e *epochChecker) checkTimelySuccess() {
-	start, deadline := e.announcement.CeremonyStart, e.announcement.CeremonyDeadline
-	isFaulty := func(member chain.ValidatorID) bool {
+	start, deadline := e.announcement.CeremonyStart, e.announcement.Deadline
+	isFaulty := func(member validatorID) bool {
 		// A member that receives the announcement in the second half of the ceremony counts as faulty.
 		announcedAt, isAnnounced := e.announcedAt[member]
 		return !isAnnounced || announcedAt.After(start.Add(deadline.Sub(start)/2)) || e.faults.hasFault(member, start, deadline)
 	}
-	if e.countMembers(isFaulty) > e.announcement.FaultLimit() || e.mayBeCancelledAt(deadline) {
+	if e.countMembers(isFaulty) > e.announcement.GetFaultLimit() || e.mayBeCancelledAt(deadline) {
 		return
 	}
 	for view := range e.views.visitReplies {
-		if e.announcement.ShareIndex(view.node) == 0 || isFaulty(view.node) || e.faults.hasFault(view.node, deadline, view.end, FaultDiskLost, FaultDuplicate) {
+		if e.announcement.GetShareIndex(view.node) == 0 || isFaulty(view.node) || e.faults.hasFault(view.node, deadline, view.end, FaultDiskLost, FaultDuplicate) {
 			continue
 		}
-		if isSuccess := view.value.state == api.StateSucceeded; isSuccess || view.start.After(deadline) {
+		if isSuccess := view.value.State == stateSucceeded; isSuccess || view.start.After(deadline) {
 			e.assert(TimelySuccess, isSuccess, "%s reports %s after the deadline, although at most %d members were faulty",
-				view.instance, view.value.state, e.announcement.FaultLimit())
+				view.instance, view.value.State, e.announcement.GetFaultLimit())
 		}
 	}
 }
 
-func (e *epochChecker) countMembers(matches func(chain.ValidatorID) bool) (count int) {
+func (e *epochChecker) countMembers(matches func(validatorID) bool) (count int) {
 	for _, member := range e.announcement.Members {
 		if matches(member.ID) {
 			count++
@@ -40,23 +36,28 @@ func (e *epochChecker) countMembers(matches func(chain.ValidatorID) bool) (count
 	return count
 }
 
-// checkCleanFailure checks G4: success needs a quorum, excludes failure, and every node declares an outcome at the deadline.
-func (e *epochChecker) checkCleanFailure() {
-	success, hasSuccess := e.findEarliest(api.StateSucceeded, api.StateCertified)
-	failure, hasFailure := e.findEarliest(api.StateFailed)
-	e.assert(CleanFailure, !hasSuccess || !hasFailure, "%s reports a key, but %s reports failed", success.instance, failure.instance)
-
-	stoppedCount := e.countMembers(func(member chain.ValidatorID) bool {
-		return e.faults.isStoppedThroughout(member, e.announcement.CeremonyStart, e.announcement.CeremonyDeadline)
-	})
-	if stoppedCount > e.announcement.FaultLimit() {
-		e.assert(CleanFailure, !hasSuccess, "%s reports a key, although %d members were stopped until the deadline", success.instance, stoppedCount)
+// checkUniqueOutcome checks that G4's success excludes failure.
+func (e *epochChecker) checkUniqueOutcome() {
+	instances := map[bool]string{} // By whether the instance reports a key.
+	for view := range e.states.visitReplies {
+		if view.value.hasOutcome() {
+			instances[view.value.hasKey()] = view.instance
+		}
 	}
 	for certificate := range e.certificates.visitReplies {
-		if certificate.value.Outcome != chain.OutcomeSuccess {
-			_, err := chain.VerifyCertificate(e.chainID, e.announcement, certificate.value)
-			e.assert(CleanFailure, errors.Is(err, chain.ErrEpochFailed), "%s serves an invalid failure certificate: %v", certificate.instance, err)
-		}
+		instances[certificate.value.IsSuccess()] = certificate.instance
+	}
+	e.assert(CleanFailure, len(instances) < 2, "%s reports a key, but %s reports failed", instances[true], instances[false])
+}
+
+// checkCleanFailure checks the rest of G4: success needs a quorum, and every node declares an outcome at the deadline.
+func (e *epochChecker) checkCleanFailure() {
+	success, hasSuccess := e.findEarliest(stateSucceeded, stateCertified)
+	stoppedCount := e.countMembers(func(member validatorID) bool {
+		return e.faults.isStoppedThroughout(member, e.announcement.CeremonyStart, e.announcement.Deadline)
+	})
+	if stoppedCount > e.announcement.GetFaultLimit() {
+		e.assert(CleanFailure, !hasSuccess, "%s reports a key, although %d members were stopped until the deadline", success.instance, stoppedCount)
 	}
 	for _, views := range e.views {
 		replies := slices.DeleteFunc(slices.Clone(views), func(view observation[epochView]) bool { return view.value == nil })
@@ -70,31 +71,31 @@ func (e *epochChecker) checkCleanFailure() {
 // abort, and they can reach each other.
 func (e *epochChecker) checkAbortsMeet() {
 	start := e.announcement.CeremonyStart
-	timedOut := map[chain.ValidatorID]bool{}
+	timedOut := map[validatorID]bool{}
 	for view := range e.views.visitReplies {
-		if view.value.state == api.StateTimedOut && !view.value.hasConfirmed && e.isAnnouncedBefore(view.node, start) &&
-			e.isOverdue(view, e.announcement.CeremonyDeadline, ReactionTimeLimit) && e.isOverdue(view, start, AbortDelay+ReactionTimeLimit) &&
+		if view.value.State == stateTimedOut && !view.value.hasConfirmed && e.isAnnouncedBefore(view.node, start) &&
+			e.isOverdue(view, e.announcement.Deadline, ReactionTimeLimit) && e.isOverdue(view, start, AbortDelay+ReactionTimeLimit) &&
 			!e.mayBeCancelledAt(view.end) && !e.faults.hasFault(view.node, start, view.end) {
 			timedOut[view.node] = true
 		}
 	}
-	if count := e.countMembers(func(member chain.ValidatorID) bool { return timedOut[member] }); count > 0 {
-		e.assert(CleanFailure, count <= e.announcement.FaultLimit(), "%d fault-free members without a confirmation remain timed_out, expected failed", count)
+	if count := e.countMembers(func(member validatorID) bool { return timedOut[member] }); count > 0 {
+		e.assert(CleanFailure, count <= e.announcement.GetFaultLimit(), "%d fault-free members without a confirmation remain timed_out, expected failed", count)
 	}
 }
 
 func (e *epochChecker) checkDeadlineStates(views []observation[epochView]) {
-	deadline := e.announcement.CeremonyDeadline
+	deadline := e.announcement.Deadline
 	for _, view := range views {
-		state := view.value.state
-		if state == api.StateFailed || (state == api.StateTimedOut && !e.hasWrongClock(view)) {
+		state := view.value.State
+		if state == stateFailed || (state == stateTimedOut && !e.hasWrongClock(view)) {
 			e.assert(CleanFailure, view.end.After(deadline.Add(-clockTolerance)), "%s reports %s before the deadline", view.instance, state)
 		}
 		if e.isOverdue(view, deadline, ReactionTimeLimit) {
-			e.assert(CleanFailure, state != api.StateRunning, "%s still reports running %s after the deadline", view.instance, ReactionTimeLimit)
+			e.assert(CleanFailure, state != stateRunning, "%s still reports running %s after the deadline", view.instance, ReactionTimeLimit)
 		}
 	}
-	if failure, ok := findFirst(views, api.StateFailed); ok {
+	if failure, ok := findFirst(views, stateFailed); ok {
 		for _, certificate := range e.certificates[failure.instance] {
 			if isOnSameDisk(e.faults, failure, certificate) {
 				e.assert(CleanFailure, certificate.value != nil, "%s reported failed, then served no certificate (status %d)", failure.instance, certificate.status)
@@ -112,11 +113,11 @@ func (e *epochChecker) checkTimedOut(views []observation[epochView]) {
 		if timedOutUnconfirmed && !e.faults.mayLackOwnVotes(view.node, e.announcement.CeremonyStart) {
 			e.assert(CleanFailure, !view.value.hasConfirmed, "%s confirmed after it reported timed_out", view.instance)
 		}
-		if view.value.state != api.StateTimedOut || e.hasWrongClock(view) {
+		if view.value.State != stateTimedOut || e.hasWrongClock(view) {
 			continue
 		}
 		timedOutUnconfirmed = timedOutUnconfirmed || !view.value.hasConfirmed
-		isCertifiable := view.value.abortedCount > e.announcement.FaultLimit() || view.value.confirmedCount >= e.announcement.Quorum()
+		isCertifiable := view.value.abortedCount > e.announcement.GetFaultLimit() || view.value.confirmedCount >= e.announcement.GetQuorum()
 		if isCertifiable && view.end.Before(certifiableSince) {
 			certifiableSince = view.end
 		}
@@ -136,30 +137,41 @@ func (e *epochChecker) isOverdue(view observation[epochView], since time.Time, l
 	return windowStart.After(since) && !e.faults.hasFault(view.node, windowStart, view.end)
 }
 
-// checkNoExclusion checks G6. No node of a recorded network cheats, so none may be disqualified or accused;
-// and a member that returns must obtain the certificate and then its share.
-func (e *epochChecker) checkNoExclusion() {
+func (e *epochChecker) isMalicious(member validatorID) bool {
+	return e.faults.hasFault(member, e.announcement.CeremonyStart, e.announcement.CeremonyStart, FaultMalicious)
+}
+
+// checkAccusations checks the first half of G6: only a malicious member is disqualified or proven to cheat.
+func (e *epochChecker) checkAccusations() {
 	for reply := range e.evidence.visitReplies {
 		for _, evidence := range reply.value.Evidence {
-			e.assert(NoExclusion, evidence.Kind == conflictEvidenceKind, "%s holds %s evidence against %s", reply.instance, evidence.Kind, evidence.Offender)
+			e.assert(NoExclusion, e.isMalicious(evidence.Offender) || evidence.Kind == conflictEvidenceKind && e.faults.mayLackOwnVotes(evidence.Offender, e.announcement.CeremonyStart),
+				"%s holds %s evidence against %s", reply.instance, evidence.Kind, evidence.Offender)
 		}
 	}
-	success, hasSuccess := e.findEarliest(api.StateSucceeded)
-	ceremonyTimeout := e.announcement.CeremonyDeadline.Sub(e.announcement.CeremonyStart)
 	for view := range e.views.visitReplies {
-		e.assert(NoExclusion, len(view.value.disqualified) == 0, "%s reports %v as disqualified", view.instance, view.value.disqualified)
-		if !hasSuccess || view.value.state == api.StateSucceeded || e.announcement.ShareIndex(view.node) == 0 || e.mayBeCancelledAt(view.end) {
+		honest := slices.DeleteFunc(slices.Clone(view.value.Disqualified), e.isMalicious)
+		e.assert(NoExclusion, len(honest) == 0, "%s reports %v as disqualified", view.instance, honest)
+	}
+}
+
+// checkLateShares checks the second half of G6: a member that returns obtains the certificate and then its share.
+func (e *epochChecker) checkLateShares() {
+	success, hasSuccess := e.findEarliest(stateSucceeded)
+	ceremonyTimeout := e.announcement.Deadline.Sub(e.announcement.CeremonyStart)
+	for view := range e.views.visitReplies {
+		if !hasSuccess || view.value.State == stateSucceeded || e.announcement.GetShareIndex(view.node) == 0 || e.mayBeCancelledAt(view.end) {
 			continue
 		}
-		if view.value.state == api.StateCertified && e.announcement.ProtocolVersion >= chain.ProtocolVersion2 && e.mayBeSuperseded(e.epochRecord, view.end) {
+		if view.value.State == stateCertified && e.announcement.ProtocolVersion >= 2 && e.mayBeSuperseded(e.epochRecord, view.end) {
 			continue // The share of an ended epoch is obtained only when it is needed.
 		}
 		limit := GossipTimeLimit
-		if view.value.state == api.StateCertified {
+		if view.value.State == stateCertified {
 			limit += ceremonyTimeout // The member must still verify every dealing.
 		}
 		if e.isOverdue(view, success.end, limit) && e.isOverdue(view, e.announcedAt[view.node], limit) {
-			e.assert(NoExclusion, !e.isKeyAvailable(view.start.Add(-limit), view.end), "%s still reports %s after it could reach a succeeded member for %s", view.instance, view.value.state, limit)
+			e.assert(NoExclusion, !e.isKeyAvailable(view.start.Add(-limit), view.end), "%s still reports %s after it could reach a succeeded member for %s", view.instance, view.value.State, limit)
 		}
 	}
 }
@@ -167,7 +179,7 @@ func (e *epochChecker) checkNoExclusion() {
 // isKeyAvailable reports whether some member had succeeded before start, and had no fault from then to end.
 func (e *epochChecker) isKeyAvailable(start, end time.Time) bool {
 	for _, views := range e.views {
-		if success, ok := findFirst(views, api.StateSucceeded); ok && success.end.Before(start) && !e.faults.hasFault(success.node, start, end) {
+		if success, ok := findFirst(views, stateSucceeded); ok && success.end.Before(start) && !e.faults.hasFault(success.node, start, end) {
 			return true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -64,6 +65,11 @@ var chainPacedViolationCases = map[string]violationCase{
 	}, func(b *builder) {
 		b.addCall(30, 1, Call{Path: "/v1/epochs/1/release", Request: []byte(`{"round":2}`), Error: "connection reset"})
 	}},
+	"event before the release": {ReleasedRounds, "knows round 2", func(b *builder) {
+		b.releaseRound(30, 1, 2, 0, 0)
+		b.addRoundEvent(31, 2, time.Time{})
+	}, releaseOnSecondMember},
+	"round with a time": {StableRounds, "gives round 1 the time", func(b *builder) { b.addRoundEvent(31, 1, toTime(31)) }, nil},
 	"mark in a view": {ReleasedRounds, "knows round 2", func(b *builder) {
 		b.addState(31, 1, api.StateSucceeded, func(e *api.Epoch) { e.ReleasedRound = 2 })
 	}, releaseOnSecondMember},

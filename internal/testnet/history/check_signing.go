@@ -4,41 +4,51 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
-const (
-	conflictEvidenceKind = "conflicting_signatures"
-	dealingKind          = "dealing"
-)
+const conflictEvidenceKind = "conflicting_signatures"
 
 // messageSlot identifies the messages of which an author may sign only one.
 type messageSlot struct {
 	kind         string
-	author       chain.ValidatorID
-	stage, round uint32
-	subject      chain.Hash
+	author       validatorID
+	stage, round int
+	subject      string
 }
 
-func getMessageSlot(message api.SignedMessage) messageSlot {
+func getMessageSlot(message reference.SignedMessage) messageSlot {
 	switch message.Kind {
 	case "confirmation", "abort":
 		return messageSlot{kind: "outcome", author: message.Author}
 	case "complaint", "reveal":
-		return messageSlot{message.Kind, message.Author, message.Stage, message.Round, message.Subject}
+		return messageSlot{message.Kind, message.Author, message.Stage, message.Round, string(message.Subject)}
 	default:
 		return messageSlot{kind: message.Kind, author: message.Author, stage: message.Stage, round: message.Round}
 	}
 }
 
+// mayConflict reports whether a fault of its author excuses a conflict of message. The other kinds are deterministic.
+func (e *epochChecker) mayConflict(message reference.SignedMessage) bool {
+	if e.isMalicious(message.Author) {
+		return true
+	}
+	switch message.Kind {
+	case "proposal", "prevote", "precommit":
+		return e.faults.hasFault(message.Author, e.announcement.CeremonyStart, e.announcement.Deadline, FaultDiskLost, FaultDuplicate)
+	case "abort":
+		return e.faults.mayLackOwnVotes(message.Author, e.announcement.CeremonyStart)
+	}
+	return false
+}
+
 // checkConsistentSigning checks G5 on the union of all transcripts and evidence, so it finds a conflict
-// even if no single node holds both messages. A member that lost its disk must still repeat its dealing.
+// even if no single node holds both messages.
 func (e *epochChecker) checkConsistentSigning() {
-	signed := map[messageSlot]api.SignedMessage{}
-	compareMessages := func(messages []api.SignedMessage) {
+	signed := map[messageSlot]reference.SignedMessage{}
+	compareMessages := func(messages []reference.SignedMessage) {
 		for _, message := range messages {
-			if message.Kind != dealingKind && e.faults.mayLackOwnVotes(message.Author, e.announcement.CeremonyStart) {
+			if e.mayConflict(message) {
 				continue
 			}
 			slot := getMessageSlot(message)
@@ -46,12 +56,12 @@ func (e *epochChecker) checkConsistentSigning() {
 			if !isKnown {
 				signed[slot], first = message, message
 			}
-			e.assert(ConsistentSigning, first.Kind == message.Kind && first.Subject == message.Subject && bytes.Equal(first.Body, message.Body),
-				"%s signed %s %s and the conflicting %s %s (stage %d, round %d)", message.Author, first.Kind, first.Hash, message.Kind, message.Hash, message.Stage, message.Round)
+			e.assert(ConsistentSigning, first.Kind == message.Kind && bytes.Equal(first.Subject, message.Subject) && bytes.Equal(first.Body, message.Body),
+				"%s signed %s %x and the conflicting %s %x (stage %d, round %d)", message.Author, first.Kind, first.Hash, message.Kind, message.Hash, message.Stage, message.Round)
 		}
 	}
-	for transcript := range e.transcripts.visitReplies {
-		compareMessages(transcript.value.Messages)
+	for reply := range e.transcripts.visitReplies {
+		compareMessages(reply.value.Messages)
 	}
 	for reply := range e.evidence.visitReplies {
 		for _, evidence := range reply.value.Evidence {
@@ -59,10 +69,10 @@ func (e *epochChecker) checkConsistentSigning() {
 		}
 	}
 
-	dealingHashes := map[chain.ValidatorID]chain.Hash{}
+	dealingHashes := map[validatorID]string{}
 	for view := range e.views.visitReplies {
-		hash := view.value.dealingHash
-		if hash == (chain.Hash{}) {
+		hash := view.value.DealingHash
+		if hash == "" {
 			continue
 		}
 		if previous, isKnown := dealingHashes[view.node]; isKnown {
@@ -75,10 +85,10 @@ func (e *epochChecker) checkConsistentSigning() {
 // checkDurableMessages checks the premise of G5: a member keeps each of its messages that any node has shown. Only a
 // later round change replaces one.
 func (e *epochChecker) checkDurableMessages() {
-	shown := map[chain.ValidatorID][]observation[api.SignedMessage]{}
-	for transcript := range e.transcripts.visitReplies {
-		for _, message := range transcript.value.Messages {
-			shown[message.Author] = append(shown[message.Author], observation[api.SignedMessage]{end: transcript.end, value: &message})
+	shown := map[validatorID][]observation[reference.SignedMessage]{}
+	for reply := range e.transcripts.visitReplies {
+		for _, message := range reply.value.Messages {
+			shown[message.Author] = append(shown[message.Author], observation[reference.SignedMessage]{end: reply.end, value: &message})
 		}
 	}
 	for own := range e.ownMessages.visitReplies {
@@ -87,9 +97,9 @@ func (e *epochChecker) checkDurableMessages() {
 		}
 		for _, earlier := range shown[own.node] {
 			if sent := earlier.value; earlier.end.Before(own.start) {
-				e.assert(ConsistentSigning, slices.ContainsFunc(*own.value, func(held api.SignedMessage) bool {
-					return held.Hash == sent.Hash || (sent.Kind == "round_change" && held.Kind == sent.Kind && held.Stage == sent.Stage && held.Round > sent.Round)
-				}), "%s has lost its %s %s", own.instance, sent.Kind, sent.Hash)
+				e.assert(ConsistentSigning, slices.ContainsFunc(*own.value, func(held reference.SignedMessage) bool {
+					return bytes.Equal(held.Hash, sent.Hash) || (sent.Kind == "round_change" && held.Kind == sent.Kind && held.Stage == sent.Stage && held.Round > sent.Round)
+				}), "%s has lost its %s %x", own.instance, sent.Kind, sent.Hash)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -21,6 +22,10 @@ type violationCase struct {
 
 func loseDisk(node int) func(*builder) {
 	return func(b *builder) { b.addFault(FaultDiskLost, 22, 24, node) }
+}
+
+func makeMalicious(node int) func(*builder) {
+	return func(b *builder) { b.addFault(FaultMalicious, 1, deadlineSecond, node) }
 }
 
 // addPrunedRound serves round 1 of epoch 1, and replies 410 at second 500. Epoch 2 starts at second 400.
@@ -128,7 +133,7 @@ var violationCases = map[string]violationCase{
 	}, nil},
 	"disqualified member": {NoExclusion, "as disqualified", func(b *builder) {
 		b.addState(20, 0, api.StateSucceeded, func(e *api.Epoch) { e.Disqualified = []chain.ValidatorID{b.keys[1].ID()} })
-	}, nil},
+	}, makeMalicious(1)},
 	"accused member": {NoExclusion, "invalid_dealing evidence", func(b *builder) { b.addEvidence(api.Evidence{Kind: "invalid_dealing"}) }, nil},
 	"returned member without certificate": {NoExclusion, "still reports running", func(b *builder) {
 		b.addState(20, 0, api.StateSucceeded)
@@ -202,6 +207,65 @@ var violationCases = map[string]violationCase{
 		addPrunedRound(b)
 		b.announceEpoch(150, 3, b.keys[1:])
 	}, func(b *builder) { b.announceEpoch(160, 4, b.keys[1:]) }},
+	"second key in a summary": {UniqueKey, "reports group key", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addSummary(21, nonMember, api.StateCertified, b.commitments[1])
+	}, nil},
+	"success without a key": {UniqueKey, "reports group key", func(b *builder) { b.addSummary(21, nonMember, api.StateCertified, chain.Point{}) }, nil},
+	"share is lost": {DurableSuccess, "and later certified", func(b *builder) {
+		b.addSummary(20, 0, api.StateSucceeded, b.commitments[0])
+		b.addSummary(30, 0, api.StateCertified, b.commitments[0])
+	}, loseDisk(0)},
+	"outcome is lost on the second disk": {DurableSuccess, "reported certified, and later running", func(b *builder) {
+		b.addState(15, 0, api.StateCertified)
+		b.addFault(FaultDiskLost, 16, 17, 0)
+		b.addState(20, 0, api.StateCertified)
+		b.addSummary(30, 0, api.StateRunning, chain.Point{})
+	}, loseDisk(0)},
+	"certificate changes": {DurableSuccess, "changed after its success", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addCertificate(21, 0, chain.OutcomeSuccess, 3)
+		b.addState(29, 0, api.StateSucceeded)
+		b.addCertificate(30, 0, chain.OutcomeSuccess, 4)
+	}, loseDisk(0)},
+	"certificate contradicts a summary": {CleanFailure, "reports failed", func(b *builder) {
+		b.addCertificate(21, 0, chain.OutcomeSuccess, 3)
+		b.addSummary(deadlineSecond+1, 1, api.StateFailed, chain.Point{})
+	}, nil},
+	"two prevotes, and a disk lost after the deadline": {ConsistentSigning, "conflicting prevote", func(b *builder) {
+		b.addFault(FaultDiskLost, deadlineSecond+1, deadlineSecond+2, 0)
+		b.addTranscript(1, api.SignedMessage{Kind: "prevote", Subject: chain.Hash{1}})
+		b.addTranscript(2, api.SignedMessage{Kind: "prevote", Subject: chain.Hash{2}})
+	}, makeMalicious(0)},
+	"two confirmations after a lost disk": {ConsistentSigning, "conflicting confirmation", func(b *builder) {
+		loseDisk(0)(b)
+		b.addTranscript(1, api.SignedMessage{Kind: "confirmation", Subject: chain.Hash{1}})
+		b.addTranscript(2, api.SignedMessage{Kind: "confirmation", Subject: chain.Hash{2}})
+	}, makeMalicious(0)},
+	"evidence against an honest member": {NoExclusion, "conflicting_signatures evidence", func(b *builder) {
+		makeMalicious(1)(b)
+		b.addEvidence(api.Evidence{Kind: conflictEvidenceKind, Offender: b.keys[0].ID()})
+	}, makeMalicious(0)},
+	"acknowledged record is lost": {NewestAddress, "replaced version 6", func(b *builder) {
+		b.publishVersion(20, 6)
+		b.addCall(30, 0, Call{Path: "/v1/addresses", Reply: []byte("{}")})
+	}, loseDisk(0)},
+	"older record after concurrent reads": {NewestAddress, "replaced version 6", func(b *builder) {
+		b.addTable(20, 6)
+		b.addTable(20, 5)
+		b.addTable(30, 5)
+	}, loseDisk(1)},
+	"invalid latest round": {StableRounds, "invalid value", func(b *builder) {
+		b.addState(20, 0, api.StateSucceeded)
+		b.addRound(301, 0, 1)
+		round := b.signRound(2)
+		round.Round = 1
+		b.addCall(302, 0, Call{Path: "/v1/epochs/1/beacon/public/latest", Reply: encodeJSON(b.t, round)})
+	}, nil},
+	"event with a wrong due time": {StableRounds, "gives round 1 the time", func(b *builder) {
+		b.addBeaconInfo(30)
+		b.addRoundEvent(301, 1, b.announcement.EpochStart.Add(time.Millisecond))
+	}, nil},
 	"period changes": {StableRounds, "beacon parameters", func(b *builder) {
 		b.addBeaconInfo(30)
 		b.addBeaconInfo(4)

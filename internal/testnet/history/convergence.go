@@ -122,9 +122,9 @@ func (c Convergence) String() string {
 // MeasureConvergence is CheckFiles for a history with samples, which it also checks against G7 and G8. Each of the
 // ascending outages restarts their time limits.
 func MeasureConvergence(path string, outages []Outage) (Convergence, *Result, error) {
-	decoded := newRecord()
-	if err := ReadFile(path, decoded.newReader().addEntry); err != nil {
-		return nil, nil, fmt.Errorf("history %q: %w", path, err)
+	decoded, err := readRecord(path)
+	if err != nil {
+		return nil, nil, err
 	}
 	for _, outage := range outages {
 		if !decoded.faults.coversOutage(outage) {

@@ -1,13 +1,15 @@
 // Package history records the API calls made to a network and the faults injected into it, and checks such a
 // record against the guarantees G1 to G11.
 //
-// The checker reads nothing but the record, and imports none of the protocol's state machines. It assumes
-// that every node runs the unmodified program, and that all clocks agree within a second.
+// The checker reads nothing but the record. It decodes and verifies replies without the node's code, which the linter
+// enforces. It assumes that all faults are recorded or inferred, and that all clocks agree within a second.
 package history
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"time"
+	"unique"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
@@ -57,6 +59,8 @@ type Call struct {
 // replyKey identifies the calls among which a reply can be Repeated.
 type replyKey struct{ instance, method, path string }
 
+func (c *Call) getNodeID() validatorID { return unique.Make(hex.EncodeToString(c.Node[:])).Value() }
+
 func (c *Call) getReplyKey() replyKey { return replyKey{c.Instance, c.Method, c.Path} }
 
 // FaultKind names a condition under which a node counts as faulty.
@@ -75,6 +79,10 @@ const (
 	FaultDuplicate FaultKind = "duplicate"
 	// FaultWrongClock means that the node's wall clock has an offset.
 	FaultWrongClock FaultKind = "wrong_clock"
+	// FaultMalicious means that another program signs with the node's key.
+	FaultMalicious FaultKind = "malicious"
+	// FaultMisinformed means that the node is sent an announcement that differs from the one sent to the others before.
+	FaultMisinformed FaultKind = "misinformed"
 	// FaultExternal means that another program may kill, pause or cut off the node.
 	FaultExternal FaultKind = "external"
 )

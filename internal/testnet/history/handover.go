@@ -5,9 +5,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
 )
 
 // A history shows a node's certificates and cancellations only at the moments of some calls. So it does not determine
@@ -22,7 +19,7 @@ func (c *checker) listEpochsDescending() []*epochRecord {
 
 // findEligibleEpoch returns the last epoch that had started by start, and is known to be eligible on node from then until
 // end. It also returns the epochs after it, or all if there is none.
-func (c *checker) findEligibleEpoch(node chain.ValidatorID, start, end time.Time) (eligible *epochRecord, later []*epochRecord) {
+func (c *checker) findEligibleEpoch(node validatorID, start, end time.Time) (eligible *epochRecord, later []*epochRecord) {
 	for _, epoch := range c.listEpochsDescending() {
 		if c.isKnownEligible(epoch, node, start, end) && c.isKnownStarted(epoch, node, start, end) {
 			return epoch, later
@@ -32,13 +29,13 @@ func (c *checker) findEligibleEpoch(node chain.ValidatorID, start, end time.Time
 	return nil, later
 }
 
-func (c *checker) isKnownEligible(epoch *epochRecord, node chain.ValidatorID, start, end time.Time) bool {
+func (c *checker) isKnownEligible(epoch *epochRecord, node validatorID, start, end time.Time) bool {
 	keyAt, hasKey := epoch.keyHeldAt[node]
 	return hasKey && keyAt.Before(start) && !epoch.mayBeCancelledAt(end) && !c.faults.hasFault(node, keyAt, end, FaultDiskLost, FaultDuplicate)
 }
 
 // isKnownStarted reports whether an eligible epoch had started on node by start, and stayed so until end.
-func (c *checker) isKnownStarted(epoch *epochRecord, node chain.ValidatorID, start, end time.Time) bool {
+func (c *checker) isKnownStarted(epoch *epochRecord, node validatorID, start, end time.Time) bool {
 	if !epoch.announcement.IsChainPaced() {
 		return !epoch.announcement.EpochStart.After(start)
 	}
@@ -61,7 +58,7 @@ func (c *checker) mayBeSuperseded(epoch *epochRecord, at time.Time) bool {
 }
 
 // requiresMesh reports whether node must have kept the mesh of epoch from start to end.
-func (c *checker) requiresMesh(epoch *epochRecord, node chain.ValidatorID, start, end time.Time) bool {
+func (c *checker) requiresMesh(epoch *epochRecord, node validatorID, start, end time.Time) bool {
 	eligible, later := c.findEligibleEpoch(node, start, end)
 	for _, other := range append(later, eligible) {
 		if other == epoch {
@@ -84,11 +81,11 @@ func (e *epochRecord) isKeyless() bool { return len(e.keyHeldAt) == 0 && e.hasEn
 
 // noteView updates the summary of the views. A later reply replaces one that preceded a loss of the node's disk.
 func (e *epochRecord) noteView(faults faultTable, view observation[epochView]) {
-	e.hasEnded = e.hasEnded || view.value.state != api.StateRunning
-	if view.value.groupKey == (chain.Point{}) {
+	e.hasEnded = e.hasEnded || view.value.State != stateRunning
+	if len(view.value.GroupKey) == 0 {
 		return
 	}
-	e.groupKey = view.value.groupKey
+	e.groupKey = view.value.GroupKey
 	if keyAt, hasKey := e.keyHeldAt[view.node]; !hasKey || faults.hasFault(view.node, keyAt, view.end, FaultDiskLost) {
 		e.keyHeldAt[view.node] = view.end
 	}

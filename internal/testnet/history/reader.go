@@ -2,7 +2,9 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,8 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 // reader adds the entries of one file to a record.
@@ -22,17 +23,18 @@ type reader struct {
 	*record
 	fileHeader *Header
 	// messages holds what Call.MessageIndexes refers to.
-	messages []api.SignedMessage
+	messages []reference.SignedMessage
 	// announcementBodies holds the last body parsed for each epoch, which is sent to thousands of nodes.
-	announcementBodies map[uint64]json.RawMessage
-	lastRepliedAt      map[chain.ValidatorID]time.Time
+	announcementBodies map[int]json.RawMessage
+	lastRepliedAt      map[validatorID]time.Time
+	lastViews          map[replyKey]*epochView
 }
 
 func newRecord() *record {
 	return &record{
-		faults: faultTable{}, epochs: map[uint64]*epochRecord{},
-		tables: series[versionTable]{}, ownRecords: series[api.AddressRecord]{}, meshPeers: series[connectionCounts]{},
-		latestRounds: series[api.Round]{},
+		faults: faultTable{}, epochs: map[int]*epochRecord{},
+		tables: series[versionTable]{}, ownRecords: series[versionTable]{}, meshPeers: series[connectionCounts]{},
+		latestRounds: series[beaconRound]{},
 	}
 }
 
@@ -74,7 +76,7 @@ func decodeEntries(input io.Reader, visit func(Entry) error) error {
 }
 
 func (r *record) newReader() *reader {
-	return &reader{record: r, announcementBodies: map[uint64]json.RawMessage{}, lastRepliedAt: map[chain.ValidatorID]time.Time{}}
+	return &reader{record: r, announcementBodies: map[int]json.RawMessage{}, lastRepliedAt: map[validatorID]time.Time{}, lastViews: map[replyKey]*epochView{}}
 }
 
 func (r *reader) addEntry(entry Entry) error {
@@ -87,7 +89,9 @@ func (r *reader) addEntry(entry Entry) error {
 	case r.fileHeader == nil:
 		return errors.New("the first entry is not a header")
 	case entry.Fault != nil:
-		r.faults.apply(*entry.Fault)
+		for _, node := range entry.Fault.Nodes {
+			r.faults.apply(hex.EncodeToString(node[:]), *entry.Fault)
+		}
 	case entry.Sample != nil:
 		r.convergence.samples = append(r.convergence.samples, *entry.Sample)
 	case entry.Call != nil:
@@ -102,9 +106,9 @@ func (r *reader) addCall(call *Call) error {
 	r.callCount++
 	if r.fileHeader.ExternalFaults && call.Error != errorCanceled {
 		if call.Error == "" {
-			r.lastRepliedAt[call.Node] = call.End
+			r.lastRepliedAt[call.getNodeID()] = call.End
 		}
-		r.faults.apply(Fault{At: r.lastRepliedAt[call.Node], Kind: faultUnreachable, Nodes: []chain.ValidatorID{call.Node}, Ended: call.Error == ""})
+		r.faults.apply(call.getNodeID(), Fault{At: r.lastRepliedAt[call.getNodeID()], Kind: faultUnreachable, Ended: call.Error == ""})
 	}
 	suffix, isEpochCall := strings.CutPrefix(call.Path, "/v1/epochs/")
 	numberText, resource, _ := strings.Cut(suffix, "/")
@@ -113,44 +117,57 @@ func (r *reader) addCall(call *Call) error {
 		return nil
 	}
 	if isEpochCall {
-		number, err := strconv.ParseUint(numberText, 10, 64)
-		if err != nil {
+		number, err := strconv.Atoi(numberText)
+		if err == nil {
+			return r.addEpochCall(number, resource, call)
+		}
+		if call.Status == http.StatusOK {
 			return fmt.Errorf("path %q has no epoch number", call.Path)
 		}
-		return r.addEpochCall(number, resource, call)
 	}
-	switch call.Path {
+	switch route, _, _ := strings.Cut(call.Path, "?"); route {
+	case "/v1/epochs":
+		return r.addSummaries(call)
+	case "/v1/events":
+		return r.addRoundEvents(call)
 	case "/v1/addresses":
 		return addConverted(r.tables, call, newVersionTable)
-	case "/v1/node/addresses", "/v1/addresses/" + call.Node.String():
+	case "/v1/node/addresses", "/v1/addresses/" + call.getNodeID():
 		r.convergence.addCall(call)
-		return addReply(r.ownRecords, call)
+		return addConverted(r.ownRecords, call, func(own addressRecord) versionTable { return versionTable{own.ID: own.Version} })
 	case "/v1/beacon/latest":
-		return addReply(r.latestRounds, call)
+		return addConverted(r.latestRounds, call, func(round beaconRound) beaconRound {
+			r.getEpoch(round.Epoch).timedRounds.add(call, &round)
+			return round
+		})
 	case "/v1/peers":
 		return addConverted(r.meshPeers, call, countMeshConnections)
 	}
 	return nil
 }
 
-func (r *reader) addEpochCall(number uint64, resource string, call *Call) error {
+func (r *reader) addEpochCall(number int, resource string, call *Call) error {
 	epoch := r.getEpoch(number)
 	if round, err := strconv.ParseUint(strings.TrimPrefix(resource, "beacon/public/"), 10, 64); err == nil && round > 0 {
 		if epoch.rounds[round] == nil {
-			epoch.rounds[round] = series[api.BeaconRound]{}
+			epoch.rounds[round] = series[beaconRound]{}
 		}
 		if call.Status == http.StatusOK {
-			epoch.roundServedAt[call.Node] = append(epoch.roundServedAt[call.Node], call.End)
+			epoch.roundServedAt[call.getNodeID()] = append(epoch.roundServedAt[call.getNodeID()], call.End)
 		}
 		return addReply(epoch.rounds[round], call)
 	}
 	switch resource {
 	case "announcement":
 		if epoch.announcement == nil && call.Status == http.StatusOK {
-			return json.Unmarshal(call.Reply, &epoch.announcement)
+			var err error
+			epoch.announcement, err = parseAnnouncement(number, call.Reply)
+			return err
 		}
 	case releaseResource:
 		return epoch.addRelease(call)
+	case "beacon/public/latest", "beacon/public/0":
+		return addReply(epoch.newestRounds, call)
 	case "beacon/info":
 		return addReply(epoch.beaconInfos, call)
 	case "":
@@ -163,11 +180,7 @@ func (r *reader) addEpochCall(number uint64, resource string, call *Call) error 
 		if call.Method == http.MethodPut {
 			return r.addAnnouncement(number, call)
 		}
-		if views := epoch.views[call.Instance]; call.Repeated && len(views) > 0 && views[len(views)-1].end.Before(call.Start) {
-			epoch.views.add(call, views[len(views)-1].value) // Most polls repeat, and decoding them dominates the check.
-			return nil
-		}
-		return addConverted(epoch.views, call, func(reply api.Epoch) epochView { return newEpochView(call.Node, reply) })
+		return r.addView(epoch, call)
 	case "certificate":
 		if call.Method == http.MethodPut {
 			return nil
@@ -178,41 +191,101 @@ func (r *reader) addEpochCall(number uint64, resource string, call *Call) error 
 	case "evidence":
 		return addReply(epoch.evidence, call)
 	case "sign":
-		var request api.SignRequest
-		if err := json.Unmarshal(call.Request, &request); err != nil {
+		var request struct{ Message reference.HexBytes }
+		if err := json.Unmarshal(call.Request, &request); err != nil && call.Status == http.StatusOK {
 			return fmt.Errorf("request to %s: %w", call.Path, err)
 		}
-		return addConverted(epoch.signatures, call, func(reply api.SignReply) partialSignature { return partialSignature{reply, request.Message} })
+		return addConverted(epoch.signatures, call, func(reply reference.IndexedSignature) partialSignature {
+			return partialSignature{reply, request.Message}
+		})
 	}
 	return nil
 }
 
-func (r *reader) addAnnouncement(number uint64, call *Call) error {
+func (r *reader) addView(epoch *epochRecord, call *Call) error {
+	key := call.getReplyKey()
+	if call.Repeated && call.Status == http.StatusOK {
+		epoch.views.add(call, r.lastViews[key]) // Most polls repeat, and decoding them dominates the check.
+		return nil
+	}
+	return addConverted(epoch.views, call, func(reply epochReply) epochView {
+		view := newEpochView(call.getNodeID(), reply)
+		r.lastViews[key] = &view
+		return view
+	})
+}
+
+func (r *reader) addSummaries(call *Call) error {
 	if call.Status != http.StatusOK {
 		return nil
 	}
-	epoch := r.getEpoch(number)
-	epoch.announcedAt[call.Node] = call.End
+	var reply struct{ Epochs []epochView }
+	if err := json.Unmarshal(call.Reply, &reply); err != nil {
+		return fmt.Errorf("reply to %s: %w", call.Path, err)
+	}
+	for _, summary := range reply.Epochs {
+		r.getEpoch(summary.Epoch).summaries.add(call, &summary)
+	}
+	return nil
+}
+
+func (r *reader) addRoundEvents(call *Call) error {
+	for line := range strings.Lines(DecodeBody(call.Reply)) {
+		data, isData := strings.CutPrefix(line, "data:")
+		if !isData || !strings.HasSuffix(line, "\n") {
+			continue
+		}
+		var event struct{ Round *beaconRound }
+		if err := json.Unmarshal([]byte(data), &event); err != nil {
+			return fmt.Errorf("event of %s: %w", call.Path, err)
+		}
+		if event.Round != nil {
+			r.getEpoch(event.Round.Epoch).timedRounds.add(call, event.Round)
+		}
+	}
+	return nil
+}
+
+func parseAnnouncement(number int, body []byte) (*reference.Announcement, error) {
+	announcement := &reference.Announcement{Epoch: number}
+	err := json.Unmarshal(body, announcement)
+	if err := cmp.Or(err, announcement.Validate()); err != nil {
+		return nil, fmt.Errorf("announcement of epoch %d: %w", number, err)
+	}
+	return announcement, nil
+}
+
+func (r *reader) addAnnouncement(number int, call *Call) error {
+	if call.Status != http.StatusOK {
+		return nil
+	}
+	epoch, node := r.getEpoch(number), call.getNodeID()
+	if r.faults.hasFault(node, call.Start, call.End, FaultMisinformed) {
+		epoch.misinformed[node] = true
+		return nil
+	}
+	epoch.announcedAt[node] = call.End
 	if epoch.announcement != nil && bytes.Equal(r.announcementBodies[number], call.Request) {
 		return nil
 	}
-	announcement, err := chain.ParseAnnouncementBody(number, call.Request)
+	announcement, err := parseAnnouncement(number, call.Request)
 	if err != nil {
-		return fmt.Errorf("request to %s: %w", call.Path, err)
+		return err
 	}
-	if epoch.announcement != nil && epoch.announcement.CeremonyID(r.chainID) != announcement.CeremonyID(r.chainID) {
+	if epoch.announcement != nil && !bytes.Equal(epoch.announcement.ComputeCeremonyID(r.chainID), announcement.ComputeCeremonyID(r.chainID)) {
 		return fmt.Errorf("epoch %d was announced with two different contents", number)
 	}
-	epoch.announcement, r.announcementBodies[number] = announcement, call.Request
+	epoch.announcement = announcement
+	r.announcementBodies[number] = call.Request
 	return nil
 }
 
 func (r *reader) addTranscript(epoch *epochRecord, call *Call) error {
-	return addConverted(epoch.transcripts, call, func(reply api.TranscriptReply) api.TranscriptReply {
+	return addConverted(epoch.transcripts, call, func(reply transcript) transcript {
 		r.messages = append(r.messages, reply.Messages...)
-		var own []api.SignedMessage
+		var own []reference.SignedMessage
 		for _, index := range call.MessageIndexes {
-			if index >= 0 && index < len(r.messages) && r.messages[index].Author == call.Node {
+			if index >= 0 && index < len(r.messages) && r.messages[index].Author == call.getNodeID() {
 				own = append(own, r.messages[index])
 			}
 		}
@@ -237,22 +310,4 @@ func addConverted[Reply, T any](target series[T], call *Call, convert func(Reply
 	converted := convert(reply)
 	target.add(call, &converted)
 	return nil
-}
-
-func newVersionTable(reply api.AddressesReply) versionTable {
-	table := make(versionTable, len(reply.Records))
-	for _, addressRecord := range reply.Records {
-		table[addressRecord.ID] = addressRecord.Version
-	}
-	return table
-}
-
-func countMeshConnections(reply api.PeersReply) connectionCounts {
-	counts := connectionCounts{}
-	for _, peer := range reply.Peers {
-		if peer.Kind == api.PeerKindMesh {
-			counts[peer.ID]++
-		}
-	}
-	return counts
 }

@@ -4,13 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 // observation is a decoded reply. The node produced it at some time from start to end.
 type observation[T any] struct {
-	node       chain.ValidatorID
+	node       validatorID
 	instance   string
 	start, end time.Time
 	status     int
@@ -27,7 +26,25 @@ func (s series[T]) add(call *Call, value *T) {
 	for index > 0 && list[index-1].end.After(call.End) {
 		index--
 	}
-	s[call.Instance] = slices.Insert(list, index, observation[T]{call.Node, call.Instance, call.Start, call.End, call.Status, value})
+	s[call.Instance] = slices.Insert(list, index, observation[T]{call.getNodeID(), call.Instance, call.Start, call.End, call.Status, value})
+}
+
+func mergeSeries[T any](parts ...series[T]) series[T] {
+	merged := series[T]{}
+	for _, part := range parts {
+		for instance, list := range part {
+			merged[instance] = append(merged[instance], list...)
+		}
+	}
+	for _, list := range merged {
+		slices.SortStableFunc(list, func(a, b observation[T]) int { return a.end.Compare(b.end) })
+	}
+	return merged
+}
+
+func countEndedBefore[T any](list []observation[T], at time.Time) int {
+	count, _ := slices.BinarySearchFunc(list, at, func(reply observation[T], at time.Time) int { return reply.end.Compare(at) })
+	return count
 }
 
 // visitReplies yields every observation with status 200.
@@ -41,79 +58,45 @@ func (s series[T]) visitReplies(yield func(observation[T]) bool) {
 	}
 }
 
-// epochView is the part of an api.Epoch that the checks need.
-type epochView struct {
-	state                        api.State
-	ceremonyID, dealingHash      chain.Hash
-	groupKey, publicShare        chain.Point
-	shareIndex                   int
-	commitments                  []chain.Point
-	qualified, disqualified      []chain.ValidatorID
-	hasConfirmed                 bool
-	confirmedCount, abortedCount int
-	releaseMark                  uint64
-}
-
-func newEpochView(node chain.ValidatorID, epoch api.Epoch) epochView {
-	view := epochView{
-		state: epoch.State, ceremonyID: epoch.CeremonyID, dealingHash: epoch.DealingHash,
-		groupKey: epoch.GroupKey, publicShare: epoch.PublicShare, shareIndex: epoch.ShareIndex,
-		commitments: epoch.Commitments, qualified: epoch.Qualified, disqualified: epoch.Disqualified, releaseMark: epoch.ReleasedRound,
-	}
-	for _, member := range epoch.Members {
-		if member.Confirmed {
-			view.confirmedCount++
-			view.hasConfirmed = view.hasConfirmed || member.ID == node
-		}
-		if member.Aborted {
-			view.abortedCount++
-		}
-	}
-	return view
-}
-
-// partialSignature is a sign reply with the message of its request.
-type partialSignature struct {
-	api.SignReply
-	message []byte
-}
-
-// versionTable maps the owner of each address record to the record's version.
-type versionTable map[chain.ValidatorID]uint64
-
-// connectionCounts maps each mesh peer to the number of connections to it.
-type connectionCounts map[chain.ValidatorID]int
-
 // epochRecord holds the observations of one epoch.
 type epochRecord struct {
 	// announcement is nil if the history does not contain it; the epoch is then not checked.
-	announcement *chain.Announcement
+	announcement *reference.Announcement
 	// announcedAt is when each node last acknowledged the announcement.
-	announcedAt  map[chain.ValidatorID]time.Time
-	views        series[epochView]
-	certificates series[chain.Certificate]
-	signatures   series[partialSignature]
-	transcripts  series[api.TranscriptReply]
+	announcedAt map[validatorID]time.Time
+	// misinformed holds the nodes that stored another announcement.
+	misinformed map[validatorID]bool
+	// states is the union of views and summaries.
+	views, summaries, states series[epochView]
+	certificates             series[reference.Certificate]
+	signatures               series[partialSignature]
+	transcripts              series[transcript]
 	// ownMessages holds the messages of each transcript that its node signed.
-	ownMessages series[[]api.SignedMessage]
-	evidence    series[api.EvidenceReply]
-	beaconInfos series[api.BeaconInfo]
-	rounds      map[uint64]series[api.BeaconRound]
+	ownMessages series[[]reference.SignedMessage]
+	evidence    series[evidenceList]
+	beaconInfos series[beaconInfo]
+	rounds      map[uint64]series[beaconRound]
+	// newestRounds are the replies of drand's route for the latest round.
+	newestRounds series[beaconRound]
+	// timedRounds holds the epoch's rounds from events and from /v1/beacon/latest.
+	timedRounds series[beaconRound]
 	// roundServedAt holds the times at which each node served one of rounds.
-	roundServedAt map[chain.ValidatorID][]time.Time
+	roundServedAt map[validatorID][]time.Time
 	// releases holds each node's releases that it did not refuse.
-	releases map[chain.ValidatorID][]release
+	releases map[validatorID][]release
+	// releaseTimes caches the results of findReleaseTime.
+	releaseTimes map[uint64]time.Time
 	// cancelledAt is when the first cancellation was sent to any node.
 	cancelledAt time.Time
 
 	// These fields summarize views. keyHeldAt is when each node first showed groupKey.
-	groupKey  chain.Point
-	keyHeldAt map[chain.ValidatorID]time.Time
+	groupKey  []byte
+	keyHeldAt map[validatorID]time.Time
 	hasEnded  bool
 }
 
 // findEarliest returns the earliest reply of any instance that reports one of states.
-func (e *epochRecord) findEarliest(states ...api.State) (earliest observation[epochView], found bool) {
+func (e *epochRecord) findEarliest(states ...epochState) (earliest observation[epochView], found bool) {
 	for _, views := range e.views {
 		if view, ok := findFirst(views, states...); ok && (!found || view.end.Before(earliest.end)) {
 			earliest, found = view, true
@@ -123,9 +106,9 @@ func (e *epochRecord) findEarliest(states ...api.State) (earliest observation[ep
 }
 
 // findFirst returns the first of views that reports one of states.
-func findFirst(views []observation[epochView], states ...api.State) (observation[epochView], bool) {
+func findFirst(views []observation[epochView], states ...epochState) (observation[epochView], bool) {
 	for _, view := range views {
-		if view.value != nil && slices.Contains(states, view.value.state) {
+		if view.value != nil && slices.Contains(states, view.value.State) {
 			return view, true
 		}
 	}
@@ -137,22 +120,24 @@ type record struct {
 	chainID   string
 	callCount int
 	faults    faultTable
-	epochs    map[uint64]*epochRecord
+	epochs    map[int]*epochRecord
 	tables    series[versionTable]
 	// ownRecords are the replies in which a node shows its own address record.
-	ownRecords   series[api.AddressRecord]
+	ownRecords   series[versionTable]
 	meshPeers    series[connectionCounts]
 	convergence  convergenceLog
-	latestRounds series[api.Round]
+	latestRounds series[beaconRound]
 }
 
-func (r *record) getEpoch(number uint64) *epochRecord {
+func (r *record) getEpoch(number int) *epochRecord {
 	if r.epochs[number] == nil {
 		r.epochs[number] = &epochRecord{
-			announcedAt: map[chain.ValidatorID]time.Time{}, views: series[epochView]{}, certificates: series[chain.Certificate]{},
-			signatures: series[partialSignature]{}, transcripts: series[api.TranscriptReply]{}, evidence: series[api.EvidenceReply]{},
-			ownMessages: series[[]api.SignedMessage]{}, releases: map[chain.ValidatorID][]release{}, roundServedAt: map[chain.ValidatorID][]time.Time{},
-			beaconInfos: series[api.BeaconInfo]{}, rounds: map[uint64]series[api.BeaconRound]{}, keyHeldAt: map[chain.ValidatorID]time.Time{},
+			announcedAt: map[validatorID]time.Time{}, views: series[epochView]{}, certificates: series[reference.Certificate]{},
+			signatures: series[partialSignature]{}, transcripts: series[transcript]{}, evidence: series[evidenceList]{},
+			misinformed: map[validatorID]bool{}, summaries: series[epochView]{}, newestRounds: series[beaconRound]{}, timedRounds: series[beaconRound]{},
+			releaseTimes: map[uint64]time.Time{},
+			ownMessages:  series[[]reference.SignedMessage]{}, releases: map[validatorID][]release{}, roundServedAt: map[validatorID][]time.Time{},
+			beaconInfos: series[beaconInfo]{}, rounds: map[uint64]series[beaconRound]{}, keyHeldAt: map[validatorID]time.Time{},
 		}
 	}
 	return r.epochs[number]

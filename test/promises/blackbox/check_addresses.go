@@ -6,52 +6,21 @@ import (
 	"slices"
 )
 
-// checkAddresses compares each table with all earlier tables and acknowledged address changes on the same disk.
+// checkAddresses expects each record to hold addresses with which its owner started, or that it was asked to publish.
 func (c *checker) checkAddresses() {
-	published, repliesByDisk := map[string]bool{}, map[diskID][]reply{}
+	published := map[string]bool{}
 	for _, e := range c.entries[kindStart] {
 		published[fmt.Sprint(c.keys[e.Node].ID, []string{e.Path})] = true
 	}
 	for _, e := range c.entries[kindCall] {
-		isChange := e.Path == "/v1/node/addresses"
-		if isChange && e.Status/100 != 4 { // Without a reply, or with 503 from a stopping node, the outcome is unknown.
+		if e.Path == "/v1/node/addresses" && e.Status/100 != 4 { // Without a reply, or with 503 from a stopping node, the outcome is unknown.
 			published[fmt.Sprint(c.keys[e.Node].ID, decodeJSON[addressRecord](e.Request).Addresses)] = true
 		}
-		if e.Status == http.StatusOK && (isChange || e.Path == "/v1/addresses") {
-			repliesByDisk[e.getDiskID()] = append(repliesByDisk[e.getDiskID()], reply{Entry: e})
-		}
 	}
-	for _, replies := range repliesByDisk {
-		c.checkDiskAddresses(replies, published)
-	}
-}
-
-func (c *checker) checkDiskAddresses(replies []reply, published map[string]bool) {
-	slices.SortStableFunc(replies, func(a, b reply) int { return a.End.Compare(b.End) })
-	tables := make([]addressTable, len(replies))
-	for index, r := range replies {
-		if r.Method == http.MethodPut {
-			tables[index].Records = []addressRecord{decodeJSON[addressRecord](r.Body)}
-			continue
-		}
-		tables[index] = decodeJSON[addressTable](r.Body)
-		current := tables[index].indexByID()
-		var regressed, unpublished string
-		for earlierIndex, earlier := range replies[:index] {
-			for _, record := range tables[earlierIndex].Records {
-				if current[record.ID].Version < record.Version && isBefore(earlier.Entry, r) {
-					regressed = fmt.Sprint(record, " became ", current[record.ID])
-				}
-			}
-		}
-		for id, record := range current {
-			if !published[fmt.Sprint(id, record.Addresses)] {
-				unpublished = fmt.Sprint(record, " was never published")
-			}
-		}
-		c.assert(addressOrder, regressed == "", r.Entry, regressed)
-		c.assert(addressAuthentic, unpublished == "", r.Entry, unpublished)
-	}
+	forEachSuccess(c, "GET /v1/addresses", func(r reply, table addressTable) {
+		unpublished := slices.DeleteFunc(table.Records, func(record addressRecord) bool { return published[fmt.Sprint(record.ID, record.Addresses)] })
+		c.assert(addressAuthentic, len(unpublished) == 0, r.Entry, fmt.Sprint(unpublished, " were never published"))
+	})
 }
 
 // checkAddressVersions expects a version to grow by at most one per start and per request. Only a validator that supersedes

@@ -94,7 +94,7 @@ func (c *checker) checkActiveEpochs() {
 	forEachSuccess(c, "GET "+latestRoundPath, func(r reply, round timedRound) {
 		c.checkActiveEpoch(r, round.Epoch)
 		earliest, _ := c.getClockRange(r.Entry)
-		c.assert(latestRound, c.announcements[round.Epoch].isChainPaced() || earliest.Sub(round.Time) <= 2*beaconPeriod, r.Entry, "expected 503 for a round of this age")
+		c.assert(latestRound, c.announcements[round.Epoch].IsChainPaced() || earliest.Sub(round.Time) <= 2*beaconPeriod, r.Entry, "expected 503 for a round of this age")
 	})
 }
 
@@ -102,7 +102,7 @@ func (c *checker) checkActiveEpochs() {
 func (c *checker) checkActiveEpoch(r reply, active int) {
 	earliest, latest := c.getClockRange(r.Entry)
 	activeStart := c.announcements[active].EpochStart
-	if c.announcements[active].isChainPaced() {
+	if c.announcements[active].IsChainPaced() {
 		latest = r.End // Releases have the true time.
 	}
 	c.assert(activeEpoch, active == 0 || c.hasKey(active) && c.mayHaveStarted(active, latest) && !c.isCancelled(r, active),
@@ -110,7 +110,7 @@ func (c *checker) checkActiveEpoch(r reply, active int) {
 	for epoch, a := range c.announcements {
 		stored := storedEpoch{r.getDiskID(), epoch}
 		hasStarted := isBefore(c.firstKeys[stored], r) && earliest.Sub(a.EpochStart) > reactionTimeout
-		if a.isChainPaced() {
+		if a.IsChainPaced() {
 			hasStarted = isBefore(c.firstStarts[stored], r)
 		}
 		if hasStarted && !c.mayBeCancelled(r, epoch) {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 func (f *fixture) buildRefusal(request string, status int) Entry {
@@ -20,10 +22,10 @@ func (f *fixture) encodeTimedRound(round int, dueTime time.Time) string {
 	return encodeJSON(timedRound{decodeJSON[beaconRound](f.buildRound(round, round).Body), 1, dueTime})
 }
 
-// buildLatestRound returns the round that is age periods before the due one, with timeError added to its time.
-func (f *fixture) buildLatestRound(age int, timeError time.Duration) Entry {
+// buildLatestRound returns the round that is age periods before the due one.
+func (f *fixture) buildLatestRound(age int) Entry {
 	round := f.getRoundAt(f.now) - age
-	return f.buildCall("GET "+latestRoundPath, f.encodeTimedRound(round, f.getRoundTime(round).Add(timeError)))
+	return f.buildCall("GET "+latestRoundPath, f.encodeTimedRound(round, f.getRoundTime(round)))
 }
 
 // buildRoundStream returns a stream that must hold round 2.
@@ -39,8 +41,7 @@ func (f *fixture) buildSuccessor(holderCount int) []Entry {
 	a := f.announcement
 	a.Epoch, a.EpochStart = 2, f.now
 	polynomial := derivePolynomial(a, f.keys, f.ids)
-	view := epochView{Epoch: 2, State: "succeeded", GroupKey: computePublicKey(polynomial[0]), ShareIndex: 1,
-		PublicShare: computePublicKey(evaluatePolynomial(polynomial, 1)), Qualified: f.ids}
+	view := epochView{Epoch: 2, State: "succeeded", Qualified: f.ids}
 	entries := []Entry{{Kind: kindAnnounce, Announcement: &a}, f.buildCall("GET /v1/epochs/2", encodeJSON(view))}
 	for index := range holderCount {
 		entries = append(entries, changeEntry(f.buildCall("GET /v1/epochs", encodeJSON(epochList{[]epochView{view}})), func(e *Entry) { e.Node = 1 + index }))
@@ -84,7 +85,7 @@ func TestOneCorruptedValueViolatesItsPromise(t *testing.T) {
 			return []Entry{f.buildStatus(selectValue(isCorrupted, 1, 0))}
 		}},
 		"active epoch without key": {activeEpoch, func(f *fixture, isCorrupted bool) []Entry {
-			return []Entry{{Kind: kindAnnounce, Announcement: &announcement{Epoch: 2, EpochStart: f.now}}, f.buildStatus(selectValue(isCorrupted, 1, 2))}
+			return []Entry{{Kind: kindAnnounce, Announcement: &announcement{reference.Announcement{Epoch: 2, EpochStart: f.now}}}, f.buildStatus(selectValue(isCorrupted, 1, 2))}
 		}},
 		"active epoch is cancelled": {activeEpoch, func(f *fixture, isCorrupted bool) []Entry {
 			return []Entry{f.buildCall("DELETE /v1/epochs/1", "{}"), f.buildStatus(selectValue(isCorrupted, 0, 1))}
@@ -93,11 +94,11 @@ func TestOneCorruptedValueViolatesItsPromise(t *testing.T) {
 			return []Entry{{Kind: kindClock, ClockOffset: -time.Hour}, f.buildStatus(selectValue(isCorrupted, 0, 1))}
 		}},
 		"failure by the local clock": {failureDeclared, func(f *fixture, isCorrupted bool) []Entry {
-			return []Entry{{Kind: kindClock, Node: 2, ClockOffset: time.Hour}, changeEntry(f.buildState(selectValue(isCorrupted, "timed_out", "failed"), nil),
+			return []Entry{{Kind: kindClock, Node: 2, ClockOffset: time.Hour}, changeEntry(f.buildState(selectValue(isCorrupted, "timed_out", "failed")),
 				func(e *Entry) { e.Node, e.Start, e.End = 2, f.CeremonyStart, f.CeremonyStart })}
 		}},
 		"lost cancellation": {cancellation, func(f *fixture, isCorrupted bool) []Entry {
-			view := epochView{Epoch: 1, State: "succeeded", GroupKey: computePublicKey(f.polynomial[0]), Cancelled: !isCorrupted}
+			view := epochView{Epoch: 1, State: "succeeded", Cancelled: !isCorrupted}
 			return []Entry{f.buildCall("DELETE /v1/epochs/1", "{}"), f.buildCall("GET /v1/epochs", encodeJSON(epochList{[]epochView{view}}))}
 		}},
 		"signature after cancellation": {cancellation, func(f *fixture, isCorrupted bool) []Entry {
@@ -128,11 +129,8 @@ func TestOneCorruptedValueViolatesItsPromise(t *testing.T) {
 			round := selectValue(isCorrupted, 2, 1)
 			return []Entry{f.buildRound(2, 2), f.buildCall("GET "+formatRoundPath(1, 0), f.buildRound(round, round).Body)}
 		}},
-		"wrong due time": {stableRound, func(f *fixture, isCorrupted bool) []Entry {
-			return []Entry{f.buildLatestRound(0, selectValue(isCorrupted, 0, time.Second))}
-		}},
 		"stale latest round": {latestRound, func(f *fixture, isCorrupted bool) []Entry {
-			return []Entry{f.buildLatestRound(selectValue(isCorrupted, 0, 2), 0)}
+			return []Entry{f.buildLatestRound(selectValue(isCorrupted, 0, 2))}
 		}},
 		"missing round event": {everyRound, func(f *fixture, isCorrupted bool) []Entry {
 			return []Entry{f.buildRoundStream(selectValue(isCorrupted, 1, 0))}

@@ -1,7 +1,6 @@
 package blackbox
 
 import (
-	"fmt"
 	"slices"
 	"time"
 )
@@ -49,7 +48,7 @@ func (c *checker) getReleaseTime(node, epoch, round int) time.Time {
 // chain-paced one needs the release on t members, and not only on one.
 func (c *checker) getDueTime(epoch, round int) time.Time {
 	a := c.announcements[epoch]
-	if !a.isChainPaced() {
+	if !a.IsChainPaced() {
 		return a.getRoundTime(round)
 	}
 	return c.dueTimes.getOrCompute([2]int{epoch, round}, func() time.Time {
@@ -59,24 +58,14 @@ func (c *checker) getDueTime(epoch, round int) time.Time {
 			times = append(times, c.getReleaseTime(node, epoch, round))
 		}
 		slices.SortFunc(times, time.Time.Compare)
-		return times[a.getThreshold()-1]
+		return times[a.GetThreshold()-1]
 	})
 }
 
-// checkReleaseMarks expects a mark to be a release to that node or a due round, and to cover the release that it answers.
 func (c *checker) checkReleaseMarks() {
-	checkMark := func(r reply, mark int) {
-		c.assert(releasedRound, !c.getReleaseTime(r.Node, r.epoch, mark).After(r.End) || !c.getDueTime(r.epoch, mark).After(r.End),
-			r.Entry, fmt.Sprintf("the release mark %d is above every release", mark))
-	}
-	forEachSuccess(c, "PUT {epoch}/release", func(r reply, body releaseBody) {
-		c.assert(releaseCalls, body.Round >= decodeJSON[releaseBody](r.Request).Round, r.Entry, "the mark is below the release "+r.Request)
-		checkMark(r, body.Round)
-	})
 	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
 		if view.ReleaseMark > 0 {
-			c.assert(releaseCalls, c.announcements[r.epoch].isChainPaced(), r.Entry, "a clock-paced epoch has a release mark")
-			checkMark(r, view.ReleaseMark)
+			c.assert(releaseCalls, c.announcements[r.epoch].IsChainPaced(), r.Entry, "a clock-paced epoch has a release mark")
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package blackbox
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -32,45 +31,29 @@ func decodeRoundEvents(stream reply) (rounds []timedRound) {
 	return rounds
 }
 
-// checkBeaconRounds checks every round from drand's routes, from latestRoundPath and from event streams.
+// checkBeaconRounds checks the schedule of every round from drand's routes, from latestRoundPath and from event streams.
 func (c *checker) checkBeaconRounds() {
 	checked, firstReplies := map[string]bool{}, map[storedRound]*Entry{}
 	checkRound := func(r reply, epoch int, round beaconRound) {
 		path, dueTime := formatRoundPath(epoch, round.Round), c.getDueTime(epoch, round.Round)
-		key := path + encodeJSON(round)
-		if _, found := checked[key]; !found {
-			checked[key] = bytes.Equal(round.Randomness, hashParts(round.Signature)) &&
-				verifySignature(c.getGroupKey(epoch), hashParts(encodeUint64(int64(round.Round))), round.Signature)
+		if !checked[path] {
+			checked[path] = true
 			c.checkEpochEnd(r, epoch, dueTime)
 		}
-		c.assert(validBeacon, checked[key], r.Entry, "invalid round "+path)
-		schedule := beaconSchedule
-		if c.announcements[epoch].isChainPaced() {
-			schedule = releasedRound
-		}
-		c.assert(schedule, round.Round >= 1 && !r.End.Before(dueTime), r.Entry, "the round is served early")
+		c.assert(beaconSchedule, c.hasKey(epoch) && (c.announcements[epoch].IsChainPaced() || !r.End.Before(dueTime)),
+			r.Entry, "the round is served early, or its epoch has no key")
 		if stored := (storedRound{r.getDiskID(), path}); !isBefore(firstReplies[stored], r) {
 			firstReplies[stored] = r.Entry
 		}
 	}
-	checkTimedRound := func(r reply, round timedRound) {
-		checkRound(r, round.Epoch, round.beaconRound)
-		var expected time.Time
-		if a := c.announcements[round.Epoch]; !a.isChainPaced() {
-			expected = a.getRoundTime(round.Round)
-		}
-		c.assert(stableRound, round.Time.Equal(expected), r.Entry, "time differs from the round's due time")
-	}
+	checkTimedRound := func(r reply, round timedRound) { checkRound(r, round.Epoch, round.beaconRound) }
 	for _, stream := range c.replies["GET "+roundEventsPath] {
 		for _, round := range decodeRoundEvents(stream) {
 			checkTimedRound(stream, round)
 		}
 	}
 	forEachSuccess(c, "GET "+latestRoundPath, checkTimedRound)
-	forEachSuccess(c, "GET {epoch}/beacon/public/", func(r reply, round beaconRound) {
-		checkRound(r, r.epoch, round)
-		c.assert(validBeacon, isLatestRoute(r.Path) || r.Path == formatRoundPath(r.epoch, round.Round), r.Entry, "round differs from the requested one")
-	})
+	forEachSuccess(c, "GET {epoch}/beacon/public/", func(r reply, round beaconRound) { checkRound(r, r.epoch, round) })
 	c.checkRoundRefusals(firstReplies)
 	c.checkLatestRoutes(firstReplies)
 }
@@ -87,7 +70,7 @@ func (c *checker) checkLatestRoutes(firstReplies map[storedRound]*Entry) {
 		})
 		earliest, _ := c.getClockRange(r.Entry)
 		a := c.announcements[r.epoch]
-		c.assert(drandRoutes, hasRestarted || !a.isChainPaced() && earliest.Before(a.getRoundTime(round.Round+1)),
+		c.assert(drandRoutes, hasRestarted || !a.IsChainPaced() && earliest.Before(a.getRoundTime(round.Round+1)),
 			r.Entry, "the node has served a later round")
 	})
 }
@@ -102,12 +85,12 @@ func (c *checker) checkEpochEnd(r reply, epoch int, dueTime time.Time) {
 		c.assert(cancellation, dueTime.Before(cancel.End), r.Entry, "the round is due after the cancellation")
 	}
 	a := c.announcements[epoch]
-	if a.isChainPaced() {
+	if a.IsChainPaced() {
 		return // It signs every release, also after its end.
 	}
 	for _, successor := range c.listSuccessors(epoch, dueTime) {
 		observations := c.firstKeys
-		if c.announcements[successor].isChainPaced() {
+		if c.announcements[successor].IsChainPaced() {
 			observations = c.firstStarts
 		}
 		keyTimes := map[string]time.Time{} // By validator ID: when the last of its disks showed the successor's key or start.
@@ -122,7 +105,7 @@ func (c *checker) checkEpochEnd(r reply, epoch int, dueTime time.Time) {
 				signerCount++
 			}
 		}
-		c.assert(beaconSchedule, signerCount >= a.getThreshold(), r.Entry, fmt.Sprintf("the round is due after epoch %d became active", successor))
+		c.assert(beaconSchedule, signerCount >= a.GetThreshold(), r.Entry, fmt.Sprintf("the round is due after epoch %d became active", successor))
 	}
 }
 

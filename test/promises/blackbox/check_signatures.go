@@ -2,49 +2,49 @@ package blackbox
 
 import (
 	"fmt"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 type beaconRound struct {
 	Round                 int
-	Randomness, Signature hexBytes
+	Randomness, Signature reference.HexBytes
 }
 
 type beaconInfo struct {
-	PublicKey       hexBytes `json:"public_key"`
-	GenesisTime     int64    `json:"genesis_time"`
+	PublicKey       reference.HexBytes `json:"public_key"`
+	GenesisTime     int64              `json:"genesis_time"`
 	Period          int
-	Hash, GroupHash hexBytes
+	Hash, GroupHash reference.HexBytes
 	SchemeID        string
 	Metadata        struct{ BeaconID string }
 }
 
-func (c *checker) getGroupKey(epoch int) []byte { return c.getPublicShare(epoch, 0) }
-
-func (c *checker) getPublicShare(epoch, index int) []byte {
-	return c.publicShares.getOrCompute([2]int{epoch, index}, func() []byte { return evaluateCommitments(c.commitments[epoch], index) })
+func (c *checker) getGroupKey(epoch int) []byte {
+	if !c.hasKey(epoch) {
+		return nil
+	}
+	return c.commitments[epoch][0]
 }
 
 func encodeSigningMessage(request string) []byte {
-	return append([]byte("tuvara/sign/v1:"), hashParts(decodeJSON[struct{ Message hexBytes }](request).Message)...)
+	return reference.EncodeUserMessage(decodeJSON[struct{ Message reference.HexBytes }](request).Message)
 }
 
-// checkPartialSignatures verifies each under its member's public share, and combines every t on one message.
+// checkPartialSignatures combines every t partial signatures on one message.
 func (c *checker) checkPartialSignatures() {
 	pending := map[string]map[int][]byte{}
-	forEachSuccess(c, "POST {epoch}/sign", func(r reply, partial indexedSignature) {
+	forEachSuccess(c, "POST {epoch}/sign", func(r reply, partial reference.IndexedSignature) {
 		a, message, key := c.announcements[r.epoch], encodeSigningMessage(r.Request), r.Path+r.Request
-		index := a.getShareIndex(c.keys[r.Node].ID)
-		isValid := verifySignature(c.getPublicShare(r.epoch, index), message, partial.Signature)
-		if !c.assert(partialSignature, index > 0 && partial.ShareIndex == index && isValid, r.Entry, "invalid partial signature") {
-			return
-		}
+		c.assert(oneOutcome, c.hasKey(r.epoch), r.Entry, "a partial signature in an epoch without a key")
 		if pending[key] == nil {
 			pending[key] = map[int][]byte{}
 		}
-		if pending[key][index] = partial.Signature; len(pending[key]) == a.getThreshold() {
-			c.assert(partialSignature, verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.Entry, "t partial signatures do not combine")
-			delete(pending[key], index)
-			c.assert(partialSignature, !verifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.Entry, "t-1 partial signatures combine")
+		pending[key][partial.ShareIndex] = partial.Signature
+		if len(pending[key]) == a.GetThreshold() {
+			c.assert(partialSignature, reference.VerifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.Entry, "t partial signatures do not combine")
+			delete(pending[key], partial.ShareIndex)
+			c.assert(partialSignature, !reference.VerifySignature(c.getGroupKey(r.epoch), message, combineSignatures(pending[key])), r.Entry, "t-1 partial signatures combine")
 			delete(pending, key)
 		}
 	})
@@ -54,10 +54,10 @@ func (c *checker) checkBeaconInfo() {
 	forEachSuccess(c, "GET {epoch}/beacon/info", func(r reply, info beaconInfo) {
 		a := c.announcements[r.epoch]
 		expected := beaconInfo{PublicKey: c.getGroupKey(r.epoch), GenesisTime: a.EpochStart.Unix(), Period: int(beaconPeriod.Seconds()),
-			GroupHash: a.computeCeremonyID(), SchemeID: "pedersen-bls-unchained"}
+			GroupHash: a.ComputeCeremonyID(chainID), SchemeID: "pedersen-bls-unchained"}
 		expected.Metadata.BeaconID = fmt.Sprintf("%s-%d", chainID, r.epoch)
-		expected.Hash = hashParts(encodeUint32(expected.Period), encodeUint64(expected.GenesisTime), expected.PublicKey,
+		expected.Hash = reference.HashParts(reference.EncodeUint32(expected.Period), reference.EncodeUint64(expected.GenesisTime), expected.PublicKey,
 			expected.GroupHash, []byte(expected.Metadata.BeaconID))
-		c.assert(validBeacon, !a.isChainPaced() && encodeJSON(info) == encodeJSON(expected), r.Entry, "expected "+encodeJSON(expected))
+		c.assert(validBeacon, !a.IsChainPaced() && encodeJSON(info) == encodeJSON(expected), r.Entry, "expected "+encodeJSON(expected))
 	})
 }

@@ -6,34 +6,14 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
-type signedMessage struct {
-	Kind, Author                   string
-	Stage, Round                   int
-	Subject, Body, Signature, Hash hexBytes
-}
-
-type transcript struct{ Messages []signedMessage }
-
-type evidenceList struct {
-	Evidence []struct{ Kind, Offender string }
-}
-
-func (m signedMessage) encodeSignedBytes(ceremonyID []byte) []byte {
-	prefix, subject := slices.Concat(encodeTag(m.Kind), ceremonyID, decodeID(m.Author)), make([]byte, 32)
-	copy(subject, m.Subject)
-	switch m.Kind {
-	case "abort":
-		return prefix
-	case "confirmation":
-		return slices.Concat(prefix, subject)
-	}
-	return slices.Concat(prefix, encodeUint32(m.Stage), encodeUint32(m.Round), subject, hashParts(m.Body))
-}
+type transcript struct{ Messages []reference.SignedMessage }
 
 // listAccused returns the IDs of the dealers that m accuses, with "" for one that is unknown.
-func (t transcript) listAccused(a announcement, m signedMessage) (ids []string) {
+func (t transcript) listAccused(a announcement, m reference.SignedMessage) (ids []string) {
 	switch m.Kind {
 	case "complaint", "reveal":
 		for _, dealing := range t.Messages {
@@ -68,47 +48,28 @@ func (c *checker) lostDiskDuring(id string, a announcement) bool {
 	return false
 }
 
-// checkTranscripts merges all nodes' transcripts and looks for two messages of one author for one statement.
+// checkTranscripts verifies each message, and its accusations. A member that lost its disk during a ceremony must not abort it.
 func (c *checker) checkTranscripts() {
-	statements, verified := map[string]string{}, map[string]bool{}
+	verified := map[string]bool{}
 	forEachSuccess(c, "GET {epoch}/transcript", func(r reply, body transcript) {
 		a := c.announcements[r.epoch]
-		ceremonyID := a.computeCeremonyID()
+		ceremonyID := a.ComputeCeremonyID(chainID)
 		for _, m := range body.Messages {
-			signed := m.encodeSignedBytes(ceremonyID)
-			hash := hashParts(signed)
+			signed := m.EncodeSignedBytes(ceremonyID)
+			hash := reference.HashParts(signed)
 			key := string(hash) + string(m.Hash) + string(m.Signature)
 			if verified[key] {
 				continue
 			}
 			verified[key] = true
 			statement := fmt.Sprintf("epoch %d, %s of %s, stage %d, round %d", r.epoch, m.Kind, m.Author, m.Stage, m.Round)
-			c.assert(validMessage, a.getShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, hash) &&
-				ed25519.Verify(decodeID(m.Author), signed, m.Signature), r.Entry, "invalid: "+statement)
+			c.assert(validMessage, a.GetShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, hash) &&
+				ed25519.Verify(reference.DecodeID(m.Author), signed, m.Signature), r.Entry, "invalid: "+statement)
 			if c.isMalicious(a, m.Author) {
 				continue
 			}
 			c.assert(noDisqualified, c.areAllMalicious(a, body.listAccused(a, m)), r.Entry, "accuses an honest dealer: "+statement)
-			switch m.Kind {
-			case "complaint", "reveal":
-				statement += fmt.Sprintf(", subject %x", m.Subject)
-			case "abort", "confirmation":
-				statement = fmt.Sprintf("epoch %d, outcome of %s", r.epoch, m.Author)
-			}
-			c.assert(noConflict, matchesFirst(statements, statement, string(hash)) ||
-				slices.Contains([]string{"proposal", "prevote", "precommit"}, m.Kind) && c.lostDiskDuring(m.Author, a),
-				r.Entry, "two messages for "+statement)
+			c.assert(noConflict, m.Kind != "abort" || !c.lostDiskDuring(m.Author, a), r.Entry, "follows a lost disk: "+statement)
 		}
-	})
-}
-
-func (c *checker) checkEvidence() {
-	forEachSuccess(c, "GET {epoch}/evidence", func(r reply, list evidenceList) {
-		allowed := true
-		for _, evidence := range list.Evidence {
-			allowed = allowed && (c.isMalicious(c.announcements[r.epoch], evidence.Offender) ||
-				evidence.Kind == "conflicting_signatures" && c.lostDiskDuring(evidence.Offender, c.announcements[r.epoch]))
-		}
-		c.assert(noConflict, allowed, r.Entry, "evidence against an honest member")
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 var epochPathPattern = regexp.MustCompile(`^/v1/epochs/(\d+)(/beacon/public/|.*)`)
@@ -33,15 +35,14 @@ type checker struct {
 	keys          []keyFile
 	announcements map[int]announcement
 	entries       map[entryKind][]*Entry
-	replies       map[string][]reply        // By method and path, with "{epoch}" for the prefix "/v1/epochs/N".
-	polynomials   map[int][]fr.Element      // By epoch; derived from the key files, unless a malicious dealer is qualified.
-	commitments   map[int][]hexBytes        // By epoch; those of polynomials, or else the first that a node reported.
-	publicShares  cache[[2]int, []byte]     // By epoch and share index.
-	dueTimes      cache[[2]int, time.Time]  // By epoch and round.
-	releases      map[int]map[int][]release // By epoch and node.
-	firstStarts   map[storedEpoch]*Entry    // The first status that shows the epoch as active.
-	firstKeys     map[storedEpoch]*Entry    // The first list of epochs that shows a success certificate.
-	cancellations map[storedEpoch]*Entry    // The first acknowledged DELETE.
+	replies       map[string][]reply           // By method and path, with "{epoch}" for the prefix "/v1/epochs/N".
+	polynomials   map[int][]fr.Element         // By epoch; derived from the key files, unless a malicious dealer is qualified.
+	commitments   map[int][]reference.HexBytes // By epoch; the first that a node reported.
+	dueTimes      cache[[2]int, time.Time]     // By epoch and round.
+	releases      map[int]map[int][]release    // By epoch and node.
+	firstStarts   map[storedEpoch]*Entry       // The first status that shows the epoch as active.
+	firstKeys     map[storedEpoch]*Entry       // The first list of epochs that shows a success certificate.
+	cancellations map[storedEpoch]*Entry       // The first acknowledged DELETE.
 }
 
 // cache is safe for concurrent use.
@@ -55,14 +56,14 @@ func (c *cache[K, V]) getOrCompute(key K, compute func() V) V {
 func checkRecord(entries []Entry) *report {
 	c := &checker{report: newReport(),
 		announcements: map[int]announcement{}, entries: map[entryKind][]*Entry{},
-		replies: map[string][]reply{}, polynomials: map[int][]fr.Element{}, commitments: map[int][]hexBytes{}}
+		replies: map[string][]reply{}, polynomials: map[int][]fr.Element{}, commitments: map[int][]reference.HexBytes{}}
 	for index := range entries {
 		c.indexEntry(&entries[index])
 	}
-	c.checkEpochViews()
+	c.deriveKeys()
 	c.indexEligibility()
 	c.indexReleases()
-	runParallel([]func(){c.checkGoals, c.checkStates, c.checkCertificates, c.checkTranscripts, c.checkEvidence,
+	runParallel([]func(){c.checkGoals, c.checkStates, c.checkKeyDerivation, c.checkTranscripts, c.checkDealerCounts,
 		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
 		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets, c.checkActiveEpochs, c.checkCancellations, c.checkTranscriptRetention,
 		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions, c.checkAddressVersions,
@@ -102,7 +103,7 @@ func (c *checker) areAllMalicious(a announcement, ids []string) bool {
 	return !slices.ContainsFunc(ids, func(id string) bool { return !c.isMalicious(a, id) })
 }
 
-func (c *checker) hasKey(epoch int) bool { return c.commitments[epoch] != nil }
+func (c *checker) hasKey(epoch int) bool { return len(c.commitments[epoch]) > 0 }
 
 func (c *checker) hasSecondInstance(node int) bool {
 	return slices.ContainsFunc(slices.Concat(c.keys[:node], c.keys[node+1:]), func(other keyFile) bool { return other.ID == c.keys[node].ID })

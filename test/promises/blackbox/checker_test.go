@@ -15,6 +15,8 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 // fixture builds the replies of a correct four-member epoch from the documented formulas.
@@ -30,20 +32,20 @@ func newFixture() *fixture { return newFixtureWithVersion(1, "") }
 
 func newFixtureWithVersion(version int, period string) *fixture {
 	start := time.Unix(1_800_000_000, 0)
-	f := &fixture{announcement: announcement{Epoch: 1, ProtocolVersion: version, BeaconPeriod: period,
-		CeremonyStart: start, Deadline: start.Add(time.Minute), EpochStart: start.Add(time.Minute)}}
+	f := &fixture{announcement: announcement{reference.Announcement{Epoch: 1, ProtocolVersion: version, BeaconPeriod: period,
+		CeremonyStart: start, Deadline: start.Add(time.Minute), EpochStart: start.Add(time.Minute)}}}
 	for index := range 4 {
-		key := keyFile{Seed: hashParts(encodeUint32(index))}
+		key := keyFile{Seed: reference.HashParts(reference.EncodeUint32(index))}
 		key.ID = hex.EncodeToString(ed25519.NewKeyFromSeed(key.deriveSeed("identity"))[32:])
 		key.EncryptionKey = computePublicKey(key.deriveEncryptionSecret())
-		f.keys, f.ids, f.Members = append(f.keys, key), append(f.ids, key.ID), append(f.Members, key.validator)
+		f.keys, f.ids, f.Members = append(f.keys, key), append(f.ids, key.ID), append(f.Members, key.Validator)
 	}
 	f.polynomial, f.now = derivePolynomial(f.announcement, f.keys, f.ids), f.EpochStart.Add(time.Minute)
 	return f
 }
 
 func signMessage(secret fr.Element, message []byte) []byte {
-	point := must(bls.HashToG2(message, []byte(signatureDomain)))
+	point := must(bls.HashToG2(message, []byte(reference.SignatureDomain)))
 	encoded := point.ScalarMultiplication(&point, secret.BigInt(new(big.Int))).Bytes()
 	return encoded[:]
 }
@@ -55,55 +57,54 @@ func (f *fixture) buildCall(request, body string) Entry {
 	return Entry{Kind: kindCall, Method: method, Path: path, Request: signRequest, Status: http.StatusOK, Body: body, AllowOrigin: "*", Start: f.now, End: f.now}
 }
 
-func (f *fixture) buildState(state string, groupKey []byte) Entry {
-	return f.buildCall("GET /v1/epochs", encodeJSON(epochList{[]epochView{{Epoch: 1, State: state, GroupKey: groupKey}}}))
+func (f *fixture) buildState(state string) Entry {
+	return f.buildCall("GET /v1/epochs", encodeJSON(epochList{[]epochView{{Epoch: 1, State: state}}}))
 }
 
-func (f *fixture) listCommitments() []hexBytes {
-	return []hexBytes{computePublicKey(f.polynomial[0]), computePublicKey(f.polynomial[1])}
+func (f *fixture) listCommitments() []reference.HexBytes {
+	return []reference.HexBytes{computePublicKey(f.polynomial[0]), computePublicKey(f.polynomial[1])}
 }
 
 func (f *fixture) buildView(change func(*epochView)) Entry {
-	view := epochView{Epoch: 1, State: "succeeded", GroupKey: computePublicKey(f.polynomial[0]), ShareIndex: 1,
-		PublicShare: computePublicKey(evaluatePolynomial(f.polynomial, 1)), DealingHash: "aa", Qualified: f.ids, Commitments: f.listCommitments()}
+	view := epochView{Epoch: 1, State: "succeeded", Qualified: f.ids, Commitments: f.listCommitments()}
 	change(&view)
 	return f.buildCall("GET /v1/epochs/1", encodeJSON(view))
 }
 
-func (f *fixture) buildMessage(node int, kind string, subject []byte) signedMessage {
-	m := signedMessage{Kind: kind, Author: f.ids[node], Subject: subject}
-	signed := m.encodeSignedBytes(f.computeCeremonyID())
-	m.Hash, m.Signature = hashParts(signed), ed25519.Sign(ed25519.NewKeyFromSeed(f.keys[node].deriveSeed("identity")), signed)
+func (f *fixture) buildMessage(node int, kind string, subject []byte) reference.SignedMessage {
+	m := reference.SignedMessage{Kind: kind, Author: f.ids[node], Subject: subject}
+	signed := m.EncodeSignedBytes(f.ComputeCeremonyID(chainID))
+	m.Hash, m.Signature = reference.HashParts(signed), ed25519.Sign(ed25519.NewKeyFromSeed(f.keys[node].deriveSeed("identity")), signed)
 	return m
 }
 
-func (f *fixture) buildTranscript(messages ...signedMessage) Entry {
+func (f *fixture) buildTranscript(messages ...reference.SignedMessage) Entry {
 	return f.buildCall("GET /v1/epochs/1/transcript", encodeJSON(transcript{messages}))
 }
 
-func (f *fixture) buildCertificate(change func(*certificate)) Entry {
-	body := certificate{Epoch: 1, Outcome: "success", CeremonyID: f.computeCeremonyID(), GroupKey: computePublicKey(f.polynomial[0]),
-		TranscriptHash: hashParts(), Commitments: f.listCommitments()}
+func (f *fixture) buildCertificate(change func(*reference.Certificate)) Entry {
+	body := certificate{Epoch: 1, Outcome: "success", CeremonyID: f.ComputeCeremonyID(chainID),
+		TranscriptHash: reference.HashParts(), Commitments: f.listCommitments()}
 	if f.ProtocolVersion == 2 {
 		body.Qualified = f.listShareIndexes(f.ids)
 	}
-	for node := range f.getQuorum() {
-		body.Signatures = append(body.Signatures, indexedSignature{node + 1, f.buildMessage(node, "confirmation", body.computeResultDigest()).Signature})
+	for node := range f.GetQuorum() {
+		body.Signatures = append(body.Signatures, reference.IndexedSignature{ShareIndex: node + 1, Signature: f.buildMessage(node, "confirmation", body.ComputeResultDigest()).Signature})
 	}
 	change(&body)
 	return f.buildCall("GET /v1/epochs/1/certificate", encodeJSON(body))
 }
 
 func (f *fixture) buildRound(round, signedRound int) Entry {
-	signature := signMessage(f.polynomial[0], hashParts(encodeUint64(int64(signedRound))))
-	call := f.buildCall("GET "+formatRoundPath(1, round), encodeJSON(beaconRound{round, hashParts(signature), signature}))
+	signature := signMessage(f.polynomial[0], reference.HashParts(reference.EncodeUint64(int64(signedRound))))
+	call := f.buildCall("GET "+formatRoundPath(1, round), encodeJSON(beaconRound{round, reference.HashParts(signature), signature}))
 	call.CacheControl = "public, max-age=604800"
 	return call
 }
 
 func (f *fixture) buildPartial(signerIndex int) Entry {
 	signature := signMessage(evaluatePolynomial(f.polynomial, signerIndex), encodeSigningMessage(signRequest))
-	return f.buildCall("POST /v1/epochs/1/sign", encodeJSON(indexedSignature{1, signature}))
+	return f.buildCall("POST /v1/epochs/1/sign", encodeJSON(reference.IndexedSignature{ShareIndex: 1, Signature: signature}))
 }
 
 func (f *fixture) buildTable(version uint64, address string) Entry {
@@ -136,8 +137,8 @@ func (f *fixture) buildValidRecord() []Entry {
 		{Kind: kindStart, Node: 1, Path: "127.1.1.1:7400", Request: "0123456789-api-token-of-node-one"},
 		{Kind: kindLog, Body: "{}\n"},
 		f.buildCall("PUT /v1/epochs/1", "{}"), f.buildCall("PUT /v1/validators", "{}"),
-		f.buildState("succeeded", computePublicKey(f.polynomial[0])), f.buildView(func(*epochView) {}), f.buildCertificate(func(*certificate) {}),
-		f.buildTranscript(f.buildMessage(1, "prevote", hashParts()), f.buildMessage(1, "confirmation", hashParts())),
+		f.buildState("succeeded"), f.buildView(func(*epochView) {}), f.buildCertificate(func(*reference.Certificate) {}),
+		f.buildTranscript(f.buildMessage(1, "prevote", reference.HashParts()), f.buildMessage(1, "confirmation", reference.HashParts())),
 		f.buildRelease(1, 1, 1), f.buildRelease(2, 1, 1),
 		f.buildRound(1, 1), f.buildPartial(1), f.buildTable(5, "127.1.1.1:7400"),
 		changeEntry(f.buildTable(4, "127.1.1.1:7400"), func(e *Entry) { e.Disk = 1 }),
@@ -157,7 +158,7 @@ func TestValidRecordHasNoViolationButIsIncomplete(t *testing.T) {
 func TestCorruptedRecordViolatesItsPromise(t *testing.T) {
 	f := newFixture()
 	valid := f.buildValidRecord()
-	groupKey, otherKey, share := computePublicKey(f.polynomial[0]), computePublicKey(fr.One()), evaluatePolynomial(f.polynomial, 3)
+	otherKey, share := computePublicKey(fr.One()), evaluatePolynomial(f.polynomial, 3)
 	forged := f.buildMessage(2, "prevote", nil)
 	forged.Signature[0]++
 	setOtherNode := func(e *Entry) { e.Node = 2 }
@@ -166,40 +167,26 @@ func TestCorruptedRecordViolatesItsPromise(t *testing.T) {
 		violated promise
 		added    []Entry
 	}{
-		"second key":             {oneKey, []Entry{changeEntry(f.buildState("certified", otherKey), setOtherNode)}},
-		"lost share":             {durableSuccess, []Entry{f.buildState("certified", groupKey)}},
-		"lost certificate":       {durableSuccess, []Entry{changeEntry(f.buildCall("GET /v1/epochs/1/certificate", ""), func(e *Entry) { e.Status = 404 })}},
-		"wrong share":            {matchingShare, []Entry{f.buildView(func(v *epochView) { v.PublicShare = otherKey })}},
-		"no success":             {successInTime, buildGoal(succeeded, f.buildState("timed_out", nil), 0)},
-		"late success":           {successInTime, buildGoal(succeeded, f.buildState("succeeded", groupKey), -1)},
-		"both outcomes":          {oneOutcome, []Entry{changeEntry(f.buildState("failed", nil), setOtherNode)}},
-		"success without quorum": {oneOutcome, []Entry{{Kind: kindNoQuorum, Announcement: &f.announcement}}},
-		"running after deadline": {failureDeclared, []Entry{changeEntry(f.buildState("running", nil), setOtherNode)}},
-		"early timeout":          {failureDeclared, []Entry{changeEntry(f.buildState("timed_out", nil), func(e *Entry) { e.End = f.CeremonyStart })}},
-		"second prevote":         {noConflict, []Entry{f.buildTranscript(f.buildMessage(1, "prevote", nil))}},
-		"confirmation and abort": {noConflict, []Entry{f.buildTranscript(f.buildMessage(1, "abort", nil))}},
-		"second dealing":         {noConflict, []Entry{f.buildView(func(v *epochView) { v.DealingHash = "bb" })}},
-		"evidence":               {noConflict, []Entry{f.buildCall("GET /v1/epochs/1/evidence", `{"evidence":[{"kind":"conflicting_signatures"}]}`)}},
-		"disqualification":       {noDisqualified, []Entry{f.buildView(func(v *epochView) { v.Disqualified = f.ids[:1] })}},
-		"older record":           {addressOrder, []Entry{f.buildTable(4, "127.1.1.1:7400")}},
-		"lost record":            {addressOrder, []Entry{f.buildCall("GET /v1/addresses", "{}")}},
-		"stale record":           {addressSpread, buildGoal(goal{Promise: addressSpread, Records: []addressRecord{{ID: f.ids[1], Version: 6}}}, f.buildTable(5, "127.1.1.1:7400"), 0)},
-		"unpublished address":    {addressAuthentic, []Entry{f.buildTable(6, "127.1.9.9:7400")}},
-		"missing connection":     {fullMesh, buildGoal(goal{Promise: fullMesh, Mesh: f.ids}, f.buildPeers("mesh", 1, 2), 0)},
-		"duplicate connection":   {fullMesh, buildGoal(goal{Promise: fullMesh, Mesh: f.ids}, f.buildPeers("mesh", 1, 2, 3, 3), 0)},
-		"departed connection":    {departedClosed, buildGoal(goal{Promise: departedClosed, MeshLimit: f.ids[:3]}, f.buildPeers("mesh", 3), 0)},
-		"33 gossip connections":  {gossipLimit, []Entry{f.buildPeers("gossip", make([]int, 33)...)}},
-		"too few signers":        {validCertificate, []Entry{f.buildCertificate(func(c *certificate) { c.Signatures = c.Signatures[1:] })}},
-		"duplicate signer":       {validCertificate, []Entry{f.buildCertificate(func(c *certificate) { c.Signatures = append(c.Signatures, c.Signatures[0]) })}},
-		"forged confirmation":    {validCertificate, []Entry{f.buildCertificate(func(c *certificate) { c.Signatures[0].Signature[0]++ })}},
-		"wrong commitment":       {keyDerivation, []Entry{f.buildCertificate(func(c *certificate) { c.Commitments[1] = otherKey })}},
-		"forged message":         {validMessage, []Entry{f.buildTranscript(forged)}},
-		"wrong partial":          {partialSignature, []Entry{f.buildPartial(2)}},
-		"wrong round":            {validBeacon, []Entry{f.buildRound(2, 3)}},
-		"early round":            {beaconSchedule, []Entry{f.buildRound(1000, 1000)}},
-		"status 500":             {statusCodes, []Entry{changeEntry(f.buildCall("GET /", `{"error":"x"}`), func(e *Entry) { e.Status = 500 })}},
-		"lost announcement":      {durablePut, []Entry{f.buildCall("GET /v1/epochs", "{}")}},
-		"lost registry":          {durablePut, []Entry{f.buildCall("GET /v1/status", "{}")}},
+		"no success":              {successInTime, buildGoal(succeeded, f.buildState("timed_out"), 0)},
+		"late success":            {successInTime, buildGoal(succeeded, f.buildState("succeeded"), -1)},
+		"success without quorum":  {oneOutcome, []Entry{{Kind: kindNoQuorum, Announcement: &f.announcement}}},
+		"running after deadline":  {failureDeclared, []Entry{changeEntry(f.buildState("running"), setOtherNode)}},
+		"early timeout":           {failureDeclared, []Entry{changeEntry(f.buildState("timed_out"), func(e *Entry) { e.End = f.CeremonyStart })}},
+		"dealer in two lists":     {noDisqualified, []Entry{f.buildView(func(v *epochView) { v.Disqualified = f.ids[:1] })}},
+		"stale record":            {addressSpread, buildGoal(goal{Promise: addressSpread, Records: []addressRecord{{ID: f.ids[1], Version: 6}}}, f.buildTable(5, "127.1.1.1:7400"), 0)},
+		"unpublished address":     {addressAuthentic, []Entry{f.buildTable(6, "127.1.9.9:7400")}},
+		"missing connection":      {fullMesh, buildGoal(goal{Promise: fullMesh, Mesh: f.ids}, f.buildPeers("mesh", 1, 2), 0)},
+		"duplicate connection":    {fullMesh, buildGoal(goal{Promise: fullMesh, Mesh: f.ids}, f.buildPeers("mesh", 1, 2, 3, 3), 0)},
+		"departed connection":     {departedClosed, buildGoal(goal{Promise: departedClosed, MeshLimit: f.ids[:3]}, f.buildPeers("mesh", 3), 0)},
+		"33 gossip connections":   {gossipLimit, []Entry{f.buildPeers("gossip", make([]int, 33)...)}},
+		"wrong commitment":        {keyDerivation, []Entry{f.buildCertificate(func(c *reference.Certificate) { c.Commitments[1] = otherKey })}},
+		"forged message":          {validMessage, []Entry{f.buildTranscript(forged)}},
+		"wrong partial":           {partialSignature, []Entry{changeEntry(f.buildPartial(3), func(e *Entry) { e.Body = strings.Replace(e.Body, `"share_index":1`, `"share_index":2`, 1) })}},
+		"abort after a lost disk": {noConflict, []Entry{{Kind: kindStart, Node: 2, Disk: 1, End: f.CeremonyStart.Add(time.Second)}, f.buildTranscript(f.buildMessage(2, "abort", nil))}},
+		"early round":             {beaconSchedule, []Entry{f.buildRound(1000, 1000)}},
+		"status 500":              {statusCodes, []Entry{changeEntry(f.buildCall("GET /", `{"error":"x"}`), func(e *Entry) { e.Status = 500 })}},
+		"lost announcement":       {durablePut, []Entry{f.buildCall("GET /v1/epochs", "{}")}},
+		"lost registry":           {durablePut, []Entry{f.buildCall("GET /v1/status", "{}")}},
 		"missing event": {eventStream, []Entry{changeEntry(f.buildCall("GET "+eventsPath, ""), func(e *Entry) { e.End = e.End.Add(time.Minute) }),
 			f.buildTable(5, "127.1.1.1:7400"), f.buildTable(6, "127.1.1.1:7400")}},
 		"share in reply":     {noSecrets, []Entry{f.buildCall("GET /", fmt.Sprintf("share %x", share.Marshal()))}},
@@ -217,13 +204,28 @@ func TestCorruptedRecordViolatesItsPromise(t *testing.T) {
 	}
 }
 
-func TestCertificateProbeAfterPruningMustKeepItsBytes(t *testing.T) {
-	f := newFixture()
-	record := f.buildValidRecord()
-	probe := f.buildCertificate(func(c *certificate) { slices.Reverse(c.Signatures) })
-	probe.Expected = &expectation{pruning, 200, ""}
-	if violations := checkRecord(append(record, probe)).violations[durableSuccess]; len(violations) != 1 {
-		t.Errorf("violations of %q are %q, expected one", durableSuccess, violations)
+func TestSafetyViolationFailsTheCheck(t *testing.T) {
+	for _, guarantee := range []string{"G1", "G99"} {
+		record := Record{newFixture().buildValidRecord(), map[string]int{guarantee: 1}, map[string][]string{guarantee: {"violation"}}}
+		if CheckRecords(io.Discard, []string{"combined"}, func(string) (Record, error) { return record, nil }) == nil {
+			t.Errorf("CheckRecords accepted a violation of %s", guarantee)
+		}
+	}
+}
+
+func TestOnlyUnchangedCertificateVerifies(t *testing.T) {
+	f := newFixtureWithVersion(2, chainPaced)
+	for name, change := range map[string]func(*reference.Certificate){
+		"unchanged":            func(*reference.Certificate) {},
+		"too few signers":      func(c *reference.Certificate) { c.Signatures = c.Signatures[1:] },
+		"duplicate signer":     func(c *reference.Certificate) { c.Signatures = append(c.Signatures, c.Signatures[0]) },
+		"forged confirmation":  func(c *reference.Certificate) { c.Signatures[0].Signature[0]++ },
+		"unsigned dealer list": func(c *reference.Certificate) { c.Qualified = c.Qualified[1:] },
+	} {
+		err := decodeJSON[reference.Certificate](f.buildCertificate(change).Body).Verify(chainID, f.Announcement)
+		if (err == nil) != (name == "unchanged") {
+			t.Errorf("%s: Verify returned %v", name, err)
+		}
 	}
 }
 

@@ -63,6 +63,7 @@ func (s *scenario) runCombined() {
 func (s *scenario) makeMalicious(nodes []int) {
 	runParallel(nodes, func(node int) {
 		s.killNode(node)
+		s.testbed.MarkMalicious(node)
 		s.appendEntry(Entry{Kind: kindMalicious, Node: node})
 	})
 	s.validators = excludeNodes(s.validators, nodes)
@@ -87,7 +88,9 @@ func (s *scenario) runEpochWithProblems() {
 	s.sendAnnouncement(a)
 	different, path := a, formatEpochPath(a.Epoch, "")
 	different.BeaconPeriod = beaconPeriod.String()
-	s.expectReply(misinformed, "PUT "+path, encodeJSON(different), expectation{idempotence, http.StatusOK, fmt.Sprintf("%x", different.computeCeremonyID())})
+	endMisinformation := s.testbed.MarkMisinformed(misinformed)
+	s.expectReply(misinformed, "PUT "+path, encodeJSON(different), expectation{idempotence, http.StatusOK, fmt.Sprintf("%x", different.ComputeCeremonyID(chainID))})
+	endMisinformation()
 
 	announceTime := time.Now()
 	s.waitForGoal(goal{Promise: memberProblems, Nodes: healthy, Path: path, Members: expected}, announceTime.Add(conditionTimeout))
@@ -107,7 +110,7 @@ func (s *scenario) runEpochWithProblems() {
 func (s *scenario) runChangeToChainPacing(blocks *blockProducer, mix *faultMix) {
 	const epoch = 2
 	s.runDisturbedCeremony(mix, s.buildAnnouncement(epoch, mix.members, chainPacedTimeout, chainPaced))
-	signers := shuffleCopy(s.random, excludeNodes(mix.present, mix.wrongClock))[:mix.announcement.getThreshold()]
+	signers := shuffleCopy(s.random, excludeNodes(mix.present, mix.wrongClock))[:mix.announcement.GetThreshold()]
 	s.probeReleases(signers[0], epoch)
 	s.releaseRound(slices.Concat(signers[1:], excludeNodes(mix.running, mix.members)), epoch, 1)
 	runParallel(signers[1:], func(node int) {

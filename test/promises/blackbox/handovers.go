@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 const (
@@ -93,7 +95,7 @@ func (s *scenario) runEpochWithWrongClocks() (announcement, []int) {
 func (s *scenario) runEpochWithClocksPastDeadline(previous announcement, absent []int) (announcement, []int) {
 	members := s.selectCommittee(2)
 	present := excludeNodes(members, absent)
-	ahead := excludeNodes(present, excludeNodes(s.validators, s.getWindow(1)))[:previous.getThreshold()]
+	ahead := excludeNodes(present, excludeNodes(s.validators, s.getWindow(1)))[:previous.GetThreshold()]
 	defer s.subscribeNodes(excludeNodes(s.validators, absent), Entry{Path: roundEventsPath, Announcement: &previous})()
 	uninformed := s.order[0]
 	s.machines[uninformed].isChainDown.Store(true)
@@ -164,7 +166,7 @@ func (s *scenario) runRevokedEpoch(previous announcement, previousMembers, runni
 func (s *scenario) runLateShares(a announcement, absent []int) {
 	path := formatEpochPath(a.Epoch, "/certificate")
 	body := s.get(s.failoverNode, path).Body
-	forged := strings.Replace(body, hex.EncodeToString(decodeJSON[certificate](body).TranscriptHash), strings.Repeat("1", 64), 1)
+	forged := strings.Replace(body, hex.EncodeToString(decodeJSON[reference.Certificate](body).TranscriptHash), strings.Repeat("1", 64), 1)
 	s.partitionNodes(absent)
 	runParallel(absent, func(node int) {
 		s.startNode(node)

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 const (
@@ -63,9 +65,9 @@ func (n *network) listIDs(nodes []int) (ids []string) {
 	return ids
 }
 
-func (n *network) listValidators(nodes []int) (validators []validator) {
+func (n *network) listValidators(nodes []int) (validators []reference.Validator) {
 	for _, node := range nodes {
-		validators = append(validators, n.keys[node].validator)
+		validators = append(validators, n.keys[node].Validator)
 	}
 	return validators
 }
@@ -114,7 +116,7 @@ func (n *network) sendChainState(node int) {
 	}
 	for _, a := range n.announcements {
 		n.expectReply(node, "PUT "+formatEpochPath(a.Epoch, ""), encodeJSON(a),
-			expectation{idempotence, http.StatusOK, fmt.Sprintf("%x", a.computeCeremonyID())})
+			expectation{idempotence, http.StatusOK, fmt.Sprintf("%x", a.ComputeCeremonyID(chainID))})
 		if n.cancelled[a.Epoch] {
 			n.expectReply(node, "DELETE "+formatEpochPath(a.Epoch, ""), "", expectation{cancellation, http.StatusOK, `"cancelled":true`})
 		}

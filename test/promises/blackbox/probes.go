@@ -31,7 +31,7 @@ func (s *scenario) probeAPI(a announcement) {
 		return encodeJSON(modified)
 	}
 	equivalent := modify(a.Epoch, func(m *announcement) {
-		m.Threshold, m.Deadline = a.getThreshold(), a.Deadline.In(time.FixedZone("", 7200))
+		m.Threshold, m.Deadline = a.GetThreshold(), a.Deadline.In(time.FixedZone("", 7200))
 		m.Members[0].ID = strings.ToUpper(m.Members[0].ID)
 	})
 	rejectedPath := formatEpochPath(rejectedEpoch, "")
@@ -42,7 +42,7 @@ func (s *scenario) probeAPI(a announcement) {
 		request, body string
 		expected      expectation
 	}{
-		{"PUT /v1/epochs/1", equivalent, expectation{idempotence, http.StatusOK, fmt.Sprintf("%x", a.computeCeremonyID())}},
+		{"PUT /v1/epochs/1", equivalent, expectation{idempotence, http.StatusOK, fmt.Sprintf("%x", a.ComputeCeremonyID(chainID))}},
 		{"PUT /v1/epochs/1", modify(a.Epoch, func(m *announcement) { slices.Reverse(m.Members) }), conflict},
 		{"PUT /v1/validators", s.encodeRegistry(registryHeight, s.order), expectation{idempotence, http.StatusOK, ""}},
 		{"PUT /v1/validators", s.encodeRegistry(registryHeight, s.order[1:]), conflict},
@@ -52,8 +52,8 @@ func (s *scenario) probeAPI(a announcement) {
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Members[1] = m.Members[0] }), invalid("members")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Deadline = m.CeremonyStart }), invalid("ceremony_deadline")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.EpochStart = m.Deadline.Add(-1) }), invalid("epoch_start")},
-		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.getThreshold() - 1 }), invalid("threshold")},
-		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.getQuorum() + 1 }), invalid("threshold")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.GetThreshold() - 1 }), invalid("threshold")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.GetQuorum() + 1 }), invalid("threshold")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion, m.BeaconPeriod = 1, chainPaced }), invalid("beacon_period")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion, m.BeaconPeriod = 2, "" }), invalid("beacon_period")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion = 3 }), invalid("protocol_version")},

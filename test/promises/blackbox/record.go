@@ -1,10 +1,11 @@
 package blackbox
 
 import (
-	"encoding/hex"
 	"encoding/json"
 	"sync"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 type entryKind string
@@ -47,47 +48,20 @@ type expectation struct {
 	Text    string
 }
 
-type hexBytes []byte
-
-func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
-
-func (h *hexBytes) UnmarshalText(text []byte) (err error) {
-	*h, err = hex.AppendDecode(nil, text)
-	return err
-}
-
-type validator struct {
-	ID            string   `json:"id"`
-	EncryptionKey hexBytes `json:"encryption_key"`
-}
-
 type keyFile struct {
-	validator
-	Seed hexBytes
+	reference.Validator
+	Seed reference.HexBytes
 }
 
-type announcement struct {
-	Epoch           int         `json:"epoch"`
-	Members         []validator `json:"members"`
-	CeremonyStart   time.Time   `json:"ceremony_start"`
-	Deadline        time.Time   `json:"ceremony_deadline"`
-	EpochStart      time.Time   `json:"epoch_start"`
-	Threshold       int         `json:"threshold,omitempty"`
-	ProtocolVersion int         `json:"protocol_version,omitempty"`
-	BeaconPeriod    string      `json:"beacon_period,omitempty"`
-}
+type announcement struct{ reference.Announcement }
 
 // epochView decodes both a summary and a full view.
 type epochView struct {
 	Epoch                           int
 	State, Phase                    string
-	GroupKey                        hexBytes `json:"group_key"`
-	ShareIndex                      int      `json:"share_index"`
-	PublicShare                     hexBytes `json:"public_share"`
-	DealingHash                     string   `json:"dealing_hash"`
 	Qualified, Absent, Disqualified []string
 	Pruned, Cancelled               bool
-	Commitments                     []hexBytes
+	Commitments                     []reference.HexBytes
 	ReleaseMark                     int `json:"released_round"`
 	Members                         []memberView
 }
@@ -95,22 +69,6 @@ type epochView struct {
 type memberView struct{ ID, Problem string }
 
 type epochList struct{ Epochs []epochView }
-
-type indexedSignature struct {
-	ShareIndex int `json:"share_index"`
-	Signature  hexBytes
-}
-
-type certificate struct {
-	Epoch                   int
-	Outcome                 string
-	CeremonyID              hexBytes `json:"ceremony_id"`
-	GroupKey                hexBytes `json:"group_key"`
-	TranscriptHash          hexBytes `json:"transcript_hash"`
-	Commitments             []hexBytes
-	Signatures              []indexedSignature
-	Qualified, Disqualified []int
-}
 
 type addressRecord struct {
 	ID        string

@@ -11,8 +11,7 @@ type promise string
 
 const (
 	oneKey            promise = "G1 one key per epoch"
-	durableSuccess    promise = "G2 success survives restarts"
-	matchingShare     promise = "G2 share matches the key"
+	durableSuccess    promise = "G2 share and certificate verify and persist"
 	successInTime     promise = "G3 success with f faulty members"
 	oneOutcome        promise = "G4 one outcome, no success without quorum"
 	failureDeclared   promise = "G4 failure is declared at the deadline"
@@ -26,7 +25,7 @@ const (
 	departedClosed    promise = "G8 connections to departed members close"
 	beaconContinues   promise = "G9 a keyless epoch never stops the beacon"
 	everyRound        promise = "G9 every validator gets every round"
-	stableRound       promise = "G10 served rounds stay, with their time"
+	stableRound       promise = "G10 rounds verify, stay and keep their time"
 	releasedRound     promise = "G11 no round before its release"
 	boundedDelay      promise = "G12 bounded delay"
 	combinedFaults    promise = "G3 success under combined faults"
@@ -47,12 +46,11 @@ const (
 	addressAuthentic  promise = "records hold published addresses"
 	addressVersion    promise = "record versions count changes, not time"
 	gossipLimit       promise = "at most 32 gossip connections"
-	validCertificate  promise = "certificates verify"
 	certificateSpread promise = "certificates reach all validators"
 	validMessage      promise = "transcript messages verify"
 	keyDerivation     promise = "keys follow the documented derivation"
 	partialSignature  promise = "partial signatures verify and combine"
-	validBeacon       promise = "beacon rounds and info verify"
+	validBeacon       promise = "beacon info verifies"
 	beaconSchedule    promise = "beacon rounds keep the schedule"
 	beaconAvailable   promise = "t members produce beacon rounds"
 	beaconThreshold   promise = "t-1 members produce no round"
@@ -70,12 +68,12 @@ const (
 	noCrash           promise = "no crash, one JSON line per log event"
 )
 
-var allPromises = []promise{oneKey, durableSuccess, matchingShare, successInTime, oneOutcome, failureDeclared,
+var allPromises = []promise{oneKey, durableSuccess, successInTime, oneOutcome, failureDeclared,
 	restartResumes, noConflict, noDisqualified, shareAfterReturn, lateShare, addressOrder, addressSpread, fullMesh, departedClosed,
 	beaconContinues, everyRound, stableRound, activeEpoch, cancellation, chainOverride, wrongClocks, latestRound,
 	releasedRound, boundedDelay, combinedFaults, includedDealer, leaverRounds, releaseCalls, dealerLists, memberProblems,
 	drandRoutes, conditionRaised, noFalseCondition,
-	addressAuthentic, addressVersion, gossipLimit, validCertificate, certificateSpread, validMessage, keyDerivation, partialSignature,
+	addressAuthentic, addressVersion, gossipLimit, certificateSpread, validMessage, keyDerivation, partialSignature,
 	validBeacon, beaconSchedule, beaconAvailable, beaconThreshold, standby, statusCodes, accessControl, idempotence,
 	durablePut, eventStream, pruning, noSecrets, fileModes, startupChecks, commandLine, noCrash}
 
@@ -91,22 +89,52 @@ func newReport() *report {
 	return &report{assertionCounts: map[promise]int{}, violations: map[promise][]string{}}
 }
 
+// Record is the record of one scenario.
+type Record struct {
+	Entries []Entry
+	// AssertionCounts and Violations are the results of the history checker's safety checks, by guarantee.
+	AssertionCounts map[string]int
+	Violations      map[string][]string
+}
+
+// safetyPromises gives the line of the report for each guarantee in a Record.
+var safetyPromises = map[string]promise{
+	"G1": oneKey, "G2": durableSuccess, "G4": oneOutcome, "G5": noConflict, "G6": noDisqualified, "G7": addressOrder, "G10": stableRound, "G11": releasedRound,
+}
+
+func (r Record) buildReport() (*report, error) {
+	result := checkRecord(r.Entries)
+	for guarantee, count := range r.AssertionCounts {
+		p, found := safetyPromises[guarantee]
+		if !found {
+			return nil, fmt.Errorf("guarantee %s has no line in the report", guarantee)
+		}
+		result.assertionCounts[p] += count
+		result.violations[p] = append(result.violations[p], r.Violations[guarantee]...)
+	}
+	return result, nil
+}
+
 // CheckRecords checks the record of each scenario in names, and prints the result for each promise. It returns an error
 // if a promise has a violation or, with all scenarios, no assertion.
-func CheckRecords(output io.Writer, names []string, readRecord func(name string) ([]Entry, error)) error {
+func CheckRecords(output io.Writer, names []string, readRecord func(name string) (Record, error)) error {
 	total := newReport()
 	readErrors := make([]error, len(names))
 	runParallel(listIndexes(len(names)), func(index int) {
-		entries, err := readRecord(names[index])
-		readErrors[index] = err
+		record, err := readRecord(names[index])
 		if err == nil {
-			total.addScenario(names[index], checkRecord(entries))
+			err = total.addScenario(names[index], record)
 		}
+		readErrors[index] = err
 	})
 	return errors.Join(append(readErrors, total.printReport(output, len(names) == len(scenarios)))...)
 }
 
-func (r *report) addScenario(name string, other *report) {
+func (r *report) addScenario(name string, record Record) error {
+	other, err := record.buildReport()
+	if err != nil {
+		return err
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for p, count := range other.assertionCounts {
@@ -115,6 +143,7 @@ func (r *report) addScenario(name string, other *report) {
 			r.violations[p] = append(r.violations[p], name+" "+violation)
 		}
 	}
+	return nil
 }
 
 // assert counts one assertion of p about e, and a violation with the description if condition is false.

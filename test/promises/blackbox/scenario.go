@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 const (
@@ -86,7 +88,7 @@ func (s *scenario) announceEpoch(epoch int, members []int, timeout time.Duration
 func (s *scenario) buildAnnouncement(epoch int, members []int, timeout time.Duration, period string) announcement {
 	start := time.Now().Add(announcementLead).Round(0)
 	deadline := start.Add(timeout).Truncate(time.Second)
-	a := announcement{Epoch: epoch, Members: s.listValidators(members), CeremonyStart: start, Deadline: deadline, EpochStart: deadline, BeaconPeriod: period}
+	a := announcement{reference.Announcement{Epoch: epoch, Members: s.listValidators(members), CeremonyStart: start, Deadline: deadline, EpochStart: deadline, BeaconPeriod: period}}
 	if period != "" {
 		a.ProtocolVersion = 2
 	}
@@ -304,7 +306,7 @@ func (s *scenario) runFailback(a announcement) {
 
 // runTotalOutage reduces the committee to t members, t-1 and none, and restarts every node without connectivity.
 func (s *scenario) runTotalOutage(a announcement, members []int) {
-	survivors := shuffleCopy(s.random, members)[:a.getThreshold()]
+	survivors := shuffleCopy(s.random, members)[:a.GetThreshold()]
 	runParallel(excludeNodes(s.validators, survivors), s.killNode)
 	s.waitForRound(beaconAvailable, survivors, a, a.getRoundAt(time.Now())+1)
 	s.killNode(survivors[0])

@@ -14,12 +14,14 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 const (
 	chainID            = "promise-check"
 	beaconPeriod       = 4 * time.Second
-	chainPaced         = "chain"
+	chainPaced         = reference.ChainPaced
 	retainedEpochCount = 2
 	dealingWindow      = 3 * time.Second
 	complaintWindow    = 2 * time.Second
@@ -126,7 +128,7 @@ func (s *scenario) readConfiguration() {
 func (s *scenario) readKey(path, expectedOutput string) (key keyFile) {
 	output := s.runCommand(expectation{commandLine, 0, expectedOutput}, "identity", "--key", path)
 	panicOnError(json.Unmarshal(must(os.ReadFile(path)), &key))
-	panicOnError(json.Unmarshal([]byte(output.Body), &key.validator))
+	panicOnError(json.Unmarshal([]byte(output.Body), &key.Validator))
 	s.expectFileMode(path, 0o600)
 	return key
 }

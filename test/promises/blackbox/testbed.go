@@ -57,6 +57,10 @@ type Testbed interface {
 	CutLinks(pairs [][2]int) error
 	HealNetwork() error
 
+	// MarkMalicious records that node is malicious in every ceremony that starts from now on.
+	MarkMalicious(node int)
+	// MarkMisinformed records that node gets other announcements than the others until end is called.
+	MarkMisinformed(node int) (end func())
 	// StartCoalition runs malicious members until stop is called. That returns the strategies that acted, and an error if
 	// an honest member sent the coalition an invalid frame or conflicting messages.
 	StartCoalition(CoalitionSpec) (stop func() ([]string, error), err error)
