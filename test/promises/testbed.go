@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -168,6 +169,15 @@ func (t *testbed) CutLinks(pairs [][2]int) error {
 		nodes = append(nodes, [2]manifest.Node(t.listNodes(pair[:]...)))
 	}
 	return t.injector.CutLinks(context.Background(), nodes)
+}
+
+func (t *testbed) BlockInboundConnections(nodes []int) error {
+	var rules []string
+	for _, node := range t.listNodes(nodes...) {
+		ip, _, _ := strings.Cut(node.PeerAddress, ":")
+		rules = append(rules, "ip daddr "+ip+" tcp flags & (syn | ack) == syn drop")
+	}
+	return namespace.Root.SetInputRules(context.Background(), rules...)
 }
 
 func (t *testbed) HealNetwork() error { return t.injector.Heal(context.Background()) }

@@ -40,8 +40,10 @@ func (f *fixture) buildRoundStream(eventCount int) Entry {
 func (f *fixture) buildSuccessor(holderCount int) []Entry {
 	a := f.announcement
 	a.Epoch, a.EpochStart = 2, f.now
-	polynomial := derivePolynomial(a, f.keys, f.ids)
 	view := epochView{Epoch: 2, State: "succeeded", Qualified: f.ids}
+	for _, coefficient := range derivePolynomial(a, f.keys, f.ids) {
+		view.Commitments = append(view.Commitments, computePublicKey(coefficient))
+	}
 	entries := []Entry{{Kind: kindAnnounce, Announcement: &a}, f.buildCall("GET /v1/epochs/2", encodeJSON(view))}
 	for index := range holderCount {
 		entries = append(entries, changeEntry(f.buildCall("GET /v1/epochs", encodeJSON(epochList{[]epochView{view}})), func(e *Entry) { e.Node = 1 + index }))

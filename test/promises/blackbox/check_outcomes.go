@@ -50,6 +50,7 @@ func (c *checker) checkDealerCounts() {
 }
 
 // checkDealerLists expects the same lists in all certificates and views of a version 2 epoch, also on non-members.
+// Without such a certificate, a non-member omits them.
 func (c *checker) checkDealerLists() {
 	lists := map[int]string{}
 	forEachSuccess(c, "GET {epoch}/certificate", func(r reply, body reference.Certificate) {
@@ -61,6 +62,8 @@ func (c *checker) checkDealerLists() {
 		if a := c.announcements[r.epoch]; a.ProtocolVersion == 2 && stateOutcomes[view.State] == "success" {
 			c.assert(dealerLists, matchesFirst(lists, r.epoch, fmt.Sprint(a.listShareIndexes(view.Qualified), a.listShareIndexes(view.Disqualified))),
 				r.Entry, "the lists differ from the certificate's")
+		} else if a.GetShareIndex(c.keys[r.Node].ID) == 0 {
+			c.assert(dealerLists, view.Qualified == nil && view.Absent == nil && view.Disqualified == nil, r.Entry, "a non-member has lists that it cannot know")
 		}
 	})
 }

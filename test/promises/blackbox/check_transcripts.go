@@ -63,13 +63,51 @@ func (c *checker) checkTranscripts() {
 			}
 			verified[key] = true
 			statement := fmt.Sprintf("epoch %d, %s of %s, stage %d, round %d", r.epoch, m.Kind, m.Author, m.Stage, m.Round)
-			c.assert(validMessage, a.GetShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, hash) &&
-				ed25519.Verify(reference.DecodeID(m.Author), signed, m.Signature), r.Entry, "invalid: "+statement)
+			c.assert(validMessage, verifyMessage(a, m), r.Entry, "invalid: "+statement)
 			if c.isMalicious(a, m.Author) {
 				continue
 			}
 			c.assert(noDisqualified, c.areAllMalicious(a, body.listAccused(a, m)), r.Entry, "accuses an honest dealer: "+statement)
 			c.assert(noConflict, m.Kind != "abort" || !c.lostDiskDuring(m.Author, a), r.Entry, "follows a lost disk: "+statement)
+		}
+	})
+}
+
+type evidence struct {
+	Kind, Offender string
+	Messages       []reference.SignedMessage
+}
+
+type evidenceList struct{ Evidence []evidence }
+
+func verifyMessage(a announcement, m reference.SignedMessage) bool {
+	signed := m.EncodeSignedBytes(a.ComputeCeremonyID(chainID))
+	return a.GetShareIndex(m.Author) > 0 && bytes.Equal(m.Hash, reference.HashParts(signed)) && ed25519.Verify(reference.DecodeID(m.Author), signed, m.Signature)
+}
+
+// isValid follows docs/verifier.md, except that it does not decide whether a complaint is true.
+func (e evidence) isValid(a announcement) bool {
+	if len(e.Messages) != 2 || !verifyMessage(a, e.Messages[0]) || !verifyMessage(a, e.Messages[1]) {
+		return false
+	}
+	first, second := e.Messages[0], e.Messages[1]
+	isConflict := e.Kind == "conflicting_signatures" && first.Author == e.Offender && second.Author == e.Offender && !bytes.Equal(first.Hash, second.Hash)
+	switch first.Kind + " " + second.Kind {
+	case "dealing complaint":
+		return bytes.Equal(second.Subject, first.Hash) &&
+			(e.Kind == "invalid_dealing" && e.Offender == first.Author || e.Kind == "false_complaint" && e.Offender == second.Author)
+	case "confirmation abort", "abort confirmation":
+		return isConflict
+	case "complaint complaint", "reveal reveal":
+		return isConflict && bytes.Equal(first.Subject, second.Subject)
+	}
+	return isConflict && first.Kind == second.Kind && first.Stage == second.Stage && first.Round == second.Round
+}
+
+func (c *checker) checkEvidence() {
+	forEachSuccess(c, "GET {epoch}/evidence", func(r reply, list evidenceList) {
+		for index, item := range list.Evidence {
+			c.assert(validEvidence, item.isValid(c.announcements[r.epoch]), r.Entry, fmt.Sprintf("item %d, of kind %s, is invalid", index, item.Kind))
 		}
 	})
 }

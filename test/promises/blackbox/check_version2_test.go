@@ -2,6 +2,8 @@ package blackbox
 
 import (
 	"testing"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
 )
 
 func (f *fixture) buildRelease(node, round, mark int) Entry {
@@ -15,6 +17,14 @@ func markMalicious(isCorrupted bool) Entry {
 
 func TestOneCorruptedValueOfChainPacedEpochViolatesItsPromise(t *testing.T) {
 	runCorruptionCases(t, func() *fixture { return newFixtureWithVersion(2, chainPaced) }, map[string]corruptionCase{
+		"evidence without a conflict": {validEvidence, func(f *fixture, isCorrupted bool) []Entry {
+			messages := []reference.SignedMessage{f.buildMessage(2, "prevote", nil), f.buildMessage(2, selectValue(isCorrupted, "prevote", "precommit"), reference.HashParts())}
+			return []Entry{f.buildCall("GET /v1/epochs/1/evidence", encodeJSON(evidenceList{[]evidence{{"conflicting_signatures", f.ids[2], messages}}}))}
+		}},
+		"empty list on a non-member": {dealerLists, func(f *fixture, isCorrupted bool) []Entry {
+			return []Entry{{Kind: kindAnnounce, Announcement: &announcement{reference.Announcement{Epoch: 2}}},
+				f.buildCall("GET /v1/epochs/2", selectValue(isCorrupted, "{}", `{"absent":[]}`))}
+		}},
 		"lost start": {activeEpoch, func(f *fixture, isCorrupted bool) []Entry {
 			return []Entry{f.buildStatus(0), f.buildStatus(1), f.buildStatus(selectValue(isCorrupted, 1, 0))}
 		}},

@@ -67,7 +67,7 @@ func checkRecord(entries []Entry) *report {
 		c.checkPartialSignatures, c.checkBeaconRounds, c.checkBeaconInfo, c.checkAddresses, c.checkGossipLimit,
 		c.checkDurablePuts, c.checkEvents, c.checkFormats, c.checkSecrets, c.checkActiveEpochs, c.checkCancellations, c.checkTranscriptRetention,
 		c.checkRoundEvents, c.checkBeaconHeaders, c.checkConditions, c.checkAddressVersions,
-		c.checkReleaseMarks, c.checkDealerLists, c.checkProblems}, func(check func()) { check() })
+		c.checkReleaseMarks, c.checkDealerLists, c.checkProblems, c.checkRegistrations, c.checkEvidence}, func(check func()) { check() })
 	return c.report
 }
 
@@ -83,7 +83,7 @@ func (c *checker) indexEntry(e *Entry) {
 	case e.Kind == kindAnnounce:
 		c.announcements[e.Announcement.Epoch] = *e.Announcement
 	case e.Kind == kindCall && e.Status != 0:
-		route, epoch := e.Method+" "+e.Path, 0
+		route, epoch := e.Method+" "+strings.TrimSuffix(e.Path, "?force=true"), 0
 		if match := epochPathPattern.FindStringSubmatch(e.Path); match != nil {
 			route, epoch = e.Method+" {epoch}"+match[2], must(strconv.Atoi(match[1]))
 			if _, announced := c.announcements[epoch]; !announced {
@@ -144,17 +144,24 @@ func (c *checker) checkGoals() {
 }
 
 func (c *checker) checkDurablePuts() {
-	epochPuts, registryPuts := map[diskID][]reply{}, map[diskID]*Entry{}
+	epochPuts, registryPuts := map[diskID][]reply{}, map[diskID][]reply{}
 	forEachSuccess(c, "PUT {epoch}", func(r reply, _ struct{}) { epochPuts[r.getDiskID()] = append(epochPuts[r.getDiskID()], r) })
-	forEachSuccess(c, "PUT /v1/validators", func(r reply, _ struct{}) { matchesFirst(registryPuts, r.getDiskID(), r.Entry) })
+	forEachSuccess(c, "PUT /v1/validators", func(r reply, _ struct{}) { registryPuts[r.getDiskID()] = append(registryPuts[r.getDiskID()], r) })
 	forEachSuccess(c, "GET /v1/epochs", func(r reply, list epochList) {
 		c.assert(durablePut, !slices.ContainsFunc(epochPuts[r.getDiskID()], func(put reply) bool {
 			return put.End.Before(r.Start) && !slices.ContainsFunc(list.Epochs, func(view epochView) bool { return view.Epoch == put.epoch })
 		}), r.Entry, "an acknowledged announcement is missing")
 	})
 	forEachSuccess(c, "GET /v1/status", func(r reply, status nodeStatus) {
-		if put := registryPuts[r.getDiskID()]; put != nil && put.End.Before(r.Start) {
-			c.assert(durablePut, status.RegistryHeight == registryHeight, r.Entry, "registry_height differs from the acknowledged one")
+		heights := []int{status.RegistryHeight} // Any height is valid before the first PUT.
+		for _, put := range registryPuts[r.getDiskID()] {
+			height := decodeJSON[registryBody](put.Body).Height
+			if isBefore(put.Entry, r) {
+				heights = []int{height}
+			} else if put.Start.Before(r.End) {
+				heights = append(heights, height)
+			}
 		}
+		c.assert(durablePut, slices.Contains(heights, status.RegistryHeight), r.Entry, "registry_height differs from the acknowledged one")
 	})
 }

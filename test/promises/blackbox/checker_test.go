@@ -83,8 +83,8 @@ func (f *fixture) buildTranscript(messages ...reference.SignedMessage) Entry {
 }
 
 func (f *fixture) buildCertificate(change func(*reference.Certificate)) Entry {
-	body := certificate{Epoch: 1, Outcome: "success", CeremonyID: f.ComputeCeremonyID(chainID),
-		TranscriptHash: reference.HashParts(), Commitments: f.listCommitments()}
+	body := reference.Certificate{Epoch: 1, Outcome: "success", CeremonyID: f.ComputeCeremonyID(chainID),
+		GroupKey: computePublicKey(f.polynomial[0]), TranscriptHash: reference.HashParts(), Commitments: f.listCommitments()}
 	if f.ProtocolVersion == 2 {
 		body.Qualified = f.listShareIndexes(f.ids)
 	}
@@ -136,7 +136,7 @@ func (f *fixture) buildValidRecord() []Entry {
 		{Kind: kindAnnounce, Announcement: &f.announcement},
 		{Kind: kindStart, Node: 1, Path: "127.1.1.1:7400", Request: "0123456789-api-token-of-node-one"},
 		{Kind: kindLog, Body: "{}\n"},
-		f.buildCall("PUT /v1/epochs/1", "{}"), f.buildCall("PUT /v1/validators", "{}"),
+		f.buildCall("PUT /v1/epochs/1", "{}"), f.buildCall("PUT /v1/validators", encodeJSON(registryBody{registryHeight})),
 		f.buildState("succeeded"), f.buildView(func(*epochView) {}), f.buildCertificate(func(*reference.Certificate) {}),
 		f.buildTranscript(f.buildMessage(1, "prevote", reference.HashParts()), f.buildMessage(1, "confirmation", reference.HashParts())),
 		f.buildRelease(1, 1, 1), f.buildRelease(2, 1, 1),
@@ -183,6 +183,7 @@ func TestCorruptedRecordViolatesItsPromise(t *testing.T) {
 		"forged message":          {validMessage, []Entry{f.buildTranscript(forged)}},
 		"wrong partial":           {partialSignature, []Entry{changeEntry(f.buildPartial(3), func(e *Entry) { e.Body = strings.Replace(e.Body, `"share_index":1`, `"share_index":2`, 1) })}},
 		"abort after a lost disk": {noConflict, []Entry{{Kind: kindStart, Node: 2, Disk: 1, End: f.CeremonyStart.Add(time.Second)}, f.buildTranscript(f.buildMessage(2, "abort", nil))}},
+		"unsigned registration":   {registryChanges, []Entry{{Kind: kindRegister, Body: fmt.Sprintf("01%s%x%0224d", f.ids[0], f.keys[0].EncryptionKey, 0)}}},
 		"early round":             {beaconSchedule, []Entry{f.buildRound(1000, 1000)}},
 		"status 500":              {statusCodes, []Entry{changeEntry(f.buildCall("GET /", `{"error":"x"}`), func(e *Entry) { e.Status = 500 })}},
 		"lost announcement":       {durablePut, []Entry{f.buildCall("GET /v1/epochs", "{}")}},

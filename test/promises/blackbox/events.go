@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -28,7 +29,8 @@ func (n *network) subscribeNodes(nodes []int, template Entry) (stop func()) {
 // recordEvents records the event stream of node as one call, from its reply header until ctx ends.
 func (n *network) recordEvents(ctx context.Context, node int, e Entry) {
 	p := n.machines[node].process.Load()
-	e.Kind, e.Node, e.Disk, e.Method, e.Expected = kindCall, node, p.disk, http.MethodGet, &expectation{eventStream, http.StatusOK, ""}
+	e.Kind, e.Node, e.Disk, e.Method = kindCall, node, p.disk, http.MethodGet
+	e.Expected = cmp.Or(e.Expected, &expectation{eventStream, http.StatusOK, ""})
 	response, err := n.client.Transport.RoundTrip(must(http.NewRequestWithContext(ctx, e.Method, "http://"+p.api+e.Path, nil)))
 	if err == nil {
 		defer response.Body.Close()

@@ -15,7 +15,7 @@ type goal struct {
 	Promise   promise
 	Nodes     []int
 	Path      string
-	Text      string          // The reply contains Text.
+	Text      string          // The reply, with its final newline, contains Text.
 	Epoch     int             // Epoch is in one of States.
 	States    []string        `json:",omitempty"`
 	Records   []addressRecord `json:",omitempty"` // The table has at least these versions, and any Addresses given.
@@ -25,7 +25,7 @@ type goal struct {
 }
 
 func (g *goal) isSatisfiedBy(reply Entry, nodeID string) bool {
-	if reply.Status != http.StatusOK || !strings.Contains(reply.Body, g.Text) {
+	if reply.Status != http.StatusOK || !strings.Contains(reply.Body+"\n", g.Text) {
 		return false
 	}
 	switch {

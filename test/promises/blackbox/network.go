@@ -65,6 +65,13 @@ func (n *network) listIDs(nodes []int) (ids []string) {
 	return ids
 }
 
+func (n *network) listListenAddresses(nodes []int) (records []addressRecord) {
+	for _, node := range nodes {
+		records = append(records, addressRecord{ID: n.keys[node].ID, Addresses: []string{n.getAddress(node)}})
+	}
+	return records
+}
+
 func (n *network) listValidators(nodes []int) (validators []reference.Validator) {
 	for _, node := range nodes {
 		validators = append(validators, n.keys[node].Validator)
@@ -107,12 +114,14 @@ func (n *network) startNode(node int) {
 	n.sendChainState(node)
 }
 
+func (n *network) getRegistryHeight() int { return decodeJSON[registryBody](n.registry).Height }
+
 func (n *network) sendChainState(node int) {
 	if n.machines[node].isChainDown.Load() {
 		return
 	}
 	if n.registry != "" {
-		n.expectReply(node, "PUT /v1/validators", n.registry, expectation{idempotence, http.StatusOK, "height"})
+		n.expectReply(node, "PUT /v1/validators", n.registry, expectation{idempotence, http.StatusOK, fmt.Sprintf(`"height":%d`, n.getRegistryHeight())})
 	}
 	for _, a := range n.announcements {
 		n.expectReply(node, "PUT "+formatEpochPath(a.Epoch, ""), encodeJSON(a),

@@ -187,7 +187,6 @@ func (s *scenario) probeDrandRoutes() {
 	})
 }
 
-// probeForcedRegistry must run without readers, whose replies are expected to have registryHeight.
 func (s *scenario) probeForcedRegistry(node int) {
 	accepted := expectation{chainOverride, http.StatusOK, ""}
 	s.expectReply(node, "PUT /v1/validators", s.encodeRegistry(1000*registryHeight, s.validators), accepted)

@@ -23,6 +23,7 @@ const (
 	kindCancel    entryKind = "cancel"    // Every running node has acknowledged the cancellation of Announcement.
 	kindMalicious entryKind = "malicious" // Node is malicious in every ceremony that starts after End.
 	kindCause     entryKind = "cause"     // From End on, a fault explains the health condition Path on Node.
+	kindRegister  entryKind = "register"  // Body is the output of `tuvara register` for Node.
 	kindLog       entryKind = "log"       // Body is a node's standard error.
 	kindGoal      entryKind = "goal"      // Goal must be reached between Start and End.
 )
@@ -87,6 +88,8 @@ func (t addressTable) indexByID() map[string]addressRecord {
 }
 
 type peerList struct{ Peers []struct{ ID, Kind string } }
+
+type registryBody struct{ Height int }
 
 type nodeStatus struct {
 	RegistryHeight int `json:"registry_height"`

@@ -31,6 +31,13 @@ const (
 	combinedFaults    promise = "G3 success under combined faults"
 	includedDealer    promise = "G6 healthy dealers are qualified"
 	leaverRounds      promise = "G9 rounds of validators that left"
+	closedPorts       promise = "G8 f members may accept no connections"
+	clocklessBeacon   promise = "a chain-paced handover needs no clock"
+	pacingChange      promise = "the change to clock pacing loses no round"
+	registryChanges   promise = "only registered validators join"
+	failureCause      promise = "a failure names the missing members"
+	validEvidence     promise = "evidence is signed by its offender"
+	metricValues      promise = "metrics have the true values"
 	releaseCalls      promise = "releases and the release mark"
 	dealerLists       promise = "certificates list the dealers"
 	memberProblems    promise = "members' problems are shown, and true"
@@ -72,6 +79,7 @@ var allPromises = []promise{oneKey, durableSuccess, successInTime, oneOutcome, f
 	restartResumes, noConflict, noDisqualified, shareAfterReturn, lateShare, addressOrder, addressSpread, fullMesh, departedClosed,
 	beaconContinues, everyRound, stableRound, activeEpoch, cancellation, chainOverride, wrongClocks, latestRound,
 	releasedRound, boundedDelay, combinedFaults, includedDealer, leaverRounds, releaseCalls, dealerLists, memberProblems,
+	closedPorts, clocklessBeacon, pacingChange, registryChanges, failureCause, validEvidence, metricValues,
 	drandRoutes, conditionRaised, noFalseCondition,
 	addressAuthentic, addressVersion, gossipLimit, certificateSpread, validMessage, keyDerivation, partialSignature,
 	validBeacon, beaconSchedule, beaconAvailable, beaconThreshold, standby, statusCodes, accessControl, idempotence,

@@ -324,11 +324,7 @@ func (s *scenario) runTotalOutage(a announcement, members []int) {
 	runParallel(s.validators, s.startNode)
 	s.readEpoch(a.Epoch)
 	healTime := s.healNetwork()
-	var records []addressRecord
-	for _, node := range s.validators {
-		records = append(records, addressRecord{ID: s.keys[node].ID, Addresses: []string{s.getAddress(node)}})
-	}
-	s.waitForGoal(goal{Promise: addressSpread, Nodes: s.validators, Path: "/v1/addresses", Records: records}, healTime.Add(gossipTimeout))
+	s.waitForGoal(goal{Promise: addressSpread, Nodes: s.validators, Path: "/v1/addresses", Records: s.listListenAddresses(s.validators)}, healTime.Add(gossipTimeout))
 	s.waitForMesh(members, healTime)
 	s.waitForRound(beaconAvailable, s.validators, a, missedRound)
 	s.waitForRound(stableRound, s.validators, a, 1)

@@ -1,6 +1,6 @@
 // Package blackbox holds the scenarios and the checks of the command promises.
 //
-// It imports no package of this module, which the linter enforces. Its requests, reply formats and signature formulas
+// Of this module it imports only package reference, which the linter enforces. Its requests and reply formats
 // come from docs/ and api/openapi.yaml, so it cannot share a mistake with the node's code.
 package blackbox
 
@@ -52,9 +52,10 @@ type Testbed interface {
 	ReplaceDisk(node int, useBackup bool) error
 	SetClockOffset(node int, offset time.Duration) error
 
-	// PartitionNodes, CutLinks and HealNetwork each replace the effect of the others.
+	// PartitionNodes, CutLinks, BlockInboundConnections and HealNetwork each replace the effect of the others.
 	PartitionNodes(sides ...[]int) error
 	CutLinks(pairs [][2]int) error
+	BlockInboundConnections(nodes []int) error
 	HealNetwork() error
 
 	// MarkMalicious records that node is malicious in every ceremony that starts from now on.
