@@ -35,6 +35,7 @@ var scenarioFlags = chainFlags{
 
 func TestEveryBlockHasOneVerifiedValueThroughFaults(t *testing.T) {
 	s := startScenario(t)
+	stopRecording := s.recordRounds()
 	synced, replayed, leaving, joining := s.validators[6], s.validators[7], s.validators[8], s.validators[9]
 
 	s.waitForHandover()
@@ -55,6 +56,7 @@ func TestEveryBlockHasOneVerifiedValueThroughFaults(t *testing.T) {
 	s.checkSidecarsAgree(blocks, slices.DeleteFunc(slices.Clone(s.validators), func(v *validator) bool { return v == leaving }))
 	s.checkChainNodesAgree(blocks)
 	s.checkNoRoundPrecededItsBlock(blocks, halt)
+	s.checkEachRoundFollowedItsBlock(blocks, stopRecording())
 	s.checkCredits()
 	t.Logf("%d blocks have their values from %d epochs", len(blocks), countEpochs(blocks))
 }
