@@ -60,6 +60,7 @@ linters:
           files: ["**/internal/protocol/**", "!**/gossiptest/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/tuvara-chain/tuvara/api
             - github.com/tuvara-chain/tuvara/chain
             - github.com/tuvara-chain/tuvara/beacon
             - github.com/tuvara-chain/tuvara/dkg
@@ -92,6 +93,7 @@ linters:
           files: ["**/internal/service/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/tuvara-chain/tuvara/api
             - github.com/tuvara-chain/tuvara/chain
             - github.com/tuvara-chain/tuvara/beacon
             - github.com/tuvara-chain/tuvara/dkg
