@@ -153,6 +153,8 @@ func (e *endpoint) readMessages() {
 		e.unread, e.unreadSize = e.unread[1:], e.unreadSize-message.size
 		p.Charge(e.info.Peer, budget.EstimateFrameCost(message.size))
 		p.host.Traffic.ReceivedRecordCount += len(message.Pushed) + len(message.Fetched)
+		p.host.Traffic.ReceivedStampCount += len(message.Stamps)
+		p.host.Traffic.ReceivedRequestCount += len(message.Requests)
 		var err error
 		if e.info.ID == 0 {
 			err = e.openLink(message.Message)

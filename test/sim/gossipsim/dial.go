@@ -114,5 +114,4 @@ func (p *process) IsBacklogged(peer chain.ValidatorID) bool {
 	return slices.ContainsFunc(p.endpoints, func(e *endpoint) bool { return e.peer.unreadSize > backlogSize && e.info.Peer == peer })
 }
 
-// GetLag returns 0, because simulated CPU time is unlimited.
-func (*process) GetLag() time.Duration { return 0 }
+func (p *process) GetLag() time.Duration { return p.lag.GetPeak(p.host.world.Elapsed()) }

@@ -16,7 +16,11 @@ import (
 
 // Traffic counts what one host did. ByteCount covers sent frames with their TLS, TCP and IP headers and their
 // acknowledgements, but no handshakes. HeartbeatCount is the part of both frame counts that carried no payload.
-type Traffic struct{ ByteCount, SentFrameCount, ReceivedFrameCount, HeartbeatCount, ReceivedRecordCount, DialCount, CommitCount int }
+type Traffic struct {
+	ByteCount, SentFrameCount, ReceivedFrameCount, HeartbeatCount int
+	ReceivedRecordCount, ReceivedStampCount, ReceivedRequestCount int
+	DialCount, CommitCount                                        int
+}
 
 // Host is a machine with one IP and one disk that runs at most one process of one validator.
 type Host struct {

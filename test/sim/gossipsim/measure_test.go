@@ -15,6 +15,7 @@ import (
 
 var (
 	measuredValidatorCount = flag.Int("gossipsim.validators", 0, "size of the network in TestMeasure, which 0 skips")
+	verifyTime             = flag.Duration("gossipsim.verify-time", 52*time.Microsecond, "duration of a signature check in TestColdStartCost")
 	worldSeed              = flag.Uint64("gossipsim.seed", 1, "seed of TestMeasure and of the scenario tests")
 )
 
@@ -86,10 +87,11 @@ func formatTraffic(hosts []*Host, unitCount float64) string {
 		}
 		return fmt.Sprintf("%.4g (max %.4g)", float64(sum)/float64(len(hosts))/unitCount, float64(highest)/unitCount)
 	}
-	return fmt.Sprintf("bytes %s, frames in and out %s, heartbeats among them %s, frames out %s, records in %s, dials %s, commits %s",
+	return fmt.Sprintf("bytes %s, frames in and out %s, heartbeats among them %s, frames out %s, records in %s, stamps in %s, requests in %s, dials %s, commits %s",
 		format(func(t Traffic) int { return t.ByteCount }), format(func(t Traffic) int { return t.SentFrameCount + t.ReceivedFrameCount }),
 		format(func(t Traffic) int { return t.HeartbeatCount }), format(func(t Traffic) int { return t.SentFrameCount }),
-		format(func(t Traffic) int { return t.ReceivedRecordCount }), format(func(t Traffic) int { return t.DialCount }),
+		format(func(t Traffic) int { return t.ReceivedRecordCount }), format(func(t Traffic) int { return t.ReceivedStampCount }),
+		format(func(t Traffic) int { return t.ReceivedRequestCount }), format(func(t Traffic) int { return t.DialCount }),
 		format(func(t Traffic) int { return t.CommitCount }))
 }
 
@@ -260,4 +262,40 @@ func TestMeasure(t *testing.T) {
 			requireRecords(t, w)
 		})
 	}
+}
+
+// runColdStart starts the seeds after all other hosts, and returns the time from then until all tables are full.
+func runColdStart(t *testing.T, w *World, timeout time.Duration) time.Duration {
+	t.Helper()
+	for _, host := range w.Hosts[w.config.SeedCount:] {
+		w.After(w.DrawDuration(0, 10*time.Second), host.Start)
+	}
+	w.RunFor(20 * time.Second)
+	resetTraffic(w)
+	w.StartHosts(0)
+	elapsed, err := w.WaitUntil(timeout, func() error {
+		for _, host := range w.Hosts {
+			if count := host.process.RecordCount(); count < len(w.Hosts) {
+				return fmt.Errorf("host %d has %d records, expected %d", host.Index, count, len(w.Hosts))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return elapsed
+}
+
+// TestColdStartCost logs the cost of a cold start in which signature checks take time. It asserts no target.
+func TestColdStartCost(t *testing.T) {
+	if *measuredValidatorCount == 0 {
+		t.Skip("set -gossipsim.validators")
+	}
+	w := NewWorld(Config{
+		Seed: *worldSeed, ValidatorCount: *measuredValidatorCount, SeedCount: 4,
+		Conditions: RegionConditions(), MaxCommitTime: 10 * time.Millisecond, VerifyTime: *verifyTime,
+	})
+	elapsed := runColdStart(t, w, G7Timeout+10*time.Duration(len(w.Hosts))**verifyTime)
+	t.Logf("full tables after %v; %s", elapsed, formatTraffic(w.Hosts, 1))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
@@ -35,7 +36,10 @@ type process struct {
 	endpoints                      []*endpoint
 	startedAt                      time.Time
 	isBusy, isCommitting, isPaused bool
-	backlog                        []func() // events that arrived during a pause
+	// computeTime is the duration of the running event. backlog holds the events that wait for it or for a pause.
+	computeTime time.Duration
+	backlog     []func()
+	lag         timing.LagMeter
 }
 
 func startProcess(h *Host) error {
@@ -84,10 +88,13 @@ func (p *process) isAlive() bool { return p.host.process == p }
 func (p *process) handleEvent(event func()) {
 	switch w := p.host.world; {
 	case !p.isAlive():
-	case p.isPaused:
+	case p.isPaused || p.computeTime > 0:
 		p.backlog = append(p.backlog, event)
 	default:
 		event()
+		if p.computeTime > 0 {
+			w.After(p.computeTime, p.finishComputation)
+		}
 		if p.checker != nil {
 			w.reportViolation(p.host, p.checker.checkState())
 		}
@@ -101,8 +108,20 @@ func (p *process) handleEvent(event func()) {
 func (p *process) callMachine(event func(*gossip.Machine)) { p.handleEvent(func() { p.Apply(event) }) }
 
 func (p *process) resume() {
+	p.isPaused = false
+	p.handleBacklog()
+}
+
+// finishComputation samples the lag of a timer that waits for one frame of a window of eight.
+func (p *process) finishComputation() {
+	p.lag.AddSample(p.host.world.Elapsed(), p.computeTime/8)
+	p.computeTime = 0
+	p.handleBacklog()
+}
+
+func (p *process) handleBacklog() {
 	backlog := p.backlog
-	p.isPaused, p.backlog = false, nil
+	p.backlog = nil
 	for _, event := range backlog {
 		p.handleEvent(event)
 	}
@@ -146,6 +165,7 @@ func (p *process) observeVisible(entry *addresstable.Entry) {
 // verifyRecord is the real verification, computed once per world.
 func (p *process) verifyRecord(entry *addresstable.Entry) error {
 	w := p.host.world
+	p.computeTime += w.config.VerifyTime
 	err, isKnown := w.verified[entry]
 	if !isKnown {
 		err = rules.Verify(entry)

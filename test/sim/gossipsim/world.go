@@ -34,6 +34,8 @@ type Config struct {
 	Conditions sim.Conditions
 	// MaxCommitTime bounds the uniformly distributed duration of a commit.
 	MaxCommitTime time.Duration
+	// VerifyTime is the time for which the signature check of a record delays the next event of its process.
+	VerifyTime time.Duration
 	// IsChecked enables the checks after each step, whose cost is proportional to ValidatorCount.
 	IsChecked bool
 }
