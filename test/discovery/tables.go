@@ -15,36 +15,26 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
-// tablesCommand runs on each host of a network whose tables are too large for one observer to read.
+// tablesCommand times and compares the address tables of one host.
 type tablesCommand struct {
-	Dir          string        `required:"" help:"Directory of the test network."`
-	Host         string        `required:"" help:"Host whose nodes are read."`
-	Since        float64       `help:"Unix time in seconds from which the printed times count."`
-	Follow       time.Duration `help:"Once the tables are full, follow their changes for this long, and then compare them."`
-	PollInterval time.Duration `default:"2s" help:"Time between two reads of a node's record count."`
-	Timeout      time.Duration `default:"10m" help:"Time limit for full tables."`
+	hostFlags `embed:""`
+	Since     float64       `help:"Unix time in seconds from which the printed times count."`
+	Follow    time.Duration `help:"Once the tables are full, follow their changes for this long, and then compare them."`
 }
 
 // Run prints when the tables were full. With Follow, it also prints when they last changed, and their common digest.
 // Each node holds its own newest record, so all tables are current if all hosts print the same digest.
 func (c *tablesCommand) Run(ctx context.Context, output io.Writer) error {
-	network, err := manifest.Load(c.Dir)
+	host, err := c.loadHost()
 	if err != nil {
 		return err
 	}
-	nodes, err := network.SelectByHost(c.Host)
-	if err != nil {
-		return err
-	}
-	times := make([]time.Time, len(nodes))
-	err = observer.ForEach(nodes, func(index int, node manifest.Node) (err error) {
-		times[index], err = c.waitForFullTable(ctx, node, len(network.Nodes))
-		return err
-	})
+	nodes, since := host.nodes, time.UnixMilli(int64(c.Since*1000))
+	times, err := host.waitForFullTables(ctx, len(host.network.Nodes))
 	if err != nil {
 		return fmt.Errorf("address tables are incomplete on %w", err)
 	}
-	fmt.Fprintf(output, "%d tables full: %s\n", len(nodes), c.formatTimes(times))
+	fmt.Fprintf(output, "%d tables full: %s\n", len(nodes), formatTimes(times, since))
 	if c.Follow == 0 {
 		return nil
 	}
@@ -55,31 +45,12 @@ func (c *tablesCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("follow the address events of %w", err)
 	}
-	fmt.Fprintf(output, "last change: %s\n", c.formatTimes(times))
+	fmt.Fprintf(output, "last change: %s\n", formatTimes(times, since))
 	digest, err := computeCommonDigest(ctx, nodes)
 	if err == nil {
 		fmt.Fprintf(output, "digest: %s\n", digest)
 	}
 	return err
-}
-
-func (c *tablesCommand) formatTimes(times []time.Time) string {
-	slices.SortFunc(times, time.Time.Compare)
-	since := time.UnixMilli(int64(c.Since * 1000))
-	return fmt.Sprintf("median %.1f s, worst %.1f s", times[len(times)/2].Sub(since).Seconds(), times[len(times)-1].Sub(since).Seconds())
-}
-
-func (c *tablesCommand) waitForFullTable(ctx context.Context, node manifest.Node, expectedCount int) (time.Time, error) {
-	poller := observer.Observer{Config: observer.Config{PollInterval: c.PollInterval}}
-	client := api.NewClient(node.APIAddress, "")
-	err := poller.WaitUntil(ctx, time.Now().Add(c.Timeout), func() error {
-		status, err := client.GetStatus(ctx)
-		if err == nil && status.RecordCount < expectedCount {
-			return fmt.Errorf("record_count is %d, expected %d", status.RecordCount, expectedCount)
-		}
-		return err
-	})
-	return time.Now(), err
 }
 
 // findLastChange returns the time of node's last address event within c.Follow, or the start of that time.

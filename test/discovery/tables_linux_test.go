@@ -55,19 +55,23 @@ func TestJoinerFetchesFullTable(t *testing.T) {
 			n.registerStoppedValidators(t, *tableSize-len(n.Nodes), seeds)
 			_, err := n.StartNodes(ctx, seeds)
 			require.NoError(t, err)
-			tables := tablesCommand{Dir: n.Directory, Host: joiner[0].Host, PollInterval: n.PollInterval, Timeout: localnet.Timeout, Follow: 10 * time.Second}
+			host := localHost{hostFlags: n.describeHost(joiner[0]), network: n.Manifest, nodes: joiner}
 			for _, disk := range []string{"empty", "full"} {
 				n.Launcher.Kill(joiner...)
 				startedAt := time.Now()
 				require.NoError(t, n.Launcher.Start(joiner...))
-				fullAt, err := tables.waitForFullTable(ctx, joiner[0], *tableSize)
+				fullAt, err := host.waitForFullTables(ctx, *tableSize)
 				require.NoError(t, err)
-				t.Logf("%s disk: full table after %.2f s; %s", disk, fullAt.Sub(startedAt).Seconds(), n.describeUsage(t, joiner[0]))
+				t.Logf("%s disk: full table after %.2f s; %s", disk, fullAt[0].Sub(startedAt).Seconds(), n.describeUsage(t, joiner[0]))
 			}
-			tables.Since = float64(time.Now().Unix())
+			tables := tablesCommand{hostFlags: host.hostFlags, Since: float64(time.Now().Unix()), Follow: 10 * time.Second}
 			return tables.Run(ctx, t.Output())
 		})
 	})
+}
+
+func (n *localNetwork) describeHost(node manifest.Node) hostFlags {
+	return hostFlags{Dir: n.Directory, Host: node.Host, PollInterval: n.PollInterval, Timeout: localnet.Timeout}
 }
 
 func (n *localNetwork) describeUsage(t *testing.T, node manifest.Node) string {
