@@ -13,6 +13,8 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 func TestWatchAndCheckPassAfterMassRestart(t *testing.T) {
@@ -42,5 +44,18 @@ func TestWatchAndCheckPassAfterMassRestart(t *testing.T) {
 			return err
 		}
 		return (&checkCommand{Out: watch.Out, Fault: []string{interval}}).Run(t.Output())
+	})
+}
+
+func TestHandoverCommandChecksEveryHost(t *testing.T) {
+	t.Parallel()
+	runLocalNetwork(t, localnet.Options{NodeCount: 9}, func(ctx context.Context, n *localNetwork) error {
+		start := time.Now().Unix() + 1
+		return observer.ForEach(n.Nodes, func(_ int, node manifest.Node) error {
+			handover := handoverCommand{
+				hostFlags: n.describeHost(node), Start: start, Committee: 6, LeadTime: time.Second, CeremonyTimeout: 8 * time.Second, BeaconPeriod: time.Second,
+			}
+			return handover.Run(ctx, t.Output())
+		})
 	})
 }

@@ -36,6 +36,9 @@ func (t *Table) SetRegistry(registry Registry) { *t = *NewTable(registry, t.Entr
 // Len returns the number of entries.
 func (t *Table) Len() int { return t.entryCount }
 
+// CountMissing returns the number of registered validators without an entry.
+func (t *Table) CountMissing() int { return len(t.registry) - t.entryCount + len(t.unregistered) }
+
 // Get returns the entry of id, or nil.
 func (t *Table) Get(id chain.ValidatorID) *Entry {
 	if rank, isRegistered := t.registry.Rank(id); isRegistered {

@@ -30,14 +30,14 @@ const (
 	// A validator evicts another one's link at most once per evictionInterval after a burst.
 	evictionInterval = 10 * time.Minute
 	evictionBurst    = 3
-	// A node lists its table to at most one joiner per catchUpInterval after a burst.
-	catchUpInterval = 250 * time.Millisecond
-	catchUpBurst    = 4
 
 	// A node dials only fillingLinkCount links while its table grows by minTableGrowth records per tableGrowthTimeout.
 	fillingLinkCount   = 3
 	minTableGrowth     = 128
 	tableGrowthTimeout = 2 * meanTickInterval
+	// Unanswered requests of a filling node take at most 16 KB per second and link, plus half the size of the gained records.
+	unansweredKeyPause  = 500 * time.Microsecond
+	keysPerGainedRecord = 8
 
 	// LagFactor times the lag extends the timeouts of dials and replies, which take several steps at both ends.
 	LagFactor = 8

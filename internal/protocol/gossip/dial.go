@@ -34,7 +34,7 @@ type dialer struct {
 	table  tableReader
 	links  *linkSet
 	tree   *pushTree
-	growth *tableGrowth
+	filler *filler
 	seeds  []chain.Seed
 
 	assignedPeers []chain.ValidatorID
@@ -123,7 +123,8 @@ func (d *dialer) listUnresponsiveLinks(peer chain.ValidatorID) []*link {
 func (d *dialer) handlePeerClose(l *link) {
 	queueLength := map[dialPurpose]int{purposeRandom: 1, purposeRedial: maxQueuedRedials}[l.purpose]
 	for range queueLength - len(d.redialQueue) {
-		if candidate := d.drawCandidate(); candidate != nil {
+		candidate := d.drawCandidate()
+		if candidate != nil {
 			d.queueRedial(candidate.Validator, l.purpose)
 		}
 	}
@@ -193,13 +194,14 @@ func (d *dialer) resumeDialing() {
 
 func (d *dialer) needsLinks() bool { return d.countMissingRandomLinks() > 0 || d.needsParent() }
 
-func (d *dialer) needsParent() bool { return !d.growth.isFilling() && d.tree.needsParent() }
+func (d *dialer) needsParent() bool { return !d.postponesDials() && d.tree.needsParent() }
 
-// postponesDials reports whether the dials of auxiliary links must wait until the table is filled.
-func (d *dialer) postponesDials() bool { return d.growth.isFilling() }
+// postponesDials reports whether the node dials only fillingLinkCount random links. In a cold start, all validators
+// dial the few whose records are known, which have too few inbound slots for the usual number.
+func (d *dialer) postponesDials() bool { return d.filler.isFilling() }
 
 func (d *dialer) countMissingRandomLinks() int {
-	if d.growth.isFilling() {
+	if d.postponesDials() {
 		return fillingLinkCount - len(d.links.listOutboundLinks(purposeRandom))
 	}
 	count := randomLinkCount - len(d.links.listOutboundLinks(purposeRandom))
@@ -272,7 +274,8 @@ func (d *dialer) countRecentDials(purpose dialPurpose) int {
 // the assignment is public and all assigned peers may be down.
 func (d *dialer) drawCandidate() *addresstable.Entry {
 	registry := d.table.Registry()
-	if d.random.IntN(unassignedDialDivisor) > 0 {
+	prefersAssigned := d.random.IntN(unassignedDialDivisor) > 0
+	if prefersAssigned {
 		var assigned []*addresstable.Entry
 		for _, id := range d.assignedPeers {
 			if entry := d.table.Get(id); entry != nil && d.canDial(id) && !slices.Contains(d.redialQueue, id) {

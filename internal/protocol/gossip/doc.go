@@ -2,7 +2,8 @@
 //
 // [Machine] is the protocol: a deterministic state machine without sockets, clocks, disks or goroutines. Records are
 // pushed along a spanning tree, announced on random links and repaired by anti-entropy. The tree only saves time and
-// packets: delivery does not depend on it. The node's own record belongs to packages standby and addressvote.
+// packets: delivery does not depend on it. A node that lacks much of the table requests it by key. The
+// node's own record belongs to packages standby and addressvote.
 //
 // The Machine routes each event to its parts. A part owns its state and its effects, and reads the clock and the table
 // through the references that its type lists.

@@ -59,10 +59,14 @@ func takeItems[Item any](items *[]Item, limit int) []Item {
 }
 
 func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
-	frame.Ping, frame.Pong, frame.IsClosing = message.Ping, message.Pong, message.IsClosing
-	frame.ProbeRequest, frame.Challenge = message.ProbeRequest.Challenge, message.Challenge
+	frame.Ping = message.Ping
+	frame.Pong = message.Pong
+	frame.IsClosing = message.IsClosing
+	frame.ProbeRequest = message.ProbeRequest.Challenge
+	frame.Challenge = message.Challenge
 	frame.ObservedIp = message.ObservedIP.AsSlice()
-	frame.Topic, frame.TopicPayload = uint32(message.Topic), message.TopicPayload
+	frame.Topic = uint32(message.Topic)
+	frame.TopicPayload = message.TopicPayload
 	if request := message.ProbeRequest; request != (standby.Request{Challenge: request.Challenge}) {
 		frame.ProbeOptions = &wire.GossipProbeOptions{Ip: request.IP.AsSlice(), Port: uint32(request.Port), IsFullSize: request.IsFullSize, AllowsRelay: request.AllowsRelay}
 	}
@@ -70,7 +74,7 @@ func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 		frame.Padding = make([]byte, paddingSize)
 	}
 	if status := message.Status; status != nil {
-		frame.Status = &wire.GossipLinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet}
+		frame.Status = &wire.GossipLinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet, IsFilling: status.IsFilling}
 	}
 	if proof := message.Proof; proof != nil {
 		frame.Proof = &wire.GossipProof{

@@ -29,10 +29,10 @@ func newLinkedMachine(t testing.TB, stored ...*addresstable.Entry) *Machine {
 	return machine
 }
 
-// buildLargeRegistry adds validators to gossiptest.IDs, and returns their unsigned records.
-func buildLargeRegistry() (registry addresstable.Registry, entries []*addresstable.Entry) {
+// buildLargeRegistry adds count validators to gossiptest.IDs, and returns their unsigned records.
+func buildLargeRegistry(count int) (registry addresstable.Registry, entries []*addresstable.Entry) {
 	ids := slices.Clone(gossiptest.IDs)
-	for index := range 2 * maxFrameStamps {
+	for index := range count {
 		id := chain.ValidatorID{byte(index), byte(index >> 8)}
 		ids = append(ids, id)
 		entries = append(entries, addresstable.NewEntry(addresstable.Record{Validator: id, Version: 1}))

@@ -105,25 +105,3 @@ func TestProbeEvictsNoLinkAndUnregisteredPeerGetsNone(t *testing.T) {
 		t.Errorf("closed links are %v, expected [100 101 102]", closed)
 	}
 }
-
-func TestSeedListsItsTableToFewJoinersAndRefersTheOthers(t *testing.T) {
-	registry, entries := buildLargeRegistry()
-	machine := newLinkedMachine(t, entries...)
-	machine.SetRegistry(registry)
-	machine.FinishStep()
-	summary := &Message{Digests: []addresstable.Digest{{}}}
-	for index := range 2 * catchUpBurst {
-		id := LinkID(2 + index)
-		require.NoError(t, machine.HandleLinkOpened(LinkInfo{ID: id, Peer: gossiptest.IDs[id]}, summary))
-		reply := machine.FinishStep().Messages[0].Message
-		if index >= catchUpBurst {
-			if len(reply.Stamps) > 0 || len(reply.Fetched) != referralCount {
-				t.Errorf("joiner %d got %d stamps and %d records, expected 0 and %d", index, len(reply.Stamps), len(reply.Fetched), referralCount)
-			}
-			reply = deliverMessage(t, machine, id, summary).Messages[0].Message
-		}
-		if len(reply.Stamps) != machine.table.Len() {
-			t.Errorf("joiner %d got %d stamps, expected %d", index, len(reply.Stamps), machine.table.Len())
-		}
-	}
-}

@@ -35,7 +35,8 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 	i.allowPrivateAddresses = config.Rules.AllowPrivateAddresses
 	var addresses []string
 	if config.Advertise.AutoPort == 0 {
-		if addresses, err = addresstable.NormalizeAddresses(config.Advertise.Addresses, i.allowPrivateAddresses); err != nil {
+		addresses, err = addresstable.NormalizeAddresses(config.Advertise.Addresses, i.allowPrivateAddresses)
+		if err != nil {
 			return err
 		}
 	} else {
@@ -198,10 +199,10 @@ func (i *identity) SendRequest(peer chain.ValidatorID, request standby.Request) 
 	if l.WireVersion < probeIPWireVersion {
 		request.IP = netip.Addr{}
 	}
-	if l.outgoing != nil && l.outgoing.ProbeRequest.Challenge != 0 {
-		l.outgoing = nil // a message holds one request
-	}
 	message := i.links.composeMessage(l)
+	if message.ProbeRequest.Challenge != 0 {
+		message = i.links.startMessage(l) // a message holds one request
+	}
 	message.ProbeRequest = request
 	if highest := i.GetHighestRecord(); highest != nil {
 		message.Pushed = append(message.Pushed, highest)

@@ -31,23 +31,6 @@ type inboundPolicy struct {
 	table          tableReader
 	links          *linkSet
 	evictionLimits map[chain.ValidatorID]tokenBucket
-	catchUpLimit   tokenBucket
-}
-
-// limitCatchUp returns the first message of l. Above a rate of joiners, it drops the summary, whose reply would list the
-// whole table, and refers the joiner to other validators. A link that stays open runs anti-entropy later.
-func (p *inboundPolicy) limitCatchUp(l *link, first *Message) *Message {
-	if len(first.Digests) == 0 || p.table.Len() < int(first.Digests[0].Count)+maxFrameStamps {
-		return first
-	}
-	if p.catchUpLimit.hasToken(p.clock.now, catchUpInterval, catchUpBurst) {
-		p.catchUpLimit.takeToken(p.clock.now, catchUpInterval)
-		return first
-	}
-	p.sendReferrals(l)
-	limited := *first
-	limited.Digests = nil
-	return &limited
 }
 
 // admitLink restores the limits after opened was added.

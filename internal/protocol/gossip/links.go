@@ -31,6 +31,7 @@ type link struct {
 	liveness
 	spreadCursor
 	probeState
+	fillState
 	// purpose belongs to the dialer.
 	purpose dialPurpose
 	// reportedIP belongs to the identity. It is this node's IP, as the peer observes it.
@@ -101,9 +102,14 @@ func (s *linkSet) removeLink(removed *link) {
 // composeMessage returns the message that the current step sends on l.
 func (s *linkSet) composeMessage(l *link) *Message {
 	if l.outgoing == nil {
-		l.outgoing = &Message{}
-		s.envelopes = append(s.envelopes, Envelope{Link: l.ID, Message: l.outgoing})
+		return s.startMessage(l)
 	}
+	return l.outgoing
+}
+
+func (s *linkSet) startMessage(l *link) *Message {
+	l.outgoing = &Message{}
+	s.envelopes = append(s.envelopes, Envelope{Link: l.ID, Message: l.outgoing})
 	return l.outgoing
 }
 

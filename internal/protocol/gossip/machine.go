@@ -68,7 +68,7 @@ type Machine struct {
 	inbound      *inboundPolicy
 	tree         *pushTree
 	quiet        *quietMode
-	growth       *tableGrowth
+	filler       *filler
 	dialer       *dialer
 	seeds        *seedDialer
 	records      *recordFilter
@@ -93,12 +93,12 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.spreader = &spreader{self: self, clock: clock, table: table, links: m.links}
 	m.quiet = &quietMode{clock: clock, links: m.links, unconfirmed: map[uint64]time.Duration{}}
 	m.tree = &pushTree{self: self, clock: clock, random: random, table: table, links: m.links, onParentChange: m.spreader.announceBacklog, quiet: m.quiet}
-	m.growth = &tableGrowth{clock: clock, table: table, lastLength: table.Len(), grownAt: clock.now}
-	m.dialer = &dialer{self: self, clock: clock, random: random, table: table, links: m.links, tree: m.tree, growth: m.growth, seeds: config.Seeds}
+	m.filler = &filler{clock: clock, random: random, table: table, links: m.links}
+	m.dialer = &dialer{self: self, clock: clock, random: random, table: table, links: m.links, tree: m.tree, filler: m.filler, seeds: config.Seeds}
 	m.seeds = &seedDialer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer}
 	m.records = &recordFilter{clock: clock, table: table, tree: m.tree, verify: config.Verify, onChange: m.handleChange, limits: map[chain.ValidatorID]*changeLimit{}}
 	m.certificates = newCertificateExchange(clock, m.links)
-	m.syncer = &syncer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, certificates: m.certificates}
+	m.syncer = &syncer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, filler: m.filler, certificates: m.certificates}
 	m.committer = &committer{self: self, clock: clock, durable: addresstable.NewTable(config.Registry, config.Stored)}
 	m.probes = &probeServer{links: m.links, records: m.records}
 	m.identity = &identity{self: self, clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, records: m.records, committer: m.committer}
@@ -115,6 +115,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 		{&m.spreader.announceDeadline, m.spreader.announceChanges},
 		{&m.syncer.replyDeadline, m.syncer.checkLiveness},
 		{&m.syncer.tickDeadline, m.runTick},
+		{&m.filler.deadline, m.filler.sendRequests},
 		{&m.seeds.deadline, m.seeds.dialSeeds},
 		{&m.dialer.hedgeDeadline, m.dialer.resumeDialing},
 		{&m.dialer.deadline, m.dialer.dialMissingLinks},
@@ -139,7 +140,8 @@ func (m *Machine) FinishStep() Output {
 		}
 	}
 	m.dialer.dialRelayPeers()
-	m.tree.sendStatusChanges()
+	m.filler.sendRequests()
+	m.tree.sendStatusChanges(m.filler.isFilling())
 	next := m.identity.getNextDeadline()
 	for _, task := range m.timerTasks {
 		next.Merge(*task.deadline)
@@ -244,6 +246,7 @@ func (m *Machine) SetLag(lag time.Duration) { m.clock.lag = lag }
 func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
 	opened := m.links.addLink(info)
 	m.spreader.handleLinkOpened(opened)
+	m.filler.handleLinkOpened()
 	if !m.table.Registry().Contains(info.Peer) && !slices.Contains(m.seeds.others, info.Peer) {
 		if info.IsOutbound { // the peer has left the registry during the dial
 			m.dialer.failDial(info.Peer)
@@ -292,9 +295,6 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 		return nil
 	}
 	defer func() { m.output.Cost += takeValue(&l.cost) }()
-	if !l.IsOutbound && !l.hasReceived {
-		message = m.inbound.limitCatchUp(l, message)
-	}
 	m.syncer.markResponsive(l)
 	if err := m.records.receiveRecords(l, message); err != nil {
 		m.links.closeLink(l)
@@ -316,6 +316,9 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 	}
 	if message.Ping {
 		m.spreader.pushBatch(l)
+	}
+	if message.Pong {
+		m.filler.handlePong(l)
 	}
 	m.probes.receiveMessage(l, message)
 	m.syncer.receiveMessage(l, message)
@@ -367,7 +370,7 @@ func (m *Machine) handleQuietParentMessage(parent *link, message *Message) {
 func (m *Machine) handleChange(c change) {
 	m.quiet.observeChange(c)
 	m.syncer.observeChange()
-	m.growth.observeChange()
+	m.filler.observeChange(c)
 	m.output.Received = append(m.output.Received, c.entry)
 	m.committer.stageRecord(c.entry)
 	m.spreader.spreadChange(c)

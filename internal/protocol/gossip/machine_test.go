@@ -118,7 +118,7 @@ func TestPeersThatReopenLinksCannotTakeAnotherLinksTurn(t *testing.T) {
 
 func TestNodeDialsFewLinksOnlyWhileItFillsALargeTable(t *testing.T) {
 	for _, becomesFull := range []bool{false, true} {
-		registry, entries := buildLargeRegistry()
+		registry, entries := buildLargeRegistry(2 * fetchWindowSize)
 		machine := newLinkedMachine(t)
 		machine.records.verify = func(*addresstable.Entry) error { return nil }
 		machine.SetRegistry(registry)

@@ -14,6 +14,7 @@ import (
 type tableReader interface {
 	Registry() addresstable.Registry
 	Len() int
+	CountMissing() int
 	Get(chain.ValidatorID) *addresstable.Entry
 	GetByRank(rank int) *addresstable.Entry
 	List(addresstable.KeyRange) []*addresstable.Entry
@@ -50,6 +51,8 @@ type change struct {
 	entry   *addresstable.Entry
 	source  LinkID // 0 if the node signed the record
 	arrival arrival
+	// isFirst means that the table had no record of the validator.
+	isFirst bool
 }
 
 // changeLimit is the rate limit of one validator.
@@ -118,6 +121,7 @@ func (f *recordFilter) getHighestRecord(id chain.ValidatorID) *addresstable.Entr
 func (f *recordFilter) admitChange(c change) {
 	id := c.entry.Validator
 	if f.table.Get(id) == nil {
+		c.isFirst = true
 		f.applyChange(c)
 		return
 	}

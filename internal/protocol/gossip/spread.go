@@ -172,7 +172,8 @@ func (s *spreader) pushBatch(l *link) {
 func (s *spreader) announceRepairedRecords() {
 	for _, c := range s.repaired {
 		for _, l := range s.links.open {
-			if !l.remoteStatus.IsQuiet && (c.arrival == arrivalCatchUp || !l.isEager()) {
+			isRequestedByKey := c.isFirst && l.remoteStatus.IsFilling
+			if !isRequestedByKey && !l.remoteStatus.IsQuiet && (c.arrival == arrivalCatchUp || !l.isEager()) {
 				s.announceChange(l, c)
 			}
 		}

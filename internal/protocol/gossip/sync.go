@@ -16,6 +16,7 @@ type syncer struct {
 	table        tableReader
 	links        *linkSet
 	dialer       *dialer
+	filler       *filler
 	certificates *certificateExchange
 	fetcher      fetcher
 
@@ -128,6 +129,9 @@ func (s *syncer) receiveMessage(l *link, message *Message) {
 	lookupCount := len(message.Stamps) + len(message.Requests)
 	hasSummary := l.outgoing != nil && len(l.outgoing.Digests) > 0
 	for _, digest := range message.Digests {
+		if s.isLeftToFiller(l, digest) {
+			continue
+		}
 		lookupCount += 1 + 2*digest.EstimateCount(s.table.Len())
 		if stamps, digests := s.table.Reconcile(digest); len(stamps)+len(digests) > 0 {
 			reply := s.links.composeMessage(l)
@@ -138,6 +142,12 @@ func (s *syncer) receiveMessage(l *link, message *Message) {
 		}
 	}
 	l.cost += time.Duration(lookupCount) * lookupCost
+}
+
+// isLeftToFiller reports whether digest is a summary that shows a filling end of l more than a window behind the other.
+func (s *syncer) isLeftToFiller(l *link, digest addresstable.Digest) bool {
+	lead := len(s.table.Registry()) - s.table.CountMissing() - int(digest.Count)
+	return digest.Depth == 0 && (l.remoteStatus.IsFilling && lead > fetchWindowSize || s.filler.isFilling() && -lead > fetchWindowSize)
 }
 
 func (s *syncer) requestRecord(l *link, key uint64) {

@@ -146,15 +146,16 @@ func (t *pushTree) setBusy(isWorking bool) {
 	t.isBusy = isWorking && t.clock.now-t.workStartedAt >= minBusyDuration
 }
 
-func (t *pushTree) sendStatusChanges() {
+func (t *pushTree) sendStatusChanges(isFilling bool) {
 	// A quiet node makes its children move. Otherwise only a leaf may delay its records: an inner node would delay a subtree.
 	isQuiet := t.isBusy && t.quiet.isAllowed()
 	isBusyLeaf := t.isBusy && t.links.countLinks((*link).isInTree) == 1
 	for _, l := range t.links.open {
-		status := LinkStatus{IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: (isQuiet || isBusyLeaf) && l.isInTree(), IsQuiet: isQuiet}
+		status := LinkStatus{IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: (isQuiet || isBusyLeaf) && l.isInTree(), IsQuiet: isQuiet, IsFilling: isFilling}
 		if status != l.localStatus {
 			sent := status
-			l.localStatus, t.links.composeMessage(l).Status = status, &sent
+			l.localStatus = status
+			t.links.composeMessage(l).Status = &sent
 		}
 	}
 }

@@ -161,7 +161,8 @@ func (m *connectionManager) openLink(conn connection) (gossip.LinkInfo, error) {
 // receiveFirstMessage waits for the first frame of an inbound connection. Without a slot it returns nil at once: the
 // limits of inbound links then bound the connection.
 func (m *connectionManager) receiveFirstMessage(conn connection, info gossip.LinkInfo) (*gossip.Message, error) {
-	if info.IsOutbound || !m.waitingSlots.TryAcquire(info.Peer) {
+	hasSlot := !info.IsOutbound && m.waitingSlots.TryAcquire(info.Peer)
+	if !hasSlot {
 		return nil, nil
 	}
 	defer m.waitingSlots.Release(info.Peer)

@@ -127,7 +127,8 @@ func (s *Service) Publish(ctx context.Context, addresses []string) (addresstable
 				err = machine.Publish(addresses)
 				own = machine.GetOwnRecord()
 			}
-			changed, isSynced = s.changed, err == nil && !own.Supersedes(machine.GetDurable().Get(own.Validator))
+			changed = s.changed
+			isSynced = err == nil && !own.Supersedes(machine.GetDurable().Get(own.Validator))
 		})
 		if isSynced {
 			return own.Record, nil

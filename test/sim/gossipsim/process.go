@@ -15,11 +15,11 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
-	"github.com/tuvara-chain/tuvara/internal/protocol/timing"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 

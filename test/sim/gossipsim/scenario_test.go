@@ -305,3 +305,15 @@ func TestJoinersTryEverySeedBeforeRepeatingOne(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("full tables after %v", elapsed)
 }
+
+// Nodes fill their tables by key only above 512 validators.
+func TestLargeColdStartWithASilentThird(t *testing.T) {
+	t.Parallel()
+	w := NewWorld(Config{Seed: *worldSeed, ValidatorCount: 900, SeedCount: 4, Conditions: RegionConditions(), MaxCommitTime: 10 * time.Millisecond})
+	for _, host := range w.Hosts[600:] {
+		host.Tamper = dropPayload
+	}
+	w.StartHosts(time.Second)
+	w.RunFor(time.Second)
+	t.Logf("durable everywhere in %v", requireRecords(t, w))
+}
