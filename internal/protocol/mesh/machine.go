@@ -263,14 +263,21 @@ func (m *Machine) recordTrigger(now time.Duration, peer *peerState, connection C
 	if peer.isLost {
 		peer.backoff = MinBackoff
 	}
-	if !hasHealed || now-m.scheduler.lastHealAt < ProbeInterval {
-		return
+	if hasHealed && now >= peer.nextHealAt {
+		m.redialLostPeers(now, peer)
 	}
-	m.scheduler.lastHealAt = now
-	for _, other := range m.peers {
-		if other.isNeeded() && other.connection == nil && !other.isUnstable() && !other.triggerAt.IsArmed() {
-			other.triggerAt.ArmBy(max(now, other.lastDialAt+other.healDelay))
-			other.healDelay = max(MinRedialInterval, timing.ComputeBackoff(other.healDelay, MaxBackoff, doublingsPerFailure))
+}
+
+// redialLostPeers dials all peers without a connection, at most once per ProbeInterval. Each peer's return causes that at
+// most once per ProbeInterval and known peer, so those that fake heals cannot delay the response to another's return.
+func (m *Machine) redialLostPeers(now time.Duration, returned *peerState) {
+	if isScheduled := m.scheduler.lastHealAt > now; !isScheduled {
+		m.scheduler.lastHealAt = max(now, m.scheduler.lastHealAt+ProbeInterval)
+		returned.nextHealAt = now + time.Duration(len(m.peers))*ProbeInterval
+	}
+	for _, peer := range m.peers {
+		if peer.isNeeded() && peer.connection == nil && !peer.isUnstable() {
+			peer.triggerAt.ArmBy(m.scheduler.lastHealAt)
 		}
 	}
 }
@@ -340,7 +347,6 @@ func (m *Machine) stopDialing(peer *peerState) {
 	m.cancelDial(peer)
 	peer.isLost = false
 	peer.isUnreachable = false
-	peer.healDelay = 0
 	peer.triggerAt.Stop()
 	peer.retryAt.Stop()
 }

@@ -191,6 +191,42 @@ func TestFlappingPeerCausesFewDialsToOfflinePeers(t *testing.T) {
 	}
 }
 
+// A third of the peers ignore each dial and then connect briefly, while another third is cut off.
+func TestFakedHealsDoNotDelayRealOne(t *testing.T) {
+	ids := makeIDs(150)
+	for healAt := time.Minute; healAt < 10*time.Minute; healAt += 257 * time.Second {
+		malicious, cutOff := ids[1:50], slices.Clone(ids[50:100])
+		machine, now := newTestMachine(), testStartTime
+		var pending []chain.ValidatorID
+		var wakeAt time.Duration
+		applyOutput := func(output Output) {
+			pending = append(pending, output.Dials...)
+			wakeAt = output.WakeAt.GetTime()
+		}
+		applyOutput(machine.SetPeers(now, ids))
+		for len(cutOff) > 0 {
+			for ; len(pending) > 0; pending = pending[1:] {
+				switch id := pending[0]; {
+				case slices.Contains(malicious, id):
+					applyOutput(machine.HandleDialFailure(now, id, true))
+					applyOutput(machine.HandleConnection(now, Connection{Peer: id}))
+					applyOutput(machine.HandleDisconnection(now, Connection{Peer: id}))
+				case slices.Contains(cutOff, id) && now < healAt:
+					applyOutput(machine.HandleDialFailure(now, id, true))
+				default:
+					applyOutput(machine.HandleConnection(now, Connection{Peer: id, Outbound: true}))
+					cutOff = slices.DeleteFunc(cutOff, func(other chain.ValidatorID) bool { return other == id })
+				}
+			}
+			if limit := 10 * time.Second; now > healAt+limit {
+				t.Fatalf("%d peers are not connected %s after the heal at %s", len(cutOff), limit, healAt)
+			}
+			now = wakeAt
+			applyOutput(machine.HandleTimer(now))
+		}
+	}
+}
+
 // checkArbitraryEvents feeds a Machine events in any order, stale ones included. Each connection must be closed exactly
 // once, and an expected peer must always be connected, being dialed, or due for a dial.
 func checkArbitraryEvents(t *rapid.T) {
@@ -284,3 +320,20 @@ func checkArbitraryEvents(t *rapid.T) {
 func TestMachineInvariantsHoldForArbitraryEvents(t *testing.T) { rapid.Check(t, checkArbitraryEvents) }
 
 func FuzzMachineEvents(f *testing.F) { f.Fuzz(rapid.MakeFuzz(checkArbitraryEvents)) }
+
+// BenchmarkColdStart connects the largest committee. Own dials and inbound connections alternate, one per millisecond.
+func BenchmarkColdStart(b *testing.B) {
+	ids := makeIDs(chain.MaxCommitteeSize)
+	dialers := slices.DeleteFunc(slices.Clone(ids[1:]), func(id chain.ValidatorID) bool { return IsPreferredDialer(ids[0], id) })
+	for b.Loop() {
+		machine, now := newTestMachine(), testStartTime
+		pending := map[bool][]chain.ValidatorID{false: dialers, true: machine.SetPeers(now, ids).Dials}
+		for isOutbound := true; len(pending[true])+len(pending[false]) > 0; isOutbound = !isOutbound {
+			now += time.Millisecond
+			if peers := pending[isOutbound]; len(peers) > 0 {
+				pending[isOutbound] = peers[1:]
+				pending[true] = append(pending[true], machine.HandleConnection(now, Connection{Peer: peers[0], Outbound: isOutbound}).Dials...)
+			}
+		}
+	}
+}

@@ -40,8 +40,8 @@ type peerState struct {
 	backoff            time.Duration
 	// nextDirectTriggerAt limits the rate of triggers from this peer itself.
 	nextDirectTriggerAt time.Duration
-	// healDelay is the time after lastDialAt before another peer's return counts as a trigger. It grows with each use.
-	healDelay time.Duration
+	// nextHealAt is the earliest time at which this peer's return is a trigger for the other peers.
+	nextHealAt time.Duration
 }
 
 func (p *peerState) isNeeded() bool { return p.isExpected || p.leasedUntil.IsArmed() }
