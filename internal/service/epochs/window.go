@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -69,10 +70,11 @@ func (w *window) findEntry(number uint64) *entry {
 	return w.entries[number]
 }
 
+// listEntries returns the newest epoch first, so that a restarted node resumes its running ceremony before the finished ones.
 func (w *window) listEntries() []*entry {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return slices.Collect(maps.Values(w.entries))
+	return slices.SortedFunc(maps.Values(w.entries), func(a, b *entry) int { return cmp.Compare(b.announcement.Epoch, a.announcement.Epoch) })
 }
 
 // acquireEntry increments the useCount of the epoch's entry. If there is none, it adds read, provided that no entry was
