@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	minFaultDuration, maxFaultDuration = 200 * time.Millisecond, 20 * time.Second
 	// earlyFaultTime is how long before the announcement the faults of a ceremony begin, with earlyFaultProbability.
 	earlyFaultTime        = 200 * time.Millisecond
 	earlyFaultProbability = 0.2
@@ -64,7 +63,7 @@ func drawFaults(random *rand.Rand, kindName string, members []manifest.Node, lea
 		return nil
 	}
 	isEarly := random.Float64() < earlyFaultProbability
-	longest := float64(minFaultDuration) * math.Pow(float64(maxFaultDuration/minFaultDuration), random.Float64())
+	longest := float64(*minDurationFlag) * math.Pow(float64(*maxDurationFlag)/float64(*minDurationFlag), random.Float64())
 	for _, index := range random.Perm(len(members))[:1+random.IntN((len(members)-1)/3)] {
 		drawn := fault{
 			name: kindName, node: members[index], duration: time.Duration(longest * (0.6 + 0.4*random.Float64())),

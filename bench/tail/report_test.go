@@ -65,7 +65,7 @@ func printReport(samples []sample) {
 	for _, slow := range samples[max(0, len(samples)-slowestCount):] {
 		fmt.Println(slow)
 	}
-	fmt.Printf("%-16s%6s%8s%8s%8s\n", "time to key, s", "count", "p50", "p99", "maximum")
+	fmt.Printf("%-16s%6s%8s%8s%8s%14s\n", "time to key, s", "count", "p50", "p99", "maximum", "past round 0")
 	for _, name := range allKindNames {
 		printRow(name, slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.kindName != name }), time.Second)
 	}
@@ -83,5 +83,6 @@ func printRow(name string, ascending []sample, unit time.Duration) {
 	for _, percent := range []int{50, 99, 100} {
 		fmt.Printf("%8.2f", float64(ascending[(len(ascending)*percent+99)/100-1].timeToKey)/float64(unit))
 	}
-	fmt.Println()
+	delayed := slices.DeleteFunc(slices.Clone(ascending), func(s sample) bool { return s.slowest.DealingRound+s.slowest.ComplaintRound == 0 })
+	fmt.Printf("%14d\n", len(delayed))
 }

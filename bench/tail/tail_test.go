@@ -37,6 +37,8 @@ var (
 	membersFlag     = flag.Int("members", 0, "committee size; default: all nodes")
 	kindsFlag       = flag.String("kinds", strings.Join(allKindNames, ","), "kinds of fault to draw from")
 	faultWindowFlag = flag.Duration("fault-window", 400*time.Millisecond, "latest time of a fault after ceremony_start")
+	minDurationFlag = flag.Duration("min-duration", 200*time.Millisecond, "lower limit of the longest fault in a ceremony")
+	maxDurationFlag = flag.Duration("max-duration", 20*time.Second, "upper limit of the longest fault in a ceremony")
 	commitFlag      = flag.Duration("commit", 0, "time to add to each disk commit; needs strace")
 	seedFlag        = flag.Uint64("seed", 1, "seed of the faults and lead times")
 )
