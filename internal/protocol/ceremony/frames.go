@@ -26,6 +26,9 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Out
 		if isFirstConnection && (c.config.ReportsMissingAnnouncement == nil || !c.config.ReportsMissingAnnouncement(member)) {
 			c.peers.awaitAnnouncement(member)
 		}
+		if isFirstConnection && !c.dealings.items.hasQuorum {
+			c.peers.extendRedialGrace()
+		}
 		c.peers.setConnection(member, version)
 		c.guard.memberClocks.hasConnectionChange = true
 		c.relays.resetPeer(member)
@@ -54,7 +57,7 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return 0, nil
 	}
 	if frame.GetLivenessCheck().GetLacksAnnouncement() {
-		c.peers.awaitAnnouncement(sender)
+		c.peers.recordMissingAnnouncement(sender)
 		return 0, nil
 	}
 	if !c.peers.states[sender].hasSentFrame {

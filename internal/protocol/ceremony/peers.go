@@ -43,8 +43,7 @@ type peerTable struct {
 	order []int
 	// states is indexed by share index.
 	states []peerState
-	// meshGrewAt is when this member began to dial, or last connected to a member for the first time. Members that
-	// receive the announcement one after another keep renewing it.
+	// meshGrewAt is when this member began to dial, or last connected to a member for the first time before it had q dealings.
 	meshGrewAt     time.Duration
 	connectedCount int
 	roundTrip      roundTripMeter
@@ -56,10 +55,12 @@ type peerState struct {
 	version                    int
 	hasSentFrame, wasConnected bool
 	// disconnectedAt is when a connection closed on which the member was not silent.
-	disconnectedAt time.Duration
+	connectedAt, disconnectedAt time.Duration
 	// announcementDeadline is the end of announcementGrace, which a member gets once, or 0 after its first frame.
 	announcementDeadline time.Duration
 	hadGrace             bool
+	// lacksAnnouncement means that the last frame said so. Such a member answers checks, so its silence counts.
+	lacksAnnouncement bool
 	// hasOpenCheck means that no frame has arrived since the liveness check at checkedAt.
 	hasOpenCheck bool
 	checkedAt    time.Duration
@@ -119,9 +120,9 @@ func (t *peerTable) setConnection(member, version int) {
 	if version == 0 && t.isResponsive(member) {
 		state.disconnectedAt = t.clock.Monotonic
 	}
-	if version != 0 && !state.wasConnected {
+	if version != 0 {
 		state.wasConnected = true
-		t.extendRedialGrace()
+		state.connectedAt = t.clock.Monotonic
 	}
 	t.connectedCount += min(version, 1) - min(state.version, 1)
 	state.version = version
@@ -137,8 +138,17 @@ func (t *peerTable) awaitAnnouncement(member int) {
 	}
 }
 
+func (t *peerTable) recordMissingAnnouncement(member int) {
+	t.awaitAnnouncement(member)
+	if state := &t.states[member]; t.clock.Monotonic < state.announcementDeadline {
+		state.lacksAnnouncement = true
+		state.hasOpenCheck = false
+	}
+}
+
 func (t *peerTable) recordFrame(member int) {
 	state := &t.states[member]
+	state.lacksAnnouncement = false
 	state.hasSentFrame = true
 	state.hasOpenCheck = false
 	state.announcementDeadline = 0
@@ -146,6 +156,10 @@ func (t *peerTable) recordFrame(member int) {
 
 func (t *peerTable) isConnected(member int) bool {
 	return t.states[member].version != 0
+}
+
+func (t *peerTable) isConnectedSince(member int, since time.Duration) bool {
+	return member == t.self || (t.isConnected(member) && t.states[member].connectedAt <= since)
 }
 
 func (t *peerTable) listConnected() []int {
@@ -165,6 +179,10 @@ func (t *peerTable) computeFailureTime(member int) time.Duration {
 	switch state := &t.states[member]; {
 	case member != t.self && state.version == 0:
 		return max(t.meshGrewAt, state.disconnectedAt) + failureTimeout + 2*t.getLatency()
+	case state.lacksAnnouncement && state.hasOpenCheck:
+		return min(state.checkedAt+t.getHopTime()+failureTimeout, state.announcementDeadline)
+	case state.lacksAnnouncement:
+		return state.announcementDeadline
 	case state.hasOpenCheck:
 		return max(state.checkedAt+t.getHopTime()+failureTimeout, state.announcementDeadline)
 	default:

@@ -1,6 +1,9 @@
 package ceremony
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // itemCollector holds each member's first valid item of a stage, and decides when this member is ready: when it stops
 // waiting for more. With q items it could vote, but a healthy member's dealing or complaint must not be left out. So it
@@ -59,7 +62,7 @@ func (c *itemCollector) listMissingMembers() []int {
 
 // updateReadiness waits for nobody once the agreement isUnderway: f+1 honest members have then waited, and they object
 // to a value without a healthy member's item.
-func (c *itemCollector) updateReadiness(isUnderway bool) {
+func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue func() bool) {
 	now := c.peers.clock.Monotonic
 	if c.isReady || c.count < c.peers.quorum {
 		return
@@ -67,18 +70,38 @@ func (c *itemCollector) updateReadiness(isUnderway bool) {
 	if !c.hasQuorum {
 		c.hasQuorum = true
 		c.quorumAt = now
+		c.livenessCheckAt = now
 	}
 	waitEnd := time.Duration(0)
 	for member := 1; member <= c.peers.memberCount && waitEnd <= now; member++ {
 		waitEnd = c.computeWaitEnd(member)
 	}
+	if waitEnd > now && c.awaitsOnlyReturnedMembers() && holdsHonestVotersValue() {
+		// An honest member has seen them fail too. A value with their items could only split round 0.
+		waitEnd = now
+	}
 	waitEnd = min(waitEnd, c.quorumAt+c.window)
 	c.isReady = isUnderway || now >= waitEnd
 	if !c.isReady && now >= c.livenessCheckAt {
 		c.livenessCheckAt = now + failureTimeout/2
-		c.peers.checkLiveness(func(member int) bool { return c.computeWaitEnd(member) == never })
+		c.peers.checkLiveness(func(member int) bool {
+			isAwaitedUntilFailure := c.rules.computeWaitEnd(member, never, now) == never
+			return isAwaitedUntilFailure && c.computeWaitEnd(member) > now
+		})
 	}
 	c.wakeAt = min(waitEnd, c.livenessCheckAt)
+}
+
+// awaitsOnlyReturnedMembers reports whether each awaited member was disconnected while its item was late.
+func (c *itemCollector) awaitsOnlyReturnedMembers() bool {
+	now := c.peers.clock.Monotonic
+	for member := 1; member <= c.peers.memberCount; member++ {
+		isAwaitedIfFailed := c.rules.computeWaitEnd(member, now, now) > now
+		if c.computeWaitEnd(member) > now && (isAwaitedIfFailed || c.peers.isConnectedSince(member, c.computeLateTime())) {
+			return false
+		}
+	}
+	return true
 }
 
 // computeWaitEnd returns until when a member's item is awaited if nothing more arrives.
@@ -91,5 +114,25 @@ func (c *itemCollector) computeWaitEnd(member int) time.Duration {
 		// While other items arrive, this member's own backlog may hide the answer.
 		failureAt = max(failureAt, c.quietAt)
 	}
-	return c.rules.computeWaitEnd(member, failureAt, c.quorumAt+c.peers.getHopTime())
+	return c.rules.computeWaitEnd(member, failureAt, c.computeLateTime())
+}
+
+func (c *itemCollector) computeLateTime() time.Duration {
+	return c.quorumAt + c.peers.getHopTime()
+}
+
+// holdsHonestVotersValue reports whether f+1 members have prevoted, in a leaderless round, only entries that this member holds.
+func (s *stageState) holdsHonestVotersValue() bool {
+	if len(s.fetcher.leaderlessValues) == 0 {
+		return false
+	}
+	ownValue := s.buildValue()
+	var voters []int
+	for _, value := range s.fetcher.leaderlessValues {
+		if value == ownValue || s.values.isValid(value) {
+			voters = append(voters, s.fetcher.sources[value].holders...)
+		}
+	}
+	slices.Sort(voters)
+	return len(slices.Compact(voters)) > s.faultLimit
 }

@@ -114,7 +114,11 @@ func (r reportItems) isValidItem(report *Message) bool {
 // computeWaitEnd ends the wait one hop after the q-th report. The members' burns end at different times, so a longer wait
 // would always be used up. But after a short burn, a member that lags slightly may have verified nothing yet, so it has
 // at least failureTimeout after the q-th dealing. A complaint that comes later still gives evidence and a recovery.
-func (r reportItems) computeWaitEnd(_ int, failureAt, lateAt time.Duration) time.Duration {
+// The author of no agreed dealing has failed once, and is still catching up at best.
+func (r reportItems) computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration {
+	if author != r.transcript.self && r.dealings.findDecidedEntry(author) == nil {
+		return 0
+	}
 	return min(failureAt, max(lateAt, r.dealings.items.quorumAt+failureTimeout))
 }
 

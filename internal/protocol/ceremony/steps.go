@@ -50,7 +50,7 @@ func (c *Ceremony) deal() {
 
 func (c *Ceremony) advanceStage(stage *stageState) {
 	if !stage.isComplete() {
-		stage.items.updateReadiness(stage.agreement.IsUnderway())
+		stage.items.updateReadiness(stage.agreement.IsUnderway(), stage.holdsHonestVotersValue)
 		if c.guard.canSign(KindPrevote) {
 			stage.signStatements(c.sign)
 			stage.forwarder.forwardJustification(stage, &c.outbox)

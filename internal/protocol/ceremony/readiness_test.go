@@ -1,0 +1,78 @@
+package ceremony
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+)
+
+// newWaitingFixture returns a member that has just received the dealings of all but members 6 and 7, and has never been
+// connected to those in unconnected.
+func newWaitingFixture(t *testing.T, unconnected ...int) *fixture {
+	f := newVersionedFixture(t, 7, chain.ProtocolVersion2)
+	f.dealings.items.window = time.Minute
+	for member := 2; member <= f.memberCount; member++ {
+		f.finishSync(member)
+	}
+	for _, member := range unconnected {
+		f.HandleConnection(f.clock.Instant, member, 0)
+		f.peers.states[member].wasConnected = false
+	}
+	f.deliverFromQuorum(Message{Kind: KindDealing})
+	return f
+}
+
+func (f *fixture) expectReadinessAt(offset time.Duration) {
+	f.t.Helper()
+	for _, elapsed := range []time.Duration{offset - time.Millisecond, offset} {
+		f.runUntil(testStart.Add(elapsed))
+		if isReady := f.dealings.items.isReady; isReady != (elapsed == offset) {
+			f.t.Errorf("after %v isReady is %t, expected readiness after %v", elapsed, isReady, offset)
+		}
+	}
+}
+
+func TestWaitForSilentDealersStartsWithQuorum(t *testing.T) {
+	f := newWaitingFixture(t)
+	f.expectReadinessAt(f.peers.getHopTime() + failureTimeout)
+}
+
+func TestDealerThatLacksAnnouncementAndFallsSilentLosesItsGrace(t *testing.T) {
+	f := newWaitingFixture(t)
+	f.peers.states[6].hadGrace = false
+	f.deliverFrame(6, AnswerWithoutAnnouncement(f.buildLivenessFrame(false)))
+	f.expectReadinessAt(failureTimeout/2 + f.peers.getHopTime() + failureTimeout)
+}
+
+func TestReturningDealerDoesNotRenewWaitForOthers(t *testing.T) {
+	f := newWaitingFixture(t, 6, 7)
+	f.runUntil(testStart.Add(time.Second))
+	f.HandleConnection(f.clock.Instant, 6, relayWireVersion)
+	f.deliverMessages(f.signAs(6, Message{Kind: KindDealing}))
+	f.expectReadinessAt(failureTimeout)
+}
+
+func TestPrevotesOfFPlusOneMembersEndOnlyWaitForReturnedDealers(t *testing.T) {
+	for _, test := range []struct {
+		returned        []int
+		voterCount      int
+		isHeld, isReady bool
+	}{{[]int{6, 7}, 3, true, true}, {[]int{6, 7}, 2, true, false}, {[]int{6, 7}, 3, false, false}, {[]int{6}, 4, true, false}} {
+		f := newWaitingFixture(t, test.returned...)
+		f.runUntil(testStart.Add(time.Second))
+		for _, member := range test.returned {
+			f.HandleConnection(f.clock.Instant, member, relayWireVersion)
+		}
+		prevote := Message{Kind: KindPrevote, Stage: StageDealings}
+		if test.isHeld {
+			prevote.Subject = f.dealings.buildValue()
+		}
+		for index := range test.voterCount {
+			f.deliverMessages(f.signAs(2+index, prevote))
+		}
+		if f.dealings.items.isReady != test.isReady {
+			t.Errorf("%+v: isReady is %t", test, !test.isReady)
+		}
+	}
+}
