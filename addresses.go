@@ -91,6 +91,7 @@ func (n *Node) openGossip() (err error) {
 	if n.gossip.Standby() {
 		n.epochs.SetStandby(true) // before Run, so before any ceremony or beacon signs
 	}
+	n.gossip.RegisterTopic(gossip.TopicBeacon, beaconNetwork{n.transport, n})
 	n.services = append(n.services, n.gossip.Run)
 	return nil
 }

@@ -113,11 +113,6 @@ func (n *Node) openBeacon() error {
 	return nil
 }
 
-func (n *Node) connectBeacon() error {
-	n.gossip.RegisterTopic(gossip.TopicBeacon, beaconNetwork{n.transport, n})
-	return nil
-}
-
 // beaconNetwork connects the beacon to the mesh and to its gossip topic.
 type beaconNetwork struct {
 	*transport.Transport

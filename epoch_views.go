@@ -4,7 +4,6 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
@@ -50,23 +49,4 @@ func convertView(view epochs.View) api.Epoch {
 // copyList returns a copy that the caller may modify, and that JSON encodes as [] if it is empty.
 func copyList[Item comparable](items []Item) []Item {
 	return append([]Item{}, items...)
-}
-
-func convertEvidence(evidence []ceremony.Evidence) []api.Evidence {
-	converted := make([]api.Evidence, len(evidence))
-	for index, item := range evidence {
-		converted[index] = api.Evidence{Kind: item.Kind, Offender: item.Offender, Messages: convertMessages(item.Messages)}
-	}
-	return converted
-}
-
-func convertMessages(messages []ceremony.SignedMessage) []api.SignedMessage {
-	converted := make([]api.SignedMessage, len(messages))
-	for index, message := range messages {
-		converted[index] = api.SignedMessage{
-			Kind: message.Kind, Author: message.Author, Stage: message.Stage, Round: message.Round,
-			Subject: message.Subject, Body: message.Body, Signature: message.Signature, Hash: message.Hash,
-		}
-	}
-	return converted
 }

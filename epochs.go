@@ -103,8 +103,7 @@ func copyCertificate(original *chain.Certificate) *chain.Certificate {
 // GetEvidence returns the proofs of misbehaviour that the node holds for an epoch. It waits like [Node.GetTranscript].
 func (n *Node) GetEvidence(epoch uint64) ([]api.Evidence, error) {
 	return callService(n.lifetime, n, func(ctx context.Context) ([]api.Evidence, error) {
-		evidence, err := n.epochs.ListEvidence(ctx, epoch)
-		return convertEvidence(evidence), err
+		return n.epochs.ListEvidence(ctx, epoch)
 	})
 }
 
@@ -112,8 +111,7 @@ func (n *Node) GetEvidence(epoch uint64) ([]api.Evidence, error) {
 // It waits until the node's own messages are synced.
 func (n *Node) GetTranscript(epoch uint64) ([]api.SignedMessage, error) {
 	return callService(n.lifetime, n, func(ctx context.Context) ([]api.SignedMessage, error) {
-		messages, err := n.epochs.ListTranscript(ctx, epoch)
-		return convertMessages(messages), err
+		return n.epochs.ListTranscript(ctx, epoch)
 	})
 }
 

@@ -133,5 +133,5 @@ func callService[Result any](ctx context.Context, n *Node, call func(context.Con
 	if n.lifetime.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, gossipservice.ErrStopped)) {
 		err = errStopped
 	}
-	return result, convertError(err)
+	return result, err
 }

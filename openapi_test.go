@@ -19,6 +19,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
+	"github.com/tuvara-chain/tuvara"
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/apiserver"
@@ -67,7 +68,7 @@ func validateExchange(t *testing.T, operation *routers.Route, reply exchange, ex
 
 func TestOpenAPIFileListsExactlyTheServedRoutes(t *testing.T) {
 	var served []string
-	for _, route := range apiserver.ListRoutes(apiserver.Config{}) {
+	for _, route := range apiserver.ListRoutes(apiserver.Config{Node: &tuvara.Node{}}) {
 		served = append(served, route.Method+" "+route.Path)
 	}
 	slices.Sort(served)

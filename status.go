@@ -39,7 +39,7 @@ func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
 	if err == nil && beacon.NewestRound+1 < beacon.DueRound {
 		err = api.Errorf(api.ErrUnavailable, "the newest round of epoch %d is %d, expected %d", epoch, beacon.NewestRound, beacon.DueRound)
 	}
-	return api.BeaconHealth{Current: beacon.NewestRound, Expected: beacon.DueRound}, convertError(err)
+	return api.BeaconHealth{Current: beacon.NewestRound, Expected: beacon.DueRound}, err
 }
 
 // GetStatus returns the node's status.

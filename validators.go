@@ -6,7 +6,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/service/registry"
 )
 
@@ -29,10 +28,10 @@ func (n *Node) replaceRegistry(registry chain.Registry, replace func(chain.Regis
 		return errStopped
 	}
 	err := replace(registry)
-	if err != nil && !errors.Is(err, errorkind.Invalid) && !errors.Is(err, errorkind.Conflict) {
+	if err != nil && !errors.Is(err, api.ErrInvalid) && !errors.Is(err, api.ErrConflict) {
 		n.stop(err)
 	}
-	return convertError(err)
+	return err
 }
 
 // GetValidators returns the registry, sorted by ID.

@@ -68,27 +68,14 @@ func (a *Announcement) UnmarshalJSON(data []byte) error { return parseInto(a, da
 
 func (d *announcementJSON) parseFields(epoch uint64) (announcement *Announcement, err error) {
 	announcement = &Announcement{Epoch: epoch}
-	announcement.Members, err = parseValidators("members", d.Members)
-	if err != nil {
-		return nil, err
-	}
-	announcement.CeremonyStart, err = parseTime("ceremony_start", d.CeremonyStart)
-	if err != nil {
-		return nil, err
-	}
-	announcement.CeremonyDeadline, err = parseTime("ceremony_deadline", d.CeremonyDeadline)
-	if err != nil {
-		return nil, err
-	}
-	announcement.EpochStart, err = parseTime("epoch_start", d.EpochStart)
-	if err != nil {
-		return nil, err
-	}
-	announcement.Threshold, err = parseOptionalInteger("threshold", d.Threshold)
-	if err != nil {
-		return nil, err
-	}
-	announcement.ProtocolVersion, err = parseOptionalInteger("protocol_version", d.ProtocolVersion)
+	err = cmp.Or(
+		decodeValidators("members", d.Members, &announcement.Members),
+		decodeTime("ceremony_start", d.CeremonyStart, &announcement.CeremonyStart),
+		decodeTime("ceremony_deadline", d.CeremonyDeadline, &announcement.CeremonyDeadline),
+		decodeTime("epoch_start", d.EpochStart, &announcement.EpochStart),
+		decodeInteger("threshold", d.Threshold, &announcement.Threshold),
+		decodeInteger("protocol_version", d.ProtocolVersion, &announcement.ProtocolVersion),
+	)
 	if err != nil {
 		return nil, err
 	}

@@ -24,19 +24,20 @@ func quoteValue(text string) string {
 	return strconv.Quote(text)
 }
 
-func parseTime(field, text string) (time.Time, error) {
+func decodeTime(field, text string, destination *time.Time) error {
 	if text == "" {
-		return time.Time{}, fmt.Errorf("%s is missing", field)
+		return fmt.Errorf("%s is missing", field)
 	}
 	// RFC 3339 allows lower case, and a space for the "T"; time.Parse does not.
 	// The second layout has the offset that strftime's %z prints.
 	canonical := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700"} {
 		if parsed, err := time.Parse(layout, canonical); err == nil {
-			return parsed, nil
+			*destination = parsed
+			return nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%s %s is not an RFC 3339 time such as \"2027-01-31T12:00:00Z\"", field, quoteValue(text))
+	return fmt.Errorf("%s %s is not an RFC 3339 time such as \"2027-01-31T12:00:00Z\"", field, quoteValue(text))
 }
 
 func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339Nano) }
@@ -48,19 +49,20 @@ func validateTime(field string, value time.Time) error {
 	return nil
 }
 
-// parseDuration returns 0, which selects the default, for an absent field.
-func parseDuration(field string, text *string) (time.Duration, error) {
+// decodeDuration leaves destination unchanged for an absent field.
+func decodeDuration(field string, text *string, destination *time.Duration) error {
 	if text == nil {
-		return 0, nil
+		return nil
 	}
 	parsed, err := time.ParseDuration(strings.ToLower(strings.TrimSpace(*text)))
 	if err != nil {
-		return 0, fmt.Errorf("%s %s is not a duration such as \"30s\"", field, quoteValue(*text))
+		return fmt.Errorf("%s %s is not a duration such as \"30s\"", field, quoteValue(*text))
 	}
-	return parsed, validateDuration(field, parsed)
+	*destination = parsed
+	return validateDuration(field, parsed)
 }
 
-// formatDuration is the inverse of parseDuration.
+// formatDuration is the inverse of decodeDuration.
 func formatDuration(value time.Duration) *string {
 	if value == 0 {
 		return nil
@@ -76,14 +78,15 @@ func validateDuration(field string, value time.Duration) error {
 	return nil
 }
 
-// parseOptionalInteger returns 0, which selects the default, for an absent
+// decodeInteger leaves destination unchanged for an absent
 // field, and rejects an explicit 0.
-func parseOptionalInteger[Integer int | uint32](field string, value *Integer) (Integer, error) {
+func decodeInteger[Integer int | uint32](field string, value, destination *Integer) error {
 	if value == nil {
-		return 0, nil
+		return nil
 	}
 	if *value == 0 {
-		return 0, fmt.Errorf("%s is 0, expected a positive integer; omit the field for its default", field)
+		return fmt.Errorf("%s is 0, expected a positive integer; omit the field for its default", field)
 	}
-	return *value, nil
+	*destination = *value
+	return nil
 }

@@ -57,23 +57,13 @@ func ParseNetwork(data []byte) (*Network, error) {
 		return nil, err
 	}
 	network := &Network{ChainID: strings.TrimSpace(document.ChainID), AllowPrivateAddresses: document.AllowPrivateAddresses}
-	network.Validators, err = parseValidators("validators", document.Validators)
-	if err != nil {
-		return nil, err
-	}
-	network.Seeds, err = parseSeeds(document.Seeds)
-	if err != nil {
-		return nil, err
-	}
-	network.DealingWindow, err = parseDuration("dealing_window", document.DealingWindow)
-	if err != nil {
-		return nil, err
-	}
-	network.ComplaintWindow, err = parseDuration("complaint_window", document.ComplaintWindow)
-	if err != nil {
-		return nil, err
-	}
-	network.BeaconPeriod, err = parseDuration("beacon_period", document.BeaconPeriod)
+	err = cmp.Or(
+		decodeValidators("validators", document.Validators, &network.Validators),
+		decodeSeeds(document.Seeds, &network.Seeds),
+		decodeDuration("dealing_window", document.DealingWindow, &network.DealingWindow),
+		decodeDuration("complaint_window", document.ComplaintWindow, &network.ComplaintWindow),
+		decodeDuration("beacon_period", document.BeaconPeriod, &network.BeaconPeriod),
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -86,44 +76,29 @@ func ParseNetwork(data []byte) (*Network, error) {
 	return network.Normalize()
 }
 
-func parseSeeds(texts []string) ([]Seed, error) {
+func decodeSeeds(texts []string, destination *[]Seed) error {
 	if texts == nil {
-		return nil, errors.New(`seeds is missing, expected an array of "ID@HOST:PORT"`)
+		return errors.New(`seeds is missing, expected an array of "ID@HOST:PORT"`)
 	}
-	var seeds []Seed
 	for index, text := range texts {
 		seed, err := ParseSeed(text)
 		if err != nil {
-			return nil, fmt.Errorf("seeds[%d]: %w", index, err)
+			return fmt.Errorf("seeds[%d]: %w", index, err)
 		}
-		seeds = append(seeds, seed)
+		*destination = append(*destination, seed)
 	}
-	return seeds, nil
+	return nil
 }
 
 func parseSchedule(document *scheduleJSON) (schedule *Schedule, err error) {
 	schedule = &Schedule{Seed: document.Seed}
-	schedule.GenesisTime, err = parseTime("schedule.genesis_time", document.GenesisTime)
-	if err != nil {
-		return nil, err
-	}
-	schedule.CommitteeSize, err = parseOptionalInteger("schedule.committee_size", document.CommitteeSize)
-	if err != nil {
-		return nil, err
-	}
-	schedule.EpochLength, err = parseDuration("schedule.epoch_length", document.EpochLength)
-	if err != nil {
-		return nil, err
-	}
-	schedule.CeremonyTimeout, err = parseDuration("schedule.ceremony_timeout", document.CeremonyTimeout)
-	if err != nil {
-		return nil, err
-	}
-	schedule.ProtocolVersion, err = parseOptionalInteger("schedule.protocol_version", document.ProtocolVersion)
-	if err != nil {
-		return nil, err
-	}
-	return schedule, nil
+	return schedule, cmp.Or(
+		decodeTime("schedule.genesis_time", document.GenesisTime, &schedule.GenesisTime),
+		decodeInteger("schedule.committee_size", document.CommitteeSize, &schedule.CommitteeSize),
+		decodeDuration("schedule.epoch_length", document.EpochLength, &schedule.EpochLength),
+		decodeDuration("schedule.ceremony_timeout", document.CeremonyTimeout, &schedule.CeremonyTimeout),
+		decodeInteger("schedule.protocol_version", document.ProtocolVersion, &schedule.ProtocolVersion),
+	)
 }
 
 // MarshalJSON returns the network file.

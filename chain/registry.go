@@ -40,7 +40,7 @@ func ParseRegistry(data []byte) (*Registry, error) {
 		return nil, errors.New("height is missing")
 	}
 	registry := &Registry{Height: *document.Height}
-	registry.Validators, err = parseValidators("validators", document.Validators)
+	err = decodeValidators("validators", document.Validators, &registry.Validators)
 	if err != nil {
 		return nil, err
 	}
@@ -58,19 +58,18 @@ func (r *Registry) Validate() error {
 	return validateValidators("validators", r.Validators, 1, MaxValidatorCount)
 }
 
-func parseValidators(field string, entries []validatorJSON) ([]Validator, error) {
-	var validators []Validator
+func decodeValidators(field string, entries []validatorJSON, destination *[]Validator) error {
 	for index, entry := range entries {
 		var validator Validator
 		if err := cmp.Or(
 			decodeHex("id", entry.ID, validator.ID[:]),
 			decodeHex("encryption_key", entry.EncryptionKey, validator.EncryptionKey[:]),
 		); err != nil {
-			return nil, fmt.Errorf("%s[%d].%w", field, index, err)
+			return fmt.Errorf("%s[%d].%w", field, index, err)
 		}
-		validators = append(validators, validator)
+		*destination = append(*destination, validator)
 	}
-	return validators, nil
+	return nil
 }
 
 // validateValidators accepts repeated and invalid encryption keys: otherwise

@@ -17,6 +17,15 @@ const (
 	bytesPerItem  = 16
 )
 
+// Marshal encodes a message that has no string field. [proto.Marshal] fails only for a string with invalid UTF-8.
+func Marshal(message proto.Message) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return data
+}
+
 // Unmarshal decodes untrusted data into message and discards unknown fields. Its time and its allocations are
 // proportional to len(data).
 //

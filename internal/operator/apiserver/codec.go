@@ -37,6 +37,16 @@ func serveEpochJSON[Reply any](handle func(request *http.Request, epoch uint64) 
 	})
 }
 
+// serveValue replies with the result of a call that has no input.
+func serveValue[Reply any](get func() Reply) http.Handler {
+	return serveJSON(func(*http.Request) (Reply, error) { return get(), nil })
+}
+
+// serveEpochValue replies with the result of a call whose only input is the {epoch} parameter.
+func serveEpochValue[Reply any](get func(epoch uint64) (Reply, error)) http.Handler {
+	return serveEpochJSON(func(_ *http.Request, epoch uint64) (Reply, error) { return get(epoch) })
+}
+
 func writeError(writer http.ResponseWriter, err error) {
 	if errors.Is(err, context.Canceled) {
 		err = api.Errorf(api.ErrUnavailable, "the node is stopping")

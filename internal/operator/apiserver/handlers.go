@@ -32,10 +32,6 @@ func (h handlers) listEpochs(request *http.Request) (api.EpochsReply, error) {
 	return api.EpochsReply{Epochs: summaries}, err
 }
 
-func (h handlers) getEpoch(_ *http.Request, epoch uint64) (api.Epoch, error) {
-	return h.node.GetEpoch(epoch)
-}
-
 func (h handlers) announceEpoch(request *http.Request, epoch uint64) (api.AnnounceReply, error) {
 	announcement, err := parseBody(request, chain.MaxEpochBytes, func(body []byte) (*chain.Announcement, error) {
 		return chain.ParseAnnouncementBody(epoch, body)
@@ -74,22 +70,14 @@ func (h handlers) releaseRound(request *http.Request, epoch uint64) (api.Release
 	return api.ReleaseReply{Round: mark}, err
 }
 
-func (h handlers) getAnnouncement(_ *http.Request, epoch uint64) (*chain.Announcement, error) {
-	return h.node.GetAnnouncement(epoch)
-}
-
-func (h handlers) getCertificate(_ *http.Request, epoch uint64) (*chain.Certificate, error) {
-	return h.node.GetCertificate(epoch)
-}
-
 func (h handlers) getEvidence(_ *http.Request, epoch uint64) (api.EvidenceReply, error) {
 	evidence, err := h.node.GetEvidence(epoch)
-	return api.EvidenceReply{Evidence: append([]api.Evidence{}, evidence...)}, err
+	return api.EvidenceReply{Evidence: evidence}, err
 }
 
 func (h handlers) getTranscript(_ *http.Request, epoch uint64) (api.TranscriptReply, error) {
 	messages, err := h.node.GetTranscript(epoch)
-	return api.TranscriptReply{Messages: append([]api.SignedMessage{}, messages...)}, err
+	return api.TranscriptReply{Messages: messages}, err
 }
 
 func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignReply, error) {
@@ -103,10 +91,6 @@ func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignRepl
 
 func (h handlers) getLatestRound(request *http.Request) (api.Round, error) {
 	return h.node.GetLatestRound(request.Context())
-}
-
-func (h handlers) getValidators(*http.Request) (chain.Registry, error) {
-	return h.node.GetValidators(), nil
 }
 
 func (h handlers) putValidators(request *http.Request) (api.ValidatorsReply, error) {
@@ -154,14 +138,6 @@ func (h handlers) runChecks(request *http.Request) (api.ChecksReply, error) {
 
 func (h handlers) getPeers(*http.Request) (api.PeersReply, error) {
 	return api.PeersReply{Peers: h.node.GetPeers()}, nil
-}
-
-func (h handlers) getStatus(*http.Request) (api.Status, error) {
-	return h.node.GetStatus(), nil
-}
-
-func (h handlers) getHealth(*http.Request) (api.Health, error) {
-	return h.node.GetHealth(), nil
 }
 
 func (h handlers) checkLive(*http.Request) (api.HealthReply, error) {

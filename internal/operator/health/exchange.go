@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
@@ -69,7 +67,7 @@ func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, 
 	for _, view := range views {
 		report.Epochs = append(report.Epochs, encodeEpoch(view, plan))
 	}
-	payload, _ := proto.Marshal(report) // A message of integers always encodes.
+	payload := wire.Marshal(report)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if bytes.Equal(payload, e.payload) {

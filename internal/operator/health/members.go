@@ -83,8 +83,7 @@ func (m *MemberMonitor) PublishReport(views []api.Epoch, plan handover.Plan) {
 }
 
 func encodeMemberReport(report *wire.MemberReport) []byte {
-	payload, _ := proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Member{Member: report}}) // Integers always encode.
-	return payload
+	return wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Member{Member: report}})
 }
 
 // EncodeHeldReport returns the frame for a connection that the mesh holds unread. Its peer may be any validator, so the

@@ -155,7 +155,7 @@ func FuzzHandleFrame(fuzz *testing.F) {
 	seed := newFixture(fuzz)
 	for kind := KindDealing; kind.IsValid(); kind++ {
 		for stage := range Stage(2) {
-			fuzz.Add(mustMarshal(seed.buildBatchFrame(seed.signAs(2, Message{Kind: kind, Stage: stage}))))
+			fuzz.Add(wire.Marshal(seed.buildBatchFrame(seed.signAs(2, Message{Kind: kind, Stage: stage}))))
 		}
 	}
 	fuzz.Fuzz(func(t *testing.T, data []byte) {

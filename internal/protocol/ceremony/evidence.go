@@ -2,6 +2,8 @@ package ceremony
 
 import (
 	"slices"
+
+	"github.com/tuvara-chain/tuvara/api"
 )
 
 // maxViolations is how many conflicting signatures and false complaints are kept per member. After that the member is
@@ -70,10 +72,10 @@ func (t *transcript) isBlocked(member int) bool {
 }
 
 // Evidence returns every proof of misbehaviour that this node holds.
-func (c *Ceremony) Evidence() []Evidence {
-	exported := make([]Evidence, len(c.transcript.evidence))
+func (c *Ceremony) Evidence() []api.Evidence {
+	exported := make([]api.Evidence, len(c.transcript.evidence))
 	for index, item := range c.transcript.evidence {
-		exported[index] = Evidence{
+		exported[index] = api.Evidence{
 			Kind: item.kind, Offender: c.getMemberID(item.offender), Messages: c.exportMessages(item.messages),
 		}
 	}
@@ -81,14 +83,14 @@ func (c *Ceremony) Evidence() []Evidence {
 }
 
 // Transcript returns every signed message that this node holds.
-func (c *Ceremony) Transcript() []SignedMessage {
+func (c *Ceremony) Transcript() []api.SignedMessage {
 	return c.exportMessages(c.transcript.listAll())
 }
 
-func (c *committee) exportMessages(messages []*Message) []SignedMessage {
-	exported := make([]SignedMessage, len(messages))
+func (c *committee) exportMessages(messages []*Message) []api.SignedMessage {
+	exported := make([]api.SignedMessage, len(messages))
 	for index, message := range messages {
-		exported[index] = SignedMessage{
+		exported[index] = api.SignedMessage{
 			Kind: message.Kind.String(), Author: c.getMemberID(message.Author), Stage: uint32(message.Stage),
 			Round: message.Round, Subject: message.Subject, Body: slices.Clone(message.Body),
 			Signature: message.Signature, Hash: message.Hash,

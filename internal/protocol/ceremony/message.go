@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
@@ -133,7 +132,7 @@ func decodeMessage(encoded *wire.SignedMessage) (*Message, error) {
 func EncodeBatch(messages []*Message) *wire.MessageBatch {
 	batch := &wire.MessageBatch{}
 	for _, message := range messages {
-		batch.Messages = protowire.AppendBytes(batch.Messages, mustMarshal(message.toWire()))
+		batch.Messages = protowire.AppendBytes(batch.Messages, wire.Marshal(message.toWire()))
 	}
 	return batch
 }
@@ -160,15 +159,6 @@ func DecodeBatch(batch *wire.MessageBatch) ([]*Message, error) {
 		messages, remaining = append(messages, message), remaining[size:]
 	}
 	return messages, nil
-}
-
-// mustMarshal encodes a message without string fields, which cannot fail.
-func mustMarshal(message proto.Message) []byte {
-	data, err := proto.Marshal(message)
-	if err != nil {
-		panic(err)
-	}
-	return data
 }
 
 func decodeAccusations(body []byte) []int {

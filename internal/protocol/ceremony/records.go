@@ -60,7 +60,7 @@ func (o *outbox) storeMessage(prefix string, message *Message) {
 		key = append(key, message.Hash[:]...)
 	}
 	stored := &wire.StoredMessage{Message: message.toWire(), Verdict: uint32(message.verdict)}
-	value := mustMarshal(stored)
+	value := wire.Marshal(stored)
 	o.storeRecord(prefix+string(key), value)
 	if size := len(message.Body); size > 0 {
 		// The message shares the record's memory, so the dealings that wait for a commit are not held twice.
@@ -71,12 +71,12 @@ func (o *outbox) storeMessage(prefix string, message *Message) {
 
 // EncodeSummary returns the current summary record. It has no side effect.
 func (c *Ceremony) EncodeSummary() Record {
-	return Record{Key: summaryKey, Value: mustMarshal(c.outcome.summary)}
+	return Record{Key: summaryKey, Value: wire.Marshal(c.outcome.summary)}
 }
 
 func (o *outbox) storeResult(result VerifyResult) {
 	key := append(o.appendSequence([]byte(verificationPrefix)), result.DealingHash[:]...)
-	o.storeRecord(string(key), mustMarshal(&wire.StoredVerification{
+	o.storeRecord(string(key), wire.Marshal(&wire.StoredVerification{
 		Dealer: uint32(result.Dealer), DealingHash: result.DealingHash[:], Share: result.Share[:], Complaint: result.Complaint,
 	}))
 }

@@ -83,23 +83,3 @@ type MemberProgress struct {
 	Confirmed bool
 	Aborted   bool
 }
-
-// SignedMessage is a copy of a Message with the name of its kind and the ID of its author.
-type SignedMessage struct {
-	Kind      string
-	Author    chain.ValidatorID
-	Stage     uint32
-	Round     uint32
-	Subject   chain.Hash
-	Body      []byte
-	Signature chain.Signature
-	Hash      chain.Hash
-}
-
-// Evidence is a set of signed messages that proves misbehaviour by Offender.
-type Evidence struct {
-	// Kind is invalid_dealing, false_complaint or conflicting_signatures.
-	Kind     string
-	Offender chain.ValidatorID
-	Messages []SignedMessage
-}

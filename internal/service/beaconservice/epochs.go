@@ -5,12 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 // Epochs is the part of *epochs.Manager that the beacon reads.
@@ -58,7 +58,7 @@ func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
 		if err == nil {
 			list = append(list, epoch)
 			loaded[epoch.Number] = epoch
-		} else if !errors.Is(err, errorkind.Pruned) {
+		} else if !errors.Is(err, api.ErrPruned) {
 			l.config.Logger.Error("cannot load the beacon of an epoch", "epoch", planned.Number, "error", err)
 		}
 	}
@@ -81,7 +81,7 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 	}
 	// Cancellations can make a pruned epoch active again.
 	if record.AreRoundsPruned && !planned.IsActive {
-		return epoch, errorkind.Pruned
+		return epoch, api.ErrPruned
 	}
 	epoch, isLoaded := l.loaded[planned.Number]
 	if !isLoaded {
@@ -99,7 +99,7 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 		if err == nil {
 			epoch.ShareIndex = key.ShareIndex
 			epoch.Keys = l.config.NewKeys(key.Certificate, key.Share)
-		} else if !errors.Is(err, errorkind.Conflict) {
+		} else if !errors.Is(err, api.ErrConflict) {
 			return epoch, err
 		}
 	}

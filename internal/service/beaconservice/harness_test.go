@@ -14,13 +14,13 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvara-chain/tuvara/api"
 	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -311,7 +311,7 @@ func (m *testMember) getKey(epoch uint64) (epochs.SigningKey, error) {
 	if key, ok := m.keys[epoch]; ok {
 		return key, nil
 	}
-	return epochs.SigningKey{}, errorkind.NotFound
+	return epochs.SigningKey{}, api.ErrNotFound
 }
 
 func (m *testMember) GetSigningKey(epoch uint64) (epochs.SigningKey, error) {
@@ -319,7 +319,7 @@ func (m *testMember) GetSigningKey(epoch uint64) (epochs.SigningKey, error) {
 	isStandby := m.isStandby
 	m.network.mutex.Unlock()
 	if isStandby {
-		return epochs.SigningKey{}, errorkind.Conflict
+		return epochs.SigningKey{}, api.ErrConflict
 	}
 	return m.getKey(epoch)
 }

@@ -11,11 +11,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvara-chain/tuvara/api"
 	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -77,7 +77,7 @@ func TestInvalidEarlyAndRepeatedRoundsAreCharged(t *testing.T) {
 				t.Errorf("the %s round cost its sender %s", step.name, charge)
 			}
 		}
-		requireRoundError(t, member, 1, 2, errorkind.NotFound, "not due until")
+		requireRoundError(t, member, 1, 2, api.ErrNotFound, "not due until")
 		network.advanceTo(2, 0)
 		member.requireRound(1, 2, 0)
 	})
@@ -111,8 +111,8 @@ func TestRequestsForMissedRoundsCauseBoundedWork(t *testing.T) {
 		var clients sync.WaitGroup
 		for round := range uint64(requestCount) {
 			clients.Go(func() {
-				if _, err := member.service.GetRound(t.Context(), beacon.Key{Epoch: 1, Round: 100 + round}); !errors.Is(err, errorkind.Unavailable) {
-					t.Errorf("error is %v, expected %v", err, errorkind.Unavailable)
+				if _, err := member.service.GetRound(t.Context(), beacon.Key{Epoch: 1, Round: 100 + round}); !errors.Is(err, api.ErrUnavailable) {
+					t.Errorf("error is %v, expected %v", err, api.ErrUnavailable)
 				}
 			})
 		}

@@ -2,10 +2,7 @@ package beaconservice
 
 import (
 	"context"
-	"fmt"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
@@ -82,16 +79,10 @@ func (s *Service) HandleGossipPayload(from beacon.Route, payload []byte) {
 // EncodeMessage returns the payload of message on a mesh route or on a gossip route.
 func EncodeMessage(message beacon.Message, isMesh bool) []byte {
 	frame := message.EncodeFrame()
-	var outer proto.Message = frame
 	if isMesh {
-		outer = &wire.MeshFrame{Payload: &wire.MeshFrame_Beacon{Beacon: frame}}
+		return wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Beacon{Beacon: frame}})
 	}
-	payload, err := proto.Marshal(outer)
-	if err != nil {
-		// Marshal fails only for invalid UTF-8 or missing required fields, and these messages have neither.
-		panic(fmt.Sprintf("encode beacon frame: %v", err))
-	}
-	return payload
+	return wire.Marshal(frame)
 }
 
 func (s *Service) sendEnvelope(envelope beacon.Envelope) {

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -32,12 +32,12 @@ type (
 	Counters = beacon.Counters
 )
 
-// GetSchedule returns the due times of an epoch's rounds. It is errorkind.Conflict for a chain-paced epoch, and otherwise
-// errorkind.NotFound without a success certificate.
+// GetSchedule returns the due times of an epoch's rounds. It is api.ErrConflict for a chain-paced epoch, and otherwise
+// api.ErrNotFound without a success certificate.
 func (s *Service) GetSchedule(epoch uint64) (beacon.Schedule, error) {
 	record, err := s.getRecordWithKey(epoch)
 	if record.IsChainPaced() {
-		return beacon.Schedule{}, errorkind.Conflict.Errorf("epoch %d is chain-paced, so its rounds have no period and no times", epoch)
+		return beacon.Schedule{}, api.Errorf(api.ErrConflict, "epoch %d is chain-paced, so its rounds have no period and no times", epoch)
 	}
 	return beacon.Schedule{Start: record.Start, Period: record.BeaconPeriod}, err
 }
@@ -48,9 +48,9 @@ func (s *Service) getRecordWithKey(epoch uint64) (epochs.Record, error) {
 	switch {
 	case err != nil:
 	case record.Outcome == chain.OutcomeFailure:
-		err = errorkind.NotFound.Errorf("no beacon: the ceremony of epoch %d failed", epoch)
+		err = api.Errorf(api.ErrNotFound, "no beacon: the ceremony of epoch %d failed", epoch)
 	case !record.HasKey():
-		err = errorkind.NotFound.Errorf("no beacon: this node has no certificate for epoch %d", epoch)
+		err = api.Errorf(api.ErrNotFound, "no beacon: this node has no certificate for epoch %d", epoch)
 	}
 	return record, err
 }
@@ -73,7 +73,7 @@ func (s *Service) GetStatus() (Status, bool) {
 	return status, err == nil
 }
 
-// GetEpochStatus returns the status of an epoch whose rounds are kept. It is errorkind.Unavailable for one that has left
+// GetEpochStatus returns the status of an epoch whose rounds are kept. It is api.ErrUnavailable for one that has left
 // retention by this node's clock, until the peers' clocks agree and it is pruned.
 func (s *Service) GetEpochStatus(epoch uint64) (Status, error) {
 	if status, found := s.findStatus(epoch); found {
@@ -92,9 +92,9 @@ func (s *Service) GetEpochStatus(epoch uint64) (Status, error) {
 		return Status{}, err
 	}
 	if !record.AreRoundsPruned {
-		return Status{}, errorkind.Unavailable.Errorf("epoch %d has left retention by this node's clock, so only its stored rounds are served", epoch)
+		return Status{}, api.Errorf(api.ErrUnavailable, "epoch %d has left retention by this node's clock, so only its stored rounds are served", epoch)
 	}
-	return Status{}, errorkind.Pruned.Errorf("the beacon rounds of epoch %d are pruned", epoch)
+	return Status{}, api.Errorf(api.ErrPruned, "the beacon rounds of epoch %d are pruned", epoch)
 }
 
 func (s *Service) findStatus(epoch uint64) (Status, bool) {
@@ -104,7 +104,7 @@ func (s *Service) findStatus(epoch uint64) (Status, bool) {
 	return s.machine.GetStatus(s.config.Clock.Now(), epoch)
 }
 
-// GetLatestRound returns the active epoch's newest round. It is errorkind.Unavailable if there is none, or if it is
+// GetLatestRound returns the active epoch's newest round. It is api.ErrUnavailable if there is none, or if it is
 // clock-paced and more than two periods old.
 func (s *Service) GetLatestRound(ctx context.Context) (beacon.Round, error) {
 	status, found := s.GetStatus()
@@ -114,11 +114,11 @@ func (s *Service) GetLatestRound(ctx context.Context) (beacon.Round, error) {
 	}
 	switch {
 	case !found:
-		return beacon.Round{}, errorkind.Unavailable.Errorf("no epoch is active: this node has no success certificate of an epoch that has started")
+		return beacon.Round{}, api.Errorf(api.ErrUnavailable, "no epoch is active: this node has no success certificate of an epoch that has started")
 	case status.NewestRound == 0:
-		return beacon.Round{}, errorkind.Unavailable.Errorf("this node has no round of the active epoch %d yet", status.Epoch)
+		return beacon.Round{}, api.Errorf(api.ErrUnavailable, "this node has no round of the active epoch %d yet", status.Epoch)
 	case status.IsStalled(s.config.Clock.Now().Wall):
-		return beacon.Round{}, errorkind.Unavailable.Errorf("the newest round, %d of epoch %d, was due at %s, more than two periods of %s ago",
+		return beacon.Round{}, api.Errorf(api.ErrUnavailable, "the newest round, %d of epoch %d, was due at %s, more than two periods of %s ago",
 			status.NewestRound, status.Epoch, status.NewestDueAt.UTC().Format(time.RFC3339), status.Period)
 	}
 	return s.GetRound(ctx, beacon.Key{Epoch: status.Epoch, Round: status.NewestRound})
@@ -132,7 +132,7 @@ func (s *Service) GetNewestRound(ctx context.Context, epoch uint64) (beacon.Roun
 		s.waitForDueRound(ctx, status)
 		status, err = s.GetEpochStatus(epoch)
 	}
-	if errors.Is(err, errorkind.Unavailable) {
+	if errors.Is(err, api.ErrUnavailable) {
 		var stored *beacon.RoundSet
 		stored, err = s.archive.readRoundSet(epoch)
 		status.NewestRound = stored.GetHighest()
@@ -181,9 +181,9 @@ func (s *Service) GetRound(ctx context.Context, key beacon.Key) (beacon.Round, e
 	case found || err != nil:
 		return round, err
 	case !isFetched:
-		return round, errorkind.Unavailable.Errorf("round %d of epoch %d must be fetched, and too many others are being fetched", key.Round, key.Epoch)
+		return round, api.Errorf(api.ErrUnavailable, "round %d of epoch %d must be fetched, and too many others are being fetched", key.Round, key.Epoch)
 	case ctx.Err() != nil:
-		return round, errorkind.Unavailable.Errorf("wait for round %d of epoch %d: %w", key.Round, key.Epoch, ctx.Err())
+		return round, api.Errorf(api.ErrUnavailable, "wait for round %d of epoch %d: %w", key.Round, key.Epoch, ctx.Err())
 	}
 	return round, s.explainMissingRound(round, isEarly)
 }
@@ -194,19 +194,19 @@ func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
 	case err != nil:
 		return err
 	case status.LastRound == 0:
-		return errorkind.NotFound.Errorf("epoch %d has no round %d: it is cancelled, or ended before its first round", round.Epoch, round.Round)
+		return api.Errorf(api.ErrNotFound, "epoch %d has no round %d: it is cancelled, or ended before its first round", round.Epoch, round.Round)
 	case round.Round > status.LastRound:
-		return errorkind.NotFound.Errorf("round %d is after the end of epoch %d, whose last round is %d", round.Round, round.Epoch, status.LastRound)
+		return api.Errorf(api.ErrNotFound, "round %d is after the end of epoch %d, whose last round is %d", round.Round, round.Epoch, status.LastRound)
 	case isEarly && status.IsChainPaced:
-		return errorkind.NotFound.Errorf("round %d of epoch %d is not released: the release mark is %d", round.Round, round.Epoch, status.DueRound)
+		return api.Errorf(api.ErrNotFound, "round %d of epoch %d is not released: the release mark is %d", round.Round, round.Epoch, status.DueRound)
 	case isEarly:
-		return errorkind.NotFound.Errorf("round %d of epoch %d is not due until %s", round.Round, round.Epoch, round.DueAt.UTC().Format(time.RFC3339))
+		return api.Errorf(api.ErrNotFound, "round %d of epoch %d is not due until %s", round.Round, round.Epoch, round.DueAt.UTC().Format(time.RFC3339))
 	case !status.IsSigner:
-		return errorkind.Unavailable.Errorf("round %d of epoch %d is not ready: no peer has sent it", round.Round, round.Epoch)
+		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: no peer has sent it", round.Round, round.Epoch)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return errorkind.Unavailable.Errorf("round %d of epoch %d is not ready: this node holds %d of %d partial signatures",
+	return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: this node holds %d of %d partial signatures",
 		round.Round, round.Epoch, s.machine.CountPartials(round.Key), status.Threshold)
 }
 

@@ -1,8 +1,8 @@
 package beaconservice
 
 import (
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -10,16 +10,16 @@ import (
 // memory, also if the epoch has no key yet.
 func (s *Service) ReleaseRound(epoch, round uint64) (mark uint64, err error) {
 	if round == 0 {
-		return 0, errorkind.Invalid.Errorf("round is 0, expected at least 1")
+		return 0, api.Errorf(api.ErrInvalid, "round is 0, expected at least 1")
 	}
 	record, err := s.config.Epochs.GetRecord(epoch)
 	switch {
 	case err != nil:
 		return 0, err
 	case record.IsCancelled:
-		return 0, errorkind.Conflict.Errorf("epoch %d is cancelled, so its rounds cannot be released", epoch)
+		return 0, api.Errorf(api.ErrConflict, "epoch %d is cancelled, so its rounds cannot be released", epoch)
 	case !record.IsChainPaced():
-		return 0, errorkind.Conflict.Errorf("epoch %d is clock-paced with beacon_period %s, so its rounds need no release", epoch, record.BeaconPeriod)
+		return 0, api.Errorf(api.ErrConflict, "epoch %d is clock-paced with beacon_period %s, so its rounds need no release", epoch, record.BeaconPeriod)
 	}
 	s.handleEvent(func(now timing.Instant) beacon.Output {
 		output := s.machine.ReleaseRound(now, beacon.Key{Epoch: epoch, Round: round})

@@ -7,10 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 const chainPacedEpoch = 2
@@ -43,7 +43,7 @@ func TestThresholdOfReleasesStartsTheEpochOnAllMembers(t *testing.T) {
 		releaseRound(t, network.members[:testThreshold-1], 5, 5)
 		advanceBy(10 * time.Second)
 		last := network.members[testMemberCount-1]
-		requireRoundError(t, last, chainPacedEpoch, 1, errorkind.NotFound, "not released: the release mark is 0")
+		requireRoundError(t, last, chainPacedEpoch, 1, api.ErrNotFound, "not released: the release mark is 0")
 		if count := last.service.GetCounters().Signed; count != 0 || last.startedEpoch.Load() != 0 {
 			t.Fatalf("a member without a release has signed %d rounds, and started epoch %d", count, last.startedEpoch.Load())
 		}
@@ -62,7 +62,7 @@ func TestThresholdOfReleasesStartsTheEpochOnAllMembers(t *testing.T) {
 			}
 		}
 		releaseRound(t, []*testMember{last}, 1, 4)
-		requireRoundError(t, last, chainPacedEpoch, 5, errorkind.NotFound, "the release mark is 4")
+		requireRoundError(t, last, chainPacedEpoch, 5, api.ErrNotFound, "the release mark is 4")
 	})
 }
 
@@ -71,15 +71,15 @@ func TestInvalidReleaseChangesNothing(t *testing.T) {
 		network.addChainPacedEpoch(chainPacedEpoch)
 		service := network.members[0].service
 		for key, expected := range map[beacon.Key]error{
-			{Epoch: 1, Round: 1}: errorkind.Conflict, {Epoch: chainPacedEpoch}: errorkind.Invalid, {Epoch: 3, Round: 1}: errorkind.NotFound,
+			{Epoch: 1, Round: 1}: api.ErrConflict, {Epoch: chainPacedEpoch}: api.ErrInvalid, {Epoch: 3, Round: 1}: api.ErrNotFound,
 		} {
 			_, err := service.ReleaseRound(key.Epoch, key.Round)
 			if mark := service.GetReleaseMark(key.Epoch); !errors.Is(err, expected) || mark != 0 {
 				t.Errorf("the release of %v gave %v and mark %d, expected %v and 0", key, err, mark, expected)
 			}
 		}
-		if _, err := service.GetSchedule(chainPacedEpoch); !errors.Is(err, errorkind.Conflict) {
-			t.Errorf("GetSchedule gave %v, expected %v", err, errorkind.Conflict)
+		if _, err := service.GetSchedule(chainPacedEpoch); !errors.Is(err, api.ErrConflict) {
+			t.Errorf("GetSchedule gave %v, expected %v", err, api.ErrConflict)
 		}
 	})
 }

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -51,7 +51,7 @@ func TestRoundNeedsExactlyThresholdMembers(t *testing.T) {
 
 		network.stopMembers(returning)
 		network.advanceTo(2, 0)
-		requireRoundError(t, member, 1, 2, errorkind.Unavailable, "holds 2 of 3 partial signatures")
+		requireRoundError(t, member, 1, 2, api.ErrUnavailable, "holds 2 of 3 partial signatures")
 		requireLatest(t, member, 1, 1)
 
 		network.startMembers(returning)
@@ -62,11 +62,11 @@ func TestRoundNeedsExactlyThresholdMembers(t *testing.T) {
 func TestRoundsOutsideTheScheduleAreRefused(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		requireRoundError(t, member, 1, 1, errorkind.NotFound, "not due until")
-		requireRoundError(t, member, 1, math.MaxInt64/uint64(testPeriod), errorkind.NotFound, "not due until")
-		requireRoundError(t, member, 1, math.MaxUint64, errorkind.NotFound, "not due until")
-		requireRoundError(t, member, 9, 1, errorkind.NotFound, "")
-		if _, err := member.service.GetNewestRound(t.Context(), 1); !errors.Is(err, errorkind.NotFound) {
+		requireRoundError(t, member, 1, 1, api.ErrNotFound, "not due until")
+		requireRoundError(t, member, 1, math.MaxInt64/uint64(testPeriod), api.ErrNotFound, "not due until")
+		requireRoundError(t, member, 1, math.MaxUint64, api.ErrNotFound, "not due until")
+		requireRoundError(t, member, 9, 1, api.ErrNotFound, "")
+		if _, err := member.service.GetNewestRound(t.Context(), 1); !errors.Is(err, api.ErrNotFound) {
 			t.Fatalf("GetNewestRound before the epoch's start: %v", err)
 		}
 	})
@@ -146,7 +146,7 @@ func TestRoundsStopAtTheNextEpochAndArePruned(t *testing.T) {
 				t.Fatalf("frame %v is after the end of its epoch", frame)
 			}
 		}
-		requireRoundError(t, member, 1, 3, errorkind.NotFound, "last round is 2")
+		requireRoundError(t, member, 1, 3, api.ErrNotFound, "last round is 2")
 		requireLatest(t, member, 1, 2)
 
 		network.advanceTo(7, time.Second)
@@ -154,10 +154,10 @@ func TestRoundsStopAtTheNextEpochAndArePruned(t *testing.T) {
 		member.service.NotifyEpochChange()
 		member.requireRound(1, 2, 0)
 		requireLatest(t, member, 1, 2)
-		requireRoundError(t, member, 1, 3, errorkind.Unavailable, "clock")
+		requireRoundError(t, member, 1, 3, api.ErrUnavailable, "clock")
 		require.NoError(t, member.service.DeleteRounds(1))
 		member.prunedEpoch.Store(1)
-		requireRoundError(t, member, 1, 2, errorkind.Pruned, "epoch 1")
+		requireRoundError(t, member, 1, 2, api.ErrPruned, "epoch 1")
 		member.requireRound(2, 2, 0)
 	})
 }
@@ -171,7 +171,7 @@ func TestLatestRoundIsAtMostTwoPeriodsOld(t *testing.T) {
 			}
 		}
 		network.addEpoch(2, network.start.Add(testPeriod))
-		requireResult(beacon.Key{}, errorkind.Unavailable)
+		requireResult(beacon.Key{}, api.ErrUnavailable)
 		network.advanceTo(1, 0)
 		requireResult(beacon.Key{Epoch: 1, Round: 1}, nil)
 		network.advanceTo(2, 0)
@@ -179,7 +179,7 @@ func TestLatestRoundIsAtMostTwoPeriodsOld(t *testing.T) {
 		network.stopMembers(network.members[1])
 		network.advanceTo(4, -latestWaitTimeout)
 		requireResult(beacon.Key{Epoch: 2, Round: 1}, nil)
-		requireResult(beacon.Key{}, errorkind.Unavailable)
+		requireResult(beacon.Key{}, api.ErrUnavailable)
 	})
 }
 
@@ -200,7 +200,7 @@ func TestStandbyMemberSignsNothing(t *testing.T) {
 				t.Fatalf("frame %v was sent in standby", frame)
 			}
 		}
-		requireRoundError(t, member, 1, 10, errorkind.Unavailable, "no peer has sent it")
+		requireRoundError(t, member, 1, 10, api.ErrUnavailable, "no peer has sent it")
 
 		network.startMembers(network.members[:4]...)
 		member.setStandby(false)
@@ -254,7 +254,7 @@ func TestScheduleRequiresSuccessCertificate(t *testing.T) {
 		}
 		certificate, _ := member.GetCertificate(1)
 		certificate.Outcome = chain.OutcomeFailure
-		if _, err := member.service.GetSchedule(1); !errors.Is(err, errorkind.NotFound) {
+		if _, err := member.service.GetSchedule(1); !errors.Is(err, api.ErrNotFound) {
 			t.Fatalf("GetSchedule of a failed epoch: %v", err)
 		}
 	})

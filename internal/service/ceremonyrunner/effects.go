@@ -1,10 +1,7 @@
 package ceremonyrunner
 
 import (
-	"fmt"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -50,11 +47,7 @@ func (r *Runner) storeRecords(records []ceremony.Record, mustSync bool) {
 
 func (r *Runner) sendEnvelope(envelope ceremony.Envelope) {
 	config := &r.runtime.config
-	payload, err := proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: envelope.Frame}})
-	if err != nil {
-		config.OnFailure(fmt.Errorf("encode a frame of epoch %d: %w", r.announcement.Epoch, err))
-		return
-	}
+	payload := wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: envelope.Frame}})
 	priority, recipients := transport.PriorityControl, envelope.Recipients
 	if envelope.IsBulk {
 		priority = transport.PriorityBulk

@@ -1,10 +1,6 @@
 package ceremonyrunner
 
 import (
-	"fmt"
-
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
@@ -18,11 +14,7 @@ func (r *Runtime) HandleUnknownFrame(peer chain.ValidatorID, version int, frame 
 	if reply == nil || version < transport.Version3 || r.config.IsBacklogged(peer) {
 		return
 	}
-	payload, err := proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: reply}})
-	if err != nil {
-		r.config.OnFailure(fmt.Errorf("encode a liveness reply: %w", err))
-		return
-	}
+	payload := wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: reply}})
 	r.config.Send(peer, transport.PriorityControl, payload)
 }
 

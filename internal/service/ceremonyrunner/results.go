@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
@@ -11,8 +12,7 @@ import (
 
 // Result is an immutable snapshot of a ceremony.
 type Result struct {
-	Announcement *chain.Announcement
-	Status       ceremony.Status
+	Status ceremony.Status
 	// Certificate is nil while the ceremony has no outcome.
 	Certificate *chain.Certificate
 	// Share is set in the state succeeded.
@@ -23,7 +23,7 @@ type Result struct {
 
 func (r *Runner) captureResult() *Result {
 	share, _ := r.machine.Share()
-	return &Result{r.announcement, r.machine.Status(), r.machine.Certificate(), share, r.machine.NeedsShare()}
+	return &Result{r.machine.Status(), r.machine.Certificate(), share, r.machine.NeedsShare()}
 }
 
 // GetResult returns the result as of loading or of the last publication. Its records are synced.
@@ -64,12 +64,12 @@ func (r *Runner) describeDemand() demand {
 }
 
 // ListEvidence returns the proofs of misbehaviour. Pruning keeps them.
-func (r *Runner) ListEvidence(ctx context.Context) ([]ceremony.Evidence, error) {
+func (r *Runner) ListEvidence(ctx context.Context) ([]api.Evidence, error) {
 	return exportSynced(ctx, r, r.machine.Evidence)
 }
 
 // ListTranscript returns every signed message that the ceremony holds.
-func (r *Runner) ListTranscript(ctx context.Context) ([]ceremony.SignedMessage, error) {
+func (r *Runner) ListTranscript(ctx context.Context) ([]api.SignedMessage, error) {
 	return exportSynced(ctx, r, r.machine.Transcript)
 }
 

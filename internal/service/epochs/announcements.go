@@ -8,27 +8,27 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 // Announce stores a finalized announcement. It is idempotent, also for a cancelled epoch.
 func (m *Manager) Announce(announcement *chain.Announcement) (chain.Hash, error) {
 	if m.network.Schedule != nil {
-		return chain.Hash{}, errorkind.Conflict.Errorf("the network file has a schedule, so epochs cannot be announced")
+		return chain.Hash{}, api.Errorf(api.ErrConflict, "the network file has a schedule, so epochs cannot be announced")
 	}
 	announcement, err := announcement.Normalize()
 	if err != nil {
-		return chain.Hash{}, errorkind.Invalid.Errorf("%w", err)
+		return chain.Hash{}, api.Errorf(api.ErrInvalid, "%w", err)
 	}
 	if err := m.storeAnnouncement(announcement); err != nil {
 		return chain.Hash{}, err
 	}
 	record, err := m.GetRecord(announcement.Epoch)
 	if ceremonyID := announcement.CeremonyID(m.network.ChainID); err == nil && ceremonyID != record.CeremonyID {
-		return chain.Hash{}, errorkind.Conflict.Errorf(
+		return chain.Hash{}, api.Errorf(api.ErrConflict,
 			"epoch %d is already announced with other content: its ceremony_id is %s, this announcement's is %s",
 			record.Number, record.CeremonyID, ceremonyID)
 	}
@@ -38,7 +38,7 @@ func (m *Manager) Announce(announcement *chain.Announcement) (chain.Hash, error)
 // storeAnnouncement does nothing if the epoch's number is known, whatever its content.
 func (m *Manager) storeAnnouncement(announcement *chain.Announcement) error {
 	_, err, _ := m.announcing.Do(strconv.FormatUint(announcement.Epoch, 10), func() (any, error) {
-		if _, err := m.GetRecord(announcement.Epoch); !errors.Is(err, errorkind.NotFound) {
+		if _, err := m.GetRecord(announcement.Epoch); !errors.Is(err, api.ErrNotFound) {
 			return nil, err
 		}
 		stored, err := m.writeAnnouncement(announcement)
@@ -62,7 +62,7 @@ func (m *Manager) writeAnnouncement(announcement *chain.Announcement) (*chain.An
 	stored, err := m.catalog.readAnnouncement(announcement.Epoch)
 	if err == nil {
 		records, err = m.buildIndexRecords(stored)
-	} else if errors.Is(err, errorkind.NotFound) {
+	} else if errors.Is(err, api.ErrNotFound) {
 		encoded := store.Record{Bucket: announcementBucket, Key: encodeNumber(announcement.Epoch)}
 		encoded.Value, err = json.Marshal(announcement)
 		stored, records = announcement, append(m.buildRecord(announcement).encodeDescriptor(), encoded)
@@ -94,7 +94,7 @@ func (m *Manager) followSchedule(now time.Time) (time.Time, error) {
 // Cancel cancels an epoch durably. It is idempotent. When it returns, the epoch's ceremony has sent its last frame.
 func (m *Manager) Cancel(ctx context.Context, number uint64) error {
 	if m.network.Schedule != nil {
-		return errorkind.Conflict.Errorf("the network file has a schedule, so epochs cannot be cancelled")
+		return api.Errorf(api.ErrConflict, "the network file has a schedule, so epochs cannot be cancelled")
 	}
 	return m.useEntry(number, nil, func(cancelled *entry) error {
 		if record := cancelled.record.Load(); !record.IsCancelled {

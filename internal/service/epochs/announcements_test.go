@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 func TestAnnouncementAndPeriodAreImmutable(t *testing.T) {
@@ -20,10 +20,10 @@ func TestAnnouncementAndPeriodAreImmutable(t *testing.T) {
 		requireValue(node.Announce(announcement))
 		announcement.Threshold = 3
 		_, err := node.Announce(announcement)
-		expectKind(t, err, errorkind.Conflict)
+		expectKind(t, err, api.ErrConflict)
 		announcement.Epoch, announcement.Threshold = 2, 4
 		_, err = node.Announce(announcement)
-		expectKind(t, err, errorkind.Invalid)
+		expectKind(t, err, api.ErrInvalid)
 		requireValue(node.Announce(network.newVersion2Announcement(3, chain.BeaconPeriod(time.Hour))))
 		if records := requireValue(node.ListRecords(9)); len(records) != 2 || records[0].BeaconPeriod != time.Hour || records[1].BeaconPeriod != time.Second {
 			t.Errorf("records are %+v, expected epoch 3 with period 1h and epoch 1 with period 1s", records)
@@ -46,7 +46,7 @@ func TestOnlyOneOfConcurrentAnnouncementsIsStored(t *testing.T) {
 		}
 		synctest.Wait()
 		_, err := node.GetView(1)
-		expectKind(t, err, errorkind.NotFound)
+		expectKind(t, err, api.ErrNotFound)
 		unblock()
 		synctest.Wait()
 		network.restartNode(node)
@@ -63,7 +63,7 @@ func TestCancellationIsDurableAndResumesPredecessor(t *testing.T) {
 		for epoch := range uint64(4) {
 			last = network.runEpoch(1+epoch, network.nodes)
 		}
-		expectKind(t, node.Cancel(t.Context(), 9), errorkind.NotFound)
+		expectKind(t, node.Cancel(t.Context(), 9), api.ErrNotFound)
 		eventCount := node.eventCount.Load()
 		require.NoError(t, errors.Join(node.Cancel(t.Context(), 4), node.Cancel(t.Context(), 4)))
 		if added := node.eventCount.Load() - eventCount; added != 1 {
@@ -73,7 +73,7 @@ func TestCancellationIsDurableAndResumesPredecessor(t *testing.T) {
 			expectActive(t, node, 3)
 			expectState(t, node, 4, ceremony.StateSucceeded)
 			_, err := node.GetSigningKey(4)
-			expectKind(t, err, errorkind.Conflict)
+			expectKind(t, err, api.ErrConflict)
 			network.restartNode(node)
 			requireValue(node.Announce(last))
 		}

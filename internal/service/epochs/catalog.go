@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -162,11 +162,11 @@ func (c catalog) visitDescending(upperKey []byte, pageSize int, visit func(Recor
 	}
 }
 
-// readValue returns [errorkind.NotFound] if bucket has no value for the epoch.
+// readValue returns [api.ErrNotFound] if bucket has no value for the epoch.
 func (c catalog) readValue(bucket store.Bucket, number uint64) ([]byte, error) {
 	value, err := c.store.Get(bucket, encodeNumber(number))
 	if err == nil && value == nil {
-		err = errorkind.NotFound.Errorf("epoch %d is not announced", number)
+		err = api.Errorf(api.ErrNotFound, "epoch %d is not announced", number)
 	}
 	return value, err
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 // GetOutcomes returns the durable outcome of each epoch in gossip's window. It is empty without a certificate.
@@ -27,7 +27,7 @@ func (m *Manager) LacksSuccessCertificate(number uint64) bool {
 
 // isDerivable reports whether the error of a lookup means that the schedule can supply the epoch.
 func (m *Manager) isDerivable(err error) bool {
-	return m.network.Schedule != nil && errors.Is(err, errorkind.NotFound)
+	return m.network.Schedule != nil && errors.Is(err, api.ErrNotFound)
 }
 
 // AcceptCertificate verifies a peer's certificate against this node's own announcement, and queues it for the disk.
@@ -52,14 +52,14 @@ func (m *Manager) adoptCertificate(ctx context.Context, certificate *chain.Certi
 	if m.isDerivable(err) {
 		announcement, err = m.network.DeriveAnnouncement(certificate.Epoch)
 		if err != nil {
-			return errorkind.Invalid.Errorf("%w", err)
+			return api.Errorf(api.ErrInvalid, "%w", err)
 		}
 	}
 	if err != nil {
 		return err
 	}
 	if _, err := chain.VerifyCertificate(m.network.ChainID, announcement, certificate); err != nil && !errors.Is(err, chain.ErrEpochFailed) {
-		return errorkind.Invalid.Errorf("%w", err)
+		return api.Errorf(api.ErrInvalid, "%w", err)
 	}
 	if err := m.storeAnnouncement(announcement); err != nil {
 		return err

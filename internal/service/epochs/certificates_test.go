@@ -5,10 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 func TestEmptyDiskKeepsActiveEpochUntilItsCertificateArrives(t *testing.T) {
@@ -40,9 +40,9 @@ func TestOnlyValidCertificateIsStoredAlsoBeforeRun(t *testing.T) {
 		certificate := requireValue(network.nodes[0].GetCertificate(1))
 		forged := *certificate
 		forged.TranscriptHash[0]++
-		expectKind(t, observer.PutCertificate(t.Context(), &forged), errorkind.Invalid)
+		expectKind(t, observer.PutCertificate(t.Context(), &forged), api.ErrInvalid)
 		forged.Epoch++
-		expectKind(t, observer.PutCertificate(t.Context(), &forged), errorkind.NotFound)
+		expectKind(t, observer.PutCertificate(t.Context(), &forged), api.ErrNotFound)
 		expectState(t, observer, 1, ceremony.StateTimedOut)
 
 		unblock, stored := observer.blockWrites(), make(chan error, 1)
@@ -57,6 +57,6 @@ func TestOnlyValidCertificateIsStoredAlsoBeforeRun(t *testing.T) {
 		network.restartNode(observer)
 		expectState(t, observer, 1, ceremony.StateCertified)
 		_, err := observer.GetSigningKey(1)
-		expectKind(t, err, errorkind.Conflict)
+		expectKind(t, err, api.ErrConflict)
 	})
 }

@@ -20,11 +20,11 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -89,7 +89,7 @@ type Manager struct {
 	isWindowStale atomic.Bool
 }
 
-var errStopped = errorkind.Unavailable.Errorf("the node has stopped")
+var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
 
 // Open indexes the epochs of an older release and reads those that have a role. The caller must call Close.
 func Open(config Config) (*Manager, error) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -45,7 +45,7 @@ func (m *Manager) checkOlderBeaconPeriod() error {
 		return err
 	}
 	number, round := binary.BigEndian.Uint64(newest[0].Key), binary.BigEndian.Uint64(newest[0].Key[8:])
-	if _, err := m.catalog.readRecord(number); !errors.Is(err, errorkind.NotFound) {
+	if _, err := m.catalog.readRecord(number); !errors.Is(err, api.ErrNotFound) {
 		return err
 	}
 	announcement, err := m.catalog.readAnnouncement(number)

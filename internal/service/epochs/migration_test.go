@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -76,7 +76,7 @@ func TestAnnouncementStoredDuringDowngradeIsKept(t *testing.T) {
 		network.storeOlderEpochs(node, 1)
 		network.restartNode(node)
 		_, err := node.Announce(network.newAnnouncement(1))
-		expectKind(t, err, errorkind.Conflict)
+		expectKind(t, err, api.ErrConflict)
 		expectState(t, node, 1, ceremony.StateTimedOut)
 	})
 }

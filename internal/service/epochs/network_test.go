@@ -18,7 +18,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
@@ -323,7 +322,7 @@ func expectActive(t *testing.T, node *testNode, expected uint64) {
 	}
 }
 
-func expectKind(t *testing.T, err error, expected errorkind.Kind) {
+func expectKind(t *testing.T, err error, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
 		t.Errorf("error is %v, expected kind %q", err, expected)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -180,7 +181,7 @@ func (m *Manager) collectMembers(plan handover.Plan, isStandby bool) MemberSets 
 			sets.Former = appendMemberIDs(sets.Former, entry.announcement)
 		}
 	}
-	return MemberSets{Current: sortUnique(sets.Current), MeshPeers: m.listOthers(sets.MeshPeers), Former: m.listOthers(sets.Former)}
+	return MemberSets{Current: addresstable.NewRegistry(sets.Current), MeshPeers: m.listOthers(sets.MeshPeers), Former: m.listOthers(sets.Former)}
 }
 
 func appendMemberIDs(ids []chain.ValidatorID, announcement *chain.Announcement) []chain.ValidatorID {
@@ -190,12 +191,7 @@ func appendMemberIDs(ids []chain.ValidatorID, announcement *chain.Announcement) 
 	return ids
 }
 
-func sortUnique(ids []chain.ValidatorID) []chain.ValidatorID {
-	slices.SortFunc(ids, chain.ValidatorID.Compare)
-	return slices.Compact(ids)
-}
-
 // listOthers returns ids in ascending order, without duplicates and without this node.
 func (m *Manager) listOthers(ids []chain.ValidatorID) []chain.ValidatorID {
-	return slices.DeleteFunc(sortUnique(ids), func(id chain.ValidatorID) bool { return id == m.config.Self })
+	return slices.DeleteFunc(addresstable.NewRegistry(ids), func(id chain.ValidatorID) bool { return id == m.config.Self })
 }

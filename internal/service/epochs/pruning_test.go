@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -40,7 +40,7 @@ func TestPruningKeepsShareCertificateAndParticipants(t *testing.T) {
 		}
 		for epoch := range uint64(2) {
 			_, err := node.ListTranscript(t.Context(), 1+epoch)
-			expectKind(t, err, errorkind.Pruned)
+			expectKind(t, err, api.ErrPruned)
 		}
 		if len(requireValue(node.ListTranscript(t.Context(), 3))) == 0 {
 			t.Error("the transcript of epoch 3 is empty, expected it to be retained")

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 func (n *testNetwork) startSchedule() {
@@ -50,14 +50,14 @@ func TestScheduleDerivesEpochOfOfferedCertificate(t *testing.T) {
 		network.nodes[2].stop()
 		advanceClock(5 * time.Minute)
 		network.restartNode(node)
-		expectKind(t, node.Cancel(t.Context(), 1), errorkind.Conflict)
+		expectKind(t, node.Cancel(t.Context(), 1), api.ErrConflict)
 		certificate := requireValue(network.nodes[3].GetCertificate(2))
 		for _, epoch := range []uint64{0, 3, math.MaxUint64} {
 			forged := *certificate
 			forged.Epoch = epoch
-			expectKind(t, node.AcceptCertificate(&forged), errorkind.Invalid)
+			expectKind(t, node.AcceptCertificate(&forged), api.ErrInvalid)
 			_, err := node.GetRecord(epoch)
-			expectKind(t, err, errorkind.NotFound)
+			expectKind(t, err, api.ErrNotFound)
 		}
 		if !node.LacksSuccessCertificate(2) {
 			t.Error("the node does not ask for the certificate of an epoch that it missed")

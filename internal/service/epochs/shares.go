@@ -1,10 +1,10 @@
 package epochs
 
 import (
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 // A late share costs one burn per dealing, and a node that replays its chain would pay that for every retained epoch. So
@@ -43,5 +43,5 @@ func (m *Manager) RequestSigningKey(number uint64) (SigningKey, error) {
 	}
 	requested.isShareRequired.Store(true)
 	m.planSignal.send()
-	return SigningKey{}, errorkind.Conflict.Errorf("epoch %d is in state certified: this node now obtains its share, and signs in state succeeded", number)
+	return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state certified: this node now obtains its share, and signs in state succeeded", number)
 }

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
@@ -15,7 +15,7 @@ func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
 		"round is overdue": func(_ *testing.T, node *testNode) { node.overdueEpoch.Store(1) },
 		"client signs": func(t *testing.T, node *testNode) {
 			_, err := node.RequestSigningKey(1)
-			expectKind(t, err, errorkind.Conflict)
+			expectKind(t, err, api.ErrConflict)
 		},
 		"successor is cancelled": func(t *testing.T, node *testNode) { require.NoError(t, node.Cancel(t.Context(), 2)) },
 	} {

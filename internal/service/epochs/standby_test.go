@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 func TestStandbyStopsCeremonyUntilItEnds(t *testing.T) {
@@ -30,7 +30,7 @@ func TestStandbyWithholdsSigningKey(t *testing.T) {
 		network.runEpoch(1, network.nodes)
 		node.SetStandby(true)
 		_, err := node.GetSigningKey(1)
-		expectKind(t, err, errorkind.Conflict)
+		expectKind(t, err, api.ErrConflict)
 		node.SetStandby(false)
 		_, err = node.GetSigningKey(1)
 		require.NoError(t, err)

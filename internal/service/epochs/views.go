@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 // View is one node's view of one epoch. It contains no secret. The caller must not modify its slices.
@@ -79,7 +79,7 @@ func (m *Manager) GetCertificate(number uint64) (*chain.Certificate, error) {
 	if certificate := found.result.Load().Certificate; certificate != nil {
 		return certificate, nil
 	}
-	return nil, errorkind.NotFound.Errorf("this node has no certificate for epoch %d", number)
+	return nil, api.Errorf(api.ErrNotFound, "this node has no certificate for epoch %d", number)
 }
 
 // GetSigningKey returns this member's share of a succeeded epoch, if it may sign with it.
@@ -90,11 +90,11 @@ func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
 	}
 	switch result := found.result.Load(); {
 	case found.record.Load().IsCancelled:
-		return SigningKey{}, errorkind.Conflict.Errorf("epoch %d is cancelled and signs nothing", number)
+		return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is cancelled and signs nothing", number)
 	case result.Status.State != ceremony.StateSucceeded:
-		return SigningKey{}, errorkind.Conflict.Errorf("epoch %d is in state %s, but signing requires succeeded", number, result.Status.State)
+		return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state %s, but signing requires succeeded", number, result.Status.State)
 	case m.GetSnapshot().IsStandby:
-		return SigningKey{}, errorkind.Conflict.Errorf("this node is in standby and signs nothing")
+		return SigningKey{}, api.Errorf(api.ErrConflict, "this node is in standby and signs nothing")
 	default:
 		return SigningKey{found.announcement, result.Certificate, result.Status.ShareIndex, result.Share}, nil
 	}
@@ -162,7 +162,7 @@ func (m *Manager) loadForReading(entry *entry, isArchiveEnough bool) (*ceremonyr
 }
 
 // ListEvidence returns the proofs of misbehaviour in an epoch. Pruning keeps them.
-func (m *Manager) ListEvidence(ctx context.Context, number uint64) ([]ceremony.Evidence, error) {
+func (m *Manager) ListEvidence(ctx context.Context, number uint64) ([]api.Evidence, error) {
 	found, err := m.lookUpEntry(number)
 	if err != nil {
 		return nil, err
@@ -175,7 +175,7 @@ func (m *Manager) ListEvidence(ctx context.Context, number uint64) ([]ceremony.E
 }
 
 // ListTranscript returns every signed message that this node holds for an epoch.
-func (m *Manager) ListTranscript(ctx context.Context, number uint64) ([]ceremony.SignedMessage, error) {
+func (m *Manager) ListTranscript(ctx context.Context, number uint64) ([]api.SignedMessage, error) {
 	found, err := m.lookUpEntry(number)
 	if err != nil {
 		return nil, err
@@ -188,7 +188,7 @@ func (m *Manager) ListTranscript(ctx context.Context, number uint64) ([]ceremony
 	if record, err := m.GetRecord(number); err != nil {
 		return nil, err
 	} else if record.IsTranscriptPruned {
-		return nil, errorkind.Pruned.Errorf("the transcript of epoch %d is pruned: this node retains %d epochs", number, m.config.RetainEpochs)
+		return nil, api.Errorf(api.ErrPruned, "the transcript of epoch %d is pruned: this node retains %d epochs", number, m.config.RetainEpochs)
 	}
 	return runner.ListTranscript(ctx)
 }

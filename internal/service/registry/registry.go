@@ -11,8 +11,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -41,11 +42,10 @@ type Registry struct {
 	mutex    sync.RWMutex
 	current  chain.Registry // sorted by ID
 	members  []chain.ValidatorID
-	admitted []chain.ValidatorID // sorted
+	admitted addresstable.Registry
 	// roundSources may hold beacon rounds that this node lacks.
-	roundSources []chain.ValidatorID
-	// formerMembers is sorted.
-	formerMembers []chain.ValidatorID
+	roundSources  []chain.ValidatorID
+	formerMembers addresstable.Registry
 }
 
 // Open loads the stored registry, if there is one. It calls no callback.
@@ -64,37 +64,27 @@ func Open(config Config) (*Registry, error) {
 }
 
 // Replace stores next and then admits its validators. The order of validators is not significant.
-// An error without an [errorkind.Kind] is a failed write.
-func (r *Registry) Replace(next chain.Registry) error {
-	return r.storeRegistry(next, func(currentHeight uint64) error {
-		switch {
-		case next.Height < currentHeight:
-			return errorkind.Conflict.Errorf("height %d is below the registry's height %d; force=true replaces a mistaken height", next.Height, currentHeight)
-		case next.Height == currentHeight:
-			return errorkind.Conflict.Errorf("height %d is already stored with different validators", next.Height)
-		}
-		return nil
-	})
-}
+// An error without a kind of package api is a failed write.
+func (r *Registry) Replace(next chain.Registry) error { return r.storeRegistry(next, false) }
 
 // ForceReplace is [Registry.Replace] for any height.
-func (r *Registry) ForceReplace(next chain.Registry) error {
-	return r.storeRegistry(next, func(uint64) error { return nil })
-}
+func (r *Registry) ForceReplace(next chain.Registry) error { return r.storeRegistry(next, true) }
 
-// storeRegistry calls checkHeight unless next equals the current registry.
-func (r *Registry) storeRegistry(next chain.Registry, checkHeight func(currentHeight uint64) error) error {
+func (r *Registry) storeRegistry(next chain.Registry, isForced bool) error {
 	if err := next.Validate(); err != nil {
-		return errorkind.Invalid.Errorf("%w", err)
+		return api.Errorf(api.ErrInvalid, "%w", err)
 	}
 	next = sortByID(next)
 	r.replaceMutex.Lock()
 	defer r.replaceMutex.Unlock()
-	if next.Height == r.current.Height && slices.Equal(next.Validators, r.current.Validators) {
+	switch {
+	case next.Height == r.current.Height && slices.Equal(next.Validators, r.current.Validators):
 		return nil
-	}
-	if err := checkHeight(r.current.Height); err != nil {
-		return err
+	case isForced:
+	case next.Height < r.current.Height:
+		return api.Errorf(api.ErrConflict, "height %d is below the registry's height %d; force=true replaces a mistaken height", next.Height, r.current.Height)
+	case next.Height == r.current.Height:
+		return api.Errorf(api.ErrConflict, "height %d is already stored with different validators", next.Height)
 	}
 	data, err := json.Marshal(next)
 	if err == nil {
@@ -132,7 +122,7 @@ func (r *Registry) applyChange(change func()) {
 func (r *Registry) SetFormerMembers(members []chain.ValidatorID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.formerMembers = mergeIDs(nil, members)
+	r.formerMembers = addresstable.NewRegistry(members)
 }
 
 // IsFormerMember reports whether id may open a mesh connection for its late share or for unsigned rounds, also if it is
@@ -140,16 +130,14 @@ func (r *Registry) SetFormerMembers(members []chain.ValidatorID) {
 func (r *Registry) IsFormerMember(id chain.ValidatorID) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	_, found := slices.BinarySearchFunc(r.formerMembers, id, chain.ValidatorID.Compare)
-	return found
+	return r.formerMembers.Contains(id)
 }
 
 // IsAdmitted reports whether id may open any kind of connection.
 func (r *Registry) IsAdmitted(id chain.ValidatorID) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	_, found := slices.BinarySearchFunc(r.admitted, id, chain.ValidatorID.Compare)
-	return found
+	return r.admitted.Contains(id)
 }
 
 // Admitted returns a sorted copy of the admitted set.
@@ -177,7 +165,5 @@ func mergeIDs(validators []chain.Validator, members []chain.ValidatorID) []chain
 	for _, validator := range validators {
 		ids = append(ids, validator.ID)
 	}
-	ids = append(ids, members...)
-	slices.SortFunc(ids, chain.ValidatorID.Compare)
-	return slices.Compact(ids)
+	return addresstable.NewRegistry(append(ids, members...))
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -52,7 +52,7 @@ func TestForcedRegistryMayHaveAnyHeightButMustBeValid(t *testing.T) {
 	if expected := []uint64{900, 5, 5, 6}; err != nil || !slices.Equal(f.heights, expected) {
 		t.Errorf("stored heights are %v with error %v, expected %v", f.heights, err, expected)
 	}
-	if err := f.ForceReplace(makeRegistry(1, 1, 1)); !errors.Is(err, errorkind.Invalid) {
+	if err := f.ForceReplace(makeRegistry(1, 1, 1)); !errors.Is(err, api.ErrInvalid) {
 		t.Errorf("error for a duplicate validator is %v, expected invalid input", err)
 	}
 }
@@ -65,13 +65,13 @@ func TestOnlyAHigherValidRegistryIsStored(t *testing.T) {
 		expected error
 	}{
 		{makeRegistry(0, 1, 2), nil},
-		{makeRegistry(0, 1, 3), errorkind.Conflict},
+		{makeRegistry(0, 1, 3), api.ErrConflict},
 		{makeRegistry(5, 3, 1), nil},
 		{makeRegistry(5, 1, 3), nil},
-		{makeRegistry(5, 1, 4), errorkind.Conflict},
-		{makeRegistry(4, 1, 3), errorkind.Conflict},
-		{makeRegistry(6, 1, 1), errorkind.Invalid},
-		{makeRegistry(6), errorkind.Invalid},
+		{makeRegistry(5, 1, 4), api.ErrConflict},
+		{makeRegistry(4, 1, 3), api.ErrConflict},
+		{makeRegistry(6, 1, 1), api.ErrInvalid},
+		{makeRegistry(6), api.ErrInvalid},
 	} {
 		if err := f.Replace(step.registry); !errors.Is(err, step.expected) {
 			t.Fatalf("step %d: error %v, expected %v", index, err, step.expected)

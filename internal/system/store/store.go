@@ -59,8 +59,8 @@ type Record struct {
 // Stats describes the commits since Open and the size of the database.
 type Stats struct {
 	CommitCount uint64
-	// CommitTime is the total duration of all commits, LastCommitTime that of the latest.
-	CommitTime, LastCommitTime time.Duration
+	// CommitTime is the total duration of all commits.
+	CommitTime time.Duration
 	// RunningCommitTime is the age of the commit in progress, or 0.
 	RunningCommitTime time.Duration
 	// SizeBytes is the used part of the file, reusable pages included.

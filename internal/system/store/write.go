@@ -136,8 +136,7 @@ func (s *Store) commitChanges(changes []change) error {
 	}
 	s.mutex.Lock()
 	s.stats.CommitCount++
-	s.stats.LastCommitTime = time.Since(startedAt)
-	s.stats.CommitTime += s.stats.LastCommitTime
+	s.stats.CommitTime += time.Since(startedAt)
 	s.mutex.Unlock()
 	return s.updateSize()
 }

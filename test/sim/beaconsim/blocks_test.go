@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 )
 
 const (
@@ -56,9 +56,9 @@ func (n *node) releaseRound(epoch *chainEpoch, round uint64) {
 	var expectedError error
 	switch {
 	case !isKnown:
-		expectedError = errorkind.NotFound
+		expectedError = api.ErrNotFound
 	case record.IsCancelled:
-		expectedError = errorkind.Conflict
+		expectedError = api.ErrConflict
 	default:
 		p.releases[epoch.Number] = max(p.releases[epoch.Number], round)
 		if !n.isMalicious && slices.Contains(epoch.members, n) {

@@ -7,12 +7,12 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
-	"github.com/tuvara-chain/tuvara/internal/service/errorkind"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -135,7 +135,7 @@ func (n *node) GetRecord(number uint64) (epochs.Record, error) {
 	if record, found := n.disk.epochs[number]; found {
 		return record, nil
 	}
-	return epochs.Record{}, errorkind.NotFound
+	return epochs.Record{}, api.ErrNotFound
 }
 
 func (n *node) GetAnnouncement(number uint64) (*chain.Announcement, error) {

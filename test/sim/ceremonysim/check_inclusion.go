@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
@@ -86,7 +87,7 @@ func (p *participant) checkInclusion(status ceremony.Status) {
 func (p *participant) isProvenMalicious(member int) bool {
 	return slices.ContainsFunc(p.nodes, func(n *node) bool {
 		holder := n.process.findParticipant(p.epoch)
-		return holder != nil && slices.ContainsFunc(holder.machine.Evidence(), func(evidence ceremony.Evidence) bool {
+		return holder != nil && slices.ContainsFunc(holder.machine.Evidence(), func(evidence api.Evidence) bool {
 			return evidence.Offender == p.getMemberID(member) && evidence.Kind != "invalid_dealing"
 		})
 	})
