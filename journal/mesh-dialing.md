@@ -41,7 +41,7 @@ that a peer that reconnects in a loop cannot block other dials.
 The first run under overload hung. The sockets showed a complete mesh: the benchmark waited for the socket count, which
 changes without an event when a crossed connection is discarded.
 
-## Evidence instead of a constant rate
+## Triggers instead of a constant rate
 
 The policy above retried each lost peer every 15 s or so, forever: 51,273 dials in a ceremony with 6 members offline, and 8.7
 per second from a member that was cut off. Yet a heal took 22 s, because each pair found out by itself, and a restart 8 s,
@@ -143,7 +143,7 @@ A model that wrote none of the code [read it](gossip-standby.md#review-before-th
 | `checkArbitraryEvents` | **Weaker; restored.** Held connections had 10 minutes to close (now 30 s), and the timer bound equalled G8's 180 s (now 150 s). |
 | `TestFallbackDialIsPostponedWhilePreferredDialsComplete` | **Weaker; restored.** The tolerance had grown from 10 ms to 3 s. |
 | Mesh simulator's pause | The harness was wrong; the change only lengthens pauses. |
-| `TestAddressFloodStartsOneDialPerInterval`, `TestQueuedFramesShareWrites`, `TestCloseAfterFlushDeliversFramesDespiteUnreadInput`, `TestTwoInstancesCauseNoDialStorm`, `TestRefusalOfDebtorIsDelayed`, the router's test | As strict, for the new constants. |
+| `TestAddressFloodStartsOneDialPerInterval`, `TestQueuedFramesShareWrites`, `TestCloseAfterFlushDeliversFramesDespiteUnreadInput`, `TestTwoInstancesCauseNoDialStorm`, `TestRefusalOfThrottledPeerIsDelayed`, the router's test | As strict, for the new constants. |
 
 ## Review of both rules
 

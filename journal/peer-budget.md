@@ -51,7 +51,7 @@ A model that wrote none of the code [read it briefly](agreement.md#review-at-c91
 |---|---|---|
 | The rate limit charged the decoded size. A 4 MiB frame that repeats an empty field took about 0.4 s to decode and cost one unit. | Charge the encoded size before decoding | `TestMeshFrameIsChargedForItsEncodedSize` |
 | Work preceded `Limiter.WaitN`, which refunds when the connection closes. A reconnecting peer had 40 of 40 frames processed instead of 3. | Wait first; never refund | `TestReconnectingDoesNotResetRateLimit`, adapted to the new `AdmitFrame` |
-| One frame could cause 1,024 complaint checks under the ceremony's mutex: 17,408 units, of which 10,000 were charged. | One false complaint per blocked author and frame; charge in full | `TestBatchChecksOneFalseComplaintPerMutedMember` |
+| One frame could cause 1,024 complaint checks under the ceremony's mutex: 17,408 units, of which 10,000 were charged. | One false complaint per blocked author and frame; charge in full | `TestBatchChecksOneFalseComplaintPerBlockedMember` |
 | A round change and a request with the matching digest sorted the whole inventory at no charge. | Charge the rebuild | `TestInventoryRebuildIsChargedWhenDigestsMatch` |
 
 Open at that commit, from reading and not reproduced:
