@@ -1,9 +1,9 @@
 # Black-box check of the documented promises
 
-The product's client and history checker share types and assumptions with the node, so they can share its mistakes.
+The product's client shares types and assumptions with the node, so it can share its mistakes.
 `test/promises` was written from the README, `docs/` and `api/openapi.yaml`, by models that wrote none of the node. It records
 every request and reply, and a second pass judges only the record. A promise without any assertion fails the run.
-`go test ./test/promises/...` shows on 77 corrupted records that the checker can fail.
+`go test ./test/promises/... ./internal/testnet/history` shows on corrupted records that the checks can fail.
 
 ```sh
 go run ./test/clockbuild bin/tuvara-clock && go run ./test/promises -binary bin/tuvara-clock -committee 150
@@ -11,7 +11,7 @@ go run ./test/clockbuild bin/tuvara-clock && go run ./test/promises -binary bin/
 
 The seed is random unless `-seed` gives one. A run needs Linux and `nft`, and has only been run as root.
 
-## One test stack, two checkers
+## One test stack
 
 The check had its own launcher, fault injector, namespaces and recorder. It now uses those of `internal/testnet`.
 
@@ -19,7 +19,24 @@ The check had its own launcher, fault injector, namespaces and recorder. It now 
 |---|---|
 | Scenarios on `api.Client`, with only the checks in an independent package | Rejected: the requests would have the product's own encoding, and invalid ones could not be sent |
 | Scenarios and checks in `blackbox`, which reaches the stack through one interface | Chosen. `depguard` allows that package only the standard library and gnark-crypto |
-| One checker | Not done. `history` verifies with `chain`, `dkg` and `beacon`, and derives its time limits from recorded faults, so that it can judge any testnet. `blackbox` derives keys from the key files, takes its limits from the scenario, and knows malicious members. Both check G1 to G11, and merging them would lose either the independence or the testnet's checks |
+| Two checkers of G1 to G11 | Used at first. `history` verified with `chain`, `dkg` and `beacon`, so `blackbox` repeated its checks independently. We believed that a merge would lose either the independence or the testnet's checks |
+| Make `history` independent, and run its safety checks on the scenarios' records | Chosen. `internal/testnet/reference` has the formulas. Every devnet and process test now gets the independent checks. It costs a second pass over each record, and about 500 more lines in the `tuvara` binary |
+| Also one set of time limits | Rejected; see below |
+
+These checks now exist only in `history`, each in the stricter of its two forms: one key, polynomial and qualified set; shares, partial
+signatures and certificates verify; outcomes and certificates persist; one outcome; no conflicting or lost message; no accusation of an honest
+member; record versions never decrease; rounds verify and keep their time; no round or mark before its release. The merge showed that
+`history` had ignored lists of epochs and round events, compared only consecutive address tables, and excused deterministic messages
+after a lost disk. It could also give a repeated reply the value of another, concurrent one.
+
+Four properties are still checked on both sides, because neither check implies the other:
+
+| Property | `history` must judge any run | `blackbox` knows its scenario |
+|---|---|---|
+| Liveness in G3 and G6 to G9 | It requires progress only of nodes without a recent fault, but on every reply | It names the nodes and the deadline, also for restarted nodes and those with wrong clocks or missing links |
+| The state at the deadline | Clocks of different machines: 1 s of tolerance, 10 s to react, and nothing is required under a wrong clock | One clock and known offsets: no tolerance, 5 s |
+| No key without a quorum | Only if over `f` members are recorded as stopped | Also if they are partitioned |
+| Served rounds stay until they are pruned | It assumes the lowest `--retain-epochs` | It knows that flag, and each restart |
 
 ## Scenarios
 
@@ -45,6 +62,12 @@ alternate between the protocol versions; the seed's parity selects the first.
 | | 3 | A small committee without faults |
 | | 4 | All `f` are malicious, with the same missing links and wrong clocks, while epoch 3 signs blocks |
 | | 3 to 4 | All members of epoch 3 leave the registry, are cut off for its last five rounds, and restart, as do `f` others. Then the chain halts |
+| `transitions` | | Two validators start on new machines while they are not in the registry, and then join |
+| | 1 | The threshold is `q`, and `f` members accept no connections. Round 1 is released on `q-1` members until they report a stall |
+| | 2 | The faults of `combined`'s epoch 1, and `f` of the needed members leave the registry with the announcement |
+| | 1 to 2 | Every clock is wrong, and `f` nodes restart. Only the release may start epoch 2 |
+| | 3 | `f+1` members are down. The epoch fails and is cancelled while epoch 2 signs blocks |
+| | 4 | It is clock-paced. After its start, the chain releases one more round of epoch 2 |
 
 The documents give no bound for "at the deadline", "at the epoch change" and "when it returns". The check allows 5 s, 5 s
 and 60 s, chosen before the first run. It also allows 5 s to follow a clock step, where the handover page says 1 s.
@@ -58,33 +81,40 @@ The report has one line for each name in the last column.
 | Page | Promise | Checked as |
 |---|---|---|
 | README, guarantees | One key per epoch, also with malicious members | G1 one key per epoch |
-| | Key, share and certificate survive a restart; a lost disk gives the same share | G2 success survives restarts; G2 share matches the key |
+| | Key, share and certificate survive a restart; a lost disk gives the same share | G2 share and certificate verify and persist |
 | | Success with `f` faulty members; a wrong clock is not a fault | G3 success with f faulty members; G3 success under combined faults; wrong clocks of a minority fail no epoch |
 | | No success without a quorum, never both outcomes, and a verdict at the deadline | Both G4 lines |
 | | A restarted member resumes and contradicts nothing | Both G5 lines |
 | | Only proof disqualifies; healthy dealers are included; absent members get their shares, in version 2 on demand | The four G6 lines |
 | | Records never regress, and spread in 60 s | Both G7 lines |
-| | One connection per pair in 3 minutes, and none to departed members | Both G8 lines |
+| | One connection per pair in 3 minutes, and none to departed members | The two G8 lines on connections |
+| | One member of each pair must accept connections, and any threshold up to `q` works | G8 f members may accept no connections |
 | | Every validator gets every round, through failed epochs and after the signers left | The three G9 lines |
-| | A served round keeps its value and time, and stays available | G10 served rounds stay, with their time |
+| | A served round keeps its value and time, and stays available | G10 rounds verify, stay and keep their time |
 | | No round and no release mark before the release, whatever the clocks say | G11 no round before its release |
 | | `f` faulty members delay the key by a bounded time | G12 bounded delay |
 | handover, chain integration | The last eligible epoch that has started is active; a chain-paced start is durable and needs no `epoch_start` | the last eligible epoch is active |
 | | A cancellation is durable, ends signing and resumes the predecessor | cancellation is durable and ends signing |
+| | The wall clock decides no round and no start of a chain-paced epoch | a chain-paced handover needs no clock |
+| | A change of pacing needs no restart, and an ended epoch still signs releases | the change to clock pacing loses no round |
 | | The chain can supply a certificate, and force a registry | the chain's certificate and forced registry |
 | | Transcripts and rounds are pruned at their limits and never earlier, also by a wrong clock | pruning |
-| beacon | Rounds and `/info` verify, no round is early or outlasts the handover, and `t` members are necessary and sufficient | beacon rounds and info verify; beacon rounds keep the schedule; t members produce beacon rounds; t-1 members produce no round |
+| beacon | Rounds and `/info` verify, no round is early or outlasts the handover, and `t` members are necessary and sufficient | The G10 line; beacon info verifies; beacon rounds keep the schedule; t members produce beacon rounds; t-1 members produce no round |
 | HTTP API | Releases: the mark in the reply, 404 above it, 409 for a cancelled or clock-paced epoch and for `/info` | releases and the release mark |
 | | The latest round is recent, or its chain is halted | the latest round is at most 2 periods old |
-| | Routes, statuses, limits on bodies, errors that name the field, headers, the token | API status codes and reply formats; drand's routes and headers; API token and Host check |
+| | Routes, statuses, limits on bodies, errors that name the field, headers, the token, the limit on subscribers | API status codes and reply formats; drand's routes and headers; API token and Host check |
 | | Writes are idempotent and durable, streams have no gaps, and no output has a secret | PUT is idempotent, conflicts are 409; acknowledged PUTs are durable; event streams have no gaps; no secrets in replies or logs |
-| certificate | The signed bytes and rules of both versions; every validator gets the certificate | certificates verify; certificates reach all validators |
-| | The dealer lists are equal in all certificates and views, also on non-members | certificates list the dealers |
+| certificate | The signed bytes and rules of both versions; every validator gets the certificate | The G2 and G4 lines; certificates reach all validators |
+| | The dealer lists are equal in all certificates and views, also on non-members; one that cannot know them omits them | certificates list the dealers |
 | ceremony, cryptography, verifier | The bytes of messages, the derivation of keys, and partial signatures | transcript messages verify; keys follow the documented derivation; partial signatures verify and combine |
 | gossip | Records hold only published addresses, versions count changes, and links are limited | records hold published addresses; record versions count changes, not time; at most 32 gossip connections |
+| gossip, runbook, verifier | Peers refuse an unregistered validator, which keeps retrying; the bytes of `tuvara register` | only registered validators join |
+| verifier | Evidence is two signed messages that match its kind and offender | evidence is signed by its offender |
 | gossip, runbook | An empty spare takes over, standby survives a restart and ends in 30 s | standby and failover |
 | monitoring | Conditions appear in 60 s, have a cause, and clear | Both lines for health conditions |
 | | Each member's problem is shown until the result | members' problems are shown, and true |
+| | `missing` survives a restart and a cancellation | a failure names the missing members |
+| | Ten gauges of the registry, epoch and beacon | metrics have the true values |
 | | One log line per event | no crash, one JSON line per log event |
 | command line, storage, network file | Exit codes and file modes; a locked, foreign or corrupt directory and a changed `beacon_period` are refused | commands start and exit as documented; file modes; unusable data directories are refused |
 
@@ -108,14 +138,14 @@ The report has one line for each name in the last column.
 
 | Promise | Reason |
 |---|---|
-| Malicious beacon signers and gossip peers; both certificates for one epoch; budgets, frame and handshake limits; that evidence verifies | The coalition acts only in ceremonies and does not flood. The simulators and `test/malicious` cover these |
-| Added delay, one-way partitions, members that accept no connections, a majority of wrong clocks | Not in the scenarios |
+| Malicious beacon signers and gossip peers; both certificates for one epoch; budgets, frame and handshake limits; the proofs inside complaints and registrations | The coalition acts only in ceremonies and does not flood. The simulators and `test/malicious` cover these |
+| Added delay, one-way partitions, a majority of wrong clocks in a ceremony or a clock-paced epoch | Not in the scenarios |
 | G2, G5, G7 and G10 across power loss; stopping on a full disk | SIGKILL loses no unsynced write |
 | G3 and G12 with the 2.5 s burn; G12's probabilities; pacing; busy nodes; no burn for a cancelled or ended epoch; all performance figures | Every 15th node burns 1 ms and the others nothing |
 | G5 for conflicting messages that no sampled transcript, no evidence and no malicious member holds; that a timely complaint is in the decision; G8 in the kernel's socket table | A client cannot see them |
-| `schedule`, `--advertise auto`, the change from chain-paced to clock-paced, mixed releases, other thresholds, joining the registry, DNS, IPv6, network file syntax | The scenarios have one configuration |
-| That health conditions appear, other than `clock_skew`, `announcement_missing`, `quorum_unreachable`, `quorum_at_risk`, `epoch_without_key` and a clock-paced `beacon_stalled`; their minimum delays; the problem `cpu_insufficient`; `missing` after a failure | Not written |
-| `doctor` verdicts, metric values, the status page's content, connection and subscriber limits, `standby` and `registry` events, `register` | Not written |
+| `schedule`, `--advertise auto`, mixed releases, DNS, IPv6, network file syntax | The scenarios have one configuration |
+| That health conditions appear, other than `clock_skew`, `announcement_missing`, `quorum_unreachable`, `quorum_at_risk`, `epoch_without_key`, `not_registered` and `beacon_stalled`; their minimum delays; the problem `cpu_insufficient` | `test/health` covers these |
+| Most `doctor` verdicts and metrics, the status page's content, the API's connection limit, `standby` events, the fields of log lines | Not written |
 | The Go library, the verifier, `drand-client`, the reference chain, `devnet`, `testnet`, the guides' commands, deployment files, macOS | Outside a black-box run of `tuvara run` |
 
 ## Runs with version 2
@@ -136,6 +166,7 @@ Every run is listed, and no seed ran twice. Unless stated, a run had three cores
 | 0e71f0b | 16 | All, as the CI step | 3342060263 | None. It took 239 s with the build |
 | f04ab71 | 150, on 24 cores | All, with `-parallel` | 3264102755 | None, in 2,552,346 assertions of 58 promises. It took 315 s |
 | f04ab71 | 150, on 24 cores | The same, with the other parity | 420349478 | None, in 2,665,363 assertions. It took 308 s |
+| 446ead3 | 16, on two cores | All four, with the merged safety checks | 661126538 | The checker's mistake: its new comparison of registry heights ignored `?force=true`. The same record has none after the correction |
 
 ## Runs before the second release
 
