@@ -24,6 +24,10 @@ var bugs = []bug{
 	{"runtime/manager_does_not_forward_standby", "internal/service/epochs/manager.go", "m.runtime.SetStandby(isStandby)", "", "epochs.TestStandbyStopsCeremonyUntilItEnds"},
 	{"runtime/share_signs_in_standby", "internal/service/epochs/window.go", "w.isStandby = isStandby", "", "epochs.TestStandbyWithholdsSigningKey"},
 
+	{"curve/key_outside_subgroup", "internal/curve/secret/public_key.go", "!point.IsInSubGroup()", "false", "dkg.TestForgedComplaintWithTorsionIsRejected"},
+	{"curve/split_drops_carry", "internal/curve/secret/multiply.go", "bits.Sub64(shifted[2], 0, borrow)", "bits.Sub64(0, 0, borrow)", "secret.TestSplitMatchesIntegerDivision"},
+
+	{"ceremony/cofactored_signatures", ceremonyDirectory + "signature.go", "VerifyOptionsStdLib", "VerifyOptionsZIP_215", "ceremony.TestSignatureRuleEqualsStandardLibrary"},
 	{"ceremony/signs_in_standby", ceremonyDirectory + "signing.go", "g.isStandby || !g.isStarted()", "!g.isStarted()", "ceremony.TestStandbySignsNothing"},
 	{"ceremony/signs_without_sync", ceremonyDirectory + "steps.go", "&message)\n\tc.outbox.output.MustSync = true", "&message)", "ceremony.TestAbortWaitsForSyncsAfterDeadline"},
 	{"ceremony/reports_share_without_sync", ceremonyDirectory + "steps.go", "\t\tc.outbox.output.MustSync = true", "", "ceremonysim.TestMemberAbsentPastDeadlineDoesNotAbort"},
