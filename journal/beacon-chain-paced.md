@@ -58,3 +58,24 @@ left of the backfill's cost is mostly frames: the burning member still reads eac
 
 The observer's history of the multi-machine runs reports violations of G11, because the driver's releases are not in that history.
 All 28 seeded bugs of the beacon are detected; relaying an unverified partial signature survived until it got a test of its own.
+
+## A burst on real processes
+
+`go test -tags e2e ./test/beacon -run Burst -v -beacon.burst-members N` pauses `f` members, and releases 20 single rounds and then 120 at once.
+All processes share a few cores, so the times show that machine's capacity. "Without" lacks the restart of timers and the limit on askers, and
+takes the highest round first. The cost is a round's CPU time in the burst, relative to a single round.
+
+| Members; running processes per core | Runs | Burst | Cost | Requests | Without: cost, requests |
+|---|---|---|---|---|---|
+| 16; 8 | 3, alternating | 3.3 to 6.7 s | 0.7 to 1.0 | 13,000 to 21,000 | 0.7 to 1.2; 39,000 to 56,000 |
+| 31; 13 | 1 | 12 s | 1.4 | 76,000 | 1.1; 147,000 |
+| 61; 23 | 1 | 32 s | 1.8 | not counted | 1.9, with the lowest round first |
+| 150; 26 | 1 | 54 s | 2.3, above the test's limit of 2 | 1,680,000 | not run |
+
+In the last three rows, an earlier form of the test read events instead of requesting each round. Every node got every round. No further round was
+released meanwhile, unlike on the separate machines, where the burst has not been repeated. The fix saves half to two thirds of the requests, but the
+test's limit holds without it too; only the simulation guards it.
+
+The timers restart for at most 2 s, so a longer drain still ends in requests to all members. Applying that cap only to the first attempt cost
+19 instead of 21 CPU-seconds at 31 members, which is within the noise. It changed nothing in the simulator with members four and eight times
+slower, and was dropped. The 56 oldest rounds are backfill, so they arrive last unless a client asks for them.

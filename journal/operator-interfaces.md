@@ -78,3 +78,6 @@ CPU time was within the noise: 6.6 to 6.9 s against 6.1 to 7.1 s.
 
 An audit by a model found that the reconciler asked for twice as many epochs as its state has, and the API refuses a limit above 1,000. A chain
 that keeps all epochs in that state would have announced none after 125 days (`TestStateMayHaveMoreEpochsThanTheNodeLists`).
+
+That audit also parsed 117 generated variants of a network file and of announcements of both versions, as people type or save them. None was
+misread, and each of the 46 refusals names its cause.

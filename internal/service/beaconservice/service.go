@@ -30,8 +30,7 @@ type Config struct {
 	NewKeys func(*chain.Certificate, dkg.Share) beacon.Keys
 	// OnRound is called for each new round, when it can be read. It must not block or call the Service.
 	OnRound func(beacon.Round)
-	// OnEpochStarted is like OnRound for a chain-paced epoch that has a verified round. It may be nil, and may be called
-	// again for the same epoch.
+	// OnEpochStarted is like OnRound for a chain-paced epoch that has a verified round. It may be called again.
 	OnEpochStarted func(epoch uint64)
 	// RunBackground calls work when the burns and a chain node leave CPU time. It fails only when ctx ends.
 	RunBackground func(ctx context.Context, work func()) error
@@ -174,9 +173,7 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 		s.changed = make(chan struct{})
 	}
 	for _, epoch := range output.StartedEpochs {
-		if s.config.OnEpochStarted != nil {
-			s.config.OnEpochStarted(epoch)
-		}
+		s.config.OnEpochStarted(epoch)
 	}
 	if s.timer != nil {
 		s.timer.SetDeadline(output.WakeAt)
