@@ -16,6 +16,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
@@ -98,7 +99,7 @@ func (n *Node) openBeacon() error {
 		Clock:          n.clock,
 		Rand:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Epochs:         n.epochs,
-		Store:          n.store,
+		Store:          store.Background{Store: n.store},
 		Network:        beaconNetwork{n.transport, n},
 		NewKeys:        beacon.NewBLSKeys,
 		OnEpochStarted: n.epochs.MarkStarted,

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"go.uber.org/goleak"
 	"pgregory.net/rapid"
@@ -125,6 +126,28 @@ func TestWritesDuringACommitShareTheNextCommit(t *testing.T) {
 			t.Errorf("%+v with %d records, expected 1 commit with %d records", stats, recordCount, writerCount)
 		}
 	})
+}
+
+func TestBackgroundWriteLeavesNextCommitToUrgentWriter(t *testing.T) {
+	const commitTime = time.Second
+	for gap, expectedCount := range map[time.Duration]uint64{commitTime / 4: 1, commitTime: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			store := openStore(t, t.TempDir())
+			running := &batch{done: make(chan struct{}), startedAt: time.Now()}
+			store.unsynced = running
+			result := make(chan error, 1)
+			go func() { result <- Background{store}.Write(Record{testBucket, []byte("background"), []byte("value")}) }()
+			time.Sleep(commitTime)
+			synctest.Wait()
+			store.unsynced = nil
+			close(running.done)
+			time.Sleep(gap)
+			err := errors.Join(store.Write(Record{testBucket, []byte("urgent"), []byte("value")}), <-result)
+			if count := store.Stats().CommitCount; err != nil || count != expectedCount {
+				t.Errorf("a gap of %v gives %d commits and error %v, expected %d commits", gap, count, err, expectedCount)
+			}
+		})
+	}
 }
 
 func TestReadWaitsOnlyForUnsyncedChangesToItsKeys(t *testing.T) {

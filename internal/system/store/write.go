@@ -28,16 +28,32 @@ type batch struct {
 // changes nothing costs no I/O. An invalid record fails only its own call; after
 // a failed commit every call fails.
 func (s *Store) Write(records ...Record) error {
+	return s.submitChanges(convertRecords(records), 0)
+}
+
+// maxBackgroundDelay applies after a commit that spanned a pause or a stall of the disk.
+const maxBackgroundDelay = time.Second
+
+// Background is a Store for writes that are not urgent.
+type Background struct{ *Store }
+
+// Write is [Store.Write]. If a commit is in progress, it waits half a commit time longer for another writer, because
+// a commit of its own would delay a ceremony, whose writes follow each other closely.
+func (b Background) Write(records ...Record) error {
+	return b.submitChanges(convertRecords(records), maxBackgroundDelay)
+}
+
+func convertRecords(records []Record) []change {
 	changes := make([]change, len(records))
 	for index, record := range records {
 		changes[index] = change{keyRange{bucket: record.Bucket, key: record.Key}, record.Value}
 	}
-	return s.submitChanges(changes)
+	return changes
 }
 
 // DeletePrefix deletes all keys of bucket that start with prefix, like one Write.
 func (s *Store) DeletePrefix(bucket Bucket, prefix []byte) error {
-	return s.submitChanges([]change{{keyRange: keyRange{bucket: bucket, key: prefix, isPrefix: true}}})
+	return s.submitChanges([]change{{keyRange: keyRange{bucket: bucket, key: prefix, isPrefix: true}}}, 0)
 }
 
 // BuildFormatRecord returns the record that raises the database to [FormatVersion], after which older releases refuse
@@ -61,8 +77,8 @@ func (c change) validate() error {
 }
 
 // submitChanges joins the pending batch. The first of its writers to get the
-// commit slot commits it for all of them.
-func (s *Store) submitChanges(changes []change) error {
+// commit slot commits it for all of them. After a commit in progress, this writer waits up to maxDelay before it tries.
+func (s *Store) submitChanges(changes []change, maxDelay time.Duration) error {
 	for _, change := range changes {
 		if err := change.validate(); err != nil {
 			return err
@@ -74,8 +90,16 @@ func (s *Store) submitChanges(changes []change) error {
 	}
 	joined := s.pending
 	joined.changes = append(joined.changes, changes...)
+	running := s.unsynced
 	s.mutex.Unlock()
 
+	if running != nil && maxDelay > 0 {
+		<-running.done
+		select {
+		case <-joined.done:
+		case <-time.After(min(maxDelay, time.Since(running.startedAt)/2)):
+		}
+	}
 	select {
 	case <-joined.done:
 	case s.commitSlot <- struct{}{}:
