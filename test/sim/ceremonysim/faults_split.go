@@ -29,10 +29,10 @@ func (s *simulation) planSplit() bool {
 func (s *simulation) splitVotes() {
 	stage, lastRound := s.drawStage(), uint32(math.MaxUint32)
 	s.getNode(s.drawMember()).delayItem(stage)
-	extraRoundCount := drawElement[uint32](s.Scheduler, 0, 0, 1, 2)
+	failedLotteryCount := drawElement[uint32](s.Scheduler, 0, 0, 1, 2)
 	s.sendHooks = append(s.sendHooks, func(_ *node, message *ceremony.Message) {
 		if message.Kind == ceremony.KindPrecommit && message.Stage == stage {
-			lastRound = min(lastRound, message.Round+extraRoundCount)
+			lastRound = min(lastRound, message.Round+failedLotteryCount)
 		}
 	})
 	recipientCounts := map[ceremony.Kind][]int{ceremony.KindPrevote: {1, 1, s.faultLimit, s.quorum}, ceremony.KindPrecommit: {0, 1}}

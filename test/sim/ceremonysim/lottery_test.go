@@ -36,9 +36,9 @@ func TestFirstLotteryWithHonestWinnerDecides(t *testing.T) {
 			mutex.Lock()
 			delays = append(delays, result.getDelay())
 			mutex.Unlock()
-			if result.extraRoundCount > 0 || result.omittedDealerCount > 0 {
-				return fmt.Errorf("%d rounds followed the first with an honest winner, and %d healthy dealers are absent, expected none",
-					result.extraRoundCount, result.omittedDealerCount)
+			if result.failedLotteryCount > 0 || result.omittedDealerCount > 0 {
+				return fmt.Errorf("%d lotteries with an honest winner failed, and %d healthy dealers are absent, expected none",
+					result.failedLotteryCount, result.omittedDealerCount)
 			}
 			return result.violation
 		})
@@ -53,8 +53,8 @@ func TestSlowDisksFailNoLotteryWithHonestWinner(t *testing.T) {
 			text := "split_rounds=half missing_links=2 leading/1=0 leading/2=0 slow_commit=200ms slow_commit.on=" + slow + " " + attack
 			base := trial{protocolVersion: chain.ProtocolVersion2, memberCount: 25, workerCount: 16, plan: mustSucceed(parsePlan(text))}
 			for _, result := range runPlanSeeds(t, base, sim.SeedRange{First: 3, Count: 6}) {
-				if result.extraRoundCount > 0 {
-					t.Errorf("expected no extra round: %v", result)
+				if result.failedLotteryCount > 0 {
+					t.Errorf("expected no failed lottery: %v", result)
 				}
 			}
 		}

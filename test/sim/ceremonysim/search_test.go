@@ -43,8 +43,8 @@ func scoreDisruption(m measurement) float64 {
 	return scoreDelay(m) + 0.2*float64(m.highestRound) + 0.02*m.windowWait.Seconds()
 }
 
-// scoreExtraRounds ignores the attacker's luck and the burns of late dealings, which would hide a fault of the lottery.
-func scoreExtraRounds(m measurement) float64 { return float64(m.extraRoundCount) }
+// scoreFailedLotteries ignores the attacker's luck and the burns of late dealings, which would hide a fault of the lottery.
+func scoreFailedLotteries(m measurement) float64 { return float64(m.failedLotteryCount) }
 
 func scoreOmissions(m measurement) float64 {
 	return float64(m.omittedDealerCount) + float64(m.omittedComplaintCount)/fullSize
@@ -59,7 +59,7 @@ type searchGoal struct {
 var searchGoals = [...]searchGoal{
 	{"longest", scoreDisruption, scoreDelay},
 	{"most omissions", scoreOmissions, scoreOmissions},
-	{"most extra rounds", scoreExtraRounds, scoreExtraRounds},
+	{"most failed lotteries", scoreFailedLotteries, scoreFailedLotteries},
 }
 
 func (o objective) computeScore(result trialResult) float64 {

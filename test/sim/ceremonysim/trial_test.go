@@ -44,9 +44,9 @@ type measurement struct {
 	// omittedDealerCount counts healthy members, and omittedComplaintCount the qualified dealers that cheated one.
 	omittedDealerCount, omittedComplaintCount int
 	highestRound                              uint32
-	// extraRoundCount counts the rounds of version 2 that followed each stage's first lottery with an honest winner.
-	extraRoundCount int
-	violation       error
+	// failedLotteryCount counts the lotteries that did not decide although an honest member won them.
+	failedLotteryCount int
+	violation          error
 }
 
 type trialResult struct {
@@ -58,9 +58,9 @@ type trialResult struct {
 func (m measurement) getDelay() time.Duration { return m.excess - m.windowWait }
 
 func (r trialResult) String() string {
-	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, round %d (%d extra), omitted %d dealers and %d complaints",
+	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, round %d (%d failed lotteries), omitted %d dealers and %d complaints",
 		r.getDelay().Seconds(), r.lateBurnTime.Seconds(), r.excess.Seconds(), r.timeToKey.Seconds(),
-		r.highestRound, r.extraRoundCount, r.omittedDealerCount, r.omittedComplaintCount)
+		r.highestRound, r.failedLotteryCount, r.omittedDealerCount, r.omittedComplaintCount)
 	if r.violation != nil {
 		text = r.violation.Error()
 	}
@@ -174,7 +174,7 @@ func (s *simulation) computeFloor(dealingCount int, burn time.Duration) time.Dur
 
 func (s *simulation) measureRun() measurement {
 	times := s.sampleTimes()
-	result := measurement{highestRound: s.ledger.highestRound, extraRoundCount: s.countExtraRounds(), violation: s.violation}
+	result := measurement{highestRound: s.ledger.highestRound, failedLotteryCount: s.countFailedLotteries(), violation: s.violation}
 	if s.violation != nil {
 		return result
 	}
@@ -206,12 +206,13 @@ func (s *simulation) measureRun() measurement {
 	return result
 }
 
-func (s *simulation) countExtraRounds() (count int) {
-	if !s.isVersion2() {
-		return 0
-	}
-	for stage, round := range s.ledger.prevoteRounds {
-		count += max(0, int(round)-s.findFirstHonestWin(stage))
+func (s *simulation) countFailedLotteries() (count int) {
+	for stage, lastRound := range s.ledger.prevoteRounds {
+		for round := uint32(1); round < lastRound && s.isLotteryRound(round); round++ {
+			if s.getNode(s.findProposer(stage, int(round)-1)).isHonest() {
+				count++
+			}
+		}
 	}
 	return count
 }
