@@ -7,12 +7,8 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-const (
-	// roundsPerWastedBurn is the number of failed rounds after which a member tolerates one more wasted burn per worker.
-	roundsPerWastedBurn = 8
-	// firstOmittingRound is the first round whose proposers omit the dealers with several dealings.
-	firstOmittingRound = 2
-)
+// roundsPerWastedBurn is the number of failed rounds after which a member tolerates one more wasted burn per worker.
+const roundsPerWastedBurn = 8
 
 // stageRules is what differs between the stages. An item is what each member contributes, and a value is a list of
 // entries by ascending author. Validity may change from false to true as messages arrive, but never back.
@@ -53,11 +49,13 @@ func (r dealingRules) computeWaitEnd(_ int, failureAt, _ time.Duration) time.Dur
 	return failureAt
 }
 
-// selectValue omits the dealers that have signed several dealings once a proposer has failed with them, unless that wastes
+// selectValue omits the dealers that have signed several dealings once a round has failed with them, unless that wastes
 // burns which delay the key. Members may have burned different ones, so any choice would make some of them burn again.
 func (r dealingRules) selectValue(dealings []*Message, round uint32) []*Message {
 	uncontested := slices.DeleteFunc(slices.Clone(dealings), r.isContested)
-	if round < firstOmittingRound || len(uncontested) < r.transcript.quorum || r.verification.hasLongBacklog() {
+	// In version 1, round 0 also fails for a proposer that is only silent.
+	hasFailedWithThem := round > 1 || (round == 1 && r.transcript.isVersion2())
+	if !hasFailedWithThem || len(uncontested) < r.transcript.quorum || r.verification.hasLongBacklog() {
 		return dealings
 	}
 	return uncontested
