@@ -29,7 +29,7 @@ var bugs = []bug{
 
 	{"ceremony/cofactored_signatures", ceremonyDirectory + "signature.go", "VerifyOptionsStdLib", "VerifyOptionsZIP_215", "ceremony.TestSignatureRuleEqualsStandardLibrary"},
 	{"ceremony/signs_in_standby", ceremonyDirectory + "signing.go", "g.isStandby || !g.isStarted()", "!g.isStarted()", "ceremony.TestStandbySignsNothing"},
-	{"ceremony/signs_without_sync", ceremonyDirectory + "steps.go", "&message)\n\tc.outbox.output.MustSync = true", "&message)", "ceremony.TestAbortWaitsForSyncsAfterDeadline"},
+	{"ceremony/signs_without_sync", ceremonyDirectory + "publisher.go", "&message)\n\tp.outbox.output.MustSync = true", "&message)", "ceremony.TestAbortWaitsForSyncsAfterDeadline"},
 	{"ceremony/reports_share_without_sync", ceremonyDirectory + "steps.go", "\t\tc.outbox.output.MustSync = true", "", "ceremonysim.TestMemberAbsentPastDeadlineDoesNotAbort"},
 	{"ceremony/stores_no_results", ceremonyDirectory + "ceremony.go", "c.outbox.storeResult(result)", "", "ceremonysim.TestRestartRepeatsOnlyInterruptedBurn"},
 	{"ceremony/takes_no_lock_after_catch_up", ceremonyDirectory + "signing.go", "g.dealings.agreement.LockHighestQuorum()", "", "ceremony.TestCatchUpLocksThePrevoteQuorumOfBothStages"},

@@ -4,10 +4,10 @@
 // Its state is a transcript of signed messages, the results of verification jobs, a summary and the certificates.
 // Everything else is derived from those, so a restart replays the stored records and continues.
 //
-// A Ceremony decides what to sign. Its parts own the state: signingGuard whether signing is safe, admission what enters
-// the transcript, a stageState when to agree and on what, verification the burns, outcome the key and the certificates,
-// peerTable who answers, relayTable the detours around missing links, and package transcriptsync the repair of missed
-// messages.
+// A Ceremony passes each event to its parts, which own the state: publisher what to sign, signingGuard whether signing is
+// safe, admission what enters the transcript, a stageState when to agree and on what, verification the burns, outcome the
+// key and the certificates, peerTable who answers, relayTable the detours around missing links, and package
+// transcriptsync the repair of missed messages.
 //
 // Invariants, if the caller follows the contract of Output:
 //   - The member never signs two conflicting messages, and never both a confirmation and an abort.
@@ -95,11 +95,12 @@ type Envelope struct {
 
 // Ceremony is not safe for concurrent use. Members are identified by share indexes, from 1.
 type Ceremony struct {
-	*committee
-	config Config
+	committee *committee
+	config    Config
 
 	clock             clockState
 	guard             *signingGuard
+	publisher         *publisher
 	relays            *relayTable
 	peers             *peerTable
 	transcript        *transcript
@@ -110,11 +111,7 @@ type Ceremony struct {
 	outcome           *outcome
 	outbox            outbox
 
-	// preparedDealing is the body of this member's dealing.
-	preparedDealing []byte
-	isRetired       bool
-	// hasUnsignedReveal means that another member waits for a reveal which this member may not sign yet.
-	hasUnsignedReveal   bool
+	isRetired           bool
 	storedEvidenceCount int
 }
 
@@ -125,7 +122,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Ceremony{committee: committee, config: config, preparedDealing: config.Dealing, outbox: outbox{ceremonyID: committee.id}}
+	c := &Ceremony{committee: committee, config: config, outbox: outbox{ceremonyID: committee.id}}
 	c.transcript = newTranscript(committee)
 	c.peers = newPeerTable(committee, config, &c.clock, &c.outbox)
 	c.relays = newRelayTable(c.peers, &c.outbox)
@@ -141,15 +138,15 @@ func New(config Config, records []Record) (*Ceremony, error) {
 		dealings: c.dealings, reports: c.reports,
 		memberClocks: newMemberClocks(committee.faultLimit, config.GetClockOffset), startedAt: config.StartedAt,
 	}
+	c.publisher = &publisher{
+		committee: committee, key: config.Key, clock: &c.clock, guard: c.guard, transcript: c.transcript,
+		dealings: c.dealings, reports: c.reports, verification: c.verification, outcome: c.outcome, outbox: &c.outbox,
+		accept: c.acceptOwnMessage, preparedDealing: config.Dealing,
+	}
 	if err := c.restore(records); err != nil {
 		return nil, fmt.Errorf("restore epoch %d: %w", config.Announcement.Epoch, err)
 	}
 	return c, nil
-}
-
-// ID returns the ceremony ID.
-func (c *Ceremony) ID() chain.Hash {
-	return c.id
 }
 
 // HandleTimer advances the clock. It may be called at any time.
@@ -218,29 +215,6 @@ func (c *Ceremony) setClock(now timing.Instant) {
 	c.sync.SetTime(now.Monotonic, c.peers.getLatency())
 }
 
-// advance takes every step that the current state permits, in protocol order, and returns the event's effects.
-func (c *Ceremony) advance() Output {
-	if c.isParticipant() {
-		c.guard.updateAbortPermission()
-		c.guard.updateCatchUp()
-		c.deal()
-		c.verification.isEnabled = c.canBurn()
-		c.advanceStage(c.dealings)
-		c.outcome.setVerifiedCount(c.verification.countResults())
-		c.complain()
-		c.report()
-		c.advanceStage(c.reports)
-		c.outcome.deriveGroupKey(c.dealings, c.reports)
-		c.revealShares()
-		c.deriveShare()
-		c.confirmOrAbort()
-		c.assembleCertificates()
-		c.scheduleJobs()
-		c.advanceSync()
-	}
-	return c.takeOutput()
-}
-
 func (c *Ceremony) takeOutput() Output {
 	// The messages of a proof of misbehaviour are copied to records that are never pruned.
 	for _, item := range c.transcript.evidence[c.storedEvidenceCount:] {
@@ -262,7 +236,7 @@ func (c *Ceremony) takeOutput() Output {
 func (c *Ceremony) computeWakeTime() timing.Deadline {
 	var wake timing.Deadline
 	if c.Certificate() == nil {
-		c.clock.addWallDeadlines(&wake, c.announcement.CeremonyStart, c.announcement.CeremonyDeadline)
+		c.clock.addWallDeadlines(&wake, c.committee.announcement.CeremonyStart, c.committee.announcement.CeremonyDeadline)
 	}
 	if c.isParticipant() {
 		c.sync.AddDeadlines(&wake)
@@ -277,14 +251,14 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 }
 
 func (c *Ceremony) isParticipant() bool {
-	return c.self != 0 && !c.config.IsArchived
+	return c.committee.self != 0 && !c.config.IsArchived
 }
 
 // acceptMessage takes a message that admission has authenticated.
 func (c *Ceremony) acceptMessage(message *Message) {
 	c.outbox.storeMessage(messagePrefix, message)
 	c.adopt(message)
-	if message.Author == c.self {
+	if message.Author == c.committee.self {
 		c.guard.recordEarlierSignature(true)
 	}
 	if c.admission.isRelayable(message) {
@@ -299,9 +273,14 @@ func (c *Ceremony) acceptMessage(message *Message) {
 	}
 }
 
+func (c *Ceremony) acceptOwnMessage(message *Message) {
+	c.insert(message)
+	c.sync.ResetBackoff()
+}
+
 // adopt inserts a message that this process did not sign.
 func (c *Ceremony) adopt(message *Message) {
-	if message.Author == c.self {
+	if message.Author == c.committee.self {
 		c.guard.recordEarlierSignature(false)
 	}
 	c.insert(message)
@@ -338,7 +317,7 @@ func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
 		message := template
 		message.Author = signature.ShareIndex
 		message.Signature = signature.Signature
-		message.Hash = sha256.Sum256(c.buildSigningBytes(&message))
+		message.Hash = sha256.Sum256(c.committee.buildSigningBytes(&message))
 		if c.transcript.byKey[message.Hash] == nil {
 			c.adopt(&message)
 		}

@@ -76,7 +76,7 @@ func (c *Ceremony) Evidence() []api.Evidence {
 	exported := make([]api.Evidence, len(c.transcript.evidence))
 	for index, item := range c.transcript.evidence {
 		exported[index] = api.Evidence{
-			Kind: item.kind, Offender: c.getMemberID(item.offender), Messages: c.exportMessages(item.messages),
+			Kind: item.kind, Offender: c.committee.getMemberID(item.offender), Messages: c.committee.exportMessages(item.messages),
 		}
 	}
 	return exported
@@ -84,7 +84,7 @@ func (c *Ceremony) Evidence() []api.Evidence {
 
 // Transcript returns every signed message that this node holds.
 func (c *Ceremony) Transcript() []api.SignedMessage {
-	return c.exportMessages(c.transcript.listAll())
+	return c.committee.exportMessages(c.transcript.listAll())
 }
 
 func (c *committee) exportMessages(messages []*Message) []api.SignedMessage {

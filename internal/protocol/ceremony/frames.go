@@ -21,7 +21,7 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Out
 		isFirstConnection := version != 0 && !c.peers.states[member].wasConnected
 		if isFirstConnection && c.guard.hasSigned(KindDealing) && !c.guard.hasEarlierSigner && !c.dealings.isComplete() && !c.guard.isStandby {
 			// The announcement came so late that this member dealt before its mesh had formed.
-			c.outbox.sendMessages([]int{member}, c.transcript.listByAuthor(KindDealing, c.self))
+			c.outbox.sendMessages([]int{member}, c.transcript.listByAuthor(KindDealing, c.committee.self))
 		}
 		if isFirstConnection && (c.config.ReportsMissingAnnouncement == nil || !c.config.ReportsMissingAnnouncement(member)) {
 			c.peers.awaitAnnouncement(member)
@@ -50,8 +50,8 @@ func (c *Ceremony) HandleFrame(now timing.Instant, sender int, frame *wire.Cerem
 }
 
 func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Duration, error) {
-	if !bytes.Equal(frame.GetCeremonyId(), c.id[:]) {
-		return 0, fmt.Errorf("frame has ceremony_id %.32x, expected %s", frame.GetCeremonyId(), c.id)
+	if !bytes.Equal(frame.GetCeremonyId(), c.committee.id[:]) {
+		return 0, fmt.Errorf("frame has ceremony_id %.32x, expected %s", frame.GetCeremonyId(), c.committee.id)
 	}
 	if !c.isPeer(sender) {
 		return 0, nil
@@ -115,7 +115,7 @@ func isRequest(frame *wire.CeremonyFrame) bool {
 }
 
 func (c *Ceremony) isPeer(member int) bool {
-	return c.isParticipant() && c.isMember(member) && member != c.self
+	return c.isParticipant() && c.committee.isMember(member) && member != c.committee.self
 }
 
 // answerFetch truncates a large reply, and reports how many hashes it left unanswered.

@@ -99,13 +99,13 @@ func (c *Ceremony) restore(records []Record) error {
 		switch {
 		case strings.HasPrefix(record.Key, messagePrefix), strings.HasPrefix(record.Key, evidencePrefix):
 			var message *Message
-			message, err = c.decodeStoredMessage(record.Value)
+			message, err = c.committee.decodeStoredMessage(record.Value)
 			messages = append(messages, message)
 		case strings.HasPrefix(record.Key, verificationPrefix):
 			err = c.verification.restoreResult(record.Value)
 		case strings.HasPrefix(record.Key, certificatePrefix):
 			var certificate *chain.Certificate
-			certificate, err = c.decodeStoredCertificate(record.Value)
+			certificate, err = c.committee.decodeStoredCertificate(record.Value)
 			certificates = append(certificates, certificate)
 		case record.Key == summaryKey:
 			err = c.outcome.restoreSummary(record.Value)

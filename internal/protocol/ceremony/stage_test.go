@@ -136,7 +136,7 @@ func TestCertificateOfVersion2SuppliesDealerLists(t *testing.T) {
 	f := newVersionedFixture(t, 4, chain.ProtocolVersion2)
 	f.adoptCertificate(&chain.Certificate{Outcome: chain.OutcomeSuccess, Qualified: []int{1, 4}, Disqualified: []int{2}})
 	status := f.Status()
-	if lists := slices.Concat(status.Qualified, status.Disqualified, status.Absent); !slices.Equal(lists, listIDs(f.Ceremony, []int{1, 4, 2, 3})) || len(status.Absent) != 1 {
+	if lists := slices.Concat(status.Qualified, status.Disqualified, status.Absent); !slices.Equal(lists, listIDs(f.committee, []int{1, 4, 2, 3})) || len(status.Absent) != 1 {
 		t.Errorf("qualified, disqualified and absent are %v, %v and %v, expected members 1 and 4, 2, and 3", status.Qualified, status.Disqualified, status.Absent)
 	}
 }

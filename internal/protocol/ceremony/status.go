@@ -26,7 +26,7 @@ func (c *Ceremony) Share() (dkg.Share, bool) {
 
 // NeedsShare reports whether the epoch has a key and this member can still obtain its missing share.
 func (c *Ceremony) NeedsShare() bool {
-	return c.self != 0 && c.outcome.success != nil && c.outcome.summary.Share == nil && c.outcome.keyError == nil
+	return c.committee.self != 0 && c.outcome.success != nil && c.outcome.summary.Share == nil && c.outcome.keyError == nil
 }
 
 // State returns the state as of the last event. The legal transitions are:
@@ -56,7 +56,7 @@ func (c *Ceremony) Phase() Phase {
 	switch state := c.State(); {
 	case state != StateRunning && (!c.NeedsShare() || c.config.IsArchived):
 		return PhaseDone
-	case c.self == 0:
+	case c.committee.self == 0:
 		return PhaseObserving
 	case c.guard.isStandby:
 		return PhaseStandby
@@ -99,33 +99,33 @@ func (c *Ceremony) RemainingJobCount() int {
 func (c *Ceremony) Status() Status {
 	reason, awaited := c.explainStatus()
 	status := Status{
-		CeremonyID: c.id, State: c.State(), Phase: c.Phase(),
-		Reason: reason, WaitingFor: listIDs(c, awaited),
-		ShareIndex: c.self, Qualified: listIDs(c, c.outcome.summary.Qualified), Absent: listIDs(c, c.outcome.summary.Absent),
-		Disqualified:  listIDs(c, c.outcome.summary.Disqualified),
+		CeremonyID: c.committee.id, State: c.State(), Phase: c.Phase(),
+		Reason: reason, WaitingFor: listIDs(c.committee, awaited),
+		ShareIndex: c.committee.self, Qualified: listIDs(c.committee, c.outcome.summary.Qualified), Absent: listIDs(c.committee, c.outcome.summary.Absent),
+		Disqualified:  listIDs(c.committee, c.outcome.summary.Disqualified),
 		VerifiedCount: int(c.outcome.summary.VerifiedCount), DealingCount: c.countDealings(),
 		BurnCPU:       time.Duration(c.outcome.summary.BurnCpuNanoseconds),
 		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
 		EvidenceCount: len(c.transcript.evidence),
 		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
-		HasUnsignedReveal: c.hasUnsignedReveal,
-		Members:           make([]MemberProgress, c.memberCount),
+		HasUnsignedReveal: c.publisher.hasUnsignedReveal,
+		Members:           make([]MemberProgress, c.committee.memberCount),
 	}
 	copy(status.DealingHash[:], c.outcome.summary.DealingHash)
 	if success := c.outcome.success; success != nil {
 		status.GroupKey = success.GroupKey
 		status.Commitments = slices.Clone(success.Commitments)
-		if c.isVersion2() && len(status.Qualified) == 0 {
-			status.Qualified = listIDs(c, success.Qualified)
-			status.Disqualified = listIDs(c, success.Disqualified)
-			status.Absent = listIDs(c, c.selectMembers(func(member int) bool {
+		if c.committee.isVersion2() && len(status.Qualified) == 0 {
+			status.Qualified = listIDs(c.committee, success.Qualified)
+			status.Disqualified = listIDs(c.committee, success.Disqualified)
+			status.Absent = listIDs(c.committee, c.committee.selectMembers(func(member int) bool {
 				_, isQualified := slices.BinarySearch(success.Qualified, member)
 				return !isQualified && !slices.Contains(success.Disqualified, member)
 			}))
 		}
 	}
 	if hasNoKey := status.State == StateFailed || status.State == StateTimedOut; hasNoKey && c.outcome.summary.Dealt != nil && len(status.Qualified) == 0 {
-		status.Absent = listIDs(c, c.selectMembers(func(member int) bool { return !c.outcome.hasParticipant(KindDealing, member) }))
+		status.Absent = listIDs(c.committee, c.committee.selectMembers(func(member int) bool { return !c.outcome.hasParticipant(KindDealing, member) }))
 	}
 	if status.State == StateSucceeded {
 		copy(status.PublicShare[:], c.outcome.summary.PublicShare)
@@ -133,7 +133,7 @@ func (c *Ceremony) Status() Status {
 	for index := range status.Members {
 		member := index + 1
 		status.Members[index] = MemberProgress{
-			ID: c.getMemberID(member), Connected: c.peers.isResponsive(member),
+			ID: c.committee.getMemberID(member), Connected: c.peers.isResponsive(member),
 			Dealt:    c.outcome.hasParticipant(KindDealing, member) || slices.Contains(c.outcome.summary.Qualified, uint32(member)),
 			Reported: c.outcome.hasParticipant(KindReport, member), Confirmed: c.outcome.hasParticipant(KindConfirmation, member),
 			Aborted: c.outcome.hasParticipant(KindAbort, member),
@@ -148,22 +148,22 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	case state == StateSucceeded:
 		return "", nil
 	case state == StateFailed:
-		return fmt.Sprintf("at least %d members aborted at the deadline, so the epoch has no key", c.faultLimit+1), nil
+		return fmt.Sprintf("at least %d members aborted at the deadline, so the epoch has no key", c.committee.faultLimit+1), nil
 	case c.outcome.keyError != nil:
 		return "this node gets no share: " + c.outcome.keyError.Error(), nil
 	case state == StateTimedOut:
 		return "the deadline passed without a certificate; one can still arrive", nil
-	case c.self == 0:
+	case c.committee.self == 0:
 		return "this node is not a member of the committee", nil
 	}
 	switch c.Phase() {
 	case PhaseStandby:
 		return "another instance of this validator is running", nil
 	case PhaseWaiting:
-		return "waiting for ceremony_start", c.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
+		return "waiting for ceremony_start", c.committee.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
 	case PhaseCatchingUp:
-		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSyncedCount(), c.faultLimit+1),
-			c.selectMembers(func(member int) bool { return member != c.self && !c.sync.IsSynced(member) })
+		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSyncedCount(), c.committee.faultLimit+1),
+			c.committee.selectMembers(func(member int) bool { return member != c.committee.self && !c.sync.IsSynced(member) })
 	case PhaseDealing, PhaseDealingAgreement:
 		return c.dealings.explainStatus()
 	case PhaseVerifying:
@@ -173,8 +173,8 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	case PhaseRecovering:
 		return "a qualified dealer sent an invalid share; waiting for other members to reveal theirs", nil
 	case PhaseConfirming:
-		awaited := c.selectMembers(func(member int) bool { return !c.transcript.hasMessage(KindConfirmation, member) })
-		return fmt.Sprintf("holding %d of the %d confirmations required", c.memberCount-len(awaited), c.quorum), awaited
+		awaited := c.committee.selectMembers(func(member int) bool { return !c.transcript.hasMessage(KindConfirmation, member) })
+		return fmt.Sprintf("holding %d of the %d confirmations required", c.committee.memberCount-len(awaited), c.committee.quorum), awaited
 	default:
 		return "the epoch has a key, but this node has no matching share", nil
 	}
@@ -197,7 +197,7 @@ func (s *stageState) explainStatus() (string, []int) {
 		s.selectMembers(func(member int) bool { return !s.transcript.hasStatement(KindPrevote, s.stage, round, member) })
 }
 
-func listIDs[Index int | uint32](c *Ceremony, members []Index) []chain.ValidatorID {
+func listIDs[Index int | uint32](c *committee, members []Index) []chain.ValidatorID {
 	ids := make([]chain.ValidatorID, len(members))
 	for index, member := range members {
 		ids[index] = c.getMemberID(int(member))

@@ -54,7 +54,7 @@ func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 }
 
 func (c *Ceremony) selectSyncRate() transcriptsync.Rate {
-	isFinished := c.Certificate() != nil && !c.NeedsShare() && !c.hasUnsignedReveal
+	isFinished := c.Certificate() != nil && !c.NeedsShare() && !c.publisher.hasUnsignedReveal
 	isBurning := c.dealings.isComplete() && len(c.verification.inFlight) > 0 && !c.guard.isCatchingUp()
 	switch {
 	case c.guard.isStandby || (isFinished && c.isRetired):

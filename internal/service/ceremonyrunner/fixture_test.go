@@ -125,12 +125,12 @@ func (f *fixture) startCeremony(number uint64) *Runner {
 func (f *fixture) flushQueue() { require.NoError(f.t, f.queue.Flush(false)) }
 
 func (f *fixture) signMessage(runner *Runner, message ceremony.Message) *ceremony.Message {
-	message.Sign(runner.machine.ID(), f.keys[message.Author-1])
+	message.Sign(runner.machine.Status().CeremonyID, f.keys[message.Author-1])
 	return &message
 }
 
 func (f *fixture) deliverFrame(runner *Runner, sender int, frame *wire.CeremonyFrame) {
-	id := runner.machine.ID()
+	id := runner.machine.Status().CeremonyID
 	frame.CeremonyId = id[:]
 	runner.HandleFrame(f.keys[sender-1].ID(), frame)
 }

@@ -32,7 +32,7 @@ func TestOutcomeIsVisibleOnlyAfterSync(t *testing.T) {
 	f := newFixture(t)
 	runner := f.startCeremony(1)
 	f.flushQueue()
-	failure := &chain.Certificate{Epoch: 1, CeremonyID: runner.machine.ID(), Outcome: chain.OutcomeFailure}
+	failure := &chain.Certificate{Epoch: 1, CeremonyID: runner.machine.Status().CeremonyID, Outcome: chain.OutcomeFailure}
 	for _, member := range []int{2, 3} {
 		abort := f.signMessage(runner, ceremony.Message{Kind: ceremony.KindAbort, Author: member})
 		failure.Signatures = append(failure.Signatures, chain.MemberSignature{ShareIndex: member, Signature: abort.Signature})
