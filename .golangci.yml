@@ -127,7 +127,9 @@ linters:
     forbidigo:
       forbid:
         - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)$
-          msg: a state machine gets the time from its caller
+          msg: a state machine gets the time from its caller, and a service from its clock.Clock
+        - pattern: ^context\.With(Timeout|Deadline)
+          msg: use clock.WithTimeout
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -136,7 +138,9 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/(protocol|timing)/
+        path-except: internal/(protocol|service|timing)/
+      - linters: [forbidigo]
+        path: internal/service/.*_test\.go
 formatters:
   enable:
     - gofmt

@@ -83,7 +83,8 @@ func (w *window) acquireEntry(number uint64, read *entry, readAtEvictionCount ui
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.entries[number] == nil && read != nil && readAtEvictionCount == w.evictionCount {
-		w.entries[number], w.entriesByID[read.record.Load().CeremonyID] = read, read
+		w.entries[number] = read
+		w.entriesByID[read.record.Load().CeremonyID] = read
 		w.publishSnapshot()
 	}
 	acquired = w.entries[number]
