@@ -1,7 +1,7 @@
 # A member's cost at 1,000 members
 
 The targets were 6.5 CPU-seconds and 200 MiB, from 10.1 s and 293 MiB. Memory reached 163 MiB. CPU time fell only from 9.1 to 8.6 s on the
-same machines, and did not change at 150 members. The [figures](../docs/performance/time-to-key.md#cost-per-member) are in the docs.
+same machines, and did not change at 150 members. A [second attempt](#second-attempt-the-fixed-cost-per-peer) followed. The [figures](../docs/performance/time-to-key.md#cost-per-member) are in the docs.
 
 ## The bound
 
@@ -47,5 +47,77 @@ node's time, so on these virtual machines memory is CPU time too.
 
 The median member's time fell from 14.0 to 9.5 s, far more than its CPU time; the new agreement and the smaller writes were not separated. The
 slowest member took 13.8 to 18.2 s with 9 to 11 CPU-seconds. It was pinned to one core of a machine whose tunnel had no core of its own, which
-probably explains the difference. With 333 stopped, the second agreement takes 3 s against about 1 s without faults, although it ends in round 0. I did not
-find out why.
+probably explains the difference. With 333 stopped, the second agreement takes 3 s against about 1 s without faults, although it ends in round 0. The
+[second attempt](#the-second-agreement-at-1000) explains part of that.
+
+## Second attempt: the fixed cost per peer
+
+The targets were still 0.6 s at 150 members and 6.5 s at 1,000.
+
+### A harness on three cores
+
+`bench/member` runs one real process on its own core. Its peers are scripted, use the real transport, and send dealings that are valid for
+that member alone. Before any change it measured 0.75 to 1.2 s and 7.5 to 9.4 s, against 0.81 and 8.6 s on separate machines. It has no gossip and no
+outbound handshake, and its peers' inventories are empty. The host's speed varied by 40% within minutes, so shares of a profile chose the changes.
+
+| Share of the CPU time at 446ead3, % | 150 | 1,000 |
+|---|---|---|
+| circl: secret multiplications and imports of points | 23 | 18 |
+| gnark-crypto: Horner's rule, proofs, aggregation | 12 | 34 |
+| Handshakes | 8 | 6 |
+| Signatures of messages | 9 | 7 |
+| Sockets and TLS records | 11 | 7 |
+| Garbage collector; growth of stacks | 4; 3 | 6; 2 |
+| Store | 3 | 3 |
+| The mesh's scan of all peers per event | | 3 |
+
+### Changes
+
+Each row includes the earlier ones, and the five executables alternated. An operation's time is the median of 1,000 calls that alternate between
+old and new, in the middle one of three runs on a slow host. The runs at 1,000 had their data in memory, because the disk was shared.
+
+| Change | Operation, µs | Calls per peer | CPU-s at 150 | At 1,000 |
+|---|---|---|---|---|
+| None (446ead3) | | | 1.16, 1.11, 1.16, 1.05, 1.20 | 9.11, 8.86, 9.44 |
+| Tables of the generator's multiples: secret; public | 387 to 107; 132 to 50 | 1.3; 2 | 1.06, 1.08, 0.98, 1.14, 1.07 | 9.03, 9.03, 9.07 |
+| curve25519-voi checks the messages' signatures | 92 to 71 | 7 | 1.01, 1.04, 1.08, 0.91, 1.14 | 8.37, 8.54, 8.63 |
+| gnark-crypto checks the subgroup, and circl gets a copy of the coordinates | 190 to 72 | 2 | 0.97, 0.96, 0.94, 0.94, 0.95 | 7.88, 8.52, 8.19 |
+| GLV for Diffie-Hellman values, on circl's point formulas | 384 to 251 | 2 | 0.92, 0.96, 0.86, 0.99, 0.86 | 8.29, 8.27, 7.40 |
+
+Together the medians fell by 21% and 9%. The operations' times predict 18% and 12%.
+
+The first and third changes reverse two refusals in [constant-time-secrets.md](constant-time-secrets.md). Selecting a whole point by masks
+needs none of circl's internals, and no field or point formula is written here. The copy of coordinates is tested on the generator at start-up, and falls back to circl's decoder if
+a chain selects a version with another layout. `bench/timingleak` found no leak in two runs (|t| at most 2.3). In the second, on a busy host, the control with a
+random fixed scalar reached only 3.4, so that column proves nothing there. A model that wrote none of the code read it and found no fault.
+
+curve25519-voi took 45 to 67% of the standard library's time in a loop, but 71 to 79% between other operations. Its newest version is from 2023. It was chosen
+because CometBFT depends on it, and because it has the standard library's cofactorless rule, which a test compares on points with torsion and
+non-canonical encodings.
+
+### Measured and not adopted
+
+| Option | Gain | Why not |
+|---|---|---|
+| `bench/member/point-formulas.patch`: a doubling and a mixed addition with half the field additions | Horner's rule 1.87 to 1.64, 1.86 to 1.63 and 1.99 to 1.75 ms, so about 3% at 1,000 | 37 lines of own curve formulas, for under 1% at 150. The first attempt had changed only the doubling. |
+| The same with a subtraction and a halving without branches | 1.60 to 1.32 and 1.79 to 1.50 ms | Own field arithmetic too |
+| Those formulas with signed binary digits, to delete the search for an addition chain | 1.99 to 2.04 ms | Slower |
+| `bench/member/shared-payload.patch`: decoding without two copies of each dealing | Those copies are 136 of 533 MB allocated. Collector and decoder went from 11.2 and 10.5% to 7.9 and 8.6% at 1,000 | 35 lines in the decoder of untrusted bytes, for a size that production does not use |
+| P-256 instead of X25519 | 0 to 45 µs per handshake | Under 1% |
+| A timer slack of 1 ms, against the runtime's monitor thread | 20.6 and 20.5 CPU-seconds against 20.6 and 22.1, in a devnet of 24 | Within the noise. That thread has 11 to 16% where 20 to 33 nodes share a core, but under 2% on a member's own core. |
+
+Wrong guesses: `Announcement.ShareIndex`, a linear scan per frame, stayed below the profile's threshold of 0.5%. The burn's child processes
+used 73.2 s for 72 s of burn. Batch verification of signatures needs the cofactored rule, so it would admit confirmations that a chain rejects. Skipping the
+votes after a quorum would save a third of five signatures, about 1%, and make the members' inventories differ.
+
+Nothing large is left at 150. At 1,000, Horner's rule has about 30%, and only vector field arithmetic would change that.
+
+### The second agreement at 1,000
+
+With 333 silent peers (`-silent 333`), the phase `complaint_agreement` lasted 0.8 to 1.1 s, of which 0.4 s are the harness's message delays. Beside one busy
+process on the member's core it lasted 1.4, 2.0 and 1.8 s. The agreement itself is the smaller part: the event that decides also sums the 334,000 commitments,
+which takes 0.33 to 0.54 s, and the phase ends only after it.
+
+The rest is an inference, because the timelines of the runs on separate machines were not kept. With 333 stopped, a quorum needs every running member, so the
+median member's phase includes its wait for the last member's prevote. That member first waits one hop for the missing reports. This took 0.8 to 0.9 s here, and a
+hop grows by twice the member's last commit time and timer lag. Summing the commitments during that wait would hide the sum, but gains 15 ms at 150, and was not built.
