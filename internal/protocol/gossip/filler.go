@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,7 +33,7 @@ type fillState struct {
 	requestedBlock int
 	// The counts of the keys in the outstanding request, and of the first records that arrived after it.
 	requestedCount, gainedCount int
-	nextRequestAt, waitsUntil   time.Duration
+	nextRequestAt               time.Duration
 }
 
 func (f *filler) isFilling() bool {
@@ -91,22 +90,13 @@ func (f *filler) sendRequests() {
 	}
 }
 
-// advancePass requires a missing record. A pass waits for at most one timeout for the blocks that are outstanding on other links.
+// advancePass requires a missing record. It prefers a block that is outstanding on no other link.
 func (f *filler) advancePass(l *link) {
 	for l.requestedCount == 0 {
 		if len(l.blocks) == 0 {
 			l.blocks = f.random.Perm(1 + len(f.table.Registry())/fetchWindowSize)
-			l.waitsUntil = 0
 		}
-		index := slices.IndexFunc(l.blocks, f.isUnrequested)
-		if index < 0 {
-			l.waitsUntil = cmp.Or(l.waitsUntil, f.clock.now+fetchTimeout+LagFactor*f.clock.lag)
-			if l.waitsUntil > f.clock.now {
-				f.deadline.ArmBy(l.waitsUntil)
-				return
-			}
-			index = 0
-		}
+		index := max(0, slices.IndexFunc(l.blocks, f.isUnrequested))
 		block := l.blocks[index]
 		l.blocks = slices.Delete(l.blocks, index, index+1)
 		f.postponeBlock(block)

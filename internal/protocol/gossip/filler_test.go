@@ -62,21 +62,21 @@ func runFill(t *testing.T, machine *Machine, peers ...fillPeer) (elapsed time.Du
 	return elapsed, keyCount
 }
 
-func TestFillingNodeRequestsEachRecordOnceOnAllLinks(t *testing.T) {
+func TestFillingNodeSpreadsItsRequestsOverAllLinks(t *testing.T) {
 	machine, full := newJoiner(t)
 	elapsed, keyCount := runFill(t, machine, serveTable(full), serveTable(full), serveTable(full))
-	timeLimit, keyLimit := (3+fillBlockCount/3)*fillRoundTrip, full.Len()+3*len(gossiptest.IDs)
+	timeLimit, keyLimit := (3+fillBlockCount/3)*fillRoundTrip, full.Len()+3*fetchWindowSize
 	if missing := machine.table.CountMissing(); missing > fetchWindowSize || elapsed > timeLimit || keyCount > keyLimit {
 		t.Errorf("%d records are missing after %v and %d keys, limits %d, %v and %d", missing, elapsed, keyCount, fetchWindowSize, timeLimit, keyLimit)
 	}
 }
 
-func TestWithholdingPeersDelayFillingByOneTimeout(t *testing.T) {
+func TestWithholdingPeersDoNotDelayFilling(t *testing.T) {
 	for _, reply := range []*Message{nil, {Pong: true}} {
 		machine, full := newJoiner(t)
 		peers := gossiptest.MakeList(maxInboundLinks-1, func(uint64) fillPeer { return func([]uint64) *Message { return reply } })
 		elapsed, _ := runFill(t, machine, append(peers, serveTable(full))...)
-		limit := fetchTimeout + (3+fillBlockCount)*fillRoundTrip
+		limit := (3 + fillBlockCount) * fillRoundTrip
 		if missing := machine.table.CountMissing(); missing > fetchWindowSize || elapsed > limit {
 			t.Errorf("with the reply %v, %d records are missing after %v, limits %d and %v", reply, missing, elapsed, fetchWindowSize, limit)
 		}
