@@ -115,4 +115,7 @@ var bugs = []bug{
 	{"standby/old_machine_ignores_relay", detectorFile, "d.isStandby || d.isContested() || (isLower", "d.isStandby || (!isLower", "gossipsim.TestSpareReplacesNodeWithoutInboundPorts"},
 	{"addresses/unproven_is_published", "internal/protocol/addressvote/attempt.go", "return c.ReachedCount == 0\n", "return false\n", "gossipsim.TestAddressIsReplacedWhileOldConnectionsSurvive"},
 	{"addresses/member_checks_rarely", "internal/protocol/addressvote/tracker.go", "case t.isMember:", "case false:", "gossipsim.TestAddressIsReplacedWhileOldConnectionsSurvive"},
+	{"gossip/fill_repeats_recent_blocks", "internal/protocol/gossip/filler.go", "f.postponeBlock(block)", "", "gossip.TestFillingNodeSpreads"},
+	{"gossip/fill_never_pauses", "internal/protocol/gossip/filler.go", "case l.nextRequestAt > f.clock.now:", "case false:", "gossip.TestRequestsForUnpublished"},
+	{"gossip/filling_peer_misses_changes", "internal/protocol/gossip/spread.go", "c.isFirst && ", "", "gossip.TestOnlyAFillingPeer"},
 }
