@@ -104,6 +104,9 @@ var bugs = []bug{
 	{"beacon/backfill_precedes_the_burn", beaconDirectory + "jobqueue.go", "if p == priorityBackfill {", "if false {", "beaconservice.TestOnlyBackfillWaitsForTheBurn"},
 	{"beacon/retires_unsynced_rounds", beaconDirectory + "machine.go", "e.HasMesh && !epoch.HasMesh", "false", "beaconservice.TestRetirementSyncsTheRounds"},
 
+	{"clocks/pruning_trusts_few_validators", "internal/service/epochs/pruning.go", "(m.config.CountValidators()-1)/3", "1", "epochs.TestThirdOfValidatorsCannotConfirm"},
+	{"clocks/inbound_peers_always_count", "internal/system/transport/peer_clock.go", "len(offsets) < minSelectedClockCount", "true", "transport.TestInboundGossipPeersDoNotOutvote"},
+
 	{"health/silent_member_is_not_checked", "internal/operator/health/members.go", ">= checkTicks", ">= 2*checkTicks", "health.TestSilentMembersShowInTimeForAConditionWithinAMinute"},
 	{"health/checks_are_unlimited", "internal/operator/health/members.go", "== 0 && m.tick-state.reportTick", "== 0 && checkTicks", "health.TestChecksCauseBoundedTraffic"},
 	{"health/peer_without_report_is_faulty", "internal/operator/health/members.go", "report == nil || len(report.Epochs)", "len(report.GetEpochs())", "health.TestPeerWithoutReportsHasNoProblemWhileConnected"},
