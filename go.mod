@@ -11,7 +11,6 @@ require (
 	github.com/cloudflare/circl v1.6.3
 	github.com/consensys/gnark-crypto v0.21.0
 	github.com/getkin/kin-openapi v0.153.0
-	github.com/oasisprotocol/curve25519-voi v0.0.0-20220708102147-0a8a51822cae
 	github.com/prometheus/client_golang v1.21.0
 	github.com/prometheus/common v0.62.0
 	github.com/prometheus/procfs v0.15.1

@@ -27,7 +27,6 @@ var bugs = []bug{
 	{"curve/key_outside_subgroup", "internal/curve/secret/public_key.go", "!point.IsInSubGroup()", "false", "dkg.TestForgedComplaintWithTorsionIsRejected"},
 	{"curve/split_drops_carry", "internal/curve/secret/multiply.go", "bits.Sub64(shifted[2], 0, borrow)", "bits.Sub64(0, 0, borrow)", "secret.TestSplitMatchesIntegerDivision"},
 
-	{"ceremony/cofactored_signatures", ceremonyDirectory + "signature.go", "VerifyOptionsStdLib", "VerifyOptionsZIP_215", "ceremony.TestSignatureRuleEqualsStandardLibrary"},
 	{"ceremony/signs_in_standby", ceremonyDirectory + "signing.go", "g.isStandby || !g.isStarted()", "!g.isStarted()", "ceremony.TestStandbySignsNothing"},
 	{"ceremony/signs_without_sync", ceremonyDirectory + "publisher.go", "&message)\n\tp.outbox.output.MustSync = true", "&message)", "ceremony.TestAbortWaitsForSyncsAfterDeadline"},
 	{"ceremony/reports_share_without_sync", ceremonyDirectory + "steps.go", "\t\tc.outbox.output.MustSync = true", "", "ceremonysim.TestMemberAbsentPastDeadlineDoesNotAbort"},

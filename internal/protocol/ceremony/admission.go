@@ -52,7 +52,7 @@ type receivedMessage struct {
 
 func newAdmission(dealings, reports *stageState, verifySignature func(ed25519.PublicKey, []byte, []byte) bool, accept func(*Message)) *admission {
 	if verifySignature == nil {
-		verifySignature = verifyEd25519
+		verifySignature = ed25519.Verify
 	}
 	return &admission{
 		committee: dealings.committee, transcript: dealings.transcript, dealings: dealings, reports: reports,
