@@ -73,7 +73,7 @@ With 400 ms per commit and a 1 s beacon, seven processes needed 9.3 commit times
 - Using the reported latencies only once `q` members had reported. A slow member with a missing link then needed a malicious reply, and without it
   kept its own long hop, so every lottery failed. The search found that after 400 trials, when 7,000 earlier ones had not: 15 to 23 s at 19 members,
   and 98 to 101 s at 49. With `f+1` reports the same plan takes 5.8 to 8.4 s and 4.9 to 8.5 s. The next search found
-  another plan that needs slow commits, which `docs/performance/ceremony.md` has. Its cause is not traced; without the slow commits it costs 1 s.
+  another plan that needs slow commits, with 86 s; see [the next section](#times-that-peers-cannot-influence).
 - Joining `f+1` round changes at once. In a scheduled round, one member without a link to the proposer and `f` malicious requests then
   skipped it. At 19 members the worst of six seeds fell from 19 to 1.6 s when the others kept two thirds of the timeout.
 - A whole commit in each hop of version 1. With 3 s per commit and 49 silent proposers in each stage, 150 members missed the deadline.
@@ -82,6 +82,39 @@ With 400 ms per commit and a 1 s beacon, seven processes needed 9.3 commit times
 - The first comparison showed no gain from the lottery. Its attackers withheld their reports, so they were skipped as proposers.
 - A complaint of version 1 cannot be forced into the decision without its report, because the value lists reports.
 - `spec/values.pml` was written after the first code, and found nothing. The [review](agreement.md#review-of-version-2s-agreement) found five delays that no model covers.
+
+## Times that peers cannot influence
+
+The plan with 86 s was no fault. It had `leading/1=f`, with which the simulator reads all tickets and makes the winners malicious, so it won eleven
+lotteries in a row: one agreement in 200,000. The slow disks only made round 0 split. With random positions the same plan took at most 10 s. The search
+had no reason to look further, because luck and the burns of late dealings were the cheapest ways to a long delay.
+
+So it got an objective that neither affects: lotteries that fail although an honest member wins. Reading the code with that question found a real
+attack. The hop used the `(f+1)`-th highest reported latency. With one honest disk at 200 ms, `f` false reports select the long hop for all members but one.
+That member prevotes before the others propose, and its round change, with `f` malicious ones, ends their round. At 25 members, with honest first
+winners, that cost 17 to 108 s in eight seeds.
+
+The reports are deleted, and the proposal and prevote times count the minimum hop. Rounds beyond the first honest winner's, at 25 members with split
+rounds and 200 ms commits on one, `f` or all but one of the honest members:
+
+| Design | Seeds | Additional rounds |
+|---|---|---|
+| Reported latencies, without false reports | 144 | 12 |
+| The minimum hop | 48 | 7 |
+| And slow members propose earlier | 48 | 5 |
+| The minimum hop, and slow members prevote later unless `f+1` have | 144 | 11 |
+| All three (chosen) | 144 | 0 |
+
+A slow member's own round change completes its quorum before the commit has ended, so it enters each round *ahead* of the others. The first
+guess was that it is behind.
+
+| Other change | Its own gain |
+|---|---|
+| Round 0 ends when nothing is awaited | Up to two idle hops, 0.6 s in the traces of real splits |
+| Small fetches ask `f+1` voters at once | The early end made decoy voters fail round 1 in 2 of 120 seeds; now in none |
+| Version 2 omits dealers with two dealings from round 1 instead of 2 | Late conflicting dealings, 25 members: 2.9-4.7 s became 1.6-1.9. In version 1 the same change raised an excess to 9.2 s, above its test's 5 s. |
+| Rejected: the measured round trip extends the prevote time by up to a hop | With one member 200 ms further away, 4 failed lotteries in 10 seeds became 0; with withheld liveness replies, 0 became 12 |
+| Rejected on paper: precommit a late quorum of an earlier round, after prevoting only that value since | It is safe, and would let one very slow voter decide at once. But new items make the values alternate between rounds, so the doublings would have to stay. |
 
 ## Rules that went
 

@@ -44,6 +44,8 @@ var worstPlans = []struct {
 		inventory.delay=800ms inventory_request.after=round/2 inventory_request.delay=0s prevote/2.delay=never proposal/2.conflict=f+1`},
 	{"late_complaints", 0, "leading/2=2", withheldSupport + `bad_shares=accomplice report.delay=never
 		complaint.after=prevote/2 complaint.delay=0s complaint.to=half proposal/2.conflict=half`},
+	{"late_dealings_and_split_rounds", 0, "leading/2=2", `missing_links=2 dealing.after=dealing dealing.delay=29s
+		split_rounds=half split_rounds.stages=second`},
 	{"withheld_liveness_replies", 4, "", `missing_links=1 slow_commit=200ms dealing.after=round/1 dealing.conflict=f+1 dealing.delay=0s
 		liveness_reply.after=precommit/2 liveness_reply.delay=800ms liveness_reply.to=f+1
 		prevote/1.conflict=f+1 prevote/1.delay=15s proposal/1.conflict=all_but_f`},
