@@ -11,7 +11,7 @@ import (
 func convertView(view epochs.View) api.Epoch {
 	status := view.Status
 	epoch := api.Epoch{
-		Epoch: view.Number, CeremonyID: view.CeremonyID, State: api.State(status.State), Phase: api.Phase(status.Phase),
+		Epoch: view.Number, CeremonyID: view.CeremonyID, State: status.State, Phase: status.Phase,
 		Reason: status.Reason, WaitingFor: copyList(status.WaitingFor), ProjectedFinish: view.ProjectedFinish,
 		CeremonyStart: view.CeremonyStart, CeremonyDeadline: view.CeremonyDeadline, EpochStart: view.Start, ChainPaced: view.IsChainPaced(),
 		MemberCount: len(status.Members), Threshold: view.Announcement.Threshold,
@@ -21,16 +21,7 @@ func convertView(view epochs.View) api.Epoch {
 		BurnCPUSeconds: status.BurnCPU.Seconds(), CheckSeconds: status.CheckTime.Seconds(),
 		EvidenceCount: status.EvidenceCount, DealingRound: status.DealingRound, ComplaintRound: status.ComplaintRound,
 		Pruned: view.IsTranscriptPruned, Cancelled: view.IsCancelled,
-		Members: make([]api.MemberProgress, len(status.Members)), Timeline: make([]api.PhaseChange, len(view.Timeline)),
-	}
-	for index, member := range status.Members {
-		epoch.Members[index] = api.MemberProgress{
-			ID: member.ID, Connected: member.Connected,
-			Dealt: member.Dealt, Reported: member.Reported, Confirmed: member.Confirmed, Aborted: member.Aborted,
-		}
-	}
-	for index, change := range view.Timeline {
-		epoch.Timeline[index] = api.PhaseChange{Phase: api.Phase(change.Phase), At: change.At}
+		Members: copyList(status.Members), Timeline: copyList(view.Timeline),
 	}
 	if len(status.Qualified) > 0 || (epoch.ShareIndex > 0 && epoch.State != api.StateCertified) {
 		epoch.Qualified = copyList(status.Qualified)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
@@ -50,7 +51,7 @@ func runCeremony(b *testing.B, f *fixture) {
 	deliverFromAll(Message{Kind: KindReport, Subject: decision})
 	decide(f.reports)
 	deliverFromAll(Message{Kind: KindConfirmation, Subject: chain.Hash(f.outcome.summary.ResultDigest)})
-	if f.State() != StateSucceeded {
+	if f.State() != api.StateSucceeded {
 		b.Fatalf("state is %s, expected succeeded", f.State())
 	}
 }

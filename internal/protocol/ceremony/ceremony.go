@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
@@ -223,7 +224,7 @@ func (c *Ceremony) takeOutput() Output {
 		}
 	}
 	c.storedEvidenceCount = len(c.transcript.evidence)
-	hasChanged := c.outcome.takeChange(c.State() != StateRunning)
+	hasChanged := c.outcome.takeChange(c.State() != api.StateRunning)
 	if hasChanged {
 		c.outbox.output.Records = append(c.outbox.output.Records, c.EncodeSummary())
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -51,7 +52,7 @@ func TestRestartedMemberAbortsOnlyAfterCatchUp(t *testing.T) {
 	f.requireAbort(false, "synced with 1 member of f+1 = 2")
 	f.runWithAnswers(testDeadline.Add(3*time.Minute), 2, 3)
 	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}))
-	if f.State() != StateFailed {
+	if f.State() != api.StateFailed {
 		t.Fatalf("state is %s, expected failed", f.State())
 	}
 }
@@ -124,7 +125,7 @@ func TestMemberWithEmptyDiskNeverAborts(t *testing.T) {
 		f.restart(f.clock.Wall)
 		f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
 		f.requireAbort(false, "first start with a clock that is behind by "+clockError.String())
-		if f.State() != StateTimedOut {
+		if f.State() != api.StateTimedOut {
 			t.Errorf("state is %s, expected timed_out", f.State())
 		}
 	}

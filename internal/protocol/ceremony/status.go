@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 )
@@ -35,49 +36,49 @@ func (c *Ceremony) NeedsShare() bool {
 //	timed_out -> failed, certified, succeeded (and running, if the clock steps back before an abort)
 //	certified -> succeeded
 //	failed    -> certified, succeeded (only if members both confirmed and aborted)
-func (c *Ceremony) State() State {
+func (c *Ceremony) State() api.State {
 	_, hasShare := c.Share()
 	switch {
 	case hasShare:
-		return StateSucceeded
+		return api.StateSucceeded
 	case c.outcome.success != nil:
-		return StateCertified
+		return api.StateCertified
 	case c.outcome.failure != nil:
-		return StateFailed
+		return api.StateFailed
 	case c.guard.isExpiredAt(c.clock.Wall):
-		return StateTimedOut
+		return api.StateTimedOut
 	default:
-		return StateRunning
+		return api.StateRunning
 	}
 }
 
 // Phase returns the first step that this member has not finished.
-func (c *Ceremony) Phase() Phase {
+func (c *Ceremony) Phase() api.Phase {
 	switch state := c.State(); {
-	case state != StateRunning && (!c.NeedsShare() || c.config.IsArchived):
-		return PhaseDone
+	case state != api.StateRunning && (!c.NeedsShare() || c.config.IsArchived):
+		return api.PhaseDone
 	case c.committee.self == 0:
-		return PhaseObserving
+		return api.PhaseObserving
 	case c.guard.isStandby:
-		return PhaseStandby
+		return api.PhaseStandby
 	case !c.guard.isStarted():
-		return PhaseWaiting
+		return api.PhaseWaiting
 	case c.guard.isCatchingUp():
-		return PhaseCatchingUp
+		return api.PhaseCatchingUp
 	case !c.dealings.isComplete() && !c.dealings.items.isReady:
-		return PhaseDealing
+		return api.PhaseDealing
 	case !c.dealings.isComplete():
-		return PhaseDealingAgreement
+		return api.PhaseDealingAgreement
 	case !c.verification.isComplete() && c.outcome.keyError == nil:
-		return PhaseVerifying
+		return api.PhaseVerifying
 	case !c.reports.isComplete() && !c.reports.items.isReady:
-		return PhaseReporting
+		return api.PhaseReporting
 	case !c.reports.isComplete():
-		return PhaseComplaintAgreement
+		return api.PhaseComplaintAgreement
 	case c.outcome.summary.Share == nil && c.outcome.keyError == nil:
-		return PhaseRecovering
+		return api.PhaseRecovering
 	default:
-		return PhaseConfirming
+		return api.PhaseConfirming
 	}
 }
 
@@ -109,7 +110,7 @@ func (c *Ceremony) Status() Status {
 		EvidenceCount: len(c.transcript.evidence),
 		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
 		HasUnsignedReveal: c.publisher.hasUnsignedReveal,
-		Members:           make([]MemberProgress, c.committee.memberCount),
+		Members:           make([]api.MemberProgress, c.committee.memberCount),
 	}
 	copy(status.DealingHash[:], c.outcome.summary.DealingHash)
 	if success := c.outcome.success; success != nil {
@@ -124,15 +125,15 @@ func (c *Ceremony) Status() Status {
 			}))
 		}
 	}
-	if hasNoKey := status.State == StateFailed || status.State == StateTimedOut; hasNoKey && c.outcome.summary.Dealt != nil && len(status.Qualified) == 0 {
+	if hasNoKey := status.State == api.StateFailed || status.State == api.StateTimedOut; hasNoKey && c.outcome.summary.Dealt != nil && len(status.Qualified) == 0 {
 		status.Absent = listIDs(c.committee, c.committee.selectMembers(func(member int) bool { return !c.outcome.hasParticipant(KindDealing, member) }))
 	}
-	if status.State == StateSucceeded {
+	if status.State == api.StateSucceeded {
 		copy(status.PublicShare[:], c.outcome.summary.PublicShare)
 	}
 	for index := range status.Members {
 		member := index + 1
-		status.Members[index] = MemberProgress{
+		status.Members[index] = api.MemberProgress{
 			ID: c.committee.getMemberID(member), Connected: c.peers.isResponsive(member),
 			Dealt:    c.outcome.hasParticipant(KindDealing, member) || slices.Contains(c.outcome.summary.Qualified, uint32(member)),
 			Reported: c.outcome.hasParticipant(KindReport, member), Confirmed: c.outcome.hasParticipant(KindConfirmation, member),
@@ -145,34 +146,34 @@ func (c *Ceremony) Status() Status {
 // explainStatus returns why the ceremony is in its state, and the members that it waits for.
 func (c *Ceremony) explainStatus() (string, []int) {
 	switch state := c.State(); {
-	case state == StateSucceeded:
+	case state == api.StateSucceeded:
 		return "", nil
-	case state == StateFailed:
+	case state == api.StateFailed:
 		return fmt.Sprintf("at least %d members aborted at the deadline, so the epoch has no key", c.committee.faultLimit+1), nil
 	case c.outcome.keyError != nil:
 		return "this node gets no share: " + c.outcome.keyError.Error(), nil
-	case state == StateTimedOut:
+	case state == api.StateTimedOut:
 		return "the deadline passed without a certificate; one can still arrive", nil
 	case c.committee.self == 0:
 		return "this node is not a member of the committee", nil
 	}
 	switch c.Phase() {
-	case PhaseStandby:
+	case api.PhaseStandby:
 		return "another instance of this validator is running", nil
-	case PhaseWaiting:
+	case api.PhaseWaiting:
 		return "waiting for ceremony_start", c.committee.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
-	case PhaseCatchingUp:
+	case api.PhaseCatchingUp:
 		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSyncedCount(), c.committee.faultLimit+1),
 			c.committee.selectMembers(func(member int) bool { return member != c.committee.self && !c.sync.IsSynced(member) })
-	case PhaseDealing, PhaseDealingAgreement:
+	case api.PhaseDealing, api.PhaseDealingAgreement:
 		return c.dealings.explainStatus()
-	case PhaseVerifying:
+	case api.PhaseVerifying:
 		return fmt.Sprintf("verified %d of %d dealings", c.outcome.summary.VerifiedCount, c.countDealings()), nil
-	case PhaseReporting, PhaseComplaintAgreement:
+	case api.PhaseReporting, api.PhaseComplaintAgreement:
 		return c.reports.explainStatus()
-	case PhaseRecovering:
+	case api.PhaseRecovering:
 		return "a qualified dealer sent an invalid share; waiting for other members to reveal theirs", nil
-	case PhaseConfirming:
+	case api.PhaseConfirming:
 		awaited := c.committee.selectMembers(func(member int) bool { return !c.transcript.hasMessage(KindConfirmation, member) })
 		return fmt.Sprintf("holding %d of the %d confirmations required", c.committee.memberCount-len(awaited), c.committee.quorum), awaited
 	default:

@@ -3,45 +3,16 @@ package ceremony
 import (
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-)
-
-// State is the outcome of a ceremony as one node knows it. [Ceremony.State] lists the legal transitions.
-type State string
-
-// The states.
-const (
-	StateRunning   State = "running"   // The deadline has not passed, and the node holds no certificate.
-	StateSucceeded State = "succeeded" // The node holds the success certificate and its matching share.
-	StateFailed    State = "failed"    // The node holds only a failure certificate.
-	StateTimedOut  State = "timed_out" // The deadline has passed without a certificate. One can still arrive.
-	StateCertified State = "certified" // The node holds the success certificate but no share.
-)
-
-// Phase is the first step that a node has not finished. It is for display: no protocol decision depends on it.
-type Phase string
-
-// The phases of a member in protocol order, then those of a node that does not take part.
-const (
-	PhaseWaiting            Phase = "waiting"
-	PhaseCatchingUp         Phase = "catching_up"
-	PhaseDealing            Phase = "dealing"
-	PhaseDealingAgreement   Phase = "dealing_agreement"
-	PhaseVerifying          Phase = "verifying"
-	PhaseReporting          Phase = "reporting"
-	PhaseComplaintAgreement Phase = "complaint_agreement"
-	PhaseRecovering         Phase = "recovering"
-	PhaseConfirming         Phase = "confirming"
-	PhaseDone               Phase = "done"
-	PhaseObserving          Phase = "observing"
-	PhaseStandby            Phase = "standby"
 )
 
 // Status is one node's view of a ceremony. It contains no secret. Keys and hashes that are not known yet are zero.
 type Status struct {
 	CeremonyID chain.Hash
-	State      State
-	Phase      Phase
+	State      api.State
+	// Phase is for display: no protocol decision depends on it.
+	Phase api.Phase
 	// Reason says what the node waits for, or why the ceremony has no key.
 	Reason     string
 	WaitingFor []chain.ValidatorID
@@ -71,15 +42,5 @@ type Status struct {
 	// HasUnsignedReveal means that another member needs a reveal which this one can sign only after it has caught up.
 	HasUnsignedReveal bool
 	// Members is in share index order.
-	Members []MemberProgress
-}
-
-// MemberProgress lists which of a member's signed messages the node holds, or held before pruning.
-type MemberProgress struct {
-	ID        chain.ValidatorID
-	Connected bool
-	Dealt     bool
-	Reported  bool
-	Confirmed bool
-	Aborted   bool
+	Members []api.MemberProgress
 }

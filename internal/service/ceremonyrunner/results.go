@@ -48,14 +48,14 @@ func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time)
 
 func (r *Runner) isTakingPart() bool {
 	phase := r.submitted.Status.Phase
-	return phase != ceremony.PhaseDone && phase != ceremony.PhaseObserving && phase != ceremony.PhaseStandby
+	return phase != api.PhaseDone && phase != api.PhaseObserving && phase != api.PhaseStandby
 }
 
 // describeDemand counts the dealings that have yet to arrive too.
 func (r *Runner) describeDemand() demand {
 	described := demand{announcement: r.announcement, hasOutcome: r.machine.Certificate() != nil, isActive: r.role.IsActive}
 	switch phase := r.submitted.Status.Phase; {
-	case phase == ceremony.PhaseWaiting || phase == ceremony.PhaseCatchingUp || phase == ceremony.PhaseDealing:
+	case phase == api.PhaseWaiting || phase == api.PhaseCatchingUp || phase == api.PhaseDealing:
 		described.jobCount = max(r.machine.RemainingJobCount(), len(r.announcement.Members)-r.resultCount)
 	case r.isTakingPart():
 		described.jobCount = r.machine.RemainingJobCount()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -38,7 +39,7 @@ func TestOutcomeIsVisibleOnlyAfterSync(t *testing.T) {
 		failure.Signatures = append(failure.Signatures, chain.MemberSignature{ShareIndex: member, Signature: abort.Signature})
 	}
 	runner.HandleCertificate(failure)
-	for _, expected := range []ceremony.State{ceremony.StateRunning, ceremony.StateFailed} {
+	for _, expected := range []api.State{api.StateRunning, api.StateFailed} {
 		status, _ := runner.GetStatus()
 		if result, published := runner.GetResult(), f.published[len(f.published)-1]; status.State != expected || result.Status.State != expected || published != result {
 			t.Errorf("status is %s, result %s and publication %s; expected %s", status.State, result.Status.State, published.Status.State, expected)
@@ -69,30 +70,30 @@ func TestPhaseFollowsStandbyAndStartTime(t *testing.T) {
 	}
 	cases := map[string]struct {
 		start    func(*fixture) *Runner
-		expected ceremony.Phase
+		expected api.Phase
 	}{
 		"standby_before_start": {func(f *fixture) *Runner {
 			f.SetStandby(true)
 			return f.startCeremony(1)
-		}, ceremony.PhaseStandby},
+		}, api.PhaseStandby},
 		"standby_after_start": {func(f *fixture) *Runner {
 			defer f.SetStandby(true)
 			return f.startRunner(f.loadEpoch(1, time.Second))
-		}, ceremony.PhaseStandby},
-		"late_process": {func(f *fixture) *Runner { return f.startRunner(f.loadEpoch(1, -time.Second)) }, ceremony.PhaseCatchingUp},
+		}, api.PhaseStandby},
+		"late_process": {func(f *fixture) *Runner { return f.startRunner(f.loadEpoch(1, -time.Second)) }, api.PhaseCatchingUp},
 		"late_announcement": {func(f *fixture) *Runner {
 			f.scheduler.RunFor(time.Minute)
 			return f.startRunner(f.loadEpoch(1, -time.Second))
-		}, ceremony.PhaseDealing},
+		}, api.PhaseDealing},
 		"standby_ends_before_load": {func(f *fixture) *Runner {
 			leaveStandby(f)
 			return f.startRunner(f.loadEpoch(1, -time.Second))
-		}, ceremony.PhaseCatchingUp},
+		}, api.PhaseCatchingUp},
 		"standby_ends_between_load_and_start": {func(f *fixture) *Runner {
 			runner := f.loadEpoch(1, time.Second)
 			leaveStandby(f)
 			return f.startRunner(runner)
-		}, ceremony.PhaseCatchingUp},
+		}, api.PhaseCatchingUp},
 	}
 	for name, test := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -102,7 +103,7 @@ func TestPhaseFollowsStandbyAndStartTime(t *testing.T) {
 			f.flushQueue()
 			status, _ := runner.GetStatus()
 			phase, hasDealt := status.Phase, status.DealingHash != chain.Hash{}
-			if phase != test.expected || hasDealt == (phase == ceremony.PhaseStandby) {
+			if phase != test.expected || hasDealt == (phase == api.PhaseStandby) {
 				t.Errorf("phase is %s and hasDealt %v, expected %s and a dealing unless in standby", phase, hasDealt, test.expected)
 			}
 		})

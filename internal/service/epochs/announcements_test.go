@@ -8,7 +8,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -71,7 +70,7 @@ func TestCancellationIsDurableAndResumesPredecessor(t *testing.T) {
 		}
 		for range 2 {
 			expectActive(t, node, 3)
-			expectState(t, node, 4, ceremony.StateSucceeded)
+			expectState(t, node, 4, api.StateSucceeded)
 			_, err := node.GetSigningKey(4)
 			expectKind(t, err, api.ErrConflict)
 			network.restartNode(node)
@@ -99,7 +98,7 @@ func TestCancelledCeremonySendsNothingButAdoptsCertificate(t *testing.T) {
 		network.restartNode(node)
 		advanceClock(2 * time.Minute)
 		require.NoError(t, node.PutCertificate(t.Context(), requireValue(network.nodes[1].GetCertificate(1))))
-		view := expectState(t, node, 1, ceremony.StateCertified)
+		view := expectState(t, node, 1, api.StateCertified)
 		advanceClock(time.Minute)
 		if node.sentCount.Load() != 0 || view.Status.VerifiedCount != 0 || len(node.members.Load().MeshPeers) != 0 || node.requestCount.Load() != 0 {
 			t.Errorf("the cancelled epoch sent %d frames, verified %d dealings and has members %+v", node.sentCount.Load(), view.Status.VerifiedCount, node.members.Load())

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
@@ -28,7 +27,7 @@ func TestEmptyDiskKeepsActiveEpochUntilItsCertificateArrives(t *testing.T) {
 		require.NoError(t, node.AcceptCertificate(requireValue(network.nodes[1].GetCertificate(1))))
 		advanceClock(time.Minute)
 		expectActive(t, node, 1)
-		expectState(t, node, 1, ceremony.StateSucceeded)
+		expectState(t, node, 1, api.StateSucceeded)
 	})
 }
 
@@ -43,19 +42,19 @@ func TestOnlyValidCertificateIsStoredAlsoBeforeRun(t *testing.T) {
 		expectKind(t, observer.PutCertificate(t.Context(), &forged), api.ErrInvalid)
 		forged.Epoch++
 		expectKind(t, observer.PutCertificate(t.Context(), &forged), api.ErrNotFound)
-		expectState(t, observer, 1, ceremony.StateTimedOut)
+		expectState(t, observer, 1, api.StateTimedOut)
 
 		unblock, stored := observer.blockWrites(), make(chan error, 1)
 		go func() { stored <- observer.PutCertificate(t.Context(), certificate) }()
 		synctest.Wait()
-		if expectState(t, observer, 1, ceremony.StateTimedOut); len(stored) > 0 {
+		if expectState(t, observer, 1, api.StateTimedOut); len(stored) > 0 {
 			t.Error("PutCertificate returned before the commit")
 		}
 		unblock()
 		require.NoError(t, <-stored)
 		expectActive(t, observer, 1)
 		network.restartNode(observer)
-		expectState(t, observer, 1, ceremony.StateCertified)
+		expectState(t, observer, 1, api.StateCertified)
 		_, err := observer.GetSigningKey(1)
 		expectKind(t, err, api.ErrConflict)
 	})

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
@@ -76,7 +77,7 @@ func TestCheatedMemberRecoversShareOverRequestedConnections(t *testing.T) {
 			require.NoError(t, victim.PutCertificate(t.Context(), requireValue(dealer.GetCertificate(missed.Epoch))))
 		}
 		advanceClock(2 * time.Minute)
-		if status := expectState(t, victim, 1, ceremony.StateSucceeded).Status; status.EvidenceCount != 1 || present[0].countRunners() != 1 {
+		if status := expectState(t, victim, 1, api.StateSucceeded).Status; status.EvidenceCount != 1 || present[0].countRunners() != 1 {
 			t.Errorf("the member has %d items of evidence, and its peer %d runners; expected 1 and 1", status.EvidenceCount, present[0].countRunners())
 		}
 	})

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
@@ -49,7 +49,7 @@ func TestNoCeremonyRunsBeforeRun(t *testing.T) {
 		network.runEpoch(1, network.nodes)
 		require.NoError(t, node.PutCertificate(t.Context(), requireValue(network.nodes[1].GetCertificate(1))))
 		advanceClock(time.Minute)
-		if status := expectState(t, node, 1, ceremony.StateCertified).Status; status.DealingHash != (chain.Hash{}) || node.sentCount.Load() != 0 {
+		if status := expectState(t, node, 1, api.StateCertified).Status; status.DealingHash != (chain.Hash{}) || node.sentCount.Load() != 0 {
 			t.Errorf("the manager has dealing %s and sent %d frames before Run", status.DealingHash, node.sentCount.Load())
 		}
 	})

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -77,7 +76,7 @@ func TestAnnouncementStoredDuringDowngradeIsKept(t *testing.T) {
 		network.restartNode(node)
 		_, err := node.Announce(network.newAnnouncement(1))
 		expectKind(t, err, api.ErrConflict)
-		expectState(t, node, 1, ceremony.StateTimedOut)
+		expectState(t, node, 1, api.StateTimedOut)
 	})
 }
 

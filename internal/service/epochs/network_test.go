@@ -13,8 +13,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
@@ -306,7 +306,7 @@ func (node *testNode) countRunners() int {
 	return len(slices.DeleteFunc(node.window.listEntries(), func(entry *entry) bool { return entry.slot.getRunner() == nil }))
 }
 
-func expectState(t *testing.T, node *testNode, epoch uint64, expected ceremony.State) View {
+func expectState(t *testing.T, node *testNode, epoch uint64, expected api.State) View {
 	t.Helper()
 	view, err := node.GetView(epoch)
 	if err != nil || view.Status.State != expected {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -16,7 +15,7 @@ func TestPruningKeepsShareCertificateAndParticipants(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]
 		first := network.runEpoch(1, network.nodes[:3])
-		before, keyBefore := expectState(t, node, 1, ceremony.StateSucceeded), requireValue(node.GetSigningKey(1))
+		before, keyBefore := expectState(t, node, 1, api.StateSucceeded), requireValue(node.GetSigningKey(1))
 		network.runEpoch(2, network.nodes[:2])
 		for epoch := range uint64(testRetainEpochs) {
 			network.runEpoch(3+epoch, network.nodes)
@@ -26,14 +25,14 @@ func TestPruningKeepsShareCertificateAndParticipants(t *testing.T) {
 		}
 		network.restartNode(node)
 		requireValue(node.Announce(first))
-		after, keyAfter := expectState(t, node, 1, ceremony.StateSucceeded), requireValue(node.GetSigningKey(1))
+		after, keyAfter := expectState(t, node, 1, api.StateSucceeded), requireValue(node.GetSigningKey(1))
 		if !after.IsTranscriptPruned || after.AreRoundsPruned || after.Status.DealingHash != before.Status.DealingHash || !reflect.DeepEqual(keyAfter, keyBefore) {
 			t.Errorf("view after pruning is %+v, expected the result of %+v", after, before)
 		}
-		failed := expectState(t, node, 2, ceremony.StateFailed)
+		failed := expectState(t, node, 2, api.StateFailed)
 		for index, member := range first.Members {
-			expected := ceremony.MemberProgress{ID: member.ID, Connected: index == 0, Dealt: index < 3, Reported: index < 3, Confirmed: index < 3}
-			expectedInFailed := ceremony.MemberProgress{ID: member.ID, Connected: index == 0, Dealt: index < 2, Aborted: index < 2}
+			expected := api.MemberProgress{ID: member.ID, Connected: index == 0, Dealt: index < 3, Reported: index < 3, Confirmed: index < 3}
+			expectedInFailed := api.MemberProgress{ID: member.ID, Connected: index == 0, Dealt: index < 2, Aborted: index < 2}
 			if after.Status.Members[index] != expected || failed.Status.Members[index] != expectedInFailed {
 				t.Errorf("member %d is %+v in epoch 1 and %+v in epoch 2", index+1, after.Status.Members[index], failed.Status.Members[index])
 			}

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -44,7 +44,7 @@ func TestConcurrentCallsLeaveTheActiveEpochWithItsShare(t *testing.T) {
 					network.restartNode(node)
 				}
 				for epoch := uint64(1); epoch <= epochCount; epoch++ {
-					if count := expectState(t, peer, epoch, ceremony.StateSucceeded).Status.EvidenceCount; count != 0 {
+					if count := expectState(t, peer, epoch, api.StateSucceeded).Status.EvidenceCount; count != 0 {
 						t.Errorf("epoch %d has %d items of evidence, expected 0", epoch, count)
 					}
 				}

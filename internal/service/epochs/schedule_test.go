@@ -7,7 +7,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -31,7 +30,7 @@ func TestScheduleIsFollowedAfterClockSteps(t *testing.T) {
 			advanceClock(68 * time.Second)
 			last := uint64(2*index + 2)
 			expectActive(t, node, last)
-			expectState(t, node, last, ceremony.StateSucceeded)
+			expectState(t, node, last, api.StateSucceeded)
 			if announced := node.GetSnapshot().ComputePlan(time.Now()).ListAnnounced(); len(announced) != 1 || announced[0].Number != last+1 || node.CatchingUp() {
 				t.Fatalf("after offset %s the announced epochs are %+v and catching up is %t, expected only %d", offset, announced, node.CatchingUp(), last+1)
 			}
@@ -65,6 +64,6 @@ func TestScheduleDerivesEpochOfOfferedCertificate(t *testing.T) {
 		require.NoError(t, node.AcceptCertificate(certificate))
 		advanceClock(20 * time.Second)
 		expectActive(t, node, 2)
-		expectState(t, node, 2, ceremony.StateSucceeded)
+		expectState(t, node, 2, api.StateSucceeded)
 	})
 }

@@ -28,10 +28,10 @@ func (m *Manager) canDeferShare(entry *entry, planned handover.PlannedEpoch) boo
 // isTakingPart reports whether a ceremony without an outcome counts on this member, which then finishes it in any case.
 func isTakingPart(status ceremony.Status) bool {
 	switch status.Phase {
-	case ceremony.PhaseWaiting, ceremony.PhaseCatchingUp, ceremony.PhaseStandby, ceremony.PhaseObserving:
+	case api.PhaseWaiting, api.PhaseCatchingUp, api.PhaseStandby, api.PhaseObserving:
 		return false
 	default:
-		return status.State == ceremony.StateRunning
+		return status.State == api.StateRunning
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -35,8 +34,8 @@ func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
 				}
 				replaying.activeEpochOfPeers.Store(0)
 				advanceClock(time.Minute)
-				expectState(t, replaying, 2, ceremony.StateSucceeded)
-				status := expectState(t, replaying, 1, ceremony.StateCertified).Status
+				expectState(t, replaying, 2, api.StateSucceeded)
+				status := expectState(t, replaying, 1, api.StateCertified).Status
 				if status.VerifiedCount != 0 || status.Reason != deferredShareReason || len(status.Qualified) != 3 || len(status.Absent) != 1 {
 					t.Fatalf("the ended epoch has status %+v, expected no verified dealing and the certificate's lists", status)
 				}

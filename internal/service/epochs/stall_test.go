@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -36,6 +36,6 @@ func TestStalledCommitDoesNotPostponeLaterRetries(t *testing.T) {
 			peer.PeerConnected(absent.key.ID())
 		}
 		advanceClock(time.Minute)
-		expectState(t, absent, 1, ceremony.StateSucceeded)
+		expectState(t, absent, 1, api.StateSucceeded)
 	})
 }

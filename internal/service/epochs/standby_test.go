@@ -6,7 +6,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -15,12 +14,12 @@ func TestStandbyStopsCeremonyUntilItEnds(t *testing.T) {
 		node := network.nodes[0]
 		node.SetStandby(true)
 		network.runEpoch(1, network.nodes)
-		if status := requireValue(node.GetView(1)).Status; status.Phase != ceremony.PhaseStandby || status.DealingHash != (chain.Hash{}) {
+		if status := requireValue(node.GetView(1)).Status; status.Phase != api.PhaseStandby || status.DealingHash != (chain.Hash{}) {
 			t.Errorf("the phase is %s with dealing %s, expected standby without a dealing", status.Phase, status.DealingHash)
 		}
 		node.SetStandby(false)
 		advanceClock(time.Minute)
-		expectState(t, node, 1, ceremony.StateSucceeded)
+		expectState(t, node, 1, api.StateSucceeded)
 	})
 }
 

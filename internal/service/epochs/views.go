@@ -20,13 +20,7 @@ type View struct {
 	// ProjectedFinish estimates the end of this member's verification. It is zero if none is left to do.
 	ProjectedFinish time.Time
 	// Timeline lists the phase changes of the current process.
-	Timeline []PhaseChange
-}
-
-// PhaseChange records when a phase became durable.
-type PhaseChange struct {
-	Phase ceremony.Phase
-	At    time.Time
+	Timeline []api.PhaseChange
 }
 
 // SigningKey is a member's part of an epoch's threshold key.
@@ -91,7 +85,7 @@ func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
 	switch result := found.result.Load(); {
 	case found.record.Load().IsCancelled:
 		return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is cancelled and signs nothing", number)
-	case result.Status.State != ceremony.StateSucceeded:
+	case result.Status.State != api.StateSucceeded:
 		return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state %s, but signing requires succeeded", number, result.Status.State)
 	case m.GetSnapshot().IsStandby:
 		return SigningKey{}, api.Errorf(api.ErrConflict, "this node is in standby and signs nothing")
@@ -149,8 +143,8 @@ func (v *View) copyCertifiedDealers(certificate *chain.Certificate) {
 	v.Status.Absent = absent
 }
 
-func hasCertificate(state ceremony.State) bool {
-	return state != ceremony.StateRunning && state != ceremony.StateTimedOut
+func hasCertificate(state api.State) bool {
+	return state != api.StateRunning && state != api.StateTimedOut
 }
 
 // loadForReading returns the started runner if it holds enough, and otherwise a private one that is never started.
@@ -202,6 +196,6 @@ func (m *Manager) CatchingUp() bool {
 			return false
 		}
 		status := runner.GetResult().Status
-		return status.State == ceremony.StateRunning && status.Phase == ceremony.PhaseCatchingUp
+		return status.State == api.StateRunning && status.Phase == api.PhaseCatchingUp
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/api"
 )
 
 func TestReadOfRetiredEpochChangesNothing(t *testing.T) {
@@ -15,7 +15,7 @@ func TestReadOfRetiredEpochChangesNothing(t *testing.T) {
 		node := network.nodes[0]
 		network.runEpoch(1, network.nodes)
 		network.runEpoch(2, network.nodes)
-		before, eventCount := expectState(t, node, 1, ceremony.StateSucceeded), node.eventCount.Load()
+		before, eventCount := expectState(t, node, 1, api.StateSucceeded), node.eventCount.Load()
 		defer node.blockWrites()()
 		requireValue(node.ListEvidence(t.Context(), 1))
 		requireValue(node.ListTranscript(t.Context(), 1))

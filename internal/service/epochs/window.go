@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 )
@@ -28,7 +29,7 @@ type entry struct {
 
 	// window.mutex guards the remaining fields. The entry stays in memory while useCount is positive.
 	useCount int
-	timeline []PhaseChange
+	timeline []api.PhaseChange
 	// requestedUntil is the monotonic time until which a member's last frame counts as a request to stay loaded.
 	requestedUntil time.Duration
 	// isServing means that the entry holds one of the maxServedEpochs positions.
@@ -139,7 +140,7 @@ func (w *window) addPhaseChange(entry *entry, now time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	kept := entry.timeline[max(0, len(entry.timeline)+1-maxTimelineLength):]
-	entry.timeline = slices.Concat(kept, []PhaseChange{{Phase: entry.result.Load().Status.Phase, At: now.UTC()}})
+	entry.timeline = slices.Concat(kept, []api.PhaseChange{{Phase: entry.result.Load().Status.Phase, At: now.UTC()}})
 }
 
 // buildView returns the view of the last published result.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
@@ -17,24 +18,24 @@ const (
 
 // findPendingEpoch returns an epoch in which an honest, online node does not report the expected state, or nil. The
 // node is expected to succeed in all epochs but the main one.
-func (n *node) findPendingEpoch(expected ceremony.State) *epoch {
+func (n *node) findPendingEpoch(expected api.State) *epoch {
 	for _, announced := range n.epochs {
 		if n.isHonest() && !n.isOffline && (n.process == nil || n.getEpochReport(announced).Status.State != expected) {
 			return announced
 		}
-		expected = ceremony.StateSucceeded
+		expected = api.StateSucceeded
 	}
 	return nil
 }
 
-func (n *node) isPending(expected ceremony.State) bool { return n.findPendingEpoch(expected) != nil }
+func (n *node) isPending(expected api.State) bool { return n.findPendingEpoch(expected) != nil }
 
 // hasState reports whether all transient faults have ended and every honest, online node reports the expected state.
-func (s *simulation) hasState(expected ceremony.State) bool {
+func (s *simulation) hasState(expected api.State) bool {
 	return s.isStable && !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isPending(expected) })
 }
 
-func (s *simulation) requireState(checkName string, expected ceremony.State, deadline time.Time) {
+func (s *simulation) requireState(checkName string, expected api.State, deadline time.Time) {
 	if s.runUntil(deadline, func() bool { return s.hasState(expected) }) {
 		return
 	}
@@ -49,7 +50,7 @@ func (s *simulation) requireState(checkName string, expected ceremony.State, dea
 
 // requireSuccess checks G3.
 func (s *simulation) requireSuccess() {
-	s.requireState("G3 liveness", ceremony.StateSucceeded, s.announcement.CeremonyDeadline)
+	s.requireState("G3 liveness", api.StateSucceeded, s.announcement.CeremonyDeadline)
 }
 
 // requireLateShares checks the second half of G6: offline members get their shares when they return.
@@ -57,7 +58,7 @@ func (s *simulation) requireLateShares(offline []*node) {
 	for _, n := range offline {
 		n.bringOnline()
 	}
-	s.requireState("G6 late share", ceremony.StateSucceeded, s.computeAdoptionDeadline())
+	s.requireState("G6 late share", api.StateSucceeded, s.computeAdoptionDeadline())
 }
 
 // requireCommonOutcome checks G4 after faults beyond the limit: once the network is stable, a certificate that an
@@ -67,13 +68,13 @@ func (s *simulation) requireCommonOutcome() {
 	s.runUntil(s.Now().Add(observationTime), func() bool { return s.findOutcome() != "" })
 	if s.findOutcome() == chain.OutcomeFailure {
 		// A double signer may still complete a success certificate, which outranks the failure.
-		s.runUntil(s.computeAdoptionDeadline(), func() bool { return s.hasState(ceremony.StateFailed) || s.findOutcome() == chain.OutcomeSuccess })
+		s.runUntil(s.computeAdoptionDeadline(), func() bool { return s.hasState(api.StateFailed) || s.findOutcome() == chain.OutcomeSuccess })
 	}
 	switch s.findOutcome() {
 	case chain.OutcomeSuccess:
-		s.requireState("G4 adoption", ceremony.StateSucceeded, s.computeAdoptionDeadline())
+		s.requireState("G4 adoption", api.StateSucceeded, s.computeAdoptionDeadline())
 	case chain.OutcomeFailure:
-		s.requireState("G4 adoption", ceremony.StateFailed, s.Now())
+		s.requireState("G4 adoption", api.StateFailed, s.Now())
 	default:
 		s.markReached(pathNoCertificate)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
@@ -21,7 +22,7 @@ type outcome struct {
 
 // containsResult reports whether result has the certificate of other, and its share if other has one.
 func containsResult(result, other *ceremonyrunner.Result) bool {
-	return result.Certificate != nil && (other.Status.State != ceremony.StateSucceeded || result.Share == other.Share) &&
+	return result.Certificate != nil && (other.Status.State != api.StateSucceeded || result.Share == other.Share) &&
 		bytes.Equal(mustSucceed(result.Certificate.MarshalBinary()), mustSucceed(other.Certificate.MarshalBinary()))
 }
 
@@ -31,7 +32,7 @@ func (p *participant) scheduleDeclarationCheck(minDelay time.Duration) {
 	p.declarationCheck.Cancel()
 	var check *sim.Event
 	check = p.scheduleAction(max(minDelay, deadline.Sub(p.clock.Now()))+time.Millisecond, func() {
-		if check == p.declarationCheck && p.machine.State() == ceremony.StateRunning {
+		if check == p.declarationCheck && p.machine.State() == api.StateRunning {
 			p.reportViolation("G4 declaration: member %d is running %v after its deadline", p.member, p.clock.Now().Sub(deadline))
 		}
 	})
@@ -48,8 +49,8 @@ func (p *participant) publishReport(current *ceremonyrunner.Result) {
 	p.traceEvent("member %d reports %s in phase %s of epoch %d", p.member, state, current.Status.Phase, p.announcement.Epoch)
 	p.markReached(statePathPrefix + string(state))
 	// Success outranks failure; checkExclusion limits that to runs with a double signer.
-	hasKey := state == ceremony.StateSucceeded || state == ceremony.StateCertified
-	if previous.Status.State == ceremony.StateSucceeded || (previous.Status.State == ceremony.StateFailed && !hasKey) {
+	hasKey := state == api.StateSucceeded || state == api.StateCertified
+	if previous.Status.State == api.StateSucceeded || (previous.Status.State == api.StateFailed && !hasKey) {
 		if !containsResult(current, previous) {
 			p.reportViolation("G2 finality: the result of member %d changed; it was %s and is %s", p.member, previous.Status.State, state)
 		}
@@ -63,7 +64,7 @@ func (p *participant) publishReport(current *ceremonyrunner.Result) {
 		p.reportViolation("G2 durability: member %d reports %s, but its disk lacks the certificate or the share", p.member, state)
 	}
 	p.checkCertificate(current.Certificate)
-	if state == ceremony.StateSucceeded && p.violation == nil {
+	if state == api.StateSucceeded && p.violation == nil {
 		p.checkSuccess(current)
 	}
 }

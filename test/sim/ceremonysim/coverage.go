@@ -3,6 +3,7 @@ package ceremonysim
 import (
 	"slices"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
@@ -42,7 +43,7 @@ func ListPaths() []string {
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
 		paths = append(paths, evidencePathPrefix+kind)
 	}
-	for _, state := range []ceremony.State{ceremony.StateSucceeded, ceremony.StateFailed, ceremony.StateTimedOut, ceremony.StateCertified} {
+	for _, state := range []api.State{api.StateSucceeded, api.StateFailed, api.StateTimedOut, api.StateCertified} {
 		paths = append(paths, statePathPrefix+string(state))
 	}
 	for _, point := range crashPoints {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
@@ -77,7 +78,7 @@ func TestDealerOfOneBadShareIsDisqualifiedEverywhere(t *testing.T) {
 }
 
 func TestOutcomeWithOfflineMembers(t *testing.T) {
-	for extraCount, expected := range []ceremony.State{ceremony.StateSucceeded, ceremony.StateFailed} {
+	for extraCount, expected := range []api.State{api.StateSucceeded, api.StateFailed} {
 		sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 			s := newStableSimulation(seed, selectSmallSize(seed), counters)
 			for _, member := range s.drawMembers(s.faultLimit + extraCount) {

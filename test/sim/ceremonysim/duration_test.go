@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -107,7 +108,7 @@ func TestSlowMembersDelayOthersByAtMostComplaintWindow(t *testing.T) {
 			}
 			others := s.selectNodes(func(n *node) bool { return !slices.Contains(slowMembers, n.member) })
 			s.runUntil(s.announcement.CeremonyDeadline, func() bool {
-				return !slices.ContainsFunc(others, func(n *node) bool { return n.getReport().Status.State != ceremony.StateSucceeded })
+				return !slices.ContainsFunc(others, func(n *node) bool { return n.getReport().Status.State != api.StateSucceeded })
 			})
 			durations = append(durations, s.Now().Sub(ceremonyStart))
 			if s.requireSuccess(); s.violation != nil {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -36,7 +36,7 @@ func TestRunningCeremonyPrecedesLateShares(t *testing.T) {
 		var order []int
 		s.runUntil(ceremonyStart.Add(fullTimeout), func() bool {
 			for index, announced := range s.epochs {
-				if late.getEpochReport(announced).Status.State == ceremony.StateSucceeded && !slices.Contains(order, index) {
+				if late.getEpochReport(announced).Status.State == api.StateSucceeded && !slices.Contains(order, index) {
 					order = append(order, index)
 				}
 			}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -54,7 +54,7 @@ func TestLastingFloodsDelayNeitherKeyNorHonestFrames(t *testing.T) {
 				s := newStableSimulation(seed, 7, counters)
 				s.floodRate = floodRate{interval: 100 * time.Millisecond, frameCount: 400, frameSize: 64 << 10}
 				s.makeCoalition(flood, withheldVotes)
-				s.requireState("time to key", ceremony.StateSucceeded, ceremonyStart.Add(2*time.Duration(s.memberCount)*s.timing.burn))
+				s.requireState("time to key", api.StateSucceeded, ceremonyStart.Add(2*time.Duration(s.memberCount)*s.timing.burn))
 				s.RunFor(20 * time.Second)
 				s.checkTranscripts()
 				if s.longestHonestWait > maxHonestWait {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
@@ -142,7 +143,7 @@ func (s *simulation) sampleTimes() map[*node]*memberTimes {
 		if s.Now().After(s.announcement.CeremonyDeadline) {
 			s.requireSuccess()
 		}
-		isDone = s.violation != nil || (s.outcome.polynomial != nil && s.hasState(ceremony.StateSucceeded))
+		isDone = s.violation != nil || (s.outcome.polynomial != nil && s.hasState(api.StateSucceeded))
 	}
 	return times
 }
@@ -150,20 +151,20 @@ func (s *simulation) sampleTimes() map[*node]*memberTimes {
 func (t *memberTimes) addSample(n *node) {
 	switch elapsed := n.Now().Sub(ceremonyStart); {
 	case t.timeToKey != 0 || n.process.findParticipant(n.epoch) == nil:
-	case n.getReport().Status.State == ceremony.StateSucceeded:
+	case n.getReport().Status.State == api.StateSucceeded:
 		t.timeToKey = elapsed
-	case n.getMachine().Phase() == ceremony.PhaseDealing:
+	case n.getMachine().Phase() == api.PhaseDealing:
 		t.dealingEnd = elapsed
 	case elapsed == t.dealingEnd+sampleInterval:
 		t.remainingJobCount = n.getMachine().RemainingJobCount()
-	case n.getMachine().Phase() == ceremony.PhaseReporting && n.hasReportQuorum():
+	case n.getMachine().Phase() == api.PhaseReporting && n.hasReportQuorum():
 		t.reportWait += sampleInterval
 	}
 }
 
 // hasReportQuorum reports whether the complaint window can have begun. Until then a member waits for the others' burns.
 func (n *node) hasReportQuorum() bool {
-	isMissing := func(member ceremony.MemberProgress) bool { return !member.Reported }
+	isMissing := func(member api.MemberProgress) bool { return !member.Reported }
 	return len(slices.DeleteFunc(n.getMachine().Status().Members, isMissing)) >= n.quorum
 }
 

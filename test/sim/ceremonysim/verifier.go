@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
@@ -61,7 +62,7 @@ func (p *participant) completeJob(job ceremony.VerifyJob) (result ceremony.Verif
 		p.reportViolation("burn limit: member %d verifies dealer %d more than %d times", p.member, job.Dealer, maxBurnsPerDealer)
 	}
 	agreed := p.ledger.values[p.ledger.decisions[ceremony.StageDealings]]
-	if agreed != nil && p.machine.Phase() == ceremony.PhaseVerifying && !bytes.Contains(agreed, job.DealingHash[:]) {
+	if agreed != nil && p.machine.Phase() == api.PhaseVerifying && !bytes.Contains(agreed, job.DealingHash[:]) {
 		p.reportViolation("burn limit: member %d finished a burn for dealer %d that the decision had made useless", p.member, job.Dealer)
 	}
 	if p.isForged(p.ledger.byHash[job.DealingHash]) {
@@ -75,7 +76,7 @@ func (p *participant) completeJob(job ceremony.VerifyJob) (result ceremony.Verif
 
 // hasWaitingJob reports whether an agreed dealing has neither a result nor a worker.
 func (p *participant) hasWaitingJob() bool {
-	return p.machine.RemainingJobCount() > p.runningJobCount && p.machine.Phase() == ceremony.PhaseVerifying && !p.maySeeDeadlinePassed()
+	return p.machine.RemainingJobCount() > p.runningJobCount && p.machine.Phase() == api.PhaseVerifying && !p.maySeeDeadlinePassed()
 }
 
 // maySeeDeadlinePassed reports whether the last readings of more than f other clocks can be past the deadline. The member
