@@ -35,3 +35,42 @@ decoding. `ceremony.Record` is copied into `store.Record` so that the state mach
 | Formulas in `test/promises` | That check must import nothing of the product. |
 
 The rate limiters later became [one budget](peer-budget.md), and the backoffs one function in `internal/protocol/timing`.
+
+## Second pass: can the code return to the release's size?
+
+With protocol version 2 and the chain-paced beacon, production code had grown from 30,448 lines (1fc052b) to 36,116 (446ead3):
+
+```sh
+git grep -c '' COMMIT -- '*.go' ':!*_test.go' ':!*.pb.go' ':!bench' ':!examples' ':!test' \
+  ':!internal/testnet' ':!internal/require' ':!*test/*' | awk -F: '{n+=$NF} END{print n}'
+```
+
+The guess was that much of that was dead or repeated. It was wrong. `deadcode` found one unreachable function in the internal
+product packages. The 60 largest repeats of four or more lines were imports, declarations, the opening lines of three commands, one
+loop, and the ceremony's states. A model then read about two thirds of the code: everything but the ceremony, the agreement, the
+transcript sync, the gossip machine and the key mathematics. The growth is in the protocols: the ceremony and the beacon machine
+gained about 1,000 lines each, gossip and the health conditions 500 each.
+
+| Change | Lines |
+|---|---|
+| `timing.Deadline` replaces `WakeTime`, the beacon's `wakeBy` and the mesh's zero `time.Time`. `clock.WakeTimer` replaces each service's code to re-arm a timer. | +21 |
+| One effect per statement; the commit queue on `WakeTimer` | +72 |
+| The error kinds and transcript types of `api` in all layers; one frame encoder; one sorted set of validators; JSON fields decoded under one `cmp.Or` | -206 |
+| The states, phases and member progress of `api` in the ceremony | -51 |
+
+The last two make `api` a bottom layer. The cost is that a state machine imports a package which also holds an HTTP client.
+Aliases in `api` for types of a lower package would have avoided that, but they repeat every constant and hide the fields from the
+public documentation.
+
+Considered and not done:
+
+| Candidate | Why not |
+|---|---|
+| One type for the five non-blocking sends that coalesce wakeups | Its package would be about as long as the copies. |
+| One link type for gossip's topics and the beacon | It saves about 25 lines, and makes the beacon machine depend on the transport's version numbers. |
+| Dropping the pacer's validation, which `Config` repeats | The pacer's guards the package; `Config`'s names the flag. |
+| Splitting `if err := f(); err != nil` where `f` changes state | It is Go's form for a call that can fail, and hides no effect. |
+
+A `go/types` script looked for predicates, conditions and `if` initializers that write through a receiver or a parameter, directly
+or in a callee. Apart from error checks, what remains brings a cache or a token bucket up to date: the beacon service's epochs, the
+curve's addition chains, the session's checks and `budget.Table.GetDelay`. The script does not follow interfaces or function values.
