@@ -17,21 +17,25 @@ const (
 )
 
 // subscribeNodes records the stream at template.Path of each node until the returned function is called.
+// It returns when every stream is open.
 func (n *network) subscribeNodes(nodes []int, template Entry) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var group sync.WaitGroup
+	var group, opening sync.WaitGroup
+	opening.Add(len(nodes))
 	for _, node := range nodes {
-		group.Go(func() { n.recordEvents(ctx, node, template) })
+		group.Go(func() { n.recordEvents(ctx, node, template, opening.Done) })
 	}
+	opening.Wait()
 	return func() { cancel(); group.Wait() }
 }
 
 // recordEvents records the event stream of node as one call, from its reply header until ctx ends.
-func (n *network) recordEvents(ctx context.Context, node int, e Entry) {
+func (n *network) recordEvents(ctx context.Context, node int, e Entry, onOpen func()) {
 	p := n.machines[node].process.Load()
 	e.Kind, e.Node, e.Disk, e.Method = kindCall, node, p.disk, http.MethodGet
 	e.Expected = cmp.Or(e.Expected, &expectation{eventStream, http.StatusOK, ""})
 	response, err := n.client.Transport.RoundTrip(must(http.NewRequestWithContext(ctx, e.Method, "http://"+p.api+e.Path, nil)))
+	onOpen()
 	if err == nil {
 		defer response.Body.Close()
 		e.Start, e.Status = time.Now(), response.StatusCode

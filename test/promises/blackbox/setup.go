@@ -79,7 +79,7 @@ func RunScenario(config Config, testbed Testbed) {
 	order := config.drawOrder()
 	n := &network{testbed: testbed, binary: config.Binary, directory: config.Directory, validators: listIndexes(len(order)),
 		machines: make([]machine, len(order)+1), cancelled: map[int]bool{}, certificates: map[int]string{},
-		client: http.Client{Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute}}}
+		client: http.Client{Timeout: requestTimeout, Transport: &http.Transport{IdleConnTimeout: time.Minute, ResponseHeaderTimeout: requestTimeout}}}
 	s := &scenario{network: n, random: rand.New(rand.NewPCG(config.Seed, 0)), order: order, committeeSize: config.CommitteeSize,
 		faultLimit: (config.CommitteeSize - 1) / 3, failoverNode: order[config.CommitteeSize-1], usesVersion2: config.Seed%2 == 1}
 	s.readConfiguration()
