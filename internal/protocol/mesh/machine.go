@@ -59,7 +59,10 @@ type Machine struct {
 	scheduler dialScheduler
 	peersByID map[chain.ValidatorID]*peerState
 	peers     []*peerState // the same states, in a deterministic order
-	output    Output
+	// output collects the effects of the current event, and keeps WakeAt between events.
+	output Output
+	// deferredEventCount is the number of events since the last scan of peers.
+	deferredEventCount int
 }
 
 // NewMachine returns a Machine without peers that draws its jitter from random.
@@ -165,6 +168,9 @@ func (m *Machine) HandleConnection(now time.Duration, connection Connection) Out
 			m.activateConnection(peer)
 		}
 	}
+	if peer.isExpected && !connection.IsTransient {
+		return m.deferScan(now)
+	}
 	return m.finishEvent(now)
 }
 
@@ -201,7 +207,24 @@ func (m *Machine) HandleDisconnection(now time.Duration, connection Connection) 
 // HandleTimer starts the dials, and ends the leases and holds, that are due. It may be called at any time.
 func (m *Machine) HandleTimer(now time.Duration) Output { return m.finishEvent(now) }
 
+// deferScan lets the connections of a large committee share the scans of finishEvent, whose total cost would be quadratic.
+func (m *Machine) deferScan(now time.Duration) Output {
+	m.deferredEventCount++
+	if m.deferredEventCount*scannedPeersPerEvent >= len(m.peers) || m.output.WakeAt.IsDue(now) {
+		return m.finishEvent(now)
+	}
+	m.output.WakeAt.ArmBy(now + maxScanDelay)
+	return m.takeOutput()
+}
+
+func (m *Machine) takeOutput() Output {
+	output := m.output
+	m.output = Output{WakeAt: output.WakeAt}
+	return output
+}
+
 func (m *Machine) finishEvent(now time.Duration) Output {
+	m.deferredEventCount = 0
 	var expiry timing.Deadline
 	m.peers = slices.DeleteFunc(m.peers, func(peer *peerState) bool {
 		m.expirePeer(now, peer)
@@ -228,11 +251,9 @@ func (m *Machine) finishEvent(now time.Duration) Output {
 		peer.retryAt.Stop()
 		m.output.Dials = append(m.output.Dials, peer.id)
 	}
-	output := m.output
-	output.WakeAt = wakeAt
-	output.WakeAt.Merge(expiry)
-	m.output = Output{}
-	return output
+	m.output.WakeAt = wakeAt
+	m.output.WakeAt.Merge(expiry)
+	return m.takeOutput()
 }
 
 func (m *Machine) expirePeer(now time.Duration, peer *peerState) {

@@ -167,6 +167,15 @@ func TestConcurrentDialsAreBoundedUntilTheyLookUnanswered(t *testing.T) {
 	}
 }
 
+func TestSlotOfSuccessfulDialIsReusedWithinScanDelay(t *testing.T) {
+	machine := newTestMachine()
+	dialed := machine.SetPeers(testStartTime, makeIDs(chain.MaxCommitteeSize)).Dials[0]
+	wakeAt := machine.HandleConnection(testStartTime, Connection{Peer: dialed, Outbound: true}).WakeAt
+	if count := len(machine.HandleTimer(wakeAt.GetTime()).Dials); count != 1 || !wakeAt.IsDue(testStartTime+maxScanDelay) {
+		t.Errorf("%d dials started at %s, expected 1 within %s", count, wakeAt.GetTime(), maxScanDelay)
+	}
+}
+
 // One peer answers each refused dial with a short connection, so it keeps looking like a heal.
 func TestFlappingPeerCausesFewDialsToOfflinePeers(t *testing.T) {
 	const duration = time.Hour

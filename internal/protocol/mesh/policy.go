@@ -64,6 +64,12 @@ const (
 	minStableDuration = 30 * time.Second
 )
 
+// A scan of all peers follows a new connection within maxScanDelay, and costs it scannedPeersPerEvent in a burst.
+const (
+	scannedPeersPerEvent = 100
+	maxScanDelay         = 10 * time.Millisecond
+)
+
 // IsPreferredDialer reports whether self dials peer first. For two different validators it is true in exactly one
 // direction. The hash gives every member about half of its links, which comparing the IDs would not.
 func IsPreferredDialer(self, peer chain.ValidatorID) bool {
