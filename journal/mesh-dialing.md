@@ -95,7 +95,39 @@ The process was the wrong thing to look at. The failed dial already says whether
 refuses the connection, and a partition does not answer. With that rule alone the two cases took 14.6 and 1.6 s. The 14.6 s were the
 fallback delay, below. A firewall that resets connections still looks like a stopped process, so there a restarted side waits for its retries.
 
-The test on 12 processes passes on the old code too; only the simulation, in 2 of 200 seeds, fails on it.
+The first test on 12 processes, in which the smaller side restarts, passed on 1fc052b too. A restarted node knows no earlier process, so its
+own first successful retry already counted as a heal. The fault is certain when the *larger* side restarts: that side has lost too few peers to
+probe, and the smaller side meets only new processes. Seconds from the heal to a full mesh, after a cut of 45 s, alternately on five cores:
+
+| Processes | 1fc052b | 9222aa7 |
+|---|---|---|
+| 4 of 12 restart (the second column at 446ead3) | 2.1 | 1.0 |
+| 9 of 12 restart (the same) | 25.9 | 0.7 |
+| 50 of 150 restart | 15.0 | 4.7 |
+| 134 of 150 restart | 15.6, 25.9, 32.4 | 2.7, 2.2, 3.2 |
+
+## Faked heals
+
+A member that ignores a dial and then connects looks like a healed path. To bound the dials that this causes, each lost peer had a delay
+that quadrupled with every heal that did not reach it. Malicious members could thus raise it to two minutes, and the real heal waited as long.
+
+The limit was on the wrong peer. It is now on the one that returns: its return counts once in 3 s times the number of peers. A return within
+3 s of the last one used to be ignored, which let a faked one hide a real one; it now schedules the next dials. With 49 of 150 faking and 50 cut off,
+46 peers were still unconnected 10 s after the heal, and now none is. The 22 simulated scenarios give the same figures as before. The price is that
+`f` malicious members can cause one dial to each lost peer every 9 s on average, instead of every two minutes.
+
+## One scan per event
+
+Each event scanned all peers three or four times. `BenchmarkColdStart` connects 1,000 members; three alternating runs:
+
+| | CPU time, ms |
+|---|---|
+| 446ead3 | 57, 54, 67 |
+| Times as integers instead of `time.Time` | 20, 17, 17 |
+| **Connections share a scan: one per 100 peers, within 10 ms** | 9, 4, 4 |
+
+A heap of deadlines would avoid the scan, but every connection changes the fallback delay of all peers. With shared scans, the simulated restart of
+150 members over 10 s takes 4.5 s instead of 4.1 in the worst of 12 seeds, with equal dials; the other eleven scenarios that were repeated changed by at most 0.2 s.
 
 ## One formula for the fallback delay
 
@@ -147,8 +179,5 @@ A model that wrote none of the code [read it](gossip-standby.md#review-before-th
 
 ## Review of both rules
 
-A model that wrote neither read them, and found no way for malicious members to break G8. It left two effects alone:
-
-- A member that ignores a dial and then connects looks like a healed path. Repeating that during a partition raises the other peers' heal
-  delay to `MaxBackoff`, so the real heal can take that long. The second release allowed the same with an unchanged process.
-- Members that answer slowly can be the last dial samples, and so raise the fallback delay to at most 28 s. Its cap was 60 s.
+A model that wrote neither read them, and found no way for malicious members to break G8. It found the [faked heals](#faked-heals), and one effect
+that was left alone: members that answer slowly can be the last dial samples, and so raise the fallback delay to at most 28 s. Its cap was 60 s.
