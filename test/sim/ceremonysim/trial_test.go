@@ -153,13 +153,20 @@ func (t *memberTimes) addSample(n *node) {
 	case t.timeToKey != 0 || n.process.findParticipant(n.epoch) == nil:
 	case n.getReport().Status.State == api.StateSucceeded:
 		t.timeToKey = elapsed
-	case n.getMachine().Phase() == api.PhaseDealing:
+	case n.isAwaitingDealings():
 		t.dealingEnd = elapsed
 	case elapsed == t.dealingEnd+sampleInterval:
 		t.remainingJobCount = n.getMachine().RemainingJobCount()
 	case n.getMachine().Phase() == api.PhaseReporting && n.hasReportQuorum():
 		t.reportWait += sampleInterval
 	}
+}
+
+// isAwaitingDealings also covers a member whose own clock is past the deadline, which takes part but shows no phase.
+func (n *node) isAwaitingDealings() bool {
+	phase := n.getMachine().Phase()
+	isBeforeFirstVote := n.isVersion2() && !n.ledger.inclusions[ceremony.StageDealings].hasPrevoted[n.member]
+	return phase == api.PhaseDealing || (phase == api.PhaseDone && isBeforeFirstVote)
 }
 
 // hasReportQuorum reports whether the complaint window can have begun. Until then a member waits for the others' burns.
