@@ -80,20 +80,23 @@ old and new, in the middle one of three runs on a slow host. The runs at 1,000 h
 |---|---|---|---|---|
 | None (446ead3) | | | 1.16, 1.11, 1.16, 1.05, 1.20 | 9.11, 8.86, 9.44 |
 | Tables of the generator's multiples: secret; public | 387 to 107; 132 to 50 | 1.3; 2 | 1.06, 1.08, 0.98, 1.14, 1.07 | 9.03, 9.03, 9.07 |
-| curve25519-voi checks the messages' signatures | 92 to 71 | 7 | 1.01, 1.04, 1.08, 0.91, 1.14 | 8.37, 8.54, 8.63 |
+| curve25519-voi checks the messages' signatures; removed again | 92 to 71 | 7 | 1.01, 1.04, 1.08, 0.91, 1.14 | 8.37, 8.54, 8.63 |
 | gnark-crypto checks the subgroup, and circl gets a copy of the coordinates | 190 to 72 | 2 | 0.97, 0.96, 0.94, 0.94, 0.95 | 7.88, 8.52, 8.19 |
 | GLV for Diffie-Hellman values, on circl's point formulas | 384 to 251 | 2 | 0.92, 0.96, 0.86, 0.99, 0.86 | 8.29, 8.27, 7.40 |
 
 Together the medians fell by 21% and 9%. The operations' times predict 18% and 12%.
+
+On separate cores and without curve25519-voi, the median of 150 members used 0.70, 0.71 and 0.73 s, alternating with the release's 0.82, 0.84 and 0.95 s. The
+times to key were 1.08, 1.18 and 1.05 s. The last pair ran on other machines, and the output of one more pair was lost. So both targets are still missed.
 
 The first and third changes reverse two refusals in [constant-time-secrets.md](constant-time-secrets.md). Selecting a whole point by masks
 needs none of circl's internals, and no field or point formula is written here. The copy of coordinates is tested on the generator at start-up, and falls back to circl's decoder if
 a chain selects a version with another layout. `bench/timingleak` found no leak in two runs (|t| at most 2.3). In the second, on a busy host, the control with a
 random fixed scalar reached only 3.4, so that column proves nothing there. A model that wrote none of the code read it and found no fault.
 
-curve25519-voi took 45 to 67% of the standard library's time in a loop, but 71 to 79% between other operations. Its newest version is from 2023. It was chosen
-because CometBFT depends on it, and because it has the standard library's cofactorless rule, which a test compares on points with torsion and
-non-canonical encodings.
+curve25519-voi took 45 to 67% of the standard library's time in a loop, but 71 to 79% between other operations. That is 2 to 3% of a member's time. It has the
+standard library's cofactorless rule, and gave the same verdicts on points with torsion and non-canonical encodings. But although CometBFT depends on it, its newest
+version is from 2023, and the gain does not justify a second implementation of a consensus rule. Commit efd5ff9 removed it.
 
 ### Measured and not adopted
 
@@ -110,7 +113,7 @@ Wrong guesses: `Announcement.ShareIndex`, a linear scan per frame, stayed below 
 used 73.2 s for 72 s of burn. Batch verification of signatures needs the cofactored rule, so it would admit confirmations that a chain rejects. Skipping the
 votes after a quorum would save a third of five signatures, about 1%, and make the members' inventories differ.
 
-Nothing large is left at 150. At 1,000, Horner's rule has about 30%, and only vector field arithmetic would change that.
+At 150 the curve operations still have a quarter of the time, and no other part has more than an eighth. At 1,000, Horner's rule has about 30%, and only vector field arithmetic would change that.
 
 ### The second agreement at 1,000
 
