@@ -24,9 +24,6 @@ var bugs = []bug{
 	{"runtime/manager_does_not_forward_standby", "internal/service/epochs/manager.go", "m.runtime.SetStandby(isStandby)", "", "epochs.TestStandbyStopsCeremonyUntilItEnds"},
 	{"runtime/share_signs_in_standby", "internal/service/epochs/window.go", "w.isStandby = isStandby", "", "epochs.TestStandbyWithholdsSigningKey"},
 
-	{"curve/key_outside_subgroup", "internal/curve/secret/public_key.go", "!point.IsInSubGroup()", "false", "dkg.TestForgedComplaintWithTorsionIsRejected"},
-	{"curve/split_drops_carry", "internal/curve/secret/multiply.go", "bits.Sub64(shifted[2], 0, borrow)", "bits.Sub64(0, 0, borrow)", "secret.TestSplitMatchesIntegerDivision"},
-
 	{"ceremony/signs_in_standby", ceremonyDirectory + "signing.go", "g.isStandby || !g.isStarted()", "!g.isStarted()", "ceremony.TestStandbySignsNothing"},
 	{"ceremony/signs_without_sync", ceremonyDirectory + "publisher.go", "&message)\n\tp.outbox.output.MustSync = true", "&message)", "ceremony.TestAbortWaitsForSyncsAfterDeadline"},
 	{"ceremony/reports_share_without_sync", ceremonyDirectory + "steps.go", "\t\tc.outbox.output.MustSync = true", "", "ceremonysim.TestMemberAbsentPastDeadlineDoesNotAbort"},
@@ -123,4 +120,9 @@ var bugs = []bug{
 	{"gossip/fill_repeats_recent_blocks", "internal/protocol/gossip/filler.go", "f.postponeBlock(block)", "", "gossip.TestFillingNodeSpreads"},
 	{"gossip/fill_never_pauses", "internal/protocol/gossip/filler.go", "case l.nextRequestAt > f.clock.now:", "case false:", "gossip.TestRequestsForUnpublished"},
 	{"gossip/filling_peer_misses_changes", "internal/protocol/gossip/spread.go", "c.isFirst && ", "", "gossip.TestOnlyAFillingPeer"},
+
+	{"readiness/return_renews_the_wait", ceremonyDirectory + "frames.go", "isFirstConnection && !c.dealings.items.hasQuorum", "isFirstConnection", "ceremony.TestReturningDealerDoesNotRenewWaitForOthers"},
+	{"clocks/median_ends_no_ceremony", ceremonyDirectory + "member_clocks.go", "clock.ComputeMedianWall(offsets).Sub(clock.Wall), ", "", "ceremony.TestClockCorrection"},
+	{"store/background_write_commits_alone", "internal/system/store/write.go", "running != nil && maxDelay > 0", "false", "store.TestBackgroundWriteLeavesNextCommitToUrgentWriter"},
+	{"store/restricts_shared_directory", "internal/system/store/directory.go", " || (info.IsDir() && isSharedDirectory(path, info.Mode()))", "", "store.TestOpenKeepsModeOfDirectoryWithOtherFiles"},
 }

@@ -20,9 +20,6 @@ import (
 	"time"
 )
 
-// maxPackageDepth is the highest number of elements in a detector's directory.
-const maxPackageDepth = 4
-
 // bug replaces the only occurrence of original in file.
 type bug struct {
 	name, file            string
@@ -86,8 +83,8 @@ func findDetectingTest(seeded bug) (string, error) {
 // resolveDetector returns the arguments of `go test` that select the detector's tests.
 func resolveDetector(detector string) ([]string, error) {
 	name, prefix, _ := strings.Cut(detector, ".")
-	for depth := range maxPackageDepth {
-		paths, err := filepath.Glob(strings.Repeat("*/", depth) + name + "/*_test.go")
+	for _, parent := range []string{"", "internal/", "internal/*/", "internal/*/*/", "test/", "test/*/"} {
+		paths, err := filepath.Glob(parent + name + "/*_test.go")
 		if err != nil {
 			return nil, err
 		}
