@@ -33,10 +33,8 @@ type node struct {
 	clock   *sim.Clock
 	// observedSkew is the skew of the clock as peers know it.
 	observedSkew time.Duration
-	// highestSkew is the highest skew that a step has ended.
-	highestSkew time.Duration
-	disk        *sim.Disk[store.Record]
-	burn        time.Duration
+	disk         *sim.Disk[store.Record]
+	burn         time.Duration
 	// commitLatency, if not 0, replaces that of the run.
 	commitLatency time.Duration
 	// process is nil while the node is down.
@@ -203,7 +201,6 @@ func (n *node) setStandby(isStandby bool) {
 
 func (n *node) stepClock(delta time.Duration) {
 	n.traceEvent("the clock of member %d steps by %v", n.member, delta)
-	n.highestSkew = max(n.highestSkew, n.clock.Skew())
 	n.clock.Step(delta)
 	n.After(n.DrawDuration(0, maxOffsetDelay), func() { n.observedSkew = n.clock.Skew() })
 	if p := n.process; p != nil {

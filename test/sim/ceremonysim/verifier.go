@@ -76,20 +76,7 @@ func (p *participant) completeJob(job ceremony.VerifyJob) (result ceremony.Verif
 
 // hasWaitingJob reports whether an agreed dealing has neither a result nor a worker.
 func (p *participant) hasWaitingJob() bool {
-	return p.machine.RemainingJobCount() > p.runningJobCount && p.machine.Phase() == api.PhaseVerifying && !p.maySeeDeadlinePassed()
-}
-
-// maySeeDeadlinePassed reports whether the last readings of more than f other clocks can be past the deadline. The member
-// then stops burning until it has a certificate, whatever its own clock says.
-func (p *participant) maySeeDeadlinePassed() bool {
-	isAhead := func(n *node) bool {
-		skew := max(n.highestSkew, n.clock.Skew())
-		if !n.isHonest() {
-			skew += max(0, n.attacker.clockError)
-		}
-		return n != p.node && !p.Now().Add(skew).Before(p.announcement.CeremonyDeadline)
-	}
-	return p.machine.Certificate() == nil && len(p.selectNodes(isAhead)) > p.faultLimit
+	return p.machine.RemainingJobCount() > p.runningJobCount && p.machine.Phase() == api.PhaseVerifying
 }
 
 func (p *process) checkIdleWorkers() {
