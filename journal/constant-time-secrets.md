@@ -31,7 +31,7 @@ multiplications of 0.19 ms and 300 imports, so about 0.13 s is the floor with th
 
 Not built: casting coordinates into circl's private point type with `unsafe` would save the imports, about 30 ms, but a
 chain's own `go.mod` selects the circl version. A constant-time comb for the generator needs a conditional move that circl
-does not export, and would be hand-written secret arithmetic again. Both were [built later](member-cost.md#second-attempt-the-fixed-cost-per-peer).
+does not export, and would be hand-written secret arithmetic again. Both were [built later, and removed again](member-cost.md#second-attempt-the-fixed-cost-per-peer).
 
 **Wrong guess.** I expected the ratio to drand/kyber to be independent of load. circl's portable Go slows down more than
 kyber's assembly on a busy machine, so the ratio at t = 52 moved between 0.18 and 0.26 from run to run.

@@ -1,8 +1,7 @@
 // Package curve composes gnark-crypto's BLS12-381 operations into the decoders, multiplications and interpolation of
 // the DKG and the beacon.
 //
-// Invariants: every argument is public, because all operations but SplitDigits take variable time; package secret is
-// for the rest.
+// Invariants: every argument is public, because the operations take variable time; package secret is for the rest.
 // Only EvaluatePolynomial and ProjectToSubgroup accept points outside the prime-order subgroup.
 // Multiply uses the GLV endomorphism, which gives wrong results there.
 package curve

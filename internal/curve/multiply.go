@@ -5,7 +5,6 @@ import (
 	"math/big"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
@@ -17,8 +16,6 @@ const (
 	curveSeed = 0xd201000000010000
 	// EffectiveCofactor is h: G1Jac.ClearCofactor multiplies by it.
 	EffectiveCofactor = curveSeed + 1
-	// Lambda is the eigenvalue of the GLV endomorphism.
-	Lambda = curveSeed*curveSeed - 1
 )
 
 var (
@@ -30,20 +27,10 @@ var (
 
 	inverseCofactor = *new(fr.Element).Inverse(new(fr.Element).SetUint64(EffectiveCofactor))
 
-	// endomorphismEigenvalue is Lambda as a scalar.
+	// endomorphismEigenvalue is lambda = x^2 - 1.
 	endomorphismEigenvalue = *new(fr.Element).Mul(
 		new(fr.Element).SetUint64(curveSeed-1), new(fr.Element).SetUint64(curveSeed+1))
-
-	// endomorphismFactor is the cube root of unity that belongs to Lambda.
-	endomorphismFactor, _ = new(fp.Element).SetString(
-		"0x1a0111ea397fe699ec02408663d4de85aa0d857d89759ad4897d29650fb85f9b409427eb4f49fffd8bfd00000000aaac")
 )
-
-// MultiplyByLambda returns Lambda * point. point must be in the subgroup.
-func MultiplyByLambda(point bls.G1Affine) bls.G1Affine {
-	point.X.Mul(&point.X, endomorphismFactor)
-	return point
-}
 
 // Multiply returns scalar * point in variable time. point must be in the subgroup.
 func Multiply(point bls.G1Affine, scalar fr.Element) bls.G1Jac {

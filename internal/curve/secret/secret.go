@@ -81,16 +81,15 @@ func (s Scalar) Bytes() [curve.ScalarSize]byte {
 // MultiplyToPublic returns s * base for use in variable-time code, so the product must not be a secret. It panics
 // unless NewPublicKey accepts base.
 func (s Scalar) MultiplyToPublic(base bls.G1Affine) bls.G1Affine {
-	var point circl.G1
-	if base == curve.Generator {
-		point = s.multiplyGenerator()
-	} else {
+	point := circl.G1Generator()
+	if base != curve.Generator {
 		key, err := NewPublicKey(base)
 		if err != nil {
 			panic(fmt.Sprintf("base %s: %v", &base, err))
 		}
-		point = s.multiplyKey(key)
+		point = &key.converted
 	}
+	point.ScalarMult(&s.value, point)
 	product, err := curve.DecodeCurvePoint([curve.UncompressedSize]byte(point.Bytes()))
 	if err != nil {
 		panic(fmt.Sprintf("decode a multiple of %s: %v", &base, err))
@@ -100,7 +99,9 @@ func (s Scalar) MultiplyToPublic(base bls.G1Affine) bls.G1Affine {
 
 // ComputeSharedPoint returns the compressed Diffie-Hellman value s * key.
 func (s Scalar) ComputeSharedPoint(key *PublicKey) [curve.CompressedSize]byte {
-	return [curve.CompressedSize]byte(s.multiplyKey(key).BytesCompressed())
+	var product circl.G1
+	product.ScalarMult(&s.value, &key.converted)
+	return [curve.CompressedSize]byte(product.BytesCompressed())
 }
 
 // SignPoint returns the compressed BLS signature s * messagePoint. It panics if messagePoint is outside the subgroup.
