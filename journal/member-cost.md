@@ -52,7 +52,8 @@ probably explains the difference. With 333 stopped, the second agreement takes 3
 
 ## Second attempt: the fixed cost per peer
 
-The targets were still 0.6 s at 150 members and 6.5 s at 1,000.
+The targets were still 0.6 s at 150 members and 6.5 s at 1,000. Both remain missed. Of all that follows, the product kept only the table for public
+scalars, which gains about 2%.
 
 ### A harness on three cores
 
@@ -80,18 +81,20 @@ old and new, in the middle one of three runs on a slow host. The runs at 1,000 h
 |---|---|---|---|---|
 | None (446ead3) | | | 1.16, 1.11, 1.16, 1.05, 1.20 | 9.11, 8.86, 9.44 |
 | Tables of the generator's multiples: secret; public | 387 to 107; 132 to 50 | 1.3; 2 | 1.06, 1.08, 0.98, 1.14, 1.07 | 9.03, 9.03, 9.07 |
-| curve25519-voi checks the messages' signatures; removed again | 92 to 71 | 7 | 1.01, 1.04, 1.08, 0.91, 1.14 | 8.37, 8.54, 8.63 |
+| curve25519-voi checks the messages' signatures | 92 to 71 | 7 | 1.01, 1.04, 1.08, 0.91, 1.14 | 8.37, 8.54, 8.63 |
 | gnark-crypto checks the subgroup, and circl gets a copy of the coordinates | 190 to 72 | 2 | 0.97, 0.96, 0.94, 0.94, 0.95 | 7.88, 8.52, 8.19 |
 | GLV for Diffie-Hellman values, on circl's point formulas | 384 to 251 | 2 | 0.92, 0.96, 0.86, 0.99, 0.86 | 8.29, 8.27, 7.40 |
 
 Together the medians fell by 21% and 9%. The operations' times predict 18% and 12%.
 
-On separate cores and without curve25519-voi, the median of 150 members used 0.70, 0.71 and 0.73 s, alternating with the release's 0.82, 0.84 and 0.95 s. The
-times to key were 1.08, 1.18 and 1.05 s. The last pair ran on other machines, and the output of one more pair was lost. So both targets are still missed.
+On separate cores, with the secret multiplications but without curve25519-voi, the median of 150 members used 0.70, 0.71 and 0.73 s, alternating with the release's
+0.82, 0.84 and 0.95 s. The last pair ran on other machines, and the output of one more pair was lost. In the harness that code (26d4bd8) used 0.80, 0.80, 0.97, 0.96
+and 0.95 s, against 1.06, 0.97, 1.03, 1.21 and 1.03 s without the secret multiplications. At 1,000 it used 6.53, 6.79 and 8.32 s, against 446ead3's 8.13, 8.04 and 7.82 s.
 
-The first and third changes reverse two refusals in [constant-time-secrets.md](constant-time-secrets.md). Selecting a whole point by masks
-needs none of circl's internals, and no field or point formula is written here. The copy of coordinates is tested on the generator at start-up, and falls back to circl's decoder if
-a chain selects a version with another layout. `bench/timingleak` found no leak in two runs (|t| at most 2.3). In the second, on a busy host, the control with a
+**The secret table, the copy of coordinates and GLV were removed** in review, and are in `bench/member/secret-multiplications.patch`. They reversed two refusals in
+[constant-time-secrets.md](constant-time-secrets.md). They contain no field or point formula, but divide a secret scalar with own code, and reach circl's private
+fields through `unsafe`. That is too much risk for key shares, for 0.1 s beside 375 s of burn, and it did not reach the target either.
+`bench/timingleak` found no leak in two runs (|t| at most 2.3). In the second, on a busy host, the control with a
 random fixed scalar reached only 3.4, so that column proves nothing there. A model that wrote none of the code read it and found no fault.
 
 curve25519-voi took 45 to 67% of the standard library's time in a loop, but 71 to 79% between other operations. That is 2 to 3% of a member's time. It has the
@@ -113,7 +116,7 @@ Wrong guesses: `Announcement.ShareIndex`, a linear scan per frame, stayed below 
 used 73.2 s for 72 s of burn. Batch verification of signatures needs the cofactored rule, so it would admit confirmations that a chain rejects. Skipping the
 votes after a quorum would save a third of five signatures, about 1%, and make the members' inventories differ.
 
-At 150 the curve operations still have a quarter of the time, and no other part has more than an eighth. At 1,000, Horner's rule has about 30%, and only vector field arithmetic would change that.
+At 150 the curve operations have a third of the time, and no other part has more than an eighth. At 1,000, Horner's rule has about a quarter, and only vector field arithmetic would change that.
 
 ### The second agreement at 1,000
 
