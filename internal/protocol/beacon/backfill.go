@@ -1,6 +1,11 @@
 package beacon
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/timing"
+)
 
 // backfillState asks for an epoch's missed rounds, a window at a time.
 type backfillState struct {
@@ -13,48 +18,115 @@ type backfillState struct {
 	cursor uint64
 }
 
+// backfiller finds missed rounds, by their gaps or by comparison with peers, and paces their requests over all epochs.
+type backfiller struct {
+	now          *timing.Instant
+	outbox       *outbox
+	peers        *peerTable
+	requester    *requester
+	nextWindowAt time.Duration
+}
+
 // advanceBackfill requests the missing rounds up to lastPastRound.
-func (m *Machine) advanceBackfill(e *epochState, lastPastRound uint64) {
-	b := &e.backfill
-	end := e.findNewestRound(m.now.Wall)
+func (b *backfiller) advanceBackfill(e *epochState, lastPastRound uint64) {
+	state := &e.backfill
+	end := e.findNewestRound(b.now.Wall)
 	// A chain-paced round above the newest one may not be released on enough members. If it is, the member with the
 	// lowest release mark among them requests a round that covers it.
 	if !e.IsChainPaced() {
 		end = max(end, e.getLastRound())
 	}
 	end = min(end, lastPastRound)
-	b.window = slices.DeleteFunc(b.window, func(round uint64) bool { return round > end || e.Rounds.Contains(round) })
+	state.window = slices.DeleteFunc(state.window, func(round uint64) bool { return round > end || e.Rounds.Contains(round) })
 	missingCount := e.Rounds.CountMissing(end)
 	switch {
 	case missingCount == 0:
 		return
-	case len(b.window) == 0 && m.now.Monotonic < m.backfillAt:
-		m.output.WakeAt.ArmBy(m.backfillAt)
+	case len(state.window) == 0 && b.now.Monotonic < b.nextWindowAt:
+		b.outbox.WakeAt.ArmBy(b.nextWindowAt)
 		return
-	case len(b.window) == 0:
-		m.backfillAt = m.now.Monotonic + backfillInterval
-		firstIndex := m.drawMissingIndex(e, missingCount)
-		if b.cursor != 0 {
-			firstIndex = e.Rounds.CountMissing(b.cursor) % missingCount
+	case len(state.window) == 0:
+		b.nextWindowAt = b.now.Monotonic + backfillInterval
+		firstIndex := b.drawMissingIndex(e, missingCount)
+		if state.cursor != 0 {
+			firstIndex = e.Rounds.CountMissing(state.cursor) % missingCount
 		}
-		*b = backfillState{}
+		*state = backfillState{}
 		for offset := range min(missingCount, backfillWindowSize) {
-			b.window = append(b.window, e.Rounds.FindMissing((firstIndex+offset)%missingCount))
+			state.window = append(state.window, e.Rounds.FindMissing((firstIndex+offset)%missingCount))
 		}
-	case b.attemptCount > firstProbeAttempt && m.now.Monotonic >= b.dueAt:
+	case state.attemptCount > firstProbeAttempt && b.now.Monotonic >= state.dueAt:
 		// The random round keeps one that nobody has from blocking the others.
-		b.window = slices.Compact([]uint64{e.Rounds.FindMissing(0), e.Rounds.FindMissing(m.drawMissingIndex(e, missingCount))})
-		m.compareGaps(e)
+		state.window = slices.Compact([]uint64{e.Rounds.FindMissing(0), e.Rounds.FindMissing(b.drawMissingIndex(e, missingCount))})
+		b.compareGaps(e)
 	}
-	b.end = end
-	m.advanceRequest(e, &b.backoff, b.window, purposeBackfill)
+	state.end = end
+	b.requester.advanceRequest(e, &state.backoff, state.window, purposeBackfill)
 }
 
 // drawMissingIndex returns the index of a random missing round. After a mistaken release almost none of them exists, so it
 // selects the first round of a gap.
-func (m *Machine) drawMissingIndex(e *epochState, missingCount uint64) uint64 {
-	if e.hasMistakenRelease() {
-		return e.Rounds.CountMissing(e.Rounds.drawIntervalEnd(m.config.Rand)) % missingCount
+func (b *backfiller) drawMissingIndex(e *epochState, missingCount uint64) uint64 {
+	if !e.hasMistakenRelease() {
+		return b.peers.Rand.Uint64N(missingCount)
 	}
-	return m.config.Rand.Uint64N(missingCount)
+	index := b.peers.Rand.IntN(len(e.Rounds.intervals) + 1)
+	if index == len(e.Rounds.intervals) {
+		return 0
+	}
+	return e.Rounds.CountMissing(e.Rounds.intervals[index].last) % missingCount
+}
+
+// needsComparison reports whether peers can hold rounds of which no schedule tells this node. Its chain node may be down,
+// and a retired epoch's members may have signed after its end.
+func (e *epochState) needsComparison() bool { return e.IsChainPaced() || e.isRetired() }
+
+// advanceComparison states this node's highest round to its links: to all when the epoch is loaded or retires, and then to
+// one at a time, in rotation. No peer can postpone it.
+func (b *backfiller) advanceComparison(e *epochState) {
+	if !e.needsComparison() {
+		return
+	}
+	state := &e.comparison
+	if b.now.Monotonic >= state.dueAt {
+		routes := b.peers.listVersion3Routes()
+		for index, route := range routes {
+			if state.attemptCount == 0 || index == state.attemptCount%len(routes) {
+				b.sendHighestRound(e, route)
+			}
+		}
+		interval := highestRoundInterval
+		if e.isRetired() {
+			interval = timing.ComputeBackoff(highestRoundInterval, maxRetryDelay, state.attemptCount)
+		}
+		state.dueAt = b.now.Monotonic + interval
+		state.attemptCount++
+	}
+	b.outbox.WakeAt.ArmBy(state.dueAt)
+}
+
+func (b *backfiller) sendHighestRound(e *epochState, route Route) {
+	b.outbox.sendMessage([]Route{route}, Message{Key: Key{e.Number, e.findNewestRound(b.now.Wall)}, Kind: KindHighestRound})
+}
+
+// compareGaps asks all links for any round of the gaps after an epoch's end, or of a random selection of them. Members sign
+// no such round, so most may not exist, and requests for single rounds would rarely find the others.
+func (b *backfiller) compareGaps(e *epochState) {
+	gaps := e.Rounds.listGapsAfter(e.getLastRound())
+	b.peers.Rand.Shuffle(len(gaps), func(i, j int) { gaps[i], gaps[j] = gaps[j], gaps[i] })
+	for _, gap := range gaps[:min(len(gaps), maxComparedGapCount)] {
+		b.outbox.sendMessage(b.peers.listVersion3Routes(), Message{Key: Key{e.Number, gap.first - 1}, Kind: KindHighestRound, Below: gap.last + 1})
+	}
+}
+
+// handleHighestRound ignores a claim above this node's highest round, because only a verified round counts.
+func (b *backfiller) handleHighestRound(e *epochState, from Route, message Message) {
+	b.outbox.chargePeer(from.Peer, requestCost)
+	last := e.getDueRound(b.now.Wall)
+	if message.Below != 0 {
+		last = min(last, message.Below-1)
+	}
+	if round := e.Rounds.FindNewest(last); round > message.Round {
+		b.outbox.sendStoredRound(from, Key{e.Number, round})
+	}
 }

@@ -170,3 +170,17 @@ func (e *epochState) updateMissingSince(now timing.Instant) {
 		e.missingSince.ArmBy(now.Monotonic)
 	}
 }
+
+// isMemberRoute reports whether route may carry the epoch's partial signatures.
+func (e *epochState) isMemberRoute(route Route) bool {
+	return route.IsMesh && e.Announcement.ShareIndex(route.Peer) != 0
+}
+
+// isRecent reports whether a round that has just completed is still spreading.
+func (e *epochState) isRecent(round uint64, wall time.Time) bool {
+	isNewest := round == e.findNewestRound(wall)
+	return e.isCurrent(round, wall) || (isNewest && (e.IsChainPaced() || e.isCurrent(round+1, wall)))
+}
+
+// getSignableRound returns the highest round that this node may sign, whatever the epoch's end.
+func (e *epochState) getSignableRound() uint64 { return e.getDueRound(e.confirmedWall) }

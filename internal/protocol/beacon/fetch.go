@@ -16,24 +16,37 @@ type fetch struct {
 	expiresAt time.Duration
 }
 
-// FetchRound requests a round for FetchTimeout. It returns false if too many are being fetched. It does nothing for a
-// round that is not due, or that its own timers request.
-func (m *Machine) FetchRound(now timing.Instant, key Key) (output Output, isAccepted bool) {
-	m.now = now
-	e := m.findEpoch(key.Epoch)
-	if e == nil || !m.needsFetch(e, key) {
-		return m.takeOutput(), true
-	}
-	if len(m.fetches) >= maxFetchCount || (key.Round > e.getLastRound() && len(m.fetches) >= maxOptionalFetchCount) {
-		return m.takeOutput(), false
-	}
-	m.startFetch(&fetch{key: key, purpose: purposeClient})
-	return m.takeOutput(), true
+// fetchTable holds the running fetches.
+type fetchTable struct {
+	now       *timing.Instant
+	outbox    *outbox
+	peers     *peerTable
+	rounds    *roundTable
+	requester *requester
+	fetches   []*fetch
+	// delegationLimiter limits the rounds that this node has the members sign on behalf of peers, also for relays.
+	delegationLimiter productionLimiter
 }
 
-func (m *Machine) needsFetch(e *epochState, key Key) bool {
-	dueRound := e.getDueRound(m.now.Wall)
-	if key.Round == 0 || key.Round > dueRound || e.Rounds.Contains(key.Round) || m.findFetch(key) != nil {
+func (t *fetchTable) fetchForClient(key Key) (isAccepted bool) {
+	e := t.rounds.findEpoch(key.Epoch)
+	if e == nil || !t.needsFetch(e, key) {
+		return true
+	}
+	isAccepted = len(t.fetches) < maxFetchCount && (key.Round <= e.getLastRound() || len(t.fetches) < maxOptionalFetchCount)
+	if isAccepted {
+		t.startFetch(key, purposeClient, backoff{})
+	}
+	return isAccepted
+}
+
+func (t *fetchTable) isFetching(key Key) bool {
+	return slices.ContainsFunc(t.fetches, func(f *fetch) bool { return f.key == key })
+}
+
+func (t *fetchTable) needsFetch(e *epochState, key Key) bool {
+	dueRound := e.getDueRound(t.now.Wall)
+	if key.Round == 0 || key.Round > dueRound || e.Rounds.Contains(key.Round) || t.isFetching(key) {
 		return false
 	}
 	if p := e.pending[key.Round]; p != nil && p.timers != nil && p.timers.isBackfilled {
@@ -43,49 +56,30 @@ func (m *Machine) needsFetch(e *epochState, key Key) bool {
 }
 
 // fetchForPeer produces a round that a peer needs urgently. A member with a mesh connection asks the others itself.
-func (m *Machine) fetchForPeer(p *pendingRound, peer chain.ValidatorID) {
-	isConnectedMember := m.meshPeers[peer] && p.epoch.Announcement.ShareIndex(peer) != 0
-	isLimited := len(m.fetches) >= maxOptionalFetchCount || m.now.Monotonic < m.delegationLimiter.availableAt
-	if isConnectedMember || isLimited || !m.needsFetch(p.epoch, p.Key) {
+func (t *fetchTable) fetchForPeer(p *pendingRound, peer chain.ValidatorID) {
+	isConnectedMember := t.peers.meshPeers[peer] && p.epoch.Announcement.ShareIndex(peer) != 0
+	isLimited := len(t.fetches) >= maxOptionalFetchCount || t.now.Monotonic < t.delegationLimiter.availableAt
+	if isConnectedMember || isLimited || !t.needsFetch(p.epoch, p.Key) {
 		return
 	}
-	m.delegationLimiter.consumeRounds(m.now.Monotonic, 1, len(m.meshPeers))
-	m.chargePeer(peer, productionCost)
+	t.delegationLimiter.consumeRounds(t.now.Monotonic, 1, len(t.peers.meshPeers))
+	t.outbox.chargePeer(peer, productionCost)
 	// The peer has made the first attempt, which only asks for a copy.
-	m.startFetch(&fetch{backoff: backoff{attemptCount: 1}, key: p.Key, purpose: purposePeer})
+	t.startFetch(p.Key, purposePeer, backoff{attemptCount: 1})
 }
 
-func (m *Machine) startFetch(f *fetch) {
-	f.expiresAt = m.now.Monotonic + FetchTimeout
-	m.fetches = append(m.fetches, f)
-	m.advanceFetches()
+func (t *fetchTable) startFetch(key Key, purpose purpose, initial backoff) {
+	t.fetches = append(t.fetches, &fetch{initial, key, purpose, t.now.Monotonic + FetchTimeout})
+	t.advanceFetches()
 }
 
-func (m *Machine) findFetch(key Key) *fetch {
-	if index := slices.IndexFunc(m.fetches, func(f *fetch) bool { return f.key == key }); index >= 0 {
-		return m.fetches[index]
-	}
-	return nil
-}
-
-func (m *Machine) advanceFetches() {
-	m.fetches = slices.DeleteFunc(m.fetches, func(f *fetch) bool {
-		e := m.findEpoch(f.key.Epoch)
-		return e == nil || e.Rounds.Contains(f.key.Round) || m.now.Monotonic >= f.expiresAt
+func (t *fetchTable) advanceFetches() {
+	t.fetches = slices.DeleteFunc(t.fetches, func(f *fetch) bool {
+		e := t.rounds.findEpoch(f.key.Epoch)
+		return e == nil || e.Rounds.Contains(f.key.Round) || t.now.Monotonic >= f.expiresAt
 	})
-	for _, f := range m.fetches {
-		m.advanceRequest(m.findEpoch(f.key.Epoch), &f.backoff, []uint64{f.key.Round}, f.purpose)
-		m.output.WakeAt.ArmBy(f.expiresAt)
+	for _, f := range t.fetches {
+		t.requester.advanceRequest(t.rounds.findEpoch(f.key.Epoch), &f.backoff, []uint64{f.key.Round}, f.purpose)
+		t.outbox.WakeAt.ArmBy(f.expiresAt)
 	}
-}
-
-// dialMembersForClient connects a non-member to a few members, because none of its links has produced round. The interval
-// bounds the connections that the clients of all validators cause during a stall.
-func (m *Machine) dialMembersForClient(e *epochState, round uint64) {
-	// A connection from a process in standby would replace one of the active process.
-	if e.IsStandby || round > e.getLastRound() || m.now.Monotonic < m.clientDialAt {
-		return
-	}
-	m.clientDialAt = m.now.Monotonic + FetchTimeout/2
-	m.dialMembers(e, firstMemberCount)
 }

@@ -1,12 +1,82 @@
 package beacon
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
+
+// priority orders the cryptography of rounds. A lower value goes first.
+type priority uint8
+
+const (
+	priorityCurrent priority = iota
+	// priorityUrgent is for a round that a client of this node or of a peer waits for.
+	priorityUrgent
+	priorityBackfill
+	priorityCount
+)
+
+// Class selects the jobs of one runner.
+type Class uint8
+
+const (
+	// ClassForeground holds the current rounds, and then those that a client waits for. They go before the burns.
+	ClassForeground Class = iota
+	// ClassBackground holds backfill, for this node or for a peer. It yields to the burns and to a chain node.
+	ClassBackground
+)
+
+// computePriority treats the newest rounds of a clock-paced epoch like those of a chain-paced one. Otherwise an overload
+// that delays rounds by one period would turn all of them into backfill.
+func (e *epochState) computePriority(round uint64, isUrgent bool, wall time.Time) priority {
+	dueRound := e.getDueRound(wall)
+	switch {
+	case round > dueRound || dueRound-round < currentRoundCount:
+		return priorityCurrent
+	case isUrgent:
+		return priorityUrgent
+	}
+	return priorityBackfill
+}
+
+// jobQueue holds the pending rounds that may have a job, in one list per priority. A round whose priority has risen is in
+// several lists. Current rounds are ordered by descending epoch and ascending round, so that in a burst the first ones
+// complete before the last ones are signed. The other lists are FIFO.
+type jobQueue [priorityCount][]*pendingRound
+
+func (q *jobQueue) pushRound(p *pendingRound, level priority) {
+	if p.isQueued[level] {
+		return
+	}
+	p.isQueued[level] = true
+	index := len(q[level])
+	if level == priorityCurrent {
+		index, _ = slices.BinarySearchFunc(q[level], p, func(a, b *pendingRound) int {
+			return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.Round, b.Round))
+		})
+	}
+	q[level] = slices.Insert(q[level], index, p)
+}
+
+// popRound returns the first round of class, or nil.
+func (q *jobQueue) popRound(class Class) *pendingRound {
+	for level := range priorityCount {
+		isBackground := level == priorityBackfill
+		if isBackground == (class == ClassBackground) && len(q[level]) > 0 {
+			p := q[level][0]
+			q[level][0] = nil
+			q[level] = q[level][1:]
+			p.isQueued[level] = false
+			return p
+		}
+	}
+	return nil
+}
 
 type jobKind uint8
 
@@ -20,7 +90,6 @@ const (
 type Job struct {
 	kind      jobKind
 	pending   *pendingRound
-	round     uint64
 	keys      Keys
 	threshold int
 	candidate candidate
@@ -40,27 +109,27 @@ func (p *pendingRound) canAggregate() bool {
 
 func (p *pendingRound) mustSign() bool { return p.signing.isNeeded && p.epoch.canSign(p.Round) }
 
-func (m *Machine) hasJob(p *pendingRound) bool {
-	if p.isClosed || p.isRunning || p.epoch.isEarly(p.Round, m.now.Wall) {
+func (p *pendingRound) hasJob(wall time.Time) bool {
+	if p.isClosed || p.isRunning || p.epoch.isEarly(p.Round, wall) {
 		return false
 	}
 	return p.mustSign() || len(p.candidates) > 0 || p.canAggregate() || len(p.relay.unverified) > 0
 }
 
-func (m *Machine) queueJob(p *pendingRound) {
-	if m.hasJob(p) {
-		m.jobs.pushRound(p, p.epoch.computePriority(p.Round, p.isUrgent, m.now.Wall))
+func (t *roundTable) queueJob(p *pendingRound) {
+	if p.hasJob(t.now.Wall) {
+		t.jobs.pushRound(p, p.epoch.computePriority(p.Round, p.isUrgent, t.now.Wall))
 	}
 }
 
 // HasBackgroundJobs reports whether TakeJob may return a job of ClassBackground.
-func (m *Machine) HasBackgroundJobs() bool { return len(m.jobs[priorityBackfill]) > 0 }
+func (m *Machine) HasBackgroundJobs() bool { return len(m.rounds.jobs[priorityBackfill]) > 0 }
 
 // TakeJob returns the most urgent job of class, or nil. The caller runs it without a lock and passes it to HandleJob. Jobs
 // are taken late, so that of the signatures that arrive together only one is verified.
 func (m *Machine) TakeJob(class Class) *Job {
-	for p := m.jobs.popRound(class); p != nil; p = m.jobs.popRound(class) {
-		if m.hasJob(p) {
+	for p := m.rounds.jobs.popRound(class); p != nil; p = m.rounds.jobs.popRound(class) {
+		if p.hasJob(m.now.Wall) {
 			p.isRunning = true
 			return newJob(p)
 		}
@@ -69,7 +138,7 @@ func (m *Machine) TakeJob(class Class) *Job {
 }
 
 func newJob(p *pendingRound) *Job {
-	job := &Job{pending: p, round: p.Round, keys: p.epoch.Keys, threshold: p.epoch.Announcement.Threshold}
+	job := &Job{pending: p, keys: p.epoch.Keys, threshold: p.epoch.Announcement.Threshold}
 	switch {
 	case p.mustSign():
 		job.kind = jobSign
@@ -99,9 +168,9 @@ func newJob(p *pendingRound) *Job {
 func (j *Job) Run() {
 	switch j.kind {
 	case jobSign:
-		j.signature = j.keys.Sign(j.round)
+		j.signature = j.keys.Sign(j.pending.Round)
 	case jobVerify:
-		j.isValid = j.keys.Verify(j.candidate.shareIndex, j.round, j.candidate.signature)
+		j.isValid = j.keys.Verify(j.candidate.shareIndex, j.pending.Round, j.candidate.signature)
 	case jobAggregate:
 		j.aggregatePartials()
 	}
@@ -119,7 +188,7 @@ func (j *Job) aggregatePartials() {
 	}
 	var valid []Partial
 	for _, partial := range j.partials {
-		isValid := j.partialValidity[partial.ShareIndex] || j.keys.Verify(partial.ShareIndex, j.round, partial.Signature)
+		isValid := j.partialValidity[partial.ShareIndex] || j.keys.Verify(partial.ShareIndex, j.pending.Round, partial.Signature)
 		j.partialValidity[partial.ShareIndex] = isValid
 		if isValid {
 			valid = append(valid, partial)
@@ -135,7 +204,7 @@ func (j *Job) aggregatePartials() {
 func (j *Job) computeAggregate(partials []Partial) {
 	signature, err := j.keys.Aggregate(partials)
 	j.signature = signature
-	j.isValid = err == nil && j.keys.Verify(0, j.round, signature)
+	j.isValid = err == nil && j.keys.Verify(0, j.pending.Round, signature)
 }
 
 // HandleJob applies the result of a job that has run.
@@ -145,38 +214,37 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	p.isRunning = false
 	switch {
 	case job.kind == jobVerify && !job.isValid:
-		m.excludePeer(p, job.candidate.sender)
+		m.rounds.excludePeer(p, job.candidate.sender)
 	case p.isClosed || p.epoch.isEarly(p.Round, now.Wall):
 	case job.kind == jobSign:
-		m.counters.Signed++
+		m.outbox.counters.Signed++
 		p.signing.signature = &job.signature
-		m.sendPartial(p)
+		m.signer.sendPartial(p)
 	case job.kind == jobVerify && job.candidate.shareIndex != 0:
-		m.handleVerifiedPartial(p, job.candidate)
+		m.collector.handleVerifiedPartial(p, job.candidate)
 	case job.kind == jobVerify:
-		m.counters.Received++
-		m.completeRound(p, job.candidate.signature, false)
+		m.outbox.counters.Received++
+		m.rounds.completeRound(p, job.candidate.signature, false)
 	case job.isValid:
-		m.counters.Aggregated++
-		m.completeRound(p, job.signature, true)
+		m.outbox.counters.Aggregated++
+		m.rounds.completeRound(p, job.signature, true)
 	case job.isKeyInconsistent:
 		clear(p.partials)
 	default:
 		p.hasFailedAggregate = true
 	}
-	m.applyPartialValidity(p, job.partialValidity)
-	if len(m.jobs[priorityCurrent]) > 0 {
-		m.restartLaterTimers(p)
+	m.rounds.applyPartialValidity(p, job.partialValidity)
+	if len(m.rounds.jobs[priorityCurrent]) > 0 {
+		p.restartLaterTimers(m.now)
 	}
-	m.queueJob(p)
-	m.advance()
-	return m.takeOutput()
+	m.rounds.queueJob(p)
+	return m.HandleTimer(now)
 }
 
-func (m *Machine) applyPartialValidity(p *pendingRound, validity map[int]bool) {
+func (t *roundTable) applyPartialValidity(p *pendingRound, validity map[int]bool) {
 	for _, shareIndex := range slices.Sorted(maps.Keys(validity)) {
 		if !validity[shareIndex] {
-			m.excludePeer(p, p.epoch.Announcement.Members[shareIndex-1].ID)
+			t.excludePeer(p, p.epoch.Announcement.Members[shareIndex-1].ID)
 		} else if p.hasPartial(shareIndex) {
 			p.partials[shareIndex] = heldPartial{signature: p.partials[shareIndex].signature, isVerified: true}
 		}
@@ -184,11 +252,11 @@ func (m *Machine) applyPartialValidity(p *pendingRound, validity map[int]bool) {
 }
 
 // excludePeer discards the signatures of a peer that sent an invalid one for p, and ignores its later ones in that epoch.
-func (m *Machine) excludePeer(p *pendingRound, peer chain.ValidatorID) {
+func (t *roundTable) excludePeer(p *pendingRound, peer chain.ValidatorID) {
 	e := p.epoch
-	m.counters.InvalidSignatures++
-	m.chargePeer(peer, invalidSignatureCost)
-	m.output.Violations = append(m.output.Violations, Violation{p.Key, peer})
+	t.outbox.counters.InvalidSignatures++
+	t.outbox.chargePeer(peer, invalidSignatureCost)
+	t.outbox.Violations = append(t.outbox.Violations, Violation{p.Key, peer})
 	e.excluded[peer] = true
 	shareIndex := e.Announcement.ShareIndex(peer)
 	isFromPeer := func(c candidate) bool { return c.sender == peer }

@@ -112,67 +112,79 @@ type Counters struct {
 	LastRoundDelay time.Duration
 }
 
-// Machine is the beacon state of one node. It is not safe for concurrent use.
+// outbox collects the effects of one event.
+type outbox struct {
+	Output
+	counters Counters
+}
+
+func (o *outbox) takeOutput() Output {
+	output := o.Output
+	o.Output = Output{WakeAt: output.WakeAt}
+	return output
+}
+
+func (o *outbox) wakeAfter(now, delay time.Duration) {
+	o.WakeAt.ArmBy(now + min(delay, maxTimerInterval))
+}
+
+func (o *outbox) sendMessage(routes []Route, message Message) {
+	if len(routes) > 0 {
+		o.Messages = append(o.Messages, Envelope{routes, message})
+	}
+}
+
+func (o *outbox) sendStoredRound(route Route, key Key) {
+	o.StoredReplies = append(o.StoredReplies, Envelope{[]Route{route}, Message{Key: key, Kind: KindRound}})
+}
+
+func (o *outbox) chargePeer(peer chain.ValidatorID, cost time.Duration) {
+	o.Charges = append(o.Charges, Charge{peer, cost})
+}
+
+// Machine is the beacon state of one node, and routes each event to its parts. It is not safe for concurrent use.
 type Machine struct {
-	config Config
-	// epochs ascend by start time.
-	epochs []*epochState
-	// releases holds the chain node's highest release of each epoch, also of one whose key has not arrived.
-	releases  map[uint64]uint64
-	meshPeers map[chain.ValidatorID]bool
-	slots     slotTable
-	jobs      jobQueue
-	fetches   []*fetch
+	// now is the time of the event that is being handled. The parts only read it.
+	now        timing.Instant
+	outbox     outbox
+	peers      peerTable
+	rounds     roundTable
+	signer     signer
+	collector  collector
+	requester  requester
+	fetches    fetchTable
+	backfiller backfiller
 	// sourceEpochs are the retired epochs that lack rounds.
 	sourceEpochs []*epochState
-	// backfillLimiter limits the rounds that this node has the members sign for its own backfill, and delegationLimiter
-	// those on behalf of peers.
-	backfillLimiter, delegationLimiter productionLimiter
-	backfillAt, sweepAt, clientDialAt  time.Duration
-	counters                           Counters
-
-	now    timing.Instant
-	output Output
 }
 
 // NewMachine returns a Machine without epochs.
 func NewMachine(config Config) *Machine {
-	return &Machine{config: config, releases: map[uint64]uint64{}, meshPeers: map[chain.ValidatorID]bool{}, slots: slotTable{}}
+	m := &Machine{peers: peerTable{config, map[chain.ValidatorID]bool{}}}
+	now, outbox, peers, rounds := &m.now, &m.outbox, &m.peers, &m.rounds
+	m.rounds = roundTable{now: now, outbox: outbox, peers: peers, isFetching: m.fetches.isFetching,
+		releases: map[uint64]uint64{}, slotCounts: map[slotClass]int{}}
+	m.signer = signer{now, outbox, peers, rounds}
+	m.collector = collector{now, outbox, peers, rounds, &m.signer, &m.fetches.delegationLimiter}
+	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, signer: &m.signer}
+	m.fetches = fetchTable{now: now, outbox: outbox, peers: peers, rounds: rounds, requester: &m.requester}
+	m.backfiller = backfiller{now: now, outbox: outbox, peers: peers, requester: &m.requester}
+	return m
 }
 
 // SetEpochs replaces the epochs whose rounds are kept, which ascend by start time.
 func (m *Machine) SetEpochs(now timing.Instant, epochs []Epoch) Output {
-	states := make([]*epochState, len(epochs))
-	for index, epoch := range epochs {
-		e := m.findEpoch(epoch.Number)
-		if e == nil || e.Rounds != epoch.Rounds {
-			e = newEpochState(epoch, m.config.Self, m.releases[epoch.Number])
-			if e.IsChainPaced() && e.Rounds.GetHighest() > 0 {
-				m.output.StartedEpochs = append(m.output.StartedEpochs, e.Number)
-			}
-		}
-		if e.HasMesh && !epoch.HasMesh {
-			m.output.MustSync = true
-		}
-		e.update(epoch)
-		states[index] = e
-	}
-	for _, e := range m.epochs {
-		if !slices.Contains(states, e) {
-			m.closeRounds(e, func(*pendingRound) bool { return true })
-		}
-	}
-	m.epochs = states
+	m.rounds.setEpochs(epochs)
 	return m.HandleTimer(now)
 }
 
 // ReleaseRound makes the rounds of a chain-paced epoch due, up to key.Round. The Machine need not have the epoch yet.
 func (m *Machine) ReleaseRound(now timing.Instant, key Key) Output {
-	if key.Round <= m.releases[key.Epoch] {
-		return m.takeOutput()
+	if key.Round <= m.rounds.releases[key.Epoch] {
+		return m.outbox.takeOutput()
 	}
-	m.releases[key.Epoch] = key.Round
-	if e := m.findEpoch(key.Epoch); e != nil {
+	m.rounds.releases[key.Epoch] = key.Round
+	if e := m.rounds.findEpoch(key.Epoch); e != nil {
 		e.releasedRound = key.Round
 	}
 	return m.HandleTimer(now)
@@ -180,42 +192,122 @@ func (m *Machine) ReleaseRound(now timing.Instant, key Key) Output {
 
 // GetReleaseMark returns the highest due round of a chain-paced epoch, or 0.
 func (m *Machine) GetReleaseMark(epoch uint64) uint64 {
-	if e := m.findEpoch(epoch); e != nil && e.IsChainPaced() {
+	if e := m.rounds.findEpoch(epoch); e != nil && e.IsChainPaced() {
 		return e.getReleaseMark()
 	}
-	return m.releases[epoch]
+	return m.rounds.releases[epoch]
 }
 
-// HandleTimer does the work that is due. An early call is harmless.
+// FetchRound requests a round for FetchTimeout. It returns false if too many are being fetched. It does nothing for a
+// round that is not due, or that its own timers request.
+func (m *Machine) FetchRound(now timing.Instant, key Key) (output Output, isAccepted bool) {
+	m.now = now
+	isAccepted = m.fetches.fetchForClient(key)
+	return m.outbox.takeOutput(), isAccepted
+}
+
+// HandleMessage processes a message from an authenticated peer. It verifies nothing: see TakeJob.
+func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message) Output {
+	m.now = now
+	e := m.rounds.findEpoch(message.Epoch)
+	switch {
+	case e == nil || message.Kind == KindUnknown:
+		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
+	case message.Kind == KindHighestRound:
+		m.backfiller.handleHighestRound(e, from, message)
+	case message.Kind == KindRequest:
+		m.handleRequest(e, from, message)
+	case e.excluded[from.Peer], message.Kind != KindRound && (!e.isMemberRoute(from) || !e.canCollect(message.Round)):
+		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
+	case message.Kind == KindRound:
+		m.rounds.handleCandidate(e, from.Peer, message)
+	case message.Kind == KindPartial:
+		m.collector.handlePartial(e, from.Peer, message)
+	case message.Kind == KindRelayedPartial:
+		m.collector.handleRelayedPartial(e, from.Peer, message)
+	}
+	return m.outbox.takeOutput()
+}
+
+func (m *Machine) handleRequest(e *epochState, from Route, message Message) {
+	m.outbox.chargePeer(from.Peer, requestCost)
+	if e.Rounds.Contains(message.Round) {
+		m.outbox.sendStoredRound(from, message.Key)
+		return
+	}
+	p := m.rounds.openRoundForPeer(e, from.Peer, message)
+	if p == nil {
+		return
+	}
+	p.waiters = replaceRoute(p.waiters, from)
+	if message.IsUrgent {
+		p.isUrgent = true
+		m.rounds.queueJob(p)
+	}
+	switch {
+	case !e.canCollect(p.Round):
+	case e.isMemberRoute(from):
+		wasStarted := p.signing.isStarted()
+		m.signer.sendPartial(p, from)
+		if !wasStarted && p.signing.isStarted() {
+			m.outbox.chargePeer(from.Peer, signingCost)
+		}
+		if message.Unconnected != nil {
+			m.collector.startRelay(p, from, message.Unconnected)
+		}
+	case message.IsUrgent:
+		m.fetches.fetchForPeer(p, from.Peer)
+	}
+}
+
+// HandleTimer does the work that is due. An early call is harmless. It derives every timer from the current wall clock
+// again, so a clock step leaves no stale one.
 func (m *Machine) HandleTimer(now timing.Instant) Output {
 	m.now = now
-	m.advance()
-	return m.takeOutput()
+	m.outbox.WakeAt = timing.NewDeadline(m.now.Monotonic + maxTimerInterval)
+	var sourceEpochs []*epochState
+	for _, e := range slices.Backward(m.rounds.epochs) {
+		m.signer.advanceSigning(e)
+		lastPastRound := m.requester.advanceCurrentRounds(e)
+		m.backfiller.advanceBackfill(e, lastPastRound)
+		m.backfiller.advanceComparison(e)
+		e.updateMissingSince(m.now)
+		if e.isRetired() && e.missingSince.IsArmed() {
+			sourceEpochs = append(sourceEpochs, e)
+		}
+	}
+	if !slices.Equal(sourceEpochs, m.sourceEpochs) {
+		m.sourceEpochs = sourceEpochs
+		m.outbox.HaveSourcesChanged = true
+	}
+	m.fetches.advanceFetches()
+	m.rounds.sweepRounds()
+	return m.outbox.takeOutput()
 }
 
 // HandleConnected reports a new route. isVersion3 means that the peer understands KindHighestRound.
 func (m *Machine) HandleConnected(now timing.Instant, route Route, isVersion3 bool) Output {
 	m.now = now
 	if route.IsMesh {
-		m.meshPeers[route.Peer] = true
+		m.peers.meshPeers[route.Peer] = true
 	}
-	for _, e := range m.epochs {
+	for _, e := range m.rounds.epochs {
 		if route.IsMesh && e.Announcement.ShareIndex(route.Peer) == 0 {
 			continue
 		}
-		m.repeatRequests(e, route)
+		m.requester.repeatRequests(e, route)
 		if isVersion3 && e.needsComparison() {
-			m.sendHighestRound(e, route)
+			m.backfiller.sendHighestRound(e, route)
 		}
 	}
-	return m.takeOutput()
+	return m.outbox.takeOutput()
 }
 
 // HandleMeshDisconnected reports the end of the mesh connection to peer.
-func (m *Machine) HandleMeshDisconnected(peer chain.ValidatorID) { delete(m.meshPeers, peer) }
+func (m *Machine) HandleMeshDisconnected(peer chain.ValidatorID) { delete(m.peers.meshPeers, peer) }
 
 // GetCounters returns the counters.
-func (m *Machine) GetCounters() Counters { return m.counters }
+func (m *Machine) GetCounters() Counters { return m.outbox.counters }
 
 // ListSources returns the members of the retired epochs of which this node lacks rounds, with duplicates. The caller
 // admits them, because they may be the only holders, and may have left the registry.
@@ -226,69 +318,4 @@ func (m *Machine) ListSources() (ids []chain.ValidatorID) {
 		}
 	}
 	return ids
-}
-
-// advance derives every timer from the current wall clock again, so a clock step leaves no stale one.
-func (m *Machine) advance() {
-	m.output.WakeAt = timing.NewDeadline(m.now.Monotonic + maxTimerInterval)
-	var sourceEpochs []*epochState
-	for _, e := range slices.Backward(m.epochs) {
-		m.advanceSigning(e)
-		lastPastRound := m.advanceCurrentRounds(e)
-		m.advanceBackfill(e, lastPastRound)
-		m.advanceComparison(e)
-		e.updateMissingSince(m.now)
-		if e.isRetired() && e.missingSince.IsArmed() {
-			sourceEpochs = append(sourceEpochs, e)
-		}
-	}
-	if !slices.Equal(sourceEpochs, m.sourceEpochs) {
-		m.sourceEpochs = sourceEpochs
-		m.output.HaveSourcesChanged = true
-	}
-	m.advanceFetches()
-	m.sweepRounds()
-}
-
-func (m *Machine) takeOutput() Output {
-	output := m.output
-	m.output = Output{WakeAt: output.WakeAt}
-	return output
-}
-
-func (m *Machine) findEpoch(number uint64) *epochState {
-	for _, e := range slices.Backward(m.epochs) {
-		if e.Number == number {
-			return e
-		}
-	}
-	return nil
-}
-
-func (m *Machine) wakeAfter(delay time.Duration) {
-	m.output.WakeAt.ArmBy(m.now.Monotonic + min(delay, maxTimerInterval))
-}
-
-func (m *Machine) sendMessage(routes []Route, message Message) {
-	if len(routes) > 0 {
-		m.output.Messages = append(m.output.Messages, Envelope{routes, message})
-	}
-}
-
-func (m *Machine) sendStoredRound(route Route, key Key) {
-	m.output.StoredReplies = append(m.output.StoredReplies, Envelope{[]Route{route}, Message{Key: key, Kind: KindRound}})
-}
-
-func (m *Machine) chargePeer(peer chain.ValidatorID, cost time.Duration) {
-	m.output.Charges = append(m.output.Charges, Charge{peer, cost})
-}
-
-// listConnectedMembers returns the mesh routes to the epoch's members, by share index.
-func (m *Machine) listConnectedMembers(e *epochState) (routes []Route) {
-	for _, member := range e.Announcement.Members {
-		if m.meshPeers[member.ID] {
-			routes = append(routes, Route{Peer: member.ID, IsMesh: true})
-		}
-	}
-	return routes
 }

@@ -47,105 +47,6 @@ type candidate struct {
 	signature  Signature
 }
 
-// HandleMessage processes a message from an authenticated peer. It verifies nothing: see TakeJob.
-func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message) Output {
-	m.now = now
-	e := m.findEpoch(message.Epoch)
-	switch {
-	case e == nil || message.Kind == KindUnknown:
-		m.chargePeer(from.Peer, unusedSignatureCost)
-	case message.Kind == KindHighestRound:
-		m.handleHighestRound(e, from, message)
-	case message.Kind == KindRequest:
-		m.handleRequest(e, from, message)
-	case e.excluded[from.Peer]:
-		m.chargePeer(from.Peer, unusedSignatureCost)
-	case message.Kind == KindRound:
-		m.handleCandidate(e, from.Peer, message)
-	case !e.isMemberRoute(from) || !e.canCollect(message.Round):
-		m.chargePeer(from.Peer, unusedSignatureCost)
-	case message.Kind == KindPartial:
-		m.handlePartial(e, from.Peer, message)
-	case message.Kind == KindRelayedPartial:
-		m.handleRelayedPartial(e, from.Peer, message)
-	}
-	return m.takeOutput()
-}
-
-// isMemberRoute reports whether route may carry the epoch's partial signatures.
-func (e *epochState) isMemberRoute(route Route) bool {
-	return route.IsMesh && e.Announcement.ShareIndex(route.Peer) != 0
-}
-
-func (m *Machine) handleRequest(e *epochState, from Route, message Message) {
-	m.chargePeer(from.Peer, requestCost)
-	if e.Rounds.Contains(message.Round) {
-		m.sendStoredRound(from, message.Key)
-		return
-	}
-	p := m.openRoundForPeer(e, from.Peer, message)
-	if p == nil {
-		return
-	}
-	p.waiters = replaceRoute(p.waiters, from)
-	if message.IsUrgent {
-		p.isUrgent = true
-		m.queueJob(p)
-	}
-	switch {
-	case !e.canCollect(p.Round):
-	case e.isMemberRoute(from):
-		wasStarted := p.signing.isStarted()
-		m.sendPartial(p, from)
-		if !wasStarted && p.signing.isStarted() {
-			m.chargePeer(from.Peer, signingCost)
-		}
-		if message.Unconnected != nil {
-			m.startRelay(p, from, message.Unconnected)
-		}
-	case message.IsUrgent:
-		m.fetchForPeer(p, from.Peer)
-	}
-}
-
-func (m *Machine) handlePartial(e *epochState, sender chain.ValidatorID, message Message) {
-	// A collector needs only a threshold of the partial signatures that it gets, so the others are not charged.
-	if e.Rounds.Contains(message.Round) {
-		return
-	}
-	shareIndex := e.Announcement.ShareIndex(sender)
-	p := m.openRoundForPeer(e, sender, message)
-	if p == nil || p.hasPartial(shareIndex) {
-		m.chargePeer(sender, unusedSignatureCost)
-		return
-	}
-	m.addPartial(p, shareIndex, heldPartial{signature: message.Signature})
-}
-
-func (m *Machine) addPartial(p *pendingRound, shareIndex int, partial heldPartial) {
-	p.partials[shareIndex] = partial
-	// The reply shows that the peers lack the round too, so this node's signature is needed.
-	if p.isRequested && !p.signing.isStarted() {
-		m.sendPartial(p)
-	}
-	m.relayPartial(p, shareIndex)
-	m.queueJob(p)
-}
-
-func (m *Machine) handleCandidate(e *epochState, sender chain.ValidatorID, message Message) {
-	p := m.openRoundForPeer(e, sender, message)
-	if p == nil || p.hasCandidate(sender) {
-		m.chargePeer(sender, unusedSignatureCost)
-		return
-	}
-	p.candidates = append(p.candidates, candidate{sender: sender, signature: message.Signature})
-	if e.isEarly(p.Round, m.now.Wall) {
-		m.chargePeer(sender, unusedSignatureCost)
-		m.wakeAfter(e.schedule.GetDueTime(p.Round).Sub(m.now.Wall))
-	}
-	m.queueJob(p)
-}
-
 func (p *pendingRound) hasCandidate(sender chain.ValidatorID) bool {
 	return slices.ContainsFunc(p.candidates, func(c candidate) bool { return c.sender == sender })
 }
@@ -155,133 +56,191 @@ func (p *pendingRound) hasPartial(shareIndex int) bool {
 	return found
 }
 
-// replaceRoute adds route, in place of any other to the same peer.
-func replaceRoute(routes []Route, route Route) []Route {
-	return append(slices.DeleteFunc(routes, func(other Route) bool { return other.Peer == route.Peer }), route)
-}
-
-func (m *Machine) newPendingRound(e *epochState, round uint64) *pendingRound {
-	return &pendingRound{Key: Key{e.Number, round}, epoch: e, partials: map[int]heldPartial{}, expiresAt: m.now.Monotonic + slotTimeout}
-}
-
 // openRound returns the pending state of a round that this node lacks.
-func (m *Machine) openRound(e *epochState, round uint64) *pendingRound {
+func (e *epochState) openRound(round uint64, now time.Duration) *pendingRound {
 	if e.pending[round] == nil {
-		e.pending[round] = m.newPendingRound(e, round)
+		e.pending[round] = &pendingRound{Key: Key{e.Number, round}, epoch: e, partials: map[int]heldPartial{}, expiresAt: now + slotTimeout}
 	}
 	return e.pending[round]
 }
 
-// openRoundForPeer returns the pending state of a message's round. It returns nil if the round is complete, is after the
-// next one of a clock-paced epoch, or exceeds the peer's quota.
-func (m *Machine) openRoundForPeer(e *epochState, peer chain.ValidatorID, message Message) *pendingRound {
-	round := message.Round
-	if round == 0 || e.Rounds.Contains(round) || e.isEarly(round-1, m.now.Wall) {
-		return nil
+// roundTable holds the epochs and their pending rounds, from the first message of a round to its output or expiry.
+type roundTable struct {
+	now        *timing.Instant
+	outbox     *outbox
+	peers      *peerTable
+	isFetching func(Key) bool
+	// epochs ascend by start time.
+	epochs []*epochState
+	// releases holds the chain node's highest release of each epoch, also of one whose key has not arrived.
+	releases map[uint64]uint64
+	// slotCounts counts the rounds that are not current and hold a message of a peer.
+	slotCounts map[slotClass]int
+	jobs       jobQueue
+	sweepAt    time.Duration
+}
+
+func (t *roundTable) setEpochs(epochs []Epoch) {
+	states := make([]*epochState, len(epochs))
+	for index, epoch := range epochs {
+		e := t.findEpoch(epoch.Number)
+		if e == nil || e.Rounds != epoch.Rounds {
+			e = newEpochState(epoch, t.peers.Self, t.releases[epoch.Number])
+			if e.IsChainPaced() && e.Rounds.GetHighest() > 0 {
+				t.outbox.StartedEpochs = append(t.outbox.StartedEpochs, e.Number)
+			}
+		}
+		if e.HasMesh && !epoch.HasMesh {
+			t.outbox.MustSync = true
+		}
+		e.update(epoch)
+		states[index] = e
 	}
-	m.sweepRounds()
-	p := e.pending[round]
-	if p == nil {
-		p = m.newPendingRound(e, round)
-	}
-	if !p.isRequested && !e.isCurrent(round, m.now.Wall) {
-		hasSlot := m.slots.acquireSlot(p, slotClass{peer, message.Kind, e.computePriority(round, message.IsUrgent, m.now.Wall)})
-		if !hasSlot {
-			return nil
+	for _, e := range t.epochs {
+		if !slices.Contains(states, e) {
+			for _, p := range e.pending {
+				t.closeRound(p)
+			}
 		}
 	}
-	e.pending[round] = p
+	t.epochs = states
+}
+
+func (t *roundTable) findEpoch(number uint64) *epochState {
+	for _, e := range slices.Backward(t.epochs) {
+		if e.Number == number {
+			return e
+		}
+	}
+	return nil
+}
+
+// openRoundForPeer returns the pending state of a message's round. It returns nil if the round is complete, is after the
+// next one of a clock-paced epoch, or exceeds the peer's quota.
+func (t *roundTable) openRoundForPeer(e *epochState, peer chain.ValidatorID, message Message) *pendingRound {
+	round := message.Round
+	if round == 0 || e.Rounds.Contains(round) || e.isEarly(round-1, t.now.Wall) {
+		return nil
+	}
+	t.sweepRounds()
+	p := e.pending[round]
+	class := slotClass{peer, message.Kind, e.computePriority(round, message.IsUrgent, t.now.Wall)}
+	if e.isCurrent(round, t.now.Wall) || (p != nil && (p.isRequested || slices.Contains(p.slots, class))) {
+		return e.openRound(round, t.now.Monotonic)
+	}
+	if t.slotCounts[class] >= maxPeerSlots {
+		return nil
+	}
+	t.slotCounts[class]++
+	p = e.openRound(round, t.now.Monotonic)
+	p.slots = append(p.slots, class)
 	return p
 }
 
-// sweepRounds closes the expired rounds that this node does not request any more, also if their jobs still wait.
-func (m *Machine) sweepRounds() {
-	if m.now.Monotonic < m.sweepAt {
+func (t *roundTable) handleCandidate(e *epochState, sender chain.ValidatorID, message Message) {
+	p := t.openRoundForPeer(e, sender, message)
+	if p == nil || p.hasCandidate(sender) {
+		t.outbox.chargePeer(sender, unusedSignatureCost)
 		return
 	}
-	m.sweepAt = m.now.Monotonic + sweepInterval
-	for _, e := range m.epochs {
-		m.closeRounds(e, func(p *pendingRound) bool {
-			return m.now.Monotonic >= p.expiresAt && !p.isRunning && !p.isQueued[priorityCurrent] &&
-				!e.isCurrent(p.Round, m.now.Wall) && !slices.Contains(e.backfill.window, p.Round) && m.findFetch(p.Key) == nil
-		})
+	p.candidates = append(p.candidates, candidate{sender: sender, signature: message.Signature})
+	if e.isEarly(p.Round, t.now.Wall) {
+		t.outbox.chargePeer(sender, unusedSignatureCost)
+		t.outbox.wakeAfter(t.now.Monotonic, e.schedule.GetDueTime(p.Round).Sub(t.now.Wall))
 	}
-	m.jobs.removeClosed()
+	t.queueJob(p)
 }
 
-func (m *Machine) closeRounds(e *epochState, matches func(*pendingRound) bool) {
-	for _, p := range e.pending {
-		if matches(p) {
-			m.closeRound(p)
+// sweepRounds closes the expired rounds that this node does not request any more, also if their jobs still wait.
+func (t *roundTable) sweepRounds() {
+	if t.now.Monotonic < t.sweepAt {
+		return
+	}
+	t.sweepAt = t.now.Monotonic + sweepInterval
+	for _, e := range t.epochs {
+		for _, p := range e.pending {
+			if t.now.Monotonic >= p.expiresAt && !p.isRunning && !p.isQueued[priorityCurrent] &&
+				!e.isCurrent(p.Round, t.now.Wall) && !slices.Contains(e.backfill.window, p.Round) && !t.isFetching(p.Key) {
+				t.closeRound(p)
+			}
 		}
 	}
+	for level, queued := range t.jobs {
+		t.jobs[level] = slices.DeleteFunc(queued, func(p *pendingRound) bool { return p.isClosed })
+	}
 }
 
-func (m *Machine) closeRound(p *pendingRound) {
+func (t *roundTable) closeRound(p *pendingRound) {
 	p.isClosed = true
 	delete(p.epoch.pending, p.Round)
-	m.slots.freeSlots(p)
+	t.freeSlots(p)
 }
 
 // completeRound outputs and forwards a verified round.
-func (m *Machine) completeRound(p *pendingRound, signature Signature, isAggregated bool) {
+func (t *roundTable) completeRound(p *pendingRound, signature Signature, isAggregated bool) {
 	e := p.epoch
-	m.observeProgress(p)
-	m.closeRound(p)
+	t.observeProgress(p)
+	t.closeRound(p)
 	if e.IsChainPaced() && e.Rounds.GetHighest() == 0 {
-		m.output.StartedEpochs = append(m.output.StartedEpochs, e.Number)
+		t.outbox.StartedEpochs = append(t.outbox.StartedEpochs, e.Number)
 	}
 	e.Rounds.Add(p.Round)
 	e.missingSince.Stop()
 	if p.Round > e.getLastRound() || e.isUnscheduledHighest(p.Round) || e.BeaconPeriod > SyncDelay {
-		m.output.MustSync = true
+		t.outbox.MustSync = true
 	}
 	round := Round{Key: p.Key, Signature: signature}
 	var delay time.Duration
 	if !e.IsChainPaced() {
 		round.DueAt = e.schedule.GetDueTime(p.Round)
-		delay = m.now.Wall.Sub(round.DueAt)
+		delay = t.now.Wall.Sub(round.DueAt)
 	} else if p.timers != nil {
-		delay = m.now.Monotonic - p.timers.dueSince
+		delay = t.now.Monotonic - p.timers.dueSince
 	}
-	if m.isRecent(p) {
-		m.counters.LastRoundDelay = delay
+	if e.isRecent(p.Round, t.now.Wall) {
+		t.outbox.counters.LastRoundDelay = delay
 	}
-	m.output.Rounds = append(m.output.Rounds, round)
-	m.sendMessage(m.selectRecipients(p, isAggregated), Message{Key: p.Key, Kind: KindRound, Signature: signature})
+	t.outbox.Rounds = append(t.outbox.Rounds, round)
+	t.outbox.sendMessage(t.peers.selectRecipients(p, isAggregated, t.now.Wall), Message{Key: p.Key, Kind: KindRound, Signature: signature})
 }
 
-// isRecent reports whether a round that has just completed is still spreading.
-func (m *Machine) isRecent(p *pendingRound) bool {
+// observeProgress resets the backoffs for which the completion of p is evidence. The epoch does not hold p yet.
+func (t *roundTable) observeProgress(p *pendingRound) {
 	e := p.epoch
-	isNewest := p.Round == e.findNewestRound(m.now.Wall)
-	return e.isCurrent(p.Round, m.now.Wall) || (isNewest && (e.IsChainPaced() || e.isCurrent(p.Round+1, m.now.Wall)))
+	if window := e.backfill.window; len(window) > 0 && window[len(window)-1] == p.Round {
+		e.backfill.cursor = p.Round
+	}
+	if !p.isRequested {
+		p.restartLaterTimers(*t.now)
+	}
+	newestRound := e.findNewestRound(t.now.Wall)
+	if p.isRequested || p.Round != newestRound+1 {
+		e.resetBackoff()
+	}
+	if p.Round > newestRound {
+		if e.failedAttemptCount > firstProbeAttempt {
+			for _, other := range t.epochs {
+				other.resetBackoff()
+			}
+		}
+		e.failedAttemptCount = 0
+	}
 }
 
-// selectRecipients returns one route to each peer that gets a round that has just completed.
-func (m *Machine) selectRecipients(p *pendingRound, isAggregated bool) []Route {
-	// The neighbours of a node that catches up rarely lack the same rounds, and they ask if they do.
-	isCatchingUp := p.isRequested && !p.isRequestRepeated && !isAggregated && !m.isRecent(p)
-	isFlooded := p.epoch.isUnscheduledHighest(p.Round)
-	var routes []Route
-	for _, link := range m.config.ListLinks() {
-		if isFlooded || (link.IsTree && !isCatchingUp) {
-			routes = append(routes, link.GetRoute())
+// slotClass separates a peer's quotas, so that its backfill, which may wait long for the CPU, displaces none of its
+// urgent messages.
+type slotClass struct {
+	peer     chain.ValidatorID
+	kind     Kind
+	priority priority
+}
+
+func (t *roundTable) freeSlots(p *pendingRound) {
+	for _, class := range p.slots {
+		t.slotCounts[class]--
+		if t.slotCounts[class] == 0 {
+			delete(t.slotCounts, class)
 		}
 	}
-	if isAggregated && m.isCollector(p) {
-		routes = append(routes, m.listConnectedMembers(p.epoch)...)
-	}
-	hasRound := map[chain.ValidatorID]bool{}
-	for _, c := range p.candidates {
-		hasRound[c.sender] = true
-	}
-	var recipients []Route
-	for _, route := range append(routes, p.waiters...) {
-		if !hasRound[route.Peer] {
-			hasRound[route.Peer] = true
-			recipients = append(recipients, route)
-		}
-	}
-	return recipients
+	p.slots = nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // relayState carries one round's partial signatures across an incomplete mesh.
@@ -29,11 +30,45 @@ type subscriber struct {
 	missing *big.Int
 }
 
+// collector gathers the partial signatures of pending rounds, and relays them. It owns each round's relayState.
+type collector struct {
+	now               *timing.Instant
+	outbox            *outbox
+	peers             *peerTable
+	rounds            *roundTable
+	signer            *signer
+	delegationLimiter *productionLimiter
+}
+
+func (c *collector) handlePartial(e *epochState, sender chain.ValidatorID, message Message) {
+	// A collector needs only a threshold of the partial signatures that it gets, so the others are not charged.
+	if e.Rounds.Contains(message.Round) {
+		return
+	}
+	shareIndex := e.Announcement.ShareIndex(sender)
+	p := c.rounds.openRoundForPeer(e, sender, message)
+	if p == nil || p.hasPartial(shareIndex) {
+		c.outbox.chargePeer(sender, unusedSignatureCost)
+		return
+	}
+	c.addPartial(p, shareIndex, heldPartial{signature: message.Signature})
+}
+
+func (c *collector) addPartial(p *pendingRound, shareIndex int, partial heldPartial) {
+	p.partials[shareIndex] = partial
+	// The reply shows that the peers lack the round too, so this node's signature is needed.
+	if p.isRequested && !p.signing.isStarted() {
+		c.signer.sendPartial(p)
+	}
+	c.relayPartial(p, shareIndex)
+	c.rounds.queueJob(p)
+}
+
 // startRelay takes ownership of missing.
-func (m *Machine) startRelay(p *pendingRound, from Route, missing *big.Int) {
+func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 	e, relay := p.epoch, &p.relay
 	// The other members charge this node for its requests, so a peer must not cause them for arbitrary rounds.
-	if p.Round > e.getDueRound(m.now.Wall) {
+	if p.Round > e.getDueRound(c.now.Wall) {
 		return
 	}
 	relay.subscribers = slices.DeleteFunc(relay.subscribers, func(s subscriber) bool { return s.route.Peer == from.Peer })
@@ -43,32 +78,32 @@ func (m *Machine) startRelay(p *pendingRound, from Route, missing *big.Int) {
 	for index, member := range e.Announcement.Members {
 		shareIndex := index + 1
 		switch {
-		case missing.Bit(shareIndex) == 0 || member.ID == m.config.Self:
+		case missing.Bit(shareIndex) == 0 || member.ID == c.peers.Self:
 		case p.hasPartial(shareIndex):
-			m.chargePeer(from.Peer, requestCost)
-			m.relayPartial(p, shareIndex)
-		case m.meshPeers[member.ID] && relay.askedMembers.Bit(shareIndex) == 0:
+			c.outbox.chargePeer(from.Peer, requestCost)
+			c.relayPartial(p, shareIndex)
+		case c.peers.meshPeers[member.ID] && relay.askedMembers.Bit(shareIndex) == 0:
 			asked.SetBit(&asked, shareIndex, 1)
 			routes = append(routes, Route{Peer: member.ID, IsMesh: true})
 		}
 	}
-	m.queueJob(p)
+	c.rounds.queueJob(p)
 	if len(routes) == 0 {
 		return
 	}
-	if !e.isCurrent(p.Round, m.now.Wall) {
-		if m.now.Monotonic < m.delegationLimiter.availableAt {
+	if !e.isCurrent(p.Round, c.now.Wall) {
+		if c.now.Monotonic < c.delegationLimiter.availableAt {
 			return
 		}
-		m.delegationLimiter.consumeRounds(m.now.Monotonic, 1, len(m.meshPeers))
+		c.delegationLimiter.consumeRounds(c.now.Monotonic, 1, len(c.peers.meshPeers))
 	}
 	relay.askedMembers.Or(&relay.askedMembers, &asked)
-	m.counters.Requests += uint64(len(routes))
-	m.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest, IsUrgent: p.isUrgent})
+	c.outbox.counters.Requests += uint64(len(routes))
+	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest, IsUrgent: p.isUrgent})
 }
 
 // relayPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
-func (m *Machine) relayPartial(p *pendingRound, shareIndex int) {
+func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
 	partial := p.partials[shareIndex]
 	var routes []Route
 	for _, s := range p.relay.subscribers {
@@ -82,45 +117,32 @@ func (m *Machine) relayPartial(p *pendingRound, shareIndex int) {
 		s.missing.SetBit(s.missing, shareIndex, 0)
 		routes = append(routes, s.route)
 	}
-	m.sendMessage(routes, Message{Key: p.Key, Kind: KindRelayedPartial, ShareIndex: shareIndex, Signature: partial.signature})
+	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRelayedPartial, ShareIndex: shareIndex, Signature: partial.signature})
 }
 
-func (m *Machine) handleRelayedPartial(e *epochState, sender chain.ValidatorID, message Message) {
+func (c *collector) handleRelayedPartial(e *epochState, sender chain.ValidatorID, message Message) {
 	p := e.pending[message.Round]
 	// Several members relay the same partial signature, so a late or repeated one costs only its frame.
 	if p == nil || !p.relay.isRequested || p.partials[message.ShareIndex].isVerified {
 		return
 	}
 	if message.ShareIndex > len(e.Announcement.Members) {
-		m.excludePeer(p, sender)
+		c.rounds.excludePeer(p, sender)
 		return
 	}
 	p.relay.addUnverified(candidate{sender, message.ShareIndex, message.Signature})
-	m.queueJob(p)
+	c.rounds.queueJob(p)
 }
 
 // addUnverified keeps one signature per sender and share index.
 func (r *relayState) addUnverified(added candidate) {
-	isRepeated := slices.ContainsFunc(r.unverified, func(c candidate) bool {
-		return c.shareIndex == added.shareIndex && c.sender == added.sender
-	})
-	if !isRepeated {
+	isDuplicate := func(c candidate) bool { return c.shareIndex == added.shareIndex && c.sender == added.sender }
+	if !slices.ContainsFunc(r.unverified, isDuplicate) {
 		r.unverified = append(r.unverified, added)
 	}
 }
 
-func (m *Machine) handleVerifiedPartial(p *pendingRound, verified candidate) {
-	p.relay.unverified = slices.DeleteFunc(p.relay.unverified, func(c candidate) bool { return c.shareIndex == verified.shareIndex })
-	m.addPartial(p, verified.shareIndex, heldPartial{signature: verified.signature, isVerified: true})
-}
-
-// findUnconnectedMembers returns a bit for the share index of each other member without a mesh connection.
-func (m *Machine) findUnconnectedMembers(e *epochState) *big.Int {
-	unconnected := new(big.Int)
-	for index, member := range e.Announcement.Members {
-		if !m.meshPeers[member.ID] && member.ID != m.config.Self {
-			unconnected.SetBit(unconnected, index+1, 1)
-		}
-	}
-	return unconnected
+func (c *collector) handleVerifiedPartial(p *pendingRound, verified candidate) {
+	p.relay.unverified = slices.DeleteFunc(p.relay.unverified, func(other candidate) bool { return other.shareIndex == verified.shareIndex })
+	c.addPartial(p, verified.shareIndex, heldPartial{signature: verified.signature, isVerified: true})
 }

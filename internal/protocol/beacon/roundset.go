@@ -2,7 +2,7 @@ package beacon
 
 import (
 	"cmp"
-	"math/rand/v2"
+	"math"
 	"slices"
 )
 
@@ -82,12 +82,7 @@ func (s *RoundSet) listGapsAfter(round uint64) (gaps []interval) {
 }
 
 // GetHighest returns the highest round in the set, or 0.
-func (s *RoundSet) GetHighest() uint64 {
-	if len(s.intervals) == 0 {
-		return 0
-	}
-	return s.intervals[len(s.intervals)-1].last
-}
+func (s *RoundSet) GetHighest() uint64 { return s.FindNewest(math.MaxUint64) }
 
 // ListMissing returns those of the count rounds up to last that are not in the set, in ascending order.
 func (s *RoundSet) ListMissing(last, count uint64) []uint64 {
@@ -101,13 +96,4 @@ func (s *RoundSet) ListMissing(last, count uint64) []uint64 {
 	}
 	slices.Reverse(missing)
 	return missing
-}
-
-// drawIntervalEnd returns 0 or the last round of an interval, each with the same probability.
-func (s *RoundSet) drawIntervalEnd(random *rand.Rand) uint64 {
-	index := random.IntN(len(s.intervals) + 1)
-	if index == len(s.intervals) {
-		return 0
-	}
-	return s.intervals[index].last
 }

@@ -36,15 +36,12 @@ type Status struct {
 // IsStalled reports whether the newest round of a clock-paced epoch, or else its start, is more than two periods before
 // wall.
 func (s Status) IsStalled(wall time.Time) bool {
-	if s.IsChainPaced {
-		return false
-	}
-	return wall.Sub(Schedule{Start: s.start, Period: s.Period}.GetDueTime(max(s.NewestRound, 1))) > 2*s.Period
+	return !s.IsChainPaced && wall.Sub(Schedule{Start: s.start, Period: s.Period}.GetDueTime(max(s.NewestRound, 1))) > 2*s.Period
 }
 
 // GetStatus returns the status of an epoch, unless the Machine lacks it.
 func (m *Machine) GetStatus(now timing.Instant, epoch uint64) (Status, bool) {
-	e := m.findEpoch(epoch)
+	e := m.rounds.findEpoch(epoch)
 	if e == nil {
 		return Status{}, false
 	}
@@ -53,8 +50,8 @@ func (m *Machine) GetStatus(now timing.Instant, epoch uint64) (Status, bool) {
 
 // ListStatuses returns the status of each epoch, by start time.
 func (m *Machine) ListStatuses(now timing.Instant) []Status {
-	statuses := make([]Status, len(m.epochs))
-	for index, e := range m.epochs {
+	statuses := make([]Status, len(m.rounds.epochs))
+	for index, e := range m.rounds.epochs {
 		statuses[index] = e.computeStatus(now)
 	}
 	return statuses
@@ -92,7 +89,7 @@ func (e *epochState) computeStatus(now timing.Instant) Status {
 
 // CountPartials returns the number of partial signatures held for an incomplete round.
 func (m *Machine) CountPartials(key Key) int {
-	if e := m.findEpoch(key.Epoch); e != nil && e.pending[key.Round] != nil {
+	if e := m.rounds.findEpoch(key.Epoch); e != nil && e.pending[key.Round] != nil {
 		return len(e.pending[key.Round].partials)
 	}
 	return 0
