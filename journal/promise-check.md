@@ -168,6 +168,8 @@ Every run is listed, and no seed ran twice. Unless stated, a run had three cores
 | f04ab71 | 150, on 24 cores | The same, with the other parity | 420349478 | None, in 2,665,363 assertions. It took 308 s |
 | 446ead3 | 16, on two cores | All four, with the merged safety checks | 661126538 | The checker's mistake: its new comparison of registry heights ignored `?force=true`. The same record has none after the correction |
 | Shortly before 3bceca3 | 76, on four cores | `transitions` | 2717008989 | The scenario's mistake: it changed the registry before ten event streams were open. It now waits for them |
+| 26d4bd8 | 16, on two cores | All four | 697256331 | None, of 63 promises |
+| 26d4bd8 | 49, on four cores | `transitions`, `ceremonies` | 1462871259 | None |
 
 ## Runs before the second release
 
