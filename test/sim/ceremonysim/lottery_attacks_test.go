@@ -1,0 +1,121 @@
+//go:build e2e
+
+package ceremonysim
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+// lotteryAttack aims at one honest victim, whose prevote every quorum needs because the malicious members withhold theirs.
+type lotteryAttack struct {
+	*roundSplitter
+	// nonVictims holds the other honest members.
+	nonVictims []int
+}
+
+// requireNoFailedLottery runs an attack in a full mesh, and with missing links.
+func requireNoFailedLottery(t *testing.T, install func(*lotteryAttack)) {
+	for _, text := range []string{"missing_links=0", "missing_links=2"} {
+		t.Run(text, func(t *testing.T) {
+			sim.RunSeeds(t, sim.SeedRange{Count: 9}, func(seed uint64, counters sim.Counters) error {
+				spec := committeeSpec{protocolVersion: chain.ProtocolVersion2, memberCount: 31, timeout: fullTimeout + time.Duration(seed)*time.Second}
+				timing := defaultTiming
+				timing.workerCount = 3
+				s := newTimedSimulation(seed, spec, timing, counters)
+				setup := &planSetup{simulation: s, plan: mustSucceed(parsePlan(text)), faulty: s.drawMembers(s.faultLimit)}
+				setup.orderHonestMembers()
+				setup.removeHonestLinks()
+				setup.configureHonestMachines()
+				splitter := &roundSplitter{planSetup: setup, reserves: map[ceremony.Stage][]*ceremony.Message{}}
+				for _, member := range setup.faulty {
+					s.getNode(member).makeMalicious(withheldVotes, withheldFetchReplies, silentProposer, strategy{"round_splitter", splitter.installStrategy})
+				}
+				s.victim = setup.honest[s.quorum-1]
+				install(&lotteryAttack{splitter, setup.honest[:s.quorum-1]})
+				result := s.measureRun()
+				t.Logf("seed %d: delay %v, rounds %v", seed, result.getDelay(), s.ledger.prevoteRounds)
+				if result.failedLotteryCount > 0 {
+					t.Errorf("seed %d: %d lotteries with an honest winner failed, expected none", seed, result.failedLotteryCount)
+				}
+				return result.violation
+			})
+		})
+	}
+}
+
+// sendFromNearest sends through the malicious member with the shortest delay to each recipient.
+func (l *lotteryAttack) sendFromNearest(recipients []int, messages ...*ceremony.Message) {
+	for _, recipient := range recipients {
+		getDelay := func(a attack) time.Duration { return getRegionDelay(a.address, l.getNode(recipient).address) }
+		nearest := slices.MinFunc(l.attacks, func(a, b attack) int { return cmp.Compare(getDelay(a), getDelay(b)) })
+		nearest.sendMessages([]int{recipient}, messages...)
+	}
+}
+
+// forgeForAll signs a message as each malicious member.
+func (l *lotteryAttack) forgeForAll(message *ceremony.Message) (forged []*ceremony.Message) {
+	for _, a := range l.attacks {
+		forged = append(forged, a.forgeMessage(*message))
+	}
+	return forged
+}
+
+// observeCount calls react when count honest members have sent the same statement of a kind.
+func (l *lotteryAttack) observeCount(kind ceremony.Kind, count int, react func(*ceremony.Message)) {
+	counts := map[statement]int{}
+	l.sendHooks = append(l.sendHooks, func(author *node, message *ceremony.Message) {
+		if author.isHonest() && message.Kind == kind {
+			counts[getStatement(message)]++
+			if counts[getStatement(message)] == count {
+				react(message)
+			}
+		}
+	})
+}
+
+// splitSecondStage gives a complaint to one member, just before the first prevotes.
+func (l *lotteryAttack) splitSecondStage() {
+	l.observeCount(ceremony.KindReport, l.quorum, func(*ceremony.Message) {
+		l.sendFromNearest(l.nonVictims[l.faultLimit:][:1], l.reserves[ceremony.StageReports][0])
+	})
+}
+
+// hideLocks completes each round's prevote quorum at the victim alone, as the others enter the next round.
+func (l *lotteryAttack) hideLocks() {
+	l.splitSecondStage()
+	var supported *ceremony.Message
+	l.observeCount(ceremony.KindPrevote, l.quorum-l.faultLimit, func(prevote *ceremony.Message) { supported = prevote })
+	l.observeCount(ceremony.KindRoundChange, 1, func(request *ceremony.Message) { l.sendFromNearest(l.nonVictims, l.forgeForAll(request)...) })
+	l.observeCount(ceremony.KindRoundChange, l.quorum-1, func(*ceremony.Message) { l.sendFromNearest([]int{l.victim}, l.forgeForAll(supported)...) })
+}
+
+// contestDealers gives one more dealer's second dealing to all but the victim, just before each lottery's proposals.
+func (l *lotteryAttack) contestDealers() {
+	l.At(ceremonyStart.Add(l.timing.dealingWindow-50*time.Millisecond), func() {
+		l.sendFromNearest([]int{l.victim}, l.reserves[ceremony.StageDealings][0])
+	})
+	for _, a := range l.attacks {
+		a.addStrategy(roundInflation)
+	}
+	l.observeCount(ceremony.KindRoundChange, l.quorum-l.faultLimit, func(request *ceremony.Message) {
+		// The members with even indexes have published their dealings.
+		if index := 2 * int(request.Round-1); request.Stage == ceremony.StageDealings && index < len(l.attacks) {
+			l.After(200*time.Millisecond, func() { l.sendFromNearest(l.nonVictims, l.attacks[index].forgeSecondDealing()) })
+		}
+	})
+}
+
+func TestHiddenLocksFailNoLottery(t *testing.T) {
+	requireNoFailedLottery(t, (*lotteryAttack).hideLocks)
+}
+
+func TestLateSecondDealingsFailNoLottery(t *testing.T) {
+	requireNoFailedLottery(t, (*lotteryAttack).contestDealers)
+}
