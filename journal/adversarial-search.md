@@ -67,10 +67,8 @@ With 31 members and 21 networks on 32 cores, p99 was 3.6, 4.6 and 4.9 s. The thr
 other addresses and return within 1.6 s. The healthy members were ready after 1.5 to 2.4 s, round 0 split, and round 1 decided 3.0 to 4.5 s later,
 instead of about 1.2 s. For this kind of fault version 2 is worse than 1fc052b, whose proposer needs no equal values (at most 3.6 s).
 
-The probable cause is the hop time. It includes a multiple of the members' local latency, which counts late timers, and restarts make timers late on a
-busy machine. 300 ms of lag would explain the figures. That is inferred from the code: the hop time was not logged. It agrees with a run of the same
-fault on a third of the load, in which 91 ceremonies took at most 2.6 s, but that run does not show how many of them split round 0. A shorter hop
-would fail rounds on machines that are really slow, so nothing was changed.
+The guess was that late timers inflate the hop time, since 91 such ceremonies on a third of the load took at most 2.6 s.
+[Traces](tail.md) later showed other causes.
 
 ## What failed
 
