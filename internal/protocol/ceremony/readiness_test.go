@@ -76,3 +76,17 @@ func TestPrevotesOfFPlusOneMembersEndOnlyWaitForReturnedDealers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyReportsOfAgreedDealersAreAwaited(t *testing.T) {
+	f := newVersionedFixture(t, 4, chain.ProtocolVersion2)
+	f.deliverFromQuorum(Message{Kind: KindDealing})
+	for _, kind := range []Kind{KindPrevote, KindPrecommit} {
+		f.deliverFromQuorum(Message{Kind: kind, Stage: StageDealings, Subject: f.dealings.buildValue()})
+	}
+	now := f.clock.Monotonic
+	for member, isAgreed := range map[int]bool{3: true, 4: false} {
+		if isAwaited := f.reports.items.rules.computeWaitEnd(member, never, now+time.Second) > now; isAwaited != isAgreed {
+			t.Errorf("isAwaited is %t for the report of member %d, expected %t", isAwaited, member, isAgreed)
+		}
+	}
+}
