@@ -293,10 +293,10 @@ func TestLotteryRoundPrevotesLowestRankAfterTwoHops(t *testing.T) {
 
 func TestLotteryTimesDependOnOwnDiskButNotOnMeasuredHop(t *testing.T) {
 	member, ballot := newLotteryMember(1), Ballot{1, ownValue}
-	member.conditions.Hop = HopTimes{Minimum: testHopTime, Local: testHopTime / 3, Measured: time.Minute}
+	member.conditions.Hop = HopTimes{Minimum: testHopTime, Local: testHopTime, Measured: time.Minute}
 	member.conditions.WinsLottery = func(uint32) bool { return true }
 	member.expectSigned(t)
-	for step, expected := range []time.Duration{StepProposal: testHopTime * 2 / 3, StepPrevote: testHopTime * 7 / 3} {
+	for step, expected := range []time.Duration{StepProposal: testHopTime / 2, StepPrevote: 3 * testHopTime} {
 		member.advanceClock()
 		member.expectSigned(t, newStatement(Step(step), 7, ballot))
 		if member.conditions.Now != expected {

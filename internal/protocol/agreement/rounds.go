@@ -43,8 +43,8 @@ const (
 	// maxHopDoublings limits the growth of the hop time. It doubles every f+1 rounds, so malicious proposers alone double it
 	// at most once.
 	maxHopDoublings = 6
-	// With a lottery, the hop time also doubles every two rounds from firstLongRound to lastLongRound. Malicious members win
-	// all earlier lotteries in only one agreement of 80, so a slow honest member is the likelier cause. The growth ends
+	// With a lottery, the hop time also doubles every two rounds from firstLongRound to lastLongRound. Malicious members fail
+	// all earlier rounds in at most one agreement of 27, so a slow honest member is the likelier cause. The growth ends
 	// because the remaining rounds would otherwise make the worst case last hours.
 	firstLongRound = 5
 	lastLongRound  = 12
@@ -117,12 +117,12 @@ func (a *Agreement) computeHopEnd(hop int, hopTime time.Duration) time.Duration 
 }
 
 // computeProposalTime leaves time to collect locks, if there can be any. A lottery round follows a round in which the
-// values differed, so its proposers always wait, for the items that made them differ. A slow one starts early enough
-// for its proposal to arrive with the others.
+// values differed, so its proposers always wait, for the items that made them differ. A message takes half a hop,
+// so a proposer whose own delay exceeds the other half starts that much earlier.
 func (a *Agreement) computeProposalTime() time.Duration {
 	switch {
 	case !a.isScheduled(a.timer.round):
-		return a.computeHopEnd(proposalHop, a.timer.hop.Minimum) - a.timer.hop.Local
+		return a.computeHopEnd(proposalHop, a.timer.hop.Minimum) - max(0, a.timer.hop.Local-a.timer.hop.Minimum/2)
 	case a.timer.round > 0 && a.isLockPossible:
 		return a.computeHopEnd(proposalHop, a.timer.hop.Measured)
 	default:

@@ -17,7 +17,7 @@ const (
 
 // ComputeDelayBound returns how much later than without them, apart from f burns, f faulty members can make a version 2
 // ceremony succeed if each agreement decides by lastRound. That is always so for 2f+1. For a lastRound up to f, it fails
-// in each stage with a probability of about 3^-lastRound. roundTrip and commitTime bound those of the honest members.
+// in each stage with a probability of at most 3^(1-lastRound). roundTrip and commitTime bound those of the honest members.
 func ComputeDelayBound(announcement *chain.Announcement, network *chain.Network, roundTrip, commitTime time.Duration, lastRound int) time.Duration {
 	rounds := agreement.Config{FaultLimit: announcement.FaultLimit(), HasLottery: true}
 	hopTime := computeNetworkHopTime(len(announcement.Members), roundTrip) + commitsPerLotteryHop*commitTime

@@ -21,8 +21,8 @@ type lotteryAttack struct {
 }
 
 // requireNoFailedLottery runs an attack in a full mesh, and with missing links.
-func requireNoFailedLottery(t *testing.T, install func(*lotteryAttack)) {
-	for _, text := range []string{"missing_links=0", "missing_links=2"} {
+func requireNoFailedLottery(t *testing.T, install func(*lotteryAttack), furtherPlans ...string) {
+	for _, text := range append([]string{"missing_links=0", "missing_links=2"}, furtherPlans...) {
 		t.Run(text, func(t *testing.T) {
 			sim.RunSeeds(t, sim.SeedRange{Count: 9}, func(seed uint64, counters sim.Counters) error {
 				spec := committeeSpec{protocolVersion: chain.ProtocolVersion2, memberCount: 31, timeout: fullTimeout + time.Duration(seed)*time.Second}
@@ -113,7 +113,7 @@ func (l *lotteryAttack) contestDealers() {
 }
 
 func TestHiddenLocksFailNoLottery(t *testing.T) {
-	requireNoFailedLottery(t, (*lotteryAttack).hideLocks)
+	requireNoFailedLottery(t, (*lotteryAttack).hideLocks, "slow_commit=100ms,slow_commit.on=all")
 }
 
 func TestLateSecondDealingsFailNoLottery(t *testing.T) {

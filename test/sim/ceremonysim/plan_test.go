@@ -91,7 +91,7 @@ func listParameterGroups() []parameterGroup {
 		{{"clock_skew", strings.Fields("0s 100ms 500ms")}},
 		{{"wrong_clock", strings.Fields("0s 1h -1h")}},
 		{{"claimed_clock", strings.Fields("0s 2h -2h")}},
-		{{"slow_commit", strings.Fields("0s 50ms 200ms")}, {"slow_commit.on", strings.Fields("f last f+1 all_but_one all")}},
+		{{"slow_commit", strings.Fields("0s 50ms 100ms 200ms")}, {"slow_commit.on", strings.Fields("f last f+1 all_but_one all")}},
 		{{"slow_link", strings.Fields("0s 50ms 200ms")}},
 		{
 			{"split_rounds", append([]string{"none"}, subsetValues...)},
