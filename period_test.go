@@ -27,6 +27,7 @@ func TestNodeRefusesChangedNetworkPeriod(t *testing.T) {
 // Members 0 and 1 are enough for a round. Their network file has a shorter period than the epoch, and member 0 receives
 // the announcement late.
 func TestShorterNetworkPeriodRevealsNoFutureRound(t *testing.T) {
+	require.E2E(t)
 	t.Parallel()
 	const period, futureRound = time.Hour, 2
 	network := nodetest.NewNetwork(t, 4)
@@ -56,6 +57,7 @@ func TestShorterNetworkPeriodRevealsNoFutureRound(t *testing.T) {
 // Members 0 and 1 are enough for a round. They start with empty disks and a shorter period, which version 1 takes from
 // the network file.
 func TestWrongPeriodOnEmptyDiskRevealsNoFutureRound(t *testing.T) {
+	require.E2E(t)
 	t.Parallel()
 	const period = time.Hour
 	network := nodetest.NewNetwork(t, 4)

@@ -3,7 +3,7 @@
 The product's client shares types and assumptions with the node, so it can share its mistakes.
 `test/promises` was written from the README, `docs/` and `api/openapi.yaml`, by models that wrote none of the node. It records
 every request and reply, and a second pass judges only the record. A promise without any assertion fails the run.
-`go test ./test/promises/... ./internal/testnet/history` shows on corrupted records that the checks can fail.
+`go test -tags e2e ./test/promises/... ./internal/testnet/history` shows on corrupted records that the checks can fail.
 
 ```sh
 go run ./test/clockbuild bin/tuvara-clock && go run ./test/promises -binary bin/tuvara-clock -committee 150

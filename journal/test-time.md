@@ -15,7 +15,8 @@ summed over both cores, with Go 1.26.8 and downloaded modules. Each column is on
 | Running them | 229 | 65 |
 | Wall time | 260 | 142 |
 
-The first row is the same work, so the machine was a fifth faster in the second run. At the earlier speed it would take about 180 s.
+The first row is the same work, so the machine was a fifth faster in the second run. A later commit (4606a7d) took 190 s with Go 1.27.3, while the
+machine's other 30 cores were saturated. Tagging ten more tests and those of the test tools gave 173 s under a similar load.
 
 | Option | Gain | Decision |
 |---|---|---|

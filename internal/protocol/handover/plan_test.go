@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func toTime(second int64) time.Time { return time.Unix(second, 0) }
@@ -170,6 +171,7 @@ func TestPlanReadsBoundedNumberOfPastEpochs(t *testing.T) {
 }
 
 func TestInvariantsHoldForRandomEpochs(t *testing.T) {
+	require.E2E(t)
 	outcomes := []chain.Outcome{"", chain.OutcomeFailure, chain.OutcomeSuccess}
 	const clockPacedSeedCount = 2000
 	for seed := range uint64(2 * clockPacedSeedCount) {

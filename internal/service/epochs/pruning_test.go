@@ -86,10 +86,12 @@ func TestWrongClockPrunesNothing(t *testing.T) {
 }
 
 func TestFirstPeerCannotConfirmWrongClockForPruning(t *testing.T) {
+	require.E2E(t)
 	expectNoPruningByFirstPeers(t, 1)
 }
 
 func TestThirdOfValidatorsCannotConfirmWrongClockForPruning(t *testing.T) {
+	require.E2E(t)
 	expectNoPruningByFirstPeers(t, 20)
 }
 

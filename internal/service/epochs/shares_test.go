@@ -10,6 +10,7 @@ import (
 )
 
 func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
+	require.E2E(t)
 	for name, createNeed := range map[string]func(*testing.T, *testNode){
 		"round is overdue": func(_ *testing.T, node *testNode) { node.overdueEpoch.Store(1) },
 		"client signs": func(t *testing.T, node *testNode) {

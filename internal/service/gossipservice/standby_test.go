@@ -19,6 +19,7 @@ func advertiseName(config *Config) { config.Advertise.Addresses = []string{valid
 var waitMinutesUntil = require.Poller{Interval: time.Second, Timeout: 5 * time.Minute}.WaitUntil
 
 func TestNameServerFailureEndsNoStandby(t *testing.T) {
+	require.E2E(t)
 	for name, fault := range map[string]struct {
 		lookupDelay          time.Duration
 		isDirectProbeBlocked bool

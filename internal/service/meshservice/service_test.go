@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/mesh"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
@@ -221,6 +222,7 @@ func TestHandlerErrorClosesConnection(t *testing.T) {
 }
 
 func TestTwoInstancesCauseNoDialStorm(t *testing.T) {
+	require.E2E(t)
 	runCluster(t, func(t *testing.T, cluster *testCluster) {
 		const duration = time.Hour
 		preferredIndex, _ := getPairIndexes()

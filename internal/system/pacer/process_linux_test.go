@@ -113,6 +113,7 @@ func TestUnusedChildExits(t *testing.T) {
 }
 
 func TestKilledChildIsReplaced(t *testing.T) {
+	require.E2E(t)
 	pacer := newPacer(t, Config{Burn: MaxBurn, Workers: 1})
 	results := startJob(t.Context(), pacer, Backlog{})
 	killedPID := waitForIdleChild(t, os.Getpid())

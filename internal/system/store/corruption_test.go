@@ -85,6 +85,7 @@ func TestFileWithoutValidMetaPageIsRefused(t *testing.T) {
 }
 
 func FuzzOpenDamagedFile(f *testing.F) {
+	require.E2E(f)
 	fixture := readFixture(f)
 	for page := range len(fixture) / pageSize {
 		// The fields of the page header and of the first entry.
