@@ -79,3 +79,42 @@ test's limit holds without it too; only the simulation guards it.
 The timers restart for at most 2 s, so a longer drain still ends in requests to all members. Applying that cap only to the first attempt cost
 19 instead of 21 CPU-seconds at 31 members, which is within the noise. It changed nothing in the simulator with members four and eight times
 slower, and was dropped. The 56 oldest rounds are backfill, so they arrive last unless a client asks for them.
+
+### Which work multiplies
+
+The simulator ran that scenario with temporary counters: 150 members, 49 of them silent, four non-members, and on each honest node a client that
+reads the rounds in order. Each row is one seed, counts all nodes' work per round, and ends 15 s after the release at the latest, plus 3 s
+without clients. The cost is the modelled CPU time relative to a single round at the same speed, and includes the silent members' cryptography.
+This breakdown was not confirmed on real processes: two runs at 150 members on four cores got no key, because `-beacon.ceremony-timeout` was left at 10 s.
+
+| CPU slower by | Rounds | Requests | Sent partials | Aggregations | Signatures | Cost |
+|---|---|---|---|---|---|---|
+| 1 | Single | 12 | 300 | 3 | 150 | 1 |
+| 1 | Newest 64 | 16 | 338 | 3 | 150 | 1.0 |
+| 1 | Oldest 56 | 1,863 | 654 | 2 | 150 | 1.5 |
+| 8 | Newest 64 | 82 | 458 | 2 | 150 | 1.0 |
+| 8 | Oldest 56 | 3,218 | 1,175 | 3 | 164 | 1.9 |
+| 11 | Single | 35 | 699 | 3 | 150 | 1 |
+| 11 | Newest 64 | 4,189 | 2,284 | 7 | 150 | 2.3 |
+| 11 | Oldest 56 | 7,024 | 1,611 | 2 | 294 | 2.7 |
+| 11, without `maxTimerRestart` | Newest 64 | 566 | 1,070 | 5 | 150 | 1.2 |
+| 11, without `maxTimerRestart` | Oldest 56 | 5,184 | 1,433 | 2 | 240 | 2.2 |
+
+Mostly frames multiply, not cryptography. There are three causes:
+
+1. A backfilled round has no collectors. Each node that lacks it asks its links, and each producer asks all 149 members. That costs half
+   as much again on idle cores, and grows with every retry.
+2. Current rounds that are still queued after `maxTimerRestart` go through every fallback. That is a cliff, between 8 and 11 times slower.
+3. Old rounds are signed twice. By reading: a pending round that is not current expires after `slotTimeout`, with this member's signature.
+
+No small rule removes them all, so nothing changed. Without the cap the burst drains in 12 s instead of more than 15, but the old rounds
+still cost 2.2. At 16 times slower the current ones cost 2.4 even then, with only 43 of 120 produced. The cap is also what keeps a peer that pushes
+slowly from adding a delay to each of 64 rounds. A wrong guess was that the clients' fetches are at fault, since every member may ask all others
+for them: limiting those askers saved 3% of the old rounds' cost, and removing the clients 5%. Not tried: signing a bounded number of old rounds
+in order through their collectors, which would address the first and third cause.
+
+## Parts of the state machine
+
+`Machine` had 80 methods on one struct. It now routes events to parts with 5 to 12 methods, and the package has the same length. For 36 seeds each of
+the clock-paced and chain-paced random scenarios, the scheduler's fingerprint, the random generator's next value, and each node's frames, bytes and
+served rounds with their times were identical before and after. `epochState` and `pendingRound` remain records that several parts write.
