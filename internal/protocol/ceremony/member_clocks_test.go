@@ -17,6 +17,7 @@ func TestClockCorrection(t *testing.T) {
 		"one of f+1 peers cannot hold it back":  {[]time.Duration{ahead, ahead, ahead, 0}, ahead},
 		"f+1 peers advance it":                  {[]time.Duration{ahead, ahead, ahead, ahead, 0}, ahead},
 		"f+1 peers without a majority do not":   {[]time.Duration{ahead, ahead, ahead, ahead, 0, 0, 0, 0}, 0},
+		"a bare majority of peers advances it":  {[]time.Duration{ahead, ahead, ahead, ahead, 0, 0, 0}, ahead},
 		"the median of few peers advances it":   {[]time.Duration{ahead, ahead}, ahead},
 		"one peer does not outvote this member": {[]time.Duration{ahead}, 0},
 	} {
@@ -28,6 +29,10 @@ func TestClockCorrection(t *testing.T) {
 		clocks.readClocks(&clockState{Instant: toInstant(testStart)}, connected)
 		if clocks.correction != test.expected {
 			t.Errorf("%s: correction is %v, expected %v", name, clocks.correction, test.expected)
+		}
+		clocks.readClocks(&clockState{Instant: toInstant(testStart)}, nil)
+		if expected := max(test.expected, 0); clocks.correction != expected {
+			t.Errorf("%s: correction is %v after the peers have disconnected, expected %v", name, clocks.correction, expected)
 		}
 	}
 }
