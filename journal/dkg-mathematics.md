@@ -80,3 +80,9 @@ Found sound by reading, with excerpts of gnark-crypto 0.22.0, and the source:
   coordinates and non-residues, also with `NoSubgroupChecks`.
 - Joint-Feldman: only the abstract and opening of Gennaro, Jarecki, Krawczyk and Rabin (1999). The comparison with that
   protocol is from memory. ePrint 2021/005 was not opened.
+
+## Spread of the figures
+
+At ef870b9 the ratio to kyber at t = 52 was 0.22 (0.256 against 1.15 s), 0.23 on a second machine, and 0.18 to 0.26 in four series of five runs. At 224173e on a
+saturated machine it was 0.24, with both libraries 40 to 50% slower. The timing test's control with a fixed random scalar gave -75 at the first commit, where the
+three constant-time operations stayed within 1.0, and only -3.3 at the second.

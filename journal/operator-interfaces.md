@@ -81,3 +81,10 @@ that keeps all epochs in that state would have announced none after 125 days (`T
 
 That audit also parsed 117 generated variants of a network file and of announcements of both versions, as people type or save them. None was
 misread, and each of the 46 refusals names its cause.
+
+## Measuring on a saturated machine
+
+The figures at 224173e were taken at a load average of 200 to 300, on cores of their own. Many are two to five times those at 2a7483d on a less
+busy machine: in the large network, status over HTTP went from 0.64 to 1.8 ms and an announcement in Go from 0.57 to 4.6 ms. A start with 40 epochs
+went from 70 to 146-190 ms, and the indexing of 7,305 from 10.5 to 15.4 s. `--version` also went from 8.6 to 19 ms, so the load is the suspected cause. The
+two commits were not run alternately, so a regression is not excluded. On one core, the large network's ceremony missed its one-minute deadline.
