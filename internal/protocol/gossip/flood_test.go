@@ -105,3 +105,22 @@ func TestProbeEvictsNoLinkAndUnregisteredPeerGetsNone(t *testing.T) {
 		t.Errorf("closed links are %v, expected [100 101 102]", closed)
 	}
 }
+
+func TestEvictedPeerGetsRecordsToDial(t *testing.T) {
+	machine := newLinkedMachine(t, gossiptest.MakeList(len(gossiptest.IDs)-1, func(index uint64) *addresstable.Entry { return gossiptest.SignRecord(int(index)+1, 1) })...)
+	var output Output
+	for validator := 2; validator <= maxInboundLinks+1; validator++ {
+		output = openInboundLink(t, machine, LinkID(validator), validator)
+	}
+	referred := map[chain.ValidatorID]bool{}
+	for _, envelope := range output.Messages {
+		if slices.Contains(output.ClosedLinks, envelope.Link) && envelope.Message.IsClosing {
+			for _, entry := range envelope.Message.Fetched {
+				referred[entry.Validator] = true
+			}
+		}
+	}
+	if len(output.ClosedLinks) != 1 || len(referred) != referralCount {
+		t.Errorf("the closed links %v got records of %d validators, expected one link and %d", output.ClosedLinks, len(referred), referralCount)
+	}
+}
