@@ -83,6 +83,7 @@ func (c *checker) checkStates() {
 		}
 	})
 	c.checkSigningAfterSuccess(firstSuccesses)
+	c.checkCertificateBytes(firstSuccesses)
 }
 
 func isBefore(earlier *Entry, r reply) bool { return earlier != nil && earlier.End.Before(r.Start) }
@@ -101,6 +102,17 @@ func (c *checker) checkDeadline(r reply, view epochView) {
 		c.assert(failureDeclared, earliest.Sub(deadline) < reactionTimeout ||
 			slices.ContainsFunc(slices.Concat(c.entries[kindStart], c.entries[kindResume]),
 				func(e *Entry) bool { return e.Node == r.Node && isRecent(e.End) }), r.Entry, description)
+	}
+}
+
+// checkCertificateBytes expects equal replies after a success. The history checker compares only the decoded fields,
+// because a node's release can change during a history.
+func (c *checker) checkCertificateBytes(firstSuccesses map[storedEpoch]*Entry) {
+	bodies := map[storedEpoch]string{}
+	for _, r := range c.replies["GET {epoch}/certificate"] {
+		if key := (storedEpoch{r.getDiskID(), r.epoch}); r.Status == http.StatusOK && isBefore(firstSuccesses[key], r) {
+			c.assert(durableSuccess, matchesFirst(bodies, key, r.Body), r.Entry, "the certificate changed")
+		}
 	}
 }
 

@@ -242,3 +242,13 @@ func TestCombinedPartialsEqualTheGroupSignature(t *testing.T) {
 		t.Errorf("combined signature = %x, expected %x", actual, expected)
 	}
 }
+
+func TestCertificateProbeAfterPruningMustKeepItsBytes(t *testing.T) {
+	f := newFixture()
+	record := f.buildValidRecord()
+	probe := f.buildCertificate(func(c *reference.Certificate) { slices.Reverse(c.Signatures) })
+	probe.Expected = &expectation{pruning, 200, ""}
+	if violations := checkRecord(append(record, probe)).violations[durableSuccess]; len(violations) != 1 {
+		t.Errorf("violations of %q are %q, expected one", durableSuccess, violations)
+	}
+}
