@@ -23,10 +23,12 @@ func (s *scenario) runTransitions() {
 	blocks, stopBlocks := s.startBlocks()
 	s.runHandoverWithAllClocksWrong(blocks, second.Epoch)
 	s.runFailedEpoch(committee, malicious, second)
-	stopBlocks()
+	// A halted chain keeps repeating its last release, which the members that were down have missed.
+	blocks.setEpoch(0)
 	lastRound := blocks.getLastRound(second.Epoch)
 	s.waitForReleasedRounds(beaconContinues, s.validators, second.Epoch, 1, lastRound)
 	s.probeMetrics(second, lastRound)
+	stopBlocks()
 
 	s.runChangeToClockPacing(second, lastRound)
 	stopChurn()
