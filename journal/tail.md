@@ -75,3 +75,9 @@ ten rounds waited for the ceremony's commit, and took the disk in the millisecon
 
 With 400 ms per commit, and 48 ceremonies of each build side by side, the median fell from 9.4 to 8.7 commit times, and the maximum from 11.7 to 11.4. In the slowest
 ceremonies a commit was already running at the start, or a member that lagged needed one more for the same steps.
+
+## Result
+
+At 4330c9e, [three runs of 336 ceremonies](../docs/performance/ceremony.md#random-faults-on-real-processes) gave a p99 of 4.54, 3.46 and 3.48 s. The host withheld a tenth of
+the CPU time during the first. Seven of the 1,008 ceremonies went past round 0. Of the eight slowest in the other two runs, six had paused dealers. Restarts on other addresses took
+at most 4.2, 2.8 and 3.4 s, against up to 6.2 s before.
