@@ -236,8 +236,10 @@ func (s *chainScript) handOver(ctx context.Context) error {
 	return s.activateNextEpoch(ctx, chain.ChainPaced)
 }
 
+// handOverToClock keeps the rate of rounds, which devnet has scaled to the network's size and the machine's cores.
 func (s *chainScript) handOverToClock(ctx context.Context) error {
-	return s.activateNextEpoch(ctx, chain.BeaconPeriod(time.Second))
+	period := max(time.Second, s.chain.GetBlockInterval().Truncate(time.Second))
+	return s.activateNextEpoch(ctx, chain.BeaconPeriod(period))
 }
 
 func (s *chainScript) activateNextEpoch(ctx context.Context, period chain.BeaconPeriod) error {
