@@ -1,6 +1,6 @@
 # Full-size runs
 
-CI runs these checks at small sizes. This file lists every run of them at committee 150, the two failed ones included. The
+CI runs these checks at small sizes. This file lists every run of them at committee 150, the failed ones included. The
 machines were 32-core AMD EPYC virtual machines, with data on tmpfs. "16 cores" means `taskset`, with another row's run on the
 other 16. The commands are in [testing](../docs/testing.md) and [network performance](../docs/performance/network.md).
 
@@ -60,7 +60,7 @@ run_devnet --seed 140 --faults split-halves:dealing_agreement --validators 155 -
 Seed 232 has only 2 s of slack, so a slower machine can still fail it. In seed 140 the split came too late to stop the first
 agreement, as in the original run, and stopped the second.
 
-## The final code
+## The second release
 
 These ran at 196052e, each on its own 8-core machine. The node changed once more, in the [tie-break between copied disks](gossip-standby.md).
 
@@ -82,6 +82,68 @@ follows the last start: 16 s against 5 to 9 s.
 
 A CI run at 63106ee crashed in the race detector. Concurrent calls of `time.AfterFunc(0, f)` in one synctest bubble reproduce that without any
 code of this project. `clocktest` serializes them for the epoch, beacon, gossip and commit queue tests.
+
+## Protocol version 2
+
+Two passes on 8-core AMD EPYC virtual machines, with data on tmpfs. Fault cases had the flags of [fault-scenarios.md](fault-scenarios.md).
+
+| Check | 446ead3 | 9310985 |
+|---|---|---|
+| Rolling upgrade from 1fc052b, 200 processes | Passed: 139,679 values, 1,393 s | Passed: 111,219 values, 1,097 s with more frequent polls |
+| Fault cases, of 158 | 13 passed | 121 passed, **1 failed**, 36 not run to their end; also **7 failures** on shared machines |
+| Malicious cases of version 2, of 51 | 50 passed; the command's timeout ended the last | All passed |
+| Malicious cases of version 1 | | 19 ran and passed |
+| Floods, of 22 | 8 ran and passed | All passed |
+| Gossip and mesh simulators | 400 and 4,000 seeds passed | 3,000 and 20,000 seeds passed |
+| Beacon simulator, clock-paced and chain-paced | 400 seeds each passed | **1 of 2,000 failed in each** |
+| Seeded bugs | | 107 of 107 detected |
+
+Each scenario but `pacing-change` passed in at least one phase. The 36 missing cases are further phases, for which the machine time did not suffice.
+Only two fault cases ran with protocol version 1, one per pass. The shell blocks of 1fc052b's getting-started guide, runbook and chain guide run
+with the executable of both commits. Its reference chain compiled and ran against a commit between the two.
+
+### Several networks on one machine
+
+A fault case uses 230 to 850 CPU-seconds, and leaves 8 cores idle for about half of its time. In the first pass, two at a time passed 11 of 11. Three at
+a time took over 100 s per ceremony, and were stopped. The second pass started another case whenever cores were idle, up to three. That was a
+mistake: a waiting case needs its cores again later, and the machines stayed at 0% idle for minutes. Of 62 runs, 28 passed, 7 failed, and 27 were stopped,
+at least 3 of them past their deadline without a key.
+
+| Failed on a shared machine | Seeds | Reported |
+|---|---|---|
+| `cut-off:dealing_agreement`, `split-below-quorum:dealing`, `split-quarters:dealing`, `split-quarters-late:verifying`, `handover:verifying`, `handover:reporting` | 4017, 4042, 4070, 4079, 4142, 4143 | The deadline of 90 s was missed |
+| `chain-mistaken-release` | 4157 | Late rounds and address records (G9, G7) after all nodes released round 10^12 |
+
+All ten passed alone, with the same executable, flags and seed. That supports the explanation, but does not cancel the failures. `chain-replay` at a1f9900
+also missed its deadline, on four cores of a busy machine. There a ceremony without faults had no key in 90 s either, on that commit or on 446ead3.
+
+### `pacing-change`
+
+Alone on its machine, seed 4158 had no key in its third epoch: all 150 members timed out. The logs were not kept. The machine was saturated for 400 s,
+from about the start of the second epoch's beacon. The scenario gave its clock-paced epoch a fixed period of 1 s, although devnet lengthens the time between blocks for 160 processes
+on 8 cores. It now uses the block interval. With that change the seed passed on 12 other cores, with keys after 12 to 15 s. The machine differs too,
+so overload is the likely cause but not a proven one.
+
+### The two beacon seeds
+
+- Clock-paced seed 1537 (G8) also fails on 446ead3. A node with an old disk was still copying rounds from after a retired epoch's end just before the
+  check. Its connection for them closed 20 s later, with its lease of 30 s. The check allowed it only while a round was missing.
+- Chain-paced seed 1133 (G9) passes on 446ead3. The `t` signers formed a line of three links, and a burst of 106 releases pushed round 201 out of the
+  newest 64 during its relays. The rate-limited backfill produced it after 10 to 11 s; the check allowed 10.
+
+The node is unchanged, and both checks now allow these cases. A second model reviewed that: they are narrowly looser than before, but G9 states no limit of
+10 s, the check's longer timeout still applies, and G8 allows short-lived connections.
+
+### Seeded bugs
+
+An undetected bug used to fall back to all tests of the module, so no full run had finished. Each bug now names its test, and all run in about
+5 minutes on six cores. Five bugs passed every test of their package, and got a test there: standby in the epoch manager (two), a burn that ends with its first
+slice, the wait for an absent dealer's report, and the clocks of disconnected members. The last had been detected before a second rule covered the test's cases.
+
+### A model's review of a changed check
+
+9310985 makes the promise check's halted chain repeat its last release. In the failed record, round 25 had been released on 5 members, with a
+threshold of 6. The expected rounds, the nodes and the timeout are unchanged, so the check is as strict.
 
 ## Not examined
 

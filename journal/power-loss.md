@@ -30,3 +30,18 @@ were therefore checked together with the observer's announcement calls, and the 
 | 13 dealings | 0 / 427 / 104,260 | 0 |
 | Also the first agreement, 13 reports and 10 more prevotes | 0 / 2,502 / 102,882 | 0 |
 | All votes, confirmations and successes | 3,585 / 17,478 / 99,801 | 0 |
+
+## Chain-paced epochs
+
+Seven members on one-core machines, protocol version 2, one block and one address change per second, and the same disk cap. The command now also records
+rounds. After the restart, each member must serve every round that it had served 12 s before the cut, and show that epoch as active.
+
+| Commit | Moment of the cut | Synced rounds, all members | Assertions of G2 / G5 / G7 | Violations |
+|---|---|---|---|---|
+| 446ead3 | 4 s into the ceremony | 0 | 0 / 691 / 8,869 | 0 |
+| 446ead3 | 26 s after the key | 105 | 7,679 / 39,689 / 36,330 | 0 |
+| 9310985 | 3 s into the ceremony | 0 | 0 / 415 / 8,477 | 0 |
+| 9310985 | While members confirm | 0 | 4 / 1,729 / 9,639 | 0 |
+| 9310985 | 24 s after the key | 91 | 11,600 / 40,365 / 36,925 | 0 |
+
+Every epoch had its key after the heal, and the rounds continued.
