@@ -58,6 +58,27 @@ however many members hold it (random seeds 58, 127, 144 and 268). The check ther
 The search is weak where three things must coincide within 100 ms. The attack that feeds a new complaint to half of the members before
 each lottery was written as a directed test, and its worst seed (16 s) exceeds what the search found.
 
+## Without the attacker's luck
+
+With selected lottery winners, the search only measured [luck](lottery.md#times-that-peers-cannot-influence). Later runs fixed `leading/1` and `leading/2` at
+0 or 2, and also selected for lotteries that fail despite an honest winner. All ran at 19 members, and none found a violation.
+
+| Version, workers | Trials | Lost lotteries | Slow disks and links | Worst delay | Finding |
+|---|---|---|---|---|---|
+| 2, 16 | 1,600 | none at first | allowed | 32.9 s | Dealers with two dealings always failed round 1; fixed |
+| 2, 16 | 1,600 | none at first | no | 15.3 s | A measuring error: the wait of a member with a wrong clock was not counted. It is 6.6 s. |
+| 2, 1 | 960 | 4 | allowed | 20.0 s | A member 200 ms further away prevotes too early until round 5; left, since it is outside G12's delays |
+| 2, 16 | 1,280 | 4 | no | 12.6 s | No honest lottery failed |
+| 1, 16 | 960 | | allowed | 30.2 s | |
+| 2, 16, at 9310985 | 1,600 | 4 | allowed | 31.3 s | Rounds of 4 s. Another plan with slow disks and a slow link fails four honest lotteries. |
+| 1, 1, at 9310985 | 960 | | allowed | 17.6 s | |
+
+The search missed both attacks of the [review](lottery.md), which need a message at one member within a hop.
+
+The delay counts the burns of dealings that arrive at the end of the window, although the workers were idle for as long before. Without them, the
+99th seed of the late dealings at 150 would be 6.1 s instead of 13.8. The definition was kept. Split rounds miss the target by either: five lost
+lotteries, two leaderless rounds and two deciding ones take about 10 s.
+
 ## The tail on real processes
 
 `bench/tail` first ran version 2 with 13 members: p99 5.0 s in 135 ceremonies. A silent dealer cost 3.6 s. In both slower cases a killed or cut-off

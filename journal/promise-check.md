@@ -229,3 +229,11 @@ that expect a refusal are exempt now. Seeds 1 and 2 predate that; seed 4 include
 - 5004ac2 keeps the exact event sequence of `TestHandlerErrorClosesConnection`, and also requires an immediate disconnect and a
   redial from each end. It no longer covers both ends redialing at once, where `Handler` documents a second `PeerConnected`.
   It passed 200 of 200 runs, and failed with the session's `conn.Close` removed.
+
+## Runs at 9310985
+
+At committee 150, `transitions` alone passed at 6c8cc8a. All four scenarios then passed in parallel at 9310985, with seed 1029193926: each of the 63 promises had
+assertions, and none had a violation. The node's code has not changed since.
+
+In between, `transitions` failed once at committee 16, by [its own mistake](full-size-runs.md). Its last block came while 11 members were down,
+and its chain then stopped without repeating that release.
