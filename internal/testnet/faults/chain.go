@@ -236,10 +236,8 @@ func (s *chainScript) handOver(ctx context.Context) error {
 	return s.activateNextEpoch(ctx, chain.ChainPaced)
 }
 
-// handOverToClock keeps the rate of rounds, which devnet has scaled to the network's size and the machine's cores.
 func (s *chainScript) handOverToClock(ctx context.Context) error {
-	period := max(time.Second, s.chain.GetBlockInterval().Truncate(time.Second))
-	return s.activateNextEpoch(ctx, chain.BeaconPeriod(period))
+	return s.activateNextEpoch(ctx, chain.BeaconPeriod(time.Second))
 }
 
 func (s *chainScript) activateNextEpoch(ctx context.Context, period chain.BeaconPeriod) error {

@@ -55,9 +55,6 @@ func NewChain(nodes []manifest.Node, blockInterval time.Duration) *Chain {
 	}
 }
 
-// GetBlockInterval returns the time between two blocks.
-func (c *Chain) GetBlockInterval() time.Duration { return c.blockInterval }
-
 // Run makes blocks, and releases them through the clients of connect, until ctx ends. A later call continues the chain.
 func (c *Chain) Run(ctx context.Context, connect func(manifest.Node) *api.Client) {
 	var chainNodes sync.WaitGroup
