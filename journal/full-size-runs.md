@@ -121,8 +121,8 @@ also missed its deadline, on four cores of a busy machine. There a ceremony with
 
 Alone on its machine, seed 4158 had no key in its third epoch: all 150 members timed out. The logs were not kept. The machine was saturated for 400 s,
 from about the start of the second epoch's beacon. The scenario gave its clock-paced epoch a fixed period of 1 s, although devnet lengthens the time between blocks for 160 processes
-on 8 cores. It now uses the block interval. With that change the seed passed on 12 other cores, with keys after 12 to 15 s. The machine differs too,
-so overload is the likely cause but not a proven one.
+on 8 cores. With the block interval as its period, the seed passed on 12 other cores, with keys after 12 to 15 s. Unchanged, it passed on 19, so that change was
+reverted. Overload is the likely cause, but the failure was not reproduced.
 
 ### The two beacon seeds
 
@@ -131,8 +131,9 @@ so overload is the likely cause but not a proven one.
 - Chain-paced seed 1133 (G9) passes on 446ead3. The `t` signers formed a line of three links, and a burst of 106 releases pushed round 201 out of the
   newest 64 during its relays. The rate-limited backfill produced it after 10 to 11 s; the check allowed 10.
 
-The node is unchanged, and both checks now allow these cases. A second model reviewed that: they are narrowly looser than before, but G9 states no limit of
-10 s, the check's longer timeout still applies, and G8 allows short-lived connections.
+Both seeds still fail. Exempting one lease after a gap, and the first timeout of a round that has left the newest 64 on an incomplete mesh, made them pass. A second
+model found those checks within G8 and G9, but looser than before, so they were not adopted. The node could instead close a connection when its gap is
+filled, and keep the timers of a round whose relays have begun.
 
 ### Seeded bugs
 
