@@ -86,3 +86,6 @@ Found sound by reading, with excerpts of gnark-crypto 0.22.0, and the source:
 At ef870b9 the ratio to kyber at t = 52 was 0.22 (0.256 against 1.15 s), 0.23 on a second machine, and 0.18 to 0.26 in four series of five runs. At 224173e on a
 saturated machine it was 0.24, with both libraries 40 to 50% slower. The timing test's control with a fixed random scalar gave -75 at the first commit, where the
 three constant-time operations stayed within 1.0, and only -3.3 at the second.
+
+On three idle machines 9310985 gave 0.21 to 0.24, with times close to those of the saturated one. Its single operations differed from 1fc052b's by up to 60%,
+without a consistent sign. `BenchmarkMember` at 150 took 0.46, 0.35 and 0.46 s against 0.42, 0.33 and 0.36 s, and at 1,000 3.1, 2.8 and 3.5 s against 3.3, 3.2 and 3.1 s.

@@ -88,3 +88,8 @@ The figures at 224173e were taken at a load average of 200 to 300, on cores of t
 busy machine: in the large network, status over HTTP went from 0.64 to 1.8 ms and an announcement in Go from 0.57 to 4.6 ms. A start with 40 epochs
 went from 70 to 146-190 ms, and the indexing of 7,305 from 10.5 to 15.4 s. `--version` also went from 8.6 to 19 ms, so the load is the suspected cause. The
 two commits were not run alternately, so a regression is not excluded. On one core, the large network's ceremony missed its one-minute deadline.
+
+9310985 and 1fc052b then alternated on three idle four-core machines. The median ratio of 106 calls was 1.01, and `--version` took 15 and 16 ms, so
+most of the difference was the machine. But the load was the wrong explanation for the announcement in Go: it took 4.1 and 4.3 ms against 0.7 to 1.1 ms, and over
+HTTP 4.6 against 2.8 to 4.0 ms. Cancelling, reading one epoch and, in the large network only, signing (2.2 against 1.3 ms) were also slower in Go on every
+machine. None was profiled. One run reached my time limit of 200 s before its last calls. The start times were not compared.

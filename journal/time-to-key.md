@@ -85,3 +85,12 @@ lost at most 2.6 s. One run of the control is too few to tell whether the node c
 
 The earlier full-burn runs on one-core machines, with 2,000 validators, address changes and a partition, were not repeated. Their figures are in
 `docs/performance/time-to-key.md` at 1fc052b.
+
+## Burn 0 after the changes to readiness
+
+The twelve runs of 256 members were repeated at 9310985, but I released the machines before their results were copied. Only 1fc052b's last run with 85 stopped
+remains, at 6.1 s, and the times of the six runs of 150 without faults. So the figures at 256 predate those changes.
+
+One further run of 9310985 had 150 members, of which 49 were stopped after 0.2 s. It took 4.1 s with 148 dealers, and both agreements ended in round 0. The
+dealing phase lasted 2.6 s, which matches the wait for a silent dealer. The two absent dealers were probably among the stopped ones, but `bench/timetokey`
+neither keeps nor checks their names. In the published runs of 256 every stopped member had dealt, so their 3.2 to 3.4 s do not cover this case.
