@@ -54,7 +54,7 @@ type peerState struct {
 	// version is the connection's wire version, or 0 without one. hasSentFrame also refers to that connection.
 	version                    int
 	hasSentFrame, wasConnected bool
-	// disconnectedAt is when a connection closed on which the member was not silent.
+	// connectedAt is when the last connection opened. disconnectedAt is when a connection closed on which the member was not silent.
 	connectedAt, disconnectedAt time.Duration
 	// announcementDeadline is the end of announcementGrace, which a member gets once, or 0 after its first frame.
 	announcementDeadline time.Duration

@@ -83,18 +83,19 @@ func (f *valueFetcher) sendRequests(s *stageState, syncer *transcriptsync.Syncer
 		f.wake.ArmBy(s.items.quietAt)
 		return
 	}
+	proposer := s.agreement.GetProposer()
 	isBlocked := s.agreement.IsBlocked(now)
 	for _, value := range s.agreement.ListCandidateValues() {
 		f.requestValue(value, s, syncer)
 		// A sync takes two hops, so after an objection it starts before the prevote is due.
-		isBlocked = isBlocked || (s.items.isReady && s.values.isValid(value) && s.objectsTo(value))
+		isBlocked = isBlocked || (proposer != 0 && s.items.isReady && s.values.isValid(value) && s.objectsTo(value))
 	}
 	for _, value := range f.leaderlessValues {
 		f.requestValue(value, s, syncer)
 	}
 	if isBlocked {
 		// Only the proposer is sure to hold the proofs of the value, and the prevote quorum that justifies it.
-		syncer.QueuePass(s.agreement.GetProposer())
+		syncer.QueuePass(proposer)
 	}
 }
 

@@ -30,7 +30,7 @@ func TestDecoyVotersDoNotHideWhatOneMemberRequires(t *testing.T) {
 				s.getNode(member).makeMalicious(withheldVotes, withheldFetchReplies, strategy{"round_splitter", splitter.installStrategy})
 			}
 			holders := splitter.honest[:min(4, s.faultLimit/4)]
-			reportCount, lastRound := 0, uint32(0)
+			reportCount := 0
 			s.sendHooks = append(s.sendHooks, func(author *node, message *ceremony.Message) {
 				switch {
 				case !author.isHonest():
@@ -44,7 +44,6 @@ func TestDecoyVotersDoNotHideWhatOneMemberRequires(t *testing.T) {
 						}
 					}
 				case message.Kind == ceremony.KindPrevote && message.Stage == ceremony.StageReports:
-					lastRound = max(lastRound, message.Round)
 					for _, a := range splitter.attacks {
 						if message.Round == 0 && slices.Contains(holders, author.member) {
 							a.broadcastMessages(a.forgeMessage(*message))
@@ -53,9 +52,10 @@ func TestDecoyVotersDoNotHideWhatOneMemberRequires(t *testing.T) {
 				}
 			})
 			result := s.measureRun()
-			limit := splitter.findFirstHonestWin(ceremony.StageReports)
+			lastRound := int(s.ledger.prevoteRounds[ceremony.StageReports])
+			limit := s.findFirstHonestWin(ceremony.StageReports)
 			t.Logf("seed %d: delay %v, round %d, limit %d", seed, result.getDelay(), lastRound, limit)
-			if int(lastRound) > limit {
+			if lastRound > limit {
 				t.Errorf("seed %d: the second stage reached round %d, expected at most round %d", seed, lastRound, limit)
 			}
 			return result.violation
