@@ -114,6 +114,9 @@ guess was that it is behind.
 | Small fetches ask `f+1` voters at once | The early end made decoy voters fail round 1 in 2 of 120 seeds; now in none |
 | Version 2 omits dealers with two dealings from round 1 instead of 2 | Late conflicting dealings, 25 members: 2.9-4.7 s became 1.6-1.9. In version 1 the same change raised an excess to 9.2 s, above its test's 5 s. |
 | A slow proposer starts earlier only by its delay beyond half a hop | A reviewing model completed each prevote quorum at one member as the others changed round, and an early proposer missed that lock. With all commits at 50, 100 and 200 ms, honest lotteries failed in 1, 5 and 6 of 9 seeds; now in 0, 0 and 5. The 144 seeds above still have none. |
+| A member that objects to a proposal syncs with its proposer at once | The reviewer gave a second dealing to all members but one just before each lottery. 6 of 18 seeds failed one, and now none does. By reading, a member without a link to the winner is still exposed. |
+| Rejected: forward a lock without waiting for a commit | With the hidden locks, 1, 5 and 5 seeds instead of 1, 5 and 6 |
+| Not adopted: propose later by the own delay, and prevote later by twice that | No failure from hidden locks with equal commits of up to 3 s. It was not run with a slow minority. |
 | Rejected: the measured round trip extends the prevote time by up to a hop | With one member 200 ms further away, 4 failed lotteries in 10 seeds became 0; with withheld liveness replies, 0 became 12 |
 | Rejected on paper: precommit a late quorum of an earlier round, after prevoting only that value since | It is safe, and would let one very slow voter decide at once. But new items make the values alternate between rounds, so the doublings would have to stay. |
 
