@@ -59,7 +59,7 @@ var invalidTLSConfigs = map[string]func(config, other *tls.Config){
 	"no certificate": func(config, _ *tls.Config) { config.Certificates = nil },
 	"no ALPN":        func(config, _ *tls.Config) { config.NextProtos = nil },
 	"wire version 1": func(config, _ *tls.Config) {
-		config.NextProtos = []string{strings.Replace(config.NextProtos[0], "/3/", "/1/", 1)}
+		config.NextProtos = []string{strings.Replace(config.NextProtos[0], "/4/", "/1/", 1)}
 	},
 	"TLS 1.2": func(config, _ *tls.Config) { config.MaxVersion = tls.VersionTLS12 },
 }

@@ -86,7 +86,7 @@ func startRawConnection(t *testing.T, network *transporttest.Network) (*tls.Conn
 	t.Helper()
 	client, server := startNode(t, network, 0), startNode(t, network, 1)
 	config := client.NewRawTLSConfig()
-	config.NextProtos = config.NextProtos[1:]
+	config.NextProtos = config.NextProtos[len(config.NextProtos)-1:]
 	stream := tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), config)
 	require.NoError(t, stream.Handshake())
 	return stream, <-server.accepted, server

@@ -53,7 +53,7 @@ func newIdentity(key ed25519.PrivateKey, chainID string) (*identity, error) {
 	local.certificate = tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
 	chainHash := sha256.Sum256([]byte(chainID))
 	for kind := range kindCount {
-		for _, version := range []int{Version3, Version2} {
+		for _, version := range []int{Version4, Version3, Version2} {
 			name := fmt.Sprintf("tuvara/%d/%s/%x", version, kind, chainHash[:16])
 			local.protocolNames[kind] = append(local.protocolNames[kind], name)
 			local.protocols[name] = protocol{kind, version}

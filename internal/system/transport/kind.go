@@ -20,6 +20,7 @@ const (
 const (
 	Version2 = 2
 	Version3 = 3
+	Version4 = 4
 )
 
 var kindProperties = [kindCount]struct {

@@ -88,7 +88,7 @@ func (w *World) AddHost(validator int) *Host {
 	index := len(w.Hosts)
 	host := &Host{
 		Index: index, Validator: validator, Disk: sim.NewDisk[store.Record](w.Scheduler), Outcomes: map[uint64]chain.Outcome{},
-		WireVersion: transport.Version3, world: w, registry: w.registry, ip: netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
+		WireVersion: transport.Version4, world: w, registry: w.registry, ip: netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
 	}
 	host.Advertise.Addresses = []string{host.formatAddress(listenPort)}
 	w.Hosts, w.hostsByIP[host.ip] = append(w.Hosts, host), host
