@@ -147,6 +147,8 @@ func (a *admission) isUseless(message *Message) bool {
 	case KindComplaint:
 		dealing, isRefused := a.refused[message.Hash]
 		return a.transcript.proofs[message.Subject] != nil || (isRefused && dealing == chain.Hash{})
+	case KindProposal:
+		return a.transcript.isBlocked(message.Author) && a.transcript.isVariant(message)
 	case KindReveal:
 		return a.dealings.isComplete() && !a.dealings.isDecidedEntry(a.transcript.byKey[message.Subject])
 	default:
@@ -202,7 +204,8 @@ func (a *admission) checkComplaint(complaint *Message) complaintVerdict {
 }
 
 // isNecessary reports whether progress can depend on a message even though its author is malicious. Every quorum
-// contains f+1 honest members, so their votes identify the malicious votes that complete it.
+// contains f+1 honest members, so their votes identify the malicious votes that complete it. An author can sign any
+// number of bodies, so each case of a kind with a body selects a bounded number of them.
 func (a *admission) isNecessary(message *Message) bool {
 	switch message.Kind {
 	case KindDealing:
@@ -216,6 +219,9 @@ func (a *admission) isNecessary(message *Message) bool {
 	case KindReveal:
 		return false
 	case KindProposal:
+		if a.transcript.isVariant(message) {
+			return false
+		}
 		prevotes := a.transcript.byTopic[topic{KindPrevote, message.Stage, message.Round, message.Subject}]
 		if a.isLeaderless(message) && slices.ContainsFunc(prevotes, func(prevote *Message) bool { return !a.isBlocked(prevote.Author) }) {
 			// This may be the only copy of the value that its voter serves.

@@ -114,6 +114,7 @@ type Ceremony struct {
 
 	isRetired           bool
 	storedEvidenceCount int
+	surplusKeys         []string
 }
 
 // New restores a ceremony from the records that earlier outputs stored, if any. The caller then calls HandleTimer,

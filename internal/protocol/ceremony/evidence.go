@@ -32,6 +32,14 @@ type evidence struct {
 	messages []*Message
 }
 
+// evidenceClass groups the proofs that share a limit. Their verdicts depend on the kind of message, so harmless conflicts
+// cannot displace a proof of malice.
+type evidenceClass struct {
+	kind         string
+	offender     int
+	messageKinds [2]Kind
+}
+
 // collectEvidence records what a new message proves. A complaint's dealing is already in the transcript.
 func (t *transcript) collectEvidence(message *Message) {
 	conflicting := t.bySlot[message.getSlot()]
@@ -49,14 +57,23 @@ func (t *transcript) collectEvidence(message *Message) {
 		t.proofs[dealing.Hash] = message
 		t.proofsByKey[computeProofKey(dealing.Hash)] = message
 		t.provers[message.Author] = true
-		t.evidence = append(t.evidence, evidence{evidenceInvalidDealing, dealing.Author, []*Message{dealing, message}})
+		t.addEvidence(evidence{evidenceInvalidDealing, dealing.Author, []*Message{dealing, message}})
 	case verdictFalse:
 		t.addViolation(evidence{evidenceFalseComplaint, message.Author, []*Message{dealing, message}})
 	}
 }
 
+// addEvidence keeps maxViolations proofs of each class, because evidence is never pruned.
+func (t *transcript) addEvidence(proof evidence) {
+	class := evidenceClass{proof.kind, proof.offender, [2]Kind{proof.messages[0].Kind, proof.messages[1].Kind}}
+	if t.evidenceCounts[class] < maxViolations {
+		t.evidenceCounts[class]++
+		t.evidence = append(t.evidence, proof)
+	}
+}
+
 func (t *transcript) addViolation(violation evidence) {
-	t.evidence = append(t.evidence, violation)
+	t.addEvidence(violation)
 	t.violations[violation.offender] = append(t.violations[violation.offender], violation)
 	if len(t.violations[violation.offender]) == maxViolations {
 		t.blockedCount++

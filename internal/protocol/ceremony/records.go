@@ -2,6 +2,7 @@ package ceremony
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -90,9 +91,15 @@ func (o *outbox) storeCertificate(certificate *chain.Certificate) {
 	o.output.MustSync = true
 }
 
+// storedMessage is a message and the key of its record.
+type storedMessage struct {
+	*Message
+	key string
+}
+
 // restore replays stored records. Signatures were checked before they were stored, and the store detects corruption.
 func (c *Ceremony) restore(records []Record) error {
-	var messages []*Message
+	var messages []storedMessage
 	var certificates []*chain.Certificate
 	for _, record := range records {
 		var err error
@@ -100,7 +107,7 @@ func (c *Ceremony) restore(records []Record) error {
 		case strings.HasPrefix(record.Key, messagePrefix), strings.HasPrefix(record.Key, evidencePrefix):
 			var message *Message
 			message, err = c.committee.decodeStoredMessage(record.Value)
-			messages = append(messages, message)
+			messages = append(messages, storedMessage{message, record.Key})
 		case strings.HasPrefix(record.Key, verificationPrefix):
 			err = c.verification.restoreResult(record.Value)
 		case strings.HasPrefix(record.Key, certificatePrefix):
@@ -116,18 +123,49 @@ func (c *Ceremony) restore(records []Record) error {
 			return fmt.Errorf("record %q: %w", record.Key, err)
 		}
 	}
-	slices.SortFunc(messages, compareMessages)
-	for _, message := range slices.CompactFunc(messages, func(a, b *Message) bool { return a.Hash == b.Hash }) {
-		if message.verdict != verdictUnchecked && c.transcript.find(KindDealing, message.Subject) == nil {
-			return fmt.Errorf("dealing %s of a stored complaint is missing", message.Subject)
-		}
-		c.adopt(message)
+	if err := c.restoreMessages(messages); err != nil {
+		return err
 	}
 	for _, certificate := range certificates {
 		c.adoptCertificate(certificate)
 	}
 	c.storedEvidenceCount = len(c.transcript.evidence)
 	return nil
+}
+
+// restoreMessages starts each kind with the messages of the stored evidence, so that the limits keep those.
+func (c *Ceremony) restoreMessages(messages []storedMessage) error {
+	priorities := map[chain.Hash]int{}
+	for _, stored := range messages {
+		if strings.HasPrefix(stored.key, evidencePrefix) {
+			priorities[stored.Hash] = 1
+		}
+	}
+	slices.SortFunc(messages, func(a, b storedMessage) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), priorities[b.Hash]-priorities[a.Hash], compareMessages(a.Message, b.Message))
+	})
+	var lastAdopted chain.Hash
+	for _, stored := range messages {
+		switch {
+		case stored.Hash == lastAdopted:
+		case stored.Kind == KindProposal && len(c.transcript.listVariants(stored.Message)) > maxViolations:
+			c.surplusKeys = append(c.surplusKeys, stored.key)
+		case stored.verdict != verdictUnchecked && c.transcript.find(KindDealing, stored.Subject) == nil:
+			return fmt.Errorf("dealing %s of a stored complaint is missing", stored.Subject)
+		default:
+			c.adopt(stored.Message)
+			lastAdopted = stored.Hash
+		}
+	}
+	return nil
+}
+
+// TakeSurplusKeys returns, once, the keys of the records that New skipped because they exceed the limit on a proposal's
+// variants. A database of the third release can hold any number of them. The caller may delete them at any time.
+func (c *Ceremony) TakeSurplusKeys() []string {
+	keys := c.surplusKeys
+	c.surplusKeys = nil
+	return keys
 }
 
 func (c *committee) decodeStoredMessage(data []byte) (*Message, error) {

@@ -54,6 +54,8 @@ type transcript struct {
 	proofsByKey map[chain.Hash]*Message
 	provers     map[int]bool
 	evidence    []evidence
+	// evidenceCounts holds the number of entries in evidence by class.
+	evidenceCounts map[evidenceClass]int
 	// violations holds each member's conflicting signatures and false complaints.
 	violations   map[int][]evidence
 	blockedCount int
@@ -70,6 +72,8 @@ func newTranscript(committee *committee) *transcript {
 		byGroup:     map[messageGroup][]*Message{},
 		proofs:      map[chain.Hash]*Message{},
 		violations:  map[int][]evidence{},
+
+		evidenceCounts: map[evidenceClass]int{},
 	}
 }
 
@@ -118,6 +122,18 @@ func (t *transcript) findByKey(key chain.Hash) *Message {
 
 func (t *transcript) hasStatement(kind Kind, stage Stage, round uint32, author int) bool {
 	return len(t.bySlot[slot{topic{kind: kind, stage: stage, round: round}, author}]) > 0
+}
+
+// listVariants returns the held messages that equal message apart from the body. A ticket has many valid proofs, so
+// the author of a lottery proposal can sign any number of variants.
+func (t *transcript) listVariants(message *Message) []*Message {
+	return slices.DeleteFunc(slices.Clone(t.bySlot[message.getSlot()]), func(held *Message) bool { return held.Subject != message.Subject })
+}
+
+// isVariant reports whether another variant of a message precedes it in the transcript.
+func (t *transcript) isVariant(message *Message) bool {
+	variants := t.listVariants(message)
+	return len(variants) > 0 && variants[0] != message
 }
 
 // listByAuthor returns a member's dealings, reports, confirmations or aborts.

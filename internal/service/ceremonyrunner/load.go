@@ -16,6 +16,9 @@ const Bucket store.Bucket = "ceremonies"
 // EpochKeySize is the length of the epoch number at the start of a key.
 const EpochKeySize = 8
 
+// deletionBatchLength is the largest number of surplus records that one commit deletes.
+const deletionBatchLength = 4096
+
 // BuildKey returns the big-endian epoch number followed by suffix.
 func BuildKey(epoch uint64, suffix string) []byte {
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, EpochKeySize+len(suffix)), epoch), suffix...)
@@ -23,7 +26,7 @@ func BuildKey(epoch uint64, suffix string) []byte {
 
 // Load restores the ceremony of a normalized announcement from the store. With isArchived it reads no transcript, and
 // the ceremony never signs, verifies or sends. Before starting an epoch again, the caller stops its previous runner and
-// syncs the queue.
+// syncs the queue. Load's only effect is to delete records that no ceremony restores.
 func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runner, error) {
 	prefix := ""
 	if isArchived {
@@ -67,6 +70,7 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 	if err != nil {
 		return nil, err
 	}
+	runner.deleteRecords(runner.machine.TakeSurplusKeys())
 	if isArchived {
 		// The state depends on the time. An archived ceremony has no output that could be lost here.
 		runner.machine.HandleTimer(runner.readClock())
@@ -75,4 +79,16 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 	runner.resultCount = runner.submitted.Status.VerifiedCount
 	runner.durable.Store(runner.submitted)
 	return runner, nil
+}
+
+// deleteRecords submits each batch after the previous one is synced, so that no commit of a running ceremony is long.
+func (r *Runner) deleteRecords(keys []string) {
+	if len(keys) == 0 {
+		return
+	}
+	deletions := make([]store.Record, min(len(keys), deletionBatchLength))
+	for index := range deletions {
+		deletions[index] = store.Record{Bucket: Bucket, Key: BuildKey(r.announcement.Epoch, keys[index])}
+	}
+	r.runtime.config.Queue.Submit(deletions, true, func() { r.deleteRecords(keys[len(deletions):]) })
 }
