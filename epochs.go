@@ -135,6 +135,7 @@ func (n *Node) openEpochs() (err error) {
 				return n.mesh.Send(peer, priority, payload)
 			},
 			Charge: n.transport.Charge, IsBacklogged: n.transport.IsBacklogged, GetClockOffset: n.transport.GetClockOffset,
+			GetConfirmedClockOffset: n.transport.GetConfirmedClockOffset,
 		},
 		Store:              n.store,
 		RetainEpochs:       n.config.RetainEpochs,

@@ -104,7 +104,7 @@ var bugs = []bug{
 	{"beacon/retires_unsynced_rounds", beaconDirectory + "pending.go", "e.HasMesh && !epoch.HasMesh", "false", "beaconservice.TestRetirementSyncsTheRounds"},
 
 	{"clocks/pruning_trusts_few_validators", "internal/service/epochs/pruning.go", "(m.config.CountValidators()-1)/3", "1", "epochs.TestThirdOfValidatorsCannotConfirm"},
-	{"clocks/inbound_peers_always_count", "internal/system/transport/peer_clock.go", "len(offsets) < minSelectedClockCount", "true", "transport.TestInboundGossipPeersDoNotOutvote"},
+	{"clocks/inbound_peers_always_count", "internal/system/transport/peer_clock.go", "len(selected) >= minSelectedClockCount", "false", "transport.TestInboundGossipPeersDoNotOutvote"},
 
 	{"health/silent_member_is_not_checked", "internal/operator/health/members.go", ">= checkTicks", ">= 2*checkTicks", "health.TestSilentMembersShowInTimeForAConditionWithinAMinute"},
 	{"health/checks_are_unlimited", "internal/operator/health/members.go", "== 0 && m.tick-state.reportTick", "== 0 && checkTicks", "health.TestChecksCauseBoundedTraffic"},

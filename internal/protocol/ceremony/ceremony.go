@@ -51,6 +51,8 @@ type Config struct {
 	StartedAt time.Duration
 	// GetClockOffset returns a connected member's wall clock minus this node's as of now, if it is known. It may be nil.
 	GetClockOffset func(member int) (time.Duration, bool)
+	// GetConfirmedClockOffset does the same, but never takes a late heartbeat for a clock that is behind. It defaults to GetClockOffset.
+	GetConfirmedClockOffset func(member int) (time.Duration, bool)
 	// IsBacklogged reports whether the send queue to a member is so long that its requests get no answer. It may be nil.
 	IsBacklogged func(member int) bool
 	// ReportsMissingAnnouncement reports whether a connected member would answer a liveness check even without this
@@ -138,7 +140,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.guard = &signingGuard{
 		committee: committee, clock: &c.clock, peers: c.peers, transcript: c.transcript, sync: c.sync, outcome: c.outcome,
 		dealings: c.dealings, reports: c.reports,
-		memberClocks: newMemberClocks(committee.faultLimit, config.GetClockOffset), startedAt: config.StartedAt,
+		memberClocks: newMemberClocks(committee.faultLimit, config), startedAt: config.StartedAt,
 	}
 	c.publisher = &publisher{
 		committee: committee, key: config.Key, clock: &c.clock, guard: c.guard, transcript: c.transcript,

@@ -3,6 +3,8 @@ package ceremony
 import (
 	"testing"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
 )
 
 func TestClockCorrection(t *testing.T) {
@@ -21,7 +23,7 @@ func TestClockCorrection(t *testing.T) {
 		"the median of few peers advances it":   {[]time.Duration{ahead, ahead}, ahead},
 		"one peer does not outvote this member": {[]time.Duration{ahead}, 0},
 	} {
-		clocks := newMemberClocks(faultLimit, func(member int) (time.Duration, bool) { return test.offsets[member], true })
+		clocks := newMemberClocks(faultLimit, Config{Announcement: &chain.Announcement{CeremonyDeadline: testDeadline}, GetClockOffset: func(member int) (time.Duration, bool) { return test.offsets[member], true }})
 		var connected []int
 		for member := range test.offsets {
 			connected = append(connected, member)
@@ -34,5 +36,14 @@ func TestClockCorrection(t *testing.T) {
 		if expected := max(test.expected, 0); clocks.correction != expected {
 			t.Errorf("%s: correction is %v after the peers have disconnected, expected %v", name, clocks.correction, expected)
 		}
+	}
+}
+
+func TestUnconfirmedOffsetsDoNotTurnClockBack(t *testing.T) {
+	f := newFixture(t)
+	f.guard.memberClocks.getConfirmedOffset = func(int) (time.Duration, bool) { return 0, false }
+	f.setPeerClockOffset(-20 * time.Second)
+	if f.runUntil(testDeadline); f.guard.canSign(KindConfirmation) {
+		t.Error("the member can confirm at the deadline, because its peers' heartbeats were late")
 	}
 }

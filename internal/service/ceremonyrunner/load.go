@@ -61,7 +61,10 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 		JobLimit:       r.config.Verifier.Workers(),
 		StartedAt:      runner.startedAt,
 		GetClockOffset: func(member int) (time.Duration, bool) { return r.config.GetClockOffset(runner.getMemberID(member)) },
-		IsBacklogged:   runner.isBacklogged,
+		GetConfirmedClockOffset: func(member int) (time.Duration, bool) {
+			return r.config.GetConfirmedClockOffset(runner.getMemberID(member))
+		},
+		IsBacklogged: runner.isBacklogged,
 		ReportsMissingAnnouncement: func(member int) bool {
 			return r.reportsMissingAnnouncement(runner.getMemberID(member))
 		},

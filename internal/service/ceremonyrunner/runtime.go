@@ -62,6 +62,8 @@ type Config struct {
 	IsBacklogged func(chain.ValidatorID) bool
 	// GetClockOffset returns a connected peer's wall clock minus this node's.
 	GetClockOffset func(chain.ValidatorID) (time.Duration, bool)
+	// GetConfirmedClockOffset does the same, but never takes a late heartbeat for a clock that is behind.
+	GetConfirmedClockOffset func(chain.ValidatorID) (time.Duration, bool)
 	// OnFailure receives an error after which the node must stop.
 	OnFailure func(error)
 

@@ -38,8 +38,8 @@ type Config struct {
 	Store      Store
 	// RetainEpochs is the retainCount of [handover.ComputePlan].
 	RetainEpochs int
-	// ListClockOffsets returns each connected peer's wall clock minus this node's.
-	ListClockOffsets func() []time.Duration
+	// ListClockOffsets returns connected peers' wall clocks minus this node's. faultLimit validators cannot raise them by dialing.
+	ListClockOffsets func(faultLimit int) []time.Duration
 	// CountValidators returns the number of identities that may connect.
 	CountValidators func() int
 	// GetVersion returns the protocol version of the mesh connection to a peer.

@@ -140,15 +140,16 @@ func (n *testNetwork) openNode(node *testNode) error {
 		Self: id, Store: hookedStore{database, node}, RetainEpochs: testRetainEpochs,
 		Ceremonies: ceremonyrunner.Config{
 			Key: node.key, Pacer: workers, Logger: logger, Network: &file, Clock: steppedClock{clocktest.New(), &node.clockOffset},
-			Charge:         func(chain.ValidatorID, time.Duration) {},
-			IsBacklogged:   func(chain.ValidatorID) bool { return false },
-			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
+			Charge:                  func(chain.ValidatorID, time.Duration) {},
+			IsBacklogged:            func(chain.ValidatorID) bool { return false },
+			GetClockOffset:          func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
+			GetConfirmedClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
 			Send: func(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
 				node.sentCount.Add(1)
 				return n.sendFrame(peer, testFrame{id, payload})
 			},
 		},
-		ListClockOffsets: func() []time.Duration {
+		ListClockOffsets: func(int) []time.Duration {
 			if offsets := node.peerOffsets.Load(); offsets != nil {
 				return *offsets
 			}

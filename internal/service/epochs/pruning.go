@@ -18,12 +18,13 @@ const pruningRetryInterval = 2 * time.Second
 // pruneEpochs deletes what the plan does not keep at the time that the peers' clocks confirm. Until they confirm one,
 // only verified rounds start epochs. isComplete is false while this node's own clock gives a later plan.
 func (m *Manager) pruneEpochs(now timing.Instant) (isComplete bool, err error) {
-	offsets := m.config.ListClockOffsets()
+	// Gossip peers need not be members, so the fault limit is that of all validators.
+	faultLimit := (m.config.CountValidators() - 1) / 3
+	offsets := m.config.ListClockOffsets(faultLimit)
 	if hasClockStepped(now, m.readClock()) {
 		return false, nil
 	}
-	// Gossip peers need not be members, so the fault limit is that of all validators.
-	confirmedWall := m.pruningClock.Update(now, offsets, (m.config.CountValidators()-1)/3)
+	confirmedWall := m.pruningClock.Update(now, offsets, faultLimit)
 	hasVerifiedRound := slices.ContainsFunc(m.GetSnapshot().Epochs, func(epoch handover.Epoch) bool { return epoch.HasVerifiedRound })
 	if confirmedWall.IsZero() && !hasVerifiedRound {
 		return false, nil

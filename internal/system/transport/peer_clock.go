@@ -20,11 +20,26 @@ type peerClock struct {
 	// origin is the peer's wall clock at local monotonic time 0.
 	origin    time.Time
 	hasSample bool
-	// isConfirmed is false while origin rests only on heartbeats that are behind the local clock.
+	// isConfirmed is false while origin rests only on heartbeats that differ from the local clock.
 	isConfirmed bool
-	// isAwaitingReply is true from requestedAt until the confirmation.
+	// uncertainty is how much too early origin may be, because the reply that set it was slow.
+	uncertainty time.Duration
+	// isAwaitingReply is true from requestedAt until the reply. A reply does not name its request, so only one is outstanding.
 	isAwaitingReply bool
 	requestedAt     time.Duration
+	// isRequestOutdated means that the local clock has stepped since requestedAt.
+	isRequestOutdated bool
+}
+
+// clockEstimate is a peer's wall clock minus the local one. If isConfirmed, that is at most offset plus uncertainty.
+type clockEstimate struct {
+	offset, uncertainty time.Duration
+	isConfirmed         bool
+}
+
+// computeProvenOffset returns the possible offset that is closest to 0.
+func (e clockEstimate) computeProvenOffset() time.Duration {
+	return max(e.offset, min(e.offset+e.uncertainty, 0))
 }
 
 // addSample takes a heartbeat that arrived at now, and reports whether the caller must send a frameClockRequest.
@@ -37,33 +52,58 @@ func (p *peerClock) addSample(now timing.Instant, heartbeat frame, rtt time.Dura
 		p.origin = sample
 		p.hasSample = true
 	}
-	lag, replyDelay := expected.Sub(sample), now.Monotonic-p.requestedAt
 	isReply := p.isAwaitingReply && heartbeat.kind == frameClockReply
+	p.isAwaitingReply = p.isAwaitingReply && !isReply
+	// A reply was written after its request, so its sample is too low by at most maxError.
+	lag, maxError := expected.Sub(sample), max(0, now.Monotonic-p.requestedAt-rtt/2)
 	switch {
-	case lag <= clockTolerance:
-	case isReply && lag <= replyDelay-rtt:
-		sample = expected
-	case isReply:
-		// The sample is too low by at most the excess round trip.
-		needsRequest = replyDelay-rtt > clockTolerance
-	case p.isAwaitingReply:
-		return false
+	case isReply && p.isRequestOutdated:
+		return p.startRequest(now)
+	case !isReply && (lag > clockTolerance || (lag < -clockTolerance && !p.isConfirmed)):
+		return p.startRequest(now)
+	case !isReply:
+		p.origin = sample
+		p.uncertainty = max(0, p.uncertainty+min(lag, 0))
+	case lag > clockTolerance && lag <= maxError+clockTolerance:
+		p.origin = expected
+		p.uncertainty = min(p.uncertainty, max(0, maxError-lag))
 	default:
-		p.isAwaitingReply = true
-		p.requestedAt = now.Monotonic
-		return true
+		p.origin = sample
+		p.uncertainty = maxError
+		needsRequest = lag > clockTolerance && maxError > rtt/2+clockTolerance
 	}
-	p.origin = sample
 	p.isConfirmed = true
-	p.isAwaitingReply = needsRequest
-	p.requestedAt = now.Monotonic
-	return needsRequest
+	return needsRequest && p.startRequest(now)
 }
 
-func (p *peerClock) getOffset(now timing.Instant, needsConfirmation bool) (time.Duration, bool) {
+// startRequest reports whether no request was outstanding. The caller holds the mutex.
+func (p *peerClock) startRequest(now timing.Instant) bool {
+	if p.isAwaitingReply {
+		return false
+	}
+	p.isAwaitingReply = true
+	p.isRequestOutdated = false
+	p.requestedAt = now.Monotonic
+	return true
+}
+
+// handleLocalStep returns the kind of heartbeat that announces the step.
+func (p *peerClock) handleLocalStep(now timing.Instant) frameKind {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return min(max(p.origin.Sub(getClockOrigin(now)), -maxClockOffset), maxClockOffset), p.hasSample && (p.isConfirmed || !needsConfirmation)
+	isStarted := p.startRequest(now)
+	if isStarted {
+		return frameClockRequest
+	}
+	p.isRequestOutdated = true
+	return frameHeartbeat
+}
+
+func (p *peerClock) getEstimate(now timing.Instant) (clockEstimate, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	offset := min(max(p.origin.Sub(getClockOrigin(now)), -maxClockOffset), maxClockOffset)
+	return clockEstimate{offset: offset, uncertainty: p.uncertainty, isConfirmed: p.isConfirmed}, p.hasSample
 }
 
 // getClockOrigin returns the wall clock at monotonic time 0, which changes when the wall clock steps.
@@ -93,70 +133,104 @@ func (t *Transport) readClock() timing.Instant {
 	isFirst := t.announcedClockOrigin.CompareAndSwap(announced, origin)
 	if isFirst {
 		for _, conn := range t.listConnections() {
-			conn.sendClockFrame(frameClockRequest)
+			conn.sendClockFrame(conn.peerClock.handleLocalStep(now))
 		}
 	}
 	return now
 }
 
 // GetClockOffset returns peer's wall clock minus the local one, now. It returns false unless peer has sent a heartbeat
-// on an open connection, as it does before its first frame.
+// on an open connection, as it does before its first frame. A late heartbeat makes the result too low, so it suits
+// steps that must not come early.
 func (t *Transport) GetClockOffset(peer chain.ValidatorID) (time.Duration, bool) {
-	now := t.readClock()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return selectClockOffset(now, t.connections[peer], false)
+	estimate, isKnown := t.getClockEstimate(peer)
+	return estimate.offset, isKnown
 }
 
-// minSelectedClockCount is below the number of gossip peers that a node dials, except in a small network.
-const minSelectedClockCount = 4
+// GetConfirmedClockOffset is GetClockOffset for steps that must not come late. The result is negative only by as much as
+// no delay can explain.
+func (t *Transport) GetConfirmedClockOffset(peer chain.ValidatorID) (time.Duration, bool) {
+	estimate, _ := t.getClockEstimate(peer)
+	return estimate.computeProvenOffset(), estimate.isConfirmed
+}
 
-// ListClockOffsets returns the results of GetClockOffset in ascending order, for the mesh peers and the gossip peers that
-// this node dialed. Any validator can open the other connections, so inbound gossip peers count only if there are
-// too few of the former, and transient ones never.
-func (t *Transport) ListClockOffsets() []time.Duration { return t.listClockOffsets(false) }
-
-func (t *Transport) listClockOffsets(needsConfirmation bool) []time.Duration {
+func (t *Transport) getClockEstimate(peer chain.ValidatorID) (clockEstimate, bool) {
 	now := t.readClock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	isLasting := func(conn *Conn) bool { return conn.info.Kind != KindTransient }
-	isSelected := func(conn *Conn) bool {
-		return conn.info.Kind == KindMesh || (conn.info.Kind == KindGossip && conn.info.Outbound)
+	return selectClockEstimate(now, t.connections[peer], func(*Conn) bool { return true })
+}
+
+const (
+	// minSelectedClockCount is below the number of gossip peers that a node dials, except in a small network.
+	minSelectedClockCount = 4
+	// skewPrecisionFactor is how many times an offset must exceed its uncertainty to count as a skew.
+	skewPrecisionFactor = 4
+)
+
+// ListClockOffsets returns the results of GetClockOffset for the mesh peers and the gossip peers that this node dialed.
+// Any validator can open an inbound gossip link. Those count only if there are too few of the former, and never for a later
+// time than more than faultLimit peers report.
+func (t *Transport) ListClockOffsets(faultLimit int) []time.Duration {
+	selected, inbound := t.listClockOffsets(func(estimate clockEstimate) (time.Duration, bool) { return estimate.offset, true })
+	offsets := slices.Concat(selected, inbound)
+	lowest, _, isKnown := timing.ComputeOffsetRange(offsets, faultLimit)
+	if len(inbound) == 0 || !isKnown {
+		return selected
 	}
-	var offsets, inboundOffsets []time.Duration
-	for _, connections := range t.connections {
-		switch offset, isKnown := selectClockOffset(now, connections, needsConfirmation); {
-		case !isKnown:
-		case slices.ContainsFunc(connections, isSelected):
-			offsets = append(offsets, offset)
-		case slices.ContainsFunc(connections, isLasting):
-			inboundOffsets = append(inboundOffsets, offset)
-		}
+	for index, offset := range offsets {
+		offsets[index] = min(offset, lowest)
 	}
-	if len(offsets) < minSelectedClockCount {
-		offsets = append(offsets, inboundOffsets...)
-	}
-	slices.Sort(offsets)
 	return offsets
 }
 
+// listClockOffsets returns inbound gossip peers only beside too few selected ones.
+func (t *Transport) listClockOffsets(convert func(clockEstimate) (time.Duration, bool)) (selected, inbound []time.Duration) {
+	now := t.readClock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isGossip := func(conn *Conn) bool { return conn.info.Kind == KindGossip }
+	isSelected := func(conn *Conn) bool { return conn.info.Kind == KindMesh || (isGossip(conn) && conn.info.Outbound) }
+	for _, connections := range t.connections {
+		// The mesh connection of an unexpected peer stays unread, so it has no estimate.
+		list := &selected
+		estimate, isKnown := selectClockEstimate(now, connections, isSelected)
+		if !isKnown {
+			list = &inbound
+			estimate, isKnown = selectClockEstimate(now, connections, isGossip)
+		}
+		if offset, isUsable := convert(estimate); isKnown && isUsable {
+			*list = append(*list, offset)
+		}
+	}
+	if len(selected) >= minSelectedClockCount {
+		return selected, nil
+	}
+	return selected, inbound
+}
+
 // ClockSkew returns the local clock minus the median of the connected validators' clocks, or 0 without a sample. It
-// omits a clock that looks behind until that is confirmed, because its heartbeat may only have been late.
+// omits a clock that differs until that is confirmed, because its heartbeat may only have been late.
 func (t *Transport) ClockSkew() time.Duration {
-	offsets := t.listClockOffsets(true)
+	offsets := slices.Concat(t.listClockOffsets(func(estimate clockEstimate) (time.Duration, bool) {
+		if estimate.offset < 0 && -estimate.offset < skewPrecisionFactor*estimate.uncertainty {
+			return estimate.computeProvenOffset(), estimate.isConfirmed
+		}
+		return estimate.offset, estimate.isConfirmed
+	}))
 	if len(offsets) == 0 {
 		return 0
 	}
+	slices.Sort(offsets)
 	return -offsets[(len(offsets)-1)/2]
 }
 
-// selectClockOffset prefers the newest connection, because an older one may belong to a process that has ended.
-func selectClockOffset(now timing.Instant, connections []*Conn, needsConfirmation bool) (time.Duration, bool) {
+// selectClockEstimate prefers the newest connection, because an older one may belong to a process that has ended.
+func selectClockEstimate(now timing.Instant, connections []*Conn, isEligible func(*Conn) bool) (clockEstimate, bool) {
 	for _, conn := range slices.Backward(connections) {
-		if offset, ok := conn.peerClock.getOffset(now, needsConfirmation); ok {
-			return offset, true
+		if estimate, isKnown := conn.peerClock.getEstimate(now); isKnown && isEligible(conn) {
+			return estimate, true
 		}
 	}
-	return 0, false
+	return clockEstimate{}, false
 }

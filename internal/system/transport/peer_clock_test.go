@@ -67,7 +67,7 @@ func TestClockOffsetFollowsLocalAndRemoteSteps(t *testing.T) {
 			expectClockOffset(t, stepped, peer.id, -offset-time.Minute)
 		}
 		outbound.Close()
-		if _, ok := stepped.GetClockOffset(peer.id); ok || len(stepped.ListClockOffsets()) != 0 {
+		if _, ok := stepped.GetClockOffset(peer.id); ok || len(stepped.ListClockOffsets(0)) != 0 {
 			t.Error("a disconnected peer has a clock offset")
 		}
 	})
@@ -151,29 +151,82 @@ func TestInboundGossipPeersDoNotOutvoteDialedOnes(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		const dialedCount, inboundCount = 4, 9
 		subject := startNode(t, network, 0)
-		openLink := func(client, server *testNode, serverIndex int) {
-			outbound, err := client.Dial(t.Context(), transport.KindGossip, server.id, []string{transporttest.DeriveAddress(serverIndex)})
-			require.NoError(t, err)
-			go discardFrames(outbound)
-			go discardFrames(<-server.accepted)
-		}
 		expectClocks := func(expectedCount int, expectedSkew time.Duration) {
 			t.Helper()
 			advanceTime(time.Minute)
-			if offsets, skew := subject.ListClockOffsets(), subject.ClockSkew(); len(offsets) != expectedCount || (skew-expectedSkew).Abs() > testLatency {
+			if offsets, skew := subject.ListClockOffsets(0), subject.ClockSkew(); len(offsets) != expectedCount || (skew-expectedSkew).Abs() > testLatency {
 				t.Fatalf("the offsets are %v and the skew is %s, expected %d offsets and %s", offsets, skew, expectedCount, expectedSkew)
 			}
 		}
 		for index := range inboundCount {
 			dialer, _ := startClockNode(t, network, 100+index, time.Hour)
-			openLink(dialer, subject, 0)
+			openGossipLink(t, dialer, subject, 0)
 		}
 		expectClocks(inboundCount, -time.Hour)
 		for index := 1; index <= dialedCount; index++ {
-			openLink(subject, startNode(t, network, index), index)
+			openGossipLink(t, subject, startNode(t, network, index), index)
 		}
 		expectClocks(dialedCount, 0)
 	})
+}
+
+func openGossipLink(t *testing.T, client, server *testNode, serverIndex int) {
+	outbound, err := client.Dial(t.Context(), transport.KindGossip, server.id, []string{transporttest.DeriveAddress(serverIndex)})
+	require.NoError(t, err)
+	go discardFrames(outbound)
+	go discardFrames(<-server.accepted)
+}
+
+// The subject's clock is ahead, and the dialers claim the same time. It has dialed one honest peer.
+func TestInboundPeersDoNotConfirmClockThatIsAhead(t *testing.T) {
+	for _, opensMesh := range []bool{false, true} {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			const faultLimit = 5
+			subject, subjectClock := startClockNode(t, network, 0, time.Hour)
+			openGossipLink(t, subject, startNode(t, network, 1), 1)
+			for index := range faultLimit {
+				dialer, _ := startClockNode(t, network, 100+index, time.Hour)
+				openGossipLink(t, dialer, subject, 0)
+				if opensMesh {
+					_, err := dialer.Dial(t.Context(), transport.KindMesh, subject.id, []string{transporttest.DeriveAddress(0)})
+					require.NoError(t, err)
+					<-subject.accepted
+				}
+			}
+			var confirmed timing.ConfirmedClock
+			for range 3 {
+				advanceTime(timing.RedialTime / 2)
+				if wall := confirmed.Update(subjectClock.Now(), subject.ListClockOffsets(faultLimit), faultLimit); wall.After(time.Now()) {
+					t.Fatalf("with opensMesh %t, the confirmed time is %s ahead", opensMesh, time.Until(wall))
+				}
+			}
+		})
+	}
+}
+
+// Each frame of the peer arrives after delay, and its clock is behind by skew.
+func TestLateFramesProveNoClockThatIsBehind(t *testing.T) {
+	const delay = 20 * time.Second
+	for _, skew := range []time.Duration{0, 500 * time.Millisecond, time.Hour} {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			stream, receiver, server := startRawConnection(t, network)
+			go discardFrames(receiver)
+			for index, encode := range []func(time.Time) []byte{encodeHeartbeat, encodeClockReply} {
+				frame := encode(time.Now().Add(-skew))
+				advanceTime(delay)
+				_, err := stream.Write(frame)
+				require.NoError(t, err)
+				advanceTime(2 * testLatency)
+				offset, isConfirmed := server.GetConfirmedClockOffset(receiver.Info().Peer)
+				if isConfirmed != (index == 1) || (isConfirmed && (offset < -skew || offset > 2*testLatency-skew)) {
+					t.Errorf("after frame %d, GetConfirmedClockOffset returned %s, %t; the true offset is %s", index, offset, isConfirmed, -skew)
+				}
+				if shown := server.ClockSkew(); shown > skew*5/4 {
+					t.Errorf("after frame %d, ClockSkew returned %s, expected about %s", index, shown, skew)
+				}
+			}
+		})
+	}
 }
 
 func encodeClockReply(sentAt time.Time) []byte {
