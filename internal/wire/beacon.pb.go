@@ -33,6 +33,8 @@ type BeaconFrame struct {
 	//	*BeaconFrame_Request
 	//	*BeaconFrame_HighestRound
 	//	*BeaconFrame_RelayedPartial
+	//	*BeaconFrame_SyncQuery
+	//	*BeaconFrame_SyncedRounds
 	Payload       isBeaconFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -134,6 +136,24 @@ func (x *BeaconFrame) GetRelayedPartial() *BeaconRelayedPartial {
 	return nil
 }
 
+func (x *BeaconFrame) GetSyncQuery() *BeaconRoundList {
+	if x != nil {
+		if x, ok := x.Payload.(*BeaconFrame_SyncQuery); ok {
+			return x.SyncQuery
+		}
+	}
+	return nil
+}
+
+func (x *BeaconFrame) GetSyncedRounds() *BeaconRoundList {
+	if x != nil {
+		if x, ok := x.Payload.(*BeaconFrame_SyncedRounds); ok {
+			return x.SyncedRounds
+		}
+	}
+	return nil
+}
+
 type isBeaconFrame_Payload interface {
 	isBeaconFrame_Payload()
 }
@@ -162,6 +182,15 @@ type BeaconFrame_RelayedPartial struct {
 	RelayedPartial *BeaconRelayedPartial `protobuf:"bytes,7,opt,name=relayed_partial,json=relayedPartial,proto3,oneof"`
 }
 
+type BeaconFrame_SyncQuery struct {
+	// From wire version 4; earlier versions ignore both. The query asks which of its rounds are on the receiver's disk.
+	SyncQuery *BeaconRoundList `protobuf:"bytes,8,opt,name=sync_query,json=syncQuery,proto3,oneof"`
+}
+
+type BeaconFrame_SyncedRounds struct {
+	SyncedRounds *BeaconRoundList `protobuf:"bytes,9,opt,name=synced_rounds,json=syncedRounds,proto3,oneof"`
+}
+
 func (*BeaconFrame_PartialSignature) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_GroupSignature) isBeaconFrame_Payload() {}
@@ -171,6 +200,10 @@ func (*BeaconFrame_Request) isBeaconFrame_Payload() {}
 func (*BeaconFrame_HighestRound) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_RelayedPartial) isBeaconFrame_Payload() {}
+
+func (*BeaconFrame_SyncQuery) isBeaconFrame_Payload() {}
+
+func (*BeaconFrame_SyncedRounds) isBeaconFrame_Payload() {}
 
 // BeaconRequest asks for the group signature of a round that is due, or else for the receiver's partial signature.
 // Wire version 2 ignores both fields.
@@ -329,11 +362,56 @@ func (x *BeaconRelayedPartial) GetSignature() []byte {
 	return nil
 }
 
+// BeaconRoundList holds at most 128 rounds of the frame's epoch. The frame's round is 0.
+type BeaconRoundList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rounds        []uint64               `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeaconRoundList) Reset() {
+	*x = BeaconRoundList{}
+	mi := &file_beacon_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeaconRoundList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeaconRoundList) ProtoMessage() {}
+
+func (x *BeaconRoundList) ProtoReflect() protoreflect.Message {
+	mi := &file_beacon_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeaconRoundList.ProtoReflect.Descriptor instead.
+func (*BeaconRoundList) Descriptor() ([]byte, []int) {
+	return file_beacon_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BeaconRoundList) GetRounds() []uint64 {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
 var File_beacon_proto protoreflect.FileDescriptor
 
 const file_beacon_proto_rawDesc = "" +
 	"\n" +
-	"\fbeacon.proto\x12\ttuvara.v1\"\xe6\x02\n" +
+	"\fbeacon.proto\x12\ttuvara.v1\"\xe6\x03\n" +
 	"\vBeaconFrame\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -341,7 +419,10 @@ const file_beacon_proto_rawDesc = "" +
 	"\x0fgroup_signature\x18\x04 \x01(\fH\x00R\x0egroupSignature\x124\n" +
 	"\arequest\x18\x05 \x01(\v2\x18.tuvara.v1.BeaconRequestH\x00R\arequest\x12D\n" +
 	"\rhighest_round\x18\x06 \x01(\v2\x1d.tuvara.v1.BeaconHighestRoundH\x00R\fhighestRound\x12J\n" +
-	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartialB\t\n" +
+	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartial\x12;\n" +
+	"\n" +
+	"sync_query\x18\b \x01(\v2\x1a.tuvara.v1.BeaconRoundListH\x00R\tsyncQuery\x12A\n" +
+	"\rsynced_rounds\x18\t \x01(\v2\x1a.tuvara.v1.BeaconRoundListH\x00R\fsyncedRoundsB\t\n" +
 	"\apayload\"]\n" +
 	"\rBeaconRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12/\n" +
@@ -351,7 +432,9 @@ const file_beacon_proto_rawDesc = "" +
 	"\x14BeaconRelayedPartial\x12\x1f\n" +
 	"\vshare_index\x18\x01 \x01(\rR\n" +
 	"shareIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignatureB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\tsignature\x18\x02 \x01(\fR\tsignature\")\n" +
+	"\x0fBeaconRoundList\x12\x16\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06roundsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_beacon_proto_rawDescOnce sync.Once
@@ -365,22 +448,25 @@ func file_beacon_proto_rawDescGZIP() []byte {
 	return file_beacon_proto_rawDescData
 }
 
-var file_beacon_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_beacon_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_beacon_proto_goTypes = []any{
 	(*BeaconFrame)(nil),          // 0: tuvara.v1.BeaconFrame
 	(*BeaconRequest)(nil),        // 1: tuvara.v1.BeaconRequest
 	(*BeaconHighestRound)(nil),   // 2: tuvara.v1.BeaconHighestRound
 	(*BeaconRelayedPartial)(nil), // 3: tuvara.v1.BeaconRelayedPartial
+	(*BeaconRoundList)(nil),      // 4: tuvara.v1.BeaconRoundList
 }
 var file_beacon_proto_depIdxs = []int32{
 	1, // 0: tuvara.v1.BeaconFrame.request:type_name -> tuvara.v1.BeaconRequest
 	2, // 1: tuvara.v1.BeaconFrame.highest_round:type_name -> tuvara.v1.BeaconHighestRound
 	3, // 2: tuvara.v1.BeaconFrame.relayed_partial:type_name -> tuvara.v1.BeaconRelayedPartial
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: tuvara.v1.BeaconFrame.sync_query:type_name -> tuvara.v1.BeaconRoundList
+	4, // 4: tuvara.v1.BeaconFrame.synced_rounds:type_name -> tuvara.v1.BeaconRoundList
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_beacon_proto_init() }
@@ -394,6 +480,8 @@ func file_beacon_proto_init() {
 		(*BeaconFrame_Request)(nil),
 		(*BeaconFrame_HighestRound)(nil),
 		(*BeaconFrame_RelayedPartial)(nil),
+		(*BeaconFrame_SyncQuery)(nil),
+		(*BeaconFrame_SyncedRounds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -401,7 +489,7 @@ func file_beacon_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_beacon_proto_rawDesc), len(file_beacon_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

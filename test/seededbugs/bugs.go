@@ -76,7 +76,7 @@ var bugs = []bug{
 
 	{"beacon/signs_on_own_clock", beaconDirectory + "signing.go", "e.clock.Update(*s.now, offsets, e.Announcement.FaultLimit())", "s.now.Wall", "beacon.TestFirstPeersCannotConfirmClockThatIsAhead"},
 	{"beacon/accepts_unverified_round", beaconDirectory + "jobs.go", "j.keys.Verify(j.candidate.shareIndex, j.pending.Round, j.candidate.signature)", "true", "beaconservice.TestInvalidSignaturesAreIgnored"},
-	{"beacon/forgets_unsynced_round", "internal/service/beaconservice/archive.go", "return maps.Clone(a.unsynced)", "defer clear(a.unsynced)\n\treturn maps.Clone(a.unsynced)", "beaconservice.TestStalledDiskDelaysNoRoundAndAFailedWriteStopsRun"},
+	{"beacon/forgets_unsynced_round", "internal/service/beaconservice/archive.go", "return maps.Clone(a.unsynced)", "defer clear(a.unsynced)\n\treturn maps.Clone(a.unsynced)", "beaconservice.TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun"},
 	{"beacon/cancelled_epoch_signs", beaconDirectory + "epoch.go", "case e.IsCancelled:", "case false:", "beaconsim.TestRandomScenarios"},
 	{"beacon/ended_epoch_signs", beaconDirectory + "epoch.go", "e.ShareIndex != 0 && round <= e.getLastRound()", "e.ShareIndex != 0", "beaconsim.TestHaltedEpochIsCompletedAfterItsEnd"},
 	{"beacon/signs_at_the_successors_start", beaconDirectory + "epoch.go", ".Add(-time.Nanosecond)", "", "beaconservice.TestRoundsStopAtTheNextEpochAndArePruned"},
@@ -101,7 +101,7 @@ var bugs = []bug{
 	{"beacon/relays_unverified_partial", beaconDirectory + "relay.go", "if !partial.isVerified {", "if false {", "beacon.TestInvalidPartialIsNotRelayed"},
 	{"beacon/admits_no_departed_member", beaconDirectory + "machine.go", "m.outbox.HaveSourcesChanged = true", "", "beaconsim.TestRoundsOfDepartedMembersReachEveryValidator"},
 	{"beacon/backfill_precedes_the_burn", beaconDirectory + "jobs.go", "level == priorityBackfill", "false", "beaconservice.TestOnlyBackfillWaitsForTheBurn"},
-	{"beacon/retires_unsynced_rounds", beaconDirectory + "pending.go", "e.HasMesh && !epoch.HasMesh", "false", "beaconservice.TestRetirementSyncsTheRounds"},
+	{"beacon/trusts_one_sync_statement", beaconDirectory + "durability.go", "len(withheld.syncedMembers) > faultLimit", "true", "beaconsim.TestFalseSyncStatementsServeNoRound"},
 
 	{"clocks/pruning_trusts_few_validators", "internal/service/epochs/pruning.go", "(m.config.CountValidators()-1)/3", "1", "epochs.TestThirdOfValidatorsCannotConfirm"},
 	{"clocks/inbound_peers_always_count", "internal/system/transport/peer_clock.go", "len(selected) >= minSelectedClockCount", "false", "transport.TestInboundGossipPeersDoNotOutvote"},

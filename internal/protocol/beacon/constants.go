@@ -20,8 +20,17 @@ const (
 	clockPollInterval = time.Second
 )
 
-// SyncDelay is how long a round may wait for others to share its commit. It leaves that commit 500 ms of 10 s.
-const SyncDelay = 9500 * time.Millisecond
+// Rounds that wait for a disk.
+const (
+	// After syncTimeout without this node's own sync, the peers are asked for theirs.
+	syncTimeout = time.Second
+	// syncQueryDelay lets the peers sync a round that has just arrived.
+	syncQueryDelay       = 100 * time.Millisecond
+	maxSyncQueryDelay    = 4 * time.Second
+	maxQueriedRoundCount = 128
+	// However few peers a node has dialed, it distrusts this many of them, or f if that is lower.
+	minDialedFaultLimit = 3
+)
 
 // Requests.
 const (

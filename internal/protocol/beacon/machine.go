@@ -12,6 +12,7 @@
 //     and due on the peers' clocks.
 //   - A round is output once, after it has passed verification under the group key. A clock-paced round must also be due
 //     on this node's clock.
+//   - A client sees a round only when it is on a disk.
 //   - Each peer occupies bounded memory, and causes at most one failed verification per epoch and job runner.
 package beacon
 
@@ -82,13 +83,12 @@ type Violation struct {
 	Peer chain.ValidatorID
 }
 
-// Output lists the effects of one event. Nothing waits for a sync, because a round has only one valid value.
+// Output lists the effects of one event. No message waits for a sync, because a round has only one valid value.
 type Output struct {
-	// Rounds are new. The caller stores and serves them.
-	Rounds []Round
-	// MustSync means that the rounds so far must not wait for SyncDelay: members might not sign them again, or no further
-	// round would share their commit.
-	MustSync bool
+	// VerifiedRounds are new. The caller syncs them at once, and then calls HandleSynced.
+	VerifiedRounds []Round
+	// DurableRounds have reached a disk. The caller serves them.
+	DurableRounds []Round
 	// StartedEpochs are chain-paced, and have their first verified round or were loaded with one.
 	StartedEpochs []uint64
 	Messages      []Envelope
@@ -148,6 +148,7 @@ type Machine struct {
 	now        timing.Instant
 	outbox     outbox
 	peers      peerTable
+	syncs      syncTable
 	rounds     roundTable
 	signer     signer
 	collector  collector
@@ -162,7 +163,8 @@ type Machine struct {
 func NewMachine(config Config) *Machine {
 	m := &Machine{peers: peerTable{config, map[chain.ValidatorID]bool{}}}
 	now, outbox, peers, rounds := &m.now, &m.outbox, &m.peers, &m.rounds
-	m.rounds = roundTable{now: now, outbox: outbox, peers: peers, isFetching: m.fetches.isFetching,
+	m.syncs = syncTable{now: now, outbox: outbox, peers: peers, unsynced: map[Key]time.Duration{}, withheld: map[Key]*withheldRound{}}
+	m.rounds = roundTable{now: now, outbox: outbox, peers: peers, syncs: &m.syncs, isFetching: m.fetches.isFetching,
 		releases: map[uint64]uint64{}, slotCounts: map[slotClass]int{}}
 	m.signer = signer{now, outbox, peers, rounds}
 	m.collector = collector{now, outbox, peers, rounds, &m.signer, &m.fetches.delegationLimiter}
@@ -217,6 +219,10 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 		m.backfiller.handleHighestRound(e, from, message)
 	case message.Kind == KindRequest:
 		m.handleRequest(e, from, message)
+	case message.Kind == KindSyncQuery:
+		m.syncs.handleQuery(e, from, message)
+	case message.Kind == KindSyncedRounds:
+		m.syncs.handleStatement(e, from.Peer, message)
 	case e.excluded[from.Peer], message.Kind != KindRound && (!e.isMemberRoute(from) || !e.canCollect(message.Round)):
 		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
 	case message.Kind == KindRound:
@@ -281,6 +287,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 		m.outbox.HaveSourcesChanged = true
 	}
 	m.fetches.advanceFetches()
+	m.syncs.advanceQueries(m.rounds.epochs)
 	m.rounds.sweepRounds()
 	return m.outbox.takeOutput()
 }

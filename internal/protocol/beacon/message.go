@@ -29,6 +29,10 @@ const (
 	KindHighestRound
 	// KindRelayedPartial carries the partial signature of another member, which the sender has verified.
 	KindRelayedPartial
+	// KindSyncQuery asks which of the listed rounds are on the receiver's disk.
+	KindSyncQuery
+	// KindSyncedRounds states that the listed rounds are on the sender's disk.
+	KindSyncedRounds
 )
 
 // Message is one frame on the mesh or on gossip's beacon topic.
@@ -44,6 +48,8 @@ type Message struct {
 	ShareIndex int
 	// Below, unless it is 0, restricts a comparison of highest rounds to the rounds below it.
 	Below uint64
+	// Rounds is the list of KindSyncQuery and KindSyncedRounds.
+	Rounds []uint64
 }
 
 // DecodeMessage fails if a field of the frame has a wrong length or is out of range.
@@ -78,6 +84,15 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 		message.Kind = KindRelayedPartial
 		message.ShareIndex = int(shareIndex)
 		signature = payload.RelayedPartial.GetSignature()
+	case *wire.BeaconFrame_SyncQuery:
+		message.Kind = KindSyncQuery
+		message.Rounds = payload.SyncQuery.GetRounds()
+	case *wire.BeaconFrame_SyncedRounds:
+		message.Kind = KindSyncedRounds
+		message.Rounds = payload.SyncedRounds.GetRounds()
+	}
+	if len(message.Rounds) > maxQueriedRoundCount {
+		return Message{}, fmt.Errorf("rounds has %d entries, limit %d", len(message.Rounds), maxQueriedRoundCount)
 	}
 	if len(signature) != len(message.Signature) {
 		return Message{}, fmt.Errorf("beacon signature has %d bytes, expected %d", len(signature), len(message.Signature))
@@ -105,6 +120,10 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	case KindRelayedPartial:
 		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.ShareIndex), Signature: m.Signature[:]}
 		frame.Payload = &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}
+	case KindSyncQuery:
+		frame.Payload = &wire.BeaconFrame_SyncQuery{SyncQuery: &wire.BeaconRoundList{Rounds: m.Rounds}}
+	case KindSyncedRounds:
+		frame.Payload = &wire.BeaconFrame_SyncedRounds{SyncedRounds: &wire.BeaconRoundList{Rounds: m.Rounds}}
 	}
 	return frame
 }

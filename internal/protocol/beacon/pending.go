@@ -69,6 +69,7 @@ type roundTable struct {
 	now        *timing.Instant
 	outbox     *outbox
 	peers      *peerTable
+	syncs      *syncTable
 	isFetching func(Key) bool
 	// epochs ascend by start time.
 	epochs []*epochState
@@ -89,9 +90,6 @@ func (t *roundTable) setEpochs(epochs []Epoch) {
 			if e.IsChainPaced() && e.Rounds.GetHighest() > 0 {
 				t.outbox.StartedEpochs = append(t.outbox.StartedEpochs, e.Number)
 			}
-		}
-		if e.HasMesh && !epoch.HasMesh {
-			t.outbox.MustSync = true
 		}
 		e.update(epoch)
 		states[index] = e
@@ -186,9 +184,6 @@ func (t *roundTable) completeRound(p *pendingRound, signature Signature, isAggre
 	}
 	e.Rounds.Add(p.Round)
 	e.missingSince.Stop()
-	if p.Round > e.getLastRound() || e.isUnscheduledHighest(p.Round) || e.BeaconPeriod > SyncDelay {
-		t.outbox.MustSync = true
-	}
 	round := Round{Key: p.Key, Signature: signature}
 	var delay time.Duration
 	if !e.IsChainPaced() {
@@ -200,7 +195,7 @@ func (t *roundTable) completeRound(p *pendingRound, signature Signature, isAggre
 	if e.isRecent(p.Round, t.now.Wall) {
 		t.outbox.counters.LastRoundDelay = delay
 	}
-	t.outbox.Rounds = append(t.outbox.Rounds, round)
+	t.syncs.addRound(round)
 	t.outbox.sendMessage(t.peers.selectRecipients(p, isAggregated, t.now.Wall), Message{Key: p.Key, Kind: KindRound, Signature: signature})
 }
 

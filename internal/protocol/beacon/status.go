@@ -16,7 +16,7 @@ type Status struct {
 	DueRound uint64
 	// LastRound is 0 for a cancelled epoch, and math.MaxUint64 for a chain-paced one or one without a successor.
 	LastRound uint64
-	// NewestRound is the highest due round that the node holds.
+	// NewestRound is the highest due round that the node serves.
 	NewestRound uint64
 	// NewestDueAt is zero if NewestRound is 0, and in a chain-paced epoch.
 	NewestDueAt time.Time
@@ -45,25 +45,25 @@ func (m *Machine) GetStatus(now timing.Instant, epoch uint64) (Status, bool) {
 	if e == nil {
 		return Status{}, false
 	}
-	return e.computeStatus(now), true
+	return m.computeStatus(e, now), true
 }
 
 // ListStatuses returns the status of each epoch, by start time.
 func (m *Machine) ListStatuses(now timing.Instant) []Status {
 	statuses := make([]Status, len(m.rounds.epochs))
 	for index, e := range m.rounds.epochs {
-		statuses[index] = e.computeStatus(now)
+		statuses[index] = m.computeStatus(e, now)
 	}
 	return statuses
 }
 
-func (e *epochState) computeStatus(now timing.Instant) Status {
+func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 	status := Status{
 		Epoch:         e.Number,
 		IsChainPaced:  e.IsChainPaced(),
 		DueRound:      min(e.getDueRound(now.Wall), e.getLastRound()),
 		LastRound:     e.getLastRound(),
-		NewestRound:   e.findNewestRound(now.Wall),
+		NewestRound:   m.syncs.findNewestServed(e, now.Wall),
 		Threshold:     e.Announcement.Threshold,
 		IsSigner:      e.canSign(1),
 		ExcludedCount: len(e.excluded),

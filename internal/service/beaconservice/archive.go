@@ -1,14 +1,13 @@
 package beaconservice
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
-	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -31,33 +30,28 @@ func encodeKey(key beacon.Key) []byte {
 
 // archive holds verified group signatures: in memory until they are synced, and then on disk.
 type archive struct {
-	clock clock.Clock
 	store Store
-	// syncSignal asks runSyncLoop for a sync. Signals coalesce in its one-element buffer.
+	// syncSignal asks Service.Run for a sync. Signals coalesce in its one-element buffer.
 	syncSignal chan struct{}
 
-	// writeMutex orders writes and deletions, and guards writeError. It is held during disk access.
+	// The caller of syncRounds or deleteRounds holds writeMutex until it has reported the result. It guards writeError.
 	writeMutex sync.Mutex
 	writeError error
 
 	mutex    sync.Mutex
 	unsynced map[beacon.Key]beacon.Signature
-	// syncTimer is nil unless a round has arrived since the last sync began.
-	syncTimer clock.Timer
 }
 
-func newArchive(source clock.Clock, database Store) *archive {
-	return &archive{clock: source, store: database, syncSignal: make(chan struct{}, 1), unsynced: map[beacon.Key]beacon.Signature{}}
+func newArchive(database Store) *archive {
+	return &archive{store: database, syncSignal: make(chan struct{}, 1), unsynced: map[beacon.Key]beacon.Signature{}}
 }
 
-// putRound makes round readable. Its sync begins within beacon.SyncDelay.
+// putRound makes round readable, and asks for its sync.
 func (a *archive) putRound(round beacon.Round) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.unsynced[round.Key] = round.Signature
-	if a.syncTimer == nil {
-		a.syncTimer = a.clock.AfterFunc(beacon.SyncDelay, a.requestSync)
-	}
+	a.requestSync()
 }
 
 func (a *archive) requestSync() {
@@ -67,28 +61,11 @@ func (a *archive) requestSync() {
 	}
 }
 
-// runSyncLoop returns nil when ctx ends, or the error of the first failed write.
-func (a *archive) runSyncLoop(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-a.syncSignal:
-		}
-		err := a.syncRounds()
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// syncRounds writes all unsynced rounds in one commit. After a failed write, every call returns that error.
-func (a *archive) syncRounds() error {
-	a.writeMutex.Lock()
-	defer a.writeMutex.Unlock()
+// syncRounds writes all unsynced rounds in one commit, and returns their keys. After a failed write, every call returns that error.
+func (a *archive) syncRounds() ([]beacon.Key, error) {
 	batch := a.beginSync()
 	if a.writeError != nil || len(batch) == 0 {
-		return a.writeError
+		return nil, a.writeError
 	}
 	var records []store.Record
 	for key, signature := range batch {
@@ -98,23 +75,19 @@ func (a *archive) syncRounds() error {
 	if err != nil {
 		a.writeError = fmt.Errorf("commit %d beacon rounds: %w", len(records), err)
 		a.requestSync()
-		return a.writeError
+		return nil, a.writeError
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for key := range batch {
 		delete(a.unsynced, key)
 	}
-	return nil
+	return slices.Collect(maps.Keys(batch)), nil
 }
 
 func (a *archive) beginSync() map[beacon.Key]beacon.Signature {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.syncTimer != nil {
-		a.syncTimer.Stop()
-		a.syncTimer = nil
-	}
 	return maps.Clone(a.unsynced)
 }
 
@@ -150,14 +123,18 @@ func (a *archive) getSignature(key beacon.Key) (signature beacon.Signature, foun
 	return beacon.Signature(value), true, nil
 }
 
-func (a *archive) deleteRounds(epoch uint64) error {
-	a.writeMutex.Lock()
-	defer a.writeMutex.Unlock()
+// deleteRounds returns the keys of the deleted rounds that were unsynced.
+func (a *archive) deleteRounds(epoch uint64) (discarded []beacon.Key, err error) {
 	a.mutex.Lock()
-	maps.DeleteFunc(a.unsynced, func(key beacon.Key, _ beacon.Signature) bool { return key.Epoch == epoch })
+	for key := range a.unsynced {
+		if key.Epoch == epoch {
+			discarded = append(discarded, key)
+			delete(a.unsynced, key)
+		}
+	}
 	a.mutex.Unlock()
 	if err := a.store.DeletePrefix(roundBucket, encodeEpochPrefix(epoch)); err != nil {
-		return fmt.Errorf("delete beacon rounds of epoch %d: %w", epoch, err)
+		return discarded, fmt.Errorf("delete beacon rounds of epoch %d: %w", epoch, err)
 	}
-	return nil
+	return discarded, nil
 }

@@ -56,7 +56,7 @@ func (s *Service) HandleLinkOpened(link beacon.Link) {
 
 func (s *Service) receiveFrame(from beacon.Route, frame *wire.BeaconFrame) error {
 	message, err := beacon.DecodeMessage(frame)
-	expectsReply := message.Kind == beacon.KindRequest || message.Kind == beacon.KindHighestRound
+	expectsReply := message.Kind == beacon.KindRequest || message.Kind == beacon.KindHighestRound || message.Kind == beacon.KindSyncQuery
 	if err != nil || (expectsReply && s.config.Network.IsBacklogged(from.Peer)) {
 		return err
 	}

@@ -193,6 +193,8 @@ func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
 	switch {
 	case err != nil:
 		return err
+	case s.isWithheld(round.Key):
+		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: neither this node nor enough peers have synced it", round.Round, round.Epoch)
 	case status.LastRound == 0:
 		return api.Errorf(api.ErrNotFound, "epoch %d has no round %d: it is cancelled, or ended before its first round", round.Epoch, round.Round)
 	case round.Round > status.LastRound:
@@ -220,8 +222,19 @@ func (s *Service) FindRound(key beacon.Key) (round beacon.Round, found bool, err
 	if !record.IsChainPaced() {
 		round.DueAt = beacon.Schedule{Start: record.Start, Period: record.BeaconPeriod}.GetDueTime(key.Round)
 	}
-	round.Signature, found, err = s.archive.getSignature(key)
-	return round, found, err
+	signature, found, err := s.archive.getSignature(key)
+	// The order matters: the store can show a round while its commit is in progress.
+	if !found || s.isWithheld(key) {
+		return round, false, err
+	}
+	round.Signature = signature
+	return round, true, nil
+}
+
+func (s *Service) isWithheld(key beacon.Key) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.IsWithheld(key)
 }
 
 // FetchRound requests a round from peers without waiting. It returns false if too many are being fetched.

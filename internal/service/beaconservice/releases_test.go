@@ -115,44 +115,15 @@ func TestHighestPossibleReleaseLeavesLowerRoundsAvailable(t *testing.T) {
 	})
 }
 
-func TestRoundsShareOneCommitPerTenSeconds(t *testing.T) {
+func TestRoundIsSyncedBeforeItIsServed(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		network.addChainPacedEpoch(chainPacedEpoch)
 		member := network.members[0]
-		initialCount := member.store.Stats().CommitCount
-		for round := uint64(1); round <= 31; round++ {
+		for round := uint64(1); round <= 3; round++ {
 			releaseRound(t, network.members[:testThreshold], round, round)
-			advanceBy(time.Second)
-			if round >= 10 && !member.isSynced(beacon.Key{Epoch: chainPacedEpoch, Round: round - 9}) {
-				t.Fatalf("round %d is not synced 10 s after its release", round-9)
-			}
-		}
-		if count := member.store.Stats().CommitCount - initialCount; count != 3 {
-			t.Fatalf("31 s took %d commits, expected 3", count)
-		}
-		require.NoError(t, member.service.SyncRounds(t.Context()))
-		if !member.isSynced(beacon.Key{Epoch: chainPacedEpoch, Round: 31}) {
-			t.Fatal("round 31 is not synced after SyncRounds")
-		}
-	})
-}
-
-func TestRetirementSyncsTheRounds(t *testing.T) {
-	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
-		network.addAnnouncement(&chain.Announcement{
-			ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: chain.ChainPaced,
-			Epoch: chainPacedEpoch, EpochStart: time.Now(), Threshold: testThreshold,
-		})
-		member := network.members[0]
-		network.advanceTo(1, -time.Second)
-		// Round 1 precedes the start of the clock-paced successor, and round 2 follows it.
-		for round := uint64(1); round <= 2; round++ {
-			releaseRound(t, network.members[:testThreshold], round, round)
-			advanceBy(time.Second)
-			member.service.NotifyEpochChange()
-			synctest.Wait()
+			member.requireRound(chainPacedEpoch, round, testLinkDelay)
 			if !member.isSynced(beacon.Key{Epoch: chainPacedEpoch, Round: round}) {
-				t.Fatalf("round %d of the retired epoch is not synced", round)
+				t.Fatalf("round %d is served, but not synced", round)
 			}
 		}
 	})

@@ -1,7 +1,7 @@
 // Package beaconservice runs the beacon state machine: it stores and serves the rounds, sends the messages, and runs the
 // cryptography outside its lock, one urgent job and one backfill job at a time.
 //
-// A round is served before it is synced, so a slow disk delays no round. After a crash it is fetched again.
+// Signing and forwarding wait for no disk. A client sees a round when this node, or enough of its peers, have synced it.
 package beaconservice
 
 import (
@@ -54,14 +54,14 @@ type Service struct {
 	// timer is nil unless the Service is running.
 	timer                                    *clock.WakeTimer
 	isForegroundRunning, isBackgroundRunning bool
-	// changed is closed and replaced when a round arrives.
+	// changed is closed and replaced when a round becomes readable.
 	changed chan struct{}
 }
 
 // New returns a Service that signs and verifies nothing until Run or Start.
 func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	rounds := newArchive(config.Clock, config.Store)
+	rounds := newArchive(config.Store)
 	lifetime, cancelLifetime := context.WithCancel(context.Background())
 	return &Service{
 		config: config, archive: rounds, epochs: newEpochLoader(config, rounds), changed: make(chan struct{}),
@@ -76,7 +76,7 @@ func New(config Config) *Service {
 // Run produces and stores rounds until ctx ends, and then returns nil. It returns an error if a write fails.
 func (s *Service) Run(ctx context.Context) error {
 	s.Start()
-	err := s.archive.runSyncLoop(ctx)
+	err := s.runSyncLoop(ctx)
 	s.cancelLifetime()
 	s.mutex.Lock()
 	s.timer.Stop()
@@ -88,6 +88,20 @@ func (s *Service) Run(ctx context.Context) error {
 	return s.Flush()
 }
 
+// runSyncLoop returns nil when ctx ends, or the error of the first failed write.
+func (s *Service) runSyncLoop(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.archive.syncSignal:
+		}
+		if err := s.Flush(); err != nil {
+			return err
+		}
+	}
+}
+
 // Start is Run for a caller without goroutines, which calls Flush itself.
 func (s *Service) Start() {
 	s.mutex.Lock()
@@ -96,8 +110,16 @@ func (s *Service) Start() {
 	s.timer.SetDeadline(timing.NewDeadline(0))
 }
 
-// Flush syncs the rounds that have arrived.
-func (s *Service) Flush() error { return s.archive.syncRounds() }
+// Flush syncs the rounds that have arrived, and serves them.
+func (s *Service) Flush() error {
+	s.archive.writeMutex.Lock()
+	defer s.archive.writeMutex.Unlock()
+	keys, err := s.archive.syncRounds()
+	if len(keys) > 0 {
+		s.stepMachine(func(timing.Instant) beacon.Output { return s.machine.HandleSynced(keys) })
+	}
+	return err
+}
 
 // SyncRounds is Flush, but returns when ctx ends even if the disk stalls.
 func (s *Service) SyncRounds(ctx context.Context) error {
@@ -124,7 +146,12 @@ func (s *Service) NotifyEpochChange() {
 func (s *Service) DeleteRounds(epoch uint64) error {
 	s.epochs.isStale.Store(true)
 	s.refreshEpochs()
-	err := s.archive.deleteRounds(epoch)
+	s.archive.writeMutex.Lock()
+	discarded, err := s.archive.deleteRounds(epoch)
+	s.mutex.Lock()
+	s.machine.HandleDiscarded(discarded)
+	s.mutex.Unlock()
+	s.archive.writeMutex.Unlock()
 	// A cancellation may have returned the epoch to retention meanwhile, with rounds that the disk now lacks.
 	s.epochs.invalidateEpoch(epoch)
 	s.refreshEpochs()
@@ -166,8 +193,10 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 	for _, envelope := range output.Messages {
 		s.sendEnvelope(envelope)
 	}
-	for _, round := range output.Rounds {
+	for _, round := range output.VerifiedRounds {
 		s.archive.putRound(round)
+	}
+	for _, round := range output.DurableRounds {
 		s.config.OnRound(round)
 		close(s.changed)
 		s.changed = make(chan struct{})
@@ -182,9 +211,6 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 	}
 	s.mutex.Unlock()
 
-	if output.MustSync {
-		s.archive.requestSync()
-	}
 	if output.HaveSourcesChanged {
 		s.config.Clock.AfterFunc(0, s.publishSources)
 	}

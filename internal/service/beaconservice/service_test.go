@@ -221,7 +221,7 @@ func (s stalledStore) Write(...store.Record) error {
 	return store.ErrClosed
 }
 
-func TestStalledDiskDelaysNoRoundAndAFailedWriteStopsRun(t *testing.T) {
+func TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
 		config, disk := member.service.config, stalledStore{member.store, make(chan struct{})}
@@ -234,7 +234,14 @@ func TestStalledDiskDelaysNoRoundAndAFailedWriteStopsRun(t *testing.T) {
 			member.service.PeerConnected(peer.id)
 			peer.service.PeerConnected(member.id)
 		}
-		network.advanceTo(3, testLinkDelay)
+		// The two peers need this member's signature. They are only f, so their statements prove no sync.
+		network.advanceTo(1, testLinkDelay)
+		network.members[1].requireRound(1, 1, 0)
+		requireRoundError(t, member, 1, 1, api.ErrUnavailable, "neither this node nor enough peers have synced it")
+
+		network.startMembers(network.members[testThreshold])
+		network.advanceTo(3, 0)
+		member.requireRound(1, 3, time.Second)
 		for round := uint64(1); round <= 3; round++ {
 			member.requireRound(1, round, 0)
 		}

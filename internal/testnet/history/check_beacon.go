@@ -12,9 +12,6 @@ import (
 // minPruningSuccessorCount later epochs with a key must start before rounds are pruned, at the lowest --retain-epochs.
 const minPruningSuccessorCount = 2
 
-// roundSyncLimit is the longest time from a round's arrival until it is on disk.
-const roundSyncLimit = 10 * time.Second
-
 // checkRoundValues checks the first half of G10: a served round is valid, which makes it unique, and its due time never changes.
 func (e *epochChecker) checkRoundValues() {
 	first := e.findBeaconInfo()
@@ -56,28 +53,23 @@ func (e *epochRecord) visitServedRounds(yield func(uint64, observation[beaconRou
 	}
 }
 
-// checkServedRoundsStay checks the second half of G10: a served round is later reported neither as unknown nor as pruned too early.
+// checkServedRoundsStay checks the second half of G10: a served round is later reported neither as unknown or absent, nor as pruned too early.
 func (e *epochChecker) checkServedRoundsStay() {
 	for number, replies := range e.rounds {
 		for reply := range replies.visitReplies {
 			for _, later := range replies[reply.instance] {
 				if isOnSameDisk(e.faults, reply, later) {
-					e.assert(StableRounds, later.status != http.StatusNotFound || e.mayHaveLostMark(reply, later),
-						"%s served round %d, and later did not know it", reply.instance, number)
+					e.assert(StableRounds, later.status != http.StatusNotFound, "%s served round %d, and later did not know it", reply.instance, number)
+					// A node that is stopping refuses every read.
+					mayBeStopping := e.faults.hasFault(later.node, later.start, later.end, FaultDown, FaultDiskFull, FaultExternal, faultUnreachable)
+					e.assert(StableRounds, later.status != http.StatusServiceUnavailable || mayBeStopping,
+						"%s served round %d, and later lacked it", reply.instance, number)
 					e.assert(StableRounds, later.status != http.StatusGone || e.mayBePruned(later.node, later.end),
 						"%s served round %d, and reported it as pruned before %d later epochs with a key had started", reply.instance, number, minPruningSuccessorCount)
 				}
 			}
 		}
 	}
-}
-
-// mayHaveLostMark reports whether the node crashed before it had synced a served round of a chain-paced epoch, and may
-// not have learned of that round again at the later call.
-func (e *epochChecker) mayHaveLostMark(served, later observation[beaconRound]) bool {
-	return e.announcement.IsChainPaced() &&
-		e.faults.hasFault(served.node, served.start, served.end.Add(roundSyncLimit), FaultDown, FaultExternal, faultUnreachable) &&
-		e.faults.hasFault(later.node, later.start.Add(-ReactionTimeLimit), later.end)
 }
 
 // mayBePruned reports whether enough later epochs may have had a key, and have started on node's clock, by the given time.

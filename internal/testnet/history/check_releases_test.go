@@ -83,6 +83,16 @@ var chainPacedViolationCases = map[string]violationCase{
 		startSuccessor(b)
 		b.addCall(200, nonMember, Call{Path: "/v1/epochs/1/beacon/public/2", Status: http.StatusNotFound})
 	}, func(b *builder) { b.addFault(FaultDown, 31, 32, 0) }},
+	"served round is unknown after a crash": {StableRounds, "later did not know it", func(b *builder) {
+		b.startChainPacedEpoch()
+		b.addFault(FaultDown, 24, 25, 0)
+		b.addCall(27, 0, Call{Path: "/v1/epochs/1/beacon/public/1", Status: http.StatusNotFound})
+	}, func(b *builder) { b.addFault(FaultDiskLost, 24, 25, 0) }},
+	"served round is absent after a crash": {StableRounds, "later lacked it", func(b *builder) {
+		b.startChainPacedEpoch()
+		b.addFault(FaultDown, 24, 25, 0)
+		b.addCall(27, 0, Call{Path: "/v1/epochs/1/beacon/public/1", Status: http.StatusServiceUnavailable})
+	}, func(b *builder) { b.addFault(FaultDiskLost, 24, 25, 0) }},
 	"latest round is stale": {LiveBeacon, "no current round", func(b *builder) {
 		b.startChainPacedEpoch()
 		b.releaseRound(30, 1, 2, 0, 1)

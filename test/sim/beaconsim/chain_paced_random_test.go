@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -101,7 +100,6 @@ func (w *world) adoptAfter(epoch *chainEpoch, delay time.Duration) {
 // runChainPacedScenario is runRandomScenario for a chain that releases rounds.
 func runChainPacedScenario(seed uint64, counters sim.Counters) *world {
 	w := newRandomWorld(seed, counters, chainPacedStrategies)
-	w.maxCommitTime = w.DrawDuration(0, beacon.SyncDelay)
 	w.repeatEvery(w.DrawDuration(200*time.Millisecond, 3*time.Second), func() {
 		if w.adopted != nil && w.haltCount == 0 {
 			w.finalizeBlocks(1)

@@ -16,6 +16,8 @@ const (
 	// deliveryTimeout is G9's limit for a round whose members and receivers were undisturbed since settleTime before it.
 	deliveryTimeout = 10 * time.Second
 	settleTime      = 2 * time.Second
+	// syncQueryTimeout covers the longest interval between two queries for the peers' syncs, and their replies.
+	syncQueryTimeout = 5 * time.Second
 	// repairTimeout exceeds the longest backoff.
 	repairTimeout = 6 * time.Minute
 )
@@ -122,8 +124,14 @@ func (w *world) checkValue(n *node, round beacon.Round) {
 
 func (w *world) checkNewRound(n *node, round beacon.Round) {
 	w.checkValue(n, round)
-	if n.clock.Now().Before(round.DueAt) {
-		w.reportViolation(n, "round %v is served before it is due on the node's clock", round.Key)
+	if !n.isMalicious && !w.syncedSignatures[string(round.Signature[:])] {
+		w.reportViolation(n, "G10: round %v is served before an honest node has synced it", round.Key)
+	}
+	if n.stallCount > 0 {
+		w.counters["round served with a stalled disk"]++
+	}
+	if n.process.verifiedAt[round.Key].Before(round.DueAt) {
+		w.reportViolation(n, "round %v is accepted before it is due on the node's clock", round.Key)
 	}
 	if n.process.held[round.Key] && !n.disk.epochs[round.Epoch].AreRoundsPruned {
 		w.reportViolation(n, "round %v has a second event", round.Key)
@@ -284,8 +292,8 @@ func (w *world) checkSpread(key beacon.Key, timeout time.Duration, reached, node
 	}
 	for index := 0; index < len(reached); index++ {
 		n := reached[index]
-		if !n.hasRound(key) {
-			w.reportViolation(n, "G9: round %v is missing %s after its time", key, timeout)
+		if !n.hasRound(key) && !n.mustWithhold(key) {
+			w.reportViolation(n, "G9: round %v is missing %s after its time (verified: %t)", key, timeout, !n.process.verifiedAt[key].IsZero())
 		}
 		for _, link := range n.process.links {
 			if peer := w.findNode(link.Peer); unreached[peer] {
@@ -293,6 +301,24 @@ func (w *world) checkSpread(key beacon.Key, timeout time.Duration, reached, node
 			}
 		}
 	}
+}
+
+// mustWithhold reports whether the node has verified a round, but its disk stalls, and at most f connected members have
+// had the round on theirs for the longest interval between two queries.
+func (n *node) mustWithhold(key beacon.Key) bool {
+	w, epoch := n.world, n.world.findEpoch(key.Epoch)
+	since := w.Now().Add(-syncQueryTimeout)
+	hasStalled := func(other *node) bool {
+		return other.stallCount > 0 || other.stallEndedAt.After(since.Add(-time.Second))
+	}
+	syncedCount := countNodes(epoch.members, func(member *node) bool {
+		isConnected := slices.ContainsFunc(slices.Collect(maps.Values(n.process.sockets)), func(s *socket) bool {
+			return s.route.Peer == member.id && s.connection.openedAt.Before(since)
+		})
+		return isConnected && !member.isMalicious && member.process != nil && member.process.held[key] && !hasStalled(member) &&
+			member.disturbedAt.Before(member.served[key]) && member.served[key].Add(w.maxCommitTime).Before(since)
+	})
+	return !n.process.verifiedAt[key].IsZero() && hasStalled(n) && syncedCount <= epoch.announcement.FaultLimit()
 }
 
 // checkHeldRounds checks that a running process keeps serving its rounds.

@@ -30,6 +30,7 @@ type connection struct {
 	isMesh, isTree bool
 	// sockets are nil while the connection is closed.
 	sockets  [2]*socket
+	openedAt time.Time
 	isBroken bool
 	// isBlocked keeps the connection closed, like a firewall.
 	isBlocked bool
@@ -99,6 +100,7 @@ func (c *connection) isExpected() bool {
 }
 
 func (c *connection) open() {
+	c.openedAt = c.ends[0].world.Now()
 	for side, n := range c.ends {
 		p, peer := n.process, c.ends[1-side].id
 		c.sockets[side] = &socket{connection: c, process: p, route: beacon.Route{Peer: peer, IsMesh: c.isMesh, LinkID: c.linkID}}

@@ -42,6 +42,9 @@ func (k hashKeys) Verify(shareIndex int, round uint64, signature beacon.Signatur
 	if !isValid && shareIndex != 0 {
 		k.node.world.counters["invalid partial found"]++
 	}
+	if isValid && shareIndex == 0 {
+		k.node.process.handleVerifiedRound(k.epoch.getKey(round))
+	}
 	return isValid
 }
 

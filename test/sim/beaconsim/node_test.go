@@ -34,9 +34,12 @@ type node struct {
 	side                                int
 	// chainLag is the time from a block's finality to its release on this node.
 	chainLag time.Duration
+	// stallCount faults keep the rounds from being synced.
+	stallCount   int
+	stallEndedAt time.Time
 	// hasDeparted means that the node has left the registry.
 	hasDeparted bool
-	// highestRounds holds the highest round of each epoch that the node has ever served.
+	// highestRounds holds the highest round of each epoch that the node has ever verified.
 	highestRounds map[uint64]uint64
 	// disturbedAt is the time of the node's last start, stop, clock step or change of standby.
 	disturbedAt, steppedAt time.Time
@@ -92,6 +95,21 @@ func (d disk) DeletePrefix(_ store.Bucket, prefix []byte) error {
 	return nil
 }
 
+// recordedDisk notes the writes of an honest node in world.syncedSignatures.
+type recordedDisk struct {
+	disk
+	node *node
+}
+
+func (d recordedDisk) Write(records ...store.Record) error {
+	for _, record := range records {
+		if !d.node.isMalicious {
+			d.node.world.syncedSignatures[string(record.Value)] = true
+		}
+	}
+	return d.disk.Write(records...)
+}
+
 // process is one run of a node. It implements beaconservice.Network.
 type process struct {
 	node           *node
@@ -110,6 +128,8 @@ type process struct {
 	releases map[uint64]uint64
 	// held lists the rounds that this process has output.
 	held map[beacon.Key]bool
+	// verifiedAt holds the node's clock at each round's verification, also for those that wait for a disk.
+	verifiedAt map[beacon.Key]time.Time
 }
 
 func (n *node) String() string {
@@ -118,11 +138,14 @@ func (n *node) String() string {
 
 func (n *node) start() {
 	w := n.world
-	p := &process{node: n, sockets: map[beacon.Route]*socket{}, held: map[beacon.Key]bool{}, releases: map[uint64]uint64{}}
+	p := &process{
+		node: n, sockets: map[beacon.Route]*socket{},
+		held: map[beacon.Key]bool{}, verifiedAt: map[beacon.Key]time.Time{}, releases: map[uint64]uint64{},
+	}
 	p.clock = sim.NewProcessClock(n.clock, p.dispatchTimer)
 	p.budgets = budget.NewTable(w.Elapsed)
 	p.service = beaconservice.New(beaconservice.Config{
-		Self: n.id, Clock: p.clock, Rand: w.Rand, Epochs: n, Store: n.disk, Network: p, OnRound: p.handleRound,
+		Self: n.id, Clock: p.clock, Rand: w.Rand, Epochs: n, Store: recordedDisk{n.disk, n}, Network: p, OnRound: p.handleRound,
 		OnEpochStarted: p.handleEpochStarted,
 		RunBackground: func(_ context.Context, work func()) error {
 			work()
@@ -190,20 +213,36 @@ func (p *process) handleRound(round beacon.Round) {
 	w.checkNewRound(n, round)
 	p.held[round.Key] = true
 	w.produced[round.Key] = true
-	n.highestRounds[round.Epoch] = max(n.highestRounds[round.Epoch], round.Round)
 	if _, isServed := n.served[round.Key]; isServed {
 		w.counters["round fetched again"]++
 	} else {
 		n.served[round.Key] = w.Now().Add(n.getCPUBacklog())
 	}
-	p.clock.AfterFunc(w.DrawDuration(0, w.maxCommitTime), func() { w.reportError(n, p.service.Flush()) })
+}
+
+func (p *process) handleVerifiedRound(key beacon.Key) {
+	n := p.node
+	p.verifiedAt[key] = n.clock.Now()
+	n.highestRounds[key.Epoch] = max(n.highestRounds[key.Epoch], key.Round)
+	p.syncAfter(n.world.DrawDuration(0, n.world.maxCommitTime), func() {})
+}
+
+// syncAfter syncs the rounds after delay and any stall of the disk, and then calls onSynced.
+func (p *process) syncAfter(delay time.Duration, onSynced func()) {
+	p.clock.AfterFunc(delay, func() {
+		if p.node.stallCount > 0 {
+			p.syncAfter(time.Second, onSynced)
+			return
+		}
+		p.node.world.reportError(p.node, p.service.Flush())
+		onSynced()
+	})
 }
 
 // handleEpochStarted does what the epoch manager does: it syncs the rounds, and then stores the start.
 func (p *process) handleEpochStarted(epoch uint64) {
 	n := p.node
-	p.clock.AfterFunc(n.world.DrawDuration(0, min(n.world.maxCommitTime, time.Second)), func() {
-		n.world.reportError(n, p.service.Flush())
+	p.syncAfter(n.world.DrawDuration(0, min(n.world.maxCommitTime, time.Second)), func() {
 		record := n.disk.epochs[epoch]
 		record.HasVerifiedRound = true
 		n.disk.epochs[epoch] = record

@@ -60,6 +60,9 @@ var faults = []fault{
 			n.disk = backup
 		}
 	}},
+	{"stalled disk", func(w *world, nodes []*node) func() {
+		return applyToEach(nodes, func(n *node) { n.stallCount++ }, func(n *node) { n.stallCount--; n.stallEndedAt = w.Now() })
+	}},
 	{"partition", func(w *world, nodes []*node) func() {
 		w.partition(nodes)
 		return func() { w.partition(nil) }
@@ -191,7 +194,7 @@ func TestRandomScenarios(t *testing.T) {
 		"delivery checked with exactly the threshold", "delivery checked after an ineligible epoch's start",
 		"invalid partial found", "lost round of an inactive epoch fetched", "round fetched again",
 		"round of an inactive epoch received", "round signed after the epoch's end", "round signed with a clock ahead",
-		"predecessor resumed", "rounds pruned", "short-lived connection",
+		"predecessor resumed", "round served with a stalled disk", "rounds pruned", "short-lived connection",
 	}
 	for _, epochCase := range epochCases {
 		paths = append(paths, "epoch "+epochCase.name)

@@ -49,7 +49,9 @@ type world struct {
 	networkFaultAt time.Time
 	// produced holds every round that a node has served.
 	produced map[beacon.Key]bool
-	err      error
+	// syncedSignatures holds every group signature that an honest node has synced.
+	syncedSignatures map[string]bool
+	err              error
 }
 
 func getRegionDelay(from, to int) time.Duration {
@@ -61,7 +63,7 @@ func getRegionDelay(from, to int) time.Duration {
 func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	w := &world{
 		Scheduler: sim.NewScheduler(seed), counters: counters, retainCount: 28, slowdown: 1, maxCommitTime: 10 * time.Millisecond,
-		meshByPair: map[[2]int]*connection{}, produced: map[beacon.Key]bool{},
+		meshByPair: map[[2]int]*connection{}, produced: map[beacon.Key]bool{}, syncedSignatures: map[string]bool{},
 	}
 	w.network = sim.NewNetwork(w.Scheduler, sim.Conditions{
 		MinDelay: 400 * time.Microsecond, MaxDelay: 600 * time.Microsecond, ExtraDelay: func(from, to int) time.Duration {
