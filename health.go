@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
@@ -79,8 +81,13 @@ func (n *Node) openHealth() error {
 		}
 	})
 	n.health.epochChanges = make(chan struct{}, 1)
-	n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
 	n.services = append(n.services, n.monitorHealth)
+	return n.examineDisk()
+}
+
+// examineDisk always returns nil: a failure becomes a health condition.
+func (n *Node) examineDisk() error {
+	n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
 	return nil
 }
 
@@ -98,6 +105,9 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 	defer timer.Stop()
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	// On a stalled disk an examination blocks, and this loop must still raise disk_stalled.
+	var examinations errgroup.Group
+	examinations.SetLimit(1)
 	for isTick := false; ; {
 		facts := n.evaluateHealth().facts
 		if isTick {
@@ -108,12 +118,12 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 		}
 		select {
 		case <-ctx.Done():
-			return nil
+			return examinations.Wait()
 		case <-n.health.epochChanges:
 			isTick = false
 		case <-ticks:
 			isTick = true
-			n.health.disk.Store(health.ExamineDisk(n.config.DataDirectory, n.store.CheckFile))
+			examinations.TryGo(n.examineDisk)
 			timer.Reset(health.TickInterval)
 		}
 	}

@@ -76,6 +76,11 @@ func (c replacedWallClock) Now() timing.Instant {
 
 func (n *Node) loadKey() (err error) {
 	n.key, err = keyfile.Load(n.config.KeyFile)
+	if err != nil {
+		return err
+	}
+	// RunChecks examines the file, perhaps after the program has changed its working directory.
+	n.config.KeyFile, err = store.ResolvePath(n.config.KeyFile)
 	return err
 }
 
@@ -91,6 +96,7 @@ func (n *Node) openStore(ctx context.Context) (err error) {
 	n.store, err = store.Open(ctx, n.config.Logger, n.config.DataDirectory, n.ID(), n.config.Network.ChainID)
 	if err == nil {
 		n.releases = append(n.releases, n.store.Close)
+		n.config.DataDirectory = n.store.GetDirectory()
 	}
 	return err
 }

@@ -50,8 +50,8 @@ const (
 	warmUpTimeout     = 10 * time.Second
 	warmUpCommitCount = 30
 	pollInterval      = 250 * time.Millisecond
-	// syncsPerCommit is bbolt's: one for the pages, and one for the page that refers to them.
-	syncsPerCommit = 2
+	// syncsPerCommit is the store's: one for the pages, one for the meta page that refers to them, and one for its copy.
+	syncsPerCommit = 3
 )
 
 var leadTimes = []time.Duration{0, 100 * time.Millisecond, 500 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second}

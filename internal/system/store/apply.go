@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"strconv"
 
 	"go.etcd.io/bbolt"
 )
@@ -33,7 +34,13 @@ func applyChanges(transaction *bbolt.Tx, changes []change) (modified bool, err e
 			return false, err
 		}
 	}
-	return edit.modified, metadata.SetSequence(edit.checksumTotal)
+	if !edit.modified {
+		return false, nil
+	}
+	if err := edit.putRecord(Record{metadataBucket, []byte(transactionIDKey), []byte(strconv.Itoa(transaction.ID()))}); err != nil {
+		return false, err
+	}
+	return true, metadata.SetSequence(edit.checksumTotal)
 }
 
 func (e *editor) putRecord(record Record) error {
@@ -51,14 +58,18 @@ func (e *editor) putRecord(record Record) error {
 }
 
 func (e *editor) deleteRange(keys keyRange) error {
+	bucket := e.transaction.Bucket([]byte(keys.bucket))
+	if bucket == nil {
+		return nil
+	}
 	// A bbolt cursor skips entries if its bucket changes, so collect the keys first.
 	var matches [][]byte
-	for key, stored := range keys.iterateEntries(e.transaction) {
+	cursor, selected := bucket.Cursor(), keys.getInterval()
+	for key, stored := cursor.Seek(keys.key); key != nil && selected.containsKey(key); key, stored = cursor.Next() {
 		matches = append(matches, key)
 		e.checksumTotal -= readChecksum(stored)
 		e.modified = true
 	}
-	bucket := e.transaction.Bucket([]byte(keys.bucket))
 	for _, key := range matches {
 		if err := bucket.Delete(key); err != nil {
 			return err

@@ -141,13 +141,13 @@ func buildProcessFailure(format string, arguments ...any) checkReport {
 	return checkReport{Failure: "the process that checks " + FileName + " " + fmt.Sprintf(format, arguments...)}
 }
 
-// externalCrashCauses occur in the first line that the Go runtime prints when a resource limit or another process ends it.
-var externalCrashCauses = []string{"failed to create new OS thread", "pthread_create failed", "cannot allocate memory", "SIGQUIT", "SIGABRT"}
+// damageCrashPrefixes start the Go runtime's report of the crashes that a damaged file causes in bbolt.
+var damageCrashPrefixes = []string{"panic: ", "unexpected fault address", "runtime: goroutine stack exceeds", "fatal error: checkptr"}
 
 // classifyCrash reports damage only if the file can have caused the crash, because an operator discards a corrupt database.
 func classifyCrash(crashOutput string) checkReport {
 	cause, _, _ := strings.Cut(crashOutput, "\n")
-	if slices.ContainsFunc(externalCrashCauses, func(external string) bool { return strings.Contains(cause, external) }) {
+	if !slices.ContainsFunc(damageCrashPrefixes, func(prefix string) bool { return strings.HasPrefix(cause, prefix) }) {
 		return buildProcessFailure("failed: %.200s", cause)
 	}
 	return checkReport{Damage: fmt.Sprintf("its check crashed: %.200s", cause)}

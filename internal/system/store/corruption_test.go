@@ -3,18 +3,23 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
+
+	"go.etcd.io/bbolt"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store/storetest"
 )
-
-// metaPageCount is the number of pages at the start of the file that hold no records.
-const metaPageCount = 2
 
 // checkDamagedFile requires that Open either returns ErrCorrupt and leaves the
 // file unchanged, or serves exactly the fixture's records, also after a write.
@@ -133,12 +138,136 @@ func TestCrashFromResourceLimitIsNoCorruption(t *testing.T) {
 		"runtime/cgo: pthread_create failed: Resource temporarily unavailable\nSIGABRT: abort": false,
 		"runtime: failed to create new OS thread (have 5 already; errno=11)":                   false,
 		"fatal error: runtime: cannot allocate memory":                                         false,
+		"fatal error: runtime: out of memory":                                                  false,
+		"fatal error: out of memory allocating heap arena map":                                 false,
 		"SIGQUIT: quit": false,
 		"unexpected fault address 0x7f0000000000":      true,
 		"panic: the page tree is larger than the file": true,
 	} {
 		if err := classifyCrash(output).getError(); err == nil || errors.Is(err, ErrCorrupt) != isCorrupt {
 			t.Errorf("error after %q is %v, expected ErrCorrupt: %t", output, err, isCorrupt)
+		}
+	}
+}
+
+func TestFlippedBitWhileOpenNeverChangesARead(t *testing.T) {
+	fixture, directory := readFixture(t), t.TempDir()
+	writeDatabaseFile(t, directory, fixture)
+	store, content := openStore(t, directory), buildFixtureContent()
+	// The step is coprime with the sizes of elements and records, so it reaches each of their fields.
+	for offset := metaPageCount * pageSize; offset < len(fixture); offset += 7 {
+		_, err := store.file.WriteAt([]byte{fixture[offset] ^ 1}, int64(offset))
+		require.NoError(t, err)
+		for bucket, expected := range content {
+			store.fault = nil
+			actual := map[string]string{}
+			err := store.Scan(bucket, nil, func(key, value []byte) error {
+				actual[string(key)] = string(value)
+				return nil
+			})
+			if !errors.Is(err, ErrCorrupt) && !maps.Equal(actual, expected) {
+				t.Fatalf("with a flipped bit at offset %d, Scan of %q returned %d of %d records and %v", offset, bucket, len(actual), len(expected), err)
+			}
+		}
+		store.fault = nil
+		if value, err := store.Get(testBucket, []byte("key-040")); !errors.Is(err, ErrCorrupt) && string(value) != content[testBucket]["key-040"] {
+			t.Fatalf("with a flipped bit at offset %d, Get = %q, %v", offset, value, err)
+		}
+		_, err = store.file.WriteAt(fixture[offset:offset+1], int64(offset))
+		require.NoError(t, err)
+	}
+}
+
+func TestCommitDoesNotCopyDamagedPage(t *testing.T) {
+	directory := t.TempDir()
+	writeDatabaseFile(t, directory, readFixture(t))
+	store := openStore(t, directory)
+	writeDatabaseFile(t, directory, bytes.ReplaceAll(readDatabaseFile(t, directory), []byte("key-007"), []byte("jey-007")))
+	if err := store.Write(Record{testBucket, []byte("key-007"), []byte("value")}); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("Write returned %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestOverwrittenFileIsDetectedAndNotChanged(t *testing.T) {
+	key := []byte("key")
+	for name, operation := range map[string]func(*Store) error{
+		"CheckFile": (*Store).CheckFile,
+		"Write":     func(store *Store) error { return store.Write(Record{"other", key, key}) },
+		"Scan":      func(store *Store) error { return store.ScanKeys(testBucket, nil, func([]byte) {}) },
+	} {
+		directory := t.TempDir()
+		store := openStore(t, directory)
+		backup := readDatabaseFile(t, directory)
+		require.NoError(t, store.Write(Record{testBucket, key, key}))
+		writeDatabaseFile(t, directory, backup)
+		if err := operation(store); !errors.Is(err, ErrCorrupt) || !bytes.Equal(backup, readDatabaseFile(t, directory)) {
+			t.Errorf("%s returned %v, expected ErrCorrupt and an unchanged file", name, err)
+		}
+	}
+}
+
+func TestCloseReleasesFileAfterFailedRead(t *testing.T) {
+	fixture, directory := readFixture(t), t.TempDir()
+	writeDatabaseFile(t, directory, fixture)
+	store := openStore(t, directory)
+	writeDatabaseFile(t, directory, nil)
+	if _, err := store.Get(testBucket, []byte("key-007")); err == nil {
+		t.Fatal("Get succeeded on an empty file")
+	}
+	writeDatabaseFile(t, directory, fixture)
+	require.NoError(t, store.Close())
+	requireFixtureContent(t, openStore(t, directory))
+}
+
+func TestCloseReleasesFileAfterMemoryFaultInCommit(t *testing.T) {
+	fixture, directory := readFixture(t), t.TempDir()
+	writeDatabaseFile(t, directory, fixture)
+	store := openStore(t, directory)
+	writeDatabaseFile(t, directory, nil)
+	if err := store.runTransaction((*bbolt.Tx).Commit); err == nil || errors.Is(err, ErrCorrupt) {
+		t.Fatalf("the commit returned %v, expected an error other than ErrCorrupt", err)
+	}
+	writeDatabaseFile(t, directory, fixture)
+	require.NoError(t, store.Close())
+	requireFixtureContent(t, openStore(t, directory))
+}
+
+// The kernel fails a read of this file at offset 0 with EIO.
+func TestUnreadableMetaPageIsNoCorruption(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc/self/mem")
+	}
+	if err := verifyFile("/proc/self/mem").getError(); errors.Is(err, ErrCorrupt) || !strings.Contains(fmt.Sprint(err), syscall.EIO.Error()) {
+		t.Errorf("the check returned %v, expected EIO", err)
+	}
+}
+
+func TestDamagedMetaPageUndoesNoWrite(t *testing.T) {
+	directory := t.TempDir()
+	store := openStore(t, directory)
+	for offset := 0; offset < metaSize; offset += 8 {
+		expected := strconv.Itoa(offset)
+		require.NoError(t, store.Write(Record{testBucket, []byte("key"), []byte(expected)}))
+		for pageID := range metaPageCount {
+			require.NoError(t, store.Close())
+			damaged := readDatabaseFile(t, directory)
+			damaged[pageID*pageSize+offset] ^= 0xff
+			writeDatabaseFile(t, directory, damaged)
+			requireRefusal(t, directory, testID, "other", "belongs to")
+			store = openStore(t, directory)
+			if actual := readBucket(t, store, testBucket, "")["key"]; actual != expected {
+				t.Fatalf("with damage at offset %d of page %d the value is %q, expected %q", offset, pageID, actual, expected)
+			}
+		}
+	}
+}
+
+func TestDamagedMetaPageWithoutCopyIsRefused(t *testing.T) {
+	for pageID := range metaPageCount {
+		damaged := readFixture(t)
+		damaged[pageID*pageSize+metaChecksumOffset] ^= 0xff
+		if !checkDamagedFile(t, t.TempDir(), damaged) {
+			t.Errorf("Open accepted a file of the first release with damage in meta page %d", pageID)
 		}
 	}
 }

@@ -8,8 +8,49 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
+	"time"
 )
+
+// ResolvePath returns a clean, absolute path for the file that the kernel finds at path, which need not exist.
+// filepath.Abs is unsuitable: it removes ".." lexically, which selects another directory after a symbolic link.
+func ResolvePath(path string) (string, error) {
+	const parentElement = "/../"
+	// The links in the first prefixLength bytes are resolved.
+	prefixLength := len("/")
+	if !filepath.IsAbs(path) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path, prefixLength = workingDirectory+"/"+path, len(workingDirectory)
+	}
+	path += "/"
+	if index := strings.LastIndex(path, parentElement); index >= 0 {
+		prefixLength = max(prefixLength, index+len(parentElement))
+	}
+	prefix, err := filepath.EvalSymlinks(path[:prefixLength])
+	return filepath.Join(prefix, path[prefixLength:]), err
+}
+
+// resolveDirectory is ResolvePath, but refuses a directory without a database if the lexical reading of path, which
+// a shell's cd uses, has one.
+func resolveDirectory(path string) (string, error) {
+	resolved, err := ResolvePath(path)
+	if err != nil {
+		return "", err
+	}
+	lexical, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	_, lexicalError := os.Lstat(filepath.Join(lexical, FileName))
+	if _, err := os.Lstat(filepath.Join(resolved, FileName)); errors.Is(err, fs.ErrNotExist) && lexicalError == nil {
+		return "", fmt.Errorf("a symbolic link makes it %q, but %s is in %q; use one of these absolute paths", resolved, FileName, lexical)
+	}
+	return resolved, nil
+}
 
 // createDirectory is os.MkdirAll that makes each new ancestor durable. The entry
 // of path itself is synced with the new database, whoever created path.
@@ -58,10 +99,23 @@ func lockDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
-// unlockDirectory unlocks explicitly, because a child process between fork and
-// exec shares the descriptor and would keep the lock past Close.
-func unlockDirectory(directory *os.File) error {
-	return errors.Join(syscall.Flock(int(directory.Fd()), syscall.LOCK_UN), directory.Close())
+// lockFile excludes a bbolt tool that writes, and admits the check. It retries, because the lock of a killed node
+// lasts as long as its memory map, which can outlive the process.
+func lockFile(file *os.File) error {
+	const retryInterval = 10 * time.Millisecond
+	for range fileLockTimeout / retryInterval {
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+		time.Sleep(retryInterval)
+	}
+	return fmt.Errorf("%s is %w", FileName, ErrLocked)
+}
+
+// unlockAndClose unlocks explicitly, because a memory map, or a child process between fork and
+// exec, shares the open file and would keep the lock past Close.
+func unlockAndClose(file *os.File) error {
+	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
 }
 
 // restrictMode makes the database private to its owner. A directory's group keeps its right to read, which it may need

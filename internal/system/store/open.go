@@ -17,11 +17,13 @@ import (
 )
 
 const (
-	// metadataBucket holds the three keys below, as text.
+	// metadataBucket holds the four keys below, as text.
 	metadataBucket   = Bucket("store.metadata")
 	formatVersionKey = "format_version"
 	validatorIDKey   = "validator_id"
 	chainIDKey       = "chain_id"
+	// transactionIDKey names the last commit by a release that copies its meta page.
+	transactionIDKey = "transaction_id"
 
 	temporarySuffix = ".new"
 	// pageSize is fixed so that the file does not depend on the machine.
@@ -52,7 +54,7 @@ func openDirectory(directory string, id chain.ValidatorID, chainID string, check
 	if directory == "" {
 		return nil, errors.New("path is empty")
 	}
-	directory, err := filepath.Abs(directory)
+	directory, err := resolveDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -65,39 +67,87 @@ func openDirectory(directory string, id chain.ValidatorID, chainID string, check
 		return nil, err
 	}
 	if err := store.openDatabase(id, chainID, check); err != nil {
-		return nil, errors.Join(err, unlockDirectory(store.directoryLock))
-	}
-	if err := store.updateSize(); err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(err, unlockAndClose(store.directoryLock))
 	}
 	return store, nil
 }
 
 func (s *Store) openDatabase(id chain.ValidatorID, chainID string, check func(path string) checkReport) error {
 	_, err := os.Lstat(s.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
 		err = createDatabase(s.path, id, chainID)
-	} else if err == nil {
-		err = acceptDatabase(s.path, check(s.path), id, chainID)
 	}
 	if err != nil {
 		return err
 	}
+	s.file, err = os.OpenFile(s.path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	if !isNew {
+		err = recoverFile(s.file, func() error { return acceptDatabase(check(s.path), id, chainID) })
+	}
+	if err == nil {
+		err = s.loadFile()
+	}
+	if err != nil {
+		_ = unlockAndClose(s.file) // Fails if bbolt has closed the file.
+	}
+	return err
+}
+
+// recoverFile calls check on an existing file as it is on the device. If that accepts it, it completes the last commit,
+// whose writer may have stopped before the copy of its meta page: a repeated write confirms that commit without a new one.
+func recoverFile(file *os.File, check func() error) error {
+	if err := lockFile(file); err != nil {
+		return err
+	}
+	metas, err := readMetas(file)
+	if err != nil {
+		return err
+	}
+	if err := syncWithDevice(file, metas); err != nil {
+		return err
+	}
+	if !metas.isValid(metas.getCopyPageID()) {
+		return repairMeta(file, metas, check)
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	_, err = copyNewestMeta(file, metas, file.Sync)
+	return err
+}
+
+func (s *Store) loadFile() (err error) {
 	// Also for an existing file: its creator may have been killed just after the rename.
 	if err := errors.Join(restrictMode(filepath.Dir(s.path)), restrictMode(s.path), s.directoryLock.Sync()); err != nil {
 		return err
 	}
-	s.fileIdentity, err = os.Stat(s.path)
+	s.fileIdentity, err = s.file.Stat()
 	if err != nil {
 		return err
 	}
-	s.database, err = openBolt(s.path, true)
-	return err
+	s.database, err = openBolt(s.path, true, func(string, int, os.FileMode) (*os.File, error) { return s.file, nil })
+	if err != nil {
+		return err
+	}
+	// bbolt has just committed if the file had no stored free list.
+	metas, err := readMetas(s.file)
+	if err == nil {
+		s.synced, err = loadSnapshot(s.file, metas, nil)
+	}
+	if err != nil {
+		return errors.Join(err, s.database.Close())
+	}
+	return nil
 }
 
 // openBolt stores the free list. That costs one page in every commit, and saves mapping the whole file at each start.
-func openBolt(path string, syncCommits bool) (*bbolt.DB, error) {
+func openBolt(path string, syncCommits bool, openFile func(string, int, os.FileMode) (*os.File, error)) (*bbolt.DB, error) {
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
+		OpenFile:        openFile,
 		Timeout:         fileLockTimeout,
 		PageSize:        pageSize,
 		InitialMmapSize: initialMapSize,
@@ -118,7 +168,7 @@ func createDatabase(path string, id chain.ValidatorID, chainID string) error {
 	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	database, err := openBolt(temporaryPath, false)
+	database, err := openBolt(temporaryPath, false, os.OpenFile)
 	if err != nil {
 		return err
 	}
@@ -136,9 +186,8 @@ func createDatabase(path string, id chain.ValidatorID, chainID string) error {
 	return os.Rename(temporaryPath, path)
 }
 
-// acceptDatabase checks an existing file's report and owner, then syncs it: a killed
-// process may have left its last commit in the page cache only.
-func acceptDatabase(path string, report checkReport, id chain.ValidatorID, chainID string) error {
+// acceptDatabase checks an existing file's report and owner.
+func acceptDatabase(report checkReport, id chain.ValidatorID, chainID string) error {
 	metadata, err := report.Metadata, report.getError()
 	// A newer format may fail this release's verification, so its version takes precedence.
 	if version, found := metadata[formatVersionKey]; found && !isSupportedFormat(version) {
@@ -154,7 +203,7 @@ func acceptDatabase(path string, report checkReport, id chain.ValidatorID, chain
 	case metadata[chainIDKey] != chainID:
 		return fmt.Errorf("belongs to chain_id %q, but the network file has chain_id %q", metadata[chainIDKey], chainID)
 	}
-	return syncPath(path)
+	return nil
 }
 
 func isSupportedFormat(version string) bool {

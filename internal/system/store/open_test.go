@@ -134,3 +134,21 @@ func TestOpenKeepsModeOfDirectoryWithOtherFiles(t *testing.T) {
 		t.Errorf("Stat(%s) = %v, %v; expected mode %v", directory, info, err, expected)
 	}
 }
+
+func TestRelativeDirectoryIsResolvedAsByTheKernel(t *testing.T) {
+	root := t.TempDir()
+	release, link := filepath.Join(root, "releases", "v1"), filepath.Join(root, "current")
+	physical, lexical := filepath.Join(root, "releases", "data"), filepath.Join(root, "data")
+	require.NoError(t, errors.Join(os.MkdirAll(release, 0o700), os.Mkdir(physical, 0o700), os.Symlink(release, link)))
+	writeDatabaseFile(t, physical, readFixture(t))
+	t.Chdir(link)
+	for _, path := range []string{"../data", link + "/../data"} {
+		store := openStore(t, path)
+		requireFixtureContent(t, store)
+		require.NoError(t, store.Close())
+	}
+	require.NoError(t, os.Rename(physical, lexical))
+	if _, err := Open(t.Context(), slog.Default(), "../data", testID, testChainID); err == nil || !strings.Contains(err.Error(), lexical) {
+		t.Errorf("Open returned %v, expected an error that names %s", err, lexical)
+	}
+}

@@ -2,11 +2,16 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"iter"
-
-	"go.etcd.io/bbolt"
+	"math"
+	"slices"
 )
+
+// keyBatchSize is the number of records that ScanKeys reads from one snapshot.
+const keyBatchSize = 1024
+
+var errLimitReached = errors.New("record limit reached")
 
 // keyRange selects one key of a bucket, or all keys with a prefix.
 type keyRange struct {
@@ -15,34 +20,31 @@ type keyRange struct {
 	isPrefix bool
 }
 
-func (r keyRange) containsKey(key []byte) bool {
-	return bytes.HasPrefix(key, r.key) && (r.isPrefix || len(key) == len(r.key))
+// interval selects the keys from start up to, but not including, end. A nil end is no limit.
+type interval struct{ start, end []byte }
+
+func (i interval) containsKey(key []byte) bool {
+	return bytes.Compare(key, i.start) >= 0 && (i.end == nil || bytes.Compare(key, i.end) < 0)
 }
 
-func (r keyRange) overlapsRange(other keyRange) bool {
-	return r.bucket == other.bucket && (r.containsKey(other.key) || other.containsKey(r.key))
-}
-
-// iterateEntries yields the keys and stored forms in the range, in key order.
-// They are valid only inside the transaction.
-func (r keyRange) iterateEntries(transaction *bbolt.Tx) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, stored []byte) bool) {
-		bucket := transaction.Bucket([]byte(r.bucket))
-		if bucket == nil {
-			return
-		}
-		cursor := bucket.Cursor()
-		key, stored := cursor.Seek(r.key)
-		for key != nil && r.containsKey(key) && yield(key, stored) {
-			key, stored = cursor.Next()
+func (r keyRange) getInterval() interval {
+	if !r.isPrefix {
+		return interval{start: r.key, end: buildSuccessor(r.key)}
+	}
+	for index, last := range slices.Backward(r.key) {
+		if last < math.MaxUint8 {
+			return interval{start: r.key, end: append(bytes.Clone(r.key[:index]), last+1)}
 		}
 	}
+	return interval{start: r.key}
 }
+
+// buildSuccessor returns the lowest key above key.
+func buildSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
 
 // Get returns a copy of the value of key, or nil if it is absent.
 func (s *Store) Get(bucket Bucket, key []byte) ([]byte, error) {
-	keys := keyRange{bucket: bucket, key: key}
-	records, err := s.readEntries(keys, keys.iterateEntries)
+	records, err := s.readRecords(bucket, keyRange{key: key}.getInterval(), Ascending, 1)
 	if err != nil || len(records) == 0 {
 		return nil, err
 	}
@@ -53,17 +55,27 @@ func (s *Store) Get(bucket Bucket, key []byte) ([]byte, error) {
 // calls visit for each in key order until it returns an error. visit may keep
 // the slices and may call any method of the Store.
 func (s *Store) Scan(bucket Bucket, prefix []byte, visit func(key, value []byte) error) error {
-	keys := keyRange{bucket: bucket, key: prefix, isPrefix: true}
-	records, err := s.readEntries(keys, keys.iterateEntries)
+	records, err := s.readRecords(bucket, keyRange{key: prefix, isPrefix: true}.getInterval(), Ascending, math.MaxInt)
 	if err != nil {
 		return err
 	}
-	for _, record := range records {
-		if err := visit(record.Key, record.Value); err != nil {
+	return visitInOrder(records, Ascending, func(record Record) error { return visit(record.Key, record.Value) })
+}
+
+// ScanKeys is Scan for a range of any size, in constant memory. It verifies each record and passes only its key to
+// visit. It may or may not visit a key that is written or deleted during the call.
+func (s *Store) ScanKeys(bucket Bucket, prefix []byte, visit func(key []byte)) error {
+	keys := keyRange{key: prefix, isPrefix: true}.getInterval()
+	for {
+		records, err := s.readRecords(bucket, keys, Ascending, keyBatchSize)
+		for _, record := range records {
+			visit(record.Key)
+		}
+		if len(records) < keyBatchSize {
 			return err
 		}
+		keys.start = buildSuccessor(records[keyBatchSize-1].Key)
 	}
-	return nil
 }
 
 // Order is a direction in the order of keys.
@@ -77,66 +89,67 @@ const (
 
 // ReadPage returns up to limit records whose keys follow after in order. With a nil after it begins at that order's first key.
 func (s *Store) ReadPage(bucket Bucket, after []byte, limit int, order Order) ([]Record, error) {
-	return s.readEntries(keyRange{bucket: bucket, isPrefix: true}, func(transaction *bbolt.Tx) iter.Seq2[[]byte, []byte] {
-		return func(yield func(key, stored []byte) bool) {
-			entries := transaction.Bucket([]byte(bucket))
-			if entries == nil {
-				return
-			}
-			cursor := entries.Cursor()
-			advance := cursor.Next
-			key, stored := cursor.Seek(after)
-			if order == Descending {
-				advance = cursor.Prev
-			}
-			if order == Descending && (after == nil || key == nil) {
-				key, stored = cursor.Last()
-			} else if order == Descending || bytes.Equal(key, after) {
-				key, stored = advance()
-			}
-			for count := 0; count < limit && key != nil && yield(key, stored); count++ {
-				key, stored = advance()
-			}
-		}
-	})
+	if order == Descending {
+		return s.readRecords(bucket, interval{end: after}, order, limit)
+	}
+	return s.readRecords(bucket, interval{start: buildSuccessor(after)}, order, limit)
 }
 
-// readEntries verifies and copies the entries that iterate yields, which must lie in keys.
-func (s *Store) readEntries(keys keyRange, iterate func(*bbolt.Tx) iter.Seq2[[]byte, []byte]) ([]Record, error) {
-	var records []Record
-	err := s.runTransaction(false, func(transaction *bbolt.Tx) error {
-		for key, stored := range iterate(transaction) {
-			value, err := decodeValue(keys.bucket, key, stored)
-			if err != nil {
-				return err
-			}
-			records = append(records, Record{Bucket: keys.bucket, Key: bytes.Clone(key), Value: bytes.Clone(value)})
-		}
-		return nil
-	})
+// readRecords reads from the last synced commit, so it does not wait for one in progress.
+func (s *Store) readRecords(bucket Bucket, keys interval, order Order, limit int) ([]Record, error) {
+	current, err := s.acquireSnapshot()
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", s.path, err)
 	}
-	if err := s.waitUntilSynced(keys); err != nil {
+	defer current.readers.Done()
+	records, err := current.readRecords(bucket, keys, order, limit)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", s.path, s.recordFault(err))
+	}
+	return records, nil
+}
+
+func (s *Store) acquireSnapshot() (*snapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return nil, ErrClosed
+	}
+	if s.fault != nil {
+		return nil, s.fault
+	}
+	s.synced.readers.Add(1)
+	return s.synced, nil
+}
+
+func (s *snapshot) readRecords(bucket Bucket, keys interval, order Order, limit int) ([]Record, error) {
+	root, found := s.buckets[bucket]
+	if !found || limit <= 0 {
+		return nil, nil
+	}
+	var records []Record
+	err := root.visitElements(s.file, keys, order, func(entry element) error {
+		value, err := decodeValue(bucket, entry.key, entry.value)
+		if err != nil {
+			return err
+		}
+		records = append(records, Record{Bucket: bucket, Key: bytes.Clone(entry.key), Value: bytes.Clone(value)})
+		if len(records) == limit {
+			return errLimitReached
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errLimitReached) {
 		return nil, err
 	}
 	return records, nil
 }
 
-// waitUntilSynced blocks while a commit that changes keys is in progress. bbolt
-// shows a commit to readers before its last fdatasync has returned.
-func (s *Store) waitUntilSynced(keys keyRange) error {
-	s.mutex.Lock()
-	unsynced := s.unsynced
-	s.mutex.Unlock()
-	if unsynced == nil {
-		return nil
+func (s *snapshot) readMetadata() (map[string]string, error) {
+	records, err := s.readRecords(metadataBucket, interval{}, Ascending, math.MaxInt)
+	metadata := map[string]string{}
+	for _, record := range records {
+		metadata[string(record.Key)] = string(record.Value)
 	}
-	for _, change := range unsynced.changes {
-		if change.overlapsRange(keys) {
-			<-unsynced.done
-			return unsynced.err
-		}
-	}
-	return nil
+	return metadata, err
 }

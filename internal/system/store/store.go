@@ -3,10 +3,11 @@
 //
 // Invariants:
 //   - A write is atomic and synced before it returns, and no read returns it earlier.
+//   - A read returns the last synced commit, and never waits for a later one.
 //   - After one failed commit every write fails, because the kernel may have
 //     dropped the dirty pages and a later fsync would not report that.
-//   - Open verifies the whole file, and each read verifies a checksum. Corruption
-//     is [ErrCorrupt], never a wrong value.
+//   - Open verifies the whole file as it is on the device, and each read and commit verifies
+//     the pages that it uses. Corruption is [ErrCorrupt], never a wrong or absent value.
 package store
 
 import (
@@ -14,13 +15,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 )
 
 const (
@@ -69,17 +69,25 @@ type Stats struct {
 
 // Store is an open database. It is safe for concurrent use and runs no goroutine.
 type Store struct {
-	path          string
+	path string
+	// database performs the commits. It shares file with the snapshots.
 	database      *bbolt.DB
+	file          *os.File
 	directoryLock *os.File
 	fileIdentity  os.FileInfo
-	// commitSlot is held by the one caller that commits or closes.
+
+	// commitSlot is held by the one caller that commits or closes. It guards previous and hasPanicked.
 	commitSlot chan struct{}
-	// fault is the first ErrCorrupt after Open. No call enters bbolt after it,
-	// because a panic may have left bbolt's locks held.
-	fault atomic.Pointer[error]
+	// previous is the snapshot before synced, whose pages the next commit may overwrite.
+	previous *snapshot
+	// hasPanicked means that bbolt may hold its locks for ever.
+	hasPanicked bool
 
 	mutex sync.Mutex
+	// synced is the last commit that has succeeded.
+	synced *snapshot
+	// fault is the first ErrCorrupt after Open, which all later reads and writes return.
+	fault error
 	// pending collects the writes of the next commit. Its writers block, which bounds it.
 	pending *batch
 	// unsynced is the batch being committed, or the one whose commit failed.
@@ -93,15 +101,44 @@ func (s *Store) Stats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := s.stats
+	stats.SizeBytes = s.synced.metas.getUsedSize()
 	if s.unsynced != nil {
 		stats.RunningCommitTime = time.Since(s.unsynced.startedAt)
 	}
 	return stats
 }
 
-// CheckFile returns an error if the database's path no longer names the open file. A restart would not find what is
-// written to such a file, so every commit fails then.
+// GetDirectory returns the absolute path of the data directory.
+func (s *Store) GetDirectory() string { return filepath.Dir(s.path) }
+
+// CheckFile returns an error if the database's path no longer names the open file, or if that file was overwritten.
+// A restart would not find what is written to such a file, so every commit fails then.
 func (s *Store) CheckFile() error {
+	if err := s.checkPath(); err != nil {
+		return err
+	}
+	current := s.getIdleSnapshot()
+	if current == nil {
+		return nil
+	}
+	// A commit changes the meta pages, and has checked them before.
+	if err := current.checkMetas(); errors.Is(err, ErrCorrupt) && s.getIdleSnapshot() == current {
+		return s.recordFault(err)
+	}
+	return nil
+}
+
+// getIdleSnapshot returns nil during a commit and after a failed one.
+func (s *Store) getIdleSnapshot() *snapshot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unsynced != nil {
+		return nil
+	}
+	return s.synced
+}
+
+func (s *Store) checkPath() error {
 	current, err := os.Stat(s.path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && !os.SameFile(current, s.fileIdentity)) {
 		return fmt.Errorf("%s was deleted, moved or replaced while the node had it open", FileName)
@@ -121,40 +158,40 @@ func (s *Store) Close() error {
 	if wasClosed {
 		return nil
 	}
-	return errors.Join(s.catchFault(s.database.Close), unlockDirectory(s.directoryLock))
+	if s.hasPanicked {
+		// Only the memory map remains.
+		return errors.Join(unlockAndClose(s.file), unlockAndClose(s.directoryLock))
+	}
+	return errors.Join(s.database.Close(), unlockAndClose(s.directoryLock))
 }
 
-// runTransaction calls operation in a transaction, and rolls that back unless
+// runTransaction calls operation in a write transaction, and rolls that back unless
 // operation commits it. bbolt's Update is unsuitable: after a panic it walks the
 // damaged tree again in a goroutine where nothing can recover.
-func (s *Store) runTransaction(writable bool, operation func(*bbolt.Tx) error) error {
-	return s.catchFault(func() error {
-		transaction, err := s.database.Begin(writable)
-		if errors.Is(err, bolterrors.ErrDatabaseNotOpen) {
-			return ErrClosed
-		} else if err != nil {
-			return err
-		}
-		defer func() { _ = transaction.Rollback() }() // Fails only after Commit.
-		return operation(transaction)
-	})
-}
-
-// catchFault converts a panic or a memory fault, which is how bbolt meets a
-// file that was damaged while open, to ErrCorrupt for this and all later calls.
-func (s *Store) catchFault(operation func() error) (err error) {
-	if fault := s.fault.Load(); fault != nil {
-		return *fault
-	}
+//
+// A panic or a memory fault becomes an error. It is not ErrCorrupt, because a failed read of an intact file causes one too.
+func (s *Store) runTransaction(operation func(*bbolt.Tx) error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
-		}
-		if errors.Is(err, ErrCorrupt) {
-			fault := err
-			s.fault.CompareAndSwap(nil, &fault)
+			s.hasPanicked = true
+			err = fmt.Errorf("the file changed or became unreadable during a commit: %v", cause)
 		}
 	}()
-	return operation()
+	transaction, err := s.database.Begin(true)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = transaction.Rollback() }() // Fails only after Commit.
+	return operation(transaction)
+}
+
+// recordFault returns err, and keeps it for all later calls if it is the first ErrCorrupt.
+func (s *Store) recordFault(err error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.fault == nil && errors.Is(err, ErrCorrupt) {
+		s.fault = err
+	}
+	return err
 }

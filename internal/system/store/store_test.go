@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"go.etcd.io/bbolt"
 	"go.uber.org/goleak"
 	"pgregory.net/rapid"
 
@@ -150,37 +151,83 @@ func TestBackgroundWriteLeavesNextCommitToUrgentWriter(t *testing.T) {
 	}
 }
 
-func TestReadWaitsOnlyForUnsyncedChangesToItsKeys(t *testing.T) {
+func TestReadReturnsLastSyncedCommitWithoutWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openStore(t, t.TempDir())
-		require.NoError(t, store.Write(Record{testBucket, []byte("new"), []byte("1")}, Record{testBucket, []byte("old"), []byte("2")}))
-		// The state during bbolt's last fdatasync: "new" is visible, and its batch is not done.
-		unsynced := &batch{changes: []change{{keyRange: keyRange{bucket: testBucket, key: []byte("new")}}}, done: make(chan struct{})}
-		store.unsynced = unsynced
-		if value, err := store.Get(testBucket, []byte("old")); err != nil || string(value) != "2" {
-			t.Fatalf("Get of an unchanged key = %q, %v; expected \"2\"", value, err)
+		require.NoError(t, store.Write(Record{testBucket, []byte("changed"), []byte("1")}, Record{testBucket, []byte("deleted"), []byte("2")}))
+		// The state during a commit's last fdatasync: bbolt shows the changes, and their batch is not done.
+		changes := convertRecords([]Record{{testBucket, []byte("added"), []byte("3")}, {testBucket, []byte("changed"), []byte("4")}, {testBucket, []byte("deleted"), nil}})
+		store.unsynced = &batch{changes: changes, done: make(chan struct{})}
+		require.NoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
+			_, err := applyChanges(transaction, changes)
+			return err
+		}))
+		if value, err := store.Get(testBucket, []byte("added")); err != nil || value != nil {
+			t.Errorf("Get of an unsynced key = %q, %v; expected nil", value, err)
 		}
-		results := make(chan error, 2)
-		go func() {
-			value, err := store.Get(testBucket, []byte("new"))
-			if value != nil {
-				t.Errorf("Get returned the unsynced value %q", value)
+		if content := readBucket(t, store, testBucket, ""); !maps.Equal(content, map[string]string{"changed": "1", "deleted": "2"}) {
+			t.Errorf("Scan returned %v, expected the synced records", content)
+		}
+	})
+}
+
+func TestConcurrentScansSeeWholeCommits(t *testing.T) {
+	const recordCount, commitCount = 300, 100
+	store := openStore(t, t.TempDir())
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		for version := range commitCount {
+			var records []Record
+			for index := range recordCount {
+				records = append(records, Record{testBucket, fmt.Append(nil, index), bytes.Repeat([]byte{byte(version)}, 1000)})
 			}
-			results <- err
-		}()
-		go func() { results <- store.Scan(testBucket, []byte("n"), func(_, _ []byte) error { return nil }) }()
-		synctest.Wait()
-		if len(results) != 0 {
-			t.Error("a read returned before the commit was synced")
-		}
-		unsynced.err = errors.New("fdatasync failed")
-		close(unsynced.done)
-		for range 2 {
-			if err := <-results; !errors.Is(err, unsynced.err) {
-				t.Errorf("read returned %v, expected the commit's error", err)
+			if err := store.Write(records...); err != nil {
+				t.Error(err)
 			}
 		}
 	})
+	for isLast := false; !isLast && !t.Failed(); {
+		values := slices.Collect(maps.Values(readBucket(t, store, testBucket, "")))
+		if len(values) > 0 && (len(values) != recordCount || len(slices.Compact(values)) != 1) {
+			t.Fatalf("Scan returned %d records, expected %d with one value", len(values), recordCount)
+		}
+		isLast = len(values) > 0 && values[0][0] == commitCount-1
+	}
+}
+
+func TestCommitKeepsPagesOfRunningRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, t.TempDir())
+		require.NoError(t, store.Write(Record{testBucket, []byte("key"), []byte("first")}))
+		acquired, err := store.acquireSnapshot()
+		require.NoError(t, err)
+		result := make(chan error)
+		go func() {
+			result <- errors.Join(store.Write(Record{testBucket, []byte("key"), []byte("second")}), store.Write(Record{testBucket, []byte("key"), []byte("third")}))
+		}()
+		synctest.Wait()
+		if records, err := acquired.readRecords(testBucket, interval{}, Ascending, 1); err != nil || string(records[0].Value) != "first" {
+			t.Errorf("the read returned %q, %v; expected the value of its snapshot", records, err)
+		}
+		acquired.readers.Done()
+		require.NoError(t, <-result)
+	})
+}
+
+func TestScanKeysVisitsSeveralBatches(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	records := []Record{{testBucket, []byte{1, 0xfe}, []byte{}}, {testBucket, []byte{2}, []byte{}}}
+	var expected, actual []string
+	for index := range 2 * keyBatchSize {
+		expected = append(expected, fmt.Sprintf("\x01\xff%04d", index))
+		records = append(records, Record{testBucket, []byte(expected[index]), []byte{}})
+	}
+	require.NoError(t, store.Write(records...))
+	require.NoError(t, store.ScanKeys(testBucket, []byte{1, 0xff}, func(key []byte) { actual = append(actual, string(key)) }))
+	if !slices.Equal(actual, expected) {
+		t.Errorf("ScanKeys visited %d keys that differ from the %d with the prefix", len(actual), len(expected))
+	}
 }
 
 func TestUnchangedWriteDoesNotCommit(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -19,26 +19,52 @@ const prefetchSize = 1 << 20
 // verifyFile checks the tree structure, every record's checksum and the checksum total. It stops after the metadata if
 // that names another format, which this release cannot judge.
 func verifyFile(path string) checkReport {
-	report := checkReport{Metadata: map[string]string{}}
-	// With the map size of Open, a reference past the end of the file faults here if it would fault there.
-	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout, InitialMmapSize: initialMapSize})
-	if err == nil {
-		err = verifyDatabase(database, report.Metadata)
+	var report checkReport
+	var err error
+	report.Metadata, err = verifyReferences(path)
+	if version, found := report.Metadata[formatVersionKey]; err == nil && (!found || isSupportedFormat(version)) {
+		err = verifyDatabase(path)
 	}
-	// bbolt tries to initialize an empty file, which a read-only descriptor refuses.
-	isSystemError := errors.As(err, new(syscall.Errno)) && !errors.Is(err, syscall.EBADF)
+	isSystemError := errors.As(err, new(syscall.Errno))
 	if isSystemError || errors.Is(err, bolterrors.ErrTimeout) {
 		report.Failure = fmt.Sprintf("read %s: %v", FileName, err)
 	} else if err != nil {
-		report.Damage = err.Error()
+		report.Damage = strings.TrimPrefix(err.Error(), ErrCorrupt.Error()+": ")
 	}
 	return report
 }
 
-// verifyDatabase closes database, unless its page tree is damaged: bbolt's check of that tree cannot be stopped, and
+// verifyReferences reads the file and checks its references and sizes before bbolt uses them, and returns the metadata.
+// In bbolt, an I/O error is a memory fault, and a damaged size can exhaust the memory: neither would prove damage.
+func verifyReferences(path string) (map[string]string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	metas, err := readMetas(file)
+	if err != nil {
+		return nil, err
+	}
+	if err := prefetchFile(file, metas.getUsedSize()); err != nil {
+		return nil, err
+	}
+	current, err := loadSnapshot(file, metas, nil)
+	if err != nil {
+		return nil, err
+	}
+	return current.readMetadata()
+}
+
+// verifyDatabase closes the file, unless its page tree is damaged: bbolt's check of that tree cannot be stopped, and
 // reports errors without end if the tree has a cycle. Its goroutine then blocks at the second error, and needs the memory
 // map until then.
-func verifyDatabase(database *bbolt.DB, metadata map[string]string) error {
+func verifyDatabase(path string) error {
+	// With the map size of Open, a reference past the end of the file faults here if it would fault there.
+	database, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: fileLockTimeout, InitialMmapSize: initialMapSize})
+	if err != nil {
+		return err
+	}
 	transaction, err := database.Begin(false)
 	if err != nil {
 		return errors.Join(err, database.Close())
@@ -49,17 +75,6 @@ func verifyDatabase(database *bbolt.DB, metadata map[string]string) error {
 			_ = errors.Join(transaction.Rollback(), database.Close()) // Nothing was written.
 		}
 	}()
-	if err := prefetchFile(transaction.DB().Path(), transaction.Size()); err != nil {
-		return err
-	}
-	for key, stored := range (keyRange{bucket: metadataBucket, isPrefix: true}).iterateEntries(transaction) {
-		if value, err := decodeValue(metadataBucket, key, stored); err == nil {
-			metadata[string(key)] = string(value)
-		}
-	}
-	if version, found := metadata[formatVersionKey]; found && !isSupportedFormat(version) {
-		return nil
-	}
 	treeError = <-transaction.Check()
 	if treeError != nil {
 		return treeError
@@ -123,18 +138,10 @@ func endsInFreePage(transaction *bbolt.Tx, stored []byte) bool {
 
 // prefetchFile reads the first size bytes sequentially. That detects truncation,
 // and takes far fewer disk operations than a tree walk on a cold page cache.
-func prefetchFile(path string, size int64) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+func prefetchFile(file *os.File, size int64) error {
 	buffer := make([]byte, min(size, prefetchSize))
 	for offset := int64(0); offset < size; offset += prefetchSize {
-		count, err := file.ReadAt(buffer[:min(size-offset, prefetchSize)], offset)
-		if errors.Is(err, io.EOF) {
-			return fmt.Errorf("file is truncated to %d bytes, expected at least %d", offset+int64(count), size)
-		} else if err != nil {
+		if err := fillBuffer(file, offset, buffer[:min(size-offset, prefetchSize)]); err != nil {
 			return err
 		}
 	}

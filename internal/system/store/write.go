@@ -25,7 +25,7 @@ type batch struct {
 
 // Write applies records atomically and in order, and returns when they are
 // synced. Calls that arrive during a commit share the next one. A write that
-// changes nothing costs no I/O. An invalid record fails only its own call; after
+// changes nothing needs no sync. An invalid record fails only its own call; after
 // a failed commit every call fails.
 func (s *Store) Write(records ...Record) error {
 	return s.submitChanges(convertRecords(records), 0)
@@ -120,7 +120,7 @@ func (s *Store) commitPending() error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.commitChanges(changes), s.CheckFile()); err != nil {
+	if err := s.recordFault(s.commitChanges(changes)); err != nil {
 		return fmt.Errorf("write %s: %w", s.path, err)
 	}
 	s.mutex.Lock()
@@ -147,29 +147,57 @@ func (s *Store) takePending() ([]change, error) {
 
 func (s *Store) commitChanges(changes []change) error {
 	startedAt := time.Now()
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return err
+	}
+	defer current.readers.Done()
+	if s.previous != nil {
+		s.previous.readers.Wait()
+	}
+	known, err := current.prepareCommit(changes)
+	if err != nil {
+		return err
+	}
 	var committed bool
-	err := s.runTransaction(true, func(transaction *bbolt.Tx) (err error) {
+	err = s.runTransaction(func(transaction *bbolt.Tx) (err error) {
 		committed, err = applyChanges(transaction, changes)
 		if err != nil || !committed {
 			return err
 		}
 		return transaction.Commit()
 	})
-	if err != nil || !committed {
+	if err != nil {
+		return err
+	}
+	if !committed {
+		return s.checkPath()
+	}
+	next, err := s.completeCommit(current.metas.getNewest().getTransactionID()+1, known)
+	if err := cmp.Or(err, s.checkPath()); err != nil {
 		return err
 	}
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.previous = current
+	s.synced = next
 	s.stats.CommitCount++
 	s.stats.CommitTime += time.Since(startedAt)
-	s.mutex.Unlock()
-	return s.updateSize()
+	return nil
 }
 
-func (s *Store) updateSize() error {
-	return s.runTransaction(false, func(transaction *bbolt.Tx) error {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.stats.SizeBytes = transaction.Size()
-		return nil
-	})
+// completeCommit syncs the copy of the meta page that bbolt has written for transactionID, and loads that commit.
+func (s *Store) completeCommit(transactionID uint64, known pageSet) (*snapshot, error) {
+	metas, err := readMetas(s.file)
+	if err != nil {
+		return nil, err
+	}
+	if storedID := metas.getNewest().getTransactionID(); storedID != transactionID {
+		return nil, fmt.Errorf("%w: the newest meta page has transaction ID %d, expected %d", ErrCorrupt, storedID, transactionID)
+	}
+	metas, err = copyNewestMeta(s.file, metas, s.database.Sync)
+	if err != nil {
+		return nil, err
+	}
+	return loadSnapshot(s.file, metas, known)
 }

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+// countMajorFaults removes the file from memory, and returns the number of page faults in operation that wait for a disk.
+func countMajorFaults(t *testing.T, store *Store, operation func() error) int64 {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, store.database.Info().Data, uintptr(store.Stats().SizeBytes), unix.MADV_DONTNEED); errno != 0 {
+		t.Fatal(errno)
+	}
+	require.NoError(t, dropCachedPages(store.file))
+	var before, after unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &before))
+	require.NoError(t, operation())
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &after))
+	return after.Majflt - before.Majflt
+}
+
+func TestNoOperationWaitsForTheDiskInAPageFault(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	var records []Record
+	for index := range 10_000 {
+		records = append(records, Record{testBucket, fmt.Appendf(nil, "%04d", index), make([]byte, 300)})
+	}
+	require.NoError(t, store.Write(records...))
+	for name, operation := range map[string]func(prefix []byte) error{
+		"ScanKeys":     func(prefix []byte) error { return store.ScanKeys(testBucket, append(prefix, '1'), func([]byte) {}) },
+		"Write":        func(prefix []byte) error { return store.Write(Record{testBucket, append(prefix, '3'), prefix}) },
+		"DeletePrefix": func(prefix []byte) error { return store.DeletePrefix(testBucket, append(prefix, '5')) },
+	} {
+		for index := range 10 {
+			// The first call may load the test's own code.
+			if count := countMajorFaults(t, store, func() error { return operation(fmt.Append(nil, index)) }); count > 0 && index > 0 {
+				t.Errorf("%s of prefix %d caused %d major page faults, expected 0", name, index, count)
+			}
+		}
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package store
+
+import "os"
+
+// dropCachedPages does nothing, because macOS has no posix_fadvise.
+func dropCachedPages(*os.File) error { return nil }
