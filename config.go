@@ -1,7 +1,6 @@
 package tuvara
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -55,7 +54,8 @@ type Config struct {
 	// Certificates and shares are never deleted.
 	RetainEpochs int
 
-	// Logger receives one record per event. Nil discards them.
+	// Logger receives one record per event. Nil discards them. The node calls its handler from a queue, and drops
+	// the oldest records if that blocks. Open, Run and Close wait up to a second for the queue before they return.
 	Logger *slog.Logger
 	// WallClock returns the time of day; nil selects [time.Now]. A test steps it to pass a deadline without waiting.
 	// Timeouts use the system's monotonic clock. It must be safe for concurrent use.
@@ -100,7 +100,6 @@ func (c Config) normalize() (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("Config.Network (--network): %w", err)
 	}
-	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	for _, warning := range c.Network.ListWarnings() {
 		c.Logger.Warn("suspicious value in the network file", "warning", warning)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/registry"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/system/logqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
@@ -31,6 +32,7 @@ var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
 // Node is one validator's node. Its methods are safe for concurrent use.
 type Node struct {
 	config        Config
+	logQueue      *logqueue.Handler
 	key           *keyfile.Key
 	clock         clock.Clock
 	advertisement gossip.Advertisement
@@ -71,6 +73,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.runMutex.Lock()
 	defer n.runMutex.Unlock()
+	defer n.logQueue.Flush()
 	defer context.AfterFunc(ctx, func() { n.stop(errStopped) })()
 	var err error
 	if n.lifetime.Err() == nil {
@@ -112,6 +115,7 @@ func (n *Node) Close() error {
 		err = errors.Join(err, release())
 	}
 	n.releases = nil
+	n.logQueue.Flush()
 	return err
 }
 

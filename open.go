@@ -3,10 +3,12 @@ package tuvara
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/system/logqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/startup"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -19,11 +21,14 @@ func Open(config Config) (*Node, error) { return OpenContext(context.Background(
 
 // OpenContext is [Open], but returns an error within about a second after ctx ends. ctx does not affect the opened node.
 func OpenContext(ctx context.Context, config Config) (*Node, error) {
+	logQueue := logqueue.New(cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).Handler())
+	defer logQueue.Flush()
+	config.Logger = slog.New(logQueue)
 	config, err := config.normalize()
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, clock: clock.NewSystem()}
+	n := &Node{config: config, logQueue: logQueue, clock: clock.NewSystem()}
 	if config.WallClock != nil {
 		n.clock = replacedWallClock{n.clock, config.WallClock}
 	}

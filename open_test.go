@@ -1,10 +1,14 @@
 package tuvara_test
 
 import (
+	"io"
+	"log/slog"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
@@ -23,5 +27,24 @@ func TestRelativePathsSurviveChangeOfWorkingDirectory(t *testing.T) {
 		if strings.Contains(check.Detail, "no such file") {
 			t.Errorf("check %s: %s", check.Name, check.Detail)
 		}
+	}
+}
+
+func TestBlockedLoggerDelaysNoCeremonyStatusOrClose(t *testing.T) {
+	t.Parallel()
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	timeout := time.AfterFunc(time.Minute, func() { _ = reader.Close() })
+	network := nodetest.NewNetwork(t, 4)
+	network.Configs[0].Logger = slog.New(slog.NewTextHandler(writer, nil))
+	for index := range network.Configs {
+		network.StartNode(t, index)
+	}
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
+	network.Nodes[0].WaitForState(t, 1, api.StateSucceeded)
+	network.Nodes[0].GetStatus()
+	require.NoError(t, network.Nodes[0].Stop())
+	if isInTime := timeout.Stop(); !isInTime {
+		t.Error("the node waited for its logger")
 	}
 }

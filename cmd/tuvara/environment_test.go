@@ -21,7 +21,7 @@ func TestEnvironmentAsPeopleWriteIt(t *testing.T) {
 	var commands commandLine
 	_, err := newParser(t.Context(), &commands, io.Discard, io.Discard).Parse([]string{"run", "--burn", "1s"})
 	require.NoError(t, err)
-	config, err := commands.Run.buildConfig(io.Discard)
+	config, err := commands.Run.buildConfig(nil)
 	require.NoError(t, err)
 	if config.KeyFile != "key" || config.Burn != time.Second || config.Workers != 0 || config.APIAddress != defaultAPIAddress ||
 		!slices.Equal(config.APIAllowedHosts, []string{"a.example", "b.example"}) {

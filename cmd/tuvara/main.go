@@ -95,8 +95,12 @@ func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.W
 		return exit.code
 	}
 	if err != nil {
-		fmt.Fprintf(stderr, "tuvara: %s\n", escapeLines(err.Error()))
+		printError(stderr, err)
 		return exitCodeFailure
 	}
 	return 0
+}
+
+func printError(stderr io.Writer, err error) {
+	fmt.Fprintf(stderr, "tuvara: %s\n", escapeLines(err.Error()))
 }

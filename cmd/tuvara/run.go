@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/tuvara-chain/tuvara"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/logqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/startup"
 )
 
@@ -36,7 +40,20 @@ type runCommand struct {
 }
 
 func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
-	config, err := c.buildConfig(stderr)
+	// Otherwise Go ends the process at a write to a closed standard error. Children would inherit signal.Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	logQueue := logqueue.New(c.buildLogger(stderr).Handler())
+	defer logQueue.Flush()
+	err := c.runNode(ctx, slog.New(logQueue))
+	if err == nil || errors.As(err, new(exitCodeError)) {
+		return err
+	}
+	logQueue.Submit(func() { printError(stderr, err) })
+	return exitCodeError{code: exitCodeFailure}
+}
+
+func (c *runCommand) runNode(ctx context.Context, logger *slog.Logger) error {
+	config, err := c.buildConfig(logger)
 	if err != nil {
 		return err
 	}
@@ -57,7 +74,7 @@ func (c *runCommand) Run(ctx context.Context, stderr errorWriter) error {
 	return nil
 }
 
-func (c *runCommand) buildConfig(stderr io.Writer) (tuvara.Config, error) {
+func (c *runCommand) buildConfig(logger *slog.Logger) (tuvara.Config, error) {
 	config := tuvara.DefaultConfig()
 	config.KeyFile = c.Key
 	config.DataDirectory = c.Data
@@ -71,7 +88,7 @@ func (c *runCommand) buildConfig(stderr io.Writer) (tuvara.Config, error) {
 	config.Workers = c.Workers
 	config.CPULimit = c.CPULimit
 	config.RetainEpochs = c.RetainEpochs
-	config.Logger = c.buildLogger(stderr)
+	config.Logger = logger
 	for _, text := range trimValues(c.Seed) {
 		seed, err := chain.ParseSeed(text)
 		if err != nil {

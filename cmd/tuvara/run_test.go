@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -106,6 +107,7 @@ type logRecord struct {
 // nodeProcess is `tuvara run` in a child process, configured only through the environment.
 type nodeProcess struct {
 	command *exec.Cmd
+	logPipe io.Closer
 	log     *bufio.Scanner
 	client  *api.Client
 }
@@ -120,7 +122,7 @@ func startNodeProcess(t *testing.T, network *nodetest.Network, fileSizeLimit str
 	stderr, err := command.StderrPipe()
 	require.NoError(t, errors.Join(err, command.Start()))
 	t.Cleanup(func() { _ = command.Wait(); http.DefaultClient.CloseIdleConnections() })
-	process := &nodeProcess{command: command, log: bufio.NewScanner(stderr)}
+	process := &nodeProcess{command: command, logPipe: stderr, log: bufio.NewScanner(stderr)}
 	process.client = api.NewClient(process.readLogUntil(t, "node started").API, token)
 	return process
 }
@@ -151,6 +153,25 @@ func TestSIGTERMEndsStreamsAndExitsWithZero(t *testing.T) {
 	}
 	process.readLogUntil(t, "node stopped")
 	require.NoError(t, process.command.Wait())
+}
+
+func TestClosedLogPipeDoesNotEndTheNode(t *testing.T) {
+	network := nodetest.NewNetwork(t, 1)
+	process := startNodeProcess(t, network, "1000000")
+	require.NoError(t, process.logPipe.Close())
+	require.NoError(t, process.client.PutValidators(t.Context(), chain.Registry{Height: 1, Validators: network.File.Validators}))
+	require.NoError(t, process.command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, process.command.Wait())
+}
+
+func TestFailedStartEndsDespiteBlockedLog(t *testing.T) {
+	reader, stderr := io.Pipe()
+	defer reader.Close()
+	timeout := time.AfterFunc(time.Minute, func() { _ = reader.Close() })
+	exitCode := runCommandLine(t.Context(), buildRunArguments(t, nodetest.NewNetwork(t, 1), "--data", ""), io.Discard, stderr)
+	if isInTime := timeout.Stop(); !isInTime || exitCode != exitCodeFailure {
+		t.Errorf("exit code is %d, within the timeout: %t; expected 1 and true", exitCode, isInTime)
+	}
 }
 
 func TestFailedWriteStopsTheNodeAndKeepsEarlierData(t *testing.T) {
