@@ -59,6 +59,18 @@ func (h Hierarchy) ReadLimit(fileName string) int64 {
 	return lowest
 }
 
+// CountFreeTasks returns how many more processes and threads all of this process's groups admit, or math.MaxInt64.
+func (h Hierarchy) CountFreeTasks() int64 {
+	lowest := int64(math.MaxInt64)
+	for _, group := range h.listGroups("pids") {
+		var limit, usage int64
+		if _, err := fmt.Sscan(group.readFile("pids.max")+group.readFile("pids.current"), &limit, &usage); err == nil {
+			lowest = min(lowest, limit-usage)
+		}
+	}
+	return lowest
+}
+
 // CPUQuota is the CPU bandwidth that all processes of one group share.
 type CPUQuota struct {
 	// Cores is the CPU time allowed per wall time.

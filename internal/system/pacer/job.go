@@ -99,7 +99,7 @@ func (j *job) ensureChild(ctx context.Context) (err error) {
 		return nil
 	}
 	j.discardChild()
-	j.process, err = startChild(ctx, escalated)
+	j.process, err = j.pacer.pool.createChild(ctx, escalated)
 	if err != nil {
 		return err
 	}

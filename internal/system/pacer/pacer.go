@@ -73,7 +73,7 @@ var ErrClosed = errors.New("pacer is closed")
 type Config struct {
 	// Burn is the CPU time per job. With 0 no child process is started.
 	Burn time.Duration
-	// Workers is the number of concurrent jobs; 0 selects the usable cores.
+	// Workers is the number of concurrent jobs; 0 selects the usable cores. A limit on processes can reduce it.
 	Workers int
 	// CPULimit is each worker's duty cycle; 0 selects 1.
 	CPULimit float64
@@ -160,7 +160,13 @@ func New(config Config) (*Pacer, error) {
 	case !isValidLimit:
 		return nil, fmt.Errorf("cpu-limit is %g, expected %g to 1", config.CPULimit, MinCPULimit)
 	}
+	childLimit := computeChildLimit(config.Workers)
+	if workerLimit := max(1, int(childLimit/childrenPerWorker)); config.Burn > 0 && config.Workers > workerLimit {
+		config.Logger.Warn("the limit on processes (ulimit -u or pids.max) reduces the workers", "requested", config.Workers, "workers", workerLimit)
+		config.Workers = workerLimit
+	}
 	pacer := &Pacer{
+		pool:           childPool{childSlots: semaphore.NewWeighted(childLimit)},
 		config:         config,
 		workerSlots:    semaphore.NewWeighted(int64(config.Workers)),
 		backgroundSlot: semaphore.NewWeighted(1),

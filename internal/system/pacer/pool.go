@@ -1,8 +1,11 @@
 package pacer
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // childPool keeps children between jobs, and terminates them when no job has
@@ -12,6 +15,20 @@ type childPool struct {
 	unused    []*child
 	idleTimer *time.Timer
 	reapers   sync.WaitGroup
+	// childSlots is held once by each child, from its start until it is reaped.
+	childSlots *semaphore.Weighted
+}
+
+func (p *childPool) createChild(ctx context.Context, escalated bool) (*child, error) {
+	hasSlot := p.childSlots.TryAcquire(1)
+	if !hasSlot {
+		return nil, errThreadLimit
+	}
+	process, err := startChild(ctx, escalated)
+	if err != nil {
+		p.childSlots.Release(1)
+	}
+	return process, err
 }
 
 // takeChild returns nil if the pool is empty.
@@ -37,7 +54,12 @@ func (p *childPool) returnChild(process *child) {
 	}
 }
 
-func (p *childPool) discardChild(process *child) { p.reapers.Go(process.terminate) }
+func (p *childPool) discardChild(process *child) {
+	p.reapers.Go(func() {
+		process.terminate()
+		p.childSlots.Release(1)
+	})
+}
 
 func (p *childPool) discardUnused() {
 	p.mutex.Lock()

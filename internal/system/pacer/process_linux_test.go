@@ -215,6 +215,35 @@ func TestStarvedJobEscalatesWithoutRoot(t *testing.T) {
 	}
 }
 
+func TestChildrenStayWithinTheLimitOnProcesses(t *testing.T) {
+	require.E2E(t)
+	const threadLimit, workerCount = 64, 16
+	if command := buildSubprocess(t); command != nil {
+		if os.Geteuid() != 0 {
+			t.Skip("needs root, to run as a user without other processes")
+		}
+		runAsNobody(t, command)
+		command.SysProcAttr.Credential.Uid = uint32(nobodyID - 1 - os.Getpid()%10_000)
+		require.NoError(t, pinThread())
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("unprivileged subprocess: %v\n%.2000s", err, output)
+		}
+		return
+	}
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NPROC, &unix.Rlimit{Cur: threadLimit, Max: threadLimit}))
+	pacer := newPacer(t, Config{Burn: 50 * time.Millisecond, Workers: workerCount})
+	var jobs []<-chan jobResult
+	for range workerCount {
+		jobs = append(jobs, startJob(t.Context(), pacer, newOverdueBacklog(workerCount)))
+	}
+	for _, results := range jobs {
+		requireFullBurn(t, pacer, results)
+	}
+	if stats := pacer.Stats(); stats.FallbackCount != 0 {
+		t.Errorf("Stats = %+v, expected every burn in a child", stats)
+	}
+}
+
 func TestChildSurvivesTheExitOfTheCallersThread(t *testing.T) {
 	pacer := newPacer(t, Config{Burn: time.Millisecond, Workers: 1})
 	for range 5 {

@@ -16,3 +16,5 @@ func buildChildCommand(bool) (*exec.Cmd, error) { return nil, errNoIdlePriority 
 func setTimerSlack() {}
 
 func setIdlePriority(int) error { return errNoIdlePriority }
+
+func countFreeThreads(requiredCount int64) int64 { return requiredCount }
