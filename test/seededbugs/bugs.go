@@ -43,7 +43,7 @@ var bugs = []bug{
 	{"mesh/every_return_is_a_heal", "internal/protocol/mesh/machine.go", " && now >= peer.nextHealAt", "", "mesh.TestFlappingPeerCausesFewDials"},
 	{"agreement/objection_outranks_quorum", "internal/protocol/agreement/voting.go", "(hasQuorum || !conditions", "(!conditions", "agreement.TestOnlyPrevoteQuorumOverridesObjection"},
 	{"ceremony/aborts_without_redial", ceremonyDirectory + "abort.go", "case now < redialEnd:", "case false:", "ceremony.TestAbortWaitsAfterPauseAndClockStep"},
-	{"ceremony/aborts_on_own_clock", ceremonyDirectory + "abort.go", "case g.memberClocks.computeMedian(g.clock.Instant).Wall", "case g.clock.Wall", "ceremony.TestAbortNeedsMedianClock"},
+	{"ceremony/aborts_on_own_clock", ceremonyDirectory + "abort.go", "g.memberClocks.isMedianBeforeDeadline(g.clock.Instant)", "false", "ceremony.TestAbortNeedsMedianClock"},
 	{"ceremony/expires_on_own_clock", ceremonyDirectory + "member_clocks.go", "return highest", "return 0", "ceremony.TestClockCorrection"},
 	{"ceremony/forgets_disconnected_clocks", ceremonyDirectory + "member_clocks.go", "max(lowest, ", "max(0*lowest, ", "ceremony.TestClockCorrection"},
 	{"ceremony/aborts_in_isolation", ceremonyDirectory + "abort.go", "case g.sync.GetSyncedCount() >= g.faultLimit:", "default:", "ceremony.TestMemberWithoutAnswersNeverAborts"},

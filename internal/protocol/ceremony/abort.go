@@ -39,7 +39,7 @@ func (g *signingGuard) updateAbortCheck() {
 		*check = abortCheck{}
 	case now < redialEnd:
 		*check = abortCheck{nextCheckAt: redialEnd}
-	case g.memberClocks.computeMedian(g.clock.Instant).Wall.Before(g.announcement.CeremonyDeadline):
+	case g.memberClocks.isMedianBeforeDeadline(g.clock.Instant):
 		*check = abortCheck{nextCheckAt: now + clockReadInterval}
 	case !check.isSyncing:
 		*check = abortCheck{isSyncing: true}

@@ -6,8 +6,8 @@
 //
 // A Ceremony passes each event to its parts, which own the state: publisher what to sign, signingGuard whether signing is
 // safe, admission what enters the transcript, a stageState when to agree and on what, verification the burns, outcome the
-// key and the certificates, peerTable who answers, relayTable the detours around missing links, and package
-// transcriptsync the repair of missed messages.
+// key and the certificates, peerTable who answers, relayTable the detours around missing links, clockRelay the clocks
+// behind them, and package transcriptsync the repair of missed messages.
 //
 // Invariants, if the caller follows the contract of Output:
 //   - The member never signs two conflicting messages, and never both a confirmation and an abort.
@@ -105,6 +105,7 @@ type Ceremony struct {
 	guard             *signingGuard
 	publisher         *publisher
 	relays            *relayTable
+	clockRelay        *clockRelay
 	peers             *peerTable
 	transcript        *transcript
 	admission         *admission
@@ -140,7 +141,10 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.guard = &signingGuard{
 		committee: committee, clock: &c.clock, peers: c.peers, transcript: c.transcript, sync: c.sync, outcome: c.outcome,
 		dealings: c.dealings, reports: c.reports,
-		memberClocks: newMemberClocks(committee.faultLimit, config), startedAt: config.StartedAt,
+		memberClocks: newMemberClocks(committee, config), startedAt: config.StartedAt,
+	}
+	c.clockRelay = &clockRelay{
+		committee: committee, key: config.Key, peers: c.peers, clocks: c.guard.memberClocks, outbox: &c.outbox, queries: map[int]*clockQuery{},
 	}
 	c.publisher = &publisher{
 		committee: committee, key: config.Key, clock: &c.clock, guard: c.guard, transcript: c.transcript,
@@ -246,7 +250,7 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 		c.sync.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
-		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime())
+		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime(), c.clockRelay.nextQuery.GetTime())
 	}
 	if wake.GetTime() == never {
 		wake.Stop()

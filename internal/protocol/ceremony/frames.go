@@ -88,6 +88,10 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return c.answerFetch(sender, payload.FetchRequest)
 	case *wire.CeremonyFrame_RelayRequest:
 		return 0, c.relays.handleRequest(sender, payload.RelayRequest)
+	case *wire.CeremonyFrame_ClockQuery:
+		return c.clockRelay.handleQuery(sender, payload.ClockQuery, c.guard.isStandby)
+	case *wire.CeremonyFrame_ClockReading:
+		return c.clockRelay.handleReading(sender, payload.ClockReading), nil
 	case *wire.CeremonyFrame_LivenessCheck:
 		if payload.LivenessCheck.GetIsReply() {
 			c.peers.recordReply(sender)

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -11,26 +12,40 @@ const clockReadInterval = 250 * time.Millisecond
 
 // memberClocks corrects this member's wall clock when more than f other members, and most of those known, contradict it.
 // So neither a wrong clock of its own nor f malicious members decide whether the deadline has passed.
+//
+// With few links that is not enough for a confirmation: f false clocks and one right one look exactly like f right ones
+// and one that supports a slow own clock. The member then also needs the clocks that a clockRelay obtains.
 type memberClocks struct {
-	faultLimit         int
-	deadline           time.Time
-	getOffset          func(member int) (time.Duration, bool)
-	getConfirmedOffset func(member int) (time.Duration, bool)
+	faultLimit, memberCount int
+	deadline                time.Time
+	getOffset               func(member int) (time.Duration, bool)
+	getConfirmedOffset      func(member int) (time.Duration, bool)
 
 	// readings holds the last known clock of each member, also after it has disconnected.
-	readings map[int]timing.Instant
-	// connectedOffsets holds the connected members' clocks minus this member's. Late heartbeats can make them too low, but not confirmedOffsets.
-	connectedOffsets, confirmedOffsets []time.Duration
-	correction                         time.Duration
-	readAt                             time.Duration
+	readings map[int]clockReading
+	// connectedOffsets holds the connected members' clocks minus this member's. Late heartbeats can make them too low.
+	connectedOffsets []time.Duration
+	// relayedOffsets holds those of the other members with a recent reading, and knownOffsets those of all readings.
+	relayedOffsets, knownOffsets []time.Duration
+	correction                   time.Duration
+	// needsRelayedReadings means that some clocks differ, and that the unconnected members could change the verdict.
+	needsRelayedReadings bool
+	readAt               time.Duration
+	// newPeerAt is when a connected member's clock last became known.
+	newPeerAt time.Duration
 	// hasConnectionChange means that a connection opened or closed after readAt.
 	hasConnectionChange bool
 }
 
-func newMemberClocks(faultLimit int, config Config) *memberClocks {
+type clockReading struct {
+	timing.Instant
+	isRelayed bool
+}
+
+func newMemberClocks(committee *committee, config Config) *memberClocks {
 	m := &memberClocks{
-		faultLimit: faultLimit, getOffset: config.GetClockOffset, getConfirmedOffset: config.GetConfirmedClockOffset,
-		deadline: config.Announcement.CeremonyDeadline, readings: map[int]timing.Instant{},
+		faultLimit: committee.faultLimit, memberCount: committee.memberCount, deadline: committee.announcement.CeremonyDeadline,
+		getOffset: config.GetClockOffset, getConfirmedOffset: config.GetConfirmedClockOffset, readings: map[int]clockReading{},
 	}
 	if m.getOffset == nil {
 		m.getOffset = func(int) (time.Duration, bool) { return 0, true }
@@ -51,44 +66,89 @@ func (m *memberClocks) isOutdated(clock *clockState) bool {
 func (m *memberClocks) readClocks(clock *clockState, connected []int) {
 	m.readAt = clock.Monotonic
 	m.hasConnectionChange = false
+	confirmedOffsets := m.readConnectedClocks(clock, connected)
+	m.knownOffsets = m.knownOffsets[:0]
+	m.relayedOffsets = m.relayedOffsets[:0]
+	for _, reading := range m.readings {
+		offset := reading.ConvertToWall(clock.Monotonic).Sub(clock.Wall)
+		m.knownOffsets = append(m.knownOffsets, offset)
+		if reading.isRelayed && reading.Monotonic >= max(clock.stableSince, clock.Monotonic-maxRelayedReadingAge) {
+			m.relayedOffsets = append(m.relayedOffsets, offset)
+		}
+	}
+	m.correction = m.computeCorrection(clock, slices.Concat(confirmedOffsets, m.relayedOffsets))
+	supporterCount := countClocks(confirmedOffsets, func(offset time.Duration) bool { return (offset - m.correction).Abs() <= pauseTolerance })
+	hasDifferentClock := slices.ContainsFunc(m.knownOffsets, func(offset time.Duration) bool { return offset.Abs() > pauseTolerance })
+	m.needsRelayedReadings = hasDifferentClock && supporterCount <= m.memberCount/2 && len(connected) < m.memberCount-1
+}
+
+// readConnectedClocks returns the offsets that no late heartbeat has falsified.
+func (m *memberClocks) readConnectedClocks(clock *clockState, connected []int) []time.Duration {
 	m.connectedOffsets = m.connectedOffsets[:0]
-	m.confirmedOffsets = m.confirmedOffsets[:0]
+	confirmedOffsets := make([]time.Duration, 0, len(connected))
 	for _, member := range connected {
 		lowerBound, isKnown := m.getOffset(member)
-		if isKnown {
-			m.connectedOffsets = append(m.connectedOffsets, lowerBound)
+		if !isKnown {
+			continue
 		}
+		m.connectedOffsets = append(m.connectedOffsets, lowerBound)
 		offset, isConfirmed := m.getConfirmedOffset(member)
 		if !isConfirmed {
 			// No delay makes a clock look later than it is.
 			offset = lowerBound
-			isConfirmed = isKnown && !clock.Wall.Add(lowerBound).Before(m.deadline)
 		}
-		if isConfirmed {
-			m.confirmedOffsets = append(m.confirmedOffsets, offset)
-			m.readings[member] = timing.Instant{Wall: clock.Wall.Add(offset), Monotonic: clock.Monotonic}
+		if !isConfirmed && clock.Wall.Add(offset).Before(m.deadline) {
+			continue
 		}
+		if _, wasKnown := m.readings[member]; !wasKnown {
+			m.newPeerAt = clock.Monotonic
+		}
+		confirmedOffsets = append(confirmedOffsets, offset)
+		m.readings[member] = clockReading{Instant: timing.Instant{Wall: clock.Wall.Add(offset), Monotonic: clock.Monotonic}}
 	}
-	m.correction = m.computeCorrection(clock)
+	return confirmedOffsets
 }
 
-func (m *memberClocks) computeCorrection(clock *clockState) time.Duration {
-	// Peers also look behind when this machine was suspended and its monotonic clock stopped.
-	// So only current readings turn the clock back, and only after the connections have had time to renew them.
-	lowestConnected, highest, _ := timing.ComputeOffsetRange(m.confirmedOffsets, m.faultLimit)
+// countClocks returns how many of offsets, and of the own clock's offset of 0, satisfy a condition.
+func countClocks(offsets []time.Duration, condition func(offset time.Duration) bool) (count int) {
+	for _, offset := range append([]time.Duration{0}, offsets...) {
+		if condition(offset) {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *memberClocks) computeCorrection(clock *clockState, currentOffsets []time.Duration) time.Duration {
+	// Peers also look behind when this machine was suspended and its monotonic clock stopped. So only current readings turn
+	// the clock back, and only after the connections have had time to renew them.
+	lowestCurrent, highest, _ := timing.ComputeOffsetRange(currentOffsets, m.faultLimit)
 	if highest < -pauseTolerance && !clock.hasJustStepped() {
 		return highest
 	}
-	offsets := make([]time.Duration, 0, len(m.readings))
-	for _, reading := range m.readings {
-		offsets = append(offsets, reading.ConvertToWall(clock.Monotonic).Sub(clock.Wall))
+	lowest, _, _ := timing.ComputeOffsetRange(m.knownOffsets, m.faultLimit)
+	return max(lowest, lowestCurrent, 0)
+}
+
+// permitsConfirmation applies while the corrected clock is before the deadline. If any clock is past it, most must not be.
+// f false clocks and a wrong one can be most of the known ones, so then the others must have had time to arrive.
+func (m *memberClocks) permitsConfirmation(clock *clockState) bool {
+	timelyCount := countClocks(m.knownOffsets, func(offset time.Duration) bool { return clock.Wall.Add(offset).Before(m.deadline) })
+	lateCount := 1 + len(m.knownOffsets) - timelyCount
+	if lateCount > timelyCount && m.correction >= 0 {
+		return false
 	}
-	lowest, _, _ := timing.ComputeOffsetRange(offsets, m.faultLimit)
-	// A majority of at most f clocks cannot turn this one back, but may still stop a confirmation after the deadline.
-	return max(lowest, lowestConnected, clock.ComputeMedianWall(offsets).Sub(clock.Wall), 0)
+	return lateCount == 0 || timelyCount > m.faultLimit+1 || !m.needsRelayedReadings ||
+		clock.Monotonic >= max(clock.stableSince, m.newPeerAt)+timing.RedialTime
 }
 
 // computeMedian returns now with the median wall clock of this member and the connected ones.
 func (m *memberClocks) computeMedian(now timing.Instant) timing.Instant {
 	return timing.Instant{Wall: now.ComputeMedianWall(m.connectedOffsets), Monotonic: now.Monotonic}
+}
+
+// isMedianBeforeDeadline uses the median both without and with the relayed readings, so that those can only prevent an abort.
+func (m *memberClocks) isMedianBeforeDeadline(now timing.Instant) bool {
+	return m.computeMedian(now).Wall.Before(m.deadline) ||
+		now.ComputeMedianWall(slices.Concat(m.connectedOffsets, m.relayedOffsets)).Before(m.deadline)
 }

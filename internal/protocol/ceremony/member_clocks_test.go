@@ -1,29 +1,35 @@
 package ceremony
 
 import (
+	"crypto/ed25519"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 func TestClockCorrection(t *testing.T) {
-	const faultLimit, ahead, behind = 3, time.Hour, -time.Hour
+	const ahead, behind = time.Hour, -time.Hour
+	committee := newFixtureOfSize(t, 10).committee
 	for name, test := range map[string]struct {
-		offsets  []time.Duration
-		expected time.Duration
+		offsets    []time.Duration
+		expected   time.Duration
+		canConfirm bool
 	}{
-		"f peers cannot turn the clock back":    {[]time.Duration{behind, behind, behind}, 0},
-		"f+1 peers turn it back":                {[]time.Duration{behind, behind, behind, behind}, behind},
-		"f of twice as many cannot advance it":  {[]time.Duration{ahead, ahead, ahead, 0, 0}, 0},
-		"one of f+1 peers cannot hold it back":  {[]time.Duration{ahead, ahead, ahead, 0}, ahead},
-		"f+1 peers advance it":                  {[]time.Duration{ahead, ahead, ahead, ahead, 0}, ahead},
-		"f+1 peers without a majority do not":   {[]time.Duration{ahead, ahead, ahead, ahead, 0, 0, 0, 0}, 0},
-		"a bare majority of peers advances it":  {[]time.Duration{ahead, ahead, ahead, ahead, 0, 0, 0}, ahead},
-		"the median of few peers advances it":   {[]time.Duration{ahead, ahead}, ahead},
-		"one peer does not outvote this member": {[]time.Duration{ahead}, 0},
+		"f peers cannot turn the clock back":    {[]time.Duration{behind, behind, behind}, 0, true},
+		"f+1 peers turn it back":                {[]time.Duration{behind, behind, behind, behind}, behind, true},
+		"f of twice as many cannot advance it":  {[]time.Duration{ahead, ahead, ahead, 0, 0}, 0, true},
+		"f of more peers cannot advance it":     {[]time.Duration{ahead, ahead, ahead, 0}, 0, false},
+		"f+1 peers advance it":                  {[]time.Duration{ahead, ahead, ahead, ahead, 0}, ahead, false},
+		"f+1 peers without a majority do not":   {[]time.Duration{ahead, ahead, ahead, ahead, 0, 0, 0, 0}, 0, true},
+		"a bare majority of peers advances it":  {[]time.Duration{ahead, ahead, ahead, ahead, 0, 0, 0}, ahead, false},
+		"few peers stop only the confirmation":  {[]time.Duration{ahead, ahead}, 0, false},
+		"one peer does not outvote this member": {[]time.Duration{ahead}, 0, true},
 	} {
-		clocks := newMemberClocks(faultLimit, Config{Announcement: &chain.Announcement{CeremonyDeadline: testDeadline}, GetClockOffset: func(member int) (time.Duration, bool) { return test.offsets[member], true }})
+		clocks := newMemberClocks(committee, Config{GetClockOffset: func(member int) (time.Duration, bool) { return test.offsets[member], true }})
 		var connected []int
 		for member := range test.offsets {
 			connected = append(connected, member)
@@ -32,9 +38,13 @@ func TestClockCorrection(t *testing.T) {
 		if clocks.correction != test.expected {
 			t.Errorf("%s: correction is %v, expected %v", name, clocks.correction, test.expected)
 		}
-		clocks.readClocks(&clockState{Instant: toInstant(testStart)}, nil)
+		later := &clockState{Instant: toInstant(testStart.Add(timing.RedialTime))}
+		clocks.readClocks(later, nil)
 		if expected := max(test.expected, 0); clocks.correction != expected {
 			t.Errorf("%s: correction is %v after the peers have disconnected, expected %v", name, clocks.correction, expected)
+		}
+		if canConfirm := clocks.correction == 0 && clocks.permitsConfirmation(later); canConfirm != test.canConfirm {
+			t.Errorf("%s: canConfirm is %t, expected %t", name, canConfirm, test.canConfirm)
 		}
 	}
 }
@@ -45,5 +55,65 @@ func TestUnconfirmedOffsetsDoNotTurnClockBack(t *testing.T) {
 	f.setPeerClockOffset(-20 * time.Second)
 	if f.runUntil(testDeadline); f.guard.canSign(KindConfirmation) {
 		t.Error("the member can confirm at the deadline, because its peers' heartbeats were late")
+	}
+}
+
+// The own clock may be slow. Members 2 and 3 agree with it, and member 4 is past the deadline.
+func TestOnlySignedReadingsOfCurrentQueryEndDispute(t *testing.T) {
+	f := newFixtureOfSize(t, 7)
+	f.guard.memberClocks = newMemberClocks(f.committee, Config{GetClockOffset: func(member int) (time.Duration, bool) {
+		return map[int]time.Duration{4: time.Hour}[member], member <= 4
+	}})
+	f.clockRelay.clocks = f.guard.memberClocks
+	for member := 2; member <= f.memberCount; member++ {
+		f.HandleConnection(f.clock.Instant, member, map[bool]int{true: clockWireVersion}[member <= 4])
+	}
+	var nonces [][]byte
+	for _, envelope := range f.runUntil(testStart.Add(3 * minClockQueryInterval)).Envelopes {
+		if query := envelope.Frame.GetClockQuery(); query != nil {
+			nonces = append(nonces, query.GetNonce())
+		}
+	}
+	for _, test := range []struct {
+		name       string
+		nonce      []byte
+		signer     int
+		canConfirm bool
+	}{{"an earlier nonce", nonces[0], 5, false}, {"the relay's signature", nonces[1], 2, false}, {"a valid reading", nonces[1], 5, true}} {
+		reading := &wire.ClockReading{Nonce: test.nonce, Requester: 1, Author: 5, UnixMicroseconds: f.clock.Wall.UnixMicro()}
+		reading.Signature = ed25519.Sign(f.keys[test.signer-1].Identity(), f.clockRelay.buildReadingBytes(reading))
+		f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_ClockReading{ClockReading: reading}})
+		if f.guard.readMemberClocks(); f.guard.canSign(KindConfirmation) != test.canConfirm || !f.guard.canSign(KindPrevote) {
+			t.Errorf("after %s, the member cannot vote, or canSign of a confirmation is not %t", test.name, test.canConfirm)
+		}
+	}
+}
+
+func TestRelayForwardsOneClockQueryAndOneReadingPerAuthor(t *testing.T) {
+	f := newFixture(t)
+	f.HandleConnection(f.clock.Instant, 2, clockWireVersion)
+	f.HandleConnection(f.clock.Instant, 3, clockWireVersion)
+	query := &wire.ClockQuery{Nonce: make([]byte, hashSize), Requester: 2, Members: []byte{0xff}}
+	queryFrame := &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_ClockQuery{ClockQuery: query}}
+	reading := &wire.ClockReading{Nonce: query.Nonce, Requester: 2, Author: 3, Signature: make([]byte, ed25519.SignatureSize)}
+	readingFrame := &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_ClockReading{ClockReading: reading}}
+	for index, step := range []struct {
+		sender   int
+		frame    *wire.CeremonyFrame
+		expected []int
+	}{{3, readingFrame, nil}, {2, queryFrame, []int{3}}, {2, queryFrame, nil}, {4, readingFrame, nil}, {3, readingFrame, []int{2}}, {3, readingFrame, nil}} {
+		var recipients []int
+		for _, envelope := range f.deliverFrame(step.sender, step.frame).Envelopes {
+			if envelope.Frame.GetClockQuery() != nil || envelope.Frame.GetClockReading() != nil {
+				recipients = append(recipients, envelope.Recipients...)
+			}
+		}
+		if !slices.Equal(recipients, step.expected) {
+			t.Errorf("frame %d is forwarded to %v, expected %v", index, recipients, step.expected)
+		}
+	}
+	query.Nonce = nil
+	if _, err := f.HandleFrame(f.clock.Instant, 2, queryFrame); err == nil || !strings.Contains(err.Error(), "nonce of 0 bytes") {
+		t.Errorf("the error is %v, expected one about the nonce", err)
 	}
 }

@@ -72,6 +72,8 @@ func (g *signingGuard) canSign(kind Kind) bool {
 	case KindComplaint, KindReveal:
 		// A member may return for its share at any time.
 		return true
+	case KindConfirmation:
+		return !g.isExpired() && g.memberClocks.permitsConfirmation(g.clock)
 	case KindAbort:
 		return g.abortCheck.isComplete && g.hasReasonToAbort()
 	default:

@@ -80,5 +80,6 @@ func (c *Ceremony) advanceSync() {
 	}
 	if c.Certificate() == nil {
 		c.relays.sendRequests()
+		c.clockRelay.sendQuery()
 	}
 }

@@ -65,17 +65,23 @@ func (p *participant) checkAbort() {
 	}
 }
 
-// isPastDeadline follows the member's own clock, unless more than f connected members, and most of them, contradict it.
+// isPastDeadline follows the true time, or the honest clocks if all of them have passed the deadline. No member can tell
+// the true time if the slow and false clocks are as many as the right ones that it is connected to.
 func (p *participant) isPastDeadline() bool {
-	isPast := func(offset time.Duration) bool {
-		return !p.clock.Now().Add(offset).Before(p.announcement.CeremonyDeadline)
-	}
-	counts := map[bool]int{}
-	for member := 1; member <= p.memberCount; member++ {
-		if offset, isConnected := p.getClockOffset(p.getMemberID(member)); isConnected {
-			counts[isPast(offset)]++
+	isPast := func(skew time.Duration) bool { return !p.Now().Add(skew).Before(p.announcement.CeremonyDeadline) }
+	slowMembers, rightCount, hasSlowHonestClock := map[int]bool{}, 0, false
+	for _, n := range p.nodes {
+		skew := min(n.observedSkew, n.clock.Skew())
+		if !n.isHonest() {
+			skew += n.attacker.clockError
+		}
+		switch {
+		case !isPast(skew):
+			slowMembers[n.member] = true
+			hasSlowHonestClock = hasSlowHonestClock || n.isHonest()
+		case n == p.node || (n.process != nil && p.connections[n.member].peer == n.process):
+			rightCount++
 		}
 	}
-	isContradicted := counts[!isPast(0)] > max(p.faultLimit, counts[isPast(0)])
-	return isPast(0) != isContradicted
+	return (isPast(0) || !hasSlowHonestClock) && len(slowMembers) < rightCount
 }

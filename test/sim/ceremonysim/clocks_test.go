@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -136,6 +137,47 @@ func TestIsolatedMemberRemembersThatDeadlineHasPassed(t *testing.T) {
 		s.runPastDeadline(3 * time.Minute)
 		if s.hasSigned(target.member, ceremony.KindConfirmation) {
 			s.reportViolation("member %d confirmed after the deadline", target.member)
+		}
+		return s.violation
+	})
+}
+
+// surroundWithFalseClocks returns an honest member whose only links are to f members with a false clock, and to one honest member.
+func (s *simulation) surroundWithFalseClocks(claimedError time.Duration, selected ...strategy) *node {
+	members := s.drawMembers(s.memberCount)
+	for _, member := range members[:s.faultLimit] {
+		s.getNode(member).makeMalicious(selected...)
+		s.getNode(member).attacker.clockError = claimedError
+	}
+	target := s.getNode(members[s.faultLimit])
+	for _, member := range members[s.faultLimit+2:] {
+		s.network.BlockLink(target.address, s.getNode(member).address)
+	}
+	return target
+}
+
+// The malicious members are silent, so every quorum needs the target. In odd seeds its own clock is ahead too.
+func TestFalseClocksDoNotStopMemberWithOneHonestLink(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
+		s := newTimedSimulation(seed, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, counters)
+		target := s.surroundWithFalseClocks(time.Hour, silence)
+		s.At(ceremonyStart, func() { target.stepClock(time.Duration(seed%2) * time.Hour) })
+		s.requireSuccess()
+		s.requireNoHonestAbort()
+		return s.violation
+	})
+}
+
+// The target's clock is behind, and the malicious members claim its time. It finishes its burns after the deadline.
+func TestFalseClocksDoNotLetSlowMemberConfirmLate(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, counters sim.Counters) error {
+		s := newTimedSimulation(seed, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, counters)
+		target := s.surroundWithFalseClocks(-10*time.Minute, withheldOutcome)
+		target.burn = (mediumTimeout + 20*time.Second) / 10
+		target.stepClock(-10 * time.Minute)
+		s.runPastDeadline(3 * time.Minute)
+		if phase := target.getMachine().Phase(); phase != api.PhaseConfirming || s.hasSigned(target.member, ceremony.KindConfirmation) {
+			s.reportViolation("member %d is in phase %s, expected confirming without a confirmation", target.member, phase)
 		}
 		return s.violation
 	})

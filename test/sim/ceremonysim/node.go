@@ -19,7 +19,7 @@ const maxOffsetDelay = 5 * time.Second
 // The wire versions that connections negotiate.
 const (
 	oldestWireVersion = 2
-	newestWireVersion = 3
+	newestWireVersion = 4
 )
 
 // node is one machine. It outlives its processes.

@@ -103,10 +103,6 @@ func (s *planSetup) removeHonestLinks() {
 	probability := s.plan.getNumber("missing_links") / float64(peerCount)
 	maxRemovedCount := min(peerCount-(s.faultLimit+1), peerCount/2)
 	removedCounts := map[int]int{}
-	if !s.plan.isDefault("wrong_clock") {
-		// With one more link, this clock and f false ones are not a majority of any member's peers.
-		maxRemovedCount--
-	}
 	for index, first := range s.honest {
 		for _, second := range s.honest[:index] {
 			if max(removedCounts[first], removedCounts[second]) < maxRemovedCount && s.DrawBool(probability) {
