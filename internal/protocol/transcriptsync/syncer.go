@@ -192,6 +192,14 @@ func (s *Syncer) ReportProgress() {
 
 // Advance starts the passes and sends the requests that are due.
 func (s *Syncer) Advance(rate Rate) {
+	if s.rate.PeerCount == 0 && rate.PeerCount > 0 {
+		// Connections that opened without periodic passes got no pass.
+		for _, member := range s.config.PeerOrder {
+			if p := &s.peers[member]; !p.isSynced && p.pass == nil {
+				s.QueuePass(member)
+			}
+		}
+	}
 	if rate != s.rate {
 		s.rate = rate
 		s.lastPeriodAt = s.now
