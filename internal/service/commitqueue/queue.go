@@ -17,7 +17,7 @@ import (
 const (
 	// DefaultLazyDelay is how long records that can be fetched or computed again wait for a commit to share.
 	DefaultLazyDelay = 200 * time.Millisecond
-	// maxQueuedEffects is the backlog at which frames are no longer read, which bounds memory while the disk stalls.
+	// maxQueuedEffects is the backlog at which ceremony frames are deferred, which bounds memory while the disk stalls.
 	maxQueuedEffects = 4096
 	// maxWriteSize is the size after which later submissions go into another write, because the store copies a write
 	// twice. The dealings of 150 members fit into one.
@@ -128,6 +128,13 @@ func (q *Queue) WaitForEffects(ctx context.Context) error {
 	done := make(chan struct{})
 	q.Submit(nil, false, func() { close(done) })
 	return waitForClose(ctx, done)
+}
+
+// IsFull reports whether WaitForCapacity would block.
+func (q *Queue) IsFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.effects) >= maxQueuedEffects
 }
 
 // WaitForCapacity blocks while the backlog of effects is at its limit.

@@ -28,11 +28,13 @@ func (m *Manager) PeerConnected(peer chain.ValidatorID) {
 func (m *Manager) PeerDisconnected(peer chain.ValidatorID) { m.runtime.HandleConnection(peer, 0) }
 
 // HandleFrame passes a frame to its ceremony. It drops a frame for a ceremony that is unknown or cannot be loaded now:
-// a later sync fetches its content.
-func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame *wire.CeremonyFrame) error {
-	if err := m.queue.WaitForCapacity(ctx); err != nil {
-		return err
-	}
+// a later sync fetches its content. It never waits for the disk, because the connection also carries the beacon's frames.
+func (m *Manager) HandleFrame(_ context.Context, peer chain.ValidatorID, frame *wire.CeremonyFrame) error {
+	return m.routeFrame(peer, frame, false)
+}
+
+// routeFrame defers a frame that needs the disk, unless it isDeferred already.
+func (m *Manager) routeFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame, isDeferred bool) error {
 	var ceremonyID chain.Hash
 	copy(ceremonyID[:], frame.GetCeremonyId())
 	now := m.readClock()
@@ -44,7 +46,12 @@ func (m *Manager) HandleFrame(ctx context.Context, peer chain.ValidatorID, frame
 	if m.isArchived(requested) {
 		return nil
 	}
-	if runner := requested.slot.getRunner(); runner != nil {
+	runner := requested.slot.getRunner()
+	if !isDeferred && (runner == nil || m.queue.IsFull()) {
+		m.deferred.addFrame(peer, frame)
+		return nil
+	}
+	if runner != nil {
 		runner.HandleFrame(peer, frame)
 		return nil
 	}

@@ -80,7 +80,8 @@ type Manager struct {
 
 	planSignal, storageSignal, startSignal signal
 
-	starts pendingStarts
+	starts   pendingStarts
+	deferred *deferredFrames
 	// pruningClock belongs to the loop of maintainStorage.
 	pruningClock timing.ConfirmedClock
 	// announcing lets one caller store an epoch number, and gives concurrent callers its result.
@@ -109,6 +110,8 @@ func Open(config Config) (*Manager, error) {
 
 	var committer sync.WaitGroup
 	committer.Go(func() { m.stop(m.queue.Run(m.lifetime)) })
+	m.deferred = newDeferredFrames()
+	committer.Go(func() { m.stop(m.routeDeferredFrames()) })
 	m.close = sync.OnceValue(func() error {
 		m.stop(errStopped)
 		m.runtime.Close()

@@ -86,6 +86,7 @@ type testNode struct {
 	beforeWrite                                                 atomic.Pointer[func() error]
 	members                                                     atomic.Pointer[MemberSets]
 	deletedRounds                                               sync.Map
+	scanStall                                                   atomic.Pointer[chan struct{}]
 	syncCount, addedValidatorCount                              atomic.Int64
 	peerOffsets                                                 atomic.Pointer[[]time.Duration]
 	overdueEpoch, activeEpochOfPeers                            atomic.Uint64

@@ -1,0 +1,82 @@
+package epochs
+
+import (
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
+
+const (
+	// maxDeferredBytes bounds one member's deferred frames. It fits the largest reply to a fetch.
+	maxDeferredBytes = 640 << 10
+	// deferredFrameOverhead is the memory of a decoded frame beyond its encoded size.
+	deferredFrameOverhead = 512
+)
+
+// deferredFrames holds the ceremony frames that wait for the disk: for their ceremony to load, or for the commit queue.
+type deferredFrames struct {
+	added signal
+
+	mutex      sync.Mutex
+	frames     []deferredFrame
+	byteCounts map[chain.ValidatorID]int
+}
+
+type deferredFrame struct {
+	peer  chain.ValidatorID
+	frame *wire.CeremonyFrame
+	size  int
+}
+
+func newDeferredFrames() *deferredFrames {
+	return &deferredFrames{added: newSignal(), byteCounts: map[chain.ValidatorID]int{}}
+}
+
+// addFrame drops a frame that exceeds its sender's limit.
+func (d *deferredFrames) addFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) {
+	size := proto.Size(frame) + deferredFrameOverhead
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.byteCounts[peer]+size <= maxDeferredBytes {
+		d.byteCounts[peer] += size
+		d.frames = append(d.frames, deferredFrame{peer, frame, size})
+		d.added.send()
+	}
+}
+
+// takeFrame removes the oldest frame, if there is one.
+func (d *deferredFrames) takeFrame() (deferredFrame, bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.frames) == 0 {
+		clear(d.byteCounts)
+		return deferredFrame{}, false
+	}
+	oldest := d.frames[0]
+	d.frames[0] = deferredFrame{}
+	d.frames = d.frames[1:]
+	d.byteCounts[oldest.peer] -= oldest.size
+	return oldest, true
+}
+
+// routeDeferredFrames runs until the Manager stops or the store fails.
+func (m *Manager) routeDeferredFrames() error {
+	for m.lifetime.Err() == nil {
+		if err := m.queue.WaitForCapacity(m.lifetime); err != nil {
+			return err
+		}
+		next, hasFrame := m.deferred.takeFrame()
+		if !hasFrame {
+			select {
+			case <-m.lifetime.Done():
+			case <-m.deferred.added:
+			}
+		} else if err := m.routeFrame(next.peer, next.frame, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
