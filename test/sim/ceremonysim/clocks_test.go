@@ -156,11 +156,12 @@ func (s *simulation) surroundWithFalseClocks(claimedError time.Duration, selecte
 	return target
 }
 
-// The malicious members are silent, so every quorum needs the target. In odd seeds its own clock is ahead too.
+// The malicious members do not vote, so every quorum needs the target. In odd seeds its own clock is ahead too. It then takes
+// its process for a late one, which must sync with f+1 peers, so they answer its syncs.
 func TestFalseClocksDoNotStopMemberWithOneHonestLink(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 		s := newTimedSimulation(seed, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, counters)
-		target := s.surroundWithFalseClocks(time.Hour, silence)
+		target := s.surroundWithFalseClocks(time.Hour, []strategy{silence, withheldVotes}[seed%2])
 		s.At(ceremonyStart, func() { target.stepClock(time.Duration(seed%2) * time.Hour) })
 		s.requireSuccess()
 		s.requireNoHonestAbort()
