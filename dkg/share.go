@@ -14,10 +14,10 @@ import (
 const redactedText = "[redacted]"
 
 // Share is a secret share: a big-endian scalar below the group order. fmt and log/slog print a placeholder for it,
-// except that fmt cannot call methods of an unexported struct field.
+// except where fmt calls no method: for an unexported struct field, and for the invalid verbs %p and %w, which go vet reports.
 type Share [32]byte
 
-// Format prints a placeholder for every verb.
+// Format prints a placeholder for every valid verb.
 func (Share) Format(state fmt.State, _ rune) { fmt.Fprint(state, redactedText) }
 
 // LogValue returns a placeholder.
@@ -26,6 +26,16 @@ func (Share) LogValue() slog.Value { return slog.StringValue(redactedText) }
 // MarshalJSON always fails, so that a share inside a struct cannot reach a reply or a JSON log.
 func (Share) MarshalJSON() ([]byte, error) {
 	return nil, errors.New("a secret share cannot be encoded as JSON")
+}
+
+// MarshalText always fails, for encoding/xml and other text encoders.
+func (Share) MarshalText() ([]byte, error) {
+	return nil, errors.New("a secret share cannot be encoded as text")
+}
+
+// MarshalBinary always fails, for encoding/gob and other binary encoders.
+func (Share) MarshalBinary() ([]byte, error) {
+	return nil, errors.New("a secret share cannot be encoded as binary")
 }
 
 // PublicShare returns share * G as a compressed G1 point.
