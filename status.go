@@ -59,6 +59,7 @@ func (n *Node) GetStatus() api.Status {
 		RecordCount:           n.gossip.RecordCount(),
 		ValidatorCount:        len(registry.Validators),
 		RegistryHeight:        registry.Height,
+		RegistryHash:          registry.ComputeHash(),
 		GossipPeerCount:       len(n.gossip.Peers()),
 		MeshPeerCount:         len(n.mesh.Peers()),
 		ExpectedMeshPeerCount: int(n.expectedMeshPeerCount.Load()),

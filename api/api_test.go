@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 var kinds = []error{
@@ -115,4 +118,27 @@ func FuzzHexBytes(f *testing.F) {
 			t.Fatalf("%q encodes back as %q", text, encoded)
 		}
 	})
+}
+
+func TestWriteFailsUnlessTheReplyConfirmsIt(t *testing.T) {
+	client := newClient(t, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") })
+	data, err := os.ReadFile("../chain/testdata/announcement.json")
+	require.NoError(t, err)
+	announcement, err := chain.ParseAnnouncement(data)
+	require.NoError(t, err)
+	errorByCall := map[string]error{
+		"CancelEpoch":     client.CancelEpoch(t.Context(), 7),
+		"PutCertificate":  client.PutCertificate(t.Context(), &chain.Certificate{CeremonyID: chain.Hash{1}}),
+		"PutValidators":   client.PutValidators(t.Context(), chain.Registry{}),
+		"ForceValidators": client.ForceValidators(t.Context(), chain.Registry{Height: 1}),
+	}
+	_, errorByCall["AnnounceEpoch"] = client.AnnounceEpoch(t.Context(), announcement)
+	_, errorByCall["ReleaseRound"] = client.ReleaseRound(t.Context(), 7, 1)
+	_, errorByCall["Sign"] = client.Sign(t.Context(), 7, nil)
+	_, errorByCall["PutAddresses"] = client.PutAddresses(t.Context(), []string{"node.invalid:7400"})
+	for call, err := range errorByCall {
+		if err == nil || !strings.Contains(err.Error(), "does not confirm") {
+			t.Errorf("%s: error is %v, expected an unconfirmed request", call, err)
+		}
+	}
 }

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"time"
 )
 
 const (
@@ -17,8 +19,20 @@ const (
 	maxErrorReplySize = 64 << 10
 )
 
+// defaultHTTPClient has the timeouts of http.DefaultTransport, and HTTP/2 pings. A request's timeout resets only its HTTP/2
+// stream, so without pings a dead connection would get every later request too.
+var defaultHTTPClient = &http.Client{Transport: &http.Transport{
+	Proxy:               http.ProxyFromEnvironment,
+	DialContext:         (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
+	TLSHandshakeTimeout: 10 * time.Second,
+	IdleConnTimeout:     90 * time.Second,
+	MaxIdleConns:        100,
+	ForceAttemptHTTP2:   true,
+	HTTP2:               &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 5 * time.Second},
+}}
+
 // Client calls one node's HTTP API. It is safe for concurrent use.
-// Calls have no timeout other than that of their context.
+// A call waits for its reply until its context ends. A write returns nil only if the reply confirms that request.
 type Client struct {
 	// HTTPClient sends the requests. It may be replaced before the first call.
 	HTTPClient *http.Client
@@ -28,13 +42,13 @@ type Client struct {
 }
 
 // NewClient returns a client for the node at address, which is HOST:PORT or a URL.
-// Only calls that change the node or sign need the token; it may be empty otherwise, or the whole token file.
+// token may be the whole token file. It may be empty only for reads under an IP, localhost or a host name that the node allows.
 func NewClient(address, token string) *Client {
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}
 	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
-	return &Client{HTTPClient: http.DefaultClient, baseURL: strings.TrimRight(address, "/"), token: token}
+	return &Client{HTTPClient: defaultHTTPClient, baseURL: strings.TrimRight(address, "/"), token: token}
 }
 
 // sendRequest returns a response with status 200, whose body the caller must close, or the node's error.
@@ -53,13 +67,19 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode == http.StatusOK {
+	// net/http follows 301, 302 and 303 with a GET, which the paths of most writes answer with 200.
+	hasChangedMethod := response.Request != nil && response.Request.Method != method
+	if response.StatusCode == http.StatusOK && !hasChangedMethod {
 		return response, nil
 	}
 	defer response.Body.Close()
+	if hasChangedMethod {
+		return nil, fmt.Errorf("%s %s: a redirect changed the request to %s %s; use that address, or redirect with status 307 or 308",
+			method, request.URL.Redacted(), response.Request.Method, response.Request.URL.Redacted())
+	}
 	reply, err := decodeReply[ErrorReply](response, maxErrorReplySize)
 	if err != nil || reply.Error == "" {
-		reply.Error = fmt.Sprintf("%s %s: unexpected HTTP status %d", method, request.URL, response.StatusCode)
+		reply.Error = fmt.Sprintf("%s %s: unexpected HTTP status %d", method, request.URL.Redacted(), response.StatusCode)
 	}
 	return nil, &statusError{statusCode: response.StatusCode, cause: errors.New(reply.Error)}
 }
@@ -91,10 +111,19 @@ func getJSON[Reply any](ctx context.Context, c *Client, path string) (Reply, err
 	return fetchReply[Reply](ctx, c, http.MethodGet, path, nil)
 }
 
-func sendJSON[Reply, Request any](ctx context.Context, c *Client, method, path string, request Request) (reply Reply, err error) {
+// sendWrite fails unless isConfirmed accepts the reply: a proxy or another server can also reply 200.
+func sendWrite[Reply any](ctx context.Context, c *Client, method, path string, body []byte, isConfirmed func(Reply) bool) (Reply, error) {
+	reply, err := fetchReply[Reply](ctx, c, method, path, body)
+	if err == nil && !isConfirmed(reply) {
+		err = fmt.Errorf("%s %s: the reply has status 200, but does not confirm the request", method, path)
+	}
+	return reply, err
+}
+
+func sendJSON[Reply, Request any](ctx context.Context, c *Client, method, path string, request Request, isConfirmed func(Reply) bool) (reply Reply, err error) {
 	body, err := json.Marshal(request)
 	if err != nil {
-		return reply, fmt.Errorf("%s %s: encode request: %w", method, path, err)
+		return reply, Errorf(ErrInvalid, "%s %s: encode request: %w", method, path, err)
 	}
-	return fetchReply[Reply](ctx, c, method, path, body)
+	return sendWrite(ctx, c, method, path, body, isConfirmed)
 }

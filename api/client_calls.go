@@ -17,14 +17,23 @@ func formatEpochPath(epoch uint64, suffix string) string {
 // AnnounceEpoch stores a finalized announcement and returns its ceremony ID.
 // It is idempotent; different content for a known epoch is ErrConflict.
 func (c *Client) AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error) {
-	reply, err := sendJSON[AnnounceReply](ctx, c, http.MethodPut, formatEpochPath(announcement.Epoch, ""), announcement)
+	if announcement == nil {
+		return chain.Hash{}, Errorf(ErrInvalid, "announcement is nil")
+	}
+	// Normalize also converts the times to UTC. RFC 3339 would drop the seconds of a zone's offset.
+	normalized, err := announcement.Normalize()
+	if err != nil {
+		return chain.Hash{}, Errorf(ErrInvalid, "%w", err)
+	}
+	reply, err := sendJSON(ctx, c, http.MethodPut, formatEpochPath(normalized.Epoch, ""), normalized,
+		func(reply AnnounceReply) bool { return reply.CeremonyID != chain.Hash{} })
 	return reply.CeremonyID, err
 }
 
 // CancelEpoch cancels a stored announcement durably. It is idempotent.
 // An unknown epoch is ErrNotFound, and any call on a network with a schedule is ErrConflict.
 func (c *Client) CancelEpoch(ctx context.Context, epoch uint64) error {
-	_, err := fetchReply[CancelReply](ctx, c, http.MethodDelete, formatEpochPath(epoch, ""), nil)
+	_, err := sendWrite(ctx, c, http.MethodDelete, formatEpochPath(epoch, ""), nil, func(reply CancelReply) bool { return reply.Cancelled })
 	return err
 }
 
@@ -34,7 +43,8 @@ func (c *Client) PutCertificate(ctx context.Context, certificate *chain.Certific
 	if certificate == nil {
 		return Errorf(ErrInvalid, "certificate is nil")
 	}
-	_, err := sendJSON[AnnounceReply](ctx, c, http.MethodPut, formatEpochPath(certificate.Epoch, "/certificate"), certificate)
+	_, err := sendJSON(ctx, c, http.MethodPut, formatEpochPath(certificate.Epoch, "/certificate"), certificate,
+		func(reply AnnounceReply) bool { return reply.CeremonyID == certificate.CeremonyID })
 	return err
 }
 
@@ -42,7 +52,8 @@ func (c *Client) PutCertificate(ctx context.Context, certificate *chain.Certific
 // round changes nothing. The node keeps a release in memory only, so the caller repeats it after a restart of the node.
 // Round 0 is ErrInvalid, an unknown epoch is ErrNotFound, and a cancelled or clock-paced one is ErrConflict.
 func (c *Client) ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error) {
-	reply, err := sendJSON[ReleaseReply](ctx, c, http.MethodPut, formatEpochPath(epoch, "/release"), ReleaseRequest{Round: round})
+	reply, err := sendJSON(ctx, c, http.MethodPut, formatEpochPath(epoch, "/release"), ReleaseRequest{Round: round},
+		func(reply ReleaseReply) bool { return reply.Round >= round })
 	return reply.Round, err
 }
 
@@ -53,6 +64,9 @@ func (c *Client) GetEpoch(ctx context.Context, epoch uint64) (Epoch, error) {
 
 // ListEpochs returns up to limit epochs, latest epoch_start first.
 func (c *Client) ListEpochs(ctx context.Context, limit int) ([]EpochSummary, error) {
+	if limit < 0 {
+		return nil, Errorf(ErrInvalid, "limit is %d, expected 1 to %d", limit, MaxListedEpochs)
+	}
 	reply, err := getJSON[EpochsReply](ctx, c, fmt.Sprintf("/v1/epochs?limit=%d", limit))
 	return reply.Epochs, err
 }
@@ -87,19 +101,26 @@ func (c *Client) GetTranscript(ctx context.Context, epoch uint64) ([]SignedMessa
 // Sign returns the node's partial signature on beacon.UserMessage(message).
 // It is ErrConflict unless the epoch's state is StateSucceeded.
 func (c *Client) Sign(ctx context.Context, epoch uint64, message []byte) (beacon.Partial, error) {
-	reply, err := sendJSON[SignReply](ctx, c, http.MethodPost, formatEpochPath(epoch, "/sign"), SignRequest{Message: message})
+	reply, err := sendJSON(ctx, c, http.MethodPost, formatEpochPath(epoch, "/sign"), SignRequest{Message: message},
+		func(reply SignReply) bool { return reply.Signature != beacon.Signature{} })
 	return beacon.Partial(reply), err
 }
 
 // PutValidators replaces the registry durably. A lower height, or other content at the same height, is ErrConflict.
 func (c *Client) PutValidators(ctx context.Context, registry chain.Registry) error {
-	_, err := sendJSON[ValidatorsReply](ctx, c, http.MethodPut, "/v1/validators", registry)
-	return err
+	return c.sendRegistry(ctx, "/v1/validators", registry)
 }
 
 // ForceValidators is PutValidators for any height. It repairs a registry that was stored with a mistaken one.
 func (c *Client) ForceValidators(ctx context.Context, registry chain.Registry) error {
-	_, err := sendJSON[ValidatorsReply](ctx, c, http.MethodPut, "/v1/validators?force=true", registry)
+	return c.sendRegistry(ctx, "/v1/validators?force=true", registry)
+}
+
+func (c *Client) sendRegistry(ctx context.Context, path string, registry chain.Registry) error {
+	// Unlike ValidatorsReply, this type tells a missing height from height 0.
+	type heightReply struct{ Height *uint64 }
+	_, err := sendJSON(ctx, c, http.MethodPut, path, registry,
+		func(reply heightReply) bool { return reply.Height != nil && *reply.Height == registry.Height })
 	return err
 }
 
@@ -124,7 +145,8 @@ func (c *Client) GetAddress(ctx context.Context, id chain.ValidatorID) (AddressR
 
 // PutAddresses publishes the node's addresses until its next start, and returns the durable record.
 func (c *Client) PutAddresses(ctx context.Context, addresses []string) (AddressRecord, error) {
-	return sendJSON[AddressRecord](ctx, c, http.MethodPut, "/v1/node/addresses", AddressesRequest{Addresses: addresses})
+	return sendJSON(ctx, c, http.MethodPut, "/v1/node/addresses", AddressesRequest{Addresses: addresses},
+		func(reply AddressRecord) bool { return len(reply.Addresses) > 0 })
 }
 
 // GetPeers returns the node's open mesh and gossip connections.

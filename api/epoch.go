@@ -146,13 +146,14 @@ type EpochSummary struct {
 	ShareIndex  int         `json:"share_index"`
 	GroupKey    chain.Point `json:"group_key,omitzero"`
 	Cancelled   bool        `json:"cancelled"`
+	CeremonyID  chain.Hash  `json:"ceremony_id"`
 }
 
 // Summary returns the fixed-size part of e.
 func (e Epoch) Summary() EpochSummary {
 	return EpochSummary{
 		Epoch: e.Epoch, State: e.State, Phase: e.Phase, Reason: e.Reason, ProjectedFinish: e.ProjectedFinish,
-		CeremonyStart: e.CeremonyStart, CeremonyDeadline: e.CeremonyDeadline, EpochStart: e.EpochStart,
+		CeremonyStart: e.CeremonyStart, CeremonyDeadline: e.CeremonyDeadline, EpochStart: e.EpochStart, CeremonyID: e.CeremonyID,
 		MemberCount: e.MemberCount, ShareIndex: e.ShareIndex, GroupKey: e.GroupKey, Cancelled: e.Cancelled, ChainPaced: e.ChainPaced,
 	}
 }

@@ -34,6 +34,8 @@ type Status struct {
 	RegistryHeight  uint64 `json:"registry_height"`
 	GossipPeerCount int    `json:"gossip_peer_count"`
 	MeshPeerCount   int    `json:"mesh_peer_count"`
+	// RegistryHash is chain.Registry.ComputeHash of the node's registry.
+	RegistryHash chain.Hash `json:"registry_hash"`
 	// ExpectedMeshPeerCount counts the other members of the node's active and announced committees.
 	ExpectedMeshPeerCount int `json:"expected_mesh_peer_count"`
 	// DialCount counts the mesh dials of this process.

@@ -632,8 +632,9 @@ components:
     EpochSummary:
       type: object
       required: [epoch, state, phase, reason, ceremony_start, ceremony_deadline, epoch_start, member_count,
-        share_index, cancelled]
+        share_index, cancelled, ceremony_id]
       properties:
+        ceremony_id: {$ref: "#/components/schemas/Hash"}
         epoch: {$ref: "#/components/schemas/Unsigned"}
         state: {$ref: "#/components/schemas/State"}
         phase: {$ref: "#/components/schemas/Phase"}
@@ -836,7 +837,7 @@ components:
     Status:
       type: object
       required: [id, chain_id, version, time, ready, reason, on_time, summary, conditions, addresses, record_count,
-        validator_count, registry_height, gossip_peer_count, mesh_peer_count, expected_mesh_peer_count, dial_count,
+        validator_count, registry_height, registry_hash, gossip_peer_count, mesh_peer_count, expected_mesh_peer_count, dial_count,
         bytes_sent, bytes_received, standby, catching_up, clock_skew_s, active_epoch, announced_epochs, next_epoch]
       properties:
         id: {$ref: "#/components/schemas/ValidatorID"}
@@ -858,6 +859,7 @@ components:
         record_count: {$ref: "#/components/schemas/Unsigned"}
         validator_count: {$ref: "#/components/schemas/Unsigned"}
         registry_height: {$ref: "#/components/schemas/Unsigned"}
+        registry_hash: {$ref: "#/components/schemas/Hash", description: "SHA-256 of the registry's height as 8 big-endian bytes, then each validator's id and encryption_key in ascending order of id."}
         gossip_peer_count: {$ref: "#/components/schemas/Unsigned"}
         mesh_peer_count: {$ref: "#/components/schemas/Unsigned"}
         expected_mesh_peer_count: {$ref: "#/components/schemas/Unsigned"}

@@ -56,10 +56,6 @@ type Reconciler struct {
 	state   atomic.Pointer[ChainState]
 	// SetState wakes both loops of Run.
 	passWakeups, releaseWakeups chan struct{}
-
-	// A node reports only heights and epoch numbers. Sending each item once in any case reveals other content.
-	isRegistryAccepted bool
-	acceptedEpochs     map[uint64]bool
 }
 
 // NewReconciler returns a reconciler for the node at address, which is HOST:PORT or a URL. It reads tokenFile on every
@@ -87,7 +83,7 @@ func NewEmbeddedReconciler(node EmbeddedNode) *Reconciler {
 
 func newReconciler(address string) *Reconciler {
 	return &Reconciler{
-		HTTPClient: http.DefaultClient, Logger: slog.Default(), Interval: defaultReconcileInterval,
+		HTTPClient: defaultHTTPClient, Logger: slog.Default(), Interval: defaultReconcileInterval,
 		address: address, passWakeups: make(chan struct{}, 1), releaseWakeups: make(chan struct{}, 1),
 	}
 }
@@ -136,8 +132,9 @@ func (r *Reconciler) Run(ctx context.Context) {
 	}
 }
 
-// forwardReleases sends the newest release of each new state. The next pass repeats it, and reports its error.
+// forwardReleases sends the releases that each new state has raised. The next pass repeats them, and reports their errors.
 func (r *Reconciler) forwardReleases(ctx context.Context) {
+	var sent []release
 	for {
 		select {
 		case <-ctx.Done():
@@ -145,35 +142,38 @@ func (r *Reconciler) forwardReleases(ctx context.Context) {
 		case <-r.releaseWakeups:
 		}
 		released := listReleased(r.state.Load().Epochs)
-		if len(released) == 0 {
+		raised := slices.DeleteFunc(slices.Clone(released), func(candidate release) bool { return slices.Contains(sent, candidate) })
+		if len(raised) == 0 {
 			continue
 		}
 		node, err := r.connect()
-		if err == nil {
-			_ = sendReleases(ctx, node, released[:1])
+		if err == nil && sendReleases(ctx, node, raised) == nil {
+			sent = released
 		}
 	}
 }
 
-// listReleased returns the epochs that have a release and are not cancelled, newest first.
-func listReleased(epochs []ChainEpoch) (released []ChainEpoch) {
+type release struct{ epoch, round uint64 }
+
+// listReleased returns the releases of the epochs that are not cancelled, newest first.
+func listReleased(epochs []ChainEpoch) (released []release) {
 	for _, epoch := range slices.Backward(epochs) {
 		if epoch.ReleasedRound > 0 && !epoch.Cancelled {
-			released = append(released, epoch)
+			released = append(released, release{epoch.Announcement.Epoch, epoch.ReleasedRound})
 		}
 	}
 	return released
 }
 
-func sendReleases(ctx context.Context, node reconciledNode, released []ChainEpoch) error {
+func sendReleases(ctx context.Context, node reconciledNode, released []release) error {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
 	var errs []error
-	for _, epoch := range released {
-		_, err := node.ReleaseRound(ctx, epoch.Announcement.Epoch, epoch.ReleasedRound)
+	for _, item := range released {
+		_, err := node.ReleaseRound(ctx, item.epoch, item.round)
 		if err != nil {
 			// The text omits the round, so that Run does not log a lasting error again for each block.
-			errs = append(errs, fmt.Errorf("release of epoch %d: %w", epoch.Announcement.Epoch, err))
+			errs = append(errs, fmt.Errorf("release of epoch %d: %w", item.epoch, err))
 		}
 	}
 	return errors.Join(errs...)
@@ -196,8 +196,8 @@ func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 	if err != nil {
 		return err
 	}
-	registryErr := r.reconcileRegistry(ctx, node, status.RegistryHeight, state.Registry)
-	epochsErr := r.reconcileEpochs(ctx, node, state.Epochs)
+	registryErr := reconcileRegistry(ctx, node, status.RegistryHash, state.Registry)
+	epochsErr := reconcileEpochs(ctx, node, status.ChainID, state.Epochs)
 	if releaseErr != nil {
 		// The node may have lacked the announcement.
 		releaseErr = sendReleases(ctx, node, released)
@@ -205,19 +205,17 @@ func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 	return errors.Join(registryErr, epochsErr, releaseErr)
 }
 
-func (r *Reconciler) reconcileRegistry(ctx context.Context, node reconciledNode, storedHeight uint64, registry chain.Registry) error {
-	if r.isRegistryAccepted && storedHeight == registry.Height {
+func reconcileRegistry(ctx context.Context, node reconciledNode, storedHash chain.Hash, registry chain.Registry) error {
+	if storedHash == registry.ComputeHash() {
 		return nil
 	}
-	err := node.PutValidators(ctx, registry)
-	r.isRegistryAccepted = err == nil
-	if err != nil {
+	if err := node.PutValidators(ctx, registry); err != nil {
 		return fmt.Errorf("registry at height %d: %w", registry.Height, err)
 	}
 	return nil
 }
 
-func (r *Reconciler) reconcileEpochs(ctx context.Context, node reconciledNode, epochs []ChainEpoch) error {
+func reconcileEpochs(ctx context.Context, node reconciledNode, chainID string, epochs []ChainEpoch) error {
 	// An epoch that higher numbers push out of this list is sent again, which changes nothing.
 	summaries, err := node.ListEpochs(ctx, min(2*len(epochs)+1, MaxListedEpochs))
 	if err != nil {
@@ -227,13 +225,12 @@ func (r *Reconciler) reconcileEpochs(ctx context.Context, node reconciledNode, e
 	for _, summary := range summaries {
 		stored[summary.Epoch] = summary
 	}
-	accepted := make(map[uint64]bool, len(epochs))
 	var errs []error
 	for _, epoch := range epochs {
 		number := epoch.Announcement.Epoch
-		summary, isStored := stored[number]
+		summary := stored[number]
 		var err error
-		if !isStored || !r.acceptedEpochs[number] {
+		if summary.CeremonyID != epoch.Announcement.CeremonyID(chainID) {
 			_, err = node.AnnounceEpoch(ctx, &epoch.Announcement)
 		}
 		// The cancellation precedes the certificate, which would otherwise make the epoch eligible in between.
@@ -243,12 +240,10 @@ func (r *Reconciler) reconcileEpochs(ctx context.Context, node reconciledNode, e
 		if err == nil && lacksCertificate(summary.State, epoch.Certificate) {
 			err = node.PutCertificate(ctx, epoch.Certificate)
 		}
-		accepted[number] = err == nil
 		if err != nil {
 			errs = append(errs, fmt.Errorf("epoch %d: %w", number, err))
 		}
 	}
-	r.acceptedEpochs = accepted
 	return errors.Join(errs...)
 }
 

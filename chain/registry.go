@@ -2,8 +2,11 @@ package chain
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tuvara-chain/tuvara/internal/strictjson"
 )
@@ -18,6 +21,19 @@ type Validator struct {
 type Registry struct {
 	Height     uint64      `json:"height"`
 	Validators []Validator `json:"validators"`
+}
+
+// ComputeHash identifies the height and the validators. Their order is not significant.
+func (r *Registry) ComputeHash() Hash {
+	validators := slices.Clone(r.Validators)
+	slices.SortFunc(validators, func(a, b Validator) int { return a.ID.Compare(b.ID) })
+	digest := sha256.New()
+	digest.Write(binary.BigEndian.AppendUint64(nil, r.Height))
+	for index := range validators {
+		digest.Write(validators[index].ID[:])
+		digest.Write(validators[index].EncryptionKey[:])
+	}
+	return Hash(digest.Sum(nil))
 }
 
 type validatorJSON struct {

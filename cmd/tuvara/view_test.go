@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"net"
-	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -15,7 +14,7 @@ import (
 )
 
 func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
-	defer http.DefaultClient.CloseIdleConnections()
+	defer api.NewClient("", "").HTTPClient.CloseIdleConnections()
 	network := nodetest.NewNetwork(t, 4)
 	network.File.DealingWindow = time.Hour
 	node := network.StartNode(t, 0)

@@ -171,6 +171,7 @@ func (b *registryBlocker) RoundTrip(request *http.Request) (*http.Response, erro
 func TestReleaseOvertakesABlockedPass(t *testing.T) {
 	network, reconciler, state := startNode(t)
 	state = addReleasedEpoch(network, state, 1)
+	state.Epochs = append(state.Epochs, api.ChainEpoch{Announcement: *network.NewVersion2Announcement(9, 4, time.Hour, chain.ChainPaced)})
 	require.NoError(t, reconciler.Reconcile(t.Context(), state))
 	blocker := &registryBlocker{}
 	reconciler.HTTPClient = &http.Client{Transport: blocker}
@@ -183,6 +184,12 @@ func TestReleaseOvertakesABlockedPass(t *testing.T) {
 	state.Epochs[1].ReleasedRound = 2
 	reconciler.SetState(state)
 	waitForReleaseMark(t, network.Nodes[0], 2)
+
+	// At a handover, one state raises the releases of two epochs.
+	state.Epochs = slices.Clone(state.Epochs)
+	state.Epochs[1].ReleasedRound, state.Epochs[2].ReleasedRound = 3, 1
+	reconciler.SetState(state)
+	waitForReleaseMark(t, network.Nodes[0], 3)
 	if count := blocker.blockedCount.Load(); count != 1 {
 		t.Errorf("the release arrived in pass %d, expected it during pass 1", count)
 	}
@@ -198,5 +205,19 @@ func TestEmbeddedNodeNeedsNoHTTP(t *testing.T) {
 	require.NoError(t, api.NewEmbeddedReconciler(node).Reconcile(t.Context(), state))
 	if view, err := node.GetEpoch(8); err != nil || view.ReleasedRound != 3 || node.GetValidators().Height != 10 {
 		t.Errorf("mark %d, registry height %d and error %v; expected 3 and 10", view.ReleasedRound, node.GetValidators().Height, err)
+	}
+}
+
+func TestOtherContentIsAConflictAfterASuccessfulPass(t *testing.T) {
+	network, reconciler, state := startNode(t)
+	require.NoError(t, reconciler.Reconcile(t.Context(), state))
+	require.NoError(t, network.Nodes[0].Stop())
+	require.NoError(t, os.RemoveAll(network.Configs[0].DataDirectory))
+	node := network.StartNode(t, 0)
+	require.NoError(t, node.Client.PutValidators(t.Context(), chain.Registry{Height: 10, Validators: network.File.Validators[:3]}))
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(7, 4, time.Hour), node)
+	err := reconciler.Reconcile(t.Context(), state)
+	if !errors.Is(err, api.ErrConflict) || !strings.Contains(err.Error(), "registry at height 10:") || !strings.Contains(err.Error(), "epoch 7:") {
+		t.Fatalf("error is %v, expected conflicts of the registry and epoch 7", err)
 	}
 }
