@@ -12,6 +12,8 @@ import (
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
 )
 
+var errRejected = errors.New("the chain rejects the transaction")
+
 // chainClient calls one chain node's RPC.
 type chainClient struct{ *rpchttp.HTTP }
 
@@ -46,7 +48,7 @@ func (c chainClient) commitTransaction(ctx context.Context, transaction []byte) 
 		return 0, err
 	}
 	if result.CheckTx.IsErr() || result.TxResult.IsErr() {
-		return 0, fmt.Errorf("the chain rejects the transaction: %s%s", result.CheckTx.Log, result.TxResult.Log)
+		return 0, fmt.Errorf("%w: %s%s", errRejected, result.CheckTx.Log, result.TxResult.Log)
 	}
 	return result.Height, nil
 }

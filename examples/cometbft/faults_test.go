@@ -29,7 +29,7 @@ const (
 
 // A committee of 7 has f = 2, q = 5 and t = 3.
 var scenarioFlags = chainFlags{
-	CommitteeSize: 7, RotationBlocks: 4, LeadTime: time.Second, CeremonyTimeout: 8 * time.Second, HaltThreshold: 4 * time.Second,
+	CommitteeSize: 7, RotationBlocks: 4, LeadTime: time.Second, CeremonyTimeout: 8 * time.Second, HaltThreshold: 3 * time.Second,
 	TimeoutCommit: 100 * time.Millisecond, InitialHeight: 5_200_791, Unregistered: 1,
 }
 
@@ -183,7 +183,7 @@ func (s *scenario) pauseAllSidecars() {
 	s.waitForValues()
 }
 
-func (s *scenario) restoreByStateSync(target *validator) {
+func (s *scenario) enableStateSync(target *validator) {
 	trusted, err := s.validators[0].chainClient.Header(s.t.Context(), &scenarioFlags.InitialHeight)
 	require.NoError(s.t, err)
 	stateSync := target.config.StateSync
@@ -193,6 +193,10 @@ func (s *scenario) restoreByStateSync(target *validator) {
 	stateSync.TrustHash = trusted.Header.Hash().String()
 	stateSync.DiscoveryTime = 5 * time.Second // CometBFT's minimum.
 	config.WriteConfigFile(getConfigPath(target.config.RootDir), target.config)
+}
+
+func (s *scenario) restoreByStateSync(target *validator) {
+	s.enableStateSync(target)
 	s.restartWithEmptyDisks(target)
 	if height := s.getEarliestHeight(target); height <= scenarioFlags.InitialHeight {
 		s.t.Errorf("the earliest block after state sync is %d, expected one after %d", height, scenarioFlags.InitialHeight)

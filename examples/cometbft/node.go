@@ -79,10 +79,8 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err := chainNode.Start(); err != nil {
 		return err
 	}
-	for ticks := time.Tick(pollInterval); !hasCaughtUp(chainNode) && ctx.Err() == nil; {
-		<-ticks
-	}
-	sidecar.Run(ctx, func(transaction []byte) error { return chainNode.Mempool().CheckTx(transaction, nil, mempool.TxInfo{}) })
+	sidecar.Run(ctx, func() bool { return hasCaughtUp(chainNode) },
+		func(transaction []byte) error { return chainNode.Mempool().CheckTx(transaction, nil, mempool.TxInfo{}) })
 	return chainNode.Stop()
 }
 
@@ -112,6 +110,9 @@ func createChainNode(ctx context.Context, nodeConfig *config.Config, signer *pri
 	logger, err := flags.ParseLogLevel(nodeConfig.LogLevel, log.NewTMLogger(log.NewSyncWriter(os.Stderr)), config.DefaultLogLevel)
 	if err != nil {
 		return nil, err
+	}
+	if err := recoverStores(ctx, nodeConfig); err != nil {
+		return nil, fmt.Errorf("recover CometBFT's stores in %s: %w", nodeConfig.DBDir(), err)
 	}
 	return node.NewNodeWithContext(ctx, nodeConfig, signer, nodeKey, proxy.NewLocalClientCreator(application),
 		node.DefaultGenesisDocProviderFunc(nodeConfig), config.DefaultDBProvider, node.DefaultMetricsProvider(nodeConfig.Instrumentation), logger)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -30,8 +31,8 @@ func (c *joinCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("registration: %w", err)
 	}
-	return sendOperatorTransaction(ctx, c.homeFlag, func(key ed25519.PrivateKey, chainID string, sequence uint64) []byte {
-		return app.NewRegistrationTransaction(key, chainID, sequence, registration)
+	return sendOperatorTransaction(ctx, c.homeFlag, func(key ed25519.PrivateKey, scope app.RequestScope) []byte {
+		return app.NewRegistrationTransaction(key, scope, registration)
 	})
 }
 
@@ -46,7 +47,7 @@ func (c *leaveCommand) Run(ctx context.Context) error {
 }
 
 // sendOperatorTransaction uses the key and the RPC address of the running node in home.
-func sendOperatorTransaction(ctx context.Context, home homeFlag, sign func(key ed25519.PrivateKey, chainID string, sequence uint64) []byte) error {
+func sendOperatorTransaction(ctx context.Context, home homeFlag, sign func(key ed25519.PrivateKey, scope app.RequestScope) []byte) error {
 	nodeConfig, err := home.loadConfig()
 	if err != nil {
 		return err
@@ -64,9 +65,12 @@ func sendOperatorTransaction(ctx context.Context, home homeFlag, sign func(key e
 	if account == nil {
 		return fmt.Errorf("operator %s has no account in the genesis file", app.GetOperator(key))
 	}
-	height, err := client.commitTransaction(ctx, sign(key, state.ChainID, account.Sequence))
+	scope := state.NewRequestScope(account)
+	height, err := client.commitTransaction(ctx, sign(key, scope))
 	if err == nil {
 		fmt.Printf("accepted in block %d\n", height)
+	} else if !errors.Is(err, errRejected) {
+		return fmt.Errorf("%w; a block up to %d can still accept the request", err, scope.LastHeight)
 	}
 	return err
 }

@@ -16,6 +16,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 )
 
+// errNoTimeline is usual for an old epoch: a sidecar keeps timelines only in memory.
+var errNoTimeline = errors.New("no sidecar has the timeline")
+
 type reportCommand struct {
 	Testnet string `required:"" type:"existingdir" placeholder:"DIR" help:"Directory written by tuvara testnet generate."`
 	RPC     string `required:"" placeholder:"URL" help:"RPC address of a chain node."`
@@ -50,12 +53,17 @@ func writeReport(ctx context.Context, output io.Writer, client chainClient, side
 		return err
 	}
 	valueDelays, releaseDelays, inclusionDelays := histogram{}, histogram{}, histogram{}
+	omittedCount := 0
 	for _, block := range blocks {
 		valueDelays[block.InclusionHeight-block.Height]++
 		if block.Round != 1 {
 			continue
 		}
 		keyHeight, err := findLastBlockBeforeKey(ctx, client, sidecars, block)
+		if errors.Is(err, errNoTimeline) {
+			omittedCount++
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -66,6 +74,9 @@ func writeReport(ctx context.Context, output io.Writer, client chainClient, side
 	fmt.Fprintln(output, "blocks from finality to the value's inclusion:", valueDelays)
 	fmt.Fprintln(output, "blocks from the key to the release of round 1:", releaseDelays)
 	fmt.Fprintln(output, "blocks from the key to the inclusion of round 1:", inclusionDelays)
+	if omittedCount > 0 {
+		fmt.Fprintf(output, "handovers omitted because %s: %d\n", errNoTimeline, omittedCount)
+	}
 	return nil
 }
 
@@ -108,7 +119,7 @@ func findLastBlockBeforeKey(ctx context.Context, client chainClient, sidecars *m
 		}
 	}
 	if len(keyTimes) == 0 {
-		return 0, fmt.Errorf("no sidecar has the timeline of epoch %d", block.Epoch)
+		return 0, errNoTimeline
 	}
 	keyTime := slices.MinFunc(keyTimes, time.Time.Compare)
 	for height := block.Height; ; height-- {

@@ -38,6 +38,8 @@ type Application struct {
 	// committed is the state in db. It is zero before the first block.
 	committed       encodedState
 	snapshotAppHash []byte
+	// checkedSenders has the senders of the mempool's checks since the last commit.
+	checkedSenders map[sender]bool
 }
 
 // New returns an application with the state in db. The caller runs sidecar.
@@ -46,7 +48,7 @@ func New(db database.DB, sidecar *Sidecar) (*Application, error) {
 	if err != nil {
 		return nil, err
 	}
-	application := &Application{db: db, sidecar: sidecar, committed: stored}
+	application := &Application{db: db, sidecar: sidecar, committed: stored, checkedSenders: map[sender]bool{}}
 	if stored.State != nil {
 		// Releases are only in the sidecar's memory, and a halted chain has no next block that would repeat them.
 		application.setFinalState(stored, nil)
@@ -72,15 +74,27 @@ func (a *Application) InitChain(_ context.Context, request *abci.RequestInitChai
 	if err != nil {
 		return nil, fmt.Errorf("app_state: %w", err)
 	}
+	parameters, err := fitBlockSize(request.ConsensusParams, genesis)
+	if err != nil {
+		return nil, err
+	}
 	a.current, err = encodeState(state)
-	response := &abci.ResponseInitChain{AppHash: computeAppHash(a.current.data)}
+	response := &abci.ResponseInitChain{AppHash: computeAppHash(a.current.data), ConsensusParams: parameters}
 	for _, index := range state.listCandidates(genesisHeight) {
 		response.Validators = append(response.Validators, newValidatorUpdate(state.Accounts[index]))
 	}
 	return response, err
 }
 
-// CheckTx admits a registration, a leave or a share proof that would be valid in the next block.
+// sender identifies the transactions of one operator and kind.
+type sender struct {
+	operator Operator
+	kind     byte
+}
+
+// CheckTx admits a registration, a leave or a share proof that would be valid in the next block. It delays consensus, so
+// it goes beyond one signature check only once per block and sender. CometBFT checks the mempool again after each block,
+// which therefore holds at most one transaction per sender.
 func (a *Application) CheckTx(_ context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	response := &abci.ResponseCheckTx{}
 	response.Code, response.Log = encodeError(a.checkTransaction(request.Tx))
@@ -88,22 +102,36 @@ func (a *Application) CheckTx(_ context.Context, request *abci.RequestCheckTx) (
 }
 
 func (a *Application) checkTransaction(transaction []byte) error {
-	if kind, _ := splitTransaction(transaction); kind > kindShareProof {
-		return fmt.Errorf("transaction kind is %d, expected %d to %d in the mempool", kind, kindRegistration, kindShareProof)
-	}
 	if a.current.State == nil {
 		return errors.New("the node waits for state sync")
 	}
-	_, err := a.current.beginBlock(a.current.Time).applyTransaction(transaction)
+	var err error
+	kind, payload := splitTransaction(transaction)
+	switch kind {
+	case kindRegistration, kindLeave:
+		_, _, err = a.current.authenticateRequest(kind, payload, a.current.Height+1)
+	case kindShareProof:
+		_, _, err = a.current.authenticateShareProof(payload)
+	default:
+		err = fmt.Errorf("transaction kind is %d, expected %d to %d in the mempool", kind, kindRegistration, kindShareProof)
+	}
+	if err != nil {
+		return err
+	}
+	key := sender{Operator(payload), kind}
+	if a.checkedSenders[key] {
+		return fmt.Errorf("operator %s has sent another transaction of kind %d since block %d, expected one per block", key.operator, kind, a.current.Height)
+	}
+	a.checkedSenders[key] = true
+	_, err = a.current.beginBlock(a.current.Time).applyTransaction(transaction)
 	return err
 }
 
 // PrepareProposal puts what the sidecar has already delivered before the mempool's transactions. A round that has not
 // arrived is left to the next proposer.
-func (a *Application) PrepareProposal(ctx context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+func (a *Application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	transactions := append(a.sidecar.listTransactions(a.current.State), request.Txs...)
-	request.Txs = transactions[:min(len(transactions), maxTransactionCount)]
-	return a.BaseApplication.PrepareProposal(ctx, request) // It applies MaxTxBytes.
+	return &abci.ResponsePrepareProposal{Txs: truncateTransactions(transactions, request.MaxTxBytes)}, nil
 }
 
 // ProcessProposal checks only the transaction count: FinalizeBlock ignores an invalid transaction, and an omitted one
@@ -192,6 +220,7 @@ func (a *Application) commitState() error {
 		return fmt.Errorf("store the state of block %d: %w", a.current.Height, err)
 	}
 	a.committed = a.current
+	clear(a.checkedSenders)
 	return nil
 }
 

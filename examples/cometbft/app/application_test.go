@@ -126,6 +126,7 @@ func TestInvalidGenesisIsRefused(t *testing.T) {
 		"rotation_block_count is 0": func(g *Genesis) { g.Parameters.RotationBlockCount = 0 },
 		"lead_time_ns is -1ns":      func(g *Genesis) { g.Parameters.LeadTime = -1 },
 		"halt_threshold_ns is 30m":  func(g *Genesis) { g.Parameters.HaltThreshold = g.Parameters.CeremonyTimeout },
+		"halt_threshold_ns is 15m":  func(g *Genesis) { g.Parameters.HaltThreshold = g.Parameters.CeremonyTimeout / 2 },
 		"listed twice":              func(g *Genesis) { g.Accounts[8] = g.Accounts[7] },
 		"[1]: voting_power is 0":    func(g *Genesis) { g.Accounts[1].VotingPower = 0 },
 		"not signed for operator":   func(g *Genesis) { g.Accounts[7].Registration = g.Accounts[0].Registration },

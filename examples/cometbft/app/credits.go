@@ -1,6 +1,7 @@
 package app
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -19,7 +20,7 @@ type Credits struct {
 	ShareCount uint64 `json:"share_count"`
 }
 
-// shareProof is the payload of kindShareProof, in big-endian order.
+// shareProof is the signed body of kindShareProof, in big-endian order.
 type shareProof struct {
 	Epoch      uint64
 	ShareIndex uint16
@@ -45,25 +46,41 @@ func (e *Epoch) encodeShareChallenge(shareIndex int) []byte {
 	return binary.BigEndian.AppendUint16(append([]byte(shareProofDomain), e.Certificate.CeremonyID[:]...), uint16(shareIndex))
 }
 
-func newShareProofTransaction(epoch uint64, partial beacon.Partial) ([]byte, error) {
-	proof := shareProof{Epoch: epoch, ShareIndex: uint16(partial.ShareIndex), Signature: partial.Signature}
-	return binary.Append([]byte{kindShareProof}, binary.BigEndian, proof)
+func newShareProofTransaction(operatorKey ed25519.PrivateKey, chainID string, epoch uint64, partial beacon.Partial) ([]byte, error) {
+	body, err := binary.Append(nil, binary.BigEndian, shareProof{Epoch: epoch, ShareIndex: uint16(partial.ShareIndex), Signature: partial.Signature})
+	return operatorMessage{chainID: chainID, kind: kindShareProof, body: body}.signTransaction(operatorKey), err
 }
 
-// applyShareProof credits a member once per epoch, until that epoch is pruned. The proof needs no operator signature.
-func (s *State) applyShareProof(payload []byte) error {
+// authenticateShareProof makes every check but the pairing, which only the member's own operator can therefore cause.
+// The signature needs no nonce, because the body names the epoch.
+func (s *State) authenticateShareProof(payload []byte) (epoch *Epoch, partial beacon.Partial, err error) {
+	account, body, err := s.authenticateOperator(kindShareProof, payload, func(*Account) uint64 { return 0 })
+	if err != nil {
+		return nil, partial, err
+	}
 	var proof shareProof
-	size, err := binary.Decode(payload, binary.BigEndian, &proof)
-	if err != nil || size != len(payload) {
-		return fmt.Errorf("share proof has %d bytes, expected %d", len(payload), binary.Size(proof))
+	size, err := binary.Decode(body, binary.BigEndian, &proof)
+	if err != nil || size != len(body) {
+		return nil, partial, fmt.Errorf("share proof has %d bytes, expected %d", len(body), binary.Size(proof))
 	}
-	partial := beacon.Partial{ShareIndex: int(proof.ShareIndex), Signature: proof.Signature}
-	epoch := findElement(s.Epochs, func(epoch *Epoch) bool { return epoch.IsAdopted() && epoch.Announcement.Epoch == proof.Epoch })
-	if epoch == nil {
-		return fmt.Errorf("epoch %d is not adopted, or has ended", proof.Epoch)
+	partial = beacon.Partial{ShareIndex: int(proof.ShareIndex), Signature: proof.Signature}
+	epoch = findElement(s.Epochs, func(epoch *Epoch) bool { return epoch.IsAdopted() && epoch.Announcement.Epoch == proof.Epoch })
+	switch {
+	case epoch == nil:
+		err = fmt.Errorf("epoch %d is not adopted, or has ended", proof.Epoch)
+	case partial.ShareIndex == 0 || !account.IsRegistered() || epoch.Announcement.ShareIndex(account.Validator.ID) != partial.ShareIndex:
+		err = fmt.Errorf("share index is %d, expected that of operator %s in epoch %d", partial.ShareIndex, account.Operator, proof.Epoch)
+	case slices.Contains(epoch.ProvenShareIndexes, partial.ShareIndex):
+		err = fmt.Errorf("share index %d of epoch %d is already credited", partial.ShareIndex, proof.Epoch)
 	}
-	if slices.Contains(epoch.ProvenShareIndexes, partial.ShareIndex) {
-		return fmt.Errorf("share index %d of epoch %d is already credited", partial.ShareIndex, proof.Epoch)
+	return epoch, partial, err
+}
+
+// applyShareProof credits a member once per epoch, until that epoch is pruned.
+func (s *State) applyShareProof(payload []byte) error {
+	epoch, partial, err := s.authenticateShareProof(payload)
+	if err != nil {
+		return err
 	}
 	key, err := verifier.NewThresholdKey(epoch.Certificate.Commitments, len(epoch.Announcement.Members))
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	database "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -75,10 +76,15 @@ func openChain(t testing.TB, db database.DB) *testChain {
 }
 
 func (c *testChain) initializeChain(genesis Genesis, initialHeight int64) error {
+	_, err := c.InitChain(c.t.Context(), c.buildInitRequest(genesis, initialHeight))
+	return err
+}
+
+func (c *testChain) buildInitRequest(genesis Genesis, initialHeight int64) *abci.RequestInitChain {
 	data, err := json.Marshal(genesis)
 	require.NoError(c.t, err)
-	_, err = c.InitChain(c.t.Context(), &abci.RequestInitChain{ChainId: testChainID, InitialHeight: initialHeight, AppStateBytes: data})
-	return err
+	parameters := types.DefaultConsensusParams().ToProto()
+	return &abci.RequestInitChain{ChainId: testChainID, InitialHeight: initialHeight, AppStateBytes: data, ConsensusParams: &parameters}
 }
 
 // startChain ends with the announcement of epoch 1.
@@ -129,14 +135,32 @@ func (c *testChain) commitBlock(transactions ...[]byte) *abci.ResponseFinalizeBl
 // expectRejection applies transactions in one block of a fork. The last one must fail, and change nothing.
 func (c *testChain) expectRejection(expected string, transactions ...[]byte) {
 	c.t.Helper()
+	with, without := c.forkAtRejection(expected, transactions)
+	with.expectSameState(without)
+}
+
+// expectRequestRejection is expectRejection for an authenticated request, which also increments its account's sequence.
+func (c *testChain) expectRequestRejection(accountIndex int, expected string, transactions ...[]byte) {
+	c.t.Helper()
+	with, without := c.forkAtRejection(expected, transactions)
+	without.current.Accounts[accountIndex].Sequence++
+	var err error
+	without.current, err = encodeState(without.current.State)
+	require.NoError(c.t, err)
+	with.expectSameState(without)
+}
+
+// forkAtRejection returns the forks with and without the last transaction, which must fail.
+func (c *testChain) forkAtRejection(expected string, transactions [][]byte) (with, without *testChain) {
+	c.t.Helper()
 	last, blockTime := len(transactions)-1, c.current.Time.Add(time.Second)
-	with, without := c.forkChain(), c.forkChain()
+	with, without = c.forkChain(), c.forkChain()
 	result := with.executeBlock(blockTime, transactions...).TxResults[last]
 	without.commitBlockAt(blockTime, transactions[:last]...)
 	if result.IsOK() || !strings.Contains(result.Log, expected) {
 		c.t.Errorf("result is %v, expected an error that contains %q", result, expected)
 	}
-	with.expectSameState(without)
+	return with, without
 }
 
 func (c *testChain) expectSameState(other *testChain) {
@@ -209,13 +233,16 @@ func (c *testChain) signMissingRounds(limit int) (transactions [][]byte) {
 	return transactions
 }
 
+func (c *testChain) newScope(accountIndex int) RequestScope {
+	return c.current.NewRequestScope(&c.current.Accounts[accountIndex])
+}
+
 func (c *testChain) signJoin(accountIndex int) []byte {
-	sequence := c.current.Accounts[accountIndex].Sequence
-	return NewRegistrationTransaction(deriveOperatorKey(accountIndex), testChainID, sequence, signRegistration(c.t, accountIndex, accountIndex))
+	return NewRegistrationTransaction(deriveOperatorKey(accountIndex), c.newScope(accountIndex), signRegistration(c.t, accountIndex, accountIndex))
 }
 
 func (c *testChain) signLeave(accountIndex int) []byte {
-	return NewLeaveTransaction(deriveOperatorKey(accountIndex), testChainID, c.current.Accounts[accountIndex].Sequence)
+	return NewLeaveTransaction(deriveOperatorKey(accountIndex), c.newScope(accountIndex))
 }
 
 func (c *testChain) signTimeoutVote(accountIndex int) []byte {

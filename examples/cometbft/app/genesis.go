@@ -24,7 +24,7 @@ type Parameters struct {
 	LeadTime        time.Duration `json:"lead_time_ns"`
 	CeremonyTimeout time.Duration `json:"ceremony_timeout_ns"`
 	// HaltThreshold is the interval between two blocks above which the chain counts as halted. It must be far above the
-	// usual interval, and a ceremony must fit into half of CeremonyTimeout less HaltThreshold.
+	// usual interval. Its upper limit leaves a committee a quarter of CeremonyTimeout after a halt that gives no retry.
 	HaltThreshold time.Duration `json:"halt_threshold_ns"`
 }
 
@@ -79,6 +79,7 @@ func (s *State) addGenesisAccount(entry GenesisAccount) error {
 
 // Validate checks p for a genesis file that registers validatorCount validators.
 func (p Parameters) Validate(validatorCount int) error {
+	maxHaltThreshold := p.LeadTime + p.CeremonyTimeout/4
 	switch maxSize := min(validatorCount, chain.MaxCommitteeSize); {
 	case p.CommitteeSize < chain.MinCommitteeSize || p.CommitteeSize > maxSize:
 		return fmt.Errorf("committee_size is %d, expected %d to %d", p.CommitteeSize, chain.MinCommitteeSize, maxSize)
@@ -88,6 +89,8 @@ func (p Parameters) Validate(validatorCount int) error {
 		return fmt.Errorf("lead_time_ns is %s, expected at least 0", p.LeadTime)
 	case p.HaltThreshold <= 0 || p.HaltThreshold >= p.CeremonyTimeout:
 		return fmt.Errorf("halt_threshold_ns is %s, expected above 0 and below ceremony_timeout_ns, which is %s", p.HaltThreshold, p.CeremonyTimeout)
+	case p.HaltThreshold > maxHaltThreshold:
+		return fmt.Errorf("halt_threshold_ns is %s, expected at most %s: lead_time_ns plus a quarter of ceremony_timeout_ns", p.HaltThreshold, maxHaltThreshold)
 	}
 	return nil
 }

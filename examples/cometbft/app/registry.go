@@ -2,6 +2,7 @@ package app
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -9,14 +10,18 @@ import (
 	"github.com/tuvara-chain/tuvara/verifier"
 )
 
-// genesisHeight is the JoinHeight of the genesis file's validators. It precedes every block.
-const genesisHeight = 0
+const (
+	// genesisHeight is the JoinHeight of the genesis file's validators. It precedes every block.
+	genesisHeight = 0
+	// RequestBlockCount is the most blocks for which a signed registration or leave is valid.
+	RequestBlockCount = 100
+)
 
 // Account is one operator's stake, registration and credits.
 type Account struct {
 	Operator    Operator `json:"operator"`
 	VotingPower int64    `json:"voting_power"`
-	// Sequence counts the registration and leave transactions, so that no proposer can repeat one.
+	// Sequence counts the included registrations and leaves, rejected ones too, so that nobody can repeat one.
 	Sequence uint64 `json:"sequence"`
 
 	// Validator is the sidecar's registry entry. The operator votes in consensus while it is set.
@@ -33,14 +38,45 @@ func (a *Account) IsRegistered() bool { return a.Validator != nil }
 
 func (a *Account) getSequence() uint64 { return a.Sequence }
 
-// NewRegistrationTransaction signs the decoded output of "tuvara register". sequence is the account's current one.
-func NewRegistrationTransaction(operatorKey ed25519.PrivateKey, chainID string, sequence uint64, registration []byte) []byte {
-	return operatorMessage{chainID: chainID, kind: kindRegistration, nonce: sequence, body: registration}.signTransaction(operatorKey)
+// RequestScope limits a signed registration or leave to one use on one chain, by block LastHeight.
+type RequestScope struct {
+	ChainID    string
+	Sequence   uint64
+	LastHeight int64
+}
+
+// NewRequestScope returns the scope of the next request of account.
+func (s *State) NewRequestScope(account *Account) RequestScope {
+	return RequestScope{ChainID: s.ChainID, Sequence: account.Sequence, LastHeight: s.Height + RequestBlockCount}
+}
+
+func (r RequestScope) signRequest(operatorKey ed25519.PrivateKey, kind byte, content []byte) []byte {
+	body := append(binary.BigEndian.AppendUint64(nil, uint64(r.LastHeight)), content...)
+	return operatorMessage{chainID: r.ChainID, kind: kind, nonce: r.Sequence, body: body}.signTransaction(operatorKey)
+}
+
+// authenticateRequest checks a result of signRequest for the block at height, and returns the account and the content.
+func (s *State) authenticateRequest(kind byte, payload []byte, height int64) (*Account, []byte, error) {
+	account, body, err := s.authenticateOperator(kind, payload, (*Account).getSequence)
+	if err != nil {
+		return nil, nil, err
+	}
+	var lastHeight int64
+	size, err := binary.Decode(body, binary.BigEndian, &lastHeight)
+	if err != nil || lastHeight < height || lastHeight-height >= RequestBlockCount {
+		return nil, nil, fmt.Errorf("the request's last valid block is %d, expected %d to %d", lastHeight, height, height+RequestBlockCount-1)
+	}
+	return account, body[size:], nil
+}
+
+// NewRegistrationTransaction signs the decoded output of "tuvara register".
+func NewRegistrationTransaction(operatorKey ed25519.PrivateKey, scope RequestScope, registration []byte) []byte {
+	return scope.signRequest(operatorKey, kindRegistration, registration)
 }
 
 // NewLeaveTransaction ends the operator's candidacy. Keep both processes running until the account is not registered.
-func NewLeaveTransaction(operatorKey ed25519.PrivateKey, chainID string, sequence uint64) []byte {
-	return operatorMessage{chainID: chainID, kind: kindLeave, nonce: sequence}.signTransaction(operatorKey)
+func NewLeaveTransaction(operatorKey ed25519.PrivateKey, scope RequestScope) []byte {
+	return scope.signRequest(operatorKey, kindLeave, nil)
 }
 
 // FindAccount returns the account of operator, or nil.
@@ -73,15 +109,12 @@ func (s *State) listCandidates(height int64) (indexes []int) {
 }
 
 func (s *State) applyRegistration(payload []byte) error {
-	account, registration, err := s.authenticateOperator(kindRegistration, payload, (*Account).getSequence)
+	account, registration, err := s.authenticateRequest(kindRegistration, payload, s.Height)
 	if err != nil {
 		return err
 	}
-	if err := s.registerValidator(account, registration, s.Height); err != nil {
-		return err
-	}
 	account.Sequence++
-	return nil
+	return s.registerValidator(account, registration, s.Height)
 }
 
 func (s *State) registerValidator(account *Account, registration []byte, joinHeight int64) error {
@@ -102,10 +135,11 @@ func (s *State) registerValidator(account *Account, registration []byte, joinHei
 }
 
 func (s *State) applyLeave(payload []byte) error {
-	account, body, err := s.authenticateOperator(kindLeave, payload, (*Account).getSequence)
+	account, body, err := s.authenticateRequest(kindLeave, payload, s.Height)
 	if err != nil {
 		return err
 	}
+	account.Sequence++
 	if len(body) > 0 {
 		return fmt.Errorf("the body of a leave has %d bytes, expected 0", len(body))
 	}
@@ -116,7 +150,6 @@ func (s *State) applyLeave(payload []byte) error {
 		return fmt.Errorf("%d validators would remain, but committee_size is %d", remainingCount, s.Parameters.CommitteeSize)
 	}
 	account.LeaveHeight = s.Height
-	account.Sequence++
 	return nil
 }
 

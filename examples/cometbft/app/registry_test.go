@@ -30,13 +30,13 @@ func TestRegistrationNeedsTheOperatorAndAnUnusedKey(t *testing.T) {
 	c.expectRejection("kind 0 is unknown", nil)
 	c.expectRejection("has 19 bytes", valid[:20])
 	c.expectRejection("does not verify", forged)
-	c.expectRejection("does not verify", NewRegistrationTransaction(key, "other", 0, signRegistration(t, 7, 7)))
+	c.expectRejection("does not verify", NewRegistrationTransaction(key, RequestScope{ChainID: "other", LastHeight: 10}, signRegistration(t, 7, 7)))
 	c.expectRejection("does not verify", append([]byte{kindLeave}, valid[1:]...))
-	c.expectRejection("has no account", NewRegistrationTransaction(deriveOperatorKey(9), testChainID, 0, signRegistration(t, 9, 9)))
-	c.expectRejection("not signed for operator", NewRegistrationTransaction(key, testChainID, 0, signRegistration(t, 8, 8)))
-	c.expectRejection("already registered", NewRegistrationTransaction(key, testChainID, 0, signRegistration(t, 0, 7)))
+	c.expectRejection("has no account", NewRegistrationTransaction(deriveOperatorKey(9), c.newScope(7), signRegistration(t, 9, 9)))
+	c.expectRequestRejection(7, "not signed for operator", NewRegistrationTransaction(key, c.newScope(7), signRegistration(t, 8, 8)))
+	c.expectRequestRejection(7, "already registered", NewRegistrationTransaction(key, c.newScope(7), signRegistration(t, 0, 7)))
 	c.expectValidatorUpdate(c.commitBlock(valid), 7, 1, 8)
-	c.expectRejection("already registered", NewRegistrationTransaction(key, testChainID, 1, signRegistration(t, 8, 7)))
+	c.expectRequestRejection(7, "already registered", NewRegistrationTransaction(key, c.newScope(7), signRegistration(t, 8, 7)))
 }
 
 func TestLeaveCompletesAfterTheLastDuty(t *testing.T) {
@@ -45,7 +45,7 @@ func TestLeaveCompletesAfterTheLastDuty(t *testing.T) {
 	index := c.getAccountIndex(id)
 	c.adoptEpoch()
 	c.commitBlock(c.signLeave(index))
-	c.expectRejection("already leaving", c.signLeave(index))
+	c.expectRequestRejection(index, "already leaving", c.signLeave(index))
 	if c.advanceToAnnouncement().ShareIndex(id) != 0 {
 		t.Error("a leaving validator is selected again")
 	}
@@ -70,21 +70,24 @@ func TestProposerCannotRepeatRegistrationOrLeave(t *testing.T) {
 
 // The mempool would admit any number of such transactions of one account, and honest proposers would fill blocks with them.
 func TestLeaveHasNoBody(t *testing.T) {
-	padded := operatorMessage{chainID: testChainID, kind: kindLeave, body: make([]byte, 1000)}
-	newTestChain(t).expectRejection("has 1000 bytes", padded.signTransaction(deriveOperatorKey(0)))
+	c := newTestChain(t)
+	c.expectRequestRejection(0, "has 1000 bytes", c.newScope(0).signRequest(deriveOperatorKey(0), kindLeave, make([]byte, 1000)))
 }
 
 func TestLeavesKeepEnoughCandidatesForCommittee(t *testing.T) {
 	c := newTestChain(t)
-	c.expectRejection("not registered", c.signLeave(7))
-	c.expectRejection("3 validators would remain", c.signLeave(0), c.signLeave(1), c.signLeave(2), c.signLeave(3))
+	c.expectRequestRejection(7, "not registered", c.signLeave(7))
+	c.expectRequestRejection(3, "3 validators would remain", c.signLeave(0), c.signLeave(1), c.signLeave(2), c.signLeave(3))
 }
 
 // signShareProof signs the challenge of challengeIndex with the share of signerIndex, and claims shareIndex.
+// The sender is the operator of the member nearest to shareIndex.
 func (c *testChain) signShareProof(epoch *Epoch, shareIndex, signerIndex, challengeIndex int) []byte {
 	number := epoch.Announcement.Epoch
 	signature := beacon.Sign(deriveShare(number, signerIndex), beacon.UserMessage(epoch.encodeShareChallenge(challengeIndex)))
-	transaction, err := newShareProofTransaction(number, beacon.Partial{ShareIndex: shareIndex, Signature: signature})
+	members := epoch.Announcement.Members
+	operatorKey := deriveOperatorKey(c.getAccountIndex(members[min(max(shareIndex, 1), len(members))-1].ID))
+	transaction, err := newShareProofTransaction(operatorKey, testChainID, number, beacon.Partial{ShareIndex: shareIndex, Signature: signature})
 	require.NoError(c.t, err)
 	return transaction
 }
@@ -95,8 +98,13 @@ func TestCreditsFollowTheQualifiedListAndShareProofs(t *testing.T) {
 	c.adoptEpoch()
 	epoch := c.current.FindNewestAdoptedEpoch()
 	proof := c.signShareProof(epoch, 1, 1, 1)
-	c.expectRejection("has 105 bytes", proof[:len(proof)-1])
-	c.expectRejection("has 107 bytes", append(slices.Clip(proof), 0))
+	signAsSecondMember := func(body []byte) []byte {
+		operatorKey := deriveOperatorKey(c.getAccountIndex(epoch.Announcement.Members[1].ID))
+		return operatorMessage{chainID: testChainID, kind: kindShareProof, body: body}.signTransaction(operatorKey)
+	}
+	c.expectRejection("has 105 bytes", signAsSecondMember(proof[len(proof)-105:]))
+	c.expectRejection("has 107 bytes", signAsSecondMember(proof[len(proof)-107:]))
+	c.expectRejection("share index is 1", signAsSecondMember(proof[len(proof)-106:]))
 	c.expectRejection("share index is 0", c.signShareProof(epoch, 0, 0, 0))
 	c.expectRejection("share index is 5", c.signShareProof(epoch, 5, 5, 5))
 	c.expectRejection("does not match", c.signShareProof(epoch, 3, 1, 3))
@@ -114,4 +122,57 @@ func TestCreditsFollowTheQualifiedListAndShareProofs(t *testing.T) {
 	c.adoptEpoch()
 	c.settleBlock()
 	c.expectRejection("has ended", c.signShareProof(epoch, 2, 2, 2))
+}
+
+func TestRejectedLeaveCannotBeRepeated(t *testing.T) {
+	c := newTestChain(t)
+	leave := c.signLeave(3)
+	if c.executeBlock(c.current.Time.Add(1), c.signLeave(0), c.signLeave(1), c.signLeave(2), leave).TxResults[3].IsOK() {
+		t.Fatal("the fourth leave is accepted, expected too few remaining validators")
+	}
+	c.expectRejection("does not verify", c.signJoin(7), leave)
+}
+
+func TestOmittedRequestExpires(t *testing.T) {
+	c := newTestChain(t)
+	join, leave := c.signJoin(7), c.signLeave(0)
+	for range RequestBlockCount - 1 {
+		c.commitBlock()
+	}
+	c.forkChain().commitBlock(join, leave)
+	c.commitBlock()
+	c.expectRejection("last valid block", join)
+	c.expectRejection("last valid block", leave)
+}
+
+func (c *testChain) checkInMempool(transaction []byte) *abci.ResponseCheckTx {
+	response, err := c.CheckTx(c.t.Context(), &abci.RequestCheckTx{Tx: transaction})
+	require.NoError(c.t, err)
+	return response
+}
+
+// CometBFT's cache drops equal bytes only, and an operator can make any number of valid signatures of one request.
+func TestMempoolChecksOneRequestPerOperatorAndBlock(t *testing.T) {
+	c := newTestChain(t)
+	leave := c.signLeave(0)
+	forged := slices.Clone(leave)
+	forged[1+len(Operator{})] ^= 1
+	for range 2 {
+		for index, transaction := range [][]byte{forged, leave, leave, c.signLeave(1)} {
+			if response := c.checkInMempool(transaction); response.IsOK() != (index%2 == 1) {
+				t.Errorf("transaction %d gives %v, expected only 1 and 3 to be admitted", index, response)
+			}
+		}
+		c.commitBlock()
+	}
+}
+
+func TestForgedShareProofFailsBeforeThePairing(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	epoch := c.current.FindNewestAdoptedEpoch()
+	forged, other := c.signShareProof(epoch, 1, 1, 1), c.signShareProof(epoch, 2, 2, 2)
+	offset := len(forged) - len(beacon.Signature{})
+	copy(forged[offset:], other[offset:])
+	c.expectRejection("signature of operator", forged)
 }

@@ -30,7 +30,7 @@ const (
 // SidecarConfig connects a chain node to its Tuvara node.
 type SidecarConfig struct {
 	Address, TokenFile string
-	// OperatorKey signs this validator's timeout votes.
+	// OperatorKey signs this validator's timeout votes and share proofs.
 	OperatorKey ed25519.PrivateKey
 	Logger      *slog.Logger
 }
@@ -39,7 +39,6 @@ type SidecarConfig struct {
 // this validator's next proposal can include.
 type Sidecar struct {
 	config     SidecarConfig
-	client     *api.Client
 	reconciler *api.Reconciler
 
 	// mutex is never held during a call.
@@ -58,19 +57,39 @@ func NewSidecar(config SidecarConfig) *Sidecar {
 	reconciler := api.NewReconciler(config.Address, config.TokenFile)
 	reconciler.Logger = config.Logger
 	return &Sidecar{
-		config: config, client: api.NewClient(config.Address, ""), reconciler: reconciler,
+		config: config, reconciler: reconciler,
 		stateChanged: make(chan struct{}), rounds: map[RoundID]beacon.Signature{},
 	}
 }
 
-// Run drives the Tuvara node until ctx ends. Start it when the chain node has caught up: during a replay, the Tuvara node
-// would take each old epoch for the current one and burn for its share. submit adds a transaction to the mempool.
-func (s *Sidecar) Run(ctx context.Context, submit func(transaction []byte) error) {
+// newClient reads the token for each call, because a Tuvara node with an empty disk generates a new one. Reads need the
+// token too if Address is a host name.
+func (s *Sidecar) newClient() (*api.Client, error) {
+	token, err := os.ReadFile(s.config.TokenFile)
+	if err != nil {
+		return nil, fmt.Errorf("read API token: %w", err)
+	}
+	client := api.NewClient(s.config.Address, string(token))
+	client.HTTPClient = s.reconciler.HTTPClient
+	return client, nil
+}
+
+// Run drives the Tuvara node until ctx ends. It starts, and later asks for a share proof, only when hasCaughtUp is true:
+// during a replay, the Tuvara node would burn for the share of each old epoch. submit adds a transaction to the mempool.
+func (s *Sidecar) Run(ctx context.Context, hasCaughtUp func() bool, submit func(transaction []byte) error) {
+	for ticks := time.Tick(fetchRetryInterval); !hasCaughtUp() && ctx.Err() == nil; {
+		<-ticks
+	}
 	var group sync.WaitGroup
 	group.Go(func() { s.reconciler.Run(ctx) })
 	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchRounds) })
 	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchDecision) })
-	s.followState(ctx, proofRetryInterval, func(ctx context.Context, state *State) error { return s.proveShare(ctx, state, submit) })
+	s.followState(ctx, proofRetryInterval, func(ctx context.Context, state *State) error {
+		if !hasCaughtUp() {
+			return errors.New("the chain node is behind its peers")
+		}
+		return s.proveShare(ctx, state, submit)
+	})
 	group.Wait()
 }
 
@@ -134,21 +153,25 @@ func (s *Sidecar) listTransactions(state *State) (transactions [][]byte) {
 
 // fetchRounds requests the missing rounds concurrently, so that a backlog shrinks faster than blocks add to it.
 func (s *Sidecar) fetchRounds(ctx context.Context, state *State) error {
+	client, err := s.newClient()
+	if err != nil {
+		return err
+	}
 	var group errgroup.Group
 	for _, id := range state.listMissingRounds(maxRoundsPerProposal) {
-		group.Go(func() error { return s.fetchRound(ctx, id) })
+		group.Go(func() error { return s.fetchRound(ctx, client, id) })
 	}
 	return group.Wait()
 }
 
-func (s *Sidecar) fetchRound(ctx context.Context, id RoundID) error {
+func (s *Sidecar) fetchRound(ctx context.Context, client *api.Client, id RoundID) error {
 	s.mutex.Lock()
 	_, isFetched := s.rounds[id]
 	s.mutex.Unlock()
 	if isFetched {
 		return nil
 	}
-	round, err := s.client.GetBeaconRound(ctx, id.Epoch, id.Round) // It waits for a released round.
+	round, err := client.GetBeaconRound(ctx, id.Epoch, id.Round) // It waits for a released round.
 	if err != nil {
 		return err
 	}
@@ -164,9 +187,13 @@ func (s *Sidecar) fetchDecision(ctx context.Context, state *State) error {
 	if epoch == nil {
 		return nil
 	}
+	client, err := s.newClient()
+	if err != nil {
+		return err
+	}
 	number := epoch.Announcement.Epoch
-	certificate, err := s.client.GetCertificate(ctx, number)
-	if errors.Is(err, api.ErrNotFound) && state.checkDeadlinePassed(epoch) == nil && s.hasTimedOut(ctx, number) {
+	certificate, err := client.GetCertificate(ctx, number)
+	if errors.Is(err, api.ErrNotFound) && state.checkDeadlinePassed(epoch) == nil && hasTimedOut(ctx, client, number) {
 		s.setDecision(number, newTimeoutVoteTransaction(s.config.OperatorKey, state.ChainID, number))
 	}
 	if err != nil {
@@ -181,8 +208,8 @@ func (s *Sidecar) fetchDecision(ctx context.Context, state *State) error {
 }
 
 // hasTimedOut is false if the Tuvara node is down or lacks the announcement: that says nothing about the ceremony.
-func (s *Sidecar) hasTimedOut(ctx context.Context, epoch uint64) bool {
-	view, err := s.client.GetEpoch(ctx, epoch)
+func hasTimedOut(ctx context.Context, client *api.Client, epoch uint64) bool {
+	view, err := client.GetEpoch(ctx, epoch)
 	return err == nil && view.State == api.StateTimedOut
 }
 
@@ -205,15 +232,15 @@ func (s *Sidecar) proveShare(ctx context.Context, state *State, submit func([]by
 	if shareIndex == 0 || slices.Contains(epoch.ProvenShareIndexes, shareIndex) {
 		return nil
 	}
-	token, err := os.ReadFile(s.config.TokenFile) // A Tuvara node with an empty disk generates a new token.
-	if err != nil {
-		return fmt.Errorf("read API token: %w", err)
-	}
-	partial, err := api.NewClient(s.config.Address, string(token)).Sign(ctx, epoch.Announcement.Epoch, epoch.encodeShareChallenge(shareIndex))
+	client, err := s.newClient()
 	if err != nil {
 		return err
 	}
-	transaction, err := newShareProofTransaction(epoch.Announcement.Epoch, partial)
+	partial, err := client.Sign(ctx, epoch.Announcement.Epoch, epoch.encodeShareChallenge(shareIndex))
+	if err != nil {
+		return err
+	}
+	transaction, err := newShareProofTransaction(s.config.OperatorKey, state.ChainID, epoch.Announcement.Epoch, partial)
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,13 +21,22 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
+const mockToken = "token"
+
 // mockNode serves the Sidecar's requests without a socket, so that they follow the clock of testing/synctest.
-// A route without a handler is 404.
-type mockNode struct{ *http.ServeMux }
+// A route without a handler is 404. Like a node under a host name that it does not allow, it needs the token for reads too.
+type mockNode struct {
+	*http.ServeMux
+	isChainBehind *atomic.Bool
+}
 
 func (n mockNode) RoundTrip(request *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
-	n.ServeHTTP(recorder, request)
+	if request.Header.Get("Authorization") == "Bearer "+mockToken {
+		n.ServeHTTP(recorder, request)
+	} else {
+		recorder.WriteHeader(http.StatusForbidden)
+	}
 	return recorder.Result(), request.Context().Err()
 }
 
@@ -34,12 +46,13 @@ func serveJSON[Reply any](node mockNode, pattern string, getReply func(*http.Req
 	})
 }
 
-// startMockNode gives the Sidecar no token file, so its reconciler sends nothing.
 func (c *testChain) startMockNode() mockNode {
-	node := mockNode{http.NewServeMux()}
-	c.sidecar.client = api.NewClient("mock", "")
-	c.sidecar.client.HTTPClient = &http.Client{Transport: node}
-	go c.sidecar.Run(c.t.Context(), func([]byte) error { return nil })
+	node := mockNode{http.NewServeMux(), new(atomic.Bool)}
+	// The reconciler does not get this token file, so it sends nothing.
+	c.sidecar.config.Address, c.sidecar.config.TokenFile = "mock", filepath.Join(c.t.TempDir(), "api-token")
+	require.NoError(c.t, os.WriteFile(c.sidecar.config.TokenFile, []byte(mockToken), 0o600))
+	c.sidecar.reconciler.HTTPClient = &http.Client{Transport: node}
+	go c.sidecar.Run(c.t.Context(), func() bool { return !node.isChainBehind.Load() }, func([]byte) error { return nil })
 	return node
 }
 
@@ -93,5 +106,26 @@ func TestProposerVotesForTimeoutOnlyIfItsSidecarHasTimedOut(t *testing.T) {
 		c.expectProposal(c.signCertificate(chain.OutcomeFailure))
 		c.commitBlock(c.signCertificate(chain.OutcomeFailure))
 		c.expectProposal() // Epoch 2 has timed out only by the sidecar's clock.
+	})
+}
+
+func TestChainNodeThatIsBehindRequestsNoShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestChain(t)
+		c.sidecar.config.OperatorKey = deriveOperatorKey(c.getAccountIndex(c.getAnnouncement().Members[0].ID))
+		node := c.startMockNode()
+		var hasSigned atomic.Bool
+		node.HandleFunc("/v1/epochs/1/sign", func(http.ResponseWriter, *http.Request) { hasSigned.Store(true) })
+		synctest.Wait()
+		node.isChainBehind.Store(true)
+		c.adoptEpoch()
+		c.commitBlock(c.signMissingRounds(1)...)
+		for _, isBehind := range []bool{true, false} {
+			node.isChainBehind.Store(isBehind)
+			<-time.After(2 * proofRetryInterval)
+			if hasSigned.Load() == isBehind {
+				t.Fatalf("behind is %t and the node was asked to sign is %t, expected a request only after the catch-up", isBehind, hasSigned.Load())
+			}
+		}
 	})
 }

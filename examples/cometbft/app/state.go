@@ -54,7 +54,7 @@ func (r blockResult) listRandomness() (settled []BlockRandomness) {
 	return settled
 }
 
-// applyBlock returns the state after the next block. An invalid transaction has no effect.
+// applyBlock returns the state after the next block.
 func (s *State) applyBlock(blockTime time.Time, transactions [][]byte) (*State, blockResult, error) {
 	var result blockResult
 	next := s.beginBlock(blockTime)
@@ -89,7 +89,7 @@ func (s *State) beginBlock(blockTime time.Time) *State {
 	return &next
 }
 
-// applyTransaction changes nothing if it returns an error.
+// applyTransaction changes nothing if it returns an error, except the sequence of an authenticated request's account.
 func (s *State) applyTransaction(transaction []byte) (*BlockRandomness, error) {
 	switch kind, payload := splitTransaction(transaction); kind {
 	case kindRound:
