@@ -197,6 +197,9 @@ func (m *Machine) SetRegistry(registry addresstable.Registry) {
 	}
 	m.records.setRegistry(registry)
 	m.committer.setRegistry(registry)
+	for _, tombstone := range m.records.table.PruneFormerRecords(m.self) {
+		m.committer.durable.Put(tombstone)
+	}
 	for _, l := range m.links.filterLinks(func(l *link) bool { return previous.Contains(l.Peer) && !registry.Contains(l.Peer) }) {
 		m.links.closeLink(l)
 	}

@@ -91,7 +91,7 @@ func (f *recordFilter) receiveRecords(l *link, message *Message) error {
 
 func (f *recordFilter) verifyNewRecords(l *link, entries []*addresstable.Entry, arrival arrival) error {
 	for _, entry := range entries {
-		if !f.table.Registry().Contains(entry.Validator) || !entry.Supersedes(f.getHighestRecord(entry.Validator)) {
+		if !f.table.Registry().Contains(entry.Validator) || !entry.Supersedes(f.getHighestRecord(entry.Validator)) || !f.table.Accepts(entry) {
 			continue
 		}
 		if err := f.verify(entry); err != nil {

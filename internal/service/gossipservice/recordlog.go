@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -16,6 +18,14 @@ import (
 
 const (
 	recordBucket store.Bucket = "address_records"
+	// tombstoneBucket maps a validator to the big-endian version and the hash of a pruned record.
+	tombstoneBucket store.Bucket = "address_tombstones"
+
+	versionSize = 8
+	// maxSegmentLength keeps a segment of the largest records near 1 MiB, far below [store.MaxValueSize].
+	maxSegmentLength = 512
+	// minCompactedSize is the least growth, in bytes, that causes a compaction by itself.
+	minCompactedSize = 4 << 20
 	// minCompactedLength keeps a small table from being rewritten every few commits.
 	minCompactedLength = 256
 )
@@ -27,11 +37,15 @@ type Scanner interface {
 	Scan(bucket store.Bucket, prefix []byte, visit func(key, value []byte) error) error
 }
 
-// RecordLog stores each commit as one value under its index. With one key per validator, every record of a commit
+// RecordLog stores each commit as segments under consecutive indexes. With one key per validator, every record of a commit
 // would dirty its own database page. The zero value is an empty log.
-type RecordLog struct{ segmentCount, entryCount int }
+type RecordLog struct {
+	segmentCount, entryCount int
+	// size is that of all segments, and compactedSize was that after this process's last compaction, in bytes.
+	size, compactedSize int
+}
 
-// Load returns all stored entries, and the last one that the node signed or nil.
+// Load returns all stored records and tombstones, and the last record that the node signed or nil.
 func (l *RecordLog) Load(disk Scanner) (entries []*addresstable.Entry, own *addresstable.Entry, err error) {
 	err = disk.Scan(recordBucket, nil, func(key, value []byte) error {
 		var segment wire.GossipSegment
@@ -46,34 +60,70 @@ func (l *RecordLog) Load(disk Scanner) (entries []*addresstable.Entry, own *addr
 		case bytes.Equal(key, formatSegmentKey(l.segmentCount)):
 			entries = append(entries, decoded...)
 			l.segmentCount++
+			l.size += len(value)
 		default:
 			return fmt.Errorf("%w: bucket %s has the unexpected key %x", store.ErrCorrupt, recordBucket, key)
 		}
 		return nil
 	})
 	l.entryCount = len(entries)
-	return entries, own, err
+	tombstones, tombstoneError := loadTombstones(disk)
+	return append(entries, tombstones...), own, cmp.Or(err, tombstoneError)
+}
+
+func loadTombstones(disk Scanner) (tombstones []*addresstable.Entry, err error) {
+	err = disk.Scan(tombstoneBucket, nil, func(key, value []byte) error {
+		if len(key) != len(chain.ValidatorID{}) || len(value) != versionSize+len(chain.Hash{}) {
+			return fmt.Errorf("%w: bucket %s has a value of %d bytes under key %x", store.ErrCorrupt, tombstoneBucket, len(value), key)
+		}
+		tombstones = append(tombstones, addresstable.NewTombstone(chain.ValidatorID(key), binary.BigEndian.Uint64(value), chain.Hash(value[versionSize:])))
+		return nil
+	})
+	return tombstones, err
+}
+
+func encodeTombstone(tombstone *addresstable.Entry) store.Record {
+	hash := tombstone.Hash()
+	return store.Record{Bucket: tombstoneBucket, Key: tombstone.Validator[:], Value: append(binary.BigEndian.AppendUint64(nil, tombstone.Version), hash[:]...)}
 }
 
 // EncodeCommit returns the changes that store commit, which must be written in one transaction. If the log has grown
-// too long, they replace all earlier segments with the entries of durable.
+// too long, they replace all earlier segments with the records and tombstones of durable.
 func (l *RecordLog) EncodeCommit(commit *gossip.Commit, durable *addresstable.Table) (changes []store.Record) {
-	entries := commit.Entries
-	if l.entryCount > 2*max(durable.Len(), minCompactedLength) {
-		for index := 1; index < l.segmentCount; index++ {
-			changes = append(changes, store.Record{Bucket: recordBucket, Key: formatSegmentKey(index)})
-		}
-		*l = RecordLog{}
-		entries = append(durable.Entries(), entries...)
+	if l.entryCount > 2*max(durable.Len(), minCompactedLength) || l.size > 2*l.compactedSize+minCompactedSize {
+		changes = l.compactSegments(durable)
 	}
-	changes = append(changes, encodeSegment(formatSegmentKey(l.segmentCount), entries...))
-	l.segmentCount++
-	l.entryCount += len(entries)
+	changes = append(changes, l.appendSegments(commit.Entries)...)
 	if commit.DeletesOwn {
 		changes = append(changes, store.Record{Bucket: recordBucket, Key: ownRecordKey})
 	} else if commit.Own != nil {
 		changes = append(changes, encodeSegment(ownRecordKey, commit.Own))
 	}
+	return changes
+}
+
+func (l *RecordLog) compactSegments(durable *addresstable.Table) []store.Record {
+	previousCount := l.segmentCount
+	*l = RecordLog{}
+	changes := l.appendSegments(durable.Entries())
+	l.compactedSize = l.size
+	for index := l.segmentCount; index < previousCount; index++ {
+		changes = append(changes, store.Record{Bucket: recordBucket, Key: formatSegmentKey(index)})
+	}
+	for _, tombstone := range durable.ListTombstones() {
+		changes = append(changes, encodeTombstone(tombstone))
+	}
+	return changes
+}
+
+func (l *RecordLog) appendSegments(entries []*addresstable.Entry) (changes []store.Record) {
+	for chunk := range slices.Chunk(entries, maxSegmentLength) {
+		segment := encodeSegment(formatSegmentKey(l.segmentCount), chunk...)
+		changes = append(changes, segment)
+		l.segmentCount++
+		l.size += len(segment.Value)
+	}
+	l.entryCount += len(entries)
 	return changes
 }
 

@@ -180,9 +180,12 @@ func (p *process) verifyRecord(entry *addresstable.Entry) error {
 // diskScanner reads the synced writes of a disk that has only gossip's bucket.
 type diskScanner []store.Record
 
-func (writes diskScanner) Scan(_ store.Bucket, _ []byte, visit func(key, value []byte) error) error {
+func (writes diskScanner) Scan(bucket store.Bucket, _ []byte, visit func(key, value []byte) error) error {
 	values := map[string][]byte{}
 	for _, write := range writes {
+		if write.Bucket != bucket {
+			continue
+		}
 		if values[string(write.Key)] = write.Value; write.Value == nil {
 			delete(values, string(write.Key))
 		}
