@@ -122,7 +122,7 @@ func (n *Node) PutAddresses(ctx context.Context, addresses []string) (api.Addres
 	switch {
 	case errors.Is(err, addresstable.ErrInvalidAddress):
 		err = api.Errorf(api.ErrInvalid, "%w", err)
-	case errors.Is(err, standby.ErrStandby):
+	case errors.Is(err, standby.ErrStandby), errors.Is(err, standby.ErrContested):
 		err = api.Errorf(api.ErrConflict, "%w", err)
 	}
 	return convertRecord(record), err

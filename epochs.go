@@ -157,6 +157,7 @@ func (n *Node) openEpochs() (err error) {
 		OnEpochChange: n.handleEpochChange,
 	})
 	if err == nil {
+		n.epochs.WatchFailure(n.stop)
 		n.services = append(n.services, n.epochs.Run)
 		n.releases = append(n.releases, func() error {
 			n.epochs.Close()

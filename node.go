@@ -134,7 +134,7 @@ func callService[Result any](ctx context.Context, n *Node, call func(context.Con
 	defer cancel()
 	defer context.AfterFunc(n.lifetime, cancel)()
 	result, err = call(ctx)
-	if n.lifetime.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, gossipservice.ErrStopped)) {
+	if n.lifetime.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, gossipservice.ErrStopped) || errors.Is(err, store.ErrClosed)) {
 		err = errStopped
 	}
 	return result, err

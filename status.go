@@ -35,7 +35,7 @@ func (n *Node) CheckReady() error {
 
 // GetBeaconHealth returns an epoch's newest and due rounds, and also [api.ErrUnavailable] if they differ by more than one.
 func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
-	beacon, err := n.beacon.GetEpochStatus(epoch)
+	beacon, err := readEpoch(n, epoch, n.beacon.GetEpochStatus)
 	if err == nil && beacon.NewestRound+1 < beacon.DueRound {
 		err = api.Errorf(api.ErrUnavailable, "the newest round of epoch %d is %d, expected %d", epoch, beacon.NewestRound, beacon.DueRound)
 	}

@@ -1,6 +1,7 @@
 package tuvara
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -24,10 +25,7 @@ func (n *Node) replaceRegistry(registry chain.Registry, replace func(chain.Regis
 	if n.config.Network.Schedule != nil {
 		return api.Errorf(api.ErrConflict, "the network file has a schedule, which fixes the registry")
 	}
-	if n.lifetime.Err() != nil {
-		return errStopped
-	}
-	err := replace(registry)
+	_, err := callService(n.lifetime, n, func(context.Context) (struct{}, error) { return struct{}{}, replace(registry) })
 	if err != nil && !errors.Is(err, api.ErrInvalid) && !errors.Is(err, api.ErrConflict) {
 		n.stop(err)
 	}

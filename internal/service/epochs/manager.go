@@ -154,6 +154,15 @@ func (m *Manager) Run(ctx context.Context) error {
 // Close stops the Manager. It may be called more than once, and without Run, which reports the errors.
 func (m *Manager) Close() { _ = m.close() }
 
+// WatchFailure calls handle with the error that stops the Manager, also before Run. Close is no such error.
+func (m *Manager) WatchFailure(handle func(error)) {
+	context.AfterFunc(m.lifetime, func() {
+		if cause := context.Cause(m.lifetime); !errors.Is(cause, errStopped) {
+			handle(cause)
+		}
+	})
+}
+
 // runLoop calls step until the Manager stops: at once, after each wakeup, and after the delay that it returns.
 func (m *Manager) runLoop(wakeups signal, step func(timing.Instant) (time.Duration, error)) {
 	timer := m.config.Ceremonies.Clock.AfterFunc(0, wakeups.send)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
@@ -50,6 +51,9 @@ type Service struct {
 	connections *connectionManager
 	topics      map[gossip.Topic]TopicHandler // constant from Run on
 	stopped     chan struct{}
+	// startMutex guards hasStarted, and is held during each flush before Run.
+	startMutex sync.Mutex
+	hasStarted bool
 }
 
 // reachabilityCheck is shared by concurrent calls of CheckReachability. result is set before done closes.
@@ -104,6 +108,9 @@ func NewService(config Config) (*Service, error) {
 // Run gossips until ctx ends, and returns nil, or until a write fails. It closes all gossip connections. Call it once.
 func (s *Service) Run(ctx context.Context) error {
 	defer close(s.stopped)
+	s.startMutex.Lock()
+	s.hasStarted = true
+	s.startMutex.Unlock()
 	s.connections.start()
 	defer s.connections.stop()
 	s.Start()
@@ -116,7 +123,8 @@ func (s *Service) Run(ctx context.Context) error {
 
 // Publish advertises addresses until the next start, and returns the node's record once it or a later one is synced.
 // If the own record is contested, it first waits for the probes. The error wraps [addresstable.ErrInvalidAddress] or
-// [standby.ErrStandby] if nothing was changed for one of those reasons.
+// [standby.ErrStandby] if nothing was changed for one of those reasons. Before Run no probe can end, so it wraps
+// [standby.ErrContested] for a contested record.
 func (s *Service) Publish(ctx context.Context, addresses []string) (addresstable.Record, error) {
 	var own *addresstable.Entry
 	for err := standby.ErrContested; ; {
@@ -136,10 +144,26 @@ func (s *Service) Publish(ctx context.Context, addresses []string) (addresstable
 		if err != nil && !errors.Is(err, standby.ErrContested) {
 			return addresstable.Record{}, err
 		}
+		if err := s.commitBeforeRun(err); err != nil {
+			return addresstable.Record{}, err
+		}
 		if err := s.waitFor(ctx, changed); err != nil {
 			return addresstable.Record{}, err
 		}
 	}
+}
+
+// commitBeforeRun does nothing once Run has started. Until then it returns publishError, or else syncs the queued records.
+func (s *Service) commitBeforeRun(publishError error) error {
+	s.startMutex.Lock()
+	defer s.startMutex.Unlock()
+	if s.hasStarted {
+		return nil
+	}
+	if publishError != nil {
+		return publishError
+	}
+	return s.queue.Flush(false)
 }
 
 // CheckReachability asks up to three peers to exchange full-size frames with the advertised addresses. It counts those
