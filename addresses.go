@@ -77,7 +77,7 @@ func (n *Node) openGossip() (err error) {
 		Clock:                 n.clock,
 		Logger:                n.config.Logger,
 		Hooks: gossipservice.Hooks{
-			Certificates:    n.epochs,
+			Certificates:    &guardedCertificates{Certificates: n.epochs},
 			OnAddressChange: func(entry *addresstable.Entry) { n.mesh.NotifyAddressChange(entry.Validator) },
 			OnRecord:        n.handleAddressRecord,
 			OnStandby:       n.handleStandbyChange,

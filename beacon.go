@@ -100,6 +100,7 @@ func (n *Node) openBeacon() error {
 		Rand:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Epochs:         n.epochs,
 		Store:          store.Background{Store: n.store},
+		ReplyGuard:     &store.StallGuard{},
 		Network:        beaconNetwork{n.transport, n},
 		NewKeys:        beacon.NewBLSKeys,
 		OnEpochStarted: n.epochs.MarkStarted,

@@ -49,6 +49,7 @@ type Node struct {
 	http      httpEndpoints
 	health    healthMonitor
 	summaries summaryCache
+	monitored monitoredViews
 
 	expectedMeshPeerCount atomic.Int64
 

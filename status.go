@@ -137,10 +137,8 @@ func joinMessages(conditions []api.Condition) string {
 
 // findEpoch returns nil if number is nil or unknown.
 func (n *Node) findEpoch(number *uint64) *api.Epoch {
-	if number != nil {
-		if epoch, err := n.GetEpoch(*number); err == nil {
-			return &epoch
-		}
+	if number == nil {
+		return nil
 	}
-	return nil
+	return n.monitored.findView(*number, n.GetEpoch)
 }

@@ -105,14 +105,15 @@ func (a *archive) readRoundSet(epoch uint64) (*beacon.RoundSet, error) {
 	return rounds, a.store.ScanKeys(roundBucket, prefix, func(key []byte) { rounds.Add(binary.BigEndian.Uint64(key[len(prefix):])) })
 }
 
-func (a *archive) getSignature(key beacon.Key) (signature beacon.Signature, found bool, err error) {
+// getSignature reads the disk through guard, which may be nil.
+func (a *archive) getSignature(key beacon.Key, guard *store.StallGuard) (signature beacon.Signature, found bool, err error) {
 	a.mutex.Lock()
 	signature, found = a.unsynced[key]
 	a.mutex.Unlock()
 	if found {
 		return signature, true, nil
 	}
-	value, err := a.store.Get(roundBucket, encodeKey(key))
+	value, err := store.CallGuarded(guard, func() ([]byte, error) { return a.store.Get(roundBucket, encodeKey(key)) })
 	if err != nil || value == nil {
 		return signature, false, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -35,6 +36,8 @@ type Config struct {
 	// RunBackground calls work when the burns and a chain node leave CPU time. It fails only when ctx ends.
 	RunBackground func(ctx context.Context, work func()) error
 	Logger        *slog.Logger
+	// ReplyGuard, if not nil, ends the wait of a connection's reader for a stored round that its peer requested.
+	ReplyGuard *store.StallGuard
 }
 
 // Service runs the beacon of one node. Its methods are safe for concurrent use, also before Run.

@@ -1,0 +1,39 @@
+package beaconservice
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+)
+
+// unreadableStore blocks each Get until recovered is closed.
+type unreadableStore struct {
+	*store.Store
+	recovered <-chan struct{}
+}
+
+func (s unreadableStore) Get(store.Bucket, []byte) ([]byte, error) {
+	<-s.recovered
+	return nil, store.ErrClosed
+}
+
+func TestStalledReadOfRequestedRoundReleasesTheReader(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.advanceTo(3, time.Second)
+		config := member.service.config
+		network.stopMembers(member)
+		config.Store = unreadableStore{member.store, t.Context().Done()}
+		config.ReplyGuard = &store.StallGuard{}
+		service := New(config)
+		member.setService(service)
+		go func() { _ = service.Run(t.Context()) }() // It has nothing to write.
+		service.PeerConnected(network.members[1].id)
+		requestedAt := time.Now()
+		member.injectFrame(network.members[1], encodeRequest(1, 1))
+		if elapsed := time.Since(requestedAt); elapsed != 2*time.Second {
+			t.Errorf("HandleFrame returned after %s, expected the guard's 2s", elapsed)
+		}
+	})
+}

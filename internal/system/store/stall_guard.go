@@ -1,0 +1,57 @@
+package store
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A call is overdue after stallIntervalCount intervals. A pause of the process uses up only one of them.
+	stallInterval      = 100 * time.Millisecond
+	stallIntervalCount = 20
+	// maxOverdueCount is the number of overdue calls at which no other one starts.
+	maxOverdueCount = 16
+)
+
+// ErrStalled means that the caller has stopped waiting for the disk.
+var ErrStalled = errors.New("the disk does not respond")
+
+// StallGuard is for a caller that has other work than the disk's, such as a connection's reader. A stall of any length
+// delays that caller by less than four seconds in total. The zero value is ready for concurrent use.
+type StallGuard struct{ overdueCount atomic.Int64 }
+
+// CallGuarded returns the result of call, or [ErrStalled] after two seconds. call then continues in the background,
+// and until it has returned, the guard's later calls get only stallInterval, or do not start. A nil guard always waits.
+func CallGuarded[Result any](guard *StallGuard, call func() (Result, error)) (none Result, _ error) {
+	if guard == nil {
+		return call()
+	}
+	intervalCount := stallIntervalCount
+	if overdueCount := guard.overdueCount.Load(); overdueCount >= maxOverdueCount {
+		return none, ErrStalled
+	} else if overdueCount > 0 {
+		intervalCount = 1
+	}
+	var result Result
+	var err error
+	finished, abandoned := make(chan struct{}), make(chan struct{})
+	go func() {
+		result, err = call()
+		select {
+		case finished <- struct{}{}:
+		case <-abandoned:
+			guard.overdueCount.Add(-1)
+		}
+	}()
+	for range intervalCount {
+		select {
+		case <-finished:
+			return result, err
+		case <-time.After(stallInterval):
+		}
+	}
+	guard.overdueCount.Add(1)
+	close(abandoned)
+	return none, ErrStalled
+}

@@ -1,0 +1,63 @@
+package tuvara
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/operator/health"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
+)
+
+// maxMonitoredViewCount exceeds the number of epochs that health and metrics read at one time.
+const maxMonitoredViewCount = 2 * health.MaxReportedEpochs
+
+// monitoredViews lets health, status and metrics reply while the disk stalls. The view of an epoch without a loaded
+// ceremony, as on a non-member, is read from the disk.
+type monitoredViews struct {
+	guard store.StallGuard
+
+	mutex       sync.Mutex
+	lastByEpoch map[uint64]*api.Epoch
+}
+
+// findView returns the last view if readView stalls, and nil if it fails.
+func (m *monitoredViews) findView(epoch uint64, readView func(uint64) (api.Epoch, error)) *api.Epoch {
+	view, err := store.CallGuarded(&m.guard, func() (api.Epoch, error) { return readView(epoch) })
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if errors.Is(err, store.ErrStalled) {
+		return m.lastByEpoch[epoch]
+	}
+	if err != nil {
+		return nil
+	}
+	if m.lastByEpoch == nil || len(m.lastByEpoch) > maxMonitoredViewCount {
+		m.lastByEpoch = map[uint64]*api.Epoch{}
+	}
+	m.lastByEpoch[epoch] = &view
+	return &view
+}
+
+// guardedCertificates keeps a stalled disk from stopping the readers of gossip links, which also deliver records and rounds.
+type guardedCertificates struct {
+	gossipservice.Certificates
+	guard store.StallGuard
+}
+
+func (g *guardedCertificates) GetCertificate(epoch uint64) (*chain.Certificate, error) {
+	return store.CallGuarded(&g.guard, func() (*chain.Certificate, error) { return g.Certificates.GetCertificate(epoch) })
+}
+
+// LacksSuccessCertificate is false while the disk stalls. Anti-entropy repeats the offer.
+func (g *guardedCertificates) LacksSuccessCertificate(epoch uint64) bool {
+	isLacking, _ := store.CallGuarded(&g.guard, func() (bool, error) { return g.Certificates.LacksSuccessCertificate(epoch), nil })
+	return isLacking
+}
+
+func (g *guardedCertificates) AcceptCertificate(certificate *chain.Certificate) error {
+	_, err := store.CallGuarded(&g.guard, func() (struct{}, error) { return struct{}{}, g.Certificates.AcceptCertificate(certificate) })
+	return err
+}
