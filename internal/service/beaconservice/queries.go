@@ -223,7 +223,6 @@ func (s *Service) FindRound(key beacon.Key) (round beacon.Round, found bool, err
 		round.DueAt = beacon.Schedule{Start: record.Start, Period: record.BeaconPeriod}.GetDueTime(key.Round)
 	}
 	signature, found, err := s.archive.getSignature(key, nil)
-	// The order matters: the store can show a round while its commit is in progress.
 	if !found || s.isWithheld(key) {
 		return round, false, err
 	}
