@@ -72,6 +72,7 @@ func (n *Node) openGossip() (err error) {
 		Seeds:                 n.config.Network.Seeds,
 		Advertise:             n.advertisement,
 		Validators:            n.registry.Admitted(),
+		ListFormerMembers:     n.registry.ListFormerMembers,
 		Transport:             n.transport,
 		Store:                 n.store,
 		Clock:                 n.clock,

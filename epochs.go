@@ -1,6 +1,7 @@
 package tuvara
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -91,12 +92,15 @@ func (n *Node) GetCertificate(epoch uint64) (*chain.Certificate, error) {
 	return copyCertificate(stored), nil
 }
 
+// copyCertificate sorts the lists as the certificate's encodings do.
 func copyCertificate(original *chain.Certificate) *chain.Certificate {
 	certificate := *original
 	certificate.Commitments = slices.Clone(original.Commitments)
-	certificate.Signatures = slices.Clone(original.Signatures)
-	certificate.Qualified = slices.Clone(original.Qualified)
-	certificate.Disqualified = slices.Clone(original.Disqualified)
+	certificate.Signatures = slices.SortedFunc(slices.Values(original.Signatures), func(a, b chain.MemberSignature) int {
+		return cmp.Compare(a.ShareIndex, b.ShareIndex)
+	})
+	certificate.Qualified = slices.Sorted(slices.Values(original.Qualified))
+	certificate.Disqualified = slices.Sorted(slices.Values(original.Disqualified))
 	return &certificate
 }
 
@@ -174,12 +178,13 @@ func (n *Node) hasOverdueRound(epoch uint64) bool {
 
 // admitMembers lets members connect that have left the registry.
 func (n *Node) admitMembers(members epochs.MemberSets) {
-	n.registry.SetFormerMembers(members.Former)
+	n.registry.SetRetainedMembers(members.Retained, members.ShareSources)
 	n.registry.SetMembers(members.Current)
 }
 
 func (n *Node) handleMemberChange(members epochs.MemberSets) {
 	n.admitMembers(members)
+	n.mesh.SetFormerPeers(members.Former)
 	n.mesh.SetPeers(members.MeshPeers)
 	n.expectedMeshPeerCount.Store(int64(len(members.MeshPeers)))
 }

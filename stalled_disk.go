@@ -51,6 +51,12 @@ func (g *guardedCertificates) GetCertificate(epoch uint64) (*chain.Certificate, 
 	return store.CallGuarded(&g.guard, func() (*chain.Certificate, error) { return g.Certificates.GetCertificate(epoch) })
 }
 
+// GetOutcome is empty while the disk stalls. Anti-entropy repeats the query.
+func (g *guardedCertificates) GetOutcome(epoch uint64) chain.Outcome {
+	outcome, _ := store.CallGuarded(&g.guard, func() (chain.Outcome, error) { return g.Certificates.GetOutcome(epoch), nil })
+	return outcome
+}
+
 // LacksSuccessCertificate is false while the disk stalls. Anti-entropy repeats the offer.
 func (g *guardedCertificates) LacksSuccessCertificate(epoch uint64) bool {
 	isLacking, _ := store.CallGuarded(&g.guard, func() (bool, error) { return g.Certificates.LacksSuccessCertificate(epoch), nil })

@@ -404,7 +404,7 @@ components:
       name: round
       in: path
       required: true
-      description: Round 1 is at `epoch_start`, and 0 is the newest. A request for a round that is due waits until it is ready.
+      description: Round 1 is due at `epoch_start`, or in a chain-paced epoch at its release, and 0 is the newest. A request for a round that is due waits until it is ready.
       schema: {$ref: "#/components/schemas/Unsigned"}
 
   responses:

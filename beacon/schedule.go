@@ -9,7 +9,7 @@ import (
 type Schedule struct {
 	// Start is the announcement's epoch_start.
 	Start time.Time
-	// Period is the network's beacon_period. It must be positive.
+	// Period is the announcement's beacon_period, or in protocol version 1 the network file's. It must be positive.
 	Period time.Duration
 }
 

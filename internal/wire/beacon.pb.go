@@ -32,6 +32,8 @@ type BeaconFrame struct {
 	//	*BeaconFrame_GroupSignature
 	//	*BeaconFrame_Request
 	//	*BeaconFrame_HighestRound
+	//	*BeaconFrame_LastRoundRequest
+	//	*BeaconFrame_LastRound
 	//	*BeaconFrame_RelayedPartial
 	//	*BeaconFrame_SyncQuery
 	//	*BeaconFrame_SyncedRounds
@@ -127,6 +129,24 @@ func (x *BeaconFrame) GetHighestRound() *BeaconHighestRound {
 	return nil
 }
 
+func (x *BeaconFrame) GetLastRoundRequest() bool {
+	if x != nil {
+		if x, ok := x.Payload.(*BeaconFrame_LastRoundRequest); ok {
+			return x.LastRoundRequest
+		}
+	}
+	return false
+}
+
+func (x *BeaconFrame) GetLastRound() bool {
+	if x != nil {
+		if x, ok := x.Payload.(*BeaconFrame_LastRound); ok {
+			return x.LastRound
+		}
+	}
+	return false
+}
+
 func (x *BeaconFrame) GetRelayedPartial() *BeaconRelayedPartial {
 	if x != nil {
 		if x, ok := x.Payload.(*BeaconFrame_RelayedPartial); ok {
@@ -177,6 +197,16 @@ type BeaconFrame_HighestRound struct {
 	HighestRound *BeaconHighestRound `protobuf:"bytes,6,opt,name=highest_round,json=highestRound,proto3,oneof"`
 }
 
+type BeaconFrame_LastRoundRequest struct {
+	// From wire version 4; earlier versions ignore it. Asks for last_round.
+	LastRoundRequest bool `protobuf:"varint,14,opt,name=last_round_request,json=lastRoundRequest,proto3,oneof"`
+}
+
+type BeaconFrame_LastRound struct {
+	// The epoch has ended, and the sender is certain that the frame's round, which may be 0, is its last one.
+	LastRound bool `protobuf:"varint,15,opt,name=last_round,json=lastRound,proto3,oneof"`
+}
+
 type BeaconFrame_RelayedPartial struct {
 	// From wire version 3, only on the mesh.
 	RelayedPartial *BeaconRelayedPartial `protobuf:"bytes,7,opt,name=relayed_partial,json=relayedPartial,proto3,oneof"`
@@ -198,6 +228,10 @@ func (*BeaconFrame_GroupSignature) isBeaconFrame_Payload() {}
 func (*BeaconFrame_Request) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_HighestRound) isBeaconFrame_Payload() {}
+
+func (*BeaconFrame_LastRoundRequest) isBeaconFrame_Payload() {}
+
+func (*BeaconFrame_LastRound) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_RelayedPartial) isBeaconFrame_Payload() {}
 
@@ -411,14 +445,17 @@ var File_beacon_proto protoreflect.FileDescriptor
 
 const file_beacon_proto_rawDesc = "" +
 	"\n" +
-	"\fbeacon.proto\x12\ttuvara.v1\"\xe6\x03\n" +
+	"\fbeacon.proto\x12\ttuvara.v1\"\xb7\x04\n" +
 	"\vBeaconFrame\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
 	"\x11partial_signature\x18\x03 \x01(\fH\x00R\x10partialSignature\x12)\n" +
 	"\x0fgroup_signature\x18\x04 \x01(\fH\x00R\x0egroupSignature\x124\n" +
 	"\arequest\x18\x05 \x01(\v2\x18.tuvara.v1.BeaconRequestH\x00R\arequest\x12D\n" +
-	"\rhighest_round\x18\x06 \x01(\v2\x1d.tuvara.v1.BeaconHighestRoundH\x00R\fhighestRound\x12J\n" +
+	"\rhighest_round\x18\x06 \x01(\v2\x1d.tuvara.v1.BeaconHighestRoundH\x00R\fhighestRound\x12.\n" +
+	"\x12last_round_request\x18\x0e \x01(\bH\x00R\x10lastRoundRequest\x12\x1f\n" +
+	"\n" +
+	"last_round\x18\x0f \x01(\bH\x00R\tlastRound\x12J\n" +
 	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartial\x12;\n" +
 	"\n" +
 	"sync_query\x18\b \x01(\v2\x1a.tuvara.v1.BeaconRoundListH\x00R\tsyncQuery\x12A\n" +
@@ -479,6 +516,8 @@ func file_beacon_proto_init() {
 		(*BeaconFrame_GroupSignature)(nil),
 		(*BeaconFrame_Request)(nil),
 		(*BeaconFrame_HighestRound)(nil),
+		(*BeaconFrame_LastRoundRequest)(nil),
+		(*BeaconFrame_LastRound)(nil),
 		(*BeaconFrame_RelayedPartial)(nil),
 		(*BeaconFrame_SyncQuery)(nil),
 		(*BeaconFrame_SyncedRounds)(nil),

@@ -83,7 +83,7 @@ func TestRoundsOfMembersThatLeftTheRegistryReachEveryValidator(t *testing.T) {
 			} else {
 				lastRound = countRoundsBefore(first, second.EpochStart)
 			}
-			require.NoError(t, errors.Join(waitForRounds(ctx, network, departing, lastRound), waitForDisconnection(ctx, network, validators, departing)))
+			require.NoError(t, errors.Join(waitForRounds(ctx, network, departing, lastRound), waitForDisconnection(ctx, network, validators, departing, false)))
 			require.NoError(t, network.Heal(ctx))
 
 			// This call fetches nothing, so only backfill can end the wait.
@@ -94,16 +94,20 @@ func TestRoundsOfMembersThatLeftTheRegistryReachEveryValidator(t *testing.T) {
 				}
 				return err
 			}))
-			require.NoError(t, waitForDisconnection(ctx, network, validators, departing))
+			require.NoError(t, waitForDisconnection(ctx, network, validators, departing, true))
 			return waitForRounds(ctx, network, validators, lastRound)
 		})
 	})
 }
 
-// waitForDisconnection waits until none of nodes has a connection to one of others.
-func waitForDisconnection(ctx context.Context, network *localnet.Network, nodes, others []manifest.Node) error {
+// waitForDisconnection waits until none of nodes has a connection to one of others. allowsInboundLinks excepts the gossip
+// links that a member of a retained epoch may open.
+func waitForDisconnection(ctx context.Context, network *localnet.Network, nodes, others []manifest.Node, allowsInboundLinks bool) error {
 	return network.WaitForEach(ctx, nodes, time.Now().Add(localnet.Timeout), func(node manifest.Node) error {
 		peers, err := network.Connect(node).GetPeers(ctx)
+		peers = slices.DeleteFunc(peers, func(peer api.Peer) bool {
+			return allowsInboundLinks && peer.Kind == api.PeerKindGossip && peer.Direction == api.DirectionInbound
+		})
 		for _, other := range others {
 			if slices.ContainsFunc(peers, func(peer api.Peer) bool { return peer.ID == other.ID() }) {
 				return fmt.Errorf("%s is still connected", other.Name)

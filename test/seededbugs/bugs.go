@@ -65,7 +65,7 @@ var bugs = []bug{
 
 	{"handover/cancelled_epoch_is_eligible", epochFile, "e.HasKey() && !e.IsCancelled", "e.HasKey()", "handover.TestActiveEpochEndAndMesh"},
 	{"handover/orders_by_number", epochFile, "e.Start.Compare(other.Start), ", "", "handover.TestActiveEpochEndAndMesh"},
-	{"handover/failed_epoch_ends_beacon", planFile, "epoch.IsEligible() {\n\t\t\tend =", "true {\n\t\t\tend =", "handover.TestActiveEpochEndAndMesh"},
+	{"handover/failed_epoch_ends_beacon", planFile, "epoch.IsEligible() {\n\t\ta.end =", "true {\n\t\ta.end =", "handover.TestActiveEpochEndAndMesh"},
 	{"handover/active_epoch_leaves_mesh", planFile, "planned.HasMesh = planned.IsActive || ", "planned.HasMesh = ", "handover.TestActiveEpochEndAndMesh"},
 	{"handover/prunes_on_own_clock", "internal/service/epochs/pruning.go", "readPruningCandidates(confirmedWall)", "readPruningCandidates(now.Wall)", "epochs.TestFirstPeerCannotConfirmWrongClockForPruning"},
 	{"handover/chain_paced_epoch_starts_by_clock", epochFile, "e.IsChainPaced() && e.HasKey()", "false", "handover.TestChainPacedHandover"},
@@ -77,9 +77,9 @@ var bugs = []bug{
 	{"beacon/signs_on_own_clock", beaconDirectory + "signing.go", "e.clock.Update(*s.now, offsets, e.Announcement.FaultLimit())", "s.now.Wall", "beacon.TestFirstPeersCannotConfirmClockThatIsAhead"},
 	{"beacon/accepts_unverified_round", beaconDirectory + "jobs.go", "j.keys.Verify(j.candidate.shareIndex, j.pending.Round, j.candidate.signature)", "true", "beaconservice.TestInvalidSignaturesAreIgnored"},
 	{"beacon/forgets_unsynced_round", "internal/service/beaconservice/archive.go", "return maps.Clone(a.unsynced)", "defer clear(a.unsynced)\n\treturn maps.Clone(a.unsynced)", "beaconservice.TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun"},
-	{"beacon/cancelled_epoch_signs", beaconDirectory + "epoch.go", "case e.IsCancelled:", "case false:", "beaconsim.TestRandomScenarios"},
+	{"beacon/cancelled_epoch_signs", beaconDirectory + "ends.go", "case e.IsCancelled, e.isPruned():", "case false:", "beaconsim.TestRandomScenarios"},
 	{"beacon/ended_epoch_signs", beaconDirectory + "epoch.go", "e.ShareIndex != 0 && round <= e.getLastRound()", "e.ShareIndex != 0", "beaconsim.TestHaltedEpochIsCompletedAfterItsEnd"},
-	{"beacon/signs_at_the_successors_start", beaconDirectory + "epoch.go", ".Add(-time.Nanosecond)", "", "beaconservice.TestRoundsStopAtTheNextEpochAndArePruned"},
+	{"beacon/signs_at_the_successors_start", beaconDirectory + "ends.go", ".Add(-time.Nanosecond)", "", "beaconservice.TestRoundsStopAtTheNextEpochAndArePruned"},
 	{"beacon/signs_for_non_members", beaconDirectory + "machine.go", "case e.isMemberRoute(from):", "case from.IsMesh:", "beaconsim.TestRandomChainPacedScenarios"},
 	{"beacon/signs_in_standby", "internal/service/beaconservice/epochs.go", "snapshot.IsStandby", "false", "beaconservice.TestStandbyMemberSignsNothing"},
 	{"beacon/accepts_unverified_aggregate", beaconDirectory + "jobs.go", " && j.keys.Verify(0, j.pending.Round, signature)", "", "beaconservice.TestInvalidSignaturesAreIgnored"},
@@ -103,7 +103,7 @@ var bugs = []bug{
 	{"beacon/backfill_precedes_the_burn", beaconDirectory + "jobs.go", "level == priorityBackfill", "false", "beaconservice.TestOnlyBackfillWaitsForTheBurn"},
 	{"beacon/trusts_one_sync_statement", beaconDirectory + "durability.go", "len(withheld.syncedMembers) > faultLimit", "true", "beaconsim.TestFalseSyncStatementsServeNoRound"},
 
-	{"clocks/pruning_trusts_few_validators", "internal/service/epochs/pruning.go", "(m.config.CountValidators()-1)/3", "1", "epochs.TestThirdOfValidatorsCannotConfirm"},
+	{"clocks/pruning_trusts_few_validators", "internal/service/epochs/pruning.go", "(m.config.CountValidators() - 1) / 3", "1", "epochs.TestThirdOfValidatorsCannotConfirm"},
 	{"clocks/inbound_peers_always_count", "internal/system/transport/peer_clock.go", "len(selected) >= minSelectedClockCount", "false", "transport.TestInboundGossipPeersDoNotOutvote"},
 
 	{"health/silent_member_is_not_checked", "internal/operator/health/members.go", ">= checkTicks", ">= 2*checkTicks", "health.TestSilentMembersShowInTimeForAConditionWithinAMinute"},

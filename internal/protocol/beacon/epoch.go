@@ -1,7 +1,6 @@
 package beacon
 
 import (
-	"math"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -15,6 +14,8 @@ type Epoch struct {
 	Announcement *chain.Announcement
 	Keys         Keys
 	IsStandby    bool
+	// WasPruned means that this node has once deleted the epoch's rounds.
+	WasPruned bool
 	// ShareIndex is 0 unless this node holds a share and is not in standby.
 	ShareIndex int
 	// Rounds holds the stored rounds. The Machine takes ownership of it. Another set resets the epoch's state.
@@ -28,6 +29,7 @@ type epochState struct {
 	// schedule applies to a clock-paced epoch, and releasedRound to a chain-paced one.
 	schedule      Schedule
 	releasedRound uint64
+	end           endState
 	// confirmedWall is the last result of clock: the latest time that has certainly passed, or zero.
 	clock         timing.ConfirmedClock
 	confirmedWall time.Time
@@ -59,6 +61,9 @@ func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *e
 func (e *epochState) update(epoch Epoch) {
 	previous, previousLastRound := e.Epoch, e.getLastRound()
 	e.Epoch = epoch
+	if !e.End.Equal(previous.End) {
+		e.end = endState{}
+	}
 	if e.getLastRound() != previousLastRound || e.ShareIndex != previous.ShareIndex || e.HasMesh != previous.HasMesh {
 		e.resetBackoff()
 	}
@@ -77,23 +82,6 @@ func (e *epochState) resetBackoff() {
 
 // isRetired reports whether the epoch is cancelled, or a later one has started.
 func (e *epochState) isRetired() bool { return !e.HasMesh }
-
-// hasScheduledEnd reports whether all nodes can compute the epoch's last round from the announcements.
-func (e *epochState) hasScheduledEnd() bool { return !e.IsChainPaced() && !e.End.IsZero() }
-
-// getLastRound returns the last round that members sign. Later ones exist if the end was once later.
-func (e *epochState) getLastRound() uint64 {
-	switch {
-	case e.IsCancelled:
-		return 0
-	case e.hasScheduledEnd():
-		return e.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
-	case e.isRetired() && !e.IsChainPaced():
-		// A chain-paced successor starts at another time on each node, but the nodes converge on the highest round.
-		return e.Rounds.GetHighest()
-	}
-	return math.MaxUint64
-}
 
 // getReleaseMark includes the verified rounds, because a valid round proves that an honest member had its release.
 func (e *epochState) getReleaseMark() uint64 { return max(e.releasedRound, e.Rounds.GetHighest()) }
@@ -144,7 +132,7 @@ func (e *epochState) canCollect(round uint64) bool {
 
 // canSign reports whether this node signs round once it is due.
 func (e *epochState) canSign(round uint64) bool {
-	return e.ShareIndex != 0 && round <= e.getLastRound()
+	return e.ShareIndex != 0 && round <= e.getLastRound() && !e.isEndUnconfirmed()
 }
 
 // findNewestRound ignores held rounds that are not due, which exist after the clock has stepped back.

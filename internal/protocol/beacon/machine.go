@@ -155,6 +155,7 @@ type Machine struct {
 	requester  requester
 	fetches    fetchTable
 	backfiller backfiller
+	ends       endFinder
 	// sourceEpochs are the retired epochs that lack rounds.
 	sourceEpochs []*epochState
 }
@@ -171,6 +172,7 @@ func NewMachine(config Config) *Machine {
 	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, signer: &m.signer}
 	m.fetches = fetchTable{now: now, outbox: outbox, peers: peers, rounds: rounds, requester: &m.requester}
 	m.backfiller = backfiller{now: now, outbox: outbox, peers: peers, requester: &m.requester}
+	m.ends = endFinder{now, outbox, peers, rounds}
 	return m
 }
 
@@ -217,6 +219,10 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
 	case message.Kind == KindHighestRound:
 		m.backfiller.handleHighestRound(e, from, message)
+	case message.Kind == KindLastRoundRequest:
+		m.ends.handleRequest(e, from)
+	case message.Kind == KindLastRound:
+		m.ends.handleStatement(e, from.Peer, message.Round)
 	case message.Kind == KindRequest:
 		m.handleRequest(e, from, message)
 	case message.Kind == KindSyncQuery:
@@ -271,6 +277,7 @@ func (m *Machine) handleRequest(e *epochState, from Route, message Message) {
 func (m *Machine) HandleTimer(now timing.Instant) Output {
 	m.now = now
 	m.outbox.WakeAt = timing.NewDeadline(m.now.Monotonic + maxTimerInterval)
+	m.ends.advanceEnds()
 	var sourceEpochs []*epochState
 	for _, e := range slices.Backward(m.rounds.epochs) {
 		m.signer.advanceSigning(e)
@@ -299,6 +306,9 @@ func (m *Machine) HandleConnected(now timing.Instant, route Route, isVersion3 bo
 		m.peers.meshPeers[route.Peer] = true
 	}
 	for _, e := range m.rounds.epochs {
+		if isVersion3 {
+			m.ends.requestLastRound(e, route)
+		}
 		if route.IsMesh && e.Announcement.ShareIndex(route.Peer) == 0 {
 			continue
 		}

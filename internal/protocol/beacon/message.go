@@ -27,6 +27,10 @@ const (
 	KindRequest
 	// KindHighestRound states the sender's highest round of the epoch, and asks for a higher one.
 	KindHighestRound
+	// KindLastRoundRequest asks for KindLastRound.
+	KindLastRoundRequest
+	// KindLastRound states the last round that members sign in a retired epoch.
+	KindLastRound
 	// KindRelayedPartial carries the partial signature of another member, which the sender has verified.
 	KindRelayedPartial
 	// KindSyncQuery asks which of the listed rounds are on the receiver's disk.
@@ -76,6 +80,10 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 	case *wire.BeaconFrame_HighestRound:
 		message.Kind = KindHighestRound
 		message.Below = payload.HighestRound.GetBelow()
+	case *wire.BeaconFrame_LastRoundRequest:
+		message.Kind = KindLastRoundRequest
+	case *wire.BeaconFrame_LastRound:
+		message.Kind = KindLastRound
 	case *wire.BeaconFrame_RelayedPartial:
 		shareIndex := payload.RelayedPartial.GetShareIndex()
 		if shareIndex == 0 || shareIndex > chain.MaxCommitteeSize {
@@ -117,6 +125,10 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 		frame.Payload = &wire.BeaconFrame_Request{Request: request}
 	case KindHighestRound:
 		frame.Payload = &wire.BeaconFrame_HighestRound{HighestRound: &wire.BeaconHighestRound{Below: m.Below}}
+	case KindLastRoundRequest:
+		frame.Payload = &wire.BeaconFrame_LastRoundRequest{LastRoundRequest: true}
+	case KindLastRound:
+		frame.Payload = &wire.BeaconFrame_LastRound{LastRound: true}
 	case KindRelayedPartial:
 		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.ShareIndex), Signature: m.Signature[:]}
 		frame.Payload = &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}

@@ -16,6 +16,8 @@ type Status struct {
 	DueRound uint64
 	// LastRound is 0 for a cancelled epoch, and math.MaxUint64 for a chain-paced one or one without a successor.
 	LastRound uint64
+	// UnconfirmedRound is the highest value that LastRound takes when peers confirm the epoch's end, or 0 if none must.
+	UnconfirmedRound uint64
 	// NewestRound is the highest due round that the node serves.
 	NewestRound uint64
 	// NewestDueAt is zero if NewestRound is 0, and in a chain-paced epoch.
@@ -39,10 +41,10 @@ func (s Status) IsStalled(wall time.Time) bool {
 	return !s.IsChainPaced && wall.Sub(Schedule{Start: s.start, Period: s.Period}.GetDueTime(max(s.NewestRound, 1))) > 2*s.Period
 }
 
-// GetStatus returns the status of an epoch, unless the Machine lacks it.
+// GetStatus returns the status of an epoch, unless the Machine lacks it or it is pruned.
 func (m *Machine) GetStatus(now timing.Instant, epoch uint64) (Status, bool) {
 	e := m.rounds.findEpoch(epoch)
-	if e == nil {
+	if e == nil || e.isPruned() {
 		return Status{}, false
 	}
 	return m.computeStatus(e, now), true
@@ -70,6 +72,9 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 		start:         e.Start,
 	}
 	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
+	if e.isEndUnconfirmed() {
+		status.UnconfirmedRound = e.getScheduledLastRound()
+	}
 	if !e.IsChainPaced() {
 		status.Period = e.schedule.Period
 		if status.NewestRound > 0 {

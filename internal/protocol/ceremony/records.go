@@ -82,12 +82,15 @@ func (o *outbox) storeResult(result VerifyResult) {
 	}))
 }
 
+// BuildCertificateKey returns the key of the record that holds the binary form of a certificate.
+func BuildCertificateKey(outcome chain.Outcome) string { return certificatePrefix + string(outcome) }
+
 func (o *outbox) storeCertificate(certificate *chain.Certificate) {
 	data, err := certificate.MarshalBinary()
 	if err != nil {
 		panic(fmt.Errorf("encode a valid certificate: %w", err))
 	}
-	o.storeRecord(certificatePrefix+string(certificate.Outcome), data)
+	o.storeRecord(BuildCertificateKey(certificate.Outcome), data)
 	o.output.MustSync = true
 }
 

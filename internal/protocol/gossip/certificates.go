@@ -1,12 +1,16 @@
 package gossip
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 )
+
+// rotatedOutcomeCount lets anti-entropy cover the default window in about a minute.
+const rotatedOutcomeCount = 4
 
 // rankedOutcomes lists the outcomes in ascending precedence. An outcome's index is its rank on the wire.
 var rankedOutcomes = []chain.Outcome{"", chain.OutcomeFailure, chain.OutcomeSuccess}
@@ -16,12 +20,19 @@ func (o EpochOutcome) toStamp() addresstable.Stamp {
 	return addresstable.Stamp{Key: o.Epoch, Version: uint64(max(0, slices.Index(rankedOutcomes, o.Outcome)))}
 }
 
+// Outranks reports whether o is a better outcome of its epoch than other.
+func (o EpochOutcome) Outranks(other EpochOutcome) bool {
+	return o.toStamp().Supersedes(other.toStamp())
+}
+
 // certificateExchange tells peers which certificates the node holds for a window of epochs, and fetches better ones.
-// It leaves success certificates outside the window to the caller, which may be able to derive their epochs.
+// It leaves the epochs outside the window to the caller, which may hold their certificates or be able to derive them.
 type certificateExchange struct {
 	links    *linkSet
 	outcomes []EpochOutcome // ascending
 	fetcher  fetcher
+	// repairIndex is the index in outcomes at which the rotation of sendRepairOutcomes continues.
+	repairIndex int
 }
 
 func newCertificateExchange(clock *stepClock, links *linkSet) *certificateExchange {
@@ -36,7 +47,7 @@ func (c *certificateExchange) setOutcomes(outcomes map[uint64]chain.Outcome) {
 		current := EpochOutcome{Epoch: epoch, Outcome: outcomes[epoch]}
 		updated = append(updated, current)
 		// A new epoch without a certificate is sent too: peers may hold one if the announcement came late.
-		if !slices.Contains(c.outcomes, current) {
+		if held, isInWindow := c.findOutcome(epoch); !isInWindow || held != current {
 			for _, l := range c.links.open {
 				c.sendOutcome(l, current)
 			}
@@ -46,12 +57,11 @@ func (c *certificateExchange) setOutcomes(outcomes map[uint64]chain.Outcome) {
 }
 
 func (c *certificateExchange) findOutcome(epoch uint64) (held EpochOutcome, isInWindow bool) {
-	for _, held := range c.outcomes {
-		if held.Epoch == epoch {
-			return held, true
-		}
+	index, isInWindow := slices.BinarySearchFunc(c.outcomes, epoch, func(held EpochOutcome, epoch uint64) int { return cmp.Compare(held.Epoch, epoch) })
+	if isInWindow {
+		held = c.outcomes[index]
 	}
-	return EpochOutcome{}, false
+	return held, isInWindow
 }
 
 func (c *certificateExchange) lacksCertificate(stamp addresstable.Stamp) bool {
@@ -77,16 +87,20 @@ func (c *certificateExchange) sendAllOutcomes(l *link) {
 	}
 }
 
-// sendRepairOutcomes sends the epochs for which the peer may have a better certificate, and the highest success, which
-// may be outside the peer's window.
+// sendRepairOutcomes sends the last epochs for which the peer may have a better certificate, the highest success, and all
+// others in rotation. A peer with a schedule learns of an epoch only from such an offer.
 func (c *certificateExchange) sendRepairOutcomes(l *link) {
 	hasSentSuccess := false
-	for _, held := range slices.Backward(c.outcomes) {
+	for index, held := range slices.Backward(c.outcomes) {
 		isSuccess := held.Outcome == chain.OutcomeSuccess
-		if !isSuccess || !hasSentSuccess {
+		if (isSuccess && !hasSentSuccess) || (!isSuccess && len(c.outcomes)-index <= maxFrameEpochs) {
 			c.sendOutcome(l, held)
 		}
 		hasSentSuccess = hasSentSuccess || isSuccess
+	}
+	for range min(rotatedOutcomeCount, len(c.outcomes)) {
+		c.repairIndex = (c.repairIndex + 1) % len(c.outcomes)
+		c.sendOutcome(l, c.outcomes[c.repairIndex])
 	}
 }
 
@@ -98,8 +112,10 @@ func (c *certificateExchange) requestCertificate(l *link, epoch uint64) {
 func (c *certificateExchange) receiveMessage(l *link, message *Message, work *CertificateWork) {
 	var offers []addresstable.Stamp
 	for _, remote := range message.Outcomes {
-		if held, _ := c.findOutcome(remote.Epoch); held.toStamp().Supersedes(remote.toStamp()) {
+		if held, isInWindow := c.findOutcome(remote.Epoch); held.Outranks(remote) {
 			c.sendOutcome(l, held)
+		} else if !isInWindow && remote.Outcome != chain.OutcomeSuccess {
+			work.QueriedOutcomes = append(work.QueriedOutcomes, remote)
 		}
 		if c.isSuccessOutsideWindow(remote) && !slices.Contains(work.OfferedEpochs, remote.Epoch) {
 			work.OfferedEpochs = append(work.OfferedEpochs, remote.Epoch)
@@ -108,7 +124,7 @@ func (c *certificateExchange) receiveMessage(l *link, message *Message, work *Ce
 	}
 	c.fetcher.handleOffers(l, offers, len(c.outcomes))
 	for _, epoch := range removeDuplicates(message.CertificateRequests) {
-		if held, _ := c.findOutcome(epoch); held.Outcome != "" {
+		if held, isInWindow := c.findOutcome(epoch); held.Outcome != "" || !isInWindow {
 			work.RequestedEpochs = append(work.RequestedEpochs, epoch)
 		}
 	}

@@ -24,6 +24,8 @@ type MachineConfig struct {
 	// ListInterfaceIPs is called only with Advertise.AutoPort.
 	ListInterfaceIPs func() []addressvote.InterfaceIP
 	Registry         addresstable.Registry
+	// ListFormerMembers, if not nil, returns the members of retained epochs that have left the registry. It must not block.
+	ListFormerMembers func() addresstable.Registry
 	// Stored holds the entries of all earlier commits, in any order. They are not verified again.
 	Stored []*addresstable.Entry
 	// StoredOwn is the last Commit.Own, if any.
@@ -71,6 +73,7 @@ type Machine struct {
 	filler       *filler
 	dialer       *dialer
 	seeds        *seedDialer
+	former       *formerMemberPolicy
 	records      *recordFilter
 	spreader     *spreader
 	syncer       *syncer
@@ -96,6 +99,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.filler = &filler{clock: clock, random: random, table: table, links: m.links}
 	m.dialer = &dialer{self: self, clock: clock, random: random, table: table, links: m.links, tree: m.tree, filler: m.filler, seeds: config.Seeds}
 	m.seeds = &seedDialer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer}
+	m.former = newFormerMemberPolicy(m, config.ListFormerMembers)
 	m.records = &recordFilter{clock: clock, table: table, tree: m.tree, verify: config.Verify, onChange: m.handleChange, limits: map[chain.ValidatorID]*changeLimit{}}
 	m.certificates = newCertificateExchange(clock, m.links)
 	m.syncer = &syncer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, filler: m.filler, certificates: m.certificates}
@@ -250,7 +254,7 @@ func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
 	opened := m.links.addLink(info)
 	m.spreader.handleLinkOpened(opened)
 	m.filler.handleLinkOpened()
-	if !m.table.Registry().Contains(info.Peer) && !slices.Contains(m.seeds.others, info.Peer) {
+	if !m.former.mayHaveLink(info.Peer) {
 		if info.IsOutbound { // the peer has left the registry during the dial
 			m.dialer.failDial(info.Peer)
 		}
@@ -325,6 +329,7 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 	}
 	m.probes.receiveMessage(l, message)
 	m.syncer.receiveMessage(l, message)
+	m.former.receiveMessage(l, message)
 	m.certificates.receiveMessage(l, message, &m.output.Certificates)
 	return nil
 }
@@ -396,6 +401,7 @@ func (m *Machine) handleLinkRemoved(removed *link) {
 func (m *Machine) runTick() {
 	m.records.pruneChangeLimits()
 	m.inbound.pruneEvictionLimits()
+	m.former.runTick()
 	m.tree.evaluateParent()
 	m.dialer.runTick()
 	m.seeds.runTick()

@@ -97,4 +97,6 @@ type CertificateWork struct {
 	RequestedEpochs []uint64
 	// OfferedEpochs are outside the window, and the peer holds their success certificates.
 	OfferedEpochs []uint64
+	// QueriedOutcomes are the peer's other outcomes outside the window. The reply is each stored one that outranks them.
+	QueriedOutcomes []EpochOutcome
 }

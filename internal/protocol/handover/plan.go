@@ -8,6 +8,7 @@
 // Invariants:
 //   - The active epoch is the last eligible one that has started, and its committee is in the mesh.
 //   - An epoch that is not eligible changes neither the active epoch, nor the end or the retention of an eligible one.
+//   - An epoch without a certificate is retained for as long as it would be with a key.
 //   - Retention only shrinks as the time advances, so pruning by the plan of an earlier time is safe.
 //   - Among chain-paced epochs with a key, the time changes neither the active epoch, nor a mesh, nor retention.
 package handover
@@ -16,13 +17,13 @@ import (
 	"iter"
 	"slices"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
 )
 
 const (
-	// GossipWindowSize is the largest number of epochs whose certificates gossip repairs.
+	// GossipWindowSize is the number of last uncancelled epochs that a plan lists even if they are not retained.
 	GossipWindowSize = 32
-	// maxGossipedFutureCount keeps epochs that are announced far ahead from filling the window.
-	maxGossipedFutureCount = GossipWindowSize / 2
 	// maxWaitingMeshCount is the number of last chain-paced epochs that have a mesh while they wait for a round. A node
 	// that replays its chain gets no round of the epochs that its peers have pruned, so any number can be waiting.
 	maxWaitingMeshCount = 16
@@ -34,30 +35,39 @@ type PlannedEpoch struct {
 	// End is the Start of the next eligible epoch, which may be in the future, or zero if there is none or it is
 	// chain-paced. A clock-paced epoch signs the rounds that are due from Start until before End. A cancellation can move
 	// End later, and a late certificate earlier.
-	End        time.Time
-	HasStarted bool
-	IsActive   bool
+	End time.Time
+	// MayEndEarlier means that an epoch which this node lacks may have started before End.
+	MayEndEarlier bool
+	HasStarted    bool
+	IsActive      bool
 	// IsSuperseded means that a later eligible epoch has started.
 	IsSuperseded bool
 	// HasMesh means that the members stay connected. An epoch without a mesh is retired.
 	HasMesh bool
 	// KeepsTranscript implies KeepsRounds.
 	KeepsTranscript, KeepsRounds bool
-	IsGossiped                   bool
+}
+
+// isWaiting reports whether the epoch starts with its first verified round.
+func (p PlannedEpoch) isWaiting() bool { return !p.HasStarted && p.IsEligible() && p.IsChainPaced() }
+
+// isAnnounced also holds with a certificate, which proves that other nodes have announced the epoch, so that this node's
+// clock is behind.
+func (p PlannedEpoch) isAnnounced(now time.Time) bool {
+	return !p.AnnouncedAt.After(now) || p.Outcome != ""
 }
 
 // Plan is the role of every epoch at one time.
 type Plan struct {
-	// Epochs ascend by [Epoch.Compare]. Started epochs that have no role left are omitted, which bounds the length.
+	// Epochs ascend by [Epoch.Compare]. They are the ones that a node holds in memory, and include every started epoch
+	// with a key that is retained. To bound their number, they omit older epochs that are retained only for lack of a
+	// certificate, and the middle of a long run of waiting ones. [AssignRoles] has the roles of those.
 	Epochs []PlannedEpoch
 	// NextChangeAt is the next time at which the same epochs give another plan, or zero.
 	NextChangeAt time.Time
 }
 
 // ComputePlan returns the plan at now for epochs in any order.
-//
-// A transcript is kept until retainCount later epochs have started, and rounds for one epoch more. For an epoch with a
-// key, only eligible later epochs count.
 func ComputePlan(epochs []Epoch, now time.Time, retainCount int) Plan {
 	descending := slices.SortedFunc(slices.Values(epochs), func(a, b Epoch) int { return b.Compare(a) })
 	return ComputePlanDescending(slices.Values(descending), now, retainCount)
@@ -67,44 +77,79 @@ func ComputePlan(epochs []Epoch, now time.Time, retainCount int) Plan {
 // a role.
 func ComputePlanDescending(epochs iter.Seq[Epoch], now time.Time, retainCount int) Plan {
 	var plan Plan
-	var end time.Time
 	var later startedCounts
-	waitingCount := 0
-	for epoch := range epochs {
-		planned := PlannedEpoch{Epoch: epoch, End: end, IsSuperseded: later.eligible > 0}
-		planned.HasStarted = planned.IsSuperseded || epoch.hasStartedItself(now)
-		if epoch.IsEligible() {
-			end = epoch.getScheduledStart()
-		}
+	for planned := range AssignRoles(epochs, now, retainCount) {
 		if !planned.HasStarted {
-			isWaiting := epoch.IsEligible() && epoch.IsChainPaced()
-			if isWaiting {
-				waitingCount++
-			}
-			plan.addFutureEpoch(planned, now, !isWaiting || waitingCount <= maxWaitingMeshCount)
+			plan.addFutureEpoch(planned, now)
 			continue
 		}
-		age := later.total
-		if epoch.HasKey() {
-			age = later.eligible
-		}
-		planned.IsActive = epoch.IsEligible() && age == 0
-		planned.HasMesh = planned.IsActive || (!epoch.IsCancelled && later.uncancelled == 0)
-		planned.KeepsTranscript = age < retainCount || planned.HasMesh
-		planned.KeepsRounds = age <= retainCount || planned.HasMesh
-		// The active epoch and its eligible predecessor have a reserved position in the window.
-		planned.IsGossiped = epoch.IsEligible() && age <= 1
-		if planned.KeepsRounds || (!epoch.IsCancelled && later.uncancelled < GossipWindowSize) {
+		isRecent := later.total <= retainCount || (!planned.IsCancelled && later.uncancelled < GossipWindowSize)
+		if isRecent || (planned.HasKey() && planned.KeepsRounds) {
 			plan.Epochs = append(plan.Epochs, planned)
 		}
-		later.addEpoch(epoch)
+		later.addEpoch(planned.Epoch)
 		if later.eligible > retainCount && later.uncancelled >= GossipWindowSize {
 			break
 		}
 	}
 	slices.Reverse(plan.Epochs)
-	plan.fillGossipWindow()
+	plan.limitWaitingEpochs(retainCount)
 	return plan
+}
+
+// AssignRoles returns the role at now of each of epochs, which descend. It is the one rule of retention.
+//
+// A transcript is kept until retainCount later eligible epochs have started, and rounds for one epoch more. Only for an
+// epoch with a failure certificate do all later epochs count.
+func AssignRoles(epochs iter.Seq[Epoch], now time.Time, retainCount int) iter.Seq[PlannedEpoch] {
+	return func(yield func(PlannedEpoch) bool) {
+		assigner := roleAssigner{now: now, retainCount: retainCount}
+		for epoch := range epochs {
+			if !yield(assigner.assignRole(epoch)) {
+				return
+			}
+		}
+	}
+}
+
+// roleAssigner summarizes the epochs after the one that it gets next.
+type roleAssigner struct {
+	now, end                  time.Time
+	retainCount, waitingCount int
+	later                     startedCounts
+	// isEndLate holds if an epoch with a key, up to the one that starts at end, was announced late.
+	isEndLate bool
+}
+
+func (a *roleAssigner) assignRole(epoch Epoch) PlannedEpoch {
+	later := a.later
+	planned := PlannedEpoch{
+		Epoch: epoch, End: a.end, MayEndEarlier: a.isEndLate, IsSuperseded: later.eligible > 0, KeepsTranscript: true, KeepsRounds: true,
+	}
+	planned.HasStarted = planned.IsSuperseded || epoch.hasStartedItself(a.now)
+	if epoch.IsEligible() {
+		a.end = epoch.getScheduledStart()
+		a.isEndLate = false
+	}
+	a.isEndLate = a.isEndLate || (epoch.HasKey() && epoch.IsAnnouncedLate)
+	switch {
+	case planned.isWaiting():
+		a.waitingCount++
+		planned.HasMesh = a.waitingCount <= maxWaitingMeshCount
+	case !planned.HasStarted:
+		planned.HasMesh = planned.isAnnounced(a.now) && !epoch.IsCancelled
+	default:
+		age := later.eligible
+		if epoch.Outcome == chain.OutcomeFailure {
+			age = later.total
+		}
+		planned.IsActive = epoch.IsEligible() && age == 0
+		planned.HasMesh = planned.IsActive || (!epoch.IsCancelled && later.uncancelled == 0)
+		planned.KeepsTranscript = age < a.retainCount || planned.HasMesh
+		planned.KeepsRounds = age <= a.retainCount || planned.HasMesh
+		a.later.addEpoch(epoch)
+	}
+	return planned
 }
 
 // startedCounts counts epochs that have started.
@@ -122,41 +167,34 @@ func (c *startedCounts) addEpoch(epoch Epoch) {
 	}
 }
 
-func (p *Plan) addFutureEpoch(planned PlannedEpoch, now time.Time, allowsMesh bool) {
+func (p *Plan) addFutureEpoch(planned PlannedEpoch, now time.Time) {
 	changeAt := planned.getScheduledStart()
-	// A certificate proves that other nodes have announced the epoch, so this node's clock is behind.
-	isAnnounced := !planned.AnnouncedAt.After(now) || planned.Outcome != ""
-	if !isAnnounced {
+	if !planned.isAnnounced(now) {
 		changeAt = planned.AnnouncedAt
 	}
 	if !changeAt.IsZero() && (p.NextChangeAt.IsZero() || changeAt.Before(p.NextChangeAt)) {
 		p.NextChangeAt = changeAt
 	}
-	planned.HasMesh = allowsMesh && isAnnounced && !planned.IsCancelled
-	planned.KeepsTranscript = true
-	planned.KeepsRounds = true
 	p.Epochs = append(p.Epochs, planned)
 }
 
-// fillGossipWindow adds the announced epochs that start next, and then those that started last.
-func (p *Plan) fillGossipWindow() {
-	freeCount, futureCount := GossipWindowSize, 0
-	for index := range p.Epochs {
-		planned := &p.Epochs[index]
-		if !planned.HasStarted && planned.HasMesh && futureCount < maxGossipedFutureCount {
-			planned.IsGossiped = true
-			futureCount++
-		}
-		if planned.IsGossiped {
-			freeCount--
+// limitWaitingEpochs keeps the first waiting epochs, which a running chain starts next, and the last ones, whose rounds
+// the peers of a replaying node may retain.
+func (p *Plan) limitWaitingEpochs(retainCount int) {
+	earlierCount, laterCount := 0, 0
+	for _, planned := range p.Epochs {
+		if planned.isWaiting() {
+			laterCount++
 		}
 	}
-	for index, planned := range slices.Backward(p.Epochs) {
-		if freeCount > 0 && !planned.IsGossiped && !planned.IsCancelled && planned.HasStarted {
-			p.Epochs[index].IsGossiped = true
-			freeCount--
+	p.Epochs = slices.DeleteFunc(p.Epochs, func(planned PlannedEpoch) bool {
+		if !planned.isWaiting() {
+			return false
 		}
-	}
+		earlierCount++
+		laterCount--
+		return earlierCount > maxWaitingMeshCount && laterCount-maxWaitingMeshCount > retainCount
+	})
 }
 
 // FindActive returns the active epoch.

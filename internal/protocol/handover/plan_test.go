@@ -118,6 +118,46 @@ func TestWaitingEpochsHaveBoundedMesh(t *testing.T) {
 	}
 }
 
+func TestReplayHoldsBoundedNumberOfWaitingEpochs(t *testing.T) {
+	const retainCount = 28
+	var epochs []Epoch
+	for number := range uint64(1000) {
+		epochs = append(epochs, makeChainPaced(newTestEpoch(number, int64(number), chain.OutcomeSuccess), false))
+	}
+	plan := ComputePlan(epochs, toTime(2000), retainCount)
+	_, hasFirst := plan.FindEpoch(0)
+	_, hasOldestRetained := plan.FindEpoch(999 - retainCount)
+	if len(plan.Epochs) > retainCount+1+2*maxWaitingMeshCount || !hasFirst || !hasOldestRetained {
+		t.Errorf("the plan has %d epochs; it has the first: %t, and the oldest that peers retain: %t", len(plan.Epochs), hasFirst, hasOldestRetained)
+	}
+}
+
+func TestMissingCertificatesShortenNoRetention(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		var complete, partial []Epoch
+		for number := int64(80); number > 0; number-- {
+			epoch := newTestEpoch(uint64(number), number, []chain.Outcome{"", chain.OutcomeFailure, chain.OutcomeSuccess}[random.IntN(3)])
+			epoch.IsCancelled = random.IntN(5) == 0
+			complete = append(complete, epoch)
+			if random.IntN(2) == 0 {
+				epoch.Outcome = ""
+			}
+			partial = append(partial, epoch)
+		}
+		now, retainCount := toTime(100), 1+random.IntN(20)
+		plan, roles := ComputePlan(complete, now, retainCount), slices.Collect(AssignRoles(slices.Values(partial), now, retainCount))
+		for index, expected := range slices.Collect(AssignRoles(slices.Values(complete), now, retainCount)) {
+			if role := roles[index]; (expected.KeepsRounds && !role.KeepsRounds) || (expected.KeepsTranscript && !role.KeepsTranscript) {
+				t.Fatalf("seed %d: missing certificates change %+v to %+v", seed, expected, role)
+			}
+			if _, isPlanned := plan.FindEpoch(expected.Number); expected.Outcome != "" && expected.KeepsRounds && !isPlanned {
+				t.Fatalf("seed %d: the plan omits the retained %+v", seed, expected)
+			}
+		}
+	}
+}
+
 func TestTimeChangesNoRoleOfChainPacedEpoch(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 1))
@@ -130,7 +170,6 @@ func TestTimeChangesNoRoleOfChainPacedEpoch(t *testing.T) {
 		for _, epoch := range epochs {
 			before, _ := early.FindEpoch(epoch.Number)
 			after, _ := late.FindEpoch(epoch.Number)
-			after.IsGossiped = before.IsGossiped
 			if epoch.IsEligible() && (before.KeepsRounds || after.KeepsRounds) && before != after {
 				t.Fatalf("seed %d: the time changes %+v to %+v", seed, before, after)
 			}
@@ -152,9 +191,9 @@ func TestFailedEpochsDisplaceNeitherActiveEpochNorPredecessor(t *testing.T) {
 	if !slices.Equal(transcripts, []uint64{2, 3, 199, 200}) || !slices.Equal(rounds, []uint64{1, 2, 3}) {
 		t.Errorf("transcripts of %v and rounds of %v are kept, expected [2 3 199 200] and [1 2 3]", transcripts, rounds)
 	}
-	window := selectNumbers(plan, func(planned PlannedEpoch) bool { return planned.IsGossiped })
-	if len(window) != GossipWindowSize || !slices.Equal(window[:3], []uint64{2, 3, 187}) || slices.Max(window) != 216 {
-		t.Errorf("gossip's window is %v, expected 2, 3 and 187 to 216", window)
+	window := selectNumbers(plan, func(planned PlannedEpoch) bool { return planned.HasStarted })
+	if len(window) != 3+GossipWindowSize || !slices.Equal(window[:4], []uint64{1, 2, 3, 169}) {
+		t.Errorf("gossip's window has the started epochs %v, expected 1 to 3 and 169 to 200", window)
 	}
 }
 
@@ -192,7 +231,6 @@ func TestInvariantsHoldForRandomEpochs(t *testing.T) {
 		plan := ComputePlan(epochs, toTime(second), retainCount)
 		for _, expected := range ComputePlan(eligible, toTime(second), retainCount).Epochs {
 			planned, _ := plan.FindEpoch(expected.Number)
-			planned.IsGossiped = expected.IsGossiped
 			if expected.KeepsRounds && planned != expected {
 				t.Fatalf("seed %d: epochs that are not eligible change %+v to %+v", seed, expected, planned)
 			}

@@ -27,7 +27,7 @@ type dialScheduler struct {
 
 // peerCounts summarizes the expected peers.
 type peerCounts struct {
-	total, lost, connected int
+	total, lost int
 	// These count the peers of which this node is the preferred dialer.
 	preferred, unconnected int
 }
@@ -41,9 +41,6 @@ func countPeers(peers []*peerState) (counts peerCounts) {
 		if peer.isLost {
 			counts.lost++
 		}
-		if peer.connection != nil {
-			counts.connected++
-		}
 		if !peer.dialsFirst {
 			continue
 		}
@@ -55,11 +52,8 @@ func countPeers(peers []*peerState) (counts peerCounts) {
 	return counts
 }
 
-// getProbeInterval lets a node that reaches any peer try every lost one within maxProbeCycle.
+// getProbeInterval lets a node try every lost peer within maxProbeCycle.
 func (c peerCounts) getProbeInterval() time.Duration {
-	if c.connected == 0 {
-		return ProbeInterval
-	}
 	return min(ProbeInterval, maxProbeCycle/time.Duration(c.lost))
 }
 

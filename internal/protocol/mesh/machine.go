@@ -4,8 +4,8 @@
 // Invariants:
 //   - A peer has at most one connection and at most one dial in progress.
 //   - Both ends of crossed dials keep the same connection.
-//   - A connection is read only if this node needs the peer or the connection is transient. Others are held unread for
-//     at most HoldTimeout.
+//   - A connection is read only if this node needs the peer, the connection is transient or a former peer has opened it.
+//     Others are held unread for at most HoldTimeout.
 //   - Dials stay within the dial budget, whatever peers and address records do.
 package mesh
 
@@ -59,6 +59,7 @@ type Machine struct {
 	scheduler dialScheduler
 	peersByID map[chain.ValidatorID]*peerState
 	peers     []*peerState // the same states, in a deterministic order
+	isFormer  map[chain.ValidatorID]bool
 	// output collects the effects of the current event, and keeps WakeAt between events.
 	output Output
 	// deferredEventCount is the number of events since the last scan of peers.
@@ -100,6 +101,26 @@ func (m *Machine) SetPeers(now time.Duration, ids []chain.ValidatorID) Output {
 		}
 	}
 	return m.finishEvent(now)
+}
+
+// SetFormerPeers replaces the fellow members of retired epochs. One of them may not know yet that its epoch has retired,
+// and then asks for its share or for rounds on a mesh connection. So that is served like a transient one.
+func (m *Machine) SetFormerPeers(now time.Duration, ids []chain.ValidatorID) Output {
+	m.isFormer = make(map[chain.ValidatorID]bool, len(ids))
+	for _, id := range ids {
+		m.isFormer[id] = true
+	}
+	for _, peer := range m.peers {
+		if peer.isRequester() && !peer.isNeeded() && !m.isRequest(*peer.connection) {
+			m.closeConnection(peer)
+		}
+	}
+	return m.finishEvent(now)
+}
+
+// isRequest reports whether connection is read even if this node does not need the peer.
+func (m *Machine) isRequest(connection Connection) bool {
+	return !connection.Outbound && (connection.IsTransient || m.isFormer[connection.Peer])
 }
 
 // RequestConnections keeps connections to further validators for LeaseDuration from now.
@@ -155,7 +176,7 @@ func (m *Machine) HandleConnection(now time.Duration, connection Connection) Out
 	case !peer.isNeeded() && !m.mayKeepUnneeded(connection):
 		m.output.Closed = append(m.output.Closed, connection)
 	default:
-		if !peer.isNeeded() && connection.IsTransient {
+		if !peer.isNeeded() && m.isRequest(connection) {
 			m.evictOldestRequester(connection)
 		}
 		m.recordTrigger(now, peer, connection)
@@ -164,7 +185,8 @@ func (m *Machine) HandleConnection(now time.Duration, connection Connection) Out
 		peer.connection = &connection
 		peer.connectedAt = now
 		peer.lastNonce = connection.Nonce
-		if peer.isNeeded() || connection.IsTransient {
+		peer.hasRequested = m.isRequest(connection)
+		if peer.isNeeded() || peer.hasRequested {
 			m.activateConnection(peer)
 		}
 	}
@@ -305,7 +327,7 @@ func (m *Machine) redialLostPeers(now time.Duration, returned *peerState) {
 
 // mayKeepUnneeded reports whether a connection of a validator that this node does not need stays open.
 func (m *Machine) mayKeepUnneeded(connection Connection) bool {
-	return !connection.Outbound && (connection.IsTransient || len(m.listCompetingPeers(connection)) < MaxHeldConnections)
+	return !connection.Outbound && (m.isRequest(connection) || len(m.listCompetingPeers(connection)) < MaxHeldConnections)
 }
 
 // evictOldestRequester frees a slot for a transient connection if all are taken.
@@ -318,7 +340,7 @@ func (m *Machine) evictOldestRequester(connection Connection) {
 // listCompetingPeers returns the other unneeded peers that count against the same limit as connection.
 func (m *Machine) listCompetingPeers(connection Connection) (others []*peerState) {
 	for _, peer := range m.peers {
-		if !peer.isNeeded() && peer.id != connection.Peer && peer.isRequester() == connection.IsTransient {
+		if !peer.isNeeded() && peer.id != connection.Peer && peer.isRequester() == m.isRequest(connection) {
 			others = append(others, peer)
 		}
 	}

@@ -346,3 +346,30 @@ func BenchmarkColdStart(b *testing.B) {
 		}
 	}
 }
+
+func TestMeshConnectionOfFormerPeerIsReadWhileItIsListed(t *testing.T) {
+	machine, connection := newTestMachine(), Connection{Peer: makeIDs(2)[1]}
+	machine.SetFormerPeers(testStartTime, []chain.ValidatorID{connection.Peer})
+	activated := machine.HandleConnection(testStartTime, connection).Activated
+	closedEarly := machine.HandleTimer(2 * HoldTimeout).Closed
+	closed := machine.SetFormerPeers(2*HoldTimeout, nil).Closed
+	if len(activated) != 1 || len(closedEarly) != 0 || len(closed) != 1 {
+		t.Errorf("activated %v, closed %v after a hold and %v at the end; expected one, none and one", activated, closedEarly, closed)
+	}
+}
+
+func TestNodeWithoutConnectionsDialsEveryPeerWithinThreeMinutes(t *testing.T) {
+	ids, machine, dialedAt := makeIDs(chain.DefaultCommitteeSize), newTestMachine(), map[chain.ValidatorID]time.Duration{}
+	pending := machine.SetPeers(testStartTime, ids).Dials
+	for now := testStartTime; now < 10*time.Minute; now += 50 * time.Millisecond {
+		for pending = append(pending, machine.HandleTimer(now).Dials...); len(pending) > 0; pending = pending[1:] {
+			dialedAt[pending[0]] = now
+			pending = append(pending, machine.HandleDialFailure(now, pending[0], true).Dials...)
+		}
+		for _, id := range ids[1:] {
+			if now-dialedAt[id] > 3*time.Minute {
+				t.Fatalf("at %s, peer %s was last dialed at %s", now, id.Short(), dialedAt[id])
+			}
+		}
+	}
+}

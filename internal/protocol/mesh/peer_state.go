@@ -22,6 +22,8 @@ type peerState struct {
 	connection  *Connection
 	isActive    bool
 	connectedAt time.Duration
+	// hasRequested is Machine.isRequest of the connection when it opened.
+	hasRequested bool
 	// lastNonce is that of the current or the last connection.
 	lastNonce Nonce
 
@@ -46,10 +48,8 @@ type peerState struct {
 
 func (p *peerState) isNeeded() bool { return p.isExpected || p.leasedUntil.IsArmed() }
 
-// isRequester reports whether the connection is open for the peer's lease.
-func (p *peerState) isRequester() bool {
-	return p.connection != nil && p.connection.IsTransient && !p.connection.Outbound
-}
+// isRequester reports whether the connection is open for the peer's needs.
+func (p *peerState) isRequester() bool { return p.connection != nil && p.hasRequested }
 
 // isUnstable reports whether the peer answers dials, but its last connection ended early.
 func (p *peerState) isUnstable() bool { return !p.isLost && p.backoff > MinBackoff }

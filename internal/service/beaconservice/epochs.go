@@ -79,8 +79,8 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 	if err != nil {
 		return epoch, err
 	}
-	// Cancellations can make a pruned epoch active again.
-	if record.AreRoundsPruned && !planned.IsActive {
+	// An epoch that cancellations have made current again does not wait for its marker.
+	if record.AreRoundsPruned && !record.AreRoundsResumed && !planned.HasMesh {
 		return epoch, api.ErrPruned
 	}
 	epoch, isLoaded := l.loaded[planned.Number]
@@ -92,6 +92,7 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 	}
 	epoch.PlannedEpoch = planned
 	epoch.IsStandby = isStandby
+	epoch.WasPruned = record.AreRoundsPruned
 	if isStandby {
 		epoch.ShareIndex = 0
 	} else if epoch.ShareIndex == 0 && epoch.Announcement.ShareIndex(l.config.Self) != 0 {

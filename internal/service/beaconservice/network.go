@@ -2,6 +2,7 @@ package beaconservice
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -56,7 +57,7 @@ func (s *Service) HandleLinkOpened(link beacon.Link) {
 
 func (s *Service) receiveFrame(from beacon.Route, frame *wire.BeaconFrame) error {
 	message, err := beacon.DecodeMessage(frame)
-	expectsReply := message.Kind == beacon.KindRequest || message.Kind == beacon.KindHighestRound || message.Kind == beacon.KindSyncQuery
+	expectsReply := slices.Contains([]beacon.Kind{beacon.KindRequest, beacon.KindHighestRound, beacon.KindSyncQuery, beacon.KindLastRoundRequest}, message.Kind)
 	if err != nil || (expectsReply && s.config.Network.IsBacklogged(from.Peer)) {
 		return err
 	}

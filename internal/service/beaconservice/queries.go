@@ -195,6 +195,9 @@ func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
 		return err
 	case s.isWithheld(round.Key):
 		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: neither this node nor enough peers have synced it", round.Round, round.Epoch)
+	case round.Round <= status.UnconfirmedRound:
+		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: this node missed the handover, and too few members have confirmed "+
+			"the epoch's last round", round.Round, round.Epoch)
 	case status.LastRound == 0:
 		return api.Errorf(api.ErrNotFound, "epoch %d has no round %d: it is cancelled, or ended before its first round", round.Epoch, round.Round)
 	case round.Round > status.LastRound:

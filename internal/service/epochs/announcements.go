@@ -65,7 +65,11 @@ func (m *Manager) writeAnnouncement(announcement *chain.Announcement) (*chain.An
 	} else if errors.Is(err, api.ErrNotFound) {
 		encoded := store.Record{Bucket: announcementBucket, Key: encodeNumber(announcement.Epoch)}
 		encoded.Value, err = json.Marshal(announcement)
-		stored, records = announcement, append(m.buildRecord(announcement).encodeDescriptor(), encoded)
+		record := m.buildRecord(announcement)
+		stored, records = announcement, append(record.encodeDescriptor(), encoded)
+		if !m.readClock().Wall.Before(record.Start) {
+			records = append(records, record.encodeMarker(tagAnnouncedLate))
+		}
 	}
 	if err != nil {
 		return nil, err

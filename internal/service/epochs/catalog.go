@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -32,12 +33,14 @@ const (
 	tagDescriptor       indexTag = 'a'
 	tagCancelled        indexTag = 'c'
 	tagFailure          indexTag = 'f'
+	tagAnnouncedLate    indexTag = 'l'
+	tagRoundsResumed    indexTag = 'q'
 	tagRoundsPruned     indexTag = 'r'
 	tagSuccess          indexTag = 's'
 	tagTranscriptPruned indexTag = 't'
 	tagVerifiedRound    indexTag = 'v'
 
-	tagCount      = 7
+	tagCount      = 9
 	positionSize  = 16
 	indexPageSize = 256
 )
@@ -57,6 +60,8 @@ type Record struct {
 	handover.Epoch
 	CeremonyID                          chain.Hash
 	IsTranscriptPruned, AreRoundsPruned bool
+	// AreRoundsResumed means that the epoch has returned to retention since its rounds were pruned, so it may hold new ones.
+	AreRoundsResumed bool
 }
 
 // descriptor is the stored form of a Record's immutable fields, in nanoseconds.
@@ -75,6 +80,12 @@ func (r Record) encodeMarker(tag indexTag) store.Record {
 	return store.Record{Bucket: indexBucket, Key: append(r.encodePosition(), byte(tag)), Value: []byte{}}
 }
 
+func (r Record) encodeMarkerDeletion(tag indexTag) store.Record {
+	deletion := r.encodeMarker(tag)
+	deletion.Value = nil
+	return deletion
+}
+
 // encodeDescriptor returns the records that add the epoch to the index.
 func (r Record) encodeDescriptor() []store.Record {
 	stored := r.encodeMarker(tagDescriptor)
@@ -87,6 +98,8 @@ func (r Record) encodeDescriptor() []store.Record {
 // applyMarker ignores the tags of later releases.
 func (r *Record) applyMarker(tag indexTag) {
 	switch tag {
+	case tagAnnouncedLate:
+		r.IsAnnouncedLate = true
 	case tagCancelled:
 		r.IsCancelled = true
 	case tagFailure:
@@ -95,6 +108,8 @@ func (r *Record) applyMarker(tag indexTag) {
 		r.Outcome = chain.OutcomeSuccess
 	case tagRoundsPruned:
 		r.AreRoundsPruned = true
+	case tagRoundsResumed:
+		r.AreRoundsResumed = true
 	case tagTranscriptPruned:
 		r.IsTranscriptPruned = true
 	case tagVerifiedRound:
@@ -189,6 +204,24 @@ func (c catalog) readAnnouncement(number uint64) (*chain.Announcement, error) {
 		return nil, err
 	}
 	return chain.ParseAnnouncement(data)
+}
+
+// readCertificate returns nil for an epoch without a certificate. It loads no ceremony, because any peer can cause it.
+func (c catalog) readCertificate(number uint64) (*chain.Certificate, error) {
+	if _, err := c.readRecord(number); err != nil {
+		return nil, err
+	}
+	for _, outcome := range []chain.Outcome{chain.OutcomeSuccess, chain.OutcomeFailure} {
+		data, err := c.store.Get(ceremonyrunner.Bucket, ceremonyrunner.BuildKey(number, ceremony.BuildCertificateKey(outcome)))
+		if err != nil {
+			return nil, err
+		}
+		if data != nil {
+			certificate := &chain.Certificate{}
+			return certificate, certificate.UnmarshalBinary(data)
+		}
+	}
+	return nil, nil
 }
 
 // readPlan computes the plan at now from the disk.

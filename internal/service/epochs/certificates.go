@@ -8,15 +8,23 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// GetOutcomes returns the durable outcome of each epoch in gossip's window. It is empty without a certificate.
+// GetOutcomes returns gossip's window: the durable outcome of each epoch that is retained or in the plan. It is empty
+// without a certificate.
 func (m *Manager) GetOutcomes() map[uint64]chain.Outcome {
 	outcomes := map[uint64]chain.Outcome{}
+	for _, number := range *m.uncertifiedEpochs.Load() {
+		outcomes[number] = ""
+	}
 	for _, planned := range m.GetSnapshot().ComputePlan(m.readClock().Wall).Epochs {
-		if planned.IsGossiped {
-			outcomes[planned.Number] = planned.Outcome
-		}
+		outcomes[planned.Number] = planned.Outcome
 	}
 	return outcomes
+}
+
+// GetOutcome returns the durable outcome of any epoch. It is empty if the epoch is unknown or cannot be read.
+func (m *Manager) GetOutcome(number uint64) chain.Outcome {
+	record, _ := m.GetRecord(number)
+	return record.Outcome
 }
 
 // LacksSuccessCertificate reports whether AcceptCertificate would adopt a valid success certificate of the epoch.

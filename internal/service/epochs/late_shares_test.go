@@ -118,3 +118,21 @@ func TestRequestedEpochsAreServedInRotation(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersOfRetiredEpochConnectUntilItHasACertificate(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		members := network.nodes[:2]
+		network.certifyChainPacedEpoch(1, members)
+		network.runChainPacedEpoch(2, network.nodes[:testMemberCount])
+		network.connectsOnRequest.Store(true)
+		members[0].PeerDisconnected(members[1].key.ID())
+		members[1].PeerDisconnected(members[0].key.ID())
+		advanceClock(time.Hour + maxOutcomeRequestInterval)
+		expectState(t, members[0], 1, api.StateFailed)
+		requestCount := members[0].requestCount.Load()
+		advanceClock(2 * maxOutcomeRequestInterval)
+		if total := members[0].requestCount.Load(); requestCount > 12 || total != requestCount {
+			t.Errorf("%d connection requests until the certificate and %d in all, expected at most 12 and no further one", requestCount, total)
+		}
+	})
+}

@@ -59,7 +59,7 @@ func (m *Manager) indexOutcome(entry *entry) {
 		tag := tagByOutcome[certificate.Outcome]
 		hasChanged := m.window.updateRecord(entry, func(record *Record) { record.applyMarker(tag) })
 		if hasChanged {
-			m.queue.Submit([]store.Record{entry.record.Load().encodeMarker(tag)}, false, nil)
+			m.queue.Submit([]store.Record{entry.record.Load().encodeMarker(tag)}, false, m.storageSignal.send)
 		}
 	}
 }

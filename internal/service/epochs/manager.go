@@ -2,7 +2,8 @@
 // the plan of package handover: which ceremonies run, who is in the mesh, and what is pruned.
 //
 // Invariants:
-//   - A stored announcement and its beacon period never change, and a cancelled or pruned epoch never signs again.
+//   - A stored announcement and its beacon period never change, a cancelled epoch never signs again, and a pruned
+//     one never votes or aborts again.
 //   - A change is on disk before a read or a callback shows it, and a read changes nothing.
 //   - Only the epochs of the current plan are in memory, and only those that are in use have their transcript there.
 //   - No lock is held across a sync, and no ceremony signs, verifies or sends outside Run.
@@ -88,6 +89,8 @@ type Manager struct {
 	announcing singleflight.Group
 	// isWindowStale means that an epoch which is not in memory may have a role again.
 	isWindowStale atomic.Bool
+	// uncertifiedEpochs lists the started, retained epochs that had no certificate at the last pruning pass.
+	uncertifiedEpochs atomic.Pointer[[]uint64]
 }
 
 var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
@@ -102,6 +105,7 @@ func Open(config Config) (*Manager, error) {
 		starts: pendingStarts{doneByEpoch: map[uint64]chan struct{}{}},
 		window: newWindow(config.RetainEpochs),
 	}
+	m.uncertifiedEpochs.Store(new([]uint64))
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
 	config.Ceremonies.Store = config.Store
 	config.Ceremonies.Queue = m.queue
@@ -186,7 +190,11 @@ func (m *Manager) runLoop(wakeups signal, step func(timing.Instant) (time.Durati
 func (m *Manager) maintainStorage(now timing.Instant) (time.Duration, error) {
 	nextAt, err := m.followSchedule(now.Wall)
 	if err == nil {
-		err = m.resumeActiveRounds(now.Wall)
+		// A start can give a role to a waiting epoch that the previous plan omitted.
+		err = m.loadWindow(now.Wall)
+	}
+	if err == nil {
+		err = m.resumeEpochs(now.Wall)
 	}
 	if err != nil {
 		return 0, err

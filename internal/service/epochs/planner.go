@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	minClockStep = 100 * time.Millisecond
 	// connectionRequestInterval is the time between two requests for connections to the members of a retired epoch.
 	connectionRequestInterval = 10 * time.Second
+	// maxOutcomeRequestInterval bounds that time for an epoch without a certificate, which may never get one.
+	maxOutcomeRequestInterval = 10 * time.Minute
 	// redialLeadTime is how long before ceremony_start the disconnected members are dialed once more.
 	redialLeadTime = 2 * time.Second
 )
@@ -27,7 +30,11 @@ type MemberSets struct {
 	// Current holds the members of all epochs with a mesh, and MeshPeers those that share one with this node.
 	Current, MeshPeers []chain.ValidatorID
 	// Former holds this node's fellow members of retired epochs, who may return for a share or for unsigned rounds.
+	// It is empty in standby, like MeshPeers.
 	Former []chain.ValidatorID
+	// Retained holds the members of all retained epochs, and ShareSources the fellow members of the retired ones whose share
+	// this node is obtaining.
+	Retained, ShareSources []chain.ValidatorID
 }
 
 // planner makes the runners and the mesh follow the plan. One goroutine owns it.
@@ -39,6 +46,13 @@ type planner struct {
 	appliedAt timing.Instant
 	// requestTimes holds the monotonic time of the last connection request for each retired epoch that needs its members.
 	requestTimes map[uint64]time.Duration
+	// outcomeRequests schedules the connections of each retired epoch that has no certificate.
+	outcomeRequests map[uint64]outcomeRequest
+}
+
+type outcomeRequest struct {
+	attemptCount int
+	dueAt        time.Duration
 }
 
 // applyPlan returns the delay until its next call.
@@ -61,7 +75,7 @@ func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
 	p.isStandby = snapshot.IsStandby
 	p.appliedAt = now
 	if hasChanged {
-		m.config.OnMembers(m.collectMembers(plan, p.isStandby))
+		p.publishMembers()
 		m.config.OnPlanChange()
 		m.storageSignal.send()
 	}
@@ -69,6 +83,7 @@ func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
 		return 0, err
 	}
 	p.requestConnections(entries)
+	p.requestOutcomes(entries)
 	p.redialMembers(previousWall)
 	m.window.evictEntries(now.Wall)
 	if plan.NextChangeAt.IsZero() {
@@ -141,9 +156,47 @@ func (p *planner) requestConnections(entries []*entry) {
 		}
 		p.requestTimes[planned.Number] = requestedAt
 	}
+	if !slices.Equal(slices.Sorted(maps.Keys(previousTimes)), slices.Sorted(maps.Keys(p.requestTimes))) {
+		p.publishMembers()
+	}
 	if len(peers) > 0 {
 		p.manager.config.RequestConnections(p.manager.listOthers(peers))
 	}
+}
+
+// requestOutcomes connects, with backoff, to the members of the retired epochs without a certificate. Their confirmations
+// or aborts may form one, and meet on no other connection.
+func (p *planner) requestOutcomes(entries []*entry) {
+	previous, now := p.outcomeRequests, p.appliedAt.Monotonic
+	p.outcomeRequests = map[uint64]outcomeRequest{}
+	for _, entry := range entries {
+		planned, _ := p.plan.FindEpoch(entry.announcement.Epoch)
+		if p.isStandby || planned.Outcome != "" || !p.isRetained(entry, planned) {
+			continue
+		}
+		// The first request waits too, because a replaying chain node sends the certificate just after the announcement.
+		request, isScheduled := previous[planned.Number]
+		if now >= request.dueAt {
+			if isScheduled {
+				p.manager.config.RequestConnections(p.manager.listOthers(appendMemberIDs(nil, entry.announcement)))
+			}
+			request.dueAt = now + timing.ComputeBackoff(connectionRequestInterval, maxOutcomeRequestInterval, request.attemptCount)
+			request.attemptCount++
+		}
+		p.outcomeRequests[planned.Number] = request
+	}
+}
+
+func (p *planner) publishMembers() {
+	m := p.manager
+	sets := m.collectMembers(p.plan, p.isStandby)
+	for number := range p.requestTimes {
+		if entry := m.window.findEntry(number); entry != nil {
+			sets.ShareSources = appendMemberIDs(sets.ShareSources, entry.announcement)
+		}
+	}
+	sets.ShareSources = m.listOthers(sets.ShareSources)
+	m.config.OnMembers(sets)
 }
 
 // redialMembers dials a committee's disconnected members at the two moments when a long backoff would decide the outcome:
@@ -170,18 +223,26 @@ func (m *Manager) GetMembers() MemberSets {
 func (m *Manager) collectMembers(plan handover.Plan, isStandby bool) MemberSets {
 	var sets MemberSets
 	for _, planned := range plan.Epochs {
-		switch entry := m.window.findEntry(planned.Number); {
-		case entry == nil:
-		case planned.HasMesh:
+		entry := m.window.findEntry(planned.Number)
+		if entry == nil || !planned.KeepsRounds {
+			continue
+		}
+		sets.Retained = appendMemberIDs(sets.Retained, entry.announcement)
+		if planned.HasMesh {
 			sets.Current = appendMemberIDs(sets.Current, entry.announcement)
-			if entry.isMember() && !isStandby {
-				sets.MeshPeers = appendMemberIDs(sets.MeshPeers, entry.announcement)
-			}
-		case entry.isMember() && planned.IsEligible() && planned.KeepsRounds:
+		}
+		switch {
+		case !entry.isMember() || isStandby || planned.IsCancelled:
+		case planned.HasMesh:
+			sets.MeshPeers = appendMemberIDs(sets.MeshPeers, entry.announcement)
+		default:
 			sets.Former = appendMemberIDs(sets.Former, entry.announcement)
 		}
 	}
-	return MemberSets{Current: addresstable.NewRegistry(sets.Current), MeshPeers: m.listOthers(sets.MeshPeers), Former: m.listOthers(sets.Former)}
+	return MemberSets{
+		Current: addresstable.NewRegistry(sets.Current), Retained: addresstable.NewRegistry(sets.Retained),
+		MeshPeers: m.listOthers(sets.MeshPeers), Former: m.listOthers(sets.Former),
+	}
 }
 
 func appendMemberIDs(ids []chain.ValidatorID, announcement *chain.Announcement) []chain.ValidatorID {

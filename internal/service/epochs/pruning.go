@@ -29,48 +29,55 @@ func (m *Manager) pruneEpochs(now timing.Instant) (isComplete bool, err error) {
 	if confirmedWall.IsZero() && !hasVerifiedRound {
 		return false, nil
 	}
-	plan, candidates, err := m.readPruningCandidates(confirmedWall)
+	candidates, err := m.readPruningCandidates(confirmedWall)
 	if err != nil {
 		return false, err
 	}
-	active, hasActive := plan.FindActive()
-	var expired []Record
-	for _, record := range candidates {
-		planned, _ := plan.FindEpoch(record.Number)
-		// A node that is catching up receives the active epoch's certificate after the announcements of the failed ones.
-		mayBecomeActive := record.Outcome == "" && !record.IsCancelled && (!hasActive || record.Compare(active.Epoch) > 0)
-		if !planned.KeepsTranscript && !record.IsTranscriptPruned && !mayBecomeActive {
-			if err := m.useEntry(record.Number, nil, m.pruneTranscript); err != nil {
-				return false, fmt.Errorf("prune the transcript of epoch %d: %w", record.Number, err)
-			}
-		}
-		if !planned.KeepsRounds && record.holdsRounds() {
-			expired = append(expired, record)
+	if previous := m.uncertifiedEpochs.Swap(&candidates.uncertified); !slices.Equal(*previous, candidates.uncertified) {
+		m.config.OnPlanChange()
+	}
+	for _, number := range candidates.transcripts {
+		if err := m.useEntry(number, nil, m.pruneTranscript); err != nil {
+			return false, fmt.Errorf("prune the transcript of epoch %d: %w", number, err)
 		}
 	}
-	return plan.NextChangeAt.IsZero() || plan.NextChangeAt.After(now.Wall), m.pruneRounds(expired)
+	nextChangeAt := m.GetSnapshot().ComputePlan(confirmedWall).NextChangeAt
+	return nextChangeAt.IsZero() || nextChangeAt.After(now.Wall), m.pruneRounds(candidates.rounds)
 }
 
-func (r Record) holdsRounds() bool { return r.HasKey() && !r.AreRoundsPruned }
+func (r Record) holdsRounds() bool { return r.HasKey() && (!r.AreRoundsPruned || r.AreRoundsResumed) }
 
-// readPruningCandidates returns the plan at now and the epochs that have something to prune. Both come from one pass over
-// the index, so an epoch that is announced meanwhile cannot be a candidate that the plan lacks.
-func (m *Manager) readPruningCandidates(now time.Time) (plan handover.Plan, candidates []Record, err error) {
-	plan = handover.ComputePlanDescending(func(yield func(handover.Epoch) bool) {
-		isPlanning := true
-		err = m.catalog.visitDescending(nil, indexPageSize, func(record Record) bool {
+// pruningCandidates lists the epochs whose transcripts and rounds have expired, and the retained ones without a certificate.
+type pruningCandidates struct {
+	transcripts, uncertified []uint64
+	rounds                   []Record
+}
+
+// readPruningCandidates takes each epoch's role at now and its markers from one pass over the index.
+func (m *Manager) readPruningCandidates(now time.Time) (candidates pruningCandidates, err error) {
+	var record Record
+	readEpochs := func(yield func(handover.Epoch) bool) {
+		err = m.catalog.visitDescending(nil, indexPageSize, func(stored Record) bool {
+			record = stored
 			// An entry knows its outcome before the index does.
 			if found := m.window.findEntry(record.Number); found != nil {
 				record = *found.record.Load()
 			}
-			if !record.IsTranscriptPruned || record.holdsRounds() {
-				candidates = append(candidates, record)
-			}
-			isPlanning = isPlanning && yield(record.Epoch)
-			return true
+			return yield(record.Epoch)
 		})
-	}, now, m.config.RetainEpochs)
-	return plan, candidates, err
+	}
+	for planned := range handover.AssignRoles(readEpochs, now, m.config.RetainEpochs) {
+		if !planned.KeepsTranscript && !record.IsTranscriptPruned {
+			candidates.transcripts = append(candidates.transcripts, record.Number)
+		}
+		if !planned.KeepsRounds && record.holdsRounds() {
+			candidates.rounds = append(candidates.rounds, record)
+		}
+		if planned.KeepsRounds && planned.HasStarted && planned.Outcome == "" {
+			candidates.uncertified = append(candidates.uncertified, record.Number)
+		}
+	}
+	return candidates, err
 }
 
 // pruneTranscript archives the ceremony, and then deletes its transcript atomically with the marker.
@@ -100,35 +107,57 @@ func (m *Manager) pruneRounds(expired []Record) error {
 			if err := m.config.DeleteRounds(record.Number); err != nil {
 				return err
 			}
-			markers = append(markers, record.encodeMarker(tagRoundsPruned))
+			markers = append(markers, record.encodeMarker(tagRoundsPruned), record.encodeMarkerDeletion(tagRoundsResumed))
 		}
 		if err := m.writeRecords(markers...); err != nil {
 			return err
 		}
 		for _, record := range batch {
-			m.window.setRoundsPruned(record.Number, true)
+			m.window.setRoundsPruned(record.Number)
 		}
 		m.config.OnPlanChange()
 	}
 	return nil
 }
 
-// resumeActiveRounds lets an epoch hold rounds again that cancellations have made active after its pruning.
-func (m *Manager) resumeActiveRounds(now time.Time) error {
-	active, hasActive := m.GetSnapshot().ComputePlan(now).FindActive()
-	if !hasActive {
+// resumeEpochs updates the markers of the epochs that have returned to retention: by a cancellation, by a success
+// certificate after a failure certificate, or by a higher RetainEpochs.
+func (m *Manager) resumeEpochs(now time.Time) error {
+	for _, planned := range m.GetSnapshot().ComputePlan(now).Epochs {
+		// A pruned clock-paced epoch has yet to start only on a wrong clock.
+		if !planned.KeepsRounds || (!planned.HasStarted && !planned.IsChainPaced()) {
+			continue
+		}
+		if err := m.useEntry(planned.Number, nil, func(resumed *entry) error { return m.resumeEpoch(resumed, planned) }); err != nil {
+			return fmt.Errorf("resume epoch %d: %w", planned.Number, err)
+		}
+	}
+	return nil
+}
+
+// resumeEpoch lets only a member that lacks its share fetch the transcript again. That member may have forgotten its
+// votes, but with the success certificate it signs neither a vote nor an abort.
+func (m *Manager) resumeEpoch(resumed *entry, planned handover.PlannedEpoch) error {
+	record := resumed.record.Load()
+	resumesRounds := record.HasKey() && !record.holdsRounds()
+	resumesTranscript := record.IsTranscriptPruned && planned.KeepsTranscript && !record.IsCancelled && resumed.result.Load().NeedsShare
+	var records []store.Record
+	if resumesRounds {
+		records = append(records, record.encodeMarker(tagRoundsResumed))
+	}
+	if resumesTranscript {
+		records = append(records, record.encodeMarkerDeletion(tagTranscriptPruned))
+	}
+	if len(records) == 0 {
 		return nil
 	}
-	record, err := m.GetRecord(active.Number)
-	if err != nil || !record.AreRoundsPruned {
+	if err := m.writeRecords(records...); err != nil {
 		return err
 	}
-	deletion := record.encodeMarker(tagRoundsPruned)
-	deletion.Value = nil
-	if err := m.writeRecords(deletion); err != nil {
-		return err
-	}
-	m.window.setRoundsPruned(record.Number, false)
-	m.config.OnPlanChange()
+	m.window.updateRecord(resumed, func(record *Record) {
+		record.AreRoundsResumed = record.AreRoundsResumed || resumesRounds
+		record.IsTranscriptPruned = record.IsTranscriptPruned && !resumesTranscript
+	})
+	m.notifyChange()
 	return nil
 }

@@ -43,5 +43,6 @@ func (m *Manager) RequestSigningKey(number uint64) (SigningKey, error) {
 	}
 	requested.isShareRequired.Store(true)
 	m.planSignal.send()
-	return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state certified: this node now obtains its share, and signs in state succeeded", number)
+	return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state certified: this node requests the transcript, obtains its share if a member retains it, "+
+		"and signs in state succeeded", number)
 }

@@ -65,15 +65,16 @@ func (m *Manager) GetAnnouncement(number uint64) (*chain.Announcement, error) {
 }
 
 // GetCertificate returns the epoch's certificate, which the caller must not modify.
-func (m *Manager) GetCertificate(number uint64) (*chain.Certificate, error) {
-	found, err := m.lookUpEntry(number)
-	if err != nil {
-		return nil, err
+func (m *Manager) GetCertificate(number uint64) (certificate *chain.Certificate, err error) {
+	if found := m.window.findEntry(number); found != nil {
+		certificate = found.result.Load().Certificate
+	} else {
+		certificate, err = m.catalog.readCertificate(number)
 	}
-	if certificate := found.result.Load().Certificate; certificate != nil {
-		return certificate, nil
+	if certificate == nil && err == nil {
+		err = api.Errorf(api.ErrNotFound, "this node has no certificate for epoch %d", number)
 	}
-	return nil, api.Errorf(api.ErrNotFound, "this node has no certificate for epoch %d", number)
+	return certificate, err
 }
 
 // GetSigningKey returns this member's share of a succeeded epoch, if it may sign with it.

@@ -150,8 +150,11 @@ func (w *window) buildView(entry *entry) View {
 	return View{Record: *entry.record.Load(), Announcement: entry.announcement, Status: entry.result.Load().Status, Timeline: entry.timeline}
 }
 
-func (w *window) setRoundsPruned(number uint64, isPruned bool) {
+func (w *window) setRoundsPruned(number uint64) {
 	if found := w.findEntry(number); found != nil {
-		w.updateRecord(found, func(record *Record) { record.AreRoundsPruned = isPruned })
+		w.updateRecord(found, func(record *Record) {
+			record.AreRoundsPruned = true
+			record.AreRoundsResumed = false
+		})
 	}
 }

@@ -126,3 +126,5 @@ func (c *memoryCertificates) AcceptCertificate(certificate *chain.Certificate) e
 }
 
 func (c *memoryCertificates) LacksSuccessCertificate(epoch uint64) bool { return epoch == 1 }
+
+func (c *memoryCertificates) GetOutcome(epoch uint64) chain.Outcome { return c.GetOutcomes()[epoch] }

@@ -31,6 +31,8 @@ const (
 type Certificates interface {
 	// GetOutcomes returns the window of epochs that gossip repairs, with "" where no certificate is held.
 	GetOutcomes() map[uint64]chain.Outcome
+	// GetOutcome is GetOutcomes for one epoch, which may be outside the window.
+	GetOutcome(epoch uint64) chain.Outcome
 	GetCertificate(epoch uint64) (*chain.Certificate, error)
 	// LacksSuccessCertificate reports whether AcceptCertificate would store a valid success certificate of epoch.
 	LacksSuccessCertificate(epoch uint64) bool
@@ -337,13 +339,27 @@ func (r *Runtime) finishMessage(link gossip.LinkInfo, output *gossip.Output) {
 				r.sendMessage(link.ID, &gossip.Message{Certificate: certificate})
 			}
 		}
-		cost += time.Duration(len(work.RequestedEpochs))*certificateReadCost + time.Duration(len(work.OfferedEpochs))*epochLookupCost
+		cost += time.Duration(len(work.RequestedEpochs))*certificateReadCost + time.Duration(len(work.OfferedEpochs)+len(work.QueriedOutcomes))*epochLookupCost
+		r.answerOutcomes(link.ID, work.QueriedOutcomes)
 		if lacking := slices.DeleteFunc(work.OfferedEpochs, func(epoch uint64) bool { return !store.LacksSuccessCertificate(epoch) }); len(lacking) > 0 {
 			r.sendMessage(link.ID, &gossip.Message{CertificateRequests: lacking})
 		}
 	}
 	if cost > 0 {
 		r.network.Charge(link.Peer, cost)
+	}
+}
+
+// answerOutcomes offers certificates outside this node's window, which a peer with a longer retention may lack.
+func (r *Runtime) answerOutcomes(id gossip.LinkID, queried []gossip.EpochOutcome) {
+	var better []gossip.EpochOutcome
+	for _, remote := range queried {
+		if held := (gossip.EpochOutcome{Epoch: remote.Epoch, Outcome: r.hooks.Certificates.GetOutcome(remote.Epoch)}); held.Outranks(remote) {
+			better = append(better, held)
+		}
+	}
+	if len(better) > 0 {
+		r.sendMessage(id, &gossip.Message{Outcomes: better})
 	}
 }
 

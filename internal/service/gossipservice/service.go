@@ -35,6 +35,7 @@ type Config struct {
 	Seeds                 []chain.Seed
 	Advertise             gossip.Advertisement
 	Validators            []chain.ValidatorID
+	ListFormerMembers     func() addresstable.Registry
 	Transport             *transport.Transport
 	Store                 *store.Store
 	Clock                 clock.Clock
@@ -89,7 +90,7 @@ func NewService(config Config) (*Service, error) {
 		Machine: gossip.MachineConfig{
 			Key: config.Key, Nonce: standby.Nonce(config.Transport.Nonce()), Rules: rules, Seeds: config.Seeds, Advertise: config.Advertise,
 			ListInterfaceIPs: config.listInterfaceIPs, Registry: addresstable.NewRegistry(config.Validators), Stored: stored, StoredOwn: storedOwn,
-			Random: rand.New(rand.NewChaCha8(seed)), Verify: config.verify,
+			Random: rand.New(rand.NewChaCha8(seed)), Verify: config.verify, ListFormerMembers: config.ListFormerMembers,
 		},
 	})
 	if err != nil {

@@ -97,6 +97,11 @@ func (s *Service) SetPeers(peers []chain.ValidatorID) {
 	})
 }
 
+// SetFormerPeers replaces the validators whose mesh connections are read although they are not expected.
+func (s *Service) SetFormerPeers(peers []chain.ValidatorID) {
+	s.handleEvent(func(now time.Duration) mesh.Output { return s.machine.SetFormerPeers(now, peers) })
+}
+
 // RequestConnections connects to validators that need not be expected peers, for mesh.LeaseDuration from now. The
 // caller repeats it while it needs them. Both ends report such a connection to their Handler.
 func (s *Service) RequestConnections(peers []chain.ValidatorID) {

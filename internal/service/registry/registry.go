@@ -2,7 +2,8 @@
 //
 // A registry is on disk before it takes effect, and its height decreases only when that is forced. The admitted set is
 // the registry plus the members of the active and announced epochs, whom a registry change must not disconnect,
-// and plus the members of retired epochs whose beacon rounds the node lacks.
+// and plus the members of retired epochs whose beacon rounds or share the node lacks. The other members of retained
+// epochs may connect too, but publish no address.
 package registry
 
 import (
@@ -43,9 +44,9 @@ type Registry struct {
 	current  chain.Registry // sorted by ID
 	members  []chain.ValidatorID
 	admitted addresstable.Registry
-	// roundSources may hold beacon rounds that this node lacks.
-	roundSources  []chain.ValidatorID
-	formerMembers addresstable.Registry
+	// roundSources may hold beacon rounds that this node lacks, and shareSources a transcript.
+	roundSources, shareSources     []chain.ValidatorID
+	retainedMembers, formerMembers addresstable.Registry
 }
 
 // Open loads the stored registry, if there is one. It calls no callback.
@@ -112,28 +113,37 @@ func (r *Registry) applyChange(change func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	change()
-	if admitted := mergeIDs(r.current.Validators, slices.Concat(r.members, r.roundSources)); !slices.Equal(admitted, r.admitted) {
+	current := addresstable.Registry(mergeIDs(r.current.Validators, r.members))
+	r.formerMembers = slices.DeleteFunc(slices.Clone(r.retainedMembers), current.Contains)
+	if admitted := addresstable.NewRegistry(slices.Concat(current, r.roundSources, r.shareSources)); !slices.Equal(admitted, r.admitted) {
 		r.admitted = admitted
 		r.config.OnAdmitted(slices.Clone(admitted))
 	}
 }
 
-// SetFormerMembers replaces the members of the retired epochs that this node retains.
-func (r *Registry) SetFormerMembers(members []chain.ValidatorID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.formerMembers = addresstable.NewRegistry(members)
+// SetRetainedMembers replaces the members of the epochs that this node retains. shareSources are those of them from
+// which it needs a transcript. They are admitted like round sources.
+func (r *Registry) SetRetainedMembers(members, shareSources []chain.ValidatorID) {
+	r.applyChange(func() {
+		r.retainedMembers = addresstable.NewRegistry(members)
+		r.shareSources = slices.Clone(shareSources)
+	})
 }
 
-// IsFormerMember reports whether id may open a mesh connection for its late share or for unsigned rounds, also if it is
-// not admitted.
-func (r *Registry) IsFormerMember(id chain.ValidatorID) bool {
+// ListFormerMembers returns the members of retained epochs that are in neither the registry nor a current committee. The
+// caller must not modify the result.
+func (r *Registry) ListFormerMembers() addresstable.Registry {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return r.formerMembers.Contains(id)
+	return r.formerMembers
 }
 
-// IsAdmitted reports whether id may open any kind of connection.
+// MayConnect reports whether id is admitted or a former member.
+func (r *Registry) MayConnect(id chain.ValidatorID) bool {
+	return r.IsAdmitted(id) || r.ListFormerMembers().Contains(id)
+}
+
+// IsAdmitted reports whether id may connect and publish its addresses.
 func (r *Registry) IsAdmitted(id chain.ValidatorID) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()

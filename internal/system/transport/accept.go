@@ -130,6 +130,5 @@ func (t *Transport) isAdmitted(peer chain.ValidatorID, kind Kind) bool {
 	if kind != KindProbe && t.getHandler(kind) == nil {
 		return false
 	}
-	isMesh := kind == KindMesh || kind == KindTransient
-	return t.config.Admit(peer) || isMesh && t.config.AdmitMesh != nil && t.config.AdmitMesh(peer)
+	return t.config.Admit(peer)
 }

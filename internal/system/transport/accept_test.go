@@ -22,9 +22,6 @@ func TestDialReportsRefusal(t *testing.T) {
 		"unregistered on another chain": func(config *transport.Config) {
 			config.ChainID, config.Admit = "other", func(chain.ValidatorID) bool { return false }
 		},
-		"admitted only to the mesh": func(config *transport.Config) {
-			config.Admit, config.AdmitMesh = func(chain.ValidatorID) bool { return false }, config.Admit
-		},
 		"other chain": func(config *transport.Config) { config.ChainID = "other" },
 	} {
 		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {

@@ -49,8 +49,6 @@ type Config struct {
 	AllowPrivateAddresses bool
 	// Admit reports whether a validator may connect to this node. It is called concurrently and must not block.
 	Admit func(chain.ValidatorID) bool
-	// AdmitMesh, if not nil, is like Admit for further validators, which may open only mesh and transient connections.
-	AdmitMesh func(chain.ValidatorID) bool
 	// IsBusy, if not nil, reports whether the node needs all its CPU time, and should suspend its heartbeats.
 	IsBusy func() bool
 	// OnOwnProbe, if not nil, receives each probe from another process with this node's key. It must not block.

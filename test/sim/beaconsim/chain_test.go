@@ -100,12 +100,16 @@ func (n *node) scheduleReplay() {
 			return
 		}
 		for _, epoch := range n.world.epochs {
+			if epoch == n.skippedEpoch {
+				continue
+			}
 			if epoch.HasKey() && !n.disk.epochs[epoch.Number].HasKey() {
 				n.certifiedAt[epoch.Number] = n.world.Now()
 			}
-			stored := n.disk.epochs[epoch.Number]
+			stored, isStored := n.disk.epochs[epoch.Number]
 			record := epochs.Record{Epoch: epoch.Epoch, AreRoundsPruned: stored.AreRoundsPruned}
 			record.HasVerifiedRound = stored.HasVerifiedRound
+			record.IsAnnouncedLate = stored.IsAnnouncedLate || (!isStored && n.skippedEpoch != nil && !n.clock.Now().Before(epoch.Start))
 			n.disk.epochs[epoch.Number] = record
 		}
 		previous := n.process.plan

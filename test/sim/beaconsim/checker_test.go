@@ -69,10 +69,24 @@ func (n *node) isActiveAt(number uint64, wall time.Time) bool {
 func (n *node) isScheduled(number uint64, dueAt time.Time) bool {
 	epoch := n.disk.epochs[number].Epoch
 	successor, found := n.findSuccessor(epoch)
-	if successor.IsChainPaced() {
+	if successor.IsChainPaced() || n.isPreempted(successor) {
 		return isEligible(epoch) && n.countSuccessors(epoch, n.clock.Now(), isEligible) == 0
 	}
 	return isEligible(epoch) && (!found || dueAt.Before(successor.Start))
+}
+
+// isPreempted reports whether a chain-paced epoch has started after the clock-paced epoch, and no round shows that this one or
+// one in between was ever active.
+func (n *node) isPreempted(epoch handover.Epoch) bool {
+	for found := isEligible(epoch); found; epoch, found = n.findSuccessor(epoch) {
+		if epoch.IsChainPaced() {
+			return n.hasStarted(epoch, n.clock.Now())
+		}
+		if n.highestRounds[epoch.Number] > 0 {
+			break
+		}
+	}
+	return false
 }
 
 // findSuccessor returns the first eligible epoch after epoch.
@@ -176,7 +190,7 @@ func (w *world) checkScheduledSignature(n *node, epoch *chainEpoch, message beac
 	successor, _ := n.findSuccessor(epoch.Epoch)
 	// The epoch manager notices at its next plan that the clock has started a later epoch.
 	planned, _ := n.process.plan.FindEpoch(epoch.Number)
-	isBeforeChainPacedEnd := successor.IsChainPaced() && (message.Round < n.highestRounds[epoch.Number] || planned.HasMesh)
+	isBeforeChainPacedEnd := (successor.IsChainPaced() || n.isPreempted(successor)) && (message.Round < n.highestRounds[epoch.Number] || planned.HasMesh)
 	switch {
 	case !n.isScheduled(message.Epoch, dueAt) && !isBeforeChainPacedEnd:
 		w.reportViolation(n, "round %v is signed, but its epoch had ended", message.Key)

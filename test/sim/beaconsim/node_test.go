@@ -37,6 +37,8 @@ type node struct {
 	// stallCount faults keep the rounds from being synced.
 	stallCount   int
 	stallEndedAt time.Time
+	// skippedEpoch ended while the node was down, so its chain node never sends it.
+	skippedEpoch *chainEpoch
 	// hasDeparted means that the node has left the registry.
 	hasDeparted bool
 	// highestRounds holds the highest round of each epoch that the node has ever verified.

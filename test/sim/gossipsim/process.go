@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
@@ -204,7 +205,12 @@ type certificateStore struct{ *process }
 
 func (s certificateStore) GetOutcomes() map[uint64]chain.Outcome { return s.host.Outcomes }
 
+func (s certificateStore) GetOutcome(epoch uint64) chain.Outcome { return s.host.Outcomes[epoch] }
+
 func (s certificateStore) GetCertificate(epoch uint64) (*chain.Certificate, error) {
+	if s.host.Outcomes[epoch] == "" {
+		return nil, api.ErrNotFound
+	}
 	return &chain.Certificate{Epoch: epoch, Outcome: s.host.Outcomes[epoch]}, nil
 }
 

@@ -1,0 +1,181 @@
+package beacon
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+)
+
+// A clock-paced epoch ends at the start of its successor. But a node that was away may lack the true successor, because the
+// chain repeats only the active epoch and later ones. So a node that learned of its successor only after that one's start
+// signs no round of the epoch until f+1 members of one committee state the same last round.
+// It states none itself until then, so such nodes never confirm each other, and f liars confirm nothing.
+
+// maxEndRetryDelay bounds the time between two requests for an epoch's last round.
+const maxEndRetryDelay = 5 * time.Minute
+
+// endState holds what this node knows about a clock-paced epoch's end beyond the plan.
+type endState struct {
+	// isPreempted means that a chain-paced epoch has taken over, and no round shows that a successor ever started before it.
+	isPreempted bool
+	// statements holds the last round according to each member that has replied.
+	statements map[chain.ValidatorID]uint64
+	// confirmedRound is valid if isConfirmed.
+	confirmedRound uint64
+	isConfirmed    bool
+	requests       backoff
+}
+
+// hasScheduledEnd reports whether all nodes can compute the epoch's last round from the announcements.
+func (e *epochState) hasScheduledEnd() bool {
+	return !e.IsChainPaced() && !e.End.IsZero() && !e.end.isPreempted
+}
+
+func (e *epochState) getScheduledLastRound() uint64 {
+	return e.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
+}
+
+// isPruned reports whether the epoch has returned to retention, and no peer has supplied one of its deleted rounds yet.
+func (e *epochState) isPruned() bool {
+	return e.WasPruned && e.isRetired() && e.Rounds.GetHighest() == 0
+}
+
+// isEndUnconfirmed reports whether this node lacks rounds that may be after the epoch's true end.
+func (e *epochState) isEndUnconfirmed() bool {
+	return e.MayEndEarlier && e.IsSuperseded && !e.end.isConfirmed && !e.IsCancelled && !e.isPruned() &&
+		e.hasScheduledEnd() && e.Rounds.CountMissing(e.getScheduledLastRound()) > 0
+}
+
+// getLastRound returns the last round that members sign. Later ones exist if the end was once later.
+func (e *epochState) getLastRound() uint64 {
+	switch {
+	case e.IsCancelled, e.isPruned():
+		return 0
+	case e.isEndUnconfirmed():
+		return min(e.getScheduledLastRound(), e.Rounds.GetHighest())
+	case e.hasScheduledEnd() && e.end.isConfirmed:
+		return min(e.getScheduledLastRound(), e.end.confirmedRound)
+	case e.hasScheduledEnd():
+		return e.getScheduledLastRound()
+	case e.isRetired() && !e.IsChainPaced():
+		// A chain-paced successor starts at another time on each node, but the nodes converge on the highest round.
+		return e.Rounds.GetHighest()
+	}
+	return math.MaxUint64
+}
+
+// endFinder determines the last rounds of superseded clock-paced epochs. It owns each endState.
+type endFinder struct {
+	now    *timing.Instant
+	outbox *outbox
+	peers  *peerTable
+	rounds *roundTable
+}
+
+// advanceEnds updates each epoch's end, and asks for the unconfirmed ones.
+func (f *endFinder) advanceEnds() {
+	isPreempted := false
+	for _, e := range slices.Backward(f.rounds.epochs) {
+		e.end.isPreempted = isPreempted
+		if e.IsEligible() && e.HasStarted && (e.IsChainPaced() || e.Rounds.GetHighest() > 0) {
+			isPreempted = e.IsChainPaced()
+		}
+		if e.isEndUnconfirmed() {
+			f.advanceRequests(e)
+		}
+	}
+}
+
+func (f *endFinder) advanceRequests(e *epochState) {
+	state := &e.end.requests
+	if f.now.Monotonic >= state.dueAt {
+		routes := f.peers.listVersion3Routes()
+		// A node that is cut off starts again when it has links.
+		if len(routes) == 0 {
+			state.attemptCount = 0
+		}
+		for _, committee := range f.listCommittees(e) {
+			routes = append(routes, f.peers.listMembers(committee, true)...)
+			if state.attemptCount >= firstProbeAttempt {
+				f.dialCommittee(e, committee)
+			}
+		}
+		f.requestLastRound(e, routes...)
+		state.dueAt = f.now.Monotonic + timing.ComputeBackoff(retryDelay, maxEndRetryDelay, state.attemptCount)
+		state.attemptCount++
+	}
+	f.outbox.WakeAt.ArmBy(state.dueAt)
+}
+
+// dialCommittee leaves a non-member with the active committee, so that its dials do not grow with the number of epochs.
+func (f *endFinder) dialCommittee(e, committee *epochState) {
+	lacksLastRound := e.Rounds.GetHighest() < e.getScheduledLastRound()
+	if e.IsStandby || (!e.isMember && (!committee.IsActive || !lacksLastRound)) {
+		return
+	}
+	for _, route := range f.peers.listMembers(committee, false) {
+		f.outbox.Dials = append(f.outbox.Dials, route.Peer)
+	}
+}
+
+// listCommittees returns the epochs whose members can confirm the end of e: e itself, the active one, and the successor,
+// whose key proves that a quorum stored it on time.
+func (f *endFinder) listCommittees(e *epochState) []*epochState {
+	return slices.DeleteFunc(slices.Clone(f.rounds.epochs), func(other *epochState) bool {
+		isSuccessor := other.IsEligible() && other.Start.Equal(e.End)
+		return other != e && !other.IsActive && !isSuccessor
+	})
+}
+
+func (f *endFinder) canConfirm(e *epochState, peer chain.ValidatorID) bool {
+	return slices.ContainsFunc(f.listCommittees(e), func(committee *epochState) bool { return committee.Announcement.ShareIndex(peer) != 0 })
+}
+
+// requestLastRound does nothing unless the end of e is unconfirmed.
+func (f *endFinder) requestLastRound(e *epochState, routes ...Route) {
+	if !e.isEndUnconfirmed() {
+		return
+	}
+	var recipients []Route
+	for _, route := range routes {
+		if f.canConfirm(e, route.Peer) {
+			recipients = replaceRoute(recipients, route)
+		}
+	}
+	f.outbox.sendMessage(recipients, Message{Key: Key{Epoch: e.Number}, Kind: KindLastRoundRequest})
+}
+
+func (f *endFinder) handleRequest(e *epochState, from Route) {
+	f.outbox.chargePeer(from.Peer, requestCost)
+	if e.isRetired() && !e.isEndUnconfirmed() && !e.isPruned() {
+		f.outbox.sendMessage([]Route{from}, Message{Key: Key{e.Number, e.getLastRound()}, Kind: KindLastRound})
+	}
+}
+
+func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, lastRound uint64) {
+	f.outbox.chargePeer(peer, requestCost)
+	if !e.isEndUnconfirmed() || !f.canConfirm(e, peer) {
+		return
+	}
+	if e.end.statements == nil {
+		e.end.statements = map[chain.ValidatorID]uint64{}
+	}
+	e.end.statements[peer] = lastRound
+	for _, committee := range f.listCommittees(e) {
+		count := 0
+		for _, member := range committee.Announcement.Members {
+			if stated, found := e.end.statements[member.ID]; found && stated == lastRound {
+				count++
+			}
+		}
+		if count > committee.Announcement.FaultLimit() {
+			e.end = endState{isConfirmed: true, confirmedRound: lastRound}
+			e.resetBackoff()
+			f.outbox.WakeAt.ArmBy(f.now.Monotonic)
+			return
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package beaconsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+// requireLastRound checks that no round of epoch after lastRound exists, and that every honest node holds all others.
+func (w *world) requireLastRound(t *testing.T, epoch *chainEpoch, lastRound uint64) {
+	t.Helper()
+	for _, n := range w.listHonestRunningNodes() {
+		status, err := n.process.service.GetEpochStatus(epoch.Number)
+		if err != nil || status.LastRound != lastRound || status.NewestRound != lastRound || status.MissingCount > 0 || status.UnconfirmedRound > 0 {
+			t.Fatalf("node %d has status %+v (%v), expected all rounds up to a confirmed end at %d", n.index, status, err, lastRound)
+		}
+	}
+}
+
+// More than t members skip the successor, and f others state a false end. The last rounds were never signed.
+func TestMembersThatSkipAnEpochSignOnlyUpToTheTrueEnd(t *testing.T) {
+	for _, liesLow := range []bool{false, true} {
+		w, members := newLinkedWorld(60, 10)
+		first := w.startEpoch(members, time.Second)
+		require.NoError(t, w.run(10*time.Second))
+		applyToEach(members[3:], (*node).crash, nil)
+		second := w.startEpoch(w.nodes[:10], time.Second)
+		require.NoError(t, w.run(time.Minute))
+		third := w.startEpoch(slices.Concat(members[:3], w.nodes[10:17]), time.Second)
+		require.NoError(t, w.run(time.Second))
+
+		falseEnd := first.countDueRounds(third.Start.Add(-time.Nanosecond))
+		if liesLow {
+			falseEnd = 1
+		}
+		for _, n := range members[:3] {
+			w.corruptNode(n, strategy{"false end", func(*node, *chainEpoch, uint64) []beacon.Message {
+				return []beacon.Message{{Key: first.getKey(falseEnd), Kind: beacon.KindLastRound}}
+			}}, 50*time.Millisecond)
+		}
+		for _, n := range members[3:] {
+			n.skippedEpoch = second
+			n.start()
+			// Until its chain node has called, the first epoch is the active one on n.
+			require.NoError(t, w.run(maxReplayDelay))
+		}
+		require.NoError(t, w.run(2*time.Minute))
+		w.requireLastRound(t, first, first.countDueRounds(second.Start.Add(-time.Nanosecond)))
+	}
+}
+
+func TestChainPacedEpochEndsPredecessorOfEpochThatNeverStarts(t *testing.T) {
+	w, members := newLinkedWorld(21, 7)
+	first := w.startEpoch(members, time.Second)
+	w.certifyEpoch(w.announceEpoch(2, w.nodes[:7], w.Now().Add(3*time.Minute), time.Second), chain.OutcomeSuccess)
+	w.adopted = w.announceEpoch(3, w.nodes[7:14], w.Now().Add(4*time.Minute), chainPaced)
+	w.certifyEpoch(w.adopted, chain.OutcomeSuccess)
+	require.NoError(t, w.run(10*time.Second))
+	w.requireBlockDelay(t, 3, time.Second, w.nodes, time.Second)
+	lastRound := w.nodes[0].highestRounds[first.Number]
+	require.NoError(t, w.run(5*time.Minute))
+	w.requireLastRound(t, first, lastRound)
+}
