@@ -28,9 +28,12 @@ func (c *ceremonyCommand) Run(ctx context.Context, stdout io.Writer) error {
 		}
 		number := cmp.Or(c.Epoch, status.NextEpoch, status.ActiveEpoch)
 		if number == nil {
-			return errors.New("no epoch is announced: the chain node announces one with PUT /v1/epochs/{epoch}")
+			return c.printAbsence(stdout, true, "no epoch is announced: the chain node announces one with PUT /v1/epochs/{epoch}")
 		}
 		epoch, err := client.GetEpoch(ctx, *number)
+		if errors.Is(err, api.ErrNotFound) {
+			return c.printAbsence(stdout, false, err.Error())
+		}
 		if err != nil {
 			return err
 		}
@@ -40,6 +43,13 @@ func (c *ceremonyCommand) Run(ctx context.Context, stdout io.Writer) error {
 		onTime, verdict := epoch.AssessProgress(status.Time)
 		return printView(stdout, selectLabel(onTime), verdict, listCeremonyRows(epoch, status.Time))
 	})
+}
+
+func (c *ceremonyCommand) printAbsence(stdout io.Writer, isExpected bool, reason string) error {
+	if c.View.JSON {
+		return printReply(stdout, api.ErrorReply{Error: reason})
+	}
+	return printView(stdout, selectLabel(isExpected), reason, nil)
 }
 
 func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {

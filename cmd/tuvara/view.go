@@ -37,7 +37,7 @@ func (f viewFlags) queryNode(ctx context.Context, query func(context.Context, *a
 	return err
 }
 
-func printReply[Reply api.Status | api.PeersReply | api.Epoch | api.ChecksReply](stdout io.Writer, reply Reply) error {
+func printReply[Reply api.Status | api.PeersReply | api.Epoch | api.ChecksReply | api.ErrorReply](stdout io.Writer, reply Reply) error {
 	encoder := json.NewEncoder(stdout)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(reply)

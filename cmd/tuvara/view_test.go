@@ -20,7 +20,7 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	node := network.StartNode(t, 0)
 	t.Setenv("TUVARA_API", node.APIAddress())
 	expectCommand(t, 0, "PENDING: this node has no gossip peer", "status")
-	expectCommand(t, 1, "no epoch is announced", "ceremony")
+	expectCommand(t, 0, "OK: no epoch is announced", "ceremony")
 	expectCommand(t, 1, "--seed", "doctor")
 	require.NoError(t, node.PutValidators(chain.Registry{Height: 1, Validators: network.File.Validators[1:]}))
 	expectCommand(t, 0, "ATTENTION: validator "+node.ID().String()+" is not in the registry", "status")
@@ -41,7 +41,7 @@ func TestViewsSayWhatTheNodeWaitsFor(t *testing.T) {
 	view := node.WaitForState(t, 1, api.StateSucceeded)
 	expectCommand(t, 0, "OK: epoch 1 has its key", "status")
 	expectCommand(t, 0, view.GroupKey.String(), "ceremony", "--epoch", "1")
-	expectCommand(t, 1, "epoch 0", "ceremony", "--epoch", "0")
+	expectCommand(t, 0, "ATTENTION: epoch 0", "ceremony", "--epoch", "0")
 
 	require.NoError(t, os.Chmod(network.Configs[0].KeyFile, 0o644))
 	expectCommand(t, 1, "chmod 600", "doctor")
