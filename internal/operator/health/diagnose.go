@@ -126,5 +126,5 @@ func ExamineDisk(directory string, checkDatabase func() error) *Disk {
 	if err := unix.Statfs(directory, &stats); err != nil {
 		return &Disk{Err: fmt.Errorf("statfs %q: %w", directory, err)}
 	}
-	return &Disk{FreeBytes: stats.Bavail * uint64(stats.Bsize), Err: checkDatabase()}
+	return &Disk{FreeBytes: stats.Bavail * getFragmentSize(&stats), Err: checkDatabase()}
 }
