@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -85,4 +86,36 @@ func TestReadToken(t *testing.T) {
 			t.Errorf("content %.20q, mode %04o: token %q, error %v, expected %q", test.content, test.mode, token, err, test.expectedError)
 		}
 	}
+}
+
+func TestGeneratedTokenIsNotWrittenThroughAnExistingTemporaryFile(t *testing.T) {
+	path, publicPath := filepath.Join(t.TempDir(), "api-token"), filepath.Join(t.TempDir(), "public")
+	require.NoError(t, errors.Join(os.WriteFile(publicPath, nil, 0o644), os.Symlink(publicPath, path+".tmp")))
+	_, err := ReadOrCreateToken(path)
+	require.NoError(t, err)
+	if data, err := os.ReadFile(publicPath); err != nil || len(data) > 0 {
+		t.Errorf("the link's target has %d bytes, error %v; expected it to stay empty", len(data), err)
+	}
+}
+
+func TestTokenThatAnotherUserSuppliesIsRefused(t *testing.T) {
+	const content = "secret-5f1c9a07be"
+	t.Run("pipe", func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "api-token")
+		require.NoError(t, errors.Join(syscall.Mkfifo(path, 0o666), os.Chmod(path, 0o666)))
+		go func() { _ = os.WriteFile(path, []byte(content), 0) }()
+		if _, err := ReadOrCreateToken(path); !strings.Contains(fmt.Sprint(err), "mode 0666") {
+			t.Errorf("error is %v, expected one that names the mode", err)
+		}
+	})
+	t.Run("owner", func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "api-token")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		if err := os.Chown(path, 65533, -1); err != nil {
+			t.Skipf("changing a file's owner needs root: %v", err)
+		}
+		if _, err := ReadOrCreateToken(path); !strings.Contains(fmt.Sprint(err), "user 65533") {
+			t.Errorf("error is %v, expected one that names the owner", err)
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
@@ -43,22 +42,15 @@ func ReadToken(path string) (string, error) {
 }
 
 // ReadOrCreateToken is ReadToken, but first writes a random token with mode 0600 if the file does not exist.
+// It refuses a file that another user has put into a shared directory.
 // The caller must hold the lock on the file's directory.
 func ReadOrCreateToken(path string) (string, error) {
-	token, err := ReadToken(path)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return token, err
-	}
-	// The rename after the sync ensures that a crash leaves a whole token file or none.
-	temporaryPath := path + ".tmp"
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+	switch err := keyfile.CheckOwner(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		token := rand.Text()
+		return token, keyfile.ReplaceSecretFile(path, []byte(token+"\n"))
+	case err != nil:
 		return "", err
 	}
-	token = rand.Text()
-	_, err = fmt.Fprintln(file, token)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return "", err
-	}
-	return token, os.Rename(temporaryPath, path)
+	return ReadToken(path)
 }
