@@ -52,7 +52,16 @@ func (c *Client) PutCertificate(ctx context.Context, certificate *chain.Certific
 // round changes nothing. The node keeps a release in memory only, so the caller repeats it after a restart of the node.
 // Round 0 is ErrInvalid, an unknown epoch is ErrNotFound, and a cancelled or clock-paced one is ErrConflict.
 func (c *Client) ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error) {
-	reply, err := sendJSON(ctx, c, http.MethodPut, formatEpochPath(epoch, "/release"), ReleaseRequest{Round: round},
+	return c.sendRelease(ctx, formatEpochPath(epoch, "/release"), round)
+}
+
+// ReleaseCeremonyRound is ReleaseRound, but ErrConflict unless the node's announcement of the epoch has ceremonyID.
+func (c *Client) ReleaseCeremonyRound(ctx context.Context, epoch, round uint64, ceremonyID chain.Hash) (uint64, error) {
+	return c.sendRelease(ctx, formatEpochPath(epoch, "/release?ceremony_id="+ceremonyID.String()), round)
+}
+
+func (c *Client) sendRelease(ctx context.Context, path string, round uint64) (uint64, error) {
+	reply, err := sendJSON(ctx, c, http.MethodPut, path, ReleaseRequest{Round: round},
 		func(reply ReleaseReply) bool { return reply.Round >= round })
 	return reply.Round, err
 }

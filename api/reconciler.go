@@ -54,6 +54,8 @@ type Reconciler struct {
 	// connect returns the node for one pass.
 	connect func() (reconciledNode, error)
 	state   atomic.Pointer[ChainState]
+	// chainID is the node's, from the last status. The ceremony ID of a release depends on it.
+	chainID atomic.Pointer[string]
 	// SetState wakes both loops of Run.
 	passWakeups, releaseWakeups chan struct{}
 }
@@ -92,11 +94,14 @@ func newReconciler(address string) *Reconciler {
 // use, and the caller must not modify the slices and certificates of state afterwards.
 func (r *Reconciler) SetState(state ChainState) {
 	r.state.Store(&state)
-	for _, wakeups := range []chan struct{}{r.releaseWakeups, r.passWakeups} {
-		select {
-		case wakeups <- struct{}{}:
-		default:
-		}
+	sendWakeup(r.releaseWakeups)
+	sendWakeup(r.passWakeups)
+}
+
+func sendWakeup(wakeups chan<- struct{}) {
+	select {
+	case wakeups <- struct{}{}:
+	default:
 	}
 }
 
@@ -141,7 +146,11 @@ func (r *Reconciler) forwardReleases(ctx context.Context) {
 			return
 		case <-r.releaseWakeups:
 		}
-		released := listReleased(r.state.Load().Epochs)
+		state, chainID := r.state.Load(), r.chainID.Load()
+		if state == nil || chainID == nil {
+			continue
+		}
+		released := listReleased(*chainID, state.Epochs)
 		raised := slices.DeleteFunc(slices.Clone(released), func(candidate release) bool { return slices.Contains(sent, candidate) })
 		if len(raised) == 0 {
 			continue
@@ -153,13 +162,16 @@ func (r *Reconciler) forwardReleases(ctx context.Context) {
 	}
 }
 
-type release struct{ epoch, round uint64 }
+type release struct {
+	epoch, round uint64
+	ceremonyID   chain.Hash
+}
 
 // listReleased returns the releases of the epochs that are not cancelled, newest first.
-func listReleased(epochs []ChainEpoch) (released []release) {
+func listReleased(chainID string, epochs []ChainEpoch) (released []release) {
 	for _, epoch := range slices.Backward(epochs) {
 		if epoch.ReleasedRound > 0 && !epoch.Cancelled {
-			released = append(released, release{epoch.Announcement.Epoch, epoch.ReleasedRound})
+			released = append(released, release{epoch.Announcement.Epoch, epoch.ReleasedRound, epoch.Announcement.CeremonyID(chainID)})
 		}
 	}
 	return released
@@ -170,7 +182,7 @@ func sendReleases(ctx context.Context, node reconciledNode, released []release) 
 	defer cancel()
 	var errs []error
 	for _, item := range released {
-		_, err := node.ReleaseRound(ctx, item.epoch, item.round)
+		_, err := node.ReleaseCeremonyRound(ctx, item.epoch, item.round, item.ceremonyID)
 		if err != nil {
 			// The text omits the round, so that Run does not log a lasting error again for each block.
 			errs = append(errs, fmt.Errorf("release of epoch %d: %w", item.epoch, err))
@@ -189,13 +201,15 @@ func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 	if err != nil {
 		return err
 	}
-	// A node forgets its releases when it restarts, so every pass repeats them.
-	released := listReleased(state.Epochs)
-	releaseErr := sendReleases(ctx, node, released)
 	status, err := node.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
+	r.chainID.Store(&status.ChainID)
+	sendWakeup(r.releaseWakeups)
+	// A node forgets its releases when it restarts, so every pass repeats them.
+	released := listReleased(status.ChainID, state.Epochs)
+	releaseErr := sendReleases(ctx, node, released)
 	registryErr := reconcileRegistry(ctx, node, status.RegistryHash, state.Registry)
 	epochsErr := reconcileEpochs(ctx, node, status.ChainID, state.Epochs)
 	if releaseErr != nil {
@@ -239,6 +253,9 @@ func reconcileEpochs(ctx context.Context, node reconciledNode, chainID string, e
 		}
 		if err == nil && lacksCertificate(summary.State, epoch.Certificate) {
 			err = node.PutCertificate(ctx, epoch.Certificate)
+		}
+		if err == nil && summary.Cancelled && !epoch.Cancelled {
+			err = Errorf(ErrConflict, "the node has cancelled it, but the chain has not")
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("epoch %d: %w", number, err))

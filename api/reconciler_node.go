@@ -11,7 +11,7 @@ type epochWriter interface {
 	AnnounceEpoch(ctx context.Context, announcement *chain.Announcement) (chain.Hash, error)
 	CancelEpoch(ctx context.Context, epoch uint64) error
 	PutCertificate(ctx context.Context, certificate *chain.Certificate) error
-	ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error)
+	ReleaseCeremonyRound(ctx context.Context, epoch, round uint64, ceremonyID chain.Hash) (uint64, error)
 }
 
 // EmbeddedNode is the part of *tuvara.Node that a Reconciler calls.

@@ -221,3 +221,24 @@ func TestOtherContentIsAConflictAfterASuccessfulPass(t *testing.T) {
 		t.Fatalf("error is %v, expected conflicts of the registry and epoch 7", err)
 	}
 }
+
+func TestConflictingEpochGetsNoRelease(t *testing.T) {
+	network, reconciler, state := startNode(t)
+	node := network.Nodes[0]
+	nodetest.AnnounceEpoch(t, network.NewVersion2Announcement(8, 4, 2*time.Hour, chain.ChainPaced), node)
+	for _, reconciler := range []*api.Reconciler{reconciler, api.NewEmbeddedReconciler(node.Node)} {
+		err := reconciler.Reconcile(t.Context(), addReleasedEpoch(network, state, 5))
+		if view, _ := node.GetEpoch(8); !errors.Is(err, api.ErrConflict) || view.ReleasedRound != 0 {
+			t.Fatalf("error is %v and the mark is %d, expected a conflict and 0", err, view.ReleasedRound)
+		}
+	}
+}
+
+func TestCancellationOnTheNodeAloneIsAConflict(t *testing.T) {
+	network, reconciler, state := startNode(t)
+	require.NoError(t, reconciler.Reconcile(t.Context(), state))
+	require.NoError(t, network.Nodes[0].CancelEpoch(t.Context(), 7))
+	if err := reconciler.Reconcile(t.Context(), state); !errors.Is(err, api.ErrConflict) {
+		t.Fatalf("error is %v, expected a conflict", err)
+	}
+}

@@ -40,7 +40,7 @@ func (c *accessControl) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	case c.hasToken(request):
 		protectConnection(request)
 		c.next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), authorizedKey{}, true)))
-	case request.Method != http.MethodGet && request.Method != http.MethodHead:
+	case request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writeError(writer, api.Errorf(api.ErrUnauthorized, "header Authorization: expected \"Bearer\" and the content of the node's API token file"))
 	case !c.isAllowedHost(request.Host):

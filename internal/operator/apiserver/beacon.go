@@ -48,17 +48,23 @@ func listBeaconRoutes(config Config) []Route {
 		}...)
 	}
 	for index := range routes {
-		routes[index].handler = allowAnyOrigin(routes[index].handler)
+		routes[index].handler = crossOriginHandler{routes[index].handler}
 	}
 	return routes
 }
 
-// allowAnyOrigin lets web pages read a route. Only the beacon, which is public by design, has it.
-func allowAnyOrigin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		next.ServeHTTP(writer, request)
-	})
+// crossOriginHandler lets web pages read a route. Only the beacon, which is public by design, has it.
+type crossOriginHandler struct{ next http.Handler }
+
+func (h crossOriginHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Access-Control-Allow-Origin", "*")
+	if request.Method != http.MethodOptions {
+		h.next.ServeHTTP(writer, request)
+		return
+	}
+	// A browser sends this preflight if the page sets a header, as drand-client does with User-Agent.
+	writer.Header().Set("Access-Control-Allow-Headers", "*")
+	writer.WriteHeader(http.StatusNoContent)
 }
 
 func (h drandHandlers) serveBeacon(serve func(http.ResponseWriter, drandRequest) error) http.Handler {

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -49,7 +50,7 @@ func serveEpochValue[Reply any](get func(epoch uint64) (Reply, error)) http.Hand
 
 func writeError(writer http.ResponseWriter, err error) {
 	if errors.Is(err, context.Canceled) {
-		err = api.Errorf(api.ErrUnavailable, "the node is stopping")
+		err = api.Errorf(api.ErrUnavailable, "the node is stopping, or the client has closed its side of the connection")
 	}
 	writeJSON(writer, api.StatusCode(err), api.ErrorReply{Error: err.Error()})
 }
@@ -98,7 +99,7 @@ func parseBody[Value any](request *http.Request, sizeLimit int64, parse func([]b
 	switch {
 	case err == nil:
 		return value, nil
-	case json.Valid(body):
+	case json.Valid(bytes.TrimPrefix(body, []byte("\ufeff"))):
 		return value, api.Errorf(api.ErrInvalid, "%w", err)
 	default:
 		return value, api.Errorf(api.ErrMalformed, "request body is not JSON: %w", err)

@@ -52,3 +52,9 @@ func FuzzDecodeBody(f *testing.F) {
 		}
 	})
 }
+
+func TestByteOrderMarkDoesNotChangeTheErrorKind(t *testing.T) {
+	if _, err := parseMessage(strings.NewReader("\ufeff" + `{"message":1}`)); !errors.Is(err, api.ErrInvalid) {
+		t.Errorf("error is %v with status %d, expected 422", err, api.StatusCode(err))
+	}
+}

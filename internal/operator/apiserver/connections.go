@@ -13,7 +13,9 @@ import (
 
 const (
 	// maxConnections keeps HTTP clients from using the file descriptors that peer connections need.
-	maxConnections = 512
+	// A listener also gets at most one of descriptorShareDivisor descriptors of the process.
+	maxConnections         = 512
+	descriptorShareDivisor = 8
 	// minConnectionLifetime is the time that a client has to present the token, or to complete a health check, while the
 	// table is full. It also limits evictions to maxConnections per minConnectionLifetime.
 	minConnectionLifetime = 250 * time.Millisecond
@@ -54,7 +56,8 @@ func (c *connection) getRank() evictionRank {
 // connectionTable bounds a server's connections without refusing any: only its request shows whether a new connection
 // belongs to the chain node, so it replaces the oldest connection of the lowest rank.
 type connectionTable struct {
-	mutex sync.Mutex
+	capacity int
+	mutex    sync.Mutex
 	// connections is in accept order.
 	connections []*connection
 }
@@ -79,7 +82,7 @@ func (t *connectionTable) addConnection(ctx context.Context, socket net.Conn) co
 func (t *connectionTable) evictConnection() time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.connections) < maxConnections {
+	if len(t.connections) < t.capacity {
 		return 0
 	}
 	evicted := slices.MinFunc(t.connections, func(a, b *connection) int { return cmp.Compare(a.getRank(), b.getRank()) })

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -19,11 +20,19 @@ func (h handlers) streamEvents(writer http.ResponseWriter, request *http.Request
 	for _, kind := range request.URL.Query()["kind"] {
 		kinds = append(kinds, api.EventKind(kind))
 	}
-	events, err := h.node.Subscribe(request.Context(), kinds...)
+	ctx, unsubscribe := context.WithCancel(request.Context())
+	defer unsubscribe()
+	events, err := h.node.Subscribe(ctx, kinds...)
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
+	// The request counts against its limit until the subscription has ended, which closes the channel.
+	defer func() {
+		unsubscribe()
+		for range events { //nolint:revive // The loop discards the remaining events.
+		}
+	}()
 	writer.Header().Set("Content-Type", "text/event-stream")
 	// nginx buffers a proxied reply unless it has this header.
 	writer.Header().Set("X-Accel-Buffering", "no")

@@ -66,7 +66,16 @@ func (h handlers) releaseRound(request *http.Request, epoch uint64) (api.Release
 	if body.Round == nil {
 		return api.ReleaseReply{}, api.Errorf(api.ErrInvalid, "round: missing")
 	}
-	mark, err := h.node.ReleaseRound(request.Context(), epoch, *body.Round)
+	query := request.URL.Query()
+	if !query.Has("ceremony_id") {
+		mark, err := h.node.ReleaseRound(request.Context(), epoch, *body.Round)
+		return api.ReleaseReply{Round: mark}, err
+	}
+	var ceremonyID chain.Hash
+	if err := ceremonyID.UnmarshalText([]byte(query.Get("ceremony_id"))); err != nil {
+		return api.ReleaseReply{}, api.Errorf(api.ErrMalformed, "ceremony_id: %w", err)
+	}
+	mark, err := h.node.ReleaseCeremonyRound(request.Context(), epoch, *body.Round, ceremonyID)
 	return api.ReleaseReply{Round: mark}, err
 }
 

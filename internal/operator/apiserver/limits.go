@@ -16,7 +16,7 @@ const (
 	// Requests with and without the token each have this many.
 	replySlotCount   = 2
 	replySlotTimeout = 10 * time.Second
-	// replyBufferSize exceeds the metrics and an epoch of 150 members, so slow readers cannot block a scrape or the page.
+	// replyBufferSize exceeds an epoch of 150 members, so slow readers cannot block the status page.
 	replyBufferSize = 64 << 10
 	// maxAnonymousStreams is below events.MaxSubscribers, which leaves subscriptions for the chain node.
 	maxAnonymousStreams = 64

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -114,5 +116,20 @@ func TestReadersWithoutTheTokenLeaveRoomAndUseBoundedMemory(t *testing.T) {
 				t.Errorf("%d bytes are in use, expected at most %d", usedBytes, memoryLimit)
 			}
 		})
+	}
+}
+
+func TestIdleConnectionsFitTheDescriptorLimit(t *testing.T) {
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 1024, Max: limit.Max}))
+	defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit)) }()
+	address := startServer(t, &largeNode{})
+	// The test's own ends use 700 of the process's descriptors.
+	for range 700 {
+		client := api.NewClient(address, "")
+		client.HTTPClient = &http.Client{Transport: &http.Transport{}, Timeout: 10 * time.Second}
+		defer client.HTTPClient.CloseIdleConnections()
+		require.NoError(t, client.CheckLive(t.Context()))
 	}
 }

@@ -20,6 +20,7 @@ type Node interface {
 	CancelEpoch(ctx context.Context, epoch uint64) error
 	PutCertificate(ctx context.Context, certificate *chain.Certificate) error
 	ReleaseRound(ctx context.Context, epoch, round uint64) (uint64, error)
+	ReleaseCeremonyRound(ctx context.Context, epoch, round uint64, ceremonyID chain.Hash) (uint64, error)
 	GetEpoch(epoch uint64) (api.Epoch, error)
 	ListEpochs(limit int) ([]api.EpochSummary, error)
 	GetAnnouncement(epoch uint64) (*chain.Announcement, error)
@@ -85,8 +86,8 @@ func ListRoutes(config Config) []Route {
 		{http.MethodPut, "/v1/node/addresses", serveJSON(h.putAddresses)},
 		{http.MethodGet, "/v1/node/checks", serveJSON(h.runChecks)},
 		{http.MethodGet, "/v1/peers", limitMemory(serveJSON(h.getPeers))},
-		{http.MethodGet, "/v1/status", serveValue(h.node.GetStatus)},
-		{http.MethodGet, "/v1/health", serveValue(h.node.GetHealth)},
+		{http.MethodGet, "/v1/status", shareReply(serveValue(h.node.GetStatus))},
+		{http.MethodGet, "/v1/health", shareReply(serveValue(h.node.GetHealth))},
 		{http.MethodGet, "/v1/events", limitAnonymousStreams(http.HandlerFunc(h.streamEvents))},
 	})
 }
@@ -96,7 +97,7 @@ func listMonitoringRoutes(config Config) []Route {
 	return []Route{
 		{http.MethodGet, "/livez", serveJSON(h.checkLive)},
 		{http.MethodGet, "/readyz", serveJSON(h.checkReady)},
-		{http.MethodGet, "/metrics", limitMemory(limitWriteTime(config.Metrics))},
+		{http.MethodGet, "/metrics", shareReply(config.Metrics)},
 	}
 }
 
@@ -115,8 +116,18 @@ type methodRouter map[string]http.Handler
 
 func (r methodRouter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	handler := r[request.Method]
-	if request.Method == http.MethodHead {
+	switch request.Method {
+	case http.MethodGet:
+	case http.MethodHead:
 		handler = r[http.MethodGet]
+	case http.MethodOptions:
+		if public, isPublic := r[http.MethodGet].(crossOriginHandler); isPublic {
+			handler = public
+		}
+	default:
+		// A client that closes its sending side cancels the context, but still reads the reply, which must say what was stored.
+		// The node ends its calls when it stops.
+		request = request.WithContext(context.WithoutCancel(request.Context()))
 	}
 	if handler != nil {
 		handler.ServeHTTP(writer, request)

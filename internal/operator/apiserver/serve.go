@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 )
 
@@ -24,7 +25,11 @@ const (
 // Serve answers requests on listener until ctx ends. It then cancels the requests in flight,
 // gives them shutdownTimeout to reply and closes the listener.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
-	var connections connectionTable
+	var descriptorLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	connections := connectionTable{capacity: int(min(maxConnections, descriptorLimit.Cur/descriptorShareDivisor))}
 	server := &http.Server{
 		Handler:           handler,
 		MaxHeaderBytes:    maxHeaderSize,

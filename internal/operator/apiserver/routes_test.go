@@ -1,0 +1,105 @@
+package apiserver
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+)
+
+func serveRequest(ctx context.Context, handler http.Handler, method, path, token string) *httptest.ResponseRecorder {
+	request, recorder := httptest.NewRequestWithContext(ctx, method, "http://localhost"+path, nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token)
+	handler.ServeHTTP(recorder, request)
+	return recorder
+}
+
+// slowNode needs a second for a status, and for the removal of a subscription.
+type slowNode struct {
+	Node
+	statusSlot        chan struct{}
+	subscriptionCount atomic.Int64
+}
+
+func (*slowNode) CancelEpoch(ctx context.Context, _ uint64) error { return ctx.Err() }
+
+func (n *slowNode) GetStatus() api.Status {
+	n.statusSlot <- struct{}{}
+	defer func() { <-n.statusSlot }()
+	status := api.Status{Time: time.Now()}
+	<-time.After(time.Second)
+	return status
+}
+
+func (n *slowNode) Subscribe(ctx context.Context, _ ...api.EventKind) (<-chan api.Event, error) {
+	n.subscriptionCount.Add(1)
+	queue := make(chan api.Event)
+	context.AfterFunc(ctx, func() {
+		<-time.After(time.Second)
+		n.subscriptionCount.Add(-1)
+		close(queue)
+	})
+	return queue, nil
+}
+
+// net/http cancels a request's context when the client closes its sending side.
+func TestWriteCompletesAfterTheClientHalfCloses(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	reply := serveRequest(ctx, NewHandler(Config{Node: &slowNode{}, Token: "secret"}), http.MethodDelete, "/v1/epochs/1", "secret")
+	if reply.Code != http.StatusOK {
+		t.Errorf("reply is %d %s, expected 200", reply.Code, reply.Body)
+	}
+}
+
+func TestEventStreamKeepsItsSlotUntilItsSubscriptionHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &slowNode{}
+		ctx, cancel := context.WithCancel(t.Context())
+		serveRequest(ctx, NewHandler(Config{Node: node, Token: "secret"}), http.MethodHead, "/v1/events", "")
+		cancel()
+		if count := node.subscriptionCount.Load(); count != 0 {
+			t.Errorf("%d subscriptions outlive their requests, expected 0", count)
+		}
+		<-time.After(time.Minute)
+	})
+}
+
+func TestConcurrentReadersDoNotDelayAScrape(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &slowNode{statusSlot: make(chan struct{}, 1)}
+		handler := NewHandler(Config{Node: node, Token: "secret", Metrics: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(writer, node.GetStatus().Time.UnixNano())
+		})})
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for range 300 {
+			readers.Go(func() { serveRequest(t.Context(), handler, http.MethodGet, "/v1/status", "") })
+			readers.Go(func() { serveRequest(t.Context(), handler, http.MethodGet, "/metrics", "") })
+		}
+		start := <-time.After(time.Millisecond)
+		reply := serveRequest(t.Context(), handler, http.MethodGet, "/metrics", "")
+		if elapsed := time.Since(start); reply.Code != http.StatusOK || elapsed > 4*time.Second || reply.Body.String() < fmt.Sprint(start.UnixNano()) {
+			t.Errorf("reply is %d %s after %s, expected 200 within 4 s, built after %d", reply.Code, reply.Body, elapsed, start.UnixNano())
+		}
+	})
+}
+
+func TestOnlyTheBeaconAnswersACORSPreflight(t *testing.T) {
+	handler := NewHandler(Config{Node: &slowNode{}, Token: "secret"})
+	for _, path := range []string{"/v1/beacon/latest", "/v1/epochs/1/beacon/info", "/v1/epochs/1/beacon/00/public/1", "/v1/epochs/1", "/v1/status"} {
+		reply := serveRequest(t.Context(), handler, http.MethodOptions, path, "")
+		isAllowed := reply.Code == http.StatusNoContent && reply.Header().Get("Access-Control-Allow-Headers") == "*"
+		if expected := strings.Contains(path, "beacon"); isAllowed != expected || (reply.Header().Get("Access-Control-Allow-Origin") == "*") != expected {
+			t.Errorf("%s: reply is %d with %v, expected an allowed preflight: %t", path, reply.Code, reply.Header(), expected)
+		}
+	}
+}
