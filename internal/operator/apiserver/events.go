@@ -30,7 +30,7 @@ func (h handlers) streamEvents(writer http.ResponseWriter, request *http.Request
 	// The request counts against its limit until the subscription has ended, which closes the channel.
 	defer func() {
 		unsubscribe()
-		for range events { //nolint:revive // The loop discards the remaining events.
+		for range events {
 		}
 	}()
 	writer.Header().Set("Content-Type", "text/event-stream")
