@@ -16,9 +16,9 @@ type Network struct {
 	// Validators is the registry at height 0.
 	Validators []Validator
 	Seeds      []Seed
-	// DealingWindow is how long a member that holds a quorum of dealings waits for the rest.
+	// DealingWindow is the longest time that a member with a quorum of dealings waits for the rest.
 	DealingWindow time.Duration
-	// ComplaintWindow is how long a member that holds a quorum of reports waits for connected members.
+	// ComplaintWindow is the longest time that a member with a quorum of reports waits for connected members.
 	ComplaintWindow time.Duration
 	// BeaconPeriod is the time between beacon rounds, in whole seconds, for version 1
 	// announcements and for the schedule.
