@@ -5,10 +5,12 @@ package process_test
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -29,6 +31,10 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "hosts"), []byte(strings.Join(hosts, "\n")+" 2\n"), 0o600))
 	runCommand(t, directory, "testnet generate --hosts hosts --dir network --base-port 17400 --dedicated-members --dealing-window 200ms", 0)
+	// After a SIGKILL of the previous start, its nodes hold their ports for a moment.
+	previous, err := net.Listen("tcp", net.JoinHostPort(hosts[2], "17400"))
+	require.NoError(t, err)
+	time.AfterFunc(2*time.Second, func() { _ = previous.Close() })
 	downHost := hosts[1]
 	for _, host := range hosts {
 		if host == downHost {
@@ -70,6 +76,9 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 
 	if _, stderr := runCommand(t, directory, observe+" --output repeated", 1); !strings.Contains(stderr, "already holds epoch 8") {
 		t.Errorf("observe printed %q for a used epoch number", stderr)
+	}
+	if _, stderr := runCommand(t, directory, observe+" --output early --first-epoch 9 --ceremony-timeout 20s", 1); !strings.Contains(stderr, "--ceremony-timeout") {
+		t.Errorf("observe printed %q for an epoch that would precede epoch 8", stderr)
 	}
 	chainPaced := runForReport(t, directory, observe+" --output chain --first-epoch 9 --beacon-period chain --block-interval 100ms", 0, 1)
 	if chainPaced.Epochs[0].RoundCount < 3 {

@@ -155,6 +155,24 @@ func (l *Launcher) StartSeedsFirst(ctx context.Context, nodes []manifest.Node) e
 	return nil
 }
 
+// WaitForPorts waits until the peer ports of nodes are free, for at most timeout. The nodes of a killed launcher
+// exit shortly after it.
+func (l *Launcher) WaitForPorts(ctx context.Context, nodes []manifest.Node, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ticks := time.Tick(20 * time.Millisecond); len(nodes) > 0 && ctx.Err() == nil; {
+		listener, err := net.Listen("tcp", l.toListenAddress(nodes[0].PeerAddress))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			<-ticks
+			continue
+		}
+		if err == nil {
+			_ = listener.Close() // The node reports any other error.
+		}
+		nodes = nodes[1:]
+	}
+}
+
 // StartInstance starts instance, unless a process with its name is running.
 func (l *Launcher) StartInstance(instance Instance) error {
 	l.mutex.Lock()

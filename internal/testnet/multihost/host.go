@@ -7,10 +7,13 @@ package multihost
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
+
+const portTimeout = 5 * time.Second
 
 // RunHost runs the nodes that config.Manifest assigns to host, until ctx ends or all of them have exited.
 // It sets config.NodeCount and config.OnExit itself.
@@ -31,6 +34,7 @@ func RunHost(ctx context.Context, config launcher.Config, host string, progress 
 		return err
 	}
 	defer processes.Close()
+	processes.WaitForPorts(ctx, nodes, portTimeout)
 	if err := processes.StartSeedsFirst(ctx, nodes); err != nil {
 		return err
 	}

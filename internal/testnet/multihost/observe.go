@@ -116,8 +116,24 @@ func Observe(ctx context.Context, config ObserveConfig, progress *observer.Progr
 			if err != nil {
 				return err
 			}
+			if err := config.checkEpochOrder(ctx, o, running); err != nil {
+				return err
+			}
 			return config.runEpochs(ctx, o, report, down)
 		})
+}
+
+// checkEpochOrder refuses a first epoch that nodes would order before one of an earlier run.
+func (c *ObserveConfig) checkEpochOrder(ctx context.Context, o *observer.Observer, running []manifest.Node) error {
+	epochStart := time.Now().Add(c.LeadTime + c.CeremonyTimeout + time.Second - 1).Truncate(time.Second)
+	return observer.ForEach(running[:min(1, len(running))], func(_ int, node manifest.Node) error {
+		latest, err := o.Connect(node).ListEpochs(ctx, 1)
+		if err == nil && len(latest) > 0 && epochStart.Before(latest[0].EpochStart) {
+			err = fmt.Errorf("epoch %d has epoch_start %s, after that of epoch %d: raise --ceremony-timeout or --lead-time by %s",
+				latest[0].Epoch, latest[0].EpochStart, c.FirstEpoch, latest[0].EpochStart.Sub(epochStart))
+		}
+		return err
+	})
 }
 
 func (c *ObserveConfig) runEpochs(ctx context.Context, o *observer.Observer, report *observer.Report, down []manifest.Node) error {

@@ -146,15 +146,16 @@ func (c *Chain) CountRounds(epoch uint64) uint64 {
 }
 
 // runChainNode releases the round of each block, and repeats the last one of the previous epoch, which a restart loses.
+// It continues with older epochs while the node has lost their successors.
 func (c *Chain) runChainNode(ctx context.Context, id chain.ValidatorID, client *api.Client) {
 	for ctx.Err() == nil {
 		processed, changed := c.processBlock(id)
-		for range 2 {
-			if len(processed) > 0 {
-				last := processed[len(processed)-1]
-				releaseBlock(ctx, client, last)
-				processed = processed[:len(processed)-int(last.Round)]
+		for epochCount := 1; len(processed) > 0; epochCount++ {
+			last := processed[len(processed)-1]
+			if wasLost := releaseBlock(ctx, client, last); !wasLost && epochCount >= 2 {
+				break
 			}
+			processed = processed[:len(processed)-int(last.Round)]
 		}
 		if changed != nil {
 			select {
@@ -181,10 +182,12 @@ func (c *Chain) processBlock(id chain.ValidatorID) (processed []Block, changed <
 }
 
 // releaseBlock ignores errors, because the next block repeats the release. They are in the history.
-func releaseBlock(ctx context.Context, client *api.Client, block Block) {
+func releaseBlock(ctx context.Context, client *api.Client, block Block) (wasLost bool) {
 	_, err := client.ReleaseRound(ctx, block.Announcement.Epoch, block.Round)
-	if errors.Is(err, api.ErrNotFound) {
+	wasLost = errors.Is(err, api.ErrNotFound)
+	if wasLost {
 		_, _ = client.AnnounceEpoch(ctx, block.Announcement)
 		_, _ = client.ReleaseRound(ctx, block.Announcement.Epoch, block.Round)
 	}
+	return wasLost
 }
