@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +61,7 @@ func TestClientAndNodeGiveEqualErrorKinds(t *testing.T) {
 	expectKind("negative limit", api.ErrInvalid, nodeErr, clientErr)
 
 	certificate := parseSample(t, "success", chain.ParseCertificate)
-	expectKind("certificate", nil, node.PutCertificate(t.Context(), certificate), node.Client.PutCertificate(t.Context(), certificate))
+	slices.Reverse(certificate.Signatures)
+	expectKind("descending signatures", nil, node.PutCertificate(t.Context(), certificate), node.Client.PutCertificate(t.Context(), certificate))
 	expectAnnounceKind("nil", api.ErrInvalid, nil)
 }
