@@ -31,6 +31,9 @@ func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
 	defer cancel()
 	n.epochs.WaitForStarts(startContext)
 	round, err := callService(ctx, n, n.beacon.GetLatestRound)
+	if err == nil {
+		err = n.epochs.CheckDueTimes(round.Epoch)
+	}
 	if err != nil {
 		return api.Round{}, err
 	}
@@ -40,6 +43,9 @@ func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
 // GetBeaconInfo returns the parameters of an epoch's beacon. It is [api.ErrNotFound] without a success certificate.
 func (n *Node) GetBeaconInfo(epoch uint64) (api.BeaconInfo, error) {
 	schedule, err := readEpoch(n, epoch, n.beacon.GetSchedule)
+	if err == nil {
+		err = n.epochs.CheckDueTimes(epoch)
+	}
 	if err != nil {
 		return api.BeaconInfo{}, err
 	}
@@ -106,6 +112,9 @@ func (n *Node) openBeacon() error {
 		OnEpochStarted: n.epochs.MarkStarted,
 		OnRound: func(round beacon.Round) {
 			converted := convertRound(round)
+			if n.epochs.HasDisputedPeriod(round.Epoch) {
+				converted.Time = time.Time{}
+			}
 			n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})
 		},
 		RunBackground: n.pacer.RunBackground,
@@ -151,6 +160,11 @@ func (b beaconNetwork) IsMeshVersion3(peer chain.ValidatorID) bool {
 func (b beaconNetwork) FindPeriod(route beacon.Route, epoch uint64) (time.Duration, bool) {
 	if !route.IsMesh {
 		return b.node.health.exchange.FindPeriod(route.LinkID, epoch)
+	}
+	// A member of the second release reports its period only in gossip.
+	if !b.IsMeshVersion3(route.Peer) && b.node.epochs.HasDisputedPeriod(epoch) {
+		period := b.node.health.exchange.FindMajorityPeriod(&epoch)
+		return period, period != 0
 	}
 	period, hasReport := b.node.health.members.FindPeriod(route.Peer, epoch)
 	return period, hasReport || !b.IsMeshVersion3(route.Peer)

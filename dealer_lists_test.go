@@ -40,3 +40,15 @@ func TestNonMemberOmitsDealerListsThatItCannotKnow(t *testing.T) {
 		expectLists(nonMember, epoch, announcement.ProtocolVersion == chain.ProtocolVersion2)
 	}
 }
+
+func TestMemberWithoutDealingsOmitsDealerLists(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 4)
+	announcement := network.NewAnnouncement(1, 4, time.Minute)
+	network.SetWallClock(announcement.CeremonyDeadline)
+	node := network.StartNode(t, 0)
+	nodetest.AnnounceEpoch(t, announcement, node)
+	if view := node.WaitForState(t, 1, api.StateTimedOut); view.Absent != nil || view.Qualified != nil {
+		t.Errorf("absent is %#v and qualified %#v, expected nil", view.Absent, view.Qualified)
+	}
+}

@@ -23,7 +23,8 @@ func convertView(view epochs.View) api.Epoch {
 		Pruned: view.IsTranscriptPruned, Cancelled: view.IsCancelled,
 		Members: copyList(status.Members), Timeline: copyList(view.Timeline),
 	}
-	if len(status.Qualified) > 0 || (epoch.ShareIndex > 0 && epoch.State != api.StateCertified) {
+	hasFollowed := epoch.State == api.StateRunning || epoch.CountMembers().Dealt > 0
+	if len(status.Qualified) > 0 || (epoch.ShareIndex > 0 && epoch.State != api.StateCertified && hasFollowed) {
 		epoch.Qualified = copyList(status.Qualified)
 		epoch.Absent = copyList(status.Absent)
 		epoch.Disqualified = copyList(status.Disqualified)

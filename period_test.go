@@ -1,6 +1,7 @@
 package tuvara_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,5 +88,31 @@ func TestWrongPeriodOnEmptyDiskRevealsNoFutureRound(t *testing.T) {
 				t.Fatalf("the latest round is %d, expected %d", latest.Round, expected)
 			}
 		}
+	}
+}
+
+func TestWrongPeriodOnEmptyDiskServesNoDueTimeAndCanBeCorrected(t *testing.T) {
+	require.E2E(t)
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 5)
+	lengthened := *network.File
+	lengthened.BeaconPeriod = 3 * time.Second
+	network.Configs[4].Network = &lengthened
+	for index := range network.Nodes {
+		network.StartNode(t, index)
+	}
+	node := network.Nodes[4]
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
+	node.WaitForState(t, 1, api.StateCertified)
+	nodetest.WaitUntil(t, "the node reports the mismatch", func() bool {
+		return slices.ContainsFunc(node.GetHealth().Conditions, func(condition api.Condition) bool { return condition.Code == api.ConditionNetworkMismatch })
+	})
+	_, err := node.GetBeaconInfo(1)
+	expectKind(t, err, api.ErrUnavailable)
+
+	require.NoError(t, node.Stop())
+	network.Configs[4].Network = network.File
+	if info, err := network.StartNode(t, 4).GetBeaconInfo(1); info.Period != 1 {
+		t.Errorf("the period is %d s with error %v after the correction, expected 1 s", info.Period, err)
 	}
 }

@@ -203,7 +203,7 @@ type BeaconFrame_LastRoundRequest struct {
 }
 
 type BeaconFrame_LastRound struct {
-	// The epoch has ended, and the sender is certain that the frame's round, which may be 0, is its last one.
+	// The sender is certain that the frame's round, which may be 0, is the epoch's last one.
 	LastRound bool `protobuf:"varint,15,opt,name=last_round,json=lastRound,proto3,oneof"`
 }
 

@@ -200,6 +200,13 @@ func (f fixtureNode) checkPeriodIsPinned() {
 
 func TestDatabaseOfSecondReleaseOpensWhole(t *testing.T) {
 	runWithFixture(t, fixtureDirectory, func(f fixtureNode) {
+		// That release lets the period change between announcements. It changes no stored epoch, and is not pinned without peers.
+		changed := *f.file
+		changed.BeaconPeriod *= 4
+		for _, file := range []*chain.Network{&changed, f.file} {
+			require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), file))
+			f.checkContent()
+		}
 		f.checkPeriodIsPinned()
 		f.checkContent()
 	})

@@ -150,7 +150,9 @@ func (f *endFinder) requestLastRound(e *epochState, routes ...Route) {
 
 func (f *endFinder) handleRequest(e *epochState, from Route) {
 	f.outbox.chargePeer(from.Peer, requestCost)
-	if e.isRetired() && !e.isEndUnconfirmed() && !e.isPruned() {
+	// A peer whose clock is ahead asks before the end.
+	knowsEnd := e.isRetired() || (e.hasScheduledEnd() && !e.MayEndEarlier)
+	if knowsEnd && !e.isEndUnconfirmed() && !e.isPruned() {
 		f.outbox.sendMessage([]Route{from}, Message{Key: Key{e.Number, e.getLastRound()}, Kind: KindLastRound})
 	}
 }

@@ -29,7 +29,7 @@ const (
 	KindHighestRound
 	// KindLastRoundRequest asks for KindLastRound.
 	KindLastRoundRequest
-	// KindLastRound states the last round that members sign in a retired epoch.
+	// KindLastRound states the last round that members sign in the epoch.
 	KindLastRound
 	// KindRelayedPartial carries the partial signature of another member, which the sender has verified.
 	KindRelayedPartial

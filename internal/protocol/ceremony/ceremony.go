@@ -115,6 +115,7 @@ type Ceremony struct {
 	outcome           *outcome
 	outbox            outbox
 
+	isShareDeferred     bool
 	isRetired           bool
 	storedEvidenceCount int
 	surplusKeys         []string
@@ -210,6 +211,13 @@ func (c *Ceremony) SetCommitLatency(latency time.Duration) {
 func (c *Ceremony) SetRetired(isRetired bool) {
 	c.isRetired = isRetired
 }
+
+// SetShareDeferred says whether this member does without its missing share. It then answers its peers, but burns nothing.
+func (c *Ceremony) SetShareDeferred(isDeferred bool) {
+	c.isShareDeferred = isDeferred
+}
+
+func (c *Ceremony) isObtainingShare() bool { return c.NeedsShare() && !c.isShareDeferred }
 
 func (c *Ceremony) setClock(now timing.Instant) {
 	isFirstEvent := c.clock.Wall.IsZero()

@@ -55,7 +55,7 @@ func (c *Ceremony) State() api.State {
 // Phase returns the first step that this member has not finished.
 func (c *Ceremony) Phase() api.Phase {
 	switch state := c.State(); {
-	case state != api.StateRunning && (!c.NeedsShare() || c.config.IsArchived):
+	case state != api.StateRunning && (!c.isObtainingShare() || c.config.IsArchived):
 		return api.PhaseDone
 	case c.committee.self == 0:
 		return api.PhaseObserving

@@ -43,7 +43,7 @@ func (c *Ceremony) advanceStage(stage *stageState) {
 func (c *Ceremony) canBurn() bool {
 	isExpired := c.guard.isExpired() && c.guard.isExpiredAt(c.clock.Wall)
 	isUseless := c.outcome.success == nil && (c.outcome.failure != nil || isExpired)
-	return c.guard.isStarted() && !c.guard.isStandby && c.outcome.keyError == nil && !isUseless
+	return c.guard.isStarted() && !c.guard.isStandby && c.outcome.keyError == nil && !isUseless && !c.isShareDeferred
 }
 
 func (c *Ceremony) scheduleJobs() {

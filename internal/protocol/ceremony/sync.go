@@ -54,10 +54,10 @@ func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 }
 
 func (c *Ceremony) selectSyncRate() transcriptsync.Rate {
-	isFinished := c.Certificate() != nil && !c.NeedsShare() && !c.publisher.hasUnsignedReveal
+	isFinished := c.Certificate() != nil && !c.isObtainingShare() && !c.publisher.hasUnsignedReveal
 	isBurning := c.dealings.isComplete() && len(c.verification.inFlight) > 0 && !c.guard.isCatchingUp()
 	switch {
-	case c.guard.isStandby || (isFinished && c.isRetired):
+	case c.guard.isStandby || (isFinished && (c.isRetired || c.isShareDeferred)):
 		return noSync
 	case isFinished || isBurning || !c.guard.isStarted():
 		return backgroundSync

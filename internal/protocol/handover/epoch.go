@@ -54,6 +54,10 @@ func (e Epoch) hasStartedItself(now time.Time) bool {
 	return e.HasVerifiedRound
 }
 
+// IsAnnounced also holds with a certificate, which proves that other nodes have announced the epoch, so that this node's
+// clock is behind.
+func (e Epoch) IsAnnounced(now time.Time) bool { return !e.AnnouncedAt.After(now) || e.Outcome != "" }
+
 // HasKey reports whether the node holds the epoch's success certificate.
 func (e Epoch) HasKey() bool { return e.Outcome == chain.OutcomeSuccess }
 

@@ -51,12 +51,6 @@ type PlannedEpoch struct {
 // isWaiting reports whether the epoch starts with its first verified round.
 func (p PlannedEpoch) isWaiting() bool { return !p.HasStarted && p.IsEligible() && p.IsChainPaced() }
 
-// isAnnounced also holds with a certificate, which proves that other nodes have announced the epoch, so that this node's
-// clock is behind.
-func (p PlannedEpoch) isAnnounced(now time.Time) bool {
-	return !p.AnnouncedAt.After(now) || p.Outcome != ""
-}
-
 // Plan is the role of every epoch at one time.
 type Plan struct {
 	// Epochs ascend by [Epoch.Compare]. They are the ones that a node holds in memory, and include every started epoch
@@ -84,7 +78,8 @@ func ComputePlanDescending(epochs iter.Seq[Epoch], now time.Time, retainCount in
 			continue
 		}
 		isRecent := later.total <= retainCount || (!planned.IsCancelled && later.uncancelled < GossipWindowSize)
-		if isRecent || (planned.HasKey() && planned.KeepsRounds) {
+		awaitsDeadline := planned.Outcome == "" && now.Before(planned.CeremonyDeadline)
+		if isRecent || awaitsDeadline || (planned.HasKey() && planned.KeepsRounds) {
 			plan.Epochs = append(plan.Epochs, planned)
 		}
 		later.addEpoch(planned.Epoch)
@@ -137,7 +132,7 @@ func (a *roleAssigner) assignRole(epoch Epoch) PlannedEpoch {
 		a.waitingCount++
 		planned.HasMesh = a.waitingCount <= maxWaitingMeshCount
 	case !planned.HasStarted:
-		planned.HasMesh = planned.isAnnounced(a.now) && !epoch.IsCancelled
+		planned.HasMesh = planned.IsAnnounced(a.now) && !epoch.IsCancelled
 	default:
 		age := later.eligible
 		if epoch.Outcome == chain.OutcomeFailure {
@@ -169,7 +164,7 @@ func (c *startedCounts) addEpoch(epoch Epoch) {
 
 func (p *Plan) addFutureEpoch(planned PlannedEpoch, now time.Time) {
 	changeAt := planned.getScheduledStart()
-	if !planned.isAnnounced(now) {
+	if !planned.IsAnnounced(now) {
 		changeAt = planned.AnnouncedAt
 	}
 	if !changeAt.IsZero() && (p.NextChangeAt.IsZero() || changeAt.Before(p.NextChangeAt)) {

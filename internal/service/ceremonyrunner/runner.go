@@ -22,6 +22,8 @@ type Role struct {
 	IsRetired bool
 	// IsActive lets the epoch's late share use the workers before those of other epochs.
 	IsActive bool
+	// IsShareDeferred keeps a member from fetching and verifying for its missing share. Only Start reads it.
+	IsShareDeferred bool
 }
 
 // Runner feeds events to one epoch's ceremony and carries out their effects. An event runs on the goroutine that
@@ -67,6 +69,7 @@ func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	r.isRunning = true
 	r.timer = clock.NewWakeTimer(runtime.config.Clock, func() { r.handleEvent(r.machine.HandleTimer) })
 	r.machine.SetRetired(role.IsRetired)
+	r.machine.SetShareDeferred(role.IsShareDeferred)
 	now := r.readClock()
 	if r.startedAt != runtime.startedAt {
 		// The process has been in standby since this ceremony was loaded.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -67,6 +66,9 @@ func (m *Manager) writeAnnouncement(announcement *chain.Announcement) (*chain.An
 		encoded.Value, err = json.Marshal(announcement)
 		record := m.buildRecord(announcement)
 		stored, records = announcement, append(record.encodeDescriptor(), encoded)
+		if announcement.BeaconPeriod == 0 && m.getPeriodState() != periodConfirmed {
+			records = append(records, record.encodeMarker(tagProvisionalPeriod))
+		}
 		if !m.readClock().Wall.Before(record.Start) {
 			records = append(records, record.encodeMarker(tagAnnouncedLate))
 		}
@@ -82,17 +84,6 @@ func (m *Manager) writeAnnouncement(announcement *chain.Announcement) (*chain.An
 
 func (m *Manager) buildRecord(announcement *chain.Announcement) Record {
 	return m.catalog.buildRecord(handover.NewEpoch(announcement, m.network.BeaconPeriod), announcement.CeremonyID(m.network.ChainID))
-}
-
-// followSchedule stores the announcements that are due, and returns when the next one is, or zero without a schedule.
-func (m *Manager) followSchedule(now time.Time) (time.Time, error) {
-	announcements, nextAt := m.network.ScheduledAnnouncements(now)
-	for _, announcement := range announcements {
-		if err := m.storeAnnouncement(announcement); err != nil {
-			return time.Time{}, err
-		}
-	}
-	return nextAt, nil
 }
 
 // Cancel cancels an epoch durably. It is idempotent. When it returns, the epoch's ceremony has sent its last frame.
@@ -111,7 +102,7 @@ func (m *Manager) Cancel(ctx context.Context, number uint64) error {
 		m.isWindowStale.Store(true)
 		m.notifyChange()
 		if isFirst {
-			m.config.OnEpochChange(m.window.buildView(cancelled))
+			m.publishView(cancelled)
 		}
 		return unloading.waitUntilUnloaded(ctx)
 	})

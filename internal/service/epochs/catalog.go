@@ -30,17 +30,18 @@ const (
 type indexTag byte
 
 const (
-	tagDescriptor       indexTag = 'a'
-	tagCancelled        indexTag = 'c'
-	tagFailure          indexTag = 'f'
-	tagAnnouncedLate    indexTag = 'l'
-	tagRoundsResumed    indexTag = 'q'
-	tagRoundsPruned     indexTag = 'r'
-	tagSuccess          indexTag = 's'
-	tagTranscriptPruned indexTag = 't'
-	tagVerifiedRound    indexTag = 'v'
+	tagDescriptor        indexTag = 'a'
+	tagCancelled         indexTag = 'c'
+	tagFailure           indexTag = 'f'
+	tagAnnouncedLate     indexTag = 'l'
+	tagProvisionalPeriod indexTag = 'p'
+	tagRoundsResumed     indexTag = 'q'
+	tagRoundsPruned      indexTag = 'r'
+	tagSuccess           indexTag = 's'
+	tagTranscriptPruned  indexTag = 't'
+	tagVerifiedRound     indexTag = 'v'
 
-	tagCount      = 9
+	tagCount      = 10
 	positionSize  = 16
 	indexPageSize = 256
 )
@@ -62,6 +63,8 @@ type Record struct {
 	IsTranscriptPruned, AreRoundsPruned bool
 	// AreRoundsResumed means that the epoch has returned to retention since its rounds were pruned, so it may hold new ones.
 	AreRoundsResumed bool
+	// HasProvisionalPeriod means that BeaconPeriod came from a network file that no peers had confirmed.
+	HasProvisionalPeriod bool
 }
 
 // descriptor is the stored form of a Record's immutable fields, in nanoseconds.
@@ -108,6 +111,8 @@ func (r *Record) applyMarker(tag indexTag) {
 		r.Outcome = chain.OutcomeSuccess
 	case tagRoundsPruned:
 		r.AreRoundsPruned = true
+	case tagProvisionalPeriod:
+		r.HasProvisionalPeriod = true
 	case tagRoundsResumed:
 		r.AreRoundsResumed = true
 	case tagTranscriptPruned:

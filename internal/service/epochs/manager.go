@@ -8,7 +8,7 @@
 //   - Only the epochs of the current plan are in memory, and only those that are in use have their transcript there.
 //   - No lock is held across a sync, and no ceremony signs, verifies or sends outside Run.
 //
-// The lock order is runnerSlot.mutex, then those of package ceremonyrunner. window.mutex is held with no other lock.
+// The lock order is runnerSlot.mutex, then those of package ceremonyrunner. No lock is taken under window.mutex.
 package epochs
 
 import (
@@ -55,6 +55,8 @@ type Config struct {
 	HasOverdueRound func(epoch uint64) bool
 	// HasEndedOnPeers reports whether the peers agree that a later epoch is active.
 	HasEndedOnPeers func(handover.Epoch) bool
+	// FindPeersPeriod returns the beacon period that most peers report for an epoch, or with nil for their network files, or 0.
+	FindPeersPeriod func(epoch *uint64) time.Duration
 	// OnMembers receives the first member sets during Run, and then each change.
 	OnMembers func(MemberSets)
 	// OnPlanChange is called after a change of the snapshot, of an epoch's role or result, and after a step of the clock.
@@ -83,8 +85,12 @@ type Manager struct {
 
 	starts   pendingStarts
 	deferred *deferredFrames
-	// pruningClock belongs to the loop of maintainStorage.
-	pruningClock timing.ConfirmedClock
+	// pruningClock and its last result, confirmedWall, belong to the loop of maintainStorage.
+	pruningClock  timing.ConfirmedClock
+	confirmedWall time.Time
+	periodState   atomic.Int32
+	// eventMutex is held from the reading of a view until OnEpochChange has returned, so the last event is the newest.
+	eventMutex sync.Mutex
 	// announcing lets one caller store an epoch number, and gives concurrent callers its result.
 	announcing singleflight.Group
 	// isWindowStale means that an epoch which is not in memory may have a role again.
@@ -134,7 +140,7 @@ func Open(config Config) (*Manager, error) {
 }
 
 func (m *Manager) loadState() error {
-	for _, step := range []func() error{m.checkOlderBeaconPeriod, m.pinBeaconPeriod, m.indexOlderEpochs} {
+	for _, step := range []func() error{m.deleteEpochsAfterSchedule, m.checkOlderBeaconPeriod, m.pinBeaconPeriod, m.indexOlderEpochs} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -151,6 +157,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	loops.Go(func() { m.runLoop(m.planSignal, (&planner{manager: m}).applyPlan) })
 	loops.Go(func() { m.runLoop(m.storageSignal, m.maintainStorage) })
 	loops.Go(func() { m.runLoop(m.startSignal, m.storeStarts) })
+	loops.Go(func() { m.runLoop(newSignal(), (&periodChecker{manager: m}).checkPeriod) })
 	loops.Wait()
 	return m.close()
 }
@@ -200,6 +207,10 @@ func (m *Manager) maintainStorage(now timing.Instant) (time.Duration, error) {
 		return 0, err
 	}
 	isComplete, err := m.pruneEpochs(now)
+	if err == nil && !m.confirmedWall.IsZero() {
+		// A member whose clock is several epochs ahead needs the announcement of the ceremony that its peers run.
+		_, err = m.followSchedule(m.confirmedWall)
+	}
 	delay := time.Duration(math.MaxInt64)
 	if !isComplete {
 		delay = pruningRetryInterval

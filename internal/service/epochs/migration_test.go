@@ -55,7 +55,8 @@ func TestInterruptedIndexingResumes(t *testing.T) {
 func TestIndexingRefusesPeriodThatMakesPublicRoundFuture(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]
-		network.storeOlderEpochs(node, 1, pinDeletion, store.Record{Bucket: olderRoundBucket, Key: slices.Concat(encodeNumber(1), encodeNumber(3000)), Value: []byte{1}})
+		network.storeOlderEpochs(node, 1, pinDeletions...)
+		network.storeOlderEpochs(node, 0, store.Record{Bucket: olderRoundBucket, Key: slices.Concat(encodeNumber(1), encodeNumber(3000)), Value: []byte{1}})
 		network.file.BeaconPeriod = 4 * time.Second
 		if err := network.openNode(node); err == nil || !strings.Contains(err.Error(), "beacon_period 4s") {
 			t.Errorf("error is %v, expected one that names the period", err)

@@ -84,10 +84,11 @@ type testNode struct {
 
 	clockOffset, readCount, eventCount, sentCount, requestCount atomic.Int64
 	beforeWrite                                                 atomic.Pointer[func() error]
+	onEvent                                                     atomic.Pointer[func(View)]
 	members                                                     atomic.Pointer[MemberSets]
 	deletedRounds                                               sync.Map
 	scanStall                                                   atomic.Pointer[chan struct{}]
-	syncCount, addedValidatorCount                              atomic.Int64
+	syncCount, addedValidatorCount, periodOfPeers               atomic.Int64
 	peerOffsets                                                 atomic.Pointer[[]time.Duration]
 	overdueEpoch, activeEpochOfPeers                            atomic.Uint64
 	isIsolated                                                  atomic.Bool
@@ -173,9 +174,15 @@ func (n *testNetwork) openNode(node *testNode) error {
 		},
 		HasOverdueRound: func(epoch uint64) bool { return node.overdueEpoch.Load() == epoch },
 		HasEndedOnPeers: func(epoch handover.Epoch) bool { return epoch.Number < node.activeEpochOfPeers.Load() },
+		FindPeersPeriod: func(*uint64) time.Duration { return time.Duration(node.periodOfPeers.Load()) },
 		OnMembers:       func(members MemberSets) { node.members.Store(&members) },
 		OnPlanChange:    func() {},
-		OnEpochChange:   func(View) { node.eventCount.Add(1) },
+		OnEpochChange: func(view View) {
+			node.eventCount.Add(1)
+			if hook := node.onEvent.Load(); hook != nil {
+				(*hook)(view)
+			}
+		},
 	})
 	node.Manager, node.stop = manager, sync.OnceFunc(func() {
 		if manager != nil {

@@ -4,42 +4,172 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (
 	// networkBucket holds the values of the network file that must not change.
 	networkBucket store.Bucket = "network"
-	// beaconPeriodKey maps to big-endian nanoseconds.
-	beaconPeriodKey = "beacon_period"
+	// Both keys map to big-endian nanoseconds. provisionalPeriodKey exists until peers confirm the period.
+	beaconPeriodKey      = "beacon_period"
+	provisionalPeriodKey = "provisional_beacon_period"
+
+	periodCheckInterval = 2 * time.Second
 )
+
+// periodState says how far this node relies on the network file's beacon_period.
+type periodState int32
+
+const (
+	// periodConfirmed is pinned for good.
+	periodConfirmed periodState = iota
+	// periodProvisional is pinned until most peers contradict it.
+	periodProvisional
+	// periodDisputed is not pinned: the next start accepts another one, and applies it to the epochs that got this one.
+	periodDisputed
+)
+
+func (m *Manager) getPeriodState() periodState { return periodState(m.periodState.Load()) }
 
 // pinBeaconPeriod stores the network file's beacon_period on the first start, and refuses another one afterwards. A
 // member with a shorter period than its committee's would sign a version 1 epoch's rounds before they are due.
 func (m *Manager) pinBeaconPeriod() error {
 	period := m.network.BeaconPeriod
-	pinnedPeriod, err := m.catalog.readPinnedPeriod()
-	if err != nil || pinnedPeriod == period {
+	pinned, pinnedErr := m.catalog.readPeriod(beaconPeriodKey)
+	provisional, provisionalErr := m.catalog.readPeriod(provisionalPeriodKey)
+	if err := cmp.Or(pinnedErr, provisionalErr); err != nil {
 		return err
 	}
-	// Older releases allow a change and pin nothing, so what they stored with the last epoch counts too.
-	lastPeriod, err := m.catalog.readLastVersion1Period()
+	switch {
+	case pinned == period && provisional == 0:
+	case pinned == period:
+		m.periodState.Store(int32(periodProvisional))
+	case pinned == 0 && provisional == period:
+		m.periodState.Store(int32(periodDisputed))
+	case pinned == 0 && provisional != 0:
+		return m.replaceDisputedPeriod()
+	default:
+		return m.pinNewPeriod(pinned)
+	}
+	return nil
+}
+
+// pinNewPeriod allows for older releases, which pin nothing and apply a changed period from the next announcement on.
+func (m *Manager) pinNewPeriod(pinned time.Duration) error {
+	switch last, err := m.catalog.readLastVersion1Period(); {
+	case err != nil:
+		return err
+	case last == m.network.BeaconPeriod:
+		return m.storePeriodState(periodProvisional)
+	case pinned != 0:
+		return fmt.Errorf("the network file has beacon_period %s, but this data directory was used with %s: restore that value, "+
+			"or start with an empty data directory if it was a mistake; to change the period, announce epochs with protocol_version 2 and their own beacon_period",
+			m.network.BeaconPeriod, pinned)
+	case last != 0:
+		return m.storePeriodState(periodDisputed)
+	default:
+		return m.storePeriodState(periodProvisional)
+	}
+}
+
+func (m *Manager) replaceDisputedPeriod() error {
+	var descriptors []store.Record
+	err := m.catalog.visitDescending(nil, indexPageSize, func(record Record) bool {
+		if record.HasProvisionalPeriod {
+			record.BeaconPeriod = m.network.BeaconPeriod
+			descriptors = append(descriptors, record.encodeDescriptor()...)
+		}
+		return true
+	})
 	if err != nil {
 		return err
 	}
-	if expected := cmp.Or(lastPeriod, pinnedPeriod, period); period != expected {
-		return fmt.Errorf("the network file has beacon_period %s, but this data directory was used with %s: restore that value, "+
-			"or start with an empty data directory if it was a mistake; to change the period, announce epochs with protocol_version 2 and their own beacon_period", period, expected)
-	}
-	return m.writeRecords(store.Record{Bucket: networkBucket, Key: []byte(beaconPeriodKey), Value: encodeNumber(uint64(period))})
+	return m.storePeriodState(periodProvisional, descriptors...)
 }
 
-// readPinnedPeriod returns 0 if no period is pinned.
-func (c catalog) readPinnedPeriod() (time.Duration, error) {
-	value, err := c.store.Get(networkBucket, []byte(beaconPeriodKey))
+// storePeriodState writes state atomically with records.
+func (m *Manager) storePeriodState(state periodState, records ...store.Record) error {
+	value := encodeNumber(uint64(m.network.BeaconPeriod))
+	pin := store.Record{Bucket: networkBucket, Key: []byte(beaconPeriodKey)}
+	if state != periodDisputed {
+		pin.Value = value
+	}
+	provisional := store.Record{Bucket: networkBucket, Key: []byte(provisionalPeriodKey)}
+	if state != periodConfirmed {
+		provisional.Value = value
+	}
+	if err := m.writeRecords(append(records, pin, provisional)...); err != nil {
+		return err
+	}
+	m.periodState.Store(int32(state))
+	return nil
+}
+
+// periodChecker compares an unconfirmed period with the peers'. One goroutine owns it.
+type periodChecker struct {
+	manager *Manager
+	// confirmAt is armed while most peers agree. The first peers may all be wrong, so it leaves time for others to connect.
+	confirmAt timing.Deadline
+}
+
+// checkPeriod returns the delay until its next call.
+func (c *periodChecker) checkPeriod(now timing.Instant) (time.Duration, error) {
+	m := c.manager
+	// The announcements of a version 2 schedule contain the period, so no later start could replace it.
+	if schedule := m.network.Schedule; m.getPeriodState() == periodConfirmed || (schedule != nil && schedule.ProtocolVersion == chain.ProtocolVersion2) {
+		return math.MaxInt64, nil
+	}
+	var err error
+	switch peersPeriod := m.config.FindPeersPeriod(nil); {
+	case peersPeriod != m.network.BeaconPeriod:
+		c.confirmAt.Stop()
+		if peersPeriod != 0 && m.getPeriodState() != periodDisputed {
+			err = m.storePeriodState(periodDisputed)
+		}
+	case c.confirmAt.IsDue(now.Monotonic):
+		err = m.storePeriodState(periodConfirmed)
+	default:
+		c.confirmAt.ArmBy(now.Monotonic + timing.RedialTime)
+	}
+	return periodCheckInterval, err
+}
+
+// CheckDueTimes is [api.ErrUnavailable] if peers contradict the provisional period of an epoch.
+func (m *Manager) CheckDueTimes(number uint64) error {
+	record, err := m.GetRecord(number)
+	if err != nil {
+		return err
+	}
+	return m.checkProvisionalPeriod(record)
+}
+
+func (m *Manager) checkProvisionalPeriod(record Record) error {
+	if !record.HasProvisionalPeriod {
+		return nil
+	}
+	peersPeriod := m.config.FindPeersPeriod(&record.Number)
+	if peersPeriod == record.BeaconPeriod || (peersPeriod == 0 && m.getPeriodState() != periodDisputed) {
+		return nil
+	}
+	return api.Errorf(api.ErrUnavailable, "the due times of epoch %d are unknown: it has beacon_period %s from this node's network file, "+
+		"which its peers do not confirm; correct the file and restart", record.Number, record.BeaconPeriod)
+}
+
+// HasDisputedPeriod is CheckDueTimes for an epoch in memory. It never waits for the disk.
+func (m *Manager) HasDisputedPeriod(number uint64) bool {
+	found := m.window.findEntry(number)
+	return found != nil && m.checkProvisionalPeriod(*found.record.Load()) != nil
+}
+
+// readPeriod returns 0 if key has no value.
+func (c catalog) readPeriod(key string) (time.Duration, error) {
+	value, err := c.store.Get(networkBucket, []byte(key))
 	if err != nil || value == nil {
 		return 0, err
 	}

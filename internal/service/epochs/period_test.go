@@ -6,20 +6,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// pinDeletion leaves a database as the releases wrote it that pin no period.
-var pinDeletion = store.Record{Bucket: networkBucket, Key: []byte(beaconPeriodKey)}
+// pinDeletions leave a database as the releases wrote it that pin no period.
+var pinDeletions = []store.Record{{Bucket: networkBucket, Key: []byte(beaconPeriodKey)}, {Bucket: networkBucket, Key: []byte(provisionalPeriodKey)}}
 
 func TestChangedNetworkPeriodIsRefused(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		withoutEpoch, withVersion2, ofOlderRelease := network.nodes[0], network.nodes[1], network.nodes[2]
 		requireValue(withVersion2.Announce(network.newVersion2Announcement(1, chain.BeaconPeriod(time.Hour))))
 		requireValue(ofOlderRelease.Announce(network.newAnnouncement(1)))
-		network.storeOlderEpochs(ofOlderRelease, 0, pinDeletion)
+		network.storeOlderEpochs(ofOlderRelease, 0, pinDeletions...)
+		require.NoError(t, network.openNode(ofOlderRelease))
 		for index, node := range []*testNode{withoutEpoch, withVersion2, ofOlderRelease} {
 			network.file.BeaconPeriod = time.Hour
 			if err := network.openNode(node); err == nil || !strings.Contains(err.Error(), "beacon_period 1h0m0s, but this data directory was used with 1s") {
@@ -27,6 +29,49 @@ func TestChangedNetworkPeriodIsRefused(t *testing.T) {
 			}
 			network.file.BeaconPeriod = time.Second
 			require.NoError(t, network.openNode(node))
+		}
+	})
+}
+
+func TestContradictedPeriodIsNeitherServedNorPinned(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		requireValue(node.Announce(network.newAnnouncement(1)))
+		require.NoError(t, node.CheckDueTimes(1))
+		node.periodOfPeers.Store(int64(time.Hour))
+		expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+		advanceClock(periodCheckInterval)
+		node.periodOfPeers.Store(0)
+		network.restartNode(node)
+		expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+
+		network.file.BeaconPeriod = time.Hour
+		network.restartNode(node)
+		require.NoError(t, node.CheckDueTimes(1))
+		if period := requireValue(node.GetRecord(1)).BeaconPeriod; period != time.Hour {
+			t.Errorf("the period is %s after the correction, expected 1h", period)
+		}
+	})
+}
+
+func TestPeriodChangedUnderOlderReleaseIsPinnedOncePeersConfirmIt(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		network.storeOlderEpochs(node, 1)
+		network.restartNode(node)
+		network.storeOlderEpochs(node, 0, pinDeletions...)
+		node.periodOfPeers.Store(int64(time.Minute))
+		for _, period := range []time.Duration{time.Hour, time.Minute} {
+			network.file.BeaconPeriod = period
+			network.restartNode(node)
+			advanceClock(time.Minute)
+		}
+		if period := requireValue(node.GetRecord(1)).BeaconPeriod; period != time.Second {
+			t.Errorf("the stored epoch has period %s, expected 1s", period)
+		}
+		network.file.BeaconPeriod = time.Hour
+		if err := network.openNode(node); err == nil || !strings.Contains(err.Error(), "was used with 1m0s") {
+			t.Errorf("error is %v, expected one that names the confirmed period", err)
 		}
 	})
 }

@@ -102,11 +102,15 @@ func (p *planner) updateRunners(entries []*entry, hasPlanChanged bool) error {
 	var optional []*entry
 	for _, entry := range entries {
 		planned, _ := p.plan.FindEpoch(entry.announcement.Epoch)
-		entry.isShareDeferred.Store(m.canDeferShare(entry, planned))
-		if runner := entry.slot.getRunner(); runner != nil && runner.isArchived != m.isArchived(entry) {
+		if err := m.publishDeadline(entry, p.appliedAt.Wall); err != nil {
+			return err
+		}
+		isShareDeferred := m.canDeferShare(entry, planned)
+		entry.isShareDeferred.Store(isShareDeferred)
+		if runner := entry.slot.getRunner(); runner != nil && (runner.isArchived != m.isArchived(entry) || runner.isShareDeferred != isShareDeferred) {
 			m.unloadRunner(entry)
 		} else if runner != nil && hasPlanChanged {
-			runner.SetRole(convertRole(planned))
+			runner.SetRole(entry.buildRole(planned))
 		}
 		// A member without a certificate may still assemble one from the other members' signatures.
 		if planned.HasMesh || (p.isRetained(entry, planned) && (planned.Outcome == "" || entry.needsMembers())) {
@@ -137,7 +141,7 @@ func (e *entry) needsMembers() bool {
 	if runner := e.slot.getRunner(); runner != nil {
 		status, _ = runner.GetStatus()
 	}
-	return e.result.Load().NeedsShare || status.HasUnsignedReveal
+	return (e.result.Load().NeedsShare && !e.isShareDeferred.Load()) || status.HasUnsignedReveal
 }
 
 // requestConnections connects to the members of the retired epochs that need them.

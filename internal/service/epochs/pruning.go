@@ -25,6 +25,7 @@ func (m *Manager) pruneEpochs(now timing.Instant) (isComplete bool, err error) {
 		return false, nil
 	}
 	confirmedWall := m.pruningClock.Update(now, offsets, faultLimit)
+	m.confirmedWall = confirmedWall
 	hasVerifiedRound := slices.ContainsFunc(m.GetSnapshot().Epochs, func(epoch handover.Epoch) bool { return epoch.HasVerifiedRound })
 	if confirmedWall.IsZero() && !hasVerifiedRound {
 		return false, nil

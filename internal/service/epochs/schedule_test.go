@@ -67,3 +67,33 @@ func TestScheduleDerivesEpochOfOfferedCertificate(t *testing.T) {
 		expectState(t, node, 2, api.StateSucceeded)
 	})
 }
+
+func TestClockFarAheadLeavesNoEpochBehind(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		const century = 100 * 365 * 24 * time.Hour
+		node := network.nodes[0]
+		network.startSchedule()
+		for _, offset := range []time.Duration{century, century / 2 * 5, 0} {
+			node.clockOffset.Store(int64(offset))
+			advanceClock(2 * planInterval)
+		}
+		// An older release stores such an announcement.
+		invalid, _ := network.file.ScheduledAnnouncements(time.Now().Add(century / 10 * 22))
+		requireValue(node.writeAnnouncement(invalid[0]))
+		network.restartNode(node)
+		if records := requireValue(node.ListRecords(10)); len(records) != 1 {
+			t.Errorf("the listed epochs are %+v, expected only the first", records)
+		}
+	})
+}
+
+func TestMemberWhoseClockIsEpochsAheadTakesPart(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		network.startSchedule()
+		advanceClock(10 * time.Second)
+		network.nodes[4].stop()
+		network.nodes[0].clockOffset.Store(int64(time.Hour))
+		advanceClock(80 * time.Second)
+		expectState(t, network.nodes[0], 2, api.StateSucceeded)
+	})
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // A late share costs one burn per dealing, and a node that replays its chain would pay that for every retained epoch. So
-// the share of a version 2 epoch that has ended is deferred: its ceremony stays archived until a due round does not
+// the share of a version 2 epoch that has ended is deferred: its ceremony only serves other members until a due round does not
 // arrive, a client asks for a signature, or the epoch is active again.
 
 const deferredShareReason = "the epoch has ended; this node obtains its share when a round or a signature needs it"

@@ -7,6 +7,8 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
@@ -48,4 +50,32 @@ func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMemberWithDeferredShareServesItsTranscript(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		returning, holder := network.nodes[0], network.nodes[1]
+		missed := network.runChainPacedEpoch(1, network.nodes[1:])
+		network.runChainPacedEpoch(2, network.nodes[1:])
+		for _, peer := range network.nodes[2:] {
+			peer.stop()
+		}
+		// This leaves the disk of a member that was stopped before its first burn.
+		var deletions []store.Record
+		for _, prefix := range []string{"rs", "tv"} {
+			require.NoError(t, holder.config.Store.Scan(ceremonyrunner.Bucket, ceremonyrunner.BuildKey(1, prefix), func(key, _ []byte) error {
+				deletions = append(deletions, store.Record{Bucket: ceremonyrunner.Bucket, Key: key})
+				return nil
+			}))
+		}
+		network.storeOlderEpochs(holder, 0, deletions...)
+		network.restartNode(holder)
+
+		requireValue(returning.Announce(missed))
+		advanceClock(time.Minute)
+		expectState(t, returning, 1, api.StateSucceeded)
+		if status := expectState(t, holder, 1, api.StateCertified).Status; status.VerifiedCount != 0 || status.Phase != api.PhaseDone {
+			t.Errorf("the holder has verified %d dealings and is in phase %s, expected 0 and done", status.VerifiedCount, status.Phase)
+		}
+	})
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 )
@@ -19,7 +21,7 @@ type runnerSlot struct {
 
 type startedRunner struct {
 	*ceremonyrunner.Runner
-	isArchived bool
+	isArchived, isShareDeferred bool
 	// unloaded is nil while the runner is running, and is closed when the slot is empty again.
 	unloaded chan struct{}
 }
@@ -42,20 +44,21 @@ func (m *Manager) startRunner(entry *entry) (*startedRunner, error) {
 		return nil, err
 	}
 	planned, _ := m.GetSnapshot().ComputePlan(m.readClock().Wall).FindEpoch(entry.announcement.Epoch)
-	runner.Start(convertRole(planned), func(result *ceremonyrunner.Result) { m.publishResult(entry, result) })
-	started := &startedRunner{Runner: runner, isArchived: isArchived}
+	role := entry.buildRole(planned)
+	runner.Start(role, func(result *ceremonyrunner.Result) { m.publishResult(entry, result) })
+	started := &startedRunner{Runner: runner, isArchived: isArchived, isShareDeferred: role.IsShareDeferred}
 	entry.slot.started.Store(started)
 	return started, nil
 }
 
-func convertRole(planned handover.PlannedEpoch) ceremonyrunner.Role {
-	return ceremonyrunner.Role{IsRetired: !planned.HasMesh, IsActive: planned.IsActive}
+func (e *entry) buildRole(planned handover.PlannedEpoch) ceremonyrunner.Role {
+	return ceremonyrunner.Role{IsRetired: !planned.HasMesh, IsActive: planned.IsActive, IsShareDeferred: e.isShareDeferred.Load()}
 }
 
 // isArchived reports whether the epoch's ceremony may only adopt certificates.
 func (m *Manager) isArchived(entry *entry) bool {
 	record := entry.record.Load()
-	return record.IsCancelled || record.IsTranscriptPruned || entry.isShareDeferred.Load() || !m.isRunning.Load()
+	return record.IsCancelled || record.IsTranscriptPruned || !m.isRunning.Load()
 }
 
 // unloadRunner stops the slot's runner, and returns it or nil. The slot is empty once the queued effects have run.
@@ -69,7 +72,7 @@ func (m *Manager) unloadRunner(entry *entry) *startedRunner {
 	// Cancel queues the summary, from which the epoch's view is read from now on.
 	started.Cancel()
 	started.Stop()
-	unloading := &startedRunner{started.Runner, started.isArchived, make(chan struct{})}
+	unloading := &startedRunner{started.Runner, started.isArchived, started.isShareDeferred, make(chan struct{})}
 	entry.slot.started.Store(unloading)
 	m.queue.Submit(nil, true, func() {
 		// Nothing else replaces an unloading runner, so this needs no mutex.
@@ -95,12 +98,30 @@ func (r *startedRunner) waitUntilUnloaded(ctx context.Context) error {
 
 // publishResult makes a result visible. The commit queue calls it after the result's records are synced.
 func (m *Manager) publishResult(entry *entry, result *ceremonyrunner.Result) {
-	previous := entry.result.Swap(result).Status
+	previous := entry.result.Swap(result)
 	if isTakingPart(result.Status) {
 		entry.isShareRequired.Store(true)
 	}
+	m.reportResult(entry, previous, result)
+}
+
+// publishDeadline publishes the state that the deadline gives an epoch without a runner, which has no timer of its own.
+func (m *Manager) publishDeadline(entry *entry, now time.Time) error {
+	previous := entry.result.Load()
+	isCurrent := previous.Certificate != nil || (previous.Status.State == api.StateRunning) == now.Before(entry.announcement.CeremonyDeadline)
+	if isCurrent || entry.slot.getRunner() != nil {
+		return nil
+	}
+	archived, err := m.runtime.Load(entry.announcement, true)
+	if err == nil && entry.result.CompareAndSwap(previous, archived.GetResult()) {
+		m.reportResult(entry, previous, archived.GetResult())
+	}
+	return err
+}
+
+func (m *Manager) reportResult(entry *entry, previous, result *ceremonyrunner.Result) {
 	// A ceremony that is loaded again passes through states that were already published.
-	if previous.State == result.Status.State && previous.Phase == result.Status.Phase {
+	if previous.Status.State == result.Status.State && previous.Status.Phase == result.Status.Phase {
 		return
 	}
 	m.window.addPhaseChange(entry, m.readClock().Wall)
@@ -110,5 +131,11 @@ func (m *Manager) publishResult(entry *entry, result *ceremonyrunner.Result) {
 
 func (m *Manager) notifyEpochChange(entry *entry) {
 	m.notifyChange()
+	m.publishView(entry)
+}
+
+func (m *Manager) publishView(entry *entry) {
+	m.eventMutex.Lock()
+	defer m.eventMutex.Unlock()
 	m.config.OnEpochChange(m.window.buildView(entry))
 }

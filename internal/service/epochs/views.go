@@ -47,10 +47,14 @@ func (m *Manager) GetRecord(number uint64) (Record, error) {
 	return m.catalog.readRecord(number)
 }
 
-// ListRecords returns the last limit epochs in descending order. limit must be positive.
+// ListRecords returns the last limit epochs in descending order, without those that a wrong clock has derived early. limit must
+// be positive.
 func (m *Manager) ListRecords(limit int) (records []Record, err error) {
+	now := m.readClock().Wall
 	err = m.catalog.visitDescending(nil, indexPageSize, func(record Record) bool {
-		records = append(records, record)
+		if record.IsAnnounced(now) {
+			records = append(records, record)
+		}
 		return len(records) < limit
 	})
 	return records, err

@@ -252,6 +252,9 @@ func (s *Service) addConnection(conn *transport.Conn) {
 		}
 		s.connections[connection] = conn
 		output := s.machine.HandleConnection(now, connection)
+		if slices.Contains(output.Activated, connection) && !s.machine.IsExpected(info.Peer) {
+			conn.MarkUnsolicited()
+		}
 		// Under the mutex, the notice precedes the frames of a later activation.
 		if holdNotice != nil && !slices.Contains(slices.Concat(output.Activated, output.Closed), connection) {
 			conn.Send(transport.PriorityControl, holdNotice)

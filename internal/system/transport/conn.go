@@ -38,8 +38,9 @@ type Conn struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 
-	rtt       atomic.Int64
-	peerClock peerClock
+	rtt           atomic.Int64
+	peerClock     peerClock
+	isUnsolicited atomic.Bool
 	// suspendedTicks is the number of monitor ticks that remain of the last frameSuspension.
 	suspendedTicks atomic.Int32
 

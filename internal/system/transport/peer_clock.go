@@ -184,15 +184,19 @@ func (t *Transport) ListClockOffsets(faultLimit int) []time.Duration {
 	return offsets
 }
 
+// MarkUnsolicited keeps a mesh connection that this node did not expect out of ListClockOffsets.
+func (c *Conn) MarkUnsolicited() { c.isUnsolicited.Store(true) }
+
 // listClockOffsets returns inbound gossip peers only beside too few selected ones.
 func (t *Transport) listClockOffsets(convert func(clockEstimate) (time.Duration, bool)) (selected, inbound []time.Duration) {
 	now := t.readClock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isGossip := func(conn *Conn) bool { return conn.info.Kind == KindGossip }
-	isSelected := func(conn *Conn) bool { return conn.info.Kind == KindMesh || (isGossip(conn) && conn.info.Outbound) }
+	isSelected := func(conn *Conn) bool {
+		return (conn.info.Kind == KindMesh && !conn.isUnsolicited.Load()) || (isGossip(conn) && conn.info.Outbound)
+	}
 	for _, connections := range t.connections {
-		// The mesh connection of an unexpected peer stays unread, so it has no estimate.
 		list := &selected
 		estimate, isKnown := selectClockEstimate(now, connections, isSelected)
 		if !isKnown {

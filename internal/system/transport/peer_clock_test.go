@@ -170,6 +170,21 @@ func TestInboundGossipPeersDoNotOutvoteDialedOnes(t *testing.T) {
 	})
 }
 
+func TestUnsolicitedMeshConnectionHasNoClockVote(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		subject, peer := startNode(t, network, 0), startNode(t, network, 1)
+		outbound, inbound := connectNodes(t, peer, subject, transporttest.DeriveAddress(0))
+		go discardFrames(outbound)
+		go discardFrames(inbound)
+		advanceTime(time.Minute)
+		before := subject.ListClockOffsets(0)
+		inbound.MarkUnsolicited()
+		if after := subject.ListClockOffsets(0); len(before) != 1 || len(after) != 0 {
+			t.Errorf("the offsets are %v before the mark and %v after it, expected one and none", before, after)
+		}
+	})
+}
+
 func openGossipLink(t *testing.T, client, server *testNode, serverIndex int) {
 	outbound, err := client.Dial(t.Context(), transport.KindGossip, server.id, []string{transporttest.DeriveAddress(serverIndex)})
 	require.NoError(t, err)
