@@ -123,7 +123,7 @@ var bugs = []bug{
 
 	{"readiness/return_renews_the_wait", ceremonyDirectory + "frames.go", "isFirstConnection && !c.dealings.items.hasQuorum", "isFirstConnection", "ceremony.TestReturningDealerDoesNotRenewWaitForOthers"},
 	{"readiness/awaits_report_of_absent_dealer", ceremonyDirectory + "stage_rules.go", "r.dealings.findDecidedEntry(author) == nil", "false", "ceremony.TestOnlyReportsOfAgreedDealersAreAwaited"},
-	{"clocks/median_ends_no_ceremony", ceremonyDirectory + "member_clocks.go", "clock.ComputeMedianWall(offsets).Sub(clock.Wall), ", "", "ceremony.TestClockCorrection"},
+	{"clocks/median_ends_no_ceremony", ceremonyDirectory + "member_clocks.go", "lateCount > timelyCount &&", "false &&", "ceremony.TestClockCorrection"},
 	{"store/background_write_commits_alone", "internal/system/store/write.go", "running != nil && maxDelay > 0", "false", "store.TestBackgroundWriteLeavesNextCommitToUrgentWriter"},
 	{"store/restricts_shared_directory", "internal/system/store/directory.go", " || (info.IsDir() && isSharedDirectory(path, info.Mode()))", "", "store.TestOpenKeepsModeOfDirectoryWithOtherFiles"},
 }
