@@ -72,7 +72,9 @@ type Agreement struct {
 	voters map[uint32]map[int]bool
 	// quorumRounds holds the highest round in which a value has a prevote quorum.
 	quorumRounds map[chain.Hash]uint32
-	ownSteps     map[roundStep]bool
+	// quorumCount is the number of ballots with a prevote quorum, and extendedRoundCount that of the rounds which they extended.
+	quorumCount, extendedRoundCount int
+	ownSteps                        map[roundStep]bool
 
 	// requestedRounds holds each member's highest round change, by share index minus 1.
 	requestedRounds []uint32
@@ -133,6 +135,9 @@ func (a *Agreement) Observe(statement Statement) {
 		}
 		a.voters[ballot.Round][statement.Author] = true
 		a.isLockPossible = a.isLockPossible || statement.Author == a.config.Self || a.prevoteCounts[ballot] > a.config.FaultLimit
+		if a.prevoteCounts[ballot] == a.config.Quorum {
+			a.quorumCount++
+		}
 		if a.prevoteCounts[ballot] >= a.config.Quorum {
 			a.quorumRounds[ballot.Value] = max(a.quorumRounds[ballot.Value], ballot.Round)
 			a.highestQuorum = selectHigher(a.highestQuorum, &ballot)

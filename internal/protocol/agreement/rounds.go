@@ -48,6 +48,11 @@ const (
 	// because the remaining rounds would otherwise make the worst case last hours.
 	firstLongRound = 5
 	lastLongRound  = 12
+	// Without a lottery, malicious proposers can fail those rounds at will. There, each prevote quorum that gave no decision
+	// extends one round instead, because its last vote may have been slow. The minimum hop time doubles with each, up to
+	// maxExtensionDoublings times. Malicious members can cause such quorums too, so at most maxExtendedRoundCount rounds are extended.
+	maxExtensionDoublings = 4
+	maxExtendedRoundCount = 6
 )
 
 // ClassifyRound returns the kind of a round. It reads only FaultLimit and HasLottery.
@@ -95,6 +100,8 @@ type roundTimer struct {
 	// hop is that of the last Conditions.
 	hop                            HopTimes
 	hasLostLottery, awaitsPrevotes bool
+	// extendedHopTime is 0 unless the round is extended.
+	extendedHopTime time.Duration
 }
 
 func (a *Agreement) updateTimer(conditions Conditions) {
@@ -104,6 +111,10 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 	if round := a.GetRound(); !a.timer.isRunning || a.timer.round != round {
 		a.timer = roundTimer{isRunning: true, round: round, startedAt: conditions.Now}
 		a.timer.awaitsPrevotes = a.config.ClassifyRound(round) == LeaderlessRound
+		if !a.config.HasLottery && a.extendedRoundCount < min(a.quorumCount, maxExtendedRoundCount) && a.highestQuorum.Round < round {
+			a.extendedRoundCount++
+			a.timer.extendedHopTime = conditions.Hop.Minimum << min(a.extendedRoundCount, maxExtensionDoublings)
+		}
 	}
 	if a.timer.awaitsPrevotes && len(a.voters[0]) >= a.config.Quorum {
 		a.timer.awaitsPrevotes = false
@@ -153,7 +164,7 @@ func (a *Agreement) computeRoundEnd(hopTime time.Duration) time.Duration {
 // computeTimeoutTime returns when this member asks for the next round. That is earlier once f+1 members have asked, so that
 // all enter the next round together. Members become ready at different times, so round 0 is never cut short.
 func (a *Agreement) computeTimeoutTime() time.Duration {
-	hopTime := a.timer.hop.Measured
+	hopTime := max(a.timer.hop.Measured, a.timer.extendedHopTime)
 	switch round := a.timer.round; {
 	case round == 0 || a.supportedRound <= round:
 	case a.isScheduled(round):

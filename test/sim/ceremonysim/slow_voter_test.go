@@ -26,7 +26,7 @@ func TestSlowDiskOfOneNeededVoterCostsFewRounds(t *testing.T) {
 				result := s.measureRun()
 				t.Logf("excess %v, round %d", result.excess, result.highestRound)
 				require.NoError(t, result.violation)
-				if limit := 10*time.Second + 30*commitLatency; version == 2 && (result.highestRound > 12 || result.excess > limit) {
+				if limit := 10*time.Second + 30*commitLatency; result.highestRound > 12 || result.excess > limit {
 					t.Errorf("expected a decision by round 12, and an excess of at most %v", limit)
 				}
 			})
