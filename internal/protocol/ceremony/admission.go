@@ -209,11 +209,9 @@ func (a *admission) checkComplaint(complaint *Message) complaintVerdict {
 func (a *admission) isNecessary(message *Message) bool {
 	switch message.Kind {
 	case KindDealing:
-		// Members require a dealer's only dealing, so they must all learn whether it has none, one or more.
-		held := a.transcript.listByAuthor(KindDealing, message.Author)
-		return len(held) < 2 || slices.Contains(held[:2], message) || a.dealings.isCandidateEntry(message.Hash, message.Author)
+		return a.isAmongFirstItems(message) || a.dealings.isCandidateEntry(message.Hash, message.Author)
 	case KindReport:
-		return a.reports.isCandidateEntry(message.Hash, message.Author)
+		return a.isAmongFirstItems(message) || a.reports.isCandidateEntry(message.Hash, message.Author)
 	case KindComplaint:
 		return message.verdict == verdictValid
 	case KindReveal:
@@ -234,6 +232,13 @@ func (a *admission) isNecessary(message *Message) bool {
 	default:
 		return true
 	}
+}
+
+// isAmongFirstItems selects an author's first two dealings or reports. Members require its only one, so they must all learn
+// whether it has none, one or more.
+func (a *admission) isAmongFirstItems(item *Message) bool {
+	held := a.transcript.listByAuthor(item.Kind, item.Author)
+	return len(held) < 2 || slices.Contains(held[:2], item)
 }
 
 func (a *admission) isSupported(statement topic) bool {

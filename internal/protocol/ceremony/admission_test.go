@@ -199,3 +199,17 @@ func FuzzRestore(fuzz *testing.F) {
 		restored.Status()
 	})
 }
+
+// Member 3 may hold that report without any violation of its author, and then objects to every value without its accusations.
+func TestOnlyReportOfBlockedAuthorIsAdmitted(t *testing.T) {
+	f := newFixture(t)
+	for index := range byte(maxViolations + 1) {
+		f.deliverMessages(f.signAs(2, Message{Kind: KindConfirmation, Subject: chain.Hash{index}}))
+	}
+	for index, expected := range []int{1, 2, 2} {
+		f.deliverFrame(3, f.buildBatchFrame(f.signAs(2, Message{Kind: KindReport, Body: []byte{0, byte(1 + index)}})))
+		if count := len(f.admission.listAdvertised(messageGroup{kind: KindReport})); count != expected {
+			t.Errorf("advertises %d of %d reports, expected %d", count, index+1, expected)
+		}
+	}
+}
