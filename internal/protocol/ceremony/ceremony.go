@@ -64,6 +64,8 @@ type Config struct {
 	IsArchived bool
 	// VerifySignature defaults to ed25519.Verify. A simulation of many members passes a memoized version.
 	VerifySignature func(publicKey ed25519.PublicKey, message, signature []byte) bool
+	// RunCheck defaults to VerifyJob.Run, and can be memoized likewise.
+	RunCheck func(VerifyJob) VerifyResult
 	// Dealing is the body of this member's dealing, which is deterministic. If it is nil, the ceremony computes it.
 	Dealing []byte
 }
@@ -132,7 +134,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.transcript = newTranscript(committee)
 	c.peers = newPeerTable(committee, config, &c.clock, &c.outbox)
 	c.relays = newRelayTable(c.peers, &c.outbox)
-	c.verification = newVerification(committee, config.Key.EncryptionSecret(), config.JobLimit)
+	c.verification = newVerification(committee, config)
 	lottery := newLottery(committee, config.Key)
 	c.dealings = newStageState(StageDealings, dealingRules{c.transcript, c.verification}, config.DealingWindow, c.transcript, c.peers, lottery)
 	c.reports = newStageState(StageReports, selectReportRules(c.dealings), config.ComplaintWindow, c.transcript, c.peers, lottery)
@@ -179,6 +181,7 @@ func (c *Ceremony) HandleResult(now timing.Instant, result VerifyResult) Output 
 	if wasRunning {
 		c.outbox.storeResult(result)
 		c.outcome.addJobTimes(result)
+		c.verification.screenDealing(result)
 	}
 	return c.advance()
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/tuvara-chain/tuvara/dkg"
 )
 
+// minChecksPerBurn is the shortest burn, in durations of a check, with which dealings are screened. That adds at most 1%.
+const minChecksPerBurn = 50
+
 // VerifyJob is the check of one dealing. It is safe to run concurrently with the ceremony.
 type VerifyJob struct {
 	Dealer      int
@@ -59,15 +62,22 @@ type verification struct {
 	// agreed is nil before the first decision. agreedResultCount of its dealings have a result.
 	agreed            []*Message
 	agreedResultCount int
+	// unscreened holds the agreed dealings that screenDealing has yet to check, with runCheck.
+	unscreened []*Message
+	runCheck   func(VerifyJob) VerifyResult
 	// unsignedComplaints holds the results whose complaint this process has not published yet.
 	unsignedComplaints []VerifyResult
 }
 
-func newVerification(committee *committee, secret *dkg.EncryptionSecret, jobLimit int) *verification {
-	return &verification{
-		committee: committee, secret: secret, jobLimit: max(1, jobLimit),
+func newVerification(committee *committee, config Config) *verification {
+	v := &verification{
+		committee: committee, secret: config.Key.EncryptionSecret(), jobLimit: max(1, config.JobLimit), runCheck: config.RunCheck,
 		results: map[chain.Hash]VerifyResult{}, startedDealers: map[int]bool{},
 	}
+	if v.runCheck == nil {
+		v.runCheck = VerifyJob.Run
+	}
+	return v
 }
 
 // offerDealing takes a dealer's dealings, in the order of their arrival, whenever one is added.
@@ -109,6 +119,7 @@ func (v *verification) setAgreedDealings(dealings []*Message) (cancelled []chain
 			v.queue = append(v.queue, dealing)
 		}
 	}
+	v.unscreened = slices.Clone(v.queue)
 	v.inFlight = slices.DeleteFunc(v.inFlight, func(dealing *Message) bool {
 		isUseless := !slices.Contains(dealings, dealing)
 		if isUseless {
@@ -144,12 +155,31 @@ func (v *verification) startJobs() (jobs []VerifyJob) {
 		dealing := v.removeQueued(0)
 		v.inFlight = append(v.inFlight, dealing)
 		v.startedDealers[dealing.Author] = true
-		jobs = append(jobs, VerifyJob{
-			Dealer: dealing.Author, DealingHash: dealing.Hash,
-			dealing: dealing.Body, session: v.session, recipient: v.self, secret: v.secret,
-		})
+		jobs = append(jobs, v.buildJob(dealing))
 	}
 	return jobs
+}
+
+func (v *verification) buildJob(dealing *Message) VerifyJob {
+	return VerifyJob{
+		Dealer: dealing.Author, DealingHash: dealing.Hash,
+		dealing: dealing.Body, session: v.session, recipient: v.self, secret: v.secret,
+	}
+}
+
+// screenDealing runs after each job. It checks the last dealing of the queue that it has not checked before, and moves it to
+// the front if it is invalid. A member thus finds all cheaters in the first half of its burns, so its complaints count
+// even if it is slower than the others. Only the order changes: every result still comes from a job, with its full burn.
+func (v *verification) screenDealing(finished VerifyResult) {
+	if len(v.unscreened) == 0 || finished.BurnCPU <= minChecksPerBurn*finished.CheckTime {
+		return
+	}
+	dealing := v.unscreened[len(v.unscreened)-1]
+	v.unscreened = v.unscreened[:len(v.unscreened)-1]
+	if index := slices.Index(v.queue, dealing); index > 0 && len(v.runCheck(v.buildJob(dealing)).Complaint) > 0 {
+		v.removeQueued(index)
+		v.queue = slices.Insert(v.queue, 0, dealing)
+	}
 }
 
 // finishJob reports whether the result belongs to a running job.

@@ -2,6 +2,7 @@ package ceremonysim
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -231,5 +232,27 @@ func TestFirstAgreementOverlapsWithBurns(t *testing.T) {
 func TestWastefulProposerCostsOneRoundAndNoBurn(t *testing.T) {
 	if excess, limit := measureExcess(t, findExcessScenario("attacks/wasteful_proposer"), 1, defaultTiming.burn).excess, 2*defaultTiming.burn; excess > limit {
 		t.Errorf("excess is %v, expected at most %v", excess, limit)
+	}
+}
+
+// The victim finishes its burns more than the complaint window after the others, and the cheater's dealing is its last.
+func TestDealerThatCheatsSlowMemberIsDisqualified(t *testing.T) {
+	for _, version := range listProtocolVersions() {
+		timing := defaultTiming
+		timing.burn *= fullSize / 15
+		s := newTimedSimulation(0, committeeSpec{protocolVersion: version, memberCount: 15, timeout: fullTimeout}, timing, sim.Counters{})
+		s.getNode(1).burn = timing.burn * 108 / 100
+		s.getNode(s.memberCount).makeMalicious(strategy{badShareForOne.name, func(a attack) { a.corruptShares([]int{1}) }})
+		result := s.measureRun()
+		require.NoError(t, result.violation)
+		var err error
+		if result.omittedComplaintCount > 0 {
+			err = fmt.Errorf("in version %d, the dealer that cheated the slow member is qualified", version)
+		}
+		if s.isVersion2() {
+			require.NoError(t, err)
+		} else {
+			require.KnownBug(t, "K7", err)
+		}
 	}
 }

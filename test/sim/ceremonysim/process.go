@@ -92,6 +92,7 @@ func (p *process) newCeremony(config ceremony.Config, records []ceremony.Record)
 		records = append(records, encodeRecord(p.attacker.dealing))
 	}
 	config.VerifySignature = p.verifySignature
+	config.RunCheck = loading.runCheck
 	config.Dealing = loading.computeDealing(p.member)
 	loading.machine, err = ceremony.New(config, records)
 	return loading.machine, err

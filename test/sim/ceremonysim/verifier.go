@@ -56,8 +56,7 @@ func (v verifier) StartSlice(slice ceremonyrunner.Slice, finish func(ceremony.Ve
 	}
 }
 
-// completeJob does not cache forged dealings, whose number across runs has no bound.
-func (p *participant) completeJob(job ceremony.VerifyJob) (result ceremony.VerifyResult) {
+func (p *participant) completeJob(job ceremony.VerifyJob) ceremony.VerifyResult {
 	if p.burnCounts[job.Dealer]++; p.burnCounts[job.Dealer] > maxBurnsPerDealer {
 		p.reportViolation("burn limit: member %d verifies dealer %d more than %d times", p.member, job.Dealer, maxBurnsPerDealer)
 	}
@@ -65,13 +64,17 @@ func (p *participant) completeJob(job ceremony.VerifyJob) (result ceremony.Verif
 	if agreed != nil && p.machine.Phase() == api.PhaseVerifying && !bytes.Contains(agreed, job.DealingHash[:]) {
 		p.reportViolation("burn limit: member %d finished a burn for dealer %d that the decision had made useless", p.member, job.Dealer)
 	}
-	if p.isForged(p.ledger.byHash[job.DealingHash]) {
-		result = job.Run()
-	} else {
-		result = p.results.getOrCompute(resultKey{job.DealingHash, p.member}, job.Run)
-	}
+	result := p.runCheck(job)
 	result.BurnCPU = p.burn
 	return result
+}
+
+// runCheck does not cache forged dealings, whose number across runs has no bound.
+func (p *participant) runCheck(job ceremony.VerifyJob) ceremony.VerifyResult {
+	if p.isForged(p.ledger.byHash[job.DealingHash]) {
+		return job.Run()
+	}
+	return p.results.getOrCompute(resultKey{job.DealingHash, p.member}, job.Run)
 }
 
 // hasWaitingJob reports whether an agreed dealing has neither a result nor a worker.
