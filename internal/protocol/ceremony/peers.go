@@ -174,6 +174,12 @@ func (t *peerTable) canRelay(member int) bool {
 	return t.states[member].version >= relayWireVersion && t.states[member].hasSentFrame
 }
 
+// listRelays returns the first relayCount peers of the secret order that can relay.
+func (t *peerTable) listRelays() []int {
+	relays := slices.DeleteFunc(slices.Clone(t.order), func(member int) bool { return !t.canRelay(member) })
+	return relays[:min(len(relays), relayCount)]
+}
+
 // computeFailureTime returns when a member counts as failed, unless it connects or answers.
 func (t *peerTable) computeFailureTime(member int) time.Duration {
 	switch state := &t.states[member]; {

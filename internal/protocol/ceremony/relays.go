@@ -56,12 +56,11 @@ func (t *relayTable) sendRequests() {
 			unconnected.add(member)
 		}
 	}
-	selectedCount := 0
+	relays := t.peers.listRelays()
 	for _, member := range t.peers.order {
 		var authors memberBitmap
-		if selectedCount < relayCount && t.peers.canRelay(member) {
+		if slices.Contains(relays, member) {
 			authors = unconnected
-			selectedCount++
 		}
 		if !bytes.Equal(authors, t.requests[member]) {
 			t.requests[member] = authors
@@ -89,14 +88,16 @@ func (t *relayTable) queueMessage(message *Message) {
 	}
 }
 
-// forwardMessages sends the queued messages, which came from sender. Each is queued once, when it is admitted.
+// forwardMessages sends the queued messages, which came from sender. Each is queued once, when it is admitted. A subscriber
+// without a link to sender also gets other authors' entries and proofs: sender may be their only holder, and require them.
 func (t *relayTable) forwardMessages(sender int) {
 	messages := t.queued
 	t.queued = nil
 	for _, subscriber := range t.subscriptions {
 		var selected []*Message
 		for _, message := range messages {
-			if subscriber.authors.contains(message.Author) {
+			isEntryOrProof := message.Kind == KindDealing || message.Kind == KindReport || message.Kind == KindComplaint
+			if subscriber.authors.contains(message.Author) || (isEntryOrProof && subscriber.authors.contains(sender)) {
 				selected = append(selected, message)
 			}
 		}

@@ -40,6 +40,8 @@ type valueSources struct {
 	// retryAt is one hop after the first requests, or 0 before them.
 	retryAt    time.Duration
 	isRetrying bool
+	// conflictSource is the last proposer of requestConflicts.
+	conflictSource int
 	// isChecked means that no request is due before retryAt or a new holder.
 	isChecked                 bool
 	hasProposal, isLeaderless bool
@@ -88,7 +90,10 @@ func (f *valueFetcher) sendRequests(s *stageState, syncer *transcriptsync.Syncer
 	for _, value := range s.agreement.ListCandidateValues() {
 		f.requestValue(value, s, syncer)
 		// A sync takes two hops, so after an objection it starts before the prevote is due.
-		isBlocked = isBlocked || (proposer != 0 && s.items.isReady && s.values.isValid(value) && s.objectsTo(value))
+		if proposer != 0 && s.items.isReady && s.values.isValid(value) && s.objectsTo(value) {
+			isBlocked = true
+			f.requestConflicts(value, proposer, s, syncer)
+		}
 	}
 	for _, value := range f.leaderlessValues {
 		f.requestValue(value, s, syncer)
@@ -96,6 +101,27 @@ func (f *valueFetcher) sendRequests(s *stageState, syncer *transcriptsync.Syncer
 	if isBlocked {
 		// Only the proposer is sure to hold the proofs of the value, and the prevote quorum that justifies it.
 		syncer.QueuePass(proposer)
+	}
+}
+
+// requestConflicts asks for the second dealings that would justify a value's omissions, which takes one hop. Without a
+// link to the proposer it asks the relays. Those that lack them object too, and forward the proposer's answer.
+func (f *valueFetcher) requestConflicts(value chain.Hash, proposer int, s *stageState, syncer *transcriptsync.Syncer) {
+	sources := f.sources[value]
+	if s.stage != StageDealings || sources.conflictSource == proposer {
+		return
+	}
+	sources.conflictSource = proposer
+	var keys []chain.Hash
+	for _, dealing := range s.listOmittedEntries(s.values.resolve(value)) {
+		keys = append(keys, computeConflictKey(dealing.Hash))
+	}
+	holders := []int{proposer}
+	if !s.peers.isConnected(proposer) {
+		holders = s.peers.listRelays()
+	}
+	for _, holder := range holders {
+		syncer.FetchFrom(holder, slices.Clone(keys))
 	}
 }
 

@@ -143,6 +143,12 @@ func (s *stageState) listRequiredEntries() []*Message {
 // fail every round with a new one.
 func (s *stageState) objectsTo(value chain.Hash) bool {
 	entries := s.values.resolve(value)
+	omitted := s.listOmittedEntries(entries)
+	return len(omitted) > 0 && !s.rules.permitsOmission(omitted, entries, s.agreement.GetRound())
+}
+
+// listOmittedEntries returns the required entries that are not among those of a value.
+func (s *stageState) listOmittedEntries(entries []*Message) []*Message {
 	var omitted []*Message
 	remaining := entries
 	for _, entry := range s.listRequiredEntries() {
@@ -153,7 +159,7 @@ func (s *stageState) objectsTo(value chain.Hash) bool {
 			omitted = append(omitted, entry)
 		}
 	}
-	return len(omitted) > 0 && !s.rules.permitsOmission(omitted, entries, s.agreement.GetRound())
+	return omitted
 }
 
 func (s *stageState) isSuspected(member int) bool {

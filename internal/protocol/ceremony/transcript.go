@@ -50,10 +50,11 @@ type transcript struct {
 	byGroup map[messageGroup][]*Message
 	// proofs maps the hash of a faulty dealing to one valid complaint against it.
 	proofs map[chain.Hash]*Message
-	// proofsByKey holds the same complaints under computeProofKey, and provers their authors.
+	// proofsByKey holds the same complaints under computeProofKey, and conflicting dealings under computeConflictKey.
 	proofsByKey map[chain.Hash]*Message
-	provers     map[int]bool
-	evidence    []evidence
+	// provers holds the authors of those complaints.
+	provers  map[int]bool
+	evidence []evidence
 	// evidenceCounts holds the number of entries in evidence by class.
 	evidenceCounts map[evidenceClass]int
 	// violations holds each member's conflicting signatures and false complaints.
@@ -90,6 +91,10 @@ func (t *transcript) add(message *Message) {
 		return
 	}
 	t.collectEvidence(message)
+	if held := t.bySlot[key]; message.Kind == KindDealing && len(held) > 0 {
+		t.proofsByKey[computeConflictKey(held[0].Hash)] = message
+		t.proofsByKey[computeConflictKey(message.Hash)] = held[0]
+	}
 	t.bySlot[key] = append(t.bySlot[key], message)
 	t.byTopic[message.getTopic()] = append(t.byTopic[message.getTopic()], message)
 }
@@ -110,6 +115,11 @@ func computeValueKey(stage Stage, value chain.Hash) chain.Hash {
 // computeProofKey returns the key that fetches any valid complaint against a dealing.
 func computeProofKey(dealing chain.Hash) chain.Hash {
 	return sha256.Sum256(slices.Concat([]byte("tuvara/proof-key/v1\x00"), dealing[:]))
+}
+
+// computeConflictKey returns the key that fetches any other dealing of a dealing's author.
+func computeConflictKey(dealing chain.Hash) chain.Hash {
+	return sha256.Sum256(slices.Concat([]byte("tuvara/conflict-key/v1\x00"), dealing[:]))
 }
 
 // findByKey returns the message that answers a fetch, or nil.

@@ -4,12 +4,14 @@ package ceremonysim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -25,29 +27,37 @@ func requireNoFailedLottery(t *testing.T, install func(*lotteryAttack), furtherP
 	for _, text := range append([]string{"missing_links=0", "missing_links=2"}, furtherPlans...) {
 		t.Run(text, func(t *testing.T) {
 			sim.RunSeeds(t, sim.SeedRange{Count: 9}, func(seed uint64, counters sim.Counters) error {
-				spec := committeeSpec{protocolVersion: chain.ProtocolVersion2, memberCount: 31, timeout: fullTimeout + time.Duration(seed)*time.Second}
-				timing := defaultTiming
-				timing.workerCount = 3
-				s := newTimedSimulation(seed, spec, timing, counters)
-				setup := &planSetup{simulation: s, plan: mustSucceed(parsePlan(text)), faulty: s.drawMembers(s.faultLimit)}
-				setup.orderHonestMembers()
-				setup.removeHonestLinks()
-				setup.configureHonestMachines()
-				splitter := &roundSplitter{planSetup: setup, reserves: map[ceremony.Stage][]*ceremony.Message{}}
-				for _, member := range setup.faulty {
-					s.getNode(member).makeMalicious(withheldVotes, withheldFetchReplies, silentProposer, strategy{"round_splitter", splitter.installStrategy})
-				}
-				s.victim = setup.honest[s.quorum-1]
-				install(&lotteryAttack{splitter, setup.honest[:s.quorum-1]})
-				result := s.measureRun()
-				t.Logf("seed %d: delay %v, rounds %v", seed, result.getDelay(), s.ledger.prevoteRounds)
-				if result.failedLotteryCount > 0 {
-					t.Errorf("seed %d: %d lotteries with an honest winner failed, expected none", seed, result.failedLotteryCount)
-				}
-				return result.violation
+				result := measureLotteryAttack(seed, counters, text, install)
+				t.Logf("seed %d: delay %v, round %d", seed, result.getDelay(), result.highestRound)
+				return cmp.Or(result.violation, result.checkLotteries())
 			})
 		})
 	}
+}
+
+func measureLotteryAttack(seed uint64, counters sim.Counters, text string, install func(*lotteryAttack)) measurement {
+	spec := committeeSpec{protocolVersion: chain.ProtocolVersion2, memberCount: 31, timeout: fullTimeout + time.Duration(seed)*time.Second}
+	timing := defaultTiming
+	timing.workerCount = 3
+	s := newTimedSimulation(seed, spec, timing, counters)
+	setup := &planSetup{simulation: s, plan: mustSucceed(parsePlan(text)), faulty: s.drawMembers(s.faultLimit)}
+	setup.orderHonestMembers()
+	setup.removeHonestLinks()
+	setup.configureHonestMachines()
+	splitter := &roundSplitter{planSetup: setup, reserves: map[ceremony.Stage][]*ceremony.Message{}}
+	for _, member := range setup.faulty {
+		s.getNode(member).makeMalicious(withheldVotes, withheldFetchReplies, silentProposer, strategy{"round_splitter", splitter.installStrategy})
+	}
+	s.victim = setup.honest[s.quorum-1]
+	install(&lotteryAttack{splitter, setup.honest[:s.quorum-1]})
+	return s.measureRun()
+}
+
+func (m measurement) checkLotteries() error {
+	if m.failedLotteryCount > 0 {
+		return fmt.Errorf("%d lotteries with an honest winner failed, expected none", m.failedLotteryCount)
+	}
+	return nil
 }
 
 // sendFromNearest sends through the malicious member with the shortest delay to each recipient.
@@ -96,14 +106,19 @@ func (l *lotteryAttack) hideLocks() {
 	l.observeCount(ceremony.KindRoundChange, l.quorum-1, func(*ceremony.Message) { l.sendFromNearest([]int{l.victim}, l.forgeForAll(supported)...) })
 }
 
-// contestDealers gives one more dealer's second dealing to all but the victim, just before each lottery's proposals.
-func (l *lotteryAttack) contestDealers() {
+// splitFirstStage gives a dealing to one member, just before the first prevotes.
+func (l *lotteryAttack) splitFirstStage(holder int) {
 	l.At(ceremonyStart.Add(l.timing.dealingWindow-50*time.Millisecond), func() {
-		l.sendFromNearest([]int{l.victim}, l.reserves[ceremony.StageDealings][0])
+		l.sendFromNearest([]int{holder}, l.reserves[ceremony.StageDealings][0])
 	})
 	for _, a := range l.attacks {
 		a.addStrategy(roundInflation)
 	}
+}
+
+// contestDealers gives one more dealer's second dealing to all but the victim, just before each lottery's proposals.
+func (l *lotteryAttack) contestDealers() {
+	l.splitFirstStage(l.victim)
 	l.observeCount(ceremony.KindRoundChange, l.quorum-l.faultLimit, func(request *ceremony.Message) {
 		// The members with even indexes have published their dealings.
 		if index := 2 * int(request.Round-1); request.Stage == ceremony.StageDealings && index < len(l.attacks) {
@@ -118,4 +133,46 @@ func TestHiddenLocksFailNoLottery(t *testing.T) {
 
 func TestLateSecondDealingsFailNoLottery(t *testing.T) {
 	requireNoFailedLottery(t, (*lotteryAttack).contestDealers)
+}
+
+// blockLinksToWinners removes the victim's links to the winners of the first lotteries.
+func (l *lotteryAttack) blockLinksToWinners() {
+	for turn := range 3 {
+		l.network.BlockLink(l.getNode(l.victim).address, l.getNode(l.findProposer(ceremony.StageDealings, turn)).address)
+	}
+}
+
+// The winner cannot fetch the dealing that only the victim holds and requires.
+func TestObjectorWithoutLinkToWinnerFailsNoLottery(t *testing.T) {
+	requireNoFailedLottery(t, func(l *lotteryAttack) {
+		l.blockLinksToWinners()
+		l.contestDealers()
+	})
+}
+
+// Only the winner gets a second dealing, so all others object when it omits that dealer.
+func TestSecondDealingAtWinnerAloneFailsNoLottery(t *testing.T) {
+	requireNoFailedLottery(t, func(l *lotteryAttack) {
+		l.blockLinksToWinners()
+		l.splitFirstStage(l.nonVictims[0])
+		winner := l.findProposer(ceremony.StageDealings, 0)
+		l.observeCount(ceremony.KindRoundChange, l.quorum-l.faultLimit, func(request *ceremony.Message) {
+			if request.Stage == ceremony.StageDealings && request.Round == 1 {
+				l.After(100*time.Millisecond, func() { l.sendFromNearest([]int{winner}, l.attacks[0].forgeSecondDealing()) })
+			}
+		})
+	})
+}
+
+func TestHiddenLocksFailNoLotteryOnSlowDisks(t *testing.T) {
+	result := measureLotteryAttack(0, sim.Counters{}, "slow_commit=200ms,slow_commit.on=all", (*lotteryAttack).hideLocks)
+	require.NoError(t, result.violation)
+	require.KnownBug(t, "K16", result.checkLotteries())
+}
+
+func TestDistantMemberFailsNoLottery(t *testing.T) {
+	distant := mustSucceed(parsePlan("split_rounds=half missing_links=2 leading/1=0 leading/2=0 slow_link=200ms rounds=round_inflation"))
+	result := runTrial(trial{protocolVersion: chain.ProtocolVersion2, memberCount: 25, workerCount: 16, plan: distant, seed: 8})
+	require.NoError(t, result.violation)
+	require.KnownBug(t, "K16", result.checkLotteries())
 }
