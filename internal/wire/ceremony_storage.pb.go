@@ -167,10 +167,12 @@ type StoredSummary struct {
 	Share       []byte `protobuf:"bytes,12,opt,name=share,proto3" json:"share,omitempty"`
 	PublicShare []byte `protobuf:"bytes,13,opt,name=public_share,json=publicShare,proto3" json:"public_share,omitempty"`
 	// Bitmaps of the members whose message of a kind this node has held. Bit i%8 of byte i/8 is share index i+1.
-	Dealt         []byte `protobuf:"bytes,14,opt,name=dealt,proto3" json:"dealt,omitempty"`
-	Reported      []byte `protobuf:"bytes,15,opt,name=reported,proto3" json:"reported,omitempty"`
-	Confirmed     []byte `protobuf:"bytes,16,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Aborted       []byte `protobuf:"bytes,17,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Dealt     []byte `protobuf:"bytes,14,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	Reported  []byte `protobuf:"bytes,15,opt,name=reported,proto3" json:"reported,omitempty"`
+	Confirmed []byte `protobuf:"bytes,16,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Aborted   []byte `protobuf:"bytes,17,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	// The members that were connected and answering when the ceremony ended without a key, in the same form.
+	PresentAtEnd  []byte `protobuf:"bytes,18,opt,name=present_at_end,json=presentAtEnd,proto3" json:"present_at_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *StoredSummary) GetAborted() []byte {
 	return nil
 }
 
+func (x *StoredSummary) GetPresentAtEnd() []byte {
+	if x != nil {
+		return x.PresentAtEnd
+	}
+	return nil
+}
+
 var File_ceremony_storage_proto protoreflect.FileDescriptor
 
 const file_ceremony_storage_proto_rawDesc = "" +
@@ -337,7 +346,7 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\x06dealer\x18\x01 \x01(\rR\x06dealer\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\fR\x05share\x12\x1c\n" +
-	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\xc2\x04\n" +
+	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\xe8\x04\n" +
 	"\rStoredSummary\x12\x1b\n" +
 	"\tmay_abort\x18\x01 \x01(\bR\bmayAbort\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12%\n" +
@@ -356,7 +365,8 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\x05dealt\x18\x0e \x01(\fR\x05dealt\x12\x1a\n" +
 	"\breported\x18\x0f \x01(\fR\breported\x12\x1c\n" +
 	"\tconfirmed\x18\x10 \x01(\fR\tconfirmed\x12\x18\n" +
-	"\aaborted\x18\x11 \x01(\fR\aabortedB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\aaborted\x18\x11 \x01(\fR\aaborted\x12$\n" +
+	"\x0epresent_at_end\x18\x12 \x01(\fR\fpresentAtEndB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_ceremony_storage_proto_rawDescOnce sync.Once

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
@@ -211,5 +212,17 @@ func TestOnlyReportOfBlockedAuthorIsAdmitted(t *testing.T) {
 		if count := len(f.admission.listAdvertised(messageGroup{kind: KindReport})); count != expected {
 			t.Errorf("advertises %d of %d reports, expected %d", count, index+1, expected)
 		}
+	}
+}
+
+func TestMembersPresentAtDeadlineOutlastReconnectionAndRestart(t *testing.T) {
+	f := newFixture(t)
+	f.HandleConnection(f.clock.Instant, 3, 0)
+	f.HandleConnection(f.clock.Instant, 4, 0)
+	f.runUntil(testDeadline)
+	f.restart(testDeadline)
+	f.runUntil(testDeadline.Add(time.Minute))
+	if present := f.Status().PresentAtEnd; !slices.Equal(present, listIDs(f.committee, []int{1, 2})) {
+		t.Errorf("%v were present, expected members 1 and 2", present)
 	}
 }

@@ -1,6 +1,11 @@
 package ceremony
 
-import "github.com/tuvara-chain/tuvara/internal/wire"
+import (
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
+)
 
 // memberBitmap is a set of members. Bit i%8 of byte i/8 stands for share index i+1.
 type memberBitmap []byte
@@ -42,4 +47,28 @@ func (o *outcome) addParticipant(message *Message) {
 
 func (o *outcome) hasParticipant(kind Kind, member int) bool {
 	return selectParticipants(o.summary, kind).contains(member)
+}
+
+// recordPresentMembers stores, once, who was present when the ceremony ended without a key. A process that has just
+// started or resumed first takes the time to connect.
+func (c *Ceremony) recordPresentMembers() {
+	present, state := (*memberBitmap)(&c.outcome.summary.PresentAtEnd), c.State()
+	hasEnded := state == api.StateFailed || (state == api.StateTimedOut && c.guard.isExpired())
+	isConnected := c.clock.Monotonic >= c.clock.stableSince+timing.RedialTime ||
+		c.clock.ConvertToWall(c.clock.stableSince).Before(c.committee.announcement.CeremonyStart)
+	switch {
+	case hasEnded && isConnected && *present == nil:
+		for _, member := range c.committee.selectMembers(c.peers.isResponsive) {
+			present.add(member)
+		}
+		c.outcome.isDirty = true
+	case !hasEnded && *present != nil:
+		*present = nil
+		c.outcome.isDirty = true
+	}
+}
+
+func (c *Ceremony) listPresentMembers() []chain.ValidatorID {
+	present := memberBitmap(c.outcome.summary.PresentAtEnd)
+	return listIDs(c.committee, c.committee.selectMembers(present.contains))
 }

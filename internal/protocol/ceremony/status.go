@@ -54,7 +54,25 @@ func (c *Ceremony) State() api.State {
 
 // Phase returns the first step that this member has not finished.
 func (c *Ceremony) Phase() api.Phase {
-	switch state := c.State(); {
+	return c.computePhase(c.State())
+}
+
+// GetWorkPhase is Phase, except that a member whose own clock is past the deadline is not done while it takes part.
+func (c *Ceremony) GetWorkPhase() api.Phase {
+	state := c.State()
+	if state == api.StateTimedOut && c.isParticipant() && !c.guard.isExpired() {
+		state = api.StateRunning
+	}
+	return c.computePhase(state)
+}
+
+// GetClockCorrection returns the corrected clock minus the own one.
+func (c *Ceremony) GetClockCorrection() time.Duration {
+	return c.guard.memberClocks.correction
+}
+
+func (c *Ceremony) computePhase(state api.State) api.Phase {
+	switch {
 	case state != api.StateRunning && (!c.isObtainingShare() || c.config.IsArchived):
 		return api.PhaseDone
 	case c.committee.self == 0:
@@ -109,6 +127,7 @@ func (c *Ceremony) Status() Status {
 		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
 		EvidenceCount: len(c.transcript.evidence),
 		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
+		PresentAtEnd:      c.listPresentMembers(),
 		HasUnsignedReveal: c.publisher.hasUnsignedReveal,
 		Members:           make([]api.MemberProgress, c.committee.memberCount),
 	}

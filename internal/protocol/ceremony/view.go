@@ -41,6 +41,8 @@ type Status struct {
 	ComplaintRound uint32
 	// HasUnsignedReveal means that another member needs a reveal which this one can sign only after it has caught up.
 	HasUnsignedReveal bool
+	// PresentAtEnd lists the members that answered when the ceremony ended without a key. It is empty until that is recorded.
+	PresentAtEnd []chain.ValidatorID
 	// Members is in share index order.
 	Members []api.MemberProgress
 }

@@ -33,6 +33,7 @@ type fixture struct {
 	keys      []*keyfile.Key
 
 	isBacklogged bool
+	clockOffset  time.Duration
 	sentMessages []*ceremony.Message
 	published    []*Result
 	charges      map[chain.ValidatorID]time.Duration
@@ -64,8 +65,8 @@ func newFixture(t *testing.T) *fixture {
 		Send:                    f.recordPayload,
 		Charge:                  func(peer chain.ValidatorID, cost time.Duration) { f.charges[peer] += cost },
 		IsBacklogged:            func(chain.ValidatorID) bool { return f.isBacklogged },
-		GetClockOffset:          func(chain.ValidatorID) (time.Duration, bool) { return 0, true },
-		GetConfirmedClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return 0, true },
+		GetClockOffset:          func(chain.ValidatorID) (time.Duration, bool) { return f.clockOffset, true },
+		GetConfirmedClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return f.clockOffset, true },
 		OnFailure:               func(err error) { t.Error(err) },
 	})
 	for _, key := range f.keys[1:] {

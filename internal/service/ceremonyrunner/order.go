@@ -14,11 +14,13 @@ type demand struct {
 	isActive     bool
 	// jobCount is the number of dealings that the member has yet to verify.
 	jobCount int
+	// clockCorrection is the ceremony's corrected clock minus the own one.
+	clockCorrection time.Duration
 }
 
-// isUndecided reports whether the epoch's key can still depend on this member's speed.
+// isUndecided reports whether the epoch's key can still depend on this member's speed, by the own or the corrected clock.
 func (d demand) isUndecided(now time.Time) bool {
-	return !d.hasOutcome && now.Before(d.announcement.CeremonyDeadline)
+	return !d.hasOutcome && now.Add(min(0, d.clockCorrection)).Before(d.announcement.CeremonyDeadline)
 }
 
 func (d demand) computeRank(now time.Time) int {

@@ -38,7 +38,7 @@ func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time)
 	if durable := r.GetResult().Status; r.machine.Certificate() != nil && r.machine.State() != durable.State {
 		return r.machine.Status().WithOutcomeOf(durable), time.Time{}
 	}
-	if r.isRunning && r.isTakingPart() {
+	if r.isRunning && isTakingPart(r.submitted.Status.Phase) {
 		now := r.readClock().Wall
 		duration := r.runtime.config.Verifier.ProjectDuration(r.runtime.workers.countJobsUntilFinish(r, now))
 		projectedFinish = now.Add(max(0, r.announcement.CeremonyStart.Sub(now)) + duration).UTC()
@@ -46,18 +46,18 @@ func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time)
 	return r.machine.Status(), projectedFinish
 }
 
-func (r *Runner) isTakingPart() bool {
-	phase := r.submitted.Status.Phase
+func isTakingPart(phase api.Phase) bool {
 	return phase != api.PhaseDone && phase != api.PhaseObserving && phase != api.PhaseStandby
 }
 
 // describeDemand counts the dealings that have yet to arrive too.
 func (r *Runner) describeDemand() demand {
 	described := demand{announcement: r.announcement, hasOutcome: r.machine.Certificate() != nil, isActive: r.role.IsActive}
-	switch phase := r.submitted.Status.Phase; {
+	described.clockCorrection = r.machine.GetClockCorrection()
+	switch phase := r.machine.GetWorkPhase(); {
 	case phase == api.PhaseWaiting || phase == api.PhaseCatchingUp || phase == api.PhaseDealing:
 		described.jobCount = max(r.machine.RemainingJobCount(), len(r.announcement.Members)-r.resultCount)
-	case r.isTakingPart():
+	case isTakingPart(phase):
 		described.jobCount = r.machine.RemainingJobCount()
 	}
 	return described

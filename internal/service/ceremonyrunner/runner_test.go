@@ -9,6 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -192,5 +193,22 @@ func TestEarlierDeadlineKeepsWorkerAndDelaysProjection(t *testing.T) {
 	}
 	if status, _ := second.GetStatus(); f.finishJob().DealingHash != status.DealingHash {
 		t.Error("the second ceremony did not get the worker although the first has no job")
+	}
+}
+
+// The ceremony of one hour has run for a minute, which leaves 29 of the 30 minutes that the burns may take.
+func TestBacklogFollowsCorrectedClock(t *testing.T) {
+	for _, clockError := range []time.Duration{0, 2 * time.Hour, -2 * time.Hour} {
+		f := newFixture(t)
+		f.clockOffset = -clockError
+		runner := f.startRunner(f.loadEpoch(1, -time.Minute-clockError))
+		f.scheduler.RunFor(time.Second)
+		for dealer := 2; dealer <= testMemberCount; dealer++ {
+			f.deliverDealing(runner, dealer)
+		}
+		expected := pacer.Backlog{JobCount: testMemberCount - 1, FinishWithin: 29*time.Minute - time.Second}
+		if backlog := f.finishJob().backlog; backlog != expected {
+			t.Errorf("with a clock error of %v the backlog is %+v, expected %+v", clockError, backlog, expected)
+		}
 	}
 }

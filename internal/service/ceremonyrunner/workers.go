@@ -75,7 +75,7 @@ func (p *workerPool) countJobs(now time.Time, own demand, isSelected func(demand
 	count := own.jobCount
 	for _, queue := range p.queues {
 		start := queue.demand.announcement.CeremonyStart
-		if queue.demand != own && isSelected(queue.demand) && (!start.After(now) || !start.After(own.announcement.CeremonyStart)) {
+		if queue.demand != own && isSelected(queue.demand) && (!start.After(now.Add(own.clockCorrection)) || !start.After(own.announcement.CeremonyStart)) {
 			count += queue.demand.jobCount
 		}
 	}
@@ -108,8 +108,8 @@ func (p *workerPool) startSlices() {
 func (p *workerPool) describeBacklog(now time.Time, own demand) pacer.Backlog {
 	start, deadline := own.announcement.CeremonyStart, own.announcement.CeremonyDeadline
 	finishWithin := deadline.Sub(start) / 2
-	if own.isActive || now.Before(deadline) {
-		finishWithin -= now.Sub(start)
+	if corrected := now.Add(own.clockCorrection); own.isActive || corrected.Before(deadline) {
+		finishWithin -= corrected.Sub(start)
 	}
 	return pacer.Backlog{
 		JobCount:     p.countJobs(now, own, func(other demand) bool { return other.isUndecided(now) }),
