@@ -38,8 +38,18 @@ type ConfirmedClock struct {
 // Update returns the latest time that has certainly passed, or the zero time. Each of peerOffsets is a connected peer's
 // wall clock minus now.Wall. The result can rise without an event, so a caller that waits for it must poll.
 func (c *ConfirmedClock) Update(now Instant, peerOffsets []time.Duration, faultLimit int) time.Time {
+	return c.updateWithMinimum(now, peerOffsets, faultLimit, min(faultLimit/2+1, maxRequiredMinority))
+}
+
+// UpdateForSigning is Update, but the wait ends with any number of peers. Malicious members can always connect in numbers, so
+// a minimum would only guard against a few honest clocks with the same error, and those cannot complete a round.
+func (c *ConfirmedClock) UpdateForSigning(now Instant, peerOffsets []time.Duration, faultLimit int) time.Time {
+	return c.updateWithMinimum(now, peerOffsets, faultLimit, 1)
+}
+
+func (c *ConfirmedClock) updateWithMinimum(now Instant, peerOffsets []time.Duration, faultLimit, minPeerCount int) time.Time {
 	supported := selectEarlier(now.Wall, now.ComputeMedianWall(peerOffsets))
-	c.updateClaim(now, supported, len(peerOffsets) >= min(faultLimit/2+1, maxRequiredMinority))
+	c.updateClaim(now, supported, len(peerOffsets) >= minPeerCount)
 	if lowest, highest, isKnown := ComputeOffsetRange(peerOffsets, faultLimit); isKnown {
 		offset := c.proven.ConvertToWall(now.Monotonic).Sub(now.Wall)
 		c.proven = Instant{Wall: now.Wall.Add(min(max(offset, lowest), highest)), Monotonic: now.Monotonic}

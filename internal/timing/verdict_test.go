@@ -69,3 +69,19 @@ func TestConfirmedClock(t *testing.T) {
 		})
 	}
 }
+
+func TestOnePeerConfirmsTrueTimeForSigningAfterRedialTime(t *testing.T) {
+	for _, ownError := range []time.Duration{0, clockError} {
+		var clock ConfirmedClock
+		for _, elapsed := range []time.Duration{0, RedialTime - time.Second, RedialTime} {
+			var expected time.Time
+			if elapsed == RedialTime {
+				expected = trueStart.Wall.Add(elapsed)
+			}
+			now := Instant{Wall: trueStart.Wall.Add(elapsed + ownError), Monotonic: elapsed}
+			if actual := clock.UpdateForSigning(now, []time.Duration{-ownError}, 49); !actual.Equal(expected) {
+				t.Errorf("with an own error of %v, the confirmed time after %v is %v, expected %v", ownError, elapsed, actual, expected)
+			}
+		}
+	}
+}

@@ -49,7 +49,7 @@ func (s *signer) updateConfirmedWall(e *epochState) {
 		}
 	}
 	previousRound := e.getSignableRound()
-	e.confirmedWall = e.clock.Update(*s.now, offsets, e.Announcement.FaultLimit())
+	e.confirmedWall = e.clock.UpdateForSigning(*s.now, offsets, e.Announcement.FaultLimit())
 	// The rounds in between have waited for this node's signature.
 	if e.getSignableRound() > previousRound+1 && e.missingSince.IsArmed() && previousRound < e.getLastRound() {
 		clear(e.memberGates[:])
