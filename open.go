@@ -28,7 +28,11 @@ func OpenContext(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, logQueue: logQueue, clock: clock.NewSystem()}
+	systemClock := clock.NewSystem()
+	if err := systemClock.Validate(); err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, logQueue: logQueue, clock: systemClock}
 	if config.WallClock != nil {
 		n.clock = replacedWallClock{n.clock, config.WallClock}
 	}

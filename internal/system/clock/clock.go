@@ -2,10 +2,14 @@
 package clock
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
+
+// lastMonotonicYear is the last whole year in which a result of [time.Now] has a monotonic reading.
+const lastMonotonicYear = 2156
 
 // Timer is the part of [time.Timer] that [Clock.AfterFunc] offers.
 type Timer interface {
@@ -28,9 +32,22 @@ type System struct {
 func NewSystem() System { return System{origin: time.Now()} }
 
 // Now implements [Clock].
-func (s System) Now() timing.Instant {
-	now := time.Now()
+func (s System) Now() timing.Instant { return s.convertTime(time.Now()) }
+
+func (s System) convertTime(now time.Time) timing.Instant {
+	if now.UTC().Year() > lastMonotonicYear {
+		// Sub would use the wall clocks. Since does not, but is a second reading, so a pause before it looks like a step.
+		return timing.Instant{Wall: now.Round(0), Monotonic: time.Since(s.origin)}
+	}
 	return timing.Instant{Wall: now.Round(0), Monotonic: now.Sub(s.origin)}
+}
+
+// Validate fails if the Clock's monotonic time would follow the wall clock.
+func (s System) Validate() error {
+	if s.origin.Year() > lastMonotonicYear {
+		return fmt.Errorf("the system clock shows %s, expected a year up to %d: correct the clock", s.origin.UTC().Format(time.RFC3339), lastMonotonicYear)
+	}
+	return nil
 }
 
 // AfterFunc implements [Clock].
