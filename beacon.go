@@ -170,9 +170,11 @@ func (b beaconNetwork) FindPeriod(route beacon.Route, epoch uint64) (time.Durati
 	return period, hasReport || !b.IsMeshVersion3(route.Peer)
 }
 
-func (b beaconNetwork) RequestConnections(peers []chain.ValidatorID) {
-	b.node.mesh.RequestConnections(peers)
+func (b beaconNetwork) LeaseConnections(peers []chain.ValidatorID, duration time.Duration) {
+	b.node.mesh.LeaseConnections(peers, duration)
 }
+
+func (b beaconNetwork) RedialPeers(peers []chain.ValidatorID) { b.node.mesh.RedialPeers(peers) }
 
 func (b beaconNetwork) HandleLinkOpened(link gossipservice.Link) {
 	b.node.beacon.HandleLinkOpened(convertBeaconLink(link))

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ type backfillState struct {
 	// cursor is the last round of the previous window if that round arrived, and the next window follows it. Otherwise it
 	// is 0 and the window is random, so that after a halt the members produce different rounds.
 	cursor uint64
+	// openedAt is the time at which the window was selected.
+	openedAt time.Duration
 }
 
 // backfiller finds missed rounds, by their gaps or by comparison with peers, and paces their requests over all epochs.
@@ -27,8 +30,27 @@ type backfiller struct {
 	nextWindowAt time.Duration
 }
 
-// advanceBackfill requests the missing rounds up to lastPastRound.
-func (b *backfiller) advanceBackfill(e *epochState, lastPastRound uint64) {
+// advanceBackfills gives the next window to the epoch that has waited longest for one.
+func (b *backfiller) advanceBackfills(epochs []*epochState) {
+	queue := slices.Clone(epochs)
+	slices.Reverse(queue)
+	slices.SortStableFunc(queue, func(x, y *epochState) int { return cmp.Compare(x.backfill.openedAt, y.backfill.openedAt) })
+	for _, e := range queue {
+		b.advanceBackfill(e)
+	}
+}
+
+// findLastPastRound returns the highest round that is left to backfill.
+func (e *epochState) findLastPastRound(wall time.Time) uint64 {
+	for _, p := range e.current {
+		if !p.isBackfilled() {
+			return p.Round - 1
+		}
+	}
+	return e.getDueRound(wall)
+}
+
+func (b *backfiller) advanceBackfill(e *epochState) {
 	state := &e.backfill
 	end := e.findNewestRound(b.now.Wall)
 	// A chain-paced round above the newest one may not be released on enough members. If it is, the member with the
@@ -36,7 +58,7 @@ func (b *backfiller) advanceBackfill(e *epochState, lastPastRound uint64) {
 	if !e.IsChainPaced() {
 		end = max(end, e.getLastRound())
 	}
-	end = min(end, lastPastRound)
+	end = min(end, e.findLastPastRound(b.now.Wall))
 	state.window = slices.DeleteFunc(state.window, func(round uint64) bool { return round > end || e.Rounds.Contains(round) })
 	missingCount := e.Rounds.CountMissing(end)
 	switch {
@@ -51,7 +73,7 @@ func (b *backfiller) advanceBackfill(e *epochState, lastPastRound uint64) {
 		if state.cursor != 0 {
 			firstIndex = e.Rounds.CountMissing(state.cursor) % missingCount
 		}
-		*state = backfillState{}
+		*state = backfillState{openedAt: b.now.Monotonic}
 		for offset := range min(missingCount, backfillWindowSize) {
 			state.window = append(state.window, e.Rounds.FindMissing((firstIndex+offset)%missingCount))
 		}

@@ -5,8 +5,11 @@ import "time"
 // Production. journal/beacon-dissemination.md and journal/beacon-chain-paced.md compare other values.
 const (
 	// currentRoundCount is the number of newest due rounds whose work has the highest priority. In a chain-paced epoch
-	// each of them also has its own timers.
+	// each of them also has its own timers, and so has each of up to maxBurstSize rounds that are released at once.
 	currentRoundCount = 64
+	maxBurstSize      = 256
+	// maxCurrentRoundCount bounds the missing rounds of one epoch that keep their timers when later rounds become due.
+	maxCurrentRoundCount = 2 * maxBurstSize
 
 	// With a third of the members connected but silent, all collectors of one round in 27 are silent.
 	collectorCount        = 3
@@ -68,6 +71,33 @@ const (
 	maxOptionalFetchCount = maxFetchCount / 2
 	// A fetch asks all members after at most this delay since the last unanswered request to them.
 	maxFetchMemberDelay = 4 * time.Second
+)
+
+// Overload. journal/bugs/record-1-beacon-overload.md compares other values.
+const (
+	// normalLag exceeds the duration of a signature or a verification on a slow core that is otherwise idle.
+	normalLag = 5 * time.Millisecond
+	// With maxLagSample, one pause does not pass for a lasting overload.
+	maxLagSample   = 200 * time.Millisecond
+	lagSampleCount = 8
+	maxSlowdown    = 12
+	// maxFallbackFrameRate is in frames per second and priority. It is divided by the cube of the slowdown.
+	maxFallbackFrameRate = 4096
+	// reserveFrameWeight also counts a partial signature's part of the aggregation and the push that it causes.
+	reserveFrameWeight = 3
+	// maxFallbackWait bounds how long one request to all members postpones the next fallback, except in backfill.
+	maxFallbackWait = 8 * time.Second
+)
+
+// Short-lived connections.
+const (
+	// LeaseDuration is how long each of Output.Dials lasts.
+	LeaseDuration = 8 * time.Second
+	// Each dialInterval, the leases are renewed and redialCount members that were not reached are dialed again.
+	dialInterval = 2 * time.Second
+	redialCount  = 2
+	// connectionDuration lets few peers confirm this node's clock, which takes timing.RedialTime.
+	connectionDuration = 24 * time.Second
 )
 
 // Limits of one peer.

@@ -23,6 +23,7 @@ type syncTable struct {
 	now    *timing.Instant
 	outbox *outbox
 	peers  *peerTable
+	load   *loadLimiter
 	// unsynced holds the monotonic arrival time of each verified round that this node's disk lacks. timeoutAt is
 	// syncTimeout after the earliest of them.
 	unsynced  map[Key]time.Duration
@@ -65,21 +66,25 @@ func (t *syncTable) advanceQueries(epochs []*epochState) {
 	if len(t.withheld) == 0 {
 		return
 	}
-	if t.timeoutAt.IsDue(t.now.Monotonic) && t.now.Monotonic >= t.queries.dueAt {
-		roundsByEpoch := map[uint64][]uint64{}
-		for _, key := range slices.SortedFunc(maps.Keys(t.withheld), compareKeys) {
-			roundsByEpoch[key.Epoch] = append(roundsByEpoch[key.Epoch], key.Round)
-		}
-		for _, e := range epochs {
-			if rounds := roundsByEpoch[e.Number]; len(rounds) > 0 {
-				newest := rounds[max(0, len(rounds)-maxQueriedRoundCount):]
-				t.outbox.sendMessage(t.listQueriedRoutes(e), Message{Key: Key{Epoch: e.Number}, Kind: KindSyncQuery, Rounds: newest})
-			}
-		}
-		t.queries.dueAt = t.now.Monotonic + timing.ComputeBackoff(retryDelay, maxSyncQueryDelay, t.queries.attemptCount)
-		t.queries.attemptCount++
+	sendAt := t.load.computeSendTime(t.now.Monotonic, max(t.queries.dueAt, t.timeoutAt.GetTime()), priorityUrgent)
+	if sendAt > t.now.Monotonic {
+		t.outbox.WakeAt.ArmBy(sendAt)
+		return
 	}
-	t.outbox.WakeAt.ArmBy(max(t.queries.dueAt, t.timeoutAt.GetTime()))
+	roundsByEpoch := map[uint64][]uint64{}
+	for _, key := range slices.SortedFunc(maps.Keys(t.withheld), compareKeys) {
+		roundsByEpoch[key.Epoch] = append(roundsByEpoch[key.Epoch], key.Round)
+	}
+	for _, e := range epochs {
+		if rounds := roundsByEpoch[e.Number]; len(rounds) > 0 {
+			routes, newest := t.listQueriedRoutes(e), rounds[max(0, len(rounds)-maxQueriedRoundCount):]
+			t.load.recordFrames(priorityUrgent, len(routes))
+			t.outbox.sendMessage(routes, Message{Key: Key{Epoch: e.Number}, Kind: KindSyncQuery, Rounds: newest})
+		}
+	}
+	t.queries.dueAt = t.now.Monotonic + timing.ComputeBackoff(retryDelay, maxSyncQueryDelay, t.queries.attemptCount)
+	t.queries.attemptCount++
+	t.outbox.WakeAt.ArmBy(t.queries.dueAt)
 }
 
 func (t *syncTable) listQueriedRoutes(e *epochState) []Route {

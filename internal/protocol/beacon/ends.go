@@ -116,9 +116,7 @@ func (f *endFinder) dialCommittee(e, committee *epochState) {
 	if e.IsStandby || (!e.isMember && (!committee.IsActive || !lacksLastRound)) {
 		return
 	}
-	for _, route := range f.peers.listMembers(committee, false) {
-		f.outbox.Dials = append(f.outbox.Dials, route.Peer)
-	}
+	e.dials.addPeers(f.now.Monotonic, f.peers.listMembers(committee, false))
 }
 
 // listCommittees returns the epochs whose members can confirm the end of e: e itself, the active one, and the successor,

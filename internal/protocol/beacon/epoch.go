@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -35,16 +36,21 @@ type epochState struct {
 	confirmedWall time.Time
 
 	pending map[uint64]*pendingRound
+	// current holds the pending rounds that have timers, in ascending order. It was last updated when openedRound was the
+	// highest due one.
+	current     []*pendingRound
+	openedRound uint64
 	// excluded holds the peers that sent an invalid signature. Their signatures are ignored.
 	excluded map[chain.ValidatorID]bool
-	// missingSince is armed while a due round is missing. Each new round restarts it.
+	// missingSince is armed while a request for a due round is unanswered. Each new round restarts it.
 	missingSince timing.Deadline
 
-	// failedAttemptCount is the highest number of attempts for one current round since the newest round arrived.
+	// failedAttemptCount is the highest number of attempts for one current round after the newest one.
 	failedAttemptCount int
 	memberGates        [priorityCount]memberGate
 	backfill           backfillState
 	comparison         backoff
+	dials              dialState
 }
 
 func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *epochState {
@@ -66,6 +72,14 @@ func (e *epochState) update(epoch Epoch) {
 	}
 	if e.getLastRound() != previousLastRound || e.ShareIndex != previous.ShareIndex || e.HasMesh != previous.HasMesh {
 		e.resetBackoff()
+	}
+	// The next attempt dials the members if the mesh has ended.
+	if e.isRetired() && (previous.HasMesh || e.ShareIndex != previous.ShareIndex) {
+		for _, p := range e.current {
+			if p.timers.attemptCount > firstProbeAttempt {
+				p.timers.backoff = backoff{attemptCount: firstProbeAttempt}
+			}
+		}
 	}
 	if e.HasMesh != previous.HasMesh {
 		e.comparison = backoff{}
@@ -122,7 +136,11 @@ func (e *epochState) isCurrent(round uint64, wall time.Time) bool {
 	if round > dueRound {
 		return !e.IsChainPaced() && round == dueRound+1
 	}
-	return dueRound-round < e.getCurrentCount() || round == e.getSignableRound()
+	return dueRound-round < e.getCurrentCount() || round == e.getSignableRound() || e.hasTimers(round)
+}
+
+func (e *epochState) hasTimers(round uint64) bool {
+	return e.pending[round] != nil && e.pending[round].timers != nil
 }
 
 // canCollect reports whether this node aggregates partial signatures of round, which takes no share.
@@ -151,11 +169,29 @@ func (e *epochState) hasMistakenRelease() bool {
 	return e.IsChainPaced() && e.Rounds.CountMissing(e.Rounds.GetHighest()) > maxProducedBackfill
 }
 
+func (e *epochState) countMissingRounds(wall time.Time) uint64 {
+	return e.Rounds.CountMissing(min(e.getDueRound(wall), e.getLastRound()))
+}
+
+// lacksRounds reports whether a due round is missing that the members produce without a client's request.
+func (e *epochState) lacksRounds(wall time.Time) bool {
+	return e.countMissingRounds(wall) > 0 && !e.hasMistakenRelease()
+}
+
+// isUnanswered reports whether this node has asked for a round that members sign, and lacks the replies to complete it.
+func (e *epochState) isUnanswered(round uint64) bool {
+	p := e.pending[round]
+	return p != nil && p.isRequested && !p.mayComplete() && round <= e.getLastRound()
+}
+
+// updateMissingSince ignores the rounds that only wait for a backfill window or for the CPU.
 func (e *epochState) updateMissingSince(now timing.Instant) {
-	if e.Rounds.CountMissing(min(e.getDueRound(now.Wall), e.getLastRound())) == 0 || e.hasMistakenRelease() {
-		e.missingSince.Stop()
-	} else {
+	isUnanswered := slices.ContainsFunc(e.backfill.window, e.isUnanswered) ||
+		slices.ContainsFunc(e.current, func(p *pendingRound) bool { return !p.isBackfilled() && e.isUnanswered(p.Round) })
+	if isUnanswered && e.lacksRounds(now.Wall) {
 		e.missingSince.ArmBy(now.Monotonic)
+	} else {
+		e.missingSince.Stop()
 	}
 }
 

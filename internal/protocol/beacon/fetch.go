@@ -30,7 +30,7 @@ type fetchTable struct {
 
 func (t *fetchTable) fetchForClient(key Key) (isAccepted bool) {
 	e := t.rounds.findEpoch(key.Epoch)
-	if e == nil || !t.needsFetch(e, key) {
+	if e == nil || !t.needsFetch(e, key, purposeClient) {
 		return true
 	}
 	isAccepted = len(t.fetches) < maxFetchCount && (key.Round <= e.getLastRound() || len(t.fetches) < maxOptionalFetchCount)
@@ -44,13 +44,14 @@ func (t *fetchTable) isFetching(key Key) bool {
 	return slices.ContainsFunc(t.fetches, func(f *fetch) bool { return f.key == key })
 }
 
-func (t *fetchTable) needsFetch(e *epochState, key Key) bool {
+func (t *fetchTable) needsFetch(e *epochState, key Key, purpose purpose) bool {
 	dueRound := e.getDueRound(t.now.Wall)
 	if key.Round == 0 || key.Round > dueRound || e.Rounds.Contains(key.Round) || t.isFetching(key) {
 		return false
 	}
-	if p := e.pending[key.Round]; p != nil && p.timers != nil && p.timers.isBackfilled {
-		return true
+	if p := e.pending[key.Round]; e.hasTimers(key.Round) {
+		// The backoff of the round's own timers grows beyond a client's timeout.
+		return p.isBackfilled() || (purpose == purposeClient && p.timers.attemptCount > firstProbeAttempt+1)
 	}
 	return !slices.Contains(e.listMissingCurrent(dueRound), key.Round)
 }
@@ -59,7 +60,7 @@ func (t *fetchTable) needsFetch(e *epochState, key Key) bool {
 func (t *fetchTable) fetchForPeer(p *pendingRound, peer chain.ValidatorID) {
 	isConnectedMember := t.peers.meshPeers[peer] && p.epoch.Announcement.ShareIndex(peer) != 0
 	isLimited := len(t.fetches) >= maxOptionalFetchCount || t.now.Monotonic < t.delegationLimiter.availableAt
-	if isConnectedMember || isLimited || !t.needsFetch(p.epoch, p.Key) {
+	if isConnectedMember || isLimited || !t.needsFetch(p.epoch, p.Key, purposePeer) {
 		return
 	}
 	t.delegationLimiter.consumeRounds(t.now.Monotonic, 1, len(t.peers.meshPeers))

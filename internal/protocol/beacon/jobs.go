@@ -36,7 +36,7 @@ const (
 func (e *epochState) computePriority(round uint64, isUrgent bool, wall time.Time) priority {
 	dueRound := e.getDueRound(wall)
 	switch {
-	case round > dueRound || dueRound-round < currentRoundCount:
+	case round > dueRound || dueRound-round < currentRoundCount || e.hasTimers(round):
 		return priorityCurrent
 	case isUrgent:
 		return priorityUrgent
@@ -94,6 +94,8 @@ type Job struct {
 	threshold int
 	candidate candidate
 	partials  []Partial
+	class     Class
+	takenAt   time.Duration
 
 	signature Signature
 	isValid   bool
@@ -107,13 +109,16 @@ func (p *pendingRound) canAggregate() bool {
 	return len(p.partials) >= p.epoch.Announcement.Threshold && p.epoch.canCollect(p.Round)
 }
 
+// mayComplete reports whether the round only waits for a job, unless a signature is invalid.
+func (p *pendingRound) mayComplete() bool { return len(p.candidates) > 0 || p.canAggregate() }
+
 func (p *pendingRound) mustSign() bool { return p.signing.isNeeded && p.epoch.canSign(p.Round) }
 
 func (p *pendingRound) hasJob(wall time.Time) bool {
 	if p.isClosed || p.isRunning || p.epoch.isEarly(p.Round, wall) {
 		return false
 	}
-	return p.mustSign() || len(p.candidates) > 0 || p.canAggregate() || len(p.relay.unverified) > 0
+	return p.mustSign() || p.mayComplete() || len(p.relay.unverified) > 0
 }
 
 func (t *roundTable) queueJob(p *pendingRound) {
@@ -131,14 +136,14 @@ func (m *Machine) TakeJob(class Class) *Job {
 	for p := m.rounds.jobs.popRound(class); p != nil; p = m.rounds.jobs.popRound(class) {
 		if p.hasJob(m.now.Wall) {
 			p.isRunning = true
-			return newJob(p)
+			return newJob(p, class, m.now.Monotonic)
 		}
 	}
 	return nil
 }
 
-func newJob(p *pendingRound) *Job {
-	job := &Job{pending: p, keys: p.epoch.Keys, threshold: p.epoch.Announcement.Threshold}
+func newJob(p *pendingRound, class Class, now time.Duration) *Job {
+	job := &Job{pending: p, keys: p.epoch.Keys, threshold: p.epoch.Announcement.Threshold, class: class, takenAt: now}
 	switch {
 	case p.mustSign():
 		job.kind = jobSign
@@ -212,6 +217,9 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	m.now = now
 	p := job.pending
 	p.isRunning = false
+	if job.class == ClassForeground && job.kind != jobAggregate {
+		m.load.addLagSample(now.Monotonic - job.takenAt)
+	}
 	switch {
 	case job.kind == jobVerify && !job.isValid:
 		m.rounds.excludePeer(p, job.candidate.sender)
@@ -235,7 +243,7 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	}
 	m.rounds.applyPartialValidity(p, job.partialValidity)
 	if len(m.rounds.jobs[priorityCurrent]) > 0 {
-		p.restartLaterTimers(m.now)
+		m.rounds.restartLaterTimers(p)
 	}
 	m.rounds.queueJob(p)
 	return m.HandleTimer(now)

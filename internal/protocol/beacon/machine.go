@@ -13,6 +13,7 @@
 //   - A round is output once, after it has passed verification under the group key. A clock-paced round must also be due
 //     on this node's clock.
 //   - A client sees a round only when it is on a disk.
+//   - A late round keeps its work, and a node that lacks CPU time sends fewer fallbacks, not more.
 //   - Each peer occupies bounded memory, and causes at most one failed verification per epoch and job runner.
 package beacon
 
@@ -94,8 +95,8 @@ type Output struct {
 	Messages      []Envelope
 	// StoredReplies lack their signature, which the caller reads from its storage.
 	StoredReplies []Envelope
-	// Dials are members to which short-lived connections are needed.
-	Dials []chain.ValidatorID
+	// Dials are members to which connections are needed for LeaseDuration. Redials end the backoff of some of them.
+	Dials, Redials []chain.ValidatorID
 	// HaveSourcesChanged means that the result of ListSources has changed.
 	HaveSourcesChanged bool
 	Charges            []Charge
@@ -148,7 +149,9 @@ type Machine struct {
 	now        timing.Instant
 	outbox     outbox
 	peers      peerTable
+	load       loadLimiter
 	syncs      syncTable
+	dialer     dialer
 	rounds     roundTable
 	signer     signer
 	collector  collector
@@ -164,12 +167,14 @@ type Machine struct {
 func NewMachine(config Config) *Machine {
 	m := &Machine{peers: peerTable{config, map[chain.ValidatorID]bool{}}}
 	now, outbox, peers, rounds := &m.now, &m.outbox, &m.peers, &m.rounds
-	m.syncs = syncTable{now: now, outbox: outbox, peers: peers, unsynced: map[Key]time.Duration{}, withheld: map[Key]*withheldRound{}}
-	m.rounds = roundTable{now: now, outbox: outbox, peers: peers, syncs: &m.syncs, isFetching: m.fetches.isFetching,
+	m.syncs = syncTable{now: now, outbox: outbox, peers: peers, load: &m.load,
+		unsynced: map[Key]time.Duration{}, withheld: map[Key]*withheldRound{}}
+	m.rounds = roundTable{now: now, outbox: outbox, peers: peers, syncs: &m.syncs, load: &m.load, isFetching: m.fetches.isFetching,
 		releases: map[uint64]uint64{}, slotCounts: map[slotClass]int{}}
-	m.signer = signer{now, outbox, peers, rounds}
+	m.signer = signer{now, outbox, peers, rounds, &m.load}
+	m.dialer = dialer{now, outbox, peers}
 	m.collector = collector{now, outbox, peers, rounds, &m.signer, &m.fetches.delegationLimiter}
-	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, signer: &m.signer}
+	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, signer: &m.signer, load: &m.load}
 	m.fetches = fetchTable{now: now, outbox: outbox, peers: peers, rounds: rounds, requester: &m.requester}
 	m.backfiller = backfiller{now: now, outbox: outbox, peers: peers, requester: &m.requester}
 	m.ends = endFinder{now, outbox, peers, rounds}
@@ -275,17 +280,25 @@ func (m *Machine) handleRequest(e *epochState, from Route, message Message) {
 // HandleTimer does the work that is due. An early call is harmless. It derives every timer from the current wall clock
 // again, so a clock step leaves no stale one.
 func (m *Machine) HandleTimer(now timing.Instant) Output {
+	if m.outbox.WakeAt.IsDue(now.Monotonic) {
+		m.load.addLagSample(now.Monotonic - m.outbox.WakeAt.GetTime())
+	}
 	m.now = now
 	m.outbox.WakeAt = timing.NewDeadline(m.now.Monotonic + maxTimerInterval)
 	m.ends.advanceEnds()
 	var sourceEpochs []*epochState
 	for _, e := range slices.Backward(m.rounds.epochs) {
+		m.rounds.openCurrentRounds(e)
 		m.signer.advanceSigning(e)
-		lastPastRound := m.requester.advanceCurrentRounds(e)
-		m.backfiller.advanceBackfill(e, lastPastRound)
+		m.requester.advanceCurrentRounds(e)
 		m.backfiller.advanceComparison(e)
+	}
+	m.fetches.advanceFetches()
+	m.backfiller.advanceBackfills(m.rounds.epochs)
+	for _, e := range slices.Backward(m.rounds.epochs) {
+		m.dialer.advanceDials(e)
 		e.updateMissingSince(m.now)
-		if e.isRetired() && e.missingSince.IsArmed() {
+		if e.isRetired() && e.lacksRounds(m.now.Wall) {
 			sourceEpochs = append(sourceEpochs, e)
 		}
 	}
@@ -293,7 +306,6 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 		m.sourceEpochs = sourceEpochs
 		m.outbox.HaveSourcesChanged = true
 	}
-	m.fetches.advanceFetches()
 	m.syncs.advanceQueries(m.rounds.epochs)
 	m.rounds.sweepRounds()
 	return m.outbox.takeOutput()
@@ -304,6 +316,9 @@ func (m *Machine) HandleConnected(now timing.Instant, route Route, isVersion3 bo
 	m.now = now
 	if route.IsMesh {
 		m.peers.meshPeers[route.Peer] = true
+		for _, e := range m.rounds.epochs {
+			e.dials.handleConnected(now.Monotonic, route.Peer)
+		}
 	}
 	for _, e := range m.rounds.epochs {
 		if isVersion3 {

@@ -104,6 +104,22 @@ func TestCollectorKeepsBoundedPartialsAboveItsMarkAndSignsNone(t *testing.T) {
 	}
 }
 
+func TestQueuedSignatureIsNotSentAfterTheEpochsEnd(t *testing.T) {
+	member := newTestMember(0)
+	for _, route := range member.peers {
+		member.HandleConnected(member.now, route, true)
+	}
+	member.HandleTimer(member.now)
+	job := member.TakeJob(ClassForeground)
+	epoch := member.rounds.epochs[0].Epoch
+	epoch.End = epoch.Start.Add(clockLead / 2)
+	member.SetEpochs(member.now, []Epoch{epoch})
+	job.Run()
+	if sent := member.HandleJob(member.now, job).Messages; len(sent) > 0 {
+		t.Errorf("the member sent %v, expected nothing", sent)
+	}
+}
+
 // The receiver would otherwise ignore this honest member for the rest of the epoch.
 func TestInvalidPartialIsNotRelayed(t *testing.T) {
 	const signerShareIndex = 3
@@ -134,6 +150,7 @@ func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
 		"share index 0":    relay(0, 96),
 		"high share index": relay(chain.MaxCommitteeSize+1, 96),
 		"short signature":  relay(1, 95),
+		"long list":        {Payload: &wire.BeaconFrame_SyncQuery{SyncQuery: &wire.BeaconRoundList{Rounds: make([]uint64, maxQueriedRoundCount+1)}}},
 		"long bitmap":      {Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{UnconnectedMembers: make([]byte, maxBitmapSize+1)}}},
 	} {
 		if _, err := DecodeMessage(frame); err == nil {

@@ -20,7 +20,7 @@ type pendingRound struct {
 	partials map[int]heldPartial
 	signing  signingState
 	relay    relayState
-	// timers is nil unless the round has been current.
+	// timers is nil unless the round is in epochState.current.
 	timers *currentTimers
 
 	hasFailedAggregate bool
@@ -31,7 +31,7 @@ type pendingRound struct {
 	isQueued          [priorityCount]bool
 	// isRunning is set while a job of the round runs, so a round has one job at a time.
 	isRunning, isClosed bool
-	expiresAt           time.Duration
+	openedAt            time.Duration
 }
 
 // heldPartial is either verified, or came directly from its signer.
@@ -59,7 +59,7 @@ func (p *pendingRound) hasPartial(shareIndex int) bool {
 // openRound returns the pending state of a round that this node lacks.
 func (e *epochState) openRound(round uint64, now time.Duration) *pendingRound {
 	if e.pending[round] == nil {
-		e.pending[round] = &pendingRound{Key: Key{e.Number, round}, epoch: e, partials: map[int]heldPartial{}, expiresAt: now + slotTimeout}
+		e.pending[round] = &pendingRound{Key: Key{e.Number, round}, epoch: e, partials: map[int]heldPartial{}, openedAt: now}
 	}
 	return e.pending[round]
 }
@@ -70,6 +70,7 @@ type roundTable struct {
 	outbox     *outbox
 	peers      *peerTable
 	syncs      *syncTable
+	load       *loadLimiter
 	isFetching func(Key) bool
 	// epochs ascend by start time.
 	epochs []*epochState
@@ -157,7 +158,7 @@ func (t *roundTable) sweepRounds() {
 	t.sweepAt = t.now.Monotonic + sweepInterval
 	for _, e := range t.epochs {
 		for _, p := range e.pending {
-			if t.now.Monotonic >= p.expiresAt && !p.isRunning && !p.isQueued[priorityCurrent] &&
+			if t.now.Monotonic >= p.openedAt+t.load.scaleTimeout(slotTimeout) && !p.isRunning && !p.isQueued[priorityCurrent] &&
 				!e.isCurrent(p.Round, t.now.Wall) && !slices.Contains(e.backfill.window, p.Round) && !t.isFetching(p.Key) {
 				t.closeRound(p)
 			}
@@ -206,14 +207,15 @@ func (t *roundTable) observeProgress(p *pendingRound) {
 		e.backfill.cursor = p.Round
 	}
 	if !p.isRequested {
-		p.restartLaterTimers(*t.now)
+		t.restartLaterTimers(p)
 	}
 	newestRound := e.findNewestRound(t.now.Wall)
 	if p.isRequested || p.Round != newestRound+1 {
 		e.resetBackoff()
 	}
 	if p.Round > newestRound {
-		if e.failedAttemptCount > firstProbeAttempt {
+		if e.isStalled() {
+			t.resumeCurrentRounds(e)
 			for _, other := range t.epochs {
 				other.resetBackoff()
 			}

@@ -32,15 +32,6 @@ var purposePriorities = [...]priority{
 	purposeCurrent: priorityCurrent, purposeClient: priorityUrgent, purposePeer: priorityUrgent, purposeBackfill: priorityBackfill,
 }
 
-// currentTimers ask for a current round if no push delivers it.
-type currentTimers struct {
-	backoff
-	// dueSince is the monotonic time at which the round became due.
-	dueSince time.Duration
-	// isBackfilled means that backfill has taken over the requests.
-	isBackfilled bool
-}
-
 // requester makes the attempts of all requests, and owns the timers of current rounds.
 type requester struct {
 	now    *timing.Instant
@@ -48,14 +39,15 @@ type requester struct {
 	peers  *peerTable
 	rounds *roundTable
 	signer *signer
+	load   *loadLimiter
 	// backfillLimiter limits the rounds that this node has the members sign for its own backfill.
 	backfillLimiter productionLimiter
 	clientDialAt    time.Duration
 }
 
-// advanceCurrentRounds requests the current rounds, and returns the highest round that is left to backfill. Only the
-// highest due round is requested without end, so a stalled beacon costs a few attempts per round.
-func (r *requester) advanceCurrentRounds(e *epochState) (lastPastRound uint64) {
+// advanceCurrentRounds requests the current rounds. Only the highest due round is requested without end, so a stalled
+// beacon costs a few attempts per round.
+func (r *requester) advanceCurrentRounds(e *epochState) {
 	dueRound := e.getDueRound(r.now.Wall)
 	if !e.IsChainPaced() {
 		r.wakeForNextRound(e, dueRound)
@@ -63,27 +55,37 @@ func (r *requester) advanceCurrentRounds(e *epochState) (lastPastRound uint64) {
 	if p := e.pending[dueRound]; p != nil {
 		r.rounds.queueJob(p)
 	}
-	lastPastRound = dueRound
-	for _, round := range e.listMissingCurrent(dueRound) {
-		p := e.openRound(round, r.now.Monotonic)
-		if p.timers == nil {
-			r.startTimers(p)
+	for _, p := range e.current {
+		if p.Round < dueRound {
+			r.endAttempts(p)
 		}
-		// Relays over several hops need the members to request the same round, which backfill rarely does.
-		needsRelayAttempt := round < e.Rounds.GetHighest() && e.canCollect(round) && !p.relay.isRequested
-		switch timers := p.timers; {
-		case timers.isBackfilled:
-		case round < dueRound && timers.attemptCount > firstProbeAttempt && r.now.Monotonic >= timers.dueAt && !needsRelayAttempt:
-			timers.isBackfilled = true
-			if round < e.Rounds.GetHighest() {
-				e.resetBackoff()
-			}
-		default:
-			lastPastRound = min(lastPastRound, round-1)
-			r.advanceRequest(e, &timers.backoff, []uint64{round}, purposeCurrent)
+		if p.isBackfilled() {
+			continue
+		}
+		// A further reply would not shorten the wait for the CPU.
+		if p.mayComplete() {
+			r.rounds.queueJob(p)
+		} else {
+			r.advanceRequest(e, &p.timers.backoff, []uint64{p.Round}, purposeCurrent)
 		}
 	}
-	return lastPastRound
+}
+
+// endAttempts leaves a round below the highest due one to backfill, when all its fallbacks have failed.
+func (r *requester) endAttempts(p *pendingRound) {
+	e, timers := p.epoch, p.timers
+	isBelowHighest := p.Round < e.Rounds.GetHighest()
+	// Relays over several hops need the members to request the same round, which backfill rarely does.
+	needsRelayAttempt := isBelowHighest && e.canCollect(p.Round) && !p.relay.isRequested
+	if timers.isBackfilled || timers.attemptCount <= firstProbeAttempt || needsRelayAttempt {
+		return
+	}
+	// The round may have had a longer backoff as the highest one.
+	timers.dueAt = min(timers.dueAt, r.now.Monotonic+retryDelay<<firstProbeAttempt)
+	timers.isBackfilled = r.now.Monotonic >= timers.dueAt
+	if timers.isBackfilled && isBelowHighest {
+		e.resetBackoff()
+	}
 }
 
 func (r *requester) wakeForNextRound(e *epochState, dueRound uint64) {
@@ -95,24 +97,14 @@ func (r *requester) wakeForNextRound(e *epochState, dueRound uint64) {
 	}
 }
 
-func (r *requester) startTimers(p *pendingRound) {
-	e := p.epoch
-	p.timers = &currentTimers{dueSince: r.now.Monotonic}
-	if !e.IsChainPaced() {
-		p.timers.dueSince += e.schedule.GetDueTime(p.Round).Sub(r.now.Wall)
-		// The next round replaces this one, perhaps before its second attempt.
-		p.timers.attemptCount = e.failedAttemptCount
-	}
-	p.timers.dueAt = p.timers.dueSince + pushTimeout
-	r.rounds.freeSlots(p)
-}
-
 // advanceRequest makes the next attempt to get rounds, if it is due.
 func (r *requester) advanceRequest(e *epochState, b *backoff, rounds []uint64, purpose purpose) {
-	if r.now.Monotonic >= b.dueAt {
+	sendAt := r.load.computeSendTime(r.now.Monotonic, b.dueAt, purposePriorities[purpose])
+	if r.now.Monotonic >= sendAt {
 		r.attemptRequest(e, b, rounds, purpose)
+		sendAt = b.dueAt
 	}
-	r.outbox.WakeAt.ArmBy(b.dueAt)
+	r.outbox.WakeAt.ArmBy(sendAt)
 }
 
 func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, purpose purpose) {
@@ -127,11 +119,12 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 			b.dueAt = r.backfillLimiter.availableAt
 			return
 		}
-		// All members draw from the same missing rounds, and each round needs only a few producers.
-		share := 1 + e.Rounds.CountMissing(e.backfill.end)/uint64(1+len(members)/collectorCount)
-		rounds = rounds[:min(uint64(len(rounds)), share)]
-		e.backfill.window = rounds
-		r.backfillLimiter.consumeRounds(r.now.Monotonic, len(rounds), len(members))
+		share := r.drawBackfillShare(e, len(members))
+		if asksAllMembers = share > 0; asksAllMembers {
+			rounds = rounds[:min(uint64(len(rounds)), share)]
+			e.backfill.window = rounds
+			r.backfillLimiter.consumeRounds(r.now.Monotonic, len(rounds), len(members))
+		}
 	}
 	isProbe := b.attemptCount >= firstProbeAttempt
 	// For a current round the collectors have already failed. Other rounds are mostly produced without relays.
@@ -166,13 +159,21 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 		p.isRequestRepeated = p.isRequestRepeated || b.attemptCount > 0
 		p.isUrgent = p.isUrgent || purpose != purposeBackfill
 		p.relay.isRequested = p.relay.isRequested || needsRelays
-		r.sendRequest(p, slices.Clone(routes))
+		r.load.recordFrames(purposePriorities[purpose], r.sendRequest(p, slices.Clone(routes)))
 	}
 	b.dueAt = r.now.Monotonic + timing.ComputeBackoff(retryDelay, maxRetryDelay, b.attemptCount)
 	b.attemptCount++
-	if purpose == purposeCurrent {
+	if purpose == purposeCurrent && rounds[0] > e.findNewestRound(r.now.Wall) {
 		e.failedAttemptCount = max(e.failedAttemptCount, b.attemptCount)
 	}
+}
+
+// drawBackfillShare returns how many rounds this member produces in one attempt, which may be 0. All members draw from the
+// same missing rounds, and each round needs only a few producers. Their number doubles with each attempt.
+func (r *requester) drawBackfillShare(e *epochState, peerCount int) uint64 {
+	missingCount := min(e.Rounds.CountMissing(e.backfill.end), maxProducedBackfill)
+	divisor := uint64(1 + peerCount/collectorCount)
+	return (missingCount<<min(e.backfill.attemptCount-1, maxDoublingCount) + r.peers.Rand.Uint64N(divisor)) / divisor
 }
 
 // canAskAllMembers reports whether to ask all members for their partial signatures now.
@@ -193,51 +194,39 @@ func (r *requester) canAskAllMembers(e *epochState, round uint64, purpose purpos
 
 // dialMembers asks for short-lived connections to at most count random members that have no connection.
 func (r *requester) dialMembers(e *epochState, count int) {
-	for _, route := range r.peers.drawRoutes(e, r.peers.listMembers(e, false), count) {
-		r.outbox.Dials = append(r.outbox.Dials, route.Peer)
-	}
+	e.dials.addPeers(r.now.Monotonic, r.peers.drawRoutes(e, r.peers.listMembers(e, false), count))
 }
 
-// sendRequest modifies routes.
-func (r *requester) sendRequest(p *pendingRound, routes []Route) {
+// sendRequest modifies routes, and returns the number of sent frames.
+func (r *requester) sendRequest(p *pendingRound, routes []Route) int {
 	// Candidates that arrived early are still unverified if the clock has stepped past their round.
 	r.rounds.queueJob(p)
 	// A further reply would not shorten the wait for the CPU.
-	if !p.isUrgent && p.isRequestRepeated && (len(p.candidates) > 0 || p.canAggregate()) {
-		return
+	if !p.isUrgent && p.isRequestRepeated && p.mayComplete() {
+		return 0
 	}
 	routes = slices.DeleteFunc(routes, func(route Route) bool { return p.epoch.excluded[route.Peer] || p.hasCandidate(route.Peer) })
-	message := Message{Key: p.Key, Kind: KindRequest, IsUrgent: p.epoch.isCurrent(p.Round, r.now.Wall) || r.rounds.isFetching(p.Key)}
+	message := Message{Key: p.Key, Kind: KindRequest, IsUrgent: r.isAwaited(p)}
 	if p.relay.isRequested {
 		message.Unconnected = r.peers.findUnconnectedMembers(p.epoch)
 	}
 	r.outbox.counters.Requests += uint64(len(routes))
 	r.outbox.sendMessage(routes, message)
+	return len(routes)
+}
+
+// isAwaited reports whether a round's own timers or a fetch request it.
+func (r *requester) isAwaited(p *pendingRound) bool {
+	return (p.epoch.isCurrent(p.Round, r.now.Wall) && !p.isBackfilled()) || r.rounds.isFetching(p.Key)
 }
 
 // repeatRequests sends the open requests on a new route, so that a heal or a restart does not wait for their backoff.
 func (r *requester) repeatRequests(e *epochState, route Route) {
 	for _, round := range slices.Sorted(maps.Keys(e.pending)) {
-		if p := e.pending[round]; p.isRequested {
+		if p := e.pending[round]; p.isRequested && (r.isAwaited(p) || slices.Contains(e.backfill.window, round)) {
 			r.outbox.chargePeer(route.Peer, requestCost)
 			r.sendRequest(p, []Route{route})
 		}
-	}
-}
-
-// restartLaterTimers is called on evidence that the current rounds after p are queued behind it, and not lost: p was
-// pushed, or its job leaves others waiting. After a burst of releases their timers would otherwise multiply the work just
-// when the CPU is short.
-func (p *pendingRound) restartLaterTimers(now timing.Instant) {
-	e := p.epoch
-	for _, round := range e.listMissingCurrent(e.getDueRound(now.Wall)) {
-		later := e.pending[round]
-		if round <= p.Round || later == nil || later.timers == nil {
-			continue
-		}
-		restartedAt := min(now.Monotonic, later.timers.dueSince+maxTimerRestart)
-		later.timers.dueAt = max(later.timers.dueAt, restartedAt+pushTimeout)
-		later.signing.reserveAt = max(later.signing.reserveAt, restartedAt+reserveDelay)
 	}
 }
 

@@ -26,6 +26,7 @@ type signer struct {
 	outbox *outbox
 	peers  *peerTable
 	rounds *roundTable
+	load   *loadLimiter
 }
 
 // updateConfirmedWall reads the clocks of a clock-paced epoch's connected members. With too few of them, as on short-lived
@@ -51,7 +52,7 @@ func (s *signer) updateConfirmedWall(e *epochState) {
 	previousRound := e.getSignableRound()
 	e.confirmedWall = e.clock.UpdateForSigning(*s.now, offsets, e.Announcement.FaultLimit())
 	// The rounds in between have waited for this node's signature.
-	if e.getSignableRound() > previousRound+1 && e.missingSince.IsArmed() && previousRound < e.getLastRound() {
+	if e.getSignableRound() > previousRound+1 && e.lacksRounds(s.now.Wall) && previousRound < e.getLastRound() {
 		clear(e.memberGates[:])
 		e.backfill.backoff = backoff{}
 	}
@@ -90,25 +91,37 @@ func (s *signer) advanceSigning(e *epochState) {
 		s.outbox.wakeAfter(s.now.Monotonic, clockPollInterval)
 		return
 	}
+	for _, p := range e.current {
+		if p.Round <= signableRound && !p.isBackfilled() {
+			s.advanceCollectors(p)
+		}
+	}
+	// These differ from the rounds with timers if this node's clock is ahead, or its share is late.
 	for _, round := range missing {
-		s.advanceCollectors(e.openRound(round, s.now.Monotonic))
+		if p := e.openRound(round, s.now.Monotonic); p.timers == nil || !p.signing.isStarted() {
+			s.advanceCollectors(p)
+		}
 	}
 }
 
 func (s *signer) advanceCollectors(p *pendingRound) {
 	state := &p.signing
 	if state.collectorCount == 0 {
+		state.collectorCount = collectorCount
 		state.reserveAt = s.now.Monotonic + reserveDelay
+		s.sendPartial(p, s.peers.selectCollectors(p, 0, collectorCount)...)
 	}
-	count := collectorCount + reserveCollectorCount
-	if s.now.Monotonic < state.reserveAt {
-		count = collectorCount
-		s.outbox.WakeAt.ArmBy(state.reserveAt)
+	if state.collectorCount > collectorCount || p.mayComplete() {
+		return
 	}
-	if count > state.collectorCount {
-		s.sendPartial(p, s.peers.selectCollectors(p, state.collectorCount, count)...)
-		state.collectorCount = count
+	if sendAt := s.load.computeSendTime(s.now.Monotonic, state.reserveAt, priorityCurrent); sendAt > s.now.Monotonic {
+		s.outbox.WakeAt.ArmBy(sendAt)
+		return
 	}
+	state.collectorCount += reserveCollectorCount
+	routes := s.peers.selectCollectors(p, collectorCount, state.collectorCount)
+	s.load.recordFrames(priorityCurrent, len(routes)*reserveFrameWeight)
+	s.sendPartial(p, routes...)
 }
 
 // sendPartial is the only path on which this node signs a round or sends its partial signature. It runs again when

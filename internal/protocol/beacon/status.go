@@ -24,8 +24,8 @@ type Status struct {
 	NewestDueAt time.Time
 	// MissingCount counts the rounds up to DueRound that the node lacks.
 	MissingCount uint64
-	// MissingFor is the longer of two times: since a current round that is missing became due, and since the last new
-	// round while any due round is missing.
+	// MissingFor counts only rounds whose requests are unanswered. It is the longest of three times: since one of the
+	// newest became due, since a client asked for one, and since the last new round or the first request after it.
 	MissingFor time.Duration
 	Threshold  int
 	IsSigner   bool
@@ -85,8 +85,13 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 		status.MissingFor = now.Monotonic - e.missingSince.GetTime()
 	}
 	for _, round := range e.listMissingCurrent(status.DueRound) {
-		if p := e.pending[round]; p != nil && p.timers != nil {
+		if p := e.pending[round]; e.hasTimers(round) && e.isUnanswered(round) {
 			status.MissingFor = max(status.MissingFor, now.Monotonic-p.timers.dueSince)
+		}
+	}
+	for _, f := range m.fetches.fetches {
+		if f.key.Epoch == e.Number && f.purpose == purposeClient && e.isUnanswered(f.key.Round) {
+			status.MissingFor = max(status.MissingFor, now.Monotonic-(f.expiresAt-FetchTimeout))
 		}
 	}
 	return status

@@ -125,9 +125,17 @@ func (m *Machine) isRequest(connection Connection) bool {
 
 // RequestConnections keeps connections to further validators for LeaseDuration from now.
 func (m *Machine) RequestConnections(now time.Duration, ids []chain.ValidatorID) Output {
+	return m.LeaseConnections(now, ids, LeaseDuration)
+}
+
+// LeaseConnections is RequestConnections for another duration. It shortens no lease.
+func (m *Machine) LeaseConnections(now time.Duration, ids []chain.ValidatorID, duration time.Duration) Output {
 	for _, id := range ids {
-		if id != m.self {
-			m.requirePeer(now, id).leasedUntil = timing.NewDeadline(now + LeaseDuration)
+		if id == m.self {
+			continue
+		}
+		if peer := m.requirePeer(now, id); !peer.leasedUntil.IsArmed() || peer.leasedUntil.IsDue(now+duration) {
+			peer.leasedUntil = timing.NewDeadline(now + duration)
 		}
 	}
 	return m.finishEvent(now)

@@ -229,7 +229,8 @@ func (*testMember) ListLinks() (links []beacon.Link) {
 	return links
 }
 
-func (*testMember) RequestConnections([]chain.ValidatorID)                 {}
+func (*testMember) RedialPeers([]chain.ValidatorID)                        {}
+func (*testMember) LeaseConnections([]chain.ValidatorID, time.Duration)    {}
 func (*testMember) FindPeriod(beacon.Route, uint64) (time.Duration, bool)  { return 0, true }
 func (*testMember) GetClockOffset(chain.ValidatorID) (time.Duration, bool) { return 0, true }
 func (m *testMember) IsBacklogged(chain.ValidatorID) bool                  { return m.isBacklogged }

@@ -20,7 +20,8 @@ type Network interface {
 	Send(route beacon.Route, payload []byte)
 	ListLinks() []beacon.Link
 	IsMeshVersion3(peer chain.ValidatorID) bool
-	RequestConnections(peers []chain.ValidatorID)
+	LeaseConnections(peers []chain.ValidatorID, duration time.Duration)
+	RedialPeers(peers []chain.ValidatorID)
 	// SetSources replaces the identities that are admitted because they may hold rounds that this node lacks.
 	SetSources(peers []chain.ValidatorID)
 	GetClockOffset(peer chain.ValidatorID) (time.Duration, bool)

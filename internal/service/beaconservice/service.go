@@ -225,7 +225,8 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 			"epoch", violation.Epoch, "round", violation.Round, "peer", violation.Peer)
 	}
 	if len(output.Dials) > 0 {
-		s.config.Network.RequestConnections(output.Dials)
+		s.config.Network.LeaseConnections(output.Dials, beacon.LeaseDuration)
+		s.config.Network.RedialPeers(output.Redials)
 	}
 	for _, reply := range output.StoredReplies {
 		s.sendStoredReply(reply)

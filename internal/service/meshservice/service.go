@@ -105,12 +105,17 @@ func (s *Service) SetFormerPeers(peers []chain.ValidatorID) {
 // RequestConnections connects to validators that need not be expected peers, for mesh.LeaseDuration from now. The
 // caller repeats it while it needs them. Both ends report such a connection to their Handler.
 func (s *Service) RequestConnections(peers []chain.ValidatorID) {
+	s.LeaseConnections(peers, mesh.LeaseDuration)
+}
+
+// LeaseConnections is RequestConnections for another duration, once the Service has started.
+func (s *Service) LeaseConnections(peers []chain.ValidatorID, duration time.Duration) {
 	s.handleEvent(func(now time.Duration) mesh.Output {
 		if !s.isStarted {
 			s.initialRequests = append(s.initialRequests, peers...)
 			return mesh.Output{}
 		}
-		return s.machine.RequestConnections(now, peers)
+		return s.machine.LeaseConnections(now, peers, duration)
 	})
 }
 

@@ -191,3 +191,14 @@ func (w *world) blockConnections(nodes []*node, isBlocked func(lower, higher int
 	}
 	w.networkFaultAt = w.Now()
 }
+
+// blockLinksBetween blocks the gossip links whose two ends are among nodes, and returns their number.
+func (w *world) blockLinksBetween(nodes []*node) (count int) {
+	for _, link := range w.links {
+		if slices.Contains(nodes, link.ends[0]) && slices.Contains(nodes, link.ends[1]) {
+			link.isBlocked = true
+			count++
+		}
+	}
+	return count
+}

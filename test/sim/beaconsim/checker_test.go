@@ -245,7 +245,7 @@ func (w *world) watchRound(epoch *chainEpoch, round uint64) {
 		settledAt := w.Now()
 		for _, timeout := range []time.Duration{deliveryTimeout, deliveryTimeout + timing.RedialTime} {
 			w.At(dueAt.Add(timeout), func() {
-				for side := 0; side < 2 && w.networkFaultAt.Before(settledAt); side++ {
+				for side := 0; side < 2 && w.networkFaultAt.Before(settledAt) && w.overloadedUntil.Before(settledAt); side++ {
 					w.checkDelivery(epoch, round, timeout, filterNodes(expecting, func(n *node) bool {
 						return n.side == side && expectsRound(n) && n.resumedAt[epoch.Number].Before(settledAt) &&
 							n.disturbedAt.Before(settledAt) && n.clock.Skew().Abs() <= maxClockError

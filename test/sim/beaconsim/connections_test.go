@@ -225,10 +225,13 @@ func (*process) IsMeshVersion3(chain.ValidatorID) bool { return true }
 
 func (p *process) SetSources(peers []chain.ValidatorID) { p.sources = peers }
 
-func (p *process) RequestConnections(peers []chain.ValidatorID) {
+// RedialPeers has nothing to do, because the model dials without a backoff.
+func (*process) RedialPeers([]chain.ValidatorID) {}
+
+func (p *process) LeaseConnections(peers []chain.ValidatorID, duration time.Duration) {
 	w := p.node.world
 	for _, peer := range peers {
-		w.getMeshConnection(p.node.index, w.findNode(peer).index).requestedUntil = w.Elapsed() + leaseDuration
+		w.getMeshConnection(p.node.index, w.findNode(peer).index).requestedUntil = w.Elapsed() + duration
 	}
 }
 

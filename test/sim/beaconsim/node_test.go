@@ -172,6 +172,11 @@ func (n *node) crash() {
 	n.process, n.disturbedAt = nil, n.world.Now()
 }
 
+// pause delays the node's timers and frames.
+func (n *node) pause(duration time.Duration) {
+	n.busyUntil = max(n.busyUntil, n.world.Elapsed()) + duration
+}
+
 func (n *node) stepClock(delta time.Duration) {
 	n.clock.Step(delta)
 	n.disturbedAt, n.steppedAt = n.world.Now(), n.world.Now()

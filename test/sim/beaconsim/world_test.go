@@ -33,6 +33,8 @@ type world struct {
 	maxCommitTime time.Duration
 	// slowdown multiplies every CPU time.
 	slowdown int
+	// Until overloadedUntil the nodes lack the CPU time for G9's limit. No random scenario sets it.
+	overloadedUntil time.Time
 	// backlogRate is the probability that a request is not answered.
 	backlogRate float64
 
