@@ -22,5 +22,5 @@ A confirmation needs at least half of the known clocks, and in a dispute `f+2` o
 **What remains.** Most clocks within two links must be right, and the peers in between must speak wire version 4. For example, a member at the end of a chain of three honest members, with links to `f`
 liars, still does not confirm. A member whose clock is ahead cannot show that its process predates the ceremony, so it must catch up with `f+1` connected members. One liar beside one wrong clock in a committee of four is a tie that no rule can decide.
 
-**Tests.** `TestFalseClocksDoNotStopMemberWithOneHonestLink`, `TestFalseClocksDoNotLetSlowMemberConfirmLate`, `TestOnlySignedReadingsOfCurrentQueryEndDispute`. The search's plans have
+**Tests.** `TestFalseClocksDoNotStopMemberWithOneHonestLink`, `TestFalseClocksDoNotLetSlowMemberConfirmLate`, `TestOnlySignedReadingsOfCurrentQueryEndDispute`; `TestFalseClocksDoNotStopMemberThreeLinksAway` is an expected failure. The search's plans have
 their original links again, `TestClockCorrection` its original case, and the simulator checks each confirmation against the true time.

@@ -40,19 +40,27 @@ type floodCost struct {
 }
 
 // The malicious members send only their floods, so every quorum needs the victim.
-func TestFloodedMemberStaysBounded(t *testing.T) {
+func TestFloodedMemberStaysBounded(t *testing.T) { checkFloodCosts(t, false, minFloodedTimeLimit) }
+
+// The malicious members deal and withhold their votes, so no window hides a slowdown.
+func TestFloodedMemberKeepsItsSpeed(t *testing.T) { checkFloodCosts(t, true, 0) }
+
+func checkFloodCosts(t *testing.T, isDealer bool, minTimeLimit time.Duration) {
 	if *victimCoreFlag < 0 {
 		t.Skip("needs -malicious.core")
 	}
 	var unflooded floodCost
-	if !t.Run("unflooded", func(t *testing.T) { unflooded = measureFlood(t, floodPattern{}) }) {
+	if !t.Run("unflooded", func(t *testing.T) { unflooded = measureFlood(t, floodPattern{isDealer: isDealer}) }) {
 		return
 	}
 	checkFlood := func(name string, patterns ...floodPattern) {
 		t.Run(name, func(t *testing.T) {
+			for index := range patterns {
+				patterns[index].isDealer = isDealer
+			}
 			cost := measureFlood(t, patterns...)
 			slowdownLimit := maxFloodedSlowdown * unflooded.timeToKey
-			timeLimit := max(slowdownLimit, minFloodedTimeLimit)
+			timeLimit := max(slowdownLimit, minTimeLimit)
 			if cost.peakMemory > maxFloodedMemory || cost.timeToKey > timeLimit {
 				t.Errorf("expected at most %d MiB and %v; unflooded, the key took %v", maxFloodedMemory>>20, timeLimit, unflooded.timeToKey)
 			}
@@ -104,11 +112,15 @@ func measureFlood(t *testing.T, patterns ...floodPattern) (cost floodCost) {
 func (c *attackedCeremony) startFloods(ctx context.Context, t *testing.T, patterns ...floodPattern) func() error {
 	selectPattern := func(member int) floodPattern { return patterns[(member-1)%len(patterns)] }
 	c.start(ctx, t, func(member int) []string {
-		return append(slices.Clone(selectPattern(member).strategies), "silence")
+		pattern, withholding := selectPattern(member), "silence"
+		if pattern.isDealer {
+			withholding = "withheld_votes"
+		}
+		return append(slices.Clone(pattern.strategies), withholding)
 	})
 	c.runCoalition(0)
 	require.NoError(t, c.announce(ctx, c.honest, func(ends link) {
-		if pattern := selectPattern(ends.member); pattern.isRelayed || ends.peer == len(c.Nodes) {
+		if pattern := selectPattern(ends.member); pattern.isRelayed || pattern.isDealer || ends.peer == len(c.Nodes) {
 			c.connectMesh(ends, !pattern.neverReads)
 		}
 	}))

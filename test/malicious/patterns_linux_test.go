@@ -42,6 +42,8 @@ type floodPattern struct {
 	neverReads bool
 	// isRelayed needs connections to all members.
 	isRelayed bool
+	// isDealer makes the member deal and report. Otherwise it sends only its flood.
+	isDealer bool
 }
 
 func listFloodPatterns() []floodPattern {

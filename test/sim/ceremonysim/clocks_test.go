@@ -1,11 +1,14 @@
 package ceremonysim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -182,4 +185,31 @@ func TestFalseClocksDoNotLetSlowMemberConfirmLate(t *testing.T) {
 		}
 		return s.violation
 	})
+}
+
+// The target's one honest peer has one other honest link, so most clocks within two links are false.
+func TestFalseClocksDoNotStopMemberThreeLinksAway(t *testing.T) {
+	s := newTimedSimulation(0, committeeSpec{memberCount: 13, timeout: mediumTimeout}, defaultTiming, sim.Counters{})
+	for _, n := range s.nodes[s.quorum:] {
+		n.makeMalicious(withheldOutcome)
+		n.attacker.clockError = time.Hour
+		n.attacker.frameRewriters = append(n.attacker.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
+			if frame.GetClockReading() != nil {
+				return nil
+			}
+			return frame
+		})
+	}
+	for index, n := range s.nodes[:2] {
+		for _, distant := range s.nodes[index+2 : s.quorum] {
+			s.network.BlockLink(n.address, distant.address)
+		}
+	}
+	s.runPastDeadline(-time.Second)
+	require.NoError(t, s.violation)
+	var err error
+	if s.nodes[0].getMachine().Phase() == api.PhaseConfirming && !s.hasSigned(1, ceremony.KindConfirmation) {
+		err = errors.New("member 1 has its share, but has not confirmed by the deadline")
+	}
+	require.KnownBug(t, "K10", err)
 }
