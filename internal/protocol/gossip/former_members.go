@@ -30,13 +30,18 @@ func newFormerMemberPolicy(m *Machine, listMembers func() addresstable.Registry)
 
 // mayHaveLink reports whether peer is registered, a seed or a former member.
 func (p *formerMemberPolicy) mayHaveLink(peer chain.ValidatorID) bool {
-	return p.table.Registry().Contains(peer) || slices.Contains(p.seeds.others, peer) || p.listMembers().Contains(peer)
+	return p.mayDial(peer) || p.listMembers().Contains(peer)
 }
 
-// runTick closes the links of members whose last epoch has left retention. It also requests the records of the former
-// members that the caller has added to the registry because it needs them: the peers' anti-entropy omits those.
+func (p *formerMemberPolicy) mayDial(peer chain.ValidatorID) bool {
+	return p.table.Registry().Contains(peer) || slices.Contains(p.seeds.others, peer)
+}
+
+// runTick closes the links of members whose last epoch has left retention, and those that this node dialed while it needed
+// the member. It also requests the records of the former members that the caller has added to the registry because it
+// needs them: the peers' anti-entropy omits those.
 func (p *formerMemberPolicy) runTick() {
-	for _, l := range p.links.filterLinks(func(l *link) bool { return !p.mayHaveLink(l.Peer) }) {
+	for _, l := range p.links.filterLinks(func(l *link) bool { return !p.mayHaveLink(l.Peer) || (l.IsOutbound && !p.mayDial(l.Peer)) }) {
 		p.links.closeLink(l)
 	}
 	var keys []uint64
