@@ -101,6 +101,8 @@ paths:
         Kept in memory only, so repeat it after a restart of the node. A lower round changes nothing. Accepted on non-members,
         in standby and before the node has the certificate. 409 for a cancelled or clock-paced epoch.
       security: [{token: []}]
+      parameters:
+        - {name: ceremony_id, in: query, description: 409 unless the stored announcement has this ID., schema: {$ref: "#/components/schemas/Hash"}}
       requestBody:
         required: true
         content:
@@ -204,6 +206,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconRound"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Pruned"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/public/{round}:
     parameters: [{$ref: "#/components/parameters/Epoch"}, {$ref: "#/components/parameters/Round"}]
@@ -246,6 +249,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconRound"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Pruned"}
         "409": {$ref: "#/components/responses/ChainPaced"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/{chain_hash}/public/{round}:

@@ -201,15 +201,23 @@ func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 	if err != nil {
 		return err
 	}
+	// A node forgets its releases when it restarts, so every pass repeats them. As the first calls, with their short
+	// timeout, they also find a dead connection.
+	var releaseErr error
+	knownChainID := r.chainID.Load()
+	if knownChainID != nil {
+		releaseErr = sendReleases(ctx, node, listReleased(*knownChainID, state.Epochs))
+	}
 	status, err := node.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	r.chainID.Store(&status.ChainID)
-	sendWakeup(r.releaseWakeups)
-	// A node forgets its releases when it restarts, so every pass repeats them.
 	released := listReleased(status.ChainID, state.Epochs)
-	releaseErr := sendReleases(ctx, node, released)
+	if knownChainID == nil || *knownChainID != status.ChainID {
+		r.chainID.Store(&status.ChainID)
+		sendWakeup(r.releaseWakeups)
+		releaseErr = sendReleases(ctx, node, released)
+	}
 	registryErr := reconcileRegistry(ctx, node, status.RegistryHash, state.Registry)
 	epochsErr := reconcileEpochs(ctx, node, status.ChainID, state.Epochs)
 	if releaseErr != nil {

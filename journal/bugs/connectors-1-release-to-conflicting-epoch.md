@@ -6,5 +6,5 @@
 - **Cause:** A release named only the number.
 - **Fix:** The reconciler adds `?ceremony_id=`, and the node refuses a mismatch. It is a query parameter because earlier releases refuse
   unknown fields of a body. Skipping known conflicts would miss a release between two comparisons.
-- **Cost:** A pass reads the status before its releases, and `api.EmbeddedNode` needs `ReleaseCeremonyRound`.
+- **Cost:** The first pass reads the status before its releases, and `api.EmbeddedNode` needs `ReleaseCeremonyRound`.
 - **Test:** `TestConflictingEpochGetsNoRelease`.

@@ -3,6 +3,7 @@
 package reconciler_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -241,4 +242,30 @@ func TestCancellationOnTheNodeAloneIsAConflict(t *testing.T) {
 	if err := reconciler.Reconcile(t.Context(), state); !errors.Is(err, api.ErrConflict) {
 		t.Fatalf("error is %v, expected a conflict", err)
 	}
+}
+
+// requestDropper lets the next request hang until its context ends, as a dead HTTP/1.1 connection does.
+type requestDropper struct {
+	http.Transport
+	dropsNextRequest atomic.Bool
+}
+
+func (d *requestDropper) RoundTrip(request *http.Request) (*http.Response, error) {
+	if d.dropsNextRequest.Swap(false) {
+		<-request.Context().Done()
+	}
+	return d.Transport.RoundTrip(request)
+}
+
+func TestPassOutlastsADeadConnection(t *testing.T) {
+	require.E2E(t)
+	network, reconciler, state := startNode(t)
+	state = addReleasedEpoch(network, state, 1)
+	dropper := &requestDropper{}
+	reconciler.HTTPClient = &http.Client{Transport: dropper}
+	require.NoError(t, reconciler.Reconcile(t.Context(), state))
+	dropper.dropsNextRequest.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.NoError(t, reconciler.Reconcile(ctx, state))
 }
