@@ -64,7 +64,11 @@ func parseAdvertisement(configured []string, listenAddress netip.AddrPort, allow
 	return gossip.Advertisement{Addresses: addresses}, err
 }
 
-func (n *Node) openGossip() (err error) {
+func (n *Node) openGossip() error {
+	isTakeoverConfirmed, err := n.hasTakeoverFile()
+	if err != nil {
+		return err
+	}
 	n.gossip, err = gossipservice.NewService(gossipservice.Config{
 		Key:                   n.key.Identity(),
 		ChainID:               n.config.Network.ChainID,
@@ -77,11 +81,13 @@ func (n *Node) openGossip() (err error) {
 		Store:                 n.store,
 		Clock:                 n.clock,
 		Logger:                n.config.Logger,
+		IsTakeoverConfirmed:   isTakeoverConfirmed,
 		Hooks: gossipservice.Hooks{
 			Certificates:    &guardedCertificates{Certificates: n.epochs},
 			OnAddressChange: func(entry *addresstable.Entry) { n.mesh.NotifyAddressChange(entry.Validator) },
 			OnRecord:        n.handleAddressRecord,
 			OnStandby:       n.handleStandbyChange,
+			OnVotingRight:   n.epochs.NotifyVotingRight,
 			IsBusy:          func() bool { return n.pacer.Stats().RunningCount > 0 },
 			IsMember:        func() bool { return n.expectedMeshPeerCount.Load() > 0 },
 		},
@@ -93,7 +99,10 @@ func (n *Node) openGossip() (err error) {
 		n.epochs.SetStandby(true) // before Run, so before any ceremony or beacon signs
 	}
 	n.gossip.RegisterTopic(gossip.TopicBeacon, beaconNetwork{n.transport, n})
-	n.services = append(n.services, n.gossip.Run)
+	n.services = append(n.services, n.gossip.Run, n.watchTakeoverFile)
+	if isTakeoverConfirmed {
+		return n.removeTakeoverFile()
+	}
 	return nil
 }
 

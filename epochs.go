@@ -138,6 +138,8 @@ func (n *Node) openEpochs() (err error) {
 			Send: func(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
 				return n.mesh.Send(peer, priority, payload)
 			},
+			GetVotingRight: n.getVotingRight,
+
 			Charge: n.transport.Charge, IsBacklogged: n.transport.IsBacklogged, GetClockOffset: n.transport.GetClockOffset,
 			GetConfirmedClockOffset: n.transport.GetConfirmedClockOffset,
 		},

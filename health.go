@@ -179,6 +179,7 @@ func (n *Node) evaluateHealth() evaluation {
 	collector.addLoad()
 	collector.addConnectivity()
 	collector.addDisagreements()
+	facts.IsTakeoverUnconfirmed = n.isTakeoverUnconfirmed()
 	facts.Beacons = n.beacon.ListStatuses()
 	n.health.members.PublishReport(collector.views, facts.Plan)
 	conditions, pending := n.health.tracker.EvaluateFacts(facts)

@@ -14,6 +14,7 @@ const (
 	ConditionDiskStalled           ConditionCode = "disk_stalled"
 	ConditionDiskSpaceLow          ConditionCode = "disk_space_low"
 	ConditionStandby               ConditionCode = "standby"
+	ConditionTakeoverUnconfirmed   ConditionCode = "takeover_unconfirmed"
 	ConditionNotRegistered         ConditionCode = "not_registered"
 	ConditionEncryptionKeyMismatch ConditionCode = "encryption_key_mismatch"
 	ConditionNetworkMismatch       ConditionCode = "network_mismatch"

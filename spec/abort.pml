@@ -9,8 +9,9 @@
  * deadline, and it answers every sync with nothing.
  *
  * Member 0 may have a clock that steps ahead and back, and may be cut off or paused across the deadline. Its operator
- * may also have failed over to a spare, which confirms in its name. REACH_ONLY_MALICIOUS shows the limit: after the
- * deadline the old machine syncs with f members that hide that confirmation, and reaches nobody else.
+ * may also have failed over to a spare, which confirms in its name once member 0 has released the voting right;
+ * failover.pml models that right. REACH_ONLY_MALICIOUS shows the limit: after the deadline a member syncs with f members
+ * that hide the confirmations, and reaches nobody else.
  *
  * Properties: abortIsTimely, successIsUndisputed (G4), failoverLeavesNoEvidence (G5).
  */
@@ -19,7 +20,7 @@
 #define MALICIOUS 3
 #define bit(member) (1 << (member))
 
-bool isDeadlinePassed, isClockAhead, isIsolated, hasSpare;
+bool isDeadlinePassed, isClockAhead, isIsolated, hasSpare, hasReleased;
 /* Bitmaps of the honest members whose confirmation each member holds. */
 byte held[HONEST_COUNT];
 byte heldAtDeadline[HONEST_COUNT];
@@ -56,9 +57,15 @@ byte heldAtDeadline[HONEST_COUNT];
 #endif
 
 #ifdef REACH_ONLY_MALICIOUS
-#define canBeCutOff true
+#define isDeceived false
 #else
-#define canBeCutOff (!isDeadlinePassed)
+#define isDeceived (!isReachable(_pid) && synced != 0)
+#endif
+
+#ifdef SPARE_WITHOUT_RIGHT
+#define maySpareConfirm hasSpare
+#else
+#define maySpareConfirm hasReleased
 #endif
 
 #define reachesHolder(member) (isReachable(member) && isCertificate(heldAtDeadline[member]))
@@ -81,17 +88,17 @@ active [HONEST_COUNT] proctype Member() {
   :: syncWith(2)
   :: syncWith(MALICIOUS)
   :: d_step { /* Abort. */
-       isOwnClockPast && isMedianPast && hasEnoughPeers && !hasPendingPeer &&
+       isOwnClockPast && isMedianPast && hasEnoughPeers && !hasPendingPeer && !(_pid == 0 && hasReleased) &&
          (held[_pid] & bit(_pid)) == 0 && !isCertificate(held[_pid]);
        abortIsTimely = isDeadlinePassed;
        failoverLeavesNoEvidence = ((heldAtDeadline[1] | heldAtDeadline[2]) & bit(_pid)) == 0;
-       successIsUndisputed = !reachesHolder(0) && !reachesHolder(1) && !reachesHolder(2);
+       successIsUndisputed = isDeceived || (!reachesHolder(0) && !reachesHolder(1) && !reachesHolder(2));
        /* A mutation that violates several properties is checked against one of them. */
 #if defined(ABORT_ON_OWN_CLOCK)
        assert(abortIsTimely)
-#elif defined(ABORT_AFTER_F_SYNCS) || defined(COUNT_EARLIER_SYNCS)
+#elif defined(ABORT_AFTER_F_SYNCS) || defined(COUNT_EARLIER_SYNCS) || defined(ABORT_WITHOUT_PEERS) || defined(REACH_ONLY_MALICIOUS)
        assert(successIsUndisputed)
-#elif defined(ABORT_WITHOUT_PEERS) || defined(REACH_ONLY_MALICIOUS)
+#elif defined(SPARE_WITHOUT_RIGHT)
        assert(failoverLeavesNoEvidence)
 #else
        assert(abortIsTimely && successIsUndisputed && failoverLeavesNoEvidence)
@@ -109,8 +116,9 @@ active proctype Environment() {
   do
   :: isClockAhead = !isClockAhead
   :: isIsolated = false
-  :: d_step { canBeCutOff; isIsolated = true }
-  :: d_step { hasSpare && !isDeadlinePassed; held[1] = held[1] | bit(0) }
+  :: isIsolated = true
+  :: d_step { hasSpare && !isIsolated; hasReleased = true }
+  :: d_step { maySpareConfirm && !isDeadlinePassed; held[1] = held[1] | bit(0) }
   :: d_step {
        !isDeadlinePassed;
        isDeadlinePassed = true;

@@ -35,6 +35,13 @@ groups:
           summary: Another process runs with the same key file.
           action: Stop one of the two processes.
 
+      - alert: TuvaraTakeoverUnconfirmed
+        expr: tuvara_health_condition{code="takeover_unconfirmed"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node does not vote, because the process that it replaced may still run.
+          action: Turn that machine off for good, then create confirm-takeover in the data directory.
+
       - alert: TuvaraNetworkMismatch
         expr: tuvara_health_condition{code="network_mismatch"} == 1
         labels: {severity: critical}

@@ -149,7 +149,9 @@ func (x *StoredVerification) GetComplaint() []byte {
 type StoredSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True if a process has used this disk since before ceremony_start, and no other instance has signed.
-	MayAbort           bool   `protobuf:"varint,1,opt,name=may_abort,json=mayAbort,proto3" json:"may_abort,omitempty"`
+	MayAbort bool `protobuf:"varint,1,opt,name=may_abort,json=mayAbort,proto3" json:"may_abort,omitempty"`
+	// True if a proposal, vote or round change of this member has arrived that this disk lacked.
+	HasForeignVote     bool   `protobuf:"varint,30,opt,name=has_foreign_vote,json=hasForeignVote,proto3" json:"has_foreign_vote,omitempty"`
 	DealingHash        []byte `protobuf:"bytes,2,opt,name=dealing_hash,json=dealingHash,proto3" json:"dealing_hash,omitempty"`
 	VerifiedCount      uint32 `protobuf:"varint,3,opt,name=verified_count,json=verifiedCount,proto3" json:"verified_count,omitempty"`
 	BurnCpuNanoseconds int64  `protobuf:"varint,4,opt,name=burn_cpu_nanoseconds,json=burnCpuNanoseconds,proto3" json:"burn_cpu_nanoseconds,omitempty"`
@@ -210,6 +212,13 @@ func (*StoredSummary) Descriptor() ([]byte, []int) {
 func (x *StoredSummary) GetMayAbort() bool {
 	if x != nil {
 		return x.MayAbort
+	}
+	return false
+}
+
+func (x *StoredSummary) GetHasForeignVote() bool {
+	if x != nil {
+		return x.HasForeignVote
 	}
 	return false
 }
@@ -346,9 +355,10 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\x06dealer\x18\x01 \x01(\rR\x06dealer\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\fR\x05share\x12\x1c\n" +
-	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\xe8\x04\n" +
+	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\x92\x05\n" +
 	"\rStoredSummary\x12\x1b\n" +
-	"\tmay_abort\x18\x01 \x01(\bR\bmayAbort\x12!\n" +
+	"\tmay_abort\x18\x01 \x01(\bR\bmayAbort\x12(\n" +
+	"\x10has_foreign_vote\x18\x1e \x01(\bR\x0ehasForeignVote\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12%\n" +
 	"\x0everified_count\x18\x03 \x01(\rR\rverifiedCount\x120\n" +
 	"\x14burn_cpu_nanoseconds\x18\x04 \x01(\x03R\x12burnCpuNanoseconds\x12+\n" +

@@ -269,6 +269,9 @@ func startSecondInstance(n *network) {
 		n.t.Errorf("second_process_ip of the active process is %q, expected %q", active.SecondProcessIP, expected)
 	}
 	n.Launcher.Kill(spare)
+	waitUntil(n.t, "the subject has left standby", func() bool { return !n.getStatus(n.subject).Standby })
+	n.expectConditions(api.ConditionTakeoverUnconfirmed)
+	require.NoError(n.t, os.WriteFile(filepath.Join(n.Launcher.DataPath(n.subject), "confirm-takeover"), nil, 0o600))
 }
 
 func stopAllPeers(n *network) {

@@ -65,6 +65,10 @@ func detectStandby(f *Facts) finding {
 	return found
 }
 
+func detectUnconfirmedTakeover(f *Facts) finding {
+	return reportIf(f.IsTakeoverUnconfirmed && !f.IsStandby, "this node does not vote in ceremonies, because the process that it replaced may still run")
+}
+
 func detectNetworkMismatch(f *Facts) finding {
 	// A node without any peer has a problem anyway, so a single refusal may name its cause.
 	if count := f.ForeignChainPeerCount; count > f.GossipPeerCount {

@@ -51,6 +51,11 @@ var rules = []rule{
 		action: "Stop the other process if this one should be active; this one then takes over.",
 	},
 	{
+		code: api.ConditionTakeoverUnconfirmed, severity: api.SeverityCritical, delay: 45 * time.Second, detect: detectUnconfirmedTakeover,
+		action: "Make sure that every other machine with this key file is off and stays off. " +
+			"Then create the file confirm-takeover in this node's data directory.",
+	},
+	{
 		code: api.ConditionNetworkMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectNetworkMismatch,
 		action: "Restart the node with the chain's network file.",
 	},

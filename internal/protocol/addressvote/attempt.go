@@ -19,7 +19,9 @@ const (
 // address family.
 type ProbeResult struct {
 	AskedCount, ReachedCount, FailedCount int
-	IsFinished                            bool
+	// OtherFailedCount counts the omitted failures.
+	OtherFailedCount int
+	IsFinished       bool
 }
 
 // origin is the reason to probe an IP. The highest one that applies counts.
@@ -90,7 +92,9 @@ func (a *attempt) selectFamilyIPs(published []netip.Addr, isIPv6 bool) (ips []ne
 		case c.origin == originRecord && hasProvenWinner:
 			return c.ReachedCount < max(1, c.AskedCount) || !slices.Contains(published, c.ip)
 		case slices.Contains(published, c.ip):
-			return c.ReachedCount == 0 && c.FailedCount > 0 && c.IsFinished
+			// Without a peer that is known to have the family, an IP stays only while an interface or a poll supports it.
+			isUnsupported := c.origin == originRecord && c.AskedCount == 0 && c.OtherFailedCount > 0
+			return c.ReachedCount == 0 && (c.FailedCount > 0 || isUnsupported) && c.IsFinished
 		}
 		return c.ReachedCount == 0
 	})

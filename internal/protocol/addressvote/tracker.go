@@ -40,7 +40,8 @@ const (
 type Host interface {
 	// ListValidators returns the registry, which the caller must not modify.
 	ListValidators() []chain.ValidatorID
-	// GetPublished returns the addresses of the node's own record. canPublish is false in standby.
+	// GetPublished returns the addresses of the node's own record. canPublish is false in standby, and while that
+	// record is contested. A takeover then leaves the node without addresses.
 	GetPublished() (addresses []string, canPublish bool)
 	// CanQuery reports whether an address of the peer may be in the query's family.
 	CanQuery(query Query) bool
@@ -103,9 +104,11 @@ type Tracker struct {
 	// interfaceIPs and winners are those that the last attempt and the last search found.
 	interfaceIPs []InterfaceIP
 	winners      []netip.Addr
-	searchCount  uint64
-	pauseCount   int
-	lastEndAt    time.Duration
+	// formerIPs are those of the last own record, and provenIPs those of them at which a peer has reached this process.
+	formerIPs, provenIPs []netip.Addr
+	searchCount          uint64
+	pauseCount           int
+	lastEndAt            time.Duration
 }
 
 // NewTracker returns a Tracker that waits for a report.
@@ -167,6 +170,10 @@ func (t *Tracker) HandleAnswer(query Query, ip netip.Addr) {
 
 // Advance starts, continues or ends an attempt.
 func (t *Tracker) Advance(now time.Duration) {
+	published := t.listPublishedIPs()
+	if len(published) > 0 {
+		t.formerIPs = published
+	}
 	if _, canPublish := t.config.Host.GetPublished(); !canPublish {
 		t.running = nil
 		t.Deadline.ArmBy(now + stepInterval) // an attempt must follow a takeover at once
@@ -177,9 +184,13 @@ func (t *Tracker) Advance(now time.Duration) {
 	}
 	t.advancePolls(now)
 	t.running.readProbes()
-	published := t.listPublishedIPs()
-	if selected := t.running.selectIPs(published); t.running.isSearch && len(selected) > 0 && !haveSameIPs(selected, published) {
-		t.publishIPs(selected)
+	selected := t.running.selectIPs(published)
+	// An IP of an earlier process stays in its record until a probe fails, but only a probe puts it into a new one.
+	t.provenIPs = slices.DeleteFunc(slices.Clone(selected), func(ip netip.Addr) bool {
+		return !slices.Contains(t.provenIPs, ip) && !t.running.provesAny([]netip.Addr{ip})
+	})
+	if t.running.isSearch && len(t.provenIPs) > 0 && (!haveSameIPs(selected, published) || t.hasForeignAddress()) {
+		t.publishIPs(t.provenIPs)
 	}
 	if t.running.isFinished() {
 		t.finishAttempt(now)
@@ -207,7 +218,7 @@ func (t *Tracker) scheduleAttempt(now time.Duration) {
 
 func (t *Tracker) startAttempt() {
 	published := t.listPublishedIPs()
-	t.running = &attempt{isSearch: t.needsSearch || t.hasUnknownReport() || len(published) == 0}
+	t.running = &attempt{isSearch: t.needsSearch || t.hasUnknownReport() || len(published) == 0 || t.hasForeignAddress()}
 	t.reportedIP = netip.Addr{}
 	t.interfaceIPs = t.config.ListInterfaceIPs()
 	if t.running.isSearch {
@@ -215,11 +226,11 @@ func (t *Tracker) startAttempt() {
 		t.winners = nil
 		for _, isIPv6 := range []bool{false, true} {
 			// The seeds cannot decide the first search, whose address table may be incomplete.
-			trustsSeeds := len(published) == 0 && t.searchCount > 1
+			trustsSeeds := len(t.formerIPs) == 0 && t.searchCount > 1
 			t.running.polls = append(t.running.polls, startPoll(t.config, Query{Search: t.searchCount, IsIPv6: isIPv6}, trustsSeeds))
 		}
 	}
-	for _, ip := range published {
+	for _, ip := range t.formerIPs {
 		t.addCandidate(ip, originRecord)
 	}
 	for _, ip := range t.winners {
@@ -267,7 +278,7 @@ func (t *Tracker) publishIPs(ips []netip.Addr) {
 	for index, ip := range ips {
 		addresses[index] = t.formatAddress(ip)
 	}
-	_ = t.config.Host.Publish(addresses) // fails while the own record is contested; the next step or attempt repeats it
+	_ = t.config.Host.Publish(addresses) // the only error is a record with the maximum version
 }
 
 func (t *Tracker) finishAttempt(now time.Duration) {
@@ -307,6 +318,12 @@ func (t *Tracker) listPublishedIPs() (ips []netip.Addr) {
 		}
 	}
 	return ips
+}
+
+// hasForeignAddress reports whether the record has a name or another port, from an earlier configuration.
+func (t *Tracker) hasForeignAddress() bool {
+	published, _ := t.config.Host.GetPublished()
+	return len(published) > len(t.listPublishedIPs())
 }
 
 func (t *Tracker) hasUnknownReport() bool { return t.reportedIP.IsValid() && !t.isKnown(t.reportedIP) }

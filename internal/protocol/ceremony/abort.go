@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -29,7 +30,7 @@ type abortCheck struct {
 // hasReasonToAbort holds after the deadline if this member knows of no success, and is sure that it has not confirmed.
 func (g *signingGuard) hasReasonToAbort() bool {
 	return g.isExpiredAt(g.clock.Wall) && g.outcome.summary.MayAbort && g.outcome.success == nil &&
-		!g.hasSigned(KindConfirmation) && !g.outcome.hasConfirmationQuorum()
+		!g.hasSigned(KindConfirmation) && !g.outcome.hasConfirmationQuorum() && g.isOnlyVoter()
 }
 
 func (g *signingGuard) updateAbortCheck() {
@@ -55,7 +56,7 @@ func (g *signingGuard) updateAbortCheck() {
 }
 
 // updateAbortPermission stores whether this disk holds everything that this member has signed: it does if a process
-// has used it since before ceremony_start. A clock can be wrong at boot, so the claim needs the clocks of f other
+// has used it since before ceremony_start. A clock can be wrong at boot, so the claim needs the clocks of f connected
 // members, and the process that made it withdraws it when its clock is corrected.
 func (g *signingGuard) updateAbortPermission() {
 	mayAbort := g.outcome.summary.MayAbort
@@ -64,13 +65,26 @@ func (g *signingGuard) updateAbortPermission() {
 		mayAbort = false
 	case g.isStandby || g.outcome.success != nil || g.outcome.failure != nil:
 	case !mayAbort && isEarly:
-		mayAbort = g.sync.GetSyncedCount() >= g.faultLimit && g.isEarlyProcess(g.memberClocks.computeMedian(g.clock.Instant))
+		mayAbort = g.sync.GetSyncedCount() >= g.faultLimit && len(g.memberClocks.connectedOffsets) >= g.faultLimit && g.isEarlyOnMedianClock()
 		g.hasGrantedAbort = mayAbort
 	case mayAbort && g.hasGrantedAbort && !isEarly:
-		mayAbort = g.isEarlyProcess(g.memberClocks.computeMedian(g.clock.Instant))
+		mayAbort = g.isEarlyOnMedianClock()
 	}
 	if mayAbort != g.outcome.summary.MayAbort {
 		g.outcome.summary.MayAbort = mayAbort
 		g.outcome.isDirty = true
 	}
+}
+
+func (g *signingGuard) isEarlyOnMedianClock() bool {
+	offset := computeUpperMedian(g.memberClocks.connectedOffsets)
+	return g.isEarlyProcess(timing.Instant{Wall: g.clock.Wall.Add(offset), Monotonic: g.clock.Monotonic})
+}
+
+// computeUpperMedian returns the median of the members' clock offsets and of the own one, which is 0. An even count has the
+// later clock, so that half of the clocks cannot make an event look earlier than ceremony_start.
+func computeUpperMedian(memberOffsets []time.Duration) time.Duration {
+	offsets := append([]time.Duration{0}, memberOffsets...)
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
 }

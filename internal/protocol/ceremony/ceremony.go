@@ -24,6 +24,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -58,6 +59,8 @@ type Config struct {
 	// ReportsMissingAnnouncement reports whether a connected member would answer a liveness check even without this
 	// ceremony's announcement. It may be nil.
 	ReportsMissingAnnouncement func(member int) bool
+	// GetVotingRight returns this data directory's permission to vote. If it is nil, the directory is the validator's only one.
+	GetVotingRight func() standby.VotingRight
 	// IsArchived means that the epoch is pruned or cancelled, or that the caller only reads it. The records then
 	// need not include the transcript. The ceremony reports its result and adopts certificates, but never signs,
 	// verifies or sends.
@@ -66,6 +69,8 @@ type Config struct {
 	VerifySignature func(publicKey ed25519.PublicKey, message, signature []byte) bool
 	// RunCheck defaults to VerifyJob.Run, and can be memoized likewise.
 	RunCheck func(VerifyJob) VerifyResult
+	// IgnoresForeignVotes is for a simulated malicious member, which signs further votes beside this state machine.
+	IgnoresForeignVotes bool
 	// Dealing is the body of this member's dealing, which is deterministic. If it is nil, the ceremony computes it.
 	Dealing []byte
 }
@@ -149,6 +154,8 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.clockRelay = &clockRelay{
 		committee: committee, key: config.Key, peers: c.peers, clocks: c.guard.memberClocks, outbox: &c.outbox, queries: map[int]*clockQuery{},
 	}
+	c.guard.getVotingRight = config.GetVotingRight
+	c.guard.ignoresForeignVotes = config.IgnoresForeignVotes
 	c.publisher = &publisher{
 		committee: committee, key: config.Key, clock: &c.clock, guard: c.guard, transcript: c.transcript,
 		dealings: c.dealings, reports: c.reports, verification: c.verification, outcome: c.outcome, outbox: &c.outbox,
@@ -278,7 +285,7 @@ func (c *Ceremony) acceptMessage(message *Message) {
 	c.outbox.storeMessage(messagePrefix, message)
 	c.adopt(message)
 	if message.Author == c.committee.self {
-		c.guard.recordEarlierSignature(true)
+		c.guard.recordForeignSignature(message)
 	}
 	if c.admission.isRelayable(message) {
 		c.relays.queueMessage(message)
@@ -300,7 +307,7 @@ func (c *Ceremony) acceptOwnMessage(message *Message) {
 // adopt inserts a message that this process did not sign.
 func (c *Ceremony) adopt(message *Message) {
 	if message.Author == c.committee.self {
-		c.guard.recordEarlierSignature(false)
+		c.guard.recordEarlierSignature()
 	}
 	c.insert(message)
 }

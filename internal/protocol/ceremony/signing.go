@@ -3,6 +3,7 @@ package ceremony
 import (
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -19,6 +20,9 @@ type signingGuard struct {
 	dealings, reports *stageState
 
 	memberClocks *memberClocks
+	// getVotingRight may be nil.
+	getVotingRight      func() standby.VotingRight
+	ignoresForeignVotes bool
 	// startedAt is the monotonic time at which this process started or last left standby.
 	startedAt time.Duration
 	isStandby bool
@@ -46,10 +50,24 @@ func (g *signingGuard) setStandby(isStandby bool) {
 	g.isStandby = isStandby
 }
 
-// recordEarlierSignature notes an own message that this process did not sign. isReceived means that this disk lacked it.
-func (g *signingGuard) recordEarlierSignature(isReceived bool) {
+// PostponeStart raises Config.StartedAt to startedAt. It must precede the first event.
+func (c *Ceremony) PostponeStart(startedAt time.Duration) {
+	c.guard.startedAt = max(c.guard.startedAt, startedAt)
+}
+
+// recordEarlierSignature notes an own message that this process did not sign.
+func (g *signingGuard) recordEarlierSignature() {
 	g.hasEarlierSigner = true
-	g.hasIncompleteDisk = g.hasIncompleteDisk || isReceived
+}
+
+// recordForeignSignature notes an own message that this disk lacked. Where one vote is missing, more may be, and no
+// number of syncs is certain to find them all.
+func (g *signingGuard) recordForeignSignature(message *Message) {
+	g.hasIncompleteDisk = true
+	if _, isVote := message.toStatement(); isVote && !g.ignoresForeignVotes && !g.outcome.summary.HasForeignVote {
+		g.outcome.summary.HasForeignVote = true
+		g.outcome.isDirty = true
+	}
 }
 
 func (g *signingGuard) readMemberClocks() {
@@ -72,13 +90,37 @@ func (g *signingGuard) canSign(kind Kind) bool {
 	case KindComplaint, KindReveal:
 		// A member may return for its share at any time.
 		return true
-	case KindConfirmation:
-		return !g.isExpired() && g.memberClocks.permitsConfirmation(g.clock)
 	case KindAbort:
 		return g.abortCheck.isComplete && g.hasReasonToAbort()
-	default:
+	case KindReport:
 		return !g.isExpired()
+	case KindConfirmation:
+		// It conflicts only with an abort. The right has come here before the deadline, so no earlier holder has signed one.
+		return !g.isExpired() && g.readVotingRight().State == standby.RightHeld && g.memberClocks.permitsConfirmation(g.clock)
+	default:
+		// After a success the transcript may have been pruned, with this member's votes.
+		return !g.isExpired() && g.isOnlyVoter() && g.outcome.success == nil
 	}
+}
+
+func (g *signingGuard) readVotingRight() standby.VotingRight {
+	if g.getVotingRight == nil {
+		return standby.VotingRight{State: standby.RightHeld}
+	}
+	return g.getVotingRight()
+}
+
+// isOnlyVoter reports whether no other data directory has voted or can vote for this member in this ceremony.
+func (g *signingGuard) isOnlyVoter() bool {
+	right := g.readVotingRight()
+	if right.State != standby.RightHeld || g.outcome.summary.HasForeignVote {
+		return false
+	}
+	if right.Since.IsZero() {
+		return true
+	}
+	clockLag := max(0, computeUpperMedian(g.memberClocks.connectedOffsets), computeUpperMedian(g.memberClocks.knownOffsets))
+	return right.Since.Add(clockLag).Before(g.announcement.CeremonyStart)
 }
 
 func (g *signingGuard) hasSigned(kind Kind) bool {

@@ -7,18 +7,20 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // committer batches writes: one commit is in flight at a time, and a pause follows it.
 type committer struct {
-	self       chain.ValidatorID
-	clock      *stepClock
-	durable    *addresstable.Table
-	staged     map[chain.ValidatorID]*addresstable.Entry
-	stagedOwn  *addresstable.Entry
-	deletesOwn bool
-	inFlight   *Commit
+	self        chain.ValidatorID
+	clock       *stepClock
+	durable     *addresstable.Table
+	staged      map[chain.ValidatorID]*addresstable.Entry
+	stagedOwn   *addresstable.Entry
+	deletesOwn  bool
+	stagedRight *standby.StoredRight
+	inFlight    *Commit
 	// started is inFlight during the step that started it.
 	started   *Commit
 	startedAt time.Duration
@@ -49,6 +51,11 @@ func (c *committer) stageOwnDeletion() {
 	c.scheduleCommit()
 }
 
+func (c *committer) stageRight(right *standby.StoredRight) {
+	c.stagedRight = right
+	c.scheduleCommit()
+}
+
 func (c *committer) setRegistry(registry addresstable.Registry) { c.durable.SetRegistry(registry) }
 
 func (c *committer) setBusy(isBusy bool) {
@@ -65,7 +72,7 @@ func (c *committer) skipPause() {
 func (c *committer) scheduleCommit() {
 	switch {
 	case c.inFlight != nil:
-	case c.stagedOwn != nil || c.deletesOwn || c.staged[c.self] != nil:
+	case c.stagedOwn != nil || c.deletesOwn || c.stagedRight != nil || c.staged[c.self] != nil:
 		// The push of an own record waits for its commit, and a contested one decides whether a restart is in standby.
 		c.deadline.ArmBy(c.clock.now)
 	case len(c.staged) == 0:
@@ -77,7 +84,7 @@ func (c *committer) scheduleCommit() {
 }
 
 func (c *committer) startCommit() {
-	c.inFlight = &Commit{Entries: slices.Collect(maps.Values(c.staged)), Own: c.stagedOwn, DeletesOwn: c.deletesOwn}
+	c.inFlight = &Commit{Entries: slices.Collect(maps.Values(c.staged)), Own: c.stagedOwn, DeletesOwn: c.deletesOwn, Right: takeValue(&c.stagedRight)}
 	addresstable.SortEntries(c.inFlight.Entries)
 	c.staged = nil
 	c.stagedOwn = nil

@@ -9,6 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -21,6 +22,7 @@ func newLinkedMachine(t testing.TB, stored ...*addresstable.Entry) *Machine {
 	machine, err := NewMachine(testTime, MachineConfig{
 		Key: transporttest.DeriveKey(0), Rules: gossiptest.Rules, Advertise: Advertisement{Addresses: []string{transporttest.DeriveAddress(0)}},
 		Registry: addresstable.NewRegistry(gossiptest.IDs), Stored: stored, Random: rand.New(rand.NewPCG(1, 1)), Verify: gossiptest.Rules.Verify,
+		StoredRight: &standby.StoredRight{},
 	})
 	require.NoError(t, err)
 	machine.FinishStep()

@@ -44,15 +44,49 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 			Self: i.self, Seeds: seeds, Port: config.Advertise.AutoPort, AllowPrivateAddresses: i.allowPrivateAddresses,
 			ListInterfaceIPs: config.ListInterfaceIPs, Random: i.random, Host: i,
 		})
-		if config.StoredOwn != nil {
-			addresses = config.StoredOwn.Addresses
-		}
 	}
 	i.detector, err = standby.NewDetector(i.clock.instant, standby.Config{
 		Key: config.Key, Nonce: config.Nonce, Rules: config.Rules, Random: i.random, Host: i, Addresses: addresses, OwnRecord: config.StoredOwn,
+		Right: config.selectRight(), IsBoundTo: boundSocket{config.ListenAddress, config.ListInterfaceIPs}.isBoundTo,
 	})
 	i.selectRelayPeers()
 	return err
+}
+
+// selectRight gives the voting right to a directory of a release that stored none, if it has any record.
+func (c *MachineConfig) selectRight() (right standby.StoredRight) {
+	if c.StoredRight != nil {
+		return *c.StoredRight
+	}
+	if c.StoredOwn == nil && len(c.Stored) == 0 {
+		right.State = standby.RightUndecided
+	}
+	return right
+}
+
+// listSendableRecords returns the stored entries, except those that [standby.Detector.WithholdsRecord] applies to.
+func (c *MachineConfig) listSendableRecords(self chain.ValidatorID) []*addresstable.Entry {
+	if c.selectRight().State != standby.RightUndecided {
+		return c.Stored
+	}
+	return slices.DeleteFunc(slices.Clone(c.Stored), func(entry *addresstable.Entry) bool { return entry.Validator == self })
+}
+
+// boundSocket is the listening socket of this process.
+type boundSocket struct {
+	address          netip.AddrPort
+	listInterfaceIPs func() []addressvote.InterfaceIP
+}
+
+func (s boundSocket) isBoundTo(address string) bool {
+	endpoint, err := netip.ParseAddrPort(address)
+	if err != nil || endpoint.Port() != s.address.Port() {
+		return false
+	}
+	if !s.address.Addr().IsUnspecified() {
+		return endpoint == s.address
+	}
+	return slices.ContainsFunc(s.listInterfaceIPs(), func(local addressvote.InterfaceIP) bool { return local.IP == endpoint.Addr() })
 }
 
 func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) }
@@ -62,6 +96,9 @@ func (i *identity) runTimers() {
 		i.detector.Deadline.Stop()
 		i.selectRelayPeers()
 		i.detector.Advance(i.clock.instant)
+		if i.tracker != nil && !i.detector.CanPublish() {
+			i.tracker.Deadline.ArmBy(i.clock.now) // the tracker then waits for the takeover
+		}
 	}
 	if i.reachability != nil && i.reachability.IsFinished {
 		result := takeValue(&i.reachability).GetResult()
@@ -109,15 +146,36 @@ func (i *identity) sendGreeting(l *link) {
 		message.Pushed = append(message.Pushed, own)
 	}
 	message.ObservedIP = l.RemoteIP
+	message.Ping = i.detector.NeedsLookup()
+}
+
+// addLookups ends each step. It adds a request for the own record to every ping, so that any pong without that record
+// shows that the peer has none.
+func (i *identity) addLookups() {
+	if !i.detector.NeedsLookup() {
+		return
+	}
+	for _, envelope := range i.links.envelopes {
+		if message := envelope.Message; message.Ping {
+			message.Requests = append(message.Requests, addresstable.Key(i.self))
+		}
+	}
 }
 
 func (i *identity) receiveMessage(l *link, message *Message) {
+	// The table drops the record of a validator that is not in the registry.
+	if message.Pong && i.detector.NeedsLookup() && i.table.Registry().Contains(i.self) {
+		i.detector.HandleEmptyLookup()
+	}
 	if message.Challenge != 0 {
+		i.detector.HandleChallenge(i.clock.instant, message.Challenge)
 		reply := i.links.composeMessage(l)
 		reply.Proof = i.detector.SignProof(message.Challenge, !message.IsClosing)
 		reply.IsPadded = message.IsPadded
 		l.cost += signatureCost
-		if !message.IsClosing {
+		if message.Challenge == duplicateChallenge {
+			i.detector.RequestRoutineCheck()
+		} else if !message.IsClosing {
 			i.detector.HandleRelayedChallenge(i.clock.instant)
 		}
 	}
@@ -135,7 +193,7 @@ func (i *identity) receiveMessage(l *link, message *Message) {
 }
 
 func (i *identity) overrideAddresses(addresses []string) error {
-	err := i.Publish(addresses)
+	err := i.publishWith(i.detector.Publish, addresses)
 	if err == nil {
 		i.tracker = nil
 	}
@@ -143,11 +201,15 @@ func (i *identity) overrideAddresses(addresses []string) error {
 }
 
 func (i *identity) Publish(addresses []string) error {
+	return i.publishWith(i.detector.PublishOnce, addresses)
+}
+
+func (i *identity) publishWith(publish func(timing.Instant, []string) error, addresses []string) error {
 	normalized, err := addresstable.NormalizeAddresses(addresses, i.allowPrivateAddresses)
 	if err != nil {
 		return err
 	}
-	return i.detector.Publish(i.clock.instant, normalized)
+	return publish(i.clock.instant, normalized)
 }
 
 func (i *identity) checkReachability() {
@@ -186,6 +248,8 @@ func (i *identity) StoreOwnRecord(record *addresstable.Entry) { i.committer.stag
 
 func (i *identity) DeleteOwnRecord() { i.committer.stageOwnDeletion() }
 
+func (i *identity) StoreRight(right *standby.StoredRight) { i.committer.stageRight(right) }
+
 func (i *identity) HasInboundLink() bool {
 	return i.links.hasLink(func(l *link) bool { return !l.IsOutbound && !l.isUnresponsive })
 }
@@ -196,6 +260,9 @@ func (i *identity) ListRelayPeers() []chain.ValidatorID {
 
 func (i *identity) SendRequest(peer chain.ValidatorID, request standby.Request) {
 	l := i.links.findResponsiveLink(peer)
+	if l == nil {
+		return
+	}
 	if l.WireVersion < probeIPWireVersion {
 		request.IP = netip.Addr{}
 	}
@@ -219,7 +286,7 @@ func (i *identity) GetPublished() (addresses []string, canPublish bool) {
 	if own := i.detector.GetOwnRecord(); own != nil {
 		addresses = own.Addresses
 	}
-	return addresses, !i.detector.IsStandby()
+	return addresses, i.detector.CanPublish()
 }
 
 // listFamilyAddresses returns the names of peer, and its IPs of one address family.
@@ -239,9 +306,9 @@ func (i *identity) StartQuery(query addressvote.Query) {
 	i.effects.AddressQueries = append(i.effects.AddressQueries, AddressQuery{Dial: dial, Query: query})
 }
 
-// hasFamily reports whether the link or the peer's addresses show that the peer has an address family.
+// hasFamily reports whether the link, an earlier probe or the peer's addresses show that the peer has an address family.
 func (i *identity) hasFamily(l *link, isIPv6 bool) bool {
-	return l.RemoteIP.Is6() == isIPv6 || slices.ContainsFunc(i.dialer.listAddresses(l.Peer), func(address string) bool {
+	return l.RemoteIP.Is6() == isIPv6 || l.hasOtherFamily || slices.ContainsFunc(i.dialer.listAddresses(l.Peer), func(address string) bool {
 		endpoint, err := netip.ParseAddrPort(address)
 		return err == nil && endpoint.Addr().Is6() == isIPv6
 	})
@@ -270,6 +337,10 @@ func (i *identity) StartProbe(endpoint netip.AddrPort, peerCount int) func() add
 			if slices.Contains(check.FailedBy, peer) {
 				result.FailedCount++
 			}
+		}
+		result.OtherFailedCount = len(check.FailedBy) - result.FailedCount
+		for _, l := range i.links.open {
+			l.hasOtherFamily = l.hasOtherFamily || (l.RemoteIP.Is6() != ip.Is6() && slices.Contains(check.ReachedBy, l.Peer))
 		}
 		return result
 	}

@@ -36,6 +36,8 @@ type link struct {
 	purpose dialPurpose
 	// reportedIP belongs to the identity. It is this node's IP, as the peer observes it.
 	reportedIP netip.Addr
+	// hasOtherFamily belongs to the identity too. The peer has reached this node in the family that the link does not use.
+	hasOtherFamily bool
 
 	isClosed bool
 	// lastTurns holds the time of the link's last turn in each rotation, or of its opening.

@@ -21,7 +21,9 @@ type MachineConfig struct {
 	Rules     addresstable.Rules
 	Seeds     []chain.Seed
 	Advertise Advertisement
-	// ListInterfaceIPs is called only with Advertise.AutoPort.
+	// ListenAddress is the bound address of this process.
+	ListenAddress netip.AddrPort
+	// ListInterfaceIPs is called only with Advertise.AutoPort, or if the IP of ListenAddress is unspecified.
 	ListInterfaceIPs func() []addressvote.InterfaceIP
 	Registry         addresstable.Registry
 	// ListFormerMembers, if not nil, returns the members of retained epochs that have left the registry. It must not block.
@@ -30,6 +32,8 @@ type MachineConfig struct {
 	Stored []*addresstable.Entry
 	// StoredOwn is the last Commit.Own, if any.
 	StoredOwn *addresstable.Entry
+	// StoredRight is the last Commit.Right, if any.
+	StoredRight *standby.StoredRight
 	// Random must be unpredictable in production: it draws peers and challenges.
 	Random *rand.Rand
 	// Verify is Rules.Verify; a simulator passes a version whose results its nodes share.
@@ -89,7 +93,7 @@ type Machine struct {
 func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	self, random := chain.ValidatorID(config.Key[ed25519.SeedSize:]), config.Random
 	clock := &stepClock{instant: now, now: now.Monotonic}
-	table := addresstable.NewTable(config.Registry, config.Stored)
+	table := addresstable.NewTable(config.Registry, config.listSendableRecords(self))
 	m := &Machine{self: self, clock: clock, table: table}
 	m.links = &linkSet{clock: clock, table: table, onRemoved: m.handleLinkRemoved}
 	m.inbound = &inboundPolicy{self: self, clock: clock, random: random, table: table, links: m.links, evictionLimits: map[chain.ValidatorID]tokenBucket{}}
@@ -104,7 +108,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.certificates = newCertificateExchange(clock, m.links)
 	m.syncer = &syncer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, filler: m.filler, certificates: m.certificates}
 	m.committer = &committer{self: self, clock: clock, durable: addresstable.NewTable(config.Registry, config.Stored)}
-	m.probes = &probeServer{links: m.links, records: m.records}
+	m.probes = &probeServer{clock: clock, links: m.links, records: m.records}
 	m.identity = &identity{self: self, clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, records: m.records, committer: m.committer}
 	m.dialer.initialize()
 	m.seeds.initialize(self, config.Seeds)
@@ -119,6 +123,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 		{&m.spreader.announceDeadline, m.spreader.announceChanges},
 		{&m.syncer.replyDeadline, m.syncer.checkLiveness},
 		{&m.syncer.tickDeadline, m.runTick},
+		{&m.probes.relayDeadline, m.probes.expireRelays},
 		{&m.filler.deadline, m.filler.sendRequests},
 		{&m.seeds.deadline, m.seeds.dialSeeds},
 		{&m.dialer.hedgeDeadline, m.dialer.resumeDialing},
@@ -146,6 +151,7 @@ func (m *Machine) FinishStep() Output {
 	m.dialer.dialRelayPeers()
 	m.filler.sendRequests()
 	m.tree.sendStatusChanges(m.filler.isFilling())
+	m.identity.addLookups()
 	next := m.identity.getNextDeadline()
 	for _, task := range m.timerTasks {
 		next.Merge(*task.deadline)
@@ -179,6 +185,12 @@ func (m *Machine) GetDialAddresses(id chain.ValidatorID) []string { return m.dia
 // IsStandby reports whether this process must sign nothing, because another one with its identity key is active.
 func (m *Machine) IsStandby() bool { return m.identity.detector.IsStandby() }
 
+// GetVotingRight returns this data directory's permission to vote in ceremonies.
+func (m *Machine) GetVotingRight() standby.VotingRight { return m.identity.detector.GetVotingRight() }
+
+// ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
+func (m *Machine) ConfirmTakeover() { m.identity.detector.ConfirmTakeover(m.clock.instant) }
+
 // IsTreeLink reports whether link id leads to the node's parent or to one of its children.
 func (m *Machine) IsTreeLink(id LinkID) bool {
 	l := m.links.findLink(id)
@@ -208,6 +220,9 @@ func (m *Machine) SetRegistry(registry addresstable.Registry) {
 		m.links.closeLink(l)
 	}
 	m.dialer.handleRegistryChange()
+	if m.identity.detector.NeedsLookup() {
+		m.syncer.pingAllLinks()
+	}
 	// Records of new validators were ignored until now.
 	l := m.syncer.takeNextLink()
 	if l != nil {
@@ -353,9 +368,12 @@ func (m *Machine) HandleAddressAnswer(query AddressQuery, ip netip.Addr) {
 
 // HandleCommitted reports that the last Output.Commit is synced.
 func (m *Machine) HandleCommitted() {
+	if right := m.committer.inFlight.Right; right != nil {
+		m.identity.detector.HandleCommitted(m.clock.instant, right)
+	}
 	own, visible := m.committer.finishCommit()
 	m.output.Visible = append(m.output.Visible, visible...)
-	if own != nil && own.Supersedes(m.records.getHighestRecord(m.self)) {
+	if own != nil && !m.identity.detector.WithholdsRecord() && own.Supersedes(m.records.getHighestRecord(m.self)) {
 		m.records.admitChange(change{entry: own})
 		if m.identity.tracker != nil {
 			m.syncer.pingAllLinks() // finds the links that broke when the IP changed
@@ -384,7 +402,7 @@ func (m *Machine) handleChange(c change) {
 	m.spreader.spreadChange(c)
 	m.dialer.resumeDialing()
 	if c.entry.Validator == m.self {
-		m.identity.detector.HandleRecordChange()
+		m.identity.detector.HandleRecordChange(m.clock.instant)
 	}
 }
 
@@ -407,4 +425,5 @@ func (m *Machine) runTick() {
 	m.seeds.runTick()
 	m.syncer.runTick()
 	m.identity.runTick()
+	m.probes.notifyDuplicates()
 }

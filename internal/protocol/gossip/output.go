@@ -56,8 +56,9 @@ type Dial struct {
 // Probe asks, for the peer of link Requester, which of its processes answers at Addresses.
 type Probe struct {
 	Dial
-	Request   standby.Request
-	Requester LinkID
+	Request     standby.Request
+	Requester   LinkID
+	requestedAt time.Duration
 }
 
 // BuildMessage returns the only message of the probe's connection.
@@ -87,6 +88,8 @@ type Commit struct {
 	Own *addresstable.Entry
 	// DeletesOwn makes MachineConfig.StoredOwn nil at the next start. It takes precedence over Own.
 	DeletesOwn bool
+	// Right, if not nil, must be passed as MachineConfig.StoredRight at the next start.
+	Right *standby.StoredRight
 }
 
 // CertificateWork needs the certificate store. The caller may drop it: anti-entropy repeats it.

@@ -3,17 +3,30 @@ package gossip
 import (
 	"cmp"
 	"net/netip"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+)
+
+const (
+	// A relayed challenge is awaited until relayTimeout after the request, so that the reply falls into the requester's
+	// round, but for at least minRelayTimeout.
+	relayTimeout    = 9500 * time.Millisecond
+	minRelayTimeout = 1500 * time.Millisecond
+	// duplicateChallenge is the challenge of notifyDuplicates. Nobody reads its proof.
+	duplicateChallenge = 1
 )
 
 // probeServer runs the probes that peers request. A peer can direct one at any address that it could also publish in
 // its record, which any node may dial. A probe sends only a handshake, unless the peer's own identity answers.
 type probeServer struct {
+	clock   *stepClock
 	links   *linkSet
 	records *recordFilter
 	// started holds the probes of the current step.
-	started []Probe
+	started       []Probe
+	relayDeadline timing.Deadline
 }
 
 // probeState is the probeServer's state of one link.
@@ -22,6 +35,9 @@ type probeState struct {
 	probeCount int
 	// relayed is the last probe whose challenge was sent on the link.
 	relayed Probe
+	// relayFailure is its result if no proof arrives by relayExpiresAt.
+	relayFailure   *standby.Proof
+	relayExpiresAt time.Duration
 }
 
 func (s *probeServer) takeProbes() []Probe { return takeValue(&s.started) }
@@ -32,17 +48,48 @@ func (s *probeServer) receiveMessage(l *link, message *Message) {
 		s.startProbe(l, message.ProbeRequest)
 	}
 	if message.Proof != nil && message.Proof.Challenge == l.relayed.Request.Challenge {
-		if requester := s.links.findLink(l.relayed.Requester); requester != nil {
-			proof := *message.Proof
-			proof.IsRelayed = true
-			s.links.composeMessage(requester).Proof = &proof
-		}
-		l.relayed = Probe{}
+		proof := *message.Proof
+		proof.IsRelayed = true
+		s.finishRelay(l, &proof)
 	}
 }
 
+func (s *probeServer) finishRelay(l *link, proof *standby.Proof) {
+	if requester := s.links.findLink(takeValue(&l.relayed).Requester); requester != nil {
+		s.links.composeMessage(requester).Proof = proof
+	}
+}
+
+// expireRelays reports the failed probe if a process has not answered on its link, which outlasts it if it hangs.
+func (s *probeServer) expireRelays() {
+	for _, l := range s.links.open {
+		switch {
+		case l.relayed.Requester == 0:
+		case s.clock.now < l.relayExpiresAt:
+			s.relayDeadline.ArmBy(l.relayExpiresAt)
+		default:
+			s.finishRelay(l, l.relayFailure)
+		}
+	}
+}
+
+// notifyDuplicates challenges the processes of a validator that has links from several, which makes each look for the
+// other. On copies of one disk they may have no other reason to.
+func (s *probeServer) notifyDuplicates() {
+	for _, l := range s.links.open {
+		if !l.isUnresponsive && l.relayed.Requester == 0 && s.findOtherProcess(l) != nil {
+			s.links.composeMessage(l).Challenge = duplicateChallenge
+		}
+	}
+}
+
+// findOtherProcess returns a responsive link to another process of l's validator, or nil.
+func (s *probeServer) findOtherProcess(l *link) *link {
+	return s.links.findNewestLink(func(other *link) bool { return other.Peer == l.Peer && other.Nonce != l.Nonce && !other.isUnresponsive })
+}
+
 func (s *probeServer) startProbe(requester *link, request standby.Request) {
-	probe := Probe{Dial: Dial{Peer: requester.Peer}, Request: request, Requester: requester.ID}
+	probe := Probe{Dial: Dial{Peer: requester.Peer}, Request: request, Requester: requester.ID, requestedAt: s.clock.now}
 	if request.Port != 0 {
 		probe.Addresses = []string{netip.AddrPortFrom(cmp.Or(request.IP, requester.RemoteIP), request.Port).String()}
 	} else if record := s.records.getHighestRecord(requester.Peer); record != nil {
@@ -64,14 +111,17 @@ func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
 }
 
 func (s *probeServer) sendResult(requester *link, probe Probe, proof *standby.Proof) {
-	other := s.links.findNewestLink(func(l *link) bool { return l.Peer == probe.Peer && l.Nonce != requester.Nonce && !l.isUnresponsive })
+	other := s.findOtherProcess(requester)
+	failure := &standby.Proof{Challenge: probe.Request.Challenge, IsInconclusive: proof != nil}
 	switch {
 	case proof != nil && !proof.IsInconclusive:
 		s.links.composeMessage(requester).Proof = proof
 	case probe.Request.AllowsRelay && other != nil:
-		other.relayed = probe
+		other.relayed, other.relayFailure = probe, failure
+		other.relayExpiresAt = max(probe.requestedAt+relayTimeout, s.clock.now+minRelayTimeout) + LagFactor*s.clock.lag
+		s.relayDeadline.ArmBy(other.relayExpiresAt)
 		s.links.composeMessage(other).Challenge = probe.Request.Challenge
 	default:
-		s.links.composeMessage(requester).Proof = &standby.Proof{Challenge: probe.Request.Challenge, IsInconclusive: proof != nil}
+		s.links.composeMessage(requester).Proof = failure
 	}
 }

@@ -1,5 +1,5 @@
 // Package standby signs a node's own address record, and decides which of several processes with one identity key is
-// active. [Detector] is a deterministic state machine without I/O.
+// active, and which data directory has the [VotingRight]. [Detector] is a deterministic state machine without I/O.
 //
 // A record is contested if it is higher than the last one that this data directory signed. That has two causes, which
 // only a probe can tell apart: the disk is old or empty, and the process must supersede the record; or another process
@@ -7,7 +7,7 @@
 //
 // Invariants:
 //   - A running process enters standby only on a fresh signature of another process.
-//   - A process whose disk holds a contested record starts in standby.
+//   - A process whose disk holds a contested record starts in standby, and leaves it only when its takeover is synced.
 //   - A version comes from the wall clock only on a disk without an own record, or after probes found no other active
 //     process. So a replaced machine never supersedes its live replacement.
 package standby
@@ -39,8 +39,8 @@ const (
 	// sharedFailoverRoundCount applies where both processes have answered at one name, so that a round can miss the
 	// active one by chance.
 	sharedFailoverRoundCount = 6
-	// inconclusiveTimeout bounds the time for which inconclusive rounds delay a failover while a relay peer replies: the name
-	// servers may have stopped with the active process. A live one has by then run a routine check and linked to that peer.
+	// inconclusiveTimeout bounds the time for which inconclusive rounds delay a failover: the name servers may have
+	// stopped with the active process. A live one has by then run a routine check and linked to the relay peers.
 	inconclusiveTimeout = 2 * time.Minute
 	// firstAddressTimeout is the time for which a process without an own record may be active beside another one.
 	firstAddressTimeout = time.Minute
@@ -70,12 +70,15 @@ type Host interface {
 	StoreOwnRecord(record *addresstable.Entry)
 	// DeleteOwnRecord makes Config.OwnRecord nil at the next start, until StoreOwnRecord is called again.
 	DeleteOwnRecord()
+	// StoreRight syncs right, atomically with the own record of the same step, and then passes it to HandleCommitted.
+	StoreRight(right *StoredRight)
 	HasInboundLink() bool
 	// DrawPeers returns up to count linked peers.
 	DrawPeers(count int) []chain.ValidatorID
 	// ListRelayPeers returns the linked ones of the peers that every holder of the highest record selects. The host
 	// dials them while [Detector.NeedsRelayPeers] is true.
 	ListRelayPeers() []chain.ValidatorID
+	// SendRequest does nothing without a link to peer.
 	SendRequest(peer chain.ValidatorID, request Request)
 	StartDirectProbe(challenge uint64, address string)
 }
@@ -87,11 +90,17 @@ type Config struct {
 	Rules  addresstable.Rules
 	Random *rand.Rand
 	Host   Host
-	// Addresses are the normalized addresses to advertise. They are empty if they are not known yet.
+	// Addresses are the normalized addresses to advertise. They are empty if the node finds them itself.
 	Addresses []string
 	// OwnRecord is the last record that this data directory signed, or nil.
 	OwnRecord *addresstable.Entry
+	// Right is the last one that Host.StoreRight has synced. Its state is RightUndecided in a new data directory.
+	Right StoredRight
+	// IsBoundTo reports whether this process listens on an address itself, and not behind a name, proxy or router.
+	IsBoundTo func(address string) bool
 }
+
+func (c *Config) getSelf() chain.ValidatorID { return chain.ValidatorID(c.Key[ed25519.SeedSize:]) }
 
 // Detector is the state of one process's claim to its identity.
 type Detector struct {
@@ -100,11 +109,18 @@ type Detector struct {
 
 	config    Config
 	self      chain.ValidatorID
+	startedAt time.Duration
+	right     rightHolder
+	// addresses are those that the operator has chosen, if any. Only they are signed without a probe.
 	addresses []string
 	own       *addresstable.Entry
 	isStandby bool
+	// isTakingOver means that standby ends when the pending writes are synced.
+	isTakingOver bool
 	// isDuplicateSuspected makes an active process with an uncontested record run a deciding round.
 	isDuplicateSuspected bool
+	// isCheckRequested makes a process run the next routine check although it is known to be reachable.
+	isCheckRequested bool
 	// isAddressShared means that peers have reached both this and another process in one round.
 	isAddressShared bool
 	// isCheckedWithoutInboundLink means that all peers of a routine check have reached this process since its last inbound
@@ -129,13 +145,18 @@ type Detector struct {
 
 // NewDetector returns a detector in standby if the stored record is contested. Otherwise it publishes config.Addresses.
 func NewDetector(now timing.Instant, config Config) (*Detector, error) {
-	d := &Detector{config: config, self: chain.ValidatorID(config.Key[ed25519.SeedSize:]), addresses: config.Addresses, own: config.OwnRecord}
+	d := &Detector{config: config, self: config.getSelf(), startedAt: now.Monotonic, addresses: config.Addresses, own: config.OwnRecord}
+	d.right = rightHolder{config: &d.config, current: &config.Right, synced: &config.Right}
+	d.right.expectRelease(config.Host.GetHighestRecord())
+	if d.NeedsLookup() {
+		d.right.storeRight(config.Right)
+	}
 	if highest := config.Host.GetHighestRecord(); highest != nil && highest.Supersedes(d.own) {
 		d.isStandby = true
 		d.Deadline.ArmBy(now.Monotonic)
 	} else if len(d.addresses) > 0 {
 		return d, d.Publish(now, d.addresses)
-	} else {
+	} else if d.own == nil {
 		d.nextRoundAt = now.Monotonic + firstAddressTimeout
 	}
 	return d, nil
@@ -144,11 +165,24 @@ func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 // IsStandby reports whether this process must sign nothing.
 func (d *Detector) IsStandby() bool { return d.isStandby }
 
-// GetOwnRecord returns the last record that this data directory signed, or nil. It may not be synced yet.
+// CanPublish is false in standby, and while the own record is contested.
+func (d *Detector) CanPublish() bool { return !d.isStandby && !d.isContested() }
+
+// GetOwnRecord returns the last record that this data directory signed. It may not be synced yet. It is nil without one,
+// and from a takeover until an address is proven.
 func (d *Detector) GetOwnRecord() *addresstable.Entry { return d.own }
 
-// Publish makes the normalized addresses the node's own. It signs a record only if they differ from the last one's.
+// Publish is PublishOnce for addresses that the operator has chosen. A takeover signs them again.
 func (d *Detector) Publish(now timing.Instant, addresses []string) error {
+	err := d.PublishOnce(now, addresses)
+	if err == nil {
+		d.addresses = addresses
+	}
+	return err
+}
+
+// PublishOnce makes the normalized addresses the node's own. It signs a record only if they differ from the last one's.
+func (d *Detector) PublishOnce(now timing.Instant, addresses []string) error {
 	switch {
 	case d.isStandby:
 		return ErrStandby
@@ -165,26 +199,49 @@ func (d *Detector) Publish(now timing.Instant, addresses []string) error {
 }
 
 // HandleRecordChange must follow each change of [Host.GetHighestRecord].
-func (d *Detector) HandleRecordChange() {
+func (d *Detector) HandleRecordChange(now timing.Instant) {
+	highest := d.config.Host.GetHighestRecord()
+	d.right.expectRelease(highest)
+	if d.NeedsLookup() {
+		d.replacePredecessor(now, highest)
+	}
+	d.isTakingOver = d.isTakingOver && !highest.Supersedes(d.own)
 	d.emptyRoundCount = 0
 	d.isDuplicateSuspected = d.isDuplicateSuspected || d.own == nil
 	d.Deadline.ArmBy(0)
 }
 
+// HandleCommitted reports that a right which was passed to [Host.StoreRight] is synced.
+func (d *Detector) HandleCommitted(now timing.Instant, right *StoredRight) {
+	d.right.synced = right
+	if d.isTakingOver && d.right.isSynced() {
+		d.isTakingOver, d.isStandby = false, false
+	}
+	if right.Release != 0 {
+		d.nextRoundAt = now.Monotonic // that round delivers the release
+	}
+	d.Deadline.ArmBy(now.Monotonic)
+}
+
 // HandleTick must be called every few seconds. It looks for a process that runs from a copy of this disk, and so
 // contests no record. An inbound link shows that this process answers at its IP, but a name can move at any time.
 func (d *Detector) HandleTick(now timing.Instant) {
+	d.right.correctSince(now)
 	host := d.config.Host
 	if host.HasInboundLink() {
 		d.isCheckedWithoutInboundLink = false
 		d.expireSupersedeCount(now)
 	}
 	isDue := now.Monotonic >= d.nextRoutineCheckAt && !d.isStandby && !d.isContested()
-	if isDue && (!d.isKnownReachable() || slices.ContainsFunc(d.addresses, isName)) {
+	if isDue && (d.isCheckRequested || !d.isKnownReachable() || slices.ContainsFunc(d.addresses, isName)) {
+		d.isCheckRequested = false
 		d.nextRoutineCheckAt = now.Monotonic + routineCheckInterval
 		d.routineRound = d.startRelayedRound(now, 1)
 	}
 }
+
+// RequestRoutineCheck must follow a peer's claim that it has links from two processes of this validator.
+func (d *Detector) RequestRoutineCheck() { d.isCheckRequested = true }
 
 // HandleRelayedChallenge must follow a challenge on a link, which another process has probably caused. Any peer can send
 // one, so it starts at most one round per routineCheckInterval.
@@ -203,7 +260,8 @@ func (d *Detector) NeedsRelayPeers(now timing.Instant) bool {
 }
 
 func (d *Detector) isKnownReachable() bool {
-	return d.own != nil && (d.config.Host.HasInboundLink() || d.isCheckedWithoutInboundLink)
+	isPublished := d.own != nil && !d.own.Supersedes(d.config.Host.GetHighestRecord())
+	return isPublished && (d.config.Host.HasInboundLink() || d.isCheckedWithoutInboundLink)
 }
 
 func (d *Detector) expireSupersedeCount(now timing.Instant) {
@@ -253,7 +311,7 @@ func (d *Detector) isContested() bool {
 }
 
 func (d *Detector) needsDecision() bool {
-	return d.isStandby || d.isContested() || d.isDuplicateSuspected
+	return !d.isTakingOver && (d.isStandby || d.isContested() || d.isDuplicateSuspected)
 }
 
 func (d *Detector) startRelayedRound(now timing.Instant, randomPeerCount int) *round {
@@ -283,7 +341,7 @@ func (d *Detector) startDecidingRound(now timing.Instant) {
 // answer can change that result, so the round ends at once.
 func (d *Detector) isReplaced(r *round) bool {
 	return r == d.decidingRound && r.record != nil && !d.isStandby && d.isContested() &&
-		!slices.Equal(r.record.Addresses, d.addresses) && len(r.listDuplicates(d.config.Nonce)) > 0
+		!slices.Equal(r.record.Addresses, d.own.Addresses) && len(r.listDuplicates(d.config.Nonce)) > 0
 }
 
 // mustYield decides between this process and a duplicate that answered in r. The one that peers do not reach yields,
@@ -314,8 +372,8 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 	if highest := d.config.Host.GetHighestRecord(); len(duplicates) == 0 && highest != nil && highest.Supersedes(r.record) {
 		return // the round probed outdated addresses
 	}
-	// Silent peers shorten the pause by as much as they extend the round.
-	d.nextRoundAt = min(now.Monotonic+timing.DrawInterval(d.config.Random, roundInterval), r.deadline)
+	// Probes that time out shorten the pause by as much as they extend the round.
+	d.nextRoundAt = r.deadline - roundTimeout + timing.DrawInterval(d.config.Random, roundInterval)
 	d.isDuplicateSuspected = len(duplicates) > 0
 	d.isAddressShared = d.isAddressShared || (isReached && len(duplicates) > 0)
 	// The duplicate yields if it reaches this process at the addresses.
@@ -323,21 +381,13 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 		d.startTieBreakDelay(now)
 	}
 	if d.isReplaced(r) || slices.ContainsFunc(duplicates, func(a answer) bool { return d.mustYield(now, r, a) }) {
-		if !d.isStandby && !d.isContested() {
-			d.config.Host.DeleteOwnRecord() // the stored record is then contested, so a restart is in standby
-		}
-		d.isStandby = true
-		d.emptyRoundCount = 0
-		d.inconclusiveUntil = 0
+		d.enterStandby(now, r)
 		return
 	}
 	if r.GetResult().AskedCount == 0 {
 		return // an isolated node cannot tell whether the other process stopped
 	}
-	if d.isStandby && d.isInconclusive {
-		if !slices.ContainsFunc(d.config.Host.ListRelayPeers(), r.hasReply) {
-			d.inconclusiveUntil = 0 // only a relay peer could have found the other process
-		}
+	if d.isInconclusive && (d.isStandby || (d.isContested() && !isReached)) {
 		d.inconclusiveUntil = cmp.Or(d.inconclusiveUntil, now.Monotonic+inconclusiveTimeout)
 		if now.Monotonic < d.inconclusiveUntil {
 			return
@@ -345,10 +395,25 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 	}
 	if d.isStandby || d.isContested() {
 		d.emptyRoundCount++
-		if d.emptyRoundCount >= d.countRequiredRounds(isReached) && now.Monotonic >= d.nextSupersedeAt {
+		// The backoff is for two active processes that cannot find each other. One in standby has found the other.
+		if d.emptyRoundCount >= d.countRequiredRounds(isReached) && (d.isStandby || now.Monotonic >= d.nextSupersedeAt) {
 			d.supersedeHighestRecord(now)
 		}
 	}
+}
+
+// enterStandby follows each round that this process loses, also in standby.
+func (d *Detector) enterStandby(now timing.Instant, r *round) {
+	if !d.isStandby && !d.isContested() {
+		d.config.Host.DeleteOwnRecord() // the stored record is then contested, so a restart is in standby
+	}
+	d.right.releaseRight(r)
+	if !d.isStandby && d.right.current.State == RightHeld {
+		d.nextRoundAt = now.Monotonic // the release needs a peer's reply, which r has not awaited
+	}
+	d.isStandby = true
+	d.emptyRoundCount = 0
+	d.inconclusiveUntil = 0
 }
 
 // countRequiredRounds returns the number of consecutive rounds without another active process that precede a takeover.
@@ -363,28 +428,35 @@ func (d *Detector) countRequiredRounds(isReached bool) int {
 }
 
 // supersedeHighestRecord signs even if that record lists the same addresses: the new record is what makes another
-// process with these addresses probe them.
+// process with these addresses probe them. A node that finds its addresses itself signs when it has proven one.
 func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.expireSupersedeCount(now)
 	backoff := timing.ComputeBackoff(initialSupersedeBackoff, maxSupersedeBackoff, d.supersedeCount)
 	d.nextSupersedeAt = now.Monotonic + timing.DrawInterval(d.config.Random, backoff)
-	d.isStandby = false
+	d.isTakingOver = d.isStandby
+	d.inconclusiveUntil = 0
 	d.emptyRoundCount = 0
 	d.nextRoundAt = now.Monotonic
 	d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	d.supersedeCount++
-	if len(d.addresses) > 0 {
-		// The only error is a record with the maximum version, which stays contested.
-		_ = d.signRecord(d.addresses, computeClockVersion(now))
+	if d.right.current.State == RightHeld {
+		d.right.holdRight(now, now.Monotonic) // a newer copy of this directory may have signed the record, and voted
+	} else {
+		d.right.dropRight(0)
 	}
+	if len(d.addresses) == 0 {
+		d.own = nil
+		return
+	}
+	// The only error is a record with the maximum version, which stays contested.
+	_ = d.signRecord(d.addresses, computeClockVersion(now))
 }
 
 func (d *Detector) signRecord(addresses []string, minVersion uint64) error {
-	version := max(d.own.Stamp().Version+1, d.config.Host.GetHighestRecord().Stamp().Version+1, minVersion)
+	version := d.right.markVersion(max(d.own.Stamp().Version+1, d.config.Host.GetHighestRecord().Stamp().Version+1, minVersion), minVersion > 0)
 	if version > addresstable.MaxVersion {
-		return fmt.Errorf("own address record has the maximum version %d: register a new identity key", version-1)
+		return fmt.Errorf("own address record has the maximum version %d: register a new identity key", uint64(addresstable.MaxVersion))
 	}
-	d.addresses = addresses
 	d.own = d.config.Rules.Sign(d.config.Key, version, addresses)
 	d.config.Host.StoreOwnRecord(d.own)
 	return nil

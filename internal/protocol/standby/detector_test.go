@@ -18,6 +18,7 @@ type silentHost struct{ highest *addresstable.Entry }
 func (h *silentHost) GetHighestRecord() *addresstable.Entry     { return h.highest }
 func (h *silentHost) StoreOwnRecord(record *addresstable.Entry) { h.highest = record }
 func (*silentHost) DeleteOwnRecord()                            {}
+func (*silentHost) StoreRight(*StoredRight)                     {}
 func (*silentHost) HasInboundLink() bool                        { return false }
 func (*silentHost) DrawPeers(int) []chain.ValidatorID           { return []chain.ValidatorID{{1}} }
 func (*silentHost) ListRelayPeers() []chain.ValidatorID         { return nil }
@@ -35,7 +36,7 @@ func TestFirstRecordIsContestedDuringRoundThatBeganWithoutRecord(t *testing.T) {
 
 	require.NoError(t, detector.Publish(now, []string{"192.0.2.1:7400"}))
 	host.highest = config.Rules.Sign(config.Key, host.highest.Version+1, []string{"192.0.2.2:7400"})
-	detector.HandleRecordChange()
+	detector.HandleRecordChange(now)
 	detector.Advance(now)
 	detector.Advance(now.Add(roundTimeout))
 	if r := detector.decidingRound; detector.IsStandby() || r == nil || r.record != host.highest {
@@ -62,30 +63,29 @@ func (h *lookupFailureHost) SendRequest(peer chain.ValidatorID, request Request)
 	h.replies = append(h.replies, func() { h.detector.HandleProof(peer, &Proof{Challenge: request.Challenge, IsInconclusive: true}) })
 }
 
+func (h *lookupFailureHost) StoreRight(right *StoredRight) {
+	h.replies = append(h.replies, func() { h.detector.HandleCommitted(timing.Instant{}, right) })
+}
+
 func (h *lookupFailureHost) StartDirectProbe(challenge uint64, _ string) {
 	h.replies = append(h.replies, func() { h.detector.HandleDirectResult(challenge, DirectResult{IsInconclusive: true}) })
 }
 
-func TestFailedLookupsEndStandbyOnlyWhileARelayPeerReplies(t *testing.T) {
-	host := &lookupFailureHost{}
-	config := Config{Key: keyfile.FromSeed([32]byte{}).Identity(), Random: rand.New(rand.NewPCG(1, 1)), Host: host, Addresses: []string{"192.0.2.1:7400"}}
-	host.highest = config.Rules.Sign(config.Key, 1, []string{"validator.example:7400"})
-	var now timing.Instant
-	var err error
-	host.detector, err = NewDetector(now, config)
-	require.NoError(t, err)
-	for _, step := range []struct {
-		duration                     time.Duration
-		hasRelayLink, expectsStandby bool
-	}{
-		{time.Hour, false, true},
-		{inconclusiveTimeout / 2, true, true},
-		{time.Hour, false, true},
-		{inconclusiveTimeout, true, true},
-		{time.Minute, true, false},
-	} {
-		host.hasRelayLink = step.hasRelayLink
-		for range step.duration / time.Second {
+func TestFailedLookupsDelayTakeoverUntilTimeout(t *testing.T) {
+	for _, c := range []struct{ startsInStandby, hasRelayLink bool }{{true, true}, {true, false}, {false, true}} {
+		host := &lookupFailureHost{hasRelayLink: c.hasRelayLink}
+		config := Config{Key: keyfile.FromSeed([32]byte{}).Identity(), Random: rand.New(rand.NewPCG(1, 1)), Host: host, Addresses: []string{"192.0.2.1:7400"}}
+		other := config.Rules.Sign(config.Key, 5, []string{"validator.example:7400"})
+		if c.startsInStandby {
+			host.highest = other
+		}
+		var now timing.Instant
+		var err error
+		host.detector, err = NewDetector(now, config)
+		require.NoError(t, err)
+		host.highest = other
+		host.detector.HandleRecordChange(now)
+		for !host.detector.CanPublish() && now.Monotonic < time.Hour {
 			now = now.Add(time.Second)
 			host.detector.Advance(now)
 			for _, reply := range host.replies {
@@ -93,8 +93,8 @@ func TestFailedLookupsEndStandbyOnlyWhileARelayPeerReplies(t *testing.T) {
 			}
 			host.replies = nil
 		}
-		if host.detector.IsStandby() != step.expectsStandby {
-			t.Fatalf("IsStandby is %t at %s, after the step %+v", host.detector.IsStandby(), now.Monotonic, step)
+		if now.Monotonic <= inconclusiveTimeout || now.Monotonic > inconclusiveTimeout+time.Minute {
+			t.Errorf("the takeover took %s with %+v, expected up to a minute more than %s", now.Monotonic, c, inconclusiveTimeout)
 		}
 	}
 }

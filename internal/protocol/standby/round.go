@@ -62,6 +62,8 @@ type answer struct {
 	nonce     Nonce
 	path      path
 	isStandby bool
+	// peer has delivered the answer, unless path is pathDirect.
+	peer chain.ValidatorID
 }
 
 // round collects the answers to one challenge.
@@ -86,10 +88,6 @@ func (r *round) canFinish(now time.Duration) bool {
 
 func (r *round) isInconclusive() bool {
 	return r.isDirectInconclusive || 2*r.inconclusiveCount > r.GetResult().AskedCount
-}
-
-func (r *round) hasReply(peer chain.ValidatorID) bool {
-	return slices.Contains(r.ReachedBy, peer) || slices.Contains(r.FailedBy, peer)
 }
 
 func (r *round) removePeer(peer chain.ValidatorID) {
@@ -138,6 +136,7 @@ func (d *Detector) HandleProof(peer chain.ValidatorID, proof *Proof) {
 		d.Deadline.ArmBy(0)
 		received, isValid := d.parseProof(proof)
 		if isValid {
+			received.peer = peer
 			r.answers = append(r.answers, received)
 		} else if proof.IsInconclusive {
 			r.inconclusiveCount++

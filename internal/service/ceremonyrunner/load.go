@@ -68,7 +68,8 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 		ReportsMissingAnnouncement: func(member int) bool {
 			return r.reportsMissingAnnouncement(runner.getMemberID(member))
 		},
-		IsArchived: isArchived,
+		IsArchived:     isArchived,
+		GetVotingRight: r.config.GetVotingRight,
 	}, records)
 	if err != nil {
 		return nil, err

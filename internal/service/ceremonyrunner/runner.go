@@ -70,6 +70,7 @@ func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	r.timer = clock.NewWakeTimer(runtime.config.Clock, func() { r.handleEvent(r.machine.HandleTimer) })
 	r.machine.SetRetired(role.IsRetired)
 	r.machine.SetShareDeferred(role.IsShareDeferred)
+	r.machine.PostponeStart(runtime.runningSince)
 	now := r.readClock()
 	if r.startedAt != runtime.startedAt {
 		// The process has been in standby since this ceremony was loaded.

@@ -22,6 +22,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -64,6 +65,8 @@ type Config struct {
 	GetClockOffset func(chain.ValidatorID) (time.Duration, bool)
 	// GetConfirmedClockOffset does the same, but never takes a late heartbeat for a clock that is behind.
 	GetConfirmedClockOffset func(chain.ValidatorID) (time.Duration, bool)
+	// GetVotingRight returns this data directory's permission to vote. Without it, the directory is the validator's only one.
+	GetVotingRight func() standby.VotingRight
 	// OnFailure receives an error after which the node must stop.
 	OnFailure func(error)
 
@@ -92,6 +95,8 @@ type Runtime struct {
 	isClosed  bool
 	// startedAt is the monotonic time at which the process started or last left standby.
 	startedAt time.Duration
+	// runningSince is the monotonic time of MarkRunning.
+	runningSince time.Duration
 }
 
 // New returns a Runtime without ceremonies.
@@ -143,6 +148,23 @@ func (r *Runtime) SetStandby(isStandby bool) {
 	r.isStandby = isStandby
 	for _, runner := range r.runners {
 		runner.handleEvent(func(now timing.Instant) ceremony.Output { return runner.machine.HandleStandby(now, isStandby) })
+	}
+}
+
+// MarkRunning precedes the first start of a ceremony that takes part. Until then the process had no connection, and so no
+// way to notice another one.
+func (r *Runtime) MarkRunning() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.runningSince = r.config.Clock.Now().Monotonic
+}
+
+// NotifyVotingRight makes every ceremony call Config.GetVotingRight again.
+func (r *Runtime) NotifyVotingRight() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, runner := range r.runners {
+		runner.handleEvent(runner.machine.HandleTimer)
 	}
 }
 

@@ -151,6 +151,7 @@ func (m *Manager) loadState() error {
 // Run drives the ceremonies until ctx ends or the store fails, and then closes the Manager.
 func (m *Manager) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { m.stop(errStopped) })()
+	m.runtime.MarkRunning()
 	m.isRunning.Store(true)
 	var loops sync.WaitGroup
 	// The loops are separate so that a stalled disk delays no clock-paced handover, and pruning no chain-paced one.
@@ -227,6 +228,9 @@ func (m *Manager) SetStandby(isStandby bool) {
 	m.window.setStandby(isStandby)
 	m.notifyChange()
 }
+
+// NotifyVotingRight must follow a change of the result of Config.Ceremonies.GetVotingRight.
+func (m *Manager) NotifyVotingRight() { m.runtime.NotifyVotingRight() }
 
 func (m *Manager) notifyChange() {
 	m.planSignal.send()

@@ -204,9 +204,25 @@ func (m *connectionManager) StartProbe(probe gossip.Probe, requester Connection)
 
 func (m *connectionManager) StartAddressQuery(query gossip.AddressQuery) {
 	m.startTask(func() {
-		reply := m.exchangeMessage(m.ctx, query.Dial, query.BuildMessage())
+		dial := gossip.Dial{Peer: query.Peer, Addresses: m.resolveFamily(query.Addresses, query.Query.IsIPv6)}
+		reply := m.exchangeMessage(m.ctx, dial, query.BuildMessage())
 		m.service.Apply(func(machine *gossip.Machine) { machine.HandleAddressAnswer(query, reply.ObservedIP) })
 	})
+}
+
+// resolveFamily returns the endpoints of addresses in one family. A dial of a name would use either.
+func (m *connectionManager) resolveFamily(addresses []string, isIPv6 bool) (endpoints []string) {
+	ctx, cancel := clock.WithTimeout(m.ctx, m.service.clock, m.extendTimeout(ProbeTimeout))
+	defer cancel()
+	for _, address := range addresses {
+		targets, _ := m.ResolveAddress(ctx, address) // without an endpoint, the query has no answer
+		for _, target := range targets {
+			if target.Addr().Is6() == isIPv6 {
+				endpoints = append(endpoints, target.String())
+			}
+		}
+	}
+	return endpoints
 }
 
 // exchangeMessage sends request on a connection of its own. It returns the reply, an empty message if no process of

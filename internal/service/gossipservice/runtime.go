@@ -12,6 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -68,6 +69,8 @@ type Hooks struct {
 	OnRecord func(*addresstable.Entry)
 	// OnStandby reports, in order, each change of [Runtime.Standby] from its initial value.
 	OnStandby func(bool)
+	// OnVotingRight follows a change of [Runtime.GetVotingRight].
+	OnVotingRight func()
 	// IsBusy reports whether the node is verifying dealings. It then trades delay for fewer packets and commits.
 	IsBusy func() bool
 	// IsMember reports whether the node is a member of an announced or active committee.
@@ -101,12 +104,14 @@ type Runtime struct {
 
 	pendingRegistry atomic.Pointer[addresstable.Registry]
 	isStandby       atomic.Bool
+	votingRight     atomic.Pointer[standby.VotingRight]
 	isRunning       atomic.Bool
 
 	refreshTimer clock.Timer
-	// refreshMutex orders the runs of refreshState, and guards wasStandby.
-	refreshMutex sync.Mutex
-	wasStandby   bool
+	// refreshMutex orders the runs of refreshState, and guards wasStandby and reportedRight.
+	refreshMutex  sync.Mutex
+	wasStandby    bool
+	reportedRight *standby.VotingRight
 
 	// mutex guards the fields below. Each connection's reader calls the machine itself, so that a forwarded record
 	// costs one wakeup.
@@ -145,7 +150,7 @@ func (r *Runtime) Start() {
 	r.NotifyEpochChange()
 }
 
-// Stop ends the timers. No call of Hooks.OnStandby or Certificates.GetOutcomes follows it.
+// Stop ends the timers. No call of Hooks.OnStandby, Hooks.OnVotingRight or Certificates.GetOutcomes follows it.
 func (r *Runtime) Stop() {
 	r.refreshMutex.Lock()
 	defer r.refreshMutex.Unlock()
@@ -182,7 +187,8 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 	output := r.machine.FinishStep()
 	r.startNetworkEffects(&output)
 	if output.Commit != nil {
-		r.queue.Submit(r.log.EncodeCommit(output.Commit, r.machine.GetDurable()), true, r.handleCommitted)
+		records := r.log.EncodeCommit(output.Commit, r.machine.GetDurable())
+		r.queue.Submit(append(records, encodeRight(output.Commit.Right)...), true, r.handleCommitted)
 	}
 	if check := r.reachability; check != nil && output.Reachability != nil {
 		check.result = *output.Reachability
@@ -192,6 +198,11 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 	if isStandby := r.machine.IsStandby(); isStandby != r.isStandby.Load() {
 		r.isStandby.Store(isStandby)
 		r.signalChange()
+		r.NotifyEpochChange()
+	}
+	if right, previous := r.machine.GetVotingRight(), r.votingRight.Load(); previous == nil || right != *previous {
+		changed := right // only this copy is allocated
+		r.votingRight.Store(&changed)
 		r.NotifyEpochChange()
 	}
 	if r.isRunning.Load() {
@@ -257,6 +268,10 @@ func (r *Runtime) refreshState() {
 		r.wasStandby = isStandby
 		r.reportStandby(isStandby)
 	}
+	if right := r.votingRight.Load(); right != r.reportedRight && r.hooks.OnVotingRight != nil {
+		r.reportedRight = right
+		r.hooks.OnVotingRight()
+	}
 	var outcomes map[uint64]chain.Outcome
 	if r.hooks.Certificates != nil {
 		outcomes = r.hooks.Certificates.GetOutcomes()
@@ -277,13 +292,13 @@ func (r *Runtime) applyPendingRegistry() {
 }
 
 func (r *Runtime) reportStandby(isStandby bool) {
+	if r.hooks.OnStandby != nil {
+		r.hooks.OnStandby(isStandby) // first, because the log may be on a stalled disk
+	}
 	if isStandby {
 		r.logger.Warn("entered standby: another process with this identity key is active")
 	} else {
 		r.logger.Info("left standby: no other active process with this identity key answers")
-	}
-	if r.hooks.OnStandby != nil {
-		r.hooks.OnStandby(isStandby)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -40,6 +41,8 @@ type Config struct {
 	Store                 *store.Store
 	Clock                 clock.Clock
 	Logger                *slog.Logger
+	// IsTakeoverConfirmed makes NewService call [Runtime.ConfirmTakeover], and sync the result.
+	IsTakeoverConfirmed bool
 	// verify replaces the check of a record in tests.
 	verify func(*addresstable.Entry) error
 	// listInterfaceIPs replaces the interfaces of the machine in tests.
@@ -81,6 +84,10 @@ func NewService(config Config) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load address records: %w", err)
 	}
+	storedRight, err := LoadRight(config.Store)
+	if err != nil {
+		return nil, fmt.Errorf("load the voting right: %w", err)
+	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	s := &Service{topics: map[gossip.Topic]TopicHandler{}, stopped: make(chan struct{})}
@@ -91,13 +98,19 @@ func NewService(config Config) (*Service, error) {
 			Key: config.Key, Nonce: standby.Nonce(config.Transport.Nonce()), Rules: rules, Seeds: config.Seeds, Advertise: config.Advertise,
 			ListInterfaceIPs: config.listInterfaceIPs, Registry: addresstable.NewRegistry(config.Validators), Stored: stored, StoredOwn: storedOwn,
 			Random: rand.New(rand.NewChaCha8(seed)), Verify: config.verify, ListFormerMembers: config.ListFormerMembers,
+			StoredRight: storedRight, ListenAddress: netip.MustParseAddrPort(config.Transport.Address()),
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := s.queue.Flush(false); err != nil {
-		return nil, fmt.Errorf("store own address record: %w", err)
+	if config.IsTakeoverConfirmed {
+		s.ConfirmTakeover()
+	}
+	for s.queue.HasWork() {
+		if err := s.queue.Flush(false); err != nil {
+			return nil, fmt.Errorf("store own address record: %w", err)
+		}
 	}
 	if s.Standby() {
 		config.Logger.Warn("started in standby: the data directory holds a higher address record of this identity than it signed")

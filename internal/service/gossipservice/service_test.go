@@ -43,7 +43,8 @@ func TestRestartKeepsRecordsAndNeedsNoSeed(t *testing.T) {
 			config.OnAddressChange = func(*addresstable.Entry) { receivedCount.Add(1) }
 			config.OnRecord = func(*addresstable.Entry) { visibleCount.Add(1) }
 		})
-		waitUntil(t, "both callbacks report 3 records", func() bool { return receivedCount.Load() == 3 && visibleCount.Load() == 3 })
+		// The own record is durable before the start, and enters the table after the lookup.
+		waitUntil(t, "both callbacks report the 3 other records", func() bool { return receivedCount.Load() == 4 && visibleCount.Load() == 3 })
 		first.stop()
 		nodes[0].stop()
 		second := startNode(t, network, 3, 3, directory)

@@ -1,6 +1,8 @@
 package gossipservice
 
 import (
+	"io"
+	"log/slog"
 	"net/netip"
 	"os"
 	"sync/atomic"
@@ -93,5 +95,24 @@ func TestStandbyOnCopiedDiskSurvivesRestart(t *testing.T) {
 		if restartDuplicate(); duplicate.Standby() {
 			t.Error("the duplicate is in standby after a restart that follows its takeover")
 		}
+	})
+}
+
+func TestStandbyIsReportedWhileLogIsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, nodes := startNetwork(t, 3)
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		changes := make(chan bool, 1)
+		startNode(t, network, 3, 3, t.TempDir(), func(config *Config) {
+			config.Logger = slog.New(slog.NewTextHandler(writer, nil))
+			config.OnStandby = func(isStandby bool) {
+				changes <- isStandby
+				reader.Close() // ends the blocking
+			}
+		})
+		waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
+		startNode(t, network, 3, 100, t.TempDir())
+		waitUntil(t, "OnStandby is called", func() bool { return len(changes) == 1 })
 	})
 }

@@ -35,9 +35,9 @@ func (e *epochChecker) mayConflict(message reference.SignedMessage) bool {
 	}
 	switch message.Kind {
 	case "proposal", "prevote", "precommit":
-		return e.faults.hasFault(message.Author, e.announcement.CeremonyStart, e.announcement.Deadline, FaultDiskLost, FaultDuplicate)
+		return e.faults.hasFault(message.Author, e.announcement.CeremonyStart, e.announcement.Deadline, FaultDiskLost)
 	case "abort":
-		return e.faults.mayLackOwnVotes(message.Author, e.announcement.CeremonyStart)
+		return e.faults.hasFault(message.Author, e.announcement.CeremonyStart, endOfTime, FaultDiskLost)
 	}
 	return false
 }

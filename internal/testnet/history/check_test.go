@@ -120,7 +120,7 @@ var violationCases = map[string]violationCase{
 	"confirmation and abort": {ConsistentSigning, "conflicting", func(b *builder) {
 		b.addTranscript(1, api.SignedMessage{Kind: "confirmation"})
 		b.addTranscript(2, api.SignedMessage{Kind: "abort"})
-	}, func(b *builder) { b.addFault(FaultDuplicate, 20, 30, 0) }},
+	}, func(b *builder) { b.addFault(FaultDiskLost, 20, 30, 0) }},
 	"conflict in evidence": {ConsistentSigning, "conflicting report", func(b *builder) {
 		b.addEvidence(api.Evidence{Kind: conflictEvidenceKind, Messages: []api.SignedMessage{{Kind: "report"}, {Kind: "report", Body: []byte{1}}}})
 	}, nil},

@@ -185,6 +185,16 @@ func (n *network) backUpDisk(node int) {
 func (n *network) replaceDisk(node int, useBackup bool) {
 	panicOnError(n.testbed.ReplaceDisk(node, useBackup))
 	n.machines[node].disk++
+	if isSpare := node == len(n.machines)-1; !isSpare && !useBackup {
+		n.confirmTakeover(node)
+	}
+}
+
+// confirmTakeover is the runbook's step after the validator's earlier process has ended for good.
+func (n *network) confirmTakeover(node int) {
+	directory := n.testbed.GetFiles(node).Data
+	panicOnError(os.MkdirAll(directory, 0o700))
+	panicOnError(os.WriteFile(filepath.Join(directory, "confirm-takeover"), nil, 0o600))
 }
 
 func (n *network) setClockOffset(node int, offset time.Duration) {

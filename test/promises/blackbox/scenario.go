@@ -301,6 +301,7 @@ func (s *scenario) runFailback(a announcement) {
 	s.waitForState(standby, []int{spare}, a.Epoch, time.Now().Add(recoveryTimeout), "succeeded")
 	s.get(spare, formatEpochPath(a.Epoch, ""))
 	s.killNode(spare)
+	s.confirmTakeover(original)
 	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/readyz"}, time.Now().Add(failbackTimeout))
 }
 

@@ -112,7 +112,7 @@ func (p *participant) checkCertificate(certificate *chain.Certificate) {
 	}
 }
 
-// checkExclusion permits both certificates only if every member that signed both is Byzantine. Their sizes imply that
+// checkExclusion permits both certificates only if every member that signed both may conflict. Their sizes imply that
 // there is such a member.
 func (e *epoch) checkExclusion() {
 	success, failure := e.outcome.certificates[chain.OutcomeSuccess], e.outcome.certificates[chain.OutcomeFailure]
@@ -123,8 +123,8 @@ func (e *epoch) checkExclusion() {
 	signatureCounts := map[int]int{}
 	for _, signature := range slices.Concat(success.Signatures, failure.Signatures) {
 		signer := signature.ShareIndex
-		if signatureCounts[signer]++; signatureCounts[signer] > 1 && !e.ledger.byzantine[signer] {
-			e.reportViolation("G4 exclusion: correct member %d is in both certificates", signer)
+		if signatureCounts[signer]++; signatureCounts[signer] > 1 && !e.ledger.mayConflict(signer) {
+			e.reportViolation("G4 exclusion: honest member %d is in both certificates", signer)
 		}
 	}
 }

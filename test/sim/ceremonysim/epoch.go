@@ -50,7 +50,7 @@ func newEpoch(recorder *recorder, committee *committee) *epoch {
 func (s *simulation) addEpoch(startOffset, timeout time.Duration) *epoch {
 	spec := committeeSpec{protocolVersion: s.protocolVersion, memberCount: s.memberCount, timeout: timeout, epochIndex: len(s.epochs), startOffset: startOffset}
 	added := newEpoch(s.recorder, getCommittee(spec))
-	added.ledger.byzantine = s.ledger.byzantine
+	added.ledger.byzantine, added.ledger.followsRunbook = s.ledger.byzantine, s.ledger.followsRunbook
 	s.epochs = append(s.epochs, added)
 	return added
 }

@@ -8,17 +8,12 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// The runbook's failover starts the identity on an empty disk. In no order may the two machines sign both a
-// confirmation and an abort. They sign no conflict at all, with one limit: a vote or proposal can conflict if the old
-// machine was cut off or paused during an agreement, or returns with one that it had stored and not sent.
+// The runbook's failover starts the identity on an empty disk. In no order may the two machines sign a conflict.
 func TestFailoverLeavesNoEvidence(t *testing.T) {
 	for _, order := range failoverOrders {
 		t.Run(order.name, func(t *testing.T) {
 			sim.RunSeeds(t, sim.SeedRange{Count: 18}, func(seed uint64, counters sim.Counters) error {
-				timing := defaultTiming
-				timing.leadTime, timing.burn = time.Minute, time.Second
-				s := newTimedSimulation(seed, committeeSpec{memberCount: 4 + int(seed%4), timeout: mediumTimeout}, timing, counters)
-				s.planVersions()
+				s := newFailoverSimulation(seed, counters)
 				old := s.planOtherFaultyMembers()
 				s.planFailover(old, order, seed%3, seed/3%3)
 				s.runPastDeadline(4 * time.Minute)
@@ -30,6 +25,37 @@ func TestFailoverLeavesNoEvidence(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Up to f members fail over at any time, and a random partition of all machines may outlast the deadline.
+func TestRandomFailoversGiveOneOutcome(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 200}, func(seed uint64, counters sim.Counters) error {
+		s := newFailoverSimulation(seed, counters)
+		s.isStable = false
+		drawTime := func() time.Time { return ceremonyStart.Add(s.DrawDuration(-30*time.Second, 10*time.Second)) }
+		for _, member := range s.drawMembers(1 + s.Rand.IntN(s.faultLimit)) {
+			s.ledger.byzantine[member], s.ledger.followsRunbook[member] = true, true
+			s.At(drawTime(), func() {
+				restore := s.getNode(member).failOver(unreachableMachine, s.DrawDuration(0, time.Second))
+				s.After(s.DrawDuration(0, drawElement(s.Scheduler, time.Second, time.Hour)), restore)
+			})
+		}
+		s.At(drawTime(), func() { partitionNetwork(s.getNode(1), s.DrawDuration(mediumTimeout/2, 2*mediumTimeout)) })
+		s.runPastDeadline(mediumTimeout + time.Minute)
+		s.checkTranscripts()
+		return s.violation
+	})
+}
+
+// unreachableMachine keeps running, and only its operator cannot reach it.
+var unreachableMachine = failoverOrder{"unreachable", func(*node) {}, func(_, _ *node) {}}
+
+func newFailoverSimulation(seed uint64, counters sim.Counters) *simulation {
+	timing := defaultTiming
+	timing.leadTime, timing.burn = time.Minute, time.Second
+	s := newTimedSimulation(seed, committeeSpec{memberCount: 4 + int(seed%4), timeout: mediumTimeout}, timing, counters)
+	s.planVersions()
+	return s
 }
 
 // planOtherFaultyMembers may make f-1 members malicious, or take f+1 offline. It returns another member's node.
@@ -52,7 +78,7 @@ func (s *simulation) planOtherFaultyMembers() *node {
 // returns never, before the deadline or after it for a returnIndex of 0, 1 or 2.
 func (s *simulation) planFailover(old *node, order failoverOrder, failureIndex, returnIndex uint64) {
 	s.ledger.byzantine[old.member] = true
-	s.ledger.followsRunbook[old.member] = failureIndex != 1 || (order.name == stoppedMachine.name && returnIndex == 0)
+	s.ledger.followsRunbook[old.member] = true
 	failureOffsets := []time.Duration{-30 * time.Second, s.DrawDuration(0, time.Duration(s.memberCount)*s.timing.burn), time.Minute}
 	returnOffsets := []time.Duration{time.Hour, 2 * time.Minute, mediumTimeout + s.DrawDuration(0, time.Minute)}
 	s.At(ceremonyStart.Add(failureOffsets[failureIndex]), func() {

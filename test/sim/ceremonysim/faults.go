@@ -35,7 +35,7 @@ var transientFaults = []fault{
 // byzantineFaults make their target count among the f Byzantine members.
 var byzantineFaults = append([]fault{
 	{"old_disk", restoreOldDisk},
-	{"empty_disk", func(target *node, downtime time.Duration) { target.rollBackDisk(nil, downtime) }},
+	{"empty_disk", (*node).eraseDisk},
 	{"two_instances", startSecondInstance},
 	{"clock_step_past_deadline", func(target *node, _ time.Duration) { target.stepClock(2 * fullTimeout) }},
 	{"empty_disk_and_wrong_clock", bootEmptyWithWrongClock},
@@ -117,7 +117,19 @@ func restoreOldDisk(target *node, age time.Duration) {
 	target.scheduleWhileUnstable(age/4, func() { target.rollBackDisk(snapshot, target.DrawDuration(0, time.Second)) })
 }
 
+// rollBackDisk replaces the disk in a way that the node cannot tell from a restart.
 func (n *node) rollBackDisk(snapshot []store.Record, downtime time.Duration) {
+	n.ledger.followsRunbook[n.member] = false
+	n.replaceDisk(snapshot, downtime)
+}
+
+// eraseDisk restarts the node on the same address, so it inherits the voting right.
+func (n *node) eraseDisk(downtime time.Duration) {
+	n.replaceDisk(nil, downtime)
+	n.rightHeldAt = n.Now()
+}
+
+func (n *node) replaceDisk(snapshot []store.Record, downtime time.Duration) {
 	n.restartAfter(downtime)
 	n.disk.Restore(snapshot)
 	clear(n.reports)
@@ -127,11 +139,12 @@ func (n *node) rollBackDisk(snapshot []store.Record, downtime time.Duration) {
 	}
 }
 
-// startSecondInstance runs the target's identity on an empty or copied disk. Both instances sign until one stands by.
+// startSecondInstance runs the target's identity on an empty or copied disk. Both instances have the voting right.
 func startSecondInstance(target *node, detectionDelay time.Duration) {
 	if len(target.instances[target.member]) > 1 {
 		return
 	}
+	target.ledger.followsRunbook[target.member] = false
 	second := target.addNode(target.member)
 	if target.DrawBool(0.5) {
 		second.disk.Restore(target.disk.Snapshot())

@@ -38,6 +38,6 @@ func bootWithWrongClock(target *node, duration time.Duration) {
 }
 
 func bootEmptyWithWrongClock(target *node, duration time.Duration) {
-	target.rollBackDisk(nil, 0)
+	target.eraseDisk(0)
 	bootWithWrongClock(target, duration)
 }

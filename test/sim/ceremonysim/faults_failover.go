@@ -1,6 +1,10 @@
 package ceremonysim
 
-import "time"
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+)
 
 // maxStandbyDelay is how long an instance may take to learn of a newer one, from the limit of G7.
 const maxStandbyDelay = time.Minute
@@ -35,17 +39,49 @@ var (
 func (n *node) failOver(order failoverOrder, gap time.Duration) (restore func()) {
 	n.traceEvent("member %d fails over from a %s machine", n.member, order.name)
 	spare := n.addNode(n.member)
+	spare.lacksRight = true
 	order.fail(n)
-	n.After(gap, spare.startProcess)
+	n.After(gap, func() {
+		spare.startProcess()
+		n.releaseRight(spare)
+	})
 	return func() {
 		n.traceEvent("the old machine of member %d returns", n.member)
 		order.restore(n, spare)
 		n.After(n.DrawDuration(0, maxStandbyDelay), func() {
 			if !spare.isOffline {
 				n.setStandby(true)
+				n.releaseRight(spare)
 			}
 		})
 	}
+}
+
+// rightState stands for package standby's voting right, which gossipsim tests.
+type rightState struct {
+	lacksRight bool
+	// rightHeldAt is a true time, or zero on the member's first disk.
+	rightHeldAt time.Time
+}
+
+func (n *node) getVotingRight() standby.VotingRight {
+	switch {
+	case n.lacksRight:
+		return standby.VotingRight{State: standby.RightMissing}
+	case n.rightHeldAt.IsZero():
+		return standby.VotingRight{State: standby.RightHeld}
+	}
+	return standby.VotingRight{State: standby.RightHeld, Since: n.rightHeldAt.Add(n.clock.Skew())}
+}
+
+// releaseRight passes the voting right to successor if the node is in standby.
+func (n *node) releaseRight(successor *node) {
+	if n.process == nil || !n.process.isStandby || successor.process == nil {
+		return
+	}
+	n.lacksRight = true
+	successor.rightState = rightState{rightHeldAt: n.Now()}
+	successor.process.runAction(successor.process.runtime.NotifyVotingRight)
 }
 
 func (n *node) setCutOff(isCutOff bool) {

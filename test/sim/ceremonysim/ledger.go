@@ -24,7 +24,7 @@ const (
 type ledger struct {
 	// byzantine holds the members that are malicious, may lose their disk, or may run twice.
 	byzantine map[int]bool
-	// followsRunbook holds the Byzantine members whose failover must leave no evidence.
+	// followsRunbook holds the Byzantine members whose operators follow the runbook, which must cause no conflict.
 	followsRunbook map[int]bool
 	// faultyDealers holds the members that signed an invalid dealing.
 	faultyDealers map[int]bool

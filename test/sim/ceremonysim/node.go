@@ -51,6 +51,7 @@ type node struct {
 	reports map[*epoch]*ceremonyrunner.Result
 	// diskCreatedAt is the true time at which a process last started on an empty disk.
 	diskCreatedAt time.Time
+	rightState
 	// witnessDisks holds the disks of all correct members at the time of this node's last rollback.
 	witnessDisks [][]store.Record
 

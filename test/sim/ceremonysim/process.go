@@ -69,9 +69,10 @@ func (p *process) buildConfig(clock clock.Clock) ceremonyrunner.Config {
 		Network: &chain.Network{ChainID: n.chainID, DealingWindow: n.timing.dealingWindow, ComplaintWindow: n.timing.complaintWindow},
 		Key:     n.keys[n.member], Clock: clock, Store: n, Queue: observedQueue{p.queue, p}, Verifier: verifier{p},
 		Send: p.sendPayload, Charge: p.budgets.Charge, GetClockOffset: p.getClockOffset, GetConfirmedClockOffset: p.getClockOffset,
-		IsBacklogged: func(peer chain.ValidatorID) bool { return p.isBacklogged(n.shareIndexes[peer]) },
-		Logger:       slog.New(slog.DiscardHandler),
-		OnFailure:    func(err error) { n.reportViolation("runtime: member %d failed: %v", n.member, err) },
+		IsBacklogged:   func(peer chain.ValidatorID) bool { return p.isBacklogged(n.shareIndexes[peer]) },
+		Logger:         slog.New(slog.DiscardHandler),
+		OnFailure:      func(err error) { n.reportViolation("runtime: member %d failed: %v", n.member, err) },
+		GetVotingRight: n.getVotingRight,
 	}
 }
 
@@ -91,6 +92,7 @@ func (p *process) newCeremony(config ceremony.Config, records []ceremony.Record)
 	if loading.isAttacking() && p.attacker.dealing != nil {
 		records = append(records, encodeRecord(p.attacker.dealing))
 	}
+	config.IgnoresForeignVotes = !p.isHonest()
 	config.VerifySignature = p.verifySignature
 	config.RunCheck = loading.runCheck
 	config.Dealing = loading.computeDealing(p.member)

@@ -120,7 +120,7 @@ func (s *simulation) planFaultyMembers(unstableTime time.Duration) (offline []*n
 		case s.hasFaultyKey(member) || s.DrawBool(maliciousRate):
 			n.makeMalicious(shared...)
 		case s.timeout == shortTimeout || s.DrawBool(0.6):
-			s.ledger.byzantine[member] = true
+			s.ledger.byzantine[member], s.ledger.followsRunbook[member] = true, true
 			for range 1 + s.Rand.IntN(2) {
 				s.planFault(drawElement(s.Scheduler, byzantineFaults...), n, unstableTime)
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -49,6 +50,9 @@ func (c *checker) checkVerification(entry *addresstable.Entry) error {
 // recordSyncedValues decodes what the runtime has written, so that it does not trust the runtime's reports.
 func (c *checker) recordSyncedValues(records []store.Record) error {
 	for _, record := range records {
+		if record.Bucket == gossipservice.RightBucket {
+			continue
+		}
 		var segment wire.GossipSegment
 		unmarshalErr := proto.Unmarshal(record.Value, &segment)
 		entries, err := gossip.DecodeRecords(segment.Records)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -55,6 +56,10 @@ func startProcess(h *Host) error {
 	if err != nil {
 		return err
 	}
+	storedRight, err := gossipservice.LoadRight(diskScanner(h.Disk.Snapshot()))
+	if err != nil {
+		return err
+	}
 	for index, entry := range stored {
 		stored[index] = w.internEntry(entry)
 	}
@@ -70,6 +75,7 @@ func startProcess(h *Host) error {
 		Machine: gossip.MachineConfig{
 			Key: w.keys[h.Validator], Nonce: p.nonce, Rules: rules, Seeds: w.seeds, Advertise: h.Advertise, Registry: h.registry,
 			Stored: stored, StoredOwn: storedOwn, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
+			StoredRight: storedRight, ListenAddress: netip.AddrPortFrom(h.ip, listenPort),
 			ListInterfaceIPs: func() []addressvote.InterfaceIP { return nil },
 		},
 	})
@@ -178,7 +184,7 @@ func (p *process) verifyRecord(entry *addresstable.Entry) error {
 	return err
 }
 
-// diskScanner reads the synced writes of a disk that has only gossip's bucket.
+// diskScanner reads the synced writes of a disk.
 type diskScanner []store.Record
 
 func (writes diskScanner) Scan(bucket store.Bucket, _ []byte, visit func(key, value []byte) error) error {

@@ -1,0 +1,64 @@
+package tuvara_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/nodetest"
+)
+
+func TestReplacementVotesOnlyWhenPredecessorIsKnownToBeOff(t *testing.T) {
+	t.Parallel()
+	createFile := func(t *testing.T, directory string) string {
+		path := filepath.Join(directory, "confirm-takeover")
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		return path
+	}
+	for name, replaceNode := range map[string]func(t *testing.T, network *nodetest.Network){
+		"confirmed before the start": func(t *testing.T, network *nodetest.Network) {
+			createFile(t, network.Configs[3].DataDirectory)
+			require.NoError(t, network.StartNode(t, 3).Stop())
+			network.StartNode(t, 3)
+		},
+		"confirmed later": func(t *testing.T, network *nodetest.Network) {
+			spare := network.StartNode(t, 3)
+			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes...)
+			spare.WaitForState(t, 1, api.StateSucceeded)
+			transcript, err := spare.GetTranscript(1)
+			require.NoError(t, err)
+			for _, message := range transcript {
+				if message.Author == spare.ID() && !slices.Contains([]string{"dealing", "report"}, message.Kind) {
+					t.Errorf("the spare signed a %s before the takeover was confirmed", message.Kind)
+				}
+			}
+			path := createFile(t, network.Configs[3].DataDirectory)
+			nodetest.WaitUntil(t, "the node has taken the confirmation", func() bool {
+				_, err := os.Stat(path)
+				status := spare.GetStatus()
+				return err != nil && !slices.ContainsFunc(slices.Concat(status.Conditions, status.PendingConditions), func(condition api.Condition) bool {
+					return condition.Code == api.ConditionTakeoverUnconfirmed
+				})
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := nodetest.StartNetwork(t, 4)
+			for _, node := range network.Nodes {
+				nodetest.WaitUntil(t, "the table is full", func() bool { return len(node.GetAddresses()) == 4 })
+			}
+			require.NoError(t, network.Nodes[3].Stop())
+			network.Configs[3].DataDirectory = t.TempDir()
+			replaceNode(t, network)
+
+			require.NoError(t, network.Nodes[0].Stop()) // the quorum needs the replacement
+			nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 4, 2*time.Hour), network.Nodes[1:]...)
+			network.Nodes[3].WaitForState(t, 2, api.StateSucceeded)
+		})
+	}
+}

@@ -1,0 +1,43 @@
+package ceremony
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+)
+
+func TestVotingRightLimitsSignatures(t *testing.T) {
+	for name, c := range map[string]struct {
+		right               standby.VotingRight
+		mayVote, mayConfirm bool
+	}{
+		"held before the start": {standby.VotingRight{Since: testStart.Add(-time.Second)}, true, true},
+		"held from the start":   {standby.VotingRight{Since: testStart}, false, true},
+		"undecided":             {standby.VotingRight{State: standby.RightUndecided}, false, false},
+		"missing":               {standby.VotingRight{State: standby.RightMissing}, false, false},
+	} {
+		f := newFixture(t)
+		f.guard.getVotingRight = func() standby.VotingRight { return c.right }
+		for kind, expected := range map[Kind]bool{
+			KindDealing: true, KindReport: true, KindProposal: c.mayVote, KindPrevote: c.mayVote, KindPrecommit: c.mayVote, KindConfirmation: c.mayConfirm,
+		} {
+			if f.guard.canSign(kind) != expected {
+				t.Errorf("%s: canSign(%s) is %t, expected %t", name, kind, !expected, expected)
+			}
+		}
+		f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
+		f.requireAbort(c.mayVote, name)
+	}
+}
+
+func TestForgottenVoteEndsVotingAcrossRestarts(t *testing.T) {
+	f := newFixture(t)
+	f.deliverMessages(f.signAs(f.self, Message{Kind: KindPrevote, Stage: StageDealings, Subject: chain.Hash{1}}))
+	f.restart(testStart.Add(time.Second))
+	f.runWithAnswers(testStart.Add(10*time.Second), 2, 3, 4)
+	if !f.guard.canSign(KindReport) || f.guard.canSign(KindPrecommit) {
+		t.Error("expected that the member may report, and may not precommit")
+	}
+}

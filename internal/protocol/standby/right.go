@@ -1,0 +1,201 @@
+package standby
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+)
+
+const (
+	releaseDomain = "tuvara/voting-right-release/v1"
+	// maxExpectedReleases is the number of highest records, newest first, to which a release may refer.
+	maxExpectedReleases = 8
+	// A directory without the voting right signs only the first unconfirmedVersionCount of each versionBlockSize versions.
+	unconfirmedVersionCount = 64
+	versionBlockSize        = 4096
+	// clockStepTolerance is far above the error of two consecutive clock readings.
+	clockStepTolerance = time.Second
+)
+
+// RightState says whether a data directory has the voting right. The values are stored.
+type RightState uint8
+
+const (
+	// RightHeld means that no other directory votes for this validator.
+	RightHeld RightState = iota
+	// RightUndecided means that the process has yet to learn from its peers whether another directory exists.
+	RightUndecided
+	// RightMissing means that another directory may vote.
+	RightMissing
+)
+
+// VotingRight is the permission to sign the ceremony messages that can conflict. Standby cannot prevent those, because
+// two processes on different sides of a partition are both active. So at most one data directory of a validator has the
+// right, and no timeout moves it. A directory obtains it:
+//   - as the validator's first, if a peer knows no record of the validator;
+//   - if its process is bound to an address of the holder's record, so that the holder's process has ended;
+//   - by a release, which the holder sends from standby once it has durably given up the right; or
+//   - when the operator confirms that all other processes are off.
+//
+// spec/failover.pml models these rules.
+type VotingRight struct {
+	State RightState
+	// Since is when a held right was obtained: another directory may have voted until then. It is zero in the first one.
+	Since time.Time
+}
+
+// StoredRight is what a data directory stores about its voting right.
+type StoredRight struct {
+	VotingRight
+	// Release, if not 0, is the challenge that passes the right to one other process.
+	Release uint64
+}
+
+// rightHolder is one process's state of the voting right.
+type rightHolder struct {
+	config *Config
+	// current and synced are the same pointer unless a write is pending. Their targets never change.
+	current, synced *StoredRight
+	// heldAt is current.Since on the monotonic clock, if this process has set it.
+	heldAt *time.Duration
+	// expectedReleases are the unused challenges that pass the right to this process.
+	expectedReleases []uint64
+}
+
+func (h *rightHolder) storeRight(right StoredRight) {
+	h.current, h.heldAt = &right, nil
+	h.config.Host.StoreRight(h.current)
+}
+
+func (h *rightHolder) isSynced() bool { return h.current == h.synced }
+
+// holdRight takes the right as of the monotonic time since.
+func (h *rightHolder) holdRight(now timing.Instant, since time.Duration) {
+	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightHeld, Since: now.ConvertToWall(since)}})
+	h.heldAt = &since
+}
+
+func (h *rightHolder) dropRight(release uint64) {
+	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightMissing}, Release: release})
+}
+
+// correctSince follows a step of the wall clock, and replaces a time that a clock which was ahead has stored.
+func (h *rightHolder) correctSince(now timing.Instant) {
+	switch since := h.current.Since; {
+	case h.heldAt != nil && now.HasSteppedSince(timing.Instant{Wall: since, Monotonic: *h.heldAt}, clockStepTolerance):
+		h.holdRight(now, *h.heldAt)
+	case since.After(now.Wall):
+		h.holdRight(now, now.Monotonic)
+	}
+}
+
+// computeRelease returns the challenge that passes the right to the process with nonce while record is the highest.
+// Only a holder of the identity key can compute it, and every peer delivers it like any other challenge.
+func (h *rightHolder) computeRelease(nonce Nonce, record *addresstable.Entry) uint64 {
+	mac := hmac.New(sha256.New, h.config.Key.Seed())
+	mac.Write(h.config.Rules.SigningBytes(releaseDomain, h.config.getSelf(), binary.BigEndian.AppendUint64(nonce[:], record.Stamp().Version)))
+	return max(1, binary.BigEndian.Uint64(mac.Sum(nil)))
+}
+
+func (h *rightHolder) expectRelease(highest *addresstable.Entry) {
+	h.expectedReleases = append(h.expectedReleases, h.computeRelease(h.config.Nonce, highest))
+	h.expectedReleases = h.expectedReleases[max(0, len(h.expectedReleases)-maxExpectedReleases):]
+}
+
+// acceptRelease takes the right if challenge is a release. Each one counts once, so a peer cannot replay it.
+func (h *rightHolder) acceptRelease(now timing.Instant, challenge uint64) {
+	if h.current.State != RightUndecided && slices.Contains(h.expectedReleases, challenge) {
+		h.expectedReleases = slices.DeleteFunc(h.expectedReleases, func(expected uint64) bool { return expected == challenge })
+		h.holdRight(now, now.Monotonic)
+	}
+}
+
+// releaseRight follows each round in standby. The first that has the signature of an active process gives up the right
+// in its favour, and the later ones deliver the release.
+func (h *rightHolder) releaseRight(r *round) {
+	duplicates := r.listDuplicates(h.config.Nonce)
+	switch index := slices.IndexFunc(duplicates, func(a answer) bool { return a.path != pathDirect }); {
+	case index < 0:
+	case h.current.State == RightHeld:
+		h.dropRight(h.computeRelease(duplicates[index].nonce, r.record))
+	case h.current.Release != 0 && h.isSynced():
+		h.config.Host.SendRequest(duplicates[index].peer, Request{Challenge: h.current.Release, AllowsRelay: true})
+	}
+}
+
+// markVersion returns the lowest version from minVersion on that tells whether this directory lacks the right. One that
+// replaces it on the same address then inherits none. A holder skips versions only if isFromClock, so that its address
+// changes count up by one: a false mark is safe.
+func (h *rightHolder) markVersion(minVersion uint64, isFromClock bool) uint64 {
+	version, isMissing := minVersion, h.current.State == RightMissing
+	for (isMissing || isFromClock) && isUnconfirmedVersion(version) != isMissing {
+		version++
+	}
+	return version
+}
+
+func isUnconfirmedVersion(version uint64) bool {
+	return version%versionBlockSize < unconfirmedVersionCount
+}
+
+// GetVotingRight returns the right of this data directory. A contested record shows that the directory is an old copy or
+// has a successor, so it suspends the right.
+func (d *Detector) GetVotingRight() VotingRight {
+	if d.right.current.State == RightHeld && (d.isStandby || d.isContested()) {
+		return VotingRight{State: RightUndecided}
+	}
+	return d.right.current.VotingRight
+}
+
+// NeedsLookup reports whether the host must ask its peers for this validator's record. It ends with a change of the
+// highest record, or with HandleEmptyLookup.
+func (d *Detector) NeedsLookup() bool { return d.right.current.State == RightUndecided }
+
+// WithholdsRecord reports whether the host must not send the own record. It would replace the one that the lookup asks
+// for, so it waits until the lookup's result is synced.
+func (d *Detector) WithholdsRecord() bool { return d.right.synced.State == RightUndecided }
+
+// HandleEmptyLookup reports that a peer has no record of this validator.
+func (d *Detector) HandleEmptyLookup() {
+	d.sendWithheldRecord()
+	d.right.storeRight(StoredRight{VotingRight: VotingRight{State: RightHeld}})
+}
+
+// ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
+func (d *Detector) ConfirmTakeover(now timing.Instant) {
+	d.sendWithheldRecord()
+	d.right.holdRight(now, now.Monotonic)
+}
+
+// HandleChallenge must follow each received challenge, because it may be a release. One that this process has not sent is a sign
+// of another, which must find this one at the relay peers as soon as its probes fail.
+func (d *Detector) HandleChallenge(now timing.Instant, challenge uint64) {
+	if !slices.ContainsFunc(d.rounds, func(r *round) bool { return r.challenge == challenge }) {
+		d.relayLinksUntil = now.Monotonic + relayLinkDuration
+	}
+	d.right.acceptRelease(now, challenge)
+}
+
+func (d *Detector) sendWithheldRecord() {
+	if d.NeedsLookup() && d.own != nil {
+		d.config.Host.StoreOwnRecord(d.own)
+	}
+}
+
+// replacePredecessor ends a lookup that has found the record of an earlier directory, and supersedes that record.
+func (d *Detector) replacePredecessor(now timing.Instant, record *addresstable.Entry) {
+	if !isUnconfirmedVersion(record.Version) && slices.ContainsFunc(record.Addresses, d.config.IsBoundTo) {
+		d.right.holdRight(now, d.startedAt)
+	} else {
+		d.right.dropRight(0)
+	}
+	if d.own != nil {
+		// The only error is a record with the maximum version, which stays contested.
+		_ = d.signRecord(d.own.Addresses, computeClockVersion(now))
+	}
+}

@@ -1,0 +1,9 @@
+# An honest validator signed conflicting votes after a failover or a lost disk
+
+**Found by** a model that read the journal and the documented limits.
+
+**Cause.** Syncs with `f+1` members need not find every forgotten vote, and an old machine votes until it learns of its spare.
+
+**Fix.** The [voting right](operator-1-failover-in-partition.md). A member also stops voting in a ceremony, durably, when a vote of its own arrives that its disk lacked. A backup looks like a restart, so the runbook's restore creates `confirm-takeover`. Without that step a backup can still contradict a vote that no synced member holds.
+
+**Test.** `TestFailoverLeavesNoEvidence` and the random scenarios permit no conflict after a failover or an empty disk. `TestForgottenVoteEndsVotingAcrossRestarts`.

@@ -1,0 +1,9 @@
+# Members that start after `ceremony_start` never abort
+
+**Open. Found by** a model that tested the ceremony. The epoch stays `timed_out`.
+
+**Cause.** Only a process that ran before `ceremony_start` grants the permission to abort.
+
+**Why it stays.** A disk without any record of the epoch is byte for byte a backup from before it, whose member may have confirmed. Storing the age of the directory would let every such backup abort, unless its operator created `confirm-takeover`. Syncs do not exclude a success either: of 4 connected members of 7, only 2 need to have confirmed.
+
+**Test.** `TestMembersThatStartAfterCeremonyStartDeclareFailure`, an expected failure.

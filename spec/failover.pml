@@ -1,0 +1,151 @@
+/*
+ * The voting right of internal/protocol/standby and its use in internal/protocol/ceremony, for n = 4, f = 1, q = 3.
+ *
+ * No member is malicious. One has three machines: its first, and two spares that start with empty data directories.
+ * Each machine may restart, lose its directory, stand by and take over at any time, and any number may be active. The
+ * network is arbitrary: a machine may never learn what another has signed, and a release may arrive late, twice or
+ * never. Any number of the other three members confirm, and the rest abort, which covers every partition.
+ *
+ * A new directory reads the validator's highest record before it publishes one. The operator confirms a takeover only
+ * when the other machines are off for good.
+ *
+ * Properties: certificatesAreExclusive (G4), signaturesAreConsistent (G5).
+ */
+
+#define MACHINE_COUNT 3
+#define bit(machine) (1 << (machine))
+
+mtype = { UNDECIDED, HELD, MISSING };
+
+bool isStarted, isDeadlinePassed;
+/* The machine that signed the highest record, and whether its directory held the right. */
+byte recordMachine;
+bool isRecordConfirmed = true;
+/* Bitmaps of the machines that are off for good, and of those for whose process a release was sent. */
+byte stopped, released;
+bool hasVoted, hasConfirmed, hasAborted;
+byte otherConfirmationCount;
+
+#ifdef SIGN_WITHOUT_RIGHT
+#define maySign true
+#else
+#define maySign (right == HELD)
+#endif
+
+#ifdef VOTE_AFTER_LATE_TAKEOVER
+#define mayVote maySign
+#else
+#define mayVote (maySign && !isLate)
+#endif
+
+#ifdef RELEASE_WITHOUT_RIGHT
+#define mayRelease true
+#else
+#define mayRelease (right == HELD)
+#endif
+
+#ifdef INHERIT_MISSING_RIGHT
+#define mayInherit (recordMachine == _pid)
+#else
+#define mayInherit (recordMachine == _pid && isRecordConfirmed)
+#endif
+
+#define isRunning ((stopped & bit(_pid)) == 0)
+
+inline holdRight() {
+  right = HELD;
+  isLate = isStarted
+}
+
+inline publishRecord() {
+  recordMachine = _pid;
+  isRecordConfirmed = right == HELD
+}
+
+/* The second property implies the first. */
+#if defined(SIGN_WITHOUT_RIGHT) || defined(RIGHT_AFTER_TIMEOUT)
+#define CHECK_CERTIFICATES
+#endif
+
+inline checkProperties() {
+#ifdef CHECK_CERTIFICATES
+  certificatesAreExclusive = hasConfirmed + otherConfirmationCount < 3 || hasAborted + (3 - otherConfirmationCount) < 2;
+  assert(certificatesAreExclusive)
+#else
+  signaturesAreConsistent = signaturesAreConsistent && !(hasConfirmed && hasAborted);
+  assert(signaturesAreConsistent)
+#endif
+}
+
+active [MACHINE_COUNT] proctype Machine() {
+  mtype right = (_pid == 0 -> HELD : UNDECIDED);
+  /* isLate means that the directory obtained the right after ceremony_start. */
+  bool isLate, isReleaseUnsynced, hasOwnVote, hasOwnConfirmation;
+  bool certificatesAreExclusive = true, signaturesAreConsistent = true;
+  do
+  :: d_step { /* The lookup of a new directory. */
+       isRunning && right == UNDECIDED;
+       if
+       :: mayInherit -> holdRight()
+       :: else -> right = MISSING
+       fi;
+       publishRecord()
+     }
+  :: d_step { isRunning && right != UNDECIDED; publishRecord() } /* A takeover. */
+  :: d_step { /* Standby, in favour of the process that has published the highest record. */
+       isRunning && mayRelease && recordMachine != _pid;
+       right = MISSING;
+       isLate = false;
+#ifdef RELEASE_BEFORE_SYNC
+       isReleaseUnsynced = true;
+#endif
+       released = released | bit(recordMachine)
+     }
+  :: d_step {
+       isRunning && (released & bit(_pid)) != 0;
+#ifndef ACCEPT_RELEASE_TWICE
+       released = released & ~bit(_pid);
+#endif
+       holdRight()
+     }
+  :: d_step { /* The operator confirms the takeover. */
+       isRunning;
+#ifndef RIGHT_AFTER_TIMEOUT
+       stopped = (bit(MACHINE_COUNT) - 1) & ~bit(_pid);
+#endif
+       holdRight()
+     }
+  :: d_step { isRunning && isReleaseUnsynced; right = HELD } /* A restart. */
+  :: d_step { /* The loss of the directory, and with it of the process. */
+       isRunning;
+       right = UNDECIDED;
+       released = released & ~bit(_pid);
+       isLate = isStarted;
+       isReleaseUnsynced = false;
+       hasOwnVote = false;
+       hasOwnConfirmation = false
+     }
+  :: d_step {
+       isRunning && isStarted && mayVote && !hasOwnVote;
+       signaturesAreConsistent = !hasVoted;
+       hasOwnVote = true;
+       hasVoted = true;
+       checkProperties()
+     }
+  :: d_step {
+       isRunning && isStarted && !isDeadlinePassed && maySign;
+       hasOwnConfirmation = true;
+       hasConfirmed = true;
+       checkProperties()
+     }
+  :: d_step { isRunning && isDeadlinePassed && mayVote && !hasOwnConfirmation; hasAborted = true; checkProperties() }
+  od
+}
+
+active proctype Environment() {
+#ifdef CHECK_CERTIFICATES
+  select(otherConfirmationCount : 0 .. 3);
+#endif
+  isStarted = true;
+  isDeadlinePassed = true
+}

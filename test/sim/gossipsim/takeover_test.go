@@ -1,0 +1,155 @@
+package gossipsim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+// maxStandbyExitTime is the runbook's limit from the active process's last answer.
+const maxStandbyExitTime = 30 * time.Second
+
+func requireStandbyWithin(t *testing.T, host *Host, expected bool, timeout time.Duration) {
+	t.Helper()
+	if !host.world.RunUntil(host.world.Now().Add(timeout), func() bool { return host.IsStandby() == expected }) {
+		t.Fatalf("standby of host %d is not %t after %v", host.Index, expected, timeout)
+	}
+}
+
+func TestEveryFailBackEndsStandbyInTime(t *testing.T) {
+	for name, failSpare := range map[string]func(*Host){
+		"stopped": func(spare *Host) { spare.Stop(false) },
+		"hung":    func(spare *Host) { spare.Pause(time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newCheckedWorld(t, 6)
+			startWarmNetwork(w)
+			old := w.Hosts[5]
+			for range 10 {
+				spare := w.AddHost(old.Validator)
+				spare.Start()
+				requireStandbyWithin(t, old, true, G7Timeout)
+				w.RunFor(w.DrawDuration(5*time.Second, 15*time.Second))
+				failSpare(spare)
+				requireStandbyWithin(t, old, false, maxStandbyExitTime)
+				spare.Stop(false)
+				w.RunFor(5 * time.Second)
+			}
+		})
+	}
+}
+
+func TestSpareSupersedesRecordOfClockThatWasAhead(t *testing.T) {
+	w := newCheckedWorld(t, 6)
+	old := w.Hosts[5]
+	old.ClockSkew = 24 * time.Hour
+	w.StartHosts(time.Second)
+	w.RunFor(time.Minute)
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	requireOnlyActive(t, w, spare, old)
+}
+
+func TestErasedOldMachineDoesNotDisplaceSpare(t *testing.T) {
+	w, old := startFailoverNetwork(t)
+	old.Stop(true)
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	w.RunFor(time.Minute)
+	old.RestoreDisk(nil)
+	old.Start()
+	w.RunFor(time.Minute)
+	var violation error
+	if spare.IsStandby() {
+		violation = errors.New("the spare is in standby")
+	}
+	require.KnownBug(t, "K8", violation)
+}
+
+func TestProcessWithStalledDiskStaysInStandby(t *testing.T) {
+	w, old := startFailoverNetwork(t)
+	old.process.isCommitting = true // no commit starts
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	requireStandbyWithin(t, old, true, G7Timeout)
+	spare.Stop(false)
+	w.RunFor(time.Minute)
+	spare.Start()
+	requireOnlyActive(t, w, spare, old)
+}
+
+// Few validators have a link to the spare by chance.
+func TestStandbyOutlastsFailureOfActiveProcessAddress(t *testing.T) {
+	require.E2E(t)
+	w := newCheckedWorld(t, 150)
+	startWarmNetwork(w)
+	var spares []*Host
+	for _, old := range w.Hosts[135:150] {
+		spare := w.AddHost(old.Validator)
+		spare.Start()
+		spares = append(spares, spare)
+	}
+	w.RunFor(4 * time.Minute)
+	for _, spare := range spares {
+		spare.IsFirewalled = true
+	}
+	w.RunFor(time.Minute)
+	requireAtMost(t, "count of takeovers", w.Counters["standby left"], 0)
+}
+
+// The router keeps the old process's connections, and forwards new ones to a copy of its disk.
+func TestCopyBehindMovedPortForwardIsFound(t *testing.T) {
+	w, old := startFailoverNetwork(t)
+	duplicate := w.AddHost(old.Validator)
+	duplicate.RestoreDisk(old.Disk.Snapshot())
+	duplicate.Advertise = old.Advertise
+	w.hostsByIP[old.ip] = duplicate
+	duplicate.Start()
+	requireOnlyActive(t, w, duplicate, old)
+}
+
+func TestAutomaticNodeSignsOnlyProvenAddresses(t *testing.T) {
+	for name, prepareDisk := range map[string]func(w *World, host *Host){
+		"stored record has other addresses": func(w *World, host *Host) {
+			host.Stop(false)
+			host.Advertise.AutoPort = 0
+			host.Advertise.Addresses = []string{"10.255.0.2:9000", host.formatAddress(listenPort)}
+			host.Start()
+			w.RunFor(time.Minute)
+			host.Stop(false)
+			advertiseAutomatically(host)
+		},
+		"backup has an earlier IP": func(w *World, host *Host) {
+			backup := host.Disk.Snapshot()
+			moveToUnusedIP(host)
+			w.RunFor(5 * time.Minute)
+			host.Stop(false)
+			host.RestoreDisk(backup)
+		},
+		"IP changed in standby": func(w *World, host *Host) {
+			spare := w.AddHost(host.Validator)
+			spare.Start()
+			w.RunFor(time.Minute)
+			host.Stop(false)
+			spare.Stop(false)
+			moveToUnusedIP(host)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newCheckedWorld(t, 16)
+			host := w.Hosts[9]
+			advertiseAutomatically(host)
+			startWarmNetwork(w)
+			prepareDisk(w, host)
+			countPublications(t, w)
+			host.Start()
+			w.RunFor(G7Timeout)
+			if actual, expected := w.Hosts[0].GetRecord(host.ID()).Addresses, []string{host.formatAddress(listenPort)}; !slices.Equal(actual, expected) {
+				t.Errorf("the record lists %v, expected %v", actual, expected)
+			}
+		})
+	}
+}
