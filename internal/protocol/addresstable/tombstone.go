@@ -31,12 +31,12 @@ func (t *Table) ListTombstones() []*Entry {
 	return tombstones
 }
 
-// PruneFormerRecords replaces the largest records of unregistered validators, except that of self, by tombstones until
+// PruneFormerRecords replaces the largest records of unregistered validators, except exempt ones, by tombstones until
 // at most MaxLargeFormerCount large ones remain. It returns the new tombstones.
-func (t *Table) PruneFormerRecords(self chain.ValidatorID) (tombstones []*Entry) {
+func (t *Table) PruneFormerRecords(isExempt func(chain.ValidatorID) bool) (tombstones []*Entry) {
 	var large []*Entry
 	for id, entry := range t.unregistered {
-		if id != self && entry.countAddressBytes() > smallRecordSize {
+		if entry.countAddressBytes() > smallRecordSize && !isExempt(id) {
 			large = append(large, entry)
 		}
 	}

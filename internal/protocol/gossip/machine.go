@@ -213,7 +213,8 @@ func (m *Machine) SetRegistry(registry addresstable.Registry) {
 	}
 	m.records.setRegistry(registry)
 	m.committer.setRegistry(registry)
-	for _, tombstone := range m.records.table.PruneFormerRecords(m.self) {
+	isNeeded := func(id chain.ValidatorID) bool { return id == m.self || m.former.listMembers().Contains(id) }
+	for _, tombstone := range m.records.table.PruneFormerRecords(isNeeded) {
 		m.committer.durable.Put(tombstone)
 	}
 	for _, l := range m.links.filterLinks(func(l *link) bool { return previous.Contains(l.Peer) && !registry.Contains(l.Peer) }) {

@@ -50,9 +50,12 @@ func TestFormerValidatorsTakeLittleSpaceAndKeepTheirVersions(t *testing.T) {
 		require.NoError(t, database.Write(new(RecordLog).EncodeCommit(&gossip.Commit{Entries: entries}, addresstable.NewTable(nil, nil))...))
 		require.NoError(t, database.Close())
 
-		node := startNode(t, &transporttest.Network{}, 0, 0, directory)
+		retainedMembers := addresstable.Registry{entries[formerCount-1].Validator}
+		node := startNode(t, &transporttest.Network{}, 0, 0, directory, func(config *Config) {
+			config.ListFormerMembers = func() addresstable.Registry { return retainedMembers }
+		})
 		node.SetValidators(gossiptest.IDs[:1])
-		waitUntil(t, "only the own, the small and the retained large records remain", func() bool { return node.RecordCount() == 2+addresstable.MaxLargeFormerCount })
+		waitUntil(t, "only the own, the small, the member's and the allowed large records remain", func() bool { return node.RecordCount() == 3+addresstable.MaxLargeFormerCount })
 		_, err := node.Publish(t.Context(), []string{"node.example:7400"})
 		require.NoError(t, err)
 
