@@ -118,6 +118,26 @@ func unlockAndClose(file *os.File) error {
 	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
 }
 
+// checkOwner refuses a database, or a link to one, that any user can have put into the directory. Its owner could read
+// the shares whatever its mode, and choose its content.
+func checkOwner(file *os.File) error {
+	directory, directoryError := os.Stat(filepath.Dir(file.Name()))
+	entry, entryError := os.Lstat(file.Name())
+	opened, err := file.Stat()
+	if err := errors.Join(directoryError, entryError, err); err != nil || directory.Mode()&0o002 == 0 {
+		return err
+	}
+	for _, info := range []fs.FileInfo{entry, opened} {
+		if owner := getOwner(info); !slices.Contains([]int{0, os.Geteuid(), getOwner(directory)}, owner) {
+			return fmt.Errorf("all users can write to it, and %s belongs to user %d, expected %d; if you trust that file, run `chown` on it",
+				FileName, owner, os.Geteuid())
+		}
+	}
+	return nil
+}
+
+func getOwner(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
+
 // restrictMode makes the database private to its owner. A directory's group keeps its right to read, which it may need
 // for the API token. A mount point that belongs to another user keeps its mode, and so does a shared directory; the
 // database in them is still restricted.

@@ -85,7 +85,8 @@ func (s *Store) openDatabase(id chain.ValidatorID, chainID string, check func(pa
 	if err != nil {
 		return err
 	}
-	if !isNew {
+	err = checkOwner(s.file)
+	if err == nil && !isNew {
 		err = recoverFile(s.file, func() error { return acceptDatabase(check(s.path), id, chainID) })
 	}
 	if err == nil {
@@ -168,7 +169,10 @@ func createDatabase(path string, id chain.ValidatorID, chainID string) error {
 	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	database, err := openBolt(temporaryPath, false, os.OpenFile)
+	// In a shared directory, another user may have created the name again.
+	database, err := openBolt(temporaryPath, false, func(path string, flags int, mode os.FileMode) (*os.File, error) {
+		return os.OpenFile(path, flags|os.O_EXCL, mode)
+	})
 	if err != nil {
 		return err
 	}

@@ -152,3 +152,20 @@ func TestRelativeDirectoryIsResolvedAsByTheKernel(t *testing.T) {
 		t.Errorf("Open returned %v, expected an error that names %s", err, lexical)
 	}
 }
+
+func TestOpenRefusesOtherUsersFileInSharedDirectory(t *testing.T) {
+	require.E2E(t)
+	if os.Geteuid() != 0 {
+		t.Skip("needs root, to create a file of another user")
+	}
+	const otherUserID = 65534
+	directory, private := t.TempDir(), t.TempDir()
+	path := filepath.Join(directory, FileName)
+	writeDatabaseFile(t, directory, readFixture(t))
+	require.NoError(t, errors.Join(os.Chmod(directory, os.ModeSticky|0o777), os.Lchown(path, otherUserID, 0)))
+	requireRefusal(t, directory, testID, testChainID, "belongs to user 65534")
+
+	writeDatabaseFile(t, private, readFixture(t))
+	require.NoError(t, errors.Join(os.Remove(path), os.Symlink(filepath.Join(private, FileName), path), os.Lchown(path, otherUserID, 0)))
+	requireRefusal(t, directory, testID, testChainID, "belongs to user 65534")
+}
