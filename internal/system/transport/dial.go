@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,6 +15,9 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
 )
+
+// errNoTarget ends the attempt of a family without addresses. raceAttempts omits it from its error.
+var errNoTarget = errors.New("the family has no address")
 
 // Dial connects to peer at the first of addresses where it answers. The peer accepts at most one connection per call,
 // and none if Dial returns because ctx ended.
@@ -59,14 +63,20 @@ type peerDial struct {
 	isCommitted atomic.Bool
 }
 
+// dialAddress races the families of address, so that neither a slow lookup nor an unusable family delays the other
+// by more than dialStagger (RFC 8305).
 func (d *peerDial) dialAddress(ctx context.Context, address string) (*Conn, error) {
-	targets, err := d.transport.ResolveAddress(ctx, address)
-	var conn *Conn
-	if err == nil {
-		conn, err = raceAttempts(ctx, targets, d.dialTarget)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("address %q: %w", address, err)
+	lookups, stopLookups := d.transport.startLookups(ctx, address)
+	conn, err := raceAttempts(ctx, lookups, func(ctx context.Context, family *lookup) (*Conn, error) {
+		targets := family.waitForTargets(ctx)
+		if len(targets) == 0 {
+			return nil, errNoTarget
+		}
+		return raceAttempts(ctx, targets, d.dialTarget)
+	})
+	stopLookups()
+	if conn == nil {
+		return nil, fmt.Errorf("address %q: %w", address, cmp.Or(joinLookupErrors(lookups), err))
 	}
 	return conn, nil
 }
@@ -142,7 +152,7 @@ func explainHandshakeError(ctx context.Context, err error) error {
 // raceAttempts starts one attempt per candidate, the next one after dialStagger or a failure, until one succeeds. It
 // returns after all started attempts have ended. The race in net.Dialer ends with the TCP handshake, so it would accept
 // an address that another validator has taken over.
-func raceAttempts[Candidate string | netip.AddrPort](
+func raceAttempts[Candidate any](
 	ctx context.Context, candidates []Candidate, attempt func(context.Context, Candidate) (*Conn, error),
 ) (*Conn, error) {
 	switch len(candidates) {
@@ -180,6 +190,7 @@ func raceAttempts[Candidate string | netip.AddrPort](
 		case result := <-results:
 			runningCount--
 			switch {
+			case errors.Is(result.err, errNoTarget):
 			case result.err != nil:
 				failures = append(failures, result.err)
 			case established != nil: // only with a server that requests no client certificate

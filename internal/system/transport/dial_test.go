@@ -215,6 +215,61 @@ func TestIPv6OnlyHostDialsThroughNAT64(t *testing.T) {
 	}
 }
 
+func TestPrivateAddressBehindNetworkSpecificPrefixIsNotDialed(t *testing.T) {
+	// The first address of each list embeds 192.0.0.170, the second 10.9.0.5 and the third 203.0.113.2.
+	for _, ips := range [][]string{
+		{"2001:db8:64::192.0.0.170", "2001:db8:64::10.9.0.5", "2001:db8:64::203.0.113.2"},
+		{"2001:db8:122:344:c0:0:aa00::", "2001:db8:122:344:a:900:500::", "2001:db8:122:344:cb:71:200::"},
+		{"2001:db8:122:c000:0:aa00::", "2001:db8:122:a09:0:500::", "2001:db8:122:cb00:71:200::"},
+	} {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			client, server := startNode(t, network, 0), startConfiguredNode(t, network.NewConfig(1, netip.MustParseAddr(ips[2])))
+			network.SetName("ipv4only.arpa.", netip.MustParseAddr(ips[0]))
+			network.SetName("server.test", netip.MustParseAddr(ips[1]))
+			for _, host := range []string{"server.test", ips[1]} {
+				_, err := client.Dial(t.Context(), transport.KindGossip, server.id, []string{net.JoinHostPort(host, "7400")})
+				expectError(t, err, transport.ErrPrivateAddress)
+			}
+			connectNodes(t, client, server, server.Address())
+		})
+	}
+}
+
+// slowResolver delays the answers of one family.
+type slowResolver struct {
+	transport.Network
+	family string
+}
+
+const slowAnswerDelay = 5 * time.Second
+
+func (r slowResolver) LookupIP(ctx context.Context, family, name string) ([]netip.Addr, error) {
+	if family == r.family {
+		select {
+		case <-time.After(slowAnswerDelay):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return r.Network.LookupIP(ctx, family, name)
+}
+
+func TestDialUsesLateAnswerAndDoesNotWaitForUnneededOne(t *testing.T) {
+	for slowFamily, expectedDelay := range map[string]time.Duration{"ip4": slowAnswerDelay, "ip6": transport.DialStagger} {
+		runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+			config := network.NewConfig(0, transporttest.DeriveIP(0))
+			config.Network = slowResolver{config.Network, slowFamily}
+			client, server := startConfiguredNode(t, config), startNode(t, network, 1)
+			network.SetName("server.test", netip.MustParseAddr("2001:db8::1"), transporttest.DeriveIP(1))
+			start := time.Now()
+			outbound, _ := connectNodes(t, client, server, "server.test:7400")
+			if delay := outbound.Info().ConnectedAt.Sub(start) - dialDuration; delay != expectedDelay {
+				t.Errorf("a slow %s answer delayed the dial by %s, expected %s", slowFamily, delay, expectedDelay)
+			}
+		})
+	}
+}
+
 // laggingClock runs every timer late, as an overloaded process does.
 type laggingClock struct {
 	clock.System

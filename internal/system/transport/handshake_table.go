@@ -9,6 +9,8 @@ import (
 
 // handshakeTable bounds the number and the rate of inbound handshakes, and shares them fairly between sources.
 type handshakeTable struct {
+	capacity int
+
 	mutex   sync.Mutex
 	slots   []*handshakeSlot // oldest first
 	sources map[netip.Prefix]*handshakeSource
@@ -38,7 +40,7 @@ func (table *handshakeTable) acquireSlot(now time.Time, ip netip.Addr, abort fun
 	if source == nil {
 		source = &handshakeSource{prefix: prefix}
 	}
-	if len(table.slots) == maxInboundHandshakes {
+	if len(table.slots) == table.capacity {
 		evicted := table.selectEviction(source, cutoff)
 		if evicted == nil {
 			return nil

@@ -9,7 +9,7 @@ import (
 func TestFloodIsRateLimitedAndNeverEvictsAnotherSource(t *testing.T) {
 	const floodDuration, arrivalInterval = 3 * time.Second, 500 * time.Microsecond
 	for _, sourceCount := range []int{1, 2, 3, 100} {
-		var table handshakeTable
+		table := handshakeTable{capacity: maxInboundHandshakes}
 		start := time.Unix(0, 0)
 		admittedCount := 0
 		var validatorSlot *handshakeSlot

@@ -75,7 +75,7 @@ const (
 	maxHandshakeBytes = 4 << 10
 	acceptRetryDelay  = 100 * time.Millisecond
 	dialStagger       = 250 * time.Millisecond // RFC 8305, section 5
-	maxIPsPerName     = 4
+	maxIPsPerFamily   = 4
 
 	queueEntryOverhead = 32
 	// crypto/tls keeps, for each connection, a buffer of up to twice the largest record that it has received.

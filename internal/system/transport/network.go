@@ -5,10 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
-	"sync"
 	"syscall"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
@@ -18,7 +15,8 @@ type Network interface {
 	// Listen is called once, before any Dial.
 	Listen(address string) (net.Listener, error)
 	Dial(ctx context.Context, target netip.AddrPort) (net.Conn, error)
-	LookupIP(ctx context.Context, name string) ([]netip.Addr, error)
+	// LookupIP returns the addresses of family "ip4" or "ip6".
+	LookupIP(ctx context.Context, family, name string) ([]netip.Addr, error)
 }
 
 // Heartbeats make TCP keepalive packets, which package net enables by default, redundant.
@@ -58,39 +56,14 @@ func isUsableSource(source, target netip.Addr) bool {
 		chain.IsPublicIP(source) == chain.IsPublicIP(extractNAT64Target(target))
 }
 
-// resolutionDelay is how long a lookup that has one family's addresses waits for the other's (RFC 8305, section 3). It is
-// longer than that document's, because a later answer serves only the next dial.
-const resolutionDelay = 500 * time.Millisecond
-
-// LookupIP asks for each family separately, because some name servers never answer queries for one of them.
-func (*systemNetwork) LookupIP(ctx context.Context, name string) ([]netip.Addr, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var answers [2][]netip.Addr
-	var failures [2]error
-	var lookups sync.WaitGroup
-	for index, family := range []string{"ip6", "ip4"} {
-		lookups.Go(func() {
-			answers[index], failures[index] = net.DefaultResolver.LookupNetIP(ctx, family, name)
-			if failures[index] == nil {
-				time.AfterFunc(resolutionDelay, cancel)
-			}
-		})
-	}
-	lookups.Wait()
-	if ips := slices.Concat(answers[:]...); len(ips) > 0 {
-		return ips, nil
-	}
-	// The name is missing only if both lookups say so.
-	if isNameMissing(failures[0]) {
-		return nil, failures[1]
-	}
-	return nil, failures[0]
+func (*systemNetwork) LookupIP(ctx context.Context, family, name string) ([]netip.Addr, error) {
+	return net.DefaultResolver.LookupNetIP(ctx, family, name)
 }
 
+// isNameMissing includes the AddrError of a name that the hosts file lists only in the other family.
 func isNameMissing(err error) bool {
 	var dnsError *net.DNSError
-	return errors.As(err, &dnsError) && dnsError.IsNotFound
+	return (errors.As(err, &dnsError) && dnsError.IsNotFound) || errors.As(err, new(*net.AddrError))
 }
 
 func getIP(address net.Addr) netip.Addr {

@@ -2,25 +2,101 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
+	"sync"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
-// nat64ProbeName has only the IPv4 addresses nat64ProbeIP and its successor, so an IPv6 answer reveals the prefix of
-// the network's NAT64 (RFC 7050).
-const nat64ProbeName = "ipv4only.arpa."
+// resolutionDelay is how long ResolveAddress waits for the second family once it has targets of the first.
+const resolutionDelay = 3 * time.Second
 
-var nat64ProbeIP = netip.AddrFrom4([4]byte{192, 0, 0, 170})
+// lookup finds the permitted targets of an IP, or of a name in one family. targets and err are set before done closes.
+// Names are resolved on every dial, and the checked IPs are the ones dialed, so a second DNS answer cannot bypass the check.
+type lookup struct {
+	done    chan struct{}
+	targets []netip.AddrPort
+	err     error
+}
 
-// ResolveAddress returns the permitted targets of HOST:PORT. Names are resolved on every dial, and the checked IPs are
-// the ones dialed, so a second DNS answer cannot bypass the check. The error wraps ErrLookupFailed if it is unknown
-// whether the name exists.
-func (t *Transport) ResolveAddress(ctx context.Context, address string) ([]netip.AddrPort, error) {
+// startLookups asks for each family of a name separately, because some name servers answer one late or never. stop
+// returns when all lookups are done.
+func (t *Transport) startLookups(ctx context.Context, address string) (lookups []*lookup, stop func()) {
+	families := []string{"ip6", "ip4"}
+	if _, err := netip.ParseAddrPort(address); err == nil {
+		families = families[:1] // An IP ignores it.
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	for _, family := range families {
+		started := &lookup{done: make(chan struct{})}
+		lookups = append(lookups, started)
+		tasks.Go(func() {
+			defer close(started.done)
+			started.targets, started.err = t.resolveTargets(ctx, family, address)
+		})
+	}
+	return lookups, func() {
+		cancel()
+		tasks.Wait()
+	}
+}
+
+func (l *lookup) waitForTargets(ctx context.Context) []netip.AddrPort {
+	select {
+	case <-l.done:
+		return l.targets
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// joinLookupErrors returns nil if any of the finished lookups has a target.
+func joinLookupErrors(lookups []*lookup) (err error) {
+	for _, finished := range lookups {
+		if finished.err == nil {
+			return nil
+		}
+		if err == nil || err.Error() != finished.err.Error() {
+			err = errors.Join(err, finished.err)
+		}
+	}
+	return err
+}
+
+// ResolveAddress returns the permitted targets of HOST:PORT, alternating between the families. The error wraps
+// ErrLookupFailed if it is unknown whether the name exists.
+func (t *Transport) ResolveAddress(ctx context.Context, address string) (targets []netip.AddrPort, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	lookups, stopLookups := t.startLookups(ctx, address)
+	var waits sync.WaitGroup
+	for _, family := range lookups {
+		waits.Go(func() {
+			if len(family.waitForTargets(ctx)) > 0 {
+				time.AfterFunc(resolutionDelay, cancel)
+			}
+		})
+	}
+	waits.Wait()
+	stopLookups()
+	for index := range maxIPsPerFamily {
+		for _, family := range lookups {
+			if index < len(family.targets) {
+				targets = append(targets, family.targets[index])
+			}
+		}
+	}
+	return targets, joinLookupErrors(lookups)
+}
+
+func (t *Transport) resolveTargets(ctx context.Context, family, address string) (targets []netip.AddrPort, err error) {
 	host, portText, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -29,71 +105,44 @@ func (t *Transport) ResolveAddress(ctx context.Context, address string) ([]netip
 	if err != nil {
 		return nil, fmt.Errorf("port: %w", err)
 	}
-	ips, err := t.resolveHost(ctx, host)
+	literal, err := netip.ParseAddr(host)
+	ips := []netip.Addr{literal}
+	if err != nil {
+		ips, err = t.lookUpName(ctx, family, host)
+	}
+	if err == nil && !t.config.AllowPrivateAddresses {
+		ips, err = t.selectPublicIPs(ctx, ips, literal.IsValid())
+	}
 	if err != nil {
 		return nil, err
 	}
-	var targets []netip.AddrPort
-	for _, ip := range ips {
-		ip = ip.Unmap()
-		if t.config.AllowPrivateAddresses || chain.IsPublicIP(extractNAT64Target(ip)) {
-			targets = append(targets, netip.AddrPortFrom(ip, uint16(port)))
-		}
+	for _, ip := range ips[:min(len(ips), maxIPsPerFamily)] {
+		targets = append(targets, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
 	}
-	if len(targets) == 0 {
-		return nil, fmt.Errorf("%w: %v", ErrPrivateAddress, ips)
-	}
-	return interleaveFamilies(targets, maxIPsPerName), nil
+	return targets, nil
 }
 
-func (t *Transport) resolveHost(ctx context.Context, host string) ([]netip.Addr, error) {
-	if ip, err := netip.ParseAddr(host); err == nil {
-		return []netip.Addr{ip}, nil
+func (t *Transport) selectPublicIPs(ctx context.Context, ips []netip.Addr, isLiteral bool) ([]netip.Addr, error) {
+	prefixes, err := t.findPrefixesForCheck(ctx, ips, isLiteral)
+	if err != nil {
+		return nil, err
 	}
+	public := slices.DeleteFunc(slices.Clone(ips), func(ip netip.Addr) bool { return !chain.IsPublicIP(extractNAT64Target(ip.Unmap(), prefixes...)) })
+	if len(public) == 0 {
+		return nil, fmt.Errorf("%w: %v", ErrPrivateAddress, ips)
+	}
+	return public, nil
+}
+
+func (t *Transport) lookUpName(ctx context.Context, family, name string) ([]netip.Addr, error) {
 	ctx, cancel := t.startTimeout(ctx, LookupTimeout)
 	defer cancel()
-	ips, err := t.config.Network.LookupIP(ctx, host)
+	ips, err := t.config.Network.LookupIP(ctx, family, name)
 	if err == nil || isNameMissing(err) {
 		return ips, err
 	}
 	if ctx.Err() != nil {
-		err = fmt.Errorf("lookup %s: %w", host, context.Cause(ctx))
+		err = fmt.Errorf("lookup %s: %w", name, context.Cause(ctx))
 	}
 	return nil, fmt.Errorf("%w: %w", ErrLookupFailed, err)
-}
-
-// interleaveFamilies returns at most limit of targets, alternating between IPv4 and IPv6 and otherwise in the
-// resolver's order (RFC 8305, section 4). A family that does not work then delays a dial by one dialStagger.
-func interleaveFamilies(targets []netip.AddrPort, limit int) (ordered []netip.AddrPort) {
-	for index := 0; len(targets) > 0 && len(ordered) < limit; {
-		selected := targets[index]
-		ordered, targets = append(ordered, selected), slices.Delete(targets, index, index+1)
-		index = max(0, slices.IndexFunc(targets, func(target netip.AddrPort) bool {
-			return target.Addr().Is4() != selected.Addr().Is4()
-		}))
-	}
-	return ordered
-}
-
-// nat64Prefixes are the well-known prefix of RFC 6052, and the local-use range of RFC 8215 with its usual length of 96.
-var nat64Prefixes = []netip.Prefix{netip.MustParsePrefix("64:ff9b::/96"), netip.MustParsePrefix("64:ff9b:1::/96")}
-
-// extractNAT64Target returns the IPv4 address to which a NAT64 translates ip, or else ip.
-func extractNAT64Target(ip netip.Addr) netip.Addr {
-	if !slices.ContainsFunc(nat64Prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(ip) }) {
-		return ip
-	}
-	return netip.AddrFrom4([4]byte(ip.AsSlice()[12:]))
-}
-
-// translateToNAT64 returns the IPv6 address that leads to the IPv4 address ip, if the network has a NAT64.
-func (t *Transport) translateToNAT64(ctx context.Context, ip netip.Addr) (netip.Addr, bool) {
-	answers, _ := t.resolveHost(ctx, nat64ProbeName) // a failed lookup means no NAT64
-	for _, answer := range answers {
-		answer = answer.Unmap()
-		if answer.Is6() && slices.Equal(answer.AsSlice()[12:], nat64ProbeIP.AsSlice()) {
-			return netip.AddrFromSlice(append(answer.AsSlice()[:12], ip.AsSlice()...))
-		}
-	}
-	return netip.Addr{}, false
 }

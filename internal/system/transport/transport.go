@@ -15,10 +15,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -102,6 +105,9 @@ type Transport struct {
 	// nextCheckAt is the monotonic time from which handleTimeout sends heartbeats again.
 	nextCheckAt atomic.Int64
 	lag         lagMeter
+	// nat64Prefixes is the result of the last successful discovery.
+	nat64Prefixes   atomic.Pointer[[]netip.Prefix]
+	descriptorLimit int
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelCauseFunc
@@ -131,6 +137,10 @@ func Listen(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
 	listener, err := config.Network.Listen(config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", config.ListenAddress, err)
@@ -144,7 +154,9 @@ func Listen(config Config) (*Transport, error) {
 		budgets:         budget.NewTable(func() time.Duration { return config.Clock.Now().Monotonic }),
 		largeFrameSlots: make(chan struct{}, largeFrameSlotCount),
 		closeWarning:    rate.Sometimes{Interval: time.Minute},
+		descriptorLimit: int(min(limit.Cur, math.MaxInt32)),
 	}
+	t.handshakes.capacity = t.LimitPoolSize(maxInboundHandshakes)
 	t.readClock()
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	return t, nil
@@ -190,6 +202,10 @@ func (t *Transport) Address() string { return t.listener.Addr().String() }
 
 // Nonce returns the value that peers see as ConnInfo.Nonce.
 func (t *Transport) Nonce() ProcessNonce { return t.identity.nonce }
+
+// LimitPoolSize returns size, but at most an eighth of the process's limit on descriptors. It is for a pool of
+// connections that peers can fill.
+func (t *Transport) LimitPoolSize(size int) int { return min(size, max(1, t.descriptorLimit/8)) }
 
 // Charge adds the estimated CPU time of work that peer caused to its budget. It never blocks.
 func (t *Transport) Charge(peer chain.ValidatorID, cost time.Duration) { t.budgets.Charge(peer, cost) }

@@ -87,7 +87,7 @@ type host struct {
 	ip      netip.Addr
 }
 
-func (h *host) LookupIP(ctx context.Context, name string) ([]netip.Addr, error) {
+func (h *host) LookupIP(ctx context.Context, family, name string) ([]netip.Addr, error) {
 	h.network.mutex.Lock()
 	delay := h.network.LookupDelay
 	h.network.mutex.Unlock()
@@ -96,7 +96,8 @@ func (h *host) LookupIP(ctx context.Context, name string) ([]netip.Addr, error) 
 	}
 	h.network.mutex.Lock()
 	defer h.network.mutex.Unlock()
-	if ips := h.network.ipsByName[name]; len(ips) > 0 {
+	isOtherFamily := func(ip netip.Addr) bool { return ip.Unmap().Is4() != (family == "ip4") }
+	if ips := slices.DeleteFunc(slices.Clone(h.network.ipsByName[name]), isOtherFamily); len(ips) > 0 {
 		return ips, nil
 	}
 	return nil, &net.DNSError{Err: "no such host", Name: name, IsNotFound: true}
