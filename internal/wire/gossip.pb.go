@@ -313,7 +313,10 @@ type GossipLinkStatus struct {
 	// The sender forwards nothing, asks its parent for records with a ping, and asks for few stamps.
 	IsQuiet bool `protobuf:"varint,4,opt,name=is_quiet,json=isQuiet,proto3" json:"is_quiet,omitempty"`
 	// The sender requests its missing records by key, and needs no stamps for them. Wire version 2 ignores this.
-	IsFilling     bool `protobuf:"varint,5,opt,name=is_filling,json=isFilling,proto3" json:"is_filling,omitempty"`
+	IsFilling bool `protobuf:"varint,5,opt,name=is_filling,json=isFilling,proto3" json:"is_filling,omitempty"`
+	// The sender dialed this link and has another one. Unless the receiver is assigned to it, it asks not to evict anybody.
+	// Wire versions 2 and 3 ignore this.
+	IsOptional    bool `protobuf:"varint,6,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +382,13 @@ func (x *GossipLinkStatus) GetIsQuiet() bool {
 func (x *GossipLinkStatus) GetIsFilling() bool {
 	if x != nil {
 		return x.IsFilling
+	}
+	return false
+}
+
+func (x *GossipLinkStatus) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
 	}
 	return false
 }
@@ -732,7 +742,7 @@ const file_gossip_proto_rawDesc = "" +
 	"\fis_full_size\x18\x02 \x01(\bR\n" +
 	"isFullSize\x12!\n" +
 	"\fallows_relay\x18\x03 \x01(\bR\vallowsRelay\x12\x0e\n" +
-	"\x02ip\x18\x04 \x01(\fR\x02ip\"\xa1\x01\n" +
+	"\x02ip\x18\x04 \x01(\fR\x02ip\"\xc2\x01\n" +
 	"\x10GossipLinkStatus\x12\x19\n" +
 	"\bis_child\x18\x01 \x01(\bR\aisChild\x12\x17\n" +
 	"\ais_busy\x18\x02 \x01(\bR\x06isBusy\x12\x1f\n" +
@@ -740,7 +750,9 @@ const file_gossip_proto_rawDesc = "" +
 	"isBatching\x12\x19\n" +
 	"\bis_quiet\x18\x04 \x01(\bR\aisQuiet\x12\x1d\n" +
 	"\n" +
-	"is_filling\x18\x05 \x01(\bR\tisFilling\"\x82\x01\n" +
+	"is_filling\x18\x05 \x01(\bR\tisFilling\x12\x1f\n" +
+	"\vis_optional\x18\x06 \x01(\bR\n" +
+	"isOptional\"\x82\x01\n" +
 	"\fGossipRecord\x12\x1c\n" +
 	"\tvalidator\x18\x01 \x01(\fR\tvalidator\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +

@@ -32,6 +32,9 @@ const (
 // ErrInvalidAddress is wrapped by every error about a list of addresses.
 var ErrInvalidAddress = errors.New("invalid addresses")
 
+// ErrPrivateRecord describes a record that is valid only with allow_private_addresses. An honest node can have stored it.
+var ErrPrivateRecord = errors.New("private record")
+
 // Record is a validator's signed list of addresses, in order of preference. Addresses is shared and read-only.
 type Record struct {
 	Validator chain.ValidatorID
@@ -110,7 +113,7 @@ func NormalizeAddresses(addresses []string, allowPrivate bool) ([]string, error)
 		if err != nil {
 			return nil, fmt.Errorf("%w: addresses[%d]: %w", ErrInvalidAddress, index, err)
 		}
-		if endpoint, err := netip.ParseAddrPort(address); err == nil && !allowPrivate && !chain.IsPublicIP(endpoint.Addr()) {
+		if !allowPrivate && isPrivateAddress(address) {
 			return nil, fmt.Errorf("%w: addresses[%d] %q is not public, and allow_private_addresses is false", ErrInvalidAddress, index, address)
 		}
 		if !slices.Contains(normalized, address) {
@@ -138,7 +141,7 @@ func (r Rules) Verify(entry *Entry) error {
 	if entry.Version == 0 || entry.Version > MaxVersion {
 		return fmt.Errorf("record of %s has version %d, expected 1 to %d", id.Short(), entry.Version, uint64(MaxVersion))
 	}
-	normalized, err := NormalizeAddresses(entry.Addresses, r.AllowPrivateAddresses)
+	normalized, err := NormalizeAddresses(entry.Addresses, true)
 	if err != nil {
 		return fmt.Errorf("record of %s: %w", id.Short(), err)
 	}
@@ -148,5 +151,18 @@ func (r Rules) Verify(entry *Entry) error {
 	if !ed25519.Verify(id[:], r.SigningBytes(recordDomain, id, entry.appendPayload(nil)), entry.Signature[:]) {
 		return fmt.Errorf("record of %s with version %d has an invalid signature for chain %q", id.Short(), entry.Version, r.ChainID)
 	}
+	if !r.AllowsAddresses(entry) {
+		return fmt.Errorf("%w of %s: %w: one of %q is not public, and allow_private_addresses is false", ErrPrivateRecord, id.Short(), ErrInvalidAddress, entry.Addresses)
+	}
 	return nil
+}
+
+// AllowsAddresses reports whether the network allows the IPs of an otherwise valid record.
+func (r Rules) AllowsAddresses(entry *Entry) bool {
+	return r.AllowPrivateAddresses || !slices.ContainsFunc(entry.Addresses, isPrivateAddress)
+}
+
+func isPrivateAddress(address string) bool {
+	endpoint, err := netip.ParseAddrPort(address)
+	return err == nil && !chain.IsPublicIP(endpoint.Addr())
 }

@@ -36,12 +36,12 @@ func (t *Table) ListTombstones() []*Entry {
 func (t *Table) PruneFormerRecords(isExempt func(chain.ValidatorID) bool) (tombstones []*Entry) {
 	var large []*Entry
 	for id, entry := range t.unregistered {
-		if entry.countAddressBytes() > smallRecordSize && !isExempt(id) {
+		if entry.CountAddressBytes() > smallRecordSize && !isExempt(id) {
 			large = append(large, entry)
 		}
 	}
 	slices.SortFunc(large, func(a, b *Entry) int {
-		return cmp.Or(cmp.Compare(a.countAddressBytes(), b.countAddressBytes()), a.Validator.Compare(b.Validator))
+		return cmp.Or(cmp.Compare(a.CountAddressBytes(), b.CountAddressBytes()), a.Validator.Compare(b.Validator))
 	})
 	for _, entry := range large[min(len(large), MaxLargeFormerCount):] {
 		tombstone := NewTombstone(entry.Validator, entry.Version, entry.hash)
@@ -51,7 +51,8 @@ func (t *Table) PruneFormerRecords(isExempt func(chain.ValidatorID) bool) (tombs
 	return tombstones
 }
 
-func (r *Record) countAddressBytes() (size int) {
+// CountAddressBytes returns the total length of the addresses.
+func (r *Record) CountAddressBytes() (size int) {
 	for _, address := range r.Addresses {
 		size += len(address)
 	}

@@ -42,6 +42,8 @@ const (
 	// LagFactor times the lag extends the timeouts of dials and replies, which take several steps at both ends.
 	LagFactor = 8
 
+	// maxPendingDials dials exclude another one. For a seed only the dials of seeds count, because the others can all
+	// be waiting for stale addresses.
 	maxPendingDials = 24
 	// dialHedgeDelay is the time after which an unanswered dial no longer prevents another one for the same purpose.
 	dialHedgeDelay = 2 * time.Second
@@ -51,6 +53,21 @@ const (
 	maxDialBackoff     = 5 * time.Second
 	// maxQueuedRedials is the number of failed peers that are remembered for redial.
 	maxQueuedRedials = 4
+	// A node that cannot count on honest inbound links dials a new random peer every meanSampleInterval. That is one
+	// that peers do not reach, or one whose slots are all held by assigned dialers, which takes chosen IDs.
+	meanSampleInterval = 12 * time.Second
+
+	// A peer that closed an outbound link on purpose is not dialed for a time that doubles up to maxRefusalBackoff.
+	maxRefusalBackoff = 4 * time.Minute
+	// More than one refusal per refusalInterval, after a burst, shows a shortage of inbound slots. It lasts until
+	// shortageDuration after the last refusal, or until the node has all its links.
+	refusalInterval  = 5 * time.Minute
+	refusalBurst     = 2
+	shortageDuration = 10 * time.Minute
+	// shortageDialInterval is then the least time between dials of unassigned peers.
+	shortageDialInterval = 2 * meanTickInterval
+	// If fewer than one in fewListenersDivisor validators have a record, no assignment protects an optional link.
+	fewListenersDivisor = 4
 )
 
 // Push tree.
@@ -141,8 +158,8 @@ const (
 // Estimated CPU times, which are charged to the peer that causes the work.
 const (
 	signatureCost = 60 * time.Microsecond
-	// lookupCost is that of one stamp, request or hashed table entry.
-	lookupCost = time.Microsecond
+	// LookupCost is that of one stamp, request or hashed table entry.
+	LookupCost = time.Microsecond
 	// probeCost covers a handshake, and keeps a peer from directing many dials at one address.
 	probeCost = 10 * time.Millisecond
 )

@@ -37,7 +37,10 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		ProbeRequest: standby.Request{Challenge: frame.ProbeRequest},
 	}
 	if status := frame.Status; status != nil {
-		message.Status = &LinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet, IsFilling: status.IsFilling}
+		message.Status = &LinkStatus{
+			IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet, IsFilling: status.IsFilling,
+			IsOptional: status.IsOptional,
+		}
 	}
 	if options := frame.ProbeOptions; options != nil {
 		if options.Port > math.MaxUint16 {

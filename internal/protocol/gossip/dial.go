@@ -19,6 +19,7 @@ const (
 	purposeSeed
 	purposeRedial
 	purposeRelay
+	purposeSample
 )
 
 type pendingDial struct {
@@ -37,6 +38,12 @@ type dialer struct {
 	filler *filler
 	seeds  []chain.Seed
 
+	refusals refusalPolicy
+	// sampleAt is the earliest time of the next dial by dialSample.
+	sampleAt time.Duration
+	// hasFailed means that scheduleRedial was needed since the last tick.
+	hasFailed bool
+
 	assignedPeers []chain.ValidatorID
 	// started holds the dials of the current step.
 	started                 []Dial
@@ -54,6 +61,7 @@ type dialer struct {
 
 func (d *dialer) initialize() {
 	d.pending = map[chain.ValidatorID]pendingDial{}
+	d.refusals = refusalPolicy{clock: d.clock, random: d.random, links: d.links, backoffs: map[chain.ValidatorID]refusalBackoff{}}
 	d.rotateAt = d.clock.now + timing.DrawInterval(d.random, meanRotationInterval)
 	d.handleRegistryChange()
 }
@@ -108,10 +116,26 @@ func (d *dialer) completeDial(opened *link) {
 	}
 	if opened.purpose == purposeRandom && d.clock.now > d.rotateAt {
 		d.rotateAt = d.clock.now + timing.DrawInterval(d.random, meanRotationInterval)
-		d.closeOldestLinks(0, purposeSeed, purposeRedial)
+		d.closeOldestLinks(0, purposeSeed, purposeRedial, purposeSample)
 	}
 	d.closeSurplusLinks()
 	d.resumeDialing()
+}
+
+// markOptionalLinks offers the slots of samples to other dialers and, in a shortage, those of all outbound links but one.
+// That is the oldest to an assigned peer, or else the oldest.
+func (d *dialer) markOptionalLinks() {
+	var required *link
+	if d.refusals.hasShortage() {
+		for _, l := range d.links.open {
+			if l.IsOutbound && !l.isUnresponsive && (required == nil || (d.isAssignedPeer(l.Peer) && !d.isAssignedPeer(required.Peer))) {
+				required = l
+			}
+		}
+	}
+	for _, l := range d.links.open {
+		l.isOptional = l.IsOutbound && l != required && l.purpose != purposeRelay && (required != nil || l.purpose == purposeSample)
+	}
 }
 
 func (d *dialer) listUnresponsiveLinks(peer chain.ValidatorID) []*link {
@@ -121,6 +145,9 @@ func (d *dialer) listUnresponsiveLinks(peer chain.ValidatorID) []*link {
 // handlePeerClose schedules auxiliary dials after the peer closed l on purpose. They continue while they are evicted too,
 // and each runs anti-entropy. They go to random validators: dialing the full peer again would evict without end.
 func (d *dialer) handlePeerClose(l *link) {
+	if l.IsOutbound {
+		d.refusals.recordRefusal(l.Peer)
+	}
 	queueLength := map[dialPurpose]int{purposeRandom: 1, purposeRedial: maxQueuedRedials}[l.purpose]
 	for range queueLength - len(d.redialQueue) {
 		candidate := d.drawCandidate()
@@ -135,6 +162,7 @@ func (d *dialer) handlePeerClose(l *link) {
 func (d *dialer) closeSurplusLinks() {
 	d.closeOldestLinks(randomLinkCount, purposeRandom)
 	d.closeOldestLinks(maxAuxiliaryLinks, purposeSeed, purposeRedial)
+	d.closeOldestLinks(1, purposeSample)
 	d.closeOldestLinks(0, purposeParent)
 	for _, l := range d.links.listOutboundLinks(purposeRelay) {
 		switch {
@@ -144,7 +172,7 @@ func (d *dialer) closeSurplusLinks() {
 			d.links.closeLink(l)
 		}
 	}
-	d.closeOldestLinks(maxInboundLinks-d.links.countLinks(func(l *link) bool { return !l.IsOutbound }), purposeRelay)
+	d.closeOldestLinks(maxInboundLinks-d.links.countLinks(func(l *link) bool { return !l.IsOutbound }), purposeRelay, purposeSample)
 }
 
 func (d *dialer) setRelayPeers(peers []chain.ValidatorID) {
@@ -159,8 +187,8 @@ func (d *dialer) dialRelayPeers() {
 	for _, peer := range takeValue(&d.undialedRelayPeers) {
 		if d.table.Get(peer) == nil {
 			d.undialedRelayPeers = append(d.undialedRelayPeers, peer)
-		} else if d.canDial(peer) {
-			d.startDial(peer, purposeRelay)
+		} else if d.hasDialSlot(peer) && d.links.findResponsiveLink(peer) == nil { // Standby depends on these, so no refusal delays them.
+			d.startDialAt(peer, d.listAddresses(peer), purposeRelay)
 		}
 	}
 }
@@ -172,9 +200,14 @@ func (d *dialer) closeOldestLinks(keptCount int, purposes ...dialPurpose) {
 	}
 }
 
-// scheduleRedial retries with backoff if a failure or a closed link left a link missing.
+// scheduleRedial retries with backoff if a failure or a closed link left a link missing. Each attempt starts all missing
+// dials, so failures share one delay: the least of many would be no backoff.
 func (d *dialer) scheduleRedial() {
-	if d.needsLinks() {
+	if !d.needsLinks() {
+		return
+	}
+	d.hasFailed = true
+	if !d.deadline.IsArmed() {
 		d.failureCount++
 		d.deadline.ArmBy(d.drawRetryTime(d.failureCount))
 	}
@@ -290,15 +323,40 @@ func (d *dialer) drawCandidate() *addresstable.Entry {
 }
 
 func (d *dialer) canDial(peer chain.ValidatorID) bool {
-	return d.hasDialSlot(peer) && d.links.findResponsiveLink(peer) == nil
+	return d.hasDialSlot(peer) && d.isDialUseful(peer)
+}
+
+// isDialUseful is canDial without the limit on pending dials.
+func (d *dialer) isDialUseful(peer chain.ValidatorID) bool {
+	return d.isIdlePeer(peer) && d.links.findResponsiveLink(peer) == nil && d.refusals.allowsDial(peer, d.isAssignedPeer(peer))
+}
+
+func (d *dialer) isAssignedPeer(peer chain.ValidatorID) bool {
+	return isAssigned(d.self, peer, len(d.table.Registry()))
+}
+
+// isIdlePeer reports whether peer is another validator without a pending dial.
+func (d *dialer) isIdlePeer(peer chain.ValidatorID) bool {
+	_, isPending := d.pending[peer]
+	return peer != d.self && !isPending
 }
 
 func (d *dialer) hasDialSlot(peer chain.ValidatorID) bool {
-	_, isPending := d.pending[peer]
-	return peer != d.self && !isPending && len(d.pending) < maxPendingDials
+	return d.isIdlePeer(peer) && len(d.pending) < maxPendingDials
+}
+
+func (d *dialer) hasSeedSlot() bool {
+	count := 0
+	for _, dial := range d.pending {
+		if dial.purpose == purposeSeed {
+			count++
+		}
+	}
+	return count < maxPendingDials
 }
 
 func (d *dialer) startDial(peer chain.ValidatorID, purpose dialPurpose) {
+	d.refusals.recordDial(d.isAssignedPeer(peer))
 	d.startDialAt(peer, d.listAddresses(peer), purpose)
 }
 
@@ -316,12 +374,14 @@ func (d *dialer) queueRedial(peer chain.ValidatorID, purpose dialPurpose) {
 
 // runTick dials the oldest queued peer. A failure appends the peer again.
 func (d *dialer) runTick() {
+	d.refusals.runTick(d.needsLinks())
 	if d.postponesDials() {
 		d.resumeDialing()
 		return
 	}
 	d.undialedRelayPeers = d.relayPeers
-	if !d.needsLinks() || len(d.redialQueue) == 0 {
+	hasFailed := takeValue(&d.hasFailed)
+	if !d.needsLinks() || (len(d.redialQueue) == 0 && !hasFailed) {
 		d.failureCount = 0
 	}
 	for len(d.redialQueue) > 0 && len(d.pending) < maxPendingDials {
@@ -332,5 +392,25 @@ func (d *dialer) runTick() {
 			break
 		}
 	}
+	d.dialSample()
 	d.resumeDialing()
+}
+
+// dialSample runs anti-entropy with a new peer. Peers that forward nothing cannot be recognized, and all random links
+// can lead to such peers.
+func (d *dialer) dialSample() {
+	inboundCount := d.links.countLinks(func(l *link) bool { return !l.IsOutbound })
+	assignedCount := d.links.countLinks(func(l *link) bool { return !l.IsOutbound && isAssigned(l.Peer, d.self, len(d.table.Registry())) })
+	isUnreachable := inboundCount == 0 && len(d.relayPeers) > 0
+	if d.clock.now < d.sampleAt || d.countMissingRandomLinks() > 0 || (!isUnreachable && assignedCount < maxInboundLinks) {
+		return
+	}
+	if candidate := d.drawCandidate(); candidate != nil {
+		d.sampleAt = d.clock.now + timing.DrawInterval(d.random, meanSampleInterval)
+		purpose := purposeSample
+		if inboundCount == maxInboundLinks {
+			purpose = purposeRedial // A sample uses a free inbound slot.
+		}
+		d.startDial(candidate.Validator, purpose)
+	}
 }

@@ -74,7 +74,10 @@ func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 		frame.Padding = make([]byte, paddingSize)
 	}
 	if status := message.Status; status != nil {
-		frame.Status = &wire.GossipLinkStatus{IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet, IsFilling: status.IsFilling}
+		frame.Status = &wire.GossipLinkStatus{
+			IsChild: status.IsChild, IsBusy: status.IsBusy, IsBatching: status.IsBatching, IsQuiet: status.IsQuiet, IsFilling: status.IsFilling,
+			IsOptional: status.IsOptional,
+		}
 	}
 	if proof := message.Proof; proof != nil {
 		frame.Proof = &wire.GossipProof{

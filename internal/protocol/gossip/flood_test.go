@@ -50,8 +50,8 @@ func TestDuplicateRequestsGetOneReply(t *testing.T) {
 	if recordCount, certificateCount := len(output.Messages[0].Message.Fetched), len(output.Certificates.RequestedEpochs); recordCount != 1 || certificateCount != 1 {
 		t.Errorf("the reply has %d records and %d certificates, expected one of each", recordCount, certificateCount)
 	}
-	if output.Cost < maxFrameRequests*lookupCost {
-		t.Errorf("Cost is %v, expected at least %v", output.Cost, maxFrameRequests*lookupCost)
+	if output.Cost < maxFrameRequests*LookupCost {
+		t.Errorf("Cost is %v, expected at least %v", output.Cost, maxFrameRequests*LookupCost)
 	}
 }
 

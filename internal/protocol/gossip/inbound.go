@@ -41,7 +41,7 @@ func (p *inboundPolicy) admitLink(opened *link) {
 	case len(fromPeer) > maxInboundLinksPerPeer:
 		// The oldest stays, so that one of many instances keeps a link for a whole probe round.
 		p.links.closeLink(fromPeer[len(fromPeer)-2])
-	case len(inbound)+len(p.links.listOutboundLinks(purposeRelay)) > maxInboundLinks:
+	case len(inbound)+len(p.links.listOutboundLinks(purposeRelay, purposeSample)) > maxInboundLinks:
 		evicted := p.selectEvictedLink(opened, inbound)
 		p.sendReferrals(evicted)
 		p.links.closeLink(evicted)
@@ -50,11 +50,20 @@ func (p *inboundPolicy) admitLink(opened *link) {
 
 // selectEvictedLink returns opened itself if it may not displace another link.
 func (p *inboundPolicy) selectEvictedLink(opened *link, inbound []*link) *link {
+	// If few validators publish an address, the assigned dialers alone can fill their slots.
+	registrySize := len(p.table.Registry())
+	hasFewListeners := (registrySize-p.table.CountMissing())*fewListenersDivisor < registrySize
 	isProtected := func(l *link) bool {
-		return isAssigned(l.Peer, p.self, len(p.table.Registry())) && p.links.findResponsiveLink(l.Peer) == l
+		return isAssigned(l.Peer, p.self, registrySize) && p.links.findResponsiveLink(l.Peer) == l && (!hasFewListeners || !l.remoteStatus.IsOptional)
+	}
+	if opened.remoteStatus.IsOptional && !isProtected(opened) {
+		return opened
 	}
 	others := inbound[:len(inbound)-1]
 	candidates := slices.DeleteFunc(slices.Clone(others), isProtected)
+	if index := slices.IndexFunc(candidates, func(l *link) bool { return l.remoteStatus.IsOptional }); index >= 0 {
+		return candidates[index] // Its dialer has offered the slot, so this takes no token.
+	}
 	if len(candidates) == 0 && isProtected(opened) {
 		candidates = others
 	}

@@ -32,8 +32,9 @@ type link struct {
 	spreadCursor
 	probeState
 	fillState
-	// purpose belongs to the dialer.
-	purpose dialPurpose
+	// purpose and isOptional belong to the dialer.
+	purpose    dialPurpose
+	isOptional bool
 	// reportedIP belongs to the identity. It is this node's IP, as the peer observes it.
 	reportedIP netip.Addr
 	// hasOtherFamily belongs to the identity too. The peer has reached this node in the family that the link does not use.

@@ -149,6 +149,7 @@ func (m *Machine) FinishStep() Output {
 		}
 	}
 	m.dialer.dialRelayPeers()
+	m.dialer.markOptionalLinks()
 	m.filler.sendRequests()
 	m.tree.sendStatusChanges(m.filler.isFilling())
 	m.identity.addLookups()

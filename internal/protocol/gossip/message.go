@@ -40,7 +40,7 @@ const (
 )
 
 // LinkStatus is the role of one end of a link.
-type LinkStatus struct{ IsChild, IsBusy, IsBatching, IsQuiet, IsFilling bool }
+type LinkStatus struct{ IsChild, IsBusy, IsBatching, IsQuiet, IsFilling, IsOptional bool }
 
 // EpochOutcome tells which certificate the sender holds for an announced epoch.
 type EpochOutcome struct {

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,18 @@ type tableReader interface {
 	Lacks(addresstable.Stamp) bool
 	ComputeDigest(addresstable.KeyRange) addresstable.Digest
 	Reconcile(addresstable.Digest) ([]addresstable.Stamp, []addresstable.Digest)
+}
+
+// buildTable returns the table of the records that the node spreads. Another validator's stored record that the rules
+// forbid becomes a tombstone there, because peers do not accept it.
+func buildTable(self chain.ValidatorID, config MachineConfig) *addresstable.Table {
+	entries := slices.Clone(config.Stored)
+	for index, entry := range entries {
+		if entry.Validator != self && !config.Rules.AllowsAddresses(entry) {
+			entries[index] = addresstable.NewTombstone(entry.Validator, entry.Version, entry.Hash())
+		}
+	}
+	return addresstable.NewTable(config.Registry, entries)
 }
 
 // drawRecord returns the first eligible record from a random rank in [start, end), cyclically, or nil.
@@ -96,6 +109,9 @@ func (f *recordFilter) verifyNewRecords(l *link, entries []*addresstable.Entry, 
 		}
 		if err := f.verify(entry); err != nil {
 			l.cost += signatureCost
+			if errors.Is(err, addresstable.ErrPrivateRecord) {
+				continue
+			}
 			return err
 		}
 		f.tree.observeDelivery(l, arrival)

@@ -42,7 +42,22 @@ func (s *seedDialer) initialize(self chain.ValidatorID, seeds []chain.Seed) {
 	}
 }
 
-func (s *seedDialer) runTick() { s.deadline.ArmBy(s.clock.now) }
+func (s *seedDialer) runTick() {
+	for _, l := range s.links.filterLinks(func(l *link) bool { return l.purpose == purposeSeed && s.isObsolete(l.Peer) }) {
+		s.links.closeLink(l)
+		delete(s.contacted, l.Peer) // The registry may be the outdated one.
+	}
+	s.deadline.ArmBy(s.clock.now)
+}
+
+// isObsolete reports whether seed is outside the registry, and the node has a link to a registered validator instead.
+func (s *seedDialer) isObsolete(seed chain.ValidatorID) bool {
+	registry := s.table.Registry()
+	return !registry.Contains(seed) && s.links.hasLink(func(l *link) bool {
+		// In a small network all other validators may have dialed first.
+		return (l.IsOutbound || s.table.CountMissing() == 0) && !l.isUnresponsive && registry.Contains(l.Peer)
+	})
+}
 
 func (s *seedDialer) isConnected() bool {
 	return s.links.hasLink(func(l *link) bool { return l.IsOutbound && !l.isUnresponsive })
@@ -54,7 +69,7 @@ func (s *seedDialer) dialSeeds() {
 	isConnected := s.isConnected()
 	isUnneeded := func(seed chain.ValidatorID) bool {
 		isKnown := s.contacted[seed] || (!s.isSeed && (s.table.Get(seed) != nil || s.dialer.postponesDials()))
-		return (isConnected && isKnown) || !s.dialer.canDial(seed)
+		return (isConnected && isKnown) || s.isObsolete(seed) || !s.dialer.isDialUseful(seed)
 	}
 	s.untried = slices.DeleteFunc(s.untried, isUnneeded)
 	if len(s.untried) == 0 {
@@ -69,7 +84,7 @@ func (s *seedDialer) dialSeeds() {
 	if !isConnected {
 		dialCount, delay = 1+len(s.others)-len(s.untried), seedHedgeDelay
 	}
-	for ; dialCount > 0 && len(s.untried) > 0 && s.dialer.canDial(s.untried[0]); dialCount-- {
+	for ; dialCount > 0 && len(s.untried) > 0 && s.dialer.hasSeedSlot(); dialCount-- {
 		s.dialer.startDial(s.untried[0], purposeSeed)
 		s.untried = s.untried[1:]
 	}

@@ -141,7 +141,7 @@ func (s *syncer) receiveMessage(l *link, message *Message) {
 			}
 		}
 	}
-	l.cost += time.Duration(lookupCount) * lookupCost
+	l.cost += time.Duration(lookupCount) * LookupCost
 }
 
 // isLeftToFiller reports whether digest is a summary that shows a filling end of l more than a window behind the other.

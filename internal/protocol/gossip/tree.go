@@ -151,7 +151,10 @@ func (t *pushTree) sendStatusChanges(isFilling bool) {
 	isQuiet := t.isBusy && t.quiet.isAllowed()
 	isBusyLeaf := t.isBusy && t.links.countLinks((*link).isInTree) == 1
 	for _, l := range t.links.open {
-		status := LinkStatus{IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: (isQuiet || isBusyLeaf) && l.isInTree(), IsQuiet: isQuiet, IsFilling: isFilling}
+		status := LinkStatus{
+			IsChild: l.isParent, IsBusy: t.isBusy, IsBatching: (isQuiet || isBusyLeaf) && l.isInTree(), IsQuiet: isQuiet, IsFilling: isFilling,
+			IsOptional: l.isOptional,
+		}
 		if status != l.localStatus {
 			sent := status
 			l.localStatus = status

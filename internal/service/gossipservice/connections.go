@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,8 @@ const (
 	ProbeTimeout = 8 * time.Second
 	// maxProbeFrames bounds the frames that a probe reads before the reply.
 	maxProbeFrames = 32
-	// These bound the inbound connections that wait for their first frame, each for firstFrameTimeout.
+	// These bound the inbound connections that wait for their first frame, each for firstFrameTimeout. Above the total the
+	// oldest is closed: an honest dialer's first frame follows its handshake at once.
 	maxWaitingConnections        = 256
 	maxWaitingConnectionsPerPeer = 4
 	firstFrameTimeout            = 10 * time.Second
@@ -72,10 +74,12 @@ type connectionManager struct {
 	mutex      sync.Mutex
 	isStarted  bool
 	earlyTasks []func()
+	// waiting holds the connections that wait for their first frame, oldest first.
+	waiting []connection
 }
 
 func newConnectionManager(service *Service, nodeTransport *transport.Transport) *connectionManager {
-	m := &connectionManager{Transport: nodeTransport, service: service, waitingSlots: budget.NewPool(maxWaitingConnections, maxWaitingConnectionsPerPeer)}
+	m := &connectionManager{Transport: nodeTransport, service: service, waitingSlots: budget.NewPool(maxOpeningConnections, maxWaitingConnectionsPerPeer)}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m
 }
@@ -166,8 +170,26 @@ func (m *connectionManager) receiveFirstMessage(conn connection, info gossip.Lin
 		return nil, nil
 	}
 	defer m.waitingSlots.Release(info.Peer)
+	m.addWaitingConnection(conn)
+	defer m.removeWaitingConnection(conn)
 	defer m.service.clock.AfterFunc(m.extendTimeout(firstFrameTimeout), conn.Close).Stop()
 	return conn.receiveMessage()
+}
+
+func (m *connectionManager) addWaitingConnection(conn connection) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.waiting) == m.LimitPoolSize(maxWaitingConnections) {
+		m.waiting[0].Close()
+		m.waiting = m.waiting[1:]
+	}
+	m.waiting = append(m.waiting, conn)
+}
+
+func (m *connectionManager) removeWaitingConnection(conn connection) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.waiting = slices.DeleteFunc(m.waiting, func(other connection) bool { return other == conn })
 }
 
 // readMessages returns the reason why the link ended. A topic without a handler is ignored; the transport has charged it.

@@ -121,6 +121,7 @@ type Runtime struct {
 	wakeTimer  *clock.WakeTimer
 	links      map[gossip.LinkID]openLink
 	lastLinkID gossip.LinkID
+	relayed    relayAccount
 	// changed is closed and replaced after each commit and each change of standby.
 	changed      chan struct{}
 	reachability *reachabilityCheck
@@ -136,6 +137,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		hooks: config.Hooks, clock: config.Clock, queue: config.Queue, network: config.Network, logger: config.Logger,
 		machine: machine, log: config.Log, wasStandby: machine.IsStandby(), links: map[gossip.LinkID]openLink{}, changed: make(chan struct{}),
 	}
+	r.relayed.creditsByLink = map[gossip.LinkID]time.Duration{}
 	r.wakeTimer = clock.NewWakeTimer(r.clock, r.handleWakeup)
 	r.refreshTimer = r.clock.AfterFunc(time.Hour, r.refreshState)
 	r.Stop()
@@ -212,8 +214,10 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 }
 
 func (r *Runtime) startNetworkEffects(output *gossip.Output) {
+	r.relayed.addChanges(r.links, output.Received)
 	for _, envelope := range output.Messages {
 		r.links[envelope.Link].SendMessage(envelope.Message)
+		r.refundMessage(envelope.Link, envelope.Message, stampCost)
 	}
 	for _, probe := range output.Probes {
 		r.network.StartProbe(probe, r.links[probe.Requester].Connection)
@@ -221,6 +225,7 @@ func (r *Runtime) startNetworkEffects(output *gossip.Output) {
 	for _, id := range output.ClosedLinks {
 		r.links[id].CloseAfterFlush()
 		delete(r.links, id)
+		delete(r.relayed.creditsByLink, id)
 	}
 	for _, dial := range output.Dials {
 		r.network.StartDial(dial)
@@ -322,6 +327,9 @@ func (r *Runtime) HandleMessage(link gossip.LinkInfo, message *gossip.Message) (
 	output := r.Apply(func(machine *gossip.Machine) {
 		err = machine.HandleMessage(link.ID, r.filterRequests(link.Peer, message))
 	})
+	r.mutex.Lock()
+	r.refundMessage(link.ID, message, stampCost+gossip.LookupCost)
+	r.mutex.Unlock()
 	r.finishMessage(link, &output)
 	return err
 }

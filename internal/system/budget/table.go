@@ -68,9 +68,9 @@ func NewTable(getMonotonic func() time.Duration) *Table {
 	return &Table{getMonotonic: getMonotonic, accounts: map[chain.ValidatorID]*account{}, reserve: SharedBurst}
 }
 
-// Charge takes cost from peer's budget. It never blocks or refuses.
+// Charge takes cost from peer's budget. It never blocks or refuses. A negative cost is a refund, up to the whole allowance.
 func (t *Table) Charge(peer chain.ValidatorID, cost time.Duration) {
-	if cost <= 0 {
+	if cost == 0 {
 		return
 	}
 	t.mutex.Lock()
@@ -83,7 +83,7 @@ func (t *Table) Charge(peer chain.ValidatorID, cost time.Duration) {
 	}
 	charged.refillBalance(now)
 	wasThrottled := charged.balance < 0
-	charged.balance -= cost
+	charged.balance = min(PeerBurst, charged.balance-cost)
 	borrowed := min(t.reserve, max(0, -charged.balance))
 	t.reserve -= borrowed
 	charged.balance += borrowed

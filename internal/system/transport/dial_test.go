@@ -175,7 +175,11 @@ func TestBrokenAddressFamilyCostsOneStagger(t *testing.T) {
 			network.SetName("server.test", append(slices.Repeat([]netip.Addr{broken}, 8), working)...)
 			start := time.Now()
 			outbound, _ := connectNodes(t, client, server, "server.test:7400")
-			if elapsed, expected := outbound.Info().ConnectedAt.Sub(start), transport.DialStagger+dialDuration; elapsed != expected {
+			expected := dialDuration
+			if working.Is4() { // IPv6 is dialed first.
+				expected += transport.DialStagger
+			}
+			if elapsed := outbound.Info().ConnectedAt.Sub(start); elapsed != expected {
 				t.Errorf("dial to %s took %s, expected %s", working, elapsed, expected)
 			}
 		})

@@ -1,0 +1,35 @@
+package gossip
+
+import (
+	"testing"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
+)
+
+func signPrivateRecord() *addresstable.Entry {
+	return gossiptest.Rules.Sign(transporttest.DeriveKey(2), 5, []string{"10.9.0.1:7400"})
+}
+
+func TestRelayedPrivateRecordIsSkipped(t *testing.T) {
+	public := gossiptest.SignRecord(3, 1)
+	output := deliverMessage(t, newLinkedMachine(t), 1, &Message{Fetched: []*addresstable.Entry{signPrivateRecord(), public}})
+	if len(output.ClosedLinks) != 0 || len(output.Received) != 1 || output.Received[0] != public || output.Cost < signatureCost {
+		t.Errorf("the output is %+v, expected an open link, a charge and only the public record", output)
+	}
+}
+
+func TestStoredPrivateRecordIsNotSpreadAndKeepsItsVersion(t *testing.T) {
+	private, older := signPrivateRecord(), gossiptest.SignRecord(2, 4)
+	machine := newLinkedMachine(t, older, private)
+	output := deliverMessage(t, machine, 1, &Message{Pushed: []*addresstable.Entry{older}, Requests: []uint64{addresstable.Key(private.Validator)}})
+	for _, envelope := range output.Messages {
+		if len(envelope.Message.Fetched) > 0 {
+			t.Errorf("the node sent %+v", envelope.Message.Fetched[0])
+		}
+	}
+	if len(output.Received) != 0 || machine.GetDurable().Get(private.Validator) != private {
+		t.Error("an older record replaced the private one")
+	}
+}
