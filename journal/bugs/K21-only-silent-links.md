@@ -9,5 +9,6 @@ every 16 s. Each sample divides the probability by three. **Test.** `TestNodeWit
 
 **Open.** A reachable node whose inbound links are silent too does not sample. Sampling on every node with few or full inbound slots was tried, and
 failed `TestSeedsAdmitEveryoneWithinLinkBound`, which requires that a settled network makes no dials.
+`TestReachableNodeWithOnlySilentLinksGetsRecordWithinG7` is its expected failure.
 
 **Cost.** One handshake per 16 s for such a node.

@@ -11,7 +11,7 @@ import (
 const (
 	// recordOverhead is the encoded size of a record without its addresses, and addressOverhead what each adds to its
 	// length. Both are rounded up.
-	recordOverhead = 112
+	recordOverhead  = 112
 	addressOverhead = 3
 	// stampCost is what a sent stamp is charged. A received one is also charged its lookup.
 	stampCost = 24 * budget.ByteCost

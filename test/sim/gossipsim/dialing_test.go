@@ -82,9 +82,17 @@ func TestStaleAddressesDoNotDelayTheDialOfALiveSeed(t *testing.T) {
 }
 
 func TestNodeWithOnlySilentLinksGetsRecordWithinG7(t *testing.T) {
+	require.NoError(t, checkRecordPassesSilentLinks(t, true))
+}
+
+func TestReachableNodeWithOnlySilentLinksGetsRecordWithinG7(t *testing.T) {
+	require.KnownBug(t, "K21", checkRecordPassesSilentLinks(t, false))
+}
+
+func checkRecordPassesSilentLinks(t *testing.T, isFirewalled bool) error {
 	w := newCheckedWorld(t, 150)
 	subject := w.Hosts[9]
-	subject.IsFirewalled = true
+	subject.IsFirewalled = isFirewalled
 	startWarmNetwork(w)
 	w.RunFor(time.Minute)
 	for _, link := range listLinks(subject) {
@@ -98,8 +106,9 @@ func TestNodeWithOnlySilentLinksGetsRecordWithinG7(t *testing.T) {
 	author.ChangeAddress()
 	w.RunFor(G7Timeout)
 	if version, expected := subject.GetRecord(author.ID()).Version, author.GetRecord(author.ID()).Version; version != expected {
-		t.Errorf("the node has version %d, expected %d", version, expected)
+		return fmt.Errorf("the node has version %d, expected %d", version, expected)
 	}
+	return nil
 }
 
 func TestSeedOutsideTheRegistryKeepsNoLinkOfAJoinedNode(t *testing.T) {
