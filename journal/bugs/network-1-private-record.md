@@ -4,8 +4,8 @@
 
 **Cause.** Nodes kept serving the stored record, and the receiver took it for misbehaviour and dropped the rest of the frame.
 
-**Fix.** A validly signed record that fails only this rule is charged and skipped. A stored one is a [tombstone](system-4-oversized-address-table.md)
-in the table that gossip spreads. Accepting such records was rejected: earlier releases would close their links to each node that relays one.
+**Fix.** A validly signed record that fails only this rule is charged and skipped. A stored one stays in the API, and is left out
+of the table that gossip spreads. Accepting such records was rejected: earlier releases would close their links to each node that relays one.
 
 **Cost.** The record is fetched again at each anti-entropy with an earlier release.
 

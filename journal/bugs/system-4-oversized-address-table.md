@@ -2,15 +2,13 @@
 
 **Found by** a model that tested the system's limits, with 15,500 maximal records.
 
-**Cause.** A compaction wrote the whole table as one value, and former validators' records of up to 2.2 kB stayed for ever.
+**Cause.** A compaction wrote the whole table as one value.
 
-**Fix.** A commit is split into segments of 512 records, and the log is also compacted by size. At each change of the registry, all but
-1,024 of the former validators' records with over 384 bytes of addresses become tombstones: version and hash, 72 bytes with the ID.
-A tombstone excludes lower records. Dropping every former record was rejected, because ordinary ones are promised to stay.
+**Fix.** A commit is split into segments of 512 records, and the log is also compacted by size. A validator that was ever registered takes at most
+2.2 kB, and the log about twice that. The other values that peers influence are single messages or evidence, far below the store's limit.
 
-The other values that peers influence are single messages or evidence, which the frame limit bounds far below the store's limit.
+**Undone.** Beyond 1,024 large records of former validators, a first version kept only the version and hash. A model that tested it showed that such
+a validator, restored from a backup, could never publish again: its lower record was refused, and no peer could prove the higher one to it. That gained
+only a factor of four against an attacker, and narrowed the promise that a former validator's record stays.
 
-**Cost.** The API omits a pruned record. An earlier release ignores the tombstones, so after a rollback it can accept an older record
-of such a validator, if that registers again.
-
-**Tests.** `TestRecordLogStoresTableAboveTheValueLimit`, `TestFormerValidatorsTakeLittleSpaceAndKeepTheirVersions`.
+**Cost.** None. **Tests.** `TestRecordLogStoresTableAboveTheValueLimit`, `TestRecordLogCompactsFewLargeRecords`.

@@ -2,8 +2,7 @@
 // validator.
 //
 // Records of one validator are totally ordered by version, then by hash. A [Table] never replaces a record with a
-// lower one, also when its validator leaves the registry; [Table.PruneFormerRecords] bounds what it then keeps. The
-// package performs no I/O.
+// lower one and never drops one, also when its validator leaves the registry. The package performs no I/O.
 package addresstable
 
 import (
@@ -46,8 +45,7 @@ type Record struct {
 // Entry is an immutable Record with its hash. Construct it with [NewEntry].
 type Entry struct {
 	Record
-	hash        chain.Hash
-	isTombstone bool
+	hash chain.Hash
 }
 
 // NewEntry hashes record. It does not verify it.

@@ -15,17 +15,12 @@ type Table struct {
 	// stamps holds the stamps of registered, so that anti-entropy reads contiguous memory.
 	stamps       []Stamp
 	unregistered map[chain.ValidatorID]*Entry
-	// tombstones has only validators without an entry.
-	tombstones map[chain.ValidatorID]*Entry
-	entryCount int
+	entryCount   int
 }
 
 // NewTable returns a table with the highest of entries for each validator.
 func NewTable(registry Registry, entries []*Entry) *Table {
-	table := &Table{
-		registry: registry, registered: make([]*Entry, len(registry)), stamps: make([]Stamp, len(registry)),
-		unregistered: map[chain.ValidatorID]*Entry{}, tombstones: map[chain.ValidatorID]*Entry{},
-	}
+	table := &Table{registry: registry, registered: make([]*Entry, len(registry)), stamps: make([]Stamp, len(registry)), unregistered: map[chain.ValidatorID]*Entry{}}
 	for _, entry := range entries {
 		table.Put(entry)
 	}
@@ -36,9 +31,7 @@ func NewTable(registry Registry, entries []*Entry) *Table {
 func (t *Table) Registry() Registry { return t.registry }
 
 // SetRegistry replaces the registry and keeps every entry.
-func (t *Table) SetRegistry(registry Registry) {
-	*t = *NewTable(registry, slices.AppendSeq(t.Entries(), maps.Values(t.tombstones)))
-}
+func (t *Table) SetRegistry(registry Registry) { *t = *NewTable(registry, t.Entries()) }
 
 // Len returns the number of entries.
 func (t *Table) Len() int { return t.entryCount }
@@ -57,45 +50,22 @@ func (t *Table) Get(id chain.ValidatorID) *Entry {
 // GetByRank returns the entry of the registered validator with the given rank, or nil.
 func (t *Table) GetByRank(rank int) *Entry { return t.registered[rank] }
 
-// Accepts reports whether a record supersedes the stored one, and is not below its validator's tombstone.
-func (t *Table) Accepts(entry *Entry) bool {
-	if tombstone, found := t.tombstones[entry.Validator]; found {
-		return !tombstone.Supersedes(entry)
-	}
-	return entry.Supersedes(t.Get(entry.Validator))
-}
-
-// Put stores a tombstone, or a verified record that the table accepts. It reports whether it stored a record.
+// Put stores a verified entry if it supersedes the stored one, and reports whether it did.
 func (t *Table) Put(entry *Entry) bool {
-	if entry.isTombstone {
-		t.putTombstone(entry)
+	previous := t.Get(entry.Validator)
+	if !entry.Supersedes(previous) {
 		return false
 	}
-	if !t.Accepts(entry) {
-		return false
-	}
-	delete(t.tombstones, entry.Validator)
-	t.setEntry(entry.Validator, entry)
-	return true
-}
-
-// setEntry removes the entry of id if entry is nil.
-func (t *Table) setEntry(id chain.ValidatorID, entry *Entry) {
-	if t.Get(id) != nil {
-		t.entryCount--
-	}
-	if entry != nil {
+	if previous == nil {
 		t.entryCount++
 	}
-	switch rank, isRegistered := t.registry.Rank(id); {
-	case isRegistered:
+	if rank, isRegistered := t.registry.Rank(entry.Validator); isRegistered {
 		t.registered[rank] = entry
 		t.stamps[rank] = entry.Stamp()
-	case entry != nil:
-		t.unregistered[id] = entry
-	default:
-		delete(t.unregistered, id)
+	} else {
+		t.unregistered[entry.Validator] = entry
 	}
+	return true
 }
 
 // Entries returns all entries in ascending order of validator.

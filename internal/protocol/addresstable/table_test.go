@@ -97,29 +97,3 @@ func TestReconcileCostFollowsTheDifference(t *testing.T) {
 		}
 	}
 }
-
-func TestTombstoneExcludesOnlyLowerRecords(t *testing.T) {
-	id := chain.ValidatorID{1}
-	buildEntry := func(version uint64) *Entry {
-		return NewEntry(Record{Validator: id, Version: version, Addresses: []string{"a:1"}})
-	}
-	lower, pruned, higher := buildEntry(1), buildEntry(2), buildEntry(3)
-	tombstone := NewTombstone(id, pruned.Version, pruned.Hash())
-	for index, test := range []struct {
-		registry Registry
-		entries  []*Entry
-		expected []*Entry
-	}{
-		{nil, []*Entry{pruned, tombstone, lower}, nil},
-		{nil, []*Entry{higher, tombstone}, []*Entry{higher}},
-		{Registry{id}, []*Entry{lower, tombstone, lower}, nil},
-		{Registry{id}, []*Entry{pruned, tombstone}, []*Entry{pruned}},
-		{Registry{id}, []*Entry{tombstone, pruned}, []*Entry{pruned}},
-		{Registry{id}, []*Entry{tombstone, higher, pruned}, []*Entry{higher}},
-	} {
-		table := NewTable(test.registry, test.entries)
-		if !slices.Equal(table.Entries(), test.expected) || table.Len() != len(test.expected) || table.Len()+len(table.ListTombstones()) != 1 {
-			t.Errorf("case %d: the table has %v and the tombstones %v, expected %v", index, table.Entries(), table.ListTombstones(), test.expected)
-		}
-	}
-}

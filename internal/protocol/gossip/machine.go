@@ -93,7 +93,7 @@ type Machine struct {
 func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	self, random := chain.ValidatorID(config.Key[ed25519.SeedSize:]), config.Random
 	clock := &stepClock{instant: now, now: now.Monotonic}
-	table := addresstable.NewTable(config.Registry, config.listSendableRecords(self))
+	table := addresstable.NewTable(config.Registry, omitPrivateRecords(config.listSendableRecords(self), self, config.Rules))
 	m := &Machine{self: self, clock: clock, table: table}
 	m.links = &linkSet{clock: clock, table: table, onRemoved: m.handleLinkRemoved}
 	m.inbound = &inboundPolicy{self: self, clock: clock, random: random, table: table, links: m.links, evictionLimits: map[chain.ValidatorID]tokenBucket{}}
@@ -214,10 +214,6 @@ func (m *Machine) SetRegistry(registry addresstable.Registry) {
 	}
 	m.records.setRegistry(registry)
 	m.committer.setRegistry(registry)
-	isNeeded := func(id chain.ValidatorID) bool { return id == m.self || m.former.listMembers().Contains(id) }
-	for _, tombstone := range m.records.table.PruneFormerRecords(isNeeded) {
-		m.committer.durable.Put(tombstone)
-	}
 	for _, l := range m.links.filterLinks(func(l *link) bool { return previous.Contains(l.Peer) && !registry.Contains(l.Peer) }) {
 		m.links.closeLink(l)
 	}

@@ -23,13 +23,13 @@ func TestRelayedPrivateRecordIsSkipped(t *testing.T) {
 func TestStoredPrivateRecordIsNotSpreadAndKeepsItsVersion(t *testing.T) {
 	private, older := signPrivateRecord(), gossiptest.SignRecord(2, 4)
 	machine := newLinkedMachine(t, older, private)
-	output := deliverMessage(t, machine, 1, &Message{Pushed: []*addresstable.Entry{older}, Requests: []uint64{addresstable.Key(private.Validator)}})
+	output := deliverMessage(t, machine, 1, &Message{Requests: []uint64{addresstable.Key(private.Validator)}})
 	for _, envelope := range output.Messages {
 		if len(envelope.Message.Fetched) > 0 {
 			t.Errorf("the node sent %+v", envelope.Message.Fetched[0])
 		}
 	}
-	if len(output.Received) != 0 || machine.GetDurable().Get(private.Validator) != private {
+	if output := deliverMessage(t, machine, 1, &Message{Pushed: []*addresstable.Entry{older}}); output.Commit != nil || machine.GetDurable().Get(private.Validator) != private {
 		t.Error("an older record replaced the private one")
 	}
 }

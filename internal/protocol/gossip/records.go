@@ -24,16 +24,16 @@ type tableReader interface {
 	Reconcile(addresstable.Digest) ([]addresstable.Stamp, []addresstable.Digest)
 }
 
-// buildTable returns the table of the records that the node spreads. Another validator's stored record that the rules
-// forbid becomes a tombstone there, because peers do not accept it.
-func buildTable(self chain.ValidatorID, config MachineConfig) *addresstable.Table {
-	entries := slices.Clone(config.Stored)
-	for index, entry := range entries {
-		if entry.Validator != self && !config.Rules.AllowsAddresses(entry) {
-			entries[index] = addresstable.NewTombstone(entry.Validator, entry.Version, entry.Hash())
+// omitPrivateRecords omits each other validator's stored record that rules forbid, because peers do not accept it, and
+// that validator's lower ones.
+func omitPrivateRecords(stored []*addresstable.Entry, self chain.ValidatorID, rules addresstable.Rules) []*addresstable.Entry {
+	private := addresstable.NewTable(nil, nil)
+	for _, entry := range stored {
+		if entry.Validator != self && !rules.AllowsAddresses(entry) {
+			private.Put(entry)
 		}
 	}
-	return addresstable.NewTable(config.Registry, entries)
+	return slices.DeleteFunc(slices.Clone(stored), func(entry *addresstable.Entry) bool { return !entry.Supersedes(private.Get(entry.Validator)) })
 }
 
 // drawRecord returns the first eligible record from a random rank in [start, end), cyclically, or nil.
@@ -104,7 +104,7 @@ func (f *recordFilter) receiveRecords(l *link, message *Message) error {
 
 func (f *recordFilter) verifyNewRecords(l *link, entries []*addresstable.Entry, arrival arrival) error {
 	for _, entry := range entries {
-		if !f.table.Registry().Contains(entry.Validator) || !entry.Supersedes(f.getHighestRecord(entry.Validator)) || !f.table.Accepts(entry) {
+		if !f.table.Registry().Contains(entry.Validator) || !entry.Supersedes(f.getHighestRecord(entry.Validator)) {
 			continue
 		}
 		if err := f.verify(entry); err != nil {

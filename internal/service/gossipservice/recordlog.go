@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -18,10 +17,7 @@ import (
 
 const (
 	recordBucket store.Bucket = "address_records"
-	// tombstoneBucket maps a validator to the big-endian version and the hash of a pruned record.
-	tombstoneBucket store.Bucket = "address_tombstones"
 
-	versionSize = 8
 	// maxSegmentLength keeps a segment of the largest records near 1 MiB, far below [store.MaxValueSize].
 	maxSegmentLength = 512
 	// minCompactedSize is the least growth, in bytes, that causes a compaction by itself.
@@ -45,7 +41,7 @@ type RecordLog struct {
 	size, compactedSize int
 }
 
-// Load returns all stored records and tombstones, and the last record that the node signed or nil.
+// Load returns all stored entries, and the last one that the node signed or nil.
 func (l *RecordLog) Load(disk Scanner) (entries []*addresstable.Entry, own *addresstable.Entry, err error) {
 	err = disk.Scan(recordBucket, nil, func(key, value []byte) error {
 		var segment wire.GossipSegment
@@ -67,28 +63,11 @@ func (l *RecordLog) Load(disk Scanner) (entries []*addresstable.Entry, own *addr
 		return nil
 	})
 	l.entryCount = len(entries)
-	tombstones, tombstoneError := loadTombstones(disk)
-	return append(entries, tombstones...), own, cmp.Or(err, tombstoneError)
-}
-
-func loadTombstones(disk Scanner) (tombstones []*addresstable.Entry, err error) {
-	err = disk.Scan(tombstoneBucket, nil, func(key, value []byte) error {
-		if len(key) != len(chain.ValidatorID{}) || len(value) != versionSize+len(chain.Hash{}) {
-			return fmt.Errorf("%w: bucket %s has a value of %d bytes under key %x", store.ErrCorrupt, tombstoneBucket, len(value), key)
-		}
-		tombstones = append(tombstones, addresstable.NewTombstone(chain.ValidatorID(key), binary.BigEndian.Uint64(value), chain.Hash(value[versionSize:])))
-		return nil
-	})
-	return tombstones, err
-}
-
-func encodeTombstone(tombstone *addresstable.Entry) store.Record {
-	hash := tombstone.Hash()
-	return store.Record{Bucket: tombstoneBucket, Key: tombstone.Validator[:], Value: append(binary.BigEndian.AppendUint64(nil, tombstone.Version), hash[:]...)}
+	return entries, own, err
 }
 
 // EncodeCommit returns the changes that store commit, which must be written in one transaction. If the log has grown
-// too long, they replace all earlier segments with the records and tombstones of durable.
+// too long, they replace all earlier segments with the entries of durable.
 func (l *RecordLog) EncodeCommit(commit *gossip.Commit, durable *addresstable.Table) (changes []store.Record) {
 	if l.entryCount > 2*max(durable.Len(), minCompactedLength) || l.size > 2*l.compactedSize+minCompactedSize {
 		changes = l.compactSegments(durable)
@@ -109,9 +88,6 @@ func (l *RecordLog) compactSegments(durable *addresstable.Table) []store.Record 
 	l.compactedSize = l.size
 	for index := l.segmentCount; index < previousCount; index++ {
 		changes = append(changes, store.Record{Bucket: recordBucket, Key: formatSegmentKey(index)})
-	}
-	for _, tombstone := range durable.ListTombstones() {
-		changes = append(changes, encodeTombstone(tombstone))
 	}
 	return changes
 }

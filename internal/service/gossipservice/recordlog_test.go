@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
@@ -12,7 +11,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
 const largeAddressSize = 256
@@ -42,32 +40,19 @@ func TestRecordLogStoresTableAboveTheValueLimit(t *testing.T) {
 	}
 }
 
-func TestFormerValidatorsTakeLittleSpaceAndKeepTheirVersions(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const formerCount = 3 * addresstable.MaxLargeFormerCount
-		directory, entries := t.TempDir(), append(buildLargeEntries(formerCount, 2), gossiptest.SignRecord(1, 1))
-		database := openStore(t, directory, 0)
-		require.NoError(t, database.Write(new(RecordLog).EncodeCommit(&gossip.Commit{Entries: entries}, addresstable.NewTable(nil, nil))...))
-		require.NoError(t, database.Close())
-
-		retainedMembers := addresstable.Registry{entries[formerCount-1].Validator}
-		node := startNode(t, &transporttest.Network{}, 0, 0, directory, func(config *Config) {
-			config.ListFormerMembers = func() addresstable.Registry { return retainedMembers }
-		})
-		node.SetValidators(gossiptest.IDs[:1])
-		waitUntil(t, "only the own, the small, the member's and the allowed large records remain", func() bool { return node.RecordCount() == 3+addresstable.MaxLargeFormerCount })
-		_, err := node.Publish(t.Context(), []string{"node.example:7400"})
-		require.NoError(t, err)
-
-		var log RecordLog
-		stored, _, err := log.Load(node.store)
-		require.NoError(t, err)
-		if limit := node.RecordCount() + 1; log.entryCount > limit {
-			t.Errorf("the log has %d records, expected at most %d", log.entryCount, limit)
+func TestRecordLogCompactsFewLargeRecords(t *testing.T) {
+	const smallCount, largeCount, commitCount = 20_000, 500, 12
+	entries := buildLargeEntries(smallCount, 1)
+	for index, entry := range entries {
+		entries[index] = addresstable.NewEntry(addresstable.Record{Validator: entry.Validator, Version: 1})
+	}
+	log, table := RecordLog{}, addresstable.NewTable(nil, entries)
+	log.EncodeCommit(&gossip.Commit{Entries: entries}, table)
+	limit := 2*log.size + minCompactedSize + 2*largeCount*addresstable.MaxAddressCount*largeAddressSize
+	for version := range uint64(commitCount) {
+		log.EncodeCommit(&gossip.Commit{Entries: buildLargeEntries(largeCount, version+2)}, table)
+		if log.size > limit {
+			t.Fatalf("the log has %d bytes, limit %d", log.size, limit)
 		}
-		table := addresstable.NewTable(nil, stored)
-		if slices.ContainsFunc(buildLargeEntries(formerCount, 1), table.Put) || table.Get(gossiptest.IDs[1]) == nil {
-			t.Error("after a restart the table accepts an older record, or lacks the small one")
-		}
-	})
+	}
 }

@@ -26,7 +26,10 @@ type relayAccount struct {
 
 func estimateRecordCost(entries []*addresstable.Entry) (cost time.Duration) {
 	for _, entry := range entries {
-		cost += time.Duration(recordOverhead+addressOverhead*len(entry.Addresses)+entry.CountAddressBytes()) * budget.ByteCost
+		cost += recordOverhead * budget.ByteCost
+		for _, address := range entry.Addresses {
+			cost += time.Duration(addressOverhead+len(address)) * budget.ByteCost
+		}
 	}
 	return cost
 }
