@@ -89,8 +89,11 @@ func (n *Node) loadKey() (err error) {
 		return err
 	}
 	// RunChecks examines the file, perhaps after the program has changed its working directory.
-	n.config.KeyFile, err = store.ResolvePath(n.config.KeyFile)
-	return err
+	// The path stays relative if a parent of that directory is not searchable.
+	if resolved, err := store.ResolvePath(n.config.KeyFile); err == nil {
+		n.config.KeyFile = resolved
+	}
+	return nil
 }
 
 func (n *Node) openPacer() (err error) {

@@ -87,3 +87,15 @@ func TestCallsBeforeRunEndAndCallsAfterCloseAreUnavailable(t *testing.T) {
 		t.Errorf("Run returned %v, expected the commit's error", err)
 	}
 }
+
+func TestRelativeKeyFileNeedsNoAbsolutePath(t *testing.T) {
+	network := nodetest.NewNetwork(t, 1)
+	config := &network.Configs[0]
+	// A removed working directory has no path, like one below an unsearchable parent, which root would search.
+	workingDirectory := filepath.Join(filepath.Dir(config.KeyFile), "removed")
+	require.NoError(t, os.Mkdir(workingDirectory, 0o700))
+	t.Chdir(workingDirectory)
+	require.NoError(t, os.Remove(workingDirectory))
+	config.KeyFile = filepath.Join("..", filepath.Base(config.KeyFile))
+	network.StartNode(t, 0)
+}

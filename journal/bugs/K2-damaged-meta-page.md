@@ -16,8 +16,7 @@ start is refused. Earlier releases open the file unchanged.
 
 **Cost.** A third `fdatasync` per commit: 2 more requests and 4 KiB, so 7.9 in place of 5.9 requests for a small commit.
 
-**What remains.** A torn meta page in an earlier release's last commit, or in the first one after it, is refused. After a rollback,
-that release's first commit is as unprotected as all of its commits were.
+**What remains.** A torn meta page in an earlier release's last commit, or in the first one after it, is refused. See also [storage-1](storage-1-meta-damage-after-rollback.md).
 
 **Tests.** `TestDamagedMetaPageUndoesNoWrite`, `TestDamagedMetaPageWithoutCopyIsRefused`, and
 `TestPowerLossKeepsConfirmedWritesAndCausesNoRefusal`, which also showed that a garbled meta write used to cause a refusal.

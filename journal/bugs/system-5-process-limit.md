@@ -4,9 +4,9 @@
 
 **Cause.** The children took every free thread, and the Go runtime ends a process that cannot start one.
 
-**Fix.** At the start the pacer counts the threads that `RLIMIT_NPROC` and each cgroup's `pids.max` leave, and reserves some for the
-node. The rest bounds the children, exiting ones included, and the workers get half of that. The burn per dealing is unchanged.
+**Fix.** `RLIMIT_NPROC` and `pids.max` bound the workers. Before each child's start, the pacer also checks that the free threads cover that
+child and a reserve for the node. The burn per dealing is unchanged.
 
-**Cost.** Fewer workers under a low limit. Threads that other processes start later are covered only by that half.
+**Cost.** Fewer workers under a low limit, and a few file reads per child.
 
 **Test.** `TestChildrenStayWithinTheLimitOnProcesses`. `pids.max` is tested only on a directory of files.

@@ -160,13 +160,11 @@ func New(config Config) (*Pacer, error) {
 	case !isValidLimit:
 		return nil, fmt.Errorf("cpu-limit is %g, expected %g to 1", config.CPULimit, MinCPULimit)
 	}
-	childLimit := computeChildLimit(config.Workers)
-	if workerLimit := max(1, int(childLimit/childrenPerWorker)); config.Burn > 0 && config.Workers > workerLimit {
+	if workerLimit := computeWorkerLimit(); config.Burn > 0 && config.Workers > workerLimit {
 		config.Logger.Warn("the limit on processes (ulimit -u or pids.max) reduces the workers", "requested", config.Workers, "workers", workerLimit)
 		config.Workers = workerLimit
 	}
 	pacer := &Pacer{
-		pool:           childPool{childSlots: semaphore.NewWeighted(childLimit)},
 		config:         config,
 		workerSlots:    semaphore.NewWeighted(int64(config.Workers)),
 		backgroundSlot: semaphore.NewWeighted(1),

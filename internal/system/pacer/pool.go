@@ -3,9 +3,8 @@ package pacer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // childPool keeps children between jobs, and terminates them when no job has
@@ -15,20 +14,17 @@ type childPool struct {
 	unused    []*child
 	idleTimer *time.Timer
 	reapers   sync.WaitGroup
-	// childSlots is held once by each child, from its start until it is reaped.
-	childSlots *semaphore.Weighted
+	// startingCount counts the children whose threads may not exist yet.
+	startingCount atomic.Int64
 }
 
 func (p *childPool) createChild(ctx context.Context, escalated bool) (*child, error) {
-	hasSlot := p.childSlots.TryAcquire(1)
-	if !hasSlot {
+	startingCount := p.startingCount.Add(1)
+	defer p.startingCount.Add(-1)
+	if !hasFreeThreads(countReservedThreads() + startingCount*threadsPerChild) {
 		return nil, errThreadLimit
 	}
-	process, err := startChild(ctx, escalated)
-	if err != nil {
-		p.childSlots.Release(1)
-	}
-	return process, err
+	return startChild(ctx, escalated)
 }
 
 // takeChild returns nil if the pool is empty.
@@ -54,12 +50,7 @@ func (p *childPool) returnChild(process *child) {
 	}
 }
 
-func (p *childPool) discardChild(process *child) {
-	p.reapers.Go(func() {
-		process.terminate()
-		p.childSlots.Release(1)
-	})
-}
+func (p *childPool) discardChild(process *child) { p.reapers.Go(process.terminate) }
 
 func (p *childPool) discardUnused() {
 	p.mutex.Lock()

@@ -231,7 +231,18 @@ func TestChildrenStayWithinTheLimitOnProcesses(t *testing.T) {
 		return
 	}
 	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NPROC, &unix.Rlimit{Cur: threadLimit, Max: threadLimit}))
+	// Other processes use most of the limit while the Pacer starts.
+	var others []*exec.Cmd
+	for range threadLimit * 2 / 3 {
+		other := exec.CommandContext(t.Context(), "/bin/sleep", "60")
+		require.NoError(t, other.Start())
+		others = append(others, other)
+	}
 	pacer := newPacer(t, Config{Burn: 50 * time.Millisecond, Workers: workerCount})
+	for _, other := range others {
+		require.NoError(t, other.Process.Kill())
+		_ = other.Wait() // Reports the signal.
+	}
 	var jobs []<-chan jobResult
 	for range workerCount {
 		jobs = append(jobs, startJob(t.Context(), pacer, newOverdueBacklog(workerCount)))

@@ -5,6 +5,7 @@ package pacer
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os/exec"
 	"runtime"
 )
@@ -17,4 +18,6 @@ func setTimerSlack() {}
 
 func setIdlePriority(int) error { return errNoIdlePriority }
 
-func countFreeThreads(requiredCount int64) int64 { return requiredCount }
+func readThreadLimit() int64 { return math.MaxInt64 }
+
+func hasFreeThreads(int64) bool { return true }

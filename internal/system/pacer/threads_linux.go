@@ -11,19 +11,19 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/cgroup"
 )
 
-// countFreeThreads returns how many more threads, up to requiredCount, this process and its children may start.
-func countFreeThreads(requiredCount int64) int64 {
-	freeCount := min(requiredCount, cgroup.System.CountFreeTasks())
-	var userLimit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NPROC, &userLimit); err != nil {
-		return freeCount
-	}
-	limit := int64(min(userLimit.Cur, math.MaxInt64))
+func readUserLimit() int64 {
+	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
+	_ = unix.Getrlimit(unix.RLIMIT_NPROC, &limit) // Fails only for invalid arguments.
+	return int64(min(limit.Cur, math.MaxInt64))
+}
+
+func readThreadLimit() int64 { return min(readUserLimit(), cgroup.System.ReadLimit("pids.max")) }
+
+// hasFreeThreads reports whether this process and its children may start count more threads.
+func hasFreeThreads(count int64) bool {
+	userLimit := readUserLimit()
 	// Counting the user's threads reads a file of every process, so the machine's total is tried first.
-	if limit-countMachineThreads() >= freeCount {
-		return freeCount
-	}
-	return min(freeCount, limit-countUserThreads())
+	return cgroup.System.CountFreeTasks() >= count && (userLimit-countMachineThreads() >= count || userLimit-countUserThreads() >= count)
 }
 
 // countMachineThreads returns math.MaxInt32 if the file is hidden, as under systemd's ProcSubset=pid.

@@ -45,3 +45,14 @@ func TestNoOperationWaitsForTheDiskInAPageFault(t *testing.T) {
 		}
 	}
 }
+
+func TestReadDoesNotUpdateAccessTime(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	require.NoError(t, store.Write(Record{testBucket, []byte("key"), []byte("value")}))
+	require.NoError(t, unix.Utimes(store.path, []unix.Timeval{{Sec: 1}, {Sec: 2}}))
+	readBucket(t, store, testBucket, "")
+	var status unix.Stat_t
+	if err := unix.Stat(store.path, &status); err != nil || status.Atim.Sec != 1 {
+		t.Errorf("the access time is %d, %v; expected 1", status.Atim.Sec, err)
+	}
+}

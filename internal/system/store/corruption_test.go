@@ -271,3 +271,22 @@ func TestDamagedMetaPageWithoutCopyIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedMetaPageOfFirstCommitAfterRollbackIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	writeDatabaseFile(t, directory, readFixture(t))
+	store := openStore(t, directory)
+	require.NoError(t, store.Write(Record{"new", []byte("key"), []byte("value")}))
+	pageID := store.synced.metas.getCopyPageID()
+	// An earlier release commits without transactionIDKey and without a copy.
+	require.NoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
+		_, err := transaction.CreateBucket([]byte("rollback"))
+		return err
+	}))
+	require.NoError(t, store.Close())
+	damaged := readDatabaseFile(t, directory)
+	clear(damaged[pageID*pageSize:][:pageSize])
+	if !checkDamagedFile(t, directory, damaged) {
+		t.Error("Open undid the earlier release's commit")
+	}
+}

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/fnv"
 	"os"
+	"slices"
 	"strconv"
 )
 
@@ -155,9 +157,37 @@ func findLostTransactionID(file *os.File, metas metaPair) (uint64, error) {
 	validID := metas.getNewest().getTransactionID()
 	switch metadata[transactionIDKey] {
 	case strconv.FormatUint(validID, 10):
-		return validID - 1, nil
+		return validID - 1, checkLastWriter(file, metadata[transactionIDKey])
 	case strconv.FormatUint(validID+1, 10):
 		return validID + 1, nil
 	}
 	return 0, fmt.Errorf("%w: meta page %d is invalid and has no copy", ErrCorrupt, metas.getCopyPageID())
+}
+
+// checkLastWriter fails if a release that writes no copy has committed after transactionID, as after a rollback. Such a
+// commit leaves transactionIDKey unchanged, so a second page of the file has metadata with that value.
+func checkLastWriter(file *os.File, transactionID string) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	stored := append([]byte(transactionIDKey), encodeValue(Record{metadataBucket, []byte(transactionIDKey), []byte(transactionID)})...)
+	isMatch := func(entry element) bool {
+		return Bucket(entry.key) == metadataBucket && bytes.Contains(entry.value, stored)
+	}
+	loader, matchCount := pageLoader{file: file, pageLimit: uint64(info.Size() / pageSize), visited: map[uint64]bool{}}, 0
+	for id := range loader.pageLimit {
+		// Free pages and overflow pages need not be valid.
+		content, err := loader.readPage(id)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		if elements, _ := decodeElements(content); slices.ContainsFunc(elements, isMatch) {
+			matchCount++
+		}
+	}
+	if matchCount > 1 {
+		return fmt.Errorf("%w: a meta page is invalid, and an earlier release has committed without a copy", ErrCorrupt)
+	}
+	return nil
 }

@@ -85,6 +85,7 @@ func (s *Store) openDatabase(id chain.ValidatorID, chainID string, check func(pa
 	if err != nil {
 		return err
 	}
+	disableAccessTime(s.file)
 	err = checkOwner(s.file)
 	if err == nil && !isNew {
 		err = recoverFile(s.file, func() error { return acceptDatabase(check(s.path), id, chainID) })

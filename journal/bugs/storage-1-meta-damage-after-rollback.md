@@ -1,0 +1,10 @@
+# storage-1: damage after a rollback still undid a write
+
+**Found by** a model that tested the fix of [K2](K2-damaged-meta-page.md). An earlier release made one commit, and its meta page was damaged.
+
+**Cause.** The valid page was this release's original, so the invalid one was taken for its copy.
+
+**Fix.** Before that repair, the start searches the file for a second metadata page with the same `transaction_id`, which only such a commit, or an
+interrupted attempt at the last one, leaves. It then refuses.
+
+**Cost.** One more pass over the file per repair. **Test.** `TestDamagedMetaPageOfFirstCommitAfterRollbackIsRefused`.
