@@ -7,3 +7,6 @@
 **Fix.** The [voting right](operator-1-failover-in-partition.md). A member also stops voting in a ceremony, durably, when a vote of its own arrives that its disk lacked. A backup looks like a restart, so the runbook's restore creates `confirm-takeover`. Without that step a backup can still contradict a vote that no synced member holds.
 
 **Test.** `TestFailoverLeavesNoEvidence` and the random scenarios permit no conflict after a failover or an empty disk. `TestForgottenVoteEndsVotingAcrossRestarts`.
+
+**Open.** A spare whose first peer knows no record of the validator takes itself for the first directory. That always happens if the
+validator has never published an address. `TestSpareOfValidatorWithoutRecordLacksVotingRight` is an expected failure.

@@ -34,6 +34,8 @@ const (
 	maxUnprovenPause = 30 * time.Second
 	// maxIdlePause leaves time for two checks within ten minutes.
 	maxIdlePause = 4 * time.Minute
+	// maxPollBackoff bounds the pause after consecutive polls of one family without a winner. It doubles from initialPause.
+	maxPollBackoff = 10 * time.Minute
 )
 
 // Host is the gossip protocol around a Tracker.
@@ -106,13 +108,23 @@ type Tracker struct {
 	winners      []netip.Addr
 	// formerIPs are those of the last own record, and provenIPs those of them at which a peer has reached this process.
 	formerIPs, provenIPs []netip.Addr
-	searchCount          uint64
-	pauseCount           int
-	lastEndAt            time.Duration
+	// lostPolls is indexed by Query.IsIPv6.
+	lostPolls   map[bool]pollBackoff
+	searchCount uint64
+	pauseCount  int
+	lastEndAt   time.Duration
+}
+
+// pollBackoff limits the dials for a poll that cannot be won.
+type pollBackoff struct {
+	lossCount int
+	retryAt   time.Duration
 }
 
 // NewTracker returns a Tracker that waits for a report.
-func NewTracker(config Config) *Tracker { return &Tracker{config: config} }
+func NewTracker(config Config) *Tracker {
+	return &Tracker{config: config, lostPolls: map[bool]pollBackoff{}}
+}
 
 // GetStatus returns a value that the caller must not modify.
 func (t *Tracker) GetStatus() Status { return t.status }
@@ -129,6 +141,9 @@ func (t *Tracker) HandleReport(now time.Duration, ip netip.Addr, isOutbound bool
 	t.isStarted = true
 	if t.canPublishIP(ip) && !t.isKnown(ip) && (isOutbound || t.status.FailureCount > 0) {
 		t.reportedIP = ip
+		if isOutbound {
+			t.lostPolls[ip.Is6()] = pollBackoff{lossCount: t.lostPolls[ip.Is6()].lossCount} // a partition may have healed
+		}
 		if t.running != nil && !t.running.isSearch {
 			t.running = nil // it may be waiting on links that broke when the IP changed
 		}
@@ -180,7 +195,7 @@ func (t *Tracker) Advance(now time.Duration) {
 		return
 	}
 	if t.running == nil {
-		t.startAttempt()
+		t.startAttempt(now)
 	}
 	t.advancePolls(now)
 	t.running.readProbes()
@@ -216,7 +231,7 @@ func (t *Tracker) scheduleAttempt(now time.Duration) {
 	t.Deadline.ArmBy(max(now+initialPause, t.lastEndAt+timing.ComputeBackoff(initialPause, maxPause, t.pauseCount)))
 }
 
-func (t *Tracker) startAttempt() {
+func (t *Tracker) startAttempt(now time.Duration) {
 	published := t.listPublishedIPs()
 	t.running = &attempt{isSearch: t.needsSearch || t.hasUnknownReport() || len(published) == 0 || t.hasForeignAddress()}
 	t.reportedIP = netip.Addr{}
@@ -225,6 +240,9 @@ func (t *Tracker) startAttempt() {
 		t.searchCount++
 		t.winners = nil
 		for _, isIPv6 := range []bool{false, true} {
+			if now < t.lostPolls[isIPv6].retryAt {
+				continue
+			}
 			// The seeds cannot decide the first search, whose address table may be incomplete.
 			trustsSeeds := len(t.formerIPs) == 0 && t.searchCount > 1
 			t.running.polls = append(t.running.polls, startPoll(t.config, Query{Search: t.searchCount, IsIPv6: isIPv6}, trustsSeeds))
@@ -264,10 +282,14 @@ func (t *Tracker) advancePolls(now time.Duration) {
 	for _, p := range t.running.polls {
 		p.sendQueries(now)
 		if winner, hasWinner := p.findWinner(now); hasWinner {
+			delete(t.lostPolls, p.query.IsIPv6)
 			t.winners = append(t.winners, winner)
 			t.addCandidate(winner, originPoll)
 		} else if !p.isExhausted(now) {
 			remaining = append(remaining, p)
+		} else if len(p.reports) > batchSize {
+			lossCount := t.lostPolls[p.query.IsIPv6].lossCount + 1
+			t.lostPolls[p.query.IsIPv6] = pollBackoff{lossCount, now + timing.ComputeBackoff(initialPause, maxPollBackoff, lossCount)}
 		}
 	}
 	t.running.polls = remaining

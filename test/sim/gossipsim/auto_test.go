@@ -1,6 +1,7 @@
 package gossipsim
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -172,4 +173,36 @@ func TestFirstAddressIsPublishedOnlyWhenItAnswers(t *testing.T) {
 	}
 	host.IsFirewalled = false
 	waitUntil(t, w, w.CheckActiveInstances)
+}
+
+// Each peer reports another IP.
+func TestPollWithoutWinnerBacksOff(t *testing.T) {
+	w := newCheckedWorld(t, 40)
+	host := w.Hosts[39]
+	advertiseAutomatically(host)
+	for _, peer := range w.Hosts[:39] {
+		peer.Tamper = func(message *gossip.Message) { message.ObservedIP = peer.ip }
+	}
+	w.StartHosts(time.Second)
+	w.RunFor(20 * time.Minute)
+	initialCount := host.Traffic.DialCount
+	w.RunFor(10 * time.Minute)
+	requireAtMost(t, "dial count in 10 minutes", host.Traffic.DialCount-initialCount, 10*len(w.Hosts))
+}
+
+func TestLyingSeedsCannotChooseFirstAddress(t *testing.T) {
+	w := newCheckedWorld(t, 16)
+	host := w.Hosts[15]
+	advertiseAutomatically(host)
+	for _, liar := range w.Hosts[:5] {
+		makeLiar(liar)
+		liar.Start()
+	}
+	host.Start()
+	w.RunFor(2 * time.Minute)
+	var violation error
+	if addresses := host.GetRecord(host.ID()).Addresses; slices.Contains(addresses, netip.AddrPortFrom(falseIP, listenPort).String()) {
+		violation = fmt.Errorf("the record lists %v", addresses)
+	}
+	require.KnownBug(t, "K28", violation)
 }

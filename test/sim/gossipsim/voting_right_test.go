@@ -1,11 +1,13 @@
 package gossipsim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -120,4 +122,22 @@ func TestEmptyDiskOnSameAddressInheritsVotingRight(t *testing.T) {
 	if right := host.process.GetVotingRight(); right.State != standby.RightHeld || !right.Since.Equal(startedAt) {
 		t.Errorf("the right is %+v, expected that it is held since %v", right, startedAt)
 	}
+}
+
+func TestSpareOfValidatorWithoutRecordLacksVotingRight(t *testing.T) {
+	w := newCheckedWorld(t, 6)
+	old := w.Hosts[5]
+	old.IsFirewalled = true
+	advertiseAutomatically(old)
+	w.StartHosts(time.Second)
+	w.RunFor(time.Minute)
+	spare := w.AddHost(old.Validator)
+	w.Network.Partition([]int{old.Index}, append(listIndexes(w.Hosts[:old.Index]), spare.Index))
+	spare.Start()
+	w.RunFor(time.Minute)
+	var violation error
+	if old.mayVote() && spare.mayVote() {
+		violation = errors.New("both directories have the voting right")
+	}
+	require.KnownBug(t, "K3", violation)
 }
