@@ -14,7 +14,8 @@ const (
 	StateRunning State = "running"
 	// StateSucceeded means that the success certificate, the group key and the node's share are on disk. It is final.
 	StateSucceeded State = "succeeded"
-	// StateFailed means that a failure certificate is on disk: the epoch has no key.
+	// StateFailed means that a failure certificate is on disk. The epoch has no key, unless a malicious member has both
+	// confirmed and aborted; a success certificate then replaces this state.
 	StateFailed State = "failed"
 	// StateTimedOut means that the deadline passed without a certificate. One can still arrive.
 	StateTimedOut State = "timed_out"

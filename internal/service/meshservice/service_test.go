@@ -1,6 +1,7 @@
 package meshservice
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -219,6 +220,20 @@ func TestHandlerErrorClosesConnection(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Both ends redial. Crossed dials may replace the new connection, which Handler reports as a second PeerConnected.
+func TestBothEndsRedialAfterHandlerError(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *testCluster) {
+		sender, receiver := cluster.startConnectedPair()
+		sender.sendPayloads(t, receiver, rejectedPayload, "discarded")
+		advanceTime(time.Minute)
+		receiver.eventMutex.Lock()
+		receiver.events = slices.CompactFunc(receiver.events, func(first, second string) bool { return first == "connected" && second == first })
+		receiver.eventMutex.Unlock()
+		receiver.expectEvents(t, "connected", rejectedPayload, "disconnected", "connected")
+		cluster.waitForMesh(0, sender, receiver)
+	})
 }
 
 func TestTwoInstancesCauseNoDialStorm(t *testing.T) {
