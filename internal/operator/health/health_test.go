@@ -238,3 +238,29 @@ func TestProberRunsOnTriggersAndNeedsTwoFailuresOfTwoPeers(t *testing.T) {
 		expectProbes(time.Second, 1, true)
 	})
 }
+
+func TestIsolationHidesAStalledBeacon(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	facts.Active, facts.Beacons = &api.Epoch{}, []beacon.Status{{Period: time.Second}}
+	facts.Now.Wall = facts.Now.Wall.Add(time.Hour)
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionBeaconStalled)
+	facts.IsAdmitted = false
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionNotRegistered)
+	facts.IsAdmitted, facts.GossipPeerCount = true, 0
+	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionNoGossipPeers)
+}
+
+func TestFirewallThatBlocksOnlyNewConnectionsShowsWithinAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prober := NewProber(clock.NewSystem(), func(context.Context) (int, int, error) { return 3, 3, nil })
+		prober.UpdateInputs([]string{"node:1"}, ProbeTriggers{})
+		<-time.After(firstProbeDelay)
+		require.NoError(t, prober.ProbeAddresses(t.Context()))
+		<-time.After(time.Minute)
+		var violation error
+		if !prober.IsProbeDue() {
+			violation = fmt.Errorf("without a trigger, the next probe follows after %s", idleProbeInterval)
+		}
+		require.KnownBug(t, "K9", violation)
+	})
+}

@@ -144,6 +144,7 @@ var rules = []rule{
 		code: api.ConditionBeaconStalled, severity: api.SeverityCritical, delay: stallDelay, detect: detectStalledBeacon,
 		causes: []api.ConditionCode{
 			api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionAnnouncementMismatch, api.ConditionAnnouncementMissing,
+			api.ConditionNotRegistered, api.ConditionNoGossipPeers,
 		},
 		action: "Run `tuvara peers`. If this node is connected, too few members are signing: contact their operators.",
 	},
