@@ -38,6 +38,7 @@ Only the chosen options were built.
 
 ## What remains
 
-- `t` members that restart together, and whose chain nodes have not sent any later epoch yet, take their old epoch for the active one and sign its current rounds.
-  They cannot tell this from a partition, in which G9 requires it.
+- `t` members whose chain nodes are behind take their old epoch for the active one. The first fix left that alone, and a tester showed that the links of former
+  members then spread such rounds without end. They stop at the end that `f+1` members state. If at most `f` reachable members know it, they still sign: they cannot
+  tell that from a partition, in which G9 requires it. Statements of non-members do not count, because two malicious ones could then stop a small network's beacon.
 - Announcements, certificates and shares are kept for good, so disk use grows with every epoch.

@@ -203,7 +203,7 @@ type BeaconFrame_LastRoundRequest struct {
 }
 
 type BeaconFrame_LastRound struct {
-	// The sender is certain that the frame's round, which may be 0, is the epoch's last one.
+	// The sender is certain that the frame's round, which may be 0, is the epoch's last one. 2^64 - 1: it is certain of none.
 	LastRound bool `protobuf:"varint,15,opt,name=last_round,json=lastRound,proto3,oneof"`
 }
 

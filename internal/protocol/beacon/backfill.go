@@ -58,6 +58,10 @@ func (b *backfiller) advanceBackfill(e *epochState) {
 	if !e.IsChainPaced() {
 		end = max(end, e.getLastRound())
 	}
+	// Fetching needs no confirmation, and a peer of wire version 2 offers no round by itself.
+	if e.isEndUnconfirmed() {
+		end = max(end, e.getScheduledLastRound())
+	}
 	end = min(end, e.findLastPastRound(b.now.Wall))
 	state.window = slices.DeleteFunc(state.window, func(round uint64) bool { return round > end || e.Rounds.Contains(round) })
 	missingCount := e.Rounds.CountMissing(end)

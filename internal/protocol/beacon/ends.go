@@ -86,6 +86,7 @@ func (f *endFinder) advanceEnds() {
 		if e.isEndUnconfirmed() {
 			f.advanceRequests(e)
 		}
+		f.advanceSuccession(e)
 	}
 }
 
@@ -132,9 +133,9 @@ func (f *endFinder) canConfirm(e *epochState, peer chain.ValidatorID) bool {
 	return slices.ContainsFunc(f.listCommittees(e), func(committee *epochState) bool { return committee.Announcement.ShareIndex(peer) != 0 })
 }
 
-// requestLastRound does nothing unless the end of e is unconfirmed.
+// requestLastRound does nothing unless the end of e is in doubt.
 func (f *endFinder) requestLastRound(e *epochState, routes ...Route) {
-	if !e.isEndUnconfirmed() {
+	if !e.isEndUnconfirmed() && !e.succession.isRunning {
 		return
 	}
 	var recipients []Route
@@ -148,16 +149,27 @@ func (f *endFinder) requestLastRound(e *epochState, routes ...Route) {
 
 func (f *endFinder) handleRequest(e *epochState, from Route) {
 	f.outbox.chargePeer(from.Peer, requestCost)
-	// A peer whose clock is ahead asks before the end.
+	f.sendLastRound(e, from)
+}
+
+// sendLastRound states math.MaxUint64 unless this node is certain of an end, which may be in the future.
+func (f *endFinder) sendLastRound(e *epochState, routes ...Route) {
+	lastRound := uint64(math.MaxUint64)
 	knowsEnd := e.isRetired() || (e.hasScheduledEnd() && !e.MayEndEarlier)
 	if knowsEnd && !e.isEndUnconfirmed() && !e.isPruned() {
-		f.outbox.sendMessage([]Route{from}, Message{Key: Key{e.Number, e.getLastRound()}, Kind: KindLastRound})
+		lastRound = e.getLastRound()
 	}
+	f.outbox.sendMessage(routes, Message{Key: Key{e.Number, lastRound}, Kind: KindLastRound})
 }
 
 func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, lastRound uint64) {
 	f.outbox.chargePeer(peer, requestCost)
-	if !e.isEndUnconfirmed() || !f.canConfirm(e, peer) {
+	previous := e.succession.lastRound
+	e.succession.recordStatement(e.Announcement, peer, lastRound)
+	if e.succession.lastRound != previous {
+		f.outbox.wakeAfter(f.now.Monotonic, retryDelay)
+	}
+	if lastRound == math.MaxUint64 || !e.isEndUnconfirmed() || !f.canConfirm(e, peer) {
 		return
 	}
 	if e.end.statements == nil {

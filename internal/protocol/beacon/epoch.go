@@ -15,6 +15,8 @@ type Epoch struct {
 	Announcement *chain.Announcement
 	Keys         Keys
 	IsStandby    bool
+	// IsLoadedAtStart means that the process has started with this epoch, before it had any connection.
+	IsLoadedAtStart bool
 	// WasPruned means that this node has once deleted the epoch's rounds.
 	WasPruned bool
 	// ShareIndex is 0 unless this node holds a share and is not in standby.
@@ -31,6 +33,7 @@ type epochState struct {
 	schedule      Schedule
 	releasedRound uint64
 	end           endState
+	succession    successionCheck
 	// confirmedWall is the last result of clock: the latest time that has certainly passed, or zero.
 	clock         timing.ConfirmedClock
 	confirmedWall time.Time
@@ -67,6 +70,7 @@ func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *e
 func (e *epochState) update(epoch Epoch) {
 	previous, previousLastRound := e.Epoch, e.getLastRound()
 	e.Epoch = epoch
+	e.schedule.Period = epoch.BeaconPeriod
 	if !e.End.Equal(previous.End) {
 		e.end = endState{}
 	}
@@ -150,7 +154,7 @@ func (e *epochState) canCollect(round uint64) bool {
 
 // canSign reports whether this node signs round once it is due.
 func (e *epochState) canSign(round uint64) bool {
-	return e.ShareIndex != 0 && round <= e.getLastRound() && !e.isEndUnconfirmed()
+	return e.ShareIndex != 0 && round <= e.getLastRound() && !e.isEndUnconfirmed() && e.succession.allowsRound(round)
 }
 
 // findNewestRound ignores held rounds that are not due, which exist after the clock has stepped back.

@@ -2,7 +2,7 @@
 // the plan of package handover: which ceremonies run, who is in the mesh, and what is pruned.
 //
 // Invariants:
-//   - A stored announcement and its beacon period never change, a cancelled epoch never signs again, and a pruned
+//   - A stored announcement and a confirmed period never change, a cancelled epoch never signs again, and a pruned
 //     one never votes or aborts again.
 //   - A change is on disk before a read or a callback shows it, and a read changes nothing.
 //   - Only the epochs of the current plan are in memory, and only those that are in use have their transcript there.

@@ -82,16 +82,16 @@ type testNode struct {
 	directory string
 	stop      func()
 
-	clockOffset, readCount, eventCount, sentCount, requestCount atomic.Int64
-	beforeWrite                                                 atomic.Pointer[func() error]
-	onEvent                                                     atomic.Pointer[func(View)]
-	members                                                     atomic.Pointer[MemberSets]
-	deletedRounds                                               sync.Map
-	scanStall                                                   atomic.Pointer[chan struct{}]
-	syncCount, addedValidatorCount, periodOfPeers               atomic.Int64
-	peerOffsets                                                 atomic.Pointer[[]time.Duration]
-	overdueEpoch, activeEpochOfPeers                            atomic.Uint64
-	isIsolated                                                  atomic.Bool
+	clockOffset, readCount, eventCount, sentCount, requestCount       atomic.Int64
+	beforeWrite                                                       atomic.Pointer[func() error]
+	onEvent                                                           atomic.Pointer[func(View)]
+	members                                                           atomic.Pointer[MemberSets]
+	deletedRounds                                                     sync.Map
+	scanStall                                                         atomic.Pointer[chan struct{}]
+	syncCount, addedValidatorCount, periodOfPeers, epochPeriodOfPeers atomic.Int64
+	peerOffsets                                                       atomic.Pointer[[]time.Duration]
+	overdueEpoch, activeEpochOfPeers                                  atomic.Uint64
+	isIsolated                                                        atomic.Bool
 }
 
 // testNetwork connects managers with real stores through channels, inside a synctest bubble, which also fails the
@@ -174,9 +174,14 @@ func (n *testNetwork) openNode(node *testNode) error {
 		},
 		HasOverdueRound: func(epoch uint64) bool { return node.overdueEpoch.Load() == epoch },
 		HasEndedOnPeers: func(epoch handover.Epoch) bool { return epoch.Number < node.activeEpochOfPeers.Load() },
-		FindPeersPeriod: func(*uint64) time.Duration { return time.Duration(node.periodOfPeers.Load()) },
-		OnMembers:       func(members MemberSets) { node.members.Store(&members) },
-		OnPlanChange:    func() {},
+		FindPeersPeriod: func(epoch *uint64) time.Duration {
+			if epoch != nil {
+				return time.Duration(node.epochPeriodOfPeers.Load())
+			}
+			return time.Duration(node.periodOfPeers.Load())
+		},
+		OnMembers:    func(members MemberSets) { node.members.Store(&members) },
+		OnPlanChange: func() {},
 		OnEpochChange: func(view View) {
 			node.eventCount.Add(1)
 			if hook := node.onEvent.Load(); hook != nil {

@@ -133,7 +133,7 @@ func (c *periodChecker) checkPeriod(now timing.Instant) (time.Duration, error) {
 			err = m.storePeriodState(periodDisputed)
 		}
 	case c.confirmAt.IsDue(now.Monotonic):
-		err = m.storePeriodState(periodConfirmed)
+		err = m.confirmPeriod()
 	default:
 		c.confirmAt.ArmBy(now.Monotonic + timing.RedialTime)
 	}
@@ -150,15 +150,58 @@ func (m *Manager) CheckDueTimes(number uint64) error {
 }
 
 func (m *Manager) checkProvisionalPeriod(record Record) error {
+	if !m.isPeriodContradicted(record) {
+		return nil
+	}
+	return api.Errorf(api.ErrUnavailable, "the due times of epoch %d are unknown: it has beacon_period %s on this node, "+
+		"which its peers do not confirm; if the network file is wrong, correct it and restart", record.Number, record.BeaconPeriod)
+}
+
+func (m *Manager) isPeriodContradicted(record Record) bool {
+	state := m.getPeriodState()
+	if state == periodConfirmed {
+		return false
+	}
 	if !record.HasProvisionalPeriod {
-		return nil
+		return m.hasMistakenPeriod(record)
 	}
-	peersPeriod := m.config.FindPeersPeriod(&record.Number)
-	if peersPeriod == record.BeaconPeriod || (peersPeriod == 0 && m.getPeriodState() != periodDisputed) {
-		return nil
+	peersPeriod := cmp.Or(m.config.FindPeersPeriod(&record.Number), m.config.FindPeersPeriod(nil))
+	return peersPeriod != record.BeaconPeriod && (peersPeriod != 0 || state == periodDisputed)
+}
+
+// hasMistakenPeriod reports whether the network file and the peers agree on another period than a version 1 epoch's. An
+// older release then stored it under a file that has been corrected since.
+func (m *Manager) hasMistakenPeriod(record Record) bool {
+	found := m.window.findEntry(record.Number)
+	return found != nil && found.announcement.BeaconPeriod == 0 && record.BeaconPeriod != m.network.BeaconPeriod &&
+		m.config.FindPeersPeriod(&record.Number) == m.network.BeaconPeriod
+}
+
+// confirmPeriod pins the period for good, and corrects the mistaken ones. It waits while the peers report another period
+// for a provisional epoch, which they stored before a change under an older release.
+func (m *Manager) confirmPeriod() error {
+	var corrected []*entry
+	var descriptors []store.Record
+	for _, entry := range m.window.listEntries() {
+		record := *entry.record.Load()
+		if m.hasMistakenPeriod(record) {
+			record.BeaconPeriod = m.network.BeaconPeriod
+			corrected = append(corrected, entry)
+			descriptors = append(descriptors, record.encodeDescriptor()...)
+		} else if m.isPeriodContradicted(record) {
+			return nil
+		}
 	}
-	return api.Errorf(api.ErrUnavailable, "the due times of epoch %d are unknown: it has beacon_period %s from this node's network file, "+
-		"which its peers do not confirm; correct the file and restart", record.Number, record.BeaconPeriod)
+	if len(corrected) > 0 {
+		if err := m.writeRecords(descriptors...); err != nil {
+			return err
+		}
+		for _, entry := range corrected {
+			m.window.updateRecord(entry, func(record *Record) { record.BeaconPeriod = m.network.BeaconPeriod })
+		}
+		m.notifyChange()
+	}
+	return m.storePeriodState(periodConfirmed)
 }
 
 // HasDisputedPeriod is CheckDueTimes for an epoch in memory. It never waits for the disk.

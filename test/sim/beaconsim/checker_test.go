@@ -288,6 +288,18 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	if w.mayWaitForClocks(epoch, reached, timeout) {
 		return
 	}
+	// A member whose chain node is behind stops at the end that f+1 others know.
+	informedCount := countNodes(epoch.members, func(n *node) bool {
+		return n.disk.epochs[epoch.Number].HasKey() && !n.isMalicious && !n.isScheduled(epoch.Number, epoch.getDueTime(round))
+	})
+	knowsLaterKey := func(n *node) bool {
+		return slices.ContainsFunc(w.epochs, func(other *chainEpoch) bool {
+			return isLater(other.Epoch, epoch.Epoch) && n.disk.epochs[other.Number].HasKey()
+		})
+	}
+	if informedCount > epoch.announcement.FaultLimit() && countNodes(reached, knowsLaterKey) < epoch.announcement.Threshold {
+		return
+	}
 	w.counters["delivery checked"]++
 	if len(reached) == epoch.announcement.Threshold {
 		w.counters["delivery checked with exactly the threshold"]++

@@ -53,6 +53,36 @@ func TestMembersThatSkipAnEpochSignOnlyUpToTheTrueEnd(t *testing.T) {
 	}
 }
 
+func TestMembersWithoutTheirChainNodesContinueOnlyAnActiveEpoch(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, members := newLinkedWorld(30, 10)
+		first, informed, stale := w.startEpoch(members, time.Second), members[:4], members[4:]
+		require.NoError(t, w.run(10*time.Second))
+		for _, n := range stale {
+			n.isChainDown = true
+			if restarts {
+				n.crash()
+				w.After(time.Minute, n.start)
+			}
+			// These links stand for the mesh connections that the members of a retired epoch serve.
+			for _, peer := range informed {
+				w.addLink(n, peer, false)
+			}
+		}
+		second := w.startEpoch(w.nodes[:10], time.Second)
+		require.NoError(t, w.run(2*time.Minute))
+		if highest, lastRound := w.nodes[0].highestRounds[first.Number], first.countDueRounds(second.Start.Add(-time.Nanosecond)); highest != lastRound {
+			t.Fatalf("restarts %t: the highest round is %d, expected the last one, %d", restarts, highest, lastRound)
+		}
+
+		// The three members that know of the cancellation are below the threshold.
+		informed[0].crash()
+		w.cancelEpoch(second)
+		require.NoError(t, w.run(10*time.Second))
+		w.requireDelay(t, first, 5, w.listHonestRunningNodes(), 2*time.Second)
+	}
+}
+
 func TestChainPacedEpochEndsPredecessorOfEpochThatNeverStarts(t *testing.T) {
 	w, members := newLinkedWorld(21, 7)
 	first := w.startEpoch(members, time.Second)

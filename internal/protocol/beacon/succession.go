@@ -1,0 +1,90 @@
+package beacon
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+)
+
+const (
+	// successionWaitTime is the time in which a member that has just started connects to most others.
+	successionWaitTime = 3 * time.Second
+	// successionInterval is the time between two requests while a limit holds. A cancellation can remove the successor.
+	successionInterval = 4 * time.Second
+)
+
+// successionCheck keeps members whose chain nodes are behind from continuing an epoch that has ended. A member that knows
+// of no later key signs no round that f+1 other members state to be after the end. Without such statements it signs, as
+// it must in a partition. It asks on each new connection, and is told when another member learns the end.
+type successionCheck struct {
+	isRunning bool
+	// wasIdle means that the epoch was loaded before the check could run, so this member has not just returned.
+	wasIdle bool
+	// isWaiting holds until waitEnd after a start without the recent rounds.
+	isWaiting bool
+	waitEnd   timing.Deadline
+	// statements holds the last round according to each member that has last stated one.
+	statements    map[chain.ValidatorID]uint64
+	lastRound     uint64
+	nextRequestAt time.Duration
+}
+
+func (c *successionCheck) allowsRound(round uint64) bool {
+	return !c.isRunning || (!c.isWaiting && round <= c.lastRound)
+}
+
+func (f *endFinder) advanceSuccession(e *epochState) {
+	c, now := &e.succession, f.now.Monotonic
+	if !e.IsActive || !e.isMember || e.IsChainPaced() || e != f.rounds.epochs[len(f.rounds.epochs)-1] {
+		if c.isRunning {
+			f.sendLastRound(e, f.peers.listMembers(e, true)...)
+		}
+		*c = successionCheck{wasIdle: true}
+		return
+	}
+	if !c.isRunning {
+		f.startSuccession(e)
+	}
+	c.isWaiting = c.waitEnd.IsArmed() && !c.waitEnd.IsDue(now)
+	if c.isWaiting {
+		f.outbox.WakeAt.Merge(c.waitEnd)
+	}
+	if c.lastRound == math.MaxUint64 {
+		return
+	}
+	if now >= c.nextRequestAt {
+		f.askMembers(e)
+		c.nextRequestAt = now + successionInterval
+	}
+	f.outbox.WakeAt.ArmBy(c.nextRequestAt)
+}
+
+func (f *endFinder) startSuccession(e *epochState) {
+	wasIdle := e.succession.wasIdle
+	e.succession = successionCheck{isRunning: true, statements: map[chain.ValidatorID]uint64{}, lastRound: math.MaxUint64}
+	if wasIdle {
+		return
+	}
+	if e.IsLoadedAtStart && e.getDueRound(f.now.Wall) > e.Rounds.GetHighest()+1 {
+		e.succession.waitEnd.ArmBy(f.now.Monotonic + successionWaitTime)
+	}
+	f.askMembers(e)
+}
+
+func (f *endFinder) askMembers(e *epochState) {
+	f.requestLastRound(e, slices.Concat(f.peers.listVersion3Routes(), f.peers.listMembers(e, true))...)
+}
+
+func (c *successionCheck) recordStatement(announcement *chain.Announcement, peer chain.ValidatorID, lastRound uint64) {
+	if !c.isRunning || announcement.ShareIndex(peer) == 0 {
+		return
+	}
+	c.statements[peer] = lastRound
+	if faultLimit := announcement.FaultLimit(); len(c.statements) > faultLimit {
+		c.lastRound = slices.Sorted(maps.Values(c.statements))[faultLimit]
+	}
+}
