@@ -24,7 +24,7 @@ import (
 const startWaitTimeout = time.Second
 
 // GetLatestRound returns the active epoch's newest verified round.
-// It is [api.ErrUnavailable] if there is none, or if it is more than two periods old.
+// It is [api.ErrUnavailable] if there is none, if it is more than two periods old, or if its epoch has ended on the peers.
 func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
 	// A client that has seen a chain-paced epoch's first round must not get the predecessor's while the start is stored.
 	startContext, cancel := context.WithTimeout(ctx, startWaitTimeout)
@@ -36,6 +36,10 @@ func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
 	}
 	if err != nil {
 		return api.Round{}, err
+	}
+	// A chain-paced round has no age, and a node that replays its chain starts one ended epoch after another.
+	if record, err := n.epochs.GetRecord(round.Epoch); err == nil && record.IsChainPaced() && n.health.exchange.HasEpochEnded(record.Epoch) {
+		return api.Round{}, api.Errorf(api.ErrUnavailable, "this node has no round of the active epoch yet: its peers report that epoch %d has ended", round.Epoch)
 	}
 	return convertRound(round), nil
 }

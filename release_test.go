@@ -1,6 +1,7 @@
 package tuvara_test
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -105,4 +106,39 @@ func TestReleaseBeforeTheKeyStartsTheEpochOnEveryNode(t *testing.T) {
 	if view.ReleasedRound != 2 || len(view.Qualified) < 3 || !slices.Equal(view.Qualified, expected.Qualified) {
 		t.Errorf("the non-member has mark %d and dealers %v, expected 2 and %v", view.ReleasedRound, view.Qualified, expected.Qualified)
 	}
+}
+
+func TestBeaconIsHealthyAtTheHighestPossibleRound(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 4)
+	nodetest.AnnounceEpoch(t, network.NewVersion2Announcement(1, 4, time.Hour, chain.ChainPaced), network.Nodes...)
+	releaseRound(t, 1, math.MaxUint64, network.Nodes...)
+	waitForRound(t, 1, math.MaxUint64, network.Nodes[0])
+	_, err := network.Nodes[0].GetBeaconHealth(1)
+	require.NoError(t, err)
+}
+
+func TestReplayingNodeServesNoEndedEpochAsTheLatest(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 5)
+	members, replaying := network.Nodes[:4], network.Nodes[4]
+	var announcements []*chain.Announcement
+	for index, timeout := range []time.Duration{time.Hour, 2 * time.Hour} {
+		announcement := network.NewVersion2Announcement(uint64(1+index), 4, timeout, chain.ChainPaced)
+		announcements = append(announcements, announcement)
+		nodetest.AnnounceEpoch(t, announcement, members...)
+		releaseRound(t, announcement.Epoch, 1, members...)
+		waitForRound(t, announcement.Epoch, 1, members...)
+	}
+	nodetest.AnnounceEpoch(t, announcements[0], replaying)
+	waitForRound(t, 1, 1, replaying)
+	nodetest.WaitUntil(t, "the node refuses the latest round", func() bool {
+		_, err := replaying.GetLatestRound(t.Context())
+		return err != nil && strings.Contains(err.Error(), "epoch 1 has ended")
+	})
+	nodetest.AnnounceEpoch(t, announcements[1], replaying)
+	nodetest.WaitUntil(t, "the latest round is of epoch 2", func() bool {
+		latest, err := replaying.GetLatestRound(t.Context())
+		return err == nil && latest.Epoch == 2
+	})
 }

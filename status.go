@@ -37,7 +37,7 @@ func (n *Node) CheckReady() error {
 // GetBeaconHealth returns an epoch's newest and due rounds, and also [api.ErrUnavailable] if they differ by more than one.
 func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
 	beacon, err := readEpoch(n, epoch, n.beacon.GetEpochStatus)
-	if err == nil && beacon.NewestRound+1 < beacon.DueRound {
+	if err == nil && beacon.NewestRound < max(beacon.DueRound, 1)-1 {
 		err = api.Errorf(api.ErrUnavailable, "the newest round of epoch %d is %d, expected %d", epoch, beacon.NewestRound, beacon.DueRound)
 	}
 	return api.BeaconHealth{Current: beacon.NewestRound, Expected: beacon.DueRound}, err

@@ -163,7 +163,7 @@ paths:
     get:
       operationId: getLatestRound
       summary: Get the active epoch's newest round
-      description: 503 if there is none, or it is clock-paced and more than two periods old. A chain-paced round has no time.
+      description: 503 if there is none, it is clock-paced and more than two periods old, or its chain-paced epoch has ended on the peers. A chain-paced round has no time.
       responses:
         "200": {$ref: "#/components/responses/Round"}
         "503": {$ref: "#/components/responses/Unavailable"}

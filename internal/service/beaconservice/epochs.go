@@ -31,6 +31,8 @@ type epochLoader struct {
 	// mutex makes every event wait for a refresh that is in progress.
 	mutex  sync.Mutex
 	loaded map[uint64]beacon.Epoch
+	// snapshot is that of the last refresh.
+	snapshot atomic.Pointer[epochs.Snapshot]
 }
 
 func newEpochLoader(config Config, rounds *archive) *epochLoader {
@@ -48,6 +50,7 @@ func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
 		return
 	}
 	snapshot := l.config.Epochs.GetSnapshot()
+	l.snapshot.Store(snapshot)
 	var list []beacon.Epoch
 	loaded := map[uint64]beacon.Epoch{}
 	for _, planned := range snapshot.ComputePlan(l.config.Clock.Now().Wall).Epochs {
@@ -64,6 +67,13 @@ func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
 	}
 	l.loaded = loaded
 	setEpochs(list)
+}
+
+// checkSnapshot marks the epochs as stale if their snapshot has changed since the last refresh.
+func (l *epochLoader) checkSnapshot() {
+	if l.snapshot.Load() != l.config.Epochs.GetSnapshot() {
+		l.isStale.Store(true)
+	}
 }
 
 // invalidateEpoch makes the next refresh read the epoch's rounds again, if they are still kept.

@@ -1,7 +1,6 @@
 package beaconservice
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -83,7 +82,7 @@ func (s *Service) GetEpochStatus(epoch uint64) (Status, error) {
 		return Status{}, err
 	}
 	// A snapshot is visible just before its notification.
-	s.epochs.isStale.Store(true)
+	s.epochs.checkSnapshot()
 	if status, found := s.findStatus(epoch); found {
 		return status, nil
 	}
@@ -124,13 +123,14 @@ func (s *Service) GetLatestRound(ctx context.Context) (beacon.Round, error) {
 	return s.GetRound(ctx, beacon.Key{Epoch: status.Epoch, Round: status.NewestRound})
 }
 
-// GetNewestRound returns an epoch's newest round, after a short wait for the one that is due. If the node has none, it
-// waits like GetRound.
+// GetNewestRound returns an epoch's newest round, after a short wait for the one that is due.
 func (s *Service) GetNewestRound(ctx context.Context, epoch uint64) (beacon.Round, error) {
 	status, err := s.GetEpochStatus(epoch)
 	if err == nil {
-		s.waitForDueRound(ctx, status)
-		status, err = s.GetEpochStatus(epoch)
+		due, dueErr := s.waitForRound(ctx, beacon.Key{Epoch: epoch, Round: max(status.DueRound, status.NewestRound, 1)}, latestWaitTimeout)
+		if status, err = s.GetEpochStatus(epoch); err == nil && status.NewestRound == 0 {
+			return due, dueErr
+		}
 	}
 	if errors.Is(err, api.ErrUnavailable) {
 		var stored *beacon.RoundSet
@@ -140,7 +140,7 @@ func (s *Service) GetNewestRound(ctx context.Context, epoch uint64) (beacon.Roun
 	if err != nil {
 		return beacon.Round{}, err
 	}
-	return s.GetRound(ctx, beacon.Key{Epoch: epoch, Round: cmp.Or(status.NewestRound, status.DueRound, 1)})
+	return s.GetRound(ctx, beacon.Key{Epoch: epoch, Round: max(status.NewestRound, 1)})
 }
 
 func (s *Service) waitForDueRound(ctx context.Context, status Status) {
@@ -153,6 +153,10 @@ func (s *Service) waitForDueRound(ctx context.Context, status Status) {
 // GetRound returns a round that this node holds, whatever the clock and the later epochs say. It waits for another one
 // that is due, or will be within a second, and fetches it from peers if necessary.
 func (s *Service) GetRound(ctx context.Context, key beacon.Key) (beacon.Round, error) {
+	return s.waitForRound(ctx, key, beacon.FetchTimeout)
+}
+
+func (s *Service) waitForRound(ctx context.Context, key beacon.Key, timeout time.Duration) (beacon.Round, error) {
 	round, found, err := s.FindRound(key)
 	if found || err != nil {
 		return round, err
@@ -161,9 +165,8 @@ func (s *Service) GetRound(ctx context.Context, key beacon.Key) (beacon.Round, e
 	if err != nil {
 		return round, err
 	}
-	timeout := beacon.FetchTimeout
 	if key.Round > status.LastRound {
-		timeout = unscheduledWaitTimeout
+		timeout = min(timeout, unscheduledWaitTimeout)
 	}
 	isEarly := round.DueAt.Sub(s.config.Clock.Now().Wall) > earlyRequestTolerance
 	if status.IsChainPaced {

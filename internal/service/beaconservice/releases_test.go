@@ -115,6 +115,37 @@ func TestHighestPossibleReleaseLeavesLowerRoundsAvailable(t *testing.T) {
 	})
 }
 
+func TestReadOfTheNewestRoundWaitsOneSecondIfThereIsNone(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		network.addChainPacedEpoch(chainPacedEpoch)
+		releaseRound(t, network.members[:1], 1, 1)
+		requestedAt := time.Now()
+		_, err := network.members[0].service.GetNewestRound(t.Context(), chainPacedEpoch)
+		if elapsed := time.Since(requestedAt); !errors.Is(err, api.ErrUnavailable) || elapsed != time.Second {
+			t.Errorf("the read gave %v after %s, expected %v after 1s", err, elapsed, api.ErrUnavailable)
+		}
+	})
+}
+
+func TestUnansweredFetchIsOverdueWhileOtherRoundsArrive(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		const firstRound = 1 << 30
+		network.addChainPacedEpoch(chainPacedEpoch)
+		members := network.members[:testThreshold]
+		for _, member := range members {
+			member.isBacklogged = true
+		}
+		for round := uint64(firstRound); round < firstRound+6; round++ {
+			releaseRound(t, members, round, round)
+			members[0].service.FetchRound(beacon.Key{Epoch: chainPacedEpoch, Round: 1})
+			advanceBy(time.Second)
+		}
+		if status := members[0].service.ListStatuses()[1]; status.MissingFor != 6*time.Second || status.NewestRound != status.DueRound {
+			t.Errorf("status is %+v, expected the newest round, and round 1 missing for 6s", status)
+		}
+	})
+}
+
 func TestRoundIsSyncedBeforeItIsServed(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		network.addChainPacedEpoch(chainPacedEpoch)

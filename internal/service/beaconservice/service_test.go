@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -248,6 +249,39 @@ func TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun(t *testing.T) {
 		close(disk.failure)
 		if err := <-result; !errors.Is(err, store.ErrClosed) {
 			t.Fatalf("Run returned %v, expected %v", err, store.ErrClosed)
+		}
+	})
+}
+
+// fixedEpochs keeps one snapshot, and counts the reads of each epoch's record.
+type fixedEpochs struct {
+	Epochs
+	snapshot   *epochs.Snapshot
+	readCounts map[uint64]int
+}
+
+func (e fixedEpochs) GetSnapshot() *epochs.Snapshot { return e.snapshot }
+
+func (e fixedEpochs) GetRecord(epoch uint64) (epochs.Record, error) {
+	e.readCounts[epoch]++
+	return e.Epochs.GetRecord(epoch)
+}
+
+func TestReadsOfAPrunedEpochReloadNoOtherEpoch(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.addEpoch(2, network.start.Add(testPeriod))
+		member.prunedEpoch.Store(1)
+		config, source := member.service.config, fixedEpochs{member, member.GetSnapshot(), map[uint64]int{}}
+		config.Epochs = source
+		service := New(config)
+		for range 10 {
+			if _, err := service.GetRound(t.Context(), beacon.Key{Epoch: 1, Round: 1}); !errors.Is(err, api.ErrPruned) {
+				t.Fatalf("error is %v, expected %v", err, api.ErrPruned)
+			}
+		}
+		if count := source.readCounts[2]; count != 1 {
+			t.Errorf("epoch 2 was loaded %d times, expected 1", count)
 		}
 	})
 }
