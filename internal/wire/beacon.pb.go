@@ -208,7 +208,7 @@ type BeaconFrame_LastRound struct {
 }
 
 type BeaconFrame_RelayedPartial struct {
-	// From wire version 3, only on the mesh.
+	// From wire version 3 on the mesh, and from version 4 also on gossip links.
 	RelayedPartial *BeaconRelayedPartial `protobuf:"bytes,7,opt,name=relayed_partial,json=relayedPartial,proto3,oneof"`
 }
 

@@ -52,6 +52,12 @@ const (
 	// through relays.
 	firstProbeAttempt = 2
 
+	// Gossip links relay partial signatures from linkRelayDelay after a round became due. A stall probes with every
+	// linkProbeInterval-th round, and for linkRelayDuration after a success with all stalled ones.
+	linkRelayDelay    = 3 * time.Second
+	linkProbeInterval = 32
+	linkRelayDuration = 30 * time.Second
+
 	// Backfill requests backfillWindowSize missed rounds per backfillInterval, over all epochs.
 	backfillWindowSize = 8
 	backfillInterval   = 250 * time.Millisecond

@@ -68,13 +68,17 @@ func (t *roundTable) startTimers(p *pendingRound) {
 	e.current = slices.Insert(e.current, index, p)
 }
 
+func (e *epochState) listNewestCurrent() []*pendingRound {
+	return e.current[max(0, len(e.current)-currentRoundCount):]
+}
+
 // isStalled reports whether all fallbacks have failed for a round after the newest one.
 func (e *epochState) isStalled() bool { return e.failedAttemptCount > firstProbeAttempt }
 
 // resumeCurrentRounds is called when a stall has ended. The newest rounds that it has left to backfill start again, with
 // the collectors among the members that are connected by then.
 func (t *roundTable) resumeCurrentRounds(e *epochState) {
-	for _, p := range e.current[max(0, len(e.current)-currentRoundCount):] {
+	for _, p := range e.listNewestCurrent() {
 		if p.timers.attemptCount > firstProbeAttempt {
 			p.timers.backoff = backoff{dueAt: t.now.Monotonic + pushTimeout}
 			p.timers.isBackfilled = false

@@ -43,6 +43,8 @@ type epochState struct {
 	// highest due one.
 	current     []*pendingRound
 	openedRound uint64
+	// Until linkRelaysUntil, every stalled round is relayed on gossip links.
+	linkRelaysUntil time.Duration
 	// excluded holds the peers that sent an invalid signature. Their signatures are ignored.
 	excluded map[chain.ValidatorID]bool
 	// missingSince is armed while a request for a due round is unanswered. Each new round restarts it.

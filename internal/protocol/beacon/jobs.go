@@ -228,6 +228,9 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 		m.outbox.counters.Signed++
 		p.signing.signature = &job.signature
 		m.signer.sendPartial(p)
+		if p.relay.isOnLinks {
+			m.collector.relayHeldPartials(p)
+		}
 	case job.kind == jobVerify && job.candidate.shareIndex != 0:
 		m.collector.handleVerifiedPartial(p, job.candidate)
 	case job.kind == jobVerify:

@@ -173,7 +173,7 @@ func NewMachine(config Config) *Machine {
 		releases: map[uint64]uint64{}, slotCounts: map[slotClass]int{}}
 	m.signer = signer{now, outbox, peers, rounds, &m.load}
 	m.dialer = dialer{now, outbox, peers}
-	m.collector = collector{now, outbox, peers, rounds, &m.signer, &m.fetches.delegationLimiter}
+	m.collector = collector{now, outbox, peers, rounds, &m.signer, &m.load, &m.fetches.delegationLimiter}
 	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, signer: &m.signer, load: &m.load}
 	m.fetches = fetchTable{now: now, outbox: outbox, peers: peers, rounds: rounds, requester: &m.requester}
 	m.backfiller = backfiller{now: now, outbox: outbox, peers: peers, requester: &m.requester}
@@ -234,6 +234,8 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 		m.syncs.handleQuery(e, from, message)
 	case message.Kind == KindSyncedRounds:
 		m.syncs.handleStatement(e, from.Peer, message)
+	case message.Kind == KindRelayedPartial && !from.IsMesh && !e.excluded[from.Peer]:
+		m.collector.handleRelayedPartial(e, from.Peer, message)
 	case e.excluded[from.Peer], message.Kind != KindRound && (!e.isMemberRoute(from) || !e.canCollect(message.Round)):
 		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
 	case message.Kind == KindRound:
@@ -260,6 +262,9 @@ func (m *Machine) handleRequest(e *epochState, from Route, message Message) {
 	if message.IsUrgent {
 		p.isUrgent = true
 		m.rounds.queueJob(p)
+	}
+	if !from.IsMesh && message.Unconnected != nil {
+		m.collector.subscribeLink(p, from, message.Unconnected)
 	}
 	switch {
 	case !e.canCollect(p.Round):
@@ -291,6 +296,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 		m.rounds.openCurrentRounds(e)
 		m.signer.advanceSigning(e)
 		m.requester.advanceCurrentRounds(e)
+		m.collector.advanceLinkRelays(e)
 		m.backfiller.advanceComparison(e)
 	}
 	m.fetches.advanceFetches()
@@ -328,6 +334,7 @@ func (m *Machine) HandleConnected(now timing.Instant, route Route, isVersion3 bo
 			continue
 		}
 		m.requester.repeatRequests(e, route)
+		m.collector.repeatLinkRelays(e, route)
 		if isVersion3 && e.needsComparison() {
 			m.backfiller.sendHighestRound(e, route)
 		}

@@ -206,6 +206,9 @@ func (t *roundTable) observeProgress(p *pendingRound) {
 	if window := e.backfill.window; len(window) > 0 && window[len(window)-1] == p.Round {
 		e.backfill.cursor = p.Round
 	}
+	if p.relay.isOnLinks && len(p.partials) > 1 {
+		e.linkRelaysUntil = t.now.Monotonic + linkRelayDuration
+	}
 	if !p.isRequested {
 		t.restartLaterTimers(p)
 	}

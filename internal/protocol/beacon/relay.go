@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"maps"
 	"math/big"
 	"slices"
 
@@ -14,9 +15,14 @@ import (
 // those of them to which it is connected, and relays each of their partial signatures that it holds or gets. That request
 // names nobody, so requests never loop. Longer paths form because the members on them request the same round themselves.
 // A member relays only what it has verified, so the sender of an invalid signature is always at fault.
+//
+// The signers may be connected only through non-members. So every node also relays on its gossip links, by the same rules,
+// for a few of the rounds that are stalled on it.
 type relayState struct {
 	// isRequested means that this node has asked for relayed partial signatures.
 	isRequested bool
+	// isOnLinks means that it has also done so on its gossip links, and serves the subscribers there.
+	isOnLinks   bool
 	subscribers []subscriber
 	// askedMembers has a bit for each share index that this node has asked on behalf of a subscriber.
 	askedMembers big.Int
@@ -37,6 +43,7 @@ type collector struct {
 	peers             *peerTable
 	rounds            *roundTable
 	signer            *signer
+	load              *loadLimiter
 	delegationLimiter *productionLimiter
 }
 
@@ -71,8 +78,7 @@ func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 	if p.Round > e.getDueRound(c.now.Wall) {
 		return
 	}
-	relay.subscribers = slices.DeleteFunc(relay.subscribers, func(s subscriber) bool { return s.route.Peer == from.Peer })
-	relay.subscribers = append(relay.subscribers, subscriber{from, missing})
+	relay.addSubscriber(from, missing)
 	var routes []Route
 	var asked big.Int
 	for index, member := range e.Announcement.Members {
@@ -102,12 +108,83 @@ func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest, IsUrgent: p.isUrgent})
 }
 
+func (r *relayState) addSubscriber(route Route, missing *big.Int) {
+	r.subscribers = slices.DeleteFunc(r.subscribers, func(s subscriber) bool { return s.route.Peer == route.Peer && s.route.IsMesh == route.IsMesh })
+	r.subscribers = append(r.subscribers, subscriber{route, missing})
+}
+
+// subscribeLink takes ownership of missing. It causes no work until the round is stalled on this node too.
+func (c *collector) subscribeLink(p *pendingRound, from Route, missing *big.Int) {
+	p.relay.addSubscriber(from, missing)
+	if p.relay.isOnLinks {
+		c.relayHeldPartials(p)
+	}
+}
+
+// advanceLinkRelays starts the relays on gossip links. A round then costs every validator up to a threshold of
+// verifications, so a stall only probes with a few rounds, which all nodes select alike, until one of them completes.
+func (c *collector) advanceLinkRelays(e *epochState) {
+	for _, p := range e.listNewestCurrent() {
+		isProbe := p.Round == e.openedRound || p.Round%linkProbeInterval == 0 || p.Round == e.Rounds.GetHighest()+1
+		isSelected := isProbe || c.now.Monotonic < e.linkRelaysUntil
+		if !isSelected || p.relay.isOnLinks || p.timers.attemptCount <= firstProbeAttempt || p.mayComplete() {
+			continue
+		}
+		if sendAt := c.load.computeSendTime(c.now.Monotonic, p.timers.dueSince+linkRelayDelay, priorityCurrent); sendAt > c.now.Monotonic {
+			c.outbox.WakeAt.ArmBy(sendAt)
+			continue
+		}
+		p.relay.isOnLinks = true
+		routes := c.peers.selectLinks(e, maxDoublingCount, purposeCurrent)
+		c.load.recordFrames(priorityCurrent, len(routes))
+		c.requestPartials(p, routes)
+		c.signer.sendPartial(p)
+		c.relayHeldPartials(p)
+	}
+}
+
+// repeatLinkRelays subscribes on a new gossip link.
+func (c *collector) repeatLinkRelays(e *epochState, route Route) {
+	for _, p := range e.listNewestCurrent() {
+		if p.relay.isOnLinks && !route.IsMesh {
+			c.outbox.chargePeer(route.Peer, requestCost)
+			c.requestPartials(p, []Route{route})
+		}
+	}
+}
+
+// requestPartials asks for every partial signature that this node has not verified.
+func (c *collector) requestPartials(p *pendingRound, routes []Route) {
+	missing := new(big.Int)
+	for index := range p.epoch.Announcement.Members {
+		if !p.partials[index+1].isVerified {
+			missing.SetBit(missing, index+1, 1)
+		}
+	}
+	c.outbox.counters.Requests += uint64(len(routes))
+	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRequest, Unconnected: missing})
+}
+
+func (c *collector) relayHeldPartials(p *pendingRound) {
+	for _, shareIndex := range slices.Sorted(maps.Keys(p.partials)) {
+		c.relayPartial(p, shareIndex)
+	}
+	c.rounds.queueJob(p)
+}
+
+// servesLinks is false on a member that is connected to a threshold of honest ones, however many others are faulty.
+func (c *collector) servesLinks(p *pendingRound) bool {
+	announcement := p.epoch.Announcement
+	return p.relay.isOnLinks && p.timers != nil && !p.epoch.isEarly(p.Round, c.now.Wall) &&
+		len(c.peers.listMembers(p.epoch, true))+1 < announcement.Threshold+announcement.FaultLimit()
+}
+
 // relayPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
 func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
 	partial := p.partials[shareIndex]
 	var routes []Route
 	for _, s := range p.relay.subscribers {
-		if s.missing.Bit(shareIndex) == 0 {
+		if s.missing.Bit(shareIndex) == 0 || (!s.route.IsMesh && !c.servesLinks(p)) {
 			continue
 		}
 		if !partial.isVerified {
@@ -123,7 +200,7 @@ func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
 func (c *collector) handleRelayedPartial(e *epochState, sender chain.ValidatorID, message Message) {
 	p := e.pending[message.Round]
 	// Several members relay the same partial signature, so a late or repeated one costs only its frame.
-	if p == nil || !p.relay.isRequested || p.partials[message.ShareIndex].isVerified {
+	if p == nil || (!p.relay.isRequested && !p.relay.isOnLinks) || p.partials[message.ShareIndex].isVerified {
 		return
 	}
 	if message.ShareIndex > len(e.Announcement.Members) {

@@ -207,12 +207,14 @@ func (r *requester) sendRequest(p *pendingRound, routes []Route) int {
 	}
 	routes = slices.DeleteFunc(routes, func(route Route) bool { return p.epoch.excluded[route.Peer] || p.hasCandidate(route.Peer) })
 	message := Message{Key: p.Key, Kind: KindRequest, IsUrgent: r.isAwaited(p)}
+	frameCount := len(routes)
+	r.outbox.counters.Requests += uint64(frameCount)
+	r.outbox.sendMessage(slices.DeleteFunc(slices.Clone(routes), func(route Route) bool { return route.IsMesh }), message)
 	if p.relay.isRequested {
 		message.Unconnected = r.peers.findUnconnectedMembers(p.epoch)
 	}
-	r.outbox.counters.Requests += uint64(len(routes))
-	r.outbox.sendMessage(routes, message)
-	return len(routes)
+	r.outbox.sendMessage(slices.DeleteFunc(routes, func(route Route) bool { return !route.IsMesh }), message)
+	return frameCount
 }
 
 // isAwaited reports whether a round's own timers or a fetch request it.

@@ -89,6 +89,11 @@ func (s *signer) advanceSigning(e *epochState) {
 	// Just after a start, this node would be its own only collector.
 	if len(missing) > 0 && len(s.peers.meshPeers) == 0 {
 		s.outbox.wakeAfter(s.now.Monotonic, clockPollInterval)
+		for _, p := range e.listNewestCurrent() {
+			if p.relay.isOnLinks && !p.signing.isStarted() {
+				s.sendPartial(p)
+			}
+		}
 		return
 	}
 	for _, p := range e.current {

@@ -167,6 +167,8 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	}
 	epoch := w.findEpoch(message.Epoch)
 	switch {
+	case message.Kind == beacon.KindRelayedPartial && !route.IsMesh:
+		w.checkLinkRelay(n, epoch, message)
 	case !route.IsMesh || epoch.announcement.ShareIndex(route.Peer) == 0:
 		w.reportViolation(n, "a partial signature of %v is sent outside the committee's mesh", message.Key)
 	case message.Kind == beacon.KindRelayedPartial:
@@ -182,6 +184,18 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 		w.checkReleasedSignature(n, epoch, message.Round)
 	default:
 		w.checkScheduledSignature(n, epoch, message)
+	}
+}
+
+// checkLinkRelay allows a partial signature outside the mesh only if it is valid, and its round is due on the sender.
+func (w *world) checkLinkRelay(n *node, epoch *chainEpoch, message beacon.Message) {
+	w.counters["partial signature relayed on a link"]++
+	dueRound := max(n.process.releases[epoch.Number], n.highestRounds[epoch.Number])
+	if !epoch.IsChainPaced() {
+		dueRound = epoch.countDueRounds(n.clock.Now())
+	}
+	if message.Signature != computeSignature(message.Key, message.ShareIndex) || message.Round > dueRound || n.disk.epochs[epoch.Number].IsCancelled {
+		w.reportViolation(n, "a partial signature of %v is relayed on a link, but is invalid, early or cancelled", message.Key)
 	}
 }
 

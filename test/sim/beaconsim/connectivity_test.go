@@ -37,6 +37,36 @@ func TestThresholdMembersSignOnAnIncompleteMesh(t *testing.T) {
 	}
 }
 
+func TestThresholdMembersSignThroughNonMembers(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, chainPaced} {
+		w, members := newLinkedWorld(40, 10)
+		w.blockConnections(members, func(_, _ int) bool { return true })
+		w.blockLinksBetween(members)
+		applyToEach(members[7:], (*node).crash, nil)
+		for _, n := range members[4:7] {
+			w.corruptNode(n, relayAbuse, time.Second)
+		}
+		epoch := w.startEpoch(members, period)
+		if period == chainPaced {
+			w.adopted = epoch
+			w.requireBlockDelay(t, 100, 200*time.Millisecond, w.listHonestRunningNodes(), deliveryTimeout)
+		} else {
+			w.requireDelay(t, epoch, 40, w.listHonestRunningNodes(), deliveryTimeout)
+		}
+	}
+}
+
+func TestStallRelaysFewRoundsOnLinks(t *testing.T) {
+	const blockCount, maxRoundCount, signerCount = 128, 5, 3
+	w, members := newLinkedWorld(40, 10)
+	applyToEach(members[signerCount:], (*node).crash, nil)
+	w.startChainPacedEpoch(members)
+	require.NoError(t, w.runBlocks(blockCount, time.Second))
+	if count, limit := w.counters["partial signature relayed on a link"], maxRoundCount*signerCount*2*len(w.links); count == 0 || count > limit {
+		t.Errorf("%d partial signatures were relayed on links, expected 1 to %d", count, limit)
+	}
+}
+
 func TestRoundsOfDepartedMembersReachEveryValidator(t *testing.T) {
 	for _, period := range []time.Duration{time.Second, chainPaced} {
 		w, members := newLinkedWorld(40, 4)
