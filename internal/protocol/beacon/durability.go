@@ -169,3 +169,9 @@ func (m *Machine) HandleDiscarded(keys []Key) { m.syncs.removeRounds(keys) }
 
 // IsWithheld reports whether a round is verified, but not yet known to be on a disk. No client may see such a round.
 func (m *Machine) IsWithheld(key Key) bool { return m.syncs.withheld[key] != nil }
+
+// IsAbsent reports whether the Machine has the round's epoch, and lacks the round.
+func (m *Machine) IsAbsent(key Key) bool {
+	e := m.rounds.findEpoch(key.Epoch)
+	return e != nil && !e.Rounds.Contains(key.Round)
+}

@@ -228,7 +228,7 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 		m.outbox.counters.Signed++
 		p.signing.signature = &job.signature
 		m.signer.sendPartial(p)
-		if p.relay.isOnLinks {
+		if p.relay.servesLinks {
 			m.collector.relayHeldPartials(p)
 		}
 	case job.kind == jobVerify && job.candidate.shareIndex != 0:

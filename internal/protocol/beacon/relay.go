@@ -21,9 +21,9 @@ import (
 type relayState struct {
 	// isRequested means that this node has asked for relayed partial signatures.
 	isRequested bool
-	// isOnLinks means that it has also done so on its gossip links, and serves the subscribers there.
-	isOnLinks   bool
-	subscribers []subscriber
+	// isOnLinks means that it has also done so on its gossip links, and servesLinks that it serves the subscribers there.
+	isOnLinks, servesLinks bool
+	subscribers            []subscriber
 	// askedMembers has a bit for each share index that this node has asked on behalf of a subscriber.
 	askedMembers big.Int
 	// unverified holds the partial signatures that were relayed to this node, or that it is to relay.
@@ -116,31 +116,43 @@ func (r *relayState) addSubscriber(route Route, missing *big.Int) {
 // subscribeLink takes ownership of missing. It causes no work until the round is stalled on this node too.
 func (c *collector) subscribeLink(p *pendingRound, from Route, missing *big.Int) {
 	p.relay.addSubscriber(from, missing)
-	if p.relay.isOnLinks {
+	if p.relay.servesLinks {
 		c.relayHeldPartials(p)
 	}
 }
 
-// advanceLinkRelays starts the relays on gossip links. A round then costs every validator up to a threshold of
-// verifications, so a stall only probes with a few rounds, which all nodes select alike, until one of them completes.
+// advanceLinkRelays leaves out a member that is connected to a threshold of honest ones, however many others are faulty.
 func (c *collector) advanceLinkRelays(e *epochState) {
 	for _, p := range e.listNewestCurrent() {
-		isProbe := p.Round == e.openedRound || p.Round%linkProbeInterval == 0 || p.Round == e.Rounds.GetHighest()+1
-		isSelected := isProbe || c.now.Monotonic < e.linkRelaysUntil
-		if !isSelected || p.relay.isOnLinks || p.timers.attemptCount <= firstProbeAttempt || p.mayComplete() {
-			continue
+		if !p.relay.isOnLinks {
+			c.subscribeOnLinks(p)
 		}
-		if sendAt := c.load.computeSendTime(c.now.Monotonic, p.timers.dueSince+linkRelayDelay, priorityCurrent); sendAt > c.now.Monotonic {
-			c.outbox.WakeAt.ArmBy(sendAt)
-			continue
+		if p.relay.isOnLinks && !p.relay.servesLinks &&
+			len(c.peers.listMembers(e, true))+1 < e.Announcement.Threshold+e.Announcement.FaultLimit() {
+			p.relay.servesLinks = true
+			c.signer.sendPartial(p)
+			c.relayHeldPartials(p)
 		}
-		p.relay.isOnLinks = true
-		routes := c.peers.selectLinks(e, maxDoublingCount, purposeCurrent)
-		c.load.recordFrames(priorityCurrent, len(routes))
-		c.requestPartials(p, routes)
-		c.signer.sendPartial(p)
-		c.relayHeldPartials(p)
 	}
+}
+
+// subscribeOnLinks does so if the round is stalled. It then costs every validator up to a threshold of verifications, so a
+// stall only probes with a few rounds, which all nodes select alike, until one of them completes.
+func (c *collector) subscribeOnLinks(p *pendingRound) {
+	e := p.epoch
+	isProbe := p.Round == e.openedRound || p.Round%linkProbeInterval == 0 || p.Round == e.Rounds.GetHighest()+1
+	isSelected := isProbe || c.now.Monotonic < e.linkRelaysUntil
+	if !isSelected || p.timers.attemptCount <= firstProbeAttempt || p.mayComplete() {
+		return
+	}
+	if sendAt := c.load.computeSendTime(c.now.Monotonic, p.timers.dueSince+linkRelayDelay, priorityCurrent); sendAt > c.now.Monotonic {
+		c.outbox.WakeAt.ArmBy(sendAt)
+		return
+	}
+	p.relay.isOnLinks = true
+	routes := c.peers.selectLinks(e, maxDoublingCount, purposeCurrent)
+	c.load.recordFrames(priorityCurrent, len(routes))
+	c.requestPartials(p, routes)
 }
 
 // repeatLinkRelays subscribes on a new gossip link.
@@ -172,19 +184,13 @@ func (c *collector) relayHeldPartials(p *pendingRound) {
 	c.rounds.queueJob(p)
 }
 
-// servesLinks is false on a member that is connected to a threshold of honest ones, however many others are faulty.
-func (c *collector) servesLinks(p *pendingRound) bool {
-	announcement := p.epoch.Announcement
-	return p.relay.isOnLinks && p.timers != nil && !p.epoch.isEarly(p.Round, c.now.Wall) &&
-		len(c.peers.listMembers(p.epoch, true))+1 < announcement.Threshold+announcement.FaultLimit()
-}
-
 // relayPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
 func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
 	partial := p.partials[shareIndex]
+	servesLinks := p.relay.servesLinks && p.timers != nil && !p.epoch.isEarly(p.Round, c.now.Wall)
 	var routes []Route
 	for _, s := range p.relay.subscribers {
-		if s.missing.Bit(shareIndex) == 0 || (!s.route.IsMesh && !c.servesLinks(p)) {
+		if s.missing.Bit(shareIndex) == 0 || (!s.route.IsMesh && !servesLinks) {
 			continue
 		}
 		if !partial.isVerified {

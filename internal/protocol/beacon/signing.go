@@ -90,7 +90,7 @@ func (s *signer) advanceSigning(e *epochState) {
 	if len(missing) > 0 && len(s.peers.meshPeers) == 0 {
 		s.outbox.wakeAfter(s.now.Monotonic, clockPollInterval)
 		for _, p := range e.listNewestCurrent() {
-			if p.relay.isOnLinks && !p.signing.isStarted() {
+			if p.relay.servesLinks && !p.signing.isStarted() {
 				s.sendPartial(p)
 			}
 		}

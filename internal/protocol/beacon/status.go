@@ -33,12 +33,18 @@ type Status struct {
 	ExcludedCount int
 
 	start time.Time
+	// verifiedRound is NewestRound, or a later one that waits for a disk.
+	verifiedRound uint64
 }
 
-// IsStalled reports whether the newest round of a clock-paced epoch, or else its start, is more than two periods before
-// wall.
+// IsStalled reports whether the newest verified round of a clock-paced epoch is too old at wall.
 func (s Status) IsStalled(wall time.Time) bool {
-	return !s.IsChainPaced && wall.Sub(Schedule{Start: s.start, Period: s.Period}.GetDueTime(max(s.NewestRound, 1))) > 2*s.Period
+	return s.IsTooOld(max(s.verifiedRound, s.NewestRound), wall)
+}
+
+// IsTooOld reports whether a clock-paced round, or the epoch's start if round is 0, is more than two periods before wall.
+func (s Status) IsTooOld(round uint64, wall time.Time) bool {
+	return !s.IsChainPaced && wall.Sub(Schedule{Start: s.start, Period: s.Period}.GetDueTime(max(round, 1))) > 2*s.Period
 }
 
 // GetStatus returns the status of an epoch, unless the Machine lacks it or it is pruned.
@@ -70,6 +76,7 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 		IsSigner:      e.canSign(1),
 		ExcludedCount: len(e.excluded),
 		start:         e.Start,
+		verifiedRound: e.findNewestRound(now.Wall),
 	}
 	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
 	if e.isEndUnconfirmed() {

@@ -106,6 +106,7 @@ func (s *Service) findStatus(epoch uint64) (Status, bool) {
 // GetLatestRound returns the active epoch's newest round. It is api.ErrUnavailable if there is none, or if it is
 // clock-paced and more than two periods old.
 func (s *Service) GetLatestRound(ctx context.Context) (beacon.Round, error) {
+	requestedAt := s.config.Clock.Now().Wall
 	status, found := s.GetStatus()
 	if found {
 		s.waitForDueRound(ctx, status)
@@ -116,7 +117,8 @@ func (s *Service) GetLatestRound(ctx context.Context) (beacon.Round, error) {
 		return beacon.Round{}, api.Errorf(api.ErrUnavailable, "no epoch is active: this node has no success certificate of an epoch that has started")
 	case status.NewestRound == 0:
 		return beacon.Round{}, api.Errorf(api.ErrUnavailable, "this node has no round of the active epoch %d yet", status.Epoch)
-	case status.IsStalled(s.config.Clock.Now().Wall):
+	// While rounds only wait for a slow disk, this request's own wait does not count towards their age.
+	case status.IsStalled(s.config.Clock.Now().Wall), status.IsTooOld(status.NewestRound, requestedAt):
 		return beacon.Round{}, api.Errorf(api.ErrUnavailable, "the newest round, %d of epoch %d, was due at %s, more than two periods of %s ago",
 			status.NewestRound, status.Epoch, status.NewestDueAt.UTC().Format(time.RFC3339), status.Period)
 	}
@@ -228,12 +230,22 @@ func (s *Service) FindRound(key beacon.Key) (round beacon.Round, found bool, err
 	if !record.IsChainPaced() {
 		round.DueAt = beacon.Schedule{Start: record.Start, Period: record.BeaconPeriod}.GetDueTime(key.Round)
 	}
+	// A read of the store could wait for a stalled disk until after the round has arrived.
+	if s.isAbsent(key) {
+		return round, false, nil
+	}
 	signature, found, err := s.archive.getSignature(key, nil)
 	if !found || s.isWithheld(key) {
 		return round, false, err
 	}
 	round.Signature = signature
 	return round, true, nil
+}
+
+func (s *Service) isAbsent(key beacon.Key) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.IsAbsent(key)
 }
 
 func (s *Service) isWithheld(key beacon.Key) bool {

@@ -1,6 +1,7 @@
 package beaconservice
 
 import (
+	"context"
 	"errors"
 	"math"
 	"strings"
@@ -222,19 +223,82 @@ func (s stalledStore) Write(...store.Record) error {
 	return store.ErrClosed
 }
 
+// restartWithStore returns a channel for the result of Run.
+func (n *testNetwork) restartWithStore(ctx context.Context, member *testMember, disk Store) <-chan error {
+	config := member.service.config
+	config.Store = disk
+	n.stopMembers(member)
+	peers, service, result := n.listRunningMembers(), New(config), make(chan error, 1)
+	member.setService(service)
+	go func() { result <- service.Run(ctx) }()
+	for _, peer := range peers {
+		service.PeerConnected(peer.id)
+		peer.service.PeerConnected(member.id)
+	}
+	return result
+}
+
+func TestRoundsThatWaitForADiskAreNoStall(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.advanceTo(1, time.Second)
+		disk := stalledStore{member.store, make(chan struct{})}
+		defer close(disk.failure)
+		network.restartWithStore(t.Context(), member, disk)
+		network.advanceTo(3, 0)
+		if round, err := member.service.GetLatestRound(t.Context()); err != nil || round.Round != 1 {
+			t.Errorf("the latest round is %d (%v), expected round 1, which was two periods old at the request", round.Round, err)
+		}
+		_, err := member.service.GetLatestRound(t.Context())
+		if status, _ := member.service.GetStatus(); status.IsStalled(time.Now()) || !errors.Is(err, api.ErrUnavailable) {
+			t.Errorf("status is %+v and the next read gives %v, expected no stall and %v", status, err, api.ErrUnavailable)
+		}
+	})
+}
+
+// failingReadStore fails each read of a value, where a stalled disk would block it.
+type failingReadStore struct{ *store.Store }
+
+func (failingReadStore) Get(store.Bucket, []byte) ([]byte, error) { return nil, store.ErrClosed }
+
+func TestAbsentRoundNeedsNoRead(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.restartWithStore(t.Context(), member, failingReadStore{member.store})
+		network.advanceTo(1, 0)
+		requireRoundError(t, member, 1, 1, api.ErrUnavailable, "partial signatures")
+	})
+}
+
+func TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers(t *testing.T) {
+	var err error
+	runNetwork(t, testThreshold+1, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.addChainPacedEpoch(chainPacedEpoch)
+		disk := stalledStore{member.store, make(chan struct{})}
+		result := network.restartWithStore(t.Context(), member, disk)
+		releaseRound(t, network.listRunningMembers(), 1, 1)
+		member.requireRound(chainPacedEpoch, 1, 2*time.Second)
+		close(disk.failure)
+		if runErr := <-result; runErr == nil {
+			t.Fatal("Run ended without an error, expected that of the write")
+		}
+		member.setService(nil)
+		network.stopMembers(network.members...)
+		network.startMembers(member)
+		_, err = member.service.GetRound(t.Context(), beacon.Key{Epoch: chainPacedEpoch, Round: 1})
+	})
+	if !errors.Is(err, api.ErrNotFound) {
+		err = nil
+	}
+	require.KnownBug(t, "storage-2", err)
+}
+
 func TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		config, disk := member.service.config, stalledStore{member.store, make(chan struct{})}
-		network.stopMembers(member)
-		config.Store = disk
-		member.setService(New(config))
-		result := make(chan error)
-		go func() { result <- member.service.Run(t.Context()) }()
-		for _, peer := range network.members[1:testThreshold] {
-			member.service.PeerConnected(peer.id)
-			peer.service.PeerConnected(member.id)
-		}
+		disk := stalledStore{member.store, make(chan struct{})}
+		result := network.restartWithStore(t.Context(), member, disk)
 		// The two peers need this member's signature. They are only f, so their statements prove no sync.
 		network.advanceTo(1, testLinkDelay)
 		network.members[1].requireRound(1, 1, 0)
@@ -271,6 +335,7 @@ func TestReadsOfAPrunedEpochReloadNoOtherEpoch(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
 		network.addEpoch(2, network.start.Add(testPeriod))
+		network.advanceTo(2, time.Second)
 		member.prunedEpoch.Store(1)
 		config, source := member.service.config, fixedEpochs{member, member.GetSnapshot(), map[uint64]int{}}
 		config.Epochs = source

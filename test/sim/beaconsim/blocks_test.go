@@ -158,10 +158,6 @@ func (w *world) watchBlock(epoch *chainEpoch) {
 	})
 }
 
-func (w *world) hasBlockedConnections() bool {
-	return slices.ContainsFunc(w.mesh, func(c *connection) bool { return c.isBlocked })
-}
-
 // findLargestComponent returns the largest subset of nodes that mesh connections among them can join.
 func (w *world) findLargestComponent(nodes []*node) (largest []*node) {
 	for len(nodes) > 0 {

@@ -16,6 +16,8 @@ const (
 	// deliveryTimeout is G9's limit for a round whose members and receivers were undisturbed since settleTime before it.
 	deliveryTimeout = 10 * time.Second
 	settleTime      = 2 * time.Second
+	// retiredDeliveryTimeout applies if the mesh closes while the members wait for clocks, so that they wait twice.
+	retiredDeliveryTimeout = 2 * (deliveryTimeout + timing.RedialTime)
 	// syncQueryTimeout covers the longest interval between two queries for the peers' syncs, and their replies.
 	syncQueryTimeout = 5 * time.Second
 	// repairTimeout exceeds the longest backoff.
@@ -257,7 +259,7 @@ func (w *world) watchRound(epoch *chainEpoch, round uint64) {
 			return
 		}
 		settledAt := w.Now()
-		for _, timeout := range []time.Duration{deliveryTimeout, deliveryTimeout + timing.RedialTime} {
+		for _, timeout := range []time.Duration{deliveryTimeout, deliveryTimeout + timing.RedialTime, retiredDeliveryTimeout} {
 			w.At(dueAt.Add(timeout), func() {
 				for side := 0; side < 2 && w.networkFaultAt.Before(settledAt) && w.overloadedUntil.Before(settledAt); side++ {
 					w.checkDelivery(epoch, round, timeout, filterNodes(expecting, func(n *node) bool {
@@ -273,7 +275,10 @@ func (w *world) watchRound(epoch *chainEpoch, round uint64) {
 // mayWaitForClocks reports whether each of signers has too few honest members as peers to prove the time at once, and
 // may have had them for less than timing.RedialTime. It cannot tell them from malicious members that confirm a wrong clock.
 func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout time.Duration) bool {
-	peerCount := len(signers) - 1
+	peerCount := len(signers)
+	for _, n := range signers {
+		peerCount = min(peerCount, countNodes(signers, func(peer *node) bool { return peer != n && !w.getMeshConnection(n.index, peer.index).isBlocked }))
+	}
 	connectedCount := countNodes(epoch.members, func(n *node) bool { return n.process != nil && n.side == signers[0].side }) - 1
 	behindCount := countNodes(epoch.members, func(n *node) bool { return n.clock.Skew() < -maxClockError })
 	if peerCount > epoch.announcement.FaultLimit() && 2*behindCount < connectedCount {
@@ -281,7 +286,7 @@ func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout tim
 	}
 	if timeout > timing.RedialTime {
 		// The mesh of a retired epoch closes, and the time starts again with the short-lived connections.
-		return slices.ContainsFunc(signers, func(n *node) bool { return !n.hasMesh(n.disk.epochs[epoch.Number].Epoch) })
+		return timeout < retiredDeliveryTimeout && slices.ContainsFunc(signers, func(n *node) bool { return !n.hasMesh(n.disk.epochs[epoch.Number].Epoch) })
 	}
 	since := w.Now().Add(-timeout - timing.RedialTime)
 	return w.networkFaultAt.After(since) || slices.ContainsFunc(epoch.members, func(n *node) bool {
@@ -291,12 +296,12 @@ func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout tim
 
 // checkDelivery requires the round on each of nodes that has a path through nodes to a threshold of members.
 func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Duration, nodes []*node) {
-	reached := filterNodes(nodes, func(n *node) bool { return !n.isStandby && slices.Contains(epoch.members, n) })
+	reached := w.findLargestComponent(filterNodes(nodes, func(n *node) bool { return !n.isStandby && slices.Contains(epoch.members, n) }))
 	// Members whose clocks are behind hold back the median if they are half of the connected ones.
 	suspectCount := countNodes(epoch.members, func(n *node) bool {
 		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.steppedAt) < timeout+settleTime
 	})
-	if len(reached) < epoch.announcement.Threshold || suspectCount >= len(reached) || w.hasBlockedConnections() {
+	if len(reached) < epoch.announcement.Threshold || suspectCount >= len(reached) {
 		return
 	}
 	if w.mayWaitForClocks(epoch, reached, timeout) {

@@ -54,7 +54,8 @@ func TestLastRoundOfAnEndedEpochFollowsAHeal(t *testing.T) {
 		w.partition(members)
 		blockedLinks := w.blockLinksBetween(members)
 		require.NoError(t, w.run(time.Second))
-		w.finalizeBlocks(1)
+		// Without the release, the non-members relay no partial signature.
+		applyToEach(members, func(n *node) { n.releaseRound(first, 6) }, nil)
 		w.startChainPacedEpoch(w.nodes[:7])
 		require.NoError(t, w.runBlocks(1, time.Second))
 		// The members learn of the handover one at a time, so no two of them ever have a path between them.
