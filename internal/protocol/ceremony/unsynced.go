@@ -10,5 +10,11 @@ func (s Status) WithOutcomeOf(durable Status) Status {
 	s.PublicShare = durable.PublicShare
 	s.Reason = "storing the result"
 	s.WaitingFor = nil
+	// A non-member knows the dealers only from the certificate.
+	if s.ShareIndex == 0 {
+		s.Qualified = durable.Qualified
+		s.Disqualified = durable.Disqualified
+		s.Absent = durable.Absent
+	}
 	return s
 }

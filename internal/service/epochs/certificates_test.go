@@ -59,3 +59,16 @@ func TestOnlyValidCertificateIsStoredAlsoBeforeRun(t *testing.T) {
 		expectKind(t, err, api.ErrConflict)
 	})
 }
+
+func TestNonMemberShowsNoDealersOfUnsyncedCertificate(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		observer := network.nodes[testMemberCount]
+		network.certifyChainPacedEpoch(1, network.nodes)
+		defer observer.blockWrites()()
+		require.NoError(t, observer.AcceptCertificate(requireValue(network.nodes[0].GetCertificate(1))))
+		synctest.Wait()
+		if status := expectState(t, observer, 1, api.StateRunning).Status; len(status.Qualified) > 0 {
+			t.Errorf("qualified is %v before the commit, expected none", status.Qualified)
+		}
+	})
+}
