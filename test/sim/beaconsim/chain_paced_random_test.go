@@ -100,6 +100,7 @@ func (w *world) adoptAfter(epoch *chainEpoch, delay time.Duration) {
 // runChainPacedScenario is runRandomScenario for a chain that releases rounds.
 func runChainPacedScenario(seed uint64, counters sim.Counters) *world {
 	w := newRandomWorld(seed, counters, chainPacedStrategies)
+	w.maxCommitTime = w.DrawDuration(0, 9500*time.Millisecond)
 	w.repeatEvery(w.DrawDuration(200*time.Millisecond, 3*time.Second), func() {
 		if w.adopted != nil && w.haltCount == 0 {
 			w.finalizeBlocks(1)

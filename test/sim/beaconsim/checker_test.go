@@ -348,22 +348,32 @@ func (w *world) checkSpread(key beacon.Key, timeout time.Duration, reached, node
 	}
 }
 
-// mustWithhold reports whether the node has verified a round, but its disk stalls, and at most f connected members have
-// had the round on theirs for the longest interval between two queries.
+// mustWithhold reports whether the node has verified a round, but its disk stalls, and too few connected peers have had
+// the round on theirs for the longest interval between two queries.
 func (n *node) mustWithhold(key beacon.Key) bool {
-	w, epoch := n.world, n.world.findEpoch(key.Epoch)
-	since := w.Now().Add(-syncQueryTimeout)
-	hasStalled := func(other *node) bool {
-		return other.stallCount > 0 || other.stallEndedAt.After(since.Add(-time.Second))
+	epoch, signature := n.world.findEpoch(key.Epoch), computeSignature(key, 0)
+	since := n.world.Now().Add(-syncQueryTimeout)
+	hasStalled := n.stallCount > 0 || n.stallEndedAt.After(since)
+	if n.process.verifiedAt[key].IsZero() || !hasStalled {
+		return false
 	}
-	syncedCount := countNodes(epoch.members, func(member *node) bool {
-		isConnected := slices.ContainsFunc(slices.Collect(maps.Values(n.process.sockets)), func(s *socket) bool {
-			return s.route.Peer == member.id && s.connection.openedAt.Before(since)
-		})
-		return isConnected && !member.isMalicious && member.process != nil && member.process.held[key] && !hasStalled(member) &&
-			member.disturbedAt.Before(member.served[key]) && member.served[key].Add(w.maxCommitTime).Before(since)
-	})
-	return !n.process.verifiedAt[key].IsZero() && hasStalled(n) && syncedCount <= epoch.announcement.FaultLimit()
+	hasSynced, isDialed := map[*node]bool{}, map[*node]bool{}
+	for route, s := range n.process.sockets {
+		peer := s.remote.process.node
+		syncedAt, isSynced := peer.syncedAt[string(signature[:])]
+		if isSynced && syncedAt.Before(since) && s.connection.openedAt.Before(since) && s.remote.isOpen() && peer.process.held[key] &&
+			!peer.disk.epochs[key.Epoch].AreRoundsPruned {
+			hasSynced[peer] = true
+		}
+		if !route.IsMesh && s.connection.ends[0] == n {
+			isDialed[peer] = true
+		}
+	}
+	countSynced := func(nodes []*node) int { return countNodes(nodes, func(peer *node) bool { return hasSynced[peer] }) }
+	faultLimit := epoch.announcement.FaultLimit()
+	hadMesh := slices.Contains(epoch.members, n) && n.process.lastMeshAt[key.Epoch].After(since.Add(-reconcileInterval))
+	hasDialedMajority := countSynced(slices.Collect(maps.Keys(isDialed))) > max(len(isDialed)/2, min(faultLimit, 3))
+	return countSynced(epoch.members) <= faultLimit && (hadMesh || !hasDialedMajority)
 }
 
 // checkHeldRounds checks that a running process keeps serving its rounds.

@@ -39,6 +39,8 @@ type node struct {
 	stallEndedAt time.Time
 	// skippedEpoch ended while the node was down, so its chain node never sends it.
 	skippedEpoch *chainEpoch
+	// syncedAt holds when the running process wrote each group signature.
+	syncedAt map[string]time.Time
 	// hasDeparted means that the node has left the registry.
 	hasDeparted bool
 	// highestRounds holds the highest round of each epoch that the node has ever verified.
@@ -97,7 +99,7 @@ func (d disk) DeletePrefix(_ store.Bucket, prefix []byte) error {
 	return nil
 }
 
-// recordedDisk notes the writes of an honest node in world.syncedSignatures.
+// recordedDisk notes the writes of an honest node.
 type recordedDisk struct {
 	disk
 	node *node
@@ -107,6 +109,7 @@ func (d recordedDisk) Write(records ...store.Record) error {
 	for _, record := range records {
 		if !d.node.isMalicious {
 			d.node.world.syncedSignatures[string(record.Value)] = true
+			d.node.syncedAt[string(record.Value)] = d.node.world.Now()
 		}
 	}
 	return d.disk.Write(records...)
@@ -130,6 +133,8 @@ type process struct {
 	releases map[uint64]uint64
 	// held lists the rounds that this process has output.
 	held map[beacon.Key]bool
+	// lastMeshAt holds for each epoch the time of the last plan that gave it a mesh, outside standby.
+	lastMeshAt map[uint64]time.Time
 	// verifiedAt holds the node's clock at each round's verification, also for those that wait for a disk.
 	verifiedAt map[beacon.Key]time.Time
 }
@@ -143,6 +148,7 @@ func (n *node) start() {
 	p := &process{
 		node: n, sockets: map[beacon.Route]*socket{},
 		held: map[beacon.Key]bool{}, verifiedAt: map[beacon.Key]time.Time{}, releases: map[uint64]uint64{},
+		lastMeshAt: map[uint64]time.Time{},
 	}
 	p.clock = sim.NewProcessClock(n.clock, p.dispatchTimer)
 	p.budgets = budget.NewTable(w.Elapsed)
@@ -162,6 +168,7 @@ func (n *node) start() {
 		},
 	})
 	n.process, n.disturbedAt = p, w.Now()
+	n.syncedAt = map[string]time.Time{}
 	p.service.Start()
 	p.applyPlan()
 	n.scheduleReplay()
@@ -274,6 +281,11 @@ func (p *process) applyPlan() {
 			}
 		}
 		p.service.NotifyEpochChange()
+	}
+	for _, planned := range plan.Epochs {
+		if planned.HasMesh && !n.isStandby {
+			p.lastMeshAt[planned.Number] = n.world.Now()
+		}
 	}
 	n.world.checkPlan(n, plan)
 	if len(p.links) > 0 && len(n.disk.epochs) > n.world.retainCount {
