@@ -27,6 +27,8 @@ type endState struct {
 	confirmedRound uint64
 	isConfirmed    bool
 	requests       backoff
+	// onTimeAt is armed while the peers' clocks are before the end.
+	onTimeAt timing.Deadline
 }
 
 // hasScheduledEnd reports whether all nodes can compute the epoch's last round from the announcements.
@@ -73,6 +75,7 @@ type endFinder struct {
 	outbox *outbox
 	peers  *peerTable
 	rounds *roundTable
+	signer *signer
 }
 
 // advanceEnds updates each epoch's end, and asks for the unconfirmed ones.
@@ -85,6 +88,7 @@ func (f *endFinder) advanceEnds() {
 		}
 		if e.isEndUnconfirmed() {
 			f.advanceRequests(e)
+			f.confirmByClocks(e)
 		}
 		f.advanceSuccession(e)
 	}
@@ -109,6 +113,41 @@ func (f *endFinder) advanceRequests(e *epochState) {
 		state.attemptCount++
 	}
 	f.outbox.WakeAt.ArmBy(state.dueAt)
+}
+
+// confirmByClocks confirms the own end of a member whose clock is ahead. If the successor has not started on the clocks of
+// the members and of most dialed peers, it was not stored late. The first peers may be malicious, so that must hold for
+// timing.RedialTime.
+func (f *endFinder) confirmByClocks(e *epochState) {
+	if e.ShareIndex == 0 {
+		return
+	}
+	f.signer.updateConfirmedWall(e)
+	links := slices.DeleteFunc(slices.Clone(f.peers.ListLinks()), func(link Link) bool { return !link.IsOutbound })
+	lateCount := 0
+	for _, link := range links {
+		if offset, isKnown := f.peers.GetClockOffset(link.Peer); isKnown && !f.now.Wall.Add(offset).Before(e.End) {
+			lateCount++
+		}
+	}
+	switch {
+	case !e.confirmedWall.Before(e.End) || 2*lateCount > len(links):
+		e.end.onTimeAt.Stop()
+		return
+	case e.confirmedWall.IsZero():
+		e.end.onTimeAt.Stop()
+	case e.end.onTimeAt.IsDue(f.now.Monotonic):
+		f.confirmEnd(e, e.getScheduledLastRound())
+	default:
+		e.end.onTimeAt.ArmBy(f.now.Monotonic + timing.RedialTime)
+	}
+	f.outbox.wakeAfter(f.now.Monotonic, clockPollInterval)
+}
+
+func (f *endFinder) confirmEnd(e *epochState, lastRound uint64) {
+	e.end = endState{isConfirmed: true, confirmedRound: lastRound}
+	e.resetBackoff()
+	f.outbox.WakeAt.ArmBy(f.now.Monotonic)
 }
 
 // dialCommittee leaves a non-member with the active committee, so that its dials do not grow with the number of epochs.
@@ -184,9 +223,7 @@ func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, lastR
 			}
 		}
 		if count > committee.Announcement.FaultLimit() {
-			e.end = endState{isConfirmed: true, confirmedRound: lastRound}
-			e.resetBackoff()
-			f.outbox.WakeAt.ArmBy(f.now.Monotonic)
+			f.confirmEnd(e, lastRound)
 			return
 		}
 	}

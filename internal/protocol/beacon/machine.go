@@ -177,7 +177,7 @@ func NewMachine(config Config) *Machine {
 	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, signer: &m.signer, load: &m.load}
 	m.fetches = fetchTable{now: now, outbox: outbox, peers: peers, rounds: rounds, requester: &m.requester}
 	m.backfiller = backfiller{now: now, outbox: outbox, peers: peers, requester: &m.requester}
-	m.ends = endFinder{now, outbox, peers, rounds}
+	m.ends = endFinder{now, outbox, peers, rounds, &m.signer}
 	return m
 }
 

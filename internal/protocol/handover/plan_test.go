@@ -195,6 +195,9 @@ func TestFailedEpochsDisplaceNeitherActiveEpochNorPredecessor(t *testing.T) {
 	if len(window) != 3+GossipWindowSize || !slices.Equal(window[:4], []uint64{1, 2, 3, 169}) {
 		t.Errorf("gossip's window has the started epochs %v, expected 1 to 3 and 169 to 200", window)
 	}
+	if futureCount := len(plan.Epochs) - len(window); futureCount != 99 {
+		t.Errorf("gossip's window has %d future epochs, expected all 99", futureCount)
+	}
 }
 
 func TestPlanReadsBoundedNumberOfPastEpochs(t *testing.T) {

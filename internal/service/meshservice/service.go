@@ -77,7 +77,7 @@ func NewService(config Config) *Service {
 func (s *Service) Run(ctx context.Context) error {
 	s.handleEvent(func(now time.Duration) mesh.Output {
 		s.isStarted = true
-		return s.machine.SetPeers(now, s.initialPeers)
+		return s.applyPeers(now, s.initialPeers)
 	})
 	s.RequestConnections(s.initialRequests)
 	<-ctx.Done()
@@ -93,8 +93,17 @@ func (s *Service) SetPeers(peers []chain.ValidatorID) {
 			s.initialPeers = slices.Clone(peers)
 			return mesh.Output{}
 		}
-		return s.machine.SetPeers(now, peers)
+		return s.applyPeers(now, peers)
 	})
+}
+
+// applyPeers requires the mutex.
+func (s *Service) applyPeers(now time.Duration, peers []chain.ValidatorID) mesh.Output {
+	output := s.machine.SetPeers(now, peers)
+	for connection, conn := range s.connections {
+		conn.SetUnsolicited(!s.machine.IsExpected(connection.Peer))
+	}
+	return output
 }
 
 // SetFormerPeers replaces the validators whose mesh connections are read although they are not expected.
@@ -257,9 +266,7 @@ func (s *Service) addConnection(conn *transport.Conn) {
 		}
 		s.connections[connection] = conn
 		output := s.machine.HandleConnection(now, connection)
-		if slices.Contains(output.Activated, connection) && !s.machine.IsExpected(info.Peer) {
-			conn.MarkUnsolicited()
-		}
+		conn.SetUnsolicited(!s.machine.IsExpected(info.Peer))
 		// Under the mutex, the notice precedes the frames of a later activation.
 		if holdNotice != nil && !slices.Contains(slices.Concat(output.Activated, output.Closed), connection) {
 			conn.Send(transport.PriorityControl, holdNotice)

@@ -184,8 +184,8 @@ func (t *Transport) ListClockOffsets(faultLimit int) []time.Duration {
 	return offsets
 }
 
-// MarkUnsolicited keeps a mesh connection that this node did not expect out of ListClockOffsets.
-func (c *Conn) MarkUnsolicited() { c.isUnsolicited.Store(true) }
+// SetUnsolicited keeps a mesh connection out of ListClockOffsets while this node does not expect its peer.
+func (c *Conn) SetUnsolicited(isUnsolicited bool) { c.isUnsolicited.Store(isUnsolicited) }
 
 // listClockOffsets returns inbound gossip peers only beside too few selected ones.
 func (t *Transport) listClockOffsets(convert func(clockEstimate) (time.Duration, bool)) (selected, inbound []time.Duration) {

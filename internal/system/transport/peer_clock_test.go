@@ -178,7 +178,7 @@ func TestUnsolicitedMeshConnectionHasNoClockVote(t *testing.T) {
 		go discardFrames(inbound)
 		advanceTime(time.Minute)
 		before := subject.ListClockOffsets(0)
-		inbound.MarkUnsolicited()
+		inbound.SetUnsolicited(true)
 		if after := subject.ListClockOffsets(0); len(before) != 1 || len(after) != 0 {
 			t.Errorf("the offsets are %v before the mark and %v after it, expected one and none", before, after)
 		}

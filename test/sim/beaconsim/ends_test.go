@@ -7,7 +7,10 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // requireLastRound checks that no round of epoch after lastRound exists, and that every honest node holds all others.
@@ -81,6 +84,21 @@ func TestMembersWithoutTheirChainNodesContinueOnlyAnActiveEpoch(t *testing.T) {
 		require.NoError(t, w.run(10*time.Second))
 		w.requireDelay(t, first, 5, w.listHonestRunningNodes(), 2*time.Second)
 	}
+}
+
+// Exactly t members run, so at most f can state the end.
+func TestMemberWhoseClockIsPastTheSuccessorsStartKeepsSigning(t *testing.T) {
+	w, members := newLinkedWorld(12, 4)
+	first, ahead := w.startEpoch(members, time.Second), members[0]
+	applyToEach(slices.Concat(members[2:], w.nodes[:4]), (*node).crash, nil)
+	ahead.stepClock(time.Hour)
+	second := w.announceEpoch(2, w.nodes[:4], w.Now().Add(10*time.Minute), time.Second)
+	ahead.disk.epochs[second.Number] = epochs.Record{Epoch: handover.Epoch{Number: second.Number, Start: second.Start, IsAnnouncedLate: true}}
+	w.certifyEpoch(second, chain.OutcomeSuccess)
+	// The member first waits for its peers' clocks, which the checker allows only after a fault.
+	w.networkFaultAt = w.Now().Add(timing.RedialTime)
+	require.NoError(t, w.run(timing.RedialTime+5*time.Second))
+	w.requireDelay(t, first, 60, members[:2], deliveryTimeout)
 }
 
 func TestChainPacedEpochEndsPredecessorOfEpochThatNeverStarts(t *testing.T) {
