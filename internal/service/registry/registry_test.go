@@ -86,6 +86,18 @@ func TestOnlyAHigherValidRegistryIsStored(t *testing.T) {
 	}
 }
 
+func TestFormerMemberMayOnlyConnectAndOnlyWhileRetained(t *testing.T) {
+	f, former, stranger := openFixture(t, t.TempDir()), chain.ValidatorID{8}, chain.ValidatorID{9}
+	f.SetRetainedMembers([]chain.ValidatorID{former}, nil)
+	if !f.MayConnect(former) || f.IsAdmitted(former) || f.MayConnect(stranger) {
+		t.Errorf("admitted %v and former members %v, expected validator 8 only among the latter", f.Admitted(), f.ListFormerMembers())
+	}
+	f.SetRetainedMembers(nil, nil)
+	if f.MayConnect(former) {
+		t.Error("the former member may connect after its epoch has left retention")
+	}
+}
+
 func TestMemberStaysAdmittedAfterLeavingTheRegistry(t *testing.T) {
 	f := openFixture(t, t.TempDir())
 	f.SetMembers([]chain.ValidatorID{{2}})

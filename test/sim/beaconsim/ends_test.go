@@ -1,6 +1,7 @@
 package beaconsim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -84,6 +85,22 @@ func TestMembersWithoutTheirChainNodesContinueOnlyAnActiveEpoch(t *testing.T) {
 		require.NoError(t, w.run(10*time.Second))
 		w.requireDelay(t, first, 5, w.listHonestRunningNodes(), 2*time.Second)
 	}
+}
+
+// No member knows the end, and statements of non-members do not count.
+func TestCommitteeWithoutChainNodesStopsAtTheEnd(t *testing.T) {
+	w, members := newLinkedWorld(12, 4)
+	first := w.startEpoch(members, time.Second)
+	for _, n := range members {
+		n.isChainDown = true
+	}
+	second := w.startEpoch(w.nodes[:4], time.Second)
+	require.NoError(t, w.run(time.Minute))
+	var violation error
+	if highest, lastRound := w.nodes[0].highestRounds[first.Number], first.countDueRounds(second.Start.Add(-time.Nanosecond)); highest > lastRound {
+		violation = fmt.Errorf("the highest round is %d, expected the last one, %d", highest, lastRound)
+	}
+	require.KnownBug(t, "retention-1", violation)
 }
 
 // Exactly t members run, so at most f can state the end.
