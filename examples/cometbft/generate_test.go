@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/types"
 	cmttime "github.com/cometbft/cometbft/types/time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestFaultyValidatorsCannotBackdateBlock(t *testing.T) {
@@ -17,6 +20,23 @@ func TestFaultyValidatorsCannotBackdateBlock(t *testing.T) {
 		// CometBFT still accepts a block with the legacy median, which is never later than the current one.
 		if actual := cmttime.WeightedMedianLegacy(precommits, int64(len(precommits))*validatorVotingPower); !actual.Equal(now) {
 			t.Errorf("%d of %d validators set block time to %s, expected %s", faultyCount, 3*faultyCount+1, actual, now)
+		}
+	}
+}
+
+func TestRefusedGenesisFileCanBeCorrected(t *testing.T) {
+	flags := chainFlags{CommitteeSize: 4, RotationBlocks: 1, CeremonyTimeout: time.Minute, HaltThreshold: time.Second}
+	var network localNetwork
+	require.NoError(t, network.generateFiles(t.TempDir(), 4, flags))
+	defer network.reservation.Close()
+	nodeConfig := network.validators[0].config
+	genesis, err := types.GenesisDocFromFile(nodeConfig.GenesisFile())
+	require.NoError(t, err)
+	for _, maxSize := range []int64{10_000, 1 << 20} {
+		genesis.ConsensusParams.Block.MaxBytes, genesis.ConsensusParams.Evidence.MaxBytes = maxSize, 0
+		require.NoError(t, genesis.SaveAs(nodeConfig.GenesisFile()))
+		if err := recoverStores(t.Context(), nodeConfig); (err == nil) != (maxSize > 10_000) {
+			t.Errorf("max_bytes %d gives %v before CometBFT stores the file, expected an error only for 10000", maxSize, err)
 		}
 	}
 }

@@ -40,6 +40,10 @@ func recoverStores(ctx context.Context, nodeConfig *config.Config) error {
 		return err
 	}
 	switch isAfterStateSync := stored.LastBlockHeight > 0 && blockStore.Height() == 0; {
+	case stored.IsEmpty():
+		// CometBFT stores the genesis file before the application checks it, and would then ignore a corrected one.
+		_, err := newGenesisApplication(ctx, nodeConfig)
+		return err
 	case isAfterStateSync && blockStore.LoadSeenCommit(stored.LastBlockHeight) == nil:
 		// The commit is the last write of a state sync. Without a state, the node repeats the sync.
 		return stateDB.DeleteSync([]byte(consensusStateKey))
@@ -54,18 +58,7 @@ func recoverStores(ctx context.Context, nodeConfig *config.Config) error {
 // applyFirstBlock advances CometBFT's state, because its handshake expects that an unapplied first block has height 1.
 // It uses an application in memory. The handshake then replays the block to the node's own, if that lacks it.
 func applyFirstBlock(ctx context.Context, nodeConfig *config.Config, blockStore *store.BlockStore, stateStore state.Store, genesisState state.State) error {
-	genesis, err := types.GenesisDocFromFile(nodeConfig.GenesisFile())
-	if err != nil {
-		return err
-	}
-	application, err := app.New(database.NewMemDB(), app.NewSidecar(app.SidecarConfig{}))
-	if err != nil {
-		return err
-	}
-	parameters := genesis.ConsensusParams.ToProto()
-	_, err = application.InitChain(ctx, &abci.RequestInitChain{
-		ChainId: genesis.ChainID, InitialHeight: genesis.InitialHeight, ConsensusParams: &parameters, AppStateBytes: genesis.AppState,
-	})
+	application, err := newGenesisApplication(ctx, nodeConfig)
 	if err != nil {
 		return err
 	}
@@ -74,4 +67,21 @@ func applyFirstBlock(ctx context.Context, nodeConfig *config.Config, blockStore 
 	height := blockStore.Height()
 	_, err = executor.ApplyBlock(genesisState, blockStore.LoadBlockMeta(height).BlockID, blockStore.LoadBlock(height))
 	return err
+}
+
+// newGenesisApplication returns an application in memory with the state of the genesis file.
+func newGenesisApplication(ctx context.Context, nodeConfig *config.Config) (*app.Application, error) {
+	genesis, err := types.GenesisDocFromFile(nodeConfig.GenesisFile())
+	if err != nil {
+		return nil, err
+	}
+	application, err := app.New(database.NewMemDB(), app.NewSidecar(app.SidecarConfig{}))
+	if err != nil {
+		return nil, err
+	}
+	parameters := genesis.ConsensusParams.ToProto()
+	_, err = application.InitChain(ctx, &abci.RequestInitChain{
+		ChainId: genesis.ChainID, InitialHeight: genesis.InitialHeight, ConsensusParams: &parameters, AppStateBytes: genesis.AppState,
+	})
+	return application, err
 }

@@ -10,6 +10,7 @@ import (
 	database "github.com/cometbft/cometbft-db"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // blockIntervals covers more block times than any choice of precommits allows: backdated, usual, and after a halt.
@@ -353,4 +354,34 @@ func TestRandomProposersChooseNoValueAndNoCommittee(t *testing.T) {
 			}
 		})
 	}
+}
+
+// haltAfterAnnouncement returns the time that the halt leaves the ceremony, and whether a failure is then retried.
+func haltAfterAnnouncement(c *testChain, haltDuration time.Duration) (remaining time.Duration, isRetried bool) {
+	failed := *c.getAnnouncement()
+	c.commitBlockAt(c.current.Time.Add(haltDuration))
+	remaining = failed.CeremonyDeadline.Sub(c.current.Time)
+	c.advanceToDeadline()
+	c.commitBlock(c.signCertificate(chain.OutcomeFailure))
+	return remaining, slices.Equal(c.getAnnouncement().Members, failed.Members)
+}
+
+func TestHaltWithoutARetryLeavesAQuarterOfTheTimeout(t *testing.T) {
+	genesis := buildGenesis(t, genesisValidatorCount, accountCount)
+	for parameters := &genesis.Parameters; parameters.Validate(genesisValidatorCount) == nil; parameters.HaltThreshold += time.Minute {
+		c := openChain(t, database.NewMemDB()).startChain(genesis, 1)
+		for haltDuration := time.Minute; haltDuration < 40*time.Minute; haltDuration += time.Minute {
+			if remaining, isRetried := haltAfterAnnouncement(c.forkChain(), haltDuration); !isRetried && remaining < parameters.CeremonyTimeout/4 {
+				t.Fatalf("with threshold %s, a halt of %s leaves %s and gives no retry", parameters.HaltThreshold, haltDuration, remaining)
+			}
+		}
+	}
+}
+
+func TestCeremonyThatAShorterHaltCutsOffIsRetried(t *testing.T) {
+	var violation error
+	if remaining, isRetried := haltAfterAnnouncement(newTestChain(t), testParameters.CeremonyTimeout/2); !isRetried {
+		violation = fmt.Errorf("a committee that had %s of %s is replaced", remaining, testParameters.CeremonyTimeout)
+	}
+	require.KnownBug(t, "interfaces-2", violation)
 }
