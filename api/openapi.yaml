@@ -196,6 +196,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconHealth"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Pruned"}
         "503": {$ref: "#/components/responses/BeaconHealth"}
         default: {$ref: "#/components/responses/Error"}
   /v1/epochs/{epoch}/beacon/public/latest:
@@ -238,6 +239,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/BeaconHealth"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Pruned"}
         "409": {$ref: "#/components/responses/ChainPaced"}
         "503": {$ref: "#/components/responses/BeaconHealth"}
         default: {$ref: "#/components/responses/Error"}

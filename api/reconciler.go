@@ -201,14 +201,13 @@ func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 	if err != nil {
 		return err
 	}
-	// A node forgets its releases when it restarts, so every pass repeats them. As the first calls, with their short
-	// timeout, they also find a dead connection.
+	// A node forgets its releases when it restarts, so every pass repeats them.
 	var releaseErr error
 	knownChainID := r.chainID.Load()
 	if knownChainID != nil {
 		releaseErr = sendReleases(ctx, node, listReleased(*knownChainID, state.Epochs))
 	}
-	status, err := node.GetStatus(ctx)
+	status, err := getStatus(ctx, node)
 	if err != nil {
 		return err
 	}
@@ -225,6 +224,17 @@ func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 		releaseErr = sendReleases(ctx, node, released)
 	}
 	return errors.Join(registryErr, epochsErr, releaseErr)
+}
+
+// getStatus first tries with a short timeout, which closes a dead HTTP/1.1 connection, and then waits for a slow node.
+func getStatus(ctx context.Context, node reconciledNode) (Status, error) {
+	attemptContext, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	status, err := node.GetStatus(attemptContext)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return node.GetStatus(ctx)
+	}
+	return status, err
 }
 
 func reconcileRegistry(ctx context.Context, node reconciledNode, storedHash chain.Hash, registry chain.Registry) error {

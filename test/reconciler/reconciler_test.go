@@ -260,12 +260,13 @@ func (d *requestDropper) RoundTrip(request *http.Request) (*http.Response, error
 func TestPassOutlastsADeadConnection(t *testing.T) {
 	require.E2E(t)
 	network, reconciler, state := startNode(t)
-	state = addReleasedEpoch(network, state, 1)
 	dropper := &requestDropper{}
 	reconciler.HTTPClient = &http.Client{Transport: dropper}
-	require.NoError(t, reconciler.Reconcile(t.Context(), state))
-	dropper.dropsNextRequest.Store(true)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	require.NoError(t, reconciler.Reconcile(ctx, state))
+	for _, state := range []api.ChainState{state, addReleasedEpoch(network, state, 1)} {
+		require.NoError(t, reconciler.Reconcile(t.Context(), state))
+		dropper.dropsNextRequest.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		require.NoError(t, reconciler.Reconcile(ctx, state))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -115,6 +116,10 @@ func NewMonitoringHandler(config Config) http.Handler {
 type methodRouter map[string]http.Handler
 
 func (r methodRouter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if _, err := url.ParseQuery(request.URL.RawQuery); err != nil {
+		writeError(writer, api.Errorf(api.ErrMalformed, "query: %w", err))
+		return
+	}
 	handler := r[request.Method]
 	switch request.Method {
 	case http.MethodGet:

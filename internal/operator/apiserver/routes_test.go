@@ -125,3 +125,11 @@ func TestTwoSlowReadersLeaveALargeRouteToOthers(t *testing.T) {
 		require.KnownBug(t, "K27", violation)
 	})
 }
+
+// url.URL.Query drops such a parameter, which would skip the check that it asks for.
+func TestUndecodableQueryIsMalformed(t *testing.T) {
+	reply := serveRequest(t.Context(), NewHandler(Config{Node: &slowNode{}, Token: "secret"}), http.MethodGet, "/livez?limit=%zz", "")
+	if reply.Code != http.StatusBadRequest {
+		t.Errorf("reply is %d %s, expected 400", reply.Code, reply.Body)
+	}
+}

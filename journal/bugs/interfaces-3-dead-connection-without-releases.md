@@ -1,0 +1,8 @@
+# interfaces-3: a dead connection stopped the passes of a chain without releases
+
+- **Found by:** a model that tested the fixes of the clients and the reference chain.
+- **Symptom:** An announcement arrived 60 s after the loss of an HTTP/1.1 connection.
+- **Cause:** The status had only the pass's timeout.
+- **Fix:** Its first attempt has 5 s.
+- **Cost:** A node that needs over 5 s for its status is asked twice.
+- **Test:** `TestPassOutlastsADeadConnection`.
