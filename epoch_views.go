@@ -34,7 +34,7 @@ func convertView(view epochs.View) api.Epoch {
 		epoch.Reason = "the chain has cancelled this epoch"
 		epoch.WaitingFor = []chain.ValidatorID{}
 	}
-	health.ExplainFailure(&epoch, status.PresentAtEnd)
+	health.ExplainFailure(&epoch, status.ProgressAtEnd)
 	return epoch
 }
 

@@ -174,9 +174,13 @@ type StoredSummary struct {
 	Confirmed []byte `protobuf:"bytes,16,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Aborted   []byte `protobuf:"bytes,17,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	// The members that were connected and answering when the ceremony ended without a key, in the same form.
-	PresentAtEnd  []byte `protobuf:"bytes,18,opt,name=present_at_end,json=presentAtEnd,proto3" json:"present_at_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PresentAtEnd []byte `protobuf:"bytes,18,opt,name=present_at_end,json=presentAtEnd,proto3" json:"present_at_end,omitempty"`
+	// Copies of dealt, reported and confirmed as of that time.
+	DealtAtEnd     []byte `protobuf:"bytes,19,opt,name=dealt_at_end,json=dealtAtEnd,proto3" json:"dealt_at_end,omitempty"`
+	ReportedAtEnd  []byte `protobuf:"bytes,20,opt,name=reported_at_end,json=reportedAtEnd,proto3" json:"reported_at_end,omitempty"`
+	ConfirmedAtEnd []byte `protobuf:"bytes,21,opt,name=confirmed_at_end,json=confirmedAtEnd,proto3" json:"confirmed_at_end,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredSummary) Reset() {
@@ -342,6 +346,27 @@ func (x *StoredSummary) GetPresentAtEnd() []byte {
 	return nil
 }
 
+func (x *StoredSummary) GetDealtAtEnd() []byte {
+	if x != nil {
+		return x.DealtAtEnd
+	}
+	return nil
+}
+
+func (x *StoredSummary) GetReportedAtEnd() []byte {
+	if x != nil {
+		return x.ReportedAtEnd
+	}
+	return nil
+}
+
+func (x *StoredSummary) GetConfirmedAtEnd() []byte {
+	if x != nil {
+		return x.ConfirmedAtEnd
+	}
+	return nil
+}
+
 var File_ceremony_storage_proto protoreflect.FileDescriptor
 
 const file_ceremony_storage_proto_rawDesc = "" +
@@ -355,7 +380,7 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\x06dealer\x18\x01 \x01(\rR\x06dealer\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\fR\x05share\x12\x1c\n" +
-	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\x92\x05\n" +
+	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\x86\x06\n" +
 	"\rStoredSummary\x12\x1b\n" +
 	"\tmay_abort\x18\x01 \x01(\bR\bmayAbort\x12(\n" +
 	"\x10has_foreign_vote\x18\x1e \x01(\bR\x0ehasForeignVote\x12!\n" +
@@ -376,7 +401,11 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\breported\x18\x0f \x01(\fR\breported\x12\x1c\n" +
 	"\tconfirmed\x18\x10 \x01(\fR\tconfirmed\x12\x18\n" +
 	"\aaborted\x18\x11 \x01(\fR\aaborted\x12$\n" +
-	"\x0epresent_at_end\x18\x12 \x01(\fR\fpresentAtEndB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\x0epresent_at_end\x18\x12 \x01(\fR\fpresentAtEnd\x12 \n" +
+	"\fdealt_at_end\x18\x13 \x01(\fR\n" +
+	"dealtAtEnd\x12&\n" +
+	"\x0freported_at_end\x18\x14 \x01(\fR\rreportedAtEnd\x12(\n" +
+	"\x10confirmed_at_end\x18\x15 \x01(\fR\x0econfirmedAtEndB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_ceremony_storage_proto_rawDescOnce sync.Once

@@ -8,7 +8,7 @@
 one that supports a slow own clock, and in that case a confirmation would be late. In the second case with the roles of `f` and 1 swapped, the member did confirm late.
 
 **Fix.** The member gets more clocks. Its peers forward a nonce to the members to which it has no link, and return their signed times. At most `f` clocks stop no vote.
-A confirmation needs at least half of the known clocks, and in a dispute `f+2` of them or 20 s for the readings. Relayed readings also turn back a clock that is ahead, and prevent its abort.
+A confirmation needs at least half of the known clocks, and in a dispute `f+2` of them or the timeout of a query to all peers. Relayed readings also turn back a clock that is ahead, and prevent its abort.
 `spec/deadline.pml` models the verdict.
 
 | Rejected | Why |
@@ -17,10 +17,11 @@ A confirmation needs at least half of the known clocks, and in a dispute `f+2` o
 | Relay times without a nonce | A relay could delay them, which looks like an earlier time. |
 | Never confirm in a dispute without `f+2` clocks | Four members with one offline and one wrong clock would get no key. |
 
-**Cost.** Two frames of wire version 4, sent only while clocks differ and a member lacks links to a majority that agrees. A disputed confirmation with few clocks waits up to 20 s.
+**Cost.** Two frames of wire version 4, sent only while clocks differ and a member lacks links to a majority that agrees. A disputed confirmation with few clocks waits about 4 s, or 18 s with 50 peers.
+The first version always waited 20 s, and accepted readings of its last query forever. A model that tested it found both: four members with one offline and one fast clock missed a timeout of 15 s.
 
 **What remains.** Most clocks within two links must be right, and the peers in between must speak wire version 4. For example, a member at the end of a chain of three honest members, with links to `f`
 liars, still does not confirm. A member whose clock is ahead cannot show that its process predates the ceremony, so it must catch up with `f+1` connected members. One liar beside one wrong clock in a committee of four is a tie that no rule can decide.
 
-**Tests.** `TestFalseClocksDoNotStopMemberWithOneHonestLink`, `TestFalseClocksDoNotLetSlowMemberConfirmLate`, `TestOnlySignedReadingsOfCurrentQueryEndDispute`; `TestFalseClocksDoNotStopMemberThreeLinksAway` is an expected failure. The search's plans have
+**Tests.** `TestFalseClocksDoNotStopMemberWithOneHonestLink`, `TestFalseClocksDoNotLetSlowMemberConfirmLate`, `TestOnlySignedReadingsOfCurrentQueryEndDispute`; `TestFalseClocksDoNotStopMemberThreeLinksAway` and `TestFastClockDoesNotStopMemberWithOneAnsweringPeer` are expected failures. The search's plans have
 their original links again, `TestClockCorrection` its original case, and the simulator checks each confirmation against the true time.

@@ -6,9 +6,9 @@
 
 **Cause.** If an agreement had lacked votes, the list came from the current connections.
 
-**Fix.** The ceremony's summary stores once which members answered when it ended. The aborts alone would not do, because a returning member can still sign one. A node that has just
-started records it after 20 s. Until then, and for archived epochs of earlier releases, the list names the members without an abort.
+**Fix.** The ceremony's summary stores once which members answered when it ended, and which messages it held. A model that tested the first version, which lacked the messages, saw the reason change when dealings arrived after a heal (retention-7). The aborts alone would not do, because a returning member can still sign one. A node that has just
+started records it once it has caught up, or after 20 s. A process that started after the deadline records who has aborted, because its connections say nothing about that time; a model that tested upgrades saw an upgrade blame a healthy member (links-2). Until then, and for archived epochs of earlier releases, the list names the members without an abort.
 
-**Cost.** One bitmap in the summary, which earlier releases ignore.
+**Cost.** Four bitmaps in the summary, which earlier releases ignore.
 
 **Tests.** `TestMembersPresentAtDeadlineOutlastReconnectionAndRestart`, `TestFailureNamesTheMembersThatStoppedIt`.

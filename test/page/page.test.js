@@ -73,7 +73,7 @@ test("the status page follows a running node", async (t) => {
     await page.locator("#verdict.ok").waitFor();
     await waitForText("#epochs", "failed cancelled");
     await page.getByRole("link", { name: "1", exact: true }).click();
-    await waitForText("#ceremony-reason", `cancelled this epoch; this node holds the dealings of ${abortCount} of ${memberCount} members`);
+    await waitForText("#ceremony-reason", `cancelled this epoch; this node held the dealings of ${abortCount} of ${memberCount} members`);
     await page.getByRole("link", { name: "Follow the current epoch" }).click();
   });
 

@@ -2,7 +2,6 @@ package health
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -13,9 +12,13 @@ const maxNamedMembers = 8
 
 // ExplainFailure adds to a member's view of a ceremony without a key the first step that lacked a quorum, and the members
 // that did not finish it. It reads stored progress, so the explanation survives a restart and a cancellation.
-// presentAtEnd lists the members that ran until the ceremony ended, and is empty if the node has not recorded that.
-func ExplainFailure(epoch *api.Epoch, presentAtEnd []chain.ValidatorID) {
-	counts := epoch.CountMembers()
+// progressAtEnd is the members' progress when the ceremony ended, or nil if the node has not recorded that.
+func ExplainFailure(epoch *api.Epoch, progressAtEnd []api.MemberProgress) {
+	ended := epoch
+	if progressAtEnd != nil {
+		ended = &api.Epoch{Members: progressAtEnd}
+	}
+	counts := ended.CountMembers()
 	if counts.Dealt == 0 || (epoch.State != api.StateFailed && epoch.State != api.StateTimedOut) {
 		return
 	}
@@ -34,14 +37,14 @@ func ExplainFailure(epoch *api.Epoch, presentAtEnd []chain.ValidatorID) {
 		if step.count == 0 {
 			// The agreement before this step lacked votes. Only the members that did not run until the deadline are to blame.
 			step.hasFinished = func(member api.MemberProgress) bool {
-				if len(presentAtEnd) > 0 {
-					return slices.Contains(presentAtEnd, member.ID)
+				if progressAtEnd != nil {
+					return member.Connected
 				}
 				return member.Aborted || counts.Aborted == 0
 			}
 		}
-		epoch.Reason += fmt.Sprintf("; this node holds the %s of %d of %d members, and %d are required", step.messages, step.count, epoch.MemberCount, epoch.Quorum())
-		epoch.Missing = listMembersExcept(epoch, step.hasFinished)
+		epoch.Reason += fmt.Sprintf("; this node held the %s of %d of %d members, and %d are required", step.messages, step.count, epoch.MemberCount, epoch.Quorum())
+		epoch.Missing = listMembersExcept(ended, step.hasFinished)
 		if len(epoch.Missing) > 0 {
 			epoch.Reason += "; missing: " + FormatMembers(epoch.Missing)
 		}

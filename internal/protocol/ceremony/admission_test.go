@@ -220,9 +220,23 @@ func TestMembersPresentAtDeadlineOutlastReconnectionAndRestart(t *testing.T) {
 	f.HandleConnection(f.clock.Instant, 3, 0)
 	f.HandleConnection(f.clock.Instant, 4, 0)
 	f.runUntil(testDeadline)
+	expected := f.Status().Members
 	f.restart(testDeadline)
+	f.deliverMessages(f.signAs(3, Message{Kind: KindDealing}))
 	f.runUntil(testDeadline.Add(time.Minute))
-	if present := f.Status().PresentAtEnd; !slices.Equal(present, listIDs(f.committee, []int{1, 2})) {
-		t.Errorf("%v were present, expected members 1 and 2", present)
+	if progress := f.Status().ProgressAtEnd; !slices.Equal(progress, expected) {
+		t.Errorf("the progress at the end is %+v, expected %+v", progress, expected)
+	}
+}
+
+// The records lack the progress at the end, like those of an earlier release.
+func TestLaterProcessTakesPresenceFromAborts(t *testing.T) {
+	f := newFixture(t)
+	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}), f.signAs(3, Message{Kind: KindAbort}))
+	f.restart(testDeadline.Add(time.Hour))
+	f.HandleConnection(f.clock.Instant, 3, 0)
+	f.runUntil(testDeadline.Add(time.Hour + time.Minute))
+	if progress := f.Status().ProgressAtEnd; !progress[2].Connected || progress[3].Connected {
+		t.Errorf("the progress at the end is %+v, expected that member 3 was present and member 4 was not", progress)
 	}
 }

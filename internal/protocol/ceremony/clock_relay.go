@@ -56,7 +56,7 @@ func (r *clockRelay) sendQuery() {
 		}
 		return
 	}
-	if last := r.queries[r.self]; !r.nextQuery.IsArmed() || (last != nil && last.sentAt < r.clocks.newPeerAt) {
+	if last := r.queries[r.self]; !r.nextQuery.IsArmed() || (last != nil && last.sentAt <= max(r.clocks.newPeerAt, r.peers.clock.stableSince)) {
 		r.nextQuery.ArmBy(now.Monotonic + minClockQueryInterval)
 	}
 	if !r.nextQuery.IsDue(now.Monotonic) {
@@ -71,7 +71,11 @@ func (r *clockRelay) sendQuery() {
 		members.add(member)
 	}
 	relays := slices.DeleteFunc(slices.Clone(r.peers.order), func(member int) bool { return !r.canReceive(member) })
-	relays = relays[:min(len(relays), relayCount<<min(r.queryCount, bits.Len(uint(r.memberCount))))]
+	if limit := relayCount << min(r.queryCount, bits.Len(uint(r.memberCount))); len(relays) > limit {
+		relays = relays[:limit]
+	} else {
+		r.clocks.recordFullQuery(r.peers.clock, failureTimeout+2*r.peers.getLatency())
+	}
 	r.sendQueryFrame(relays, &wire.ClockQuery{Nonce: nonce[:], Requester: uint32(r.self), Members: members})
 	r.nextQuery = timing.NewDeadline(now.Monotonic + timing.ComputeBackoff(minClockQueryInterval, maxClockQueryInterval, r.queryCount))
 	r.queryCount++
@@ -114,7 +118,7 @@ func (r *clockRelay) handleReading(sender int, reading *wire.ClockReading) time.
 	requester, author := int(reading.GetRequester()), int(reading.GetAuthor())
 	query := r.queries[requester]
 	if query == nil || !bytes.Equal(reading.GetNonce(), query.nonce) || !slices.Contains(query.pendingMembers, author) ||
-		len(reading.GetSignature()) != ed25519.SignatureSize {
+		len(reading.GetSignature()) != ed25519.SignatureSize || r.peers.clock.Monotonic > query.sentAt+maxClockQueryInterval {
 		return 0
 	}
 	isAuthor := func(member int) bool { return member == author }

@@ -33,6 +33,8 @@ type memberClocks struct {
 	readAt               time.Duration
 	// newPeerAt is when a connected member's clock last became known.
 	newPeerAt time.Duration
+	// fullQueryAt is when a query first went to all peers since then, and readingsDueAt when its readings must have arrived.
+	fullQueryAt, readingsDueAt time.Duration
 	// hasConnectionChange means that a connection opened or closed after readAt.
 	hasConnectionChange bool
 }
@@ -139,7 +141,19 @@ func (m *memberClocks) permitsConfirmation(clock *clockState) bool {
 		return false
 	}
 	return lateCount == 0 || timelyCount > m.faultLimit+1 || !m.needsRelayedReadings ||
-		clock.Monotonic >= max(clock.stableSince, m.newPeerAt)+timing.RedialTime
+		(m.hasQueriedAllPeers(clock) && clock.Monotonic >= m.readingsDueAt)
+}
+
+func (m *memberClocks) hasQueriedAllPeers(clock *clockState) bool {
+	return m.fullQueryAt > max(clock.stableSince, m.newPeerAt)
+}
+
+// recordFullQuery takes a query to all peers, whose readings arrive within timeout.
+func (m *memberClocks) recordFullQuery(clock *clockState, timeout time.Duration) {
+	if !m.hasQueriedAllPeers(clock) {
+		m.fullQueryAt = clock.Monotonic
+		m.readingsDueAt = clock.Monotonic + timeout
+	}
 }
 
 // computeMedian returns now with the median wall clock of this member and the connected ones.

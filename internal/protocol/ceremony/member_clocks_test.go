@@ -38,6 +38,7 @@ func TestClockCorrection(t *testing.T) {
 		if clocks.correction != test.expected {
 			t.Errorf("%s: correction is %v, expected %v", name, clocks.correction, test.expected)
 		}
+		clocks.recordFullQuery(&clockState{Instant: toInstant(testStart.Add(time.Second))}, 0)
 		later := &clockState{Instant: toInstant(testStart.Add(timing.RedialTime))}
 		clocks.readClocks(later, nil)
 		if expected := max(test.expected, 0); clocks.correction != expected {
@@ -58,8 +59,9 @@ func TestUnconfirmedOffsetsDoNotTurnClockBack(t *testing.T) {
 	}
 }
 
-// The own clock may be slow. Members 2 and 3 agree with it, and member 4 is past the deadline.
-func TestOnlySignedReadingsOfCurrentQueryEndDispute(t *testing.T) {
+// newDisputedFixture returns a member whose clock may be slow: members 2 and 3 agree with it, and member 4 is past the
+// deadline. It has just sent its first query, with the returned nonce.
+func newDisputedFixture(t *testing.T) (*fixture, []byte) {
 	f := newFixtureOfSize(t, 7)
 	f.guard.memberClocks = newMemberClocks(f.committee, Config{GetClockOffset: func(member int) (time.Duration, bool) {
 		return map[int]time.Duration{4: time.Hour}[member], member <= 4
@@ -68,22 +70,49 @@ func TestOnlySignedReadingsOfCurrentQueryEndDispute(t *testing.T) {
 	for member := 2; member <= f.memberCount; member++ {
 		f.HandleConnection(f.clock.Instant, member, map[bool]int{true: clockWireVersion}[member <= 4])
 	}
-	var nonces [][]byte
-	for _, envelope := range f.runUntil(testStart.Add(3 * minClockQueryInterval)).Envelopes {
+	var nonce []byte
+	for _, envelope := range f.runUntil(testStart.Add(minClockQueryInterval + time.Second)).Envelopes {
 		if query := envelope.Frame.GetClockQuery(); query != nil {
-			nonces = append(nonces, query.GetNonce())
+			nonce = query.GetNonce()
 		}
 	}
+	return f, nonce
+}
+
+// deliverReading reports whether the member may confirm after a reading of member 5.
+func (f *fixture) deliverReading(nonce []byte, signer int) bool {
+	reading := &wire.ClockReading{Nonce: nonce, Requester: 1, Author: 5, UnixMicroseconds: f.clock.Wall.UnixMicro()}
+	reading.Signature = ed25519.Sign(f.keys[signer-1].Identity(), f.clockRelay.buildReadingBytes(reading))
+	f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_ClockReading{ClockReading: reading}})
+	f.guard.readMemberClocks()
+	return f.guard.canSign(KindConfirmation)
+}
+
+func TestUnansweredClockQueryEndsDisputeWithinSeconds(t *testing.T) {
+	f, _ := newDisputedFixture(t)
+	if f.runUntil(f.clock.Wall.Add(failureTimeout)); !f.guard.canSign(KindConfirmation) {
+		t.Error("the member cannot confirm, although its query has timed out and most clocks are before the deadline")
+	}
+}
+
+func TestLastClockQueryExpires(t *testing.T) {
+	f, nonce := newDisputedFixture(t)
+	f.setPeerClockOffset(0)
+	f.runUntil(f.clock.Wall.Add(maxClockQueryInterval))
+	if f.deliverReading(nonce, 5); len(f.guard.memberClocks.readings) != 3 {
+		t.Error("the member has recorded the reading of an expired query")
+	}
+}
+
+func TestOnlySignedReadingsOfCurrentQueryEndDispute(t *testing.T) {
+	f, nonce := newDisputedFixture(t)
 	for _, test := range []struct {
 		name       string
 		nonce      []byte
 		signer     int
 		canConfirm bool
-	}{{"an earlier nonce", nonces[0], 5, false}, {"the relay's signature", nonces[1], 2, false}, {"a valid reading", nonces[1], 5, true}} {
-		reading := &wire.ClockReading{Nonce: test.nonce, Requester: 1, Author: 5, UnixMicroseconds: f.clock.Wall.UnixMicro()}
-		reading.Signature = ed25519.Sign(f.keys[test.signer-1].Identity(), f.clockRelay.buildReadingBytes(reading))
-		f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_ClockReading{ClockReading: reading}})
-		if f.guard.readMemberClocks(); f.guard.canSign(KindConfirmation) != test.canConfirm || !f.guard.canSign(KindPrevote) {
+	}{{"another nonce", make([]byte, hashSize), 5, false}, {"the relay's signature", nonce, 2, false}, {"a valid reading", nonce, 5, true}} {
+		if canConfirm := f.deliverReading(test.nonce, test.signer); canConfirm != test.canConfirm || !f.guard.canSign(KindPrevote) {
 			t.Errorf("after %s, the member cannot vote, or canSign of a confirmation is not %t", test.name, test.canConfirm)
 		}
 	}

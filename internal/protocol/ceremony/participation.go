@@ -1,8 +1,9 @@
 package ceremony
 
 import (
+	"slices"
+
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -49,26 +50,53 @@ func (o *outcome) hasParticipant(kind Kind, member int) bool {
 	return selectParticipants(o.summary, kind).contains(member)
 }
 
-// recordPresentMembers stores, once, who was present when the ceremony ended without a key. A process that has just
-// started or resumed first takes the time to connect.
-func (c *Ceremony) recordPresentMembers() {
-	present, state := (*memberBitmap)(&c.outcome.summary.PresentAtEnd), c.State()
+// recordProgressAtEnd stores, once, each member's progress when the ceremony ended without a key. A process that has just
+// started or resumed first takes the time to connect and catch up.
+func (c *Ceremony) recordProgressAtEnd() {
+	summary, state := c.outcome.summary, c.State()
 	hasEnded := state == api.StateFailed || (state == api.StateTimedOut && c.guard.isExpired())
-	isConnected := c.clock.Monotonic >= c.clock.stableSince+timing.RedialTime ||
-		c.clock.ConvertToWall(c.clock.stableSince).Before(c.committee.announcement.CeremonyStart)
+	settlingTime := failureTimeout
+	if c.guard.isCatchingUp() {
+		settlingTime = timing.RedialTime
+	}
 	switch {
-	case hasEnded && isConnected && *present == nil:
-		for _, member := range c.committee.selectMembers(c.peers.isResponsive) {
-			present.add(member)
+	case hasEnded && summary.PresentAtEnd == nil && c.clock.Monotonic >= c.clock.stableSince+settlingTime:
+		for _, member := range c.committee.selectMembers(c.wasPresentAtEnd) {
+			(*memberBitmap)(&summary.PresentAtEnd).add(member)
 		}
+		summary.DealtAtEnd = slices.Clone(summary.Dealt)
+		summary.ReportedAtEnd = slices.Clone(summary.Reported)
+		summary.ConfirmedAtEnd = slices.Clone(summary.Confirmed)
 		c.outcome.isDirty = true
-	case !hasEnded && *present != nil:
-		*present = nil
+	case !hasEnded && summary.PresentAtEnd != nil:
+		summary.PresentAtEnd = nil
 		c.outcome.isDirty = true
 	}
 }
 
-func (c *Ceremony) listPresentMembers() []chain.ValidatorID {
-	present := memberBitmap(c.outcome.summary.PresentAtEnd)
-	return listIDs(c.committee, c.committee.selectMembers(present.contains))
+// wasPresentAtEnd uses the connections only in a process that ran at the deadline. Any other knows only who has aborted.
+func (c *Ceremony) wasPresentAtEnd(member int) bool {
+	if c.outcome.hasParticipant(KindAbort, member) {
+		return true
+	}
+	if c.clock.ConvertToWall(c.clock.stableSince).Add(c.GetClockCorrection()).Before(c.committee.announcement.CeremonyDeadline) {
+		return c.peers.isResponsive(member)
+	}
+	return c.outcome.summary.Aborted == nil
+}
+
+// listProgressAtEnd returns nil until recordProgressAtEnd has stored it.
+func (o *outcome) listProgressAtEnd() []api.MemberProgress {
+	if o.summary.PresentAtEnd == nil {
+		return nil
+	}
+	members := make([]api.MemberProgress, o.memberCount)
+	for index := range members {
+		isIn := func(bitmap memberBitmap) bool { return bitmap.contains(index + 1) }
+		members[index] = api.MemberProgress{
+			ID: o.getMemberID(index + 1), Connected: isIn(o.summary.PresentAtEnd),
+			Dealt: isIn(o.summary.DealtAtEnd), Reported: isIn(o.summary.ReportedAtEnd), Confirmed: isIn(o.summary.ConfirmedAtEnd),
+		}
+	}
+	return members
 }

@@ -127,7 +127,7 @@ func (c *Ceremony) Status() Status {
 		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
 		EvidenceCount: len(c.transcript.evidence),
 		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
-		PresentAtEnd:      c.listPresentMembers(),
+		ProgressAtEnd:     c.outcome.listProgressAtEnd(),
 		HasUnsignedReveal: c.publisher.hasUnsignedReveal,
 		Members:           make([]api.MemberProgress, c.committee.memberCount),
 	}

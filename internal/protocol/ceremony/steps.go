@@ -17,7 +17,7 @@ func (c *Ceremony) advance() Output {
 		c.deriveShare()
 		c.publisher.confirmOrAbort()
 		c.assembleCertificates()
-		c.recordPresentMembers()
+		c.recordProgressAtEnd()
 		c.scheduleJobs()
 		c.advanceSync()
 	}

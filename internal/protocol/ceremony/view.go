@@ -41,8 +41,8 @@ type Status struct {
 	ComplaintRound uint32
 	// HasUnsignedReveal means that another member needs a reveal which this one can sign only after it has caught up.
 	HasUnsignedReveal bool
-	// PresentAtEnd lists the members that answered when the ceremony ended without a key. It is empty until that is recorded.
-	PresentAtEnd []chain.ValidatorID
+	// ProgressAtEnd is Members as of the time at which the ceremony ended without a key, or nil until that is recorded.
+	ProgressAtEnd []api.MemberProgress
 	// Members is in share index order.
 	Members []api.MemberProgress
 }

@@ -66,7 +66,8 @@ func (p *participant) checkAbort() {
 }
 
 // isPastDeadline follows the true time, or the honest clocks if all of them have passed the deadline. No member can tell
-// the true time if the slow and false clocks are as many as the right ones that it is connected to.
+// the true time if the slow and false clocks are as many as the right ones that it is connected to, and are either more than
+// f or include its own. Unconnected ones count, because malicious relays can deliver just those.
 func (p *participant) isPastDeadline() bool {
 	isPast := func(skew time.Duration) bool { return !p.Now().Add(skew).Before(p.announcement.CeremonyDeadline) }
 	slowMembers, rightCount, hasSlowHonestClock := map[int]bool{}, 0, false
@@ -83,5 +84,6 @@ func (p *participant) isPastDeadline() bool {
 			rightCount++
 		}
 	}
-	return (isPast(0) || !hasSlowHonestClock) && len(slowMembers) < rightCount
+	isOwnClockDecisive := isPast(p.clock.Skew()) && len(slowMembers) <= p.faultLimit
+	return isOwnClockDecisive || ((isPast(0) || !hasSlowHonestClock) && len(slowMembers) < rightCount)
 }

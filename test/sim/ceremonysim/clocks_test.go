@@ -213,3 +213,17 @@ func TestFalseClocksDoNotStopMemberThreeLinksAway(t *testing.T) {
 	}
 	require.KnownBug(t, "K10", err)
 }
+
+// The target takes its process for a late one, and cannot sync with f+1 peers.
+func TestFastClockDoesNotStopMemberWithOneAnsweringPeer(t *testing.T) {
+	s := newTimedSimulation(0, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, sim.Counters{})
+	target := s.surroundWithFalseClocks(time.Hour, silence)
+	s.At(ceremonyStart, func() { target.stepClock(time.Hour) })
+	s.runPastDeadline(0)
+	require.NoError(t, s.violation)
+	var err error
+	if !s.hasSigned(target.member, ceremony.KindPrevote) {
+		err = errors.New("the member whose clock is ahead has not voted by the deadline")
+	}
+	require.KnownBug(t, "K10", err)
+}
