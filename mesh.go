@@ -37,6 +37,7 @@ func (n *Node) openMesh() error {
 		Self:             n.ID(),
 		Transport:        n.transport,
 		Addresses:        n.gossip.DialAddresses,
+		HasGossipLink:    func() bool { return len(n.gossip.ListLinks()) > 0 },
 		Handler:          meshservice.Router{Ceremonies: n.epochs, Beacon: n.beacon, Members: n.health.members, Charge: n.transport.Charge},
 		EncodeHoldNotice: n.health.members.EncodeHeldReport,
 		Clock:            n.clock,

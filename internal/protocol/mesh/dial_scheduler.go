@@ -19,6 +19,7 @@ import (
 type dialScheduler struct {
 	budget                  *rate.Limiter
 	nextProbeAt, lastHealAt time.Duration
+	hasGossipLink           bool
 	// dialTime is the median of recentDialTimes, the durations of the last successful dials.
 	dialTime        time.Duration
 	recentDialTimes []time.Duration
@@ -27,7 +28,7 @@ type dialScheduler struct {
 
 // peerCounts summarizes the expected peers.
 type peerCounts struct {
-	total, lost int
+	total, lost, connected int
 	// These count the peers of which this node is the preferred dialer.
 	preferred, unconnected int
 }
@@ -41,6 +42,9 @@ func countPeers(peers []*peerState) (counts peerCounts) {
 		if peer.isLost {
 			counts.lost++
 		}
+		if peer.connection != nil {
+			counts.connected++
+		}
 		if !peer.dialsFirst {
 			continue
 		}
@@ -52,8 +56,11 @@ func countPeers(peers []*peerState) (counts peerCounts) {
 	return counts
 }
 
-// getProbeInterval lets a node try every lost peer within maxProbeCycle.
-func (c peerCounts) getProbeInterval() time.Duration {
+// getProbeInterval lets a node that reaches any validator try every lost peer within maxProbeCycle.
+func (c peerCounts) getProbeInterval(hasGossipLink bool) time.Duration {
+	if c.connected == 0 && !hasGossipLink {
+		return ProbeInterval
+	}
 	return min(ProbeInterval, maxProbeCycle/time.Duration(c.lost))
 }
 
@@ -135,7 +142,7 @@ func (s *dialScheduler) listDuePeers(now time.Duration, peers []*peerState) (due
 	}
 	probeAt := max(s.nextProbeAt, probed.lastDialAt+ProbeInterval)
 	if probeAt <= now {
-		s.nextProbeAt = now + counts.getProbeInterval()
+		s.nextProbeAt = now + counts.getProbeInterval(s.hasGossipLink)
 		probeAt = s.nextProbeAt
 		if !slices.Contains(due, probed) {
 			due = append(due, probed)

@@ -103,6 +103,9 @@ func (m *Machine) SetPeers(now time.Duration, ids []chain.ValidatorID) Output {
 	return m.finishEvent(now)
 }
 
+// SetGossipConnected tells whether the node has a gossip link, and so is not cut off even without a mesh connection.
+func (m *Machine) SetGossipConnected(hasLink bool) { m.scheduler.hasGossipLink = hasLink }
+
 // SetFormerPeers replaces the fellow members of retired epochs. One of them may not know yet that its epoch has retired,
 // and then asks for its share or for rounds on a mesh connection. So that is served like a transient one.
 func (m *Machine) SetFormerPeers(now time.Duration, ids []chain.ValidatorID) Output {

@@ -360,6 +360,7 @@ func TestMeshConnectionOfFormerPeerIsReadWhileItIsListed(t *testing.T) {
 
 func TestNodeWithoutConnectionsDialsEveryPeerWithinThreeMinutes(t *testing.T) {
 	ids, machine, dialedAt := makeIDs(chain.DefaultCommitteeSize), newTestMachine(), map[chain.ValidatorID]time.Duration{}
+	machine.SetGossipConnected(true)
 	pending := machine.SetPeers(testStartTime, ids).Dials
 	for now := testStartTime; now < 10*time.Minute; now += 50 * time.Millisecond {
 		for pending = append(pending, machine.HandleTimer(now).Dials...); len(pending) > 0; pending = pending[1:] {

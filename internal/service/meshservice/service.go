@@ -25,6 +25,8 @@ type Config struct {
 	// Addresses returns a validator's current addresses. It is called concurrently, before each dial, without a lock.
 	Addresses func(chain.ValidatorID) []string
 	Handler   Handler
+	// HasGossipLink, if not nil, is called like Addresses after each failed dial.
+	HasGossipLink func() bool
 	// EncodeHoldNotice, if not nil, returns the one frame that is sent on a held connection of transport.Version3. It is
 	// called like Addresses.
 	EncodeHoldNotice func() []byte
@@ -243,7 +245,9 @@ func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.
 		s.config.Logger.Debug("mesh dial failed", "error", err)
 		isUnreachable = !errors.Is(err, syscall.ECONNREFUSED)
 	}
+	hasGossipLink := s.config.HasGossipLink != nil && s.config.HasGossipLink()
 	s.handleEvent(func(now time.Duration) mesh.Output {
+		s.machine.SetGossipConnected(hasGossipLink)
 		if ctx.Err() != nil {
 			return s.machine.HandleTimer(now)
 		}
