@@ -53,7 +53,9 @@ const (
 	firstProbeAttempt = 2
 
 	// Gossip links relay partial signatures from linkRelayDelay after a round became due. A stall probes with every
-	// linkProbeInterval-th round, and for linkRelayDuration after a success with all stalled ones.
+	// linkProbeInterval-th chain-paced round, or one clock-paced round per linkProbePeriod. For linkRelayDuration after a
+	// success, all stalled rounds are relayed.
+	linkProbePeriod   = 6 * time.Second
 	linkRelayDelay    = 3 * time.Second
 	linkProbeInterval = 32
 	linkRelayDuration = 30 * time.Second

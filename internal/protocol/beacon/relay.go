@@ -140,7 +140,12 @@ func (c *collector) advanceLinkRelays(e *epochState) {
 // stall only probes with a few rounds, which all nodes select alike, until one of them completes.
 func (c *collector) subscribeOnLinks(p *pendingRound) {
 	e := p.epoch
-	isProbe := p.Round == e.openedRound || p.Round%linkProbeInterval == 0 || p.Round == e.Rounds.GetHighest()+1
+	interval := uint64(linkProbeInterval)
+	if !e.IsChainPaced() {
+		// After a start, the first round of a stall has no timers.
+		interval = uint64(max(1, linkProbePeriod/e.BeaconPeriod))
+	}
+	isProbe := p.Round == e.openedRound || p.Round%interval == 0 || p.Round == e.Rounds.GetHighest()+1
 	isSelected := isProbe || c.now.Monotonic < e.linkRelaysUntil
 	if !isSelected || p.timers.attemptCount <= firstProbeAttempt || p.mayComplete() {
 		return

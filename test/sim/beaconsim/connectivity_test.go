@@ -56,6 +56,29 @@ func TestThresholdMembersSignThroughNonMembers(t *testing.T) {
 	}
 }
 
+func TestRelaysThroughNonMembersResumeAfterARestart(t *testing.T) {
+	w, members := newLinkedWorld(12, 4)
+	w.blockConnections(members, func(_, _ int) bool { return true })
+	w.blockLinksBetween(members)
+	applyToEach(members[2:], (*node).crash, nil)
+	epoch := w.startEpoch(members, 2*time.Second)
+	require.NoError(t, w.run(71*time.Second))
+	members[0].crash()
+	members[0].start()
+	w.requireDelay(t, epoch, 20, w.listHonestRunningNodes(), deliveryTimeout)
+}
+
+func TestThresholdMembersSignThroughNonMembersWithoutTheRelease(t *testing.T) {
+	w, members := newLinkedWorld(12, 4)
+	w.blockConnections(members, func(_, _ int) bool { return true })
+	w.blockLinksBetween(members)
+	epoch := w.startChainPacedEpoch(members)
+	stopChainNodes(w.nodes[:8])
+	require.NoError(t, w.runBlocks(1, comparisonTimeout))
+	w.checkSpread(epoch.getKey(1), comparisonTimeout, members, nil)
+	require.KnownBug(t, "K19", w.err)
+}
+
 func TestStallRelaysFewRoundsOnLinks(t *testing.T) {
 	const blockCount, maxRoundCount, signerCount = 128, 5, 3
 	w, members := newLinkedWorld(40, 10)
