@@ -36,6 +36,13 @@ func TestReplacementVotesOnlyWhenPredecessorIsKnownToBeOff(t *testing.T) {
 					t.Errorf("the spare signed a %s before the takeover was confirmed", message.Kind)
 				}
 			}
+			later := network.NewAnnouncement(3, 4, 3*time.Hour)
+			later.CeremonyStart = later.CeremonyStart.Add(150 * time.Minute)
+			nodetest.AnnounceEpoch(t, later, network.Nodes...)
+			nodetest.WaitUntil(t, "another member shows the spare's problem", func() bool {
+				view, err := network.Nodes[0].GetEpoch(3)
+				return err == nil && view.Members[3].Problem == api.ProblemTakeoverUnconfirmed
+			})
 			path := createFile(t, network.Configs[3].DataDirectory)
 			nodetest.WaitUntil(t, "the node has taken the confirmation", func() bool {
 				_, err := os.Stat(path)

@@ -152,6 +152,8 @@ func (n *Node) addMemberProblems(view *api.Epoch, announcement *chain.Announceme
 			problem = n.health.members.FindProblem(view, *member)
 		case announcement.Members[index] != n.key.Validator():
 			problem = api.ProblemEncryptionKeyMismatch
+		case n.isTakeoverUnconfirmed():
+			problem = api.ProblemTakeoverUnconfirmed
 		case n.projectLoad(view).IsExcessive():
 			problem = api.ProblemCPUInsufficient
 		}

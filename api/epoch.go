@@ -57,6 +57,7 @@ const (
 	ProblemAnnouncementMissing   MemberProblem = "announcement_missing"
 	ProblemAnnouncementMismatch  MemberProblem = "announcement_mismatch"
 	ProblemEncryptionKeyMismatch MemberProblem = "encryption_key_mismatch"
+	ProblemTakeoverUnconfirmed   MemberProblem = "takeover_unconfirmed"
 	ProblemCPUInsufficient       MemberProblem = "cpu_insufficient"
 )
 

@@ -84,7 +84,7 @@ type HealthEpoch struct {
 	CeremonyIdPrefix uint64 `protobuf:"fixed64,3,opt,name=ceremony_id_prefix,json=ceremonyIdPrefix,proto3" json:"ceremony_id_prefix,omitempty"`
 	// The period that the sender froze with the announcement.
 	BeaconPeriodSeconds uint32 `protobuf:"varint,4,opt,name=beacon_period_seconds,json=beaconPeriodSeconds,proto3" json:"beacon_period_seconds,omitempty"`
-	// The sender's own problem in this ceremony: 1 is encryption_key_mismatch, and 2 is cpu_insufficient.
+	// The sender's own problem in this ceremony: 1 is encryption_key_mismatch, 2 cpu_insufficient, and 3 takeover_unconfirmed.
 	Problem       uint32 `protobuf:"varint,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -27,6 +27,7 @@ type identity struct {
 	effects               IdentityEffects // of the current step
 	allowPrivateAddresses bool
 	detector              *standby.Detector
+	lookup                recordLookup
 	tracker               *addressvote.Tracker // nil unless the node follows its IP
 	reachability          *standby.Check       // nil unless one is running
 }
@@ -47,26 +48,33 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 	}
 	i.detector, err = standby.NewDetector(i.clock.instant, standby.Config{
 		Key: config.Key, Nonce: config.Nonce, Rules: config.Rules, Random: i.random, Host: i, Addresses: addresses, OwnRecord: config.StoredOwn,
-		Right: config.selectRight(), IsBoundTo: boundSocket{config.ListenAddress, config.ListInterfaceIPs}.isBoundTo,
+		Right: config.selectRight(i.self), IsBoundTo: boundSocket{config.ListenAddress, config.ListInterfaceIPs}.isBoundTo,
 	})
+	i.lookup = recordLookup{
+		self: i.self, clock: i.clock, table: i.table, links: i.links, detector: i.detector, seedCount: len(config.Seeds), emptyPeers: map[chain.ValidatorID]bool{},
+	}
 	i.selectRelayPeers()
 	return err
 }
 
-// selectRight gives the voting right to a directory of a release that stored none, if it has any record.
-func (c *MachineConfig) selectRight() (right standby.StoredRight) {
+// selectRight gives the voting right to a directory of a release that stored none, unless it is empty or in standby.
+func (c *MachineConfig) selectRight(self chain.ValidatorID) (right standby.StoredRight) {
 	if c.StoredRight != nil {
 		return *c.StoredRight
 	}
-	if c.StoredOwn == nil && len(c.Stored) == 0 {
+	isContesting := func(entry *addresstable.Entry) bool { return entry.Validator == self && entry.Supersedes(c.StoredOwn) }
+	switch {
+	case c.StoredOwn == nil && len(c.Stored) == 0:
 		right.State = standby.RightUndecided
+	case slices.ContainsFunc(c.Stored, isContesting):
+		right.State = standby.RightMissing
 	}
 	return right
 }
 
 // listSendableRecords returns the stored entries, except those that [standby.Detector.WithholdsRecord] applies to.
 func (c *MachineConfig) listSendableRecords(self chain.ValidatorID) []*addresstable.Entry {
-	if c.selectRight().State != standby.RightUndecided {
+	if c.selectRight(self).State != standby.RightUndecided {
 		return c.Stored
 	}
 	return slices.DeleteFunc(slices.Clone(c.Stored), func(entry *addresstable.Entry) bool { return entry.Validator == self })
@@ -83,15 +91,17 @@ func (s boundSocket) isBoundTo(address string) bool {
 	if err != nil || endpoint.Port() != s.address.Port() {
 		return false
 	}
-	if !s.address.Addr().IsUnspecified() {
-		return endpoint == s.address
+	if endpoint != s.address && !s.address.Addr().IsUnspecified() {
+		return false
 	}
-	return slices.ContainsFunc(s.listInterfaceIPs(), func(local addressvote.InterfaceIP) bool { return local.IP == endpoint.Addr() })
+	// With ip_nonlocal_bind, a socket can be bound to the IP of another machine.
+	return (endpoint == s.address && endpoint.Addr().IsLoopback()) || slices.ContainsFunc(s.listInterfaceIPs(), func(local addressvote.InterfaceIP) bool { return local.IP == endpoint.Addr() })
 }
 
 func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) }
 
 func (i *identity) runTimers() {
+	i.lookup.evaluateAnswers()
 	if i.detector.Deadline.IsDue(i.clock.now) {
 		i.detector.Deadline.Stop()
 		i.selectRelayPeers()
@@ -133,6 +143,7 @@ func (i *identity) selectRelayPeers() {
 
 func (i *identity) getNextDeadline() timing.Deadline {
 	next := i.detector.Deadline
+	next.Merge(i.lookup.deadline)
 	if i.tracker != nil {
 		next.Merge(i.tracker.Deadline)
 	}
@@ -149,23 +160,9 @@ func (i *identity) sendGreeting(l *link) {
 	message.Ping = i.detector.NeedsLookup()
 }
 
-// addLookups ends each step. It adds a request for the own record to every ping, so that any pong without that record
-// shows that the peer has none.
-func (i *identity) addLookups() {
-	if !i.detector.NeedsLookup() {
-		return
-	}
-	for _, envelope := range i.links.envelopes {
-		if message := envelope.Message; message.Ping {
-			message.Requests = append(message.Requests, addresstable.Key(i.self))
-		}
-	}
-}
-
 func (i *identity) receiveMessage(l *link, message *Message) {
-	// The table drops the record of a validator that is not in the registry.
-	if message.Pong && i.detector.NeedsLookup() && i.table.Registry().Contains(i.self) {
-		i.detector.HandleEmptyLookup()
+	if message.Pong {
+		i.lookup.receivePong(l)
 	}
 	if message.Challenge != 0 {
 		i.detector.HandleChallenge(i.clock.instant, message.Challenge)

@@ -152,7 +152,7 @@ func (m *Machine) FinishStep() Output {
 	m.dialer.markOptionalLinks()
 	m.filler.sendRequests()
 	m.tree.sendStatusChanges(m.filler.isFilling())
-	m.identity.addLookups()
+	m.identity.lookup.addRequests()
 	next := m.identity.getNextDeadline()
 	for _, task := range m.timerTasks {
 		next.Merge(*task.deadline)

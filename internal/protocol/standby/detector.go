@@ -51,6 +51,7 @@ const (
 
 	initialSupersedeBackoff = 2 * time.Second
 	maxSupersedeBackoff     = 10 * time.Minute
+	maxOverrideCount        = 3
 	// relayLinkDuration is the time for which a process stays linked to the relay peers after a sign of another process.
 	relayLinkDuration = 2 * time.Minute
 )
@@ -107,10 +108,9 @@ type Detector struct {
 	// Deadline is when the host must call Advance.
 	Deadline timing.Deadline
 
-	config    Config
-	self      chain.ValidatorID
-	startedAt time.Duration
-	right     rightHolder
+	config Config
+	self   chain.ValidatorID
+	right  rightHolder
 	// addresses are those that the operator has chosen, if any. Only they are signed without a probe.
 	addresses []string
 	own       *addresstable.Entry
@@ -145,13 +145,13 @@ type Detector struct {
 
 // NewDetector returns a detector in standby if the stored record is contested. Otherwise it publishes config.Addresses.
 func NewDetector(now timing.Instant, config Config) (*Detector, error) {
-	d := &Detector{config: config, self: config.getSelf(), startedAt: now.Monotonic, addresses: config.Addresses, own: config.OwnRecord}
+	d := &Detector{config: config, self: config.getSelf(), addresses: config.Addresses, own: config.OwnRecord}
 	d.right = rightHolder{config: &d.config, current: &config.Right, synced: &config.Right}
 	d.right.expectRelease(config.Host.GetHighestRecord())
 	if d.NeedsLookup() {
 		d.right.storeRight(config.Right)
 	}
-	if highest := config.Host.GetHighestRecord(); highest != nil && highest.Supersedes(d.own) {
+	if highest := config.Host.GetHighestRecord(); highest != nil && highest.Supersedes(d.own) && !d.hasTakenOverFrom(highest) {
 		d.isStandby = true
 		d.Deadline.ArmBy(now.Monotonic)
 	} else if len(d.addresses) > 0 {
@@ -160,6 +160,11 @@ func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 		d.nextRoundAt = now.Monotonic + firstAddressTimeout
 	}
 	return d, nil
+}
+
+// hasTakenOverFrom reports whether this directory has proven no address yet, and got the right after record was signed.
+func (d *Detector) hasTakenOverFrom(record *addresstable.Entry) bool {
+	return d.own == nil && len(d.addresses) == 0 && d.right.isNewerThan(record)
 }
 
 // IsStandby reports whether this process must sign nothing.
@@ -272,6 +277,10 @@ func (d *Detector) expireSupersedeCount(now timing.Instant) {
 
 // Advance concludes the finished rounds, and starts a deciding round if one is needed and due.
 func (d *Detector) Advance(now timing.Instant) {
+	if d.overridesFailback() {
+		d.abandonRounds()
+		d.supersedeHighestRecord(now)
+	}
 	for _, r := range slices.Clone(d.rounds) {
 		if !r.canFinish(now.Monotonic) && !d.isReplaced(r) {
 			continue
@@ -302,6 +311,22 @@ func (d *Detector) Advance(now timing.Instant) {
 			d.Deadline.ArmBy(r.deadline)
 		}
 	}
+}
+
+// overridesFailback reports whether a process without the right has taken over only because it could not reach this one,
+// which has the right. Yielding would cost the votes of a running ceremony. The attempts are limited, because the other
+// process may never find this one.
+func (d *Detector) overridesFailback() bool {
+	highest := d.config.Host.GetHighestRecord()
+	return !d.isStandby && d.isContested() && d.right.current.State == RightHeld && getMark(highest.Version) == markFailback &&
+		!slices.Equal(highest.Addresses, d.own.Addresses) && d.supersedeCount < maxOverrideCount
+}
+
+// abandonRounds discards what this process has found out about another one.
+func (d *Detector) abandonRounds() {
+	d.rounds = slices.DeleteFunc(d.rounds, func(r *round) bool { return r == d.decidingRound || r == d.routineRound })
+	d.decidingRound, d.routineRound = nil, nil
+	d.isDuplicateSuspected = false
 }
 
 // isContested is false on a disk without an own record: that process takes over when it learns its address.
@@ -387,7 +412,8 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 	if r.GetResult().AskedCount == 0 {
 		return // an isolated node cannot tell whether the other process stopped
 	}
-	if d.isInconclusive && (d.isStandby || (d.isContested() && !isReached)) {
+	mayBeReplaced := d.isContested() && !isReached && !d.right.isNewerThan(d.config.Host.GetHighestRecord())
+	if d.isInconclusive && (d.isStandby || mayBeReplaced) {
 		d.inconclusiveUntil = cmp.Or(d.inconclusiveUntil, now.Monotonic+inconclusiveTimeout)
 		if now.Monotonic < d.inconclusiveUntil {
 			return
@@ -439,13 +465,17 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.nextRoundAt = now.Monotonic
 	d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	d.supersedeCount++
-	if d.right.current.State == RightHeld {
-		d.right.holdRight(now, now.Monotonic) // a newer copy of this directory may have signed the record, and voted
-	} else {
+	switch {
+	case d.right.current.State != RightHeld:
 		d.right.dropRight(0)
+	case IsSignedWithRight(d.config.Host.GetHighestRecord()):
+		d.right.holdRight(now, now.Monotonic) // a newer copy of this directory may have signed the record, and voted
+	default:
+		d.right.rewriteRight() // standby ends with a commit
 	}
 	if len(d.addresses) == 0 {
 		d.own = nil
+		d.config.Host.DeleteOwnRecord()
 		return
 	}
 	// The only error is a record with the maximum version, which stays contested.
@@ -453,7 +483,7 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 }
 
 func (d *Detector) signRecord(addresses []string, minVersion uint64) error {
-	version := d.right.markVersion(max(d.own.Stamp().Version+1, d.config.Host.GetHighestRecord().Stamp().Version+1, minVersion), minVersion > 0)
+	version := d.markVersion(max(d.own.Stamp().Version+1, d.config.Host.GetHighestRecord().Stamp().Version+1, minVersion), minVersion == 0)
 	if version > addresstable.MaxVersion {
 		return fmt.Errorf("own address record has the maximum version %d: register a new identity key", uint64(addresstable.MaxVersion))
 	}

@@ -15,9 +15,6 @@ const (
 	releaseDomain = "tuvara/voting-right-release/v1"
 	// maxExpectedReleases is the number of highest records, newest first, to which a release may refer.
 	maxExpectedReleases = 8
-	// A directory without the voting right signs only the first unconfirmedVersionCount of each versionBlockSize versions.
-	unconfirmedVersionCount = 64
-	versionBlockSize        = 4096
 	// clockStepTolerance is far above the error of two consecutive clock readings.
 	clockStepTolerance = time.Second
 )
@@ -72,6 +69,17 @@ func (h *rightHolder) storeRight(right StoredRight) {
 	h.config.Host.StoreRight(h.current)
 }
 
+func (h *rightHolder) rewriteRight() {
+	heldAt := h.heldAt
+	h.storeRight(*h.current)
+	h.heldAt = heldAt
+}
+
+// isNewerThan reports whether this directory obtained the right after the takeover whose time is record's version.
+func (h *rightHolder) isNewerThan(record *addresstable.Entry) bool {
+	return h.current.State == RightHeld && int64(record.Version) <= h.current.Since.UnixMilli()
+}
+
 func (h *rightHolder) isSynced() bool { return h.current == h.synced }
 
 // holdRight takes the right as of the monotonic time since.
@@ -107,12 +115,13 @@ func (h *rightHolder) expectRelease(highest *addresstable.Entry) {
 	h.expectedReleases = h.expectedReleases[max(0, len(h.expectedReleases)-maxExpectedReleases):]
 }
 
-// acceptRelease takes the right if challenge is a release. Each one counts once, so a peer cannot replay it.
-func (h *rightHolder) acceptRelease(now timing.Instant, challenge uint64) {
-	if h.current.State != RightUndecided && slices.Contains(h.expectedReleases, challenge) {
-		h.expectedReleases = slices.DeleteFunc(h.expectedReleases, func(expected uint64) bool { return expected == challenge })
-		h.holdRight(now, now.Monotonic)
+// takeRelease reports whether challenge is a release. Each one counts once, so a peer cannot replay it.
+func (h *rightHolder) takeRelease(challenge uint64) bool {
+	if h.current.State == RightUndecided || !slices.Contains(h.expectedReleases, challenge) {
+		return false
 	}
+	h.expectedReleases = slices.DeleteFunc(h.expectedReleases, func(expected uint64) bool { return expected == challenge })
+	return true
 }
 
 // releaseRight follows each round in standby. The first that has the signature of an active process gives up the right
@@ -126,21 +135,6 @@ func (h *rightHolder) releaseRight(r *round) {
 	case h.current.Release != 0 && h.isSynced():
 		h.config.Host.SendRequest(duplicates[index].peer, Request{Challenge: h.current.Release, AllowsRelay: true})
 	}
-}
-
-// markVersion returns the lowest version from minVersion on that tells whether this directory lacks the right. One that
-// replaces it on the same address then inherits none. A holder skips versions only if isFromClock, so that its address
-// changes count up by one: a false mark is safe.
-func (h *rightHolder) markVersion(minVersion uint64, isFromClock bool) uint64 {
-	version, isMissing := minVersion, h.current.State == RightMissing
-	for (isMissing || isFromClock) && isUnconfirmedVersion(version) != isMissing {
-		version++
-	}
-	return version
-}
-
-func isUnconfirmedVersion(version uint64) bool {
-	return version%versionBlockSize < unconfirmedVersionCount
 }
 
 // GetVotingRight returns the right of this data directory. A contested record shows that the directory is an old copy or
@@ -169,7 +163,7 @@ func (d *Detector) HandleEmptyLookup() {
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
 func (d *Detector) ConfirmTakeover(now timing.Instant) {
 	d.sendWithheldRecord()
-	d.right.holdRight(now, now.Monotonic)
+	d.obtainRight(now)
 }
 
 // HandleChallenge must follow each received challenge, because it may be a release. One that this process has not sent is a sign
@@ -178,7 +172,18 @@ func (d *Detector) HandleChallenge(now timing.Instant, challenge uint64) {
 	if !slices.ContainsFunc(d.rounds, func(r *round) bool { return r.challenge == challenge }) {
 		d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	}
-	d.right.acceptRelease(now, challenge)
+	if d.right.takeRelease(challenge) {
+		d.obtainRight(now)
+	}
+}
+
+// obtainRight also replaces an own record that is marked as signed without the right.
+func (d *Detector) obtainRight(now timing.Instant) {
+	wasMissing := d.right.current.State == RightMissing
+	d.right.holdRight(now, now.Monotonic)
+	if wasMissing && d.own != nil && (d.CanPublish() || d.isTakingOver) {
+		_ = d.signRecord(d.own.Addresses, d.own.Version+1) // the only error is a record with the maximum version
+	}
 }
 
 func (d *Detector) sendWithheldRecord() {
@@ -189,8 +194,12 @@ func (d *Detector) sendWithheldRecord() {
 
 // replacePredecessor ends a lookup that has found the record of an earlier directory, and supersedes that record.
 func (d *Detector) replacePredecessor(now timing.Instant, record *addresstable.Entry) {
-	if !isUnconfirmedVersion(record.Version) && slices.ContainsFunc(record.Addresses, d.config.IsBoundTo) {
-		d.right.holdRight(now, d.startedAt)
+	if d.own != nil && record.Stamp() == d.own.Stamp() {
+		d.HandleEmptyLookup() // a release without the lookup has sent it from this directory
+		return
+	}
+	if IsSignedWithRight(record) && slices.ContainsFunc(record.Addresses, d.config.IsBoundTo) {
+		d.right.holdRight(now, now.Monotonic)
 	} else {
 		d.right.dropRight(0)
 	}

@@ -202,8 +202,8 @@ func TestBackloggedPeerGetsNoReplyButTheProofOfItsProbe(t *testing.T) {
 		require.NoError(t, node.certificates.AcceptCertificate(gossiptest.MakeCertificate(1)))
 		link, err := node.OpenLink(sent, peer, nil)
 		require.NoError(t, err)
-		require.NoError(t, node.HandleMessage(link, &gossip.Message{Pong: true})) // ends the lookup of the own record
-		<-time.After(3 * time.Second)                                             // the node spreads that record
+		node.ConfirmTakeover()        // ends the lookup of the own record
+		<-time.After(3 * time.Second) // the node spreads that record
 		requests := []*gossip.Message{
 			{Ping: true}, {Challenge: 1}, {CertificateRequests: []uint64{1}}, {Digests: []addresstable.Digest{{}}},
 			{Requests: []uint64{addresstable.Key(gossiptest.IDs[0])}}, {ProbeRequest: standby.Request{Challenge: 1, Port: 1}},

@@ -185,9 +185,9 @@ func TestPollWithoutWinnerBacksOff(t *testing.T) {
 	}
 	w.StartHosts(time.Second)
 	w.RunFor(20 * time.Minute)
-	initialCount := host.Traffic.DialCount
+	initialCount := host.Traffic.AddressQueryCount
 	w.RunFor(10 * time.Minute)
-	requireAtMost(t, "dial count in 10 minutes", host.Traffic.DialCount-initialCount, 10*len(w.Hosts))
+	requireAtMost(t, "query count in 10 minutes", host.Traffic.AddressQueryCount-initialCount, 10*len(w.Hosts))
 }
 
 func TestLyingSeedsCannotChooseFirstAddress(t *testing.T) {

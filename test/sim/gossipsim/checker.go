@@ -10,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -127,10 +128,12 @@ func (c *checker) checkStandby() error {
 	return nil
 }
 
-// checkInitialStandby requires standby exactly if the disk holds a higher record of the validator than it signed.
-func (c *checker) checkInitialStandby(stored []*addresstable.Entry, own *addresstable.Entry) error {
+// checkInitialStandby requires standby exactly if the disk holds a higher record of the validator than it signed,
+// unless it has yet to prove an address and obtained the voting right after that record.
+func (c *checker) checkInitialStandby(stored []*addresstable.Entry, own *addresstable.Entry, right *standby.StoredRight) error {
+	isSearching := own == nil && c.process.host.Advertise.AutoPort != 0 && right != nil
 	expected := slices.ContainsFunc(stored, func(entry *addresstable.Entry) bool {
-		return entry.Validator == c.process.host.ID() && entry.Supersedes(own)
+		return entry.Validator == c.process.host.ID() && entry.Supersedes(own) && (!isSearching || int64(entry.Version) > right.Since.UnixMilli())
 	})
 	if c.wasStandby = c.process.Standby(); c.wasStandby != expected {
 		return fmt.Errorf("initial standby: standby is %t at the start, expected %t", c.wasStandby, expected)

@@ -76,7 +76,7 @@ func startProcess(h *Host) error {
 			Key: w.keys[h.Validator], Nonce: p.nonce, Rules: rules, Seeds: w.seeds, Advertise: h.Advertise, Registry: h.registry,
 			Stored: stored, StoredOwn: storedOwn, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
 			StoredRight: storedRight, ListenAddress: netip.AddrPortFrom(h.ip, listenPort),
-			ListInterfaceIPs: func() []addressvote.InterfaceIP { return nil },
+			ListInterfaceIPs: h.listInterfaceIPs,
 		},
 	})
 	if err != nil {
@@ -84,10 +84,18 @@ func startProcess(h *Host) error {
 	}
 	h.process = p
 	if p.checker != nil {
-		w.reportViolation(h, p.checker.checkInitialStandby(stored, storedOwn))
+		w.reportViolation(h, p.checker.checkInitialStandby(stored, storedOwn, storedRight))
 	}
 	p.handleEvent(p.Start)
 	return nil
+}
+
+// listInterfaceIPs puts a host that finds its addresses itself behind NAT.
+func (h *Host) listInterfaceIPs() []addressvote.InterfaceIP {
+	if h.Advertise.AutoPort != 0 {
+		return nil
+	}
+	return []addressvote.InterfaceIP{{IP: h.ip}}
 }
 
 func (p *process) isAlive() bool { return p.host.process == p }

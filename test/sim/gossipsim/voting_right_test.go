@@ -3,12 +3,14 @@ package gossipsim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -110,17 +112,18 @@ func TestSpareObtainsVotingRightFromReleaseOrOperator(t *testing.T) {
 }
 
 func TestEmptyDiskOnSameAddressInheritsVotingRight(t *testing.T) {
-	w := newCheckedWorld(t, 16)
-	w.StartHosts(time.Second) // the records of a warm network have no versions from the clock
-	w.RunFor(time.Minute)
-	host := w.Hosts[9]
+	w, host := startColdNetwork(t)
 	host.Stop(true)
 	host.RestoreDisk(nil)
+	// Until the process is connected, the IP may belong to another machine.
+	w.Network.Partition([]int{host.Index}, slices.Delete(listIndexes(w.Hosts), host.Index, host.Index+1))
 	host.Start()
-	startedAt := w.Now()
-	w.RunFor(5 * time.Second)
-	if right := host.process.GetVotingRight(); right.State != standby.RightHeld || !right.Since.Equal(startedAt) {
-		t.Errorf("the right is %+v, expected that it is held since %v", right, startedAt)
+	w.RunFor(time.Minute)
+	w.Network.Heal()
+	connectedAt := w.Now()
+	w.RunFor(G7Timeout)
+	if right := host.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.Before(connectedAt) {
+		t.Errorf("the right is %+v, expected that it is held since %v or later", right, connectedAt)
 	}
 }
 
@@ -140,4 +143,106 @@ func TestSpareOfValidatorWithoutRecordLacksVotingRight(t *testing.T) {
 		violation = errors.New("both directories have the voting right")
 	}
 	require.KnownBug(t, "K3", violation)
+}
+
+// startColdNetwork returns a network whose records have versions from the clock, and a host that is no seed.
+func startColdNetwork(t *testing.T) (*World, *Host) {
+	w := newCheckedWorld(t, 16)
+	w.StartHosts(time.Second)
+	w.RunFor(time.Minute)
+	return w, w.Hosts[9]
+}
+
+// deleteStoredRight makes the disk of a stopped host that of a release without the voting right.
+func (h *Host) deleteStoredRight() {
+	h.RestoreDisk(slices.DeleteFunc(slices.Clone(h.Disk.Snapshot()), func(record store.Record) bool { return record.Bucket == gossipservice.RightBucket }))
+}
+
+// Each case returns the holder, and an event that involves no other voter.
+func TestHolderKeepsVotingInRunningCeremony(t *testing.T) {
+	failOver := func(w *World, old *Host) *Host {
+		spare := w.AddHost(old.Validator)
+		spare.Start()
+		w.RunFor(time.Minute)
+		return spare
+	}
+	for name, prepare := range map[string]func(w *World, host *Host) (*Host, func()){
+		"restart without a proven address": func(w *World, host *Host) (*Host, func()) {
+			host.Stop(false)
+			host.RestoreDisk(nil)
+			host.IsFirewalled = true
+			advertiseAutomatically(host)
+			host.Start()
+			host.callProcess((*process).ConfirmTakeover)
+			w.RunFor(30 * time.Second)
+			return host, func() {
+				host.Stop(false)
+				host.Start()
+			}
+		},
+		"spare stands by": func(w *World, host *Host) (*Host, func()) {
+			return host, startUnderOneName(w, host, false).Start
+		},
+		"machine in standby is upgraded": func(w *World, old *Host) (*Host, func()) {
+			spare := failOver(w, old)
+			return spare, func() {
+				spare.Stop(false)
+				spare.Start()
+				old.Stop(false)
+				old.deleteStoredRight()
+				old.Start()
+			}
+		},
+		"machine in standby is cut off": func(w *World, old *Host) (*Host, func()) {
+			return failOver(w, old), func() {
+				indexes := listIndexes(w.Hosts)
+				w.Network.Partition([]int{old.Index, old.Index + 1}, slices.Delete(indexes, old.Index, old.Index+2))
+				w.RunFor(2 * time.Minute)
+				w.Network.Heal()
+			}
+		},
+		"earlier release has sent the first record": func(_ *World, host *Host) (*Host, func()) {
+			return host, func() {
+				host.Stop(false)
+				records := slices.Clone(host.Disk.Snapshot())
+				undecided := records[slices.IndexFunc(records, func(record store.Record) bool { return record.Bucket == gossipservice.RightBucket })]
+				host.RestoreDisk(append(records, undecided))
+				host.Start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, host := startColdNetwork(t)
+			holder, runEvent := prepare(w, host)
+			expected := holder.process.GetVotingRight()
+			runEvent()
+			w.RunFor(2 * G7Timeout)
+			if actual := holder.process.GetVotingRight(); actual.State != standby.RightHeld || actual.Since.Sub(expected.Since).Abs() > time.Microsecond {
+				t.Errorf("the right is %+v, expected %+v", actual, expected)
+			}
+			if holder != host && !host.IsStandby() {
+				t.Error("the old machine is active")
+			}
+		})
+	}
+}
+
+func TestSparesThatMeetFirstObtainNoVotingRight(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spares := []*Host{w.AddHost(0), w.AddHost(old.Validator)}
+	w.hostsByIP[w.Hosts[0].ip] = spares[0] // the seed's address leads to its spare
+	w.Network.Partition(listIndexes(w.Hosts[:spares[0].Index]), listIndexes(spares))
+	w.Hosts[0].Stop(false)
+	old.Stop(false)
+	for _, spare := range spares {
+		spare.Start()
+	}
+	w.RunFor(10 * time.Second)
+	w.Network.Heal()
+	w.RunFor(G7Timeout)
+	for _, spare := range spares {
+		if !spare.hasRightState(standby.RightMissing) {
+			t.Errorf("host %d has the right %+v, expected none", spare.Index, spare.process.GetVotingRight())
+		}
+	}
 }
