@@ -4,8 +4,9 @@
 
 **Cause.** Every search ran both polls, each with up to 256 dials, and a node without a proven address searches every 30 s.
 
-**Fix.** A large poll without a winner backs off. A new outbound link that reports an unknown IP permits one poll, so that a heal is not
-delayed. A lying peer that the node has dialed can therefore still cause one search per dial.
+**Fix.** A large poll without a winner backs off, for up to 4 minutes. An asked validator that gives another answer on a new outbound link
+permits one poll at once. Permitting it for any report undid the backoff, because an unreachable node dials a new peer every 12 s.
+Cost: an IP that changed on the small side of a partition can be published up to 4 minutes after the heal.
 
 **Test.** `TestPollWithoutWinnerBacksOff`.
 

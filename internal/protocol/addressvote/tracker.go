@@ -35,7 +35,7 @@ const (
 	// maxIdlePause leaves time for two checks within ten minutes.
 	maxIdlePause = 4 * time.Minute
 	// maxPollBackoff bounds the pause after consecutive polls of one family without a winner. It doubles from initialPause.
-	maxPollBackoff = 10 * time.Minute
+	maxPollBackoff = maxIdlePause
 )
 
 // Host is the gossip protocol around a Tracker.
@@ -119,6 +119,8 @@ type Tracker struct {
 type pollBackoff struct {
 	lossCount int
 	retryAt   time.Duration
+	// reports are those of the last poll.
+	reports map[chain.ValidatorID]netip.Addr
 }
 
 // NewTracker returns a Tracker that waits for a report.
@@ -137,12 +139,14 @@ func (t *Tracker) SetMember(now time.Duration, isMember bool) {
 
 // HandleReport takes the IP that the peer of a new link observes, which may be the zero value. Any validator can open an
 // inbound link at any time, so those count only while no address is proven.
-func (t *Tracker) HandleReport(now time.Duration, ip netip.Addr, isOutbound bool) {
+func (t *Tracker) HandleReport(now time.Duration, peer chain.ValidatorID, ip netip.Addr, isOutbound bool) {
 	t.isStarted = true
 	if t.canPublishIP(ip) && !t.isKnown(ip) && (isOutbound || t.status.FailureCount > 0) {
 		t.reportedIP = ip
-		if isOutbound {
-			t.lostPolls[ip.Is6()] = pollBackoff{lossCount: t.lostPolls[ip.Is6()].lossCount} // a partition may have healed
+		// A changed answer suggests that a partition has healed.
+		lost := t.lostPolls[ip.Is6()]
+		if answer, wasAsked := lost.reports[peer]; isOutbound && wasAsked && answer != ip {
+			t.lostPolls[ip.Is6()] = pollBackoff{lossCount: lost.lossCount}
 		}
 		if t.running != nil && !t.running.isSearch {
 			t.running = nil // it may be waiting on links that broke when the IP changed
@@ -289,7 +293,7 @@ func (t *Tracker) advancePolls(now time.Duration) {
 			remaining = append(remaining, p)
 		} else if len(p.reports) > batchSize {
 			lossCount := t.lostPolls[p.query.IsIPv6].lossCount + 1
-			t.lostPolls[p.query.IsIPv6] = pollBackoff{lossCount, now + timing.ComputeBackoff(initialPause, maxPollBackoff, lossCount)}
+			t.lostPolls[p.query.IsIPv6] = pollBackoff{lossCount, now + timing.ComputeBackoff(initialPause, maxPollBackoff, lossCount), p.reports}
 		}
 	}
 	t.running.polls = remaining

@@ -185,7 +185,7 @@ func (i *identity) receiveMessage(l *link, message *Message) {
 		if ip.Is6() != l.RemoteIP.Is6() {
 			ip = netip.Addr{} // it is false, or the address of a translator that accepts no connections
 		}
-		i.tracker.HandleReport(i.clock.now, ip, l.IsOutbound)
+		i.tracker.HandleReport(i.clock.now, l.Peer, ip, l.IsOutbound)
 	}
 }
 
