@@ -5,7 +5,7 @@
 **Cause.** The check knew only the two standard prefixes.
 
 **Fix.** If an IPv6 target can embed a private host under any length of RFC 6052, the node resolves `ipv4only.arpa` and applies its prefixes. If
-that fails, it uses the last result. Without one, a name is not dialed and a literal IP is, because the host may have no name server.
+that fails, it uses the last result. Without one, see [links-1](links-1-failed-prefix-discovery.md).
 
 **Cost.** One more lookup for such targets; up to 2 s for a literal IP while DNS is down.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The valid page was this release's original, so the invalid one was taken for its copy.
 
-**Fix.** Before that repair, the start searches the file for a second metadata page with the same `transaction_id`, which only such a commit, or an
-interrupted attempt at the last one, leaves. It then refuses.
+**Fix.** Before that repair, the start searches the file for a second metadata page with the same [nonce](links-4-torn-copy-after-crash.md),
+which only such a commit leaves. It then refuses.
 
 **Cost.** One more pass over the file per repair. **Test.** `TestDamagedMetaPageOfFirstCommitAfterRollbackIsRefused`.

@@ -98,6 +98,9 @@ const (
 	changeInterval = 200 * time.Millisecond
 	changeBurst    = 12
 
+	// privateRecordWireVersion is the first version that skips a private record.
+	privateRecordWireVersion = 4
+
 	// announceInterval is the period in which one link outside the tree gets stamps and each batching link gets records.
 	announceInterval = time.Second
 	// announceLag keeps stamps from overtaking the push, which would cause redundant fetches.

@@ -93,7 +93,8 @@ type Machine struct {
 func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	self, random := chain.ValidatorID(config.Key[ed25519.SeedSize:]), config.Random
 	clock := &stepClock{instant: now, now: now.Monotonic}
-	table := addresstable.NewTable(config.Registry, omitPrivateRecords(config.listSendableRecords(self), self, config.Rules))
+	spread, private := splitPrivateRecords(config.listSendableRecords(self), self, config.Rules)
+	table := addresstable.NewTable(config.Registry, spread)
 	m := &Machine{self: self, clock: clock, table: table}
 	m.links = &linkSet{clock: clock, table: table, onRemoved: m.handleLinkRemoved}
 	m.inbound = &inboundPolicy{self: self, clock: clock, random: random, table: table, links: m.links, evictionLimits: map[chain.ValidatorID]tokenBucket{}}
@@ -104,7 +105,10 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.dialer = &dialer{self: self, clock: clock, random: random, table: table, links: m.links, tree: m.tree, filler: m.filler, seeds: config.Seeds}
 	m.seeds = &seedDialer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer}
 	m.former = newFormerMemberPolicy(m, config.ListFormerMembers)
-	m.records = &recordFilter{clock: clock, table: table, tree: m.tree, verify: config.Verify, onChange: m.handleChange, limits: map[chain.ValidatorID]*changeLimit{}}
+	m.records = &recordFilter{
+		clock: clock, table: table, self: self, private: private, tree: m.tree, verify: config.Verify, onChange: m.handleChange,
+		limits: map[chain.ValidatorID]*changeLimit{},
+	}
 	m.certificates = newCertificateExchange(clock, m.links)
 	m.syncer = &syncer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, filler: m.filler, certificates: m.certificates}
 	m.committer = &committer{self: self, clock: clock, durable: addresstable.NewTable(config.Registry, config.Stored)}
@@ -276,6 +280,7 @@ func (m *Machine) HandleLinkOpened(info LinkInfo, firstMessage *Message) error {
 	}
 	m.seeds.markContacted(info.Peer)
 	m.identity.sendGreeting(opened)
+	m.records.sendPrivateRecord(m.links, opened)
 	if firstMessage != nil {
 		err := m.HandleMessage(info.ID, firstMessage)
 		if opened.isClosed {

@@ -1,10 +1,12 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
 
@@ -29,7 +31,24 @@ func TestStoredPrivateRecordIsNotSpreadAndKeepsItsVersion(t *testing.T) {
 			t.Errorf("the node sent %+v", envelope.Message.Fetched[0])
 		}
 	}
-	if output := deliverMessage(t, machine, 1, &Message{Pushed: []*addresstable.Entry{older}}); output.Commit != nil || machine.GetDurable().Get(private.Validator) != private {
+	if output := deliverMessage(t, machine, 1, &Message{Pushed: []*addresstable.Entry{older}}); len(output.Received) != 0 || machine.GetDurable().Get(private.Validator) != private {
 		t.Error("an older record replaced the private one")
+	}
+}
+
+func TestAuthorGetsAndAcceptsItsPrivateRecord(t *testing.T) {
+	private := signPrivateRecord()
+	holder := newLinkedMachine(t, private)
+	require.NoError(t, holder.HandleLinkOpened(LinkInfo{ID: 2, Peer: private.Validator, WireVersion: 4}, nil))
+	hasRecord := func(envelope Envelope) bool {
+		return envelope.Link == 2 && slices.Contains(envelope.Message.Fetched, private)
+	}
+	if !slices.ContainsFunc(holder.FinishStep().Messages, hasRecord) {
+		t.Error("the holder did not send the record to its author")
+	}
+	author := newLinkedMachine(t)
+	own := gossiptest.Rules.Sign(transporttest.DeriveKey(0), author.GetOwnRecord().Version+1, private.Addresses)
+	if output := deliverMessage(t, author, 1, &Message{Fetched: []*addresstable.Entry{own}}); !slices.Contains(output.Received, own) {
+		t.Error("the author skipped its higher record")
 	}
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -24,16 +25,16 @@ type tableReader interface {
 	Reconcile(addresstable.Digest) ([]addresstable.Stamp, []addresstable.Digest)
 }
 
-// omitPrivateRecords omits each other validator's stored record that rules forbid, because peers do not accept it, and
-// that validator's lower ones.
-func omitPrivateRecords(stored []*addresstable.Entry, self chain.ValidatorID, rules addresstable.Rules) []*addresstable.Entry {
-	private := addresstable.NewTable(nil, nil)
+// splitPrivateRecords separates the other validators' stored records that rules forbid, which peers do not accept, from
+// those that the node spreads. It omits the records below a forbidden one.
+func splitPrivateRecords(stored []*addresstable.Entry, self chain.ValidatorID, rules addresstable.Rules) (spread []*addresstable.Entry, private *addresstable.Table) {
+	private = addresstable.NewTable(nil, nil)
 	for _, entry := range stored {
 		if entry.Validator != self && !rules.AllowsAddresses(entry) {
 			private.Put(entry)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(stored), func(entry *addresstable.Entry) bool { return !entry.Supersedes(private.Get(entry.Validator)) })
+	return slices.DeleteFunc(slices.Clone(stored), func(entry *addresstable.Entry) bool { return !entry.Supersedes(private.Get(entry.Validator)) }), private
 }
 
 // drawRecord returns the first eligible record from a random rank in [start, end), cyclically, or nil.
@@ -79,7 +80,10 @@ type changeLimit struct {
 type recordFilter struct {
 	clock *stepClock
 	// table holds the newest verified records.
-	table    *addresstable.Table
+	table *addresstable.Table
+	self  chain.ValidatorID
+	// private is the result of splitPrivateRecords.
+	private  *addresstable.Table
 	tree     *pushTree
 	verify   func(*addresstable.Entry) error
 	onChange func(change)
@@ -109,10 +113,12 @@ func (f *recordFilter) verifyNewRecords(l *link, entries []*addresstable.Entry, 
 		}
 		if err := f.verify(entry); err != nil {
 			l.cost += signatureCost
-			if errors.Is(err, addresstable.ErrPrivateRecord) {
+			if !errors.Is(err, addresstable.ErrPrivateRecord) {
+				return err
+			}
+			if entry.Validator != f.self { // The node must supersede its own.
 				continue
 			}
-			return err
 		}
 		f.tree.observeDelivery(l, arrival)
 		f.admitChange(change{entry: entry, source: l.ID, arrival: arrival})
@@ -129,7 +135,16 @@ func (f *recordFilter) getHighestRecord(id chain.ValidatorID) *addresstable.Entr
 	if limit := f.limits[id]; limit != nil && limit.deferred.entry != nil {
 		return limit.deferred.entry
 	}
-	return f.table.Get(id)
+	return cmp.Or(f.table.Get(id), f.private.Get(id))
+}
+
+// sendPrivateRecord shows a peer its own highest record if nobody spreads that. A peer on a restored disk then
+// supersedes it. An earlier release would close the link.
+func (f *recordFilter) sendPrivateRecord(links *linkSet, l *link) {
+	if entry := f.private.Get(l.Peer); entry != nil && f.table.Get(l.Peer) == nil && l.WireVersion >= privateRecordWireVersion {
+		message := links.composeMessage(l)
+		message.Fetched = append(message.Fetched, entry)
+	}
 }
 
 // admitChange applies c, or defers it if its validator exceeds the rate limit. Deferring before the table, rather than

@@ -1,6 +1,7 @@
 package beaconservice
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -24,7 +25,9 @@ func TestStalledReadOfRequestedRoundReleasesTheReader(t *testing.T) {
 		network.advanceTo(3, time.Second)
 		config := member.service.config
 		network.stopMembers(member)
-		config.Store = unreadableStore{member.store, t.Context().Done()}
+		stall, endStall := context.WithTimeout(t.Context(), time.Minute)
+		defer endStall()
+		config.Store = unreadableStore{member.store, stall.Done()}
 		config.ReplyGuard = &store.StallGuard{}
 		service := New(config)
 		member.setService(service)

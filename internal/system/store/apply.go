@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/rand"
 	"strconv"
 
 	"go.etcd.io/bbolt"
@@ -37,8 +38,10 @@ func applyChanges(transaction *bbolt.Tx, changes []change) (modified bool, err e
 	if !edit.modified {
 		return false, nil
 	}
-	if err := edit.putRecord(Record{metadataBucket, []byte(transactionIDKey), []byte(strconv.Itoa(transaction.ID()))}); err != nil {
-		return false, err
+	for key, value := range map[string]string{transactionIDKey: strconv.Itoa(transaction.ID()), transactionNonceKey: rand.Text()} {
+		if err := edit.putRecord(Record{metadataBucket, []byte(key), []byte(value)}); err != nil {
+			return false, err
+		}
 	}
 	return true, metadata.SetSequence(edit.checksumTotal)
 }

@@ -290,3 +290,25 @@ func TestDamagedMetaPageOfFirstCommitAfterRollbackIsRefused(t *testing.T) {
 		t.Error("Open undid the earlier release's commit")
 	}
 }
+
+func TestTornCopyIsRepairedAfterInterruptedAttemptAtThatCommit(t *testing.T) {
+	directory := t.TempDir()
+	store := openStore(t, directory)
+	metaPages := readDatabaseFile(t, directory)[:metaPageCount*pageSize]
+	// These leaves take all free pages, so the attempt's root page lies where the next commit does not write.
+	var lost []Record
+	for index := range byte(100) {
+		lost = append(lost, Record{testBucket, []byte{index}, make([]byte, 500)})
+	}
+	require.NoError(t, errors.Join(store.Write(lost...), store.Close()))
+	writeDatabaseFile(t, directory, slices.Concat(metaPages, readDatabaseFile(t, directory)[len(metaPages):]))
+
+	store = openStore(t, directory)
+	require.NoError(t, errors.Join(store.Write(Record{testBucket, []byte("key"), []byte("value")}), store.Close()))
+	torn := readDatabaseFile(t, directory)
+	torn[store.synced.metas.getCopyPageID()*pageSize+metaChecksumOffset] ^= 0xff
+	writeDatabaseFile(t, directory, torn)
+	if content := readBucket(t, openStore(t, directory), testBucket, ""); !maps.Equal(content, map[string]string{"key": "value"}) {
+		t.Errorf("the bucket has %d records, expected only the confirmed one", len(content))
+	}
+}

@@ -157,21 +157,21 @@ func findLostTransactionID(file *os.File, metas metaPair) (uint64, error) {
 	validID := metas.getNewest().getTransactionID()
 	switch metadata[transactionIDKey] {
 	case strconv.FormatUint(validID, 10):
-		return validID - 1, checkLastWriter(file, metadata[transactionIDKey])
+		return validID - 1, checkLastWriter(file, metadata[transactionNonceKey])
 	case strconv.FormatUint(validID+1, 10):
 		return validID + 1, nil
 	}
 	return 0, fmt.Errorf("%w: meta page %d is invalid and has no copy", ErrCorrupt, metas.getCopyPageID())
 }
 
-// checkLastWriter fails if a release that writes no copy has committed after transactionID, as after a rollback. Such a
-// commit leaves transactionIDKey unchanged, so a second page of the file has metadata with that value.
-func checkLastWriter(file *os.File, transactionID string) error {
+// checkLastWriter fails if a release that writes no copy has committed after the commit with nonce, as after a
+// rollback. It leaves transactionNonceKey unchanged, so a second page of the file has metadata with that value.
+func checkLastWriter(file *os.File, nonce string) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	stored := append([]byte(transactionIDKey), encodeValue(Record{metadataBucket, []byte(transactionIDKey), []byte(transactionID)})...)
+	stored := append([]byte(transactionNonceKey), encodeValue(Record{metadataBucket, []byte(transactionNonceKey), []byte(nonce)})...)
 	isMatch := func(entry element) bool {
 		return Bucket(entry.key) == metadataBucket && bytes.Contains(entry.value, stored)
 	}

@@ -17,13 +17,15 @@ import (
 )
 
 const (
-	// metadataBucket holds the four keys below, as text.
+	// metadataBucket holds the five keys below, as text.
 	metadataBucket   = Bucket("store.metadata")
 	formatVersionKey = "format_version"
 	validatorIDKey   = "validator_id"
 	chainIDKey       = "chain_id"
 	// transactionIDKey names the last commit by a release that copies its meta page.
 	transactionIDKey = "transaction_id"
+	// transactionNonceKey is random, and separates that commit from an interrupted attempt with the same ID.
+	transactionNonceKey = "transaction_nonce"
 
 	temporarySuffix = ".new"
 	// pageSize is fixed so that the file does not depend on the machine.

@@ -239,6 +239,29 @@ func TestPrivateAddressBehindNetworkSpecificPrefixIsNotDialed(t *testing.T) {
 	}
 }
 
+// localResolver refuses names outside its own zone.
+type localResolver struct{ transport.Network }
+
+func (r localResolver) LookupIP(ctx context.Context, family, name string) ([]netip.Addr, error) {
+	if !strings.HasSuffix(name, ".test") {
+		return nil, &net.DNSError{Err: "server misbehaving", Name: name}
+	}
+	return r.Network.LookupIP(ctx, family, name)
+}
+
+func TestFailedPrefixDiscoveryExcludesOnlyTranslatedPrivateAddress(t *testing.T) {
+	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
+		config, ip := network.NewConfig(0, transporttest.DeriveIP(0)), netip.MustParseAddr("2001:db8:64::10.9.0.5")
+		config.Network = localResolver{config.Network}
+		client, server := startConfiguredNode(t, config), startConfiguredNode(t, network.NewConfig(1, ip))
+		network.SetName("server.test", ip)
+		connectNodes(t, client, server, "server.test:7400")
+		network.SetName("server.test", ip, netip.MustParseAddr("10.9.0.5"))
+		_, err := client.Dial(t.Context(), transport.KindGossip, server.id, []string{"server.test:7400"})
+		expectError(t, err, transport.ErrPrivateAddress)
+	})
+}
+
 // slowResolver delays the answers of one family.
 type slowResolver struct {
 	transport.Network

@@ -13,8 +13,8 @@ const (
 	// nat64ProbeName has only the IPv4 addresses nat64ProbeIP and its successor, so an IPv6 answer reveals the prefix of
 	// the network's NAT64 (RFC 7050).
 	nat64ProbeName = "ipv4only.arpa."
-	// literalDiscoveryTimeout bounds the delay that failed name servers add to the dial of an IP.
-	literalDiscoveryTimeout = 2 * time.Second
+	// checkLookupTimeout bounds the delay that each unanswered lookup of findPrefixesForCheck adds to a dial.
+	checkLookupTimeout = 2 * time.Second
 	// reservedOctetIndex is the byte that an embedded IPv4 address skips (RFC 6052, section 2.2).
 	reservedOctetIndex = 8
 	usualPrefixLength  = 96
@@ -57,49 +57,55 @@ func mayEmbedPrivateHost(ip netip.Addr) bool {
 	})
 }
 
-// findPrefixesForCheck returns the network's prefixes, if they decide whether one of ips is private. After a failed
-// discovery it uses the last result. Without one, only a literal IP passes: a host may have no name server at all.
-func (t *Transport) findPrefixesForCheck(ctx context.Context, ips []netip.Addr, isLiteral bool) ([]netip.Prefix, error) {
-	var err error
-	if slices.ContainsFunc(ips, mayEmbedPrivateHost) {
-		timeout := LookupTimeout
-		if isLiteral {
-			timeout = literalDiscoveryTimeout
-		}
-		ctx, cancel := t.startTimeout(ctx, timeout)
+// findPrefixesForCheck returns the network's prefixes, if they decide whether one of the ips of host is private. After a
+// failed discovery it uses the last result. Without one it compares ips with the name's IPv4 addresses, from which a
+// DNS64 would have derived them. It never fails, because a network may resolve only its own names, or none.
+func (t *Transport) findPrefixesForCheck(ctx context.Context, host string, ips []netip.Addr) []netip.Prefix {
+	needsPrefixes := slices.ContainsFunc(ips, mayEmbedPrivateHost)
+	if needsPrefixes {
+		ctx, cancel := t.startTimeout(ctx, checkLookupTimeout)
 		defer cancel()
-		_, err = t.discoverPrefixes(ctx)
+		t.discoverPrefixes(ctx)
 	}
 	if last := t.nat64Prefixes.Load(); last != nil {
-		return *last, nil
+		return *last
 	}
-	if isLiteral {
-		return nil, nil
+	if _, err := netip.ParseAddr(host); err == nil || !needsPrefixes {
+		return nil
 	}
-	return nil, err
+	ctx, cancel := t.startTimeout(ctx, checkLookupTimeout)
+	defer cancel()
+	originals, _ := t.lookUpName(ctx, "ip4", host)
+	return derivePrefixes(ips, originals...)
 }
 
-func (t *Transport) discoverPrefixes(ctx context.Context) ([]netip.Prefix, error) {
+// discoverPrefixes returns nil, and keeps the last result, if the lookup fails.
+func (t *Transport) discoverPrefixes(ctx context.Context) []netip.Prefix {
 	answers, err := t.lookUpName(ctx, "ip6", nat64ProbeName)
 	if err != nil && !isNameMissing(err) {
-		return nil, err
+		return nil
 	}
-	var prefixes []netip.Prefix
-	for _, answer := range answers {
+	prefixes := derivePrefixes(answers, nat64ProbeIP)
+	t.nat64Prefixes.Store(&prefixes)
+	return prefixes
+}
+
+// derivePrefixes returns each prefix after which one of the IPv6 addresses embeds one of originals.
+func derivePrefixes(addresses []netip.Addr, originals ...netip.Addr) (prefixes []netip.Prefix) {
+	for _, address := range addresses {
 		for _, length := range nat64PrefixLengths {
-			if extractIPv4(answer, length) == nat64ProbeIP {
-				prefixes = append(prefixes, netip.PrefixFrom(answer, length).Masked())
+			embedded := extractIPv4(address, length)
+			if slices.ContainsFunc(originals, func(original netip.Addr) bool { return original.Unmap() == embedded }) {
+				prefixes = append(prefixes, netip.PrefixFrom(address, length).Masked())
 			}
 		}
 	}
-	t.nat64Prefixes.Store(&prefixes)
-	return prefixes, nil
+	return prefixes
 }
 
 // translateToNAT64 returns the IPv6 address that leads to the IPv4 address ip, if the network has a NAT64 with a /96.
 func (t *Transport) translateToNAT64(ctx context.Context, ip netip.Addr) (netip.Addr, bool) {
-	prefixes, _ := t.discoverPrefixes(ctx) // a failed lookup means no NAT64
-	for _, prefix := range prefixes {
+	for _, prefix := range t.discoverPrefixes(ctx) {
 		if prefix.Bits() == usualPrefixLength {
 			return netip.AddrFromSlice(append(prefix.Addr().AsSlice()[:usualPrefixLength/8], ip.AsSlice()...))
 		}

@@ -111,7 +111,7 @@ func (t *Transport) resolveTargets(ctx context.Context, family, address string) 
 		ips, err = t.lookUpName(ctx, family, host)
 	}
 	if err == nil && !t.config.AllowPrivateAddresses {
-		ips, err = t.selectPublicIPs(ctx, ips, literal.IsValid())
+		ips, err = t.selectPublicIPs(ctx, host, ips)
 	}
 	if err != nil {
 		return nil, err
@@ -122,11 +122,8 @@ func (t *Transport) resolveTargets(ctx context.Context, family, address string) 
 	return targets, nil
 }
 
-func (t *Transport) selectPublicIPs(ctx context.Context, ips []netip.Addr, isLiteral bool) ([]netip.Addr, error) {
-	prefixes, err := t.findPrefixesForCheck(ctx, ips, isLiteral)
-	if err != nil {
-		return nil, err
-	}
+func (t *Transport) selectPublicIPs(ctx context.Context, host string, ips []netip.Addr) ([]netip.Addr, error) {
+	prefixes := t.findPrefixesForCheck(ctx, host, ips)
 	public := slices.DeleteFunc(slices.Clone(ips), func(ip netip.Addr) bool { return !chain.IsPublicIP(extractNAT64Target(ip.Unmap(), prefixes...)) })
 	if len(public) == 0 {
 		return nil, fmt.Errorf("%w: %v", ErrPrivateAddress, ips)
