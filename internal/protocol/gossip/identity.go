@@ -180,7 +180,8 @@ func (i *identity) receiveMessage(l *link, message *Message) {
 		i.detector.HandleProof(l.Peer, message.Proof)
 		l.cost += 2 * signatureCost
 	}
-	if ip := message.ObservedIP; i.tracker != nil && ip.IsValid() && !l.reportedIP.IsValid() {
+	// A sample opens periodically, so its report is no sign of a change, and must not end the backoff of polls.
+	if ip := message.ObservedIP; i.tracker != nil && ip.IsValid() && !l.reportedIP.IsValid() && l.purpose != purposeSample {
 		l.reportedIP = ip
 		if ip.Is6() != l.RemoteIP.Is6() {
 			ip = netip.Addr{} // it is false, or the address of a translator that accepts no connections

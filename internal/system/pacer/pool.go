@@ -2,6 +2,7 @@ package pacer
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,8 @@ type childPool struct {
 func (p *childPool) createChild(ctx context.Context, escalated bool) (*child, error) {
 	startingCount := p.startingCount.Add(1)
 	defer p.startingCount.Add(-1)
-	if !hasFreeThreads(countReservedThreads() + startingCount*threadsPerChild) {
+	ownCount, _ := runtime.ThreadCreateProfile(nil)
+	if !hasFreeThreads(max(minFreeThreadCount, countReservedThreads()-int64(ownCount)) + startingCount*threadsPerChild) {
 		return nil, errThreadLimit
 	}
 	return startChild(ctx, escalated)

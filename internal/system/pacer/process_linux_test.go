@@ -215,9 +215,14 @@ func TestStarvedJobEscalatesWithoutRoot(t *testing.T) {
 	}
 }
 
-func TestChildrenStayWithinTheLimitOnProcesses(t *testing.T) {
+func TestChildrenStayWithinTheLimitOnProcesses(t *testing.T) { checkBurnsUseChildren(t, 64, 42) }
+
+// The node needs up to 18 threads on one core, and its one worker 16.
+func TestChildStartsUnderTheDocumentedLimitOnProcesses(t *testing.T) { checkBurnsUseChildren(t, 34, 0) }
+
+func checkBurnsUseChildren(t *testing.T, threadLimit uint64, otherCount int) {
 	require.E2E(t)
-	const threadLimit, workerCount = 64, 16
+	const workerCount, blockedThreadCount = 16, 6
 	if command := buildSubprocess(t); command != nil {
 		if os.Geteuid() != 0 {
 			t.Skip("needs root, to run as a user without other processes")
@@ -231,9 +236,18 @@ func TestChildrenStayWithinTheLimitOnProcesses(t *testing.T) {
 		return
 	}
 	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NPROC, &unix.Rlimit{Cur: threadLimit, Max: threadLimit}))
-	// Other processes use most of the limit while the Pacer starts.
+	for range blockedThreadCount {
+		isLocked := make(chan struct{})
+		go func() {
+			runtime.LockOSThread()
+			close(isLocked)
+			<-t.Context().Done()
+		}()
+		<-isLocked
+	}
+	// Other processes use the limit while the Pacer starts.
 	var others []*exec.Cmd
-	for range threadLimit * 2 / 3 {
+	for range otherCount {
 		other := exec.CommandContext(t.Context(), "/bin/sleep", "60")
 		require.NoError(t, other.Start())
 		others = append(others, other)
@@ -250,8 +264,9 @@ func TestChildrenStayWithinTheLimitOnProcesses(t *testing.T) {
 	for _, results := range jobs {
 		requireFullBurn(t, pacer, results)
 	}
-	if stats := pacer.Stats(); stats.FallbackCount != 0 {
-		t.Errorf("Stats = %+v, expected every burn in a child", stats)
+	// The lowest limit need not cover a second child while an escalation replaces the first.
+	if stats := pacer.Stats(); stats.ChildStartCount == 0 || (stats.FallbackCount != 0 && pacer.Workers() > 1) {
+		t.Errorf("Stats = %+v, expected the burns in children", stats)
 	}
 }
 

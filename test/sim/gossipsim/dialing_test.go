@@ -2,6 +2,7 @@ package gossipsim
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -38,30 +39,63 @@ func TestShortageOfInboundSlotsLeavesEveryNodeALinkAndFewDials(t *testing.T) {
 	require.E2E(t)
 	for _, counts := range [][2]int{{5, 75}, {30, 70}} {
 		t.Run(fmt.Sprint(counts), func(t *testing.T) {
-			w := newCheckedWorld(t, counts[0]+counts[1])
-			for _, host := range w.Hosts[counts[0]:] {
-				host.IsFirewalled = true
-				host.Advertise = gossip.Advertisement{AutoPort: listenPort}
-			}
-			w.StartHosts(time.Second)
-			w.RunFor(time.Minute)
-			const measuredSeconds = 720
-			unlinkedSeconds, dialCount := make([]int, len(w.Hosts)), 0
-			for range measuredSeconds {
-				dialCount += countDialsDuring(w, time.Second)
-				for index, host := range w.Hosts {
-					unlinkedSeconds[index]++
-					if len(listLinks(host)) > 0 {
-						unlinkedSeconds[index] = 0
-					}
-				}
-				if slices.Max(unlinkedSeconds) > 10 {
-					t.Fatalf("at %s a node has had no link for over 10 s", w.Elapsed())
-				}
-			}
-			requireAtMost(t, "dials per second", dialCount/measuredSeconds, len(w.Hosts))
+			require.NoError(t, checkShortage(t, counts[0], counts[1], true))
 		})
 	}
+}
+
+func TestShortageAmongValidatorsWithRecordsLeavesEveryNodeALink(t *testing.T) {
+	require.E2E(t)
+	require.KnownBug(t, "links-6", checkShortage(t, 5, 75, false))
+}
+
+// checkShortage returns an error if a node stays without a link.
+func checkShortage(t *testing.T, publicCount, outboundOnlyCount int, usesAutoAddress bool) error {
+	w := newCheckedWorld(t, publicCount+outboundOnlyCount)
+	for _, host := range w.Hosts[publicCount:] {
+		host.IsFirewalled = true
+		if usesAutoAddress {
+			host.Advertise = gossip.Advertisement{AutoPort: listenPort}
+		}
+	}
+	w.StartHosts(time.Second)
+	w.RunFor(time.Minute)
+	const measuredSeconds = 720
+	unlinkedSeconds, dialCount := make([]int, len(w.Hosts)), 0
+	for range measuredSeconds {
+		dialCount += countDialsDuring(w, time.Second)
+		for index, host := range w.Hosts {
+			unlinkedSeconds[index]++
+			if len(listLinks(host)) > 0 {
+				unlinkedSeconds[index] = 0
+			}
+		}
+		if slices.Max(unlinkedSeconds) > 10 {
+			return fmt.Errorf("at %s a node has had no link for over 10 s", w.Elapsed())
+		}
+	}
+	requireAtMost(t, "dials per second", dialCount/measuredSeconds, len(w.Hosts))
+	return nil
+}
+
+func TestSamplesDoNotRepeatAPollThatCannotBeWon(t *testing.T) {
+	w := newCheckedWorld(t, scenarioSize)
+	subject := w.Hosts[9]
+	subject.IsFirewalled = true
+	subject.Advertise = gossip.Advertisement{AutoPort: listenPort}
+	for _, host := range w.Hosts {
+		// Each peer observes another source IP.
+		host.Tamper = func(message *gossip.Message) {
+			if message.ObservedIP == subject.ip {
+				message.ObservedIP = netip.AddrFrom4([4]byte{10, 9, 9, byte(host.Index + 1)})
+			}
+		}
+	}
+	w.StartHosts(time.Second)
+	w.RunFor(20 * time.Minute)
+	resetTraffic(w)
+	w.RunFor(10 * time.Minute)
+	requireAtMost(t, "dials in 10 minutes", subject.Traffic.DialCount, 4*scenarioSize)
 }
 
 func TestStaleAddressesDoNotDelayTheDialOfALiveSeed(t *testing.T) {
