@@ -162,7 +162,7 @@ func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	return d, nil
 }
 
-// hasTakenOverFrom reports whether this directory has proven no address yet, and got the right after record was signed.
+// hasTakenOverFrom reports whether this directory has proven no address yet, and took over after record was signed.
 func (d *Detector) hasTakenOverFrom(record *addresstable.Entry) bool {
 	return d.own == nil && len(d.addresses) == 0 && d.right.isNewerThan(record)
 }
@@ -433,6 +433,9 @@ func (d *Detector) enterStandby(now timing.Instant, r *round) {
 	if !d.isStandby && !d.isContested() {
 		d.config.Host.DeleteOwnRecord() // the stored record is then contested, so a restart is in standby
 	}
+	if right := d.right.current; right.State == RightMissing && !right.Since.IsZero() {
+		d.right.dropRight(0)
+	}
 	d.right.releaseRight(r)
 	if !d.isStandby && d.right.current.State == RightHeld {
 		d.nextRoundAt = now.Monotonic // the release needs a peer's reply, which r has not awaited
@@ -467,7 +470,7 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.supersedeCount++
 	switch {
 	case d.right.current.State != RightHeld:
-		d.right.dropRight(0)
+		d.right.takeOverWithoutRight(now)
 	case IsSignedWithRight(d.config.Host.GetHighestRecord()):
 		d.right.holdRight(now, now.Monotonic) // a newer copy of this directory may have signed the record, and voted
 	default:

@@ -43,6 +43,7 @@ const (
 type VotingRight struct {
 	State RightState
 	// Since is when a held right was obtained: another directory may have voted until then. It is zero in the first one.
+	// Without the right, it is the time of the takeover, and zero in standby.
 	Since time.Time
 }
 
@@ -75,9 +76,9 @@ func (h *rightHolder) rewriteRight() {
 	h.heldAt = heldAt
 }
 
-// isNewerThan reports whether this directory obtained the right after the takeover whose time is record's version.
+// isNewerThan reports whether this directory took over or obtained the right after the takeover whose time is record's version.
 func (h *rightHolder) isNewerThan(record *addresstable.Entry) bool {
-	return h.current.State == RightHeld && int64(record.Version) <= h.current.Since.UnixMilli()
+	return int64(record.Version) <= h.current.Since.UnixMilli()
 }
 
 func (h *rightHolder) isSynced() bool { return h.current == h.synced }
@@ -92,12 +93,16 @@ func (h *rightHolder) dropRight(release uint64) {
 	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightMissing}, Release: release})
 }
 
+func (h *rightHolder) takeOverWithoutRight(now timing.Instant) {
+	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightMissing, Since: now.Wall}})
+}
+
 // correctSince follows a step of the wall clock, and replaces a time that a clock which was ahead has stored.
 func (h *rightHolder) correctSince(now timing.Instant) {
 	switch since := h.current.Since; {
 	case h.heldAt != nil && now.HasSteppedSince(timing.Instant{Wall: since, Monotonic: *h.heldAt}, clockStepTolerance):
 		h.holdRight(now, *h.heldAt)
-	case since.After(now.Wall):
+	case h.current.State == RightHeld && since.After(now.Wall):
 		h.holdRight(now, now.Monotonic)
 	}
 }
@@ -201,7 +206,7 @@ func (d *Detector) replacePredecessor(now timing.Instant, record *addresstable.E
 	if IsSignedWithRight(record) && slices.ContainsFunc(record.Addresses, d.config.IsBoundTo) {
 		d.right.holdRight(now, now.Monotonic)
 	} else {
-		d.right.dropRight(0)
+		d.right.takeOverWithoutRight(now)
 	}
 	if d.own != nil {
 		// The only error is a record with the maximum version, which stays contested.

@@ -129,7 +129,7 @@ func (c *checker) checkStandby() error {
 }
 
 // checkInitialStandby requires standby exactly if the disk holds a higher record of the validator than it signed,
-// unless it has yet to prove an address and obtained the voting right after that record.
+// unless it has yet to prove an address and took over after that record.
 func (c *checker) checkInitialStandby(stored []*addresstable.Entry, own *addresstable.Entry, right *standby.StoredRight) error {
 	isSearching := own == nil && c.process.host.Advertise.AutoPort != 0 && right != nil
 	expected := slices.ContainsFunc(stored, func(entry *addresstable.Entry) bool {

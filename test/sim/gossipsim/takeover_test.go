@@ -53,6 +53,19 @@ func TestSpareSupersedesRecordOfClockThatWasAhead(t *testing.T) {
 	requireOnlyActive(t, w, spare, old)
 }
 
+func TestSpareThatRestartsBeforeItsFirstAddressTakesOver(t *testing.T) {
+	w, old := startFailoverNetwork(t)
+	spare := w.AddHost(old.Validator)
+	advertiseAutomatically(spare)
+	spare.IsFirewalled = true
+	spare.Start()
+	w.RunFor(5 * time.Second)
+	spare.Stop(false)
+	spare.IsFirewalled = false
+	spare.Start()
+	requireOnlyActive(t, w, spare, old)
+}
+
 func TestErasedOldMachineDoesNotDisplaceSpare(t *testing.T) {
 	w, old := startFailoverNetwork(t)
 	old.Stop(true)

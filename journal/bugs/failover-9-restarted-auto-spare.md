@@ -1,0 +1,9 @@
+# A spare with `auto` that restarted before its first address stayed in standby
+
+**Found by** a model that tested the [voting right](operator-1-failover-in-partition.md).
+
+**Cause.** Its disk held the predecessor's record and no own one, like that of a process that has yielded.
+
+**Fix.** A directory stores the time of its takeover until it yields. An older record does not contest it.
+
+**Test.** `TestSpareThatRestartsBeforeItsFirstAddressTakesOver`.
