@@ -117,7 +117,7 @@ var bugs = []bug{
 	{"standby/failed_lookup_ends_standby", detectorFile, "now.Monotonic < d.inconclusiveUntil", "false", "standby.TestFailedLookupsDelayTakeoverUntilTimeout"},
 	{"standby/old_machine_ignores_relay", detectorFile, "d.isStandby || d.isContested() || (isLower", "d.isStandby || (!isLower", "gossipsim.TestSpareReplacesNodeWithoutInboundPorts"},
 	{"standby/spare_votes_without_right", ceremonyDirectory + "signing.go", "g.getVotingRight == nil", "true", "ceremonysim.TestRandomFailoversGiveOneOutcome"},
-	{"standby/inherits_missing_right", "internal/protocol/standby/right.go", "IsSignedWithRight(record) && ", "", "gossipsim.TestAtMostOneDirectoryHasVotingRight"},
+	{"standby/inherits_missing_right", "internal/protocol/standby/right.go", "IsSignedWithRight(record) && ", "", "gossipsim.TestErasedSpareInheritsNoVotingRight"},
 	{"addresses/unproven_is_published", "internal/protocol/addressvote/attempt.go", "c.ProbeResult = c.getResult()", "c.ProbeResult = c.getResult(); c.ReachedCount += int(c.origin)", "gossipsim.TestFirstAddressIsPublishedOnlyWhenItAnswers"},
 	{"addresses/member_checks_rarely", "internal/protocol/addressvote/tracker.go", "case t.isMember:", "case false:", "gossipsim.TestAddressIsReplacedWhileOldConnectionsSurvive"},
 	{"gossip/fill_repeats_recent_blocks", "internal/protocol/gossip/filler.go", "f.postponeBlock(block)", "", "gossip.TestFillingNodeSpreads"},

@@ -127,6 +127,21 @@ func TestEmptyDiskOnSameAddressInheritsVotingRight(t *testing.T) {
 	}
 }
 
+func TestErasedSpareInheritsNoVotingRight(t *testing.T) {
+	w, old := startColdNetwork(t)
+	old.Stop(true)
+	spare := w.AddHost(old.Validator)
+	for start := range 2 {
+		spare.Start()
+		w.RunFor(time.Minute)
+		if !spare.hasRightState(standby.RightMissing) {
+			t.Errorf("the right after start %d is %+v, expected none", start, spare.process.GetVotingRight())
+		}
+		spare.Stop(true)
+		spare.RestoreDisk(nil)
+	}
+}
+
 func TestSpareOfValidatorWithoutRecordLacksVotingRight(t *testing.T) {
 	w := newCheckedWorld(t, 6)
 	old := w.Hosts[5]
