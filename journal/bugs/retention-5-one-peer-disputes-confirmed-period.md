@@ -4,4 +4,4 @@
 - **Symptom:** One misconfigured peer turned a correct node's rounds into 503.
 - **Cause:** The check continued after peers had confirmed the period.
 - **Fix:** A confirmed period is never disputed.
-- **Tests:** `TestPeersCorrectMistakenPeriodOfOlderReleaseButNoConfirmedOne`.
+- **Tests:** `TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone`.

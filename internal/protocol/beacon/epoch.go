@@ -72,7 +72,6 @@ func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *e
 func (e *epochState) update(epoch Epoch) {
 	previous, previousLastRound := e.Epoch, e.getLastRound()
 	e.Epoch = epoch
-	e.schedule.Period = epoch.BeaconPeriod
 	if !e.End.Equal(previous.End) {
 		e.end = endState{}
 	}

@@ -170,36 +170,20 @@ func (m *Manager) isPeriodContradicted(record Record) bool {
 }
 
 // hasMistakenPeriod reports whether the network file and the peers agree on another period than a version 1 epoch's. An
-// older release then stored it under a file that has been corrected since.
+// older release may have stored it under a file that has been corrected since.
 func (m *Manager) hasMistakenPeriod(record Record) bool {
 	found := m.window.findEntry(record.Number)
 	return found != nil && found.announcement.BeaconPeriod == 0 && record.BeaconPeriod != m.network.BeaconPeriod &&
 		m.config.FindPeersPeriod(&record.Number) == m.network.BeaconPeriod
 }
 
-// confirmPeriod pins the period for good, and corrects the mistaken ones. It waits while the peers report another period
-// for a provisional epoch, which they stored before a change under an older release.
+// confirmPeriod pins the period for good, unless the peers contradict that of an epoch. It never adopts theirs: after a
+// change under an older release, peers with empty disks have only guessed it from their network files.
 func (m *Manager) confirmPeriod() error {
-	var corrected []*entry
-	var descriptors []store.Record
 	for _, entry := range m.window.listEntries() {
-		record := *entry.record.Load()
-		if m.hasMistakenPeriod(record) {
-			record.BeaconPeriod = m.network.BeaconPeriod
-			corrected = append(corrected, entry)
-			descriptors = append(descriptors, record.encodeDescriptor()...)
-		} else if m.isPeriodContradicted(record) {
+		if m.isPeriodContradicted(*entry.record.Load()) {
 			return nil
 		}
-	}
-	if len(corrected) > 0 {
-		if err := m.writeRecords(descriptors...); err != nil {
-			return err
-		}
-		for _, entry := range corrected {
-			m.window.updateRecord(entry, func(record *Record) { record.BeaconPeriod = m.network.BeaconPeriod })
-		}
-		m.notifyChange()
 	}
 	return m.storePeriodState(periodConfirmed)
 }

@@ -76,7 +76,7 @@ func TestPeriodChangedUnderOlderReleaseIsPinnedOncePeersConfirmIt(t *testing.T) 
 	})
 }
 
-func TestPeersCorrectMistakenPeriodOfOlderReleaseButNoConfirmedOne(t *testing.T) {
+func TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]
 		network.storeOlderEpochs(node, 1)
@@ -87,15 +87,19 @@ func TestPeersCorrectMistakenPeriodOfOlderReleaseButNoConfirmedOne(t *testing.T)
 		node.epochPeriodOfPeers.Store(int64(time.Minute))
 		network.restartNode(node)
 		requireValue(node.Announce(network.newAnnouncement(2)))
-		expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+		for range 2 {
+			expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+			advanceClock(time.Minute)
+		}
+		node.epochPeriodOfPeers.Store(0)
 		advanceClock(time.Minute)
 
 		node.periodOfPeers.Store(int64(time.Hour))
 		node.epochPeriodOfPeers.Store(int64(time.Hour))
 		for range 2 {
 			require.NoError(t, errors.Join(node.CheckDueTimes(1), node.CheckDueTimes(2)))
-			if period := requireValue(node.GetRecord(1)).BeaconPeriod; period != time.Minute {
-				t.Errorf("the stored epoch has period %s, expected 1m", period)
+			if period := requireValue(node.GetRecord(1)).BeaconPeriod; period != time.Second {
+				t.Errorf("the stored epoch has period %s, expected 1s", period)
 			}
 			network.restartNode(node)
 		}
