@@ -36,8 +36,10 @@ func (e *epochState) hasScheduledEnd() bool {
 	return !e.IsChainPaced() && !e.End.IsZero() && !e.end.isPreempted
 }
 
-func (e *epochState) getScheduledLastRound() uint64 {
-	return e.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
+func (e *epochState) getScheduledLastRound() uint64 { return e.countRoundsBefore(e.End) }
+
+func (e *epochState) countRoundsBefore(end time.Time) uint64 {
+	return e.schedule.GetCurrentRound(end.Add(-time.Nanosecond))
 }
 
 // isPruned reports whether the epoch has returned to retention, and no peer has supplied one of its deleted rounds yet.
@@ -204,7 +206,7 @@ func (f *endFinder) sendLastRound(e *epochState, routes ...Route) {
 func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, lastRound uint64) {
 	f.outbox.chargePeer(peer, requestCost)
 	previous := e.succession.lastRound
-	e.succession.recordStatement(e.Announcement, peer, lastRound)
+	f.recordSuccession(e, peer, lastRound)
 	if e.succession.lastRound != previous {
 		f.outbox.wakeAfter(f.now.Monotonic, retryDelay)
 	}

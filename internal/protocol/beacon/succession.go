@@ -15,10 +15,12 @@ const (
 	successionWaitTime = 3 * time.Second
 	// successionInterval is the time between two requests while a limit holds. A cancellation can remove the successor.
 	successionInterval = 4 * time.Second
+	// maxUnansweredCount requests outlast a reconnection. After them a member's statement expires.
+	maxUnansweredCount = 5
 )
 
 // successionCheck keeps members whose chain nodes are behind from continuing an epoch that has ended. A member that knows
-// of no later key signs no round that f+1 other members state to be after the end. Without such statements it signs, as
+// of no successor signs no round that f+1 other members state to be after the end. Without such statements it signs, as
 // it must in a partition. It asks on each new connection, and is told when another member learns the end.
 type successionCheck struct {
 	isRunning bool
@@ -28,9 +30,14 @@ type successionCheck struct {
 	isWaiting bool
 	waitEnd   timing.Deadline
 	// statements holds the last round according to each member that has last stated one.
-	statements    map[chain.ValidatorID]uint64
+	statements    map[chain.ValidatorID]*endStatement
 	lastRound     uint64
 	nextRequestAt time.Duration
+}
+
+type endStatement struct {
+	lastRound       uint64
+	unansweredCount int
 }
 
 func (c *successionCheck) allowsRound(round uint64) bool {
@@ -39,7 +46,7 @@ func (c *successionCheck) allowsRound(round uint64) bool {
 
 func (f *endFinder) advanceSuccession(e *epochState) {
 	c, now := &e.succession, f.now.Monotonic
-	if !e.IsActive || !e.isMember || e.IsChainPaced() || e != f.rounds.epochs[len(f.rounds.epochs)-1] {
+	if !e.IsActive || !e.isMember || e.IsChainPaced() || slices.ContainsFunc(f.listLaterEpochs(e), explainsAnyEnd) {
 		if c.isRunning {
 			f.sendLastRound(e, f.peers.listMembers(e, true)...)
 		}
@@ -53,10 +60,15 @@ func (f *endFinder) advanceSuccession(e *epochState) {
 	if c.isWaiting {
 		f.outbox.WakeAt.Merge(c.waitEnd)
 	}
+	f.updateLimit(e)
 	if c.lastRound == math.MaxUint64 {
 		return
 	}
 	if now >= c.nextRequestAt {
+		maps.DeleteFunc(c.statements, func(_ chain.ValidatorID, statement *endStatement) bool {
+			statement.unansweredCount++
+			return statement.unansweredCount > maxUnansweredCount
+		})
 		f.askMembers(e)
 		c.nextRequestAt = now + successionInterval
 	}
@@ -65,7 +77,7 @@ func (f *endFinder) advanceSuccession(e *epochState) {
 
 func (f *endFinder) startSuccession(e *epochState) {
 	wasIdle := e.succession.wasIdle
-	e.succession = successionCheck{isRunning: true, statements: map[chain.ValidatorID]uint64{}, lastRound: math.MaxUint64}
+	e.succession = successionCheck{isRunning: true, statements: map[chain.ValidatorID]*endStatement{}, lastRound: math.MaxUint64}
 	if wasIdle {
 		return
 	}
@@ -79,12 +91,35 @@ func (f *endFinder) askMembers(e *epochState) {
 	f.requestLastRound(e, slices.Concat(f.peers.listVersion3Routes(), f.peers.listMembers(e, true))...)
 }
 
-func (c *successionCheck) recordStatement(announcement *chain.Announcement, peer chain.ValidatorID, lastRound uint64) {
-	if !c.isRunning || announcement.ShareIndex(peer) == 0 {
-		return
+func (f *endFinder) listLaterEpochs(e *epochState) []*epochState {
+	return f.rounds.epochs[slices.Index(f.rounds.epochs, e)+1:]
+}
+
+// explainsAnyEnd reports whether later is a successor, or a cancelled one that has started at a time which no node knows.
+func explainsAnyEnd(later *epochState) bool {
+	return !later.IsCancelled || (later.IsChainPaced() && later.Rounds.GetHighest() > 0)
+}
+
+func (f *endFinder) recordSuccession(e *epochState, peer chain.ValidatorID, lastRound uint64) {
+	if e.succession.isRunning && e.Announcement.ShareIndex(peer) != 0 {
+		e.succession.statements[peer] = &endStatement{lastRound: lastRound}
+		f.updateLimit(e)
 	}
-	c.statements[peer] = lastRound
-	if faultLimit := announcement.FaultLimit(); len(c.statements) > faultLimit {
-		c.lastRound = slices.Sorted(maps.Values(c.statements))[faultLimit]
+}
+
+// updateLimit ignores the statements of members that only lack a cancellation.
+func (f *endFinder) updateLimit(e *epochState) {
+	c, cancelled := &e.succession, f.listLaterEpochs(e)
+	var lastRounds []uint64
+	for _, statement := range c.statements {
+		isOutdated := slices.ContainsFunc(cancelled, func(later *epochState) bool { return statement.lastRound == e.countRoundsBefore(later.Start) })
+		if !isOutdated {
+			lastRounds = append(lastRounds, statement.lastRound)
+		}
+	}
+	slices.Sort(lastRounds)
+	c.lastRound = math.MaxUint64
+	if faultLimit := e.Announcement.FaultLimit(); len(lastRounds) > faultLimit {
+		c.lastRound = lastRounds[faultLimit]
 	}
 }

@@ -311,12 +311,18 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	informedCount := countNodes(epoch.members, func(n *node) bool {
 		return n.disk.epochs[epoch.Number].HasKey() && !n.isMalicious && !n.isScheduled(epoch.Number, epoch.getDueTime(round))
 	})
-	knowsLaterKey := func(n *node) bool {
-		return slices.ContainsFunc(w.epochs, func(other *chainEpoch) bool {
-			return isLater(other.Epoch, epoch.Epoch) && n.disk.epochs[other.Number].HasKey()
-		})
+	hasCurrentKeys := func(n *node) bool {
+		hasKey, lacksKey := false, false
+		for _, other := range w.epochs {
+			if isLater(other.Epoch, epoch.Epoch) && other.HasKey() {
+				hasKey = hasKey || n.disk.epochs[other.Number].HasKey()
+				lacksKey = lacksKey || !n.disk.epochs[other.Number].HasKey()
+			}
+		}
+		_, hasSuccessor := n.findSuccessor(epoch.Epoch)
+		return hasSuccessor || (hasKey && !lacksKey)
 	}
-	if informedCount > epoch.announcement.FaultLimit() && countNodes(reached, knowsLaterKey) < epoch.announcement.Threshold {
+	if informedCount > epoch.announcement.FaultLimit() && countNodes(reached, hasCurrentKeys) < epoch.announcement.Threshold {
 		return
 	}
 	w.counters["delivery checked"]++

@@ -87,6 +87,30 @@ func TestMembersWithoutTheirChainNodesContinueOnlyAnActiveEpoch(t *testing.T) {
 	}
 }
 
+// The chain cancels one successor before the chain nodes of t members stop, and another after the other members have stopped.
+func TestStatementsOfAnEndHoldAfterACancellationAndExpire(t *testing.T) {
+	w, members := newLinkedWorld(12, 4)
+	first, informed, stale := w.startEpoch(members, time.Second), members[:2], members[2:]
+	w.cancelEpoch(w.startEpoch(w.nodes[:4], time.Second))
+	require.NoError(t, w.run(20*time.Second))
+	for _, n := range stale {
+		n.isChainDown = true
+		for _, peer := range informed {
+			w.addLink(n, peer, false)
+		}
+	}
+	third := w.startEpoch(w.nodes[:4], time.Second)
+	require.NoError(t, w.run(time.Minute))
+	if highest, lastRound := w.nodes[0].highestRounds[first.Number], first.countDueRounds(third.Start.Add(-time.Nanosecond)); highest != lastRound {
+		t.Fatalf("the highest round is %d, expected the last one, %d", highest, lastRound)
+	}
+
+	applyToEach(informed, (*node).crash, nil)
+	w.cancelEpoch(third)
+	require.NoError(t, w.run(40*time.Second))
+	w.requireDelay(t, first, 5, stale, deliveryTimeout)
+}
+
 // No member knows the end, and statements of non-members do not count.
 func TestCommitteeWithoutChainNodesStopsAtTheEnd(t *testing.T) {
 	w, members := newLinkedWorld(12, 4)
