@@ -309,7 +309,9 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	}
 	// A member whose chain node is behind stops at the end that f+1 others know.
 	informedCount := countNodes(epoch.members, func(n *node) bool {
-		return n.disk.epochs[epoch.Number].HasKey() && !n.isMalicious && !n.isScheduled(epoch.Number, epoch.getDueTime(round))
+		dueAt := epoch.getDueTime(round)
+		hadEnded := !n.isScheduled(epoch.Number, dueAt) || n.resumedAt[epoch.Number].After(dueAt)
+		return n.disk.epochs[epoch.Number].HasKey() && !n.isMalicious && hadEnded
 	})
 	hasCurrentKeys := func(n *node) bool {
 		hasKey, lacksKey := false, false

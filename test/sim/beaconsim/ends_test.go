@@ -84,6 +84,10 @@ func TestMembersWithoutTheirChainNodesContinueOnlyAnActiveEpoch(t *testing.T) {
 		w.cancelEpoch(second)
 		require.NoError(t, w.run(10*time.Second))
 		w.requireDelay(t, first, 5, w.listHonestRunningNodes(), 2*time.Second)
+		require.NoError(t, w.run(time.Minute))
+		if status, err := stale[0].process.service.GetEpochStatus(first.Number); err != nil || status.MissingCount > 1 {
+			t.Fatalf("status is %+v (%v), expected all rounds from before the cancellation", status, err)
+		}
 	}
 }
 
