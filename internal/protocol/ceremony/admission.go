@@ -19,6 +19,8 @@ const (
 	hashCost           = 200 * time.Nanosecond
 	messageCost        = 3 * time.Microsecond
 	signatureCheckCost = 100 * time.Microsecond
+	// storageCost covers one message's part of a commit and of the syncs that follow it.
+	storageCost = 100 * time.Microsecond
 	// A complaint costs complaintCheckCost, and commitmentCheckCost for each commitment of its dealing.
 	complaintCheckCost  = time.Millisecond
 	commitmentCheckCost = 12 * time.Microsecond
@@ -130,7 +132,7 @@ func (a *admission) receiveMessage(sender int, message *Message, signingBytes []
 	a.accept(message)
 	if message.Kind == KindRoundChange {
 		// Its author can replace it any number of times.
-		return signatureCheckCost, nil
+		return signatureCheckCost + storageCost, nil
 	}
 	return 0, nil
 }
