@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
+
+// retryTimeoutFactor multiplies CeremonyTimeout for the retry after a halt.
+const retryTimeoutFactor = 2
 
 // advanceEpochs takes the next step towards a new committee at the end of a block.
 //
@@ -22,18 +26,18 @@ func (s *State) advanceEpochs(settled []BlockRandomness) error {
 	if len(s.Epochs) > 0 {
 		previous = s.Epochs[len(s.Epochs)-1]
 	}
-	number := previous.Announcement.Epoch + 1
+	number, timeout := previous.Announcement.Epoch+1, s.Parameters.CeremonyTimeout
 	switch adopted := s.FindNewestAdoptedEpoch(); {
-	case previous.Cancelled && previous.HaltDuration > s.Parameters.CeremonyTimeout/2:
-		// The first proposer after a halt has an old block time, and can announce a deadline that has passed. A new
-		// selection would let it discard a committee that it already knows. Shorter halts give no retry: silent proposers
-		// can cause them in every attempt, and a committee without a quorum would never be replaced.
-		return s.announceEpoch(number, previous.Announcement.Members)
+	case previous.Cancelled && previous.computeUnhaltedDuration() < timeout:
+		// The first proposer after a halt has an old block time, and can announce a deadline that is near or has passed. A
+		// new selection would let it discard a committee that it already knows. Silent proposers can cause short halts in
+		// every attempt; without the longer timeout, a committee without a quorum would never be replaced.
+		return s.announceEpoch(number, previous.Announcement.Members, retryTimeoutFactor*timeout)
 	case adopted == nil && s.Height == s.SettledHeight+1:
 		// The time of the first block is genesis_time, which can be long past.
 	case adopted == nil:
 		// There is no beacon yet, so the genesis file alone determines the committees.
-		return s.announceEpoch(number, s.selectCommittee(genesisHeight, sha256.Sum256(binary.BigEndian.AppendUint64([]byte(s.ChainID), number))))
+		return s.announceEpoch(number, s.selectCommittee(genesisHeight, sha256.Sum256(binary.BigEndian.AppendUint64([]byte(s.ChainID), number))), timeout)
 	case s.SelectionHeight == 0:
 		if s.Height-adopted.FirstHeight >= s.Parameters.RotationBlockCount {
 			s.SelectionHeight = s.Height
@@ -41,7 +45,7 @@ func (s *State) advanceEpochs(settled []BlockRandomness) error {
 	case s.SelectionHeight <= s.SettledHeight:
 		selection := settled[s.SelectionHeight-settled[0].Height]
 		s.SelectionHeight = 0
-		return s.announceEpoch(number, s.selectCommittee(selection.Height, selection.Value))
+		return s.announceEpoch(number, s.selectCommittee(selection.Height, selection.Value), timeout)
 	}
 	return nil
 }
@@ -68,9 +72,9 @@ func (s *State) selectCommittee(height int64, seed chain.Hash) (members []chain.
 	return members
 }
 
-func (s *State) announceEpoch(number uint64, members []chain.Validator) error {
+func (s *State) announceEpoch(number uint64, members []chain.Validator, timeout time.Duration) error {
 	start := s.Time.Add(s.Parameters.LeadTime)
-	deadline := start.Add(s.Parameters.CeremonyTimeout)
+	deadline := start.Add(timeout)
 	// Decoding fills in an announcement's defaults, so only a normalized one has the same encoding after a restart.
 	announcement, err := (&chain.Announcement{
 		Epoch: number, Members: members, ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: chain.ChainPaced,

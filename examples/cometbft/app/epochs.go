@@ -37,6 +37,10 @@ type TimeoutVote struct {
 // IsAdopted reports whether blocks take their values from this epoch's key.
 func (e *Epoch) IsAdopted() bool { return e.FirstHeight != 0 }
 
+func (e *Epoch) computeUnhaltedDuration() time.Duration {
+	return e.Announcement.CeremonyDeadline.Sub(e.Announcement.CeremonyStart) - e.HaltDuration
+}
+
 // FindUndecidedEpoch returns the epoch that is neither adopted nor cancelled, or nil.
 func (s *State) FindUndecidedEpoch() *Epoch {
 	return findElement(s.Epochs, func(epoch *Epoch) bool { return !epoch.IsAdopted() && !epoch.Cancelled })

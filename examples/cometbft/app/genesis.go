@@ -24,7 +24,7 @@ type Parameters struct {
 	LeadTime        time.Duration `json:"lead_time_ns"`
 	CeremonyTimeout time.Duration `json:"ceremony_timeout_ns"`
 	// HaltThreshold is the interval between two blocks above which the chain counts as halted. It must be far above the
-	// usual interval. Its upper limit leaves a committee a quarter of CeremonyTimeout after a halt that gives no retry.
+	// usual interval. Its upper limit leaves a committee three quarters of CeremonyTimeout after an interval that is no halt.
 	HaltThreshold time.Duration `json:"halt_threshold_ns"`
 }
 

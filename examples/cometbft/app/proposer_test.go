@@ -10,7 +10,6 @@ import (
 	database "github.com/cometbft/cometbft-db"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // blockIntervals covers more block times than any choice of precommits allows: backdated, usual, and after a halt.
@@ -180,14 +179,16 @@ func TestSlowBlocksDoNotKeepFailedCommittee(t *testing.T) {
 	c := newTestChain(t)
 	c.adoptEpoch()
 	c.advanceToAnnouncement()
-	for range 3 {
-		c.commitBlock()
-		c.commitBlockAt(c.current.Time.Add(2 * testParameters.HaltThreshold))
+	for attempt := range 2 {
+		for range 3 * (attempt + 1) {
+			c.commitBlock()
+			c.commitBlockAt(c.current.Time.Add(2 * testParameters.HaltThreshold))
+		}
+		c.advanceToDeadline()
+		c.commitBlock(c.signCertificate(chain.OutcomeFailure))
 	}
-	c.advanceToDeadline()
-	c.commitBlock(c.signCertificate(chain.OutcomeFailure))
 	if c.current.SelectionHeight != c.current.Height {
-		t.Error("a committee that had most of its ceremony's time is announced again, expected a new selection")
+		t.Error("a committee whose retry had a whole ceremony timeout is announced again, expected a new selection")
 	}
 }
 
@@ -366,12 +367,12 @@ func haltAfterAnnouncement(c *testChain, haltDuration time.Duration) (remaining 
 	return remaining, slices.Equal(c.getAnnouncement().Members, failed.Members)
 }
 
-func TestHaltWithoutARetryLeavesAQuarterOfTheTimeout(t *testing.T) {
+func TestHaltWithoutARetryLeavesThreeQuartersOfTheTimeout(t *testing.T) {
 	genesis := buildGenesis(t, genesisValidatorCount, accountCount)
 	for parameters := &genesis.Parameters; parameters.Validate(genesisValidatorCount) == nil; parameters.HaltThreshold += time.Minute {
 		c := openChain(t, database.NewMemDB()).startChain(genesis, 1)
 		for haltDuration := time.Minute; haltDuration < 40*time.Minute; haltDuration += time.Minute {
-			if remaining, isRetried := haltAfterAnnouncement(c.forkChain(), haltDuration); !isRetried && remaining < parameters.CeremonyTimeout/4 {
+			if remaining, isRetried := haltAfterAnnouncement(c.forkChain(), haltDuration); !isRetried && remaining < 3*parameters.CeremonyTimeout/4 {
 				t.Fatalf("with threshold %s, a halt of %s leaves %s and gives no retry", parameters.HaltThreshold, haltDuration, remaining)
 			}
 		}
@@ -379,9 +380,10 @@ func TestHaltWithoutARetryLeavesAQuarterOfTheTimeout(t *testing.T) {
 }
 
 func TestCeremonyThatAShorterHaltCutsOffIsRetried(t *testing.T) {
-	var violation error
-	if remaining, isRetried := haltAfterAnnouncement(newTestChain(t), testParameters.CeremonyTimeout/2); !isRetried {
-		violation = fmt.Errorf("a committee that had %s of %s is replaced", remaining, testParameters.CeremonyTimeout)
+	c := newTestChain(t)
+	for _, haltDuration := range []time.Duration{testParameters.CeremonyTimeout / 2, 3 * testParameters.CeremonyTimeout / 2} {
+		if remaining, isRetried := haltAfterAnnouncement(c, haltDuration); !isRetried {
+			t.Fatalf("a committee that had %s of %s is replaced", remaining, testParameters.CeremonyTimeout)
+		}
 	}
-	require.KnownBug(t, "interfaces-2", violation)
 }

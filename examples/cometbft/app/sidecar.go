@@ -47,7 +47,7 @@ type Sidecar struct {
 	// stateChanged is closed when state is replaced.
 	stateChanged chan struct{}
 	rounds       map[RoundID]beacon.Signature
-	// decision is a certificate or timeout vote transaction for decisionEpoch.
+	// decision is a certificate or timeout vote transaction for decisionEpoch, or nil.
 	decision      []byte
 	decisionEpoch uint64
 }
@@ -138,7 +138,7 @@ func (s *Sidecar) setState(state *State) {
 func (s *Sidecar) listTransactions(state *State) (transactions [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if epoch := state.FindUndecidedEpoch(); epoch != nil && epoch.Announcement.Epoch == s.decisionEpoch {
+	if epoch := state.FindUndecidedEpoch(); epoch != nil && epoch.Announcement.Epoch == s.decisionEpoch && s.decision != nil {
 		transactions = append(transactions, s.decision)
 	}
 	for _, id := range state.listMissingRounds(maxRoundsPerProposal) {
@@ -187,37 +187,34 @@ func (s *Sidecar) fetchDecision(ctx context.Context, state *State) error {
 	if epoch == nil {
 		return nil
 	}
+	transaction, err := s.fetchDecisionTransaction(ctx, state, epoch)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.decisionEpoch, s.decision = epoch.Announcement.Epoch, transaction
+	return err
+}
+
+// fetchDecisionTransaction returns a timeout vote together with an error, because a certificate may still arrive.
+func (s *Sidecar) fetchDecisionTransaction(ctx context.Context, state *State, epoch *Epoch) ([]byte, error) {
 	client, err := s.newClient()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	number := epoch.Announcement.Epoch
 	certificate, err := client.GetCertificate(ctx, number)
-	if errors.Is(err, api.ErrNotFound) && state.checkDeadlinePassed(epoch) == nil && hasTimedOut(ctx, client, number) {
-		s.setDecision(number, newTimeoutVoteTransaction(s.config.OperatorKey, state.ChainID, number))
+	if errors.Is(err, api.ErrNotFound) && state.checkDeadlinePassed(epoch) == nil && hasTimedOut(ctx, client, state.ChainID, epoch) {
+		return newTimeoutVoteTransaction(s.config.OperatorKey, state.ChainID, number), err
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	transaction, err := newCertificateTransaction(certificate)
-	if err != nil {
-		return err
-	}
-	s.setDecision(number, transaction)
-	return nil
+	return newCertificateTransaction(certificate)
 }
 
-// hasTimedOut is false if the Tuvara node is down or lacks the announcement: that says nothing about the ceremony.
-func hasTimedOut(ctx context.Context, client *api.Client, epoch uint64) bool {
-	view, err := client.GetEpoch(ctx, epoch)
-	return err == nil && view.State == api.StateTimedOut
-}
-
-func (s *Sidecar) setDecision(epoch uint64, transaction []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.decisionEpoch = epoch
-	s.decision = transaction
+// hasTimedOut is false if the Tuvara node is down or lacks this announcement: that says nothing about the ceremony.
+func hasTimedOut(ctx context.Context, client *api.Client, chainID string, epoch *Epoch) bool {
+	view, err := client.GetEpoch(ctx, epoch.Announcement.Epoch)
+	return err == nil && view.State == api.StateTimedOut && view.CeremonyID == epoch.Announcement.CeremonyID(chainID)
 }
 
 // proveShare submits this member's share proof. It waits for the epoch's first value, because the mempool of a peer that

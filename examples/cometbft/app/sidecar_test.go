@@ -99,12 +99,23 @@ func TestProposerVotesForTimeoutOnlyIfItsSidecarHasTimedOut(t *testing.T) {
 		node := c.startMockNode()
 		c.advanceToDeadline()
 		c.expectProposal() // The sidecar lacks the announcement.
-		serveJSON(node, "/v1/epochs/{epoch}", func(*http.Request) api.Epoch { return api.Epoch{State: api.StateTimedOut} })
+		var view atomic.Pointer[api.Epoch]
+		view.Store(&api.Epoch{State: api.StateTimedOut})
+		serveJSON(node, "/v1/epochs/{epoch}", func(*http.Request) *api.Epoch { return view.Load() })
+		c.expectProposal() // The sidecar has another announcement for this number.
+		setState := func(state api.State) {
+			view.Store(&api.Epoch{State: state, CeremonyID: c.getAnnouncement().CeremonyID(c.current.ChainID)})
+		}
+		setState(api.StateTimedOut)
 		c.expectProposal(c.signTimeoutVote(0))
+		setState(api.StateRunning)
+		c.expectProposal() // The sidecar's clock was corrected.
+		setState(api.StateTimedOut)
 		certificate := c.buildCertificate(chain.OutcomeFailure)
 		serveJSON(node, "/v1/epochs/1/certificate", func(*http.Request) *chain.Certificate { return certificate })
 		c.expectProposal(c.signCertificate(chain.OutcomeFailure))
 		c.commitBlock(c.signCertificate(chain.OutcomeFailure))
+		setState(api.StateTimedOut)
 		c.expectProposal() // Epoch 2 has timed out only by the sidecar's clock.
 	})
 }
