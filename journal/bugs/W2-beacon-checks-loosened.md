@@ -10,6 +10,11 @@ as one whose clock is ahead and whose first connections are malicious. If it sig
 which is the threshold of a committee of `3f+1`. So the limit of 30 s stays for exactly those cases, and
 `TestFirstPeersCannotConfirmClockThatIsAhead` requires the wait.
 
+**Loosened again by 2778e91 and cd214a5.** Members whose chain nodes are behind stop at the end that `f+1` others state, and the check excuses such rounds. It counted
+stopped members without a time limit, and every member whose end had been removed after the round's due time, even if the round was before that end. It now
+compares with the removed end, allows 10 s from the removal, and counts a stopped or separated member only for the 24 s in which its statement holds.
+Random scenarios also allowed a short-lived connection 30 s to close; they now allow the documented 8 s.
+
 **Seeds 151 to 750.** Two chain-paced ones failed before the fix of [rounds-1](rounds-1-relays-stop-after-restart.md). That gave them other
 schedules, which pass; neither cause was changed.
 

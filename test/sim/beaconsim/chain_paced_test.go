@@ -134,7 +134,7 @@ func TestPacingChangesInBothDirectionsWithoutALostRound(t *testing.T) {
 	w.requireBlockDelay(t, 1, time.Second, w.nodes, 4*time.Second)
 
 	require.NoError(t, w.waitForAllRounds(time.Second))
-	require.NoError(t, w.run(2*leaseDuration))
+	require.NoError(t, w.run(time.Minute))
 	w.checkMeshConnections()
 	require.NoError(t, w.err)
 	expected := first.countDueRounds(second.getDueTime(1))

@@ -119,6 +119,7 @@ func (n *node) scheduleReplay() {
 			before, _ := previous.FindEpoch(planned.Number)
 			if planned.IsEligible() && !before.End.IsZero() && (planned.End.IsZero() || planned.End.After(before.End)) {
 				n.resumedAt[planned.Number] = n.world.Now()
+				n.removedEnds[planned.Number] = before.End
 				n.world.counters["predecessor resumed"]++
 			}
 		}

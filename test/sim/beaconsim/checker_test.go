@@ -20,6 +20,8 @@ const (
 	retiredDeliveryTimeout = 2 * (deliveryTimeout + timing.RedialTime)
 	// syncQueryTimeout covers the longest interval between two queries for the peers' syncs, and their replies.
 	syncQueryTimeout = 5 * time.Second
+	// statementLifetime is how long a member's statement of an end outlasts its last reply.
+	statementLifetime = 24 * time.Second
 	// repairTimeout exceeds the longest backoff.
 	repairTimeout = 6 * time.Minute
 )
@@ -308,11 +310,7 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 		return
 	}
 	// A member whose chain node is behind stops at the end that f+1 others know.
-	informedCount := countNodes(epoch.members, func(n *node) bool {
-		dueAt := epoch.getDueTime(round)
-		hadEnded := !n.isScheduled(epoch.Number, dueAt) || n.resumedAt[epoch.Number].After(dueAt)
-		return n.disk.epochs[epoch.Number].HasKey() && !n.isMalicious && hadEnded
-	})
+	informedCount := countNodes(epoch.members, func(n *node) bool { return n.mayHaveStatedEnd(epoch, round, reached[0].side) })
 	hasCurrentKeys := func(n *node) bool {
 		hasKey, lacksKey := false, false
 		for _, other := range w.epochs {
@@ -335,6 +333,19 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 		w.counters["delivery checked after an ineligible epoch's start"]++
 	}
 	w.checkSpread(epoch.getKey(round), timeout, reached, nodes)
+}
+
+// mayHaveStatedEnd reports whether this honest member's statement that round is after the epoch's end can have held on
+// side within the last deliveryTimeout.
+func (n *node) mayHaveStatedEnd(epoch *chainEpoch, round uint64, side int) bool {
+	since := n.world.Now().Add(-deliveryTimeout)
+	expiredAt := since.Add(-statementLifetime)
+	hasExpired := (n.process == nil && n.disturbedAt.Before(expiredAt)) || (n.side != side && n.world.networkFaultAt.Before(expiredAt))
+	if n.isMalicious || hasExpired || !n.disk.epochs[epoch.Number].HasKey() {
+		return false
+	}
+	dueAt := epoch.getDueTime(round)
+	return !n.isScheduled(epoch.Number, dueAt) || (n.resumedAt[epoch.Number].After(since) && !dueAt.Before(n.removedEnds[epoch.Number]))
 }
 
 // checkSpread requires a round on each of reached, and on each of nodes that has a path to them through nodes.

@@ -16,8 +16,6 @@ import (
 const (
 	// reconcileInterval bounds the time to open a connection or to notice its end.
 	reconcileInterval = 700 * time.Millisecond
-	// leaseDuration is the lifetime of a short-lived connection.
-	leaseDuration = 30 * time.Second
 	// frameOverhead is the frame header, the TLS record, and the IPv4 and TCP headers of the segment and its acknowledgement.
 	frameOverhead = 4 + 22 + 2*52
 	topicOverhead = 6

@@ -107,7 +107,7 @@ func TestHaltedEpochIsCompletedAfterItsEnd(t *testing.T) {
 	applyToEach(members[:4], (*node).start, nil)
 	require.NoError(t, w.waitForAllRounds(45*time.Second))
 	applyToEach(members[4:7], (*node).start, nil)
-	require.NoError(t, w.run(2*leaseDuration))
+	require.NoError(t, w.run(time.Minute))
 	w.checkMeshConnections()
 	require.NoError(t, w.err)
 }

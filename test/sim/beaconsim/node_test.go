@@ -47,8 +47,8 @@ type node struct {
 	highestRounds map[uint64]uint64
 	// disturbedAt is the time of the node's last start, stop, clock step or change of standby.
 	disturbedAt, steppedAt time.Time
-	// resumedAt holds for each epoch when a cancellation last moved its end.
-	resumedAt map[uint64]time.Time
+	// resumedAt holds for each epoch when a cancellation last moved its end, and removedEnds the end before that.
+	resumedAt, removedEnds map[uint64]time.Time
 	// certifiedAt holds for each epoch when the node stored its success certificate.
 	certifiedAt map[uint64]time.Time
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -165,7 +166,7 @@ func (w *world) checkRepair() {
 	_ = w.run(maxFaultDuration + maxReplayDelay)
 	if w.waitForAllRounds(repairTimeout) == nil {
 		w.checkLostRounds()
-		_ = w.run(leaseDuration + 2*reconcileInterval)
+		_ = w.run(beacon.LeaseDuration + 2*reconcileInterval)
 		w.checkHeldRounds()
 		w.checkMeshConnections()
 	}
