@@ -13,6 +13,8 @@ type currentTimers struct {
 	dueSince time.Duration
 	// isBackfilled means that backfill has taken over the requests.
 	isBackfilled bool
+	// wasResumed means that the end of a stall has restarted the attempts.
+	wasResumed bool
 }
 
 func (p *pendingRound) isBackfilled() bool { return p.timers != nil && p.timers.isBackfilled }
@@ -76,10 +78,12 @@ func (e *epochState) listNewestCurrent() []*pendingRound {
 func (e *epochState) isStalled() bool { return e.failedAttemptCount > firstProbeAttempt }
 
 // resumeCurrentRounds is called when a stall has ended. The newest rounds that it has left to backfill start again, with
-// the collectors among the members that are connected by then.
+// the collectors among the members that are connected by then. A round below the highest due one does so only once: to a
+// node whose clock or chain node is ahead of the others, every new round looks like the end of a stall.
 func (t *roundTable) resumeCurrentRounds(e *epochState) {
 	for _, p := range e.listNewestCurrent() {
-		if p.timers.attemptCount > firstProbeAttempt {
+		if p.timers.attemptCount > firstProbeAttempt && e.mayBeDueOnPeers(p.Round) && (!p.timers.wasResumed || p.Round == e.openedRound) {
+			p.timers.wasResumed = true
 			p.timers.backoff = backoff{dueAt: t.now.Monotonic + pushTimeout}
 			p.timers.isBackfilled = false
 			p.signing.collectorCount = 0

@@ -4,7 +4,7 @@ import "time"
 
 // loadLimiter keeps late rounds from multiplying the work. A timeout cannot tell a lost message from one that waits for
 // a CPU, and every fallback makes that wait longer. So the node measures its own wait for a CPU. As that grows, its timers
-// run later, and its fallbacks and backfill get fewer frames per second. No peer's latency or claim affects either.
+// run later, and its fallbacks and retries get fewer frames per second. No peer's latency or claim affects either.
 type loadLimiter struct {
 	// meanLag is a moving average of the lateness of timers, and of the duration of jobs that take about 1 ms of CPU time.
 	meanLag time.Duration

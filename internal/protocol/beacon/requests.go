@@ -97,9 +97,18 @@ func (r *requester) wakeForNextRound(e *epochState, dueRound uint64) {
 	}
 }
 
+// isLoadLimited is false for the first attempt of a backfill window. That only asks for copies, and follows the
+// verification of the previous window, so a lack of CPU time already slows it.
+func isLoadLimited(purpose purpose, attemptCount int) bool {
+	return purpose != purposeBackfill || attemptCount > 0
+}
+
 // advanceRequest makes the next attempt to get rounds, if it is due.
 func (r *requester) advanceRequest(e *epochState, b *backoff, rounds []uint64, purpose purpose) {
-	sendAt := r.load.computeSendTime(r.now.Monotonic, b.dueAt, purposePriorities[purpose])
+	sendAt := b.dueAt
+	if isLoadLimited(purpose, b.attemptCount) {
+		sendAt = r.load.computeSendTime(r.now.Monotonic, b.dueAt, purposePriorities[purpose])
+	}
 	if r.now.Monotonic >= sendAt {
 		r.attemptRequest(e, b, rounds, purpose)
 		sendAt = b.dueAt
@@ -159,7 +168,10 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 		p.isRequestRepeated = p.isRequestRepeated || b.attemptCount > 0
 		p.isUrgent = p.isUrgent || purpose != purposeBackfill
 		p.relay.isRequested = p.relay.isRequested || needsRelays
-		r.load.recordFrames(purposePriorities[purpose], r.sendRequest(p, slices.Clone(routes)))
+		frameCount := r.sendRequest(p, slices.Clone(routes))
+		if isLoadLimited(purpose, b.attemptCount) {
+			r.load.recordFrames(purposePriorities[purpose], frameCount)
+		}
 	}
 	b.dueAt = r.now.Monotonic + timing.ComputeBackoff(retryDelay, maxRetryDelay, b.attemptCount)
 	b.attemptCount++
@@ -189,6 +201,11 @@ func (r *requester) canAskAllMembers(e *epochState, round uint64, purpose purpos
 		return purpose != purposeBackfill || !e.hasMistakenRelease()
 	}
 	// Without enough peers no time is confirmed, but a request and a dial reveal nothing.
+	return e.mayBeDueOnPeers(round)
+}
+
+// mayBeDueOnPeers is false if the peers' clocks have confirmed a time before that of round.
+func (e *epochState) mayBeDueOnPeers(round uint64) bool {
 	return e.confirmedWall.IsZero() || round <= e.getSignableRound()
 }
 

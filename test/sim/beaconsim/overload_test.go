@@ -77,3 +77,20 @@ func TestBurstOfReleasesCausesFewRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestCPUQuotaDoesNotPauseBackfill(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{75 * time.Millisecond, 90 * time.Millisecond} {
+		w, members := newLinkedWorld(14, 14)
+		throttled := members[13]
+		w.startEpoch(members, time.Second)
+		throttled.crash()
+		require.NoError(t, w.run(250*time.Second))
+		throttled.start()
+		w.repeatEvery(100*time.Millisecond, func() { throttled.pause(pause) })
+		// 250 rounds take 8 s at the highest rate of backfill.
+		if err := w.waitForAllRounds(20 * time.Second); err != nil {
+			t.Errorf("with a pause of %v in every 100 ms: %v", pause, err)
+		}
+	}
+}
