@@ -10,3 +10,11 @@
 
 **Open.** A spare whose first peer knows no record of the validator takes itself for the first directory. That always happens if the
 validator has never published an address. `TestSpareOfValidatorWithoutRecordLacksVotingRight` is an expected failure.
+
+**Suspected** by a model that read the code, and neither reproduced nor fixed:
+
+- Three simultaneous spares, both seeds among them, all take the right (`isNetworkNew`).
+- An upgraded `auto` directory without its own record gets no right (`selectRight`).
+- A replaced `auto` machine boots active (`hasTakenOverFrom`).
+- An old machine overrides an unconfirmed spare (`markFailback`).
+- A confirmation on a holder ends its votes in a running ceremony. A restored backup needs that, so an exception is safe only for a directory that is known to be current.

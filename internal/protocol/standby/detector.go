@@ -468,10 +468,10 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.nextRoundAt = now.Monotonic
 	d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	d.supersedeCount++
-	switch {
+	switch highest := d.config.Host.GetHighestRecord(); {
 	case d.right.current.State != RightHeld:
 		d.right.takeOverWithoutRight(now)
-	case IsSignedWithRight(d.config.Host.GetHighestRecord()):
+	case IsSignedWithRight(highest) && highest.Supersedes(d.right.confirmedRecord):
 		d.right.holdRight(now, now.Monotonic) // a newer copy of this directory may have signed the record, and voted
 	default:
 		d.right.rewriteRight() // standby ends with a commit

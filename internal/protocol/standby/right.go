@@ -63,6 +63,8 @@ type rightHolder struct {
 	heldAt *time.Duration
 	// expectedReleases are the unused challenges that pass the right to this process.
 	expectedReleases []uint64
+	// confirmedRecord was the highest when the operator last confirmed a takeover, so its signer has not voted since.
+	confirmedRecord *addresstable.Entry
 }
 
 func (h *rightHolder) storeRight(right StoredRight) {
@@ -167,6 +169,7 @@ func (d *Detector) HandleEmptyLookup() {
 
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
 func (d *Detector) ConfirmTakeover(now timing.Instant) {
+	d.right.confirmedRecord = d.config.Host.GetHighestRecord()
 	d.sendWithheldRecord()
 	d.obtainRight(now)
 }

@@ -261,3 +261,20 @@ func TestSparesThatMeetFirstObtainNoVotingRight(t *testing.T) {
 		}
 	}
 }
+
+func TestFailbackVotesFromConfirmation(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	w.RunFor(time.Minute)
+	if !old.IsStandby() || !spare.hasRightState(standby.RightHeld) {
+		t.Fatal("the spare has not obtained the voting right")
+	}
+	spare.Stop(false)
+	old.callProcess((*process).ConfirmTakeover)
+	confirmedAt := w.Now()
+	w.RunFor(time.Minute)
+	if right := old.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.Sub(confirmedAt).Abs() > time.Microsecond {
+		t.Errorf("the right is %+v, expected that it is held since %v", right, confirmedAt)
+	}
+}

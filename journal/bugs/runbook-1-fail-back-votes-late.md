@@ -1,0 +1,10 @@
+# After a fail-back, a node cast no vote in a ceremony that started after the confirmation
+
+**Found by** a model that tested the runbook. With `f` others down, the epoch got no key.
+
+**Cause.** At the end of standby, the node took the spare's record for that of a newer copy, and counted its voting right from then.
+
+**Fix.** A record that the process knew at the confirmation does not move that time, as in `spec/failover.pml`. After a restart between
+the confirmation and the end of standby, the right still counts from the latter.
+
+**Test.** `TestFailbackVotesFromConfirmation`.
