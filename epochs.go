@@ -154,8 +154,11 @@ func (n *Node) openEpochs() (err error) {
 		SyncRounds:         func(ctx context.Context) error { return n.beacon.SyncRounds(ctx) },
 		HasOverdueRound:    n.hasOverdueRound,
 		HasEndedOnPeers:    func(epoch handover.Epoch) bool { return n.health.exchange.HasEpochEnded(epoch) },
-		FindPeersPeriod:    func(epoch *uint64) time.Duration { return n.health.exchange.FindMajorityPeriod(epoch) },
-		OnMembers:          n.handleMemberChange,
+		FindPeersPeriod:    func() time.Duration { return n.health.exchange.FindMajorityPeriod(nil) },
+		ListPeersPeriods: func(epoch uint64) (voters, all map[chain.ValidatorID]time.Duration) {
+			return n.health.exchange.ListWitnessedPeriods(epoch)
+		},
+		OnMembers: n.handleMemberChange,
 		OnPlanChange: func() {
 			n.gossip.NotifyEpochChange()
 			n.beacon.NotifyEpochChange()

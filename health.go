@@ -280,7 +280,7 @@ func (c *factCollector) addConnectivity() {
 }
 
 func (c *factCollector) addDisagreements() {
-	c.node.health.exchange.PublishReport(c.facts.Network.BeaconPeriod, c.views, c.facts.Plan)
+	c.node.health.exchange.PublishReport(c.facts.Network.BeaconPeriod, c.views, c.facts.Plan, c.node.epochs.ListWitnessedPeriods())
 	active, _ := c.facts.Plan.FindActive()
 	c.facts.Disagreements = c.node.health.exchange.CompareReports(active.Start, func(number uint64) bool {
 		_, isPlanned := c.facts.Plan.FindEpoch(number)

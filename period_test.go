@@ -1,6 +1,8 @@
 package tuvara_test
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -114,5 +117,99 @@ func TestWrongPeriodOnEmptyDiskServesNoDueTimeAndCanBeCorrected(t *testing.T) {
 	network.Configs[4].Network = network.File
 	if info, err := network.StartNode(t, 4).GetBeaconInfo(1); info.Period != 1 {
 		t.Errorf("the period is %d s with error %v after the correction, expected 1 s", info.Period, err)
+	}
+}
+
+// deletePeriodPin stops a node, and leaves its epochs' periods as the second release stores them.
+func deletePeriodPin(t *testing.T, network *nodetest.Network, index int) {
+	t.Helper()
+	node := network.Nodes[index]
+	require.NoError(t, node.Stop())
+	database, err := store.Open(t.Context(), slog.Default(), network.Configs[index].DataDirectory, node.ID(), network.File.ChainID)
+	require.NoError(t, err)
+	err = database.Write(store.Record{Bucket: "network", Key: []byte("beacon_period")}, store.Record{Bucket: "network", Key: []byte("provisional_beacon_period")})
+	require.NoError(t, errors.Join(err, database.Close()))
+}
+
+func waitForDisputedPeriod(t *testing.T, node *nodetest.Node, epoch uint64) {
+	t.Helper()
+	nodetest.WaitUntil(t, "the node refuses to serve the wrong period", func() bool {
+		_, err := node.GetBeaconInfo(epoch)
+		return errors.Is(err, api.ErrUnavailable)
+	})
+}
+
+// The network's period changed under the second release. The five new validators outnumber the members.
+func TestNewValidatorsNeitherServeNorSpreadGuessedPeriod(t *testing.T) {
+	require.E2E(t)
+	t.Parallel()
+	const memberCount = 4
+	network := nodetest.NewNetwork(t, 9)
+	for index := range memberCount {
+		network.StartNode(t, index)
+	}
+	announcement := network.NewAnnouncement(1, memberCount, time.Hour)
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes[:memberCount]...)
+	for _, member := range network.Nodes[:memberCount] {
+		member.WaitForState(t, 1, api.StateSucceeded)
+	}
+	for index := range memberCount {
+		deletePeriodPin(t, network, index)
+	}
+	network.File.BeaconPeriod = 3 * time.Second
+	network.SetWallClock(announcement.EpochStart.Add(time.Second))
+	for index := range network.Nodes {
+		nodetest.AnnounceEpoch(t, announcement, network.StartNode(t, index))
+	}
+	for _, node := range network.Nodes {
+		nodetest.WaitUntil(t, "the node has three peers", func() bool { return node.GetStatus().GossipPeerCount >= 3 })
+	}
+	for _, node := range network.Nodes[memberCount:] {
+		node.WaitForState(t, 1, api.StateCertified)
+		waitForDisputedPeriod(t, node, 1)
+	}
+	for index, member := range network.Nodes[:memberCount] {
+		if info, err := member.GetBeaconInfo(1); info.Period != 1 {
+			t.Errorf("member %d has period %d s with error %v, expected 1 s", index, info.Period, err)
+		}
+	}
+}
+
+func TestMistakenPeriodOfEndedEpochIsNotServed(t *testing.T) {
+	require.E2E(t)
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 5)
+	mistaken := *network.File
+	mistaken.BeaconPeriod = 30 * time.Minute
+	network.File.BeaconPeriod = time.Hour
+	for index := range 4 {
+		network.StartNode(t, index)
+	}
+	announcements := []*chain.Announcement{network.NewAnnouncement(1, 4, time.Hour), network.NewAnnouncement(2, 4, 2*time.Hour)}
+	for _, announcement := range announcements {
+		nodetest.AnnounceEpoch(t, announcement, network.Nodes[:4]...)
+		for _, member := range network.Nodes[:4] {
+			member.WaitForState(t, announcement.Epoch, api.StateSucceeded)
+		}
+	}
+	// Without peers the node stores no verdict, like the second release.
+	for _, member := range network.Nodes[:4] {
+		require.NoError(t, member.Stop())
+	}
+	network.Configs[4].Network = &mistaken
+	nodetest.AnnounceEpoch(t, announcements[0], network.StartNode(t, 4))
+	deletePeriodPin(t, network, 4)
+
+	network.Configs[4].Network = network.File
+	network.SetWallClock(announcements[1].EpochStart.Add(time.Second))
+	for index := range network.Nodes {
+		nodetest.AnnounceEpoch(t, announcements[1], network.StartNode(t, index))
+	}
+	node := network.Nodes[4]
+	node.WaitForState(t, 1, api.StateCertified)
+	node.WaitForState(t, 2, api.StateCertified)
+	waitForDisputedPeriod(t, node, 1)
+	if info, err := node.GetBeaconInfo(2); info.Period != 3600 {
+		t.Errorf("epoch 2 has period %d s with error %v, expected 3600 s", info.Period, err)
 	}
 }

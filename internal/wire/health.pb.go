@@ -26,9 +26,13 @@ type HealthReport struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	BeaconPeriodSeconds uint32                 `protobuf:"varint,1,opt,name=beacon_period_seconds,json=beaconPeriodSeconds,proto3" json:"beacon_period_seconds,omitempty"`
 	// The sender's active epoch and the announced ones that start first: at most 8.
-	Epochs        []*HealthEpoch `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epochs []*HealthEpoch `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// From wire version 4: the numbers of the sender's last version 1 epochs, at most 128, and the period of each. The period
+	// is 0 if the sender stored the announcement after the epoch's start, and its peers have not confirmed the period.
+	WitnessedEpochs        []uint64 `protobuf:"varint,3,rep,packed,name=witnessed_epochs,json=witnessedEpochs,proto3" json:"witnessed_epochs,omitempty"`
+	WitnessedPeriodSeconds []uint32 `protobuf:"varint,4,rep,packed,name=witnessed_period_seconds,json=witnessedPeriodSeconds,proto3" json:"witnessed_period_seconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -71,6 +75,20 @@ func (x *HealthReport) GetBeaconPeriodSeconds() uint32 {
 func (x *HealthReport) GetEpochs() []*HealthEpoch {
 	if x != nil {
 		return x.Epochs
+	}
+	return nil
+}
+
+func (x *HealthReport) GetWitnessedEpochs() []uint64 {
+	if x != nil {
+		return x.WitnessedEpochs
+	}
+	return nil
+}
+
+func (x *HealthReport) GetWitnessedPeriodSeconds() []uint32 {
+	if x != nil {
+		return x.WitnessedPeriodSeconds
 	}
 	return nil
 }
@@ -223,10 +241,12 @@ var File_health_proto protoreflect.FileDescriptor
 
 const file_health_proto_rawDesc = "" +
 	"\n" +
-	"\fhealth.proto\x12\ttuvara.v1\"r\n" +
+	"\fhealth.proto\x12\ttuvara.v1\"\xd7\x01\n" +
 	"\fHealthReport\x122\n" +
 	"\x15beacon_period_seconds\x18\x01 \x01(\rR\x13beaconPeriodSeconds\x12.\n" +
-	"\x06epochs\x18\x02 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochs\"\xd0\x01\n" +
+	"\x06epochs\x18\x02 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochs\x12)\n" +
+	"\x10witnessed_epochs\x18\x03 \x03(\x04R\x0fwitnessedEpochs\x128\n" +
+	"\x18witnessed_period_seconds\x18\x04 \x03(\rR\x16witnessedPeriodSeconds\"\xd0\x01\n" +
 	"\vHealthEpoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12-\n" +
 	"\x12start_milliseconds\x18\x02 \x01(\x03R\x11startMilliseconds\x12,\n" +

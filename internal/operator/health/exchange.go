@@ -61,11 +61,16 @@ func NewExchange(sendPayload func(gossip.LinkID, []byte)) *Exchange {
 	return &Exchange{sendPayload: sendPayload, links: map[gossip.LinkID]*linkState{}}
 }
 
-// PublishReport sets this node's report: its configured period, and its views of up to MaxReportedEpochs epochs of plan.
-func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan) {
+// PublishReport sets this node's report: its configured period, its views of up to MaxReportedEpochs epochs of plan, and
+// the periods that it has witnessed, by epoch.
+func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan, witnessed map[uint64]time.Duration) {
 	report := &wire.HealthReport{BeaconPeriodSeconds: uint32(beaconPeriod / time.Second)}
 	for _, view := range views {
 		report.Epochs = append(report.Epochs, encodeEpoch(view, plan))
+	}
+	report.WitnessedEpochs = slices.Sorted(maps.Keys(witnessed))
+	for _, number := range report.WitnessedEpochs {
+		report.WitnessedPeriodSeconds = append(report.WitnessedPeriodSeconds, uint32(witnessed[number]/time.Second))
 	}
 	payload := wire.Marshal(report)
 	e.mutex.Lock()
@@ -115,7 +120,7 @@ func (e *Exchange) HandlePayload(link gossipservice.Link, payload []byte) {
 	}
 	report := &wire.HealthReport{}
 	err := wire.Unmarshal(payload, report)
-	if err != nil || len(report.Epochs) > MaxReportedEpochs {
+	if err != nil || len(report.Epochs) > MaxReportedEpochs || len(report.WitnessedEpochs) != len(report.WitnessedPeriodSeconds) {
 		return
 	}
 	e.mutex.Lock()
@@ -178,6 +183,12 @@ func (e *Exchange) CompareReports(activeStart time.Time, isStored func(number ui
 func (e *Exchange) selectReports() (*wire.HealthReport, map[chain.ValidatorID]*wire.HealthReport) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	voters, _ := e.listReports()
+	return e.own, voters
+}
+
+// listReports requires the mutex.
+func (e *Exchange) listReports() (voters, all map[chain.ValidatorID]*wire.HealthReport) {
 	all, outbound := map[chain.ValidatorID]*wire.HealthReport{}, map[chain.ValidatorID]*wire.HealthReport{}
 	for _, id := range slices.Sorted(maps.Keys(e.links)) {
 		if link := e.links[id]; link.report != nil {
@@ -188,9 +199,9 @@ func (e *Exchange) selectReports() (*wire.HealthReport, map[chain.ValidatorID]*w
 		}
 	}
 	if len(outbound) >= minOutboundVoters {
-		return e.own, outbound
+		return outbound, all
 	}
-	return e.own, all
+	return all, all
 }
 
 // tally holds the distinct peers that claim each value.

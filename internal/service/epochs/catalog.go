@@ -32,7 +32,9 @@ type indexTag byte
 const (
 	tagDescriptor        indexTag = 'a'
 	tagCancelled         indexTag = 'c'
+	tagPeriodDisputed    indexTag = 'd'
 	tagFailure           indexTag = 'f'
+	tagPeriodConfirmed   indexTag = 'k'
 	tagAnnouncedLate     indexTag = 'l'
 	tagProvisionalPeriod indexTag = 'p'
 	tagRoundsResumed     indexTag = 'q'
@@ -41,7 +43,7 @@ const (
 	tagTranscriptPruned  indexTag = 't'
 	tagVerifiedRound     indexTag = 'v'
 
-	tagCount      = 10
+	tagCount      = 12
 	positionSize  = 16
 	indexPageSize = 256
 )
@@ -65,6 +67,8 @@ type Record struct {
 	AreRoundsResumed bool
 	// HasProvisionalPeriod means that BeaconPeriod came from a network file that no peers had confirmed.
 	HasProvisionalPeriod bool
+	// IsPeriodConfirmed and IsPeriodDisputed are the last verdict on a version 1 epoch's BeaconPeriod. The first is final.
+	IsPeriodConfirmed, IsPeriodDisputed bool
 }
 
 // descriptor is the stored form of a Record's immutable fields, in nanoseconds.
@@ -87,6 +91,13 @@ func (r Record) encodeMarkerDeletion(tag indexTag) store.Record {
 	deletion := r.encodeMarker(tag)
 	deletion.Value = nil
 	return deletion
+}
+
+func (r Record) encodeFlag(tag indexTag, isSet bool) store.Record {
+	if isSet {
+		return r.encodeMarker(tag)
+	}
+	return r.encodeMarkerDeletion(tag)
 }
 
 // encodeDescriptor returns the records that add the epoch to the index.
@@ -113,6 +124,10 @@ func (r *Record) applyMarker(tag indexTag) {
 		r.AreRoundsPruned = true
 	case tagProvisionalPeriod:
 		r.HasProvisionalPeriod = true
+	case tagPeriodConfirmed:
+		r.IsPeriodConfirmed = true
+	case tagPeriodDisputed:
+		r.IsPeriodDisputed = true
 	case tagRoundsResumed:
 		r.AreRoundsResumed = true
 	case tagTranscriptPruned:

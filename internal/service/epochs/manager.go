@@ -55,8 +55,11 @@ type Config struct {
 	HasOverdueRound func(epoch uint64) bool
 	// HasEndedOnPeers reports whether the peers agree that a later epoch is active.
 	HasEndedOnPeers func(handover.Epoch) bool
-	// FindPeersPeriod returns the beacon period that most peers report for an epoch, or with nil for their network files, or 0.
-	FindPeersPeriod func(epoch *uint64) time.Duration
+	// ListPeersPeriods returns the period that each peer reports as a witness of an epoch, or 0. voters is the subset that
+	// malicious peers cannot fill by dialing.
+	ListPeersPeriods func(epoch uint64) (voters, all map[chain.ValidatorID]time.Duration)
+	// FindPeersPeriod returns the beacon period of most peers' network files, or 0.
+	FindPeersPeriod func() time.Duration
 	// OnMembers receives the first member sets during Run, and then each change.
 	OnMembers func(MemberSets)
 	// OnPlanChange is called after a change of the snapshot, of an epoch's role or result, and after a step of the clock.
@@ -159,6 +162,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	loops.Go(func() { m.runLoop(m.storageSignal, m.maintainStorage) })
 	loops.Go(func() { m.runLoop(m.startSignal, m.storeStarts) })
 	loops.Go(func() { m.runLoop(newSignal(), (&periodChecker{manager: m}).checkPeriod) })
+	loops.Go(func() { m.runLoop(newSignal(), (&epochPeriodChecker{manager: m}).checkPeriods) })
 	loops.Wait()
 	return m.close()
 }

@@ -174,11 +174,11 @@ func (n *testNetwork) openNode(node *testNode) error {
 		},
 		HasOverdueRound: func(epoch uint64) bool { return node.overdueEpoch.Load() == epoch },
 		HasEndedOnPeers: func(epoch handover.Epoch) bool { return epoch.Number < node.activeEpochOfPeers.Load() },
-		FindPeersPeriod: func(epoch *uint64) time.Duration {
-			if epoch != nil {
-				return time.Duration(node.epochPeriodOfPeers.Load())
-			}
-			return time.Duration(node.periodOfPeers.Load())
+		FindPeersPeriod: func() time.Duration { return time.Duration(node.periodOfPeers.Load()) },
+		ListPeersPeriods: func(uint64) (voters, all map[chain.ValidatorID]time.Duration) {
+			period := time.Duration(node.epochPeriodOfPeers.Load())
+			all = map[chain.ValidatorID]time.Duration{{1}: period, {2}: period}
+			return all, all
 		},
 		OnMembers:    func(members MemberSets) { node.members.Store(&members) },
 		OnPlanChange: func() {},

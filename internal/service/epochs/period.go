@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -81,9 +80,10 @@ func (m *Manager) pinNewPeriod(pinned time.Duration) error {
 func (m *Manager) replaceDisputedPeriod() error {
 	var descriptors []store.Record
 	err := m.catalog.visitDescending(nil, indexPageSize, func(record Record) bool {
-		if record.HasProvisionalPeriod {
+		if record.HasProvisionalPeriod && !record.IsPeriodConfirmed {
 			record.BeaconPeriod = m.network.BeaconPeriod
 			descriptors = append(descriptors, record.encodeDescriptor()...)
+			descriptors = append(descriptors, record.encodeMarkerDeletion(tagPeriodDisputed))
 		}
 		return true
 	})
@@ -126,72 +126,18 @@ func (c *periodChecker) checkPeriod(now timing.Instant) (time.Duration, error) {
 		return math.MaxInt64, nil
 	}
 	var err error
-	switch peersPeriod := m.config.FindPeersPeriod(nil); {
+	switch peersPeriod := m.config.FindPeersPeriod(); {
 	case peersPeriod != m.network.BeaconPeriod:
 		c.confirmAt.Stop()
 		if peersPeriod != 0 && m.getPeriodState() != periodDisputed {
 			err = m.storePeriodState(periodDisputed)
 		}
 	case c.confirmAt.IsDue(now.Monotonic):
-		err = m.confirmPeriod()
+		err = m.storePeriodState(periodConfirmed)
 	default:
 		c.confirmAt.ArmBy(now.Monotonic + timing.RedialTime)
 	}
 	return periodCheckInterval, err
-}
-
-// CheckDueTimes is [api.ErrUnavailable] if peers contradict the provisional period of an epoch.
-func (m *Manager) CheckDueTimes(number uint64) error {
-	record, err := m.GetRecord(number)
-	if err != nil {
-		return err
-	}
-	return m.checkProvisionalPeriod(record)
-}
-
-func (m *Manager) checkProvisionalPeriod(record Record) error {
-	if !m.isPeriodContradicted(record) {
-		return nil
-	}
-	return api.Errorf(api.ErrUnavailable, "the due times of epoch %d are unknown: it has beacon_period %s on this node, "+
-		"which its peers do not confirm; if the network file is wrong, correct it and restart", record.Number, record.BeaconPeriod)
-}
-
-func (m *Manager) isPeriodContradicted(record Record) bool {
-	state := m.getPeriodState()
-	if state == periodConfirmed {
-		return false
-	}
-	if !record.HasProvisionalPeriod {
-		return m.hasMistakenPeriod(record)
-	}
-	peersPeriod := cmp.Or(m.config.FindPeersPeriod(&record.Number), m.config.FindPeersPeriod(nil))
-	return peersPeriod != record.BeaconPeriod && (peersPeriod != 0 || state == periodDisputed)
-}
-
-// hasMistakenPeriod reports whether the network file and the peers agree on another period than a version 1 epoch's. An
-// older release may have stored it under a file that has been corrected since.
-func (m *Manager) hasMistakenPeriod(record Record) bool {
-	found := m.window.findEntry(record.Number)
-	return found != nil && found.announcement.BeaconPeriod == 0 && record.BeaconPeriod != m.network.BeaconPeriod &&
-		m.config.FindPeersPeriod(&record.Number) == m.network.BeaconPeriod
-}
-
-// confirmPeriod pins the period for good, unless the peers contradict that of an epoch. It never adopts theirs: after a
-// change under an older release, peers with empty disks have only guessed it from their network files.
-func (m *Manager) confirmPeriod() error {
-	for _, entry := range m.window.listEntries() {
-		if m.isPeriodContradicted(*entry.record.Load()) {
-			return nil
-		}
-	}
-	return m.storePeriodState(periodConfirmed)
-}
-
-// HasDisputedPeriod is CheckDueTimes for an epoch in memory. It never waits for the disk.
-func (m *Manager) HasDisputedPeriod(number uint64) bool {
-	found := m.window.findEntry(number)
-	return found != nil && m.checkProvisionalPeriod(*found.record.Load()) != nil
 }
 
 // readPeriod returns 0 if key has no value.

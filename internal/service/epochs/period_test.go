@@ -86,12 +86,21 @@ func TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone(t *testing.T) {
 		node.periodOfPeers.Store(int64(time.Minute))
 		node.epochPeriodOfPeers.Store(int64(time.Minute))
 		network.restartNode(node)
-		requireValue(node.Announce(network.newAnnouncement(2)))
 		for range 2 {
 			expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
 			advanceClock(time.Minute)
 		}
+		// Peers of earlier releases stop reporting an epoch when it ends.
 		node.epochPeriodOfPeers.Store(0)
+		for range 2 {
+			advanceClock(time.Minute)
+			expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+			network.restartNode(node)
+		}
+		node.epochPeriodOfPeers.Store(int64(time.Second))
+		advanceClock(time.Minute)
+		requireValue(node.Announce(network.newAnnouncement(2)))
+		node.epochPeriodOfPeers.Store(int64(time.Minute))
 		advanceClock(time.Minute)
 
 		node.periodOfPeers.Store(int64(time.Hour))
@@ -103,6 +112,25 @@ func TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone(t *testing.T) {
 			}
 			network.restartNode(node)
 		}
+	})
+}
+
+// The node cannot tell a corrected mistake from a change of the network's period, after which the stored one is right.
+func TestMistakenPeriodWithoutWitnessIsNotServed(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		network.storeOlderEpochs(node, 1)
+		network.restartNode(node)
+		network.storeOlderEpochs(node, 0, pinDeletions...)
+		network.file.BeaconPeriod = time.Minute
+		node.periodOfPeers.Store(int64(time.Minute))
+		network.restartNode(node)
+		advanceClock(time.Minute)
+		var violation error
+		if node.CheckDueTimes(1) == nil {
+			violation = errors.New("epoch 1 is served with period 1s, expected 1m or an error")
+		}
+		require.KnownBug(t, "retention-4", violation)
 	})
 }
 

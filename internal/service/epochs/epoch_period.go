@@ -1,0 +1,160 @@
+package epochs
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
+)
+
+// A version 1 announcement holds no period, so a node stores its network file's with it. The committee may use another: the
+// file can be wrong, and the second release let it change. So until an epoch's period is confirmed, the node compares it with
+// that of the witnesses: the nodes that stored the announcement before the epoch's start, or whose period is confirmed. It
+// serves no due time from when they contradict it until they agree. It never adopts their period, because they may lie.
+
+// maxReportedPeriodCount keeps a health report below the size that earlier releases accept.
+const maxReportedPeriodCount = 128
+
+// getWitnessedPeriod returns 0 if this node is no witness.
+func (r Record) getWitnessedPeriod() time.Duration {
+	if r.IsAnnouncedLate && !r.IsPeriodConfirmed {
+		return 0
+	}
+	return r.BeaconPeriod
+}
+
+func (e *entry) hasUnconfirmedPeriod() bool {
+	return e.announcement.BeaconPeriod == 0 && !e.record.Load().IsPeriodConfirmed
+}
+
+// ListWitnessedPeriods returns the period of each of the last version 1 epochs in memory, or 0 if this node is no witness.
+func (m *Manager) ListWitnessedPeriods() map[uint64]time.Duration {
+	periods := map[uint64]time.Duration{}
+	for _, entry := range m.window.listEntries() {
+		if entry.announcement.BeaconPeriod == 0 && len(periods) < maxReportedPeriodCount {
+			periods[entry.announcement.Epoch] = entry.record.Load().getWitnessedPeriod()
+		}
+	}
+	return periods
+}
+
+// findWitnessedPeriod returns the period of most members, or else of most voting peers, or 0. For a node that is no witness,
+// most of the witnesses among its peers suffice too, but may be so few that isConclusive is false.
+func (m *Manager) findWitnessedPeriod(epoch *entry) (period time.Duration, isConclusive bool) {
+	voters, peers := m.config.ListPeersPeriods(epoch.announcement.Epoch)
+	ownPeriod := epoch.record.Load().getWitnessedPeriod()
+	members := map[chain.ValidatorID]time.Duration{}
+	for _, member := range epoch.announcement.Members {
+		members[member.ID] = peers[member.ID]
+		if member.ID == m.config.Self {
+			members[member.ID] = ownPeriod
+		}
+	}
+	for _, periods := range []map[chain.ValidatorID]time.Duration{members, voters} {
+		if period, count := findMajorityOfWitnesses(periods); count > max(1, len(periods)/2) {
+			return period, true
+		}
+	}
+	if ownPeriod == 0 {
+		period, _ = findMajorityOfWitnesses(voters)
+		fallback, _ := findMajorityOfWitnesses(peers)
+		period = cmp.Or(period, fallback)
+	}
+	return period, false
+}
+
+// findMajorityOfWitnesses returns the value of most nonzero periods and its count, or zeros.
+func findMajorityOfWitnesses(periods map[chain.ValidatorID]time.Duration) (time.Duration, int) {
+	counts := map[time.Duration]int{}
+	for _, period := range periods {
+		counts[period]++
+	}
+	for period, count := range counts {
+		if period != 0 && 2*count > len(periods)-counts[0] {
+			return period, count
+		}
+	}
+	return 0, 0
+}
+
+// CheckDueTimes is [api.ErrUnavailable] if peers contradict the unconfirmed period of an epoch.
+func (m *Manager) CheckDueTimes(number uint64) error {
+	record, err := m.GetRecord(number)
+	if err != nil || !m.isPeriodContradicted(record) {
+		return err
+	}
+	return api.Errorf(api.ErrUnavailable, "the due times of epoch %d are unknown: it has beacon_period %s on this node, "+
+		"which its peers do not confirm; if the network file is wrong, correct it and restart", record.Number, record.BeaconPeriod)
+}
+
+// HasDisputedPeriod is CheckDueTimes for an epoch in memory. It never waits for the disk.
+func (m *Manager) HasDisputedPeriod(number uint64) bool {
+	found := m.window.findEntry(number)
+	return found != nil && m.isPeriodContradicted(*found.record.Load())
+}
+
+func (m *Manager) isPeriodContradicted(record Record) bool {
+	if record.IsPeriodConfirmed {
+		return false
+	}
+	if found := m.window.findEntry(record.Number); found != nil && found.hasUnconfirmedPeriod() {
+		if period, _ := m.findWitnessedPeriod(found); period != 0 {
+			return period != record.BeaconPeriod
+		}
+	}
+	state := m.getPeriodState()
+	if record.IsPeriodDisputed || !record.HasProvisionalPeriod || state == periodConfirmed {
+		return record.IsPeriodDisputed
+	}
+	filePeriod := m.config.FindPeersPeriod()
+	return filePeriod != record.BeaconPeriod && (filePeriod != 0 || state == periodDisputed)
+}
+
+// epochPeriodChecker stores the witnesses' verdicts, so that they outlast those peers and a restart. One goroutine owns it.
+type epochPeriodChecker struct {
+	manager *Manager
+	// confirmAt is that of periodChecker for each epoch.
+	confirmAt map[uint64]timing.Deadline
+}
+
+// checkPeriods returns the delay until its next call.
+func (c *epochPeriodChecker) checkPeriods(now timing.Instant) (time.Duration, error) {
+	m, previous := c.manager, c.confirmAt
+	c.confirmAt = map[uint64]timing.Deadline{}
+	for _, entry := range m.window.listEntries() {
+		if !entry.hasUnconfirmedPeriod() {
+			continue
+		}
+		record := entry.record.Load()
+		period, isConclusive := m.findWitnessedPeriod(entry)
+		isDisputed, isConfirmed := period != record.BeaconPeriod, false
+		if confirmAt := previous[record.Number]; isConclusive && !isDisputed {
+			confirmAt.ArmBy(now.Monotonic + timing.RedialTime)
+			c.confirmAt[record.Number] = confirmAt
+			isConfirmed = confirmAt.IsDue(now.Monotonic)
+		}
+		if isConfirmed || (period != 0 && isDisputed != record.IsPeriodDisputed) {
+			if err := m.storePeriodVerdict(record.Number, isConfirmed, isDisputed); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return periodCheckInterval, nil
+}
+
+func (m *Manager) storePeriodVerdict(number uint64, isConfirmed, isDisputed bool) error {
+	return m.useEntry(number, nil, func(checked *entry) error {
+		record := checked.record.Load()
+		err := m.writeRecords(record.encodeFlag(tagPeriodConfirmed, isConfirmed), record.encodeFlag(tagPeriodDisputed, isDisputed))
+		if err != nil {
+			return err
+		}
+		m.window.updateRecord(checked, func(record *Record) {
+			record.IsPeriodConfirmed = isConfirmed
+			record.IsPeriodDisputed = isDisputed
+		})
+		return nil
+	})
+}
