@@ -145,10 +145,13 @@ func buildProcessFailure(format string, arguments ...any) checkReport {
 var damageCrashPrefixes = []string{"panic: ", "unexpected fault address", "runtime: goroutine stack exceeds", "fatal error: checkptr"}
 
 // classifyCrash reports damage only if the file can have caused the crash, because an operator discards a corrupt database.
+// Other output, such as the host program's or the race detector's, can precede the runtime's report.
 func classifyCrash(crashOutput string) checkReport {
-	cause, _, _ := strings.Cut(crashOutput, "\n")
-	if !slices.ContainsFunc(damageCrashPrefixes, func(prefix string) bool { return strings.HasPrefix(cause, prefix) }) {
-		return buildProcessFailure("failed: %.200s", cause)
+	lines := strings.Split(crashOutput, "\n")
+	for _, line := range lines {
+		if slices.ContainsFunc(damageCrashPrefixes, func(prefix string) bool { return strings.HasPrefix(line, prefix) }) {
+			return checkReport{Damage: fmt.Sprintf("its check crashed: %.200s", line)}
+		}
 	}
-	return checkReport{Damage: fmt.Sprintf("its check crashed: %.200s", cause)}
+	return buildProcessFailure("failed: %.200s", lines[0])
 }

@@ -143,6 +143,7 @@ func TestCrashFromResourceLimitIsNoCorruption(t *testing.T) {
 		"SIGQUIT: quit": false,
 		"unexpected fault address 0x7f0000000000":      true,
 		"panic: the page tree is larger than the file": true,
+		"WARNING: DATA RACE\nfatal error: checkptr":    true,
 	} {
 		if err := classifyCrash(output).getError(); err == nil || errors.Is(err, ErrCorrupt) != isCorrupt {
 			t.Errorf("error after %q is %v, expected ErrCorrupt: %t", output, err, isCorrupt)
