@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { join } from "node:path";
 import test from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import { Network } from "./network.js";
 
@@ -62,6 +63,7 @@ test("the status page follows a running node", async (t) => {
   await t.test("shows a failed epoch with its missing members and the next step", async () => {
     const abortCount = memberCount - quorum + 1;
     await startNodesUpTo(abortCount);
+    await setTimeout(1000); // Only a process that ran before ceremony_start, also on its peers' clocks, may abort.
     await network.announceEpoch(network.createAnnouncement(1, 5000));
     await waitForText("#conditions .critical", "Epoch 1 failed");
     await waitForText("#ceremony-next", "announces another");
