@@ -15,12 +15,17 @@ import (
 // relaying the messages of malicious members never exhausts an honest member's budget.
 const (
 	eventCost = 5 * time.Microsecond
-	// hashCost covers sorting or looking up one hash, and messageCost encoding or refusing one message.
+	// hashCost covers sorting or looking up one hash, and messageCost encoding one message.
 	hashCost           = 200 * time.Nanosecond
 	messageCost        = 3 * time.Microsecond
 	signatureCheckCost = 100 * time.Microsecond
 	// storageCost covers one message's part of a commit and of the syncs that follow it.
 	storageCost = 100 * time.Microsecond
+	// decodingCost covers decoding, hashing, sorting and looking up one received message, and collecting its garbage.
+	decodingCost = 10 * time.Microsecond
+	// distantRoundChangeCost is several times the work, so that a flood stays cheap on a slow or shared core. An honest
+	// member signs at most a few such messages per round.
+	distantRoundChangeCost = time.Millisecond
 	// A complaint costs complaintCheckCost, and commitmentCheckCost for each commitment of its dealing.
 	complaintCheckCost  = time.Millisecond
 	commitmentCheckCost = 12 * time.Microsecond
@@ -68,7 +73,7 @@ func (a *admission) receiveBatch(sender int, batch *wire.MessageBatch) (time.Dur
 	if err != nil {
 		return 0, err
 	}
-	totalCost := time.Duration(len(messages)) * messageCost
+	totalCost := time.Duration(len(messages)) * decodingCost
 	received := make([]receivedMessage, len(messages))
 	for index, message := range messages {
 		if err := a.validateFormat(message); err != nil {
@@ -132,6 +137,9 @@ func (a *admission) receiveMessage(sender int, message *Message, signingBytes []
 	a.accept(message)
 	if message.Kind == KindRoundChange {
 		// Its author can replace it any number of times.
+		if sender == message.Author && !a.isRelayable(message) {
+			return distantRoundChangeCost, nil
+		}
 		return signatureCheckCost + storageCost, nil
 	}
 	return 0, nil

@@ -240,3 +240,25 @@ func TestLaterProcessTakesPresenceFromAborts(t *testing.T) {
 		t.Errorf("the progress at the end is %+v, expected that member 3 was present and member 4 was not", progress)
 	}
 }
+
+func TestOnlyAuthorPaysForDistantRoundChange(t *testing.T) {
+	for _, test := range []struct {
+		sender    int
+		round     uint32
+		isCharged bool
+	}{{2, 1, false}, {2, 100, true}, {3, 100, false}} {
+		f := newFixture(t)
+		frame := f.buildBatchFrame(f.signAs(2, Message{Kind: KindRoundChange, Stage: StageDealings, Round: test.round}))
+		if cost := f.deliverFrame(test.sender, frame).Cost; (cost >= distantRoundChangeCost) != test.isCharged {
+			t.Errorf("%+v: cost is %v, and distantRoundChangeCost is %v", test, cost, distantRoundChangeCost)
+		}
+	}
+}
+
+func TestDuplicatesAreChargedForDecoding(t *testing.T) {
+	f := newFixture(t)
+	messages := slices.Repeat([]*Message{f.signAs(2, Message{Kind: KindAbort})}, MaxBatchLength)
+	if cost, expected := f.deliverMessages(messages...).Cost, MaxBatchLength*decodingCost; cost < expected {
+		t.Errorf("cost is %v, expected at least %v", cost, expected)
+	}
+}

@@ -111,7 +111,7 @@ func TestBatchChecksOneFalseComplaintPerBlockedMember(t *testing.T) {
 		complaints = append(complaints, f.signAs(2,
 			Message{Kind: KindComplaint, Subject: chain.Hash(f.outcome.summary.DealingHash), Body: []byte{byte(index), byte(index >> 8)}}))
 	}
-	if cost, limit := f.deliverMessages(complaints...).Cost, MaxBatchLength*messageCost+2*complaintCheckCost; cost > limit {
+	if cost, limit := f.deliverMessages(complaints...).Cost, MaxBatchLength*decodingCost+2*complaintCheckCost; cost > limit {
 		t.Errorf("cost of %d false complaints is %d, expected at most %d", len(complaints), cost, limit)
 	}
 
