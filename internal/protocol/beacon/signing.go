@@ -30,8 +30,7 @@ type signer struct {
 }
 
 // updateConfirmedWall reads the clocks of a clock-paced epoch's connected members. With too few of them, as on short-lived
-// connections or just after a start, the gossip peers that this node chose count too. Inbound links count only in the
-// absence of both.
+// connections or just after a start, the gossip peers that this node chose count too.
 func (s *signer) updateConfirmedWall(e *epochState) {
 	if e.IsChainPaced() || !e.isMember {
 		return
@@ -44,30 +43,19 @@ func (s *signer) updateConfirmedWall(e *epochState) {
 			}
 		}
 	}
-	offsets, faultLimit := s.readClockOffsets(e, routes), e.Announcement.FaultLimit()
-	if len(routes) == 0 {
-		for _, link := range s.peers.ListLinks() {
-			routes = replaceRoute(routes, link.GetRoute())
-		}
-		// Any number of malicious validators can dial this node, so no number of them shortens timing.RedialTime.
-		offsets, faultLimit = s.readClockOffsets(e, routes), len(routes)
-	}
-	previousRound := e.getSignableRound()
-	e.confirmedWall = e.clock.UpdateForSigning(*s.now, offsets, faultLimit)
-	// The rounds in between have waited for this node's signature.
-	if e.getSignableRound() > previousRound+1 && e.lacksRounds(s.now.Wall) && previousRound < e.getLastRound() {
-		clear(e.memberGates[:])
-		e.backfill.backoff = backoff{}
-	}
-}
-
-func (s *signer) readClockOffsets(e *epochState, routes []Route) (offsets []time.Duration) {
+	var offsets []time.Duration
 	for _, route := range routes {
 		if offset, isKnown := s.readClockOffset(e, route); isKnown {
 			offsets = append(offsets, offset)
 		}
 	}
-	return offsets
+	previousRound := e.getSignableRound()
+	e.confirmedWall = e.clock.UpdateForSigning(*s.now, offsets, e.Announcement.FaultLimit())
+	// The rounds in between have waited for this node's signature.
+	if e.getSignableRound() > previousRound+1 && e.lacksRounds(s.now.Wall) && previousRound < e.getLastRound() {
+		clear(e.memberGates[:])
+		e.backfill.backoff = backoff{}
+	}
 }
 
 // readClockOffset counts a peer with a longer period as a clock at which only that peer's rounds are due. Version 1 takes the
