@@ -5,3 +5,6 @@
 - **Cause:** Failed epochs filled gossip's window.
 - **Fix:** Gossip offers every retained epoch, and repeats the offers in rotation. See [retention](../retention.md) for the rule and its cost.
 - **Tests:** `TestFailedEpochsDisplaceNeitherActiveEpochNorPredecessor`, `TestAntiEntropyOffersEveryCertificateOfTheWindow`.
+
+**Still open.** In 3 of 14 later runs, two of the five shares were missing after 45 s. In the two runs that were examined, those epochs were
+`certified` and had synced with none of three connected members; the shares arrived after 66 s. The cause is not traced, and no test shows it.

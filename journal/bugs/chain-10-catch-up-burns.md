@@ -6,3 +6,6 @@
 - **Fix:** Each share proof repeats the check.
 - **Cost:** `Sidecar.Run` has another parameter.
 - **Test:** `TestChainNodeThatIsBehindRequestsNoShare`.
+
+**Still open.** A later run burned for 2 of 5 ended epochs. By reading, `hasCaughtUp` accepts one peer's height, which can be stale or as far
+behind. No test shows it.

@@ -5,3 +5,6 @@
 - **Cause:** Any later epoch with a key turned the check for an end off.
 - **Fix:** A cancelled one only voids the statements that name its start. A cancelled chain-paced epoch with a round still turns the check off, because its start has no time.
 - **Tests:** `TestStatementsOfAnEndHoldAfterACancellationAndExpire`.
+
+**Attempt.** A [patch](../attempts/ends-with-successor.patch) names the successor in each statement of an end. It is not applied, because the chain-paced
+seeds 111 and 134 of `beaconsim` then violate G9.

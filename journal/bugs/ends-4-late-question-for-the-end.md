@@ -5,3 +5,6 @@
 - **Cause:** By reading, a member that was idle does not ask the others for the end in time.
 - **Fix:** Not attempted. The case was not run again after the fixes of ends-2 and ends-3.
 - **Test:** None.
+
+**Attempt.** A [patch](../attempts/ends-with-successor.patch) names the successor in each statement of an end. It is not applied, because the chain-paced
+seeds 111 and 134 of `beaconsim` then violate G9.
