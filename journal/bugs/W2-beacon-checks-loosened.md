@@ -22,3 +22,5 @@ schedules, which pass; neither cause was changed.
 |---|---|
 | 217 | G9: a round was verified after 8.5 s, when a cancellation had resumed its epoch, and then waited for commits of up to 7 s. |
 | 430 | G8: most members' clocks had been two hours ahead, so a retired epoch had a future round. They kept dialing each other, by reading for the rounds below it. |
+
+Chain-paced seed 240 violates G9: a verified round is not served within 10 s. Its commits take up to 9.5 s; the cause is not traced.

@@ -6,5 +6,6 @@
 - **Fix:** A cancelled one only voids the statements that name its start. A cancelled chain-paced epoch with a round still turns the check off, because its start has no time.
 - **Tests:** `TestStatementsOfAnEndHoldAfterACancellationAndExpire`.
 
-**Attempt.** A [patch](../attempts/ends-with-successor.patch) names the successor in each statement of an end. It is not applied, because the chain-paced
-seeds 111 and 134 of `beaconsim` then violate G9.
+**Attempt.** A [patch](../attempts/ends-with-successor.patch) names the successor in each statement of an end. Its five `TestEndHolds…` tests fail without it; they also
+cover a late cancellation and a pause, and ends-4 gave 65 extra rounds. It is not applied, because `TestCommitteeWithoutChainNodesStopsAtTheEnd` then violates G9.
+Dropping its rule that most gossip peers can state an end should avoid that.

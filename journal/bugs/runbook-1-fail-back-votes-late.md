@@ -8,3 +8,5 @@
 the confirmation and the end of standby, the right still counts from the latter.
 
 **Test.** `TestFailbackVotesFromConfirmation`.
+
+**Still open (spare-1).** Seen once, by a model that tested the fix: a machine that was off during the failover is confirmed before it knows the spare's record. No test shows it.
