@@ -6,3 +6,4 @@
 - **Fix:** With a gossip link it tries every peer within 150 s, as with a mesh connection. A first fix did so always, and a
   member that was cut off exceeded its limit with 336 dials in 240 s. A pair that gossip does not link either can still take 447 s.
 - **Tests:** `TestNodeWithoutConnectionsDialsEveryPeerWithinThreeMinutes`.
+  `TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes` is the expected failure of the remainder.

@@ -12,5 +12,6 @@ started records it once it has caught up, or after 20 s. A process that started 
 **Cost.** Four bitmaps in the summary, which earlier releases ignore.
 
 **Tests.** `TestMembersPresentAtDeadlineOutlastReconnectionAndRestart`, `TestFailureNamesTheMembersThatStoppedIt`.
+`TestLaterProcessTakesPresenceFromAborts` covers links-2.
 
 **Seen once more,** by a model that checked a history: one process's `missing` for a failed epoch fell from four members to three. It is not traced.

@@ -8,3 +8,6 @@
 which only such a commit leaves. It then refuses.
 
 **Cost.** One more pass over the file per repair. **Test.** `TestDamagedMetaPageOfFirstCommitAfterRollbackIsRefused`.
+
+A root bucket with several leaves changes nothing: every commit of every release stores the checksum total, and so rewrites the leaf with the
+metadata. `TestMetaRepairFindsLastWriterInRootBucketWithSeveralLeaves` checks both the repair and the refusal.

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 )
 
 const (
@@ -27,7 +28,8 @@ func init() { runtime.LockOSThread() }
 func TestMain(m *testing.M) {
 	directory := os.Getenv(writerDirectoryVariable)
 	if directory == "" {
-		os.Exit(m.Run())
+		localnet.Main(m)
+		return
 	}
 	var first, last int
 	if _, err := fmt.Sscan(os.Getenv(writerSequencesVariable), &first, &last); err != nil {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const testStartTime = time.Duration(0)
@@ -373,4 +375,34 @@ func TestNodeWithoutConnectionsDialsEveryPeerWithinThreeMinutes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Two members reach only each other, from a moment after all their dials have failed. Neither has a gossip link.
+func TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes(t *testing.T) {
+	const healAt = 5 * time.Minute
+	ids, isDialed := makeIDs(chain.DefaultCommitteeSize), map[[2]chain.ValidatorID]bool{}
+	members := ids[:12]
+	for _, self := range members {
+		machine := newTestMachine()
+		machine.self = self
+		pending := machine.SetPeers(testStartTime, ids).Dials
+		for now := testStartTime; now < healAt+3*time.Minute; now += 250 * time.Millisecond {
+			for pending = append(pending, machine.HandleTimer(now).Dials...); len(pending) > 0; pending = pending[1:] {
+				isDialed[[2]chain.ValidatorID{self, pending[0]}] = now >= healAt
+				pending = append(pending, machine.HandleDialFailure(now, pending[0], true).Dials...)
+			}
+		}
+	}
+	if expected := len(members) * (len(ids) - 1); len(isDialed) != expected {
+		t.Fatalf("the members dialed %d peers in all, expected %d", len(isDialed), expected)
+	}
+	var violation error
+	for index, first := range members {
+		for _, second := range members[:index] {
+			if !isDialed[[2]chain.ValidatorID{first, second}] && !isDialed[[2]chain.ValidatorID{second, first}] {
+				violation = fmt.Errorf("neither %s nor %s dialed the other", first.Short(), second.Short())
+			}
+		}
+	}
+	require.KnownBug(t, "network-8", violation)
 }

@@ -337,3 +337,20 @@ func TestAddressChangeRevealsBrokenConnection(t *testing.T) {
 		peer.expectEvents(t, "connected", "disconnected")
 	})
 }
+
+func TestCrossedRedialsAfterHandlerErrorLeaveOneConnection(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *testCluster) {
+		sender, receiver := cluster.startConnectedPair()
+		sender.sendPayloads(t, receiver, rejectedPayload, "discarded")
+		advanceTime(time.Minute)
+		cluster.waitForMesh(0, sender, receiver)
+		expected := []string{"connected", rejectedPayload, "disconnected", "connected"}
+		receiver.eventMutex.Lock()
+		if len(receiver.events) > len(expected) {
+			expected = append(expected, "connected") // The preferred dialer's connection replaced the other.
+		}
+		receiver.eventMutex.Unlock()
+		sender.sendPayloads(t, receiver, "delivered")
+		receiver.expectEvents(t, append(expected, "delivered")...)
+	})
+}

@@ -313,3 +313,36 @@ func TestTornCopyIsRepairedAfterInterruptedAttemptAtThatCommit(t *testing.T) {
 		t.Errorf("the bucket has %d records, expected only the confirmed one", len(content))
 	}
 }
+
+func TestMetaRepairFindsLastWriterInRootBucketWithSeveralLeaves(t *testing.T) {
+	directory, key := t.TempDir(), []byte("key")
+	writeDatabaseFile(t, directory, readFixture(t))
+	store := openStore(t, directory)
+	isRefused := func(pageID uint64) bool {
+		damaged := readDatabaseFile(t, directory)
+		clear(damaged[pageID*pageSize:][:pageSize])
+		return checkDamagedFile(t, t.TempDir(), damaged)
+	}
+	// Inline buckets on both sides of metadataBucket split its leaf.
+	for _, name := range "azbycxdw" {
+		require.NoError(t, store.Write(Record{Bucket(name), key, make([]byte, 900)}))
+		if isRefused(0) || isRefused(1) {
+			t.Fatalf("after the write to bucket %c, Open refused a meta page that has a copy", name)
+		}
+	}
+	if leafCount := len(store.synced.bucketTree.children); leafCount < 2 {
+		t.Fatalf("the root bucket has %d child pages, expected at least 2", leafCount)
+	}
+	// Each commit of an earlier release stores the checksum total, and so rewrites the leaf with metadataBucket.
+	require.NoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
+		metadata := transaction.Bucket([]byte(metadataBucket))
+		edit := editor{transaction: transaction, checksumTotal: metadata.Sequence()}
+		if err := edit.putRecord(Record{"a", key, key}); err != nil {
+			return err
+		}
+		return metadata.SetSequence(edit.checksumTotal)
+	}))
+	if !isRefused(store.synced.metas.getCopyPageID()) {
+		t.Error("Open undid the earlier release's commit")
+	}
+}
