@@ -3,9 +3,7 @@
 - **Found by:** a model that tested the reference chain.
 - **Symptom:** After a pause of the chain node, its sidecar obtained the share of every epoch that had ended meanwhile.
 - **Cause:** The check for the catch-up ran only at the start, and each share proof calls `sign`.
-- **Fix:** Each share proof repeats the check.
-- **Cost:** `Sidecar.Run` has another parameter.
+- **Fix:** Each share proof repeats the check. After a pause the peers' heights are stale, so a later run still burned for 2 of 5 ended epochs.
+  A proof now also needs a `ProcessProposal` at the state's height, which CometBFT omits during a catch-up.
+- **Cost:** `Sidecar.Run` has another parameter. A chain node that never receives a proposal in time proves no share.
 - **Test:** `TestChainNodeThatIsBehindRequestsNoShare`.
-
-**Still open.** A later run burned for 2 of 5 ended epochs. By reading, `hasCaughtUp` accepts one peer's height, which can be stale or as far
-behind. No test shows it.

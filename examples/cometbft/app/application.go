@@ -137,6 +137,7 @@ func (a *Application) PrepareProposal(_ context.Context, request *abci.RequestPr
 // ProcessProposal checks only the transaction count: FinalizeBlock ignores an invalid transaction, and an omitted one
 // comes with a later proposer.
 func (a *Application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	a.sidecar.proposalHeight.Store(request.Height)
 	if len(request.Txs) > maxTransactionCount {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ type SidecarConfig struct {
 type Sidecar struct {
 	config     SidecarConfig
 	reconciler *api.Reconciler
+	// proposalHeight is that of the last ProcessProposal, which CometBFT omits for the blocks of a catch-up.
+	proposalHeight atomic.Int64
 
 	// mutex is never held during a call.
 	mutex sync.Mutex
@@ -85,7 +88,8 @@ func (s *Sidecar) Run(ctx context.Context, hasCaughtUp func() bool, submit func(
 	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchRounds) })
 	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchDecision) })
 	s.followState(ctx, proofRetryInterval, func(ctx context.Context, state *State) error {
-		if !hasCaughtUp() {
+		// After a pause, the peers' heights are as old as the node's own.
+		if !hasCaughtUp() || s.proposalHeight.Load() < state.Height {
 			return errors.New("the chain node is behind its peers")
 		}
 		return s.proveShare(ctx, state, submit)

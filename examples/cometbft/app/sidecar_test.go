@@ -130,13 +130,19 @@ func TestChainNodeThatIsBehindRequestsNoShare(t *testing.T) {
 		synctest.Wait()
 		node.isChainBehind.Store(true)
 		c.adoptEpoch()
-		c.commitBlock(c.signMissingRounds(1)...)
-		for _, isBehind := range []bool{true, false} {
-			node.isChainBehind.Store(isBehind)
-			<-time.After(2 * proofRetryInterval)
-			if hasSigned.Load() == isBehind {
-				t.Fatalf("behind is %t and the node was asked to sign is %t, expected a request only after the catch-up", isBehind, hasSigned.Load())
+		// A peer's height can be stale or false, and an old proposal can arrive late, so neither suffices alone.
+		for _, step := range []struct{ isBehind, hasProposal bool }{{true, true}, {false, false}, {false, true}} {
+			if step.hasProposal {
+				_, err := c.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.current.Height + 1})
+				require.NoError(t, err)
 			}
+			c.commitBlock(c.signMissingRounds(1)...)
+			node.isChainBehind.Store(step.isBehind)
+			<-time.After(2 * proofRetryInterval)
+			if expected := !step.isBehind && step.hasProposal; hasSigned.Load() != expected {
+				t.Fatalf("with %+v, a request to sign is %t, expected %t", step, hasSigned.Load(), expected)
+			}
+			node.isChainBehind.Store(true)
 		}
 	})
 }
