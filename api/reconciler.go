@@ -247,15 +247,31 @@ func reconcileRegistry(ctx context.Context, node reconciledNode, storedHash chai
 	return nil
 }
 
+// listStoredEpochs asks for a longer list while later epochs may have pushed one of epochs out of it.
+func listStoredEpochs(ctx context.Context, node reconciledNode, epochs []ChainEpoch) (map[uint64]EpochSummary, error) {
+	for limit := 2*len(epochs) + 1; ; limit = MaxListedEpochs {
+		summaries, err := node.ListEpochs(ctx, min(limit, MaxListedEpochs))
+		if err != nil {
+			return nil, err
+		}
+		stored := make(map[uint64]EpochSummary, len(summaries))
+		for _, summary := range summaries {
+			stored[summary.Epoch] = summary
+		}
+		isMissing := func(epoch ChainEpoch) bool {
+			_, isStored := stored[epoch.Announcement.Epoch]
+			return !isStored
+		}
+		if limit >= MaxListedEpochs || len(summaries) < limit || !slices.ContainsFunc(epochs, isMissing) {
+			return stored, nil
+		}
+	}
+}
+
 func reconcileEpochs(ctx context.Context, node reconciledNode, chainID string, epochs []ChainEpoch) error {
-	// An epoch that higher numbers push out of this list is sent again, which changes nothing.
-	summaries, err := node.ListEpochs(ctx, min(2*len(epochs)+1, MaxListedEpochs))
+	stored, err := listStoredEpochs(ctx, node, epochs)
 	if err != nil {
 		return err
-	}
-	stored := make(map[uint64]EpochSummary, len(summaries))
-	for _, summary := range summaries {
-		stored[summary.Epoch] = summary
 	}
 	var errs []error
 	for _, epoch := range epochs {

@@ -239,8 +239,15 @@ func TestCancellationOnTheNodeAloneIsAConflict(t *testing.T) {
 	network, reconciler, state := startNode(t)
 	require.NoError(t, reconciler.Reconcile(t.Context(), state))
 	require.NoError(t, network.Nodes[0].CancelEpoch(t.Context(), 7))
-	if err := reconciler.Reconcile(t.Context(), state); !errors.Is(err, api.ErrConflict) {
-		t.Fatalf("error is %v, expected a conflict", err)
+	for laterCount := range uint64(5) {
+		if err := reconciler.Reconcile(t.Context(), state); !errors.Is(err, api.ErrConflict) {
+			t.Fatalf("with %d later epochs on the node, the error is %v, expected a conflict", laterCount, err)
+		}
+		later := state.Epochs[0].Announcement
+		later.Epoch += laterCount + 1
+		later.EpochStart = later.EpochStart.Add(time.Duration(laterCount+1) * time.Hour)
+		_, err := network.Nodes[0].AnnounceEpoch(t.Context(), &later)
+		require.NoError(t, err)
 	}
 }
 
