@@ -39,6 +39,6 @@ Only the chosen options were built.
 ## What remains
 
 - `t` members whose chain nodes are behind take their old epoch for the active one. The first fix left that alone, and a tester showed that the links of former
-  members then spread such rounds without end. They stop at the end that `f+1` members state. If at most `f` reachable members know it, they still sign: they cannot
-  tell that from a partition, in which G9 requires it. Statements of non-members do not count, because two malicious ones could then stop a small network's beacon.
+  members then spread such rounds without end. They stop at the end that `f+1` members or their other gossip peers state. Without either they still sign;
+  [retention-1](bugs/retention-1-departed-members-extend-epoch.md) shows why no rule can prevent that.
 - Announcements, certificates and shares are kept for good, so disk use grows with every epoch.

@@ -138,13 +138,13 @@ func (x *BeaconFrame) GetLastRoundRequest() bool {
 	return false
 }
 
-func (x *BeaconFrame) GetLastRound() bool {
+func (x *BeaconFrame) GetLastRound() *BeaconLastRound {
 	if x != nil {
 		if x, ok := x.Payload.(*BeaconFrame_LastRound); ok {
 			return x.LastRound
 		}
 	}
-	return false
+	return nil
 }
 
 func (x *BeaconFrame) GetRelayedPartial() *BeaconRelayedPartial {
@@ -203,8 +203,7 @@ type BeaconFrame_LastRoundRequest struct {
 }
 
 type BeaconFrame_LastRound struct {
-	// The sender is certain that the frame's round, which may be 0, is the epoch's last one. 2^64 - 1: it is certain of none.
-	LastRound bool `protobuf:"varint,15,opt,name=last_round,json=lastRound,proto3,oneof"`
+	LastRound *BeaconLastRound `protobuf:"bytes,15,opt,name=last_round,json=lastRound,proto3,oneof"`
 }
 
 type BeaconFrame_RelayedPartial struct {
@@ -342,6 +341,53 @@ func (x *BeaconHighestRound) GetBelow() uint64 {
 	return 0
 }
 
+// BeaconLastRound states that the frame's round, which may be 0, is the epoch's last one. 2^64 - 1: the sender is certain
+// of none.
+type BeaconLastRound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the epoch that causes this end, or the frame's epoch if the sender holds none.
+	Successor     uint64 `protobuf:"varint,1,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeaconLastRound) Reset() {
+	*x = BeaconLastRound{}
+	mi := &file_beacon_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeaconLastRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeaconLastRound) ProtoMessage() {}
+
+func (x *BeaconLastRound) ProtoReflect() protoreflect.Message {
+	mi := &file_beacon_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeaconLastRound.ProtoReflect.Descriptor instead.
+func (*BeaconLastRound) Descriptor() ([]byte, []int) {
+	return file_beacon_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BeaconLastRound) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
 // BeaconRelayedPartial is another member's partial signature, which the sender has verified.
 type BeaconRelayedPartial struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +400,7 @@ type BeaconRelayedPartial struct {
 
 func (x *BeaconRelayedPartial) Reset() {
 	*x = BeaconRelayedPartial{}
-	mi := &file_beacon_proto_msgTypes[3]
+	mi := &file_beacon_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +412,7 @@ func (x *BeaconRelayedPartial) String() string {
 func (*BeaconRelayedPartial) ProtoMessage() {}
 
 func (x *BeaconRelayedPartial) ProtoReflect() protoreflect.Message {
-	mi := &file_beacon_proto_msgTypes[3]
+	mi := &file_beacon_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +425,7 @@ func (x *BeaconRelayedPartial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeaconRelayedPartial.ProtoReflect.Descriptor instead.
 func (*BeaconRelayedPartial) Descriptor() ([]byte, []int) {
-	return file_beacon_proto_rawDescGZIP(), []int{3}
+	return file_beacon_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BeaconRelayedPartial) GetShareIndex() uint32 {
@@ -406,7 +452,7 @@ type BeaconRoundList struct {
 
 func (x *BeaconRoundList) Reset() {
 	*x = BeaconRoundList{}
-	mi := &file_beacon_proto_msgTypes[4]
+	mi := &file_beacon_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +464,7 @@ func (x *BeaconRoundList) String() string {
 func (*BeaconRoundList) ProtoMessage() {}
 
 func (x *BeaconRoundList) ProtoReflect() protoreflect.Message {
-	mi := &file_beacon_proto_msgTypes[4]
+	mi := &file_beacon_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +477,7 @@ func (x *BeaconRoundList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeaconRoundList.ProtoReflect.Descriptor instead.
 func (*BeaconRoundList) Descriptor() ([]byte, []int) {
-	return file_beacon_proto_rawDescGZIP(), []int{4}
+	return file_beacon_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BeaconRoundList) GetRounds() []uint64 {
@@ -445,7 +491,7 @@ var File_beacon_proto protoreflect.FileDescriptor
 
 const file_beacon_proto_rawDesc = "" +
 	"\n" +
-	"\fbeacon.proto\x12\ttuvara.v1\"\xb7\x04\n" +
+	"\fbeacon.proto\x12\ttuvara.v1\"\xd3\x04\n" +
 	"\vBeaconFrame\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
@@ -453,9 +499,9 @@ const file_beacon_proto_rawDesc = "" +
 	"\x0fgroup_signature\x18\x04 \x01(\fH\x00R\x0egroupSignature\x124\n" +
 	"\arequest\x18\x05 \x01(\v2\x18.tuvara.v1.BeaconRequestH\x00R\arequest\x12D\n" +
 	"\rhighest_round\x18\x06 \x01(\v2\x1d.tuvara.v1.BeaconHighestRoundH\x00R\fhighestRound\x12.\n" +
-	"\x12last_round_request\x18\x0e \x01(\bH\x00R\x10lastRoundRequest\x12\x1f\n" +
+	"\x12last_round_request\x18\x0e \x01(\bH\x00R\x10lastRoundRequest\x12;\n" +
 	"\n" +
-	"last_round\x18\x0f \x01(\bH\x00R\tlastRound\x12J\n" +
+	"last_round\x18\x0f \x01(\v2\x1a.tuvara.v1.BeaconLastRoundH\x00R\tlastRound\x12J\n" +
 	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartial\x12;\n" +
 	"\n" +
 	"sync_query\x18\b \x01(\v2\x1a.tuvara.v1.BeaconRoundListH\x00R\tsyncQuery\x12A\n" +
@@ -465,7 +511,9 @@ const file_beacon_proto_rawDesc = "" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12/\n" +
 	"\x13unconnected_members\x18\x02 \x01(\fR\x12unconnectedMembers\"*\n" +
 	"\x12BeaconHighestRound\x12\x14\n" +
-	"\x05below\x18\x01 \x01(\x04R\x05below\"U\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\"/\n" +
+	"\x0fBeaconLastRound\x12\x1c\n" +
+	"\tsuccessor\x18\x01 \x01(\x04R\tsuccessor\"U\n" +
 	"\x14BeaconRelayedPartial\x12\x1f\n" +
 	"\vshare_index\x18\x01 \x01(\rR\n" +
 	"shareIndex\x12\x1c\n" +
@@ -485,25 +533,27 @@ func file_beacon_proto_rawDescGZIP() []byte {
 	return file_beacon_proto_rawDescData
 }
 
-var file_beacon_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_beacon_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_beacon_proto_goTypes = []any{
 	(*BeaconFrame)(nil),          // 0: tuvara.v1.BeaconFrame
 	(*BeaconRequest)(nil),        // 1: tuvara.v1.BeaconRequest
 	(*BeaconHighestRound)(nil),   // 2: tuvara.v1.BeaconHighestRound
-	(*BeaconRelayedPartial)(nil), // 3: tuvara.v1.BeaconRelayedPartial
-	(*BeaconRoundList)(nil),      // 4: tuvara.v1.BeaconRoundList
+	(*BeaconLastRound)(nil),      // 3: tuvara.v1.BeaconLastRound
+	(*BeaconRelayedPartial)(nil), // 4: tuvara.v1.BeaconRelayedPartial
+	(*BeaconRoundList)(nil),      // 5: tuvara.v1.BeaconRoundList
 }
 var file_beacon_proto_depIdxs = []int32{
 	1, // 0: tuvara.v1.BeaconFrame.request:type_name -> tuvara.v1.BeaconRequest
 	2, // 1: tuvara.v1.BeaconFrame.highest_round:type_name -> tuvara.v1.BeaconHighestRound
-	3, // 2: tuvara.v1.BeaconFrame.relayed_partial:type_name -> tuvara.v1.BeaconRelayedPartial
-	4, // 3: tuvara.v1.BeaconFrame.sync_query:type_name -> tuvara.v1.BeaconRoundList
-	4, // 4: tuvara.v1.BeaconFrame.synced_rounds:type_name -> tuvara.v1.BeaconRoundList
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 2: tuvara.v1.BeaconFrame.last_round:type_name -> tuvara.v1.BeaconLastRound
+	4, // 3: tuvara.v1.BeaconFrame.relayed_partial:type_name -> tuvara.v1.BeaconRelayedPartial
+	5, // 4: tuvara.v1.BeaconFrame.sync_query:type_name -> tuvara.v1.BeaconRoundList
+	5, // 5: tuvara.v1.BeaconFrame.synced_rounds:type_name -> tuvara.v1.BeaconRoundList
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_beacon_proto_init() }
@@ -528,7 +578,7 @@ func file_beacon_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_beacon_proto_rawDesc), len(file_beacon_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

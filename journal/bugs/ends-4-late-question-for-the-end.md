@@ -1,11 +1,8 @@
-# ends-4: lagging members sign two rounds past the end (open)
+# ends-4: lagging members sign two rounds past the end
 
 - **Found by:** a model that tested the fixes of an epoch's end, in one run.
 - **Symptom:** If the successor got its key before the epoch started, members whose chain nodes were behind signed two more rounds.
-- **Cause:** By reading, a member that was idle does not ask the others for the end in time.
-- **Fix:** Not attempted. The case was not run again after the fixes of ends-2 and ends-3.
-- **Test:** None.
-
-**Attempt.** A [patch](../attempts/ends-with-successor.patch) names the successor in each statement of an end. Its five `TestEndHolds…` tests fail without it; they also
-cover a late cancellation and a pause, and ends-4 gave 65 extra rounds. It is not applied, because `TestCommitteeWithoutChainNodesStopsAtTheEnd` then violates G9.
-Dropping its rule that most gossip peers can state an end should avoid that.
+- **Cause:** The check ran only in the active epoch. A member dropped earlier statements, and did not ask when its check began, also after a late cancellation.
+- **Fix:** The check runs from the epoch's key until it is superseded, and asks whenever it begins or the process was paused. Every node sends each change of its statement.
+- **Cost:** One request and reply per peer and epoch, and a wait of 3 s after a long pause or the cancellation of an active successor. Two tests that count frames now include these.
+- **Tests:** `TestEndHoldsIfSuccessorGetsItsKeyBeforeTheEpochStarts`, `TestEndHoldsAfterLateCancellation` and `TestEndHoldsAfterPause` fail without the fix; `spec/succession.pml`.

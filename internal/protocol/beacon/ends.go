@@ -36,10 +36,8 @@ func (e *epochState) hasScheduledEnd() bool {
 	return !e.IsChainPaced() && !e.End.IsZero() && !e.end.isPreempted
 }
 
-func (e *epochState) getScheduledLastRound() uint64 { return e.countRoundsBefore(e.End) }
-
-func (e *epochState) countRoundsBefore(end time.Time) uint64 {
-	return e.schedule.GetCurrentRound(end.Add(-time.Nanosecond))
+func (e *epochState) getScheduledLastRound() uint64 {
+	return e.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
 }
 
 // isPruned reports whether the epoch has returned to retention, and no peer has supplied one of its deleted rounds yet.
@@ -93,6 +91,7 @@ func (f *endFinder) advanceEnds() {
 			f.confirmByClocks(e)
 		}
 		f.advanceSuccession(e)
+		f.publishStatement(e)
 	}
 }
 
@@ -181,7 +180,7 @@ func (f *endFinder) requestLastRound(e *epochState, routes ...Route) {
 	}
 	var recipients []Route
 	for _, route := range routes {
-		if f.canConfirm(e, route.Peer) {
+		if (e.succession.isRunning && !route.IsMesh) || f.canConfirm(e, route.Peer) {
 			recipients = replaceRoute(recipients, route)
 		}
 	}
@@ -190,26 +189,58 @@ func (f *endFinder) requestLastRound(e *epochState, routes ...Route) {
 
 func (f *endFinder) handleRequest(e *epochState, from Route) {
 	f.outbox.chargePeer(from.Peer, requestCost)
-	f.sendLastRound(e, from)
+	f.sendStatement(e, f.computeStatement(e), from)
 }
 
-// sendLastRound states math.MaxUint64 unless this node is certain of an end, which may be in the future.
-func (f *endFinder) sendLastRound(e *epochState, routes ...Route) {
-	lastRound := uint64(math.MaxUint64)
+// computeStatement returns unknownEnd unless this node is certain of an end, which may be in the future.
+func (f *endFinder) computeStatement(e *epochState) statedEnd {
 	knowsEnd := e.isRetired() || (e.hasScheduledEnd() && !e.MayEndEarlier)
-	if knowsEnd && !e.isEndUnconfirmed() && !e.isPruned() {
-		lastRound = e.getLastRound()
+	if !knowsEnd || e.IsChainPaced() || e.isEndUnconfirmed() || e.isPruned() {
+		return unknownEnd
 	}
-	f.outbox.sendMessage(routes, Message{Key: Key{e.Number, lastRound}, Kind: KindLastRound})
+	end := statedEnd{lastRound: e.getLastRound(), successor: e.Number}
+	if index := slices.IndexFunc(f.rounds.epochs, e.isEndedBy); index >= 0 {
+		end.successor = f.rounds.epochs[index].Number
+	}
+	return end
 }
 
-func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, lastRound uint64) {
-	f.outbox.chargePeer(peer, requestCost)
-	previous := e.succession.lastRound
-	f.recordSuccession(e, peer, lastRound)
-	if e.succession.lastRound != previous {
-		f.outbox.wakeAfter(f.now.Monotonic, retryDelay)
+// isEndedBy reports whether other is the cause of the epoch's last round.
+func (e *epochState) isEndedBy(other *epochState) bool {
+	switch {
+	case e.IsCancelled || other == e:
+		return false
+	case e.hasScheduledEnd():
+		return other.IsEligible() && other.Start.Equal(e.End) && e.getLastRound() == e.getScheduledLastRound()
 	}
+	return other.IsActive
+}
+
+// publishStatement tells the connected members when this node's statement has changed.
+func (f *endFinder) publishStatement(e *epochState) {
+	end := f.computeStatement(e)
+	if end == e.publishedEnd {
+		return
+	}
+	e.publishedEnd = end
+	// A mesh connection may close with the epoch, so a link is preferred.
+	routes := f.peers.listMembers(e, true)
+	for _, route := range f.peers.listVersion3Routes() {
+		if e.Announcement.ShareIndex(route.Peer) != 0 {
+			routes = replaceRoute(routes, route)
+		}
+	}
+	f.sendStatement(e, end, routes...)
+}
+
+func (f *endFinder) sendStatement(e *epochState, end statedEnd, routes ...Route) {
+	f.outbox.sendMessage(routes, Message{Key: Key{e.Number, end.lastRound}, Kind: KindLastRound, Successor: end.successor})
+}
+
+func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, message Message) {
+	f.outbox.chargePeer(peer, requestCost)
+	lastRound := message.Round
+	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor})
 	if lastRound == math.MaxUint64 || !e.isEndUnconfirmed() || !f.canConfirm(e, peer) {
 		return
 	}

@@ -34,6 +34,7 @@ type epochState struct {
 	releasedRound uint64
 	end           endState
 	succession    successionCheck
+	publishedEnd  statedEnd
 	// confirmedWall is the last result of clock: the latest time that has certainly passed, or zero.
 	clock         timing.ConfirmedClock
 	confirmedWall time.Time
@@ -64,6 +65,7 @@ func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *e
 		isMember:      epoch.Announcement.ShareIndex(self) != 0,
 		schedule:      Schedule{Start: epoch.Start, Period: epoch.BeaconPeriod},
 		releasedRound: releasedRound,
+		publishedEnd:  unknownEnd,
 		pending:       map[uint64]*pendingRound{},
 		excluded:      map[chain.ValidatorID]bool{},
 	}

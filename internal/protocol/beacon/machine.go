@@ -227,7 +227,7 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 	case message.Kind == KindLastRoundRequest:
 		m.ends.handleRequest(e, from)
 	case message.Kind == KindLastRound:
-		m.ends.handleStatement(e, from.Peer, message.Round)
+		m.ends.handleStatement(e, from.Peer, message)
 	case message.Kind == KindRequest:
 		m.handleRequest(e, from, message)
 	case message.Kind == KindSyncQuery:

@@ -52,6 +52,8 @@ type Message struct {
 	ShareIndex int
 	// Below, unless it is 0, restricts a comparison of highest rounds to the rounds below it.
 	Below uint64
+	// Successor is the number of the epoch that causes the end in KindLastRound, or Epoch if the sender holds none.
+	Successor uint64
 	// Rounds is the list of KindSyncQuery and KindSyncedRounds.
 	Rounds []uint64
 }
@@ -84,6 +86,7 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 		message.Kind = KindLastRoundRequest
 	case *wire.BeaconFrame_LastRound:
 		message.Kind = KindLastRound
+		message.Successor = payload.LastRound.GetSuccessor()
 	case *wire.BeaconFrame_RelayedPartial:
 		shareIndex := payload.RelayedPartial.GetShareIndex()
 		if shareIndex == 0 || shareIndex > chain.MaxCommitteeSize {
@@ -128,7 +131,7 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	case KindLastRoundRequest:
 		frame.Payload = &wire.BeaconFrame_LastRoundRequest{LastRoundRequest: true}
 	case KindLastRound:
-		frame.Payload = &wire.BeaconFrame_LastRound{LastRound: true}
+		frame.Payload = &wire.BeaconFrame_LastRound{LastRound: &wire.BeaconLastRound{Successor: m.Successor}}
 	case KindRelayedPartial:
 		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.ShareIndex), Signature: m.Signature[:]}
 		frame.Payload = &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}

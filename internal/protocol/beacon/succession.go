@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (
@@ -15,29 +14,44 @@ const (
 	successionWaitTime = 3 * time.Second
 	// successionInterval is the time between two requests while a limit holds. A cancellation can remove the successor.
 	successionInterval = 4 * time.Second
-	// maxUnansweredCount requests outlast a reconnection. After them a member's statement expires.
+	// maxUnansweredCount requests outlast a reconnection. After them a statement expires.
 	maxUnansweredCount = 5
 )
 
-// successionCheck keeps members whose chain nodes are behind from continuing an epoch that has ended. A member that knows
-// of no successor signs no round that f+1 other members state to be after the end. Without such statements it signs, as
-// it must in a partition. It asks on each new connection, and is told when another member learns the end.
-type successionCheck struct {
-	isRunning bool
-	// wasIdle means that the epoch was loaded before the check could run, so this member has not just returned.
-	wasIdle bool
-	// isWaiting holds until waitEnd after a start without the recent rounds.
-	isWaiting bool
-	waitEnd   timing.Deadline
-	// statements holds the last round according to each member that has last stated one.
-	statements    map[chain.ValidatorID]*endStatement
-	lastRound     uint64
-	nextRequestAt time.Duration
-}
+// statedEnd is the content of KindLastRound.
+type statedEnd struct{ lastRound, successor uint64 }
+
+// unknownEnd is the statement of a node that is certain of no end.
+var unknownEnd = statedEnd{lastRound: math.MaxUint64}
 
 type endStatement struct {
-	lastRound       uint64
+	statedEnd
 	unansweredCount int
+}
+
+// countRequest reports whether the statement has expired.
+func (s *endStatement) countRequest() bool {
+	s.unansweredCount++
+	return s.unansweredCount > maxUnansweredCount
+}
+
+// successionCheck keeps members whose chain nodes are behind from continuing a clock-paced epoch that has ended.
+//
+// Every node states the epoch's last round, and the successor that causes it, to its connected members: on request, and when
+// either changes. A member signs no round that is after the end according to f+1 other members, or to its gossip peers outside
+// the committee. It ignores a statement whose successor it holds, cancelled or not, because its own plan covers that one. Without
+// such statements it signs, as it must in a partition.
+type successionCheck struct {
+	// isRunning holds for a member until the epoch is superseded or cancelled.
+	isRunning, wasSuperseded bool
+	// isWaiting holds until waitEnd, so that the first replies precede the first signature.
+	isWaiting                          bool
+	waitEnd, advancedAt, nextRequestAt time.Duration
+	// statements holds the last statement of each member and of each gossip peer.
+	statements map[chain.ValidatorID]*endStatement
+	// nonMemberEnd is the last statement on which the other gossip peers agreed. It outlasts their links until it expires.
+	nonMemberEnd endStatement
+	lastRound    uint64
 }
 
 func (c *successionCheck) allowsRound(round uint64) bool {
@@ -46,80 +60,129 @@ func (c *successionCheck) allowsRound(round uint64) bool {
 
 func (f *endFinder) advanceSuccession(e *epochState) {
 	c, now := &e.succession, f.now.Monotonic
-	if !e.IsActive || !e.isMember || e.IsChainPaced() || slices.ContainsFunc(f.listLaterEpochs(e), explainsAnyEnd) {
-		if c.isRunning {
-			f.sendLastRound(e, f.peers.listMembers(e, true)...)
-		}
-		*c = successionCheck{wasIdle: true}
+	if !e.isMember || e.IsChainPaced() || e.IsSuperseded || e.IsCancelled {
+		*c = successionCheck{wasSuperseded: e.IsSuperseded}
 		return
 	}
-	if !c.isRunning {
+	if wasPaused := now-c.advancedAt > maxTimerInterval+successionWaitTime; !c.isRunning || wasPaused {
 		f.startSuccession(e)
 	}
-	c.isWaiting = c.waitEnd.IsArmed() && !c.waitEnd.IsDue(now)
+	c.advancedAt = now
+	c.isWaiting = now < c.waitEnd
 	if c.isWaiting {
-		f.outbox.WakeAt.Merge(c.waitEnd)
+		f.outbox.WakeAt.ArmBy(c.waitEnd)
 	}
 	f.updateLimit(e)
 	if c.lastRound == math.MaxUint64 {
 		return
 	}
 	if now >= c.nextRequestAt {
-		maps.DeleteFunc(c.statements, func(_ chain.ValidatorID, statement *endStatement) bool {
-			statement.unansweredCount++
-			return statement.unansweredCount > maxUnansweredCount
-		})
-		f.askMembers(e)
+		maps.DeleteFunc(c.statements, func(_ chain.ValidatorID, statement *endStatement) bool { return statement.countRequest() })
+		if c.nonMemberEnd.countRequest() {
+			c.nonMemberEnd = endStatement{statedEnd: unknownEnd}
+		}
+		f.askPeers(e)
 		c.nextRequestAt = now + successionInterval
 	}
 	f.outbox.WakeAt.ArmBy(c.nextRequestAt)
 }
 
 func (f *endFinder) startSuccession(e *epochState) {
-	wasIdle := e.succession.wasIdle
-	e.succession = successionCheck{isRunning: true, statements: map[chain.ValidatorID]*endStatement{}, lastRound: math.MaxUint64}
-	if wasIdle {
-		return
+	c := &e.succession
+	// A restart, a pause or the lack of a mesh may have kept statements from this member.
+	isReturning := e.IsLoadedAtStart || c.isRunning || c.wasSuperseded
+	if !c.isRunning {
+		*c = successionCheck{isRunning: true, statements: map[chain.ValidatorID]*endStatement{}, nonMemberEnd: endStatement{statedEnd: unknownEnd}}
 	}
-	if e.IsLoadedAtStart && e.getDueRound(f.now.Wall) > e.Rounds.GetHighest()+1 {
-		e.succession.waitEnd.ArmBy(f.now.Monotonic + successionWaitTime)
+	if isReturning && e.getDueRound(f.now.Wall) > e.Rounds.GetHighest()+1 {
+		c.waitEnd = f.now.Monotonic + successionWaitTime
 	}
-	f.askMembers(e)
+	f.askPeers(e)
 }
 
-func (f *endFinder) askMembers(e *epochState) {
+func (f *endFinder) askPeers(e *epochState) {
 	f.requestLastRound(e, slices.Concat(f.peers.listVersion3Routes(), f.peers.listMembers(e, true))...)
 }
 
-func (f *endFinder) listLaterEpochs(e *epochState) []*epochState {
-	return f.rounds.epochs[slices.Index(f.rounds.epochs, e)+1:]
-}
-
-// explainsAnyEnd reports whether later is a successor, or a cancelled one that has started at a time which no node knows.
-func explainsAnyEnd(later *epochState) bool {
-	return !later.IsCancelled || (later.IsChainPaced() && later.Rounds.GetHighest() > 0)
-}
-
-func (f *endFinder) recordSuccession(e *epochState, peer chain.ValidatorID, lastRound uint64) {
-	if e.succession.isRunning && e.Announcement.ShareIndex(peer) != 0 {
-		e.succession.statements[peer] = &endStatement{lastRound: lastRound}
+func (f *endFinder) recordSuccession(e *epochState, peer chain.ValidatorID, end statedEnd) {
+	c := &e.succession
+	if !c.isRunning {
+		return
+	}
+	previous, previousLimit := c.statements[peer], c.lastRound
+	c.statements[peer] = &endStatement{statedEnd: end}
+	if previous == nil || previous.statedEnd != end {
 		f.updateLimit(e)
 	}
+	if c.lastRound != previousLimit {
+		f.outbox.wakeAfter(f.now.Monotonic, retryDelay)
+	}
 }
 
-// updateLimit ignores the statements of members that only lack a cancellation.
 func (f *endFinder) updateLimit(e *epochState) {
-	c, cancelled := &e.succession, f.listLaterEpochs(e)
-	var lastRounds []uint64
-	for _, statement := range c.statements {
-		isOutdated := slices.ContainsFunc(cancelled, func(later *epochState) bool { return statement.lastRound == e.countRoundsBefore(later.Start) })
-		if !isOutdated {
-			lastRounds = append(lastRounds, statement.lastRound)
+	c := &e.succession
+	f.updateNonMemberEnd(e)
+	c.lastRound = f.getLimit(e, c.nonMemberEnd.statedEnd)
+	var limits []uint64
+	for _, member := range e.Announcement.Members {
+		if statement := c.statements[member.ID]; statement != nil && statement.statedEnd != unknownEnd {
+			limits = append(limits, f.getLimit(e, statement.statedEnd))
 		}
 	}
-	slices.Sort(lastRounds)
-	c.lastRound = math.MaxUint64
-	if faultLimit := e.Announcement.FaultLimit(); len(lastRounds) > faultLimit {
-		c.lastRound = lastRounds[faultLimit]
+	if faultLimit := e.Announcement.FaultLimit(); len(limits) > faultLimit {
+		slices.Sort(limits)
+		c.lastRound = min(c.lastRound, limits[faultLimit])
+	}
+}
+
+func (f *endFinder) getLimit(e *epochState, end statedEnd) uint64 {
+	if end.successor != e.Number && f.rounds.findEpoch(end.successor) != nil {
+		return math.MaxUint64
+	}
+	return end.lastRound
+}
+
+// updateNonMemberEnd looks for a statement of the gossip peers outside the committee. No fault limit holds for them, so one
+// honest dialed peer must suffice to prevent a false end: every dialed non-member must agree. In a network with few non-members
+// all of those can be malicious, so they must also be most of the dialed peers, most of all peers, and more than minDialedFaultLimit.
+func (f *endFinder) updateNonMemberEnd(e *epochState) {
+	c := &e.succession
+	isDialed := map[chain.ValidatorID]bool{}
+	for _, link := range f.peers.ListLinks() {
+		isDialed[link.Peer] = isDialed[link.Peer] || link.IsOutbound
+	}
+	type tally struct{ peerCount, dialedCount, unansweredCount int }
+	tallies, dialedCount, dialedNonMemberCount := map[statedEnd]tally{}, 0, 0
+	for peer, isOutbound := range isDialed {
+		if isOutbound {
+			dialedCount++
+		}
+		if e.Announcement.ShareIndex(peer) != 0 {
+			continue
+		}
+		if isOutbound {
+			dialedNonMemberCount++
+		}
+		if statement := c.statements[peer]; statement != nil {
+			votes := tallies[statement.statedEnd]
+			votes.peerCount++
+			votes.unansweredCount = max(votes.unansweredCount, statement.unansweredCount)
+			if isOutbound {
+				votes.dialedCount++
+			}
+			tallies[statement.statedEnd] = votes
+		}
+	}
+	for end, votes := range tallies {
+		isMajority := votes.peerCount > max(len(isDialed)/2, minDialedFaultLimit) && votes.dialedCount > dialedCount/2
+		if isMajority && votes.dialedCount == dialedNonMemberCount {
+			c.nonMemberEnd = endStatement{end, votes.unansweredCount}
+		}
+	}
+	if len(c.statements) > len(isDialed)+len(e.Announcement.Members) {
+		maps.DeleteFunc(c.statements, func(peer chain.ValidatorID, _ *endStatement) bool {
+			_, hasLink := isDialed[peer]
+			return !hasLink && e.Announcement.ShareIndex(peer) == 0
+		})
 	}
 }

@@ -205,7 +205,7 @@ func (m *testMember) Send(route beacon.Route, payload []byte) {
 	announcement := m.keys[frame.GetEpoch()].Announcement
 	elapsed := time.Since(announcement.EpochStart)
 	mayOmitRound := frame.GetHighestRound() != nil || frame.GetSyncQuery() != nil || frame.GetSyncedRounds() != nil
-	isAboutEnd := frame.GetLastRoundRequest() || frame.GetLastRound()
+	isAboutEnd := frame.GetLastRoundRequest() || frame.GetLastRound() != nil
 	hasDueTime := !announcement.IsChainPaced() && !isAboutEnd && (!mayOmitRound || frame.GetRound() > 0)
 	if hasDueTime && (elapsed < 0 || frame.GetRound() == 0 || frame.GetRound() > uint64(elapsed/testPeriod)+1) {
 		n.t.Errorf("frame for round %d was sent %s after the epoch's start", frame.GetRound(), elapsed)

@@ -39,7 +39,9 @@ func TestRoundTakesOneRoundTripThroughThreeCollectors(t *testing.T) {
 				requireLatest(t, member, 1, uint64(round))
 			}
 		}
-		if count, expected := len(network.takeSentFrames()), 3*3*2*(testMemberCount-1); count != expected {
+		// Each member asks each other one for the epoch's end once.
+		const endFrameCount = 2 * testMemberCount * (testMemberCount - 1)
+		if count, expected := len(network.takeSentFrames()), 3*3*2*(testMemberCount-1)+endFrameCount; count != expected {
 			t.Fatalf("%d frames were sent, expected %d", count, expected)
 		}
 	})
@@ -126,8 +128,8 @@ func TestNewConnectionIsAskedForMissingRounds(t *testing.T) {
 		network.takeSentFrames()
 		network.members[0].service.PeerConnected(chain.ValidatorID{1, 0xff})
 		network.members[0].service.PeerConnected(network.members[1].id)
-		if frames := network.takeSentFrames(); len(frames) != 1 || frames[0].GetRequest() == nil {
-			t.Fatalf("sent frames are %v, expected one request", frames)
+		if frames := network.takeSentFrames(); len(frames) != 2 || !frames[0].GetLastRoundRequest() || frames[1].GetRequest() == nil {
+			t.Fatalf("sent frames are %v, expected one request for the end and one for the round", frames)
 		}
 	})
 }

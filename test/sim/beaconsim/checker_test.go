@@ -309,7 +309,7 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	if w.mayWaitForClocks(epoch, reached, timeout) {
 		return
 	}
-	// A member whose chain node is behind stops at the end that f+1 others know.
+	// A member whose chain node is behind stops at the end that f+1 others know, or its gossip peers outside the committee.
 	informedCount := countNodes(epoch.members, func(n *node) bool { return n.mayHaveStatedEnd(epoch, round, reached[0].side) })
 	hasCurrentKeys := func(n *node) bool {
 		hasKey, lacksKey := false, false
@@ -322,7 +322,10 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 		_, hasSuccessor := n.findSuccessor(epoch.Epoch)
 		return hasSuccessor || (hasKey && !lacksKey)
 	}
-	if informedCount > epoch.announcement.FaultLimit() && countNodes(reached, hasCurrentKeys) < epoch.announcement.Threshold {
+	mustSign := func(n *node) bool {
+		return hasCurrentKeys(n) || (informedCount <= epoch.announcement.FaultLimit() && !n.mayHaveHeardNonMembers(epoch, round))
+	}
+	if countNodes(reached, mustSign) < epoch.announcement.Threshold {
 		return
 	}
 	w.counters["delivery checked"]++
@@ -335,7 +338,27 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	w.checkSpread(epoch.getKey(round), timeout, reached, nodes)
 }
 
-// mayHaveStatedEnd reports whether this honest member's statement that round is after the epoch's end can have held on
+// mayHaveHeardNonMembers reports whether at least four honest gossip peers outside the committee can have stated that round
+// is after the epoch's end, and no connected honest one that this member dialed lacks that end.
+func (n *node) mayHaveHeardNonMembers(epoch *chainEpoch, round uint64) bool {
+	informed := map[*node]bool{}
+	for _, link := range n.world.links {
+		side := slices.Index(link.ends[:], n)
+		if side < 0 {
+			continue
+		}
+		switch peer := link.ends[1-side]; {
+		case peer.isMalicious || slices.Contains(epoch.members, peer):
+		case peer.mayHaveStatedEnd(epoch, round, n.side):
+			informed[peer] = true
+		case side == 0 && link.isOpen():
+			return false
+		}
+	}
+	return len(informed) >= 4
+}
+
+// mayHaveStatedEnd reports whether this honest node's statement that round is after the epoch's end can have held on
 // side within the last deliveryTimeout.
 func (n *node) mayHaveStatedEnd(epoch *chainEpoch, round uint64, side int) bool {
 	since := n.world.Now().Add(-deliveryTimeout)

@@ -12,6 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/timing"
+	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
 // requireLastRound checks that no round of epoch after lastRound exists, and that every honest node holds all others.
@@ -22,6 +23,14 @@ func (w *world) requireLastRound(t *testing.T, epoch *chainEpoch, lastRound uint
 		if err != nil || status.LastRound != lastRound || status.NewestRound != lastRound || status.MissingCount > 0 || status.UnconfirmedRound > 0 {
 			t.Fatalf("node %d has status %+v (%v), expected all rounds up to a confirmed end at %d", n.index, status, err, lastRound)
 		}
+	}
+}
+
+func (w *world) stateFalseEnd(liars []*node, lastRound beacon.Key) {
+	for _, n := range liars {
+		w.corruptNode(n, strategy{"false end", func(*node, *chainEpoch, uint64) []beacon.Message {
+			return []beacon.Message{{Key: lastRound, Kind: beacon.KindLastRound, Successor: lastRound.Epoch}}
+		}}, 50*time.Millisecond)
 	}
 }
 
@@ -41,11 +50,7 @@ func TestMembersThatSkipAnEpochSignOnlyUpToTheTrueEnd(t *testing.T) {
 		if liesLow {
 			falseEnd = 1
 		}
-		for _, n := range members[:3] {
-			w.corruptNode(n, strategy{"false end", func(*node, *chainEpoch, uint64) []beacon.Message {
-				return []beacon.Message{{Key: first.getKey(falseEnd), Kind: beacon.KindLastRound}}
-			}}, 50*time.Millisecond)
-		}
+		w.stateFalseEnd(members[:3], first.getKey(falseEnd))
 		for _, n := range members[3:] {
 			n.skippedEpoch = second
 			n.start()
@@ -105,9 +110,7 @@ func TestStatementsOfAnEndHoldAfterACancellationAndExpire(t *testing.T) {
 	}
 	third := w.startEpoch(w.nodes[:4], time.Second)
 	require.NoError(t, w.run(time.Minute))
-	if highest, lastRound := w.nodes[0].highestRounds[first.Number], first.countDueRounds(third.Start.Add(-time.Nanosecond)); highest != lastRound {
-		t.Fatalf("the highest round is %d, expected the last one, %d", highest, lastRound)
-	}
+	require.NoError(t, w.checkHighestRound(first, third))
 
 	applyToEach(informed, (*node).crash, nil)
 	w.cancelEpoch(third)
@@ -115,20 +118,168 @@ func TestStatementsOfAnEndHoldAfterACancellationAndExpire(t *testing.T) {
 	w.requireDelay(t, first, 5, stale, deliveryTimeout)
 }
 
-// No member knows the end, and statements of non-members do not count.
+// newCommitteeWorld returns four members with links to each other, and with too few to other nodes for a majority. Those links
+// stand for the mesh connections that the members of a retired epoch serve.
+func newCommitteeWorld() (w *world, members []*node) {
+	w = newWorld(1, sim.Counters{}, 8)
+	for _, group := range [][]*node{w.nodes[:5], w.nodes[4:]} {
+		for index, n := range group {
+			for _, peer := range group[:index] {
+				w.addLink(peer, n, true)
+			}
+		}
+	}
+	return w, w.nodes[4:]
+}
+
+// checkHighestRound fails unless the highest round of epoch on any node is the last one before the start of successor.
+func (w *world) checkHighestRound(epoch, successor *chainEpoch) error {
+	var highest uint64
+	for _, n := range w.nodes {
+		highest = max(highest, n.highestRounds[epoch.Number])
+	}
+	if lastRound := epoch.countDueRounds(successor.Start.Add(-time.Nanosecond)); highest != lastRound {
+		return fmt.Errorf("the highest round is %d, expected the last one, %d", highest, lastRound)
+	}
+	return nil
+}
+
+func TestEndHoldsIfSuccessorGetsItsKeyBeforeTheEpochStarts(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first := w.announceEpoch(1, members, w.Now().Add(30*time.Second), time.Second)
+	w.certifyEpoch(first, chain.OutcomeSuccess)
+	require.NoError(t, w.run(5*time.Second))
+	stopChainNodes(members[2:])
+	second := w.announceEpoch(2, w.nodes[:4], first.Start.Add(30*time.Second), time.Second)
+	w.certifyEpoch(second, chain.OutcomeSuccess)
+	require.NoError(t, w.run(2*time.Minute))
+	require.NoError(t, w.checkHighestRound(first, second))
+}
+
+func TestEndHoldsAfterCancellationOfChainPacedEpochWithARound(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first := w.startEpoch(members, time.Second)
+	cancelled := w.announceEpoch(2, w.nodes[:4], w.Now().Add(10*time.Second), chainPaced)
+	w.adopted = cancelled
+	w.certifyEpoch(cancelled, chain.OutcomeSuccess)
+	require.NoError(t, w.run(10*time.Second))
+	w.requireBlockDelay(t, 1, time.Second, w.nodes, 2*time.Second)
+	w.adopted = nil
+	w.cancelEpoch(cancelled)
+	require.NoError(t, w.run(20*time.Second))
+	stopChainNodes(members[2:])
+	third := w.startEpoch(w.nodes[:4], time.Second)
+	require.NoError(t, w.run(time.Minute))
+	require.NoError(t, w.checkHighestRound(first, third))
+}
+
+func TestEndHoldsIfReplacementHasTheStartOfTheCancelledEpoch(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first := w.startEpoch(members, time.Second)
+	cancelled := w.announceEpoch(2, w.nodes[:4], w.Now().Add(30*time.Second), time.Second)
+	w.certifyEpoch(cancelled, chain.OutcomeSuccess)
+	w.cancelEpoch(cancelled)
+	require.NoError(t, w.run(5*time.Second))
+	stopChainNodes(members[2:])
+	replacement := w.announceEpoch(3, w.nodes[:4], cancelled.Start, time.Second)
+	w.certifyEpoch(replacement, chain.OutcomeSuccess)
+	require.NoError(t, w.run(time.Minute))
+	require.NoError(t, w.checkHighestRound(first, replacement))
+}
+
+// The chain nodes of t members reach the cancellation of the second epoch after the third has started elsewhere.
+func TestEndHoldsAfterLateCancellation(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first, stale := w.startEpoch(members, time.Second), members[2:]
+	cancelled := w.startEpoch(members, time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	stopChainNodes(stale)
+	w.cancelEpoch(cancelled)
+	third := w.startEpoch(w.nodes[:4], time.Second)
+	require.NoError(t, w.run(time.Minute))
+	for _, n := range stale {
+		n.disk.epochs[cancelled.Number] = epochs.Record{Epoch: cancelled.Epoch}
+		n.process.applyPlan()
+	}
+	require.NoError(t, w.run(time.Minute))
+	require.NoError(t, w.checkHighestRound(first, third))
+}
+
+// t members resume together, a second before they reach the others.
+func TestEndHoldsAfterPause(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first, stale := w.startEpoch(members, time.Second), members[2:]
+	require.NoError(t, w.run(30*time.Second))
+	stopChainNodes(stale)
+	w.partition(stale)
+	for _, n := range stale {
+		n.pause(time.Minute)
+	}
+	w.overloadedUntil = w.Now().Add(time.Minute)
+	w.After(time.Minute+time.Second, func() { w.partition(nil) })
+	second := w.startEpoch(w.nodes[:4], time.Second)
+	require.NoError(t, w.run(2*time.Minute))
+	require.NoError(t, w.checkHighestRound(first, second))
+}
+
+// No member knows the end.
 func TestCommitteeWithoutChainNodesStopsAtTheEnd(t *testing.T) {
 	w, members := newLinkedWorld(12, 4)
 	first := w.startEpoch(members, time.Second)
-	for _, n := range members {
-		n.isChainDown = true
-	}
+	stopChainNodes(members)
 	second := w.startEpoch(w.nodes[:4], time.Second)
 	require.NoError(t, w.run(time.Minute))
-	var violation error
-	if highest, lastRound := w.nodes[0].highestRounds[first.Number], first.countDueRounds(second.Start.Add(-time.Nanosecond)); highest > lastRound {
-		violation = fmt.Errorf("the highest round is %d, expected the last one, %d", highest, lastRound)
+	require.NoError(t, w.checkHighestRound(first, second))
+
+	w.cancelEpoch(second)
+	require.NoError(t, w.run(10*time.Second))
+	w.requireDelay(t, first, 5, w.nodes, 2*time.Second)
+}
+
+// f members and any number of inbound peers state a false end.
+func TestFalseEndOfInboundPeersStopsNoMember(t *testing.T) {
+	w := newWorld(1, sim.Counters{}, 16)
+	members, honest := w.nodes[:4], w.nodes[:3]
+	for _, n := range w.nodes {
+		n.isMalicious = !slices.Contains(honest, n)
+		for _, peer := range honest {
+			if n != peer {
+				w.addLink(n, peer, false)
+			}
+		}
 	}
-	require.KnownBug(t, "retention-1", violation)
+	first := w.startEpoch(members, time.Second)
+	w.stateFalseEnd(w.nodes[3:], first.getKey(1))
+	w.requireDelay(t, first, 30, honest, 2*time.Second)
+}
+
+// Nine in ten of each member's peers state a false end, and it has dialed all of them.
+func TestOneHonestDialedPeerPreventsFalseEnd(t *testing.T) {
+	w := newWorld(1, sim.Counters{}, 14)
+	members, liars := w.nodes[:4], w.nodes[5:]
+	for _, n := range members {
+		for _, peer := range w.nodes[4:] {
+			w.addLink(n, peer, false)
+		}
+	}
+	applyToEach(liars, func(n *node) { n.isMalicious = true }, nil)
+	first := w.startEpoch(members, time.Second)
+	w.stateFalseEnd(liars, first.getKey(1))
+	w.requireDelay(t, first, 30, members, 2*time.Second)
+}
+
+// These members cannot tell an end from a partition in which G9 requires their rounds.
+func TestIsolatedMembersWithoutChainNodesStopAtTheEnd(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first, stale := w.startEpoch(members, time.Second), members[2:]
+	stopChainNodes(stale)
+	w.partition(stale)
+	second := w.startEpoch(w.nodes[:4], time.Second)
+	require.NoError(t, w.run(time.Minute))
+	if key := first.getKey(first.countDueRounds(second.Start.Add(-time.Nanosecond))); !members[0].hasRound(key) {
+		t.Fatalf("the last round, %v, is missing", key)
+	}
+	require.KnownBug(t, "retention-1", w.checkHighestRound(first, second))
 }
 
 // Exactly t members run, so at most f can state the end.
