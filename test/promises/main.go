@@ -8,7 +8,7 @@
 //	go run ./test/promises -check DIRECTORY
 //
 // The scenarios and checks are in package blackbox, which uses none of the node's code. This package gives it the launcher,
-// fault injector, recorder and safety checks of internal/testnet. A run needs Linux and nft. The seed fixes committees, faulty
+// fault injector, recorder and safety checks of internal/testnet. A run needs Linux, nft and strace. The seed fixes committees, faulty
 // nodes and fault phases; keys and scheduling differ per run. The history contains the test network's secret keys.
 package main
 

@@ -151,6 +151,13 @@ func (t *testbed) ReplaceDisk(node int, useBackup bool) error {
 	return t.injector.EraseDisks(t.listNodes(node))
 }
 
+func (t *testbed) InjectSyncFault(node int, isStall bool) (func(), error) {
+	if isStall {
+		return t.injector.InjectSyncFault(t.getNode(node), faults.SyncStalls)
+	}
+	return t.injector.InjectSyncFault(t.getNode(node), faults.SyncFails)
+}
+
 func (t *testbed) SetClockOffset(node int, offset time.Duration) error {
 	return t.injector.SetClockOffset(t.listNodes(node), offset)
 }

@@ -71,7 +71,8 @@ const (
 	FaultDown   FaultKind = "down"
 	FaultPaused FaultKind = "paused"
 	// FaultCutOff applies to every node outside the largest side of a partition.
-	FaultCutOff   FaultKind = "cut_off"
+	FaultCutOff FaultKind = "cut_off"
+	// FaultDiskFull also stands for syncs that stall or fail.
 	FaultDiskFull FaultKind = "disk_full"
 	// FaultDiskLost means that the data directory was emptied, rolled back or corrupted.
 	FaultDiskLost FaultKind = "disk_lost"

@@ -12,18 +12,21 @@ import (
 // fragmentLength is at most half the length of any encoded secret, so each occurrence covers one aligned fragment.
 const fragmentLength = 16
 
-var documentedErrorStatuses = []int{400, 401, 403, 404, 409, 410, 413, 422, 503} // No disk fails, so 500 is excluded.
+var documentedErrorStatuses = []int{400, 401, 403, 404, 409, 410, 413, 422, 503} // 500 needs a failed disk.
 
 func (c *checker) checkFormats() {
 	for _, e := range c.entries[kindCall] {
 		if e.Status != 0 && e.Status != http.StatusOK {
-			c.assert(statusCodes, slices.Contains(documentedErrorStatuses, e.Status) && e.Path != "/livez" &&
+			isDiskError := e.Status == http.StatusInternalServerError && c.hasCause(c.keys[e.Node].ID, causeFailedSync, reply{Entry: e})
+			c.assert(statusCodes, (isDiskError || slices.Contains(documentedErrorStatuses, e.Status)) && e.Path != "/livez" &&
 				decodeJSON[struct{ Error string }](e.Body).Error != "", e, "undocumented status or error format")
 		}
 	}
 	for _, e := range c.entries[kindLog] {
 		for line := range strings.Lines(e.Body) {
-			c.assert(noCrash, json.Valid([]byte(line)) && !strings.Contains(line, "node failed"), &Entry{Node: e.Node, Body: line}, "unexpected log line")
+			isDiskError := strings.Contains(line, "input/output error") && c.hasCause(c.keys[e.Node].ID, causeFailedSync, reply{Entry: e})
+			c.assert(noCrash, json.Valid([]byte(line)) && (isDiskError || !strings.Contains(line, "node failed")),
+				&Entry{Node: e.Node, Body: line}, "unexpected log line")
 		}
 	}
 }

@@ -185,9 +185,6 @@ func (n *network) backUpDisk(node int) {
 func (n *network) replaceDisk(node int, useBackup bool) {
 	panicOnError(n.testbed.ReplaceDisk(node, useBackup))
 	n.machines[node].disk++
-	if isSpare := node == len(n.machines)-1; !isSpare && !useBackup {
-		n.confirmTakeover(node)
-	}
 }
 
 // confirmTakeover is the runbook's step after the validator's earlier process has ended for good.

@@ -155,6 +155,9 @@ func (s *scenario) injectFault(node int, kind faultKind, a announcement, phaseIn
 	case faultEmptyDisk, faultOldDisk:
 		s.replaceDisk(node, kind == faultOldDisk)
 		s.machines[node].moveCount += phaseIndex % 2
+		if kind == faultEmptyDisk && phaseIndex%2 == 1 {
+			s.confirmTakeover(node)
+		}
 	case faultMove:
 		s.machines[node].moveCount++
 	case faultCrashLoop:

@@ -50,6 +50,8 @@ type Testbed interface {
 	BackUpDisk(node int) error
 	// ReplaceDisk gives a stopped node its backup, or an empty disk.
 	ReplaceDisk(node int, useBackup bool) error
+	// InjectSyncFault stalls or fails every sync of a running node until end is called.
+	InjectSyncFault(node int, isStall bool) (end func(), err error)
 	SetClockOffset(node int, offset time.Duration) error
 
 	// PartitionNodes, CutLinks, BlockInboundConnections and HealNetwork each replace the effect of the others.
