@@ -346,7 +346,9 @@ func (x *BeaconHighestRound) GetBelow() uint64 {
 type BeaconLastRound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the epoch that causes this end, or the frame's epoch if the sender holds none.
-	Successor     uint64 `protobuf:"varint,1,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor uint64 `protobuf:"varint,1,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The epoch ends at the highest round that any node holds, so the frame's round is only a lower bound.
+	IsLowerBound  bool `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *BeaconLastRound) GetSuccessor() uint64 {
 		return x.Successor
 	}
 	return 0
+}
+
+func (x *BeaconLastRound) GetIsLowerBound() bool {
+	if x != nil {
+		return x.IsLowerBound
+	}
+	return false
 }
 
 // BeaconRelayedPartial is another member's partial signature, which the sender has verified.
@@ -511,9 +520,10 @@ const file_beacon_proto_rawDesc = "" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12/\n" +
 	"\x13unconnected_members\x18\x02 \x01(\fR\x12unconnectedMembers\"*\n" +
 	"\x12BeaconHighestRound\x12\x14\n" +
-	"\x05below\x18\x01 \x01(\x04R\x05below\"/\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\"U\n" +
 	"\x0fBeaconLastRound\x12\x1c\n" +
-	"\tsuccessor\x18\x01 \x01(\x04R\tsuccessor\"U\n" +
+	"\tsuccessor\x18\x01 \x01(\x04R\tsuccessor\x12$\n" +
+	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\"U\n" +
 	"\x14BeaconRelayedPartial\x12\x1f\n" +
 	"\vshare_index\x18\x01 \x01(\rR\n" +
 	"shareIndex\x12\x1c\n" +

@@ -17,11 +17,15 @@ import (
 // maxEndRetryDelay bounds the time between two requests for an epoch's last round.
 const maxEndRetryDelay = 5 * time.Minute
 
+// unscheduledEnd replaces the round of a statement that is only a lower bound, as behind a chain-paced successor. Its author
+// may still be backfilling, so such statements confirm only that the epoch ends at the highest verified round.
+const unscheduledEnd = math.MaxUint64
+
 // endState holds what this node knows about a clock-paced epoch's end beyond the plan.
 type endState struct {
 	// isPreempted means that a chain-paced epoch has taken over, and no round shows that a successor ever started before it.
 	isPreempted bool
-	// statements holds the last round according to each member that has replied.
+	// statements holds the last round according to each member that has replied, or unscheduledEnd.
 	statements map[chain.ValidatorID]uint64
 	// confirmedRound is valid if isConfirmed.
 	confirmedRound uint64
@@ -33,7 +37,7 @@ type endState struct {
 
 // hasScheduledEnd reports whether all nodes can compute the epoch's last round from the announcements.
 func (e *epochState) hasScheduledEnd() bool {
-	return !e.IsChainPaced() && !e.End.IsZero() && !e.end.isPreempted
+	return !e.IsChainPaced() && !e.End.IsZero() && !e.end.isPreempted && e.end.confirmedRound != unscheduledEnd
 }
 
 func (e *epochState) getScheduledLastRound() uint64 {
@@ -198,7 +202,7 @@ func (f *endFinder) computeStatement(e *epochState) statedEnd {
 	if !knowsEnd || e.IsChainPaced() || e.isEndUnconfirmed() || e.isPruned() {
 		return unknownEnd
 	}
-	end := statedEnd{lastRound: e.getLastRound(), successor: e.Number}
+	end := statedEnd{lastRound: e.getLastRound(), successor: e.Number, isLowerBound: !e.hasScheduledEnd() && !e.IsCancelled}
 	if index := slices.IndexFunc(f.rounds.epochs, e.isEndedBy); index >= 0 {
 		end.successor = f.rounds.epochs[index].Number
 	}
@@ -234,15 +238,18 @@ func (f *endFinder) publishStatement(e *epochState) {
 }
 
 func (f *endFinder) sendStatement(e *epochState, end statedEnd, routes ...Route) {
-	f.outbox.sendMessage(routes, Message{Key: Key{e.Number, end.lastRound}, Kind: KindLastRound, Successor: end.successor})
+	f.outbox.sendMessage(routes, Message{Key: Key{e.Number, end.lastRound}, Kind: KindLastRound, Successor: end.successor, IsLowerBound: end.isLowerBound})
 }
 
 func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, message Message) {
 	f.outbox.chargePeer(peer, requestCost)
 	lastRound := message.Round
-	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor})
+	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor, message.IsLowerBound})
 	if lastRound == math.MaxUint64 || !e.isEndUnconfirmed() || !f.canConfirm(e, peer) {
 		return
+	}
+	if message.IsLowerBound {
+		lastRound = unscheduledEnd
 	}
 	if e.end.statements == nil {
 		e.end.statements = map[chain.ValidatorID]uint64{}

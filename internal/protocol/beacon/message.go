@@ -54,6 +54,8 @@ type Message struct {
 	Below uint64
 	// Successor is the number of the epoch that causes the end in KindLastRound, or Epoch if the sender holds none.
 	Successor uint64
+	// IsLowerBound means that the epoch of KindLastRound ends at the highest round on any node, and Round is the sender's.
+	IsLowerBound bool
 	// Rounds is the list of KindSyncQuery and KindSyncedRounds.
 	Rounds []uint64
 }
@@ -87,6 +89,7 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 	case *wire.BeaconFrame_LastRound:
 		message.Kind = KindLastRound
 		message.Successor = payload.LastRound.GetSuccessor()
+		message.IsLowerBound = payload.LastRound.GetIsLowerBound()
 	case *wire.BeaconFrame_RelayedPartial:
 		shareIndex := payload.RelayedPartial.GetShareIndex()
 		if shareIndex == 0 || shareIndex > chain.MaxCommitteeSize {
@@ -131,7 +134,7 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	case KindLastRoundRequest:
 		frame.Payload = &wire.BeaconFrame_LastRoundRequest{LastRoundRequest: true}
 	case KindLastRound:
-		frame.Payload = &wire.BeaconFrame_LastRound{LastRound: &wire.BeaconLastRound{Successor: m.Successor}}
+		frame.Payload = &wire.BeaconFrame_LastRound{LastRound: &wire.BeaconLastRound{Successor: m.Successor, IsLowerBound: m.IsLowerBound}}
 	case KindRelayedPartial:
 		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.ShareIndex), Signature: m.Signature[:]}
 		frame.Payload = &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}

@@ -19,7 +19,10 @@ const (
 )
 
 // statedEnd is the content of KindLastRound.
-type statedEnd struct{ lastRound, successor uint64 }
+type statedEnd struct {
+	lastRound, successor uint64
+	isLowerBound         bool
+}
 
 // unknownEnd is the statement of a node that is certain of no end.
 var unknownEnd = statedEnd{lastRound: math.MaxUint64}

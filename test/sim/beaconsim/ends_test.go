@@ -62,6 +62,28 @@ func TestMembersThatSkipAnEpochSignOnlyUpToTheTrueEnd(t *testing.T) {
 	}
 }
 
+// A validator skips a chain-paced successor, and first reaches only f+1 members that have missed the same rounds.
+func TestBackfillingMembersConfirmNoLowEnd(t *testing.T) {
+	w, members := newCommitteeWorld()
+	returning := w.nodes[:3]
+	first := w.startEpoch(members, time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	applyToEach(returning, (*node).crash, nil)
+	w.adopted = w.announceEpoch(2, members, w.Now().Add(time.Minute), chainPaced)
+	w.certifyEpoch(w.adopted, chain.OutcomeSuccess)
+	require.NoError(t, w.run(time.Minute))
+	w.requireBlockDelay(t, 3, time.Second, members, 2*time.Second)
+	returning[0].skippedEpoch, w.adopted = w.adopted, nil
+	w.startEpoch(w.nodes[:4], time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	w.partition(returning)
+	applyToEach(returning, (*node).start, nil)
+	require.NoError(t, w.run(30*time.Second))
+	w.partition(nil)
+	require.NoError(t, w.run(2*time.Minute))
+	w.requireLastRound(t, first, members[0].highestRounds[first.Number])
+}
+
 func TestMembersWithoutTheirChainNodesContinueOnlyAnActiveEpoch(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		w, members := newLinkedWorld(30, 10)
