@@ -13,7 +13,7 @@ import (
 const (
 	// genesisHeight is the JoinHeight of the genesis file's validators. It precedes every block.
 	genesisHeight = 0
-	// RequestBlockCount is the most blocks for which a signed registration or leave is valid.
+	// RequestBlockCount is the number of blocks for which NewRequestScope makes a registration or leave valid.
 	RequestBlockCount = 100
 )
 
@@ -63,8 +63,10 @@ func (s *State) authenticateRequest(kind byte, payload []byte, height int64) (*A
 	}
 	var lastHeight int64
 	size, err := binary.Decode(body, binary.BigEndian, &lastHeight)
-	if err != nil || lastHeight < height || lastHeight-height >= RequestBlockCount {
-		return nil, nil, fmt.Errorf("the request's last valid block is %d, expected %d to %d", lastHeight, height, height+RequestBlockCount-1)
+	// The mempool of a peer that is behind the sender must admit the request too.
+	maxLastHeight := height + 2*RequestBlockCount - 1
+	if err != nil || lastHeight < height || lastHeight > maxLastHeight {
+		return nil, nil, fmt.Errorf("the request's last valid block is %d, expected %d to %d", lastHeight, height, maxLastHeight)
 	}
 	return account, body[size:], nil
 }

@@ -145,6 +145,20 @@ func TestOmittedRequestExpires(t *testing.T) {
 	c.expectRejection("last valid block", leave)
 }
 
+// CometBFT sends a transaction to each peer once, also to one that is a block behind.
+func TestPeerThatIsBehindAdmitsARequest(t *testing.T) {
+	c := newTestChain(t)
+	c.commitBlock()
+	peer := c.forkChain()
+	c.commitBlock()
+	if response := peer.checkInMempool(c.signJoin(7)); response.IsErr() {
+		t.Fatalf("the peer refuses the registration: %s", response.Log)
+	}
+	scope := c.newScope(0)
+	scope.LastHeight += RequestBlockCount + 1
+	c.expectRejection("last valid block", NewLeaveTransaction(deriveOperatorKey(0), scope))
+}
+
 func (c *testChain) checkInMempool(transaction []byte) *abci.ResponseCheckTx {
 	response, err := c.CheckTx(c.t.Context(), &abci.RequestCheckTx{Tx: transaction})
 	require.NoError(c.t, err)
