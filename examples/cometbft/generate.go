@@ -34,7 +34,7 @@ type chainFlags struct {
 	RotationBlocks  int64         `default:"20" help:"Blocks from a handover to the selection of the next committee."`
 	LeadTime        time.Duration `default:"2s" help:"Time from an announcement to its ceremony."`
 	CeremonyTimeout time.Duration `default:"1m" help:"Time from a ceremony's start to its deadline."`
-	HaltThreshold   time.Duration `default:"15s" help:"Block interval above which the chain counts as halted: at most the lead time plus a quarter of the ceremony timeout. A failed committee gets another attempt if halts took half of its ceremony timeout."`
+	HaltThreshold   time.Duration `default:"15s" help:"Block interval above which the chain counts as halted: at most the lead time plus a quarter of the ceremony timeout. A failed committee gets another attempt unless it had a whole ceremony timeout outside halts."`
 	TimeoutCommit   time.Duration `default:"250ms" help:"CometBFT's pause between blocks."`
 	InitialHeight   int64         `default:"1" help:"Height of the first block."`
 	Unregistered    int           `default:"0" help:"Number of nodes, from the last, that start without voting power and can join later."`

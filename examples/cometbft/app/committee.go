@@ -75,10 +75,15 @@ func (s *State) selectCommittee(height int64, seed chain.Hash) (members []chain.
 func (s *State) announceEpoch(number uint64, members []chain.Validator, timeout time.Duration) error {
 	start := s.Time.Add(s.Parameters.LeadTime)
 	deadline := start.Add(timeout)
+	// epoch_start only orders the epochs. A retry's deadline can be later than that of the next epoch.
+	epochStart := deadline
+	if count := len(s.Epochs); count > 0 && s.Epochs[count-1].Announcement.EpochStart.After(deadline) {
+		epochStart = s.Epochs[count-1].Announcement.EpochStart
+	}
 	// Decoding fills in an announcement's defaults, so only a normalized one has the same encoding after a restart.
 	announcement, err := (&chain.Announcement{
 		Epoch: number, Members: members, ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: chain.ChainPaced,
-		CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline, // EpochStart only orders the epochs.
+		CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: epochStart,
 	}).Normalize()
 	if err != nil {
 		return fmt.Errorf("announce epoch %d: %w", number, err)

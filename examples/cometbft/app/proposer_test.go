@@ -192,6 +192,19 @@ func TestSlowBlocksDoNotKeepFailedCommittee(t *testing.T) {
 	}
 }
 
+func TestEpochAfterARetryIsOrderedAfterIt(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	failed := c.advanceToAnnouncement()
+	c.commitBlockAt(failed.CeremonyDeadline, c.signCertificate(chain.OutcomeFailure))
+	retry := *c.getAnnouncement()
+	c.adoptEpoch()
+	if next := c.advanceToAnnouncement(); !next.CeremonyDeadline.Before(retry.EpochStart) || next.EpochStart.Before(retry.EpochStart) {
+		t.Errorf("the next epoch has deadline %s and epoch_start %s, expected only the deadline before the retry's epoch_start %s",
+			next.CeremonyDeadline, next.EpochStart, retry.EpochStart)
+	}
+}
+
 func TestHaltAfterDeadlineGivesNoChoiceBetweenRetryAndSelection(t *testing.T) {
 	c := newTestChain(t)
 	c.adoptEpoch()
