@@ -1,13 +1,26 @@
-# storage-2 (open): a round served with a stalled disk is 404 after a crash, until a peer connects
+# storage-2: a round served with a stalled disk was 404 after a crash, until a peer connected
 
 **Found by** a model that tested the fix of [K1](K1-served-round-lost.md).
 
-**Symptom.** A node with a stalled disk serves a chain-paced round on its peers' statements, crashes, and restarts while it is cut off. It replies
-404 for that round. Half a second after the heal the round is back; nothing is lost.
+**Symptom.** A node with a stalled disk served a chain-paced round on its peers' statements, crashed, and restarted while it was cut off. It replied
+404 for that round. Half a second after the heal the round was back; nothing was lost. A cancelled epoch of either pacing had the same fault.
 
-**Cause.** Nothing reached the disk, so the node's state equals that of one whose round was never released, for which 404 is required.
+**Cause.** Nothing reached the disk, so the node's state equalled that of one whose round was never released.
 
-**Options.** Serving nothing from a stalled disk, or replying 503 for every unreleased round after an unclean stop until peers have answered.
-Each breaks another guarantee, and the second fails with a silent first peer. Neither was built.
+**Fix.** `beacon/recovery.go`. After a start, a round that would be 404 as unreleased, cancelled or after the end is 503 until enough peers have stated a
+highest round that the node has reached. Peers already stated it on each new connection; a member now also does so on the mesh when it loads a chain-paced epoch.
 
-**Test.** `beaconservice.TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers`, an expected failure.
+| Choice | Reason |
+|---|---|
+| Every start, not only an unclean one | A stalled disk cannot record that the process runs, and a restored backup looks clean. |
+| All members but `f`, not `f+1` | That set includes one of the `f+1` members whose statements served the round. |
+| Without the mesh, also most dialed peers | Such a node rarely reaches that many members. |
+| No release ends the 503 | A chain node that replays releases lower rounds than the node has served. |
+
+**Cost.** Such a request is 503 for one round trip after a start. It stays 503 for the epochs of that start while too few peers can state a round: with more than `f`
+members down, or with peers of wire version 2 or ones that have pruned the epoch. One more frame per pair of members at a chain-paced epoch's load and retirement.
+
+**What remains.** The reply is still 404 if a member falsely states first a sync and then a lower round while no honest holder is connected, or, without the mesh, if
+most dialed peers lack the round. Excluding the first takes a statement of every member, so one stopped member would prevent every 404.
+
+**Tests.** `beaconservice.TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers`, `beaconsim.TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk`.

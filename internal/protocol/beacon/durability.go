@@ -113,16 +113,9 @@ func (t *syncTable) handleQuery(e *epochState, from Route, message Message) {
 // make itself one of those.
 func (t *syncTable) handleStatement(e *epochState, peer chain.ValidatorID, message Message) {
 	t.outbox.chargePeer(peer, requestCost)
-	isDialed := map[chain.ValidatorID]bool{}
-	for _, link := range t.peers.ListLinks() {
-		if link.IsOutbound {
-			isDialed[link.Peer] = true
-		}
-	}
+	isDialed, dialedFaultLimit := t.findDialedWitnesses(e)
 	faultLimit := e.Announcement.FaultLimit()
-	dialedFaultLimit := max(len(isDialed)/2, min(faultLimit, minDialedFaultLimit))
 	isMember := e.Announcement.ShareIndex(peer) != 0
-	hasMesh := e.isMember && e.HasMesh && !e.IsStandby
 	for _, round := range message.Rounds {
 		withheld := t.withheld[Key{e.Number, round}]
 		if withheld == nil {
@@ -131,7 +124,7 @@ func (t *syncTable) handleStatement(e *epochState, peer chain.ValidatorID, messa
 		if isMember {
 			withheld.syncedMembers[peer] = true
 		}
-		if isDialed[peer] && !hasMesh {
+		if isDialed[peer] {
 			withheld.syncedDialedPeers[peer] = true
 		}
 		if len(withheld.syncedMembers) > faultLimit || len(withheld.syncedDialedPeers) > dialedFaultLimit {
@@ -140,6 +133,18 @@ func (t *syncTable) handleStatement(e *epochState, peer chain.ValidatorID, messa
 			t.outbox.WakeAt.ArmBy(t.queries.dueAt)
 		}
 	}
+}
+
+// findDialedWitnesses returns the gossip peers whose statements count, and how many of them may be false.
+func (t *syncTable) findDialedWitnesses(e *epochState) (isDialed map[chain.ValidatorID]bool, faultLimit int) {
+	hasMesh := e.isMember && e.HasMesh && !e.IsStandby
+	isDialed = map[chain.ValidatorID]bool{}
+	for _, link := range t.peers.ListLinks() {
+		if link.IsOutbound && !hasMesh {
+			isDialed[link.Peer] = true
+		}
+	}
+	return isDialed, max(len(isDialed)/2, min(e.Announcement.FaultLimit(), minDialedFaultLimit))
 }
 
 // findNewestServed returns the highest due round that clients may see, or 0.

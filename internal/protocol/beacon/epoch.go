@@ -57,6 +57,7 @@ type epochState struct {
 	backfill           backfillState
 	comparison         backoff
 	dials              dialState
+	recovery           recoveryState
 }
 
 func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *epochState {

@@ -183,6 +183,7 @@ func NewMachine(config Config) *Machine {
 
 // SetEpochs replaces the epochs whose rounds are kept, which ascend by start time.
 func (m *Machine) SetEpochs(now timing.Instant, epochs []Epoch) Output {
+	m.now = now
 	m.rounds.setEpochs(epochs)
 	return m.HandleTimer(now)
 }
@@ -224,6 +225,9 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
 	case message.Kind == KindHighestRound:
 		m.backfiller.handleHighestRound(e, from, message)
+		if message.Below == 0 {
+			m.syncs.recordHighestRound(e, from.Peer, message.Round)
+		}
 	case message.Kind == KindLastRoundRequest:
 		m.ends.handleRequest(e, from)
 	case message.Kind == KindLastRound:

@@ -88,6 +88,9 @@ func (t *roundTable) setEpochs(epochs []Epoch) {
 		e := t.findEpoch(epoch.Number)
 		if e == nil || e.Rounds != epoch.Rounds {
 			e = newEpochState(epoch, t.peers.Self, t.releases[epoch.Number])
+			if e.IsLoadedAtStart {
+				e.recovery = newRecoveryState(e, t.now.Wall)
+			}
 			if e.IsChainPaced() && e.Rounds.GetHighest() > 0 {
 				t.outbox.StartedEpochs = append(t.outbox.StartedEpochs, e.Number)
 			}

@@ -18,6 +18,8 @@ type Status struct {
 	LastRound uint64
 	// UnconfirmedRound is the highest value that LastRound takes when peers confirm the epoch's end, or 0 if none must.
 	UnconfirmedRound uint64
+	// MaxLostRound is the highest round that the node may have served before its start without storing it, or 0.
+	MaxLostRound uint64
 	// NewestRound is the highest due round that the node serves.
 	NewestRound uint64
 	// NewestDueAt is zero if NewestRound is 0, and in a chain-paced epoch.
@@ -71,6 +73,7 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 		IsChainPaced:  e.IsChainPaced(),
 		DueRound:      min(e.getDueRound(now.Wall), e.getLastRound()),
 		LastRound:     e.getLastRound(),
+		MaxLostRound:  e.getMaxLostRound(),
 		NewestRound:   m.syncs.findNewestServed(e, now.Wall),
 		Threshold:     e.Announcement.Threshold,
 		IsSigner:      e.canSign(1),

@@ -273,9 +273,9 @@ func TestAbsentRoundNeedsNoRead(t *testing.T) {
 }
 
 func TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers(t *testing.T) {
-	var err error
 	runNetwork(t, testThreshold+1, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
+		holders, others := network.members[1:testThreshold+1], network.members[testThreshold+1:]
 		network.addChainPacedEpoch(chainPacedEpoch)
 		disk := stalledStore{member.store, make(chan struct{})}
 		result := network.restartWithStore(t.Context(), member, disk)
@@ -288,12 +288,22 @@ func TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers(t *testing.T)
 		member.setService(nil)
 		network.stopMembers(network.members...)
 		network.startMembers(member)
-		_, err = member.service.GetRound(t.Context(), beacon.Key{Epoch: chainPacedEpoch, Round: 1})
+		requireRoundError(t, member, chainPacedEpoch, 1, api.ErrUnavailable, "may exist")
+
+		// More than f members state that they have no round, one of them repeatedly.
+		network.startMembers(others...)
+		member.injectFrame(others[0], encodeFrame(beacon.KindHighestRound, chainPacedEpoch, 0, beacon.Signature{}))
+		advanceBy(time.Minute)
+		requireRoundError(t, member, chainPacedEpoch, 1, api.ErrUnavailable, "may exist")
+
+		// A false statement counts as none, so f faulty members cannot prevent the 404.
+		member.injectFrame(holders[1], encodeFrame(beacon.KindHighestRound, chainPacedEpoch, math.MaxUint64, beacon.Signature{}))
+		requireRoundError(t, member, chainPacedEpoch, 2, api.ErrUnavailable, "may exist")
+		network.startMembers(holders[0])
+		advanceBy(time.Second)
+		member.requireRound(chainPacedEpoch, 1, 0)
+		requireRoundError(t, member, chainPacedEpoch, 2, api.ErrNotFound, "not released")
 	})
-	if !errors.Is(err, api.ErrNotFound) {
-		err = nil
-	}
-	require.KnownBug(t, "storage-2", err)
 }
 
 func TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun(t *testing.T) {

@@ -51,3 +51,37 @@ func TestFalseSyncStatementsServeNoRound(t *testing.T) {
 	endStall()
 	require.NoError(t, w.waitForAllRounds(2*time.Second))
 }
+
+func TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk(t *testing.T) {
+	for _, period := range []time.Duration{chainPaced, time.Second} {
+		w, members := newLinkedWorld(30, 7)
+		epoch := w.startEpoch(members, period)
+		stalled := []*node{w.nodes[0], members[0]}
+		endStall := applyToEach(stalled, func(n *node) { n.stallCount++ }, func(n *node) { n.stallCount-- })
+		if period == chainPaced {
+			w.adopted = epoch
+			w.finalizeBlocks(1)
+		}
+		require.NoError(t, w.run(leadTime))
+		w.cancelEpoch(epoch)
+		require.NoError(t, w.run(2*time.Second))
+		key := epoch.getKey(stalled[0].highestRounds[epoch.Number])
+		requireMaxLostRound := func(isExpected func(maxLostRound uint64) bool) {
+			t.Helper()
+			for _, n := range stalled {
+				status, err := n.process.service.GetEpochStatus(epoch.Number)
+				if _, wasServed := n.served[key]; err != nil || !wasServed || !isExpected(status.MaxLostRound) {
+					t.Fatalf("node %d has served round %d: %t; its MaxLostRound is %d (%v)", n.index, key.Round, wasServed, status.MaxLostRound, err)
+				}
+			}
+		}
+		w.partition(stalled)
+		applyToEach(stalled, (*node).crash, (*node).start)()
+		endStall()
+		require.NoError(t, w.run(time.Minute))
+		requireMaxLostRound(func(round uint64) bool { return round >= key.Round })
+		w.partition(nil)
+		require.NoError(t, w.run(2*time.Second))
+		requireMaxLostRound(func(round uint64) bool { return round == 0 })
+	}
+}
