@@ -11,8 +11,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// The costs of work that a peer can repeat. Admitting a message is free, because the quotas per author bound it; so
-// relaying the messages of malicious members never exhausts an honest member's budget.
+// The costs of work that a peer can repeat. Admitting a message other than a round change costs only decodingCost,
+// because the quotas per author bound it; so relaying the messages of malicious members costs an honest member almost nothing.
 const (
 	eventCost = 5 * time.Microsecond
 	// hashCost covers sorting or looking up one hash, and messageCost encoding one message.

@@ -121,7 +121,7 @@ func (f *valueFetcher) requestConflicts(value chain.Hash, proposer int, s *stage
 		holders = s.peers.listRelays()
 	}
 	for _, holder := range holders {
-		syncer.FetchFrom(holder, slices.Clone(keys))
+		syncer.FetchFrom(holder, keys)
 	}
 }
 
@@ -165,7 +165,7 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 			f.requestCounts[key]++
 		}
 		if sources.hasProposal || sources.isLeaderless {
-			syncer.FetchFrom(holder, slices.Clone(keys))
+			syncer.FetchFrom(holder, keys)
 		} else {
 			// Only the values of a leaderless round have keys.
 			syncer.QueuePass(holder)

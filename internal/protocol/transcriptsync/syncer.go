@@ -9,7 +9,7 @@
 //     admits. So a limit can delay a repair, but never prevents it.
 //   - At most one request per peer is outstanding, and its retries back off. A message is fetched from one peer at a
 //     time, so the work does not grow when replies are slow.
-//   - The memory per peer is one page.
+//   - The memory per peer is one page, and each hash of FetchFrom once.
 package transcriptsync
 
 import (
@@ -140,7 +140,12 @@ func (s *Syncer) QueuePass(member int) {
 // FetchFrom requests messages from a connected member that is known to hold them, whoever else was asked for them.
 func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
 	if p := &s.peers[member]; p.isConnected {
-		p.required = hashes
+		queued := slices.SortedFunc(slices.Values(p.required), CompareHashes)
+		for _, hash := range hashes {
+			if _, isQueued := slices.BinarySearchFunc(queued, hash, CompareHashes); !isQueued {
+				p.required = append(p.required, hash)
+			}
+		}
 		s.activatePeer(p)
 		s.sendRequests()
 	}

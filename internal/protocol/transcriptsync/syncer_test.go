@@ -192,6 +192,18 @@ func (m *testMember) listFetchRecipients() (members []int) {
 	return members
 }
 
+func TestFetchFromBusyPeerKeepsQueuedHashes(t *testing.T) {
+	hashes := buildHashes(3)
+	m := newTestMember(t, 4, nil)
+	for index := range hashes {
+		m.FetchFrom(2, hashes[index:index+1])
+		m.FetchFrom(2, hashes[index:index+1])
+	}
+	if _, count := m.answerRequests(newTestMember(t, 4, hashes)); count != len(hashes) || len(m.held) != len(hashes) {
+		t.Errorf("holds %d messages after fetching %d, expected %d each", len(m.held), count, len(hashes))
+	}
+}
+
 // A peer can compute the digests that its own last message produces.
 func TestRebuildIsCountedWhenDigestsMatch(t *testing.T) {
 	hashes := buildHashes(320)
