@@ -34,7 +34,10 @@ func convertView(view epochs.View) api.Epoch {
 		epoch.Reason = "the chain has cancelled this epoch"
 		epoch.WaitingFor = []chain.ValidatorID{}
 	}
-	health.ExplainFailure(&epoch, status.ProgressAtEnd)
+	// Without the record, the members' progress is final only in a ceremony that will never run again.
+	if status.ProgressAtEnd != nil || (status.IsArchived && (view.IsCancelled || view.IsTranscriptPruned)) {
+		health.ExplainFailure(&epoch, status.ProgressAtEnd)
+	}
 	return epoch
 }
 

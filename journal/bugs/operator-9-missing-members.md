@@ -7,11 +7,21 @@
 **Cause.** If an agreement had lacked votes, the list came from the current connections.
 
 **Fix.** The ceremony's summary stores once which members answered when it ended, and which messages it held. A model that tested the first version, which lacked the messages, saw the reason change when dealings arrived after a heal (retention-7). The aborts alone would not do, because a returning member can still sign one. A node that has just
-started records it once it has caught up, or after 20 s. A process that started after the deadline records who has aborted, because its connections say nothing about that time; a model that tested upgrades saw an upgrade blame a healthy member (links-2). Until then, and for archived epochs of earlier releases, the list names the members without an abort.
+started records it once it has caught up, or after 20 s. A process that started after the deadline records who has aborted, because its connections say nothing about that time; a model that tested upgrades saw an upgrade blame a healthy member (links-2). A cancelled or pruned epoch without the record names the members without an abort.
 
 **Cost.** Four bitmaps in the summary, which earlier releases ignore.
 
 **Tests.** `TestMembersPresentAtDeadlineOutlastReconnectionAndRestart`, `TestFailureNamesTheMembersThatStoppedIt`.
 `TestLaterProcessTakesPresenceFromAborts` covers links-2.
 
-**Seen once more,** by a model that checked a history: one process's `missing` for a failed epoch fell from four members to three. It is not traced.
+**Seen once more,** by a model that checked a history: one process's `missing` for a failed epoch fell from four members to three. That run was not repeated, but four paths
+could change a reported list, and each is closed:
+
+| Path | Fix | Test |
+|---|---|---|
+| Before the record, the list followed the messages that a restarted process was still fetching. | No list until then. | `TestMissingMembersAreReportedOnlyWhenFinal` |
+| The record was reported before its commit, so a crash replaced it. | It is synced and then published. | `TestProgressAtEndIsVisibleOnlyAfterSync` |
+| A retired epoch had no timer, so the record waited for any later event. | A wake time. | `TestRetiredEpochRecordsProgressAtEnd` |
+| A failure certificate added aborts to a cancelled epoch without a record. | The record precedes the certificate. | `TestLateCertificateKeepsProgressOfArchivedEpoch` |
+
+This costs one sync per failed epoch, and a restarted process shows `failed` without `missing` for up to 20 s.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -238,6 +239,42 @@ func TestLaterProcessTakesPresenceFromAborts(t *testing.T) {
 	f.runUntil(testDeadline.Add(time.Hour + time.Minute))
 	if progress := f.Status().ProgressAtEnd; !progress[2].Connected || progress[3].Connected {
 		t.Errorf("the progress at the end is %+v, expected that member 3 was present and member 4 was not", progress)
+	}
+}
+
+// A retired epoch has no periodic event that would record it.
+func TestRetiredEpochRecordsProgressAtEnd(t *testing.T) {
+	f := newFixture(t)
+	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}), f.signAs(3, Message{Kind: KindAbort}))
+	delete(f.records, summaryKey)
+	f.restart(testDeadline.Add(time.Hour))
+	f.SetRetired(true)
+	for member := 2; member <= f.memberCount; member++ {
+		f.HandleConnection(f.clock.Instant, member, 0)
+	}
+	for range 10 {
+		if f.clock.wakeAt.IsArmed() {
+			f.HandleTimer(f.clock.Add(f.clock.wakeAt.GetTime() - f.clock.Monotonic))
+		}
+	}
+	if f.Status().ProgressAtEnd == nil {
+		t.Error("no timer recorded the progress at the end")
+	}
+}
+
+func TestLateCertificateKeepsProgressOfArchivedEpoch(t *testing.T) {
+	f := newFixture(t)
+	f.HandleCancellation(f.clock.Instant)
+	f.HandleTimer(toInstant(testDeadline))
+	failure := &chain.Certificate{Epoch: 1, CeremonyID: f.id, Outcome: chain.OutcomeFailure}
+	for _, member := range []int{2, 3} {
+		abort := f.signAs(member, Message{Kind: KindAbort})
+		failure.Signatures = append(failure.Signatures, chain.MemberSignature{ShareIndex: member, Signature: abort.Signature})
+	}
+	f.HandleCertificate(f.clock.Instant, failure)
+	progress := f.Status().ProgressAtEnd
+	if progress == nil || slices.ContainsFunc(progress, func(member api.MemberProgress) bool { return !member.Connected }) {
+		t.Errorf("the progress at the end is %+v, expected that all members were present, as before the certificate", progress)
 	}
 }
 

@@ -196,6 +196,10 @@ func (c *Ceremony) HandleResult(now timing.Instant, result VerifyResult) Output 
 // HandleCertificate adopts a certificate that the caller has verified against the announcement.
 func (c *Ceremony) HandleCertificate(now timing.Instant, certificate *chain.Certificate) Output {
 	c.setClock(now)
+	if c.config.IsArchived && c.committee.self != 0 && c.computeProgressRecordTime() != never {
+		// Clients have seen the progress without this certificate's aborts.
+		c.recordProgressAtEnd()
+	}
 	isNew := c.adoptCertificate(certificate)
 	if isNew {
 		c.outbox.storeCertificate(certificate)
@@ -268,7 +272,8 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 		c.sync.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
-		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime(), c.clockRelay.nextQuery.GetTime())
+		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime(), c.clockRelay.nextQuery.GetTime(),
+			c.computeProgressRecordTime())
 	}
 	if wake.GetTime() == never {
 		wake.Stop()

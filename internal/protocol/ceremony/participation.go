@@ -2,6 +2,7 @@ package ceremony
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -50,28 +51,45 @@ func (o *outcome) hasParticipant(kind Kind, member int) bool {
 	return selectParticipants(o.summary, kind).contains(member)
 }
 
-// recordProgressAtEnd stores, once, each member's progress when the ceremony ended without a key. A process that has just
-// started or resumed first takes the time to connect and catch up.
-func (c *Ceremony) recordProgressAtEnd() {
-	summary, state := c.outcome.summary, c.State()
-	hasEnded := state == api.StateFailed || (state == api.StateTimedOut && c.guard.isExpired())
-	settlingTime := failureTimeout
-	if c.guard.isCatchingUp() {
-		settlingTime = timing.RedialTime
-	}
+// updateProgressAtEnd records each member's progress once the ceremony has ended without a key, and deletes the record
+// if it resumes or gets a key.
+func (c *Ceremony) updateProgressAtEnd() {
 	switch {
-	case hasEnded && summary.PresentAtEnd == nil && c.clock.Monotonic >= c.clock.stableSince+settlingTime:
-		for _, member := range c.committee.selectMembers(c.wasPresentAtEnd) {
-			(*memberBitmap)(&summary.PresentAtEnd).add(member)
-		}
-		summary.DealtAtEnd = slices.Clone(summary.Dealt)
-		summary.ReportedAtEnd = slices.Clone(summary.Reported)
-		summary.ConfirmedAtEnd = slices.Clone(summary.Confirmed)
+	case !c.hasEndedWithoutKey() && c.outcome.summary.PresentAtEnd != nil:
+		c.outcome.summary.PresentAtEnd = nil
 		c.outcome.isDirty = true
-	case !hasEnded && summary.PresentAtEnd != nil:
-		summary.PresentAtEnd = nil
-		c.outcome.isDirty = true
+	case c.clock.Monotonic >= c.computeProgressRecordTime():
+		c.recordProgressAtEnd()
 	}
+}
+
+func (c *Ceremony) hasEndedWithoutKey() bool {
+	state := c.State()
+	return state == api.StateFailed || (state == api.StateTimedOut && c.guard.isExpired())
+}
+
+// computeProgressRecordTime gives a process that has just started or resumed the time to connect and catch up.
+func (c *Ceremony) computeProgressRecordTime() time.Duration {
+	switch {
+	case !c.hasEndedWithoutKey() || c.outcome.summary.PresentAtEnd != nil:
+		return never
+	case c.guard.isCatchingUp():
+		return c.clock.stableSince + timing.RedialTime
+	default:
+		return c.clock.stableSince + failureTimeout
+	}
+}
+
+func (c *Ceremony) recordProgressAtEnd() {
+	summary := c.outcome.summary
+	for _, member := range c.committee.selectMembers(c.wasPresentAtEnd) {
+		(*memberBitmap)(&summary.PresentAtEnd).add(member)
+	}
+	summary.DealtAtEnd = slices.Clone(summary.Dealt)
+	summary.ReportedAtEnd = slices.Clone(summary.Reported)
+	summary.ConfirmedAtEnd = slices.Clone(summary.Confirmed)
+	c.outcome.isDirty = true
+	c.outbox.output.MustSync = true
 }
 
 // wasPresentAtEnd uses the connections only in a process that ran at the deadline. Any other knows only who has aborted.
@@ -79,7 +97,8 @@ func (c *Ceremony) wasPresentAtEnd(member int) bool {
 	if c.outcome.hasParticipant(KindAbort, member) {
 		return true
 	}
-	if c.clock.ConvertToWall(c.clock.stableSince).Add(c.GetClockCorrection()).Before(c.committee.announcement.CeremonyDeadline) {
+	runningSince := c.clock.ConvertToWall(c.clock.stableSince).Add(c.GetClockCorrection())
+	if c.isParticipant() && runningSince.Before(c.committee.announcement.CeremonyDeadline) {
 		return c.peers.isResponsive(member)
 	}
 	return c.outcome.summary.Aborted == nil
@@ -100,3 +119,6 @@ func (o *outcome) listProgressAtEnd() []api.MemberProgress {
 	}
 	return members
 }
+
+// HasProgressAtEnd reports whether Status.ProgressAtEnd is set.
+func (c *Ceremony) HasProgressAtEnd() bool { return c.outcome.summary.PresentAtEnd != nil }

@@ -17,7 +17,7 @@ func (c *Ceremony) advance() Output {
 		c.deriveShare()
 		c.publisher.confirmOrAbort()
 		c.assembleCertificates()
-		c.recordProgressAtEnd()
+		c.updateProgressAtEnd()
 		c.scheduleJobs()
 		c.advanceSync()
 	}

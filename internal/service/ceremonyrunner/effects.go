@@ -23,7 +23,8 @@ func (r *Runner) applyOutput(output ceremony.Output) {
 	for _, envelope := range output.Envelopes {
 		r.sendEnvelope(envelope)
 	}
-	if r.machine.State() != r.submitted.Status.State || r.machine.Phase() != r.submitted.Status.Phase {
+	if last := &r.submitted.Status; r.machine.State() != last.State || r.machine.Phase() != last.Phase ||
+		r.machine.HasProgressAtEnd() != (last.ProgressAtEnd != nil) {
 		result := r.captureResult()
 		r.submitted = result
 		r.runtime.config.Queue.Submit(nil, false, func() { r.publishResult(result) })

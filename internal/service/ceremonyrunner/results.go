@@ -29,21 +29,23 @@ func (r *Runner) captureResult() *Result {
 // GetResult returns the result as of loading or of the last publication. Its records are synced.
 func (r *Runner) GetResult() *Result { return r.durable.Load() }
 
-// GetStatus returns the current status, except that a state which rests on a certificate appears only once it is on
-// disk. projectedFinish estimates the end of this member's verification, after that of all epochs which go first. It is
-// zero if nothing is left to verify.
+// GetStatus returns the current status, except that ProgressAtEnd and a state which rests on a certificate appear only once
+// they are on disk. projectedFinish estimates the end of this member's verification, after that of all epochs which go
+// first. It is zero if nothing is left to verify.
 func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if durable := r.GetResult().Status; r.machine.Certificate() != nil && r.machine.State() != durable.State {
-		return r.machine.Status().WithOutcomeOf(durable), time.Time{}
+	status, durable := r.machine.Status(), r.GetResult().Status
+	status.ProgressAtEnd = durable.ProgressAtEnd
+	if r.machine.Certificate() != nil && status.State != durable.State {
+		return status.WithOutcomeOf(durable), time.Time{}
 	}
 	if r.isRunning && isTakingPart(r.submitted.Status.Phase) {
 		now := r.readClock().Wall
 		duration := r.runtime.config.Verifier.ProjectDuration(r.runtime.workers.countJobsUntilFinish(r, now))
 		projectedFinish = now.Add(max(0, r.announcement.CeremonyStart.Sub(now)) + duration).UTC()
 	}
-	return r.machine.Status(), projectedFinish
+	return status, projectedFinish
 }
 
 func isTakingPart(phase api.Phase) bool {

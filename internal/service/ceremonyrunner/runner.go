@@ -52,8 +52,8 @@ type Runner struct {
 	timer *clock.WakeTimer
 }
 
-// Start lets the ceremony take part. The commit queue calls onPublish after each change of the state or phase is on
-// disk. A second call, and one after Runtime.Close, does nothing.
+// Start lets the ceremony take part. The commit queue calls onPublish after each change of the state, the phase or
+// ProgressAtEnd is on disk. A second call, and one after Runtime.Close, does nothing.
 func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	runtime := r.runtime
 	runtime.mutex.Lock()

@@ -3,6 +3,7 @@ package ceremonyrunner
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,22 @@ func TestOutcomeIsVisibleOnlyAfterSync(t *testing.T) {
 			t.Errorf("in state %s the status lacks the abort of member 2", expected)
 		}
 		f.flushQueue()
+	}
+}
+
+func TestProgressAtEndIsVisibleOnlyAfterSync(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startRunner(f.loadEpoch(1, -2*time.Hour))
+	f.flushQueue()
+	f.scheduler.RunFor(time.Minute)
+	if status, _ := runner.GetStatus(); status.ProgressAtEnd != nil {
+		t.Errorf("before the sync the progress at the end is %+v, expected nil", status.ProgressAtEnd)
+	}
+	f.flushQueue()
+	status, _ := runner.GetStatus()
+	published, restored := f.published[len(f.published)-1].Status.ProgressAtEnd, f.loadEpoch(1, -2*time.Hour-time.Minute).GetResult().Status.ProgressAtEnd
+	if status.ProgressAtEnd == nil || !slices.Equal(published, status.ProgressAtEnd) || !slices.Equal(restored, published) {
+		t.Errorf("the status has %+v, the publication %+v and the disk %+v; expected equal lists", status.ProgressAtEnd, published, restored)
 	}
 }
 

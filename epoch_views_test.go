@@ -1,0 +1,29 @@
+package tuvara
+
+import (
+	"testing"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+)
+
+func TestMissingMembersAreReportedOnlyWhenFinal(t *testing.T) {
+	members := []api.MemberProgress{{Dealt: true}, {Dealt: true}, {}, {}}
+	for _, test := range []struct {
+		isRecorded, isArchived, isCancelled bool
+		expectedCount                       int
+	}{{}, {isArchived: true}, {isCancelled: true}, {false, true, true, 2}, {true, false, false, 2}} {
+		view := epochs.View{Announcement: &chain.Announcement{}}
+		view.IsCancelled = test.isCancelled
+		view.Status.State = api.StateFailed
+		view.Status.Members = members
+		view.Status.IsArchived = test.isArchived
+		if test.isRecorded {
+			view.Status.ProgressAtEnd = members
+		}
+		if count := len(convertView(view).Missing); count != test.expectedCount {
+			t.Errorf("%+v: missing has %d members", test, count)
+		}
+	}
+}
