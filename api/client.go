@@ -64,6 +64,10 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	response, err := c.HTTPClient.Do(request)
+	if errors.Is(err, context.DeadlineExceeded) {
+		// What killed this connection, such as a firewall's lost state, has probably killed the idle ones too.
+		c.HTTPClient.CloseIdleConnections()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,4 +65,43 @@ func TestDeadHTTP2ConnectionIsReplaced(t *testing.T) {
 		}
 	}
 	t.Fatal("no call succeeded within 20 s of the connection's loss")
+}
+
+// A firewall that loses its state kills every connection of the pool at once.
+func TestTimeoutDiscardsTheOtherIdleConnections(t *testing.T) {
+	const connectionCount = 2
+	var arrivals sync.WaitGroup
+	arrivals.Add(connectionCount)
+	var requestCount atomic.Int32
+	var deadAddresses sync.Map
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, isDead := deadAddresses.Load(request.RemoteAddr); isDead {
+			<-request.Context().Done()
+		} else if requestCount.Add(1) <= connectionCount {
+			deadAddresses.Store(request.RemoteAddr, true)
+			arrivals.Done()
+			arrivals.Wait()
+		}
+		_, _ = writer.Write([]byte(`{"epochs":[]}`))
+	}))
+	defer server.Close()
+	client := NewClient(server.URL, "")
+	client.HTTPClient = server.Client()
+	listEpochs := func(timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := client.ListEpochs(ctx, 1)
+		return err
+	}
+	var callers sync.WaitGroup
+	for range connectionCount {
+		callers.Go(func() { _ = listEpochs(time.Minute) })
+	}
+	callers.Wait()
+	if err := listEpochs(200 * time.Millisecond); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the error on a dead connection is %v, expected a timeout", err)
+	}
+	if err := listEpochs(10 * time.Second); err != nil {
+		t.Fatalf("the next call fails: %v", err)
+	}
 }
