@@ -28,6 +28,8 @@ const (
 	requestTimeout     = 5 * time.Second
 )
 
+var errBehind = errors.New("the chain node is behind its peers")
+
 // SidecarConfig connects a chain node to its Tuvara node.
 type SidecarConfig struct {
 	Address, TokenFile string
@@ -77,25 +79,36 @@ func (s *Sidecar) newClient() (*api.Client, error) {
 	return client, nil
 }
 
-// Run drives the Tuvara node until ctx ends. It starts, and later asks for a share proof, only when hasCaughtUp is true:
-// during a replay, the Tuvara node would burn for the share of each old epoch. submit adds a transaction to the mempool.
+// Run drives the Tuvara node until ctx ends. It starts when hasCaughtUp is true, and sends no state or share request
+// during a later catch-up: the Tuvara node would burn for the share of each old epoch. submit adds a transaction to the mempool.
 func (s *Sidecar) Run(ctx context.Context, hasCaughtUp func() bool, submit func(transaction []byte) error) {
 	for ticks := time.Tick(fetchRetryInterval); !hasCaughtUp() && ctx.Err() == nil; {
 		<-ticks
 	}
 	var group sync.WaitGroup
 	group.Go(func() { s.reconciler.Run(ctx) })
+	group.Go(func() {
+		s.followState(ctx, fetchRetryInterval, func(_ context.Context, state *State) error {
+			if !s.hasSeenProposal(state) && !hasCaughtUp() {
+				return errBehind
+			}
+			s.reconciler.SetState(state.buildChainState())
+			return nil
+		})
+	})
 	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchRounds) })
 	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchDecision) })
 	s.followState(ctx, proofRetryInterval, func(ctx context.Context, state *State) error {
 		// After a pause, the peers' heights are as old as the node's own.
-		if !hasCaughtUp() || s.proposalHeight.Load() < state.Height {
-			return errors.New("the chain node is behind its peers")
+		if !s.hasSeenProposal(state) || !hasCaughtUp() {
+			return errBehind
 		}
 		return s.proveShare(ctx, state, submit)
 	})
 	group.Wait()
 }
+
+func (s *Sidecar) hasSeenProposal(state *State) bool { return s.proposalHeight.Load() >= state.Height }
 
 // followState calls task with the newest state after each block, and after retryInterval if it has failed. Failures are
 // usual, such as a certificate that does not exist yet. The reconciler reports a Tuvara node that does not answer.
@@ -128,7 +141,6 @@ func (s *Sidecar) getState() (*State, <-chan struct{}) {
 
 // setState takes the state of a final block. It does not block.
 func (s *Sidecar) setState(state *State) {
-	s.reconciler.SetState(state.buildChainState())
 	missing := state.listMissingRounds(maxRoundsPerProposal)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -48,9 +48,9 @@ func serveJSON[Reply any](node mockNode, pattern string, getReply func(*http.Req
 
 func (c *testChain) startMockNode() mockNode {
 	node := mockNode{http.NewServeMux(), new(atomic.Bool)}
-	// The reconciler does not get this token file, so it sends nothing.
 	c.sidecar.config.Address, c.sidecar.config.TokenFile = "mock", filepath.Join(c.t.TempDir(), "api-token")
 	require.NoError(c.t, os.WriteFile(c.sidecar.config.TokenFile, []byte(mockToken), 0o600))
+	c.sidecar.reconciler = api.NewReconciler(c.sidecar.config.Address, c.sidecar.config.TokenFile)
 	c.sidecar.reconciler.HTTPClient = &http.Client{Transport: node}
 	go c.sidecar.Run(c.t.Context(), func() bool { return !node.isChainBehind.Load() }, func([]byte) error { return nil })
 	return node
@@ -117,6 +117,33 @@ func TestProposerVotesForTimeoutOnlyIfItsSidecarHasTimedOut(t *testing.T) {
 		c.commitBlock(c.signCertificate(chain.OutcomeFailure))
 		setState(api.StateTimedOut)
 		c.expectProposal() // Epoch 2 has timed out only by the sidecar's clock.
+	})
+}
+
+func TestChainNodeThatIsBehindSendsNoState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestChain(t)
+		node := c.startMockNode()
+		c.adoptEpoch()
+		var releasedRound atomic.Value
+		serveJSON(node, "/v1/status", func(*http.Request) api.Status { return api.Status{ChainID: testChainID} })
+		node.HandleFunc("/v1/epochs/1/release", func(_ http.ResponseWriter, request *http.Request) {
+			var release struct{ Round int }
+			_ = json.NewDecoder(request.Body).Decode(&release)
+			releasedRound.Store(release.Round)
+		})
+		getReleasedRound := func() any {
+			<-time.After(3 * time.Second)
+			return releasedRound.Load()
+		}
+		before := getReleasedRound()
+		node.isChainBehind.Store(true)
+		c.commitBlock()
+		during := getReleasedRound()
+		node.isChainBehind.Store(false)
+		if after := getReleasedRound(); during != before || after == before {
+			t.Fatalf("the releases before, during and after a catch-up are %v, %v and %v, expected a new one only after it", before, during, after)
+		}
 	})
 }
 
