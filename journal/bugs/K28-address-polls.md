@@ -10,5 +10,16 @@ Cost: an IP that changed on the small side of a partition can be published up to
 
 **Test.** `TestPollWithoutWinnerBacksOff`.
 
-**Open.** While only the seeds run, a node behind NAT has no other source for its IP, and they can forward the probes of a false one. Without
-trusting them, a network of such nodes would never get its first records. `TestLyingSeedsCannotChooseFirstAddress` is an expected failure.
+## Lying seeds
+
+**Cause.** While only the seeds answer, their majority counted as a poll's winner. They could then pass the probe of a false IP by dialing the true one.
+
+**Fix.** That IP is published only if the node's own dial of it completes a handshake with this process, which no peer can forge.
+
+**Cost.** Behind a router without hairpin NAT, the first address waits for a poll's winner: over a third of the registry must answer, or about half of
+more than 256. A new network in which too many validators are behind such routers needs `--advertise HOST:PORT`.
+
+**No fix exists** for seeds that run a TCP proxy to the node and report its IP. Every packet is then the same as behind a NAT router with that IP, and the
+node does answer there. Unsigned addresses of further witnesses, supplied by the seeds, were rejected by reasoning: the seeds can proxy those too.
+
+**Tests.** `TestLyingSeedsCannotChooseFirstAddress`, which fails without the fix, and `TestNodesWithoutHairpinNATGetFirstAddressesFromAPoll`.

@@ -33,12 +33,29 @@ const (
 	originPoll
 )
 
+// selfProbeState tells whether the proofs that peers deliver for a candidate count.
+type selfProbeState uint8
+
+const (
+	selfProbeSatisfied selfProbeState = iota // It has succeeded, or the candidate needs none.
+	selfProbePending
+	selfProbeFailed
+)
+
 type candidate struct {
 	origin     origin
 	ip         netip.Addr
 	getResult  func() ProbeResult
 	isRepeated bool
+	selfProbe  selfProbeState
 	ProbeResult
+}
+
+func (c *candidate) finishSelfProbe(isReached bool) {
+	c.selfProbe = selfProbeFailed
+	if isReached {
+		c.selfProbe = selfProbeSatisfied
+	}
 }
 
 // attempt is a check or a search.
@@ -60,6 +77,10 @@ func (a *attempt) getPeerCount() int {
 func (a *attempt) readProbes() {
 	for _, c := range a.candidates {
 		c.ProbeResult = c.getResult()
+		c.IsFinished = c.IsFinished && c.selfProbe != selfProbePending
+		if c.selfProbe != selfProbeSatisfied {
+			c.ReachedCount = 0
+		}
 	}
 }
 

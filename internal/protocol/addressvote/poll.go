@@ -31,9 +31,9 @@ type Query struct {
 type poll struct {
 	host Host
 	// query has no Peer.
-	query       Query
-	seeds       []chain.ValidatorID
-	trustsSeeds bool
+	query     Query
+	seeds     []chain.ValidatorID
+	asksSeeds bool
 	// undrawn holds the validators that may still be drawn, in random order.
 	undrawn []chain.ValidatorID
 	drawn   map[chain.ValidatorID]bool
@@ -45,10 +45,10 @@ type poll struct {
 	lastBatchAt  time.Duration
 }
 
-func startPoll(config Config, query Query, trustsSeeds bool) *poll {
+func startPoll(config Config, query Query, asksSeeds bool) *poll {
 	validators := config.Host.ListValidators()
 	p := &poll{
-		host: config.Host, query: query, seeds: config.Seeds, trustsSeeds: trustsSeeds, faultLimit: (len(validators) - 1) / 3,
+		host: config.Host, query: query, seeds: config.Seeds, asksSeeds: asksSeeds, faultLimit: (len(validators) - 1) / 3,
 		drawn: map[chain.ValidatorID]bool{}, reports: map[chain.ValidatorID]netip.Addr{},
 	}
 	for _, rank := range config.Random.Perm(len(validators)) {
@@ -56,7 +56,7 @@ func startPoll(config Config, query Query, trustsSeeds bool) *poll {
 			p.undrawn = append(p.undrawn, validators[rank])
 		}
 	}
-	if trustsSeeds {
+	if asksSeeds {
 		for _, seed := range p.seeds {
 			p.askValidator(seed)
 		}
@@ -117,17 +117,19 @@ func (p *poll) findLeader(isVoter func(chain.ValidatorID) bool) (leader netip.Ad
 }
 
 // findWinner returns the IP that the malicious validators alone cannot have elected, and that has most of the answers
-// however the pending ones turn out. A new network has no such IP, because no validator has a record yet. There, a poll
-// that trusts the seeds ends with their majority, or with that of all answers if this node is the only seed.
+// however the pending ones turn out.
 func (p *poll) findWinner(now time.Duration) (netip.Addr, bool) {
 	pendingCount := p.pendingCount
 	if p.isExhausted(now) {
 		pendingCount = 0
 	}
 	leader, voteCount, answerCount := p.findLeader(func(voter chain.ValidatorID) bool { return p.drawn[voter] })
-	if 2*voteCount-len(p.drawn) >= requiredLead || (voteCount > p.faultLimit && 2*voteCount > answerCount+pendingCount) {
-		return leader, true
-	}
-	leader, voteCount, answerCount = p.findLeader(func(voter chain.ValidatorID) bool { return len(p.seeds) == 0 || slices.Contains(p.seeds, voter) })
-	return leader, p.trustsSeeds && p.isExhausted(now) && 2*voteCount > answerCount
+	return leader, 2*voteCount-len(p.drawn) >= requiredLead || (voteCount > p.faultLimit && 2*voteCount > answerCount+pendingCount)
+}
+
+// findSeedMajority returns the IP that most seeds report, or most of all answers if this node is the only seed. A new
+// network has no winner, because no validator has a record yet. The seeds may all be malicious.
+func (p *poll) findSeedMajority(now time.Duration) (netip.Addr, bool) {
+	leader, voteCount, answerCount := p.findLeader(func(voter chain.ValidatorID) bool { return len(p.seeds) == 0 || slices.Contains(p.seeds, voter) })
+	return leader, p.asksSeeds && p.isExhausted(now) && 2*voteCount > answerCount
 }

@@ -9,7 +9,8 @@
 // Invariants:
 //   - Only a candidate at which a peer has reached this process is published.
 //   - The last address stays until another one is proven.
-//   - Only a node without any address, in a network of which too few validators answer, lets its seeds decide a poll.
+//   - Only a node without any address, in a network of which too few validators answer, takes a candidate from its seeds.
+//     It publishes that one only if its own dial reaches it there too, which no peer can forge.
 package addressvote
 
 import (
@@ -51,6 +52,8 @@ type Host interface {
 	StartQuery(query Query)
 	// StartProbe asks up to peerCount peers to dial endpoint. getResult returns their replies so far.
 	StartProbe(endpoint netip.AddrPort, peerCount int) (getResult func() ProbeResult)
+	// StartSelfProbe dials endpoint from this process, and later reports whether this process has answered.
+	StartSelfProbe(endpoint netip.AddrPort, report func(isReached bool))
 	Publish(addresses []string) error
 }
 
@@ -106,6 +109,8 @@ type Tracker struct {
 	// interfaceIPs and winners are those that the last attempt and the last search found.
 	interfaceIPs []InterfaceIP
 	winners      []netip.Addr
+	// seedIPs are those that the seeds supplied in the last search. Unlike winners, they are no candidates of a check.
+	seedIPs []netip.Addr
 	// formerIPs are those of the last own record, and provenIPs those of them at which a peer has reached this process.
 	formerIPs, provenIPs []netip.Addr
 	// lostPolls is indexed by Query.IsIPv6.
@@ -242,14 +247,14 @@ func (t *Tracker) startAttempt(now time.Duration) {
 	t.interfaceIPs = t.config.ListInterfaceIPs()
 	if t.running.isSearch {
 		t.searchCount++
-		t.winners = nil
+		t.winners, t.seedIPs = nil, nil
 		for _, isIPv6 := range []bool{false, true} {
 			if now < t.lostPolls[isIPv6].retryAt {
 				continue
 			}
-			// The seeds cannot decide the first search, whose address table may be incomplete.
-			trustsSeeds := len(t.formerIPs) == 0 && t.searchCount > 1
-			t.running.polls = append(t.running.polls, startPoll(t.config, Query{Search: t.searchCount, IsIPv6: isIPv6}, trustsSeeds))
+			// The seeds supply no candidate in the first search, whose address table may be incomplete.
+			asksSeeds := len(t.formerIPs) == 0 && t.searchCount > 1
+			t.running.polls = append(t.running.polls, startPoll(t.config, Query{Search: t.searchCount, IsIPv6: isIPv6}, asksSeeds))
 		}
 	}
 	for _, ip := range t.formerIPs {
@@ -281,6 +286,17 @@ func (t *Tracker) addCandidate(ip netip.Addr, origin origin) {
 	t.running.candidates = append(t.running.candidates, &candidate{origin: origin, ip: ip, getResult: t.startProbe(ip)})
 }
 
+// addSeedCandidate requires a self-probe for ip, unless an interface has it.
+func (t *Tracker) addSeedCandidate(ip netip.Addr) {
+	knownCount := len(t.running.candidates)
+	t.seedIPs = append(t.seedIPs, ip)
+	t.addCandidate(ip, originPoll)
+	for _, c := range t.running.candidates[knownCount:] {
+		c.selfProbe = selfProbePending
+		t.config.Host.StartSelfProbe(netip.AddrPortFrom(ip, t.config.Port), c.finishSelfProbe)
+	}
+}
+
 func (t *Tracker) advancePolls(now time.Duration) {
 	var remaining []*poll
 	for _, p := range t.running.polls {
@@ -289,6 +305,9 @@ func (t *Tracker) advancePolls(now time.Duration) {
 			delete(t.lostPolls, p.query.IsIPv6)
 			t.winners = append(t.winners, winner)
 			t.addCandidate(winner, originPoll)
+		} else if reported, hasMajority := p.findSeedMajority(now); hasMajority {
+			delete(t.lostPolls, p.query.IsIPv6)
+			t.addSeedCandidate(reported)
 		} else if !p.isExhausted(now) {
 			remaining = append(remaining, p)
 		} else if len(p.reports) > batchSize {
@@ -355,7 +374,7 @@ func (t *Tracker) hasForeignAddress() bool {
 func (t *Tracker) hasUnknownReport() bool { return t.reportedIP.IsValid() && !t.isKnown(t.reportedIP) }
 
 func (t *Tracker) isKnown(ip netip.Addr) bool {
-	return slices.Contains(t.listPublishedIPs(), ip) || slices.Contains(t.winners, ip) ||
+	return slices.Contains(t.listPublishedIPs(), ip) || slices.Contains(t.winners, ip) || slices.Contains(t.seedIPs, ip) ||
 		slices.ContainsFunc(t.interfaceIPs, func(local InterfaceIP) bool { return local.IP == ip })
 }
 

@@ -30,10 +30,15 @@ type identity struct {
 	lookup                recordLookup
 	tracker               *addressvote.Tracker // nil unless the node follows its IP
 	reachability          *standby.Check       // nil unless one is running
+
+	nonce standby.Nonce
+	// selfProbes holds the tracker's running self-probes by their challenges.
+	selfProbes map[uint64]func(isReached bool)
 }
 
 func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (err error) {
 	i.allowPrivateAddresses = config.Rules.AllowPrivateAddresses
+	i.nonce, i.selfProbes = config.Nonce, map[uint64]func(bool){}
 	var addresses []string
 	if config.Advertise.AutoPort == 0 {
 		addresses, err = addresstable.NormalizeAddresses(config.Advertise.Addresses, i.allowPrivateAddresses)
@@ -276,6 +281,22 @@ func (i *identity) SendRequest(peer chain.ValidatorID, request standby.Request) 
 
 func (i *identity) StartDirectProbe(challenge uint64, address string) {
 	i.effects.SelfProbes = append(i.effects.SelfProbes, SelfProbe{Dial: Dial{Peer: i.self, Addresses: []string{address}}, Challenge: challenge})
+}
+
+func (i *identity) StartSelfProbe(endpoint netip.AddrPort, report func(isReached bool)) {
+	challenge := i.random.Uint64()
+	i.selfProbes[challenge] = report
+	i.StartDirectProbe(challenge, endpoint.String())
+}
+
+func (i *identity) finishSelfProbe(challenge uint64, result standby.DirectResult) {
+	report := i.selfProbes[challenge]
+	if report == nil {
+		i.detector.HandleDirectResult(challenge, result)
+		return
+	}
+	delete(i.selfProbes, challenge)
+	report(result.IsAnswered && result.Nonce == i.nonce)
 }
 
 func (i *identity) ListValidators() []chain.ValidatorID { return i.table.Registry() }

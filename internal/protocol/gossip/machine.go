@@ -359,7 +359,7 @@ func (m *Machine) HandleProbeResult(probe Probe, proof *standby.Proof) {
 
 // HandleSelfProbeResult ends probe.
 func (m *Machine) HandleSelfProbeResult(probe SelfProbe, result standby.DirectResult) {
-	m.identity.detector.HandleDirectResult(probe.Challenge, result)
+	m.identity.finishSelfProbe(probe.Challenge, result)
 }
 
 // HandleAddressAnswer ends query. ip is the zero value if the validator reported none.

@@ -1,7 +1,6 @@
 package gossipsim
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -198,11 +197,21 @@ func TestLyingSeedsCannotChooseFirstAddress(t *testing.T) {
 		makeLiar(liar)
 		liar.Start()
 	}
+	counts := countPublications(t, w)
 	host.Start()
 	w.RunFor(2 * time.Minute)
-	var violation error
-	if addresses := host.GetRecord(host.ID()).Addresses; slices.Contains(addresses, netip.AddrPortFrom(falseIP, listenPort).String()) {
-		violation = fmt.Errorf("the record lists %v", addresses)
+	requireAtMost(t, "record count while only liars run", counts[host.Index], 0)
+	w.StartHosts(time.Second)
+	waitUntil(t, w, w.CheckActiveInstances)
+}
+
+func TestNodesWithoutHairpinNATGetFirstAddressesFromAPoll(t *testing.T) {
+	w := newCheckedWorld(t, 16)
+	advertiseAutomatically(w.Hosts...)
+	for _, host := range w.Hosts[6:] { // The first six are over a third of the registry.
+		host.LacksHairpinNAT = true
 	}
-	require.KnownBug(t, "K28", violation)
+	countPublications(t, w)
+	w.StartHosts(time.Second)
+	waitUntil(t, w, w.CheckActiveInstances)
 }

@@ -52,6 +52,7 @@ func (p *process) startHandshake(dial gossip.Dial, timeout time.Duration, finish
 func (p *process) canConnect(target *Host) bool {
 	network := p.host.world.Network
 	return p.isAlive() && !p.isPaused && target.IsRunning() && !target.process.isPaused && !target.IsFirewalled &&
+		(target != p.host || !target.LacksHairpinNAT) &&
 		network.CanReach(p.host.Index, target.Index) && network.CanReach(target.Index, p.host.Index)
 }
 

@@ -41,6 +41,8 @@ type Host struct {
 	RedirectProbe func(*gossip.Probe)
 	// IsFirewalled makes the host drop all inbound dials.
 	IsFirewalled bool
+	// LacksHairpinNAT makes the host's dials of its own IP fail.
+	LacksHairpinNAT bool
 	// Tamper, if not nil, modifies each message that the host sends, which makes it malicious.
 	Tamper  func(*gossip.Message)
 	Traffic Traffic
