@@ -15,6 +15,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
@@ -54,14 +55,20 @@ func (n *Node) GetHealth() api.Health {
 	return api.Health{Conditions: n.evaluateHealth().conditions}
 }
 
+// checksProbeTimeout is below the default timeout of tuvara doctor. After it, as with a slow name lookup, RunChecks grades
+// the previous probe.
+const checksProbeTimeout = 25 * time.Second
+
 // RunChecks diagnoses the node's readiness, key file, disk space, clock, reachability and CPU capacity, and adds one
 // check per other health condition. It asks a few peers to probe the advertised addresses, which can take several seconds.
 func (n *Node) RunChecks(ctx context.Context) ([]api.Check, error) {
 	return callService(ctx, n, func(ctx context.Context) ([]api.Check, error) {
 		current := n.evaluateHealth()
 		if !current.facts.IsStandby {
-			err := n.health.prober.ProbeAddresses(ctx)
-			if err != nil {
+			probeContext, cancel := clock.WithTimeout(ctx, n.clock, checksProbeTimeout)
+			defer cancel()
+			err := n.health.prober.ProbeAddresses(probeContext)
+			if err != nil && (probeContext.Err() == nil || ctx.Err() != nil) {
 				return nil, err
 			}
 			current = n.evaluateHealth()
@@ -114,7 +121,7 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 			n.health.members.HandleTick(facts.NeedsMemberChecks())
 		}
 		if !facts.IsStandby && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {
-			probes.Go(func() { _ = n.health.prober.ProbeAddresses(ctx) }) // Fails only when the node stops.
+			probes.Go(func() { _ = n.health.prober.RunDueProbe(ctx) }) // Fails only when the node stops.
 		}
 		select {
 		case <-ctx.Done():

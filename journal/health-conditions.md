@@ -14,7 +14,7 @@ peers therefore vote until four dialed ones report.
 
 **Probes.** One probe sends 8.0 kB and receives 7.4 kB (a node's byte counters around `doctor`, three times). Every 30 s
 that would be 270 B/s, against about 100 B/s of idle gossip; hourly it is 2 B/s, and as much again for probing others. So
-probes run on triggers. The price is that a firewall that blocks only new connections can go unnoticed for an hour.
+probes run on triggers. A firewall that blocks only new connections then went unnoticed for an hour, so [one peer now connects](bugs/K9-false-and-late-conditions.md) in between.
 
 ## What the tests and screenshots corrected
 

@@ -1,8 +1,12 @@
-# K9: conditions on reachability are false or late (open)
+# K9: conditions on reachability are false or late
 
 - **Found by:** models that tested the health conditions.
-- **Symptom:** A firewall that blocks only new connections shows after up to an hour. `address_unreachable` is raised for a working name
-  whose lookups take over 8 s at the peers. On overloaded cores, running members showed as `unreachable` for 41 s.
-- **Cause:** Probes run on triggers, and a peer that gives up on a lookup counts as a failed probe.
-- **Fix:** Not attempted.
-- **Test:** `TestFirewallThatBlocksOnlyNewConnectionsShowsWithinAMinute`, an expected failure. The other two symptoms have no test.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `address_unreachable` for a working name whose lookups take over 8 s at the peers | A probe had 8 s for the lookup and the dial, while a real dial allows 30 s for the lookup alone. | A full-size probe of a name gets those 30 s at both ends. The probes of standby keep their timing. | `TestCheckReachabilityWaitsForLookupAsLongAsADial` |
+| A firewall that blocks only new connections showed after up to an hour | Probes ran on triggers, and such a firewall causes none. | One peer connects about every 30 s. If it fails, eight peers probe, and their failure raises the condition. | `TestFirewallThatBlocksOnlyNewConnectionsShowsWithinAMinute`, `TestConditionAppearsAndClears/stateful-firewall` |
+
+- **Cost:** One handshake per node and 30 s at each end. From the measured 15.4 kB of a probe by three peers, an idle node sends about 170 B/s more.
+  `doctor` waits at most 25 s for a probe, and then grades the previous one. A peer of an earlier release still gives up on a lookup after 8 s.
+- **Open:** On overloaded cores, running members showed as `unreachable` for 41 s. No fix was tried, and it has no test.

@@ -54,6 +54,7 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		"large-packet-loss":     {run: announceOverLossyPath, needsNamespaces: true},
 		"stalled-links":         {run: joinOverLossyPath, needsNamespaces: true, extraNodeCount: 20},
 		"firewall":              {run: blockInboundPort, needsNamespaces: true, extraNodeCount: 10},
+		"stateful-firewall":     {run: blockNewConnections, needsNamespaces: true},
 		"paused-members":        {run: pauseMembersBeforeCeremony},
 		"member-problems":       {run: announceToFaultyMembers, extraNodeCount: 5},
 		"paused-during-burn":    {run: func(n *network) { silenceMembersDuringBurn(n, n.Launcher.Pause, n.Launcher.Resume) }, extraNodeCount: 5},
@@ -234,6 +235,16 @@ func blockInboundPort(n *network) {
 	n.startBeacon(n.Nodes, n.Nodes)
 	address := netip.MustParseAddrPort(n.subject.PeerAddress)
 	require.NoError(n.t, namespace.Root.SetInputRules(n.t.Context(), fmt.Sprintf("ip daddr %s tcp dport %d drop", address.Addr(), address.Port())))
+	expectUnreachableThenRemoveRules(n)
+}
+
+// blockNewConnections keeps the established links, so no connection times out.
+func blockNewConnections(n *network) {
+	_, err := n.newClient(n.subject).RunChecks(n.t.Context()) // The first probe succeeds.
+	require.NoError(n.t, err)
+	address := netip.MustParseAddrPort(n.subject.PeerAddress)
+	require.NoError(n.t, namespace.Root.SetInputRules(n.t.Context(),
+		fmt.Sprintf("ip daddr %s tcp dport %d tcp flags syn drop", address.Addr(), address.Port())))
 	expectUnreachableThenRemoveRules(n)
 }
 

@@ -207,8 +207,10 @@ func TestProberRunsOnTriggersAndNeedsTwoFailuresOfTwoPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var triggers ProbeTriggers
 		askedCount, reachedCount, probeCount := 3, 1, 0
-		prober := NewProber(clock.NewSystem(), func(context.Context) (int, int, error) {
-			probeCount++
+		prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int) (int, int, error) {
+			if peerCount > 1 {
+				probeCount++
+			}
 			return askedCount, reachedCount, nil
 		})
 		expectProbes := func(duration time.Duration, expectedCount int, expectsFailure bool) {
@@ -217,7 +219,7 @@ func TestProberRunsOnTriggersAndNeedsTwoFailuresOfTwoPeers(t *testing.T) {
 			for range duration / time.Second {
 				<-time.After(time.Second)
 				if prober.UpdateInputs([]string{"node:1"}, triggers); prober.IsProbeDue() {
-					require.NoError(t, prober.ProbeAddresses(t.Context()))
+					require.NoError(t, prober.RunDueProbe(t.Context()))
 				}
 			}
 			if probeCount != expectedCount || (prober.result.FailureCount >= minProbeFailures) != expectsFailure {
@@ -251,16 +253,42 @@ func TestIsolationHidesAStalledBeacon(t *testing.T) {
 }
 
 func TestFirewallThatBlocksOnlyNewConnectionsShowsWithinAMinute(t *testing.T) {
+	const dialTimeout = 8 * time.Second
+	for blockDelay := 10 * time.Minute; blockDelay < 11*time.Minute; blockDelay += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			blockedAt := time.Now().Add(blockDelay)
+			prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int) (int, int, error) {
+				if time.Now().Before(blockedAt) {
+					<-time.After(100 * time.Millisecond)
+					return peerCount, peerCount, nil
+				}
+				<-time.After(dialTimeout)
+				return peerCount, 0, nil
+			})
+			for prober.UpdateInputs([]string{"node:1"}, ProbeTriggers{}).FailureCount < minProbeFailures {
+				if prober.IsProbeDue() {
+					require.NoError(t, prober.RunDueProbe(t.Context()))
+				}
+				<-time.After(TickInterval)
+			}
+			if elapsed := time.Since(blockedAt); elapsed < 0 || elapsed > time.Minute {
+				t.Errorf("the failure showed %s after the block, expected at most 1m0s", elapsed)
+			}
+		})
+	}
+}
+
+func TestPeerThatFailsEverySpotCheckCausesNoFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		prober := NewProber(clock.NewSystem(), func(context.Context) (int, int, error) { return 3, 3, nil })
-		prober.UpdateInputs([]string{"node:1"}, ProbeTriggers{})
-		<-time.After(firstProbeDelay)
-		require.NoError(t, prober.ProbeAddresses(t.Context()))
-		<-time.After(time.Minute)
-		var violation error
-		if !prober.IsProbeDue() {
-			violation = fmt.Errorf("without a trigger, the next probe follows after %s", idleProbeInterval)
+		prober := NewProber(clock.NewSystem(), func(_ context.Context, peerCount int) (int, int, error) { return peerCount, peerCount - 1, nil })
+		for range 100 {
+			if result := prober.UpdateInputs([]string{"node:1"}, ProbeTriggers{}); result.FailureCount > 0 {
+				t.Fatalf("the result is %+v, expected no failure", result)
+			}
+			if prober.IsProbeDue() {
+				require.NoError(t, prober.RunDueProbe(t.Context()))
+			}
+			<-time.After(TickInterval)
 		}
-		require.KnownBug(t, "K9", violation)
 	})
 }

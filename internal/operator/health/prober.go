@@ -13,7 +13,13 @@ import (
 )
 
 // A probe costs three handshakes, as many bytes as minutes of idle gossip. So it runs on a trigger, and rarely without.
+// A firewall that blocks only new connections causes no trigger, so a single peer connects in between: the spot check.
 const (
+	probePeerCount = 3
+	// confirmingPeerCount peers probe after a failed spot check. Three would too often all be malicious, or lack the address family.
+	confirmingPeerCount = 8
+	// spotCheckInterval leaves time for a failed spot check and a failed probe within a minute, at ticks of TickInterval.
+	spotCheckInterval = 25 * time.Second
 	// firstProbeDelay lets the links of a start or an address change settle.
 	firstProbeDelay = 10 * time.Second
 	// minProbeInterval also limits how often an API call without the token can make peers probe this node.
@@ -49,7 +55,7 @@ type ProbeTriggers struct {
 // Prober decides when peers probe this node's addresses, and keeps the result. It is safe for concurrent use.
 type Prober struct {
 	clock    clock.Clock
-	askPeers func(context.Context) (askedCount, reachedCount int, err error)
+	askPeers func(ctx context.Context, peerCount int) (askedCount, reachedCount int, err error)
 	// slot is held during a probe.
 	slot      *semaphore.Weighted
 	isProbing atomic.Bool
@@ -60,10 +66,12 @@ type Prober struct {
 	triggers, probedTriggers ProbeTriggers
 	// changedAt is when the addresses changed. probedAt is the end of their last probe, or 0.
 	changedAt, probedAt time.Duration
+	// checkedAt is the end of the last spot check.
+	checkedAt time.Duration
 }
 
 // NewProber returns a Prober that probes with askPeers.
-func NewProber(clock clock.Clock, askPeers func(context.Context) (askedCount, reachedCount int, err error)) *Prober {
+func NewProber(clock clock.Clock, askPeers func(ctx context.Context, peerCount int) (askedCount, reachedCount int, err error)) *Prober {
 	return &Prober{clock: clock, askPeers: askPeers, slot: semaphore.NewWeighted(1)}
 }
 
@@ -80,14 +88,22 @@ func (p *Prober) UpdateInputs(addresses []string, triggers ProbeTriggers) Reacha
 	return p.result
 }
 
-// IsProbeDue reports whether the node should call ProbeAddresses now.
+// IsProbeDue reports whether the node should call RunDueProbe now.
 func (p *Prober) IsProbeDue() bool {
+	return !p.isProbing.Load() && (p.needsProbe() || p.needsSpotCheck())
+}
+
+func (p *Prober) needsSpotCheck() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.probedAt != 0 && p.clock.Now().Monotonic-max(p.probedAt, p.checkedAt) >= spotCheckInterval
+}
+
+func (p *Prober) needsProbe() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now, interval := p.clock.Now().Monotonic, idleProbeInterval
 	switch {
-	case p.isProbing.Load():
-		return false
 	case p.probedAt == 0:
 		return now-p.changedAt >= firstProbeDelay
 	case p.result.FailureCount > 0 && p.result.FailureCount < minProbeFailures:
@@ -99,14 +115,40 @@ func (p *Prober) IsProbeDue() bool {
 	return now-p.probedAt >= interval
 }
 
+// RunDueProbe runs a probe if one is due, and otherwise a spot check. A probe follows unless that reaches this process.
+func (p *Prober) RunDueProbe(ctx context.Context) error {
+	return p.runExclusively(ctx, func() error {
+		if p.needsProbe() {
+			return p.runProbe(ctx, false)
+		}
+		askedCount, reachedCount, err := p.askPeers(ctx, 1)
+		p.mutex.Lock()
+		p.checkedAt = p.clock.Now().Monotonic
+		hasNewAddresses := p.probedAt == 0
+		p.mutex.Unlock()
+		if err != nil || reachedCount > 0 || hasNewAddresses {
+			return err
+		}
+		return p.runProbe(ctx, askedCount > 0)
+	})
+}
+
 // ProbeAddresses asks peers to connect to this node, unless they have just done so.
 func (p *Prober) ProbeAddresses(ctx context.Context) error {
+	return p.runExclusively(ctx, func() error { return p.runProbe(ctx, false) })
+}
+
+func (p *Prober) runExclusively(ctx context.Context, run func() error) error {
 	if err := p.slot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer p.slot.Release(1)
 	p.isProbing.Store(true)
 	defer p.isProbing.Store(false)
+	return run()
+}
+
+func (p *Prober) runProbe(ctx context.Context, hasSpotCheckFailed bool) error {
 	p.mutex.Lock()
 	isFresh := p.result.AskedCount > 0 && p.clock.Now().Monotonic-p.probedAt < minProbeInterval
 	addresses, triggers := p.result.Addresses, p.triggers
@@ -114,7 +156,11 @@ func (p *Prober) ProbeAddresses(ctx context.Context) error {
 	if isFresh {
 		return nil
 	}
-	askedCount, reachedCount, err := p.askPeers(ctx)
+	peerCount := probePeerCount
+	if hasSpotCheckFailed {
+		peerCount = confirmingPeerCount
+	}
+	askedCount, reachedCount, err := p.askPeers(ctx, peerCount)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err != nil || !slices.Equal(addresses, p.result.Addresses) {
@@ -126,8 +172,8 @@ func (p *Prober) ProbeAddresses(ctx context.Context) error {
 		p.result.FailureCount = 0
 	} else if askedCount >= minWitnessCount || p.triggers.NewPeerCount >= minWitnessCount {
 		p.result.FailureCount++
-		// Timeouts count as a failure of their own: an idle connection needs 45 s for one, which leaves time for only one probe.
-		if askedCount >= minWitnessCount && triggers.TimeoutCount > p.probedTriggers.TimeoutCount {
+		// A spot check or a timeout counts as a failure of its own: it takes up to 45 s, which leaves time for only one probe.
+		if askedCount >= minWitnessCount && (hasSpotCheckFailed || triggers.TimeoutCount > p.probedTriggers.TimeoutCount) {
 			p.result.FailureCount++
 		}
 	}

@@ -215,13 +215,13 @@ func (i *identity) publishWith(publish func(timing.Instant, []string) error, add
 	return publish(i.clock.instant, normalized)
 }
 
-func (i *identity) checkReachability() {
+func (i *identity) checkReachability(peerCount int) {
 	if i.GetHighestRecord() == nil {
 		i.effects.Reachability = &standby.Result{}
 		return
 	}
 	if i.reachability == nil {
-		i.reachability = i.detector.StartCheck(i.clock.instant, standby.Request{IsFullSize: true}, i.DrawPeers(standby.PeerCount))
+		i.reachability = i.detector.StartCheck(i.clock.instant, standby.Request{IsFullSize: true}, i.DrawPeers(peerCount))
 	}
 }
 

@@ -287,7 +287,9 @@ func (d *Detector) Advance(now timing.Instant) {
 		}
 		d.rounds = slices.DeleteFunc(d.rounds, func(other *round) bool { return other == r })
 		r.IsFinished = true
-		d.isInconclusive = r.isInconclusive()
+		if r.lookupTime == 0 { // A longer round does not show what the rounds of another process find.
+			d.isInconclusive = r.isInconclusive()
+		}
 		if r == d.decidingRound {
 			d.concludeRound(now, r)
 			d.decidingRound = nil

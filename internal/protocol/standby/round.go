@@ -10,8 +10,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
-// roundTimeout exceeds the time for which a peer tries a probe.
-const roundTimeout = 12 * time.Second
+const (
+	// roundTimeout exceeds the time for which a peer tries a probe.
+	roundTimeout = 12 * time.Second
+	// lookupTimeout is the time that a dial allows for a name lookup.
+	lookupTimeout = 30 * time.Second
+)
 
 // Request asks a peer which process answers at the requester's advertised addresses.
 type Request struct {
@@ -23,6 +27,15 @@ type Request struct {
 	IsFullSize bool
 	// AllowsRelay asks the peer, if nobody answers, to send the challenge on another link of the requester's validator.
 	AllowsRelay bool
+}
+
+// GetLookupTime returns the time that the probe of the requester's addresses gets in addition for name lookups. A
+// full-size probe tells whether peers can dial them, so it must wait as long as a dial.
+func (r Request) GetLookupTime(addresses []string) time.Duration {
+	if r.IsFullSize && r.Port == 0 && slices.ContainsFunc(addresses, isName) {
+		return lookupTimeout
+	}
+	return 0
 }
 
 // Result counts the peers that tried a probe, and those that reached this process.
@@ -73,6 +86,7 @@ type round struct {
 	record             *addresstable.Entry
 	challenge          uint64
 	deadline           time.Duration
+	lookupTime         time.Duration
 	pendingPeers       []chain.ValidatorID
 	pendingDirectCount int
 	// inconclusiveCount of the replies were inconclusive.
@@ -121,6 +135,10 @@ func (d *Detector) startRound(now timing.Instant, request Request, peers []chain
 		d.config.Host.SendRequest(peer, request)
 	}
 	started := &round{record: d.config.Host.GetHighestRecord(), challenge: request.Challenge, deadline: now.Monotonic + roundTimeout, pendingPeers: slices.Clone(peers)}
+	if started.record != nil {
+		started.lookupTime = request.GetLookupTime(started.record.Addresses)
+		started.deadline += started.lookupTime
+	}
 	d.rounds = append(d.rounds, started)
 	d.Deadline.ArmBy(now.Monotonic)
 	return started

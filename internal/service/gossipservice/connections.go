@@ -219,7 +219,8 @@ func (m *connectionManager) readMessages(conn connection, info gossip.LinkInfo) 
 
 func (m *connectionManager) StartProbe(probe gossip.Probe, requester Connection) {
 	m.startTask(func() {
-		reply := m.exchangeMessage(requester.(connection).Context(), probe.Dial, probe.BuildMessage())
+		timeout := ProbeTimeout + probe.Request.GetLookupTime(probe.Addresses)
+		reply := m.exchangeMessage(requester.(connection).Context(), probe.Dial, probe.BuildMessage(), timeout)
 		m.service.Apply(func(machine *gossip.Machine) { machine.HandleProbeResult(probe, reply.Proof) })
 	})
 }
@@ -227,7 +228,7 @@ func (m *connectionManager) StartProbe(probe gossip.Probe, requester Connection)
 func (m *connectionManager) StartAddressQuery(query gossip.AddressQuery) {
 	m.startTask(func() {
 		dial := gossip.Dial{Peer: query.Peer, Addresses: m.resolveFamily(query.Addresses, query.Query.IsIPv6)}
-		reply := m.exchangeMessage(m.ctx, dial, query.BuildMessage())
+		reply := m.exchangeMessage(m.ctx, dial, query.BuildMessage(), ProbeTimeout)
 		m.service.Apply(func(machine *gossip.Machine) { machine.HandleAddressAnswer(query, reply.ObservedIP) })
 	})
 }
@@ -249,8 +250,8 @@ func (m *connectionManager) resolveFamily(addresses []string, isIPv6 bool) (endp
 
 // exchangeMessage sends request on a connection of its own. It returns the reply, an empty message if no process of
 // the peer runs at the addresses, or else an inconclusive proof.
-func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dial, request *gossip.Message) *gossip.Message {
-	ctx, cancel := clock.WithTimeout(ctx, m.service.clock, m.extendTimeout(ProbeTimeout))
+func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dial, request *gossip.Message, timeout time.Duration) *gossip.Message {
+	ctx, cancel := clock.WithTimeout(ctx, m.service.clock, m.extendTimeout(timeout))
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
 	inconclusive := &gossip.Message{Proof: &standby.Proof{IsInconclusive: true}}

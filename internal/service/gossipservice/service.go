@@ -180,16 +180,16 @@ func (s *Service) commitBeforeRun(publishError error) error {
 	return s.queue.Flush(false)
 }
 
-// CheckReachability asks up to three peers to exchange full-size frames with the advertised addresses. It counts those
+// CheckReachability asks up to peerCount peers to exchange full-size frames with the advertised addresses. It counts those
 // that tried, and those that reached this process.
-func (s *Service) CheckReachability(ctx context.Context) (askedCount, reachedCount int, err error) {
+func (s *Service) CheckReachability(ctx context.Context, peerCount int) (askedCount, reachedCount int, err error) {
 	var check *reachabilityCheck
 	s.Apply(func(machine *gossip.Machine) {
 		if s.reachability == nil {
 			s.reachability = &reachabilityCheck{done: make(chan struct{})}
 		}
 		check = s.reachability
-		machine.CheckReachability()
+		machine.CheckReachability(peerCount)
 	})
 	if err := s.waitFor(ctx, check.done); err != nil {
 		return 0, 0, err

@@ -88,12 +88,28 @@ func TestCheckReachabilityCountsOnlyThisProcess(t *testing.T) {
 		for host, expected := range map[int]int{1: standby.PeerCount, 2: 0, 100: 0} { // own, foreign and unused address
 			_, err := nodes[1].Publish(t.Context(), []string{transporttest.DeriveAddress(host)})
 			require.NoError(t, err)
-			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context())
+			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context(), standby.PeerCount)
 			if err != nil || askedCount != standby.PeerCount || reachedCount != expected {
 				t.Errorf("host %d: %d of %d peers reached the node, error %v, expected %d of %d", host, reachedCount, askedCount, err, expected, standby.PeerCount)
 			}
 		}
 	})
+}
+
+func TestCheckReachabilityWaitsForLookupAsLongAsADial(t *testing.T) {
+	for lookupDelay, expected := range map[time.Duration]int{transport.LookupTimeout - time.Second: standby.PeerCount, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			network, nodes := startNetwork(t, 5)
+			network.SetName("node.example", transporttest.DeriveIP(1))
+			network.SetLookupDelay(lookupDelay)
+			_, err := nodes[1].Publish(t.Context(), []string{"node.example:7400"})
+			require.NoError(t, err)
+			askedCount, reachedCount, err := nodes[1].CheckReachability(t.Context(), standby.PeerCount)
+			if err != nil || askedCount != standby.PeerCount || reachedCount != expected {
+				t.Errorf("lookups of %s: %d of %d peers reached the node, error %v, expected %d of %d", lookupDelay, reachedCount, askedCount, err, expected, standby.PeerCount)
+			}
+		})
+	}
 }
 
 func TestSetValidatorsFetchesIgnoredRecords(t *testing.T) {
