@@ -4,6 +4,8 @@
 - **Symptom:** Two members that reached only each other had no mesh connection after 3 minutes.
 - **Cause:** A node without any connection dialed one peer per 3 s, or all 149 in 447 s.
 - **Fix:** With a gossip link it tries every peer within 150 s, as with a mesh connection. A first fix did so always, and a
-  member that was cut off exceeded its limit with 336 dials in 240 s. A pair that gossip does not link either can still take 447 s.
-- **Tests:** `TestNodeWithoutConnectionsDialsEveryPeerWithinThreeMinutes`.
-  `TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes` is the expected failure of the remainder.
+  member that was cut off exceeded its limit with 336 dials in 240 s. So a node without any link divides the work with the other end: it retries
+  each peer of which it is the preferred dialer within 175 s, and the others within 447 s as before.
+- **Cost:** The simulated member that is cut off makes 236 dials in 240 s instead of 214. One that is the preferred dialer of more peers makes more.
+- **Tests:** `TestNodeWithoutConnectionsDialsEveryPeerWithinThreeMinutes`,
+  `TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes`.

@@ -56,9 +56,24 @@ func countPeers(peers []*peerState) (counts peerCounts) {
 	return counts
 }
 
+func (c peerCounts) isIsolated(hasGossipLink bool) bool { return c.connected == 0 && !hasGossipLink }
+
+// getProbeDeadline returns the time by which an isolated node retries peer, also beside its regular probes. Two such nodes
+// may reach only each other, and G8 needs just one of them to dial. So the other end has the time of a full cycle of probes.
+func (c peerCounts) getProbeDeadline(peer *peerState) time.Duration {
+	cycle := isolatedProbeCycle
+	if !peer.dialsFirst {
+		cycle = max(cycle, time.Duration(c.total)*ProbeInterval)
+	}
+	if peer.isLost {
+		return peer.lastDialAt + cycle
+	}
+	return peer.retryAt.GetTime() + cycle - MinBackoff
+}
+
 // getProbeInterval lets a node that reaches any validator try every lost peer within maxProbeCycle.
 func (c peerCounts) getProbeInterval(hasGossipLink bool) time.Duration {
-	if c.connected == 0 && !hasGossipLink {
+	if c.isIsolated(hasGossipLink) {
 		return ProbeInterval
 	}
 	return min(ProbeInterval, maxProbeCycle/time.Duration(c.lost))
@@ -111,6 +126,13 @@ func (s *dialScheduler) listDuePeers(now time.Duration, peers []*peerState) (due
 	counts := countPeers(peers)
 	isCutOff := 3*counts.lost > counts.total
 	isProbing := isCutOff || counts.lost > maxRetriedPeers
+	isIsolated := isCutOff && counts.isIsolated(s.hasGossipLink)
+	getProbeRank := func(peer *peerState) time.Duration {
+		if isIsolated {
+			return counts.getProbeDeadline(peer)
+		}
+		return peer.lastDialAt
+	}
 	var probed *peerState
 	for _, peer := range peers {
 		if !peer.isNeeded() || peer.connection != nil || peer.isDialing && !peer.hasNewAddress {
@@ -119,7 +141,7 @@ func (s *dialScheduler) listDuePeers(now time.Duration, peers []*peerState) (due
 		dialAt := peer.triggerAt
 		if !isProbing || !peer.isLost && (!isCutOff || peer.isUnstable()) {
 			dialAt.Merge(peer.retryAt)
-		} else if peer.retryAt.IsArmed() && (probed == nil || peer.isProbedBefore(probed)) {
+		} else if peer.retryAt.IsArmed() && (probed == nil || peer.isProbedBefore(probed, getProbeRank)) {
 			probed = peer
 		}
 		if !peer.dialsFirst && dialAt.IsArmed() {
@@ -130,6 +152,9 @@ func (s *dialScheduler) listDuePeers(now time.Duration, peers []*peerState) (due
 			if isCapped {
 				dialAt.ArmBy(latest)
 			}
+		}
+		if isIsolated && peer.isExpected && peer.retryAt.IsArmed() {
+			dialAt.ArmBy(counts.getProbeDeadline(peer))
 		}
 		if dialAt.IsDue(now) {
 			due = append(due, peer)

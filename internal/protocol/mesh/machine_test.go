@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const testStartTime = time.Duration(0)
@@ -396,13 +394,11 @@ func TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes(t *testing.T) {
 	if expected := len(members) * (len(ids) - 1); len(isDialed) != expected {
 		t.Fatalf("the members dialed %d peers in all, expected %d", len(isDialed), expected)
 	}
-	var violation error
 	for index, first := range members {
 		for _, second := range members[:index] {
 			if !isDialed[[2]chain.ValidatorID{first, second}] && !isDialed[[2]chain.ValidatorID{second, first}] {
-				violation = fmt.Errorf("neither %s nor %s dialed the other", first.Short(), second.Short())
+				t.Errorf("neither %s nor %s dialed the other", first.Short(), second.Short())
 			}
 		}
 	}
-	require.KnownBug(t, "network-8", violation)
 }

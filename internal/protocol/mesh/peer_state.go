@@ -54,12 +54,12 @@ func (p *peerState) isRequester() bool { return p.connection != nil && p.hasRequ
 // isUnstable reports whether the peer answers dials, but its last connection ended early.
 func (p *peerState) isUnstable() bool { return !p.isLost && p.backoff > MinBackoff }
 
-// isProbedBefore puts a peer that has not yet failed a dial first, and otherwise the one that was dialed least recently.
-func (p *peerState) isProbedBefore(other *peerState) bool {
+// isProbedBefore puts a peer that has not yet failed a dial first, and otherwise the one with the lower rank.
+func (p *peerState) isProbedBefore(other *peerState, getRank func(*peerState) time.Duration) bool {
 	if p.isLost != other.isLost {
 		return other.isLost
 	}
-	return p.lastDialAt < other.lastDialAt
+	return getRank(p) < getRank(other)
 }
 
 // isReplacedBy reports whether candidate replaces the current connection. For crossed dials both ends choose the

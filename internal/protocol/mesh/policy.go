@@ -55,6 +55,8 @@ const (
 	// MaxBackoff and maxProbeCycle let a retry complete within the three minutes of G8.
 	MaxBackoff    = 2 * time.Minute
 	maxProbeCycle = 150 * time.Second
+	// isolatedProbeCycle replaces maxProbeCycle for a node that reaches nobody, and covers only its preferred dials.
+	isolatedProbeCycle = 175 * time.Second
 	// ProbeInterval separates all retries of a node that has lost over a third of its expected peers, or over
 	// maxRetriedPeers, at which number both rules give about the same rate.
 	ProbeInterval   = 3 * time.Second
