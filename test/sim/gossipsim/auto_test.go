@@ -184,9 +184,9 @@ func TestPollWithoutWinnerBacksOff(t *testing.T) {
 	}
 	w.StartHosts(time.Second)
 	w.RunFor(20 * time.Minute)
-	initialCount := host.Traffic.AddressQueryCount
+	resetTraffic(w)
 	w.RunFor(10 * time.Minute)
-	requireAtMost(t, "query count in 10 minutes", host.Traffic.AddressQueryCount-initialCount, 10*len(w.Hosts))
+	requireAtMost(t, "dial count in 10 minutes", host.Traffic.DialCount, 10*len(w.Hosts))
 }
 
 func TestLyingSeedsCannotChooseFirstAddress(t *testing.T) {

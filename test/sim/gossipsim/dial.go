@@ -96,7 +96,6 @@ func (p *process) StartProbe(probe gossip.Probe, _ gossipservice.Connection) {
 }
 
 func (p *process) StartAddressQuery(query gossip.AddressQuery) {
-	p.host.Traffic.AddressQueryCount++
 	p.exchangeMessage(query.Dial, query.BuildMessage(), func(m *gossip.Machine, reply *gossip.Message) { m.HandleAddressAnswer(query, reply.ObservedIP) })
 }
 

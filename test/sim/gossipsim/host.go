@@ -19,7 +19,7 @@ import (
 type Traffic struct {
 	ByteCount, SentFrameCount, ReceivedFrameCount, HeartbeatCount int
 	ReceivedRecordCount, ReceivedStampCount, ReceivedRequestCount int
-	DialCount, AddressQueryCount, CommitCount                     int
+	DialCount, CommitCount                                        int
 }
 
 // Host is a machine with one IP and one disk that runs at most one process of one validator.
