@@ -8,5 +8,6 @@
 | A firewall that blocks only new connections showed after up to an hour | Probes ran on triggers, and such a firewall causes none. | One peer connects about every 30 s. If it fails, eight peers probe, and their failure raises the condition. | `TestFirewallThatBlocksOnlyNewConnectionsShowsWithinAMinute`, `TestConditionAppearsAndClears/stateful-firewall` |
 
 - **Cost:** One handshake per node and 30 s at each end. From the measured 15.4 kB of a probe by three peers, an idle node sends about 170 B/s more.
+  If lookups hang, each of the two failed probes takes 30 s instead of 8 s, so the condition can take over a minute.
   `doctor` waits at most 25 s for a probe, and then grades the previous one. A peer of an earlier release still gives up on a lookup after 8 s.
 - **Open:** On overloaded cores, running members showed as `unreachable` for 41 s. No fix was tried, and it has no test.

@@ -1,11 +1,19 @@
-# links-6: a shortage of slots still leaves nodes without a link (open)
+# links-6: a shortage of slots still left nodes without a link
 
 **Found by** a model that tested the fix of [network-2](network-2-outbound-only-storm.md). With 5 reachable validators of 80, and addresses in all
-records, 1 to 7 nodes have no link at a time, and get rounds up to 35 s late. There is no storm.
+records, 1 to 7 nodes had no link at a time, and got rounds up to 35 s late.
 
-**Cause.** A listener counts records to decide whether few validators listen, so optional links of assigned dialers stay protected.
+**Cause.** A listener counted records to decide whether few validators listen, so optional links of assigned dialers stayed protected.
 
-**No fix was tried.** Lifting that protection everywhere would let malicious peers feign a shortage and evict honest links. The listener needs
-evidence of the share of reachable validators that peers cannot forge.
+**Fix.** `gossip/dial_history.go` estimates the share from the node's own random dials of 32 different peers. Malicious validators can lower that
+only by their own share. With this alone, a simulated node was still without a link for up to 69 s, because it kept dialing dead addresses, and the network made 115 dials
+per second. So with few listeners a node without a link prefers peers that have answered, and a shortage also slows the dials of assigned peers that have failed.
 
-**Expected failure.** `TestShortageAmongValidatorsWithRecordsLeavesEveryNodeALink`.
+| Simulated, minutes 2 to 12 | Longest time without a link | Dials per second |
+|---|---|---|
+| 5 of 80 reachable, four seeds | 9 s | 40 to 74 |
+| 20 of 300 reachable, one seed | 17 s | 155 to 241 |
+
+**Cost.** After a partition, a node of the small side can count few listeners until its dials have replaced those results. Until then it does not protect optional links.
+
+**Test.** `TestShortageAmongValidatorsWithRecordsLeavesEveryNodeALink`.

@@ -9,7 +9,7 @@ surplus slots. Evicting such a link needs no token.
 
 Two attempts still left nodes without a link in the simulator. With a flag that only kept new links from evicting, the early links stayed. With
 eviction of optional links of unassigned dialers only, assigned ones held 90 of 115 slots. Assigned links stay protected in general, because
-malicious peers could otherwise feign a shortage and then evict all honest links but one. The listener lifts that only if few validators have a record.
+malicious peers could otherwise feign a shortage and then evict all honest links but one. The listener lifts that only if few validators [accept connections](links-6-shortage-with-records.md).
 
 **Cost.** A new status field, which earlier releases ignore. An outbound-only node in a shortage may have one link, and finds a parent more slowly.
 

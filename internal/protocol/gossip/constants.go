@@ -66,8 +66,10 @@ const (
 	shortageDuration = 10 * time.Minute
 	// shortageDialInterval is then the least time between dials of unassigned peers.
 	shortageDialInterval = 2 * meanTickInterval
-	// If fewer than one in fewListenersDivisor validators have a record, no assignment protects an optional link.
+	// If fewer than one in fewListenersDivisor validators accept connections, no assignment protects an optional link.
 	fewListenersDivisor = 4
+	// dialHistoryLength results show too few listeners with probability 0.001 if half of the validators answer.
+	dialHistoryLength = 32
 )
 
 // Push tree.

@@ -39,6 +39,7 @@ type dialer struct {
 	seeds  []chain.Seed
 
 	refusals refusalPolicy
+	history  dialHistory
 	// sampleAt is the earliest time of the next dial by dialSample.
 	sampleAt time.Duration
 	// hasFailed means that scheduleRedial was needed since the last tick.
@@ -95,6 +96,7 @@ func (d *dialer) listAddresses(id chain.ValidatorID) []string {
 // failDial ends the pending dial of peer, and returns its purpose.
 func (d *dialer) failDial(peer chain.ValidatorID) dialPurpose {
 	purpose := d.pending[peer].purpose
+	d.history.addResult(peer, purpose, false)
 	d.queueRedial(peer, purpose)
 	delete(d.pending, peer)
 	// A missed ping alone closes nothing, because overload causes it too.
@@ -107,6 +109,7 @@ func (d *dialer) failDial(peer chain.ValidatorID) dialPurpose {
 
 func (d *dialer) completeDial(opened *link) {
 	opened.purpose = d.pending[opened.Peer].purpose
+	d.history.addResult(opened.Peer, opened.purpose, true)
 	delete(d.pending, opened.Peer)
 	for _, l := range d.listUnresponsiveLinks(opened.Peer) {
 		d.links.closeLink(l)
@@ -304,19 +307,23 @@ func (d *dialer) countRecentDials(purpose dialPurpose) int {
 }
 
 // drawCandidate prefers assigned peers, from which no flood can evict the node. Some draws are unrestricted, because
-// the assignment is public and all assigned peers may be down.
+// the assignment is public and all assigned peers may be down. If few validators accept connections, a node without a
+// link prefers those that have.
 func (d *dialer) drawCandidate() *addresstable.Entry {
 	registry := d.table.Registry()
-	prefersAssigned := d.random.IntN(unassignedDialDivisor) > 0
-	if prefersAssigned {
-		var assigned []*addresstable.Entry
-		for _, id := range d.assignedPeers {
-			if entry := d.table.Get(id); entry != nil && d.canDial(id) && !slices.Contains(d.redialQueue, id) {
-				assigned = append(assigned, entry)
+	if d.random.IntN(unassignedDialDivisor) > 0 {
+		preferredPeers := d.assignedPeers
+		if !d.links.hasAcceptedLink() && d.history.hasFewListeners(d.table) {
+			preferredPeers = d.history.listeners
+		}
+		var preferred []*addresstable.Entry
+		for _, id := range preferredPeers {
+			if entry := d.table.Get(id); entry != nil && registry.Contains(id) && d.canDial(id) && !slices.Contains(d.redialQueue, id) {
+				preferred = append(preferred, entry)
 			}
 		}
-		if len(assigned) > 0 {
-			return assigned[d.random.IntN(len(assigned))]
+		if len(preferred) > 0 {
+			return preferred[d.random.IntN(len(preferred))]
 		}
 	}
 	return drawRecord(d.table, d.random, 0, len(registry), func(entry *addresstable.Entry) bool { return d.canDial(entry.Validator) })
@@ -328,7 +335,12 @@ func (d *dialer) canDial(peer chain.ValidatorID) bool {
 
 // isDialUseful is canDial without the limit on pending dials.
 func (d *dialer) isDialUseful(peer chain.ValidatorID) bool {
-	return d.isIdlePeer(peer) && d.links.findResponsiveLink(peer) == nil && d.refusals.allowsDial(peer, d.isAssignedPeer(peer))
+	return d.isIdlePeer(peer) && d.links.findResponsiveLink(peer) == nil && d.refusals.allowsDial(peer, d.isExemptFromShortage(peer))
+}
+
+// isExemptFromShortage reports whether peer is assigned, and not one of many validators that accept no connections.
+func (d *dialer) isExemptFromShortage(peer chain.ValidatorID) bool {
+	return d.isAssignedPeer(peer) && (!d.history.hasFailed(peer) || !d.history.hasFewListeners(d.table))
 }
 
 func (d *dialer) isAssignedPeer(peer chain.ValidatorID) bool {
@@ -356,7 +368,7 @@ func (d *dialer) hasSeedSlot() bool {
 }
 
 func (d *dialer) startDial(peer chain.ValidatorID, purpose dialPurpose) {
-	d.refusals.recordDial(d.isAssignedPeer(peer))
+	d.refusals.recordDial(d.isExemptFromShortage(peer))
 	d.startDialAt(peer, d.listAddresses(peer), purpose)
 }
 

@@ -30,6 +30,7 @@ type inboundPolicy struct {
 	random         *rand.Rand
 	table          tableReader
 	links          *linkSet
+	dialHistory    *dialHistory
 	evictionLimits map[chain.ValidatorID]tokenBucket
 }
 
@@ -50,9 +51,9 @@ func (p *inboundPolicy) admitLink(opened *link) {
 
 // selectEvictedLink returns opened itself if it may not displace another link.
 func (p *inboundPolicy) selectEvictedLink(opened *link, inbound []*link) *link {
-	// If few validators publish an address, the assigned dialers alone can fill their slots.
+	// If few validators accept connections, the assigned dialers alone can fill their slots.
 	registrySize := len(p.table.Registry())
-	hasFewListeners := (registrySize-p.table.CountMissing())*fewListenersDivisor < registrySize
+	hasFewListeners := p.dialHistory.hasFewListeners(p.table)
 	isProtected := func(l *link) bool {
 		return isAssigned(l.Peer, p.self, registrySize) && p.links.findResponsiveLink(l.Peer) == l && (!hasFewListeners || !l.remoteStatus.IsOptional)
 	}

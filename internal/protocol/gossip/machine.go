@@ -97,12 +97,15 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	table := addresstable.NewTable(config.Registry, spread)
 	m := &Machine{self: self, clock: clock, table: table}
 	m.links = &linkSet{clock: clock, table: table, onRemoved: m.handleLinkRemoved}
-	m.inbound = &inboundPolicy{self: self, clock: clock, random: random, table: table, links: m.links, evictionLimits: map[chain.ValidatorID]tokenBucket{}}
 	m.spreader = &spreader{self: self, clock: clock, table: table, links: m.links}
 	m.quiet = &quietMode{clock: clock, links: m.links, unconfirmed: map[uint64]time.Duration{}}
 	m.tree = &pushTree{self: self, clock: clock, random: random, table: table, links: m.links, onParentChange: m.spreader.announceBacklog, quiet: m.quiet}
 	m.filler = &filler{clock: clock, random: random, table: table, links: m.links}
 	m.dialer = &dialer{self: self, clock: clock, random: random, table: table, links: m.links, tree: m.tree, filler: m.filler, seeds: config.Seeds}
+	m.inbound = &inboundPolicy{
+		self: self, clock: clock, random: random, table: table, links: m.links, dialHistory: &m.dialer.history,
+		evictionLimits: map[chain.ValidatorID]tokenBucket{},
+	}
 	m.seeds = &seedDialer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer}
 	m.former = newFormerMemberPolicy(m, config.ListFormerMembers)
 	m.records = &recordFilter{

@@ -46,7 +46,7 @@ func TestShortageOfInboundSlotsLeavesEveryNodeALinkAndFewDials(t *testing.T) {
 
 func TestShortageAmongValidatorsWithRecordsLeavesEveryNodeALink(t *testing.T) {
 	require.E2E(t)
-	require.KnownBug(t, "links-6", checkShortage(t, 5, 75, false))
+	require.NoError(t, checkShortage(t, 5, 75, false))
 }
 
 // checkShortage returns an error if a node stays without a link.
