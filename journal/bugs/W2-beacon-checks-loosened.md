@@ -23,4 +23,10 @@ schedules, which pass; neither cause was changed.
 | 217 | G9: a round was verified after 8.5 s, when a cancellation had resumed its epoch, and then waited for commits of up to 7 s. |
 | 430 | G8: most members' clocks had been two hours ahead, so a retired epoch had a future round. They kept dialing each other, by reading for the rounds below it. |
 
-Chain-paced seed 240 violates G9: a verified round is not served within 10 s. Its commits take up to 9.5 s; the cause is not traced.
+**Chain-paced seeds 240 and 1656 at cfd8d9e: the check was wrong.** No other seed from 151 to 2,000 failed in either test. In both, a chain-paced successor became active
+around a clock-paced round's time, and was cancelled under 2 s before that round's limit. No member may sign the round in between, and the cancellation can come
+arbitrarily late, so no system meets that limit. In seed 240 node 0 verified the round 0.75 s after it stored the cancellation; the slow commits were incidental.
+
+The simulator noticed a resumption only after a clock-paced successor, and then dropped the round from the timed check. It now notices both kinds, and requires the round
+within the same limits from the resumption. Both seeds pass that check on the unchanged code of cfd8d9e.
+`TestRoundFollowsTheCancellationOfAChainPacedSuccessorWithSlowCommits` is the directed case, with commits of up to 9.5 s. The old check fails it before any node has the round.

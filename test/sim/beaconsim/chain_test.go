@@ -117,6 +117,11 @@ func (n *node) scheduleReplay() {
 		n.repeatReleases()
 		for _, planned := range n.process.plan.Epochs {
 			before, _ := previous.FindEpoch(planned.Number)
+			// A chain-paced successor sets no End. The epoch then ends after its highest round.
+			hasLeftSuccessor := before.IsSuperseded && before.End.IsZero() && (!planned.IsSuperseded || !planned.End.IsZero())
+			if hasLeftSuccessor && !planned.IsChainPaced() {
+				before.End = n.world.findEpoch(planned.Number).getDueTime(n.highestRounds[planned.Number] + 1)
+			}
 			if planned.IsEligible() && !before.End.IsZero() && (planned.End.IsZero() || planned.End.After(before.End)) {
 				n.resumedAt[planned.Number] = n.world.Now()
 				n.removedEnds[planned.Number] = before.End

@@ -253,25 +253,35 @@ func (w *world) watchRound(epoch *chainEpoch, round uint64) {
 	dueAt := epoch.getDueTime(round)
 	w.At(dueAt.Add(-settleTime), func() {
 		w.watchRound(epoch, round+1)
-		expectsRound := func(n *node) bool {
-			return n.isScheduled(epoch.Number, dueAt) && !n.disk.epochs[epoch.Number].AreRoundsPruned
-		}
-		expecting := filterNodes(w.listHonestRunningNodes(), expectsRound)
-		if len(expecting) == 0 {
-			return
-		}
-		settledAt := w.Now()
-		for _, timeout := range []time.Duration{deliveryTimeout, deliveryTimeout + timing.RedialTime, retiredDeliveryTimeout} {
-			w.At(dueAt.Add(timeout), func() {
-				for side := 0; side < 2 && w.networkFaultAt.Before(settledAt) && w.overloadedUntil.Before(settledAt); side++ {
-					w.checkDelivery(epoch, round, timeout, filterNodes(expecting, func(n *node) bool {
-						return n.side == side && expectsRound(n) && n.resumedAt[epoch.Number].Before(settledAt) &&
-							n.disturbedAt.Before(settledAt) && n.clock.Skew().Abs() <= maxClockError
-					}))
-				}
-			})
+		expecting := filterNodes(w.listHonestRunningNodes(), func(n *node) bool { return n.expectsRound(epoch, round) })
+		if len(expecting) > 0 {
+			w.watchDelivery(epoch, round, expecting, w.Now(), dueAt)
 		}
 	})
+}
+
+func (n *node) expectsRound(epoch *chainEpoch, round uint64) bool {
+	return n.isScheduled(epoch.Number, epoch.getDueTime(round)) && !n.disk.epochs[epoch.Number].AreRoundsPruned
+}
+
+// watchDelivery checks those of expecting that stay undisturbed from settledAt, with limits that count from startAt. No member
+// may sign while a successor is active, so the limits start again when a cancellation resumes the epoch.
+func (w *world) watchDelivery(epoch *chainEpoch, round uint64, expecting []*node, settledAt, startAt time.Time) {
+	for _, timeout := range []time.Duration{deliveryTimeout, deliveryTimeout + timing.RedialTime, retiredDeliveryTimeout} {
+		w.At(startAt.Add(timeout), func() {
+			for side := 0; side < 2 && w.networkFaultAt.Before(settledAt) && w.overloadedUntil.Before(settledAt); side++ {
+				w.checkDelivery(epoch, round, timeout, filterNodes(expecting, func(n *node) bool {
+					return n.side == side && n.expectsRound(epoch, round) && n.resumedAt[epoch.Number].Before(settledAt) &&
+						n.disturbedAt.Before(settledAt) && n.clock.Skew().Abs() <= maxClockError
+				}))
+			}
+			last := slices.MaxFunc(expecting, func(a, b *node) int { return a.resumedAt[epoch.Number].Compare(b.resumedAt[epoch.Number]) })
+			if resumedAt := last.resumedAt[epoch.Number]; timeout == deliveryTimeout && resumedAt.After(startAt) {
+				w.counters["delivery watched again after a resumption"]++
+				w.watchDelivery(epoch, round, expecting, resumedAt.Add(time.Nanosecond), resumedAt)
+			}
+		})
+	}
 }
 
 // mayWaitForClocks reports whether each of signers has too few honest members as peers to prove the time at once, and

@@ -126,3 +126,23 @@ func TestRoundsThatAwaitBackfillAreNotOverdue(t *testing.T) {
 	}
 	require.NoError(t, w.waitForAllRounds(15*time.Second))
 }
+
+// The chain-paced successor is active from just before a round's time until just before that round's limit.
+func TestRoundFollowsTheCancellationOfAChainPacedSuccessorWithSlowCommits(t *testing.T) {
+	for _, activeTime := range []time.Duration{7 * time.Second, 8 * time.Second, 9 * time.Second, 10 * time.Second} {
+		w, members := newLinkedWorld(8, 4)
+		epoch := w.startEpoch(members, 4*time.Second)
+		successor := w.startChainPacedEpoch(w.nodes[:4])
+		w.maxCommitTime = 9500 * time.Millisecond
+		round := epoch.countDueRounds(w.Now()) + 2
+		require.NoError(t, w.run(epoch.getDueTime(round).Add(-1500*time.Millisecond).Sub(w.Now())))
+		require.NoError(t, w.runBlocks(1, activeTime+time.Second))
+		if count := countNodes(w.nodes, func(n *node) bool { return n.highestRounds[epoch.Number] >= round }); count > 0 {
+			t.Fatalf("%d nodes have round %d while the successor is active, expected 0", count, round)
+		}
+		w.cancelEpoch(successor)
+		require.NoError(t, w.run(deliveryTimeout))
+		w.checkSpread(epoch.getKey(round), deliveryTimeout, w.nodes, nil)
+		require.NoError(t, w.run(retiredDeliveryTimeout))
+	}
+}
