@@ -10,3 +10,7 @@
 | The kernel's backlog under a TCP flood | No fix is possible in the node, which sees a connection only after the kernel has queued it. |
 
 **Cost.** Fewer handshakes per second under a limit below 4,096 descriptors.
+
+**Open: the API's large routes.** Two readers without the token that do not read deny one route to other such readers. Evicting the slowest would only raise
+that number to about six, because the memory for replies is bounded and anonymous connections are free. Sharing one reply per URL was not tried.
+`TestTwoSlowReadersLeaveALargeRouteToOthers` is the expected failure.

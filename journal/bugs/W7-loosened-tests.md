@@ -10,5 +10,5 @@
 | Redials by both ends after a handler's error | Covered again, by `TestCrossedRedialsAfterHandlerErrorLeaveOneConnection` |
 | G7 counts from the first sample of a record without a recorded call or restart | Unchanged: such a record's version does not tell its time |
 
-CI still runs the first three in their looser form. These single observations of K24 were not examined: the timeout of all members among 2,000 processes,
+CI runs the 72 epochs again, and the first two in their looser form. These single observations of K24 were not examined: the timeout of all members among 2,000 processes,
 two restarts of 49 s, "burn process unavailable" during an upgrade, and two `absent` dealers.
