@@ -133,33 +133,47 @@ func deletePeriodPin(t *testing.T, network *nodetest.Network, index int) {
 
 func waitForDisputedPeriod(t *testing.T, node *nodetest.Node, epoch uint64) {
 	t.Helper()
-	nodetest.WaitUntil(t, "the node refuses to serve the wrong period", func() bool {
-		_, err := node.GetBeaconInfo(epoch)
-		return errors.Is(err, api.ErrUnavailable)
-	})
+	nodetest.WaitUntil(t, "the node refuses to serve the wrong period", func() bool { return isPeriodWithheld(node, epoch) })
+}
+
+func isPeriodWithheld(node *nodetest.Node, epoch uint64) bool {
+	_, err := node.GetBeaconInfo(epoch)
+	return errors.Is(err, api.ErrUnavailable)
 }
 
 // The network's period changed under the second release. The five new validators outnumber the members.
 func TestNewValidatorsNeitherServeNorSpreadGuessedPeriod(t *testing.T) {
 	require.E2E(t)
 	t.Parallel()
+	t.Run("active epoch", func(t *testing.T) { checkGuessedPeriod(t, 1) })
+	t.Run("ended epoch", func(t *testing.T) { checkGuessedPeriod(t, 2) })
+}
+
+// checkGuessedPeriod reads the first of epochCount epochs that have started.
+func checkGuessedPeriod(t *testing.T, epochCount uint64) {
 	const memberCount = 4
 	network := nodetest.NewNetwork(t, 9)
 	for index := range memberCount {
 		network.StartNode(t, index)
 	}
-	announcement := network.NewAnnouncement(1, memberCount, time.Hour)
-	nodetest.AnnounceEpoch(t, announcement, network.Nodes[:memberCount]...)
-	for _, member := range network.Nodes[:memberCount] {
-		member.WaitForState(t, 1, api.StateSucceeded)
+	var announcements []*chain.Announcement
+	for index := range epochCount {
+		announcements = append(announcements, network.NewAnnouncement(index+1, memberCount, time.Hour+time.Duration(index)*time.Minute))
+		nodetest.AnnounceEpoch(t, announcements[index], network.Nodes[:memberCount]...)
+		for _, member := range network.Nodes[:memberCount] {
+			member.WaitForState(t, index+1, api.StateSucceeded)
+		}
 	}
 	for index := range memberCount {
 		deletePeriodPin(t, network, index)
 	}
 	network.File.BeaconPeriod = 3 * time.Second
-	network.SetWallClock(announcement.EpochStart.Add(time.Second))
+	network.SetWallClock(announcements[epochCount-1].EpochStart.Add(time.Second))
 	for index := range network.Nodes {
-		nodetest.AnnounceEpoch(t, announcement, network.StartNode(t, index))
+		node := network.StartNode(t, index)
+		for _, announcement := range announcements {
+			nodetest.AnnounceEpoch(t, announcement, node)
+		}
 	}
 	for _, node := range network.Nodes {
 		nodetest.WaitUntil(t, "the node has three peers", func() bool { return node.GetStatus().GossipPeerCount >= 3 })
@@ -169,6 +183,7 @@ func TestNewValidatorsNeitherServeNorSpreadGuessedPeriod(t *testing.T) {
 		waitForDisputedPeriod(t, node, 1)
 	}
 	for index, member := range network.Nodes[:memberCount] {
+		nodetest.WaitUntil(t, "most members have confirmed the period", func() bool { return !isPeriodWithheld(member, 1) })
 		if info, err := member.GetBeaconInfo(1); info.Period != 1 {
 			t.Errorf("member %d has period %d s with error %v, expected 1 s", index, info.Period, err)
 		}

@@ -28,7 +28,8 @@ type HealthReport struct {
 	// The sender's active epoch and the announced ones that start first: at most 8.
 	Epochs []*HealthEpoch `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// From wire version 4: the numbers of the sender's last version 1 epochs, at most 128, and the period of each. The period
-	// is 0 if the sender stored the announcement after the epoch's start, and its peers have not confirmed the period.
+	// is 0 if the sender stored the announcement after the epoch's start, and its peers have not confirmed the period,
+	// or if they contradict it.
 	WitnessedEpochs        []uint64 `protobuf:"varint,3,rep,packed,name=witnessed_epochs,json=witnessedEpochs,proto3" json:"witnessed_epochs,omitempty"`
 	WitnessedPeriodSeconds []uint32 `protobuf:"varint,4,rep,packed,name=witnessed_period_seconds,json=witnessedPeriodSeconds,proto3" json:"witnessed_period_seconds,omitempty"`
 	unknownFields          protoimpl.UnknownFields

@@ -4,8 +4,14 @@
 - **Symptom:** An upgrade with a corrected `beacon_period` served the wrong due times of a stored epoch.
 - **Cause:** The fix of [operator-11](operator-11-upgrade-after-period-change.md) accepted the start, and checked only new epochs.
 - **Fix:** An epoch whose period its witnesses contradict is 503. Peers report ended epochs too, and the verdict is stored. Adopting their period caused [ends-1](ends-1-peers-overwrite-period.md).
-- **Cost:** A lying majority of a node's dialed peers can make an epoch with an unconfirmed period 503.
-- **Tests:** `TestMistakenPeriodOfEndedEpochIsNotServed`, `TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone`.
+  Without a witness, a node cannot tell a corrected mistake from a change of the network's period, after which the stored one is right. It served the stored one; now it replies
+  503 while that differs from the network files' period and no majority of witnesses agrees.
+- **Cost:** A lying majority of a node's dialed peers can make an epoch with an unconfirmed period 503. After a real change under the second release, `beacon/info` of the older
+  epochs is 503 until most of their members, or most voting peers, are witnesses; for an ended epoch they must have upgraded. So a round that is requested by its number, which has one value under any period, is now served without the info.
+  `TestDatabaseOfSecondReleaseOpensWhole` required the stored period from an isolated node with a changed file, which is this bug's input. It now requires the 503.
+- **Tests:** `TestMistakenPeriodWithoutWitnessIsNotServed` fails without the second fix; `TestMistakenPeriodOfEndedEpochIsNotServed`, `TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone`.
+  `TestNewValidatorsNeitherServeNorSpreadGuessedPeriod` fails without the witnesses.
 
-**Still open.** Without a witness, a node cannot tell a corrected mistake from a change of the network's period, after which the stored one is right.
-`TestMistakenPeriodWithoutWitnessIsNotServed` is the expected failure.
+**Still open.** After such a change, a node that stores an older epoch late takes the new period for it, and serves that until a witness contradicts it. Its file, its peers' files
+and the announcement are then the same as in a network that always had the new period, where G10 requires the answer after a lost disk. Version 1 signs the period nowhere.
+`TestGuessedPeriodWithoutWitnessIsNotServed` is the expected failure.

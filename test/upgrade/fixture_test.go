@@ -162,6 +162,22 @@ func (f fixtureNode) checkContent() {
 	}
 }
 
+// checkOnlyDueTimesAreWithheld starts the node with another period than its epochs have, which no witness can confirm, and kills it.
+func (f fixtureNode) checkOnlyDueTimesAreWithheld() {
+	f.startNode()
+	defer f.Launcher.Kill(f.node)
+	for epoch := uint64(1); epoch < fixtureLastEpoch; epoch++ {
+		if info, err := f.client.GetBeaconInfo(f.t.Context(), epoch); !errors.Is(err, api.ErrUnavailable) {
+			f.t.Errorf("epoch %d has period %d s and error %v, expected unavailable", epoch, info.Period, err)
+		}
+		_, err := readRound(f.t.Context(), f.client, epoch, 1)
+		require.NoError(f.t, err)
+		if _, err := readRound(f.t.Context(), f.client, epoch, math.MaxUint32); !errors.Is(err, api.ErrUnavailable) {
+			f.t.Errorf("a round of epoch %d that is not due by its stored period gives error %v, expected unavailable", epoch, err)
+		}
+	}
+}
+
 // addPastEpochs stores, as the release does, the announcements that precede the fixture's by 6 hours each.
 func (f fixtureNode) addPastEpochs(count int) {
 	members := make([]chain.Validator, chain.DefaultCommitteeSize)
@@ -203,10 +219,10 @@ func TestDatabaseOfSecondReleaseOpensWhole(t *testing.T) {
 		// That release lets the period change between announcements. It changes no stored epoch, and is not pinned without peers.
 		changed := *f.file
 		changed.BeaconPeriod *= 4
-		for _, file := range []*chain.Network{&changed, f.file} {
-			require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), file))
-			f.checkContent()
-		}
+		require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), &changed))
+		f.checkOnlyDueTimesAreWithheld()
+		require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), f.file))
+		f.checkContent()
 		f.checkPeriodIsPinned()
 		f.checkContent()
 	})

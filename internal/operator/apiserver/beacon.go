@@ -29,7 +29,7 @@ type drandRequest struct {
 	*http.Request
 	epoch uint64
 	info  api.BeaconInfo
-	// infoErr says why a chain-paced epoch has no info. Its rounds are served all the same.
+	// infoErr says why the epoch has no info: it is chain-paced, or its period is in doubt. Its rounds are served all the same.
 	infoErr error
 }
 
@@ -86,7 +86,9 @@ func (h drandHandlers) resolveBeacon(request *http.Request) (drandRequest, error
 	}
 	info, err := h.node.GetBeaconInfo(epoch)
 	hash := request.PathValue("chain_hash")
-	if errors.Is(err, api.ErrConflict) && hash == "" {
+	// Only a round that is requested by its number does not depend on the period.
+	number, _ := parseNumber("round", request.PathValue("round"))
+	if (errors.Is(err, api.ErrConflict) || (errors.Is(err, api.ErrUnavailable) && number != 0)) && hash == "" {
 		return drandRequest{Request: request, epoch: epoch, infoErr: err}, nil
 	}
 	if err == nil && hash != "" && !strings.EqualFold(hash, info.Hash.String()) {
@@ -150,6 +152,10 @@ func (h drandHandlers) serveRound(writer http.ResponseWriter, request drandReque
 		return h.serveLatestRound(writer, request)
 	}
 	round, err := h.node.GetBeaconRound(request.Context(), request.epoch, number)
+	if errors.Is(err, api.ErrNotFound) && errors.Is(request.infoErr, api.ErrUnavailable) {
+		// With the true period, the round may be due.
+		return request.infoErr
+	}
 	if err != nil {
 		return err
 	}

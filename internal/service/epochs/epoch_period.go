@@ -12,7 +12,7 @@ import (
 // A version 1 announcement holds no period, so a node stores its network file's with it. The committee may use another: the
 // file can be wrong, and the second release let it change. So until an epoch's period is confirmed, the node compares it with
 // that of the witnesses: the nodes that stored the announcement before the epoch's start, or whose period is confirmed. It
-// serves no due time from when they contradict it until they agree. It never adopts their period, because they may lie.
+// serves no due time from when they or the network files contradict it until they agree. It never adopts their period, because they may lie.
 
 // maxReportedPeriodCount keeps a health report below the size that earlier releases accept.
 const maxReportedPeriodCount = 128
@@ -29,12 +29,18 @@ func (e *entry) hasUnconfirmedPeriod() bool {
 	return e.announcement.BeaconPeriod == 0 && !e.record.Load().IsPeriodConfirmed
 }
 
-// ListWitnessedPeriods returns the period of each of the last version 1 epochs in memory, or 0 if this node is no witness.
+// ListWitnessedPeriods returns the period of each of the last version 1 epochs in memory, or 0 if this node is no witness or
+// its peers contradict it.
 func (m *Manager) ListWitnessedPeriods() map[uint64]time.Duration {
 	periods := map[uint64]time.Duration{}
 	for _, entry := range m.window.listEntries() {
-		if entry.announcement.BeaconPeriod == 0 && len(periods) < maxReportedPeriodCount {
-			periods[entry.announcement.Epoch] = entry.record.Load().getWitnessedPeriod()
+		if entry.announcement.BeaconPeriod != 0 || len(periods) == maxReportedPeriodCount {
+			continue
+		}
+		record := *entry.record.Load()
+		periods[record.Number] = record.getWitnessedPeriod()
+		if m.judgePeriod(record, entry.announcement) == verdictContradicted {
+			periods[record.Number] = 0
 		}
 	}
 	return periods
@@ -42,11 +48,11 @@ func (m *Manager) ListWitnessedPeriods() map[uint64]time.Duration {
 
 // findWitnessedPeriod returns the period of most members, or else of most voting peers, or 0. For a node that is no witness,
 // most of the witnesses among its peers suffice too, but may be so few that isConclusive is false.
-func (m *Manager) findWitnessedPeriod(epoch *entry) (period time.Duration, isConclusive bool) {
-	voters, peers := m.config.ListPeersPeriods(epoch.announcement.Epoch)
-	ownPeriod := epoch.record.Load().getWitnessedPeriod()
+func (m *Manager) findWitnessedPeriod(record Record, announcement *chain.Announcement) (period time.Duration, isConclusive bool) {
+	voters, peers := m.config.ListPeersPeriods(record.Number)
+	ownPeriod := record.getWitnessedPeriod()
 	members := map[chain.ValidatorID]time.Duration{}
-	for _, member := range epoch.announcement.Members {
+	for _, member := range announcement.Members {
 		members[member.ID] = peers[member.ID]
 		if member.ID == m.config.Self {
 			members[member.ID] = ownPeriod
@@ -79,10 +85,25 @@ func findMajorityOfWitnesses(periods map[chain.ValidatorID]time.Duration) (time.
 	return 0, 0
 }
 
-// CheckDueTimes is [api.ErrUnavailable] if peers contradict the unconfirmed period of an epoch.
+// periodVerdict is what the peers currently imply for a version 1 epoch's stored period.
+type periodVerdict int
+
+const (
+	verdictAccepted periodVerdict = iota
+	// verdictOutdated means that the network files have another period now. Either the stored one was a mistake, or the
+	// network's has changed, and only witnesses know which. So this node remains one, but serves no due time.
+	verdictOutdated
+	verdictContradicted
+)
+
+// CheckDueTimes is [api.ErrUnavailable] if witnesses or network files disagree with the unconfirmed period of an epoch.
 func (m *Manager) CheckDueTimes(number uint64) error {
 	record, err := m.GetRecord(number)
-	if err != nil || !m.isPeriodContradicted(record) {
+	if err != nil {
+		return err
+	}
+	announcement, err := m.GetAnnouncement(number)
+	if err != nil || m.judgePeriod(record, announcement) == verdictAccepted {
 		return err
 	}
 	return api.Errorf(api.ErrUnavailable, "the due times of epoch %d are unknown: it has beacon_period %s on this node, "+
@@ -92,24 +113,34 @@ func (m *Manager) CheckDueTimes(number uint64) error {
 // HasDisputedPeriod is CheckDueTimes for an epoch in memory. It never waits for the disk.
 func (m *Manager) HasDisputedPeriod(number uint64) bool {
 	found := m.window.findEntry(number)
-	return found != nil && m.isPeriodContradicted(*found.record.Load())
+	return found != nil && m.judgePeriod(*found.record.Load(), found.announcement) != verdictAccepted
 }
 
-func (m *Manager) isPeriodContradicted(record Record) bool {
-	if record.IsPeriodConfirmed {
-		return false
+// judgePeriod lets an inconclusive statement of witnesses contradict a period, but outweigh no other evidence against it.
+func (m *Manager) judgePeriod(record Record, announcement *chain.Announcement) periodVerdict {
+	if record.IsPeriodConfirmed || announcement.BeaconPeriod != 0 {
+		return verdictAccepted
 	}
-	if found := m.window.findEntry(record.Number); found != nil && found.hasUnconfirmedPeriod() {
-		if period, _ := m.findWitnessedPeriod(found); period != 0 {
-			return period != record.BeaconPeriod
+	switch period, isConclusive := m.findWitnessedPeriod(record, announcement); {
+	case period == record.BeaconPeriod && isConclusive:
+		return verdictAccepted
+	case record.IsPeriodDisputed, period != record.BeaconPeriod && period != 0:
+		return verdictContradicted
+	}
+	filePeriod := m.network.BeaconPeriod
+	if state := m.getPeriodState(); state != periodConfirmed {
+		if peersPeriod := m.config.FindPeersPeriod(); peersPeriod != 0 || state == periodDisputed {
+			filePeriod = peersPeriod
 		}
 	}
-	state := m.getPeriodState()
-	if record.IsPeriodDisputed || !record.HasProvisionalPeriod || state == periodConfirmed {
-		return record.IsPeriodDisputed
+	switch record.BeaconPeriod {
+	case filePeriod:
+		return verdictAccepted
+	case m.network.BeaconPeriod:
+		return verdictContradicted
+	default:
+		return verdictOutdated
 	}
-	filePeriod := m.config.FindPeersPeriod()
-	return filePeriod != record.BeaconPeriod && (filePeriod != 0 || state == periodDisputed)
 }
 
 // epochPeriodChecker stores the witnesses' verdicts, so that they outlast those peers and a restart. One goroutine owns it.
@@ -128,14 +159,14 @@ func (c *epochPeriodChecker) checkPeriods(now timing.Instant) (time.Duration, er
 			continue
 		}
 		record := entry.record.Load()
-		period, isConclusive := m.findWitnessedPeriod(entry)
+		period, isConclusive := m.findWitnessedPeriod(*record, entry.announcement)
 		isDisputed, isConfirmed := period != record.BeaconPeriod, false
 		if confirmAt := previous[record.Number]; isConclusive && !isDisputed {
 			confirmAt.ArmBy(now.Monotonic + timing.RedialTime)
 			c.confirmAt[record.Number] = confirmAt
 			isConfirmed = confirmAt.IsDue(now.Monotonic)
 		}
-		if isConfirmed || (period != 0 && isDisputed != record.IsPeriodDisputed) {
+		if isConfirmed || (period != 0 && isDisputed != record.IsPeriodDisputed && (isDisputed || isConclusive)) {
 			if err := m.storePeriodVerdict(record.Number, isConfirmed, isDisputed); err != nil {
 				return 0, err
 			}

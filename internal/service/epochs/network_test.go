@@ -91,7 +91,7 @@ type testNode struct {
 	syncCount, addedValidatorCount, periodOfPeers, epochPeriodOfPeers atomic.Int64
 	peerOffsets                                                       atomic.Pointer[[]time.Duration]
 	overdueEpoch, activeEpochOfPeers                                  atomic.Uint64
-	isIsolated                                                        atomic.Bool
+	isIsolated, hasSingleWitness                                      atomic.Bool
 }
 
 // testNetwork connects managers with real stores through channels, inside a synctest bubble, which also fails the
@@ -178,6 +178,9 @@ func (n *testNetwork) openNode(node *testNode) error {
 		ListPeersPeriods: func(uint64) (voters, all map[chain.ValidatorID]time.Duration) {
 			period := time.Duration(node.epochPeriodOfPeers.Load())
 			all = map[chain.ValidatorID]time.Duration{{1}: period, {2}: period}
+			if node.hasSingleWitness.Load() {
+				all[chain.ValidatorID{2}] = 0
+			}
 			return all, all
 		},
 		OnMembers:    func(members MemberSets) { node.members.Store(&members) },

@@ -15,9 +15,11 @@ import (
 const (
 	// networkBucket holds the values of the network file that must not change.
 	networkBucket store.Bucket = "network"
-	// Both keys map to big-endian nanoseconds. provisionalPeriodKey exists until peers confirm the period.
+	// The keys map to big-endian nanoseconds. provisionalPeriodKey exists until peers confirm the period, and confirmedPeriodKey
+	// from then on. The third release writes only beaconPeriodKey, and asks no peer.
 	beaconPeriodKey      = "beacon_period"
 	provisionalPeriodKey = "provisional_beacon_period"
+	confirmedPeriodKey   = "confirmed_beacon_period"
 
 	periodCheckInterval = 2 * time.Second
 )
@@ -42,11 +44,12 @@ func (m *Manager) pinBeaconPeriod() error {
 	period := m.network.BeaconPeriod
 	pinned, pinnedErr := m.catalog.readPeriod(beaconPeriodKey)
 	provisional, provisionalErr := m.catalog.readPeriod(provisionalPeriodKey)
-	if err := cmp.Or(pinnedErr, provisionalErr); err != nil {
+	confirmed, confirmedErr := m.catalog.readPeriod(confirmedPeriodKey)
+	if err := cmp.Or(pinnedErr, provisionalErr, confirmedErr); err != nil {
 		return err
 	}
 	switch {
-	case pinned == period && provisional == 0:
+	case pinned == period && confirmed == period:
 	case pinned == period:
 		m.periodState.Store(int32(periodProvisional))
 	case pinned == 0 && provisional == period:
@@ -101,10 +104,13 @@ func (m *Manager) storePeriodState(state periodState, records ...store.Record) e
 		pin.Value = value
 	}
 	provisional := store.Record{Bucket: networkBucket, Key: []byte(provisionalPeriodKey)}
-	if state != periodConfirmed {
+	confirmed := store.Record{Bucket: networkBucket, Key: []byte(confirmedPeriodKey)}
+	if state == periodConfirmed {
+		confirmed.Value = value
+	} else {
 		provisional.Value = value
 	}
-	if err := m.writeRecords(append(records, pin, provisional)...); err != nil {
+	if err := m.writeRecords(append(records, pin, provisional, confirmed)...); err != nil {
 		return err
 	}
 	m.periodState.Store(int32(state))

@@ -115,22 +115,93 @@ func TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone(t *testing.T) {
 	})
 }
 
+func expectWitnessedPeriod(t *testing.T, node *testNode, expected time.Duration) {
+	t.Helper()
+	if period := node.ListWitnessedPeriods()[1]; period != expected {
+		t.Errorf("the node reports period %s for epoch 1, expected %s", period, expected)
+	}
+}
+
 // The node cannot tell a corrected mistake from a change of the network's period, after which the stored one is right.
 func TestMistakenPeriodWithoutWitnessIsNotServed(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		node := network.nodes[0]
-		network.storeOlderEpochs(node, 1)
-		network.restartNode(node)
-		network.storeOlderEpochs(node, 0, pinDeletions...)
+		requireValue(node.Announce(network.newAnnouncement(1)))
+		network.storeOlderEpochs(node, 0, append(pinDeletions, requireValue(node.GetRecord(1)).encodeMarkerDeletion(tagProvisionalPeriod))...)
 		network.file.BeaconPeriod = time.Minute
 		node.periodOfPeers.Store(int64(time.Minute))
 		network.restartNode(node)
-		advanceClock(time.Minute)
+		for range 2 {
+			expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+			expectWitnessedPeriod(t, node, time.Second)
+			advanceClock(time.Minute)
+		}
+		node.epochPeriodOfPeers.Store(int64(time.Second))
+		require.NoError(t, node.CheckDueTimes(1))
+	})
+}
+
+// The network's period was a minute when the epoch started. All files have a second now, and no peer is a witness.
+func TestGuessedPeriodWithoutWitnessIsNotServed(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node, announcement := network.nodes[0], network.newAnnouncement(1)
+		node.periodOfPeers.Store(int64(time.Second))
+		advanceClock(time.Hour)
+		requireValue(node.Announce(announcement))
 		var violation error
 		if node.CheckDueTimes(1) == nil {
 			violation = errors.New("epoch 1 is served with period 1s, expected 1m or an error")
 		}
 		require.KnownBug(t, "retention-4", violation)
+	})
+}
+
+func TestPinOfThirdReleaseIsNotConfirmed(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		network.storeOlderEpochs(node, 0, store.Record{Bucket: networkBucket, Key: []byte(provisionalPeriodKey)})
+		node.periodOfPeers.Store(int64(time.Minute))
+		network.restartNode(node)
+		requireValue(node.Announce(network.newAnnouncement(1)))
+		expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+
+		advanceClock(time.Minute)
+		network.file.BeaconPeriod = time.Minute
+		network.restartNode(node)
+		advanceClock(time.Minute)
+		node.periodOfPeers.Store(int64(time.Hour))
+		network.restartNode(node)
+		require.NoError(t, node.CheckDueTimes(1))
+	})
+}
+
+func TestNodeWithContradictedPeriodIsNoWitness(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		requireValue(node.Announce(network.newAnnouncement(1)))
+		expectWitnessedPeriod(t, node, time.Second)
+		node.periodOfPeers.Store(int64(time.Minute))
+		expectWitnessedPeriod(t, node, 0)
+		node.periodOfPeers.Store(int64(time.Second))
+		node.epochPeriodOfPeers.Store(int64(time.Minute))
+		expectWitnessedPeriod(t, node, 0)
+	})
+}
+
+func TestSingleWitnessOutweighsNoEvidenceAgainstPeriod(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		announcement := network.newAnnouncement(1)
+		advanceClock(time.Hour)
+		network.nodes[0].periodOfPeers.Store(int64(time.Minute))
+		network.nodes[1].epochPeriodOfPeers.Store(int64(time.Minute))
+		for _, node := range network.nodes[:2] {
+			requireValue(node.Announce(announcement))
+			advanceClock(time.Minute)
+			node.hasSingleWitness.Store(true)
+			node.epochPeriodOfPeers.Store(int64(time.Second))
+			advanceClock(time.Minute)
+			expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+		}
 	})
 }
 
