@@ -48,13 +48,26 @@ func (c *ConfirmedClock) UpdateForSigning(now Instant, peerOffsets []time.Durati
 }
 
 func (c *ConfirmedClock) updateWithMinimum(now Instant, peerOffsets []time.Duration, faultLimit, minPeerCount int) time.Time {
-	supported := selectEarlier(now.Wall, now.ComputeMedianWall(peerOffsets))
+	supported := computeSupportedWall(now, peerOffsets)
 	c.updateClaim(now, supported, len(peerOffsets) >= minPeerCount)
 	if lowest, highest, isKnown := ComputeOffsetRange(peerOffsets, faultLimit); isKnown {
 		offset := c.proven.ConvertToWall(now.Monotonic).Sub(now.Wall)
 		c.proven = Instant{Wall: now.Wall.Add(min(max(offset, lowest), highest)), Monotonic: now.Monotonic}
 	}
-	if len(peerOffsets) == 0 || c.proven.Wall.IsZero() {
+	return c.limitToProven(now, supported, len(peerOffsets))
+}
+
+// GetProvenWall is Update for peers that can only hold the time back, because they prove nothing.
+func (c *ConfirmedClock) GetProvenWall(now Instant, peerOffsets []time.Duration) time.Time {
+	return c.limitToProven(now, computeSupportedWall(now, peerOffsets), len(peerOffsets))
+}
+
+func computeSupportedWall(now Instant, peerOffsets []time.Duration) time.Time {
+	return selectEarlier(now.Wall, now.ComputeMedianWall(peerOffsets))
+}
+
+func (c *ConfirmedClock) limitToProven(now Instant, supported time.Time, peerCount int) time.Time {
+	if peerCount == 0 || c.proven.Wall.IsZero() {
 		return time.Time{}
 	}
 	return selectEarlier(supported, c.proven.ConvertToWall(now.Monotonic))

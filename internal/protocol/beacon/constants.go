@@ -59,6 +59,9 @@ const (
 	linkRelayDelay    = 3 * time.Second
 	linkProbeInterval = 32
 	linkRelayDuration = 30 * time.Second
+	// gapWindowSize rounds without timers are relayed at a time. gapForwardDelay lets their subscriptions arrive together.
+	gapWindowSize   = 16
+	gapForwardDelay = 100 * time.Millisecond
 
 	// Backfill requests backfillWindowSize missed rounds per backfillInterval, over all epochs.
 	backfillWindowSize = 8

@@ -38,6 +38,9 @@ type epochState struct {
 	// confirmedWall is the last result of clock: the latest time that has certainly passed, or zero.
 	clock         timing.ConfirmedClock
 	confirmedWall time.Time
+	// isolatedWall replaces confirmedWall, for signing only, while this member has no peer that it chose.
+	inboundClock timing.ConfirmedClock
+	isolatedWall time.Time
 
 	pending map[uint64]*pendingRound
 	// current holds the pending rounds that have timers, in ascending order. It was last updated when openedRound was the
@@ -57,6 +60,7 @@ type epochState struct {
 	backfill           backfillState
 	comparison         backoff
 	dials              dialState
+	gaps               gapRelayState
 	recovery           recoveryState
 }
 
@@ -215,4 +219,6 @@ func (e *epochState) isRecent(round uint64, wall time.Time) bool {
 }
 
 // getSignableRound returns the highest round that this node may sign, whatever the epoch's end.
-func (e *epochState) getSignableRound() uint64 { return e.getDueRound(e.confirmedWall) }
+func (e *epochState) getSignableRound() uint64 {
+	return max(e.getDueRound(e.confirmedWall), e.getDueRound(e.isolatedWall))
+}

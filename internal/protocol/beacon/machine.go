@@ -301,6 +301,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 		m.signer.advanceSigning(e)
 		m.requester.advanceCurrentRounds(e)
 		m.collector.advanceLinkRelays(e)
+		m.collector.advanceGapRelays(e)
 		m.backfiller.advanceComparison(e)
 	}
 	m.fetches.advanceFetches()

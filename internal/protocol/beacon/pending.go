@@ -162,7 +162,7 @@ func (t *roundTable) sweepRounds() {
 	for _, e := range t.epochs {
 		for _, p := range e.pending {
 			if t.now.Monotonic >= p.openedAt+t.load.scaleTimeout(slotTimeout) && !p.isRunning && !p.isQueued[priorityCurrent] &&
-				!e.isCurrent(p.Round, t.now.Wall) && !slices.Contains(e.backfill.window, p.Round) && !t.isFetching(p.Key) {
+				!e.isCurrent(p.Round, t.now.Wall) && !slices.Contains(e.backfill.window, p.Round) && !t.isFetching(p.Key) && !p.isRelayedGap() {
 				t.closeRound(p)
 			}
 		}
@@ -211,6 +211,9 @@ func (t *roundTable) observeProgress(p *pendingRound) {
 	}
 	if p.relay.isOnLinks && len(p.partials) > 1 {
 		e.linkRelaysUntil = t.now.Monotonic + linkRelayDuration
+	}
+	if !p.relay.isOnLinks && (p.timers == nil || p.isBackfilled()) {
+		e.restartGapRelays(t.now.Monotonic)
 	}
 	if !p.isRequested {
 		t.restartLaterTimers(p)

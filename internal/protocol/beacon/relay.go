@@ -118,21 +118,35 @@ func (c *collector) subscribeLink(p *pendingRound, from Route, missing *big.Int)
 	p.relay.addSubscriber(from, missing)
 	if p.relay.servesLinks {
 		c.relayHeldPartials(p)
+	} else if slices.Contains(p.epoch.gaps.window, p.Round) {
+		c.outbox.wakeAfter(c.now.Monotonic, gapForwardDelay)
 	}
 }
 
-// advanceLinkRelays leaves out a member that is connected to a threshold of honest ones, however many others are faulty.
 func (c *collector) advanceLinkRelays(e *epochState) {
 	for _, p := range e.listNewestCurrent() {
 		if !p.relay.isOnLinks {
 			c.subscribeOnLinks(p)
 		}
-		if p.relay.isOnLinks && !p.relay.servesLinks &&
-			len(c.peers.listMembers(e, true))+1 < e.Announcement.Threshold+e.Announcement.FaultLimit() {
-			p.relay.servesLinks = true
-			c.signer.sendPartial(p)
-			c.relayHeldPartials(p)
+		if p.relay.isOnLinks {
+			c.serveLinks(p)
 		}
+	}
+}
+
+// needsLinkRelays is false for a member that is connected to a threshold of honest ones, however many others are faulty.
+func (c *collector) needsLinkRelays(e *epochState) bool {
+	return len(c.peers.listMembers(e, true))+1 < e.Announcement.Threshold+e.Announcement.FaultLimit()
+}
+
+// serveLinks also signs a round that has become signable since an earlier call.
+func (c *collector) serveLinks(p *pendingRound) {
+	if !p.relay.servesLinks && c.needsLinkRelays(p.epoch) {
+		p.relay.servesLinks = true
+		c.relayHeldPartials(p)
+	}
+	if p.relay.servesLinks && !p.signing.isStarted() && p.epoch.canSign(p.Round) {
+		c.signer.sendPartial(p)
 	}
 }
 
@@ -154,15 +168,25 @@ func (c *collector) subscribeOnLinks(p *pendingRound) {
 		c.outbox.WakeAt.ArmBy(sendAt)
 		return
 	}
+	c.requestOnAllLinks(p, priorityCurrent)
+}
+
+func (c *collector) requestOnAllLinks(p *pendingRound, level priority) {
 	p.relay.isOnLinks = true
-	routes := c.peers.selectLinks(e, maxDoublingCount, purposeCurrent)
-	c.load.recordFrames(priorityCurrent, len(routes))
+	routes := c.peers.selectLinks(p.epoch, maxDoublingCount, purposeCurrent)
+	c.load.recordFrames(level, len(routes))
 	c.requestPartials(p, routes)
 }
 
 // repeatLinkRelays subscribes on a new gossip link.
 func (c *collector) repeatLinkRelays(e *epochState, route Route) {
-	for _, p := range e.listNewestCurrent() {
+	rounds := slices.Clone(e.listNewestCurrent())
+	for _, round := range e.gaps.window {
+		if p := e.pending[round]; p != nil && !slices.Contains(rounds, p) {
+			rounds = append(rounds, p)
+		}
+	}
+	for _, p := range rounds {
 		if p.relay.isOnLinks && !route.IsMesh {
 			c.outbox.chargePeer(route.Peer, requestCost)
 			c.requestPartials(p, []Route{route})
@@ -192,7 +216,7 @@ func (c *collector) relayHeldPartials(p *pendingRound) {
 // relayPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
 func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
 	partial := p.partials[shareIndex]
-	servesLinks := p.relay.servesLinks && p.timers != nil && !p.epoch.isEarly(p.Round, c.now.Wall)
+	servesLinks := p.relay.servesLinks && (p.timers != nil || p.isRelayedGap()) && !p.epoch.isEarly(p.Round, c.now.Wall)
 	var routes []Route
 	for _, s := range p.relay.subscribers {
 		if s.missing.Bit(shareIndex) == 0 || (!s.route.IsMesh && !servesLinks) {

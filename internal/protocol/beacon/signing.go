@@ -43,19 +43,66 @@ func (s *signer) updateConfirmedWall(e *epochState) {
 			}
 		}
 	}
-	var offsets []time.Duration
-	for _, route := range routes {
-		if offset, isKnown := s.readClockOffset(e, route); isKnown {
-			offsets = append(offsets, offset)
-		}
-	}
+	offsets := s.readClockOffsets(e, routes)
 	previousRound := e.getSignableRound()
 	e.confirmedWall = e.clock.UpdateForSigning(*s.now, offsets, e.Announcement.FaultLimit())
+	if len(routes) == 0 {
+		e.isolatedWall = s.computeIsolatedWall(e)
+	} else {
+		e.inboundClock, e.isolatedWall = timing.ConfirmedClock{}, time.Time{}
+	}
 	// The rounds in between have waited for this node's signature.
 	if e.getSignableRound() > previousRound+1 && e.lacksRounds(s.now.Wall) && previousRound < e.getLastRound() {
 		clear(e.memberGates[:])
 		e.backfill.backoff = backoff{}
 	}
+}
+
+// computeIsolatedWall returns the time that has passed for a member that has only inbound gossip links, or the zero time. Any
+// number of malicious validators can open those, so their clocks only limit a time for which there is other evidence:
+//   - Peers that this node chose have proven an earlier time, and the monotonic clock has advanced since.
+//   - f other members have signed a round, and the links have agreed for timing.RedialTime. The links are not theirs, so
+//     that takes more than f validators.
+func (s *signer) computeIsolatedWall(e *epochState) time.Time {
+	var routes []Route
+	for _, link := range s.peers.ListLinks() {
+		if e.Announcement.ShareIndex(link.Peer) == 0 {
+			routes = replaceRoute(routes, link.GetRoute())
+		}
+	}
+	offsets := s.readClockOffsets(e, routes)
+	provenWall := e.clock.GetProvenWall(*s.now, offsets)
+	linkWall := e.inboundClock.UpdateForSigning(*s.now, offsets, len(offsets))
+	if round := min(e.findRoundSignedByOthers(), e.getDueRound(linkWall)); round > e.getDueRound(provenWall) {
+		return e.schedule.GetDueTime(round)
+	}
+	return provenWall
+}
+
+// findRoundSignedByOthers returns the highest pending round with the verified partial signatures of f other members, and of
+// at least one, or 0.
+func (e *epochState) findRoundSignedByOthers() (highest uint64) {
+	for round, p := range e.pending {
+		count := 0
+		for shareIndex, partial := range p.partials {
+			if partial.isVerified && shareIndex != e.ShareIndex {
+				count++
+			}
+		}
+		if count >= max(e.Announcement.FaultLimit(), 1) {
+			highest = max(highest, round)
+		}
+	}
+	return highest
+}
+
+func (s *signer) readClockOffsets(e *epochState, routes []Route) (offsets []time.Duration) {
+	for _, route := range routes {
+		if offset, isKnown := s.readClockOffset(e, route); isKnown {
+			offsets = append(offsets, offset)
+		}
+	}
+	return offsets
 }
 
 // readClockOffset counts a peer with a longer period as a clock at which only that peer's rounds are due. Version 1 takes the
@@ -89,11 +136,6 @@ func (s *signer) advanceSigning(e *epochState) {
 	// Just after a start, this node would be its own only collector.
 	if len(missing) > 0 && len(s.peers.meshPeers) == 0 {
 		s.outbox.wakeAfter(s.now.Monotonic, clockPollInterval)
-		for _, p := range e.listNewestCurrent() {
-			if p.relay.servesLinks && !p.signing.isStarted() {
-				s.sendPartial(p)
-			}
-		}
 		return
 	}
 	for _, p := range e.current {

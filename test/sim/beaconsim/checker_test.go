@@ -173,6 +173,9 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	switch {
 	case message.Kind == beacon.KindRelayedPartial && !route.IsMesh:
 		w.checkLinkRelay(n, epoch, message)
+		if !w.findNode(route.Peer).isMalicious {
+			w.counters["partial signature relayed on a link to an honest node"]++
+		}
 	case !route.IsMesh || epoch.announcement.ShareIndex(route.Peer) == 0:
 		w.reportViolation(n, "a partial signature of %v is sent outside the committee's mesh", message.Key)
 	case message.Kind == beacon.KindRelayedPartial:
@@ -191,15 +194,16 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	}
 }
 
-// checkLinkRelay allows a partial signature outside the mesh only if it is valid, and its round is due on the sender.
+// checkLinkRelay allows a partial signature outside the mesh only if it is valid. A clock-paced round must be due on the sender.
+// A relay needs no release, but an honest signer does.
 func (w *world) checkLinkRelay(n *node, epoch *chainEpoch, message beacon.Message) {
 	w.counters["partial signature relayed on a link"]++
-	dueRound := max(n.process.releases[epoch.Number], n.highestRounds[epoch.Number])
-	if !epoch.IsChainPaced() {
-		dueRound = epoch.countDueRounds(n.clock.Now())
-	}
-	if message.Signature != computeSignature(message.Key, message.ShareIndex) || message.Round > dueRound || n.disk.epochs[epoch.Number].IsCancelled {
+	isEarly := !epoch.IsChainPaced() && message.Round > epoch.countDueRounds(n.clock.Now())
+	if message.Signature != computeSignature(message.Key, message.ShareIndex) || isEarly || n.disk.epochs[epoch.Number].IsCancelled {
 		w.reportViolation(n, "a partial signature of %v is relayed on a link, but is invalid, early or cancelled", message.Key)
+	}
+	if epoch.IsChainPaced() && !epoch.members[message.ShareIndex-1].isMalicious && message.Round > epoch.honestRelease {
+		w.reportViolation(n, "G11: an honest partial signature of %v is relayed on a link before its release", message.Key)
 	}
 }
 

@@ -2,9 +2,13 @@ package beaconsim
 
 import (
 	"fmt"
+	"math"
+	"math/big"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -20,27 +24,89 @@ func TestClockThatIsAheadCausesFewRequests(t *testing.T) {
 	}
 }
 
-func TestMemberWithOnlyAnInboundLinkSigns(t *testing.T) {
-	runRelayedBeacon := func(isInbound bool) error {
-		w := newWorld(1, map[string]int{}, 5)
-		relay, members := w.nodes[0], w.nodes[1:]
-		w.addLink(members[0], relay, true)
-		if isInbound {
-			w.addLink(relay, members[1], true)
+// newRelayedWorld returns four members of which two run. Only a non-member connects them, which dials the last inboundCount.
+func newRelayedWorld(inboundCount int) (w *world, relay *node, members []*node) {
+	w = newWorld(1, map[string]int{}, 5)
+	relay, members = w.nodes[0], w.nodes[1:]
+	for index, n := range members[:2] {
+		if index < 2-inboundCount {
+			w.addLink(n, relay, true)
 		} else {
-			w.addLink(members[1], relay, true)
+			w.addLink(relay, n, true)
 		}
-		w.blockConnections(members, func(_, _ int) bool { return true })
-		applyToEach(members[2:], (*node).crash, nil)
-		w.startEpoch(members, time.Second)
-		require.NoError(t, w.err)
-		err := w.run(time.Minute)
-		if len(w.produced) == 0 {
-			return fmt.Errorf("no round exists at %v, expected at least one", w.Elapsed())
-		}
-		require.NoError(t, err)
-		return nil
 	}
-	require.NoError(t, runRelayedBeacon(false))
-	require.KnownBug(t, "rounds-4", runRelayedBeacon(true))
+	w.blockConnections(members, func(_, _ int) bool { return true })
+	applyToEach(members[2:], (*node).crash, nil)
+	return w, relay, members
+}
+
+func TestMemberWithOnlyAnInboundLinkSigns(t *testing.T) {
+	for inboundCount := range 2 {
+		w, _, members := newRelayedWorld(inboundCount)
+		epoch := w.startEpoch(members, time.Second)
+		require.NoError(t, w.run(time.Minute))
+		w.requireDelay(t, epoch, 30, w.listHonestRunningNodes(), deliveryTimeout)
+		require.NoError(t, w.waitForAllRounds(deliveryTimeout))
+	}
+}
+
+func TestMembersKeepTheirProvenTimeWithOnlyInboundLinks(t *testing.T) {
+	w, _, members := newRelayedWorld(2)
+	w.blockConnections(members, func(_, _ int) bool { return false })
+	epoch := w.startEpoch(members, time.Second)
+	require.NoError(t, w.run(30*time.Second))
+	w.blockConnections(members, func(_, _ int) bool { return true })
+	w.requireDelay(t, epoch, 60, w.listHonestRunningNodes(), deliveryTimeout)
+}
+
+func TestMembersThatHaveOnlyEverHadInboundLinksSign(t *testing.T) {
+	w, _, members := newRelayedWorld(2)
+	w.startEpoch(members, time.Second)
+	require.NoError(t, w.err)
+	err := w.run(time.Minute)
+	if len(w.produced) > 0 {
+		require.NoError(t, err)
+	} else {
+		err = fmt.Errorf("no round exists at %v, expected at least one", w.Elapsed())
+	}
+	require.KnownBug(t, "rounds-4", err)
+}
+
+// The member's clock jumps ahead, and one malicious peer dials it and agrees: the relay or the other signer.
+func TestOnePeerObtainsNoEarlySignatureOverAnInboundLink(t *testing.T) {
+	earlyRelays := strategy{"early relays", func(n *node, epoch *chainEpoch, _ uint64) (messages []beacon.Message) {
+		shareIndex, dueRound := epoch.announcement.ShareIndex(n.id), epoch.countDueRounds(n.clock.Now())
+		for round := dueRound - 8; round <= dueRound; round++ {
+			key := epoch.getKey(round)
+			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRequest, Unconnected: big.NewInt(math.MaxInt64)})
+			if slices.Contains(epoch.members, n) {
+				messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRelayedPartial, ShareIndex: shareIndex, Signature: computeSignature(key, shareIndex)})
+			}
+		}
+		return messages
+	}}
+	for _, hadMesh := range []bool{false, true} {
+		for _, isRelayAhead := range []bool{false, true} {
+			w, relay, members := newRelayedWorld(1)
+			w.blockConnections(members, func(_, _ int) bool { return !hadMesh })
+			epoch := w.startEpoch(members, time.Second)
+			require.NoError(t, w.run(time.Minute))
+			w.blockConnections(members, func(_, _ int) bool { return true })
+			accomplice := members[0]
+			if isRelayAhead {
+				accomplice = relay
+			}
+			w.addLink(accomplice, members[1], false)
+			w.corruptNode(accomplice, earlyRelays, time.Second)
+			require.NoError(t, w.run(time.Second))
+			accomplice.stepClock(time.Hour)
+			members[1].stepClock(time.Hour)
+			for range 120 {
+				require.NoError(t, w.run(time.Second))
+				if round := members[1].highestSignedRound; round > epoch.countDueRounds(w.Now().Add(2*maxClockError)) {
+					t.Fatalf("round %d is signed at %v, before it is due", round, w.Elapsed())
+				}
+			}
+		}
+	}
 }

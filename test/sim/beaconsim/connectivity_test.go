@@ -1,10 +1,13 @@
 package beaconsim
 
 import (
+	"math"
+	"math/big"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -76,7 +79,63 @@ func TestThresholdMembersSignThroughNonMembersWithoutTheRelease(t *testing.T) {
 	stopChainNodes(w.nodes[:8])
 	require.NoError(t, w.runBlocks(1, comparisonTimeout))
 	w.checkSpread(epoch.getKey(1), comparisonTimeout, members, nil)
-	require.KnownBug(t, "K19", w.err)
+	w.requireBlockDelay(t, 100, time.Second, members, deliveryTimeout)
+}
+
+func TestThresholdMembersSignOldRoundsThroughNonMembers(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, chainPaced} {
+		for _, isEnded := range []bool{false, true} {
+			w, members := newLinkedWorld(20, 10)
+			epoch := w.startEpoch(members, period)
+			if period == chainPaced {
+				w.adopted = epoch
+				w.repeatEvery(time.Second, func() {
+					if w.adopted != nil {
+						w.finalizeBlocks(1)
+					}
+				})
+			}
+			require.NoError(t, w.run(5*time.Second))
+			applyToEach(members[3:], (*node).crash, nil)
+			w.blockConnections(members, func(_, _ int) bool { return true })
+			w.blockLinksBetween(members)
+			require.NoError(t, w.run(100*time.Second))
+			if isEnded {
+				w.adopted = nil
+				w.startEpoch(w.nodes[:4], time.Second)
+				require.NoError(t, w.run(leadTime))
+			}
+			members[3].start()
+			require.NoError(t, w.waitForAllRounds(90*time.Second))
+		}
+	}
+}
+
+func TestSubscriptionsCauseNoRelayWhileRoundsArrive(t *testing.T) {
+	futureRelays := strategy{"future relays", func(n *node, epoch *chainEpoch, current uint64) (messages []beacon.Message) {
+		shareIndex := epoch.announcement.ShareIndex(n.id)
+		for round := current + 1; round <= current+20; round++ {
+			key := epoch.getKey(round)
+			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRequest, Unconnected: big.NewInt(math.MaxInt64)},
+				beacon.Message{Key: key, Kind: beacon.KindRelayedPartial, ShareIndex: shareIndex, Signature: computeSignature(key, shareIndex)})
+		}
+		return messages
+	}}
+	const maliciousCount = 3
+	w, members := newLinkedWorld(30, 10)
+	w.startChainPacedEpoch(members)
+	require.NoError(t, w.runBlocks(1, time.Second))
+	for _, n := range members[:maliciousCount] {
+		w.corruptNode(n, futureRelays, time.Second)
+	}
+	require.NoError(t, w.runBlocks(20, time.Second))
+	if count := w.counters["partial signature relayed on a link"]; count > 0 {
+		t.Fatalf("%d partial signatures were relayed on links, expected 0", count)
+	}
+	require.NoError(t, w.run(time.Minute))
+	if count, limit := w.counters["partial signature relayed on a link to an honest node"], maliciousCount*2*len(w.links); count == 0 || count > limit {
+		t.Errorf("%d partial signatures were relayed on links during a halt, expected 1 to %d", count, limit)
+	}
 }
 
 func TestStallRelaysFewRoundsOnLinks(t *testing.T) {

@@ -33,6 +33,7 @@ type hashKeys struct {
 
 func (k hashKeys) Sign(round uint64) beacon.Signature {
 	k.node.useCPU(signTime)
+	k.node.highestSignedRound = max(k.node.highestSignedRound, round)
 	return computeSignature(k.epoch.getKey(round), k.shareIndex)
 }
 

@@ -45,6 +45,8 @@ type node struct {
 	hasDeparted bool
 	// highestRounds holds the highest round of each epoch that the node has ever verified.
 	highestRounds map[uint64]uint64
+	// highestSignedRound covers all epochs.
+	highestSignedRound uint64
 	// disturbedAt is the time of the node's last start, stop, clock step or change of standby.
 	disturbedAt, steppedAt time.Time
 	// resumedAt holds for each epoch when a cancellation last moved its end, and removedEnds the end before that.

@@ -54,13 +54,14 @@ func TestLastRoundOfAnEndedEpochFollowsAHeal(t *testing.T) {
 		w.partition(members)
 		blockedLinks := w.blockLinksBetween(members)
 		require.NoError(t, w.run(time.Second))
-		// Without the release, the non-members relay no partial signature.
 		applyToEach(members, func(n *node) { n.releaseRound(first, 6) }, nil)
 		w.startChainPacedEpoch(w.nodes[:7])
 		require.NoError(t, w.runBlocks(1, time.Second))
-		// The members learn of the handover one at a time, so no two of them ever have a path between them.
+		// The members learn of the handover one at a time, so no two of them ever have a path between them. The non-members
+		// restart, because they would otherwise relay the partial signatures of the previous ones.
 		for index := range members {
 			w.partition(filterNodes(members, func(n *node) bool { return n != members[index] }))
+			applyToEach(w.nodes[:7], (*node).crash, (*node).start)()
 			require.NoError(t, w.run(3*time.Second))
 		}
 		w.partition(members)
