@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
@@ -17,17 +19,25 @@ const (
 	// servingInterval is how long such an epoch stays loaded after the last frame. If more than maxServedEpochs are
 	// requested, they are served in rotation for this long each, so no member's requests can exclude another's.
 	servingInterval = 10 * time.Second
+	// servingIdleTime is the time without a frame after which a loaded epoch yields its position to a requested one.
+	servingIdleTime = 2 * time.Second
+	// maxQueuedRequestSize fits every request of a sync pass.
+	maxQueuedRequestSize = 4 << 10
 )
 
 // PeerConnected tells the ceremonies that a mesh connection opened or was replaced.
 func (m *Manager) PeerConnected(peer chain.ValidatorID) {
+	m.window.dropRequests(peer)
 	m.runtime.HandleConnection(peer, m.config.GetVersion(peer))
 }
 
 // PeerDisconnected tells the ceremonies that a mesh connection closed.
-func (m *Manager) PeerDisconnected(peer chain.ValidatorID) { m.runtime.HandleConnection(peer, 0) }
+func (m *Manager) PeerDisconnected(peer chain.ValidatorID) {
+	m.window.dropRequests(peer)
+	m.runtime.HandleConnection(peer, 0)
+}
 
-// HandleFrame passes a frame to its ceremony. It drops a frame for a ceremony that is unknown or cannot be loaded now:
+// HandleFrame passes a frame to its ceremony. If that cannot be loaded now, it queues a sync request, and drops any other frame:
 // a later sync fetches its content. It never waits for the disk, because the connection also carries the beacon's frames.
 func (m *Manager) HandleFrame(_ context.Context, peer chain.ValidatorID, frame *wire.CeremonyFrame) error {
 	return m.routeFrame(peer, frame, false)
@@ -52,13 +62,16 @@ func (m *Manager) routeFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame, 
 		return nil
 	}
 	if runner != nil {
-		runner.HandleFrame(peer, frame)
+		if isRunning := runner.HandleFrame(peer, frame); !isRunning {
+			m.window.queueRequest(requested, peer, frame)
+		}
 		return nil
 	}
 	planned, _ := m.GetSnapshot().ComputePlan(now.Wall).FindEpoch(requested.announcement.Epoch)
 	if !planned.HasMesh {
-		isReserved := m.window.reserveServingPosition(requested)
+		isReserved := m.window.reserveServingPosition(requested, now)
 		if !isReserved {
+			m.window.queueRequest(requested, peer, frame)
 			return nil
 		}
 	}
@@ -83,7 +96,42 @@ func (w *window) noteRequest(ceremonyID chain.Hash, peer chain.ValidatorID, now 
 	return requested
 }
 
-func (w *window) reserveServingPosition(requested *entry) bool {
+// queueRequest keeps a member's last sync request until the ceremony is loaded. The member's retries back off, so they would
+// miss the epoch's turn.
+func (w *window) queueRequest(requested *entry, peer chain.ValidatorID, frame *wire.CeremonyFrame) {
+	if (frame.GetInventoryRequest() == nil && frame.GetFetchRequest() == nil) || proto.Size(frame) > maxQueuedRequestSize {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if requested.queuedRequests == nil {
+		requested.queuedRequests = map[chain.ValidatorID]*wire.CeremonyFrame{}
+	}
+	requested.queuedRequests[peer] = frame
+}
+
+// dropRequests keeps a restarted peer from taking the reply to an old request for that to a new one with the same ID.
+func (w *window) dropRequests(peer chain.ValidatorID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, requested := range w.entries {
+		delete(requested.queuedRequests, peer)
+	}
+}
+
+// takeRequests counts the requests as new, so that the entry keeps its position until they are routed.
+func (w *window) takeRequests(requested *entry, now timing.Instant) map[chain.ValidatorID]*wire.CeremonyFrame {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	requests := requested.queuedRequests
+	if len(requests) > 0 {
+		requested.requestedUntil = now.Monotonic + servingInterval
+	}
+	requested.queuedRequests = nil
+	return requests
+}
+
+func (w *window) reserveServingPosition(requested *entry, now timing.Instant) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	servingCount := 0
@@ -92,22 +140,53 @@ func (w *window) reserveServingPosition(requested *entry) bool {
 			servingCount++
 		}
 	}
-	requested.isServing = requested.isServing || servingCount < maxServedEpochs
+	requested.setServing(requested.isServing || servingCount < maxServedEpochs, now)
 	return requested.isServing
 }
 
-// assignServingPositions returns those of candidates that stay loaded for other members.
+func (e *entry) setServing(isServing bool, now timing.Instant) {
+	if isServing && !e.isServing {
+		e.turnEnd = now.Monotonic + servingInterval
+	}
+	e.isServing = isServing
+}
+
+// servingRank orders the claims on a position, strongest first.
+type servingRank int
+
+const (
+	rankInTurn servingRank = iota
+	rankRequested
+	rankIdle
+	rankUnused
+)
+
+func (e *entry) getServingRank(now timing.Instant) servingRank {
+	isInUse := len(e.queuedRequests) > 0 || now.Monotonic < e.requestedUntil-servingInterval+servingIdleTime
+	switch {
+	case isInUse && e.isServing && now.Monotonic < e.turnEnd:
+		return rankInTurn
+	case isInUse:
+		return rankRequested
+	case e.isServing && now.Monotonic < e.requestedUntil:
+		return rankIdle
+	default:
+		return rankUnused
+	}
+}
+
+// assignServingPositions returns those of candidates that stay loaded for other members. Of equal rank, the one whose last
+// turn is the oldest goes first.
 func (w *window) assignServingPositions(candidates []*entry, now timing.Instant) []*entry {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	served := slices.DeleteFunc(candidates, func(candidate *entry) bool { return candidate.requestedUntil <= now.Monotonic })
-	if len(served) > maxServedEpochs {
-		slices.SortFunc(served, func(a, b *entry) int { return cmp.Compare(a.announcement.Epoch, b.announcement.Epoch) })
-		offset := int(now.Monotonic/servingInterval) * maxServedEpochs % len(served)
-		served = slices.Concat(served[offset:], served[:offset])[:maxServedEpochs]
-	}
+	served := slices.DeleteFunc(candidates, func(candidate *entry) bool { return candidate.getServingRank(now) == rankUnused })
+	slices.SortStableFunc(served, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.getServingRank(now), b.getServingRank(now)), cmp.Compare(a.turnEnd, b.turnEnd))
+	})
+	served = served[:min(len(served), maxServedEpochs)]
 	for _, other := range w.entries {
-		other.isServing = slices.Contains(served, other)
+		other.setServing(slices.Contains(served, other), now)
 	}
 	return served
 }

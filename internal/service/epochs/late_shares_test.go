@@ -38,6 +38,36 @@ func TestMemberObtainsSharesOfRetiredEpochs(t *testing.T) {
 	})
 }
 
+// The member repeats an unanswered request after 2, 6, 14 and 30 s.
+func TestMemberObtainsSharesOfMoreEpochsThanAreServedAtOnce(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		const missedCount = 4*maxServedEpochs + 1
+		absent, present := network.nodes[0], network.nodes[1:]
+		network.retainEpochs = missedCount
+		for _, node := range network.nodes {
+			network.restartNode(node)
+		}
+		absent.stop()
+		var missed []*chain.Announcement
+		for index := range uint64(missedCount) {
+			missed = append(missed, network.runEpoch(index+1, present))
+		}
+		network.restartNode(absent)
+		for _, announcement := range missed {
+			requireValue(absent.Announce(announcement))
+			require.NoError(t, absent.PutCertificate(t.Context(), requireValue(present[0].GetCertificate(announcement.Epoch))))
+		}
+		for range 20 {
+			if advanceClock(time.Second); present[0].countRunners() > maxServedEpochs+1 {
+				t.Fatalf("the peer has %d runners, expected at most %d", present[0].countRunners(), maxServedEpochs+1)
+			}
+		}
+		for _, announcement := range missed {
+			expectState(t, absent, announcement.Epoch, api.StateSucceeded)
+		}
+	})
+}
+
 // The other members have restarted, so each must catch up with the departed committee before it reveals.
 func TestCheatedMemberRecoversShareOverRequestedConnections(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
@@ -107,9 +137,10 @@ func TestRequestedEpochsAreServedInRotation(t *testing.T) {
 		epochs.entries[number] = &entry{announcement: &chain.Announcement{Epoch: number}, requestedUntil: time.Hour}
 	}
 	for interval := range 3 {
-		served := epochs.assignServingPositions(epochs.listEntries(), timing.Instant{Monotonic: time.Duration(interval) * servingInterval})
+		now := timing.Instant{Monotonic: time.Duration(interval) * servingInterval}
+		served := epochs.assignServingPositions(epochs.listEntries(), now)
 		for _, requested := range epochs.entries {
-			if epochs.reserveServingPosition(requested) {
+			if epochs.reserveServingPosition(requested, now) {
 				servedEpochs[requested] = true
 			}
 		}

@@ -105,13 +105,14 @@ type testNetwork struct {
 	// connectsOnRequest leaves restarted nodes disconnected until they request connections.
 	connectsOnRequest atomic.Bool
 	requestedPairs    sync.Map
+	retainEpochs      int
 }
 
 func runWithNetwork(t *testing.T, test func(*testing.T, *testNetwork)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := &testNetwork{
-			t: t, inboxes: map[chain.ValidatorID]chan testFrame{},
+			t: t, retainEpochs: testRetainEpochs, inboxes: map[chain.ValidatorID]chan testFrame{},
 			file: chain.Network{ChainID: "test", DealingWindow: time.Second, ComplaintWindow: time.Second, BeaconPeriod: time.Second},
 		}
 		for index := range testMemberCount + 1 {
@@ -139,7 +140,7 @@ func (n *testNetwork) openNode(node *testNode) error {
 	workers := requireValue(pacer.New(pacer.Config{Workers: 1, CPULimit: 1, Logger: logger}))
 	getOffset := func() time.Duration { return -time.Duration(node.clockOffset.Load()) }
 	manager, err := Open(Config{
-		Self: id, Store: hookedStore{database, node}, RetainEpochs: testRetainEpochs,
+		Self: id, Store: hookedStore{database, node}, RetainEpochs: n.retainEpochs,
 		Ceremonies: ceremonyrunner.Config{
 			Key: node.key, Pacer: workers, Logger: logger, Network: &file, Clock: steppedClock{clocktest.New(), &node.clockOffset},
 			Charge:                  func(chain.ValidatorID, time.Duration) {},

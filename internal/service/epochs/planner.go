@@ -122,9 +122,13 @@ func (p *planner) updateRunners(entries []*entry, hasPlanChanged bool) error {
 		}
 	}
 	served := m.window.assignServingPositions(slices.DeleteFunc(slices.Clone(optional), m.isArchived), p.appliedAt)
-	for _, entry := range optional {
-		if !slices.Contains(served, entry) {
+	for _, entry := range entries {
+		if slices.Contains(optional, entry) && !slices.Contains(served, entry) {
 			m.unloadRunner(entry)
+			continue
+		}
+		for peer, frame := range m.window.takeRequests(entry, p.appliedAt) {
+			m.deferred.addFrame(peer, frame)
 		}
 	}
 	return nil

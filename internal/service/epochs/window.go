@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // maxTimelineLength bounds an epoch's timeline when a node keeps entering and leaving standby.
@@ -32,8 +33,11 @@ type entry struct {
 	timeline []api.PhaseChange
 	// requestedUntil is the monotonic time until which a member's last frame counts as a request to stay loaded.
 	requestedUntil time.Duration
-	// isServing means that the entry holds one of the maxServedEpochs positions.
+	// isServing means that the entry holds one of the maxServedEpochs positions. Others can claim it from turnEnd on.
 	isServing bool
+	turnEnd   time.Duration
+	// queuedRequests holds each member's last sync request that found the ceremony unloaded.
+	queuedRequests map[chain.ValidatorID]*wire.CeremonyFrame
 }
 
 func (e *entry) isMember() bool { return e.result.Load().Status.ShareIndex != 0 }
