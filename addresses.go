@@ -65,7 +65,11 @@ func parseAdvertisement(configured []string, listenAddress netip.AddrPort, allow
 }
 
 func (n *Node) openGossip() error {
-	isTakeoverConfirmed, err := n.hasTakeoverFile()
+	isTakeoverConfirmed, err := n.hasDataFile(takeoverFileName)
+	if err != nil {
+		return err
+	}
+	origin, err := n.findOrigin()
 	if err != nil {
 		return err
 	}
@@ -81,6 +85,7 @@ func (n *Node) openGossip() error {
 		Store:                 n.store,
 		Clock:                 n.clock,
 		Logger:                n.config.Logger,
+		Origin:                origin,
 		IsTakeoverConfirmed:   isTakeoverConfirmed,
 		Hooks: gossipservice.Hooks{
 			Certificates:    &guardedCertificates{Certificates: n.epochs},

@@ -12,6 +12,27 @@ import (
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
+func isTakeoverUnconfirmed(node *nodetest.Node) bool {
+	status := node.GetStatus()
+	return slices.ContainsFunc(slices.Concat(status.Conditions, status.PendingConditions), func(condition api.Condition) bool {
+		return condition.Code == api.ConditionTakeoverUnconfirmed
+	})
+}
+
+func TestUnusedKeysVoteAmongFewValidatorsAndDeclaredSpareDoesNot(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 16)
+	directory := network.Configs[3].DataDirectory
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "spare"), nil, 0o600))
+	for index := range 4 {
+		network.StartNode(t, index)
+	}
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 4, time.Hour), network.Nodes[:4]...)
+	network.Nodes[0].WaitForState(t, 1, api.StateSucceeded)
+	nodetest.WaitUntil(t, "the spare lacks the voting right", func() bool { return isTakeoverUnconfirmed(network.Nodes[3]) })
+}
+
 func TestReplacementVotesOnlyWhenPredecessorIsKnownToBeOff(t *testing.T) {
 	t.Parallel()
 	createFile := func(t *testing.T, directory string) string {
@@ -46,10 +67,7 @@ func TestReplacementVotesOnlyWhenPredecessorIsKnownToBeOff(t *testing.T) {
 			path := createFile(t, network.Configs[3].DataDirectory)
 			nodetest.WaitUntil(t, "the node has taken the confirmation", func() bool {
 				_, err := os.Stat(path)
-				status := spare.GetStatus()
-				return err != nil && !slices.ContainsFunc(slices.Concat(status.Conditions, status.PendingConditions), func(condition api.Condition) bool {
-					return condition.Code == api.ConditionTakeoverUnconfirmed
-				})
+				return err != nil && !isTakeoverUnconfirmed(spare)
 			})
 		},
 	} {

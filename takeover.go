@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 )
 
 const (
@@ -17,18 +18,28 @@ const (
 	// validator is off and stays off. The node deletes it, so that it confirms no later takeover.
 	takeoverFileName     = "confirm-takeover"
 	takeoverPollInterval = 2 * time.Second
+	// spareFileName is the file in a new data directory with which the operator states that the validator has another one.
+	spareFileName = "spare"
 )
 
 func (n *Node) getVotingRight() standby.VotingRight { return n.gossip.GetVotingRight() }
 
 func (n *Node) isTakeoverUnconfirmed() bool { return n.getVotingRight().State == standby.RightMissing }
 
-func (n *Node) getTakeoverPath() string {
-	return filepath.Join(n.config.DataDirectory, takeoverFileName)
+// findOrigin must run at every start, because it records that the key is in use.
+func (n *Node) findOrigin() (standby.Origin, error) {
+	isFirstUse := keyfile.ClaimFirstUse(n.config.KeyFile, n.key)
+	switch isSpare, err := n.hasDataFile(spareFileName); {
+	case isSpare || err != nil:
+		return standby.OriginSpare, err
+	case isFirstUse:
+		return standby.OriginFirst, nil
+	}
+	return standby.OriginUnknown, nil
 }
 
-func (n *Node) hasTakeoverFile() (bool, error) {
-	_, err := os.Lstat(n.getTakeoverPath())
+func (n *Node) hasDataFile(name string) (bool, error) {
+	_, err := os.Lstat(filepath.Join(n.config.DataDirectory, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -36,7 +47,7 @@ func (n *Node) hasTakeoverFile() (bool, error) {
 }
 
 func (n *Node) removeTakeoverFile() error {
-	if err := os.Remove(n.getTakeoverPath()); err != nil {
+	if err := os.Remove(filepath.Join(n.config.DataDirectory, takeoverFileName)); err != nil {
 		return fmt.Errorf("confirm the takeover: %w", err)
 	}
 	n.config.Logger.Info("the operator has confirmed the takeover")
@@ -53,7 +64,7 @@ func (n *Node) watchTakeoverFile(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if exists, _ := n.hasTakeoverFile(); !exists {
+		if exists, _ := n.hasDataFile(takeoverFileName); !exists {
 			continue
 		}
 		if err := n.removeTakeoverFile(); err != nil {

@@ -6,8 +6,9 @@
  * network is arbitrary: a machine may never learn what another has signed, and a release may arrive late, twice or
  * never. Any number of the other three members confirm, and the rest abort, which covers every partition.
  *
- * A new directory reads the validator's highest record before it publishes one. The operator confirms a takeover only
- * when the other machines are off for good.
+ * A new directory reads the validator's highest record before it publishes one, or is declared a spare. It inherits the
+ * right only on the machine that signed that record, which a loopback address proves. The operator confirms a takeover
+ * only when the other machines are off for good.
  *
  * Properties: certificatesAreExclusive (G4), signaturesAreConsistent (G5).
  */

@@ -39,7 +39,7 @@ groups:
         expr: tuvara_health_condition{code="takeover_unconfirmed"} == 1
         labels: {severity: critical}
         annotations:
-          summary: The node does not vote, because the process that it replaced may still run.
+          summary: The node does not vote, because another process with its key may run.
           action: Turn that machine off for good, then create confirm-takeover in the data directory.
 
       - alert: TuvaraNetworkMismatch

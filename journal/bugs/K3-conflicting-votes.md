@@ -8,12 +8,22 @@
 
 **Test.** `TestFailoverLeavesNoEvidence` and the random scenarios permit no conflict after a failover or an empty disk. `TestForgottenVoteEndsVotingAcrossRestarts`.
 
-**Open.** A spare whose first peer knows no record of the validator takes itself for the first directory. That always happens if the
-validator has never published an address. `TestSpareOfValidatorWithoutRecordLacksVotingRight` is an expected failure.
+**Spares that took themselves for the first directory.** Each case reproduced in `gossipsim`.
+
+| Case | Fix | Test |
+|---|---|---|
+| Three spares with both seeds, or two that were alone for 30 s | Neither the number of seeds nor a timeout gives the right; see [failover-6](failover-6-two-seed-spares.md). | `TestSparesThatMeetFirstObtainNoVotingRight` |
+| The first peer is a spare too, and has been confirmed or has just received its predecessor's record | A peer says with its answer that it is not established. | The same, and `TestConfirmedSeedWithEmptyTableGivesNoVotingRight` |
+| A spare on a running machine's IP | Only a loopback address passes the right on. Cost: an erased disk on any other address needs `confirm-takeover`, as in the runbook. | `TestSpareOnRunningMachinesIPLacksVotingRight` |
+| The validator has never published an address | The runbook's failover creates the file `spare`. | `TestSpareOfValidatorWithoutRecordLacksVotingRight` |
+
+**Open.** Without that file, the last case remains: `TestUndeclaredSpareOfValidatorWithoutRecordLacksVotingRight` is an expected failure.
+Such a spare has the same files, and gets the same answers, as a validator that joins with a copied key. So do spares that are most of the
+registry and a new network. Giving the right only to an unused key would close both, but every node of `docs/deployment.md` reads its key from
+a read-only directory, and would not vote until its operator confirmed. Not tried: a record without addresses, which earlier releases reject.
 
 **Suspected** by a model that read the code, and neither reproduced nor fixed:
 
-- Three simultaneous spares, both seeds among them, all take the right (`isNetworkNew`).
 - An upgraded `auto` directory without its own record gets no right (`selectRight`).
 - A replaced `auto` machine boots active (`hasTakenOverFrom`).
 - An old machine overrides an unconfirmed spare (`markFailback`).

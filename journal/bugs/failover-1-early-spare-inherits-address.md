@@ -4,6 +4,6 @@
 
 **Cause.** An inherited right counted from the start of the process, although the IP can arrive later.
 
-**Fix.** It counts from the lookup, and the IP must then be on an interface.
+**Fix.** It counts from the lookup, and only a loopback IP [passes it on](K3-conflicting-votes.md).
 
-**Test.** `TestEmptyDiskOnSameAddressInheritsVotingRight`.
+**Test.** `TestEmptyDiskOnSameLoopbackAddressInheritsVotingRight`.

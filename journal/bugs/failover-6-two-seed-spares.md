@@ -4,9 +4,14 @@
 
 **Cause.** Each took the other's empty table for a new network.
 
-**Fix.** A new directory's answer counts only after 30 s, or among so many that the network must be new. Cost: two nodes of a new network, or only its seeds, exchange records after 30 s. Spares that meet no established node for that long still take the right, because they look like such a network.
+**First fix.** A new directory's answer counted after 30 s, or among more new directories than seeds. Three spares, or a longer partition,
+defeated that. It also left 7 seeds of 16 validators without a vote for their first 30 s, so the reproduction of beacon-11 got no key.
 
-**Test.** `TestSparesThatMeetFirstObtainNoVotingRight`.
+**Fix.** `keygen` leaves a marker beside the key file, and the node that deletes it accepts any peer's answer. Without the marker, new
+directories must be more than 16 or most of the registry. After 30 s a directory publishes its record, so that addresses spread, but
+without the right. The version marks it as a candidate, and the candidates obtain the right when enough have started.
 
-**Open regression.** The reproduction of beacon-11 starts 7 of 16 validators, all seeds, 12 s before their first ceremony. In both of two
-runs that ceremony got no key. By reading, they wait 30 s for the voting right. No test shows it.
+**Cost.** In a new network with fewer nodes and no marker, nobody votes or aborts until `confirm-takeover`. A candidate signs two more records.
+
+**Tests.** `TestSparesThatMeetFirstObtainNoVotingRight`, `TestLaterFailoversGiveNoVotingRightToEarlierSpares`,
+`TestUnusedKeysVoteInMinorityOfNewNetwork`, `TestCopiedKeysVoteOnceMostOfNewNetworkHasStarted`.

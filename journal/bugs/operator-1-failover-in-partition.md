@@ -12,10 +12,10 @@ that each condition is necessary.
 
 - A new directory must read the validator's record before its own replaces that everywhere. So it withholds its record for one round trip.
 - The release travels as a probe's challenge, a MAC of the successor's nonce. Peers of every wire version deliver it.
-- A wiped disk on the same bound address inherits the right. A wiped spare must not, so a record's version shows whether its signer lacked it.
+- A wiped disk on the same loopback address inherits the right. A wiped spare must not, so a record's version shows whether its signer lacked it.
 
 **Cost.** A spare completes no quorum in a running ceremony. If the old machine never answers, the spare votes only after the operator has
-created `confirm-takeover`; the same holds after a fail-back, and for an empty disk on a new IP or behind NAT. `takeover_unconfirmed` says so.
+created `confirm-takeover`; the same holds after a fail-back, and for an empty disk on any other address. `takeover_unconfirmed` says so.
 More than `f` such members prevent a key. A first record is sent one round trip and one commit later.
 
 **Rejected.**

@@ -66,7 +66,7 @@ func detectStandby(f *Facts) finding {
 }
 
 func detectUnconfirmedTakeover(f *Facts) finding {
-	return reportIf(f.IsTakeoverUnconfirmed && !f.IsStandby, "this node does not vote in ceremonies, because the process that it replaced may still run")
+	return reportIf(f.IsTakeoverUnconfirmed && !f.IsStandby, "this node does not vote in ceremonies, because another process with its key may run")
 }
 
 func detectNetworkMismatch(f *Facts) finding {

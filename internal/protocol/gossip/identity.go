@@ -53,10 +53,11 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 	}
 	i.detector, err = standby.NewDetector(i.clock.instant, standby.Config{
 		Key: config.Key, Nonce: config.Nonce, Rules: config.Rules, Random: i.random, Host: i, Addresses: addresses, OwnRecord: config.StoredOwn,
-		Right: config.selectRight(i.self), IsBoundTo: boundSocket{config.ListenAddress, config.ListInterfaceIPs}.isBoundTo,
+		Right: config.selectRight(i.self), Origin: config.Origin, ListenAddress: config.ListenAddress,
 	})
 	i.lookup = recordLookup{
-		self: i.self, clock: i.clock, table: i.table, links: i.links, detector: i.detector, seedCount: len(config.Seeds), emptyPeers: map[chain.ValidatorID]bool{},
+		self: i.self, clock: i.clock, table: i.table, links: i.links, detector: i.detector, origin: config.Origin,
+		peers: map[chain.ValidatorID]*lookupPeer{},
 	}
 	i.selectRelayPeers()
 	return err
@@ -83,24 +84,6 @@ func (c *MachineConfig) listSendableRecords(self chain.ValidatorID) []*addressta
 		return c.Stored
 	}
 	return slices.DeleteFunc(slices.Clone(c.Stored), func(entry *addresstable.Entry) bool { return entry.Validator == self })
-}
-
-// boundSocket is the listening socket of this process.
-type boundSocket struct {
-	address          netip.AddrPort
-	listInterfaceIPs func() []addressvote.InterfaceIP
-}
-
-func (s boundSocket) isBoundTo(address string) bool {
-	endpoint, err := netip.ParseAddrPort(address)
-	if err != nil || endpoint.Port() != s.address.Port() {
-		return false
-	}
-	if endpoint != s.address && !s.address.Addr().IsUnspecified() {
-		return false
-	}
-	// With ip_nonlocal_bind, a socket can be bound to the IP of another machine.
-	return (endpoint == s.address && endpoint.Addr().IsLoopback()) || slices.ContainsFunc(s.listInterfaceIPs(), func(local addressvote.InterfaceIP) bool { return local.IP == endpoint.Addr() })
 }
 
 func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) }
@@ -166,9 +149,7 @@ func (i *identity) sendGreeting(l *link) {
 }
 
 func (i *identity) receiveMessage(l *link, message *Message) {
-	if message.Pong {
-		i.lookup.receivePong(l)
-	}
+	i.lookup.receiveMessage(l, message)
 	if message.Challenge != 0 {
 		i.detector.HandleChallenge(i.clock.instant, message.Challenge)
 		reply := i.links.composeMessage(l)

@@ -23,7 +23,7 @@ type MachineConfig struct {
 	Advertise Advertisement
 	// ListenAddress is the bound address of this process.
 	ListenAddress netip.AddrPort
-	// ListInterfaceIPs is called only with Advertise.AutoPort, or if the IP of ListenAddress is unspecified.
+	// ListInterfaceIPs is called only with Advertise.AutoPort.
 	ListInterfaceIPs func() []addressvote.InterfaceIP
 	Registry         addresstable.Registry
 	// ListFormerMembers, if not nil, returns the members of retained epochs that have left the registry. It must not block.
@@ -34,6 +34,8 @@ type MachineConfig struct {
 	StoredOwn *addresstable.Entry
 	// StoredRight is the last Commit.Right, if any.
 	StoredRight *standby.StoredRight
+	// Origin matters only in a new data directory.
+	Origin standby.Origin
 	// Random must be unpredictable in production: it draws peers and challenges.
 	Random *rand.Rand
 	// Verify is Rules.Verify; a simulator passes a version whose results its nodes share.
@@ -193,8 +195,14 @@ func (m *Machine) GetDialAddresses(id chain.ValidatorID) []string { return m.dia
 // IsStandby reports whether this process must sign nothing, because another one with its identity key is active.
 func (m *Machine) IsStandby() bool { return m.identity.detector.IsStandby() }
 
-// GetVotingRight returns this data directory's permission to vote in ceremonies.
-func (m *Machine) GetVotingRight() standby.VotingRight { return m.identity.detector.GetVotingRight() }
+// GetVotingRight returns this data directory's permission to vote in ceremonies. It is missing after an overdue lookup,
+// which may never end without the operator's confirmation.
+func (m *Machine) GetVotingRight() standby.VotingRight {
+	if m.identity.lookup.isOverdue && m.identity.detector.NeedsLookup() {
+		return standby.VotingRight{State: standby.RightMissing}
+	}
+	return m.identity.detector.GetVotingRight()
+}
 
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
 func (m *Machine) ConfirmTakeover() { m.identity.detector.ConfirmTakeover(m.clock.instant) }

@@ -96,9 +96,10 @@ type Config struct {
 	// OwnRecord is the last record that this data directory signed, or nil.
 	OwnRecord *addresstable.Entry
 	// Right is the last one that Host.StoreRight has synced. Its state is RightUndecided in a new data directory.
-	Right StoredRight
-	// IsBoundTo reports whether this process listens on an address itself, and not behind a name, proxy or router.
-	IsBoundTo func(address string) bool
+	Right  StoredRight
+	Origin Origin
+	// ListenAddress is the bound address of this process.
+	ListenAddress netip.AddrPort
 }
 
 func (c *Config) getSelf() chain.ValidatorID { return chain.ValidatorID(c.Key[ed25519.SeedSize:]) }
@@ -114,7 +115,9 @@ type Detector struct {
 	// addresses are those that the operator has chosen, if any. Only they are signed without a probe.
 	addresses []string
 	own       *addresstable.Entry
-	isStandby bool
+	// missingMark is the mark of the records that this directory signs without the right.
+	missingMark versionMark
+	isStandby   bool
 	// isTakingOver means that standby ends when the pending writes are synced.
 	isTakingOver bool
 	// isDuplicateSuspected makes an active process with an uncontested record run a deciding round.
@@ -147,6 +150,9 @@ type Detector struct {
 func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	d := &Detector{config: config, self: config.getSelf(), addresses: config.Addresses, own: config.OwnRecord}
 	d.right = rightHolder{config: &d.config, current: &config.Right, synced: &config.Right}
+	if !IsSignedWithRight(d.own) {
+		d.missingMark = getMark(d.own.Stamp().Version)
+	}
 	d.right.expectRelease(config.Host.GetHighestRecord())
 	if d.NeedsLookup() {
 		d.right.storeRight(config.Right)
@@ -470,6 +476,7 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.nextRoundAt = now.Monotonic
 	d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	d.supersedeCount++
+	d.missingMark = markFailback
 	switch highest := d.config.Host.GetHighestRecord(); {
 	case d.right.current.State != RightHeld:
 		d.right.takeOverWithoutRight(now)

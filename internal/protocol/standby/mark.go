@@ -2,7 +2,7 @@ package standby
 
 import "github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 
-// Of each versionBlockSize versions, the first markSize have markSpare, and the next markSize have markFailback.
+// Of each versionBlockSize versions, each mark before markHolder has markSize, and markHolder has the rest.
 const (
 	versionBlockSize = 4096
 	markSize         = 32
@@ -16,6 +16,8 @@ const (
 	markSpare versionMark = iota
 	// markFailback is a directory without the right that has taken over because no other process answered.
 	markFailback
+	// markCandidate is a directory without the right that is the validator's first if the network is new.
+	markCandidate
 	// markHolder has the right. Its address changes count up by one, and so can reach a version with another mark.
 	markHolder
 )
@@ -29,18 +31,22 @@ func IsSignedWithRight(record *addresstable.Entry) bool {
 	return record != nil && getMark(record.Version) == markHolder
 }
 
+// IsFromNewDirectory reports whether record is a candidate's, or was signed after this directory became one.
+func (d *Detector) IsFromNewDirectory(record *addresstable.Entry) bool {
+	return getMark(record.Version) == markCandidate || (d.isCandidate() && record.Version > d.own.Version)
+}
+
+func (d *Detector) isCandidate() bool {
+	return d.right.current.State == RightMissing && d.own != nil && d.missingMark == markCandidate && d.CanPublish()
+}
+
 // markVersion returns the lowest version from minVersion on that has this directory's mark.
 func (d *Detector) markVersion(minVersion uint64, isAddressChange bool) uint64 {
-	mark := markSpare
-	switch isMissing := d.right.current.State == RightMissing; {
-	case !isMissing && isAddressChange:
+	mark := markHolder
+	if d.right.current.State == RightMissing {
+		mark = d.missingMark
+	} else if isAddressChange {
 		return minVersion
-	case !isMissing:
-		mark = markHolder
-	case isAddressChange:
-		mark = min(getMark(d.own.Version), markFailback)
-	case d.supersedeCount > 0:
-		mark = markFailback
 	}
 	version := minVersion
 	for getMark(version) != mark {

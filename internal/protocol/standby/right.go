@@ -31,11 +31,23 @@ const (
 	RightMissing
 )
 
+// Origin is what the machine itself knows about a new data directory. Peers cannot always tell a spare from a first start.
+type Origin uint8
+
+const (
+	// OriginUnknown leaves the decision to the peers' answers.
+	OriginUnknown Origin = iota
+	// OriginFirst means that no process has used the key since it was generated on this machine.
+	OriginFirst
+	// OriginSpare means that the operator has stated that another directory exists.
+	OriginSpare
+)
+
 // VotingRight is the permission to sign the ceremony messages that can conflict. Standby cannot prevent those, because
 // two processes on different sides of a partition are both active. So at most one data directory of a validator has the
 // right, and no timeout moves it. A directory obtains it:
-//   - as the validator's first, if a peer knows no record of the validator;
-//   - if its process is bound to an address of the holder's record, so that the holder's process has ended;
+//   - as the validator's first, if its peers know no record of the validator and it is not [OriginSpare];
+//   - if its process is bound to a loopback address of the holder's record, so that the holder's process has ended;
 //   - by a release, which the holder sends from standby once it has durably given up the right; or
 //   - when the operator confirms that all other processes are off.
 //
@@ -161,10 +173,44 @@ func (d *Detector) NeedsLookup() bool { return d.right.current.State == RightUnd
 // for, so it waits until the lookup's result is synced.
 func (d *Detector) WithholdsRecord() bool { return d.right.synced.State == RightUndecided }
 
-// HandleEmptyLookup reports that a peer has no record of this validator.
-func (d *Detector) HandleEmptyLookup() {
+// MayBeFirst is true during the lookup, and after its timeout until the host knows whether the network is new.
+func (d *Detector) MayBeFirst() bool { return d.NeedsLookup() || d.isCandidate() }
+
+// HandleEmptyLookup reports that no earlier record of this validator exists.
+func (d *Detector) HandleEmptyLookup(now timing.Instant) {
+	if d.config.Origin == OriginSpare {
+		d.replacePredecessor(now, nil)
+		return
+	}
+	wasCandidate := d.isCandidate()
 	d.sendWithheldRecord()
 	d.right.storeRight(StoredRight{VotingRight: VotingRight{State: RightHeld}})
+	if wasCandidate {
+		d.replaceOwnRecord(computeClockVersion(now)) // the other candidates still count it as new
+	}
+}
+
+// HandleLookupTimeout sends the withheld record, if there is one, without the right.
+func (d *Detector) HandleLookupTimeout(now timing.Instant) {
+	if d.own == nil {
+		return
+	}
+	if d.config.Origin != OriginSpare {
+		d.missingMark = markCandidate
+	}
+	d.right.takeOverWithoutRight(now)
+	d.replaceOwnRecord(1)
+}
+
+// HandleEstablishedNetwork reports, after HandleLookupTimeout, that the network is older than this directory.
+func (d *Detector) HandleEstablishedNetwork() {
+	d.missingMark = markSpare
+	d.replaceOwnRecord(1)
+}
+
+// replaceOwnRecord signs the same addresses with the current mark. minVersion must not be 0.
+func (d *Detector) replaceOwnRecord(minVersion uint64) {
+	_ = d.signRecord(d.own.Addresses, minVersion) // the only error is a record with the maximum version, which stays contested
 }
 
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
@@ -190,7 +236,7 @@ func (d *Detector) obtainRight(now timing.Instant) {
 	wasMissing := d.right.current.State == RightMissing
 	d.right.holdRight(now, now.Monotonic)
 	if wasMissing && d.own != nil && (d.CanPublish() || d.isTakingOver) {
-		_ = d.signRecord(d.own.Addresses, d.own.Version+1) // the only error is a record with the maximum version
+		d.replaceOwnRecord(1)
 	}
 }
 
@@ -200,19 +246,20 @@ func (d *Detector) sendWithheldRecord() {
 	}
 }
 
-// replacePredecessor ends a lookup that has found the record of an earlier directory, and supersedes that record.
+// replacePredecessor ends the lookup of a directory that is not the first, and supersedes the earlier one's record, which may be nil.
 func (d *Detector) replacePredecessor(now timing.Instant, record *addresstable.Entry) {
 	if d.own != nil && record.Stamp() == d.own.Stamp() {
-		d.HandleEmptyLookup() // a release without the lookup has sent it from this directory
+		d.HandleEmptyLookup(now) // a release without the lookup has sent it from this directory
 		return
 	}
-	if IsSignedWithRight(record) && slices.ContainsFunc(record.Addresses, d.config.IsBoundTo) {
+	// Any other IP can be in use on two machines, on different sides of a partition.
+	socket := d.config.ListenAddress
+	if IsSignedWithRight(record) && socket.Addr().IsLoopback() && slices.Contains(record.Addresses, socket.String()) {
 		d.right.holdRight(now, now.Monotonic)
 	} else {
 		d.right.takeOverWithoutRight(now)
 	}
 	if d.own != nil {
-		// The only error is a record with the maximum version, which stays contested.
-		_ = d.signRecord(d.own.Addresses, computeClockVersion(now))
+		d.replaceOwnRecord(computeClockVersion(now))
 	}
 }

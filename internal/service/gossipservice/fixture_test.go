@@ -16,6 +16,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -59,6 +60,9 @@ func startNodeOnTransport(t *testing.T, transportConfig transport.Config, valida
 		Advertise: gossip.Advertisement{Addresses: []string{transportConfig.ListenAddress}},
 		Transport: nodeTransport, Store: openStore(t, directory, validator), Hooks: Hooks{Certificates: node.certificates},
 		Clock: clocktest.New(), listInterfaceIPs: func() []addressvote.InterfaceIP { return nil },
+	}
+	if transportConfig.ListenAddress == transporttest.DeriveAddress(validator) {
+		config.Origin = standby.OriginFirst // the key was generated on the validator's own host
 	}
 	for _, option := range options {
 		option(&config)

@@ -41,6 +41,7 @@ type Config struct {
 	Store                 *store.Store
 	Clock                 clock.Clock
 	Logger                *slog.Logger
+	Origin                standby.Origin
 	// IsTakeoverConfirmed makes NewService call [Runtime.ConfirmTakeover], and sync the result.
 	IsTakeoverConfirmed bool
 	// verify replaces the check of a record in tests.
@@ -98,7 +99,7 @@ func NewService(config Config) (*Service, error) {
 			Key: config.Key, Nonce: standby.Nonce(config.Transport.Nonce()), Rules: rules, Seeds: config.Seeds, Advertise: config.Advertise,
 			ListInterfaceIPs: config.listInterfaceIPs, Registry: addresstable.NewRegistry(config.Validators), Stored: stored, StoredOwn: storedOwn,
 			Random: rand.New(rand.NewChaCha8(seed)), Verify: config.verify, ListFormerMembers: config.ListFormerMembers,
-			StoredRight: storedRight, ListenAddress: netip.MustParseAddrPort(config.Transport.Address()),
+			StoredRight: storedRight, Origin: config.Origin, ListenAddress: netip.MustParseAddrPort(config.Transport.Address()),
 		},
 	})
 	if err != nil {

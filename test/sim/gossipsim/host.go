@@ -29,6 +29,8 @@ type Host struct {
 	// Advertise and ClockSkew apply from the next start.
 	Advertise gossip.Advertisement
 	ClockSkew time.Duration
+	// Origin applies to the next start only.
+	Origin standby.Origin
 	// Outcomes stands in for the durable store of announcements and certificates.
 	Outcomes map[uint64]chain.Outcome
 	// IsMember makes the host a member of a committee.

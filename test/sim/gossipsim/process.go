@@ -75,14 +75,14 @@ func startProcess(h *Host) error {
 		Machine: gossip.MachineConfig{
 			Key: w.keys[h.Validator], Nonce: p.nonce, Rules: rules, Seeds: w.seeds, Advertise: h.Advertise, Registry: h.registry,
 			Stored: stored, StoredOwn: storedOwn, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
-			StoredRight: storedRight, ListenAddress: netip.AddrPortFrom(h.ip, listenPort),
+			StoredRight: storedRight, Origin: h.Origin, ListenAddress: netip.AddrPortFrom(h.ip, listenPort),
 			ListInterfaceIPs: h.listInterfaceIPs,
 		},
 	})
 	if err != nil {
 		return err
 	}
-	h.process = p
+	h.process, h.Origin = p, standby.OriginUnknown
 	if p.checker != nil {
 		w.reportViolation(h, p.checker.checkInitialStandby(stored, storedOwn, storedRight))
 	}

@@ -1,14 +1,13 @@
 package gossipsim
 
 import (
-	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
-	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
@@ -23,6 +22,21 @@ func (h *Host) mayVote() bool {
 	stored, err := gossipservice.LoadRight(diskScanner(h.Disk.Snapshot()))
 	h.world.reportViolation(h, err)
 	return h.hasRightState(standby.RightHeld) || (stored != nil && stored.State == standby.RightHeld)
+}
+
+func requireRightState(t *testing.T, expected standby.RightState, hosts ...*Host) {
+	t.Helper()
+	for _, host := range hosts {
+		if !host.hasRightState(expected) {
+			t.Fatalf("at %v host %d has the right %+v, expected state %d", host.world.Elapsed(), host.Index, host.process.GetVotingRight(), expected)
+		}
+	}
+}
+
+// isolateHosts separates hosts from all others.
+func isolateHosts(w *World, hosts ...*Host) {
+	others := slices.DeleteFunc(slices.Clone(w.Hosts), func(host *Host) bool { return slices.Contains(hosts, host) })
+	w.Network.Partition(listIndexes(hosts), listIndexes(others))
 }
 
 // Three machines of one validator start, crash, lose their disks and are partitioned in a random order.
@@ -111,12 +125,26 @@ func TestSpareObtainsVotingRightFromReleaseOrOperator(t *testing.T) {
 	}
 }
 
-func TestEmptyDiskOnSameAddressInheritsVotingRight(t *testing.T) {
-	w, host := startColdNetwork(t)
+// startOnLoopback returns a running holder that is bound to a loopback address.
+func startOnLoopback(t *testing.T) (*World, *Host) {
+	w := newCheckedWorld(t, 16)
+	host := w.Hosts[9]
+	moveToLoopback(host)
+	w.StartHosts(time.Second)
+	w.RunFor(time.Minute)
+	return w, host
+}
+
+func moveToLoopback(host *Host) {
+	host.SetIP(netip.AddrFrom4([4]byte{127, 0, 0, byte(host.Index)}))
+	host.Advertise.Addresses = []string{host.formatAddress(listenPort)}
+}
+
+func TestEmptyDiskOnSameLoopbackAddressInheritsVotingRight(t *testing.T) {
+	w, host := startOnLoopback(t)
 	host.Stop(true)
 	host.RestoreDisk(nil)
-	// Until the process is connected, the IP may belong to another machine.
-	w.Network.Partition([]int{host.Index}, slices.Delete(listIndexes(w.Hosts), host.Index, host.Index+1))
+	isolateHosts(w, host)
 	host.Start()
 	w.RunFor(time.Minute)
 	w.Network.Heal()
@@ -131,33 +159,14 @@ func TestErasedSpareInheritsNoVotingRight(t *testing.T) {
 	w, old := startColdNetwork(t)
 	old.Stop(true)
 	spare := w.AddHost(old.Validator)
-	for start := range 2 {
+	moveToLoopback(spare)
+	for range 2 {
 		spare.Start()
 		w.RunFor(time.Minute)
-		if !spare.hasRightState(standby.RightMissing) {
-			t.Errorf("the right after start %d is %+v, expected none", start, spare.process.GetVotingRight())
-		}
+		requireRightState(t, standby.RightMissing, spare)
 		spare.Stop(true)
 		spare.RestoreDisk(nil)
 	}
-}
-
-func TestSpareOfValidatorWithoutRecordLacksVotingRight(t *testing.T) {
-	w := newCheckedWorld(t, 6)
-	old := w.Hosts[5]
-	old.IsFirewalled = true
-	advertiseAutomatically(old)
-	w.StartHosts(time.Second)
-	w.RunFor(time.Minute)
-	spare := w.AddHost(old.Validator)
-	w.Network.Partition([]int{old.Index}, append(listIndexes(w.Hosts[:old.Index]), spare.Index))
-	spare.Start()
-	w.RunFor(time.Minute)
-	var violation error
-	if old.mayVote() && spare.mayVote() {
-		violation = errors.New("both directories have the voting right")
-	}
-	require.KnownBug(t, "K3", violation)
 }
 
 // startColdNetwork returns a network whose records have versions from the clock, and a host that is no seed.
@@ -239,26 +248,6 @@ func TestHolderKeepsVotingInRunningCeremony(t *testing.T) {
 				t.Error("the old machine is active")
 			}
 		})
-	}
-}
-
-func TestSparesThatMeetFirstObtainNoVotingRight(t *testing.T) {
-	w, old := startColdNetwork(t)
-	spares := []*Host{w.AddHost(0), w.AddHost(old.Validator)}
-	w.hostsByIP[w.Hosts[0].ip] = spares[0] // the seed's address leads to its spare
-	w.Network.Partition(listIndexes(w.Hosts[:spares[0].Index]), listIndexes(spares))
-	w.Hosts[0].Stop(false)
-	old.Stop(false)
-	for _, spare := range spares {
-		spare.Start()
-	}
-	w.RunFor(10 * time.Second)
-	w.Network.Heal()
-	w.RunFor(G7Timeout)
-	for _, spare := range spares {
-		if !spare.hasRightState(standby.RightMissing) {
-			t.Errorf("host %d has the right %+v, expected none", spare.Index, spare.process.GetVotingRight())
-		}
 	}
 }
 

@@ -1,0 +1,30 @@
+package keyfile
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// unusedSuffix names the marker beside a key file that no node has used. It holds the ID, so it applies to no other key at that path.
+const unusedSuffix = ".unused"
+
+// markUnused ignores errors, because a key without the marker is valid.
+func markUnused(path string, key *Key) {
+	_ = os.Remove(path + unusedSuffix)
+	_ = createSyncedFile(path+unusedSuffix, []byte(key.ID().String()))
+}
+
+// ClaimFirstUse durably deletes the marker that [Generate] wrote for key at path, and so returns true at most once.
+// It returns false for a copy of the key file, and in a read-only directory.
+func ClaimFirstUse(path string, key *Key) bool {
+	content, err := ReadSecretFile(path+unusedSuffix, maxFileSize)
+	if err != nil || string(content) != key.ID().String() {
+		return false
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	return os.Remove(path+unusedSuffix) == nil && directory.Sync() == nil
+}

@@ -1,0 +1,149 @@
+package gossipsim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+// startIsolatedSpares replaces the first count validators, and so a seed, by spares that reach only each other.
+func startIsolatedSpares(w *World, count int, origin standby.Origin) (spares []*Host) {
+	for _, old := range w.Hosts[:count] {
+		old.Stop(false)
+		spare := w.AddHost(old.Validator)
+		spare.Origin = origin
+		w.hostsByIP[old.ip] = spare // a seed's address leads to its spare
+		spares = append(spares, spare)
+	}
+	isolateHosts(w, spares...)
+	for _, spare := range spares {
+		spare.Start()
+	}
+	return spares
+}
+
+func TestSparesThatMeetFirstObtainNoVotingRight(t *testing.T) {
+	for _, c := range []struct {
+		spareCount int
+		origin     standby.Origin
+	}{{2, standby.OriginUnknown}, {3, standby.OriginUnknown}, {8, standby.OriginUnknown}, {12, standby.OriginSpare}} {
+		for _, duration := range []time.Duration{10 * time.Second, 10 * time.Minute} {
+			t.Run(fmt.Sprintf("%+v for %v", c, duration), func(t *testing.T) {
+				w := newCheckedWorld(t, 16)
+				w.seeds = w.seeds[:2]
+				w.StartHosts(time.Second)
+				w.RunFor(time.Minute)
+				spares := startIsolatedSpares(w, c.spareCount, c.origin)
+				w.RunFor(duration)
+				w.Network.Heal()
+				w.RunFor(2 * G7Timeout)
+				requireRightState(t, standby.RightMissing, spares...)
+			})
+		}
+	}
+}
+
+func TestConfirmedSeedWithEmptyTableGivesNoVotingRight(t *testing.T) {
+	w, _ := startColdNetwork(t)
+	spares := startIsolatedSpares(w, 2, standby.OriginUnknown)
+	spares[0].callProcess((*process).ConfirmTakeover)
+	w.RunFor(G7Timeout)
+	requireRightState(t, standby.RightMissing, spares[1])
+}
+
+func TestLaterFailoversGiveNoVotingRightToEarlierSpares(t *testing.T) {
+	w, _ := startColdNetwork(t)
+	spares := startIsolatedSpares(w, 3, standby.OriginUnknown)
+	w.RunFor(time.Minute)
+	spares[0].callProcess((*process).ConfirmTakeover)
+	w.RunFor(time.Minute)
+	w.Network.Heal()
+	w.RunFor(2 * G7Timeout)
+	for _, old := range w.Hosts[8:16] {
+		w.AddHost(old.Validator).Start()
+	}
+	w.RunFor(G7Timeout)
+	requireRightState(t, standby.RightMissing, spares[1:]...)
+}
+
+func TestUnusedKeysVoteInMinorityOfNewNetwork(t *testing.T) {
+	w := newCheckedWorld(t, 16)
+	for _, host := range w.Hosts[:2] {
+		host.Origin = standby.OriginFirst
+		host.Start()
+	}
+	w.RunFor(5 * time.Second)
+	requireRightState(t, standby.RightHeld, w.Hosts[:2]...)
+}
+
+func TestCopiedKeysVoteOnceMostOfNewNetworkHasStarted(t *testing.T) {
+	for _, interval := range []time.Duration{0, 10 * time.Second, 5 * time.Minute} {
+		t.Run(interval.String(), func(t *testing.T) {
+			w := newCheckedWorld(t, 16)
+			for _, host := range w.Hosts[:8] {
+				host.Start()
+				w.RunFor(interval)
+			}
+			w.RunFor(G7Timeout)
+			requireRightState(t, standby.RightMissing, w.Hosts[:8]...)
+			if count := w.Hosts[7].process.RecordCount(); count != 8 {
+				t.Errorf("the table has %d records, expected 8", count)
+			}
+			w.Hosts[6].Stop(false)
+			w.Hosts[8].Start()
+			w.RunFor(5 * time.Second)
+			w.Hosts[6].Start()
+			w.RunFor(15 * time.Second)
+			for _, host := range w.Hosts[:9] {
+				if right := host.process.GetVotingRight(); right != (standby.VotingRight{}) {
+					t.Errorf("host %d has the right %+v, expected that of a first directory", host.Index, right)
+				}
+			}
+		})
+	}
+}
+
+func TestSpareOnRunningMachinesIPLacksVotingRight(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := w.AddHost(old.Validator)
+	spare.SetIP(old.ip)
+	spare.Advertise = old.Advertise
+	isolateHosts(w, old)
+	spare.Start()
+	w.RunFor(time.Minute)
+	requireRightState(t, standby.RightMissing, spare)
+}
+
+func TestSpareOfValidatorWithoutRecordLacksVotingRight(t *testing.T) {
+	require.NoError(t, checkSpareWithoutRecord(t, standby.OriginSpare))
+}
+
+func TestUndeclaredSpareOfValidatorWithoutRecordLacksVotingRight(t *testing.T) {
+	require.KnownBug(t, "K3", checkSpareWithoutRecord(t, standby.OriginUnknown))
+}
+
+func checkSpareWithoutRecord(t *testing.T, origin standby.Origin) error {
+	w := newCheckedWorld(t, 6)
+	old := w.Hosts[5]
+	old.IsFirewalled = true
+	advertiseAutomatically(old)
+	w.StartHosts(time.Second)
+	w.RunFor(time.Minute)
+	requireRightState(t, standby.RightHeld, old)
+	spare := w.AddHost(old.Validator)
+	spare.Origin = origin
+	isolateHosts(w, old)
+	spare.Start()
+	w.RunFor(time.Minute)
+	if spare.mayVote() {
+		return errors.New("both directories have the voting right")
+	}
+	w.Network.Heal()
+	w.RunFor(3 * G7Timeout)
+	requireRightState(t, standby.RightHeld, spare)
+	return nil
+}
