@@ -153,7 +153,7 @@ func (n *Node) openEpochs() (err error) {
 		DeleteRounds:       func(epoch uint64) error { return n.beacon.DeleteRounds(epoch) },
 		SyncRounds:         func(ctx context.Context) error { return n.beacon.SyncRounds(ctx) },
 		HasOverdueRound:    n.hasOverdueRound,
-		HasEndedOnPeers:    func(epoch handover.Epoch) bool { return n.health.exchange.HasEpochEnded(epoch) },
+		HasEndedOnPeers:    n.hasEpochEndedOnPeers,
 		FindPeersPeriod:    func() time.Duration { return n.health.exchange.FindMajorityPeriod(nil) },
 		ListPeersPeriods: func(epoch uint64) (voters, all map[chain.ValidatorID]time.Duration) {
 			return n.health.exchange.ListWitnessedPeriods(epoch)
@@ -175,6 +175,11 @@ func (n *Node) openEpochs() (err error) {
 		})
 	}
 	return err
+}
+
+func (n *Node) hasEpochEndedOnPeers(epoch handover.Epoch) bool {
+	announcement, err := n.epochs.GetAnnouncement(epoch.Number)
+	return err == nil && n.health.exchange.HasEpochEndedForMember(epoch, announcement, n.health.members)
 }
 
 func (n *Node) hasOverdueRound(epoch uint64) bool {

@@ -47,7 +47,7 @@ A model that wrote none of this code read the plan, the epoch manager, the beaco
 - **Fixed:** a majority of gossip peers could defer the share of an active or coming epoch without end (G3, G6). If a third of the
   validators lie, they are the majority of eight outbound peers at one node in eleven. That member would have begun its burns only
   after the beacon had stalled. Now one honest peer suffices, as for G7. In return, a malicious peer can make a replaying node burn for
-  the eight epochs of its report, as the second release did for all.
+  the eight epochs of its report, as the second release did for all; [K28](bugs/K28-one-peer-causes-burns.md) has since fixed that.
 - **No fault found:** a partial signature above the release mark by a request, a relay or a standby change; a start or pruning by a
   release or a clock; a certificate with the other version's lists; records that the second release would misread before the format rises.
 - **Left alone:** the history checker excuses `certified` on a member once a later epoch may have started, also if a round needs that

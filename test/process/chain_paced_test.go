@@ -91,20 +91,32 @@ func TestWrongClocksNeitherSignNorStartNorPrune(t *testing.T) {
 	})
 }
 
-func TestReplayBurnsForEndedEpochOnlyWhenItsRoundNeedsTheShare(t *testing.T) {
+func TestReplayBurnsForEndedEpochOnlyWhenItsRoundNeedsTheShare(t *testing.T) { runReplay(t, false) }
+
+func TestOnePeerThatReportsAnEndedEpochCausesNoBurn(t *testing.T) { runReplay(t, true) }
+
+// runReplay replays three epochs on an erased member. With hasStalePeer, the non-member learns only the first one.
+func runReplay(t *testing.T, hasStalePeer bool) {
 	const epochCount = 3
 	runChainDriver(t, localnet.Options{NodeCount: 5}, func(d chainDriver) {
 		var announcements []*chain.Announcement
 		for epoch := uint64(1); epoch <= epochCount; epoch++ {
 			announcements = append(announcements, d.certifyChainPacedEpoch(epoch, d.Nodes[:4]))
-			d.produceRound(d.Nodes, epoch, 2)
+			d.produceRound(d.listRunning(), epoch, 2)
+			if hasStalePeer && epoch == 1 {
+				d.Kill(d.Nodes[4:])
+			}
 		}
-		d.waitForActiveEpoch(d.Nodes, epochCount)
-		replaying := d.Nodes[:1]
+		d.waitForActiveEpoch(d.listRunning(), epochCount)
+		replaying, peerCount := d.Nodes[:1], 3
+		if hasStalePeer {
+			d.restartNodes(d.Nodes[4:])
+			peerCount = 4
+		}
 		require.NoError(t, d.EraseDisks(replaying))
 		d.restartNodes(replaying)
 		client := d.Connect(replaying[0])
-		d.waitForStatus(replaying, func(status api.Status) bool { return status.GossipPeerCount >= 3 })
+		d.waitForStatus(replaying, func(status api.Status) bool { return status.GossipPeerCount >= peerCount })
 		for _, announcement := range announcements {
 			certificate := d.readCertificate(d.Nodes[1], announcement.Epoch)
 			// Without a burn, the member could verify every dealing between the two calls.

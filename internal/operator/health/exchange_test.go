@@ -8,8 +8,10 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 func newRecord(number uint64, ceremonyID byte, period time.Duration) epochs.Record {
@@ -82,6 +84,40 @@ func TestEpochHasEndedOnMostPeersOnlyIfNoneStillReportsIt(t *testing.T) {
 		}
 		if hasEnded := exchange.HasEpochEnded(epoch.Epoch); hasEnded != test.expected {
 			t.Errorf("%s: HasEpochEnded is %t", name, hasEnded)
+		}
+	}
+}
+
+func TestMoreThanFPeersKeepAnEpochInUseForAMember(t *testing.T) {
+	const faultLimit, laterCount = 2, 5
+	epoch := newRecord(2, 0, 0)
+	current, later := newPublishedExchange(0, epoch), newPublishedExchange(0, newRecord(3, 0, 0))
+	announcement := &chain.Announcement{}
+	for index := range byte(3*faultLimit + 1) {
+		announcement.Members = append(announcement.Members, chain.Validator{ID: chain.ValidatorID{index}})
+	}
+	for name, test := range map[string]struct {
+		gossipPeers, members []byte
+		expected             bool
+	}{
+		"f gossip peers":             {[]byte{20, 21}, nil, true},
+		"f members, counted once":    {[]byte{1, 2}, []byte{1, 2}, true},
+		"mesh peers of other epochs": {nil, []byte{20, 21, 22}, true},
+		"f members and a peer":       {[]byte{20}, []byte{1, 2}, false},
+		"f+1 members":                {nil, []byte{1, 2, 3}, false},
+	} {
+		exchange, monitor := newPublishedExchange(0, epoch), NewMemberMonitor(func(chain.ValidatorID, []byte) {})
+		for index := range byte(laterCount) {
+			addReport(exchange, 10+index, true, later.payload)
+		}
+		for _, peer := range test.gossipPeers {
+			addReport(exchange, peer, true, current.payload)
+		}
+		for _, peer := range test.members {
+			require.NoError(t, monitor.HandleFrame(t.Context(), chain.ValidatorID{peer}, &wire.MemberReport{Epochs: current.own.Epochs}))
+		}
+		if hasEnded := exchange.HasEpochEndedForMember(epoch.Epoch, announcement, monitor); hasEnded != test.expected {
+			t.Errorf("%s: HasEpochEndedForMember is %t", name, hasEnded)
 		}
 	}
 }
