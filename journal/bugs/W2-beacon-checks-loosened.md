@@ -30,3 +30,6 @@ arbitrarily late, so no system meets that limit. In seed 240 node 0 verified the
 The simulator noticed a resumption only after a clock-paced successor, and then dropped the round from the timed check. It now notices both kinds, and requires the round
 within the same limits from the resumption. Both seeds pass that check on the unchanged code of cfd8d9e.
 `TestRoundFollowsTheCancellationOfAChainPacedSuccessorWithSlowCommits` is the directed case, with commits of up to 9.5 s. The old check fails it before any node has the round.
+
+**Seed 283 at 389a8e5: the check was wrong.** One of the `f+1` members that had stated an end lost its disk, and the check then required a round after that end. It now
+counts a statement that an earlier process has sent, for the 24 s in which it holds.

@@ -3,6 +3,7 @@ package beaconsim
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -166,6 +167,9 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	if message.Kind == beacon.KindRound && message.Signature != computeSignature(message.Key, 0) {
 		w.reportViolation(n, "an invalid round %v is forwarded", message.Key)
 	}
+	if message.Kind == beacon.KindLastRound && message.Round != math.MaxUint64 {
+		n.statedEnds[message.Epoch] = statedEnd{message.Round, w.Now()}
+	}
 	if message.Kind != beacon.KindPartial && message.Kind != beacon.KindRelayedPartial {
 		return
 	}
@@ -279,10 +283,14 @@ func (w *world) watchDelivery(epoch *chainEpoch, round uint64, expecting []*node
 						n.disturbedAt.Before(settledAt) && n.clock.Skew().Abs() <= maxClockError
 				}))
 			}
-			last := slices.MaxFunc(expecting, func(a, b *node) int { return a.resumedAt[epoch.Number].Compare(b.resumedAt[epoch.Number]) })
-			if resumedAt := last.resumedAt[epoch.Number]; timeout == deliveryTimeout && resumedAt.After(startAt) {
+			var resumedAt time.Time
+			for _, n := range expecting {
+				resumedAt = slices.MaxFunc([]time.Time{resumedAt, n.resumedAt[epoch.Number]}, time.Time.Compare)
+			}
+			if timeout == deliveryTimeout && resumedAt.After(startAt) {
 				w.counters["delivery watched again after a resumption"]++
-				w.watchDelivery(epoch, round, expecting, resumedAt.Add(time.Nanosecond), resumedAt)
+				running := filterNodes(expecting, func(n *node) bool { return n.process != nil })
+				w.watchDelivery(epoch, round, running, resumedAt.Add(time.Nanosecond), resumedAt)
 			}
 		})
 	}
@@ -378,6 +386,10 @@ func (n *node) mayHaveStatedEnd(epoch *chainEpoch, round uint64, side int) bool 
 	since := n.world.Now().Add(-deliveryTimeout)
 	expiredAt := since.Add(-statementLifetime)
 	hasExpired := (n.process == nil && n.disturbedAt.Before(expiredAt)) || (n.side != side && n.world.networkFaultAt.Before(expiredAt))
+	// The statement of an earlier process holds although this one may have an empty or old disk.
+	if stated := n.statedEnds[epoch.Number]; stated.lastRound < round && stated.sentAt.After(expiredAt) && n.disturbedAt.After(stated.sentAt) {
+		return true
+	}
 	if n.isMalicious || hasExpired || !n.disk.epochs[epoch.Number].HasKey() {
 		return false
 	}

@@ -51,6 +51,8 @@ type node struct {
 	disturbedAt, steppedAt time.Time
 	// resumedAt holds for each epoch when a cancellation last moved its end, and removedEnds the end before that.
 	resumedAt, removedEnds map[uint64]time.Time
+	// statedEnds holds for each epoch the last end that the node has sent.
+	statedEnds map[uint64]statedEnd
 	// certifiedAt holds for each epoch when the node stored its success certificate.
 	certifiedAt map[uint64]time.Time
 
@@ -58,6 +60,11 @@ type node struct {
 	usage     usage
 	// served holds every round that the node has served, with the time of the first.
 	served map[beacon.Key]time.Time
+}
+
+type statedEnd struct {
+	lastRound uint64
+	sentAt    time.Time
 }
 
 // usage counts frames and bytes in both directions.

@@ -76,7 +76,8 @@ func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 		n := &node{
 			world: w, index: index, disk: newDisk(), served: map[beacon.Key]time.Time{}, resumedAt: map[uint64]time.Time{},
 			removedEnds: map[uint64]time.Time{}, certifiedAt: map[uint64]time.Time{}, highestRounds: map[uint64]uint64{},
-			clock: sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
+			statedEnds: map[uint64]statedEnd{},
+			clock:      sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
 		}
 		binary.BigEndian.PutUint32(n.id[:], uint32(index))
 		w.nodes = append(w.nodes, n)
