@@ -767,7 +767,11 @@ type ClockQuery struct {
 	// The requester's share index. If that is the sender, the receiver forwards the query. Otherwise it answers.
 	Requester uint32 `protobuf:"varint,2,opt,name=requester,proto3" json:"requester,omitempty"`
 	// The members to forward to. Bit i%8 of byte i/8 selects share index i+1.
-	Members       []byte `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
+	Members []byte `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
+	// The share index of the member whose history the readings must include, or 0.
+	HistoryAuthor uint32 `protobuf:"varint,4,opt,name=history_author,json=historyAuthor,proto3" json:"history_author,omitempty"`
+	// How many more times a member with few connections may repeat the query as its own.
+	ProxyLimit    uint32 `protobuf:"varint,5,opt,name=proxy_limit,json=proxyLimit,proto3" json:"proxy_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +827,20 @@ func (x *ClockQuery) GetMembers() []byte {
 	return nil
 }
 
+func (x *ClockQuery) GetHistoryAuthor() uint32 {
+	if x != nil {
+		return x.HistoryAuthor
+	}
+	return 0
+}
+
+func (x *ClockQuery) GetProxyLimit() uint32 {
+	if x != nil {
+		return x.ProxyLimit
+	}
+	return 0
+}
+
 // ClockReading answers a ClockQuery, and returns through the member that forwarded it.
 type ClockReading struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -832,7 +850,9 @@ type ClockReading struct {
 	// The author's wall clock.
 	UnixMicroseconds int64 `protobuf:"varint,4,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
 	// docs/ceremony.md specifies the signed bytes.
-	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// What the author holds of the query's history_author, or empty. docs/ceremony.md specifies the format.
+	History       []byte `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +922,13 @@ func (x *ClockReading) GetSignature() []byte {
 	return nil
 }
 
+func (x *ClockReading) GetHistory() []byte {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 var File_mesh_proto protoreflect.FileDescriptor
 
 const file_mesh_proto_rawDesc = "" +
@@ -956,18 +983,22 @@ const file_mesh_proto_rawDesc = "" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12-\n" +
 	"\x12lacks_announcement\x18\x02 \x01(\bR\x11lacksAnnouncement\"(\n" +
 	"\fRelayRequest\x12\x18\n" +
-	"\aauthors\x18\x01 \x01(\fR\aauthors\"Z\n" +
+	"\aauthors\x18\x01 \x01(\fR\aauthors\"\xa2\x01\n" +
 	"\n" +
 	"ClockQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
 	"\trequester\x18\x02 \x01(\rR\trequester\x12\x18\n" +
-	"\amembers\x18\x03 \x01(\fR\amembers\"\xa5\x01\n" +
+	"\amembers\x18\x03 \x01(\fR\amembers\x12%\n" +
+	"\x0ehistory_author\x18\x04 \x01(\rR\rhistoryAuthor\x12\x1f\n" +
+	"\vproxy_limit\x18\x05 \x01(\rR\n" +
+	"proxyLimit\"\xbf\x01\n" +
 	"\fClockReading\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
 	"\trequester\x18\x02 \x01(\rR\trequester\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\rR\x06author\x12+\n" +
 	"\x11unix_microseconds\x18\x04 \x01(\x03R\x10unixMicroseconds\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignatureB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x18\n" +
+	"\ahistory\x18\x06 \x01(\fR\ahistoryB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_mesh_proto_rawDescOnce sync.Once

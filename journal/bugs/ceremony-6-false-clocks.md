@@ -20,8 +20,14 @@ A confirmation needs at least half of the known clocks, and in a dispute `f+2` o
 **Cost.** Two frames of wire version 4, sent only while clocks differ and a member lacks links to a majority that agrees. A disputed confirmation with few clocks waits about 4 s, or 18 s with 50 peers.
 The first version always waited 20 s, and accepted readings of its last query forever. A model that tested it found both: four members with one offline and one fast clock missed a timeout of 15 s.
 
-**What remains.** Most clocks within two links must be right, and the peers in between must speak wire version 4. For example, a member at the end of a chain of three honest members, with links to `f`
-liars, still does not confirm. A member whose clock is ahead cannot show that its process predates the ceremony, so it must catch up with `f+1` connected members. One liar beside one wrong clock in a committee of four is a tie that no rule can decide.
+**Second fix.** A member at the end of a path of three honest members, with links to `f` liars, still did not confirm. A peer with at most `2f` connections now repeats a query in
+its own name, up to three times in a row, and checks each reading before it returns it. It sends one such query per interval, for its peers in turn. A flood to all members
+was rejected: `f` requesters would spend the budget of a weakly connected member's only honest peer. The intervals have jitter, because with equal ones the same two queries collided every time.
+A member whose clock is ahead cannot show that its process predates the ceremony, so it must catch up. It now does so with the histories of [core-8](core-8-restart-with-few-links.md).
 
-**Tests.** `TestFalseClocksDoNotStopMemberWithOneHonestLink`, `TestFalseClocksDoNotLetSlowMemberConfirmLate`, `TestOnlySignedReadingsOfCurrentQueryEndDispute`; `TestFalseClocksDoNotStopMemberThreeLinksAway` and `TestFastClockDoesNotStopMemberWithOneAnsweringPeer` are expected failures. The search's plans have
+**What remains.** Most clocks within three links must be right, and the peers in between must speak wire version 4. Readings from four or five links away compete for the proxies:
+at five links, with 6 liars of 19, 3 of 30 runs got no key. One liar beside one wrong clock in a committee of four is a tie that no rule can decide.
+
+**Tests.** `TestFalseClocksDoNotStopMemberWithOneHonestLink`, `TestFalseClocksDoNotLetSlowMemberConfirmLate`, `TestOnlySignedReadingsOfCurrentQueryEndDispute`, `TestFalseClocksDoNotStopMemberThreeLinksAway`, `TestFastClockDoesNotStopMemberWithOneAnsweringPeer`,
+`TestProxyQueriesTakeTurnsOncePerInterval`. `TestFalseClocksDoNotStopMemberSixLinksAway` is an expected failure. The search's plans have
 their original links again, `TestClockCorrection` its original case, and the simulator checks each confirmation against the true time.

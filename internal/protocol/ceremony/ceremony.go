@@ -7,7 +7,7 @@
 // A Ceremony passes each event to its parts, which own the state: publisher what to sign, signingGuard whether signing is
 // safe, admission what enters the transcript, a stageState when to agree and on what, verification the burns, outcome the
 // key and the certificates, peerTable who answers, relayTable the detours around missing links, clockRelay the clocks
-// behind them, and package transcriptsync the repair of missed messages.
+// and histories behind them, and package transcriptsync the repair of missed messages.
 //
 // Invariants, if the caller follows the contract of Output:
 //   - The member never signs two conflicting messages, and never both a confirmation and an abort.
@@ -152,7 +152,8 @@ func New(config Config, records []Record) (*Ceremony, error) {
 		memberClocks: newMemberClocks(committee, config), startedAt: config.StartedAt,
 	}
 	c.clockRelay = &clockRelay{
-		committee: committee, key: config.Key, peers: c.peers, clocks: c.guard.memberClocks, outbox: &c.outbox, queries: map[int]*clockQuery{},
+		committee: committee, key: config.Key, peers: c.peers, guard: c.guard, clocks: c.guard.memberClocks, outbox: &c.outbox,
+		queries: map[int]*clockQuery{},
 	}
 	c.guard.getVotingRight = config.GetVotingRight
 	c.guard.ignoresForeignVotes = config.IgnoresForeignVotes
@@ -273,7 +274,7 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
 		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime(), c.clockRelay.nextQuery.GetTime(),
-			c.computeProgressRecordTime())
+			c.clockRelay.proxy.wake.GetTime(), c.computeProgressRecordTime())
 	}
 	if wake.GetTime() == never {
 		wake.Stop()

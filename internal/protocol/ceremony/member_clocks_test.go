@@ -82,7 +82,7 @@ func newDisputedFixture(t *testing.T) (*fixture, []byte) {
 // deliverReading reports whether the member may confirm after a reading of member 5.
 func (f *fixture) deliverReading(nonce []byte, signer int) bool {
 	reading := &wire.ClockReading{Nonce: nonce, Requester: 1, Author: 5, UnixMicroseconds: f.clock.Wall.UnixMicro()}
-	reading.Signature = ed25519.Sign(f.keys[signer-1].Identity(), f.clockRelay.buildReadingBytes(reading))
+	reading.Signature = ed25519.Sign(f.keys[signer-1].Identity(), f.clockRelay.buildReadingBytes(reading, 0))
 	f.deliverFrame(2, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_ClockReading{ClockReading: reading}})
 	f.guard.readMemberClocks()
 	return f.guard.canSign(KindConfirmation)

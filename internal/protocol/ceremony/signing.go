@@ -31,7 +31,9 @@ type signingGuard struct {
 	// hasIncompleteDisk means that such a process did not use this disk.
 	hasIncompleteDisk bool
 	isCaughtUp        bool
-	abortCheck        abortCheck
+	// witnesses holds the members whose signed history counts as a sync.
+	witnesses  memberBitmap
+	abortCheck abortCheck
 	// hasGrantedAbort means that this process has set may_abort in the summary.
 	hasGrantedAbort bool
 }
@@ -44,6 +46,7 @@ func (g *signingGuard) setStandby(isStandby bool) {
 		g.hasEarlierSigner = g.hasEarlierSigner || g.isStarted()
 		g.hasIncompleteDisk = g.hasEarlierSigner
 		g.isCaughtUp = false
+		g.witnesses = nil
 		g.peers.extendRedialGrace()
 		g.sync.Restart()
 	}
@@ -155,7 +158,7 @@ func (g *signingGuard) isCatchingUp() bool {
 func (g *signingGuard) updateCatchUp() {
 	// If the ceremony has started before this clock says so, the clock cannot show that this process predates it.
 	g.hasEarlierSigner = g.hasEarlierSigner || (g.isStarted() && g.clock.Wall.Before(g.announcement.CeremonyStart))
-	if g.isCatchingUp() && !g.isStandby && g.sync.GetSyncedCount() > g.faultLimit {
+	if g.isCatchingUp() && !g.isStandby && g.countCatchUpSources() > g.faultLimit {
 		g.isCaughtUp = true
 		g.dealings.agreement.LockHighestQuorum()
 		g.reports.agreement.LockHighestQuorum()

@@ -183,8 +183,8 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	case api.PhaseWaiting:
 		return "waiting for ceremony_start", c.committee.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
 	case api.PhaseCatchingUp:
-		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSyncedCount(), c.committee.faultLimit+1),
-			c.committee.selectMembers(func(member int) bool { return member != c.committee.self && !c.sync.IsSynced(member) })
+		return fmt.Sprintf("synced with %d of the %d members required after a start", c.guard.countCatchUpSources(), c.committee.faultLimit+1),
+			c.committee.selectMembers(func(member int) bool { return member != c.committee.self && !c.guard.isCatchUpSource(member) })
 	case api.PhaseDealing, api.PhaseDealingAgreement:
 		return c.dealings.explainStatus()
 	case api.PhaseVerifying:

@@ -81,5 +81,6 @@ func (c *Ceremony) advanceSync() {
 	if c.Certificate() == nil {
 		c.relays.sendRequests()
 		c.clockRelay.sendQuery()
+		c.clockRelay.sendProxyQuery()
 	}
 }

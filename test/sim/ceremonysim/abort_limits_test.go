@@ -91,19 +91,6 @@ func TestSideOfFPlusOneDeclaresFailureAfterRestart(t *testing.T) {
 	require.KnownBug(t, "core-6", checkDeclaredFailure(t, s))
 }
 
-// Exactly q members run, and member 1 has links to only f of them.
-func TestRestartedMemberWithFewLinksResumes(t *testing.T) {
-	s := newPartialSimulation(7, 5)
-	for _, n := range s.nodes[3:5] {
-		s.network.BlockLink(0, n.address)
-	}
-	s.At(ceremonyStart.Add(time.Second), func() { s.getNode(1).restartAfter(0) })
-	s.runPastDeadline(-time.Second)
-	require.NoError(t, s.violation)
-	s.requireSuccess()
-	require.KnownBug(t, "core-8", s.violation)
-}
-
 func TestSideOfFMembersDeclaresFailure(t *testing.T) {
 	require.KnownBug(t, "K18", checkDeclaredFailure(t, newPartialSimulation(7, 2)))
 }

@@ -55,10 +55,11 @@ func (p *participant) checkSigningConditions(message *ceremony.Message) {
 
 func (p *participant) resetCatchUp() {
 	p.hasSignedSinceStart, p.inventoryTimes = false, map[int]time.Time{}
+	p.witnesses = map[int]bool{}
 }
 
-// checkCatchUp requires f+1 inventories before the first signature of a late process, apart from its dealing. A process
-// is late if it became active after ceremony_start both in true time and by its current clock.
+// checkCatchUp requires the inventories or histories of f+1 members before the first signature of a late process, apart
+// from its dealing. A process is late if it became active after ceremony_start both in true time and by its current clock.
 func (p *participant) checkCatchUp(message *ceremony.Message) {
 	if p.hasSignedSinceStart || message.Kind == ceremony.KindDealing {
 		return
@@ -67,9 +68,9 @@ func (p *participant) checkCatchUp(message *ceremony.Message) {
 		return
 	}
 	p.markReached(pathCatchUp)
-	if len(p.inventoryTimes) <= p.faultLimit {
-		p.reportViolation("G5 catch-up: member %d signed a %s after %d inventories, expected %d",
-			p.member, message.Kind, len(p.inventoryTimes), p.faultLimit+1)
+	if len(p.witnesses) <= p.faultLimit {
+		p.reportViolation("G5 catch-up: member %d signed a %s after the inventories or histories of %d members, expected %d",
+			p.member, message.Kind, len(p.witnesses), p.faultLimit+1)
 	}
 	if p.witnessDisks != nil {
 		p.checkAdoptedHistory()

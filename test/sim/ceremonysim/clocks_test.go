@@ -187,9 +187,10 @@ func TestFalseClocksDoNotLetSlowMemberConfirmLate(t *testing.T) {
 	})
 }
 
-// The target's one honest peer has one other honest link, so most clocks within two links are false.
-func TestFalseClocksDoNotStopMemberThreeLinksAway(t *testing.T) {
-	s := newTimedSimulation(0, committeeSpec{memberCount: 13, timeout: mediumTimeout}, defaultTiming, sim.Counters{})
+// hideRightClocks lets f members claim a time past the deadline and forward no reading. The first pathLength of the others
+// form a path, so most clocks within that many links of member 1 are false.
+func hideRightClocks(memberCount, pathLength int) *simulation {
+	s := newTimedSimulation(0, committeeSpec{memberCount: memberCount, timeout: mediumTimeout}, defaultTiming, sim.Counters{})
 	for _, n := range s.nodes[s.quorum:] {
 		n.makeMalicious(withheldOutcome)
 		n.attacker.clockError = time.Hour
@@ -200,11 +201,18 @@ func TestFalseClocksDoNotStopMemberThreeLinksAway(t *testing.T) {
 			return frame
 		})
 	}
-	for index, n := range s.nodes[:2] {
-		for _, distant := range s.nodes[index+2 : s.quorum] {
-			s.network.BlockLink(n.address, distant.address)
-		}
-	}
+	s.connectAsPath(pathLength)
+	return s
+}
+
+func TestFalseClocksDoNotStopMemberThreeLinksAway(t *testing.T) {
+	s := hideRightClocks(13, 2)
+	s.requireSuccess()
+	require.NoError(t, s.violation)
+}
+
+func TestFalseClocksDoNotStopMemberSixLinksAway(t *testing.T) {
+	s := hideRightClocks(22, 5)
 	s.runPastDeadline(-time.Second)
 	require.NoError(t, s.violation)
 	var err error
@@ -219,11 +227,7 @@ func TestFastClockDoesNotStopMemberWithOneAnsweringPeer(t *testing.T) {
 	s := newTimedSimulation(0, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, sim.Counters{})
 	target := s.surroundWithFalseClocks(time.Hour, silence)
 	s.At(ceremonyStart, func() { target.stepClock(time.Hour) })
-	s.runPastDeadline(0)
+	s.requireSuccess()
+	s.requireNoHonestAbort()
 	require.NoError(t, s.violation)
-	var err error
-	if !s.hasSigned(target.member, ceremony.KindPrevote) {
-		err = errors.New("the member whose clock is ahead has not voted by the deadline")
-	}
-	require.KnownBug(t, "K10", err)
 }

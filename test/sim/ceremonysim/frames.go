@@ -185,6 +185,10 @@ func (p *process) readInbox(member int) {
 func (p *participant) handlePacket(sender *node, incoming packet) {
 	if incoming.frame.GetInventory() != nil {
 		p.inventoryTimes[sender.member] = p.Now()
+		p.witnesses[sender.member] = true
+	}
+	if reading := incoming.frame.GetClockReading(); int(reading.GetRequester()) == p.member && len(reading.GetHistory()) > 0 {
+		p.witnesses[int(reading.GetAuthor())] = true
 	}
 	if p.isHonest() && !sender.isHonest() {
 		p.markForgedPaths(incoming)

@@ -47,7 +47,9 @@ type participant struct {
 	// The checks keep the remaining fields independently of the state machine.
 	hasSignedSinceStart bool
 	// inventoryTimes holds the true time of each member's last inventory since activeSince.
-	inventoryTimes   map[int]time.Time
+	inventoryTimes map[int]time.Time
+	// witnesses holds the members whose inventory or history has arrived since activeSince.
+	witnesses        map[int]bool
 	burnCounts       map[int]int
 	runningJobCount  int
 	declarationCheck *sim.Event
