@@ -17,6 +17,8 @@ The open cases exceed the delays that G12 assumes. A lottery needs equal times o
 times that follow the peers' delays were tried before and let malicious members fail every round. Longer fixed times would raise G12's bound for everybody.
 The bound of 721 hops stays too: it is the price of the long rounds 5 to 12, without which one slow disk fails `f` rounds.
 
+No small rule is left. Each candidate lengthens the lottery's two hops, either for everybody or by a measurement that malicious members can move.
+
 **Cost.** A member without a link to a peer can get one more copy of a dealing from each of its relays.
 
 **Tests.** `TestObjectorWithoutLinkToWinnerFailsNoLottery`, `TestSecondDealingAtWinnerAloneFailsNoLottery`. Expected failures: `TestHiddenLocksFailNoLotteryOnSlowDisks`, `TestDistantMemberFailsNoLottery`.
