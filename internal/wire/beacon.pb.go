@@ -452,6 +452,7 @@ func (x *BeaconRelayedPartial) GetSignature() []byte {
 }
 
 // BeaconRoundList holds at most 128 rounds of the frame's epoch. The frame's round is 0.
+// An empty synced_rounds answers highest_round, and states that the sender lacks the epoch.
 type BeaconRoundList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rounds        []uint64               `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`

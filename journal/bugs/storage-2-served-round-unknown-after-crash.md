@@ -8,7 +8,7 @@
 **Cause.** Nothing reached the disk, so the node's state equalled that of one whose round was never released.
 
 **Fix.** `beacon/recovery.go`. After a start, a round that would be 404 as unreleased, cancelled or after the end is 503 until enough peers have stated a
-highest round that the node has reached. Peers already stated it on each new connection; a member now also does so on the mesh when it loads a chain-paced epoch.
+highest round that the node has reached. Peers already stated it on each new connection. A peer that lacks the epoch now says so. One of wire version 2 counts as holding no round, because it cannot have stated a sync.
 
 | Choice | Reason |
 |---|---|
@@ -18,9 +18,10 @@ highest round that the node has reached. Peers already stated it on each new con
 | No release ends the 503 | A chain node that replays releases lower rounds than the node has served. |
 
 **Cost.** Such a request is 503 for one round trip after a start. It stays 503 for the epochs of that start while too few peers can state a round: with more than `f`
-members down, or with peers of wire version 2 or ones that have pruned the epoch. One more frame per pair of members at a chain-paced epoch's load and retirement.
+members down, or with peers of wire version 3 that have pruned the epoch.
 
 **What remains.** The reply is still 404 if a member falsely states first a sync and then a lower round while no honest holder is connected, or, without the mesh, if
 most dialed peers lack the round. Excluding the first takes a statement of every member, so one stopped member would prevent every 404.
 
-**Tests.** `beaconservice.TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers`, `beaconsim.TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk`.
+**Tests.** `beaconservice.TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers`, `beaconsim.TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk`,
+`beacon.TestPeersWithoutAHighestRoundEndTheRecovery`.

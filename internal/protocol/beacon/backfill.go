@@ -116,10 +116,6 @@ func (b *backfiller) advanceComparison(e *epochState) {
 	state := &e.comparison
 	if b.now.Monotonic >= state.dueAt {
 		routes := b.peers.listVersion3Routes()
-		// A member that connected before this node had the epoch may need the statement; see recoveryState.
-		if state.attemptCount == 0 && e.IsChainPaced() {
-			routes = append(routes, b.peers.listMembers(e, true)...)
-		}
 		for index, route := range routes {
 			if state.attemptCount == 0 || index == state.attemptCount%len(routes) {
 				b.sendHighestRound(e, route)

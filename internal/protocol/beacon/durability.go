@@ -113,6 +113,9 @@ func (t *syncTable) handleQuery(e *epochState, from Route, message Message) {
 // make itself one of those.
 func (t *syncTable) handleStatement(e *epochState, peer chain.ValidatorID, message Message) {
 	t.outbox.chargePeer(peer, requestCost)
+	if len(message.Rounds) == 0 {
+		t.recordHighestRound(e, peer, 0)
+	}
 	isDialed, dialedFaultLimit := t.findDialedWitnesses(e)
 	faultLimit := e.Announcement.FaultLimit()
 	isMember := e.Announcement.ShareIndex(peer) != 0

@@ -221,6 +221,9 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 	m.now = now
 	e := m.rounds.findEpoch(message.Epoch)
 	switch {
+	case e == nil && message.Kind == KindHighestRound:
+		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
+		m.outbox.sendMessage([]Route{from}, Message{Key: Key{Epoch: message.Epoch}, Kind: KindSyncedRounds})
 	case e == nil || message.Kind == KindUnknown:
 		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
 	case message.Kind == KindHighestRound:
@@ -334,6 +337,9 @@ func (m *Machine) HandleConnected(now timing.Instant, route Route, isVersion3 bo
 	for _, e := range m.rounds.epochs {
 		if isVersion3 {
 			m.ends.requestLastRound(e, route)
+		} else {
+			// Such a peer states no highest round, but it cannot have stated a sync either.
+			m.syncs.recordHighestRound(e, route.Peer, 0)
 		}
 		if route.IsMesh && e.Announcement.ShareIndex(route.Peer) == 0 {
 			continue

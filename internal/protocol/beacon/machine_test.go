@@ -9,6 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -138,6 +139,35 @@ func TestInvalidPartialIsNotRelayed(t *testing.T) {
 	output := member.HandleJob(member.now, job)
 	if len(output.Messages) > 0 || len(output.Violations) != 1 || output.Violations[0].Peer != signer.Peer {
 		t.Fatalf("the output is %+v, expected only the signer's violation", output)
+	}
+}
+
+func TestPeersWithoutAHighestRoundEndTheRecovery(t *testing.T) {
+	const requiredCount = 100
+	for name, connect := range map[string]func(*testMember, Route){
+		"wire version 2": func(member *testMember, route Route) { member.HandleConnected(member.now, route, false) },
+		"no epoch": func(member *testMember, route Route) {
+			peer := newTestMember(chain.ChainPaced)
+			peer.SetEpochs(peer.now, nil)
+			for _, request := range member.HandleConnected(member.now, route, true).Messages {
+				for _, reply := range peer.HandleMessage(peer.now, route, request.Message).Messages {
+					decoded, err := DecodeMessage(reply.Message.EncodeFrame())
+					require.NoError(t, err)
+					member.HandleMessage(member.now, route, decoded)
+				}
+			}
+		},
+	} {
+		member := newTestMember(chain.ChainPaced)
+		epoch := member.rounds.epochs[0].Epoch
+		epoch.IsLoadedAtStart, epoch.Rounds = true, &RoundSet{}
+		member.SetEpochs(member.now, []Epoch{epoch})
+		for index, route := range member.peers[:requiredCount] {
+			connect(member, route)
+			if status, _ := member.GetStatus(member.now, 1); (status.MaxLostRound == 0) != (index+1 == requiredCount) {
+				t.Fatalf("%s: MaxLostRound is %d with %d peers, expected 0 from %d", name, status.MaxLostRound, index+1, requiredCount)
+			}
+		}
 	}
 }
 

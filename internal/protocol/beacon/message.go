@@ -35,7 +35,8 @@ const (
 	KindRelayedPartial
 	// KindSyncQuery asks which of the listed rounds are on the receiver's disk.
 	KindSyncQuery
-	// KindSyncedRounds states that the listed rounds are on the sender's disk.
+	// KindSyncedRounds states that the listed rounds are on the sender's disk. An empty list answers KindHighestRound for an
+	// epoch that the sender lacks.
 	KindSyncedRounds
 )
 
