@@ -54,12 +54,22 @@ func TestThresholdMembersWithMissingLinksProduceRounds(t *testing.T) {
 	})
 }
 
+// None of these members is a seed, whose links would deliver the rounds even if no former member were admitted.
 func TestRoundsOfMembersThatLeftTheRegistryReachEveryValidator(t *testing.T) {
+	checkRoundsOfDepartedMembers(t, func(network *localnet.Network) []manifest.Node {
+		return manifest.Subtract(network.Nodes, network.Manifest.SelectSeeds())[:4]
+	})
+}
+
+func TestSeedsThatLeftTheRegistryDeliverRoundsAndAreDisconnected(t *testing.T) {
+	checkRoundsOfDepartedMembers(t, func(network *localnet.Network) []manifest.Node { return network.Nodes[6:] }) // Two are seeds.
+}
+
+func checkRoundsOfDepartedMembers(t *testing.T, selectDeparting func(*localnet.Network) []manifest.Node) {
 	const withheldCount = 5
 	runWithEachPacing(t, func(t *testing.T, p pacing) {
 		runWithFirewall(t, 10, func(ctx context.Context, network *localnet.Network) error {
-			// Seeds keep their gossip links without being registered.
-			departing := manifest.Subtract(network.Nodes, network.Manifest.SelectSeeds())[:4]
+			departing := selectDeparting(network)
 			validators := manifest.Subtract(network.Nodes, departing)
 			first, err := p.runEpoch(ctx, network, 1, departing, nil)
 			require.NoError(t, err)

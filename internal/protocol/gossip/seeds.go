@@ -43,7 +43,7 @@ func (s *seedDialer) initialize(self chain.ValidatorID, seeds []chain.Seed) {
 }
 
 func (s *seedDialer) runTick() {
-	for _, l := range s.links.filterLinks(func(l *link) bool { return l.purpose == purposeSeed && s.isObsolete(l.Peer) }) {
+	for _, l := range s.links.filterLinks(func(l *link) bool { return l.IsOutbound && s.isObsolete(l.Peer) }) {
 		s.links.closeLink(l)
 		delete(s.contacted, l.Peer) // The registry may be the outdated one.
 	}

@@ -161,6 +161,31 @@ func TestSeedOutsideTheRegistryKeepsNoLinkOfAJoinedNode(t *testing.T) {
 	}
 }
 
+func TestSeedThatLeavesTheRegistryDuringARandomDialKeepsNoLink(t *testing.T) {
+	w := newCheckedWorld(t, 8)
+	w.FillDisks()
+	seed, dialer := w.Hosts[0], w.Hosts[7]
+	for _, host := range w.Hosts[:dialer.Index] {
+		host.Start()
+	}
+	w.RunFor(10 * time.Second)
+	dialer.IsFirewalled = true
+	dialer.Start()
+	w.RunFor(time.Millisecond)
+	dialer.SetValidators(w.IDs[1:])
+	hasSeedLink := func() bool {
+		return slices.ContainsFunc(listLinks(dialer), func(link gossip.LinkInfo) bool { return link.Peer == seed.ID() })
+	}
+	w.RunFor(time.Second)
+	if !hasSeedLink() {
+		t.Fatal("the dial of the seed did not complete")
+	}
+	w.RunFor(30 * time.Second)
+	if hasSeedLink() {
+		t.Error("the link to the seed is open 30 s after it left the registry")
+	}
+}
+
 func TestRelayedRecordsExhaustNoBudget(t *testing.T) {
 	require.E2E(t)
 	const nodeCount, publisherCount = 4, 300
