@@ -11,4 +11,10 @@ every 16 s. Each sample divides the probability by three. **Test.** `TestNodeWit
 failed `TestSeedsAdmitEveryoneWithinLinkBound`, which requires that a settled network makes no dials.
 `TestReachableNodeWithOnlySilentLinksGetsRecordWithinG7` is its expected failure.
 
+A second attempt let every idle node sample for 50 s after each new record, so that informed nodes dial the uninformed one and a settled network
+dials nobody. The node then got the record in time with 19 of 20 seeds. But a dialer cannot know who is verifying dealings: a quiet node sent 169 frames where
+`TestQuietNodeSendsAndCommitsOncePerTick` allows 57. The attempt was undone.
+
+No rule can close the rest without new connections. Peers that withhold a record can send exactly what honest peers send when nothing has changed.
+
 **Cost.** One handshake per 16 s for such a node.

@@ -8,3 +8,11 @@ probe's result, which passes both filters, so it stays. No test is known to cove
 
 **`-sim.coverage`. Not restored.** The documented command requires each path in 1 run instead of 8, because random scenarios rarely reach both
 certificates. `TestSuccessReplacesFailureAfterDoubleSignature` requires that path in each of 8 seeds; the other paths keep the lower threshold.
+
+**Departing seeds (caf76f1). Restored** as a second test, which found a [bug](K28-departed-seed-keeps-links.md).
+
+**`TestPollWithoutWinnerBacksOff` (b5921bf). Restored.** It counts all dials again, not only address queries: 117, with a limit of 400.
+
+**G7's timing (42132eb).** A record that no call returned counted from its first sample, which hid a delay on all followed nodes. Versions are no longer
+times, so it now counts from its owner's restart, or from an address change without a reply: `TestRecordThatNoCallReturnedIsTimedFromItsCause`. Only a record without
+any recorded cause still counts from its first sample.

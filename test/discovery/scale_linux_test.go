@@ -11,8 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/history"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
@@ -133,7 +135,10 @@ func (n *localNetwork) measureChanges(ctx context.Context) error {
 	err := observer.Sleep(ctx, drainDuration)
 	nonSeeds := n.listNonSeeds()
 	for _, node := range nonSeeds[len(nonSeeds)-movedNodeCount:] {
-		err = errors.Join(err, n.restartOnNewAddress(ctx, node), observer.Sleep(ctx, drainDuration))
+		n.Recorder.BeginFault(history.FaultDown, []chain.ValidatorID{node.ID()}) // G7 counts from here.
+		err = errors.Join(err, n.restartOnNewAddress(ctx, node))
+		n.Recorder.EndFault(history.FaultDown, []chain.ValidatorID{node.ID()})
+		err = errors.Join(err, observer.Sleep(ctx, drainDuration))
 	}
 	return errors.Join(err, finishRecording(ctx, n.Observer, f, nil))
 }

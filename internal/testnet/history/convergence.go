@@ -41,6 +41,25 @@ type Outage struct {
 type convergenceLog struct {
 	samples      []Sample
 	publications map[chain.ValidatorID]map[uint64]time.Time
+	// causes holds, by owner, the times of the events that may sign a record without returning it: a restart of the owner,
+	// and an address change without a reply.
+	causes map[chain.ValidatorID][]time.Time
+}
+
+func (l *convergenceLog) addCause(owner chain.ValidatorID, at time.Time) {
+	if l.causes == nil {
+		l.causes = map[chain.ValidatorID][]time.Time{}
+	}
+	l.causes[owner] = append(l.causes[owner], at)
+}
+
+// findLastCause returns the last cause between previousAt and sample, or else the time of sample.
+func (l *convergenceLog) findLastCause(previousAt time.Time, sample Sample) time.Time {
+	causes := slices.DeleteFunc(slices.Clone(l.causes[sample.Owner]), func(at time.Time) bool { return at.Before(previousAt) || at.After(sample.At) })
+	if len(causes) == 0 {
+		return sample.At
+	}
+	return slices.MaxFunc(causes, time.Time.Compare)
 }
 
 func (l *convergenceLog) addPublication(owner chain.ValidatorID, version uint64, at time.Time) {
@@ -63,15 +82,16 @@ func (l *convergenceLog) addCall(call *Call) {
 }
 
 // inferPublications dates the records that no recorded call returned. Such a record counts from the first restart after
-// its predecessor, which reverts an address change, or from its first sample if that is earlier.
+// its predecessor, which reverts an address change, or else from the last cause before its first sample.
 func (l *convergenceLog) inferPublications(outages []Outage) {
 	for _, sample := range l.samples {
 		if sample.Version == 0 {
 			continue
 		}
-		at, previousAt := sample.At, l.publications[sample.Owner][sample.Version-1]
+		previousAt := l.publications[sample.Owner][sample.Version-1]
+		at := l.findLastCause(previousAt, sample)
 		index := slices.IndexFunc(outages, func(outage Outage) bool { return outage.IsRestart && previousAt.Before(outage.End) })
-		if index >= 0 && outages[index].Begin.Before(at) {
+		if index >= 0 && outages[index].Begin.Before(sample.At) {
 			at = outages[index].Begin
 		}
 		l.addPublication(sample.Owner, sample.Version, at)

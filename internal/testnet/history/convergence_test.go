@@ -3,6 +3,7 @@
 package history
 
 import (
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -79,6 +80,26 @@ func TestRestartRecordIsTimedFromTheRestart(t *testing.T) {
 		log := &convergenceLog{samples: []Sample{buildSample("a", 2, 2100), buildSample("a", 3, test.shownAtMs)}}
 		if violations := analyzeConvergence(log, test.outages).violations; len(violations) != test.expectedCount {
 			t.Errorf("%s: violations are %v, expected %d", name, violations, test.expectedCount)
+		}
+	}
+}
+
+func TestRecordThatNoCallReturnedIsTimedFromItsCause(t *testing.T) {
+	causeAt := time.Unix(10, 0)
+	for name, cause := range map[string]Entry{
+		"restart":            {Fault: &Fault{At: causeAt, Kind: FaultDown, Nodes: []chain.ValidatorID{sampledOwner}}},
+		"call without reply": {Call: &Call{Node: sampledOwner, Start: causeAt, Method: http.MethodPut, Path: "/v1/node/addresses", Error: "timeout"}},
+	} {
+		for shownAtMs, expectedCount := range map[int64]int{70_000: 0, 70_001: 1} {
+			b, previous, sample := newBuilder(t, false), buildSample("a", 2, 2100), buildSample("a", 3, shownAtMs)
+			for _, entry := range []Entry{{Sample: &previous}, cause, {Sample: &sample}} {
+				b.addEntry(entry)
+			}
+			decoded := newRecord()
+			require.NoError(t, decodeEntries(&b.content, decoded.newReader().addEntry))
+			if violations := analyzeConvergence(&decoded.convergence, nil).violations; len(violations) != expectedCount {
+				t.Errorf("%s, shown at %d ms: violations are %v, expected %d", name, shownAtMs, violations, expectedCount)
+			}
 		}
 	}
 }

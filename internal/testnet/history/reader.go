@@ -91,6 +91,9 @@ func (r *reader) addEntry(entry Entry) error {
 	case entry.Fault != nil:
 		for _, node := range entry.Fault.Nodes {
 			r.faults.apply(hex.EncodeToString(node[:]), *entry.Fault)
+			if entry.Fault.Kind == FaultDown {
+				r.convergence.addCause(node, entry.Fault.At)
+			}
 		}
 	case entry.Sample != nil:
 		r.convergence.samples = append(r.convergence.samples, *entry.Sample)
@@ -112,6 +115,9 @@ func (r *reader) addCall(call *Call) error {
 	}
 	suffix, isEpochCall := strings.CutPrefix(call.Path, "/v1/epochs/")
 	numberText, resource, _ := strings.Cut(suffix, "/")
+	if call.Error != "" && call.Method == http.MethodPut && call.Path == "/v1/node/addresses" {
+		r.convergence.addCause(call.Node, call.Start)
+	}
 	// A release without a reply may have taken effect.
 	if call.Error != "" && resource != releaseResource {
 		return nil
