@@ -59,6 +59,16 @@ func (s *seedDialer) isObsolete(seed chain.ValidatorID) bool {
 	})
 }
 
+// isKnown reports whether a connected node needs no link to seed. Between seeds, a link before the other's first record
+// is not enough: it may have carried no record at all.
+func (s *seedDialer) isKnown(seed chain.ValidatorID) bool {
+	hasRecord := s.table.Get(seed) != nil
+	if s.isSeed {
+		return s.contacted[seed] && (hasRecord || !s.table.Registry().Contains(seed))
+	}
+	return s.contacted[seed] || hasRecord || s.dialer.postponesDials()
+}
+
 func (s *seedDialer) isConnected() bool {
 	return s.links.hasLink(func(l *link) bool { return l.IsOutbound && !l.isUnresponsive })
 }
@@ -68,8 +78,7 @@ func (s *seedDialer) isConnected() bool {
 func (s *seedDialer) dialSeeds() {
 	isConnected := s.isConnected()
 	isUnneeded := func(seed chain.ValidatorID) bool {
-		isKnown := s.contacted[seed] || (!s.isSeed && (s.table.Get(seed) != nil || s.dialer.postponesDials()))
-		return (isConnected && isKnown) || s.isObsolete(seed) || !s.dialer.isDialUseful(seed)
+		return (isConnected && s.isKnown(seed)) || s.isObsolete(seed) || !s.dialer.isDialUseful(seed)
 	}
 	s.untried = slices.DeleteFunc(s.untried, isUnneeded)
 	if len(s.untried) == 0 {
