@@ -9,10 +9,8 @@ records, 1 to 7 nodes had no link at a time, and got rounds up to 35 s late.
 only by their own share. With this alone, a simulated node was still without a link for up to 69 s, because it kept dialing dead addresses, and the network made 115 dials
 per second. So with few listeners a node without a link prefers peers that have answered, and a shortage also slows the dials of assigned peers that have failed.
 
-| Simulated, minutes 2 to 12 | Longest time without a link | Dials per second |
-|---|---|---|
-| 5 of 80 reachable, four seeds | 9 s | 40 to 74 |
-| 20 of 300 reachable, one seed | 17 s | 155 to 241 |
+That passed the test with 7 of 10 seeds, and with 3 of 10 after an unrelated change. Nodes knew only the full listeners, and those that were rarely refused never offered their
+surplus links. Now a full listener refers to peers that have answered it (16 of 20 seeds), and a node that finds few listeners marks its links as optional at once (30 of 30).
 
 **Cost.** After a partition, a node of the small side can count few listeners until its dials have replaced those results. Until then it does not protect optional links.
 

@@ -129,7 +129,7 @@ func (d *dialer) completeDial(opened *link) {
 // That is the oldest to an assigned peer, or else the oldest.
 func (d *dialer) markOptionalLinks() {
 	var required *link
-	if d.refusals.hasShortage() {
+	if d.refusals.hasShortage() || d.expectsShortage() {
 		for _, l := range d.links.open {
 			if l.IsOutbound && !l.isUnresponsive && (required == nil || (d.isAssignedPeer(l.Peer) && !d.isAssignedPeer(required.Peer))) {
 				required = l
@@ -141,15 +141,23 @@ func (d *dialer) markOptionalLinks() {
 	}
 }
 
+// expectsShortage covers a node without inbound links that finds too few listeners to be refused often.
+func (d *dialer) expectsShortage() bool {
+	return d.history.hasMostlyFailures() && d.history.hasFewListeners(d.table) && !d.links.hasLink(func(l *link) bool { return !l.IsOutbound })
+}
+
 func (d *dialer) listUnresponsiveLinks(peer chain.ValidatorID) []*link {
 	return d.links.filterLinks(func(l *link) bool { return l.Peer == peer && l.isUnresponsive })
 }
 
 // handlePeerClose schedules auxiliary dials after the peer closed l on purpose. They continue while they are evicted too,
 // and each runs anti-entropy. They go to random validators: dialing the full peer again would evict without end.
-func (d *dialer) handlePeerClose(l *link) {
+func (d *dialer) handlePeerClose(l *link, referrals []*addresstable.Entry) {
 	if l.IsOutbound {
 		d.refusals.recordRefusal(l.Peer)
+		for _, entry := range referrals[:min(len(referrals), referralCount)] {
+			d.history.referrals.addPeer(entry.Validator)
+		}
 	}
 	queueLength := map[dialPurpose]int{purposeRandom: 1, purposeRedial: maxQueuedRedials}[l.purpose]
 	for range queueLength - len(d.redialQueue) {
@@ -307,26 +315,35 @@ func (d *dialer) countRecentDials(purpose dialPurpose) int {
 }
 
 // drawCandidate prefers assigned peers, from which no flood can evict the node. Some draws are unrestricted, because
-// the assignment is public and all assigned peers may be down. If few validators accept connections, a node without a
-// link prefers those that have.
+// the assignment is public and all assigned peers may be down. If most dials fail in a shortage, a node without a link
+// prefers the peers that are known to answer.
 func (d *dialer) drawCandidate() *addresstable.Entry {
-	registry := d.table.Registry()
 	if d.random.IntN(unassignedDialDivisor) > 0 {
-		preferredPeers := d.assignedPeers
-		if !d.links.hasAcceptedLink() && d.history.hasFewListeners(d.table) {
-			preferredPeers = d.history.listeners
+		groups := [][]chain.ValidatorID{d.assignedPeers}
+		if d.refusals.hasShortage() && !d.links.hasAcceptedLink() && d.history.hasMostlyFailures() {
+			groups = [][]chain.ValidatorID{d.history.listeners, d.history.referrals}
 		}
-		var preferred []*addresstable.Entry
-		for _, id := range preferredPeers {
-			if entry := d.table.Get(id); entry != nil && registry.Contains(id) && d.canDial(id) && !slices.Contains(d.redialQueue, id) {
-				preferred = append(preferred, entry)
+		for _, peers := range groups {
+			if entry := d.drawFromPeers(peers); entry != nil {
+				return entry
 			}
 		}
-		if len(preferred) > 0 {
-			return preferred[d.random.IntN(len(preferred))]
+	}
+	return drawRecord(d.table, d.random, 0, len(d.table.Registry()), func(entry *addresstable.Entry) bool { return d.canDial(entry.Validator) })
+}
+
+// drawFromPeers returns the record of a random one of peers that can be dialed, or nil.
+func (d *dialer) drawFromPeers(peers []chain.ValidatorID) *addresstable.Entry {
+	var entries []*addresstable.Entry
+	for _, id := range peers {
+		if entry := d.table.Get(id); entry != nil && d.table.Registry().Contains(id) && d.canDial(id) && !slices.Contains(d.redialQueue, id) {
+			entries = append(entries, entry)
 		}
 	}
-	return drawRecord(d.table, d.random, 0, len(registry), func(entry *addresstable.Entry) bool { return d.canDial(entry.Validator) })
+	if len(entries) == 0 {
+		return nil
+	}
+	return entries[d.random.IntN(len(entries))]
 }
 
 func (d *dialer) canDial(peer chain.ValidatorID) bool {

@@ -11,8 +11,20 @@ import (
 type dialHistory struct {
 	// results holds the last result of at most dialHistoryLength peers, oldest first.
 	results []dialResult
-	// listeners holds at most dialHistoryLength peers that answered their last dial, oldest first.
-	listeners []chain.ValidatorID
+	// listeners have answered their last dial. Full peers have named the referrals, which were not dialed since.
+	listeners, referrals recentPeers
+}
+
+// recentPeers holds at most dialHistoryLength different peers, oldest first.
+type recentPeers []chain.ValidatorID
+
+func (r *recentPeers) removePeer(peer chain.ValidatorID) {
+	*r = slices.DeleteFunc(*r, func(other chain.ValidatorID) bool { return other == peer })
+}
+
+func (r *recentPeers) addPeer(peer chain.ValidatorID) {
+	r.removePeer(peer)
+	*r = append((*r)[max(0, len(*r)+1-dialHistoryLength):], peer)
 }
 
 type dialResult struct {
@@ -22,9 +34,10 @@ type dialResult struct {
 
 // addResult lets a dial of any purpose update a peer, but only a random one add it. The others prefer peers that failed.
 func (h *dialHistory) addResult(peer chain.ValidatorID, purpose dialPurpose, isAnswered bool) {
-	h.listeners = slices.DeleteFunc(h.listeners, func(listener chain.ValidatorID) bool { return listener == peer })
+	h.referrals.removePeer(peer)
+	h.listeners.removePeer(peer)
 	if isAnswered {
-		h.listeners = append(h.listeners[max(0, len(h.listeners)+1-dialHistoryLength):], peer)
+		h.listeners.addPeer(peer)
 	}
 	if index := slices.IndexFunc(h.results, func(result dialResult) bool { return result.peer == peer }); index >= 0 {
 		h.results[index].isAnswered = isAnswered
@@ -36,16 +49,22 @@ func (h *dialHistory) addResult(peer chain.ValidatorID, purpose dialPurpose, isA
 // hasFewListeners reports whether fewer than one in fewListenersDivisor validators have a record and answer there. Until
 // the history is full, its missing results count as answered.
 func (h *dialHistory) hasFewListeners(table tableReader) bool {
-	answeredCount := dialHistoryLength
-	for _, result := range h.results {
-		if !result.isAnswered {
-			answeredCount--
-		}
-	}
-	registrySize := len(table.Registry())
+	answeredCount, registrySize := dialHistoryLength-h.countFailures(), len(table.Registry())
 	return (registrySize-table.CountMissing())*answeredCount*fewListenersDivisor < registrySize*dialHistoryLength
 }
 
 func (h *dialHistory) hasFailed(peer chain.ValidatorID) bool {
 	return slices.Contains(h.results, dialResult{peer, false})
+}
+
+// hasMostlyFailures reports whether a random record is a poor choice for a dial or a referral.
+func (h *dialHistory) hasMostlyFailures() bool { return 2*h.countFailures() >= dialHistoryLength }
+
+func (h *dialHistory) countFailures() (count int) {
+	for _, result := range h.results {
+		if !result.isAnswered {
+			count++
+		}
+	}
+	return count
 }

@@ -77,8 +77,17 @@ func (p *inboundPolicy) selectEvictedLink(opened *link, inbound []*link) *link {
 	return candidates[p.random.IntN(len(candidates))]
 }
 
+// sendReferrals names random validators, but only those that have answered if most dials fail.
 func (p *inboundPolicy) sendReferrals(l *link) {
 	message := p.links.composeMessage(l)
+	if listeners := p.dialHistory.listeners; len(listeners) > 0 && p.dialHistory.hasMostlyFailures() {
+		for _, peer := range listeners[max(0, len(listeners)-referralCount):] {
+			if entry := p.table.Get(peer); entry != nil && p.table.Registry().Contains(peer) {
+				message.Fetched = append(message.Fetched, entry)
+			}
+		}
+		return
+	}
 	for len(message.Fetched) < referralCount {
 		referral := drawRecord(p.table, p.random, 0, len(p.table.Registry()), func(entry *addresstable.Entry) bool { return !slices.Contains(message.Fetched, entry) })
 		if referral == nil {

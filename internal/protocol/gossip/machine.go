@@ -346,7 +346,7 @@ func (m *Machine) HandleMessage(id LinkID, message *Message) error {
 	}
 	m.identity.receiveMessage(l, message)
 	if message.IsClosing {
-		m.dialer.handlePeerClose(l)
+		m.dialer.handlePeerClose(l, message.Fetched)
 		m.links.removeLink(l)
 		return nil
 	}
