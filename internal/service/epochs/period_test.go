@@ -10,6 +10,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // pinDeletions leave a database as the releases wrote it that pin no period.
@@ -86,6 +87,8 @@ func TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone(t *testing.T) {
 		node.periodOfPeers.Store(int64(time.Minute))
 		node.epochPeriodOfPeers.Store(int64(time.Minute))
 		network.restartNode(node)
+		// Epoch 2 is stored under a provisional period, and epoch 3 under a confirmed one.
+		requireValue(node.Announce(network.newAnnouncement(2)))
 		for range 2 {
 			expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
 			advanceClock(time.Minute)
@@ -99,19 +102,30 @@ func TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone(t *testing.T) {
 		}
 		node.epochPeriodOfPeers.Store(int64(time.Second))
 		advanceClock(time.Minute)
-		requireValue(node.Announce(network.newAnnouncement(2)))
+		requireValue(node.Announce(network.newAnnouncement(3)))
 		node.epochPeriodOfPeers.Store(int64(time.Minute))
 		advanceClock(time.Minute)
 
 		node.periodOfPeers.Store(int64(time.Hour))
 		node.epochPeriodOfPeers.Store(int64(time.Hour))
 		for range 2 {
-			require.NoError(t, errors.Join(node.CheckDueTimes(1), node.CheckDueTimes(2)))
+			require.NoError(t, errors.Join(node.CheckDueTimes(1), node.CheckDueTimes(2), node.CheckDueTimes(3)))
 			if period := requireValue(node.GetRecord(1)).BeaconPeriod; period != time.Second {
 				t.Errorf("the stored epoch has period %s, expected 1s", period)
 			}
 			network.restartNode(node)
 		}
+	})
+}
+
+func TestFirstWitnessesConfirmNoPeriodBeforeOthersCanConnect(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		requireValue(node.Announce(network.newAnnouncement(1)))
+		node.epochPeriodOfPeers.Store(int64(time.Second))
+		advanceClock(timing.RedialTime - time.Second)
+		node.epochPeriodOfPeers.Store(int64(time.Minute))
+		expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
 	})
 }
 
