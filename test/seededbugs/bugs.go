@@ -13,7 +13,7 @@ var bugs = []bug{
 	{"runtime/sends_before_sync", runnerDirectory + "effects.go", "envelope.IsImmediate || config.Queue.IsSynced()", "true", "ceremonyrunner.TestOwnMessageLeavesOnlyAfterSync"},
 	{"runtime/ignores_must_sync", runnerDirectory + "effects.go", "output.Records, output.MustSync", "output.Records, false", "ceremonyrunner.TestOwnMessageLeavesOnlyAfterSync"},
 	{"runtime/reports_before_sync", runnerDirectory + "effects.go", "r.submitted = result", "r.submitted = result; r.durable.Store(result)", "ceremonyrunner.TestOutcomeIsVisibleOnlyAfterSync"},
-	{"runtime/shows_status_before_sync", runnerDirectory + "results.go", "r.machine.State() != durable.State", "false", "ceremonyrunner.TestOutcomeIsVisibleOnlyAfterSync"},
+	{"runtime/shows_status_before_sync", runnerDirectory + "results.go", "status.State != durable.State", "false", "ceremonyrunner.TestOutcomeIsVisibleOnlyAfterSync"},
 	{"runtime/exports_before_sync", runnerDirectory + "results.go", "!queue.IsSynced()", "false", "ceremonyrunner.TestOwnMessageLeavesOnlyAfterSync"},
 	{"runtime/does_not_forward_standby", runnerDirectory + "runtime.go", "HandleStandby(now, isStandby)", "HandleTimer(now)", "ceremonyrunner.TestPhaseFollowsStandbyAndStartTime"},
 	{"runtime/starts_outside_standby", runnerDirectory + "runner.go", "HandleStandby(now, runtime.isStandby)", "HandleTimer(now)", "ceremonyrunner.TestPhaseFollowsStandbyAndStartTime"},
