@@ -33,3 +33,6 @@ within the same limits from the resumption. Both seeds pass that check on the un
 
 **Seed 283 at 389a8e5: the check was wrong.** One of the `f+1` members that had stated an end lost its disk, and the check then required a round after that end. It now
 counts a statement that an earlier process has sent, for the 24 s in which it holds.
+
+**Chain-paced seed 1169 at dda35ed: the check was wrong.** Four members held a chain-paced successor that never started, and lacked the later one that did. They rightly stopped
+at the end that the six others stated, and the check required the next round. Such a successor no longer counts as current knowledge. No other seed from 151 to 2,000 failed at that commit.

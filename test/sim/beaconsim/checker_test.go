@@ -341,8 +341,9 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 				lacksKey = lacksKey || !n.disk.epochs[other.Number].HasKey()
 			}
 		}
-		_, hasSuccessor := n.findSuccessor(epoch.Epoch)
-		return hasSuccessor || (hasKey && !lacksKey)
+		// A chain-paced successor that has not started does not exclude a later one that has.
+		successor, hasSuccessor := n.findSuccessor(epoch.Epoch)
+		return (hasSuccessor && !successor.IsChainPaced()) || (hasKey && !lacksKey)
 	}
 	mustSign := func(n *node) bool {
 		return hasCurrentKeys(n) || (informedCount <= epoch.announcement.FaultLimit() && !n.mayHaveHeardNonMembers(epoch, round))
