@@ -74,7 +74,7 @@ var bugs = []bug{
 	{"handover/overdue_round_gets_no_share", "internal/service/epochs/shares.go", " && !m.config.HasOverdueRound(planned.Number)", "", "epochs.TestShareOfEndedEpochIsObtainedOnlyWhenNeeded"},
 	{"handover/format_is_not_raised", "internal/service/epochs/announcements.go", "stored.ProtocolVersion >= chain.ProtocolVersion2", "false", "epochs.TestOnlyStoredVersion2AnnouncementRaisesTheFormat"},
 
-	{"beacon/signs_on_own_clock", beaconDirectory + "signing.go", "e.clock.UpdateForSigning(*s.now, offsets, e.Announcement.FaultLimit())", "s.now.Wall", "beacon.TestFirstPeersCannotConfirmClockThatIsAhead"},
+	{"beacon/signs_on_own_clock", beaconDirectory + "signing.go", "e.clock.UpdateForSigning(*s.now, offsets, e.Announcement.FaultLimit())", "s.now.Wall\n\t_ = offsets", "beacon.TestFirstPeersCannotConfirmClockThatIsAhead"},
 	{"beacon/accepts_unverified_round", beaconDirectory + "jobs.go", "j.keys.Verify(j.candidate.shareIndex, j.pending.Round, j.candidate.signature)", "true", "beaconservice.TestInvalidSignaturesAreIgnored"},
 	{"beacon/forgets_unsynced_round", "internal/service/beaconservice/archive.go", "return maps.Clone(a.unsynced)", "defer clear(a.unsynced)\n\treturn maps.Clone(a.unsynced)", "beaconservice.TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun"},
 	{"beacon/cancelled_epoch_signs", beaconDirectory + "ends.go", "case e.IsCancelled, e.isPruned():", "case false:", "beaconsim.TestRandomScenarios"},
