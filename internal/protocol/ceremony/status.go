@@ -128,6 +128,7 @@ func (c *Ceremony) Status() Status {
 		EvidenceCount: len(c.transcript.evidence),
 		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
 		ProgressAtEnd:     c.outcome.listProgressAtEnd(),
+		IsPastDeadline:    c.guard.isExpiredAt(c.clock.Wall),
 		IsArchived:        c.config.IsArchived,
 		HasUnsignedReveal: c.publisher.hasUnsignedReveal,
 		Members:           make([]api.MemberProgress, c.committee.memberCount),

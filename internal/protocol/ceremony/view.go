@@ -43,6 +43,8 @@ type Status struct {
 	HasUnsignedReveal bool
 	// ProgressAtEnd is Members as of the time at which the ceremony ended without a key, or nil until that is recorded.
 	ProgressAtEnd []api.MemberProgress
+	// IsPastDeadline means that State would be timed_out without a certificate.
+	IsPastDeadline bool
 	// IsArchived is Config.IsArchived: no further message can change Members.
 	IsArchived bool
 	// Members is in share index order.

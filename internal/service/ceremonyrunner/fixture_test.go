@@ -131,6 +131,15 @@ func (f *fixture) signMessage(runner *Runner, message ceremony.Message) *ceremon
 	return &message
 }
 
+func (f *fixture) buildFailureCertificate(runner *Runner) *chain.Certificate {
+	failure := &chain.Certificate{Epoch: 1, CeremonyID: runner.machine.Status().CeremonyID, Outcome: chain.OutcomeFailure}
+	for _, member := range []int{2, 3} {
+		abort := f.signMessage(runner, ceremony.Message{Kind: ceremony.KindAbort, Author: member})
+		failure.Signatures = append(failure.Signatures, chain.MemberSignature{ShareIndex: member, Signature: abort.Signature})
+	}
+	return failure
+}
+
 func (f *fixture) deliverFrame(runner *Runner, sender int, frame *wire.CeremonyFrame) {
 	id := runner.machine.Status().CeremonyID
 	frame.CeremonyId = id[:]

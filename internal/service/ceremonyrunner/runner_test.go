@@ -35,12 +35,7 @@ func TestOutcomeIsVisibleOnlyAfterSync(t *testing.T) {
 	f := newFixture(t)
 	runner := f.startCeremony(1)
 	f.flushQueue()
-	failure := &chain.Certificate{Epoch: 1, CeremonyID: runner.machine.Status().CeremonyID, Outcome: chain.OutcomeFailure}
-	for _, member := range []int{2, 3} {
-		abort := f.signMessage(runner, ceremony.Message{Kind: ceremony.KindAbort, Author: member})
-		failure.Signatures = append(failure.Signatures, chain.MemberSignature{ShareIndex: member, Signature: abort.Signature})
-	}
-	runner.HandleCertificate(failure)
+	runner.HandleCertificate(f.buildFailureCertificate(runner))
 	for _, expected := range []api.State{api.StateRunning, api.StateFailed} {
 		status, _ := runner.GetStatus()
 		if result, published := runner.GetResult(), f.published[len(f.published)-1]; status.State != expected || result.Status.State != expected || published != result {
@@ -50,6 +45,25 @@ func TestOutcomeIsVisibleOnlyAfterSync(t *testing.T) {
 			t.Errorf("in state %s the status lacks the abort of member 2", expected)
 		}
 		f.flushQueue()
+	}
+}
+
+func TestTimedOutEpochIsNotRunningWhileItsCertificateIsStored(t *testing.T) {
+	for name, start := range map[string]func(*fixture) *Runner{
+		"loaded after the deadline": func(f *fixture) *Runner { return f.startRunner(f.loadEpoch(1, -2*time.Hour)) },
+		"disk stalled at the deadline": func(f *fixture) *Runner {
+			runner := f.startCeremony(1)
+			f.scheduler.RunFor(time.Hour)
+			return runner
+		},
+	} {
+		f := newFixture(t)
+		runner := start(f)
+		before, _ := runner.GetStatus()
+		runner.HandleCertificate(f.buildFailureCertificate(runner))
+		if status, _ := runner.GetStatus(); before.State != api.StateTimedOut || status.State != before.State || status.Phase != api.PhaseDone {
+			t.Errorf("%s: state is %s, and then %s in phase %s; expected timed_out and done", name, before.State, status.State, status.Phase)
+		}
 	}
 }
 
