@@ -16,3 +16,5 @@ certificates. `TestSuccessReplacesFailureAfterDoubleSignature` requires that pat
 **G7's timing (42132eb).** A record that no call returned counted from its first sample, which hid a delay on all followed nodes. Versions are no longer
 times, so it now counts from its owner's restart, or from an address change without a reply: `TestRecordThatNoCallReturnedIsTimedFromItsCause`. Only a record without
 any recorded cause still counts from its first sample.
+Seeds 0 to 3999 of both versions pass their checks in 7 minutes on three cores. They reach both certificates in 2 runs, and every other path in at least 25.
+At that rate a threshold of 8 needs over four times the seeds, or another scenario generator.
