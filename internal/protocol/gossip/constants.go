@@ -18,10 +18,12 @@ const (
 	relayPeerCount = 3
 	// MaxLinkCount bounds the open gossip connections of a node.
 	MaxLinkCount = randomLinkCount + 1 + maxAuxiliaryLinks + maxInboundLinks
-	// maxInboundLinksPerPeer is 2, so that two instances of one identity do not evict each other in a loop.
-	maxInboundLinksPerPeer = 2
-	referralCount          = 16
-	meanRotationInterval   = 10 * time.Minute
+	// maxInboundLinksPerPeer lets an active process, a spare and two processes in standby meet at their relay peers.
+	maxInboundLinksPerPeer = 4
+	// maxInboundLinksPerProcess leaves a slot for a redial beside a link whose failure this end has not noticed.
+	maxInboundLinksPerProcess = 2
+	referralCount             = 16
+	meanRotationInterval      = 10 * time.Minute
 	// assignedPeerCount is above randomLinkCount, so that a node has enough assigned peers that are up, and below
 	// maxInboundLinks, so that a node has a slot for each assigned dialer.
 	assignedPeerCount = 16

@@ -38,7 +38,10 @@ type inboundPolicy struct {
 func (p *inboundPolicy) admitLink(opened *link) {
 	inbound := p.links.filterLinks(func(l *link) bool { return !l.IsOutbound })
 	fromPeer := p.links.filterLinks(func(l *link) bool { return !l.IsOutbound && l.Peer == opened.Peer })
+	fromProcess := slices.DeleteFunc(slices.Clone(fromPeer), func(l *link) bool { return l.Nonce != opened.Nonce })
 	switch {
+	case len(fromProcess) > maxInboundLinksPerProcess:
+		p.links.closeLink(fromProcess[len(fromProcess)-2])
 	case len(fromPeer) > maxInboundLinksPerPeer:
 		// The oldest stays, so that one of many instances keeps a link for a whole probe round.
 		p.links.closeLink(fromPeer[len(fromPeer)-2])

@@ -117,7 +117,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.certificates = newCertificateExchange(clock, m.links)
 	m.syncer = &syncer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, filler: m.filler, certificates: m.certificates}
 	m.committer = &committer{self: self, clock: clock, durable: addresstable.NewTable(config.Registry, config.Stored)}
-	m.probes = &probeServer{clock: clock, links: m.links, records: m.records}
+	m.probes = &probeServer{clock: clock, rules: config.Rules, links: m.links, records: m.records}
 	m.identity = &identity{self: self, clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, records: m.records, committer: m.committer}
 	m.dialer.initialize()
 	m.seeds.initialize(self, config.Seeds)

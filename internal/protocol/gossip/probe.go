@@ -3,8 +3,10 @@ package gossip
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -22,22 +24,30 @@ const (
 // its record, which any node may dial. A probe sends only a handshake, unless the peer's own identity answers.
 type probeServer struct {
 	clock   *stepClock
+	rules   addresstable.Rules
 	links   *linkSet
 	records *recordFilter
 	// started holds the probes of the current step.
 	started       []Probe
+	relays        []*relay
 	relayDeadline timing.Deadline
 }
 
 // probeState is the probeServer's state of one link.
 type probeState struct {
-	// probeCount is the number of running probes that the peer requested on the link.
+	// probeCount is the number of running probes and relays that the peer requested on the link.
 	probeCount int
-	// relayed is the last probe whose challenge was sent on the link.
-	relayed Probe
-	// relayFailure is its result if no proof arrives by relayExpiresAt.
-	relayFailure   *standby.Proof
-	relayExpiresAt time.Duration
+}
+
+// relay is a failed probe whose challenge was sent to all other processes of the requester's validator. The first proof
+// of an active one is the reply, because that of a process in standby counts as no answer.
+type relay struct {
+	requester *link
+	// pending holds the links on which no proof has arrived.
+	pending []*link
+	// result is the reply if no further proof arrives by expiresAt.
+	result    *standby.Proof
+	expiresAt time.Duration
 }
 
 func (s *probeServer) takeProbes() []Probe { return takeValue(&s.started) }
@@ -47,28 +57,46 @@ func (s *probeServer) receiveMessage(l *link, message *Message) {
 	if message.ProbeRequest.Challenge != 0 && l.probeCount < maxProbesPerLink {
 		s.startProbe(l, message.ProbeRequest)
 	}
-	if message.Proof != nil && message.Proof.Challenge == l.relayed.Request.Challenge {
-		proof := *message.Proof
-		proof.IsRelayed = true
-		s.finishRelay(l, &proof)
+	if message.Proof != nil {
+		s.receiveProof(l, *message.Proof)
 	}
 }
 
-func (s *probeServer) finishRelay(l *link, proof *standby.Proof) {
-	if requester := s.links.findLink(takeValue(&l.relayed).Requester); requester != nil {
-		s.links.composeMessage(requester).Proof = proof
+func (s *probeServer) receiveProof(l *link, proof standby.Proof) {
+	index := slices.IndexFunc(s.relays, func(r *relay) bool { return r.result.Challenge == proof.Challenge && slices.Contains(r.pending, l) })
+	if index < 0 {
+		return
 	}
+	r := s.relays[index]
+	proof.IsRelayed = true
+	r.result = &proof
+	r.pending = slices.DeleteFunc(r.pending, func(other *link) bool { return other == l })
+	if len(r.pending) > 0 {
+		l.cost += signatureCost
+		if !proof.IsActive(s.rules, l.Peer) {
+			return
+		}
+	}
+	s.removeRelay(r)
+	s.sendProof(r.requester, r.result)
 }
 
-// expireRelays reports the failed probe if a process has not answered on its link, which outlasts it if it hangs.
+func (s *probeServer) removeRelay(removed *relay) {
+	removed.requester.probeCount--
+	s.relays = slices.DeleteFunc(s.relays, func(r *relay) bool { return r == removed })
+}
+
+// expireRelays reports the result if a process has not answered on its link, which outlasts it if it hangs. A link that
+// has closed may have been evicted, so that relay gets no reply.
 func (s *probeServer) expireRelays() {
-	for _, l := range s.links.open {
-		switch {
-		case l.relayed.Requester == 0:
-		case s.clock.now < l.relayExpiresAt:
-			s.relayDeadline.ArmBy(l.relayExpiresAt)
-		default:
-			s.finishRelay(l, l.relayFailure)
+	for _, r := range slices.Clone(s.relays) {
+		if s.clock.now < r.expiresAt {
+			s.relayDeadline.ArmBy(r.expiresAt)
+			continue
+		}
+		s.removeRelay(r)
+		if !slices.ContainsFunc(r.pending, func(l *link) bool { return l.isClosed }) {
+			s.sendProof(r.requester, r.result)
 		}
 	}
 }
@@ -77,15 +105,22 @@ func (s *probeServer) expireRelays() {
 // other. On copies of one disk they may have no other reason to.
 func (s *probeServer) notifyDuplicates() {
 	for _, l := range s.links.open {
-		if !l.isUnresponsive && l.relayed.Requester == 0 && s.findOtherProcess(l) != nil {
+		isChallenged := slices.ContainsFunc(s.relays, func(r *relay) bool { return slices.Contains(r.pending, l) })
+		if !l.isUnresponsive && !isChallenged && len(s.listOtherProcesses(l)) > 0 {
 			s.links.composeMessage(l).Challenge = duplicateChallenge
 		}
 	}
 }
 
-// findOtherProcess returns a responsive link to another process of l's validator, or nil.
-func (s *probeServer) findOtherProcess(l *link) *link {
-	return s.links.findNewestLink(func(other *link) bool { return other.Peer == l.Peer && other.Nonce != l.Nonce && !other.isUnresponsive })
+// listOtherProcesses returns the newest responsive link to each other process of l's validator.
+func (s *probeServer) listOtherProcesses(l *link) (others []*link) {
+	for _, other := range slices.Backward(s.links.open) {
+		isListed := slices.ContainsFunc(others, func(listed *link) bool { return listed.Nonce == other.Nonce })
+		if other.Peer == l.Peer && other.Nonce != l.Nonce && !other.isUnresponsive && !isListed {
+			others = append(others, other)
+		}
+	}
+	return others
 }
 
 func (s *probeServer) startProbe(requester *link, request standby.Request) {
@@ -111,17 +146,31 @@ func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
 }
 
 func (s *probeServer) sendResult(requester *link, probe Probe, proof *standby.Proof) {
-	other := s.findOtherProcess(requester)
+	others := s.listOtherProcesses(requester)
 	failure := &standby.Proof{Challenge: probe.Request.Challenge, IsInconclusive: proof != nil}
 	switch {
 	case proof != nil && !proof.IsInconclusive:
-		s.links.composeMessage(requester).Proof = proof
-	case probe.Request.AllowsRelay && other != nil:
-		other.relayed, other.relayFailure = probe, failure
-		other.relayExpiresAt = max(probe.requestedAt+relayTimeout, s.clock.now+minRelayTimeout) + LagFactor*s.clock.lag
-		s.relayDeadline.ArmBy(other.relayExpiresAt)
-		s.links.composeMessage(other).Challenge = probe.Request.Challenge
+		s.sendProof(requester, proof)
+	case probe.Request.AllowsRelay && len(others) > 0:
+		expiresAt := max(probe.requestedAt+relayTimeout, s.clock.now+minRelayTimeout) + LagFactor*s.clock.lag
+		s.relays = append(s.relays, &relay{requester: requester, pending: others, result: failure, expiresAt: expiresAt})
+		s.relayDeadline.ArmBy(expiresAt)
+		requester.probeCount++
+		for _, other := range others {
+			s.links.composeMessage(other).Challenge = probe.Request.Challenge
+		}
 	default:
-		s.links.composeMessage(requester).Proof = failure
+		s.sendProof(requester, failure)
 	}
+}
+
+func (s *probeServer) sendProof(requester *link, proof *standby.Proof) {
+	if requester.isClosed {
+		return
+	}
+	message := s.links.composeMessage(requester)
+	if message.Proof != nil {
+		message = s.links.startMessage(requester) // a message holds one proof
+	}
+	message.Proof = proof
 }

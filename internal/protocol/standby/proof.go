@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 )
 
 // The domain tells the signer's state.
@@ -34,14 +35,23 @@ func (d *Detector) SignProof(challenge uint64, isRelayed bool) *Proof {
 	if d.isStandby || (isRelayed && d.isContested()) {
 		domain = standbyProofDomain
 	}
-	proof.Signature = chain.Signature(ed25519.Sign(d.config.Key, d.buildSigningBytes(domain, proof)))
+	proof.Signature = chain.Signature(ed25519.Sign(d.config.Key, proof.buildSigningBytes(d.config.Rules, d.self, domain)))
 	return proof
 }
 
-func (d *Detector) verifyProof(domain string, proof *Proof) bool {
-	return ed25519.Verify(d.self[:], d.buildSigningBytes(domain, proof), proof.Signature[:])
+// IsActive reports whether an active process of validator has signed p.
+func (p *Proof) IsActive(rules addresstable.Rules, validator chain.ValidatorID) bool {
+	return p.verifySignature(rules, validator, activeProofDomain)
 }
 
-func (d *Detector) buildSigningBytes(domain string, proof *Proof) []byte {
-	return d.config.Rules.SigningBytes(domain, d.self, append(binary.BigEndian.AppendUint64(nil, proof.Challenge), proof.Nonce[:]...))
+func (d *Detector) verifyProof(domain string, proof *Proof) bool {
+	return proof.verifySignature(d.config.Rules, d.self, domain)
+}
+
+func (p *Proof) verifySignature(rules addresstable.Rules, validator chain.ValidatorID, domain string) bool {
+	return ed25519.Verify(validator[:], p.buildSigningBytes(rules, validator, domain), p.Signature[:])
+}
+
+func (p *Proof) buildSigningBytes(rules addresstable.Rules, validator chain.ValidatorID, domain string) []byte {
+	return rules.SigningBytes(domain, validator, append(binary.BigEndian.AppendUint64(nil, p.Challenge), p.Nonce[:]...))
 }
