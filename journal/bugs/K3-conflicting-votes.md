@@ -22,9 +22,12 @@ Such a spare has the same files, and gets the same answers, as a validator that 
 registry and a new network. Giving the right only to an unused key would close both, but every node of `docs/deployment.md` reads its key from
 a read-only directory, and would not vote until its operator confirmed. Not tried: a record without addresses, which earlier releases reject.
 
-**Suspected** by a model that read the code, and neither reproduced nor fixed:
+**Suspected** by a model that read the code:
 
-- An upgraded `auto` directory without its own record gets no right (`selectRight`).
-- A replaced `auto` machine boots active (`hasTakenOverFrom`).
-- An old machine overrides an unconfirmed spare (`markFailback`).
-- A confirmation on a holder ends its votes in a running ceremony. A restored backup needs that, so an exception is safe only for a directory that is known to be current.
+| Case | Result | Test |
+|---|---|---|
+| A replaced `auto` machine without an own record displaces its spare | Reproduced and fixed. No record contested such a directory. It now stores the version from which it took over, and a higher one contests it. | `TestReplacedMachineWithoutOwnRecordStandsBy` |
+| An old machine overrides an unconfirmed spare | Reproduced and fixed. Every takeover after probes had `markFailback`. Now only one from standby, over other addresses, has. | `TestOldMachineDoesNotOverrideUnconfirmedSpare` |
+| An upgraded `auto` directory without its own record gets no right | Reproduced, and kept: a directory that has yielded looks the same. It lists `takeover_unconfirmed`. | `TestUpgradedDirectoryWithoutOwnRecordNeedsConfirmation` |
+| A release to a spare that has stopped | Reproduced; see [failover-11](failover-11-release-to-restarted-spare.md). | |
+| A confirmation on a holder ends its votes in a running ceremony | Kept, and not tested. A restored backup needs that. | |

@@ -4,6 +4,6 @@
 
 **Cause.** The predecessor's record stayed the highest, so each start was a new takeover.
 
-**Fix.** A record from before the directory obtained the right does not contest one without an own record.
+**Fix.** The record from which the directory took over does not contest one without an own record.
 
 **Test.** `TestHolderKeepsVotingInRunningCeremony`.

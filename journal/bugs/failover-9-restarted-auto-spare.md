@@ -4,6 +4,6 @@
 
 **Cause.** Its disk held the predecessor's record and no own one, like that of a process that has yielded.
 
-**Fix.** A directory stores the time of its takeover until it yields. An older record does not contest it.
+**Fix.** A directory stores the version from which it took over until it yields. Only a higher record contests it.
 
 **Test.** `TestSpareThatRestartsBeforeItsFirstAddressTakesOver`.

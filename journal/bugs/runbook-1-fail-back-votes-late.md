@@ -9,4 +9,6 @@ the confirmation and the end of standby, the right still counts from the latter.
 
 **Test.** `TestFailbackVotesFromConfirmation`.
 
-**Still open (spare-1).** Seen once, by a model that tested the fix: a machine that was off during the failover is confirmed before it knows the spare's record. No test shows it.
+**spare-1.** A model that tested the fix confirmed a machine that had been off during the failover, and so did not know the spare's record.
+Its right counted from 16 s later. Now a record whose version precedes the confirmation does not move the time either. A spare whose clock was
+ahead still does. `TestMachineThatMissedFailoverVotesFromConfirmation`.

@@ -150,27 +150,21 @@ type Detector struct {
 func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	d := &Detector{config: config, self: config.getSelf(), addresses: config.Addresses, own: config.OwnRecord}
 	d.right = rightHolder{config: &d.config, current: &config.Right, synced: &config.Right}
+	d.right.expectedReleases, d.right.replacedVersion = slices.Clone(config.Right.ExpectedReleases), config.Right.ReplacedVersion
 	if !IsSignedWithRight(d.own) {
 		d.missingMark = getMark(d.own.Stamp().Version)
 	}
 	d.right.expectRelease(config.Host.GetHighestRecord())
-	if d.NeedsLookup() {
-		d.right.storeRight(config.Right)
-	}
-	if highest := config.Host.GetHighestRecord(); highest != nil && highest.Supersedes(d.own) && !d.hasTakenOverFrom(highest) {
+	switch {
+	case d.isContested(), d.own == nil && len(d.addresses) > 0 && config.Host.GetHighestRecord() != nil:
 		d.isStandby = true
 		d.Deadline.ArmBy(now.Monotonic)
-	} else if len(d.addresses) > 0 {
+	case len(d.addresses) > 0:
 		return d, d.Publish(now, d.addresses)
-	} else if d.own == nil {
+	case d.own == nil:
 		d.nextRoundAt = now.Monotonic + firstAddressTimeout
 	}
 	return d, nil
-}
-
-// hasTakenOverFrom reports whether this directory has proven no address yet, and took over after record was signed.
-func (d *Detector) hasTakenOverFrom(record *addresstable.Entry) bool {
-	return d.own == nil && len(d.addresses) == 0 && d.right.isNewerThan(record)
 }
 
 // IsStandby reports whether this process must sign nothing.
@@ -213,8 +207,13 @@ func (d *Detector) PublishOnce(now timing.Instant, addresses []string) error {
 func (d *Detector) HandleRecordChange(now timing.Instant) {
 	highest := d.config.Host.GetHighestRecord()
 	d.right.expectRelease(highest)
-	if d.NeedsLookup() {
+	switch {
+	case d.NeedsLookup():
 		d.replacePredecessor(now, highest)
+	case d.own == nil && !d.isStandby && d.right.isNewerThan(highest):
+		d.right.setReplacedVersion(highest.Version) // an earlier record has arrived late
+	case d.own == nil:
+		d.nextRoundAt = now.Monotonic
 	}
 	d.isTakingOver = d.isTakingOver && !highest.Supersedes(d.own)
 	d.emptyRoundCount = 0
@@ -327,7 +326,7 @@ func (d *Detector) Advance(now timing.Instant) {
 func (d *Detector) overridesFailback() bool {
 	highest := d.config.Host.GetHighestRecord()
 	return !d.isStandby && d.isContested() && d.right.current.State == RightHeld && getMark(highest.Version) == markFailback &&
-		!slices.Equal(highest.Addresses, d.own.Addresses) && d.supersedeCount < maxOverrideCount
+		!d.hasAddressesOf(highest) && d.supersedeCount < maxOverrideCount
 }
 
 // abandonRounds discards what this process has found out about another one.
@@ -337,10 +336,14 @@ func (d *Detector) abandonRounds() {
 	d.isDuplicateSuspected = false
 }
 
-// isContested is false on a disk without an own record: that process takes over when it learns its address.
+// isContested compares the highest record with the own one, or without that with the one from which this directory took over.
 func (d *Detector) isContested() bool {
 	highest := d.config.Host.GetHighestRecord()
-	return d.own != nil && highest != nil && highest.Supersedes(d.own)
+	return highest != nil && highest.Supersedes(d.own) && (d.own != nil || highest.Version > d.right.replacedVersion)
+}
+
+func (d *Detector) hasAddressesOf(record *addresstable.Entry) bool {
+	return d.own != nil && slices.Equal(record.Addresses, d.own.Addresses)
 }
 
 func (d *Detector) needsDecision() bool {
@@ -374,7 +377,7 @@ func (d *Detector) startDecidingRound(now timing.Instant) {
 // answer can change that result, so the round ends at once.
 func (d *Detector) isReplaced(r *round) bool {
 	return r == d.decidingRound && r.record != nil && !d.isStandby && d.isContested() &&
-		!slices.Equal(r.record.Addresses, d.own.Addresses) && len(r.listDuplicates(d.config.Nonce)) > 0
+		!d.hasAddressesOf(r.record) && len(r.listDuplicates(d.config.Nonce)) > 0
 }
 
 // mustYield decides between this process and a duplicate that answered in r. The one that peers do not reach yields,
@@ -444,6 +447,7 @@ func (d *Detector) enterStandby(now timing.Instant, r *round) {
 	if right := d.right.current; right.State == RightMissing && !right.Since.IsZero() {
 		d.right.dropRight(0)
 	}
+	d.right.setReplacedVersion(0)
 	d.right.releaseRight(r)
 	if !d.isStandby && d.right.current.State == RightHeld {
 		d.nextRoundAt = now.Monotonic // the release needs a peer's reply, which r has not awaited
@@ -476,17 +480,19 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.nextRoundAt = now.Monotonic
 	d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	d.supersedeCount++
-	d.missingMark = markFailback
-	switch highest := d.config.Host.GetHighestRecord(); {
+	highest := d.config.Host.GetHighestRecord()
+	d.missingMark = d.selectTakeoverMark(highest)
+	switch {
 	case d.right.current.State != RightHeld:
 		d.right.takeOverWithoutRight(now)
-	case IsSignedWithRight(highest) && highest.Supersedes(d.right.confirmedRecord):
+	case IsSignedWithRight(highest) && !d.right.precedesConfirmation(highest):
 		d.right.holdRight(now, now.Monotonic) // a newer copy of this directory may have signed the record, and voted
 	default:
 		d.right.rewriteRight() // standby ends with a commit
 	}
 	if len(d.addresses) == 0 {
 		d.own = nil
+		d.right.setReplacedVersion(highest.Stamp().Version)
 		d.config.Host.DeleteOwnRecord()
 		return
 	}
@@ -500,6 +506,7 @@ func (d *Detector) signRecord(addresses []string, minVersion uint64) error {
 		return fmt.Errorf("own address record has the maximum version %d: register a new identity key", uint64(addresstable.MaxVersion))
 	}
 	d.own = d.config.Rules.Sign(d.config.Key, version, addresses)
+	d.right.expectRelease(d.own) // in the commit of the record, and so before another process can know it
 	d.config.Host.StoreOwnRecord(d.own)
 	return nil
 }

@@ -49,11 +49,20 @@ type lookupFailureHost struct {
 	silentHost
 	detector     *Detector
 	hasRelayLink bool
-	replies      []func()
+	// isIsolated means that no peer is linked.
+	isIsolated bool
+	replies    []func()
+}
+
+func (h *lookupFailureHost) DrawPeers(count int) []chain.ValidatorID {
+	if h.isIsolated {
+		return nil
+	}
+	return h.silentHost.DrawPeers(count)
 }
 
 func (h *lookupFailureHost) ListRelayPeers() []chain.ValidatorID {
-	if h.hasRelayLink {
+	if h.hasRelayLink && !h.isIsolated {
 		return []chain.ValidatorID{{2}}
 	}
 	return nil
@@ -85,16 +94,22 @@ func TestFailedLookupsDelayTakeoverUntilTimeout(t *testing.T) {
 		require.NoError(t, err)
 		host.highest = other
 		host.detector.HandleRecordChange(now)
-		for !host.detector.CanPublish() && now.Monotonic < time.Hour {
-			now = now.Add(time.Second)
-			host.detector.Advance(now)
-			for _, reply := range host.replies {
-				reply()
+		for _, step := range []struct {
+			duration                    time.Duration
+			isIsolated, expectsTakeover bool
+		}{{time.Hour, true, false}, {inconclusiveTimeout, false, false}, {time.Minute, false, true}} {
+			host.isIsolated = step.isIsolated
+			for range step.duration / time.Second {
+				now = now.Add(time.Second)
+				host.detector.Advance(now)
+				for _, reply := range host.replies {
+					reply()
+				}
+				host.replies = nil
 			}
-			host.replies = nil
-		}
-		if now.Monotonic <= inconclusiveTimeout || now.Monotonic > inconclusiveTimeout+time.Minute {
-			t.Errorf("the takeover took %s with %+v, expected up to a minute more than %s", now.Monotonic, c, inconclusiveTimeout)
+			if d := host.detector; d.CanPublish() != step.expectsTakeover || d.IsStandby() != (c.startsInStandby && !step.expectsTakeover) {
+				t.Fatalf("CanPublish is %t and IsStandby is %t with %+v, after the step %+v", d.CanPublish(), d.IsStandby(), c, step)
+			}
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package standby
 
-import "github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+import (
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+)
 
 // Of each versionBlockSize versions, each mark before markHolder has markSize, and markHolder has the rest.
 const (
@@ -38,6 +42,16 @@ func (d *Detector) IsFromNewDirectory(record *addresstable.Entry) bool {
 
 func (d *Detector) isCandidate() bool {
 	return d.right.current.State == RightMissing && d.own != nil && d.missingMark == markCandidate && d.CanPublish()
+}
+
+// selectTakeoverMark returns markFailback only if this directory has yielded to a process on other addresses. That process
+// may supersede such a record, which a replaced machine must not do to its spare.
+func (d *Detector) selectTakeoverMark(highest *addresstable.Entry) versionMark {
+	hasSameAddresses := highest != nil && slices.Equal(highest.Addresses, d.addresses)
+	if (d.isStandby || d.missingMark == markFailback) && !hasSameAddresses {
+		return markFailback
+	}
+	return markSpare
 }
 
 // markVersion returns the lowest version from minVersion on that has this directory's mark.

@@ -13,8 +13,8 @@ import (
 
 const (
 	releaseDomain = "tuvara/voting-right-release/v1"
-	// maxExpectedReleases is the number of highest records, newest first, to which a release may refer.
-	maxExpectedReleases = 8
+	// maxExpectedReleases is the number of pairs of a process and a highest record, newest first, to which a release may refer.
+	maxExpectedReleases = 64
 	// clockStepTolerance is far above the error of two consecutive clock readings.
 	clockStepTolerance = time.Second
 )
@@ -64,6 +64,10 @@ type StoredRight struct {
 	VotingRight
 	// Release, if not 0, is the challenge that passes the right to one other process.
 	Release uint64
+	// ReplacedVersion is that of the record from which this directory has taken over, until it signs its own. It is 0 in standby.
+	ReplacedVersion uint64
+	// ExpectedReleases is empty while the right is held. A release names one process, which may end before it arrives.
+	ExpectedReleases []uint64
 }
 
 // rightHolder is one process's state of the voting right.
@@ -73,13 +77,19 @@ type rightHolder struct {
 	current, synced *StoredRight
 	// heldAt is current.Since on the monotonic clock, if this process has set it.
 	heldAt *time.Duration
-	// expectedReleases are the unused challenges that pass the right to this process.
+	// expectedReleases are the unused challenges that pass the right to this directory.
 	expectedReleases []uint64
-	// confirmedRecord was the highest when the operator last confirmed a takeover, so its signer has not voted since.
+	replacedVersion  uint64
+	// isConfirmed means that the operator has confirmed a takeover to this process. confirmedRecord was then the highest.
+	isConfirmed     bool
 	confirmedRecord *addresstable.Entry
 }
 
 func (h *rightHolder) storeRight(right StoredRight) {
+	right.ReplacedVersion = h.replacedVersion
+	if right.State != RightHeld {
+		right.ExpectedReleases = slices.Clone(h.expectedReleases)
+	}
 	h.current, h.heldAt = &right, nil
 	h.config.Host.StoreRight(h.current)
 }
@@ -88,6 +98,18 @@ func (h *rightHolder) rewriteRight() {
 	heldAt := h.heldAt
 	h.storeRight(*h.current)
 	h.heldAt = heldAt
+}
+
+func (h *rightHolder) setReplacedVersion(version uint64) {
+	if version != h.replacedVersion {
+		h.replacedVersion = version
+		h.rewriteRight()
+	}
+}
+
+// precedesConfirmation reports whether record is older than the operator's confirmation, so its signer has not voted since.
+func (h *rightHolder) precedesConfirmation(record *addresstable.Entry) bool {
+	return h.isConfirmed && (!record.Supersedes(h.confirmedRecord) || h.isNewerThan(record))
 }
 
 // isNewerThan reports whether this directory took over or obtained the right after the takeover whose time is record's version.
@@ -130,8 +152,15 @@ func (h *rightHolder) computeRelease(nonce Nonce, record *addresstable.Entry) ui
 }
 
 func (h *rightHolder) expectRelease(highest *addresstable.Entry) {
-	h.expectedReleases = append(h.expectedReleases, h.computeRelease(h.config.Nonce, highest))
+	release := h.computeRelease(h.config.Nonce, highest)
+	if slices.Contains(h.expectedReleases, release) {
+		return
+	}
+	h.expectedReleases = append(h.expectedReleases, release)
 	h.expectedReleases = h.expectedReleases[max(0, len(h.expectedReleases)-maxExpectedReleases):]
+	if h.current.State != RightHeld {
+		h.rewriteRight()
+	}
 }
 
 // takeRelease reports whether challenge is a release. Each one counts once, so a peer cannot replay it.
@@ -215,6 +244,8 @@ func (d *Detector) replaceOwnRecord(minVersion uint64) {
 
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
 func (d *Detector) ConfirmTakeover(now timing.Instant) {
+	d.abandonRounds() // they may hold answers from before the other process ended
+	d.right.isConfirmed = true
 	d.right.confirmedRecord = d.config.Host.GetHighestRecord()
 	d.sendWithheldRecord()
 	d.obtainRight(now)
@@ -261,5 +292,7 @@ func (d *Detector) replacePredecessor(now timing.Instant, record *addresstable.E
 	}
 	if d.own != nil {
 		d.replaceOwnRecord(computeClockVersion(now))
+	} else {
+		d.right.setReplacedVersion(record.Stamp().Version)
 	}
 }

@@ -3,6 +3,7 @@ package gossipservice
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
@@ -15,7 +16,8 @@ const RightBucket store.Bucket = "voting_right"
 
 var rightKey = []byte("right")
 
-// encodedRight is the stored form of a [standby.StoredRight], in big-endian order.
+// encodedRight is the stored form of a [standby.StoredRight], in big-endian order. ReplacedVersion and ExpectedReleases may
+// follow, with 8 bytes each.
 type encodedRight struct {
 	State           standby.RightState
 	SinceUnixMicros int64
@@ -26,10 +28,17 @@ type encodedRight struct {
 func LoadRight(disk Scanner) (right *standby.StoredRight, err error) {
 	err = disk.Scan(RightBucket, nil, func(key, value []byte) error {
 		var encoded encodedRight
-		if size, err := binary.Decode(value, binary.BigEndian, &encoded); err != nil || size != len(value) || encoded.State > standby.RightMissing {
+		size, err := binary.Decode(value, binary.BigEndian, &encoded)
+		if err != nil || (len(value)-size)%8 != 0 || encoded.State > standby.RightMissing {
 			return fmt.Errorf("%w: bucket %s, key %x has the invalid value %x", store.ErrCorrupt, RightBucket, key, value)
 		}
 		right = &standby.StoredRight{VotingRight: standby.VotingRight{State: encoded.State, Since: time.UnixMicro(encoded.SinceUnixMicros)}, Release: encoded.Release}
+		if size < len(value) {
+			right.ReplacedVersion = binary.BigEndian.Uint64(value[size:])
+			for release := range slices.Chunk(value[size+8:], 8) {
+				right.ExpectedReleases = append(right.ExpectedReleases, binary.BigEndian.Uint64(release))
+			}
+		}
 		return nil
 	})
 	return right, err
@@ -41,6 +50,9 @@ func encodeRight(right *standby.StoredRight) []store.Record {
 		return nil
 	}
 	value, _ := binary.Append(nil, binary.BigEndian, encodedRight{right.State, right.Since.UnixMicro(), right.Release}) // the type has a fixed size
+	for _, number := range slices.Concat([]uint64{right.ReplacedVersion}, right.ExpectedReleases) {
+		value = binary.BigEndian.AppendUint64(value, number)
+	}
 	return []store.Record{{Bucket: RightBucket, Key: rightKey, Value: value}}
 }
 

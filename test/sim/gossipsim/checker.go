@@ -128,12 +128,13 @@ func (c *checker) checkStandby() error {
 	return nil
 }
 
-// checkInitialStandby requires standby exactly if the disk holds a higher record of the validator than it signed,
-// unless it has yet to prove an address and took over after that record.
+// checkInitialStandby requires standby exactly if the disk holds a higher record of the validator than it signed. The exception
+// is a directory that took over from that record and has yet to prove an address, unless its last process was in standby.
 func (c *checker) checkInitialStandby(stored []*addresstable.Entry, own *addresstable.Entry, right *standby.StoredRight) error {
-	isSearching := own == nil && c.process.host.Advertise.AutoPort != 0 && right != nil
+	host := c.process.host
+	isSearching := own == nil && host.Advertise.AutoPort != 0 && right != nil && !host.hasStoppedInStandby
 	expected := slices.ContainsFunc(stored, func(entry *addresstable.Entry) bool {
-		return entry.Validator == c.process.host.ID() && entry.Supersedes(own) && (!isSearching || int64(entry.Version) > right.Since.UnixMilli())
+		return entry.Validator == host.ID() && entry.Supersedes(own) && (!isSearching || entry.Version > right.ReplacedVersion)
 	})
 	if c.wasStandby = c.process.Standby(); c.wasStandby != expected {
 		return fmt.Errorf("initial standby: standby is %t at the start, expected %t", c.wasStandby, expected)

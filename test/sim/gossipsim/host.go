@@ -55,6 +55,8 @@ type Host struct {
 	process        *process
 	publishCount   int
 	stoppedAt      time.Time
+	// hasStoppedInStandby means that the last process on this disk was in standby, and had synced all its writes.
+	hasStoppedInStandby bool
 	// shownVersions holds, per validator, the highest version that a process on this disk has shown.
 	shownVersions map[chain.ValidatorID]uint64
 }
@@ -104,6 +106,7 @@ func (h *Host) Stop(isPowerLoss bool) {
 		return
 	}
 	h.process, h.stoppedAt = nil, h.world.Now()
+	h.hasStoppedInStandby = p.Standby() && !p.queue.HasWork()
 	_ = p.queue.Flush(false) // a commit in flight reaches the disk, and fails before its sync
 	h.world.Counters["unsynced commit lost"] += h.Disk.Crash()
 	for _, e := range slices.Clone(p.endpoints) {
@@ -114,7 +117,7 @@ func (h *Host) Stop(isPowerLoss bool) {
 // RestoreDisk replaces the disk of a stopped host. A nil snapshot gives an empty disk.
 func (h *Host) RestoreDisk(snapshot []store.Record) {
 	h.Disk.Restore(snapshot)
-	h.shownVersions = nil
+	h.shownVersions, h.hasStoppedInStandby = nil, false
 }
 
 // Pause freezes the process for duration. Its kernel still accepts data.

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -64,6 +67,67 @@ func TestSpareThatRestartsBeforeItsFirstAddressTakesOver(t *testing.T) {
 	spare.IsFirewalled = false
 	spare.Start()
 	requireOnlyActive(t, w, spare, old)
+}
+
+func TestReplacedMachineWithoutOwnRecordStandsBy(t *testing.T) {
+	w, old := startColdNetwork(t)
+	restartWithoutAddress(old)
+	old.Stop(true)
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	w.RunFor(time.Minute)
+	old.IsFirewalled = false
+	old.Start()
+	requireOnlyActive(t, w, spare, old)
+}
+
+func TestStandbyWithoutOwnRecordSurvivesRestart(t *testing.T) {
+	w, old := startColdNetwork(t)
+	restartWithoutAddress(old)
+	spare := w.AddHost(old.Validator)
+	spare.IsFirewalled = true
+	advertiseAutomatically(spare)
+	spare.Start()
+	requireStandbyWithin(t, old, true, 2*G7Timeout)
+	w.RunFor(time.Second)
+	old.Stop(true)
+	old.Start()
+	requireStandbyWithin(t, old, true, 0)
+}
+
+// In each case the spare supersedes a record after its lookup, and has no voting right when the old machine boots.
+func TestOldMachineDoesNotOverrideUnconfirmedSpare(t *testing.T) {
+	for name, failOver := range map[string]func(t *testing.T, w *World, old *Host) *Host{
+		"name moves": func(t *testing.T, w *World, old *Host) *Host {
+			spare := startUnderOneName(w, old, false)
+			spare.Start()
+			requireStandbyWithin(t, spare, true, G7Timeout)
+			old.Stop(true)
+			w.Names[sharedName] = []*Host{spare}
+			return spare
+		},
+		"higher record arrives late": func(_ *testing.T, w *World, old *Host) *Host {
+			spare := w.AddHost(old.Validator)
+			old.Stop(true)
+			spare.Start()
+			w.RunFor(10 * time.Second)
+			records := []*addresstable.Entry{w.SignRecord(old.Validator, spare.GetRecord(spare.ID()).Version+100, deadAddress)}
+			w.Hosts[0].process.checker.recordSynced(records)
+			w.Hosts[0].Broadcast(&gossip.Message{Pushed: records})
+			return spare
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, old := startColdNetwork(t)
+			spare := failOver(t, w, old)
+			w.RunFor(time.Minute)
+			requireRightState(t, standby.RightMissing, spare)
+			old.Advertise.Addresses = []string{old.formatAddress(listenPort)}
+			old.Start()
+			requireOnlyActive(t, w, spare, old)
+			requireRightState(t, standby.RightHeld, spare)
+		})
+	}
 }
 
 func TestErasedOldMachineDoesNotDisplaceSpare(t *testing.T) {

@@ -142,16 +142,20 @@ func moveToLoopback(host *Host) {
 
 func TestEmptyDiskOnSameLoopbackAddressInheritsVotingRight(t *testing.T) {
 	w, host := startOnLoopback(t)
-	host.Stop(true)
-	host.RestoreDisk(nil)
-	isolateHosts(w, host)
-	host.Start()
-	w.RunFor(time.Minute)
-	w.Network.Heal()
-	connectedAt := w.Now()
-	w.RunFor(G7Timeout)
-	if right := host.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.Before(connectedAt) {
-		t.Errorf("the right is %+v, expected that it is held since %v or later", right, connectedAt)
+	for _, c := range []struct{ isolation, timeLimit time.Duration }{{0, 5 * time.Second}, {time.Minute, G7Timeout}} {
+		host.Stop(true)
+		host.RestoreDisk(nil)
+		isolateHosts(w, host)
+		host.Start()
+		if c.isolation > 0 {
+			w.RunFor(c.isolation)
+		}
+		w.Network.Heal()
+		connectedAt := w.Now()
+		w.RunFor(c.timeLimit)
+		if right := host.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.Before(connectedAt) {
+			t.Errorf("the right is %+v with %+v, expected that it is held since %v or later", right, c, connectedAt)
+		}
 	}
 }
 
@@ -182,6 +186,17 @@ func (h *Host) deleteStoredRight() {
 	h.RestoreDisk(slices.DeleteFunc(slices.Clone(h.Disk.Snapshot()), func(record store.Record) bool { return record.Bucket == gossipservice.RightBucket }))
 }
 
+// restartWithoutAddress makes host a holder that has no own record, while that of its earlier disk is the highest.
+func restartWithoutAddress(host *Host) {
+	host.Stop(false)
+	host.RestoreDisk(nil)
+	host.IsFirewalled = true
+	advertiseAutomatically(host)
+	host.Start()
+	host.callProcess((*process).ConfirmTakeover)
+	host.world.RunFor(30 * time.Second)
+}
+
 // Each case returns the holder, and an event that involves no other voter.
 func TestHolderKeepsVotingInRunningCeremony(t *testing.T) {
 	failOver := func(w *World, old *Host) *Host {
@@ -191,14 +206,8 @@ func TestHolderKeepsVotingInRunningCeremony(t *testing.T) {
 		return spare
 	}
 	for name, prepare := range map[string]func(w *World, host *Host) (*Host, func()){
-		"restart without a proven address": func(w *World, host *Host) (*Host, func()) {
-			host.Stop(false)
-			host.RestoreDisk(nil)
-			host.IsFirewalled = true
-			advertiseAutomatically(host)
-			host.Start()
-			host.callProcess((*process).ConfirmTakeover)
-			w.RunFor(30 * time.Second)
+		"restart without a proven address": func(_ *World, host *Host) (*Host, func()) {
+			restartWithoutAddress(host)
 			return host, func() {
 				host.Stop(false)
 				host.Start()
@@ -248,22 +257,5 @@ func TestHolderKeepsVotingInRunningCeremony(t *testing.T) {
 				t.Error("the old machine is active")
 			}
 		})
-	}
-}
-
-func TestFailbackVotesFromConfirmation(t *testing.T) {
-	w, old := startColdNetwork(t)
-	spare := w.AddHost(old.Validator)
-	spare.Start()
-	w.RunFor(time.Minute)
-	if !old.IsStandby() || !spare.hasRightState(standby.RightHeld) {
-		t.Fatal("the spare has not obtained the voting right")
-	}
-	spare.Stop(false)
-	old.callProcess((*process).ConfirmTakeover)
-	confirmedAt := w.Now()
-	w.RunFor(time.Minute)
-	if right := old.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.Sub(confirmedAt).Abs() > time.Microsecond {
-		t.Errorf("the right is %+v, expected that it is held since %v", right, confirmedAt)
 	}
 }

@@ -1,0 +1,129 @@
+package gossipsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+// deadAddress drops packets, so a round that probes it lasts until the dial's timeout.
+const deadAddress = "10.255.0.1:7400"
+
+// addSlowSpare returns a stopped spare whose probes take about 10 s.
+func addSlowSpare(old *Host) *Host {
+	spare := old.world.AddHost(old.Validator)
+	spare.Advertise.Addresses = append(spare.Advertise.Addresses, deadAddress)
+	return spare
+}
+
+// confirmFailback stops spare, confirms on old, and requires that old then votes in every later ceremony.
+func confirmFailback(t *testing.T, old, spare *Host) {
+	t.Helper()
+	w := old.world
+	requireRightState(t, standby.RightHeld, spare)
+	spare.Stop(false)
+	old.Start()
+	old.callProcess((*process).ConfirmTakeover)
+	confirmedAt := w.Now()
+	w.RunFor(time.Minute)
+	if right := old.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.Sub(confirmedAt).Abs() > time.Microsecond {
+		t.Errorf("the right is %+v, expected that it is held since %v", right, confirmedAt)
+	}
+}
+
+func TestFailbackVotesFromConfirmation(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	w.RunFor(time.Minute)
+	requireStandbyWithin(t, old, true, 0)
+	confirmFailback(t, old, spare)
+}
+
+func TestConfirmationOutlastsRunningRound(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := addSlowSpare(old)
+	spare.Start()
+	w.RunFor(time.Minute)
+	confirmFailback(t, old, spare)
+}
+
+func TestMachineThatMissedFailoverVotesFromConfirmation(t *testing.T) {
+	w, old := startColdNetwork(t)
+	old.Stop(true)
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	spare.callProcess((*process).ConfirmTakeover)
+	w.RunFor(time.Minute)
+	confirmFailback(t, old, spare)
+}
+
+func TestReleaseOutlastsRestartOfSpare(t *testing.T) {
+	for delay := time.Duration(0); delay < 30*time.Second; delay += 3 * time.Second {
+		t.Run(fmt.Sprintf("after %v", delay), func(t *testing.T) {
+			w, old := startColdNetwork(t)
+			spare := addSlowSpare(old)
+			spare.Start()
+			requireStandbyWithin(t, old, true, G7Timeout)
+			w.RunFor(delay)
+			for range 3 {
+				spare.Stop(false)
+				spare.Start()
+			}
+			w.RunFor(G7Timeout)
+			requireRightState(t, standby.RightHeld, spare)
+		})
+	}
+}
+
+// The old machine cannot know whether its release has arrived.
+func TestReleaseToStoppedSpareNeedsConfirmation(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := addSlowSpare(old)
+	spare.Start()
+	if !w.RunUntil(w.Now().Add(G7Timeout), func() bool { return old.hasRightState(standby.RightMissing) }) {
+		t.Fatal("the old machine keeps the right")
+	}
+	spare.Stop(true)
+	requireStandbyWithin(t, old, false, G7Timeout)
+	requireRightState(t, standby.RightMissing, old)
+	old.callProcess((*process).ConfirmTakeover)
+	w.RunFor(time.Minute)
+	requireRightState(t, standby.RightHeld, old)
+}
+
+// Its disk equals that of a directory which has yielded before it proved an address.
+func TestUpgradedDirectoryWithoutOwnRecordNeedsConfirmation(t *testing.T) {
+	w, host := startColdNetwork(t)
+	restartWithoutAddress(host)
+	host.Stop(false)
+	host.deleteStoredRight()
+	host.Start()
+	w.RunFor(time.Minute)
+	requireStandbyWithin(t, host, false, 0)
+	requireRightState(t, standby.RightMissing, host)
+}
+
+func TestBootOfUpgradedOldMachineKeepsSpareVoting(t *testing.T) {
+	w, old := startColdNetwork(t)
+	old.Stop(true)
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	w.RunFor(time.Minute)
+	spare.Stop(false)
+	for _, host := range []*Host{spare, old} {
+		host.deleteStoredRight()
+		host.Start()
+		requireRightState(t, standby.RightHeld, host)
+		w.RunFor(time.Minute)
+	}
+	requireRightState(t, standby.RightHeld, spare)
+	var violation error
+	if since := spare.process.GetVotingRight().Since; !since.IsZero() {
+		violation = fmt.Errorf("the spare votes only in ceremonies that start after %v", since)
+	}
+	require.KnownBug(t, "failover-12", violation)
+}
