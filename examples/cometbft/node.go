@@ -95,7 +95,7 @@ func hasCaughtUp(chainNode *node.Node) bool {
 }
 
 func createChainNode(ctx context.Context, nodeConfig *config.Config, signer *privval.FilePV, sidecar *app.Sidecar) (*node.Node, error) {
-	db, err := config.DefaultDBProvider(&config.DBContext{ID: "application", Config: nodeConfig})
+	db, err := openDatabase(&config.DBContext{ID: "application", Config: nodeConfig})
 	if err != nil {
 		return nil, fmt.Errorf("open the application's database in %s: %w", nodeConfig.DBDir(), err)
 	}
@@ -115,5 +115,5 @@ func createChainNode(ctx context.Context, nodeConfig *config.Config, signer *pri
 		return nil, fmt.Errorf("recover CometBFT's stores in %s: %w", nodeConfig.DBDir(), err)
 	}
 	return node.NewNodeWithContext(ctx, nodeConfig, signer, nodeKey, proxy.NewLocalClientCreator(application),
-		node.DefaultGenesisDocProviderFunc(nodeConfig), config.DefaultDBProvider, node.DefaultMetricsProvider(nodeConfig.Instrumentation), logger)
+		node.DefaultGenesisDocProviderFunc(nodeConfig), openDatabase, node.DefaultMetricsProvider(nodeConfig.Instrumentation), logger)
 }

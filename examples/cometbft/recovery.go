@@ -23,12 +23,12 @@ const consensusStateKey = "stateKey"
 // recoverStores completes the writes that a stop has interrupted before the node applied its first block. CometBFT v0.38
 // would panic at every start.
 func recoverStores(ctx context.Context, nodeConfig *config.Config) error {
-	blockDB, err := config.DefaultDBProvider(&config.DBContext{ID: "blockstore", Config: nodeConfig})
+	blockDB, err := openDatabase(&config.DBContext{ID: "blockstore", Config: nodeConfig})
 	if err != nil {
 		return err
 	}
 	defer blockDB.Close()
-	stateDB, err := config.DefaultDBProvider(&config.DBContext{ID: "state", Config: nodeConfig})
+	stateDB, err := openDatabase(&config.DBContext{ID: "state", Config: nodeConfig})
 	if err != nil {
 		return err
 	}
