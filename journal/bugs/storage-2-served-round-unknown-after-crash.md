@@ -24,4 +24,4 @@ members down, or with peers of wire version 3 that have pruned the epoch.
 most dialed peers lack the round. Excluding the first takes a statement of every member, so one stopped member would prevent every 404.
 
 **Tests.** `beaconservice.TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers`, `beaconsim.TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk`,
-`beacon.TestPeersWithoutAHighestRoundEndTheRecovery`.
+`beacon.TestPeersWithoutAHighestRoundEndTheRecovery`. `TestServedRoundIsNotDeniedAmongPeersThatLackIt` is the expected failure.

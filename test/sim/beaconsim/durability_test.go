@@ -1,10 +1,13 @@
 package beaconsim
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
 func TestServedRoundsSurviveACrashOfAllNodesAndACancellation(t *testing.T) {
@@ -84,4 +87,35 @@ func TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk(t *testing.T) {
 		require.NoError(t, w.run(2*time.Second))
 		requireMaxLostRound(func(round uint64) bool { return round == 0 })
 	}
+}
+
+func TestServedRoundIsNotDeniedAmongPeersThatLackIt(t *testing.T) {
+	w := newWorld(1, sim.Counters{}, 16)
+	stalled, holders, lagging, members := w.nodes[0], w.nodes[1:5], w.nodes[5:9], w.nodes[9:]
+	for index, peer := range slices.Concat(holders, lagging) {
+		w.addLink(stalled, peer, false)
+		w.addLink(peer, members[index%len(members)], true)
+	}
+	epoch := w.startChainPacedEpoch(members)
+	w.partition(lagging)
+	require.NoError(t, w.run(time.Minute))
+	stalled.stallCount++
+	w.finalizeBlocks(1)
+	require.NoError(t, w.run(deliveryTimeout))
+	if _, wasServed := stalled.served[epoch.getKey(1)]; !wasServed {
+		t.Fatal("the stalled node has not served round 1")
+	}
+	w.cancelEpoch(epoch)
+	stalled.crash()
+	w.partition(slices.Concat(lagging, []*node{stalled}))
+	stalled.stallCount--
+	stalled.start()
+	require.NoError(t, w.run(time.Minute))
+	status, err := stalled.process.service.GetEpochStatus(epoch.Number)
+	require.NoError(t, err)
+	var violation error
+	if !stalled.hasRound(epoch.getKey(1)) && status.MaxLostRound == 0 {
+		violation = errors.New("the node lacks the served round 1, and excludes that it exists")
+	}
+	require.KnownBug(t, "storage-2", violation)
 }
