@@ -21,6 +21,7 @@ The simulator's catch-up check counts histories beside inventories; its check of
 
 **What remains.** `f+1` other members must be within three links, or within five if few others compete for the proxies, and the members in between must speak wire version 4.
 On a path of 9 members of 13, of which 6 restarted together, 3 of 100 runs got no key.
+A member that has left standby, or whose disk lacked a message, still needs `f+1` links. Random scenarios with fewer links showed the standby case in 1 of 1,200 runs.
 
 **Tests.** `TestRestartedMemberWithFewLinksResumes`, `TestRestartedMembersOnPathResume`, `TestProxyQueryFloodDoesNotStopRestartedMember`; for safety,
 `TestHistoriesDoNotLetMemberForgetItsVotes` and `history_test.go`. `TestRestartedMemberResumesWithWitnessSixLinksAway` is an expected failure.
