@@ -49,7 +49,7 @@ type dialer struct {
 	peers  *peerTable
 }
 
-// advanceDials keeps dialing the members that it has not reached for as long as a current round is missing. A retired epoch
+// advanceDials keeps dialing the members that it has not reached for as long as a round is missing. A retired epoch
 // has no mesh, so nothing else would notice a heal before the next attempt. The rate of those dials is constant.
 func (d *dialer) advanceDials(e *epochState) {
 	state := &e.dials
@@ -70,7 +70,7 @@ func (d *dialer) renewLeases(e *epochState) {
 	for _, id := range slices.SortedFunc(maps.Keys(state.peers), chain.ValidatorID.Compare) {
 		peer := state.peers[id]
 		age := d.now.Monotonic - peer.since
-		isAwaited := !peer.isReached && e.isMember && len(e.current) > 0
+		isAwaited := !peer.isReached && e.isMember && (len(e.current) > 0 || e.lacksRounds(d.now.Wall))
 		if age >= connectionDuration && !isAwaited {
 			delete(state.peers, id)
 			continue

@@ -76,6 +76,32 @@ func TestLastRoundOfAnEndedEpochFollowsAHeal(t *testing.T) {
 	}
 }
 
+// No two members have a path between them from before the epoch's end. The heal opens no gossip link.
+func TestUnsignedRoundsOfAnEndedEpochFollowAHeal(t *testing.T) {
+	for _, outage := range []time.Duration{100 * time.Second, 290 * time.Second, 400 * time.Second} {
+		w, members := newLinkedWorld(14, 7)
+		first := w.startEpoch(members, time.Second)
+		require.NoError(t, w.run(5*time.Second))
+		applyToEach(members[4:], (*node).crash, nil)
+		w.blockLinksBetween(members)
+		w.blockConnections(members, func(_, _ int) bool { return true })
+		w.partition(members)
+		require.NoError(t, w.run(20*time.Second))
+		second := w.startEpoch(w.nodes[:7], time.Second)
+		require.NoError(t, w.run(outage))
+		lastRound := first.countDueRounds(second.Start.Add(-time.Nanosecond))
+		if w.produced[first.getKey(lastRound)] {
+			t.Fatal("the fault has withheld no round")
+		}
+		w.blockConnections(members, func(_, _ int) bool { return false })
+		require.NoError(t, w.run(deliveryTimeout))
+		for round := uint64(1); round <= lastRound; round++ {
+			w.checkSpread(first.getKey(round), deliveryTimeout, members[:4], nil)
+		}
+		require.NoError(t, w.err)
+	}
+}
+
 func TestShortLivedConnectionsEndWithTheLastMissingRound(t *testing.T) {
 	w, members := newLinkedWorld(14, 7)
 	first := w.startChainPacedEpoch(members)
