@@ -13,6 +13,8 @@ import (
 // chain repeats only the active epoch and later ones. So a node that learned of its successor only after that one's start
 // signs no round of the epoch until f+1 members of one committee state the same last round.
 // It states none itself until then, so such nodes never confirm each other, and f liars confirm nothing.
+// A confirmed end is not final: the cancellation of an epoch that the node lacks moves it, and the members may have lacked that
+// cancellation. So the node keeps asking, and f+1 equal statements of a later end replace it.
 
 // maxEndRetryDelay bounds the time between two requests for an epoch's last round.
 const maxEndRetryDelay = 5 * time.Minute
@@ -30,7 +32,9 @@ type endState struct {
 	// confirmedRound is valid if isConfirmed.
 	confirmedRound uint64
 	isConfirmed    bool
-	requests       backoff
+	// hadLaterRound means that this node held a round after confirmedRound at the confirmation.
+	hadLaterRound bool
+	requests      backoff
 	// onTimeAt is armed while the peers' clocks are before the end.
 	onTimeAt timing.Deadline
 }
@@ -54,6 +58,14 @@ func (e *epochState) isEndUnconfirmed() bool {
 	return e.MayEndEarlier && e.IsSuperseded && !e.end.isConfirmed && !e.IsCancelled && !e.isPruned() &&
 		e.hasScheduledEnd() && e.Rounds.CountMissing(e.getScheduledLastRound()) > 0
 }
+
+// mayEndLater reports whether the confirmed end is before the one in this node's plan.
+func (e *epochState) mayEndLater() bool {
+	return e.end.isConfirmed && !e.end.isPreempted && !e.IsCancelled && !e.isPruned() && e.getLastRound() < e.getScheduledLastRound()
+}
+
+// needsStatements reports whether the members' statements can change the epoch's last round.
+func (e *epochState) needsStatements() bool { return e.isEndUnconfirmed() || e.mayEndLater() }
 
 // getLastRound returns the last round that members sign. Later ones exist if the end was once later.
 func (e *epochState) getLastRound() uint64 {
@@ -90,8 +102,14 @@ func (f *endFinder) advanceEnds() {
 		if e.IsEligible() && e.HasStarted && (e.IsChainPaced() || e.Rounds.GetHighest() > 0) {
 			isPreempted = e.IsChainPaced()
 		}
-		if e.isEndUnconfirmed() {
+		// The first round after the confirmed end is evidence of a cancellation, so the confirmation starts again.
+		if e.mayEndLater() && !e.end.hadLaterRound && e.Rounds.GetHighest() > e.end.confirmedRound {
+			e.end = endState{}
+		}
+		if e.needsStatements() {
 			f.advanceRequests(e)
+		}
+		if e.isEndUnconfirmed() {
 			f.confirmByClocks(e)
 		}
 		f.advanceSuccession(e)
@@ -109,7 +127,7 @@ func (f *endFinder) advanceRequests(e *epochState) {
 		}
 		for _, committee := range f.listCommittees(e) {
 			routes = append(routes, f.peers.listMembers(committee, true)...)
-			if state.attemptCount >= firstProbeAttempt {
+			if state.attemptCount >= firstProbeAttempt && e.isEndUnconfirmed() {
 				f.dialCommittee(e, committee)
 			}
 		}
@@ -150,7 +168,9 @@ func (f *endFinder) confirmByClocks(e *epochState) {
 }
 
 func (f *endFinder) confirmEnd(e *epochState, lastRound uint64) {
-	e.end = endState{isConfirmed: true, confirmedRound: lastRound}
+	e.end.isConfirmed = true
+	e.end.confirmedRound = lastRound
+	e.end.hadLaterRound = e.Rounds.GetHighest() > lastRound
 	e.resetBackoff()
 	f.outbox.WakeAt.ArmBy(f.now.Monotonic)
 }
@@ -179,7 +199,7 @@ func (f *endFinder) canConfirm(e *epochState, peer chain.ValidatorID) bool {
 
 // requestLastRound does nothing unless the end of e is in doubt.
 func (f *endFinder) requestLastRound(e *epochState, routes ...Route) {
-	if !e.isEndUnconfirmed() && !e.succession.isRunning {
+	if !e.needsStatements() && !e.succession.isRunning {
 		return
 	}
 	var recipients []Route
@@ -245,16 +265,24 @@ func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, messa
 	f.outbox.chargePeer(peer, requestCost)
 	lastRound := message.Round
 	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor, message.IsLowerBound})
-	if lastRound == math.MaxUint64 || !e.isEndUnconfirmed() || !f.canConfirm(e, peer) {
+	if lastRound == math.MaxUint64 || !e.needsStatements() || !f.canConfirm(e, peer) {
 		return
 	}
+	if successor := f.rounds.findEpoch(message.Successor); successor != nil && successor.IsCancelled {
+		return
+	}
+	isLater := lastRound > e.getLastRound()
 	if message.IsLowerBound {
 		lastRound = unscheduledEnd
+		isLater = e.Rounds.GetHighest() > e.getLastRound()
 	}
 	if e.end.statements == nil {
 		e.end.statements = map[chain.ValidatorID]uint64{}
 	}
 	e.end.statements[peer] = lastRound
+	if e.end.isConfirmed && !isLater {
+		return
+	}
 	for _, committee := range f.listCommittees(e) {
 		count := 0
 		for _, member := range committee.Announcement.Members {

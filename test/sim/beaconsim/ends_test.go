@@ -331,3 +331,91 @@ func TestChainPacedEpochEndsPredecessorOfEpochThatNeverStarts(t *testing.T) {
 	require.NoError(t, w.run(5*time.Minute))
 	w.requireLastRound(t, first, lastRound)
 }
+
+// newReturningWorld returns a world with two epochs of the same members, and a non-member that has links to all members and
+// has been down since the first epoch.
+func newReturningWorld(t *testing.T) (w *world, first, second *chainEpoch, returning *node) {
+	t.Helper()
+	w, members := newCommitteeWorld()
+	returning = w.nodes[0]
+	for _, n := range members[1:] {
+		w.addLink(returning, n, false)
+	}
+	first = w.startEpoch(members, time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	returning.crash()
+	second = w.startEpoch(members, time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	return w, first, second, returning
+}
+
+// requireReportedEnd checks the last round of epoch according to n, which answers 404 for the later rounds that it lacks.
+func (n *node) requireReportedEnd(t *testing.T, epoch, successor *chainEpoch) {
+	t.Helper()
+	status, err := n.process.service.GetEpochStatus(epoch.Number)
+	require.NoError(t, err)
+	if lastRound := epoch.countDueRounds(successor.Start.Add(-time.Nanosecond)); max(status.LastRound, status.UnconfirmedRound) != lastRound {
+		t.Fatalf("node %d has status %+v, expected the last round %d", n.index, status, lastRound)
+	}
+}
+
+// A returning validator first reaches only f+1 members whose chain nodes have stopped before the cancellation of the second epoch.
+func TestMembersThatLackACancellationConfirmNoLastingEnd(t *testing.T) {
+	for _, holdsCancellation := range []bool{false, true} {
+		t.Run(fmt.Sprintf("holdsCancellation=%t", holdsCancellation), func(t *testing.T) {
+			w, first, second, returning := newReturningWorld(t)
+			stale := first.members[2:]
+			stopChainNodes(stale)
+			w.cancelEpoch(second)
+			require.NoError(t, w.run(30*time.Second))
+			third := w.startEpoch(w.nodes[1:5], time.Second)
+			require.NoError(t, w.run(10*time.Second))
+			returning.skippedEpoch = second
+			if holdsCancellation {
+				returning.disk.epochs[second.Number] = epochs.Record{Epoch: second.Epoch}
+			}
+			w.partition(append([]*node{returning}, stale...))
+			returning.start()
+			require.NoError(t, w.run(30*time.Second))
+			if holdsCancellation {
+				returning.requireReportedEnd(t, first, third)
+			}
+			w.partition(nil)
+			require.NoError(t, w.run(2*time.Second))
+			returning.requireReportedEnd(t, first, third)
+		})
+	}
+}
+
+// The members that have confirmed the end receive the cancellation later, and no connection opens.
+func TestConfirmedEndFollowsMembersThatReceiveACancellation(t *testing.T) {
+	w, first, second, returning := newReturningWorld(t)
+	stale := first.members[2:]
+	stopChainNodes(stale)
+	w.cancelEpoch(second)
+	require.NoError(t, w.run(30*time.Second))
+	third := w.startEpoch(w.nodes[1:5], time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	returning.skippedEpoch = second
+	w.partition(append([]*node{returning}, stale...))
+	returning.start()
+	require.NoError(t, w.run(30*time.Second))
+	applyToEach(stale, func(n *node) { n.isChainDown = false }, nil)
+	w.publishChain()
+	require.NoError(t, w.run(time.Minute))
+	returning.requireReportedEnd(t, first, third)
+}
+
+// The chain cancels the second epoch after a validator that skipped it has confirmed the end of the first.
+func TestConfirmedEndFollowsALaterCancellation(t *testing.T) {
+	w, first, second, returning := newReturningWorld(t)
+	third := w.startEpoch(w.nodes[1:5], time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	returning.skippedEpoch = second
+	returning.start()
+	require.NoError(t, w.run(10*time.Minute))
+	returning.requireReportedEnd(t, first, second)
+	w.cancelEpoch(second)
+	require.NoError(t, w.run(retiredDeliveryTimeout))
+	w.requireLastRound(t, first, first.countDueRounds(third.Start.Add(-time.Nanosecond)))
+}
