@@ -349,6 +349,18 @@ func newReturningWorld(t *testing.T) (w *world, first, second *chainEpoch, retur
 	return w, first, second, returning
 }
 
+// replaceEpochWithStaleMembers stops the chain nodes of f+1 members of cancelled, cancels it, and starts another epoch.
+func (w *world) replaceEpochWithStaleMembers(t *testing.T, cancelled *chainEpoch) (replacement *chainEpoch, stale []*node) {
+	t.Helper()
+	stale = cancelled.members[2:]
+	stopChainNodes(stale)
+	w.cancelEpoch(cancelled)
+	require.NoError(t, w.run(30*time.Second))
+	replacement = w.startEpoch(w.nodes[1:5], time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	return replacement, stale
+}
+
 // requireReportedEnd checks the last round of epoch according to n, which answers 404 for the later rounds that it lacks.
 func (n *node) requireReportedEnd(t *testing.T, epoch, successor *chainEpoch) {
 	t.Helper()
@@ -364,12 +376,7 @@ func TestMembersThatLackACancellationConfirmNoLastingEnd(t *testing.T) {
 	for _, holdsCancellation := range []bool{false, true} {
 		t.Run(fmt.Sprintf("holdsCancellation=%t", holdsCancellation), func(t *testing.T) {
 			w, first, second, returning := newReturningWorld(t)
-			stale := first.members[2:]
-			stopChainNodes(stale)
-			w.cancelEpoch(second)
-			require.NoError(t, w.run(30*time.Second))
-			third := w.startEpoch(w.nodes[1:5], time.Second)
-			require.NoError(t, w.run(10*time.Second))
+			third, stale := w.replaceEpochWithStaleMembers(t, second)
 			returning.skippedEpoch = second
 			if holdsCancellation {
 				returning.disk.epochs[second.Number] = epochs.Record{Epoch: second.Epoch}
@@ -390,12 +397,7 @@ func TestMembersThatLackACancellationConfirmNoLastingEnd(t *testing.T) {
 // The members that have confirmed the end receive the cancellation later, and no connection opens.
 func TestConfirmedEndFollowsMembersThatReceiveACancellation(t *testing.T) {
 	w, first, second, returning := newReturningWorld(t)
-	stale := first.members[2:]
-	stopChainNodes(stale)
-	w.cancelEpoch(second)
-	require.NoError(t, w.run(30*time.Second))
-	third := w.startEpoch(w.nodes[1:5], time.Second)
-	require.NoError(t, w.run(10*time.Second))
+	third, stale := w.replaceEpochWithStaleMembers(t, second)
 	returning.skippedEpoch = second
 	w.partition(append([]*node{returning}, stale...))
 	returning.start()
