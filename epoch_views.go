@@ -34,8 +34,8 @@ func convertView(view epochs.View) api.Epoch {
 		epoch.Reason = "the chain has cancelled this epoch"
 		epoch.WaitingFor = []chain.ValidatorID{}
 	}
-	// Without the record, the members' progress is final only in a ceremony that will never run again.
-	if status.ProgressAtEnd != nil || (status.IsArchived && (view.IsCancelled || view.IsTranscriptPruned)) {
+	// Without the record, the members' progress is final only in a ceremony that no longer runs.
+	if status.ProgressAtEnd != nil || view.IsRetiredFailure || (status.IsArchived && (view.IsCancelled || view.IsTranscriptPruned)) {
 		health.ExplainFailure(&epoch, status.ProgressAtEnd)
 	}
 	return epoch

@@ -27,6 +27,40 @@ func TestFailedEpochNeedsAttentionButLeavesTheNodeReady(t *testing.T) {
 	}
 }
 
+func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
+	t.Parallel()
+	for name, isRetired := range map[string]bool{"current": false, "retired": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := nodetest.NewNetwork(t, 7)
+			var nodes []*nodetest.Node
+			for index := range 4 {
+				nodes = append(nodes, network.StartNode(t, index))
+			}
+			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 7, 5*time.Second), nodes...)
+			if isRetired {
+				nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 7, 6*time.Second), nodes...)
+			}
+			nodetest.WaitUntil(t, "the member holds the dealings", func() bool {
+				epoch, err := nodes[3].GetEpoch(1)
+				return err == nil && epoch.CountMembers().Dealt == len(nodes)
+			})
+			require.NoError(t, nodes[3].Stop())
+			nodes[0].WaitForState(t, 1, api.StateFailed)
+			if isRetired {
+				nodes[0].WaitForState(t, 2, api.StateFailed)
+			}
+			returned := network.StartNode(t, 3)
+			nodetest.WaitUntil(t, "the list names the missing members", func() bool {
+				summaries, err := returned.ListEpochs(2)
+				require.NoError(t, err)
+				first := summaries[len(summaries)-1]
+				return first.State == api.StateFailed && strings.Contains(first.Reason, "missing: ")
+			})
+		})
+	}
+}
+
 func TestListEpochsFollowsALateCertificate(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 5)

@@ -25,3 +25,7 @@ could change a reported list, and each is closed:
 | A failure certificate added aborts to a cancelled epoch without a record. | The record precedes the certificate. | `TestLateCertificateKeepsProgressOfArchivedEpoch` |
 
 This costs one sync per failed epoch, and a restarted process shows `failed` without `missing` for up to 20 s.
+
+**Two regressions of that fix,** found by a model that tested it. A retired failed epoch gets no runner, so after an upgrade or an absence it never showed
+`missing`; it now uses the stored progress, which can still change if a peer later makes it load the ceremony. And the record caused no event, so the list of epochs kept
+the earlier `reason`; it now causes one. `TestReturningMemberNamesTheMissingMembersOfAFailure` failed without the first fix. Only the tester's script showed the second.

@@ -122,6 +122,9 @@ func (m *Manager) publishDeadline(entry *entry, now time.Time) error {
 func (m *Manager) reportResult(entry *entry, previous, result *ceremonyrunner.Result) {
 	// A ceremony that is loaded again passes through states that were already published.
 	if previous.Status.State == result.Status.State && previous.Status.Phase == result.Status.Phase {
+		if previous.Status.ProgressAtEnd == nil && result.Status.ProgressAtEnd != nil {
+			m.publishView(entry) // The reason now names the missing members.
+		}
 		return
 	}
 	m.window.addPhaseChange(entry, m.readClock().Wall)
@@ -137,5 +140,5 @@ func (m *Manager) notifyEpochChange(entry *entry) {
 func (m *Manager) publishView(entry *entry) {
 	m.eventMutex.Lock()
 	defer m.eventMutex.Unlock()
-	m.config.OnEpochChange(m.window.buildView(entry))
+	m.config.OnEpochChange(m.buildView(entry))
 }
