@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -195,7 +196,15 @@ func sendReleases(ctx context.Context, node reconciledNode, released []release) 
 // An item that the node refuses does not delay the others. It never forces a registry: a higher height can also mean
 // that the chain node is behind. It must not be called concurrently with itself or with Run.
 func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
-	ctx, cancel := context.WithTimeout(ctx, reconcileTimeout)
+	// The short timeout closes a dead HTTP/1.1 connection, and the long one waits for a slow node.
+	if err := r.runPass(ctx, state, releaseTimeout); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return r.runPass(ctx, state, reconcileTimeout)
+}
+
+func (r *Reconciler) runPass(ctx context.Context, state ChainState, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	node, err := r.connect()
 	if err != nil {
@@ -207,7 +216,7 @@ func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 	if knownChainID != nil {
 		releaseErr = sendReleases(ctx, node, listReleased(*knownChainID, state.Epochs))
 	}
-	status, err := getStatus(ctx, node)
+	status, err := node.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -226,17 +235,6 @@ func (r *Reconciler) Reconcile(ctx context.Context, state ChainState) error {
 	return errors.Join(registryErr, epochsErr, releaseErr)
 }
 
-// getStatus first tries with a short timeout, which closes a dead HTTP/1.1 connection, and then waits for a slow node.
-func getStatus(ctx context.Context, node reconciledNode) (Status, error) {
-	attemptContext, cancel := context.WithTimeout(ctx, releaseTimeout)
-	defer cancel()
-	status, err := node.GetStatus(attemptContext)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return node.GetStatus(ctx)
-	}
-	return status, err
-}
-
 func reconcileRegistry(ctx context.Context, node reconciledNode, storedHash chain.Hash, registry chain.Registry) error {
 	if storedHash == registry.ComputeHash() {
 		return nil
@@ -249,7 +247,7 @@ func reconcileRegistry(ctx context.Context, node reconciledNode, storedHash chai
 
 // listStoredEpochs asks for a longer list while later epochs may have pushed one of epochs out of it.
 func listStoredEpochs(ctx context.Context, node reconciledNode, epochs []ChainEpoch) (map[uint64]EpochSummary, error) {
-	for limit := 2*len(epochs) + 1; ; limit = MaxListedEpochs {
+	for limit := 2*len(epochs) + 1; ; limit *= 2 {
 		summaries, err := node.ListEpochs(ctx, min(limit, MaxListedEpochs))
 		if err != nil {
 			return nil, err
@@ -258,11 +256,11 @@ func listStoredEpochs(ctx context.Context, node reconciledNode, epochs []ChainEp
 		for _, summary := range summaries {
 			stored[summary.Epoch] = summary
 		}
-		isMissing := func(epoch ChainEpoch) bool {
-			_, isStored := stored[epoch.Announcement.Epoch]
-			return !isStored
+		mayBeOmitted := func(epoch ChainEpoch) bool {
+			last := summaries[len(summaries)-1]
+			return cmp.Or(epoch.Announcement.EpochStart.Compare(last.EpochStart), cmp.Compare(epoch.Announcement.Epoch, last.Epoch)) < 0
 		}
-		if limit >= MaxListedEpochs || len(summaries) < limit || !slices.ContainsFunc(epochs, isMissing) {
+		if limit >= MaxListedEpochs || len(summaries) < limit || !slices.ContainsFunc(epochs, mayBeOmitted) {
 			return stored, nil
 		}
 	}

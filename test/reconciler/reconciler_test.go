@@ -251,14 +251,44 @@ func TestCancellationOnTheNodeAloneIsAConflict(t *testing.T) {
 	}
 }
 
+// listCounter counts the requests for a list of epochs.
+type listCounter struct {
+	http.Transport
+	count int
+}
+
+func (c *listCounter) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == "/v1/epochs" {
+		c.count++
+	}
+	return c.Transport.RoundTrip(request)
+}
+
+func TestNewEpochWaitsForNoLongerList(t *testing.T) {
+	_, reconciler, state := startNode(t)
+	counter := &listCounter{}
+	reconciler.HTTPClient = &http.Client{Transport: counter}
+	const epochCount = 6
+	for range epochCount {
+		require.NoError(t, reconciler.Reconcile(t.Context(), state))
+		next := &state.Epochs[0].Announcement
+		next.Epoch, next.EpochStart = next.Epoch+1, next.EpochStart.Add(time.Hour)
+	}
+	if counter.count != epochCount {
+		t.Fatalf("%d passes have requested %d lists, expected one each", epochCount, counter.count)
+	}
+}
+
 // requestDropper lets the next request hang until its context ends, as a dead HTTP/1.1 connection does.
 type requestDropper struct {
 	http.Transport
 	dropsNextRequest atomic.Bool
+	// path, unless it is empty, selects the request.
+	path string
 }
 
 func (d *requestDropper) RoundTrip(request *http.Request) (*http.Response, error) {
-	if d.dropsNextRequest.Swap(false) {
+	if (d.path == "" || d.path == request.URL.Path) && d.dropsNextRequest.Swap(false) {
 		<-request.Context().Done()
 	}
 	return d.Transport.RoundTrip(request)
@@ -269,8 +299,9 @@ func TestPassOutlastsADeadConnection(t *testing.T) {
 	network, reconciler, state := startNode(t)
 	dropper := &requestDropper{}
 	reconciler.HTTPClient = &http.Client{Transport: dropper}
-	for _, state := range []api.ChainState{state, addReleasedEpoch(network, state, 1)} {
+	for index, state := range []api.ChainState{state, state, addReleasedEpoch(network, state, 1)} {
 		require.NoError(t, reconciler.Reconcile(t.Context(), state))
+		dropper.path = []string{"", "/v1/epochs", ""}[index]
 		dropper.dropsNextRequest.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
