@@ -12,5 +12,6 @@
 - **Cost:** For each such epoch, one request per new connection, and one per peer at intervals that grow to 5 minutes. A member signs no round of the epoch
   during a repeated confirmation.
 - **Limit:** A node that lacks the cancellation, and reaches only members that lack it too, has their end until it reaches `f+1` others.
+  It cannot tell their statements from true ones. `TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd` is the expected failure.
 - **Tests:** `TestMembersThatLackACancellationConfirmNoLastingEnd`, `TestConfirmedEndFollowsMembersThatReceiveACancellation` and
   `TestConfirmedEndFollowsALaterCancellation` fail without the fix.

@@ -42,8 +42,8 @@ func (s *endStatement) countRequest() bool {
 //
 // Every node states the epoch's last round, and the successor that causes it, to its connected members: on request, and when
 // either changes. A member signs no round that is after the end according to f+1 other members, or to its gossip peers outside
-// the committee. It ignores a statement whose successor it holds, cancelled or not, because its own plan covers that one. Without
-// such statements it signs, as it must in a partition.
+// the committee. It ignores a statement whose successor its own plan covers. Without such statements it signs, as it must in a
+// partition.
 type successionCheck struct {
 	// isRunning holds for a member until the epoch is superseded or cancelled.
 	isRunning, wasSuperseded bool
@@ -138,8 +138,11 @@ func (f *endFinder) updateLimit(e *epochState) {
 	}
 }
 
+// getLimit returns math.MaxUint64 if this node's plan covers end.successor. A chain-paced one has no start time, so the plan
+// covers it only with its first verified round, which supersedes e, or with its cancellation.
 func (f *endFinder) getLimit(e *epochState, end statedEnd) uint64 {
-	if end.successor != e.Number && f.rounds.findEpoch(end.successor) != nil {
+	successor := f.rounds.findEpoch(end.successor)
+	if end.successor != e.Number && successor != nil && (successor.IsCancelled || !successor.IsChainPaced()) {
 		return math.MaxUint64
 	}
 	return end.lastRound

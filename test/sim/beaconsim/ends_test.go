@@ -227,6 +227,41 @@ func TestEndHoldsAfterLateCancellation(t *testing.T) {
 	require.NoError(t, w.checkHighestRound(first, third))
 }
 
+// t members receive the key of a chain-paced successor that has started elsewhere, and its first round 5 s later.
+func TestEndHoldsUntilLateChainPacedSuccessorStarts(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first, stale := w.startEpoch(members, time.Second), members[2:]
+	require.NoError(t, w.run(10*time.Second))
+	stopChainNodes(stale)
+	w.startChainPacedEpoch(w.nodes[:4])
+	require.NoError(t, w.runBlocks(1, 20*time.Second))
+	lastRound := stale[0].highestRounds[first.Number]
+
+	w.partition(stale)
+	applyToEach(stale, func(n *node) { n.isChainDown = false }, nil)
+	w.publishChain()
+	require.NoError(t, w.run(5*time.Second))
+	w.partition(nil)
+	require.NoError(t, w.run(time.Minute))
+	w.requireLastRound(t, first, lastRound)
+}
+
+// The chain cancels a chain-paced successor whose round t members lack, and the members that state the end miss the cancellation.
+func TestCancellationOfChainPacedSuccessorRemovesTheStatedEnd(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first, informed, stale := w.startEpoch(members, time.Second), members[:2], members[2:]
+	stopChainNodes(stale)
+	second := w.startChainPacedEpoch(w.nodes[:4])
+	require.NoError(t, w.runBlocks(1, 20*time.Second))
+
+	stopChainNodes(informed)
+	applyToEach(stale, func(n *node) { n.isChainDown = false }, nil)
+	w.adopted = nil
+	w.cancelEpoch(second)
+	require.NoError(t, w.run(10*time.Second))
+	w.requireDelay(t, first, 5, stale, deliveryTimeout)
+}
+
 // t members resume together, a second before they reach the others.
 func TestEndHoldsAfterPause(t *testing.T) {
 	w, members := newCommitteeWorld()
@@ -364,11 +399,18 @@ func (w *world) replaceEpochWithStaleMembers(t *testing.T, cancelled *chainEpoch
 // requireReportedEnd checks the last round of epoch according to n, which answers 404 for the later rounds that it lacks.
 func (n *node) requireReportedEnd(t *testing.T, epoch, successor *chainEpoch) {
 	t.Helper()
+	require.NoError(t, n.checkReportedEnd(t, epoch, successor))
+}
+
+// checkReportedEnd returns the violation of requireReportedEnd. It fails t if n has no status of epoch.
+func (n *node) checkReportedEnd(t *testing.T, epoch, successor *chainEpoch) error {
+	t.Helper()
 	status, err := n.process.service.GetEpochStatus(epoch.Number)
 	require.NoError(t, err)
 	if lastRound := epoch.countDueRounds(successor.Start.Add(-time.Nanosecond)); max(status.LastRound, status.UnconfirmedRound) != lastRound {
-		t.Fatalf("node %d has status %+v, expected the last round %d", n.index, status, lastRound)
+		return fmt.Errorf("node %d has status %+v, expected the last round %d", n.index, status, lastRound)
 	}
+	return nil
 }
 
 // A returning validator first reaches only f+1 members whose chain nodes have stopped before the cancellation of the second epoch.
@@ -392,6 +434,22 @@ func TestMembersThatLackACancellationConfirmNoLastingEnd(t *testing.T) {
 			returning.requireReportedEnd(t, first, third)
 		})
 	}
+}
+
+// A returning validator lacks the cancellation of the second epoch, and reaches only f+1 members that lack it too.
+func TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd(t *testing.T) {
+	w, first, second, returning := newReturningWorld(t)
+	third, stale := w.replaceEpochWithStaleMembers(t, second)
+	returning.skippedEpoch = second
+	w.partition(append([]*node{returning}, stale...))
+	returning.start()
+	require.NoError(t, w.run(30*time.Second))
+	violation := returning.checkReportedEnd(t, first, third)
+	if violation != nil {
+		// Only the end that the stale members state is the known bug.
+		returning.requireReportedEnd(t, first, second)
+	}
+	require.KnownBug(t, "ends-6", violation)
 }
 
 // The members that have confirmed the end receive the cancellation later, and no connection opens.
