@@ -2,9 +2,12 @@
 
 - **Found by:** a model that tested the reference chain.
 - **Symptom:** After a pause of the chain node, its sidecar obtained the share of every epoch that had ended meanwhile.
-- **Cause:** The check for the catch-up ran only at the start, and each share proof calls `sign`.
-- **Fix:** Each share proof repeats the check. After a pause the peers' heights are stale, so a proof also needs a `ProcessProposal` at the
-  state's height, which CometBFT omits during a catch-up. That alone still burned for 2 of 5 ended epochs, in 3 of 3 runs: the sidecar took each epoch
-  that its peers retained for the active one. So a state is sent only with its proposal, or at a peer's height.
-- **Cost:** `Sidecar.Run` has another parameter. A chain node that never receives a proposal in time proves no share.
+- **Cause:** The check for the catch-up ran only at the start. Each share proof calls `sign`, and the sidecar takes each epoch that its peers retain for the active one.
+- **Fix:** Each share proof repeats the check. A state is sent only at a peer's height, or after its `ProcessProposal`, which CometBFT omits during a catch-up.
+- **Cost:** `Sidecar.Run` has another parameter.
 - **Tests:** `TestChainNodeThatIsBehindRequestsNoShare`, `TestChainNodeThatIsBehindSendsNoState`.
+
+**Wrong guess.** Requiring the proposal for a share proof too prevented no burn in 3 runs, and cost a node on a slow disk all its share credits. It was undone.
+
+**Still open.** Two chain nodes that catch up together are at each other's height. Their sidecars burned for up to two ended epochs, in 2 of 4 runs. Requiring more peers
+would let false heights withhold the state from a slow node. No test shows it.

@@ -89,7 +89,7 @@ func (s *Sidecar) Run(ctx context.Context, hasCaughtUp func() bool, submit func(
 	group.Go(func() { s.reconciler.Run(ctx) })
 	group.Go(func() {
 		s.followState(ctx, fetchRetryInterval, func(_ context.Context, state *State) error {
-			if !s.hasSeenProposal(state) && !hasCaughtUp() {
+			if s.proposalHeight.Load() < state.Height && !hasCaughtUp() {
 				return errBehind
 			}
 			s.reconciler.SetState(state.buildChainState())
@@ -99,16 +99,13 @@ func (s *Sidecar) Run(ctx context.Context, hasCaughtUp func() bool, submit func(
 	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchRounds) })
 	group.Go(func() { s.followState(ctx, fetchRetryInterval, s.fetchDecision) })
 	s.followState(ctx, proofRetryInterval, func(ctx context.Context, state *State) error {
-		// After a pause, the peers' heights are as old as the node's own.
-		if !s.hasSeenProposal(state) || !hasCaughtUp() {
+		if !hasCaughtUp() {
 			return errBehind
 		}
 		return s.proveShare(ctx, state, submit)
 	})
 	group.Wait()
 }
-
-func (s *Sidecar) hasSeenProposal(state *State) bool { return s.proposalHeight.Load() >= state.Height }
 
 // followState calls task with the newest state after each block, and after retryInterval if it has failed. Failures are
 // usual, such as a certificate that does not exist yet. The reconciler reports a Tuvara node that does not answer.

@@ -144,6 +144,15 @@ func TestChainNodeThatIsBehindSendsNoState(t *testing.T) {
 		if after := getReleasedRound(); during != before || after == before {
 			t.Fatalf("the releases before, during and after a catch-up are %v, %v and %v, expected a new one only after it", before, during, after)
 		}
+		// A block whose proposal the node has seen is current, whatever its peers claim.
+		before = getReleasedRound()
+		node.isChainBehind.Store(true)
+		_, err := c.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.current.Height + 1})
+		require.NoError(t, err)
+		c.commitBlock()
+		if getReleasedRound() == before {
+			t.Fatal("the round of a block with a proposal is not released")
+		}
 	})
 }
 
@@ -157,19 +166,13 @@ func TestChainNodeThatIsBehindRequestsNoShare(t *testing.T) {
 		synctest.Wait()
 		node.isChainBehind.Store(true)
 		c.adoptEpoch()
-		// A peer's height can be stale or false, and an old proposal can arrive late, so neither suffices alone.
-		for _, step := range []struct{ isBehind, hasProposal bool }{{true, true}, {false, false}, {false, true}} {
-			if step.hasProposal {
-				_, err := c.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.current.Height + 1})
-				require.NoError(t, err)
-			}
-			c.commitBlock(c.signMissingRounds(1)...)
-			node.isChainBehind.Store(step.isBehind)
+		c.commitBlock(c.signMissingRounds(1)...)
+		for _, isBehind := range []bool{true, false} {
+			node.isChainBehind.Store(isBehind)
 			<-time.After(2 * proofRetryInterval)
-			if expected := !step.isBehind && step.hasProposal; hasSigned.Load() != expected {
-				t.Fatalf("with %+v, a request to sign is %t, expected %t", step, hasSigned.Load(), expected)
+			if hasSigned.Load() == isBehind {
+				t.Fatalf("behind is %t and the node was asked to sign is %t, expected a request only after the catch-up", isBehind, hasSigned.Load())
 			}
-			node.isChainBehind.Store(true)
 		}
 	})
 }
