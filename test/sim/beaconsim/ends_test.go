@@ -396,6 +396,15 @@ func (w *world) replaceEpochWithStaleMembers(t *testing.T, cancelled *chainEpoch
 	return replacement, stale
 }
 
+// startInPartition starts n without skipped, and runs it for 30 s in a partition with peers.
+func (w *world) startInPartition(t *testing.T, n *node, skipped *chainEpoch, peers []*node) {
+	t.Helper()
+	n.skippedEpoch = skipped
+	w.partition(append([]*node{n}, peers...))
+	n.start()
+	require.NoError(t, w.run(30*time.Second))
+}
+
 // requireReportedEnd checks the last round of epoch according to n, which answers 404 for the later rounds that it lacks.
 func (n *node) requireReportedEnd(t *testing.T, epoch, successor *chainEpoch) {
 	t.Helper()
@@ -440,10 +449,7 @@ func TestMembersThatLackACancellationConfirmNoLastingEnd(t *testing.T) {
 func TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd(t *testing.T) {
 	w, first, second, returning := newReturningWorld(t)
 	third, stale := w.replaceEpochWithStaleMembers(t, second)
-	returning.skippedEpoch = second
-	w.partition(append([]*node{returning}, stale...))
-	returning.start()
-	require.NoError(t, w.run(30*time.Second))
+	w.startInPartition(t, returning, second, stale)
 	violation := returning.checkReportedEnd(t, first, third)
 	if violation != nil {
 		// Only the end that the stale members state is the known bug.
@@ -456,10 +462,7 @@ func TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd(t *test
 func TestConfirmedEndFollowsMembersThatReceiveACancellation(t *testing.T) {
 	w, first, second, returning := newReturningWorld(t)
 	third, stale := w.replaceEpochWithStaleMembers(t, second)
-	returning.skippedEpoch = second
-	w.partition(append([]*node{returning}, stale...))
-	returning.start()
-	require.NoError(t, w.run(30*time.Second))
+	w.startInPartition(t, returning, second, stale)
 	applyToEach(stale, func(n *node) { n.isChainDown = false }, nil)
 	w.publishChain()
 	require.NoError(t, w.run(time.Minute))
