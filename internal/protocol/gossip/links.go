@@ -39,6 +39,8 @@ type link struct {
 	reportedIP netip.Addr
 	// hasOtherFamily belongs to the identity too. The peer has reached this node in the family that the link does not use.
 	hasOtherFamily bool
+	// hasReportedNewDirectory means that this node has told a candidate on this link to count it as new.
+	hasReportedNewDirectory bool
 
 	isClosed bool
 	// lastTurns holds the time of the link's last turn in each rotation, or of its opening.

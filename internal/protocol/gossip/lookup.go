@@ -57,6 +57,12 @@ func (r *recordLookup) receiveMessage(l *link, message *Message) {
 	if hasOwnRequest && message.Ping && !r.isEstablished() {
 		r.addRequest(r.links.composeMessage(l))
 	}
+	if !l.hasReportedNewDirectory && r.detector.MustReportNewDirectory(r.table.Get(l.Peer)) {
+		l.hasReportedNewDirectory = true
+		report := r.links.composeMessage(l) // the peer takes it for a lookup
+		report.Ping = true
+		r.addRequest(report)
+	}
 	if !r.detector.MayBeFirst() {
 		return
 	}

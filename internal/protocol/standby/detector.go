@@ -117,7 +117,9 @@ type Detector struct {
 	own       *addresstable.Entry
 	// missingMark is the mark of the records that this directory signs without the right.
 	missingMark versionMark
-	isStandby   bool
+	// firstRightVersion is the clock version at which this process found its directory to be the first, or 0.
+	firstRightVersion uint64
+	isStandby         bool
 	// isTakingOver means that standby ends when the pending writes are synced.
 	isTakingOver bool
 	// isDuplicateSuspected makes an active process with an uncontested record run a deciding round.

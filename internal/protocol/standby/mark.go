@@ -40,6 +40,12 @@ func (d *Detector) IsFromNewDirectory(record *addresstable.Entry) bool {
 	return getMark(record.Version) == markCandidate || (d.isCandidate() && record.Version > d.own.Version)
 }
 
+// MustReportNewDirectory reports whether peerRecord is that of a candidate which would count this directory as new, but has no
+// record of it to pass to IsFromNewDirectory. peerRecord may be nil.
+func (d *Detector) MustReportNewDirectory(peerRecord *addresstable.Entry) bool {
+	return d.own == nil && peerRecord != nil && getMark(peerRecord.Version) == markCandidate && peerRecord.Version < d.firstRightVersion
+}
+
 func (d *Detector) isCandidate() bool {
 	return d.right.current.State == RightMissing && d.own != nil && d.missingMark == markCandidate && d.CanPublish()
 }

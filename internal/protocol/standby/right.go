@@ -15,6 +15,8 @@ const (
 	releaseDomain = "tuvara/voting-right-release/v1"
 	// maxExpectedReleases is the number of pairs of a process and a highest record, newest first, to which a release may refer.
 	maxExpectedReleases = 64
+	// maxWithheldRecordAge is the age above which a first directory signs its record again. It is well below that of a candidate's.
+	maxWithheldRecordAge = 5 * time.Second
 	// clockStepTolerance is far above the error of two consecutive clock readings.
 	clockStepTolerance = time.Second
 )
@@ -125,6 +127,10 @@ func (h *rightHolder) holdRight(now timing.Instant, since time.Duration) {
 	h.heldAt = &since
 }
 
+func (h *rightHolder) holdFirstRight() {
+	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightHeld}})
+}
+
 func (h *rightHolder) dropRight(release uint64) {
 	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightMissing}, Release: release})
 }
@@ -211,11 +217,14 @@ func (d *Detector) HandleEmptyLookup(now timing.Instant) {
 		d.replacePredecessor(now, nil)
 		return
 	}
-	wasCandidate := d.isCandidate()
-	d.sendWithheldRecord()
-	d.right.storeRight(StoredRight{VotingRight: VotingRight{State: RightHeld}})
-	if wasCandidate {
-		d.replaceOwnRecord(computeClockVersion(now)) // the other candidates still count it as new
+	d.firstRightVersion = computeClockVersion(now)
+	needsNewRecord := d.isCandidate() || (d.own != nil && d.own.Version+uint64(maxWithheldRecordAge.Milliseconds()) < d.firstRightVersion)
+	if !needsNewRecord {
+		d.sendWithheldRecord()
+	}
+	d.right.holdFirstRight()
+	if needsNewRecord {
+		d.replaceOwnRecord(d.firstRightVersion) // candidates count only a record that is newer than their own
 	}
 }
 
@@ -280,7 +289,12 @@ func (d *Detector) sendWithheldRecord() {
 // replacePredecessor ends the lookup of a directory that is not the first, and supersedes the earlier one's record, which may be nil.
 func (d *Detector) replacePredecessor(now timing.Instant, record *addresstable.Entry) {
 	if d.own != nil && record.Stamp() == d.own.Stamp() {
-		d.HandleEmptyLookup(now) // a release without the lookup has sent it from this directory
+		if d.config.Origin == OriginSpare {
+			d.replacePredecessor(now, nil)
+			return
+		}
+		d.sendWithheldRecord() // a release without the lookup has sent it from this directory
+		d.right.holdFirstRight()
 		return
 	}
 	// Any other IP can be in use on two machines, on different sides of a partition.

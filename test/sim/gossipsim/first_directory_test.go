@@ -84,10 +84,7 @@ func TestCopiedKeysVoteOnceMostOfNewNetworkHasStarted(t *testing.T) {
 	for _, interval := range []time.Duration{0, 10 * time.Second, 5 * time.Minute} {
 		t.Run(interval.String(), func(t *testing.T) {
 			w := newCheckedWorld(t, 16)
-			for _, host := range w.Hosts[:8] {
-				host.Start()
-				w.RunFor(interval)
-			}
+			startHostsAtInterval(w, interval, w.Hosts[:8])
 			w.RunFor(G7Timeout)
 			requireRightState(t, standby.RightMissing, w.Hosts[:8]...)
 			if count := w.Hosts[7].process.RecordCount(); count != 8 {
@@ -146,4 +143,57 @@ func checkSpareWithoutRecord(t *testing.T, origin standby.Origin) error {
 	w.RunFor(3 * G7Timeout)
 	requireRightState(t, standby.RightHeld, spare)
 	return nil
+}
+
+func TestCandidatesCountLaterValidatorsWithoutRecords(t *testing.T) {
+	for _, c := range []struct{ validatorCount, candidateCount int }{{10, 5}, {34, 16}, {24, 10}, {20, 3}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := newCheckedWorld(t, c.validatorCount)
+			w.seeds = w.seeds[:1]
+			startHostsAtInterval(w, 0, w.Hosts[:c.candidateCount])
+			w.RunFor(40 * time.Second)
+			for _, host := range w.Hosts[c.candidateCount:] {
+				host.IsFirewalled = true
+				advertiseAutomatically(host)
+			}
+			startHostsAtInterval(w, 3*time.Second, w.Hosts[c.candidateCount:])
+			w.RunFor(G7Timeout)
+			requireRightState(t, standby.RightHeld, w.Hosts...)
+		})
+	}
+}
+
+func TestCandidatesCountValidatorsThatStartedEarlierInPartition(t *testing.T) {
+	w := newCheckedWorld(t, 10)
+	w.seeds = w.seeds[:1]
+	isolateHosts(w, w.Hosts[5:]...)
+	startHostsAtInterval(w, 2*time.Second, w.Hosts[5:])
+	startHostsAtInterval(w, 0, w.Hosts[:5])
+	w.RunFor(40 * time.Second)
+	w.Network.Heal()
+	w.RunFor(2 * G7Timeout)
+	requireRightState(t, standby.RightHeld, w.Hosts...)
+}
+
+func TestSparesDoNotCountEarlierValidatorsWithoutRecords(t *testing.T) {
+	w := newCheckedWorld(t, 16)
+	w.seeds = w.seeds[:1]
+	for _, host := range w.Hosts[3:] {
+		host.IsFirewalled = true
+		advertiseAutomatically(host)
+	}
+	w.StartHosts(time.Second)
+	w.RunFor(time.Minute)
+	spares := startIsolatedSpares(w, 3, standby.OriginUnknown)
+	w.RunFor(time.Minute)
+	w.Network.Heal()
+	w.RunFor(2 * G7Timeout)
+	requireRightState(t, standby.RightMissing, spares...)
+}
+
+func startHostsAtInterval(w *World, interval time.Duration, hosts []*Host) {
+	for _, host := range hosts {
+		host.Start()
+		w.RunFor(interval)
+	}
 }
