@@ -105,9 +105,23 @@ func (s *probeServer) expireRelays() {
 // other. On copies of one disk they may have no other reason to.
 func (s *probeServer) notifyDuplicates() {
 	for _, l := range s.links.open {
-		isChallenged := slices.ContainsFunc(s.relays, func(r *relay) bool { return slices.Contains(r.pending, l) })
-		if !l.isUnresponsive && !isChallenged && len(s.listOtherProcesses(l)) > 0 {
+		if !l.isUnresponsive && !s.hasPendingRelay(l) && len(s.listOtherProcesses(l)) > 0 {
 			s.links.composeMessage(l).Challenge = duplicateChallenge
+		}
+	}
+}
+
+// hasPendingRelay reports whether a further challenge on l could replace one whose proof is awaited.
+func (s *probeServer) hasPendingRelay(l *link) bool {
+	return slices.ContainsFunc(s.relays, func(r *relay) bool { return slices.Contains(r.pending, l) })
+}
+
+// forwardChallenge sends the challenge of proof to the processes other than its signer, and awaits no reply. It may be the
+// release of the voting right to a process that has since entered standby.
+func (s *probeServer) forwardChallenge(processes []*link, proof *standby.Proof) {
+	for _, l := range processes {
+		if l.Nonce != proof.Nonce && !s.hasPendingRelay(l) {
+			s.links.composeMessage(l).Challenge = proof.Challenge
 		}
 	}
 }
@@ -151,6 +165,9 @@ func (s *probeServer) sendResult(requester *link, probe Probe, proof *standby.Pr
 	switch {
 	case proof != nil && !proof.IsInconclusive:
 		s.sendProof(requester, proof)
+		if probe.Request.AllowsRelay && proof.Nonce != requester.Nonce {
+			s.forwardChallenge(others, proof)
+		}
 	case probe.Request.AllowsRelay && len(others) > 0:
 		expiresAt := max(probe.requestedAt+relayTimeout, s.clock.now+minRelayTimeout) + LagFactor*s.clock.lag
 		s.relays = append(s.relays, &relay{requester: requester, pending: others, result: failure, expiresAt: expiresAt})

@@ -181,13 +181,15 @@ func (h *rightHolder) takeRelease(challenge uint64) bool {
 // releaseRight follows each round in standby. The first that has the signature of an active process gives up the right
 // in its favour, and the later ones deliver the release.
 func (h *rightHolder) releaseRight(r *round) {
-	duplicates := r.listDuplicates(h.config.Nonce)
-	switch index := slices.IndexFunc(duplicates, func(a answer) bool { return a.path != pathDirect }); {
-	case index < 0:
+	duplicates := slices.DeleteFunc(r.listDuplicates(h.config.Nonce), func(a answer) bool { return a.path == pathDirect })
+	switch {
+	case len(duplicates) == 0:
 	case h.current.State == RightHeld:
-		h.dropRight(h.computeRelease(duplicates[index].nonce, r.record))
+		h.dropRight(h.computeRelease(duplicates[0].nonce, r.record))
 	case h.current.Release != 0 && h.isSynced():
-		h.config.Host.SendRequest(duplicates[index].peer, Request{Challenge: h.current.Release, AllowsRelay: true})
+		// The peer varies, because only the relay peers have a link to an addressee in standby.
+		peer := duplicates[r.challenge%uint64(len(duplicates))].peer
+		h.config.Host.SendRequest(peer, Request{Challenge: h.current.Release, AllowsRelay: true})
 	}
 }
 

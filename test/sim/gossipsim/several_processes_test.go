@@ -31,3 +31,17 @@ func TestEachSpareTakesOverBesideMachinesInStandby(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseReachesSpareThatHasEnteredStandby(t *testing.T) {
+	for gap := time.Duration(0); gap < 2*time.Second; gap += 100 * time.Millisecond {
+		t.Run(fmt.Sprintf("second spare after %v", gap), func(t *testing.T) {
+			w, old := startColdNetwork(t)
+			spares := []*Host{w.AddHost(old.Validator), w.AddHost(old.Validator)}
+			startHostsAtInterval(w, gap, spares)
+			w.RunFor(2 * G7Timeout)
+			if voters := slices.DeleteFunc(append(spares, old), func(host *Host) bool { return !host.mayVote() }); len(voters) != 1 {
+				t.Errorf("%d machines may vote, expected 1", len(voters))
+			}
+		})
+	}
+}

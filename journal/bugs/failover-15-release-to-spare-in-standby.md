@@ -1,0 +1,15 @@
+# failover-15: with two spares that started together, no directory had the voting right
+
+**Found by** a model that tested failover, in 5 of 11 runs. With `f` others down, the epoch failed.
+
+**Cause.** The old machine released the right to the first active spare, which then yielded to the second. Peers delivered the release only at the
+highest record's addresses, where the second spare answered.
+
+**Fix.** If another process answers a probe that allows a relay, the peer also sends the challenge to the validator's remaining processes. The old
+machine varies the peer, so it reaches a rendezvous peer. The spare in standby takes the right and releases it to the active one. A release still has one addressee.
+
+**Cost.** One more challenge and signature per probe, only with three or more processes. Rendezvous peers of earlier releases still have the bug.
+
+**What remains.** If the addressee stops for good before the release arrives, the active spare needs `confirm-takeover`.
+
+**Test.** `TestReleaseReachesSpareThatHasEnteredStandby` failed in 8 of 20 cases before.
