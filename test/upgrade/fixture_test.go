@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -148,7 +149,11 @@ func (f fixtureNode) checkContent() {
 	actual, err := readDurableState(ctx, f.client, fixtureLastEpoch)
 	require.NoError(t, errors.Join(err, json.Unmarshal(readFile(t, f.source, fixtureState), &expected)))
 	require.NoError(t, expected.checkKeptIn(actual))
+	f.checkEpochViews()
+}
 
+func (f fixtureNode) checkEpochViews() {
+	t, ctx := f.t, f.t.Context()
 	for epoch, counts := range map[uint64]api.MemberCounts{2: {Connected: 1, Dealt: 4, Reported: 4, Confirmed: 4}, 4: {Connected: 1, Dealt: 2, Aborted: 2}} {
 		if view, err := f.client.GetEpoch(ctx, epoch); view.CountMembers() != counts {
 			t.Errorf("epoch %d has participants %+v and error %v, expected %+v", epoch, view.CountMembers(), err, counts)
@@ -166,12 +171,24 @@ func (f fixtureNode) checkContent() {
 func (f fixtureNode) checkOnlyDueTimesAreWithheld() {
 	f.startNode()
 	defer f.Launcher.Kill(f.node)
+	var expected durableState
+	require.NoError(f.t, json.Unmarshal(readFile(f.t, f.source, fixtureState), &expected))
+	actual, _ := readDurableState(f.t.Context(), f.client, fixtureLastEpoch) // It fails for each info. Any other gap is a difference.
+	for description := range expected.Values {
+		var epoch, number uint64
+		if strings.HasSuffix(description, " beacon") {
+			delete(expected.Values, description)
+		} else if _, err := fmt.Sscanf(description, "epoch %d round %d", &epoch, &number); err == nil {
+			round, err := readRound(f.t.Context(), f.client, epoch, number)
+			require.NoError(f.t, errors.Join(err, addValue(actual, description, round)))
+		}
+	}
+	require.NoError(f.t, expected.checkKeptIn(actual))
+	f.checkEpochViews()
 	for epoch := uint64(1); epoch < fixtureLastEpoch; epoch++ {
 		if info, err := f.client.GetBeaconInfo(f.t.Context(), epoch); !errors.Is(err, api.ErrUnavailable) {
 			f.t.Errorf("epoch %d has period %d s and error %v, expected unavailable", epoch, info.Period, err)
 		}
-		_, err := readRound(f.t.Context(), f.client, epoch, 1)
-		require.NoError(f.t, err)
 		if _, err := readRound(f.t.Context(), f.client, epoch, math.MaxUint32); !errors.Is(err, api.ErrUnavailable) {
 			f.t.Errorf("a round of epoch %d that is not due by its stored period gives error %v, expected unavailable", epoch, err)
 		}
