@@ -9,3 +9,7 @@
 - **Cost:** The simulated member that is cut off makes 236 dials in 240 s instead of 214. One that is the preferred dialer of more peers makes more.
 - **Tests:** `TestNodeWithoutConnectionsDialsEveryPeerWithinThreeMinutes`,
   `TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes`.
+
+**Still open.** A model that tested the fix healed 150 isolated members in pairs. With one end that accepts no connections, 12 of 48 pairs had no connection after
+180 s; the last test has that as an expected failure. Dialing every peer in time exceeds the limit on a cut-off member's dials. With two listening ends, 1 of 36 pairs
+was late, by reading because a late gossip link removes the deadline. No fix of that was tried.

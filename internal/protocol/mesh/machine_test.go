@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const testStartTime = time.Duration(0)
@@ -380,13 +382,19 @@ func TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes(t *testing.T) {
 	const healAt = 5 * time.Minute
 	ids, isDialed := makeIDs(chain.DefaultCommitteeSize), map[[2]chain.ValidatorID]bool{}
 	members := ids[:12]
+	var violation error
 	for _, self := range members {
-		machine := newTestMachine()
+		machine, lastDialAt := newTestMachine(), map[chain.ValidatorID]time.Duration{}
 		machine.self = self
 		pending := machine.SetPeers(testStartTime, ids).Dials
 		for now := testStartTime; now < healAt+3*time.Minute; now += 250 * time.Millisecond {
 			for pending = append(pending, machine.HandleTimer(now).Dials...); len(pending) > 0; pending = pending[1:] {
 				isDialed[[2]chain.ValidatorID{self, pending[0]}] = now >= healAt
+				// If this end accepts no connections, only its own dial counts.
+				if gap := now - lastDialAt[pending[0]]; gap > 3*time.Minute {
+					violation = fmt.Errorf("%s has not dialed %s for %s", self.Short(), pending[0].Short(), gap)
+				}
+				lastDialAt[pending[0]] = now
 				pending = append(pending, machine.HandleDialFailure(now, pending[0], true).Dials...)
 			}
 		}
@@ -401,4 +409,5 @@ func TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes(t *testing.T) {
 			}
 		}
 	}
+	require.KnownBug(t, "network-8", violation)
 }
