@@ -36,3 +36,13 @@ counts a statement that an earlier process has sent, for the 24 s in which it ho
 
 **Chain-paced seed 1169 at dda35ed: the check was wrong.** Four members held a chain-paced successor that never started, and lacked the later one that did. They rightly stopped
 at the end that the six others stated, and the check required the next round. Such a successor no longer counts as current knowledge. No other seed from 151 to 2,000 failed at that commit.
+
+**Review at 5e92148.** The exemption for an earlier process's statement lasted 34 s; it now lasts 24 s. No test failed without the two majorities of
+`updateNonMemberEnd`; `TestFalseEndWithoutBothMajoritiesStopsNoMember` fails without either. A model that read the checks found these still looser:
+
+- That exemption trusts the product's own statement, and ignores its retraction.
+- `mayHaveHeardNonMembers` omits both majorities.
+- A resumption within `settleTime`, or after `deliveryTimeout`, starts no new timed check.
+- `checkLinkRelay` allows a malicious member's partial signature of any unreleased round. Only a directed test bounds those.
+- `TestStatementsOfAnEndHoldAfterACancellationAndExpire` requires the last round on any node, not on node 0.
+- Since 2d0684f, its test compares no keys, shares, certificates, active epoch or round values after a changed period.

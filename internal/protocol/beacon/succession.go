@@ -136,6 +136,18 @@ func (f *endFinder) updateLimit(e *epochState) {
 		slices.Sort(limits)
 		c.lastRound = min(c.lastRound, limits[faultLimit])
 	}
+	if f.hasVerifiedSuccessorRound(e) {
+		c.lastRound = min(c.lastRound, e.Rounds.GetHighest())
+	}
+}
+
+// hasVerifiedSuccessorRound reports whether a later eligible chain-paced epoch has a verified round. The plan supersedes e only
+// after that round is synced, which a stalled disk delays.
+func (f *endFinder) hasVerifiedSuccessorRound(e *epochState) bool {
+	laterEpochs := f.rounds.epochs[slices.Index(f.rounds.epochs, e)+1:]
+	return slices.ContainsFunc(laterEpochs, func(later *epochState) bool {
+		return later.IsEligible() && later.IsChainPaced() && later.Rounds.GetHighest() > 0
+	})
 }
 
 // getLimit returns math.MaxUint64 if this node's plan covers end.successor. A chain-paced one has no start time, so the plan

@@ -388,7 +388,8 @@ func (n *node) mayHaveStatedEnd(epoch *chainEpoch, round uint64, side int) bool 
 	expiredAt := since.Add(-statementLifetime)
 	hasExpired := (n.process == nil && n.disturbedAt.Before(expiredAt)) || (n.side != side && n.world.networkFaultAt.Before(expiredAt))
 	// The statement of an earlier process holds although this one may have an empty or old disk.
-	if stated := n.statedEnds[epoch.Number]; stated.lastRound < round && stated.sentAt.After(expiredAt) && n.disturbedAt.After(stated.sentAt) {
+	stated := n.statedEnds[epoch.Number]
+	if stated.lastRound < round && n.world.Now().Sub(stated.sentAt) < statementLifetime && n.disturbedAt.After(stated.sentAt) {
 		return true
 	}
 	if n.isMalicious || hasExpired || !n.disk.epochs[epoch.Number].HasKey() {

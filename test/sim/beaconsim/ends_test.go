@@ -246,6 +246,25 @@ func TestEndHoldsUntilLateChainPacedSuccessorStarts(t *testing.T) {
 	w.requireLastRound(t, first, lastRound)
 }
 
+// The disks of stalledCount members stall before a chain-paced successor starts, so they cannot store its start.
+// With 3, only f members state the end.
+func TestMembersWithStalledDisksStopAtChainPacedSuccessor(t *testing.T) {
+	for _, stalledCount := range []int{2, 3} {
+		t.Run(fmt.Sprintf("stalledCount=%d", stalledCount), func(t *testing.T) {
+			w, members := newCommitteeWorld()
+			first := w.startEpoch(members, time.Second)
+			w.startChainPacedEpoch(w.nodes[:4])
+			endStall := applyToEach(members[len(members)-stalledCount:], func(n *node) { n.stallCount++ }, func(n *node) { n.stallCount-- })
+			require.NoError(t, w.runBlocks(1, 3*time.Second))
+			lastRound := members[0].highestRounds[first.Number]
+			require.NoError(t, w.run(5*time.Second))
+			endStall()
+			require.NoError(t, w.run(time.Minute))
+			w.requireLastRound(t, first, lastRound)
+		})
+	}
+}
+
 // The chain cancels a chain-paced successor whose round t members lack, and the members that state the end miss the cancellation.
 func TestCancellationOfChainPacedSuccessorRemovesTheStatedEnd(t *testing.T) {
 	w, members := newCommitteeWorld()
@@ -323,6 +342,33 @@ func TestOneHonestDialedPeerPreventsFalseEnd(t *testing.T) {
 	first := w.startEpoch(members, time.Second)
 	w.stateFalseEnd(liars, first.getKey(1))
 	w.requireDelay(t, first, 30, members, 2*time.Second)
+}
+
+// Every non-member that a member has dialed states a false end, but they are half of its peers, or half of the dialed ones.
+func TestFalseEndWithoutBothMajoritiesStopsNoMember(t *testing.T) {
+	for name, peers := range map[string]struct{ dialedLiarCount, inboundLiarCount, inboundHonestCount int }{
+		"half of all peers":    {dialedLiarCount: 4, inboundHonestCount: 1},
+		"half of dialed peers": {dialedLiarCount: 3, inboundLiarCount: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			liarCount := peers.dialedLiarCount + peers.inboundLiarCount
+			w := newWorld(1, sim.Counters{}, 4+liarCount+peers.inboundHonestCount)
+			members, liars := w.nodes[:4], w.nodes[4:4+liarCount]
+			for _, n := range members {
+				for index, peer := range w.nodes {
+					if index >= len(members)+peers.dialedLiarCount {
+						w.addLink(peer, n, false)
+					} else if peer != n {
+						w.addLink(n, peer, false)
+					}
+				}
+			}
+			applyToEach(liars, func(n *node) { n.isMalicious = true }, nil)
+			first := w.startEpoch(members, time.Second)
+			w.stateFalseEnd(liars, first.getKey(1))
+			w.requireDelay(t, first, 30, members, 2*time.Second)
+		})
+	}
 }
 
 // These members cannot tell an end from a partition in which G9 requires their rounds.
