@@ -2,6 +2,8 @@ package ceremonysim
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -187,7 +189,7 @@ func (p *participant) handlePacket(sender *node, incoming packet) {
 		p.inventoryTimes[sender.member] = p.Now()
 		p.witnesses[sender.member] = true
 	}
-	if reading := incoming.frame.GetClockReading(); int(reading.GetRequester()) == p.member && len(reading.GetHistory()) > 0 {
+	if reading := incoming.frame.GetClockReading(); p.isOwnHistory(reading) {
 		p.witnesses[int(reading.GetAuthor())] = true
 	}
 	if p.isHonest() && !sender.isHonest() {
@@ -198,6 +200,18 @@ func (p *participant) handlePacket(sender *node, incoming packet) {
 	if sender.isHonest() && p.runtime.CountInvalidFrames() > invalidCount {
 		p.reportViolation("honest frame: member %d refused a frame of member %d: %.200v", p.member, sender.member, incoming.frame)
 	}
+}
+
+// isOwnHistory reports whether reading's author signed its history for this member. A proxy also receives those of others.
+func (p *participant) isOwnHistory(reading *wire.ClockReading) bool {
+	if int(reading.GetRequester()) != p.member || len(reading.GetHistory()) == 0 {
+		return false
+	}
+	id, author := p.machine.Status().CeremonyID, p.getMemberID(int(reading.GetAuthor()))
+	data := slices.Concat([]byte("tuvara/clock-reading/v1\x00"), id[:], author[:], reading.GetNonce())
+	data = binary.BigEndian.AppendUint64(data, uint64(reading.GetUnixMicroseconds()))
+	data = binary.BigEndian.AppendUint32(data, uint32(p.member))
+	return ed25519.Verify(author[:], append(data, reading.GetHistory()...), reading.GetSignature())
 }
 
 func (e *epoch) markForgedPaths(delivered packet) {
