@@ -27,6 +27,7 @@ const (
 
 // clockRelay reads the clocks of the members to which this one has no link. They sign the requester's nonce, so a reading was
 // taken after the query. It counts as of the query's time: a peer that delays it can make that clock look later, never earlier.
+// So the query is repeated until no reading is delayed.
 // For a member that is catching up, the readings also carry its history.
 type clockRelay struct {
 	*committee
@@ -69,7 +70,7 @@ func (q *clockQuery) removePendingMember(author int) {
 // sendQuery waits minClockQueryInterval before the first query, in which a mesh that is forming makes it unnecessary.
 func (r *clockRelay) sendQuery() {
 	now := r.peers.clock.Instant
-	if !r.clocks.needsRelayedReadings && !r.guard.needsWitnesses() {
+	if !r.clocks.needsRelayedReadings && r.clocks.delayedReadingAt == 0 && !r.guard.needsWitnesses() {
 		if r.nextQuery.IsDue(now.Monotonic) {
 			r.nextQuery.Stop()
 			r.queryCount = 0
@@ -85,6 +86,10 @@ func (r *clockRelay) sendQuery() {
 	if last := r.proxy.query; last != nil && now.Monotonic < last.sentAt+minClockQueryInterval {
 		// The relays would drop the query.
 		r.nextQuery = timing.NewDeadline(last.sentAt + minClockQueryInterval)
+		return
+	}
+	if repeatAt := r.clocks.computeRepeatTime(r.peers.clock); now.Monotonic < repeatAt && !r.guard.needsWitnesses() {
+		r.nextQuery = timing.NewDeadline(min(repeatAt, now.Monotonic+minClockQueryInterval))
 		return
 	}
 	seed := r.key.DealingSeed()
@@ -176,7 +181,9 @@ func (r *clockRelay) handleReading(sender int, reading *wire.ClockReading) time.
 	}
 	if r.isValidReading(reading, query) {
 		query.removePendingMember(author)
-		r.clocks.readings[author] = clockReading{timing.Instant{Wall: time.UnixMicro(reading.GetUnixMicroseconds()), Monotonic: query.sentAt}, true}
+		r.clocks.readings[author] = clockReading{
+			Instant: timing.Instant{Wall: time.UnixMicro(reading.GetUnixMicroseconds()), Monotonic: query.sentAt}, isRelayed: true, delay: now - query.sentAt,
+		}
 		if query.historyAuthor != 0 {
 			r.guard.recordHistory(author, reading.GetHistory(), query.sentAt)
 		}

@@ -7,8 +7,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
-// clockReadInterval is how often the other members' clocks are read.
-const clockReadInterval = 250 * time.Millisecond
+const (
+	// clockReadInterval is how often the other members' clocks are read.
+	clockReadInterval = 250 * time.Millisecond
+	// readingDelayTolerance is the longest time from query to arrival after which a reading is not requested again.
+	readingDelayTolerance = time.Second
+)
 
 // memberClocks corrects this member's wall clock when more than f other members, and most of those known, contradict it.
 // So neither a wrong clock of its own nor f malicious members decide whether the deadline has passed.
@@ -31,6 +35,10 @@ type memberClocks struct {
 	// needsRelayedReadings means that some clocks differ, and that the unconnected members could change the verdict.
 	needsRelayedReadings bool
 	readAt               time.Duration
+	// delayedReadingAt is the last arrival among the readings that exceed readingDelayTolerance, or 0 without one.
+	delayedReadingAt time.Duration
+	// hasProvenDifference means that a clock differs by more than pauseTolerance, whenever its reading was taken.
+	hasProvenDifference bool
 	// newPeerAt is when a connected member's clock last became known.
 	newPeerAt time.Duration
 	// fullQueryAt is when a query first went to all peers since then, and readingsDueAt when its readings must have arrived.
@@ -42,6 +50,8 @@ type memberClocks struct {
 type clockReading struct {
 	timing.Instant
 	isRelayed bool
+	// delay is the time from query to arrival. The clock looks later than it is by up to that much.
+	delay time.Duration
 }
 
 func newMemberClocks(committee *committee, config Config) *memberClocks {
@@ -71,9 +81,14 @@ func (m *memberClocks) readClocks(clock *clockState, connected []int) {
 	confirmedOffsets := m.readConnectedClocks(clock, connected)
 	m.knownOffsets = m.knownOffsets[:0]
 	m.relayedOffsets = m.relayedOffsets[:0]
+	m.delayedReadingAt, m.hasProvenDifference = 0, false
 	for _, reading := range m.readings {
 		offset := reading.ConvertToWall(clock.Monotonic).Sub(clock.Wall)
 		m.knownOffsets = append(m.knownOffsets, offset)
+		m.hasProvenDifference = m.hasProvenDifference || offset < -pauseTolerance || offset-reading.delay > pauseTolerance
+		if reading.delay > readingDelayTolerance {
+			m.delayedReadingAt = max(m.delayedReadingAt, reading.Monotonic+reading.delay)
+		}
 		if reading.isRelayed && reading.Monotonic >= max(clock.stableSince, clock.Monotonic-maxRelayedReadingAge) {
 			m.relayedOffsets = append(m.relayedOffsets, offset)
 		}
@@ -146,6 +161,15 @@ func (m *memberClocks) permitsConfirmation(clock *clockState) bool {
 
 func (m *memberClocks) hasQueriedAllPeers(clock *clockState) bool {
 	return m.fullQueryAt > max(clock.stableSince, m.newPeerAt)
+}
+
+// computeRepeatTime returns the earliest time of a query that only replaces delayed readings. The proxies that delayed them
+// are idle by then. It returns 0 if the query has another purpose.
+func (m *memberClocks) computeRepeatTime(clock *clockState) time.Duration {
+	if m.delayedReadingAt == 0 || (m.needsRelayedReadings && (m.hasProvenDifference || !m.hasQueriedAllPeers(clock))) {
+		return 0
+	}
+	return m.delayedReadingAt + maxClockQueryInterval
 }
 
 // recordFullQuery takes a query to all peers, whose readings arrive within timeout.

@@ -62,6 +62,48 @@ func TestRestartedMemberResumesWithWitnessSixLinksAway(t *testing.T) {
 	require.KnownBug(t, "core-8", s.violation)
 }
 
+// restartBehindBusyProxy restarts member 1 twice, from remainingTime before the deadline, so that its second catch-up waits
+// at member 2. All clocks are right. The last of the q running members gets the announcement 2 s before the deadline.
+func restartBehindBusyProxy(seed uint64, remainingTime time.Duration, counters sim.Counters) *simulation {
+	timing := defaultTiming
+	timing.dealingWindow, timing.complaintWindow, timing.burn = 100*time.Millisecond, 100*time.Millisecond, time.Millisecond
+	s := newTimedSimulation(seed, committeeSpec{memberCount: 13, timeout: mediumTimeout}, timing, counters)
+	for _, n := range s.nodes[s.quorum:] {
+		n.takeOffline()
+	}
+	s.connectAsPath(2)
+	lateNode := s.getNode(s.quorum)
+	lateNode.takeOffline()
+	lateNode.lacksAnnouncements = true
+	lateNode.bringOnline()
+	s.runPastDeadline(-remainingTime)
+	s.getNode(1).restartAfter(0)
+	s.runPastDeadline(6*time.Second - remainingTime)
+	s.getNode(1).restartAfter(0)
+	s.runPastDeadline(-2 * time.Second)
+	if s.getNode(1).getMachine().Phase() == api.PhaseCatchingUp {
+		s.reportViolation("member 1 has not caught up")
+	}
+	lateNode.lacksAnnouncements = false
+	lateNode.loadEpochs()
+	return s
+}
+
+func TestProxyDelayDoesNotEndVotingEarly(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 6}, func(seed uint64, counters sim.Counters) error {
+		s := restartBehindBusyProxy(seed, 45*time.Second, counters)
+		s.requireSuccess()
+		return s.violation
+	})
+}
+
+func TestProxyDelayShortlyBeforeDeadlineDoesNotEndVotingEarly(t *testing.T) {
+	s := restartBehindBusyProxy(0, 25*time.Second, sim.Counters{})
+	require.NoError(t, s.violation)
+	s.requireSuccess()
+	require.KnownBug(t, "core-10", s.violation)
+}
+
 // The target forgets its votes. Its only links are to the f malicious members, which hide them and relay the others' histories.
 func TestHistoriesDoNotLetMemberForgetItsVotes(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, counters sim.Counters) error {
