@@ -8,8 +8,12 @@ highest record's addresses, where the second spare answered.
 **Fix.** If another process answers a probe that allows a relay, the peer also sends the challenge to the validator's remaining processes. The old
 machine varies the peer, so it reaches a rendezvous peer. The spare in standby takes the right and releases it to the active one. A release still has one addressee.
 
-**Cost.** One more challenge and signature per probe, only with three or more processes. Rendezvous peers of earlier releases still have the bug.
+**Second cause.** The tester's script still failed in 1 of 6 runs. Both spares can yield to each other. The old machine sent its release only after a round
+with an active process, so it left standby without having sent it. It now sends it whenever another process answers. A holder also releases only
+after a round whose record is still the highest, and not in the round in which it yields with an uncontested record. That rule follows from one run's log; no test isolates it.
+
+**Cost.** A release can take one more round. One more challenge and signature per probe, only with three or more processes. Rendezvous peers of earlier releases still have the bug.
 
 **What remains.** If the addressee stops for good before the release arrives, the active spare needs `confirm-takeover`.
 
-**Test.** `TestReleaseReachesSpareThatHasEnteredStandby` failed in 8 of 20 cases before.
+**Tests.** `TestReleaseIsNotLostBetweenSimultaneousSpares` failed with the first fix alone. `TestReleaseReachesSpareThatHasEnteredStandby` failed in 8 of 20 cases before.

@@ -406,6 +406,7 @@ func (d *Detector) startTieBreakDelay(now timing.Instant) {
 }
 
 func (d *Detector) concludeRound(now timing.Instant, r *round) {
+	d.right.deliverRelease(r)
 	duplicates, isReached := r.listDuplicates(d.config.Nonce), len(r.ReachedBy) > 0
 	if highest := d.config.Host.GetHighestRecord(); len(duplicates) == 0 && highest != nil && highest.Supersedes(r.record) {
 		return // the round probed outdated addresses
@@ -450,7 +451,12 @@ func (d *Detector) enterStandby(now timing.Instant, r *round) {
 		d.right.dropRight(0)
 	}
 	d.right.setReplacedVersion(0)
-	d.right.releaseRight(r)
+	// A release is final, so it waits for the next round if the peers may have probed another record than r.record.
+	highest := d.config.Host.GetHighestRecord()
+	isRoundCurrent := (d.isStandby || d.isContested()) && (highest == nil || !highest.Supersedes(r.record))
+	if isRoundCurrent && d.right.current.State == RightHeld {
+		d.right.releaseRight(r)
+	}
 	if !d.isStandby && d.right.current.State == RightHeld {
 		d.nextRoundAt = now.Monotonic // the release needs a peer's reply, which r has not awaited
 	}

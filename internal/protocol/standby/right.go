@@ -178,18 +178,20 @@ func (h *rightHolder) takeRelease(challenge uint64) bool {
 	return true
 }
 
-// releaseRight follows each round in standby. The first that has the signature of an active process gives up the right
-// in its favour, and the later ones deliver the release.
+// releaseRight gives up the held right in favour of an active process, if r has its signature.
 func (h *rightHolder) releaseRight(r *round) {
-	duplicates := slices.DeleteFunc(r.listDuplicates(h.config.Nonce), func(a answer) bool { return a.path == pathDirect })
-	switch {
-	case len(duplicates) == 0:
-	case h.current.State == RightHeld:
-		h.dropRight(h.computeRelease(duplicates[0].nonce, r.record))
-	case h.current.Release != 0 && h.isSynced():
-		// The peer varies, because only the relay peers have a link to an addressee in standby.
-		peer := duplicates[r.challenge%uint64(len(duplicates))].peer
-		h.config.Host.SendRequest(peer, Request{Challenge: h.current.Release, AllowsRelay: true})
+	duplicates := r.listDuplicates(h.config.Nonce)
+	if index := slices.IndexFunc(duplicates, func(a answer) bool { return a.path != pathDirect }); index >= 0 {
+		h.dropRight(h.computeRelease(duplicates[index].nonce, r.record))
+	}
+}
+
+// deliverRelease follows each round in standby, also one without an active process: the addressee may be in standby too.
+// The peer varies, because only the relay peers then have a link to it.
+func (h *rightHolder) deliverRelease(r *round) {
+	answers := slices.DeleteFunc(slices.Clone(r.answers), func(a answer) bool { return a.path == pathDirect || a.nonce == h.config.Nonce })
+	if h.current.Release != 0 && h.isSynced() && len(answers) > 0 {
+		h.config.Host.SendRequest(answers[r.challenge%uint64(len(answers))].peer, Request{Challenge: h.current.Release, AllowsRelay: true})
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestEachSpareTakesOverBesideMachinesInStandby(t *testing.T) {
@@ -39,9 +41,32 @@ func TestReleaseReachesSpareThatHasEnteredStandby(t *testing.T) {
 			spares := []*Host{w.AddHost(old.Validator), w.AddHost(old.Validator)}
 			startHostsAtInterval(w, gap, spares)
 			w.RunFor(2 * G7Timeout)
-			if voters := slices.DeleteFunc(append(spares, old), func(host *Host) bool { return !host.mayVote() }); len(voters) != 1 {
-				t.Errorf("%d machines may vote, expected 1", len(voters))
-			}
+			requireOneVoter(t, append(spares, old))
 		})
+	}
+}
+
+// On a fast network, the records of both spares spread during the first round of probes.
+func TestReleaseIsNotLostBetweenSimultaneousSpares(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			w := NewWorld(Config{Seed: seed, ValidatorCount: 4, SeedCount: 2, IsChecked: true, MaxCommitTime: 20 * time.Millisecond})
+			w.StartHosts(time.Second)
+			w.RunFor(10 * time.Second)
+			old := w.Hosts[3]
+			spares := []*Host{w.AddHost(old.Validator), w.AddHost(old.Validator)}
+			startHostsAtInterval(w, w.DrawDuration(0, 30*time.Millisecond), spares)
+			w.RunFor(G7Timeout)
+			require.NoError(t, w.Err())
+			requireOneVoter(t, append(spares, old))
+		})
+	}
+}
+
+func requireOneVoter(t *testing.T, machines []*Host) {
+	t.Helper()
+	if voters := slices.DeleteFunc(machines, func(host *Host) bool { return !host.mayVote() }); len(voters) != 1 {
+		t.Errorf("%d machines may vote, expected 1", len(voters))
 	}
 }
