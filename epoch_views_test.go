@@ -27,3 +27,16 @@ func TestMissingMembersAreReportedOnlyWhenFinal(t *testing.T) {
 		}
 	}
 }
+
+// An epoch that retires by the clock causes no event, but gets its missing members.
+func TestSummaryOfUnexplainedFailureIsNotCached(t *testing.T) {
+	var cache summaryCache
+	epoch := api.Epoch{State: api.StateFailed, Phase: api.PhaseDone, Members: []api.MemberProgress{{Dealt: true}}}
+	for _, reason := range []string{"aborted", "aborted; missing: 1"} {
+		epoch.Reason = reason
+		summary, err := cache.getSummary(summaryKey{}, func(uint64) (api.Epoch, error) { return epoch, nil })
+		if err != nil || summary.Reason != reason {
+			t.Errorf("the reason is %q with error %v, expected %q", summary.Reason, err, reason)
+		}
+	}
+}

@@ -60,7 +60,9 @@ func (c *summaryCache) getSummary(key summaryKey, readEpoch func(uint64) (api.Ep
 		return cached, nil
 	}
 	epoch, err := readEpoch(key.Number)
-	if err == nil && epoch.Phase == api.PhaseDone {
+	// A failure gets its missing members without an event if the epoch retires by the clock.
+	isUnexplained := epoch.State == api.StateFailed && epoch.CountMembers().Dealt > 0 && len(epoch.Missing) == 0
+	if err == nil && epoch.Phase == api.PhaseDone && !isUnexplained {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		byKey[key] = epoch.Summary()

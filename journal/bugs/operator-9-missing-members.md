@@ -29,3 +29,4 @@ This costs one sync per failed epoch, and a restarted process shows `failed` wit
 **Two regressions of that fix,** found by a model that tested it. A retired failed epoch gets no runner, so after an upgrade or an absence it never showed
 `missing`; it now uses the stored progress, which can still change if a peer later makes it load the ceremony. And the record caused no event, so the list of epochs kept
 the earlier `reason`; it now causes one. `TestReturningMemberNamesTheMissingMembersOfAFailure` failed without the first fix. Only the tester's script showed the second.
+Another model found the list stale if the epoch retires by the clock, so such a summary is not cached (`TestSummaryOfUnexplainedFailureIsNotCached`).
