@@ -150,3 +150,18 @@ threshold of 6. The expected rounds, the nodes and the timeout are unchanged, so
 
 In the rolling upgrade, one node logged "burn process unavailable, burning in the node at normal priority" once. Its version
 and the cause were not recorded.
+
+## After the fixes of failover, ends and periods
+
+Each ran once, on its own cores of a shared 32-core machine.
+
+| Check | Commit | Cores | Result |
+|---|---|---|---|
+| Promise check at 150, all five scenarios, seed 2189640774 | 5af7efa | 8 | Passed: 63 promises, 6,950,225 assertions |
+| The scenario `outages` at 16, with the executable of 7b5b1aa | ae1198b | 8 | Failed as it should: a key beside a failure, and a conflicting abort |
+| Devnet, 150 of 200 with 49 killed, chain-paced and version 1 | 50bebc0 | 9 | Both handed over, without a violation |
+| Seeded bugs | fb9b648 | 3 | 110 of 110 detected |
+| Rolling upgrade from 7b5b1aa, committee 7 | fb9b648, f9f36f1 | 2 or 3 | **Failed twice**, the second time with longer lead times: nodes lacked recent rounds after SIGKILL |
+| The same with SIGTERM before each change of executable, and without the final refusal, which only 1fc052b shows | bc18a44 | 4 | Passed: 3,250 values |
+
+By reading, the killed processes of both failures ran 7b5b1aa, which syncs a round up to 10 s late ([K1](bugs/K1-served-round-lost.md)).

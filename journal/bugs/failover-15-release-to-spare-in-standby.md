@@ -14,6 +14,7 @@ after a round whose record is still the highest, and not in the round in which i
 
 **Cost.** A release can take one more round. One more challenge and signature per probe, only with three or more processes. Rendezvous peers of earlier releases still have the bug.
 
-**What remains.** If the addressee stops for good before the release arrives, the active spare needs `confirm-takeover`.
+**What remains.** If the addressee stops for good before the release arrives, the active spare needs `confirm-takeover`. In 3 of 24 runs the old machine
+ended active with the right, and both spares stood by. No test shows that.
 
 **Tests.** `TestReleaseIsNotLostBetweenSimultaneousSpares` failed with the first fix alone. `TestReleaseReachesSpareThatHasEnteredStandby` failed in 8 of 20 cases before.
