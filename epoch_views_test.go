@@ -1,10 +1,12 @@
 package tuvara
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
@@ -39,4 +41,16 @@ func TestSummaryOfUnexplainedFailureIsNotCached(t *testing.T) {
 			t.Errorf("the reason is %q with error %v, expected %q", summary.Reason, err, reason)
 		}
 	}
+}
+
+// The first member has stopped after its dealing, and then received the failure certificate of the next two.
+func TestRetiredFailureNamesNoMemberThatAborted(t *testing.T) {
+	view := epochs.View{Announcement: &chain.Announcement{}, IsRetiredFailure: true}
+	view.Status.State = api.StateFailed
+	view.Status.Members = []api.MemberProgress{{Dealt: true}, {Aborted: true}, {Aborted: true}, {}}
+	var violation error
+	if count := len(convertView(view).Missing); count > 1 {
+		violation = fmt.Errorf("missing has %d members, expected at most the last", count)
+	}
+	require.KnownBug(t, "operator-19", violation)
 }
