@@ -52,6 +52,8 @@ func TestRoundNeedsExactlyThresholdMembers(t *testing.T) {
 		member, returning := network.members[0], network.members[1]
 		network.advanceTo(1, -time.Second)
 		member.requireRound(1, 1, time.Second+testLinkDelay)
+		// It gets the round at the same instant. Without the round, it would wait for statements of the end after its start.
+		returning.requireRound(1, 1, 0)
 
 		network.stopMembers(returning)
 		network.advanceTo(2, 0)
