@@ -45,4 +45,3 @@ at the end that the six others stated, and the check required the next round. Su
 - A resumption within `settleTime`, or after `deliveryTimeout`, starts no new timed check.
 - `checkLinkRelay` allows a malicious member's partial signature of any unreleased round. Only a directed test bounds those.
 - `TestStatementsOfAnEndHoldAfterACancellationAndExpire` requires the last round on any node, not on node 0.
-- Since 2d0684f, its test compares no keys, shares, certificates, active epoch or round values after a changed period.

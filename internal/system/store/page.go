@@ -37,7 +37,10 @@ type element struct{ key, value []byte }
 func getPageKind(content []byte) uint16 { return byteOrder.Uint16(content[pageKindOffset:]) }
 
 // decodeElements returns slices of content, which must be a branch page or a leaf page.
-func decodeElements(content []byte) ([]element, error) {
+func decodeElements(content []byte) ([]element, error) { return decodeElementsInto(nil, content) }
+
+// decodeElementsInto reuses the capacity of buffer.
+func decodeElementsInto(buffer []element, content []byte) ([]element, error) {
 	if len(content) < pageHeaderSize {
 		return nil, fmt.Errorf("%w: a page has %d bytes, expected at least %d", ErrCorrupt, len(content), pageHeaderSize)
 	}
@@ -46,7 +49,7 @@ func decodeElements(content []byte) ([]element, error) {
 	if (!isBranch && kind != leafPageKind) || pageHeaderSize+count*elementSize > len(content) {
 		return nil, fmt.Errorf("%w: page %d of the tree has kind %#x and %d elements", ErrCorrupt, id, kind, count)
 	}
-	elements := make([]element, count)
+	elements := slices.Grow(buffer[:0], count)[:count]
 	for index := range elements {
 		encoded := content[pageHeaderSize+index*elementSize:]
 		getField := func(fieldIndex int) int64 { return int64(byteOrder.Uint32(encoded[4*fieldIndex:])) }
@@ -97,8 +100,10 @@ func describePage(offset int64, content []byte) page {
 	return page{offset: offset, size: len(content), checksum: crc32.ChecksumIEEE(content)}
 }
 
-func (p *page) readContent(file *os.File) ([]byte, error) {
-	content, err := readExtent(file, p.offset, p.size)
+// readContent reuses the capacity of buffer, which may be nil.
+func (p *page) readContent(file *os.File, buffer []byte) ([]byte, error) {
+	content := slices.Grow(buffer[:0], p.size)[:p.size]
+	err := fillBuffer(file, p.offset, content)
 	if err == nil && crc32.ChecksumIEEE(content) != p.checksum {
 		err = fmt.Errorf("%w: page %d was damaged or overwritten while the node had it open", ErrCorrupt, p.offset/pageSize)
 	}
@@ -119,22 +124,27 @@ func (p *page) selectChildren(keys interval, siblingCount int) []page {
 	return p.children[max(0, first-siblingCount):min(len(p.children), last+1+siblingCount)]
 }
 
-// visitElements calls visit for the leaf elements of the interval, in order, until it returns an error.
+// visitElements calls visit for the leaf elements of the interval, in order, until it returns an error. All leaves share
+// one buffer, so an element is valid only during its call.
 func (p *page) visitElements(file *os.File, keys interval, order Order, visit func(element) error) error {
-	if len(p.children) > 0 {
-		return visitInOrder(p.selectChildren(keys, 0), order, func(child page) error {
-			return child.visitElements(file, keys, order, visit)
-		})
+	var content []byte
+	var elements []element
+	return p.visitLeaves(keys, order, func(leaf page) (err error) {
+		if content, err = leaf.readContent(file, content); err != nil {
+			return err
+		}
+		if elements, err = decodeElementsInto(elements, content); err != nil {
+			return err
+		}
+		return visitInOrder(slices.DeleteFunc(elements, func(entry element) bool { return !keys.containsKey(entry.key) }), order, visit)
+	})
+}
+
+func (p *page) visitLeaves(keys interval, order Order, visit func(leaf page) error) error {
+	if len(p.children) == 0 {
+		return visit(*p)
 	}
-	content, err := p.readContent(file)
-	if err != nil {
-		return err
-	}
-	elements, err := decodeElements(content)
-	if err != nil {
-		return err
-	}
-	return visitInOrder(slices.DeleteFunc(elements, func(entry element) bool { return !keys.containsKey(entry.key) }), order, visit)
+	return visitInOrder(p.selectChildren(keys, 0), order, func(child page) error { return child.visitLeaves(keys, order, visit) })
 }
 
 func visitInOrder[Item any](items []Item, order Order, visit func(Item) error) error {

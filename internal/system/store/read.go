@@ -63,18 +63,21 @@ func (s *Store) Scan(bucket Bucket, prefix []byte, visit func(key, value []byte)
 }
 
 // ScanKeys is Scan for a range of any size, in constant memory. It verifies each record and passes only its key to
-// visit. It may or may not visit a key that is written or deleted during the call.
+// visit, which must not keep it or call the store. It may or may not visit a key that is written or deleted during the call.
 func (s *Store) ScanKeys(bucket Bucket, prefix []byte, visit func(key []byte)) error {
 	keys := keyRange{key: prefix, isPrefix: true}.getInterval()
 	for {
-		records, err := s.readRecords(bucket, keys, Ascending, keyBatchSize)
-		for _, record := range records {
-			visit(record.Key)
-		}
-		if len(records) < keyBatchSize {
+		var lastKey []byte
+		count := 0
+		err := s.visitRecords(bucket, keys, Ascending, keyBatchSize, func(key, _ []byte) {
+			visit(key)
+			lastKey = append(lastKey[:0], key...)
+			count++
+		})
+		if err != nil || count < keyBatchSize {
 			return err
 		}
-		keys.start = buildSuccessor(records[keyBatchSize-1].Key)
+		keys.start = buildSuccessor(lastKey)
 	}
 }
 
@@ -95,18 +98,40 @@ func (s *Store) ReadPage(bucket Bucket, after []byte, limit int, order Order) ([
 	return s.readRecords(bucket, interval{start: buildSuccessor(after)}, order, limit)
 }
 
-// readRecords reads from the last synced commit, so it does not wait for one in progress.
 func (s *Store) readRecords(bucket Bucket, keys interval, order Order, limit int) ([]Record, error) {
-	current, err := s.acquireSnapshot()
+	return copyRecords(s, bucket, keys, order, limit)
+}
+
+func (s *snapshot) readRecords(bucket Bucket, keys interval, order Order, limit int) ([]Record, error) {
+	return copyRecords(s, bucket, keys, order, limit)
+}
+
+type recordSource interface {
+	visitRecords(bucket Bucket, keys interval, order Order, limit int, visit func(key, value []byte)) error
+}
+
+func copyRecords(source recordSource, bucket Bucket, keys interval, order Order, limit int) (records []Record, _ error) {
+	err := source.visitRecords(bucket, keys, order, limit, func(key, value []byte) {
+		records = append(records, Record{Bucket: bucket, Key: bytes.Clone(key), Value: bytes.Clone(value)})
+	})
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", s.path, err)
-	}
-	defer current.readers.Done()
-	records, err := current.readRecords(bucket, keys, order, limit)
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", s.path, s.recordFault(err))
+		return nil, err
 	}
 	return records, nil
+}
+
+// visitRecords reads from the last synced commit, so it does not wait for one in progress. The arguments of visit are valid
+// only during its call.
+func (s *Store) visitRecords(bucket Bucket, keys interval, order Order, limit int, visit func(key, value []byte)) error {
+	current, err := s.acquireSnapshot()
+	if err != nil {
+		return fmt.Errorf("read %s: %w", s.path, err)
+	}
+	defer current.readers.Done()
+	if err := current.visitRecords(bucket, keys, order, limit, visit); err != nil {
+		return fmt.Errorf("read %s: %w", s.path, s.recordFault(err))
+	}
+	return nil
 }
 
 func (s *Store) acquireSnapshot() (*snapshot, error) {
@@ -122,27 +147,26 @@ func (s *Store) acquireSnapshot() (*snapshot, error) {
 	return s.synced, nil
 }
 
-func (s *snapshot) readRecords(bucket Bucket, keys interval, order Order, limit int) ([]Record, error) {
+func (s *snapshot) visitRecords(bucket Bucket, keys interval, order Order, limit int, visit func(key, value []byte)) error {
 	root, found := s.buckets[bucket]
 	if !found || limit <= 0 {
-		return nil, nil
+		return nil
 	}
-	var records []Record
 	err := root.visitElements(s.file, keys, order, func(entry element) error {
 		value, err := decodeValue(bucket, entry.key, entry.value)
 		if err != nil {
 			return err
 		}
-		records = append(records, Record{Bucket: bucket, Key: bytes.Clone(entry.key), Value: bytes.Clone(value)})
-		if len(records) == limit {
+		visit(entry.key, value)
+		if limit--; limit == 0 {
 			return errLimitReached
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, errLimitReached) {
-		return nil, err
+	if errors.Is(err, errLimitReached) {
+		return nil
 	}
-	return records, nil
+	return err
 }
 
 func (s *snapshot) readMetadata() (map[string]string, error) {

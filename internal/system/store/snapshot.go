@@ -76,7 +76,7 @@ func (s *snapshot) prepareCommit(changes []change) (known pageSet, err error) {
 		known[root.offset] = root
 	}
 	for _, parent := range needed {
-		if _, err := parent.readContent(s.file); err != nil {
+		if _, err := parent.readContent(s.file, nil); err != nil {
 			return nil, err
 		}
 		for index, child := range parent.children {

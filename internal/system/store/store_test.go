@@ -301,3 +301,18 @@ func TestReadPageFollowsTheCursorInBothOrders(t *testing.T) {
 		}
 	}
 }
+
+// The garbage collector falls behind on busy cores, so garbage raises a start's peak memory.
+func TestScanKeysCopiesNoRecord(t *testing.T) {
+	const recordCount, valueSize = 16 * keyBatchSize, 96
+	store := openStore(t, t.TempDir())
+	var records []Record
+	for index := range recordCount {
+		records = append(records, Record{testBucket, fmt.Appendf(nil, "%08d", index), make([]byte, valueSize)})
+	}
+	require.NoError(t, store.Write(records...))
+	count := testing.AllocsPerRun(1, func() { require.NoError(t, store.ScanKeys(testBucket, nil, func([]byte) {})) })
+	if count > 1.5*recordCount {
+		t.Errorf("ScanKeys makes %.0f allocations for %d records, expected no copy of a record", count, recordCount)
+	}
+}
