@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvara-chain/tuvara/internal/system/cgroup"
+	"github.com/tuvara-chain/tuvara/internal/system/pacer/burner"
 )
 
 // Limits of Config.
@@ -168,7 +169,7 @@ func New(config Config) (*Pacer, error) {
 		config:         config,
 		workerSlots:    semaphore.NewWeighted(int64(config.Workers)),
 		backgroundSlot: semaphore.NewWeighted(1),
-		policy:         newPolicy(config, cores),
+		policy:         newPolicy(config, cores, burner.ReadStealTime),
 		quotas:         quotas,
 		warningLimiter: rate.Sometimes{Interval: warningInterval},
 	}

@@ -21,6 +21,8 @@ type policy struct {
 	// cores is the CPU time per wall time that the affinity mask and the quotas allow.
 	cores        float64
 	runningCount atomic.Int64
+	// readStealTime is burner.ReadStealTime.
+	readStealTime func() (steal, busy time.Duration)
 
 	mutex sync.Mutex
 	// speed is one worker's CPU time per wall time in the last complete window.
@@ -32,11 +34,16 @@ type policy struct {
 	previousGain float64
 	// escalatedUntil is when idle priority is tried again.
 	escalatedUntil time.Time
+	// previousSteal and previousBusy were read at the end of the previous window.
+	previousSteal, previousBusy time.Duration
 }
 
-func newPolicy(config Config, cores float64) *policy {
+func newPolicy(config Config, cores float64, readStealTime func() (steal, busy time.Duration)) *policy {
 	speed := min(config.CPULimit, cores/float64(config.Workers))
-	return &policy{burn: config.Burn, workers: config.Workers, cpuLimit: config.CPULimit, cores: cores, speed: speed, projectedSpeed: speed}
+	return &policy{
+		burn: config.Burn, workers: config.Workers, cpuLimit: config.CPULimit, cores: cores, readStealTime: readStealTime,
+		speed: speed, projectedSpeed: speed,
+	}
 }
 
 func (p *policy) isEscalated(now time.Time) bool {
@@ -70,8 +77,9 @@ func (p *policy) recordProgress(now time.Time, goal goal, cpu, wall time.Duratio
 	p.windowCPU = 0
 	p.windowWall = 0
 	var gain float64
+	possibleSpeed := p.estimateEscalatedSpeed(p.measureCoreSpeed())
 	if p.isLate(now, goal) {
-		gain = p.estimateEscalatedSpeed() / p.speed
+		gain = possibleSpeed / p.speed
 	}
 	if gain >= immediateEscalationGain || min(gain, p.previousGain) >= minEscalationGain {
 		escalated = !now.Before(p.escalatedUntil)
@@ -80,7 +88,7 @@ func (p *policy) recordProgress(now time.Time, goal goal, cpu, wall time.Duratio
 	p.previousGain = gain
 	expectedSpeed := p.speed
 	if escalated {
-		expectedSpeed = p.estimateEscalatedSpeed()
+		expectedSpeed = possibleSpeed
 	}
 	p.projectedSpeed += (expectedSpeed - p.projectedSpeed) / projectionWindowCount
 	return escalated
@@ -94,13 +102,24 @@ func (p *policy) isLate(now time.Time, goal goal) bool {
 	return p.speed == minSpeed || scaleBySpeed(p.computeWork(goal.jobCount), p.speed) > goal.finishBy.Sub(now)
 }
 
+// measureCoreSpeed returns the CPU time per wall time that the hypervisor has given a busy core since the previous call.
+func (p *policy) measureCoreSpeed() float64 {
+	totalSteal, totalBusy := p.readStealTime()
+	steal, busy := totalSteal-p.previousSteal, totalBusy-p.previousBusy
+	p.previousSteal, p.previousBusy = totalSteal, totalBusy
+	if steal <= 0 || busy <= 0 {
+		return 1
+	}
+	return float64(busy) / float64(busy+steal)
+}
+
 // estimateEscalatedSpeed returns the most that normal priority can achieve. It assumes that the CPU time which the burns
 // did not get went to threads that never sleep, and that all threads would share the cores equally. A competitor that does
-// sleep would only be delayed, and take the same time later.
-func (p *policy) estimateEscalatedSpeed() float64 {
+// sleep would only be delayed, and take the same time later. No priority recovers what coreSpeed lacks of 1.
+func (p *policy) estimateEscalatedSpeed(coreSpeed float64) float64 {
 	burnCount := float64(max(p.runningCount.Load(), 1))
-	competitorCount := max(p.cores-burnCount*p.speed, 0)
-	return min(p.cores/(burnCount+competitorCount), p.cpuLimit)
+	competitorCount := max(p.cores-burnCount*p.speed/coreSpeed, 0)
+	return coreSpeed * min(p.cores/(burnCount+competitorCount), p.cpuLimit)
 }
 
 // isRestartFaster reports whether the policy has escalated, and a step of length would finish sooner from the beginning

@@ -21,3 +21,6 @@ func ReadProcessCPU(int) time.Duration { return 0 }
 
 // ReadIdleTime returns 0, because the idle time is unknown on this system.
 func ReadIdleTime() time.Duration { return 0 }
+
+// ReadStealTime returns zeros, because both times are unknown on this system.
+func ReadStealTime() (steal, busy time.Duration) { return 0, 0 }

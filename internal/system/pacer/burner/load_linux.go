@@ -12,25 +12,46 @@ const (
 	statBufferSize = 32 << 10
 )
 
+// The indices of the fields in a core's line of /proc/stat.
+const (
+	statUser = 1 + iota
+	statNice
+	statSystem
+	statIdle
+	statIOWait
+	statIRQ
+	statSoftIRQ
+	statSteal
+)
+
 // ReadIdleTime returns the sum of the idle times of the cores that this process may use, or 0 if it is unknown.
-func ReadIdleTime() (idle time.Duration) {
+func ReadIdleTime() time.Duration { return readCoreTimes(statIdle, statIOWait) }
+
+// ReadStealTime returns for how long a hypervisor has withheld those cores, and for how long they have run threads.
+func ReadStealTime() (steal, busy time.Duration) {
+	return readCoreTimes(statSteal), readCoreTimes(statUser, statNice, statSystem, statIRQ, statSoftIRQ)
+}
+
+func readCoreTimes(fields ...int) time.Duration {
 	var affinity [128]uint64
 	_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_GETAFFINITY, 0, unsafe.Sizeof(affinity), uintptr(unsafe.Pointer(&affinity)))
 	var buffer [statBufferSize]byte
-	return sumIdleTimes(readFile("/proc/stat", buffer[:]), affinity[:])
+	return sumCoreTimes(readFile("/proc/stat", buffer[:]), affinity[:], fields...)
 }
 
-// sumIdleTimes reads the lines "cpuN user nice system idle iowait ...", for each bit N that is set in affinity.
-func sumIdleTimes(stat []byte, affinity []uint64) (idle time.Duration) {
+// sumCoreTimes adds fields of the lines "cpuN ...", for each bit N that is set in affinity.
+func sumCoreTimes(stat []byte, affinity []uint64, fields ...int) (sum time.Duration) {
 	_, stat = cutAt(stat, '\n') // The first line has the machine's totals.
 	for len(stat) > len("cpu") && string(stat[:len("cpu")]) == "cpu" {
 		var line []byte
 		line, stat = cutAt(stat[len("cpu"):], '\n')
 		if core := parseField(line, 0); core/64 < len(affinity) && affinity[core/64]>>(core%64)&1 == 1 {
-			idle += time.Duration(parseField(line, 4)+parseField(line, 5)) * statTick
+			for _, field := range fields {
+				sum += time.Duration(parseField(line, field)) * statTick
+			}
 		}
 	}
-	return idle
+	return sum
 }
 
 // readRunnableCount returns the machine's runnable threads, this one included, or 0 if /proc/loadavg is unreadable.

@@ -28,6 +28,7 @@ const (
 // but between groups the kernel alternates, so a chain node in another cgroup or session would lose half of the core.
 // That alternation shows as frequent preemptions.
 type yielder struct {
+	switchCount              int
 	preemptionCount          int
 	sincePreemption          time.Duration
 	pauseExcess              time.Duration
@@ -46,7 +47,7 @@ func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
 			nodeCPU = ReadProcessCPU(syscall.Getppid())
 			elapsed -= nodeCPU - previousNodeCPU
 		}
-		isContended := y.recordQuantum(cpu-previousCPU, elapsed)
+		isContended := y.recordQuantum(cpu-previousCPU, elapsed, readSwitchCount())
 		if isContended && burned < duration && wall.After(y.sharingEnd) {
 			waitForFreeCore()
 			y.recordPause(wall, time.Now())
@@ -57,13 +58,23 @@ func (y *yielder) burnCPU(duration time.Duration) (burned time.Duration) {
 	return burned
 }
 
-// recordQuantum reports whether the quantum shows that the core is contended.
-func (y *yielder) recordQuantum(cpu, wall time.Duration) bool {
+// readSwitchCount returns the calling thread's involuntary context switches.
+func readSwitchCount() int {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_THREAD, &usage) // It fails only for invalid arguments.
+	return int(usage.Nivcsw)
+}
+
+// recordQuantum reports whether the quantum shows that the core is contended. Time that was lost while switchCount
+// stayed the same went to the hypervisor, and not to another process.
+func (y *yielder) recordQuantum(cpu, wall time.Duration, switchCount int) bool {
+	hasSwitched := switchCount != y.switchCount
+	y.switchCount = switchCount
 	y.sincePreemption += cpu
 	if y.sincePreemption > maxPreemptionGap {
 		y.preemptionCount = 0
 	}
-	if wall-cpu < minPreemption {
+	if !hasSwitched || wall-cpu < minPreemption {
 		return false
 	}
 	y.preemptionCount++
@@ -79,8 +90,8 @@ func (y *yielder) recordPause(start, end time.Time) {
 	}
 }
 
-// waitForFreeCore returns at once if nothing else is runnable, as after a hypervisor's steal time. That count covers the
-// whole machine, so a process that is pinned to part of a busy one waits for the idle time of its own cores to advance.
+// waitForFreeCore returns at once if nothing else is runnable. That count covers the whole machine,
+// so a process that is pinned to part of a busy one waits for the idle time of its own cores to advance.
 func waitForFreeCore() {
 	var idleTime, idleCheckAt time.Duration
 	for paused := time.Duration(0); paused < maxPause && readRunnableCount() > runtime.NumCPU(); {

@@ -9,17 +9,19 @@ func TestOnlyRepeatedPreemptionIsContention(t *testing.T) {
 	for _, test := range []struct {
 		name                string
 		runTime, preemption time.Duration
+		switchCount         int
 		expected            bool
 	}{
-		{"alternating time slices", 3 * time.Millisecond, 3 * time.Millisecond, true},
-		{"a packet every millisecond", time.Millisecond, 100 * time.Microsecond, false},
-		{"a job of higher priority", 800 * time.Millisecond, 200 * time.Millisecond, false},
+		{"alternating time slices", 3 * time.Millisecond, 3 * time.Millisecond, 1, true},
+		{"steal time", 3 * time.Millisecond, 3 * time.Millisecond, 0, false},
+		{"a packet every millisecond", time.Millisecond, 100 * time.Microsecond, 1, false},
+		{"a job of higher priority", 800 * time.Millisecond, 200 * time.Millisecond, 1, false},
 	} {
 		var detector yielder
 		var isContended bool
-		for range 10 {
-			detector.recordQuantum(test.runTime, test.runTime)
-			isContended = detector.recordQuantum(yieldQuantum, yieldQuantum+test.preemption)
+		for index := range 10 {
+			detector.recordQuantum(test.runTime, test.runTime, index*test.switchCount)
+			isContended = detector.recordQuantum(yieldQuantum, yieldQuantum+test.preemption, (index+1)*test.switchCount)
 		}
 		if isContended != test.expected {
 			t.Errorf("%s: contended is %v", test.name, isContended)
@@ -47,10 +49,16 @@ func TestOnlyLastingContentionEndsThePauses(t *testing.T) {
 
 func TestIdleTimeCoversOnlyUsableCores(t *testing.T) {
 	const stat = "cpu  9 9 9 900 90 9\ncpu0 1 2 3 100 10 4\ncpu1 1 2 3 200 20 4\ncpu65 1 2 3 300 30 4\ncpu128 1 2 3 300 30 4\nintr 1 2 3 4 5 6\n"
-	if idle := sumIdleTimes([]byte(stat), []uint64{0b01, 0b10}); idle != 4400*time.Millisecond {
+	if idle := sumCoreTimes([]byte(stat), []uint64{0b01, 0b10}, statIdle, statIOWait); idle != 4400*time.Millisecond {
 		t.Errorf("the idle time of cores 0 and 65 is %s, expected 4.4s", idle)
 	}
 	if idle := ReadIdleTime(); idle <= 0 {
 		t.Errorf("this machine's idle time is %s, expected a positive value", idle)
+	}
+}
+
+func TestStealTimeIsTheEighthField(t *testing.T) {
+	if steal := sumCoreTimes([]byte("cpu  9\ncpu0 1 2 3 4 5 6 7 80 9 10\n"), []uint64{1}, statSteal); steal != 800*time.Millisecond {
+		t.Errorf("the steal time is %s, expected 800ms", steal)
 	}
 }
