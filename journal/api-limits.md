@@ -28,5 +28,5 @@ Three alternating runs on three shared cores:
 
 The 0.76 s is three minimum lifetimes, for the 1,488 connections ahead in the kernel's backlog.
 
-**Cost.** Two readers without the token that do not read can deny one large route to other such readers for 30 s at a time.
+**Cost.** Two readers without the token that do not read could deny one large route to other such readers, until [K27](bugs/K27-gossip-and-transport-slots.md).
 Replies up to 64 KiB release their slot before they are sent, so this cannot affect a scrape or the status page at 150 members.

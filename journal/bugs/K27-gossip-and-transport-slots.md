@@ -11,6 +11,16 @@
 
 **Cost.** Fewer handshakes per second under a limit below 4,096 descriptors.
 
-**Open: the API's large routes.** Two readers without the token that do not read deny one route to other such readers. Evicting the slowest would only raise
-that number to about six, because the memory for replies is bounded and anonymous connections are free. Sharing one reply per URL was not tried.
-`TestTwoSlowReadersLeaveALargeRouteToOthers` is the expected failure.
+## The API's large routes
+
+- **Symptom:** Two readers without the token that did not read denied one route to all other such readers, for 30 s at a time.
+- **Cause:** Each kept one of the route's two slots until its write timeout.
+- **Fix:** Equal requests that wait for a slot share the next reply, so their number does not matter. A reply that has waited for 5 s evicts
+  the oldest stalled reply, else the newest. A reply is safe from that for a second, divided by the length of the queue, so requests for many epochs drain too.
+- **Cost:** Without the token, a download of over 5 s can be reset while two other such readers use its route; sooner if many URLs of the route
+  are queued. A 503 comes after 15 s instead of 10 s. Each reply is copied once.
+- **Tests:** `TestSlowReadersLeaveALargeRouteToOthers`, `TestStalledReplyIsEvictedBeforeASlowOne`. They replace an expected failure whose handler
+  slept instead of writing, which no eviction of a reader can end.
+
+**Rejected.** Eviction alone makes the queue as long as the number of connections. Sharing alone leaves both slots with the stalled readers.
+Joining a reply that is already built could answer with the state from before a confirmed write.

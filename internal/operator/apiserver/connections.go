@@ -53,6 +53,13 @@ func (c *connection) getRank() evictionRank {
 	return rankBusy
 }
 
+// disableLinger makes Close reset the connection. Otherwise the kernel would keep the unsent part of the reply.
+func (c *connection) disableLinger() {
+	if tcpSocket, isTCP := c.socket.(*net.TCPConn); isTCP {
+		_ = tcpSocket.SetLinger(0)
+	}
+}
+
 // connectionTable bounds a server's connections without refusing any: only its request shows whether a new connection
 // belongs to the chain node, so it replaces the oldest connection of the lowest rank.
 type connectionTable struct {
@@ -90,10 +97,7 @@ func (t *connectionTable) evictConnection() time.Duration {
 		if delay := minConnectionLifetime - time.Since(evicted.acceptedAt); delay > 0 {
 			return delay
 		}
-		// Without a reset, the kernel would keep the unsent part of the reply.
-		if tcpSocket, isTCP := evicted.socket.(*net.TCPConn); isTCP {
-			_ = tcpSocket.SetLinger(0)
-		}
+		evicted.disableLinger()
 	}
 	_ = evicted.socket.Close()
 	t.removeConnection(slices.Index(t.connections, evicted))
@@ -115,6 +119,14 @@ func (t *connectionTable) recordState(socket net.Conn, state http.ConnState) {
 		t.removeConnection(index)
 	default:
 		t.connections[index].isIdle = state == http.StateIdle
+	}
+}
+
+// resetConnection makes all writes to the connection of request fail.
+func resetConnection(request *http.Request) {
+	if served, found := request.Context().Value(connectionKey{}).(*connection); found {
+		served.disableLinger()
+		_ = served.socket.Close()
 	}
 }
 

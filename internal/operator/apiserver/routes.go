@@ -69,7 +69,7 @@ type Route struct {
 func ListRoutes(config Config) []Route {
 	h := handlers{config.Node}
 	return slices.Concat(listMonitoringRoutes(config), listBeaconRoutes(config), []Route{
-		{http.MethodGet, "/v1/epochs", limitMemory(serveJSON(h.listEpochs))},
+		{http.MethodGet, "/v1/epochs", limitMemory(serveJSON(h.listEpochs), "limit")},
 		{http.MethodGet, "/v1/epochs/{epoch}", limitMemory(serveEpochValue(h.node.GetEpoch))},
 		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
 		{http.MethodDelete, "/v1/epochs/{epoch}", serveEpochJSON(h.cancelEpoch)},

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func serveRequest(ctx context.Context, handler http.Handler, method, path, token string) *httptest.ResponseRecorder {
@@ -103,27 +102,6 @@ func TestOnlyTheBeaconAnswersACORSPreflight(t *testing.T) {
 			t.Errorf("%s: reply is %d with %v, expected an allowed preflight: %t", path, reply.Code, reply.Header(), expected)
 		}
 	}
-}
-
-func TestTwoSlowReadersLeaveALargeRouteToOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		handler := limitMemory(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == "/unread" {
-				<-time.After(writeTimeout)
-			}
-		}))
-		var readers sync.WaitGroup
-		defer readers.Wait()
-		for range 2 {
-			readers.Go(func() { serveRequest(t.Context(), handler, http.MethodGet, "/unread", "") })
-		}
-		synctest.Wait()
-		var violation error
-		if reply := serveRequest(t.Context(), handler, http.MethodGet, "/", ""); reply.Code == http.StatusServiceUnavailable {
-			violation = fmt.Errorf("a third reader gets %s", reply.Body)
-		}
-		require.KnownBug(t, "K27", violation)
-	})
 }
 
 // url.URL.Query drops such a parameter, which would skip the check that it asks for.

@@ -17,6 +17,18 @@ type recordedReply struct {
 func (r *recordedReply) Header() http.Header        { return r.header }
 func (r *recordedReply) WriteHeader(statusCode int) { r.statusCode = statusCode }
 
+func recordReply(handler http.Handler, request *http.Request) *recordedReply {
+	reply := &recordedReply{header: http.Header{}, statusCode: http.StatusOK}
+	handler.ServeHTTP(reply, request)
+	return reply
+}
+
+func (r *recordedReply) sendHeader(writer http.ResponseWriter) {
+	startWriteTimeout(writer)
+	maps.Copy(writer.Header(), r.header)
+	writer.WriteHeader(r.statusCode)
+}
+
 // shareReply wraps a route whose reply is equal for all requests. Those that arrive while one reply is being built share the
 // next, so a request waits for at most two replies, and gets none that was begun before it arrived.
 func shareReply(next http.Handler) http.Handler {
@@ -31,16 +43,13 @@ func shareReply(next http.Handler) http.Handler {
 			// One client's Accept header must not select the format for the others.
 			request = request.Clone(request.Context())
 			clear(request.Header)
-			newest = &recordedReply{header: http.Header{}, statusCode: http.StatusOK}
-			next.ServeHTTP(newest, request)
+			newest = recordReply(next, request)
 		}
 		return newest
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		reply := getReply(request)
-		startWriteTimeout(writer)
-		maps.Copy(writer.Header(), reply.header)
-		writer.WriteHeader(reply.statusCode)
+		reply.sendHeader(writer)
 		_, _ = writer.Write(reply.Bytes()) // It fails only if the client has disconnected.
 	})
 }
