@@ -173,7 +173,11 @@ func (f fixtureNode) checkOnlyDueTimesAreWithheld() {
 	defer f.Launcher.Kill(f.node)
 	var expected durableState
 	require.NoError(f.t, json.Unmarshal(readFile(f.t, f.source, fixtureState), &expected))
-	actual, _ := readDurableState(f.t.Context(), f.client, fixtureLastEpoch) // It fails for each info. Any other gap is a difference.
+	actual, err := readDurableState(f.t.Context(), f.client, fixtureLastEpoch)
+	// errors.Join puts each error on one line.
+	if infoCount := fixtureLastEpoch - 1; err == nil || 1+strings.Count(err.Error(), "\n") != infoCount {
+		f.t.Fatalf("reading the state gives %v, expected only the %d errors of the infos", err, infoCount)
+	}
 	for description := range expected.Values {
 		var epoch, number uint64
 		if strings.HasSuffix(description, " beacon") {

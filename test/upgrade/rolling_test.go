@@ -31,6 +31,7 @@ var (
 	beaconPeriod     = flag.Duration("beacon-period", time.Second, "the network's beacon_period")
 	burn             = flag.Duration("burn", 50*time.Millisecond, "CPU time per dealing")
 	seed             = flag.Uint64("seed", 1, "seed for the order of the upgrades and the address changes")
+	isThirdRelease   = flag.Bool("third-release", false, "the previous release reads database format 2, and syncs its newest rounds only on SIGTERM")
 )
 
 // churnRate is in address changes per second.
@@ -108,7 +109,13 @@ func (u *rollingUpgrade) runEpochs(ctx context.Context) error {
 	if err := errors.Join(u.RecordHandover(ctx, last, u.Nodes), u.WaitForNewestRecords(ctx, u.Nodes)); err != nil {
 		return err
 	}
-	return u.compareStatesAround(ctx, u.Nodes, func() error { return u.expectReleaseRefusesDatabases(ctx) })
+	if *isThirdRelease {
+		return errors.Join(u.replaceBinary(ctx, u.Nodes, u.releaseBinary), u.upgradeNodes(ctx, u.Nodes))
+	}
+	return u.compareStatesAround(ctx, u.Nodes, func() error {
+		u.Kill(u.Nodes)
+		return u.expectReleaseRefusesDatabases(ctx)
+	})
 }
 
 func (u *rollingUpgrade) runEpoch(ctx context.Context, step epochStep) (*chain.Announcement, error) {
@@ -239,8 +246,12 @@ func (u *rollingUpgrade) upgradeNodes(ctx context.Context, nodes []manifest.Node
 func (u *rollingUpgrade) replaceBinary(ctx context.Context, nodes []manifest.Node, binary string) error {
 	return u.compareStatesAround(ctx, nodes, func() error {
 		for _, node := range nodes {
+			if *isThirdRelease && binary == u.binary {
+				u.Terminate(node)
+			}
 			u.Launcher.SetOverrides(node, launcher.Overrides{Binary: binary})
 		}
+		u.Kill(nodes)
 		return nil
 	})
 }
@@ -259,9 +270,9 @@ func (u *rollingUpgrade) expectReleaseRefusesDatabases(ctx context.Context) erro
 	})
 }
 
-// compareStatesAround kills nodes, calls whileStopped and restarts them. They are cut off meanwhile, so no peer can
+// compareStatesAround calls stopNodes and restarts nodes. They are cut off meanwhile, so no peer can
 // replace what they lose.
-func (u *rollingUpgrade) compareStatesAround(ctx context.Context, nodes []manifest.Node, whileStopped func() error) error {
+func (u *rollingUpgrade) compareStatesAround(ctx context.Context, nodes []manifest.Node, stopNodes func() error) error {
 	if err := u.CutOff(ctx, nodes); err != nil {
 		return err
 	}
@@ -269,8 +280,7 @@ func (u *rollingUpgrade) compareStatesAround(ctx context.Context, nodes []manife
 	if err != nil {
 		return err
 	}
-	u.Kill(nodes)
-	if err := whileStopped(); err != nil {
+	if err := stopNodes(); err != nil {
 		return err
 	}
 	if err := u.Restart(ctx, nodes); err != nil {
