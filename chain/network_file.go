@@ -26,7 +26,6 @@ type networkJSON struct {
 type scheduleJSON struct {
 	GenesisTime     string  `json:"genesis_time"`
 	Seed            string  `json:"seed"`
-	SeedHash        *string `json:"seed_hash,omitempty"`
 	CommitteeSize   *int    `json:"committee_size,omitempty"`
 	EpochLength     *string `json:"epoch_length,omitempty"`
 	CeremonyTimeout *string `json:"ceremony_timeout,omitempty"`
@@ -93,11 +92,7 @@ func decodeSeeds(texts []string, destination *[]Seed) error {
 
 func parseSchedule(document *scheduleJSON) (schedule *Schedule, err error) {
 	schedule = &Schedule{Seed: document.Seed}
-	if document.SeedHash != nil {
-		err = decodeHex("schedule.seed_hash", *document.SeedHash, schedule.SeedHash[:])
-	}
 	return schedule, cmp.Or(
-		err,
 		decodeTime("schedule.genesis_time", document.GenesisTime, &schedule.GenesisTime),
 		decodeInteger("schedule.committee_size", document.CommitteeSize, &schedule.CommitteeSize),
 		decodeDuration("schedule.epoch_length", document.EpochLength, &schedule.EpochLength),
@@ -131,10 +126,6 @@ func (n Network) MarshalJSON() ([]byte, error) {
 			CommitteeSize:   &committeeSize,
 			EpochLength:     formatDuration(schedule.EpochLength),
 			CeremonyTimeout: formatDuration(schedule.CeremonyTimeout),
-		}
-		if schedule.SeedHash != (Hash{}) {
-			seedHash := schedule.SeedHash.String()
-			document.Schedule.SeedHash = &seedHash
 		}
 		// A release without version 2 refuses the field, so the default is omitted.
 		if schedule.ProtocolVersion > ProtocolVersion {

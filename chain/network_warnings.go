@@ -37,6 +37,8 @@ func describeAmbiguousCharacter(character rune) string {
 		return "an invisible character"
 	case unicode.In(character, unicode.Mn, hangulJamo):
 		return "a combining character, as in a decomposed accent"
+	case unicode.ToLower(unicode.ToUpper(character)) != character || character == 'ß':
+		return "a letter whose upper case gives another seed"
 	}
 	return ""
 }

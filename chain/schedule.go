@@ -21,11 +21,8 @@ const scheduleDomain = "tuvara/schedule/v1"
 // each epoch.
 type Schedule struct {
 	GenesisTime time.Time
-	// Seed is any text; letter case and surrounding space are ignored. Letters without a one-to-one upper case,
-	// such as "ς" and "ß", are refused.
-	Seed string
-	// SeedHash, if not zero, replaces Seed. It is the SHA-256 of a trimmed seed after [strings.ToLower].
-	SeedHash        Hash
+	// Seed is any text; letter case and surrounding space are ignored.
+	Seed            string
 	CommitteeSize   int
 	EpochLength     time.Duration
 	CeremonyTimeout time.Duration
@@ -38,7 +35,6 @@ func (s *Schedule) applyDefaults() *Schedule {
 	return &Schedule{
 		GenesisTime:     s.GenesisTime.UTC(),
 		Seed:            strings.ToLower(strings.TrimSpace(s.Seed)),
-		SeedHash:        s.SeedHash,
 		CommitteeSize:   cmp.Or(s.CommitteeSize, DefaultCommitteeSize),
 		EpochLength:     cmp.Or(s.EpochLength, DefaultEpochLength),
 		CeremonyTimeout: cmp.Or(s.CeremonyTimeout, DefaultCeremonyTimeout),
@@ -49,7 +45,6 @@ func (s *Schedule) applyDefaults() *Schedule {
 func (s *Schedule) normalize(validatorCount int) (*Schedule, error) {
 	schedule := s.applyDefaults()
 	if err := cmp.Or(
-		schedule.validateSeed(),
 		validateTime("schedule.genesis_time", schedule.GenesisTime),
 		validateDuration("schedule.epoch_length", schedule.EpochLength),
 		validateDuration("schedule.ceremony_timeout", schedule.CeremonyTimeout),
@@ -76,7 +71,7 @@ func (n *Network) ScheduledAnnouncements(now time.Time) (announcements []*Announ
 		return nil, time.Time{}
 	}
 	schedule := n.Schedule.applyDefaults()
-	shuffled := shuffleValidators(n.Validators, schedule.computeSeedHash())
+	shuffled := shuffleValidators(n.Validators, schedule.Seed)
 	var activeEpoch uint64
 	if elapsed := now.Sub(schedule.GenesisTime.Add(schedule.CeremonyTimeout)); elapsed >= 0 {
 		activeEpoch = uint64(elapsed/schedule.EpochLength) + 1
@@ -101,7 +96,7 @@ func (n *Network) DeriveAnnouncement(epoch uint64) (*Announcement, error) {
 	if epoch < 1 || epoch > lastEpoch {
 		return nil, fmt.Errorf("epoch is %d, expected 1 to %d, the schedule's last epoch in the year %d", epoch, lastEpoch, maxYear)
 	}
-	return n.buildAnnouncement(epoch, shuffleValidators(n.Validators, schedule.computeSeedHash())), nil
+	return n.buildAnnouncement(epoch, shuffleValidators(n.Validators, schedule.Seed)), nil
 }
 
 func (n *Network) buildAnnouncement(epoch uint64, shuffled []Validator) *Announcement {
@@ -123,9 +118,10 @@ func (n *Network) buildAnnouncement(epoch uint64, shuffled []Validator) *Announc
 	return announcement.applyDefaults()
 }
 
-// shuffleValidators sorts by a hash of seedHash and ID, so the result does not
+// shuffleValidators sorts by a hash of seed and ID, so the result does not
 // depend on the order of the network file.
-func shuffleValidators(validators []Validator, seedHash Hash) []Validator {
+func shuffleValidators(validators []Validator, seed string) []Validator {
+	seedHash := Hash(sha256.Sum256([]byte(seed)))
 	ranks := make(map[ValidatorID]Hash, len(validators))
 	for _, validator := range validators {
 		ranks[validator.ID] = sha256.Sum256(joinUnderDomain(scheduleDomain, seedHash[:], validator.ID[:]))
