@@ -1,12 +1,10 @@
 package tuvara
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
@@ -20,6 +18,7 @@ func TestMissingMembersAreReportedOnlyWhenFinal(t *testing.T) {
 		view.IsCancelled = test.isCancelled
 		view.Status.State = api.StateFailed
 		view.Status.Members = members
+		view.Status.ProgressAfterAbort = members
 		view.Status.IsArchived = test.isArchived
 		if test.isRecorded {
 			view.Status.ProgressAtEnd = members
@@ -48,9 +47,7 @@ func TestRetiredFailureNamesNoMemberThatAborted(t *testing.T) {
 	view := epochs.View{Announcement: &chain.Announcement{}, IsRetiredFailure: true}
 	view.Status.State = api.StateFailed
 	view.Status.Members = []api.MemberProgress{{Dealt: true}, {Aborted: true}, {Aborted: true}, {}}
-	var violation error
 	if count := len(convertView(view).Missing); count > 1 {
-		violation = fmt.Errorf("missing has %d members, expected at most the last", count)
+		t.Errorf("missing has %d members, expected at most the last", count)
 	}
-	require.KnownBug(t, "operator-19", violation)
 }

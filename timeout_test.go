@@ -27,6 +27,7 @@ func TestFailedEpochNeedsAttentionButLeavesTheNodeReady(t *testing.T) {
 	}
 }
 
+// A member fetches no transcript of a retired epoch, so it may name nobody there.
 func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
 	t.Parallel()
 	for name, isRetired := range map[string]bool{"current": false, "retired": true} {
@@ -55,8 +56,12 @@ func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
 				summaries, err := returned.ListEpochs(2)
 				require.NoError(t, err)
 				first := summaries[len(summaries)-1]
-				return first.State == api.StateFailed && strings.Contains(first.Reason, "missing: ")
+				return first.State == api.StateFailed && (isRetired || strings.Contains(first.Reason, "missing: "))
 			})
+			missing, expected := returned.WaitForState(t, 1, api.StateFailed).Missing, nodes[0].WaitForState(t, 1, api.StateFailed).Missing
+			if len(expected) != 3 || (missing != nil && !slices.Equal(missing, expected)) {
+				t.Errorf("missing is %s, and %s on a member that ran throughout; expected the three that never started", missing, expected)
+			}
 		})
 	}
 }

@@ -12,12 +12,9 @@ const maxNamedMembers = 8
 
 // ExplainFailure adds to a member's view of a ceremony without a key the first step that lacked a quorum, and the members
 // that did not finish it. It reads stored progress, so the explanation survives a restart and a cancellation.
-// progressAtEnd is the members' progress when the ceremony ended, or nil if the node has not recorded that.
+// progressAtEnd is the members' progress when the ceremony ended, or nil if the node does not know that.
 func ExplainFailure(epoch *api.Epoch, progressAtEnd []api.MemberProgress) {
-	ended := epoch
-	if progressAtEnd != nil {
-		ended = &api.Epoch{Members: progressAtEnd}
-	}
+	ended := &api.Epoch{Members: progressAtEnd}
 	counts := ended.CountMembers()
 	if counts.Dealt == 0 || (epoch.State != api.StateFailed && epoch.State != api.StateTimedOut) {
 		return
@@ -36,12 +33,7 @@ func ExplainFailure(epoch *api.Epoch, progressAtEnd []api.MemberProgress) {
 		}
 		if step.count == 0 {
 			// The agreement before this step lacked votes. Only the members that did not run until the deadline are to blame.
-			step.hasFinished = func(member api.MemberProgress) bool {
-				if progressAtEnd != nil {
-					return member.Connected
-				}
-				return member.Aborted || counts.Aborted == 0
-			}
+			step.hasFinished = func(member api.MemberProgress) bool { return member.Connected }
 		}
 		epoch.Reason += fmt.Sprintf("; this node held the %s of %d of %d members, and %d are required", step.messages, step.count, epoch.MemberCount, epoch.Quorum())
 		epoch.Missing = listMembersExcept(ended, step.hasFinished)

@@ -9,23 +9,19 @@ import (
 )
 
 func TestFailureNamesTheMembersThatStoppedIt(t *testing.T) {
-	// A word holds the initials of a member's messages: dealing, report, confirmation and abort. "n" means that it is connected.
-	// The words after a slash are the progress at the end.
+	// A word holds the initials of a member's messages at the end: dealing, report and confirmation. "n" means that it was present.
 	for _, test := range []struct{ members, expectedMissing, expectedText string }{
-		{"da da - -", "34", "dealings of 2 of 4 members, and 3 are required; missing: 33"},
-		{"da da d d", "34", "reports of 0 of 4"},
-		{"da da dra dra", "12", "reports of 2 of 4"},
-		{"da da da da", "", "reports of 0 of 4"},
-		{"dan da dan dn / dn dn d d", "34", "reports of 0 of 4"},
-		{"dan dan dn dn / dn dn - -", "34", "dealings of 2 of 4"},
-		{"dan dan dn dn", "34", "reports of 0 of 4"},
-		{"d d d d", "", "reports of 0 of 4"},
-		{"dra dr dr dra", "23", "confirmations of 0 of 4"},
-		{"drc dr dra drc", "23", "confirmations of 2 of 4"},
+		{"dn dn - -", "34", "dealings of 2 of 4 members, and 3 are required; missing: 33"},
+		{"dn dn d d", "34", "reports of 0 of 4"},
+		{"dn dn drn drn", "12", "reports of 2 of 4"},
+		{"dn dn dn dn", "", "reports of 0 of 4"},
+		{"drn dr dr drn", "23", "confirmations of 0 of 4"},
+		{"drc dr drn drc", "23", "confirmations of 2 of 4"},
+		{"n n - -", "", ""},
+		{"", "", ""},
 	} {
-		current, atEnd, _ := strings.Cut(test.members, "/")
-		epoch := api.Epoch{State: api.StateFailed, MemberCount: 4, Members: parseProgress(current)}
-		ExplainFailure(&epoch, parseProgress(atEnd))
+		epoch := api.Epoch{State: api.StateFailed, MemberCount: 4, Members: parseProgress("dn - - -")}
+		ExplainFailure(&epoch, parseProgress(test.members))
 		var missing []byte
 		for _, id := range epoch.Missing {
 			missing = append(missing, id[0])
@@ -40,7 +36,7 @@ func parseProgress(text string) (members []api.MemberProgress) {
 	for index, word := range strings.Fields(text) {
 		members = append(members, api.MemberProgress{
 			ID: chain.ValidatorID{'1' + byte(index)}, Dealt: strings.Contains(word, "d"), Reported: strings.Contains(word, "r"),
-			Confirmed: strings.Contains(word, "c"), Aborted: strings.Contains(word, "a"), Connected: strings.Contains(word, "n"),
+			Confirmed: strings.Contains(word, "c"), Connected: strings.Contains(word, "n"),
 		})
 	}
 	return members

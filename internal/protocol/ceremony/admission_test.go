@@ -266,12 +266,7 @@ func TestLateCertificateKeepsProgressOfArchivedEpoch(t *testing.T) {
 	f := newFixture(t)
 	f.HandleCancellation(f.clock.Instant)
 	f.HandleTimer(toInstant(testDeadline))
-	failure := &chain.Certificate{Epoch: 1, CeremonyID: f.id, Outcome: chain.OutcomeFailure}
-	for _, member := range []int{2, 3} {
-		abort := f.signAs(member, Message{Kind: KindAbort})
-		failure.Signatures = append(failure.Signatures, chain.MemberSignature{ShareIndex: member, Signature: abort.Signature})
-	}
-	f.HandleCertificate(f.clock.Instant, failure)
+	f.deliverFailure(2, 3)
 	progress := f.Status().ProgressAtEnd
 	if progress == nil || slices.ContainsFunc(progress, func(member api.MemberProgress) bool { return !member.Connected }) {
 		t.Errorf("the progress at the end is %+v, expected that all members were present, as before the certificate", progress)

@@ -211,6 +211,9 @@ func (c *Ceremony) HandleCertificate(now timing.Instant, certificate *chain.Cert
 // HandleCancellation archives the ceremony for good. The caller stops all jobs, and sets IsArchived from then on.
 func (c *Ceremony) HandleCancellation(now timing.Instant) Output {
 	c.setClock(now)
+	if c.outcome.success == nil && !c.HasProgressAtEnd() && c.hasObservedEnd() {
+		c.recordProgressAtEnd()
+	}
 	c.config.IsArchived = true
 	c.outcome.isDirty = true
 	return c.advance()
@@ -346,6 +349,10 @@ func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
 		return false
 	}
 	for _, signature := range certificate.Signatures {
+		if template.Kind == KindAbort && signature.ShareIndex == c.committee.self {
+			// An own abort that the summary lacks is that of another data directory.
+			c.outcome.summary.MayAbort = c.outcome.hasSyncedForAbort()
+		}
 		message := template
 		message.Author = signature.ShareIndex
 		message.Signature = signature.Signature

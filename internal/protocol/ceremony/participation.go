@@ -73,35 +73,66 @@ func (c *Ceremony) computeProgressRecordTime() time.Duration {
 	switch {
 	case !c.hasEndedWithoutKey() || c.outcome.summary.PresentAtEnd != nil:
 		return never
-	case c.guard.isCatchingUp():
+	case c.guard.isCatchingUp() || !c.hasObservedEnd():
 		return c.clock.stableSince + timing.RedialTime
 	default:
 		return c.clock.stableSince + failureTimeout
 	}
 }
 
+// recordProgressAtEnd records no messages if the transcript may lack those of healthy members.
 func (c *Ceremony) recordProgressAtEnd() {
 	summary := c.outcome.summary
-	for _, member := range c.committee.selectMembers(c.wasPresentAtEnd) {
-		(*memberBitmap)(&summary.PresentAtEnd).add(member)
+	summary.PresentAtEnd = c.selectPresentAtEnd()
+	summary.DealtAtEnd, summary.ReportedAtEnd, summary.ConfirmedAtEnd = nil, nil, nil
+	if c.hasObservedEnd() || c.hasFetchedTranscript() || c.outcome.hasSyncedForAbort() {
+		summary.DealtAtEnd = slices.Clone(summary.Dealt)
+		summary.ReportedAtEnd = slices.Clone(summary.Reported)
+		summary.ConfirmedAtEnd = slices.Clone(summary.Confirmed)
 	}
-	summary.DealtAtEnd = slices.Clone(summary.Dealt)
-	summary.ReportedAtEnd = slices.Clone(summary.Reported)
-	summary.ConfirmedAtEnd = slices.Clone(summary.Confirmed)
 	c.outcome.isDirty = true
 	c.outbox.output.MustSync = true
 }
 
-// wasPresentAtEnd uses the connections only in a process that ran at the deadline. Any other knows only who has aborted.
-func (c *Ceremony) wasPresentAtEnd(member int) bool {
-	if c.outcome.hasParticipant(KindAbort, member) {
-		return true
+// hasObservedEnd reports whether this process has taken part since before the deadline, and has caught up or had the time to.
+func (c *Ceremony) hasObservedEnd() bool {
+	observingSince := c.clock.stableSince
+	if c.guard.isCatchingUp() {
+		observingSince += timing.RedialTime
 	}
-	runningSince := c.clock.ConvertToWall(c.clock.stableSince).Add(c.GetClockCorrection())
-	if c.isParticipant() && runningSince.Before(c.committee.announcement.CeremonyDeadline) {
-		return c.peers.isResponsive(member)
+	return c.isParticipant() && !c.guard.isStandby && observingSince < c.clock.Monotonic &&
+		c.clock.ConvertToWall(observingSince).Add(c.GetClockCorrection()).Before(c.committee.announcement.CeremonyDeadline)
+}
+
+// hasFetchedTranscript reports whether f+1 of the members that answer are synced, and no sync with another is pending.
+func (c *Ceremony) hasFetchedTranscript() bool {
+	sources := c.committee.selectMembers(func(member int) bool { return c.sync.IsSynced(member) && c.peers.isResponsive(member) })
+	return len(sources) > c.committee.faultLimit && !c.sync.HasPendingPeer() && c.selectSyncRate() != noSync
+}
+
+// hasSyncedForAbort reports whether this data directory has signed an abort, which follows a sync after the deadline.
+func (o *outcome) hasSyncedForAbort() bool {
+	return o.self != 0 && o.summary.MayAbort && o.hasParticipant(KindAbort, o.self)
+}
+
+// selectPresentAtEnd uses the connections only if hasObservedEnd. A healthy member may sign no abort, so any other process
+// omits only the members that also lack the message of the last step.
+func (c *Ceremony) selectPresentAtEnd() memberBitmap {
+	wasPresent := c.peers.isResponsive
+	if !c.hasObservedEnd() {
+		lastKind := KindDealing
+		if c.outcome.summary.Reported != nil {
+			lastKind = KindReport
+		}
+		wasPresent = selectParticipants(c.outcome.summary, lastKind).contains
 	}
-	return c.outcome.summary.Aborted == nil
+	present := memberBitmap{0} // An empty bitmap would be stored as no record.
+	for member := 1; member <= c.committee.memberCount; member++ {
+		if wasPresent(member) || c.outcome.hasParticipant(KindAbort, member) {
+			present.add(member)
+		}
+	}
+	return present
 }
 
 // listProgressAtEnd returns nil until recordProgressAtEnd has stored it.
@@ -109,12 +140,24 @@ func (o *outcome) listProgressAtEnd() []api.MemberProgress {
 	if o.summary.PresentAtEnd == nil {
 		return nil
 	}
+	return o.listProgress(o.summary.PresentAtEnd, o.summary.DealtAtEnd, o.summary.ReportedAtEnd, o.summary.ConfirmedAtEnd)
+}
+
+func (c *Ceremony) listProgressAfterAbort() []api.MemberProgress {
+	summary := c.outcome.summary
+	if c.HasProgressAtEnd() || !c.outcome.hasSyncedForAbort() {
+		return nil
+	}
+	return c.outcome.listProgress(c.selectPresentAtEnd(), summary.Dealt, summary.Reported, summary.Confirmed)
+}
+
+func (o *outcome) listProgress(present, dealt, reported, confirmed memberBitmap) []api.MemberProgress {
 	members := make([]api.MemberProgress, o.memberCount)
 	for index := range members {
-		isIn := func(bitmap memberBitmap) bool { return bitmap.contains(index + 1) }
+		member := index + 1
 		members[index] = api.MemberProgress{
-			ID: o.getMemberID(index + 1), Connected: isIn(o.summary.PresentAtEnd),
-			Dealt: isIn(o.summary.DealtAtEnd), Reported: isIn(o.summary.ReportedAtEnd), Confirmed: isIn(o.summary.ConfirmedAtEnd),
+			ID: o.getMemberID(member), Connected: present.contains(member),
+			Dealt: dealt.contains(member), Reported: reported.contains(member), Confirmed: confirmed.contains(member),
 		}
 	}
 	return members

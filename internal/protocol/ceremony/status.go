@@ -127,11 +127,12 @@ func (c *Ceremony) Status() Status {
 		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
 		EvidenceCount: len(c.transcript.evidence),
 		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
-		ProgressAtEnd:     c.outcome.listProgressAtEnd(),
-		IsPastDeadline:    c.guard.isExpiredAt(c.clock.Wall),
-		IsArchived:        c.config.IsArchived,
-		HasUnsignedReveal: c.publisher.hasUnsignedReveal,
-		Members:           make([]api.MemberProgress, c.committee.memberCount),
+		ProgressAtEnd:      c.outcome.listProgressAtEnd(),
+		ProgressAfterAbort: c.listProgressAfterAbort(),
+		IsPastDeadline:     c.guard.isExpiredAt(c.clock.Wall),
+		IsArchived:         c.config.IsArchived,
+		HasUnsignedReveal:  c.publisher.hasUnsignedReveal,
+		Members:            make([]api.MemberProgress, c.committee.memberCount),
 	}
 	copy(status.DealingHash[:], c.outcome.summary.DealingHash)
 	if success := c.outcome.success; success != nil {

@@ -15,6 +15,7 @@ func (c *Ceremony) advance() Output {
 		c.outcome.deriveGroupKey(c.dealings, c.reports)
 		c.publisher.revealShares()
 		c.deriveShare()
+		c.updateProgressAtEnd() // The check for an abort restarts the sync on which the record depends.
 		c.publisher.confirmOrAbort()
 		c.assembleCertificates()
 		c.updateProgressAtEnd()

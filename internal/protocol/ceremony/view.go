@@ -42,7 +42,10 @@ type Status struct {
 	// HasUnsignedReveal means that another member needs a reveal which this one can sign only after it has caught up.
 	HasUnsignedReveal bool
 	// ProgressAtEnd is Members as of the time at which the ceremony ended without a key, or nil until that is recorded.
+	// It holds no message if this member has neither observed that time nor fetched the transcript.
 	ProgressAtEnd []api.MemberProgress
+	// ProgressAfterAbort is what ProgressAtEnd would be on a member that aborted under a release without that record, and otherwise nil.
+	ProgressAfterAbort []api.MemberProgress
 	// IsPastDeadline means that State would be timed_out without a certificate.
 	IsPastDeadline bool
 	// IsArchived is Config.IsArchived: no further message can change Members.
