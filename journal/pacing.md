@@ -89,6 +89,9 @@ cores did not show it (worst start of `/bin/true` on another core: 32 ms). A loo
 My first fix was the fourth row, and it was useless: the last thread of a killed process unmaps the libraries, and the starved thread is always
 last. The lock was not traced; the static binary's result points to the one on a shared library's mappings. The reported 22 s were not reached.
 
+**Cost: a slow exit on saturated cores.** `Close` waits until the idle thread has run. Beside 1, 4, 16 and 40 spinning processes on one core, a node exited
+with 0 after 0.3, 0.8, 12.5 and 38.8 s from SIGTERM. It has released its ports and data directory before that wait. Exiting sooner would kill the child, which is the fourth row.
+
 ## Pauses that nobody needed
 
 Under a flood the node's own bursts looked like a co-tenant, and a pinned member took 64 s for 20 s of burn, with its core idle for half of that. The

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/types"
 	cmttime "github.com/cometbft/cometbft/types/time"
 
@@ -24,17 +25,32 @@ func TestFaultyValidatorsCannotBackdateBlock(t *testing.T) {
 	}
 }
 
-func TestRefusedGenesisFileCanBeCorrected(t *testing.T) {
+func generateHome(t *testing.T) *config.Config {
 	flags := chainFlags{CommitteeSize: 4, RotationBlocks: 1, CeremonyTimeout: time.Minute, HaltThreshold: time.Second}
 	var network localNetwork
 	require.NoError(t, network.generateFiles(t.TempDir(), 4, flags))
 	defer network.reservation.Close()
-	nodeConfig := network.validators[0].config
+	return network.validators[0].config
+}
+
+func setMaxBlockSize(t *testing.T, nodeConfig *config.Config, maxSize int64) {
 	genesis, err := types.GenesisDocFromFile(nodeConfig.GenesisFile())
 	require.NoError(t, err)
+	genesis.ConsensusParams.Block.MaxBytes, genesis.ConsensusParams.Evidence.MaxBytes = maxSize, 0
+	require.NoError(t, genesis.SaveAs(nodeConfig.GenesisFile()))
+}
+
+func TestStateSyncAcceptsAGenesisFileOfEarlierLimits(t *testing.T) {
+	nodeConfig := generateHome(t)
+	setMaxBlockSize(t, nodeConfig, 10_000)
+	nodeConfig.StateSync.Enable = true
+	require.NoError(t, recoverStores(t.Context(), nodeConfig))
+}
+
+func TestRefusedGenesisFileCanBeCorrected(t *testing.T) {
+	nodeConfig := generateHome(t)
 	for _, maxSize := range []int64{10_000, 1 << 20} {
-		genesis.ConsensusParams.Block.MaxBytes, genesis.ConsensusParams.Evidence.MaxBytes = maxSize, 0
-		require.NoError(t, genesis.SaveAs(nodeConfig.GenesisFile()))
+		setMaxBlockSize(t, nodeConfig, maxSize)
 		if err := recoverStores(t.Context(), nodeConfig); (err == nil) != (maxSize > 10_000) {
 			t.Errorf("max_bytes %d gives %v before CometBFT stores the file, expected an error only for 10000", maxSize, err)
 		}

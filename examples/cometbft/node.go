@@ -3,11 +3,11 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/config"
@@ -76,22 +76,52 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	consensusState, err := getConsensusState(chainNode)
+	if err != nil {
+		return err
+	}
 	if err := chainNode.Start(); err != nil {
 		return err
 	}
-	sidecar.Run(ctx, func() bool { return hasCaughtUp(chainNode) },
+	// After a failed write, CometBFT ends only its consensus routine. The process exits, so that its supervisor restarts it.
+	consensusContext, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		consensusState.Wait()
+	}()
+	sidecar.Run(consensusContext, func() app.PeerCounts { return countPeers(chainNode) },
 		func(transaction []byte) error { return chainNode.Mempool().CheckTx(transaction, nil, mempool.TxInfo{}) })
+	if ctx.Err() == nil {
+		return errors.New(`consensus has stopped; the log has the cause after "CONSENSUS FAILURE"`)
+	}
 	return chainNode.Stop()
 }
 
-// hasCaughtUp reports whether the node has reached a peer that takes part in consensus. The end of block sync does not
-// prove that: CometBFT also ends it if its first peers lack the old blocks. One peer suffices, so that peers that claim
-// a false height cannot keep the sidecar from its work.
-func hasCaughtUp(chainNode *node.Node) bool {
-	return slices.ContainsFunc(chainNode.Switch().Peers().List(), func(peer p2p.Peer) bool {
-		state, isKnown := peer.Get(types.PeerStateKey).(*consensus.PeerState)
-		return isKnown && state.GetHeight() > 0 && state.GetHeight() <= chainNode.BlockStore().Height()+1
-	})
+func getConsensusState(chainNode *node.Node) (*consensus.State, error) {
+	environment, err := chainNode.ConfigureRPC()
+	if err != nil {
+		return nil, err
+	}
+	state, isState := environment.ConsensusState.(*consensus.State)
+	if !isState {
+		return nil, fmt.Errorf("consensus state has type %T, expected %T", environment.ConsensusState, state)
+	}
+	return state, nil
+}
+
+// countPeers counts those that take part in consensus. The end of block sync does not prove that the node has reached
+// them: CometBFT also ends it if its first peers lack the old blocks.
+func countPeers(chainNode *node.Node) (counts app.PeerCounts) {
+	for _, peer := range chainNode.Switch().Peers().List() {
+		switch state, isKnown := peer.Get(types.PeerStateKey).(*consensus.PeerState); {
+		case !isKnown || state.GetHeight() == 0:
+		case state.GetHeight() <= chainNode.BlockStore().Height()+1:
+			counts.Reached++
+		default:
+			counts.Ahead++
+		}
+	}
+	return counts
 }
 
 func createChainNode(ctx context.Context, nodeConfig *config.Config, signer *privval.FilePV, sidecar *app.Sidecar) (*node.Node, error) {

@@ -40,8 +40,9 @@ func recoverStores(ctx context.Context, nodeConfig *config.Config) error {
 		return err
 	}
 	switch isAfterStateSync := stored.LastBlockHeight > 0 && blockStore.Height() == 0; {
-	case stored.IsEmpty():
+	case stored.IsEmpty() && !nodeConfig.StateSync.Enable:
 		// CometBFT stores the genesis file before the application checks it, and would then ignore a corrected one.
+		// A state sync does not apply the file, which may predate the current limits.
 		_, err := newGenesisApplication(ctx, nodeConfig)
 		return err
 	case isAfterStateSync && blockStore.LoadSeenCommit(stored.LastBlockHeight) == nil:

@@ -5,6 +5,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +74,33 @@ func TestChainNodeStartsAfterACrashBeforeItsFirstAppliedBlock(t *testing.T) {
 	s.killAfterStateSync(syncedWithoutCommit)
 	require.NoError(t, os.RemoveAll(filepath.Join(syncedWithoutCommit.config.DBDir(), "blockstore.db")))
 	s.restartAndCatchUp(withFirstBlock, synced, syncedWithoutCommit)
+}
+
+func TestChainNodeExitsAfterAFailedWrite(t *testing.T) {
+	const nodeCount = 4
+	flags := scenarioFlags
+	flags.CommitteeSize, flags.Unregistered = nodeCount, 0
+	exits := make(chan error, nodeCount)
+	network, err := createLocalNetwork(t.TempDir(), nodeCount, flags, func(err error) { exits <- err })
+	require.NoError(t, err)
+	s := &scenario{localNetwork: network, t: t, start: time.Now()}
+	t.Cleanup(s.close)
+	target := s.validators[nodeCount-1]
+	signerDirectory := filepath.Join(target.config.RootDir, "signer")
+	signerFile := filepath.Join(signerDirectory, config.DefaultPrivValStateName)
+	require.NoError(t, os.Mkdir(signerDirectory, 0o700))
+	require.NoError(t, os.Rename(target.config.PrivValidatorStateFile(), signerFile))
+	target.config.PrivValidatorState = signerFile
+	config.WriteConfigFile(getConfigPath(target.config.RootDir), target.config)
+	require.NoError(t, s.startValidators(s.validators...))
+	s.waitForVotingPower(target, validatorVotingPower)
+
+	// Each vote creates a file in signerDirectory.
+	require.NoError(t, os.Rename(signerDirectory, signerDirectory+".moved"))
+	waitUntil(t, "the chain node exits", func() bool { return len(exits) > 0 })
+	if exit := (<-exits).Error(); !strings.Contains(exit, "exit status 1") || !strings.Contains(exit, "consensus has stopped") {
+		t.Fatalf("%s\nexpected exit status 1 because consensus has stopped", exit)
+	}
+	require.NoError(t, os.Rename(signerDirectory+".moved", signerDirectory))
+	s.restartAndCatchUp(target)
 }

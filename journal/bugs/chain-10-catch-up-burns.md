@@ -9,5 +9,11 @@
 
 **Wrong guess.** Requiring the proposal for a share proof too prevented no burn in 3 runs, and cost a node on a slow disk all its share credits. It was undone.
 
-**Still open.** Two chain nodes that catch up together are at each other's height. Their sidecars burned for up to two ended epochs, in 2 of 4 runs. Requiring more peers
-would let false heights withhold the state from a slow node. No test shows it.
+## Two chain nodes that catch up together
+
+- **Symptom:** Two of seven chain nodes were paused. Afterwards each sidecar burned for 5 of 5 ended epochs; with the fix, for 0 of 6.
+- **Cause:** The two are at each other's height, and can send each other proposals.
+- **Fix:** A node is also behind while at least half of its peers are ahead, its last block is over 10 s old, and it applied that block within 5 s.
+  Requiring more peers alone would let false heights withhold the state.
+- **Cost:** A validator whose clock is 10 s fast, and half of whose peers claim false heights, sends its sidecar no state while blocks arrive.
+- **Test:** `TestPeerAtTheOwnHeightDoesNotEndACatchUp`.

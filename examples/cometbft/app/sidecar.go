@@ -26,6 +26,9 @@ const (
 	fetchRetryInterval = 25 * time.Millisecond
 	proofRetryInterval = time.Second
 	requestTimeout     = 5 * time.Second
+	// The blocks of a catch-up are older than minCatchUpBlockAge, and arrive less than maxCatchUpInterval apart.
+	minCatchUpBlockAge = 10 * time.Second
+	maxCatchUpInterval = 5 * time.Second
 )
 
 var errBehind = errors.New("the chain node is behind its peers")
@@ -38,6 +41,12 @@ type SidecarConfig struct {
 	Logger      *slog.Logger
 }
 
+// PeerCounts classifies a chain node's peers by the heights that they claim.
+type PeerCounts struct {
+	// Ahead counts the peers with a block that the node lacks, and Reached the others.
+	Ahead, Reached int
+}
+
 // Sidecar makes every call to the Tuvara node, outside consensus. It sends the final state, and fetches in advance what
 // this validator's next proposal can include.
 type Sidecar struct {
@@ -47,8 +56,9 @@ type Sidecar struct {
 	proposalHeight atomic.Int64
 
 	// mutex is never held during a call.
-	mutex sync.Mutex
-	state *State
+	mutex      sync.Mutex
+	state      *State
+	stateSetAt time.Time
 	// stateChanged is closed when state is replaced.
 	stateChanged chan struct{}
 	rounds       map[RoundID]beacon.Signature
@@ -79,9 +89,14 @@ func (s *Sidecar) newClient() (*api.Client, error) {
 	return client, nil
 }
 
-// Run drives the Tuvara node until ctx ends. It starts when hasCaughtUp is true, and sends no state or share request
+// Run drives the Tuvara node until ctx ends. It starts when the chain node has caught up, and sends no state or share request
 // during a later catch-up: the Tuvara node would burn for the share of each old epoch. submit adds a transaction to the mempool.
-func (s *Sidecar) Run(ctx context.Context, hasCaughtUp func() bool, submit func(transaction []byte) error) {
+func (s *Sidecar) Run(ctx context.Context, countPeers func() PeerCounts, submit func(transaction []byte) error) {
+	// One peer suffices, so that peers that claim a false height cannot keep the sidecar from its work.
+	hasCaughtUp := func() bool {
+		peers := countPeers()
+		return peers.Reached > 0 && !s.isReplayingOldBlocks(peers)
+	}
 	for ticks := time.Tick(fetchRetryInterval); !hasCaughtUp() && ctx.Err() == nil; {
 		<-ticks
 	}
@@ -89,7 +104,8 @@ func (s *Sidecar) Run(ctx context.Context, hasCaughtUp func() bool, submit func(
 	group.Go(func() { s.reconciler.Run(ctx) })
 	group.Go(func() {
 		s.followState(ctx, fetchRetryInterval, func(_ context.Context, state *State) error {
-			if s.proposalHeight.Load() < state.Height && !hasCaughtUp() {
+			hasCurrentProposal := s.proposalHeight.Load() >= state.Height && !s.isReplayingOldBlocks(countPeers())
+			if !hasCurrentProposal && !hasCaughtUp() {
 				return errBehind
 			}
 			s.reconciler.SetState(state.buildChainState())
@@ -105,6 +121,15 @@ func (s *Sidecar) Run(ctx context.Context, hasCaughtUp func() bool, submit func(
 		return s.proveShare(ctx, state, submit)
 	})
 	group.Wait()
+}
+
+// isReplayingOldBlocks detects a catch-up together with other nodes, which are at this node's height and send it proposals.
+// False heights alone cannot make it true: the chain's newest block is recent, or has had no successor for a while.
+func (s *Sidecar) isReplayingOldBlocks(peers PeerCounts) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return peers.Ahead > 0 && peers.Ahead >= peers.Reached && s.state != nil &&
+		time.Since(s.state.Time) > minCatchUpBlockAge && time.Since(s.stateSetAt) < maxCatchUpInterval
 }
 
 // followState calls task with the newest state after each block, and after retryInterval if it has failed. Failures are
@@ -143,6 +168,7 @@ func (s *Sidecar) setState(state *State) {
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.rounds, func(id RoundID, _ beacon.Signature) bool { return !slices.Contains(missing, id) })
 	s.state = state
+	s.stateSetAt = time.Now()
 	close(s.stateChanged)
 	s.stateChanged = make(chan struct{})
 }

@@ -28,6 +28,18 @@ const mockToken = "token"
 type mockNode struct {
 	*http.ServeMux
 	isChainBehind *atomic.Bool
+	// hasPeerAtOwnHeight applies while the chain node is behind.
+	hasPeerAtOwnHeight *atomic.Bool
+}
+
+func (n mockNode) countPeers() PeerCounts {
+	switch {
+	case !n.isChainBehind.Load():
+		return PeerCounts{Reached: 5, Ahead: 1}
+	case n.hasPeerAtOwnHeight.Load():
+		return PeerCounts{Reached: 1, Ahead: 5}
+	}
+	return PeerCounts{Ahead: 6}
 }
 
 func (n mockNode) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -47,12 +59,12 @@ func serveJSON[Reply any](node mockNode, pattern string, getReply func(*http.Req
 }
 
 func (c *testChain) startMockNode() mockNode {
-	node := mockNode{http.NewServeMux(), new(atomic.Bool)}
+	node := mockNode{http.NewServeMux(), new(atomic.Bool), new(atomic.Bool)}
 	c.sidecar.config.Address, c.sidecar.config.TokenFile = "mock", filepath.Join(c.t.TempDir(), "api-token")
 	require.NoError(c.t, os.WriteFile(c.sidecar.config.TokenFile, []byte(mockToken), 0o600))
 	c.sidecar.reconciler = api.NewReconciler(c.sidecar.config.Address, c.sidecar.config.TokenFile)
 	c.sidecar.reconciler.HTTPClient = &http.Client{Transport: node}
-	go c.sidecar.Run(c.t.Context(), func() bool { return !node.isChainBehind.Load() }, func([]byte) error { return nil })
+	go c.sidecar.Run(c.t.Context(), node.countPeers, func([]byte) error { return nil })
 	return node
 }
 
@@ -175,4 +187,40 @@ func TestChainNodeThatIsBehindRequestsNoShare(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestPeerAtTheOwnHeightDoesNotEndACatchUp(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		blockAge, blockInterval           time.Duration
+		areMostPeersAhead, expectRequests bool
+	}{
+		"catch-up":                       {time.Hour, 2 * time.Second, true, false},
+		"false heights":                  {0, 2 * time.Second, true, true},
+		"false heights during a halt":    {time.Hour, 2 * maxCatchUpInterval, true, true},
+		"one false height, a fast clock": {time.Hour, 2 * time.Second, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				<-time.After(time.Until(genesisTime) + testCase.blockAge)
+				c := newTestChain(t)
+				c.sidecar.config.OperatorKey = deriveOperatorKey(c.getAccountIndex(c.getAnnouncement().Members[0].ID))
+				node := c.startMockNode()
+				var hasSigned, hasReleased atomic.Bool
+				serveJSON(node, "/v1/status", func(*http.Request) api.Status { return api.Status{ChainID: testChainID} })
+				node.HandleFunc("/v1/epochs/1/sign", func(http.ResponseWriter, *http.Request) { hasSigned.Store(true) })
+				node.HandleFunc("/v1/epochs/1/release", func(http.ResponseWriter, *http.Request) { hasReleased.Store(true) })
+				synctest.Wait()
+				node.hasPeerAtOwnHeight.Store(true)
+				node.isChainBehind.Store(testCase.areMostPeersAhead)
+				c.adoptEpoch()
+				_, err := c.ProcessProposal(t.Context(), &abci.RequestProcessProposal{Height: c.current.Height + 1})
+				require.NoError(t, err)
+				c.commitBlock(c.signMissingRounds(1)...)
+				<-time.After(testCase.blockInterval)
+				if hasSigned.Load() != testCase.expectRequests || hasReleased.Load() != testCase.expectRequests {
+					t.Errorf("sign was called: %t, release: %t, expected %t", hasSigned.Load(), hasReleased.Load(), testCase.expectRequests)
+				}
+			})
+		})
+	}
 }
