@@ -154,6 +154,7 @@ func (n *Node) openEpochs() (err error) {
 		SyncRounds:         func(ctx context.Context) error { return n.beacon.SyncRounds(ctx) },
 		HasOverdueRound:    n.hasOverdueRound,
 		HasEndedOnPeers:    n.hasEpochEndedOnPeers,
+		FindAttestation:    func(epoch handover.Epoch) (bool, bool) { return n.health.exchange.FindAttestation(epoch) },
 		FindPeersPeriod:    func() time.Duration { return n.health.exchange.FindMajorityPeriod(nil) },
 		ListPeersPeriods: func(epoch uint64) (voters, all map[chain.ValidatorID]time.Duration) {
 			return n.health.exchange.ListWitnessedPeriods(epoch)

@@ -228,3 +228,41 @@ func TestMistakenPeriodOfEndedEpochIsNotServed(t *testing.T) {
 		t.Errorf("epoch 2 has period %d s with error %v, expected 3600 s", info.Period, err)
 	}
 }
+
+// Validator 4 meets one witness, which confirms nothing. Validator 5 meets only validator 4.
+func TestGuessedPeriodIsServedAfterRelayedAttestation(t *testing.T) {
+	require.E2E(t)
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 6)
+	for index := range 4 {
+		network.StartNode(t, index)
+	}
+	announcement := network.NewAnnouncement(1, 4, time.Hour)
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes[:4]...)
+	network.Nodes[3].WaitForState(t, 1, api.StateSucceeded)
+	certificate, err := network.Nodes[3].GetCertificate(1)
+	require.NoError(t, err)
+	for _, member := range network.Nodes[:4] {
+		require.NoError(t, member.Stop())
+	}
+	clear(network.Nodes) // StartNode takes its seeds from Nodes.
+	network.SetWallClock(announcement.EpochStart.Add(time.Second))
+	for index := 4; index < 6; index++ {
+		node := network.StartNode(t, index)
+		nodetest.AnnounceEpoch(t, announcement, node)
+		require.NoError(t, node.PutCertificate(t.Context(), certificate))
+		_, err := node.GetBeaconInfo(1)
+		expectKind(t, err, api.ErrUnavailable)
+		require.NoError(t, node.Stop())
+		clear(network.Nodes)
+	}
+	source := network.StartNode(t, 3)
+	for index := 4; index < 6; index++ {
+		node := network.StartNode(t, index)
+		nodetest.WaitUntil(t, "the node has stored the attestation", func() bool { return node.HasAttestedPeriod(1) })
+		require.NoError(t, source.Stop())
+		network.Nodes[index-1], source = nil, node
+		_, err := node.GetBeaconInfo(1)
+		require.NoError(t, err)
+	}
+}

@@ -32,8 +32,10 @@ type HealthReport struct {
 	// or if they contradict it.
 	WitnessedEpochs        []uint64 `protobuf:"varint,3,rep,packed,name=witnessed_epochs,json=witnessedEpochs,proto3" json:"witnessed_epochs,omitempty"`
 	WitnessedPeriodSeconds []uint32 `protobuf:"varint,4,rep,packed,name=witnessed_period_seconds,json=witnessedPeriodSeconds,proto3" json:"witnessed_period_seconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Those of witnessed_epochs with period 0 for which a witness has reported beacon_period_seconds, directly or through this field.
+	AttestedEpochs []uint64 `protobuf:"varint,5,rep,packed,name=attested_epochs,json=attestedEpochs,proto3" json:"attested_epochs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -90,6 +92,13 @@ func (x *HealthReport) GetWitnessedEpochs() []uint64 {
 func (x *HealthReport) GetWitnessedPeriodSeconds() []uint32 {
 	if x != nil {
 		return x.WitnessedPeriodSeconds
+	}
+	return nil
+}
+
+func (x *HealthReport) GetAttestedEpochs() []uint64 {
+	if x != nil {
+		return x.AttestedEpochs
 	}
 	return nil
 }
@@ -242,12 +251,13 @@ var File_health_proto protoreflect.FileDescriptor
 
 const file_health_proto_rawDesc = "" +
 	"\n" +
-	"\fhealth.proto\x12\ttuvara.v1\"\xd7\x01\n" +
+	"\fhealth.proto\x12\ttuvara.v1\"\x80\x02\n" +
 	"\fHealthReport\x122\n" +
 	"\x15beacon_period_seconds\x18\x01 \x01(\rR\x13beaconPeriodSeconds\x12.\n" +
 	"\x06epochs\x18\x02 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochs\x12)\n" +
 	"\x10witnessed_epochs\x18\x03 \x03(\x04R\x0fwitnessedEpochs\x128\n" +
-	"\x18witnessed_period_seconds\x18\x04 \x03(\rR\x16witnessedPeriodSeconds\"\xd0\x01\n" +
+	"\x18witnessed_period_seconds\x18\x04 \x03(\rR\x16witnessedPeriodSeconds\x12'\n" +
+	"\x0fattested_epochs\x18\x05 \x03(\x04R\x0eattestedEpochs\"\xd0\x01\n" +
 	"\vHealthEpoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12-\n" +
 	"\x12start_milliseconds\x18\x02 \x01(\x03R\x11startMilliseconds\x12,\n" +

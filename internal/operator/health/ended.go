@@ -38,11 +38,15 @@ func (e *Exchange) tallyEnd(epoch handover.Epoch) (hasMajority bool, objectors m
 	for peer, report := range reports {
 		if containsEpoch(report.Epochs, epoch.Number) {
 			objectors[peer] = true
-		} else if len(report.Epochs) > 0 && report.Epochs[0].StartMilliseconds > epoch.Start.UnixMilli() {
+		} else if beginsAfter(report, epoch) {
 			voteCount++
 		}
 	}
 	return voteCount >= max(minWitnessCount, len(reports)/2+1), objectors
+}
+
+func beginsAfter(report *wire.HealthReport, epoch handover.Epoch) bool {
+	return len(report.Epochs) > 0 && report.Epochs[0].StartMilliseconds > epoch.Start.UnixMilli()
 }
 
 func (m *MemberMonitor) reportsEpoch(peer chain.ValidatorID, number uint64) bool {

@@ -61,10 +61,10 @@ func NewExchange(sendPayload func(gossip.LinkID, []byte)) *Exchange {
 	return &Exchange{sendPayload: sendPayload, links: map[gossip.LinkID]*linkState{}}
 }
 
-// PublishReport sets this node's report: its configured period, its views of up to MaxReportedEpochs epochs of plan, and
-// the periods that it has witnessed, by epoch.
-func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan, witnessed map[uint64]time.Duration) {
-	report := &wire.HealthReport{BeaconPeriodSeconds: uint32(beaconPeriod / time.Second)}
+// PublishReport sets this node's report: its configured period, its views of up to MaxReportedEpochs epochs of plan,
+// the periods that it has witnessed, by epoch, and the epochs for which it passes on a witness's report of beaconPeriod.
+func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan, witnessed map[uint64]time.Duration, attested []uint64) {
+	report := &wire.HealthReport{BeaconPeriodSeconds: uint32(beaconPeriod / time.Second), AttestedEpochs: attested}
 	for _, view := range views {
 		report.Epochs = append(report.Epochs, encodeEpoch(view, plan))
 	}

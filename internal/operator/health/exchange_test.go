@@ -26,7 +26,7 @@ func newPublishedExchange(period time.Duration, records ...epochs.Record) *Excha
 		views = append(views, api.Epoch{Epoch: record.Number, EpochStart: record.Start, CeremonyID: record.CeremonyID})
 		plan.Epochs = append(plan.Epochs, handover.PlannedEpoch{Epoch: record.Epoch})
 	}
-	exchange.PublishReport(period, views, plan, nil)
+	exchange.PublishReport(period, views, plan, nil, nil)
 	return exchange
 }
 
@@ -127,7 +127,7 @@ func TestUnchangedReportIsSentOncePerLink(t *testing.T) {
 	exchange := NewExchange(func(gossip.LinkID, []byte) { sendCount++ })
 	for peer := range byte(3) {
 		addReport(exchange, peer, true, nil)
-		exchange.PublishReport(time.Second, nil, handover.Plan{}, nil)
+		exchange.PublishReport(time.Second, nil, handover.Plan{}, nil, nil)
 	}
 	if sendCount != 3 {
 		t.Errorf("sent %d reports, expected 3", sendCount)

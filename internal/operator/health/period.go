@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -29,6 +30,23 @@ func (e *Exchange) ListWitnessedPeriods(epoch uint64) (voters, all map[chain.Val
 	voterReports, allReports := e.listReports()
 	e.mutex.Unlock()
 	return readWitnessedPeriods(voterReports, epoch), readWitnessedPeriods(allReports, epoch)
+}
+
+// FindAttestation reports whether a peer has witnessed or attests epoch.BeaconPeriod, and whether one reports only later epochs.
+// One peer suffices for each, because they only let a node use the period of its own network file.
+func (e *Exchange) FindAttestation(epoch handover.Epoch) (isAttested, isDropped bool) {
+	e.mutex.Lock()
+	_, reports := e.listReports()
+	e.mutex.Unlock()
+	for peer, period := range readWitnessedPeriods(reports, epoch.Number) {
+		report := reports[peer]
+		if slices.Contains(report.AttestedEpochs, epoch.Number) {
+			period = time.Duration(report.BeaconPeriodSeconds) * time.Second
+		}
+		isAttested = isAttested || period == epoch.BeaconPeriod
+		isDropped = isDropped || (beginsAfter(report, epoch) && !slices.Contains(report.WitnessedEpochs, epoch.Number))
+	}
+	return isAttested, isDropped
 }
 
 // readWitnessedPeriods counts a peer of an earlier release as a witness of the epochs that it reports.

@@ -101,3 +101,24 @@ func TestProxyQueriesTakeTurnsOncePerInterval(t *testing.T) {
 		t.Errorf("sent proxy queries for members %v, expected %v", requesters, expected)
 	}
 }
+
+// The history describes the requester's messages, and the requester has chosen the nonce, so the reading may be old.
+func TestProxyTakesNoWitnessOrClockFromForwardedReading(t *testing.T) {
+	for _, historyAuthor := range []int{1, 3} {
+		f, _ := newRestartedFixture(t)
+		f.HandleConnection(f.clock.Instant, 3, clockWireVersion)
+		nonce := slices.Repeat([]byte{3}, hashSize)
+		query := &wire.ClockQuery{Nonce: nonce, Requester: 3, Members: []byte{1 << 3}, ProxyLimit: 1, HistoryAuthor: uint32(historyAuthor)}
+		for f.clockRelay.proxy.query == nil && f.clock.Wall.Before(testDeadline) {
+			f.runUntil(f.clock.Wall.Add(time.Second))
+			f.deliverFrame(3, &wire.CeremonyFrame{CeremonyId: f.id[:], Payload: &wire.CeremonyFrame_ClockQuery{ClockQuery: query}})
+		}
+		output := f.deliverFrame(2, f.signHistory(nonce, 4, historyAuthor, make([]byte, historySize)))
+		if !slices.ContainsFunc(output.Envelopes, func(envelope Envelope) bool { return envelope.Frame.GetClockReading().GetRequester() == 3 }) {
+			t.Fatalf("historyAuthor %d: the proxy has not forwarded the reading", historyAuthor)
+		}
+		if f.guard.witnesses.contains(4) || f.guard.memberClocks.readings[4].isRelayed {
+			t.Errorf("historyAuthor %d: witnesses are %b and readings %+v, expected nothing relayed from member 4", historyAuthor, f.guard.witnesses, f.guard.memberClocks.readings)
+		}
+	}
+}

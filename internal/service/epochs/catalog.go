@@ -42,8 +42,9 @@ const (
 	tagSuccess           indexTag = 's'
 	tagTranscriptPruned  indexTag = 't'
 	tagVerifiedRound     indexTag = 'v'
+	tagPeriodAttested    indexTag = 'w'
 
-	tagCount      = 12
+	tagCount      = 13
 	positionSize  = 16
 	indexPageSize = 256
 )
@@ -69,6 +70,8 @@ type Record struct {
 	HasProvisionalPeriod bool
 	// IsPeriodConfirmed and IsPeriodDisputed are the last verdict on a version 1 epoch's BeaconPeriod. The first is final.
 	IsPeriodConfirmed, IsPeriodDisputed bool
+	// IsPeriodAttested means that this node is no witness, but that the report of one with the same BeaconPeriod has reached it.
+	IsPeriodAttested bool
 }
 
 // descriptor is the stored form of a Record's immutable fields, in nanoseconds.
@@ -126,6 +129,8 @@ func (r *Record) applyMarker(tag indexTag) {
 		r.HasProvisionalPeriod = true
 	case tagPeriodConfirmed:
 		r.IsPeriodConfirmed = true
+	case tagPeriodAttested:
+		r.IsPeriodAttested = true
 	case tagPeriodDisputed:
 		r.IsPeriodDisputed = true
 	case tagRoundsResumed:

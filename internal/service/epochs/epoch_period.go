@@ -13,6 +13,8 @@ import (
 // file can be wrong, and the second release let it change. So until an epoch's period is confirmed, the node compares it with
 // that of the witnesses: the nodes that stored the announcement before the epoch's start, or whose period is confirmed. It
 // serves no due time from when they or the network files contradict it until they agree. It never adopts their period, because they may lie.
+// A node that is no witness has only guessed its period, and may have no witness among its peers. So it also waits for an attestation:
+// a witness's agreement, which each node with the same guess stores and passes on.
 
 // maxReportedPeriodCount keeps a health report below the size that earlier releases accept.
 const maxReportedPeriodCount = 128
@@ -24,6 +26,8 @@ func (r Record) getWitnessedPeriod() time.Duration {
 	}
 	return r.BeaconPeriod
 }
+
+func (r Record) hasUnattestedPeriod() bool { return r.getWitnessedPeriod() == 0 && !r.IsPeriodAttested }
 
 func (e *entry) hasUnconfirmedPeriod() bool {
 	return e.announcement.BeaconPeriod == 0 && !e.record.Load().IsPeriodConfirmed
@@ -44,6 +48,18 @@ func (m *Manager) ListWitnessedPeriods() map[uint64]time.Duration {
 		}
 	}
 	return periods
+}
+
+// ListAttestedEpochs returns those epochs of witnessedPeriods whose period this node has guessed, and serves after an attestation.
+func (m *Manager) ListAttestedEpochs(witnessedPeriods map[uint64]time.Duration) (numbers []uint64) {
+	for _, entry := range m.window.listEntries() {
+		record := *entry.record.Load()
+		if period, isReported := witnessedPeriods[record.Number]; isReported && period == 0 && record.IsPeriodAttested &&
+			record.BeaconPeriod == m.network.BeaconPeriod && m.judgePeriod(record, entry.announcement) == verdictAccepted {
+			numbers = append(numbers, record.Number)
+		}
+	}
+	return numbers
 }
 
 // findWitnessedPeriod returns the period of most members, or else of most voting peers, or 0. For a node that is no witness,
@@ -94,9 +110,12 @@ const (
 	// network's has changed, and only witnesses know which. So this node remains one, but serves no due time.
 	verdictOutdated
 	verdictContradicted
+	// verdictUnattested means that nothing supports or contradicts a guessed period.
+	verdictUnattested
 )
 
-// CheckDueTimes is [api.ErrUnavailable] if witnesses or network files disagree with the unconfirmed period of an epoch.
+// CheckDueTimes is [api.ErrUnavailable] if witnesses or network files disagree with the unconfirmed period of an epoch,
+// or if it still needs an attestation.
 func (m *Manager) CheckDueTimes(number uint64) error {
 	record, err := m.GetRecord(number)
 	if err != nil {
@@ -135,12 +154,24 @@ func (m *Manager) judgePeriod(record Record, announcement *chain.Announcement) p
 	}
 	switch record.BeaconPeriod {
 	case filePeriod:
+		if m.needsAttestation(record) {
+			return verdictUnattested
+		}
 		return verdictAccepted
 	case m.network.BeaconPeriod:
 		return verdictContradicted
 	default:
 		return verdictOutdated
 	}
+}
+
+// needsAttestation is false for an epoch so old that its witnesses may no longer report it, which would never be served.
+func (m *Manager) needsAttestation(record Record) bool {
+	if !record.hasUnattestedPeriod() || m.window.findEntry(record.Number) == nil {
+		return false
+	}
+	isAttested, isDropped := m.config.FindAttestation(record.Epoch)
+	return !isAttested && !isDropped
 }
 
 // epochPeriodChecker stores the witnesses' verdicts, so that they outlast those peers and a restart. One goroutine owns it.
@@ -159,6 +190,9 @@ func (c *epochPeriodChecker) checkPeriods(now timing.Instant) (time.Duration, er
 			continue
 		}
 		record := entry.record.Load()
+		if err := m.storeAttestation(*record); err != nil {
+			return 0, err
+		}
 		period, isConclusive := m.findWitnessedPeriod(*record, entry.announcement)
 		isDisputed, isConfirmed := period != record.BeaconPeriod, false
 		if confirmAt := previous[record.Number]; isConclusive && !isDisputed {
@@ -173,6 +207,23 @@ func (c *epochPeriodChecker) checkPeriods(now timing.Instant) (time.Duration, er
 		}
 	}
 	return periodCheckInterval, nil
+}
+
+// storeAttestation does nothing unless record lacks an attestation that a peer reports.
+func (m *Manager) storeAttestation(record Record) error {
+	if !record.hasUnattestedPeriod() {
+		return nil
+	}
+	if isAttested, _ := m.config.FindAttestation(record.Epoch); !isAttested {
+		return nil
+	}
+	return m.useEntry(record.Number, nil, func(attested *entry) error {
+		if err := m.writeRecords(record.encodeMarker(tagPeriodAttested)); err != nil {
+			return err
+		}
+		m.window.updateRecord(attested, func(record *Record) { record.IsPeriodAttested = true })
+		return nil
+	})
 }
 
 func (m *Manager) storePeriodVerdict(number uint64, isConfirmed, isDisputed bool) error {

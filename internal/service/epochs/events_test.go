@@ -73,3 +73,18 @@ func TestDeadlineOfEpochWithoutRunnerCausesEvent(t *testing.T) {
 		}
 	})
 }
+
+// A member that gets the announcement late records its progress after the last change of state and phase.
+func TestProgressAtEndCausesEvent(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node := network.nodes[0]
+		last := node.recordLastEvent(1, func(View) {})
+		announcement := network.newAnnouncement(1)
+		advanceClock(time.Hour)
+		requireValue(node.Announce(announcement))
+		advanceClock(time.Minute)
+		if status := last.Load().Status; status.ProgressAtEnd == nil {
+			t.Errorf("the last event has state %s and no ProgressAtEnd, expected one", status.State)
+		}
+	})
+}

@@ -58,6 +58,9 @@ type Config struct {
 	// ListPeersPeriods returns the period that each peer reports as a witness of an epoch, or 0. voters is the subset that
 	// malicious peers cannot fill by dialing.
 	ListPeersPeriods func(epoch uint64) (voters, all map[chain.ValidatorID]time.Duration)
+	// FindAttestation reports whether a peer has witnessed or attests an epoch's BeaconPeriod, and whether one has dropped the epoch
+	// from its report.
+	FindAttestation func(handover.Epoch) (isAttested, isDropped bool)
 	// FindPeersPeriod returns the beacon period of most peers' network files, or 0.
 	FindPeersPeriod func() time.Duration
 	// OnMembers receives the first member sets during Run, and then each change.

@@ -91,7 +91,7 @@ type testNode struct {
 	syncCount, addedValidatorCount, periodOfPeers, epochPeriodOfPeers atomic.Int64
 	peerOffsets                                                       atomic.Pointer[[]time.Duration]
 	overdueEpoch, activeEpochOfPeers                                  atomic.Uint64
-	isIsolated, hasSingleWitness                                      atomic.Bool
+	isIsolated, hasSingleWitness, hasAttestation, isEpochDropped      atomic.Bool
 }
 
 // testNetwork connects managers with real stores through channels, inside a synctest bubble, which also fails the
@@ -175,6 +175,7 @@ func (n *testNetwork) openNode(node *testNode) error {
 		},
 		HasOverdueRound: func(epoch uint64) bool { return node.overdueEpoch.Load() == epoch },
 		HasEndedOnPeers: func(epoch handover.Epoch) bool { return epoch.Number < node.activeEpochOfPeers.Load() },
+		FindAttestation: func(handover.Epoch) (bool, bool) { return node.hasAttestation.Load(), node.isEpochDropped.Load() },
 		FindPeersPeriod: func() time.Duration { return time.Duration(node.periodOfPeers.Load()) },
 		ListPeersPeriods: func(uint64) (voters, all map[chain.ValidatorID]time.Duration) {
 			period := time.Duration(node.epochPeriodOfPeers.Load())

@@ -86,7 +86,7 @@ func (m *Manager) replaceDisputedPeriod() error {
 		if record.HasProvisionalPeriod && !record.IsPeriodConfirmed {
 			record.BeaconPeriod = m.network.BeaconPeriod
 			descriptors = append(descriptors, record.encodeDescriptor()...)
-			descriptors = append(descriptors, record.encodeMarkerDeletion(tagPeriodDisputed))
+			descriptors = append(descriptors, record.encodeMarkerDeletion(tagPeriodDisputed), record.encodeMarkerDeletion(tagPeriodAttested))
 		}
 		return true
 	})

@@ -162,6 +162,38 @@ func TestGuessedPeriodWithoutWitnessIsNotServed(t *testing.T) {
 		node.periodOfPeers.Store(int64(time.Second))
 		advanceClock(time.Hour)
 		requireValue(node.Announce(announcement))
+		advanceClock(time.Minute)
+		expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+		expectAttestedCount(t, node, 0)
+
+		node.hasAttestation.Store(true)
+		require.NoError(t, node.CheckDueTimes(1))
+		advanceClock(periodCheckInterval)
+		node.hasAttestation.Store(false)
+		network.restartNode(node)
+		require.NoError(t, node.CheckDueTimes(1))
+		expectAttestedCount(t, node, 1)
+
+		node.epochPeriodOfPeers.Store(int64(time.Minute))
+		expectKind(t, node.CheckDueTimes(1), api.ErrUnavailable)
+		expectAttestedCount(t, node, 0)
+	})
+}
+
+func expectAttestedCount(t *testing.T, node *testNode, expected int) {
+	t.Helper()
+	if numbers := node.ListAttestedEpochs(node.ListWitnessedPeriods()); len(numbers) != expected {
+		t.Errorf("the node attests epochs %v, expected a count of %d", numbers, expected)
+	}
+}
+
+// As above, but the epoch has ended, and a peer no longer reports it.
+func TestGuessedPeriodOfDroppedEpochIsNotServed(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node, announcement := network.nodes[0], network.newAnnouncement(1)
+		node.isEpochDropped.Store(true)
+		advanceClock(time.Hour)
+		requireValue(node.Announce(announcement))
 		var violation error
 		if node.CheckDueTimes(1) == nil {
 			violation = errors.New("epoch 1 is served with period 1s, expected 1m or an error")
