@@ -12,6 +12,11 @@
 - **Tests:** `TestMistakenPeriodWithoutWitnessIsNotServed` fails without the second fix; `TestMistakenPeriodOfEndedEpochIsNotServed`, `TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone`.
   `TestNewValidatorsNeitherServeNorSpreadGuessedPeriod` fails without the witnesses.
 
-**Still open.** After such a change, a node that stores an older epoch late takes the new period for it, and serves that until a witness contradicts it. Its file, its peers' files
-and the announcement are then the same as in a network that always had the new period, where G10 requires the answer after a lost disk. Version 1 signs the period nowhere.
-`TestGuessedPeriodWithoutWitnessIsNotServed` is the expected failure.
+**Third fix.** After such a change, a node that stored an older epoch late served the new period for it until a witness contradicted it. With at most 32 gossip links it may never meet one.
+It now replies 503 until it has an attestation: a witness's agreement, which each node stores and passes on in `attested_epochs`. So one witness anywhere suffices in a healthy network.
+That costs up to 7 s per link to the nearest witness, and such a node serves no due time before its first peer. One lying peer can attest the guess, which gives the earlier behaviour.
+`TestGuessedPeriodWithoutWitnessIsNotServed` and `TestGuessedPeriodIsServedAfterRelayedAttestation` fail without it.
+
+**Still open.** The node serves its guess for an ended epoch that a peer no longer reports, and a peer of an earlier release counts as a witness although it may have guessed too.
+Both look the same as a network that always had the new period, where a 503 would never end. Version 1 signs the period nowhere.
+`TestGuessedPeriodOfDroppedEpochIsNotServed` is the expected failure.

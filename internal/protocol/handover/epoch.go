@@ -24,6 +24,8 @@ type Epoch struct {
 	HasVerifiedRound bool
 	// IsAnnouncedLate means that this node stored the announcement after Start, so the chain may have omitted earlier epochs.
 	IsAnnouncedLate bool
+	// MayBeAnnouncedLate means that only this node's own clock, which may have been behind, contradicts IsAnnouncedLate.
+	MayBeAnnouncedLate bool
 }
 
 // NewEpoch returns the epoch of a new announcement. networkPeriod applies to version 1.

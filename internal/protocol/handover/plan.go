@@ -112,7 +112,7 @@ type roleAssigner struct {
 	now, end                  time.Time
 	retainCount, waitingCount int
 	later                     startedCounts
-	// isEndLate holds if an epoch with a key, up to the one that starts at end, was announced late.
+	// isEndLate holds if an epoch with a key, up to the one that starts at end, may have been announced late.
 	isEndLate bool
 }
 
@@ -126,7 +126,7 @@ func (a *roleAssigner) assignRole(epoch Epoch) PlannedEpoch {
 		a.end = epoch.getScheduledStart()
 		a.isEndLate = false
 	}
-	a.isEndLate = a.isEndLate || (epoch.HasKey() && epoch.IsAnnouncedLate)
+	a.isEndLate = a.isEndLate || (epoch.HasKey() && (epoch.IsAnnouncedLate || epoch.MayBeAnnouncedLate))
 	switch {
 	case planned.isWaiting():
 		a.waitingCount++

@@ -66,15 +66,18 @@ func (m *Manager) writeAnnouncement(announcement *chain.Announcement) (*chain.An
 		encoded.Value, err = json.Marshal(announcement)
 		record := m.buildRecord(announcement)
 		stored, records = announcement, append(record.encodeDescriptor(), encoded)
+		isOnTime := m.isBeforeStart(announcement)
 		switch {
 		case announcement.BeaconPeriod != 0:
 		case m.getPeriodState() != periodConfirmed:
 			records = append(records, record.encodeMarker(tagProvisionalPeriod))
-		case m.readClock().Wall.Before(record.CeremonyStart):
+		case isOnTime && m.readClock().Wall.Before(record.CeremonyStart):
 			records = append(records, record.encodeMarker(tagPeriodConfirmed))
 		}
 		if !m.readClock().Wall.Before(record.Start) {
 			records = append(records, record.encodeMarker(tagAnnouncedLate))
+		} else if !isOnTime {
+			records = append(records, record.encodeMarker(tagMayBeLate))
 		}
 	}
 	if err != nil {

@@ -41,10 +41,11 @@ const (
 	tagRoundsPruned      indexTag = 'r'
 	tagSuccess           indexTag = 's'
 	tagTranscriptPruned  indexTag = 't'
+	tagMayBeLate         indexTag = 'u'
 	tagVerifiedRound     indexTag = 'v'
 	tagPeriodAttested    indexTag = 'w'
 
-	tagCount      = 13
+	tagCount      = 14
 	positionSize  = 16
 	indexPageSize = 256
 )
@@ -117,6 +118,8 @@ func (r *Record) applyMarker(tag indexTag) {
 	switch tag {
 	case tagAnnouncedLate:
 		r.IsAnnouncedLate = true
+	case tagMayBeLate:
+		r.MayBeAnnouncedLate = true
 	case tagCancelled:
 		r.IsCancelled = true
 	case tagFailure:

@@ -91,6 +91,7 @@ type testNode struct {
 	syncCount, addedValidatorCount, periodOfPeers, epochPeriodOfPeers atomic.Int64
 	peerOffsets                                                       atomic.Pointer[[]time.Duration]
 	overdueEpoch, activeEpochOfPeers                                  atomic.Uint64
+	periodsByPeer                                                     atomic.Pointer[map[chain.ValidatorID]time.Duration]
 	isIsolated, hasSingleWitness, hasAttestation, isEpochDropped      atomic.Bool
 }
 
@@ -178,6 +179,9 @@ func (n *testNetwork) openNode(node *testNode) error {
 		FindAttestation: func(handover.Epoch) (bool, bool) { return node.hasAttestation.Load(), node.isEpochDropped.Load() },
 		FindPeersPeriod: func() time.Duration { return time.Duration(node.periodOfPeers.Load()) },
 		ListPeersPeriods: func(uint64) (voters, all map[chain.ValidatorID]time.Duration) {
+			if periods := node.periodsByPeer.Load(); periods != nil {
+				return *periods, *periods
+			}
 			period := time.Duration(node.epochPeriodOfPeers.Load())
 			all = map[chain.ValidatorID]time.Duration{{1}: period, {2}: period}
 			if node.hasSingleWitness.Load() {

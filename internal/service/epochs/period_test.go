@@ -8,7 +8,9 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -270,5 +272,32 @@ func TestOnlyStoredVersion2AnnouncementRaisesTheFormat(t *testing.T) {
 		expectFormat("1")
 		requireValue(node.Announce(network.newVersion2Announcement(2, chain.ChainPaced)))
 		expectFormat("2")
+	})
+}
+
+// The network's period has changed under the second release. Half of the member's links lead to members, which are all
+// witnesses, and half to validators that joined later.
+func TestMembersConfirmOutdatedPeriodInCommitteeOfAnySize(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		checkDueTimes := func(nodeIndex, memberCount int) error {
+			node, announcement := network.nodes[nodeIndex], network.newAnnouncement(1)
+			announcement.Members = []chain.Validator{announcement.Members[nodeIndex]}
+			for index := range memberCount - 1 {
+				announcement.Members = append(announcement.Members, keyfile.FromSeed([32]byte{byte(index), 0xff}).Validator())
+			}
+			requireValue(node.Announce(announcement))
+			network.storeOlderEpochs(node, 0, append(pinDeletions, requireValue(node.GetRecord(1)).encodeMarkerDeletion(tagProvisionalPeriod))...)
+			periods := map[chain.ValidatorID]time.Duration{}
+			for index := range gossip.MaxLinkCount / 2 {
+				periods[announcement.Members[1+index].ID] = time.Second
+				periods[chain.ValidatorID{byte(index)}] = 0
+			}
+			node.periodsByPeer.Store(&periods)
+			network.file.BeaconPeriod = time.Minute
+			network.restartNode(node)
+			return node.CheckDueTimes(1)
+		}
+		require.NoError(t, checkDueTimes(0, gossip.MaxLinkCount))
+		require.KnownBug(t, "period-3", checkDueTimes(1, 2*gossip.MaxLinkCount))
 	})
 }
