@@ -28,7 +28,7 @@ func (s *State) advanceEpochs(settled []BlockRandomness) error {
 	}
 	number, timeout := previous.Announcement.Epoch+1, s.Parameters.CeremonyTimeout
 	switch adopted := s.FindNewestAdoptedEpoch(); {
-	case previous.Cancelled && previous.computeUnhaltedDuration() < timeout:
+	case s.SelectionHeight == 0 && previous.Cancelled && previous.computeUnhaltedDuration() < timeout:
 		// The first proposer after a halt has an old block time, and can announce a deadline that is near or has passed. A
 		// new selection would let it discard a committee that it already knows. Silent proposers can cause short halts in
 		// every attempt; without the longer timeout, a committee without a quorum would never be replaced.

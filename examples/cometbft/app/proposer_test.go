@@ -400,3 +400,17 @@ func TestCeremonyThatAShorterHaltCutsOffIsRetried(t *testing.T) {
 		}
 	}
 }
+
+func TestSelectionOfTheThirdReleaseCompletesAfterAShortHalt(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	c.advanceToAnnouncement()
+	c.advanceToDeadline()
+	c.commitBlock(c.signCertificate(chain.OutcomeFailure))
+	// That release starts a selection also after this halt.
+	c.current.Epochs[len(c.current.Epochs)-1].HaltDuration = time.Second
+	c.advanceToAnnouncement()
+	if height := c.current.SelectionHeight; height != 0 {
+		t.Errorf("selection_height is %d beside an undecided epoch, expected 0", height)
+	}
+}
