@@ -159,6 +159,17 @@ func (m *memberClocks) permitsConfirmation(clock *clockState) bool {
 		(m.hasQueriedAllPeers(clock) && clock.Monotonic >= m.readingsDueAt)
 }
 
+// isLagBelow reports whether this member's clock is less than limit behind the others. If any clock contradicts that, more
+// than f must support it, because f false clocks and the own one can be most of the known ones.
+func (m *memberClocks) isLagBelow(limit time.Duration) bool {
+	if max(0, computeUpperMedian(m.connectedOffsets), computeUpperMedian(m.knownOffsets)) >= limit {
+		return false
+	}
+	contradicts := func(offset time.Duration) bool { return offset >= limit }
+	contradictingCount := countClocks(m.knownOffsets, contradicts)
+	return len(m.knownOffsets)-contradictingCount > m.faultLimit || (contradictingCount == 0 && !slices.ContainsFunc(m.connectedOffsets, contradicts))
+}
+
 func (m *memberClocks) hasQueriedAllPeers(clock *clockState) bool {
 	return m.fullQueryAt > max(clock.stableSince, m.newPeerAt)
 }

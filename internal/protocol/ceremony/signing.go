@@ -119,11 +119,7 @@ func (g *signingGuard) isOnlyVoter() bool {
 	if right.State != standby.RightHeld || g.outcome.summary.HasForeignVote {
 		return false
 	}
-	if right.Since.IsZero() {
-		return true
-	}
-	clockLag := max(0, computeUpperMedian(g.memberClocks.connectedOffsets), computeUpperMedian(g.memberClocks.knownOffsets))
-	return right.Since.Add(clockLag).Before(g.announcement.CeremonyStart)
+	return right.Since.IsZero() || g.memberClocks.isLagBelow(g.announcement.CeremonyStart.Sub(right.Since))
 }
 
 func (g *signingGuard) hasSigned(kind Kind) bool {

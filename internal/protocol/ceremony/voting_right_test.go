@@ -41,3 +41,28 @@ func TestForgottenVoteEndsVotingAcrossRestarts(t *testing.T) {
 		t.Error("expected that the member may report, and may not precommit")
 	}
 }
+
+// On the own clock, the right is a minute older than the ceremony. On one that is two minutes ahead, it is newer.
+func TestFalseClocksDoNotBackdateVotingRight(t *testing.T) {
+	const ahead = 2 * time.Minute
+	for _, c := range []struct {
+		memberCount int
+		offsets     []time.Duration
+		mayVote     bool
+	}{
+		{4, []time.Duration{0}, true},
+		{4, []time.Duration{0, ahead}, false},
+		{4, []time.Duration{0, ahead, ahead}, false},
+		{4, []time.Duration{0, 0, ahead}, true},
+		{7, []time.Duration{0, 0, ahead, ahead}, false},
+		{7, []time.Duration{0, 0, 0, ahead, ahead}, true},
+	} {
+		f := newFixtureOfSize(t, c.memberCount)
+		f.guard.getVotingRight = func() standby.VotingRight { return standby.VotingRight{Since: testStart.Add(-time.Minute)} }
+		f.guard.memberClocks = newMemberClocks(f.committee, Config{GetClockOffset: func(member int) (time.Duration, bool) { return c.offsets[member], true }})
+		f.guard.memberClocks.readClocks(f.guard.clock, []int{0, 1, 2, 3, 4}[:len(c.offsets)])
+		if f.guard.isOnlyVoter() != c.mayVote {
+			t.Errorf("isOnlyVoter is %t with %+v", !c.mayVote, c)
+		}
+	}
+}

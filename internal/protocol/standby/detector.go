@@ -44,6 +44,8 @@ const (
 	inconclusiveTimeout = 2 * time.Minute
 	// firstAddressTimeout is the time for which a process without an own record may be active beside another one.
 	firstAddressTimeout = time.Minute
+	// recordSyncTimeout is the time for which a process whose own record is not synced may be active beside another one.
+	recordSyncTimeout = 10 * time.Second
 	// routineCheckInterval is the period of the check for a process that uses the same record.
 	routineCheckInterval = 30 * time.Second
 	// tieBreakDelay covers the routine check and the deciding round of a process on a copied disk.
@@ -135,6 +137,8 @@ type Detector struct {
 	isInconclusive bool
 	// inconclusiveUntil is 0, or the end of the inconclusiveTimeout that has started since the last proof.
 	inconclusiveUntil time.Duration
+	// recordSyncUntil is 0, or the end of the recordSyncTimeout that has started since the last own record was signed.
+	recordSyncUntil time.Duration
 	// tieBreakAt is 0, or the end of the last tieBreakDelay.
 	tieBreakAt time.Duration
 	// relayLinksUntil is the end of the last relayLinkDuration.
@@ -324,10 +328,10 @@ func (d *Detector) Advance(now timing.Instant) {
 
 // overridesFailback reports whether a process without the right has taken over only because it could not reach this one,
 // which has the right. Yielding would cost the votes of a running ceremony. The attempts are limited, because the other
-// process may never find this one.
+// process may never find this one. After a confirmation this also applies in standby, where a third machine can take over first.
 func (d *Detector) overridesFailback() bool {
 	highest := d.config.Host.GetHighestRecord()
-	return !d.isStandby && d.isContested() && d.right.current.State == RightHeld && getMark(highest.Version) == markFailback &&
+	return (!d.isStandby || d.right.isConfirmed) && d.isContested() && d.right.current.State == RightHeld && getMark(highest.Version) == markFailback &&
 		!d.hasAddressesOf(highest) && d.supersedeCount < maxOverrideCount
 }
 
@@ -419,6 +423,13 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 	if len(duplicates) > 0 && r.countAnswers(d.config.Nonce, pathDirect) > 0 {
 		d.startTieBreakDelay(now)
 	}
+	// The peers may have probed a record that the own one supersedes. Its signer then yields, so this process must not.
+	if len(duplicates) > 0 && d.CanPublish() && d.own != nil && d.own.Supersedes(r.record) {
+		d.recordSyncUntil = cmp.Or(d.recordSyncUntil, now.Monotonic+recordSyncTimeout)
+		if now.Monotonic < d.recordSyncUntil {
+			return
+		}
+	}
 	if d.isReplaced(r) || slices.ContainsFunc(duplicates, func(a answer) bool { return d.mustYield(now, r, a) }) {
 		d.enterStandby(now, r)
 		return
@@ -436,7 +447,7 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 	if d.isStandby || d.isContested() {
 		d.emptyRoundCount++
 		// The backoff is for two active processes that cannot find each other. One in standby has found the other.
-		if d.emptyRoundCount >= d.countRequiredRounds(isReached) && (d.isStandby || now.Monotonic >= d.nextSupersedeAt) {
+		if d.emptyRoundCount >= d.countRequiredRounds(r) && (d.isStandby || now.Monotonic >= d.nextSupersedeAt) {
 			d.supersedeHighestRecord(now)
 		}
 	}
@@ -451,6 +462,7 @@ func (d *Detector) enterStandby(now timing.Instant, r *round) {
 		d.right.dropRight(0)
 	}
 	d.right.setReplacedVersion(0)
+	d.right.isConfirmed = false // a copy of this directory can vote without a new record
 	// A release is final, so it waits for the next round if the peers may have probed another record than r.record.
 	highest := d.config.Host.GetHighestRecord()
 	isRoundCurrent := (d.isStandby || d.isContested()) && (highest == nil || !highest.Supersedes(r.record))
@@ -466,12 +478,14 @@ func (d *Detector) enterStandby(now timing.Instant, r *round) {
 }
 
 // countRequiredRounds returns the number of consecutive rounds without another active process that precede a takeover.
-func (d *Detector) countRequiredRounds(isReached bool) int {
-	switch {
+func (d *Detector) countRequiredRounds(r *round) int {
+	switch isReached := len(r.ReachedBy) > 0; {
 	case isReached && !d.isStandby:
 		return 1
 	case isReached && d.isAddressShared:
 		return sharedFailoverRoundCount
+	case d.isStandby && r.hasOtherProcess(d.config.Nonce) && d.right.rejectsRelease(r.record):
+		return sharedFailoverRoundCount // the other process in standby takes over first
 	}
 	return failoverRoundCount
 }
@@ -514,6 +528,7 @@ func (d *Detector) signRecord(addresses []string, minVersion uint64) error {
 		return fmt.Errorf("own address record has the maximum version %d: register a new identity key", uint64(addresstable.MaxVersion))
 	}
 	d.own = d.config.Rules.Sign(d.config.Key, version, addresses)
+	d.recordSyncUntil = 0
 	d.right.expectRelease(d.own) // in the commit of the record, and so before another process can know it
 	d.config.Host.StoreOwnRecord(d.own)
 	return nil

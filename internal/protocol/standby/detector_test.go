@@ -113,3 +113,46 @@ func TestFailedLookupsDelayTakeoverUntilTimeout(t *testing.T) {
 		}
 	}
 }
+
+// Two spares that start together sign records with one version.
+func TestSecondRecordOfOneVersionPermitsNoReplayOfRelease(t *testing.T) {
+	host, now := &silentHost{}, timing.Instant{}
+	config := Config{Key: keyfile.FromSeed([32]byte{}).Identity(), Host: host, Right: StoredRight{VotingRight: VotingRight{State: RightMissing}}}
+	host.highest = config.Rules.Sign(config.Key, 5, []string{"192.0.2.1:7400"})
+	detector, err := NewDetector(now, config)
+	require.NoError(t, err)
+	release := detector.right.computeRelease(config.Nonce, host.highest)
+	if detector.HandleChallenge(now, release); detector.right.current.State != RightHeld {
+		t.Fatal("the first delivery of the release gave no right")
+	}
+	host.highest = config.Rules.Sign(config.Key, 5, []string{"192.0.2.2:7400"})
+	detector.HandleRecordChange(now)
+	detector.right.dropRight(detector.right.computeRelease(Nonce{1}, host.highest))
+	if detector.HandleChallenge(now, release); detector.right.current.State == RightHeld {
+		t.Error("the second delivery of the release restored the right that the process had passed on")
+	}
+}
+
+// stalledHost syncs no own record.
+type stalledHost struct{ silentHost }
+
+func (*stalledHost) StoreOwnRecord(*addresstable.Entry) {}
+
+func TestUnsyncedRecordDelaysStandbyUntilTimeout(t *testing.T) {
+	host, now := &stalledHost{}, timing.Instant{}
+	config := Config{Key: keyfile.FromSeed([32]byte{}).Identity(), Random: rand.New(rand.NewPCG(1, 1)), Host: host, Addresses: []string{"192.0.2.1:7400"}}
+	config.Right.State = RightUndecided
+	spare, err := NewDetector(now, config)
+	require.NoError(t, err)
+	host.highest = config.Rules.Sign(config.Key, 5, []string{"192.0.2.2:7400"})
+	spare.HandleRecordChange(now)
+	spare.HandleRelayedChallenge(now)
+	for _, expected := range []bool{false, true} {
+		spare.Advance(now)
+		spare.HandleDirectResult(spare.decidingRound.challenge, DirectResult{Nonce: Nonce{1}, IsAnswered: true})
+		now = now.Add(max(roundTimeout, recordSyncTimeout))
+		if spare.Advance(now); spare.IsStandby() != expected {
+			t.Fatalf("IsStandby is %t after %v, expected %t", !expected, now.Monotonic, expected)
+		}
+	}
+}

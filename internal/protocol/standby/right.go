@@ -59,6 +59,20 @@ type VotingRight struct {
 	// Since is when a held right was obtained: another directory may have voted until then. It is zero in the first one.
 	// Without the right, it is the time of the takeover, and zero in standby.
 	Since time.Time
+	// heldAt is Since on the monotonic clock, if this process has obtained the right. It is not stored.
+	heldAt *time.Duration
+}
+
+// FollowClockStep returns r with Since according to the wall clock of now, if that has stepped since this process obtained r.
+func (r VotingRight) FollowClockStep(now timing.Instant) VotingRight {
+	if r.hasClockStepped(now) {
+		r.Since = now.ConvertToWall(*r.heldAt)
+	}
+	return r
+}
+
+func (r VotingRight) hasClockStepped(now timing.Instant) bool {
+	return r.heldAt != nil && now.HasSteppedSince(timing.Instant{Wall: r.Since, Monotonic: *r.heldAt}, clockStepTolerance)
 }
 
 // StoredRight is what a data directory stores about its voting right.
@@ -77,12 +91,13 @@ type rightHolder struct {
 	config *Config
 	// current and synced are the same pointer unless a write is pending. Their targets never change.
 	current, synced *StoredRight
-	// heldAt is current.Since on the monotonic clock, if this process has set it.
-	heldAt *time.Duration
 	// expectedReleases are the unused challenges that pass the right to this directory.
 	expectedReleases []uint64
-	replacedVersion  uint64
-	// isConfirmed means that the operator has confirmed a takeover to this process. confirmedRecord was then the highest.
+	// usedReleases are those that this process has taken. Two records can have one version, and so one release.
+	usedReleases    []uint64
+	replacedVersion uint64
+	// isConfirmed means that the operator has confirmed a takeover to this process, and that it has not yielded since.
+	// confirmedRecord was the highest at the confirmation.
 	isConfirmed     bool
 	confirmedRecord *addresstable.Entry
 }
@@ -92,15 +107,11 @@ func (h *rightHolder) storeRight(right StoredRight) {
 	if right.State != RightHeld {
 		right.ExpectedReleases = slices.Clone(h.expectedReleases)
 	}
-	h.current, h.heldAt = &right, nil
+	h.current = &right
 	h.config.Host.StoreRight(h.current)
 }
 
-func (h *rightHolder) rewriteRight() {
-	heldAt := h.heldAt
-	h.storeRight(*h.current)
-	h.heldAt = heldAt
-}
+func (h *rightHolder) rewriteRight() { h.storeRight(*h.current) }
 
 func (h *rightHolder) setReplacedVersion(version uint64) {
 	if version != h.replacedVersion {
@@ -123,8 +134,7 @@ func (h *rightHolder) isSynced() bool { return h.current == h.synced }
 
 // holdRight takes the right as of the monotonic time since.
 func (h *rightHolder) holdRight(now timing.Instant, since time.Duration) {
-	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightHeld, Since: now.ConvertToWall(since)}})
-	h.heldAt = &since
+	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightHeld, Since: now.ConvertToWall(since), heldAt: &since}})
 }
 
 func (h *rightHolder) holdFirstRight() {
@@ -141,10 +151,10 @@ func (h *rightHolder) takeOverWithoutRight(now timing.Instant) {
 
 // correctSince follows a step of the wall clock, and replaces a time that a clock which was ahead has stored.
 func (h *rightHolder) correctSince(now timing.Instant) {
-	switch since := h.current.Since; {
-	case h.heldAt != nil && now.HasSteppedSince(timing.Instant{Wall: since, Monotonic: *h.heldAt}, clockStepTolerance):
-		h.holdRight(now, *h.heldAt)
-	case h.current.State == RightHeld && since.After(now.Wall):
+	switch right := h.current; {
+	case right.hasClockStepped(now):
+		h.holdRight(now, *right.heldAt)
+	case right.State == RightHeld && right.Since.After(now.Wall):
 		h.holdRight(now, now.Monotonic)
 	}
 }
@@ -159,7 +169,7 @@ func (h *rightHolder) computeRelease(nonce Nonce, record *addresstable.Entry) ui
 
 func (h *rightHolder) expectRelease(highest *addresstable.Entry) {
 	release := h.computeRelease(h.config.Nonce, highest)
-	if slices.Contains(h.expectedReleases, release) {
+	if slices.Contains(h.expectedReleases, release) || slices.Contains(h.usedReleases, release) {
 		return
 	}
 	h.expectedReleases = append(h.expectedReleases, release)
@@ -175,7 +185,13 @@ func (h *rightHolder) takeRelease(challenge uint64) bool {
 		return false
 	}
 	h.expectedReleases = slices.DeleteFunc(h.expectedReleases, func(expected uint64) bool { return expected == challenge })
+	h.usedReleases = append(h.usedReleases, challenge)
 	return true
+}
+
+// rejectsRelease reports whether this process lacks the right, and would take a release under record for a replay.
+func (h *rightHolder) rejectsRelease(record *addresstable.Entry) bool {
+	return h.current.State != RightHeld && slices.Contains(h.usedReleases, h.computeRelease(h.config.Nonce, record))
 }
 
 // releaseRight gives up the held right in favour of an active process, if r has its signature.

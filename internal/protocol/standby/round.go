@@ -117,6 +117,10 @@ func (r *round) countAnswers(nonce Nonce, path path) (count int) {
 	return count
 }
 
+func (r *round) hasOtherProcess(self Nonce) bool {
+	return slices.ContainsFunc(r.answers, func(a answer) bool { return a.nonce != self })
+}
+
 // listDuplicates returns the answers of the processes other than self that are not proven to be in standby.
 func (r *round) listDuplicates(self Nonce) []answer {
 	return slices.DeleteFunc(slices.Clone(r.answers), func(a answer) bool {

@@ -57,7 +57,9 @@ func encodeRight(right *standby.StoredRight) []store.Record {
 }
 
 // GetVotingRight returns this data directory's permission to vote in ceremonies. It does not block.
-func (r *Runtime) GetVotingRight() standby.VotingRight { return *r.votingRight.Load() }
+func (r *Runtime) GetVotingRight() standby.VotingRight {
+	return r.votingRight.Load().FollowClockStep(r.clock.Now()) // the machine follows a step only at its next tick
+}
 
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
 func (r *Runtime) ConfirmTakeover() { r.Apply((*gossip.Machine).ConfirmTakeover) }

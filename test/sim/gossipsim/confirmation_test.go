@@ -127,3 +127,39 @@ func TestBootOfUpgradedOldMachineKeepsSpareVoting(t *testing.T) {
 	}
 	require.KnownBug(t, "failover-12", violation)
 }
+
+// The release of a second holder does not say whether that has voted, as it may have here.
+func TestReleaseOfSecondHolderEndsVotesInRunningCeremony(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := w.AddHost(old.Validator)
+	isolateHosts(w, old)
+	spare.Start()
+	spare.callProcess((*process).ConfirmTakeover)
+	w.RunFor(time.Minute)
+	requireRightState(t, standby.RightHeld, old, spare)
+	w.Network.Heal()
+	requireRenewedRight(t, spare)
+}
+
+func TestConfirmationDoesNotCoverLaterCopy(t *testing.T) {
+	w, old := startColdNetwork(t)
+	copied := startUnderOneName(w, old, true)
+	old.callProcess((*process).ConfirmTakeover)
+	w.Names[sharedName] = []*Host{copied}
+	copied.Start()
+	requireStandbyWithin(t, old, true, G7Timeout)
+	requireRightState(t, standby.RightHeld, copied)
+	copied.Stop(false) // before the round that would release the right
+	w.Names[sharedName] = []*Host{old}
+	requireRenewedRight(t, old)
+}
+
+// requireRenewedRight requires that host ends up with a right that covers no ceremony which has already started.
+func requireRenewedRight(t *testing.T, host *Host) {
+	t.Helper()
+	minSince := host.world.Now()
+	host.world.RunFor(2 * G7Timeout)
+	if right := host.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.Before(minSince) {
+		t.Errorf("the right is %+v, expected that it is held since %v or later", right, minSince)
+	}
+}

@@ -31,6 +31,7 @@ var errPowerLoss = errors.New("power loss")
 type process struct {
 	*gossipservice.Runtime
 	host                           *Host
+	wallClock                      *sim.Clock
 	queue                          *commitqueue.Queue
 	budgets                        *budget.Table
 	nonce                          standby.Nonce
@@ -46,10 +47,10 @@ type process struct {
 
 func startProcess(h *Host) error {
 	w := h.world
-	p := &process{host: h, startedAt: w.Now()}
+	p := &process{host: h, startedAt: w.Now(), wallClock: sim.NewClock(w.Scheduler, h.ClockSkew)}
 	binary.BigEndian.PutUint64(p.nonce[:], uint64(w.Now().Add(h.ClockSkew).UnixMilli()))
 	binary.BigEndian.PutUint64(p.nonce[8:], w.Rand.Uint64())
-	clock := sim.NewProcessClock(sim.NewClock(w.Scheduler, h.ClockSkew), p.handleEvent)
+	clock := sim.NewProcessClock(p.wallClock, p.handleEvent)
 	p.queue, p.budgets = commitqueue.New(clock, p.writeRecords), budget.NewTable(func() time.Duration { return clock.Now().Monotonic })
 	var log gossipservice.RecordLog
 	stored, storedOwn, err := log.Load(diskScanner(h.Disk.Snapshot()))

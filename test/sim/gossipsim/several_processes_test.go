@@ -59,7 +59,31 @@ func TestReleaseIsNotLostBetweenSimultaneousSpares(t *testing.T) {
 			startHostsAtInterval(w, w.DrawDuration(0, 30*time.Millisecond), spares)
 			w.RunFor(G7Timeout)
 			require.NoError(t, w.Err())
+			requireStandbyWithin(t, old, true, 0)
+			requireAtMost(t, "count of takeovers from standby", w.Counters["standby left"], 0)
 			requireOneVoter(t, append(spares, old))
+		})
+	}
+}
+
+func TestFailbackBesideThirdMachineGivesRightToConfirmedOne(t *testing.T) {
+	for seed := range uint64(16) {
+		hasRecords := seed%2 == 0
+		t.Run(fmt.Sprintf("seed %d, records %t", seed, hasRecords), func(t *testing.T) {
+			t.Parallel()
+			w := NewWorld(Config{Seed: seed, ValidatorCount: 6, SeedCount: 2, IsChecked: true, MaxCommitTime: 20 * time.Millisecond})
+			machines := []*Host{w.Hosts[5], w.AddHost(5), w.AddHost(5)}
+			for _, machine := range machines {
+				machine.IsFirewalled = true
+			}
+			if !hasRecords {
+				advertiseAutomatically(machines...)
+			}
+			startHostsAtInterval(w, 0, w.Hosts[:5])
+			startHostsAtInterval(w, 2*time.Minute, machines)
+			confirmFailback(t, machines[0], machines[2])
+			require.NoError(t, w.Err())
+			requireOneVoter(t, machines[:2])
 		})
 	}
 }

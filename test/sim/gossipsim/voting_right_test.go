@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/sim"
@@ -258,4 +259,29 @@ func TestHolderKeepsVotingInRunningCeremony(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVotingRightFollowsClockStepAtOnce(t *testing.T) {
+	require.NoError(t, checkRightAfterClockCorrection(t, func(spare *Host) { spare.process.wallClock.Step(-spare.ClockSkew) }))
+}
+
+func TestVotingRightFollowsClockStepDuringRestart(t *testing.T) {
+	require.KnownBug(t, "failover-16", checkRightAfterClockCorrection(t, func(spare *Host) {
+		spare.Stop(false)
+		spare.ClockSkew = 0
+		spare.Start()
+	}))
+}
+
+func checkRightAfterClockCorrection(t *testing.T, correctClock func(spare *Host)) error {
+	w, old := startColdNetwork(t)
+	spare, startedAt := w.AddHost(old.Validator), w.Now()
+	spare.ClockSkew = -10 * time.Minute
+	startHostsAtInterval(w, time.Minute, []*Host{spare})
+	correctClock(spare)
+	requireRightState(t, standby.RightHeld, spare)
+	if since := spare.process.GetVotingRight().Since; since.Before(startedAt) {
+		return fmt.Errorf("the spare has had the right since %v, but the old machine had it until %v", since, startedAt)
+	}
+	return nil
 }
