@@ -38,14 +38,16 @@ func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
 			for index := range 4 {
 				nodes = append(nodes, network.StartNode(t, index))
 			}
-			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 7, 5*time.Second), nodes...)
+			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 7, 25*time.Second), nodes...)
 			if isRetired {
-				nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 7, 6*time.Second), nodes...)
+				nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 7, 26*time.Second), nodes...)
 			}
-			nodetest.WaitUntil(t, "the member holds the dealings", func() bool {
-				epoch, err := nodes[3].GetEpoch(1)
-				return err == nil && epoch.CountMembers().Dealt == len(nodes)
-			})
+			for _, node := range nodes {
+				nodetest.WaitUntil(t, "the member holds the dealings", func() bool {
+					epoch, err := node.GetEpoch(1)
+					return err == nil && epoch.CountMembers().Dealt == len(nodes)
+				})
+			}
 			require.NoError(t, nodes[3].Stop())
 			nodes[0].WaitForState(t, 1, api.StateFailed)
 			if isRetired {

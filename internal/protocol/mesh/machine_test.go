@@ -83,12 +83,17 @@ func TestReconnectingPeerCannotPostponeFallbackDial(t *testing.T) {
 	}
 }
 
-func TestFallbackDelayFollowsOnlyRecentDialTimes(t *testing.T) {
-	ids := makeIDs(16)[1:]
+// selectPeersByPreference returns one peer of newTestMachine for each result of IsPreferredDialer.
+func selectPeersByPreference() map[bool]chain.ValidatorID {
 	peers := map[bool]chain.ValidatorID{}
-	for _, id := range ids {
+	for _, id := range makeIDs(16)[1:] {
 		peers[IsPreferredDialer(chain.ValidatorID{}, id)] = id
 	}
+	return peers
+}
+
+func TestFallbackDelayFollowsOnlyRecentDialTimes(t *testing.T) {
+	peers := selectPeersByPreference()
 	for sampleAge, dialTime := range map[time.Duration]time.Duration{time.Second: 5 * time.Second, time.Hour: initialDialTime} {
 		machine, now := newTestMachine(), testStartTime+5*time.Second
 		machine.SetPeers(testStartTime, []chain.ValidatorID{peers[true]})
@@ -410,4 +415,26 @@ func TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes(t *testing.T) {
 		}
 	}
 	require.KnownBug(t, "network-8", violation)
+}
+
+// A member without the announcement never dials, and shows as unreachable until the fallback dial. One that does not
+// reply has 10 s.
+func TestSlowPeerDoesNotDelayFallbackDialToAnother(t *testing.T) {
+	const limit = 10 * time.Second
+	peers := selectPeersByPreference()
+	machine, now := newTestMachine(), testStartTime+limit-time.Second
+	machine.SetPeers(testStartTime, []chain.ValidatorID{peers[true], peers[false]})
+	output := machine.HandleConnection(now, Connection{Peer: peers[true], Outbound: true})
+	for !slices.Contains(output.Dials, peers[false]) {
+		if !output.WakeAt.IsArmed() {
+			t.Fatal("no fallback dial is scheduled")
+		}
+		now = output.WakeAt.GetTime()
+		output = machine.HandleTimer(now)
+	}
+	var violation error
+	if delay := now - testStartTime; delay > limit {
+		violation = fmt.Errorf("the fallback dial started after %s, expected at most %s", delay, limit)
+	}
+	require.KnownBug(t, "K9", violation)
 }
