@@ -1,12 +1,14 @@
 /*
  * The voting right of internal/protocol/standby and its use in internal/protocol/ceremony, for n = 4, f = 1, q = 3.
  *
- * No member is malicious. One has three machines: its first, and two spares that start with empty data directories.
+ * No member is malicious. One has three machines that start with empty data directories: its first, and two declared spares.
  * Each machine may restart, lose its directory, stand by and take over at any time, and any number may be active. The
  * network is arbitrary: a machine may never learn what another has signed, and a release may arrive late, twice or
  * never. Any number of the other three members confirm, and the rest abort, which covers every partition.
  *
- * A new directory reads the validator's highest record before it publishes one, or is declared a spare. It inherits the
+ * A new directory that is no declared spare is the first if the validator has no record. It learns that from an established
+ * peer, or as a candidate from the count of new directories, which is assumed to be too low if an earlier record exists.
+ * A candidate stays one after a confirmation, unless that belongs to a restore. Any other new directory inherits the
  * right only on the machine that signed that record, which a loopback address proves. The operator confirms a takeover
  * only when the other machines are off for good.
  *
@@ -21,7 +23,7 @@ mtype = { UNDECIDED, HELD, MISSING };
 bool isStarted, isDeadlinePassed;
 /* The machine that signed the highest record, and whether its directory held the right. */
 byte recordMachine;
-bool isRecordConfirmed = true;
+bool hasRecord, isRecordConfirmed;
 /* Bitmaps of the machines that are off for good, and of those for whose process a release was sent. */
 byte stopped, released;
 bool hasVoted, hasConfirmed, hasAborted;
@@ -51,6 +53,14 @@ byte otherConfirmationCount;
 #define mayInherit (recordMachine == _pid && isRecordConfirmed)
 #endif
 
+#if defined(SPARE_MAY_BE_FIRST)
+#define mayBeFirst (!hasRecord || _pid != 0) /* spares that meet only each other learn of no record */
+#elif defined(TRUST_NEW_PEER)
+#define mayBeFirst (_pid == 0)
+#else
+#define mayBeFirst (_pid == 0 && !hasRecord)
+#endif
+
 #define isRunning ((stopped & bit(_pid)) == 0)
 
 inline holdRight() {
@@ -59,6 +69,7 @@ inline holdRight() {
 }
 
 inline publishRecord() {
+  hasRecord = true;
   recordMachine = _pid;
   isRecordConfirmed = right == HELD
 }
@@ -79,17 +90,25 @@ inline checkProperties() {
 }
 
 active [MACHINE_COUNT] proctype Machine() {
-  mtype right = (_pid == 0 -> HELD : UNDECIDED);
+  mtype right = UNDECIDED;
   /* isLate means that the directory obtained the right after ceremony_start. */
-  bool isLate, isReleaseUnsynced, hasOwnVote, hasOwnConfirmation;
+  bool isLate, isCandidate, isReleaseUnsynced, hasOwnVote, hasOwnConfirmation;
   bool certificatesAreExclusive = true, signaturesAreConsistent = true;
   do
-  :: d_step { /* The lookup of a new directory. */
+  :: d_step { /* The lookup of a new directory, or its timeout. */
        isRunning && right == UNDECIDED;
+       isCandidate = mayBeFirst;
        if
        :: mayInherit -> holdRight()
        :: else -> right = MISSING
        fi;
+       publishRecord()
+     }
+  :: d_step { /* The directory proves to be the first. */
+       isRunning && isCandidate;
+       right = HELD;
+       isLate = false;
+       isCandidate = false;
        publishRecord()
      }
   :: d_step { isRunning && right != UNDECIDED; publishRecord() } /* A takeover. */
@@ -97,6 +116,7 @@ active [MACHINE_COUNT] proctype Machine() {
        isRunning && mayRelease && recordMachine != _pid;
        right = MISSING;
        isLate = false;
+       isCandidate = false;
 #ifdef RELEASE_BEFORE_SYNC
        isReleaseUnsynced = true;
 #endif
@@ -114,14 +134,23 @@ active [MACHINE_COUNT] proctype Machine() {
 #ifndef RIGHT_AFTER_TIMEOUT
        stopped = (bit(MACHINE_COUNT) - 1) & ~bit(_pid);
 #endif
-       holdRight()
+       holdRight();
+       if
+       :: !hasRecord -> publishRecord()
+       :: else
+       fi
      }
+#ifdef RESTORE_KEEPS_CANDIDATE
+  /* Otherwise a restore equals the loss of the directory and a confirmation. */
+  :: d_step { isRunning && _pid == 0 && right == HELD; isCandidate = true; hasOwnVote = false; holdRight() }
+#endif
   :: d_step { isRunning && isReleaseUnsynced; right = HELD } /* A restart. */
   :: d_step { /* The loss of the directory, and with it of the process. */
        isRunning;
        right = UNDECIDED;
        released = released & ~bit(_pid);
        isLate = isStarted;
+       isCandidate = false;
        isReleaseUnsynced = false;
        hasOwnVote = false;
        hasOwnConfirmation = false

@@ -14,4 +14,5 @@ without the right. The version marks it as a candidate, and the candidates obtai
 **Cost.** In a new network with fewer nodes and no marker, nobody votes or aborts until `confirm-takeover`. A candidate signs two more records.
 
 **Tests.** `TestSparesThatMeetFirstObtainNoVotingRight`, `TestLaterFailoversGiveNoVotingRightToEarlierSpares`,
-`TestUnusedKeysVoteInMinorityOfNewNetwork`, `TestCopiedKeysVoteOnceMostOfNewNetworkHasStarted`.
+`TestUnusedKeysVoteInMinorityOfNewNetwork`, `TestCopiedKeysVoteOnceMostOfNewNetworkHasStarted`. Mutants that survived those fail
+`TestSeventeenDirectoriesMakeLargeNetworkNew`, `TestAnswerOfPeerWithoutHolderRecordGivesNoVotingRight` or `TestDeclaredSpareIsNoCandidate`.

@@ -80,9 +80,10 @@ func (r *recordLookup) receiveMessage(l *link, message *Message) {
 }
 
 // isEstablished is false for a directory that has replaced another, and has yet to learn the records which that one knew.
+// It needs as many as make a candidate conclude that the network is older; with the asker they exceed the spare limit.
 func (r *recordLookup) isEstablished() bool {
 	right := r.detector.GetVotingRight()
-	return right.State == standby.RightHeld && (right.Since.IsZero() || r.table.Len() > r.getSpareLimit())
+	return right.State == standby.RightHeld && (right.Since.IsZero() || r.table.Len() >= r.getSpareLimit())
 }
 
 func (r *recordLookup) getSpareLimit() int { return min(maxSpareCount, len(r.table.Registry())/2) }

@@ -205,7 +205,9 @@ func (m *Machine) GetVotingRight() standby.VotingRight {
 }
 
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
-func (m *Machine) ConfirmTakeover() { m.identity.detector.ConfirmTakeover(m.clock.instant) }
+func (m *Machine) ConfirmTakeover() {
+	m.identity.detector.ConfirmTakeover(m.clock.instant, len(m.identity.lookup.peers) > 0)
+}
 
 // IsTreeLink reports whether link id leads to the node's parent or to one of its children.
 func (m *Machine) IsTreeLink(id LinkID) bool {

@@ -121,7 +121,9 @@ type Detector struct {
 	missingMark versionMark
 	// firstRightVersion is the clock version at which this process found its directory to be the first, or 0.
 	firstRightVersion uint64
-	isStandby         bool
+	// isConfirmedCandidate means that a candidate has the right only by a confirmation, and may still prove to be the first.
+	isConfirmedCandidate bool
+	isStandby            bool
 	// isTakingOver means that standby ends when the pending writes are synced.
 	isTakingOver bool
 	// isDuplicateSuspected makes an active process with an uncontested record run a deciding round.
@@ -331,7 +333,7 @@ func (d *Detector) Advance(now timing.Instant) {
 // process may never find this one. After a confirmation this also applies in standby, where a third machine can take over first.
 func (d *Detector) overridesFailback() bool {
 	highest := d.config.Host.GetHighestRecord()
-	return (!d.isStandby || d.right.isConfirmed) && d.isContested() && d.right.current.State == RightHeld && getMark(highest.Version) == markFailback &&
+	return (!d.isStandby || d.right.isConfirmed) && d.isContested() && d.right.current.State == RightHeld && IsFailback(highest) &&
 		!d.hasAddressesOf(highest) && d.supersedeCount < maxOverrideCount
 }
 
@@ -455,7 +457,7 @@ func (d *Detector) concludeRound(now timing.Instant, r *round) {
 
 // enterStandby follows each round that this process loses, also in standby.
 func (d *Detector) enterStandby(now timing.Instant, r *round) {
-	if !d.isStandby && !d.isContested() {
+	if (!d.isStandby || !d.right.current.IsMissingInStandby()) && !d.isContested() {
 		d.config.Host.DeleteOwnRecord() // the stored record is then contested, so a restart is in standby
 	}
 	if right := d.right.current; right.State == RightMissing && !right.Since.IsZero() {

@@ -35,6 +35,9 @@ func IsSignedWithRight(record *addresstable.Entry) bool {
 	return record != nil && getMark(record.Version) == markHolder
 }
 
+// IsFailback reports whether the version of record shows that its signer has left standby without the voting right.
+func IsFailback(record *addresstable.Entry) bool { return getMark(record.Version) == markFailback }
+
 // IsFromNewDirectory reports whether record is a candidate's, or was signed after this directory became one.
 func (d *Detector) IsFromNewDirectory(record *addresstable.Entry) bool {
 	return getMark(record.Version) == markCandidate || (d.isCandidate() && record.Version > d.own.Version)
@@ -47,7 +50,7 @@ func (d *Detector) MustReportNewDirectory(peerRecord *addresstable.Entry) bool {
 }
 
 func (d *Detector) isCandidate() bool {
-	return d.right.current.State == RightMissing && d.own != nil && d.missingMark == markCandidate && d.CanPublish()
+	return (d.right.current.State == RightMissing || d.isConfirmedCandidate) && d.own != nil && d.missingMark == markCandidate && d.CanPublish()
 }
 
 // selectTakeoverMark returns markFailback only if this directory has yielded to a process on other addresses. That process

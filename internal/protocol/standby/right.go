@@ -63,6 +63,9 @@ type VotingRight struct {
 	heldAt *time.Duration
 }
 
+// IsMissingInStandby reports whether the directory lacks the right, and has not taken over since it last yielded.
+func (r VotingRight) IsMissingInStandby() bool { return r.State == RightMissing && r.Since.IsZero() }
+
 // FollowClockStep returns r with Since according to the wall clock of now, if that has stepped since this process obtained r.
 func (r VotingRight) FollowClockStep(now timing.Instant) VotingRight {
 	if r.hasClockStepped(now) {
@@ -91,6 +94,8 @@ type rightHolder struct {
 	config *Config
 	// current and synced are the same pointer unless a write is pending. Their targets never change.
 	current, synced *StoredRight
+	// firstTickRight is a right that dates from this process's first tick. A loaded right is older than that.
+	firstTickRight VotingRight
 	// expectedReleases are the unused challenges that pass the right to this directory.
 	expectedReleases []uint64
 	// usedReleases are those that this process has taken. Two records can have one version, and so one release.
@@ -149,14 +154,24 @@ func (h *rightHolder) takeOverWithoutRight(now timing.Instant) {
 	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightMissing, Since: now.Wall}})
 }
 
-// correctSince follows a step of the wall clock, and replaces a time that a clock which was ahead has stored.
+// correctSince follows a step of the wall clock.
 func (h *rightHolder) correctSince(now timing.Instant) {
-	switch right := h.current; {
-	case right.hasClockStepped(now):
-		h.holdRight(now, *right.heldAt)
-	case right.State == RightHeld && right.Since.After(now.Wall):
-		h.holdRight(now, now.Monotonic)
+	if h.current.hasClockStepped(now) {
+		h.holdRight(now, *h.current.heldAt)
 	}
+	if h.firstTickRight.heldAt == nil {
+		h.firstTickRight = VotingRight{Since: now.Wall, heldAt: &now.Monotonic}
+	}
+	h.firstTickRight = h.firstTickRight.FollowClockStep(now)
+}
+
+// getRight limits a loaded time that is in the future. It stays stored, because this clock may be the wrong one.
+func (h *rightHolder) getRight() VotingRight {
+	right, limit := h.current.VotingRight, h.firstTickRight
+	if right.State == RightHeld && right.heldAt == nil && limit.heldAt != nil && right.Since.After(limit.Since) {
+		return limit
+	}
+	return right
 }
 
 // computeRelease returns the challenge that passes the right to the process with nonce while record is the highest.
@@ -217,7 +232,7 @@ func (d *Detector) GetVotingRight() VotingRight {
 	if d.right.current.State == RightHeld && (d.isStandby || d.isContested()) {
 		return VotingRight{State: RightUndecided}
 	}
-	return d.right.current.VotingRight
+	return d.right.getRight()
 }
 
 // NeedsLookup reports whether the host must ask its peers for this validator's record. It ends with a change of the
@@ -242,6 +257,7 @@ func (d *Detector) HandleEmptyLookup(now timing.Instant) {
 	if !needsNewRecord {
 		d.sendWithheldRecord()
 	}
+	d.isConfirmedCandidate = false
 	d.right.holdFirstRight()
 	if needsNewRecord {
 		d.replaceOwnRecord(d.firstRightVersion) // candidates count only a record that is newer than their own
@@ -272,7 +288,9 @@ func (d *Detector) replaceOwnRecord(minVersion uint64) {
 }
 
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
-func (d *Detector) ConfirmTakeover(now timing.Instant) {
+// A candidate stays one if hasMetPeers. Otherwise the confirmation may be that of a restore, and the directory a candidate's backup.
+func (d *Detector) ConfirmTakeover(now timing.Instant, hasMetPeers bool) {
+	d.isConfirmedCandidate = hasMetPeers && d.isCandidate()
 	d.abandonRounds() // they may hold answers from before the other process ended
 	d.right.isConfirmed = true
 	d.right.confirmedRecord = d.config.Host.GetHighestRecord()
@@ -287,6 +305,7 @@ func (d *Detector) HandleChallenge(now timing.Instant, challenge uint64) {
 		d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	}
 	if d.right.takeRelease(challenge) {
+		d.isConfirmedCandidate = false
 		d.obtainRight(now)
 	}
 }

@@ -2,11 +2,16 @@ package gossipsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 // deadAddress drops packets, so a round that probes it lasts until the dial's timeout.
@@ -162,4 +167,41 @@ func requireRenewedRight(t *testing.T, host *Host) {
 	if right := host.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.Before(minSince) {
 		t.Errorf("the right is %+v, expected that it is held since %v or later", right, minSince)
 	}
+}
+
+// startFailback returns a machine that has taken over without the right, its stored right from standby, and the stopped holder.
+func startFailback(t *testing.T) (old *Host, standbyRight []store.Record, spare *Host) {
+	w, old := startColdNetwork(t)
+	spare = w.AddHost(old.Validator)
+	startHostsAtInterval(w, time.Minute, []*Host{spare})
+	standbyRight = slices.DeleteFunc(slices.Clone(old.Disk.Snapshot()), func(record store.Record) bool { return record.Bucket != gossipservice.RightBucket })
+	spare.Stop(false)
+	w.RunFor(time.Minute)
+	requireStandbyWithin(t, old, false, 0)
+	return old, standbyRight, spare
+}
+
+// A release without the voting right leaves the stored one unchanged when it takes over.
+func TestUpgradeAfterRollbackGivesRightToActiveDirectory(t *testing.T) {
+	old, standbyRight, _ := startFailback(t)
+	old.Stop(false)
+	old.Start()
+	requireRightState(t, standby.RightMissing, old)
+	old.Stop(false)
+	old.RestoreDisk(slices.Concat(old.Disk.Snapshot(), standbyRight))
+	old.Start()
+	requireRightState(t, standby.RightHeld, old)
+}
+
+func TestUpgradedDirectoryReleasesRightToFailback(t *testing.T) {
+	old, _, spare := startFailback(t)
+	w := old.world
+	// The disk of an earlier release that has yielded to old holds its record, and no right.
+	var log gossipservice.RecordLog
+	record := old.GetRecord(old.ID())
+	entries := []*addresstable.Entry{w.SignRecord(old.Validator, record.Version, record.Addresses...)}
+	spare.RestoreDisk(log.EncodeCommit(&gossip.Commit{Entries: entries}, addresstable.NewTable(w.registry, entries)))
+	spare.Start()
+	requireRenewedRight(t, old)
+	requireOneVoter(t, []*Host{old, spare})
 }

@@ -3,9 +3,11 @@ package gossipsim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
@@ -95,13 +97,50 @@ func TestCopiedKeysVoteOnceMostOfNewNetworkHasStarted(t *testing.T) {
 			w.RunFor(5 * time.Second)
 			w.Hosts[6].Start()
 			w.RunFor(15 * time.Second)
-			for _, host := range w.Hosts[:9] {
-				if right := host.process.GetVotingRight(); right != (standby.VotingRight{}) {
-					t.Errorf("host %d has the right %+v, expected that of a first directory", host.Index, right)
-				}
-			}
+			requireFirstRight(t, w.Hosts[:9]...)
 		})
 	}
+}
+
+func requireFirstRight(t *testing.T, hosts ...*Host) {
+	t.Helper()
+	for _, host := range hosts {
+		if right := host.process.GetVotingRight(); right != (standby.VotingRight{}) {
+			t.Errorf("host %d has the right %+v, expected that of a first directory", host.Index, right)
+		}
+	}
+}
+
+func TestEarlyConfirmationsCostNewNetworkNoVote(t *testing.T) {
+	for _, c := range []struct{ validatorCount, earlyCount int }{{4, 2}, {7, 2}, {7, 3}, {10, 4}, {36, 16}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w := newCheckedWorld(t, c.validatorCount)
+			w.seeds = w.seeds[:2]
+			startHostsAtInterval(w, time.Second, w.Hosts[:c.earlyCount])
+			w.RunFor(time.Minute)
+			for _, host := range w.Hosts[:c.earlyCount] {
+				host.callProcess((*process).ConfirmTakeover)
+			}
+			w.RunFor(10 * time.Second)
+			startHostsAtInterval(w, 0, w.Hosts[c.earlyCount:])
+			w.RunFor(20 * time.Second)
+			requireFirstRight(t, w.Hosts...)
+		})
+	}
+}
+
+func TestRestoredBackupOfCandidateIsNotFirst(t *testing.T) {
+	w := newCheckedWorld(t, 10)
+	host := w.Hosts[1]
+	startHostsAtInterval(w, time.Minute, w.Hosts[:2])
+	backup := slices.Clone(host.Disk.Snapshot())
+	startHostsAtInterval(w, 5*time.Second, w.Hosts[2:])
+	requireFirstRight(t, host)
+	host.Stop(false)
+	host.RestoreDisk(backup)
+	host.Start()
+	host.callProcess((*process).ConfirmTakeover)
+	requireRenewedRight(t, host)
 }
 
 func TestSpareOnRunningMachinesIPLacksVotingRight(t *testing.T) {
@@ -196,4 +235,31 @@ func startHostsAtInterval(w *World, interval time.Duration, hosts []*Host) {
 		host.Start()
 		w.RunFor(interval)
 	}
+}
+
+func TestSeventeenDirectoriesMakeLargeNetworkNew(t *testing.T) {
+	w := newCheckedWorld(t, 40)
+	startHostsAtInterval(w, 0, w.Hosts[:16])
+	w.RunFor(G7Timeout)
+	requireRightState(t, standby.RightMissing, w.Hosts[:16]...)
+	startHostsAtInterval(w, G7Timeout, w.Hosts[16:17])
+	requireFirstRight(t, w.Hosts[:17]...)
+}
+
+// A seed of an earlier release does not say with its answer that it is not established.
+func TestAnswerOfPeerWithoutHolderRecordGivesNoVotingRight(t *testing.T) {
+	w, _ := startColdNetwork(t)
+	spares := startIsolatedSpares(w, 2, standby.OriginUnknown)
+	spares[0].Tamper = func(message *gossip.Message) { message.Requests = nil }
+	w.RunFor(G7Timeout)
+	requireRightState(t, standby.RightMissing, spares[1])
+}
+
+func TestDeclaredSpareIsNoCandidate(t *testing.T) {
+	w := newCheckedWorld(t, 16)
+	w.Hosts[1].Origin = standby.OriginSpare
+	startHostsAtInterval(w, time.Minute, w.Hosts[:2])
+	startHostsAtInterval(w, 5*time.Second, w.Hosts[2:])
+	requireFirstRight(t, w.Hosts[0])
+	requireRightState(t, standby.RightMissing, w.Hosts[1])
 }

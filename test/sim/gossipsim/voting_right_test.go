@@ -214,6 +214,15 @@ func TestHolderKeepsVotingInRunningCeremony(t *testing.T) {
 				host.Start()
 			}
 		},
+		"restart with a slow clock": func(w *World, old *Host) (*Host, func()) {
+			spare := failOver(w, old)
+			return spare, func() {
+				spare.Stop(false)
+				spare.ClockSkew = -time.Hour
+				startHostsAtInterval(w, 15*time.Second, []*Host{spare})
+				spare.process.wallClock.Step(time.Hour)
+			}
+		},
 		"spare stands by": func(w *World, host *Host) (*Host, func()) {
 			return host, startUnderOneName(w, host, false).Start
 		},
@@ -284,4 +293,17 @@ func checkRightAfterClockCorrection(t *testing.T, correctClock func(spare *Host)
 		return fmt.Errorf("the spare has had the right since %v, but the old machine had it until %v", since, startedAt)
 	}
 	return nil
+}
+
+func TestRightFromFastClockCountsFromRestart(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := w.AddHost(old.Validator)
+	for _, skew := range []time.Duration{time.Hour, 0} {
+		spare.Stop(false)
+		spare.ClockSkew = skew
+		startHostsAtInterval(w, time.Minute, []*Host{spare})
+	}
+	if right := spare.process.GetVotingRight(); right.State != standby.RightHeld || right.Since.After(w.Now()) {
+		t.Errorf("the right is %+v, expected that it is held since %v or earlier", right, w.Now())
+	}
 }

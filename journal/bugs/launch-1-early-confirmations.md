@@ -1,0 +1,9 @@
+# launch-1: early confirmations left a new network's later validators without the voting right
+
+**Found by** a model that tested the runbook. Three of seven validators with copied keys confirmed before the others started, and epoch 1 failed.
+
+**Cause.** A confirmed directory was established only with more records than the spare limit, but a candidate gave up at that many. At the limit, it got no answer and stopped counting.
+
+**Fix.** Both use the limit. Those directories and the asker exceed it, so they are not all spares, as in the count of a new network.
+
+**Test.** `TestEarlyConfirmationsCostNewNetworkNoVote`.
