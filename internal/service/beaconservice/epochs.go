@@ -2,6 +2,7 @@ package beaconservice
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -41,13 +42,13 @@ func newEpochLoader(config Config, rounds *archive) *epochLoader {
 	return loader
 }
 
-// refresh calls setEpochs if the epochs are stale. An epoch that cannot be read is left out until the next change.
-func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
+// refresh calls setEpochs if the epochs are stale. An epoch that cannot be read is left out, and gives an error.
+func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) (loadError error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	wasStale := l.isStale.Swap(false)
 	if !wasStale {
-		return
+		return nil
 	}
 	snapshot := l.config.Epochs.GetSnapshot()
 	l.snapshot.Store(snapshot)
@@ -62,11 +63,12 @@ func (l *epochLoader) refresh(setEpochs func([]beacon.Epoch)) {
 			list = append(list, epoch)
 			loaded[epoch.Number] = epoch
 		} else if !errors.Is(err, api.ErrPruned) {
-			l.config.Logger.Error("cannot load the beacon of an epoch", "epoch", planned.Number, "error", err)
+			loadError = errors.Join(loadError, fmt.Errorf("load the beacon of epoch %d: %w", planned.Number, err))
 		}
 	}
 	l.loaded = loaded
 	setEpochs(list)
+	return loadError
 }
 
 // checkSnapshot marks the epochs as stale if their snapshot has changed since the last refresh.

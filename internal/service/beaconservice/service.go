@@ -7,9 +7,12 @@ package beaconservice
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
@@ -18,6 +21,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
+
+const loadRetryDelay = 2 * time.Second
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -50,6 +55,9 @@ type Service struct {
 	cancelLifetime context.CancelFunc
 	// sourcesMutex orders the calls of Network.SetSources.
 	sourcesMutex sync.Mutex
+	// corruptionError buffers one error for Run.
+	corruptionError    chan error
+	isLoadRetryPending atomic.Bool
 
 	// mutex guards the remaining fields. It is not held during cryptography or disk access.
 	mutex   sync.Mutex
@@ -68,7 +76,7 @@ func New(config Config) *Service {
 	lifetime, cancelLifetime := context.WithCancel(context.Background())
 	return &Service{
 		config: config, archive: rounds, epochs: newEpochLoader(config, rounds), changed: make(chan struct{}),
-		lifetime: lifetime, cancelLifetime: cancelLifetime,
+		lifetime: lifetime, cancelLifetime: cancelLifetime, corruptionError: make(chan error, 1),
 		machine: beacon.NewMachine(beacon.Config{
 			Self: config.Self, Rand: config.Rand, ListLinks: config.Network.ListLinks,
 			GetClockOffset: config.Network.GetClockOffset, FindPeriod: config.Network.FindPeriod,
@@ -76,7 +84,8 @@ func New(config Config) *Service {
 	}
 }
 
-// Run produces and stores rounds until ctx ends, and then returns nil. It returns an error if a write fails.
+// Run produces and stores rounds until ctx ends, and then returns nil. It returns an error if a write fails,
+// or if the records of an epoch are corrupt.
 func (s *Service) Run(ctx context.Context) error {
 	s.Start()
 	err := s.runSyncLoop(ctx)
@@ -91,12 +100,14 @@ func (s *Service) Run(ctx context.Context) error {
 	return s.Flush()
 }
 
-// runSyncLoop returns nil when ctx ends, or the error of the first failed write.
+// runSyncLoop returns nil when ctx ends, or the first error that ends Run.
 func (s *Service) runSyncLoop(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case err := <-s.corruptionError:
+			return err
 		case <-s.archive.syncSignal:
 		}
 		if err := s.Flush(); err != nil {
@@ -178,9 +189,22 @@ func (s *Service) handleTimer() {
 }
 
 func (s *Service) refreshEpochs() {
-	s.epochs.refresh(func(epochs []beacon.Epoch) {
+	err := s.epochs.refresh(func(epochs []beacon.Epoch) {
 		s.stepMachine(func(now timing.Instant) beacon.Output { return s.machine.SetEpochs(now, epochs) })
 	})
+	switch {
+	case errors.Is(err, store.ErrCorrupt):
+		select {
+		case s.corruptionError <- err:
+		default:
+		}
+	case err != nil && !s.isLoadRetryPending.Swap(true):
+		s.config.Logger.Error("cannot load the beacon of an epoch", "error", err)
+		s.config.Clock.AfterFunc(loadRetryDelay, func() {
+			s.isLoadRetryPending.Store(false)
+			s.NotifyEpochChange()
+		})
+	}
 }
 
 func (s *Service) handleEvent(handle func(timing.Instant) beacon.Output) {
