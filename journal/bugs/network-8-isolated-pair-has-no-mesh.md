@@ -11,5 +11,7 @@
   `TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes`.
 
 **Still open.** A model that tested the fix healed 150 isolated members in pairs. With one end that accepts no connections, 12 of 48 pairs had no connection after
-180 s; the last test has that as an expected failure. Dialing every peer in time exceeds the limit on a cut-off member's dials. With two listening ends, 1 of 36 pairs
-was late, by reading because a late gossip link removes the deadline. No fix of that was tried.
+180 s; the last test has that as an expected failure. Dialing every peer in time exceeds the limit on a cut-off member's dials.
+
+**A late gossip link.** With two listening ends, 1 of 36 pairs was late. A gossip link removed the deadline of 175 s, and the peers with the oldest dials went first.
+The deadline now holds while the node has lost over a third of its peers. `TestLateGossipLinkDelaysNoPreferredDial` failed before; the run with 150 members was not repeated.

@@ -153,7 +153,7 @@ func (s *dialScheduler) listDuePeers(now time.Duration, peers []*peerState) (due
 				dialAt.ArmBy(latest)
 			}
 		}
-		if isIsolated && peer.isExpected && peer.retryAt.IsArmed() {
+		if isCutOff && peer.isExpected && peer.retryAt.IsArmed() { // also after the isolation, whose end reorders the probes
 			dialAt.ArmBy(counts.getProbeDeadline(peer))
 		}
 		if dialAt.IsDue(now) {

@@ -382,6 +382,30 @@ func TestNodeWithoutConnectionsDialsEveryPeerWithinThreeMinutes(t *testing.T) {
 	}
 }
 
+func TestLateGossipLinkDelaysNoPreferredDial(t *testing.T) {
+	ids := makeIDs(chain.DefaultCommitteeSize)
+	for linkAt := 2 * time.Minute; linkAt < 8*time.Minute; linkAt += time.Minute {
+		machine, dialedAt := newTestMachine(), map[chain.ValidatorID]time.Duration{}
+		pending := machine.SetPeers(testStartTime, ids).Dials
+		for now := testStartTime; now < linkAt+4*time.Minute; now += 250 * time.Millisecond {
+			machine.SetGossipConnected(now >= linkAt)
+			for pending = append(pending, machine.HandleTimer(now).Dials...); len(pending) > 0; pending = pending[1:] {
+				peer := pending[0]
+				if gap := now - dialedAt[peer]; gap > 3*time.Minute && IsPreferredDialer(machine.self, peer) {
+					t.Fatalf("with a gossip link from %s, peer %s was not dialed for %s", linkAt, peer.Short(), gap)
+				}
+				dialedAt[peer] = now
+				pending = append(pending, machine.HandleDialFailure(now, peer, true).Dials...)
+			}
+		}
+		for _, peer := range ids[1:] {
+			if dialedAt[peer] < linkAt {
+				t.Fatalf("peer %s was not dialed after %s", peer.Short(), linkAt)
+			}
+		}
+	}
+}
+
 // Two members reach only each other, from a moment after all their dials have failed. Neither has a gossip link.
 func TestIsolatedPairWithoutGossipLinkDialsWithinThreeMinutes(t *testing.T) {
 	const healAt = 5 * time.Minute
