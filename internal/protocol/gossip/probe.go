@@ -117,7 +117,7 @@ func (s *probeServer) hasPendingRelay(l *link) bool {
 }
 
 // forwardChallenge sends the challenge of proof to the processes other than its signer, and awaits no reply. It may be the
-// release of the voting right to a process that has since entered standby.
+// release of the voting right to a process that has since entered standby, or lost the DNS name to the requester.
 func (s *probeServer) forwardChallenge(processes []*link, proof *standby.Proof) {
 	for _, l := range processes {
 		if l.Nonce != proof.Nonce && !s.hasPendingRelay(l) {
@@ -165,7 +165,7 @@ func (s *probeServer) sendResult(requester *link, probe Probe, proof *standby.Pr
 	switch {
 	case proof != nil && !proof.IsInconclusive:
 		s.sendProof(requester, proof)
-		if probe.Request.AllowsRelay && proof.Nonce != requester.Nonce {
+		if probe.Request.AllowsRelay {
 			s.forwardChallenge(others, proof)
 		}
 	case probe.Request.AllowsRelay && len(others) > 0:
@@ -190,4 +190,8 @@ func (s *probeServer) sendProof(requester *link, proof *standby.Proof) {
 		message = s.links.startMessage(requester) // a message holds one proof
 	}
 	message.Proof = proof
+	// The requester may lack the record of the process that has answered, which decides who yields.
+	if record := s.records.getHighestRecord(requester.Peer); record != nil && proof.Nonce != requester.Nonce && proof.Nonce != (standby.Nonce{}) {
+		message.Pushed = append(message.Pushed, record)
+	}
 }

@@ -150,6 +150,8 @@ type Detector struct {
 	decidingRound, routineRound *round // each is one of rounds, or nil
 	emptyRoundCount             int
 	supersedeCount              int
+	// overrideCount counts the fail-backs that this process has superseded since another one's challenge last reached it.
+	overrideCount int
 
 	nextRoundAt, nextSupersedeAt, nextRoutineCheckAt, nextRelayedCheckAt time.Duration
 }
@@ -284,13 +286,14 @@ func (d *Detector) isKnownReachable() bool {
 
 func (d *Detector) expireSupersedeCount(now timing.Instant) {
 	if now.Monotonic-d.nextSupersedeAt > 2*maxSupersedeBackoff {
-		d.supersedeCount = 0
+		d.supersedeCount, d.overrideCount = 0, 0
 	}
 }
 
 // Advance concludes the finished rounds, and starts a deciding round if one is needed and due.
 func (d *Detector) Advance(now timing.Instant) {
 	if d.overridesFailback() {
+		d.overrideCount++
 		d.abandonRounds()
 		d.supersedeHighestRecord(now)
 	}
@@ -334,7 +337,7 @@ func (d *Detector) Advance(now timing.Instant) {
 func (d *Detector) overridesFailback() bool {
 	highest := d.config.Host.GetHighestRecord()
 	return (!d.isStandby || d.right.isConfirmed) && d.isContested() && d.right.current.State == RightHeld && IsFailback(highest) &&
-		!d.hasAddressesOf(highest) && d.supersedeCount < maxOverrideCount
+		!d.hasAddressesOf(highest) && d.overrideCount < maxOverrideCount
 }
 
 // abandonRounds discards what this process has found out about another one.
@@ -506,6 +509,7 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.supersedeCount++
 	highest := d.config.Host.GetHighestRecord()
 	d.missingMark = d.selectTakeoverMark(highest)
+	d.right.revokeUnsentRelease()
 	switch {
 	case d.right.current.State != RightHeld:
 		d.right.takeOverWithoutRight(now)

@@ -156,3 +156,16 @@ func TestUnsyncedRecordDelaysStandbyUntilTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestConfirmationBeforeFirstPeerEndsCandidacy(t *testing.T) {
+	for _, hasMetPeers := range []bool{false, true} {
+		config := Config{Key: keyfile.FromSeed([32]byte{}).Identity(), Host: &silentHost{}, Addresses: []string{"192.0.2.1:7400"}}
+		config.Right.State = RightUndecided
+		detector, err := NewDetector(timing.Instant{}, config)
+		require.NoError(t, err)
+		detector.HandleLookupTimeout(timing.Instant{})
+		if detector.ConfirmTakeover(timing.Instant{}, hasMetPeers); detector.MayBeFirst() != hasMetPeers {
+			t.Errorf("MayBeFirst is %t with hasMetPeers %t", !hasMetPeers, hasMetPeers)
+		}
+	}
+}

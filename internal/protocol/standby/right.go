@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -98,6 +99,8 @@ type rightHolder struct {
 	firstTickRight VotingRight
 	// expectedReleases are the unused challenges that pass the right to this directory.
 	expectedReleases []uint64
+	// revocableRight is the right that this process has last given up, until it sends the release.
+	revocableRight *StoredRight
 	// usedReleases are those that this process has taken. Two records can have one version, and so one release.
 	usedReleases    []uint64
 	replacedVersion uint64
@@ -213,16 +216,34 @@ func (h *rightHolder) rejectsRelease(record *addresstable.Entry) bool {
 func (h *rightHolder) releaseRight(r *round) {
 	duplicates := r.listDuplicates(h.config.Nonce)
 	if index := slices.IndexFunc(duplicates, func(a answer) bool { return a.path != pathDirect }); index >= 0 {
+		h.revocableRight = h.current
 		h.dropRight(h.computeRelease(duplicates[index].nonce, r.record))
 	}
 }
 
 // deliverRelease follows each round in standby, also one without an active process: the addressee may be in standby too.
-// The peer varies, because only the relay peers then have a link to it.
+// The peer varies, because only the relay peers then have a link to it. If all peers have reached this process, it is about
+// to take over, so it asks them all.
 func (h *rightHolder) deliverRelease(r *round) {
+	if h.current.Release == 0 || !h.isSynced() {
+		return
+	}
+	peers := r.ReachedBy
 	answers := slices.DeleteFunc(slices.Clone(r.answers), func(a answer) bool { return a.path == pathDirect || a.nonce == h.config.Nonce })
-	if h.current.Release != 0 && h.isSynced() && len(answers) > 0 {
-		h.config.Host.SendRequest(answers[r.challenge%uint64(len(answers))].peer, Request{Challenge: h.current.Release, AllowsRelay: true})
+	if len(answers) > 0 {
+		peers, h.revocableRight = []chain.ValidatorID{answers[r.challenge%uint64(len(answers))].peer}, nil
+	} else if h.revocableRight != nil {
+		return
+	}
+	for _, peer := range peers {
+		h.config.Host.SendRequest(peer, Request{Challenge: h.current.Release, AllowsRelay: true})
+	}
+}
+
+// revokeUnsentRelease takes the right back if its release has never left this process.
+func (h *rightHolder) revokeUnsentRelease() {
+	if h.current.Release != 0 && h.revocableRight != nil {
+		h.storeRight(*h.revocableRight)
 	}
 }
 
@@ -303,6 +324,7 @@ func (d *Detector) ConfirmTakeover(now timing.Instant, hasMetPeers bool) {
 func (d *Detector) HandleChallenge(now timing.Instant, challenge uint64) {
 	if !slices.ContainsFunc(d.rounds, func(r *round) bool { return r.challenge == challenge }) {
 		d.relayLinksUntil = now.Monotonic + relayLinkDuration
+		d.overrideCount = 0
 	}
 	if d.right.takeRelease(challenge) {
 		d.isConfirmedCandidate = false

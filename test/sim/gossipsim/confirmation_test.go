@@ -89,9 +89,7 @@ func TestReleaseToStoppedSpareNeedsConfirmation(t *testing.T) {
 	w, old := startColdNetwork(t)
 	spare := addSlowSpare(old)
 	spare.Start()
-	if !w.RunUntil(w.Now().Add(G7Timeout), func() bool { return old.hasRightState(standby.RightMissing) }) {
-		t.Fatal("the old machine keeps the right")
-	}
+	runUntilReleaseIsSent(t, old)
 	spare.Stop(true)
 	requireStandbyWithin(t, old, false, G7Timeout)
 	requireRightState(t, standby.RightMissing, old)

@@ -105,7 +105,7 @@ func TestCopiedKeysVoteOnceMostOfNewNetworkHasStarted(t *testing.T) {
 func requireFirstRight(t *testing.T, hosts ...*Host) {
 	t.Helper()
 	for _, host := range hosts {
-		if right := host.process.GetVotingRight(); right != (standby.VotingRight{}) {
+		if right := host.process.GetVotingRight(); right.State != standby.RightHeld || !right.Since.IsZero() {
 			t.Errorf("host %d has the right %+v, expected that of a first directory", host.Index, right)
 		}
 	}
@@ -259,7 +259,12 @@ func TestDeclaredSpareIsNoCandidate(t *testing.T) {
 	w := newCheckedWorld(t, 16)
 	w.Hosts[1].Origin = standby.OriginSpare
 	startHostsAtInterval(w, time.Minute, w.Hosts[:2])
+	spare := w.Hosts[1]
+	expected := spare.GetRecord(spare.ID()).Version
 	startHostsAtInterval(w, 5*time.Second, w.Hosts[2:])
 	requireFirstRight(t, w.Hosts[0])
-	requireRightState(t, standby.RightMissing, w.Hosts[1])
+	requireRightState(t, standby.RightMissing, spare)
+	if actual := spare.GetRecord(spare.ID()).Version; actual != expected {
+		t.Errorf("the spare's version is %d, expected %d: only a candidate signs when its count ends", actual, expected)
+	}
 }

@@ -1,0 +1,90 @@
+package gossipsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+)
+
+func TestHolderKeepsRightThroughRepeatedPauses(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			w := NewWorld(Config{Seed: seed, ValidatorCount: 4, SeedCount: 2, IsChecked: true, MaxCommitTime: 20 * time.Millisecond})
+			holder := w.AddHost(3)
+			startHostsAtInterval(w, 20*time.Second, w.Hosts)
+			requireRightState(t, standby.RightHeld, holder)
+			expected := holder.process.GetVotingRight()
+			for index := range 6 {
+				holder.Pause(w.DrawDuration(20*time.Second, 35*time.Second))
+				w.RunFor(time.Minute)
+				if actual := holder.process.GetVotingRight(); actual != expected {
+					t.Fatalf("the right is %+v after pause %d, expected %+v", actual, index+1, expected)
+				}
+			}
+			require.NoError(t, w.Err())
+		})
+	}
+}
+
+func TestHolderOverridesFailbackWhoseRecordSpreadsLate(t *testing.T) {
+	old, _, holder := startFailback(t)
+	w := old.world
+	for _, peer := range w.Hosts[:len(w.IDs)] {
+		peer.Tamper = func(message *gossip.Message) {
+			if message.Proof == nil && !holder.IsStandby() {
+				message.Pushed, message.Fetched = nil, nil
+			}
+		}
+	}
+	holder.Start()
+	expected := holder.process.GetVotingRight()
+	w.RunFor(time.Minute)
+	if actual := holder.process.GetVotingRight(); actual != expected {
+		t.Errorf("the right is %+v, expected %+v", actual, expected)
+	}
+}
+
+// runUntilReleaseIsSent stops before a peer receives the release of holder.
+func runUntilReleaseIsSent(t *testing.T, holder *Host) {
+	t.Helper()
+	w, isSent := holder.world, false
+	holder.Tamper = func(message *gossip.Message) {
+		stored, err := gossipservice.LoadRight(diskScanner(holder.Disk.Snapshot()))
+		require.NoError(t, err)
+		isSent = isSent || (stored.Release != 0 && message.ProbeRequest.Challenge == stored.Release)
+	}
+	if !w.RunUntil(w.Now().Add(G7Timeout), func() bool { return isSent }) {
+		t.Fatal("the holder has sent no release")
+	}
+	holder.Tamper = nil
+}
+
+func TestRightSurvivesReturnOfNameDuringRelease(t *testing.T) {
+	for _, isSent := range []bool{false, true} {
+		t.Run(fmt.Sprintf("sent %t", isSent), func(t *testing.T) {
+			w, holder := startColdNetwork(t)
+			other := startUnderOneName(w, holder, false)
+			w.Names[sharedName] = []*Host{other}
+			other.Start()
+			if isSent {
+				runUntilReleaseIsSent(t, holder)
+			} else {
+				w.RunUntil(w.Now().Add(G7Timeout), func() bool { return holder.hasRightState(standby.RightMissing) })
+			}
+			requireRightState(t, standby.RightMissing, holder, other)
+			w.Names[sharedName] = []*Host{holder}
+			w.RunFor(2 * G7Timeout)
+			requireRightState(t, standby.RightHeld, holder)
+			requireOneVoter(t, []*Host{holder, other})
+			if !isSent {
+				requireFirstRight(t, holder)
+			}
+		})
+	}
+}
