@@ -27,6 +27,8 @@ const unscheduledEnd = math.MaxUint64
 type endState struct {
 	// isPreempted means that a chain-paced epoch has taken over, and no round shows that a successor ever started before it.
 	isPreempted bool
+	// isDisputed means that the successionCheck has found an earlier end than that of a successor which was stored on time.
+	isDisputed bool
 	// statements holds the last round according to each member that has replied, or unscheduledEnd.
 	statements map[chain.ValidatorID]uint64
 	// confirmedRound is valid if isConfirmed.
@@ -55,8 +57,15 @@ func (e *epochState) isPruned() bool {
 
 // isEndUnconfirmed reports whether this node lacks rounds that may be after the epoch's true end.
 func (e *epochState) isEndUnconfirmed() bool {
-	return e.MayEndEarlier && e.IsSuperseded && !e.end.isConfirmed && !e.IsCancelled && !e.isPruned() &&
+	return (e.MayEndEarlier || e.end.isDisputed) && e.IsSuperseded && !e.end.isConfirmed && !e.IsCancelled && !e.isPruned() &&
 		e.hasScheduledEnd() && e.Rounds.CountMissing(e.getScheduledLastRound()) > 0
+}
+
+// mayLackInsertedEpoch reports whether the rounds stop short of an end that nothing else puts in doubt. The chain may have
+// announced an earlier successor after the one that this node stored.
+func (e *epochState) mayLackInsertedEpoch() bool {
+	return e.IsSuperseded && !e.MayEndEarlier && !e.end.isDisputed && !e.IsCancelled && !e.isPruned() &&
+		e.hasScheduledEnd() && e.Rounds.GetHighest()+1 < e.getScheduledLastRound()
 }
 
 // mayEndLater reports whether the confirmed end is before the one in this node's plan.
@@ -219,7 +228,7 @@ func (f *endFinder) handleRequest(e *epochState, from Route) {
 // computeStatement returns unknownEnd unless this node is certain of an end, which may be in the future.
 func (f *endFinder) computeStatement(e *epochState) statedEnd {
 	knowsEnd := e.isRetired() || (e.hasScheduledEnd() && !e.MayEndEarlier)
-	if !knowsEnd || e.IsChainPaced() || e.isEndUnconfirmed() || e.isPruned() {
+	if !knowsEnd || e.IsChainPaced() || e.isEndUnconfirmed() || e.isPruned() || (e.IsSuperseded && e.succession.isWaiting) {
 		return unknownEnd
 	}
 	end := statedEnd{lastRound: e.getLastRound(), successor: e.Number, isLowerBound: !e.hasScheduledEnd() && !e.IsCancelled}

@@ -45,7 +45,7 @@ func (s *endStatement) countRequest() bool {
 // the committee. It ignores a statement whose successor its own plan covers. Without such statements it signs, as it must in a
 // partition.
 type successionCheck struct {
-	// isRunning holds for a member until the epoch is superseded or cancelled.
+	// isRunning holds for a member until the epoch is superseded or cancelled, and for any node while mayLackInsertedEpoch.
 	isRunning, wasSuperseded bool
 	// isWaiting holds until waitEnd, so that the first replies precede the first signature.
 	isWaiting                          bool
@@ -63,7 +63,7 @@ func (c *successionCheck) allowsRound(round uint64) bool {
 
 func (f *endFinder) advanceSuccession(e *epochState) {
 	c, now := &e.succession, f.now.Monotonic
-	if !e.isMember || e.IsChainPaced() || e.IsSuperseded || e.IsCancelled {
+	if (!e.isMember || e.IsChainPaced() || e.IsSuperseded || e.IsCancelled) && !e.mayLackInsertedEpoch() {
 		*c = successionCheck{wasSuperseded: e.IsSuperseded}
 		return
 	}
@@ -78,6 +78,10 @@ func (f *endFinder) advanceSuccession(e *epochState) {
 	f.updateLimit(e)
 	if c.lastRound == math.MaxUint64 {
 		return
+	}
+	if e.mayLackInsertedEpoch() && c.lastRound < e.getScheduledLastRound() {
+		e.end.isDisputed = true
+		f.outbox.WakeAt.ArmBy(now)
 	}
 	if now >= c.nextRequestAt {
 		maps.DeleteFunc(c.statements, func(_ chain.ValidatorID, statement *endStatement) bool { return statement.countRequest() })

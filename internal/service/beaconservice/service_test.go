@@ -116,6 +116,7 @@ func TestRoundsMissedByAllMembersAreProducedLater(t *testing.T) {
 		network.addEpoch(2, network.start.Add(20*testPeriod))
 		network.advanceTo(21, time.Second)
 		network.startMembers(network.members[:testThreshold]...)
+		network.advanceTo(21, 4*time.Second) // The members first wait 3 s for statements of an earlier end.
 		network.members[0].requireRound(1, 19, 2*testLinkDelay)
 		network.advanceTo(21, 10*time.Second)
 		for round := uint64(1); round <= 20; round++ {
