@@ -29,6 +29,8 @@ type pooledReply struct {
 	key         string
 	requestedAt time.Time
 	admitted    chan struct{}
+	// readerCount is requestCount at the admission.
+	readerCount int
 	build       func() *recordedReply
 	// lifetime ends with an eviction.
 	lifetime context.Context
@@ -66,7 +68,12 @@ func (p *replyPool) serveRequest(writer http.ResponseWriter, request *http.Reque
 	recorded := reply.build()
 	defer context.AfterFunc(reply.lifetime, func() { resetConnection(request) })()
 	recorded.sendHeader(writer)
+	// The readers may share a link, so one that makes progress gets the writeTimeout of them all.
+	lastRenewalAt := time.Now().Add(time.Duration(reply.readerCount-1) * writeTimeout)
 	for chunk := range slices.Chunk(recorded.Bytes(), replyChunkSize) {
+		if time.Now().Before(lastRenewalAt) {
+			startWriteTimeout(writer)
+		}
 		if _, err := writer.Write(chunk); err != nil {
 			return
 		}
@@ -126,6 +133,7 @@ func (p *replyPool) removeReply(reply *pooledReply) {
 // assignSlots admits waiting replies, and evicts an active one when that is due.
 func (p *replyPool) assignSlots() {
 	for len(p.waiting) > 0 && len(p.active) < replySlotCount {
+		p.waiting[0].readerCount = p.waiting[0].requestCount
 		close(p.waiting[0].admitted)
 		p.active = append(p.active, p.waiting[0])
 		p.waiting = slices.Delete(p.waiting, 0, 1)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -132,6 +133,45 @@ func TestReplyToARequestWithTheTokenIsNotEvicted(t *testing.T) {
 		}
 		for _, result := range results {
 			require.NoError(t, <-result)
+		}
+	})
+}
+
+func TestOnlySharedReplyWithProgressOutlastsTheWriteTimeout(t *testing.T) {
+	testLargeRoute(t, func(t *testing.T, route *largeRoute) {
+		const chunkInterval = 2 * writeTimeout / largeReplyChunkCount
+		if route.readReply(0, "secret", chunkInterval) == nil {
+			t.Error("a single reader had twice the writeTimeout")
+		}
+		for range replySlotCount {
+			route.startReader(0, "secret", time.Millisecond)
+		}
+		first, second := route.startReader(0, "secret", chunkInterval), route.startReader(0, "secret", chunkInterval)
+		stalled := route.startReader(0, "secret", writeTimeout+time.Second)
+		require.NoError(t, cmp.Or(<-first, <-second))
+		if err := <-stalled; err == nil || !strings.Contains(err.Error(), "chunk 1:") {
+			t.Errorf("the stalled reader got %v, expected an error at chunk 1", err)
+		}
+	})
+}
+
+func TestRequestsForOtherEpochsShareNoReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := limitMemory(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			<-time.After(time.Second)
+			_, _ = io.WriteString(writer, request.PathValue("epoch"))
+		}))
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for epoch := range replySlotCount + 2 {
+			readers.Go(func() {
+				writer, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+				request.SetPathValue("epoch", strconv.Itoa(epoch))
+				handler.ServeHTTP(writer, request)
+				if writer.Body.String() != strconv.Itoa(epoch) {
+					t.Errorf("the reply for epoch %d is %q", epoch, writer.Body)
+				}
+			})
 		}
 	})
 }
