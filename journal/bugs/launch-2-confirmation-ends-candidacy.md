@@ -7,6 +7,7 @@
 **Fix.** A confirmed candidate keeps counting, and needs the same evidence as an unconfirmed one. A confirmation before the first peer's message still ends the count:
 it may be a restore's, of a backup from before the directory voted. `RESTORE_KEEPS_CANDIDATE` in `spec/failover.pml` shows that.
 
-**What remains.** The right still counts from the confirmation if the node restarts before the others start, or had published no record. No test shows that.
+**What remains.** The right still counts from the confirmation if the node restarts before the others start, or had published no record.
+`TestRestartedConfirmedCandidateProvesToBeFirst` is an expected failure.
 
 **Tests.** `TestEarlyConfirmationsCostNewNetworkNoVote`; `TestRestoredBackupOfCandidateIsNotFirst` guards the other direction.

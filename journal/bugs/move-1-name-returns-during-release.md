@@ -10,6 +10,6 @@ goes to all peers that reached the process, and they pass it on their links.
 **Cost.** A peer forwards each deciding or routine probe's challenge to the validator's other linked processes.
 
 **What remains.** If the release was sent, as when the name moves 20 s late, the right returns but counts only for later ceremonies. Under one name,
-the holder cannot tell this from a failover. No test shows that.
+the holder cannot tell this from a failover. The first test has that as an expected failure.
 
 **Tests.** `TestRightSurvivesReturnOfNameDuringRelease`. `TestReleaseToStoppedSpareNeedsConfirmation` stopped the spare before the release was sent, and now does so just after.

@@ -124,11 +124,26 @@ func TestBootOfUpgradedOldMachineKeepsSpareVoting(t *testing.T) {
 		w.RunFor(time.Minute)
 	}
 	requireRightState(t, standby.RightHeld, spare)
-	var violation error
-	if since := spare.process.GetVotingRight().Since; !since.IsZero() {
-		violation = fmt.Errorf("the spare votes only in ceremonies that start after %v", since)
+	require.KnownBug(t, "failover-12", checkVotesInEveryCeremony(spare))
+}
+
+func checkVotesInEveryCeremony(holder *Host) error {
+	if since := holder.process.GetVotingRight().Since; !since.IsZero() {
+		return fmt.Errorf("host %d votes only in ceremonies that start after %v", holder.Index, since)
 	}
-	require.KnownBug(t, "failover-12", violation)
+	return nil
+}
+
+func TestRestartedConfirmedCandidateProvesToBeFirst(t *testing.T) {
+	w := newCheckedWorld(t, 10)
+	host := w.Hosts[1]
+	startHostsAtInterval(w, time.Minute, w.Hosts[:2])
+	host.callProcess((*process).ConfirmTakeover)
+	w.RunFor(time.Second)
+	host.Stop(false)
+	startHostsAtInterval(w, 5*time.Second, w.Hosts)
+	requireRightState(t, standby.RightHeld, host)
+	require.KnownBug(t, "launch-2", checkVotesInEveryCeremony(host))
 }
 
 // The release of a second holder does not say whether that has voted, as it may have here.

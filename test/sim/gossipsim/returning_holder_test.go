@@ -82,7 +82,9 @@ func TestRightSurvivesReturnOfNameDuringRelease(t *testing.T) {
 			w.RunFor(2 * G7Timeout)
 			requireRightState(t, standby.RightHeld, holder)
 			requireOneVoter(t, []*Host{holder, other})
-			if !isSent {
+			if isSent {
+				require.KnownBug(t, "move-1", checkVotesInEveryCeremony(holder))
+			} else {
 				requireFirstRight(t, holder)
 			}
 		})
