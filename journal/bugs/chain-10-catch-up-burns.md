@@ -16,4 +16,5 @@
 - **Fix:** A node is also behind while at least half of its peers are ahead, its last block is over 10 s old, and it applied that block within 5 s.
   Requiring more peers alone would let false heights withhold the state.
 - **Cost:** A validator whose clock is 10 s fast, and half of whose peers claim false heights, sends its sidecar no state while blocks arrive.
+  Nor does one that stays over 10 s behind, so it counts as faulty: with two such members of four and a third down, values stopped until the heal.
 - **Test:** `TestPeerAtTheOwnHeightDoesNotEndACatchUp`.

@@ -44,7 +44,7 @@ type pooledReply struct {
 // replyPool bounds the memory for the replies of one route.
 type replyPool struct {
 	handler http.Handler
-	// canEvict keeps clients that read slowly, or not at all, from denying the route to others.
+	// canEvict keeps clients that read slowly, or not at all, from denying the route to others. Only such a pool shares replies.
 	canEvict bool
 
 	mutex sync.Mutex
@@ -87,7 +87,7 @@ func (p *replyPool) addRequest(request *http.Request, key string) *pooledReply {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, reply := range p.waiting {
-		if reply.key == key {
+		if p.canEvict && reply.key == key {
 			reply.requestCount++
 			return reply
 		}

@@ -140,14 +140,14 @@ func TestReplyToARequestWithTheTokenIsNotEvicted(t *testing.T) {
 func TestOnlySharedReplyWithProgressOutlastsTheWriteTimeout(t *testing.T) {
 	testLargeRoute(t, func(t *testing.T, route *largeRoute) {
 		const chunkInterval = 2 * writeTimeout / largeReplyChunkCount
-		if route.readReply(0, "secret", chunkInterval) == nil {
+		if route.readReply(0, "", chunkInterval) == nil {
 			t.Error("a single reader had twice the writeTimeout")
 		}
 		for range replySlotCount {
-			route.startReader(0, "secret", time.Millisecond)
+			route.startReader(0, "", time.Millisecond)
 		}
-		first, second := route.startReader(0, "secret", chunkInterval), route.startReader(0, "secret", chunkInterval)
-		stalled := route.startReader(0, "secret", writeTimeout+time.Second)
+		first, second := route.startReader(0, "", chunkInterval), route.startReader(0, "", chunkInterval)
+		stalled := route.startReader(0, "", writeTimeout+time.Second)
 		require.NoError(t, cmp.Or(<-first, <-second))
 		if err := <-stalled; err == nil || !strings.Contains(err.Error(), "chunk 1:") {
 			t.Errorf("the stalled reader got %v, expected an error at chunk 1", err)
