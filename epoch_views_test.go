@@ -1,10 +1,12 @@
 package tuvara
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 )
 
@@ -50,4 +52,30 @@ func TestRetiredFailureNamesNoMemberThatAborted(t *testing.T) {
 	if count := len(convertView(view).Missing); count > 1 {
 		t.Errorf("missing has %d members, expected at most the last", count)
 	}
+}
+
+// checkUpgradedView gives view the state of a member that ran throughout under a release without ProgressAtEnd.
+func checkUpgradedView(view epochs.View, hasAborted bool) error {
+	view.Announcement = &chain.Announcement{}
+	view.Status.State = api.StateFailed
+	view.Status.IsArchived = true
+	view.Status.Members = []api.MemberProgress{{Dealt: true, Aborted: hasAborted}, {Dealt: true}, {}, {}}
+	if hasAborted {
+		view.Status.ProgressAfterAbort = view.Status.Members
+	}
+	if count := len(convertView(view).Missing); count != 2 {
+		return fmt.Errorf("missing has %d members, expected 2", count)
+	}
+	return nil
+}
+
+func TestUpgradeKeepsMissingMembersOfRetiredFailure(t *testing.T) {
+	require.NoError(t, checkUpgradedView(epochs.View{IsRetiredFailure: true}, true))
+}
+
+func TestUpgradeKeepsMissingMembersOfEpochCancelledBeforeAbort(t *testing.T) {
+	var view epochs.View
+	view.IsCancelled = true
+	require.NoError(t, checkUpgradedView(view, true))
+	require.KnownBug(t, "operator-19", checkUpgradedView(view, false))
 }

@@ -38,9 +38,9 @@ func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
 			for index := range 4 {
 				nodes = append(nodes, network.StartNode(t, index))
 			}
-			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 7, 25*time.Second), nodes...)
+			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 7, 5*time.Second), nodes...)
 			if isRetired {
-				nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 7, 26*time.Second), nodes...)
+				nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 7, 6*time.Second), nodes...)
 			}
 			for _, node := range nodes {
 				nodetest.WaitUntil(t, "the member holds the dealings", func() bool {

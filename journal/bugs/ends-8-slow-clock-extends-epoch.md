@@ -8,3 +8,6 @@
 - **Cost:** A node with fewer peers until `epoch_start` signs no missed round of the predecessor before `f+1` members state its end.
 - **What remains:** Most of a node's peers, and that many, can have the same wrong clock. A node with the marker still counts as a witness of a version 1 period.
 - **Test:** `TestOnlyPeersClocksShowThatSuccessorWasStoredOnTime` fails without the fix.
+
+A model that tested the fix showed the bug again with one slow peer and one right peer that had dialed the node: the transport lowers such a peer's offset. Inbound gossip peers
+no longer count, and the test has one.

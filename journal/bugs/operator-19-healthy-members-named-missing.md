@@ -7,6 +7,8 @@
 - **Fix:** A member names others only if it ran until the deadline or the cancellation, has synced with `f+1` members and all that answer 20 s after its start,
   or aborted under an earlier release, which took a sync. If it did not see a stalled agreement, it names only those without the previous step's message and without an abort.
 - **Cost:** A returning member always waits 20 s. If it has no transcript by then, or the epoch is retired or cancelled, it names nobody.
-  Its list can be shorter than that of a member that ran throughout.
+  Its list can be shorter than that of a member that ran throughout. A model that tested the fix showed two more cases without a list: a paused member that reaches
+  only `f` others, and an upgraded member whose epoch was cancelled under the third release before its abort. Both look like a member whose transcript is incomplete.
+  `TestUpgradeKeepsMissingMembersOfEpochCancelledBeforeAbort` is an expected failure.
 - **Tests:** `TestRetiredFailureNamesNoMemberThatAborted`, `TestReturningMemberRecordsMessagesOnlyAfterSync` and `TestLaterProcessInfersNoAbsenceFromMissingAbort` fail without the fix.
   `TestReturningMemberNamesTheMissingMembersOfAFailure` required any list for a retired epoch, which is this bug's input. It now requires the right one or none there.

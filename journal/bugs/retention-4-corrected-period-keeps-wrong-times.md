@@ -14,8 +14,10 @@
 
 **Third fix.** After such a change, a node that stored an older epoch late served the new period for it until a witness contradicted it. With at most 32 gossip links it may never meet one.
 It now replies 503 until it has an attestation: a witness's agreement, which each node stores and passes on in `attested_epochs`. So one witness anywhere suffices in a healthy network.
-That costs up to 7 s per link to the nearest witness, and such a node serves no due time before its first peer. One lying peer can attest the guess, which gives the earlier behaviour.
+That costs about 1 s per link to the nearest witness, and such a node serves no due time before its first peer. One lying peer can attest the guess, which gives the earlier behaviour.
 `TestGuessedPeriodWithoutWitnessIsNotServed` and `TestGuessedPeriodIsServedAfterRelayedAttestation` fail without it.
+A model that tested it emptied every disk in turn, faster than the 2 s in which attestations were stored, and left all nodes at 503. They are now stored with each change of
+an epoch (`TestAttestationIsStoredWithoutDelay`). If every witness and attestation is lost, that epoch's due times stay 503.
 
 **Still open.** The node serves its guess for an ended epoch that a peer no longer reports, and a peer of an earlier release counts as a witness although it may have guessed too.
 Both look the same as a network that always had the new period, where a 503 would never end. Version 1 signs the period nowhere.

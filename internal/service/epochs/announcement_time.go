@@ -1,6 +1,8 @@
 package epochs
 
 import (
+	"math"
+
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -17,7 +19,8 @@ func (m *Manager) isBeforeStart(announcement *chain.Announcement) bool {
 		return false
 	}
 	faultLimit := min(announcement.FaultLimit(), maxRequiredClockCount-1)
-	_, highest, isKnown := timing.ComputeOffsetRange(m.config.ListClockOffsets(faultLimit), faultLimit)
+	// The highest fault limit excludes inbound gossip peers, beside which ListClockOffsets returns only lower bounds.
+	_, highest, isKnown := timing.ComputeOffsetRange(m.config.ListClockOffsets(math.MaxInt32-1), faultLimit)
 	return (isKnown || len(announcement.Members) == 1) && now.Wall.Add(highest).Before(announcement.EpochStart) && !hasClockStepped(now, m.readClock())
 }
 

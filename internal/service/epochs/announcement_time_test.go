@@ -28,6 +28,7 @@ func TestOnlyPeersClocksShowThatSuccessorWasStoredOnTime(t *testing.T) {
 					requireValue(recipient.Announce(announcement))
 				}
 				network.restartNode(node)
+				node.hasInboundPeer.Store(true)
 				node.peerOffsets.Store(&test.offsets)
 				advanceClock(2 * time.Minute)
 				require.NoError(t, node.PutCertificate(t.Context(), requireValue(source.GetCertificate(3))))

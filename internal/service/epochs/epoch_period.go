@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -190,9 +191,6 @@ func (c *epochPeriodChecker) checkPeriods(now timing.Instant) (time.Duration, er
 			continue
 		}
 		record := entry.record.Load()
-		if err := m.storeAttestation(*record); err != nil {
-			return 0, err
-		}
 		period, isConclusive := m.findWitnessedPeriod(*record, entry.announcement)
 		isDisputed, isConfirmed := period != record.BeaconPeriod, false
 		if confirmAt := previous[record.Number]; isConclusive && !isDisputed {
@@ -209,21 +207,19 @@ func (c *epochPeriodChecker) checkPeriods(now timing.Instant) (time.Duration, er
 	return periodCheckInterval, nil
 }
 
-// storeAttestation does nothing unless record lacks an attestation that a peer reports.
-func (m *Manager) storeAttestation(record Record) error {
-	if !record.hasUnattestedPeriod() {
-		return nil
-	}
-	if isAttested, _ := m.config.FindAttestation(record.Epoch); !isAttested {
-		return nil
-	}
-	return m.useEntry(record.Number, nil, func(attested *entry) error {
-		if err := m.writeRecords(record.encodeMarker(tagPeriodAttested)); err != nil {
-			return err
+// storeAttestations does not wait for the disk. The planner calls it after each change of an epoch, so that a node which
+// has replaced its lost share has also replaced a lost witness.
+func (m *Manager) storeAttestations() {
+	for _, entry := range m.window.listEntries() {
+		record := entry.record.Load()
+		if !entry.hasUnconfirmedPeriod() || !record.hasUnattestedPeriod() {
+			continue
 		}
-		m.window.updateRecord(attested, func(record *Record) { record.IsPeriodAttested = true })
-		return nil
-	})
+		if isAttested, _ := m.config.FindAttestation(record.Epoch); isAttested {
+			m.window.updateRecord(entry, func(record *Record) { record.IsPeriodAttested = true })
+			m.queue.Submit([]store.Record{record.encodeMarker(tagPeriodAttested)}, true, m.config.OnPlanChange)
+		}
+	}
 }
 
 func (m *Manager) storePeriodVerdict(number uint64, isConfirmed, isDisputed bool) error {

@@ -82,17 +82,17 @@ type testNode struct {
 	directory string
 	stop      func()
 
-	clockOffset, readCount, eventCount, sentCount, requestCount       atomic.Int64
-	beforeWrite                                                       atomic.Pointer[func() error]
-	onEvent                                                           atomic.Pointer[func(View)]
-	members                                                           atomic.Pointer[MemberSets]
-	deletedRounds                                                     sync.Map
-	scanStall                                                         atomic.Pointer[chan struct{}]
-	syncCount, addedValidatorCount, periodOfPeers, epochPeriodOfPeers atomic.Int64
-	peerOffsets                                                       atomic.Pointer[[]time.Duration]
-	overdueEpoch, activeEpochOfPeers                                  atomic.Uint64
-	periodsByPeer                                                     atomic.Pointer[map[chain.ValidatorID]time.Duration]
-	isIsolated, hasSingleWitness, hasAttestation, isEpochDropped      atomic.Bool
+	clockOffset, readCount, eventCount, sentCount, requestCount                  atomic.Int64
+	beforeWrite                                                                  atomic.Pointer[func() error]
+	onEvent                                                                      atomic.Pointer[func(View)]
+	members                                                                      atomic.Pointer[MemberSets]
+	deletedRounds                                                                sync.Map
+	scanStall                                                                    atomic.Pointer[chan struct{}]
+	syncCount, addedValidatorCount, periodOfPeers, epochPeriodOfPeers            atomic.Int64
+	peerOffsets                                                                  atomic.Pointer[[]time.Duration]
+	overdueEpoch, activeEpochOfPeers                                             atomic.Uint64
+	periodsByPeer                                                                atomic.Pointer[map[chain.ValidatorID]time.Duration]
+	isIsolated, hasInboundPeer, hasSingleWitness, hasAttestation, isEpochDropped atomic.Bool
 }
 
 // testNetwork connects managers with real stores through channels, inside a synctest bubble, which also fails the
@@ -153,8 +153,12 @@ func (n *testNetwork) openNode(node *testNode) error {
 				return n.sendFrame(peer, testFrame{id, payload})
 			},
 		},
-		ListClockOffsets: func(int) []time.Duration {
+		ListClockOffsets: func(faultLimit int) []time.Duration {
 			if offsets := node.peerOffsets.Load(); offsets != nil {
+				// The transport lowers an inbound peer's offset to one that more than faultLimit peers reach.
+				if node.hasInboundPeer.Load() && len(*offsets) == faultLimit {
+					return append([]time.Duration{(*offsets)[0]}, *offsets...)
+				}
 				return *offsets
 			}
 			if node.isIsolated.Load() {

@@ -301,3 +301,16 @@ func TestMembersConfirmOutdatedPeriodInCommitteeOfAnySize(t *testing.T) {
 		require.KnownBug(t, "period-3", checkDueTimes(1, 2*gossip.MaxLinkCount))
 	})
 }
+
+func TestAttestationIsStoredWithoutDelay(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node, announcement := network.nodes[0], network.newAnnouncement(1)
+		advanceClock(time.Hour + time.Millisecond)
+		node.hasAttestation.Store(true)
+		requireValue(node.Announce(announcement))
+		advanceClock(time.Millisecond)
+		if !requireValue(node.catalog.readRecord(1)).IsPeriodAttested {
+			t.Error("the stored record has no attestation")
+		}
+	})
+}
