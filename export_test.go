@@ -1,5 +1,21 @@
 package tuvara
 
+import (
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+)
+
+// CountPeerClocks returns the number of peers whose clocks can date the voting right.
+func (n *Node) CountPeerClocks() int { return len(n.transport.ListMaxClockOffsets()) }
+
+// LoadVotingRight returns the right in the node's store.
+func (n *Node) LoadVotingRight() (*standby.StoredRight, error) {
+	return gossipservice.LoadRight(n.store)
+}
+
+// GetVotingRight returns the right that the node's ceremonies use.
+func (n *Node) GetVotingRight() standby.VotingRight { return n.getVotingRight() }
+
 // HasAttestedPeriod reports whether the node has stored an attestation of an epoch's period.
 func (n *Node) HasAttestedPeriod(epoch uint64) bool {
 	record, err := n.epochs.GetRecord(epoch)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
@@ -17,6 +18,23 @@ func isTakeoverUnconfirmed(node *nodetest.Node) bool {
 	return slices.ContainsFunc(slices.Concat(status.Conditions, status.PendingConditions), func(condition api.Condition) bool {
 		return condition.Code == api.ConditionTakeoverUnconfirmed
 	})
+}
+
+func createTakeoverFile(t *testing.T, directory string) string {
+	t.Helper()
+	path := filepath.Join(directory, "confirm-takeover")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	return path
+}
+
+// startVotingNetwork returns four nodes that have the voting right and all addresses.
+func startVotingNetwork(t *testing.T) *nodetest.Network {
+	t.Helper()
+	network := nodetest.StartNetwork(t, 4)
+	for _, node := range network.Nodes {
+		nodetest.WaitUntil(t, "the table is full", func() bool { return len(node.GetAddresses()) == 4 && node.GetVotingRight().State == standby.RightHeld })
+	}
+	return network
 }
 
 func TestUnusedKeysVoteAmongFewValidatorsAndDeclaredSpareDoesNot(t *testing.T) {
@@ -35,14 +53,9 @@ func TestUnusedKeysVoteAmongFewValidatorsAndDeclaredSpareDoesNot(t *testing.T) {
 
 func TestReplacementVotesOnlyWhenPredecessorIsKnownToBeOff(t *testing.T) {
 	t.Parallel()
-	createFile := func(t *testing.T, directory string) string {
-		path := filepath.Join(directory, "confirm-takeover")
-		require.NoError(t, os.WriteFile(path, nil, 0o600))
-		return path
-	}
 	for name, replaceNode := range map[string]func(t *testing.T, network *nodetest.Network){
 		"confirmed before the start": func(t *testing.T, network *nodetest.Network) {
-			createFile(t, network.Configs[3].DataDirectory)
+			createTakeoverFile(t, network.Configs[3].DataDirectory)
 			require.NoError(t, network.StartNode(t, 3).Stop())
 			network.StartNode(t, 3)
 		},
@@ -64,7 +77,7 @@ func TestReplacementVotesOnlyWhenPredecessorIsKnownToBeOff(t *testing.T) {
 				view, err := network.Nodes[0].GetEpoch(3)
 				return err == nil && view.Members[3].Problem == api.ProblemTakeoverUnconfirmed
 			})
-			path := createFile(t, network.Configs[3].DataDirectory)
+			path := createTakeoverFile(t, network.Configs[3].DataDirectory)
 			nodetest.WaitUntil(t, "the node has taken the confirmation", func() bool {
 				_, err := os.Stat(path)
 				return err != nil && !isTakeoverUnconfirmed(spare)
@@ -73,10 +86,7 @@ func TestReplacementVotesOnlyWhenPredecessorIsKnownToBeOff(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := nodetest.StartNetwork(t, 4)
-			for _, node := range network.Nodes {
-				nodetest.WaitUntil(t, "the table is full", func() bool { return len(node.GetAddresses()) == 4 })
-			}
+			network := startVotingNetwork(t)
 			require.NoError(t, network.Nodes[3].Stop())
 			network.Configs[3].DataDirectory = t.TempDir()
 			replaceNode(t, network)
@@ -85,5 +95,26 @@ func TestReplacementVotesOnlyWhenPredecessorIsKnownToBeOff(t *testing.T) {
 			nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 4, 2*time.Hour), network.Nodes[1:]...)
 			network.Nodes[3].WaitForState(t, 2, api.StateSucceeded)
 		})
+	}
+}
+
+func TestRightFromSlowClockHasPeersTimeAfterRestart(t *testing.T) {
+	t.Parallel()
+	network := startVotingNetwork(t)
+	require.NoError(t, network.Nodes[3].Stop())
+	readWallClock := network.Configs[3].WallClock
+	network.Configs[3].WallClock = func() time.Time { return readWallClock().Add(-30 * time.Minute) }
+	node := network.StartNode(t, 3)
+	nodetest.WaitUntil(t, "the node knows all peers' clocks", func() bool { return node.CountPeerClocks() == 3 })
+	confirmedAt := time.Now()
+	createTakeoverFile(t, network.Configs[3].DataDirectory)
+	nodetest.WaitUntil(t, "the node has stored the right's time", func() bool {
+		right, err := node.LoadVotingRight()
+		return err == nil && !right.PeerSince.IsZero()
+	})
+	require.NoError(t, node.Stop())
+	network.Configs[3].WallClock = readWallClock
+	if right := network.StartNode(t, 3).GetVotingRight(); right.State != standby.RightHeld || right.Since.Before(confirmedAt.Add(-time.Minute)) {
+		t.Errorf("the right is %+v, expected that it is held since about %v", right, confirmedAt)
 	}
 }

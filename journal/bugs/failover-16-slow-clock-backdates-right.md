@@ -8,10 +8,11 @@
 |---|---|---|
 | The median of the members' clocks corrected the date, but `f` false clocks and the own one can be the median. | If any clock puts the right after the start, more than `f` others must put it before. | `TestFalseClocksDoNotBackdateVotingRight` |
 | The clock stepped forward. The members' offsets vanished at once, but gossip moved the date only at its next tick, about 8 s later. | Each read of the right follows a step. | `TestVotingRightFollowsClockStepAtOnce` |
+| The clock was corrected during or after a restart, or had stepped back before it. To the new process that looks like a long stop. | The directory also stores the date on the upper median of its peers' clocks, and the later date counts after a restart. Without enough clocks, or if they are over an hour ahead, the date is provisional: the next process counts from its start. | `TestVotingRightFollowsClockStepDuringRestart`, `TestRestartedHolderUsesTimeOfPeers`, `TestProvisionalRightCountsFromNextRestart`, `TestRightFromSlowClockHasPeersTimeAfterRestart` |
 
 **Cost.** A directory that is not the first casts no vote while one clock contradicts it and at most `f` other members' support it. That clock must be ahead by
 more than the right's age at `ceremony_start`.
+A restart with a provisional date ends the votes in a running ceremony. If the clock is still slow after a restart, its lag counts twice.
+False clocks of half of the peers can make the date provisional, or an hour too late. The database has the new bucket `voting_right_time`.
 
-**Open.** A clock that is corrected during or after a restart leaves the stored date too early: `TestVotingRightFollowsClockStepDuringRestart` is an expected
-failure. To the new process that looks like a long stop. Dating the right by the gossip peers' clocks was not tried. A member whose known clocks are all as slow as its own
-cannot notice either; `docs/guarantees.md` assumes that most are right.
+**Assumption.** A member cannot notice a slow clock if most of its peers' clocks are as slow; `docs/guarantees.md` assumes that most are right.

@@ -4,7 +4,7 @@
 
 **Cause.** The date of the right looked like the future, so the node stored the present instead. The clock's correction then moved it to the time of the restart.
 
-**Fix.** The stored date stays. The process uses the earlier of it and its own first tick, on the current clock.
+**Fix.** The stored date stays. The process uses the earlier of it and its own start, on the current clock.
 
 **Cost.** If a clock that was ahead has stored the date, each restart before that date ends the votes in a running ceremony, and not only the first.
 

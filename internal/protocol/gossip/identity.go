@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
@@ -12,6 +13,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
+
+// minClockCount is the number of peers' clocks that can date the voting right. Half of the registry suffices too.
+const minClockCount = 3
 
 // identity connects the node's own record to the links. It implements [standby.Host] and [addressvote.Host].
 type identity struct {
@@ -31,6 +35,8 @@ type identity struct {
 	tracker               *addressvote.Tracker // nil unless the node follows its IP
 	reachability          *standby.Check       // nil unless one is running
 
+	listClockOffsets func() []time.Duration // may be nil
+
 	nonce standby.Nonce
 	// selfProbes holds the tracker's running self-probes by their challenges.
 	selfProbes map[uint64]func(isReached bool)
@@ -38,6 +44,7 @@ type identity struct {
 
 func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (err error) {
 	i.allowPrivateAddresses = config.Rules.AllowPrivateAddresses
+	i.listClockOffsets = config.ListClockOffsets
 	i.nonce, i.selfProbes = config.Nonce, map[uint64]func(bool){}
 	var addresses []string
 	if config.Advertise.AutoPort == 0 {
@@ -114,6 +121,13 @@ func (i *identity) runTimers() {
 		i.tracker.Deadline.Stop()
 		i.tracker.Advance(i.clock.now)
 	}
+}
+
+func (i *identity) ListClockOffsets() (offsets []time.Duration, minCount int) {
+	if i.listClockOffsets != nil {
+		offsets = i.listClockOffsets()
+	}
+	return offsets, min(minClockCount, max(1, len(i.table.Registry())/2)) // a new directory has no registry
 }
 
 func (i *identity) runTick() {

@@ -26,6 +26,8 @@ type MachineConfig struct {
 	// ListInterfaceIPs is called only with Advertise.AutoPort.
 	ListInterfaceIPs func() []addressvote.InterfaceIP
 	Registry         addresstable.Registry
+	// ListClockOffsets, if not nil, returns upper bounds of the peers' wall clocks minus the local one. It must not block.
+	ListClockOffsets func() []time.Duration
 	// ListFormerMembers, if not nil, returns the members of retained epochs that have left the registry. It must not block.
 	ListFormerMembers func() addresstable.Registry
 	// Stored holds the entries of all earlier commits, in any order. They are not verified again.

@@ -76,6 +76,8 @@ type Host interface {
 	// StoreRight syncs right, atomically with the own record of the same step, and then passes it to HandleCommitted.
 	StoreRight(right *StoredRight)
 	HasInboundLink() bool
+	// ListClockOffsets returns the peers' wall clocks minus the local one, and how many of them can date the voting right.
+	ListClockOffsets() (offsets []time.Duration, minCount int)
 	// DrawPeers returns up to count linked peers.
 	DrawPeers(count int) []chain.ValidatorID
 	// ListRelayPeers returns the linked ones of the peers that every holder of the highest record selects. The host
@@ -159,7 +161,7 @@ type Detector struct {
 // NewDetector returns a detector in standby if the stored record is contested. Otherwise it publishes config.Addresses.
 func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	d := &Detector{config: config, self: config.getSelf(), addresses: config.Addresses, own: config.OwnRecord}
-	d.right = rightHolder{config: &d.config, current: &config.Right, synced: &config.Right}
+	d.right = rightHolder{config: &d.config, current: &config.Right, synced: &config.Right, startRight: newHeldRight(now)}
 	d.right.expectedReleases, d.right.replacedVersion = slices.Clone(config.Right.ExpectedReleases), config.Right.ReplacedVersion
 	if !IsSignedWithRight(d.own) {
 		d.missingMark = getMark(d.own.Stamp().Version)
@@ -514,7 +516,7 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	case d.right.current.State != RightHeld:
 		d.right.takeOverWithoutRight(now)
 	case IsSignedWithRight(highest) && !d.right.precedesConfirmation(highest):
-		d.right.holdRight(now, now.Monotonic) // a newer copy of this directory may have signed the record, and voted
+		d.right.holdRight(now) // a newer copy of this directory may have signed the record, and voted
 	default:
 		d.right.rewriteRight() // standby ends with a commit
 	}

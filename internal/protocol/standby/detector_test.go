@@ -19,6 +19,7 @@ func (h *silentHost) GetHighestRecord() *addresstable.Entry     { return h.highe
 func (h *silentHost) StoreOwnRecord(record *addresstable.Entry) { h.highest = record }
 func (*silentHost) DeleteOwnRecord()                            {}
 func (*silentHost) StoreRight(*StoredRight)                     {}
+func (*silentHost) ListClockOffsets() ([]time.Duration, int)    { return nil, 1 }
 func (*silentHost) HasInboundLink() bool                        { return false }
 func (*silentHost) DrawPeers(int) []chain.ValidatorID           { return []chain.ValidatorID{{1}} }
 func (*silentHost) ListRelayPeers() []chain.ValidatorID         { return nil }

@@ -64,6 +64,10 @@ type VotingRight struct {
 	heldAt *time.Duration
 }
 
+func newHeldRight(now timing.Instant) VotingRight {
+	return VotingRight{State: RightHeld, Since: now.Wall, heldAt: &now.Monotonic}
+}
+
 // IsMissingInStandby reports whether the directory lacks the right, and has not taken over since it last yielded.
 func (r VotingRight) IsMissingInStandby() bool { return r.State == RightMissing && r.Since.IsZero() }
 
@@ -82,6 +86,9 @@ func (r VotingRight) hasClockStepped(now timing.Instant) bool {
 // StoredRight is what a data directory stores about its voting right.
 type StoredRight struct {
 	VotingRight
+	// PeerSince is a time on the peers' clocks at which the right was held. While it is zero, a nonzero Since is provisional:
+	// the next process cannot know the error of the clock that it came from.
+	PeerSince time.Time
 	// Release, if not 0, is the challenge that passes the right to one other process.
 	Release uint64
 	// ReplacedVersion is that of the record from which this directory has taken over, until it signs its own. It is 0 in standby.
@@ -95,8 +102,10 @@ type rightHolder struct {
 	config *Config
 	// current and synced are the same pointer unless a write is pending. Their targets never change.
 	current, synced *StoredRight
-	// firstTickRight is a right that dates from this process's first tick. A loaded right is older than that.
-	firstTickRight VotingRight
+	// startRight is a right that dates from this process's start. A loaded right is older than that.
+	startRight VotingRight
+	// requiredClockCount keeps a few remaining peers from replacing a PeerSince that came from more clocks.
+	requiredClockCount int
 	// expectedReleases are the unused challenges that pass the right to this directory.
 	expectedReleases []uint64
 	// revocableRight is the right that this process has last given up, until it sends the release.
@@ -140,9 +149,10 @@ func (h *rightHolder) isNewerThan(record *addresstable.Entry) bool {
 
 func (h *rightHolder) isSynced() bool { return h.current == h.synced }
 
-// holdRight takes the right as of the monotonic time since.
-func (h *rightHolder) holdRight(now timing.Instant, since time.Duration) {
-	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightHeld, Since: now.ConvertToWall(since), heldAt: &since}})
+func (h *rightHolder) holdRight(now timing.Instant) {
+	h.requiredClockCount = 0
+	peerSince, _ := h.convertToPeerTime(now.Wall)
+	h.storeRight(StoredRight{VotingRight: newHeldRight(now), PeerSince: peerSince})
 }
 
 func (h *rightHolder) holdFirstRight() {
@@ -155,26 +165,6 @@ func (h *rightHolder) dropRight(release uint64) {
 
 func (h *rightHolder) takeOverWithoutRight(now timing.Instant) {
 	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightMissing, Since: now.Wall}})
-}
-
-// correctSince follows a step of the wall clock.
-func (h *rightHolder) correctSince(now timing.Instant) {
-	if h.current.hasClockStepped(now) {
-		h.holdRight(now, *h.current.heldAt)
-	}
-	if h.firstTickRight.heldAt == nil {
-		h.firstTickRight = VotingRight{Since: now.Wall, heldAt: &now.Monotonic}
-	}
-	h.firstTickRight = h.firstTickRight.FollowClockStep(now)
-}
-
-// getRight limits a loaded time that is in the future. It stays stored, because this clock may be the wrong one.
-func (h *rightHolder) getRight() VotingRight {
-	right, limit := h.current.VotingRight, h.firstTickRight
-	if right.State == RightHeld && right.heldAt == nil && limit.heldAt != nil && right.Since.After(limit.Since) {
-		return limit
-	}
-	return right
 }
 
 // computeRelease returns the challenge that passes the right to the process with nonce while record is the highest.
@@ -335,7 +325,7 @@ func (d *Detector) HandleChallenge(now timing.Instant, challenge uint64) {
 // obtainRight also replaces an own record that is marked as signed without the right.
 func (d *Detector) obtainRight(now timing.Instant) {
 	wasMissing := d.right.current.State == RightMissing
-	d.right.holdRight(now, now.Monotonic)
+	d.right.holdRight(now)
 	if wasMissing && d.own != nil && (d.CanPublish() || d.isTakingOver) {
 		d.replaceOwnRecord(1)
 	}
@@ -361,7 +351,7 @@ func (d *Detector) replacePredecessor(now timing.Instant, record *addresstable.E
 	// Any other IP can be in use on two machines, on different sides of a partition.
 	socket := d.config.ListenAddress
 	if IsSignedWithRight(record) && socket.Addr().IsLoopback() && slices.Contains(record.Addresses, socket.String()) {
-		d.right.holdRight(now, now.Monotonic)
+		d.right.holdRight(now)
 	} else {
 		d.right.takeOverWithoutRight(now)
 	}

@@ -100,6 +100,7 @@ func NewService(config Config) (*Service, error) {
 			ListInterfaceIPs: config.listInterfaceIPs, Registry: addresstable.NewRegistry(config.Validators), Stored: stored, StoredOwn: storedOwn,
 			Random: rand.New(rand.NewChaCha8(seed)), Verify: config.verify, ListFormerMembers: config.ListFormerMembers,
 			StoredRight: storedRight, Origin: config.Origin, ListenAddress: netip.MustParseAddrPort(config.Transport.Address()),
+			ListClockOffsets: config.Transport.ListMaxClockOffsets,
 		},
 	})
 	if err != nil {

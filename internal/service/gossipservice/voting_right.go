@@ -11,8 +11,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// RightBucket holds one encodedRight.
-const RightBucket store.Bucket = "voting_right"
+const (
+	// RightBucket holds one encodedRight.
+	RightBucket store.Bucket = "voting_right"
+	// RightTimeBucket holds its PeerSince, as big-endian Unix microseconds. Without a record, that equals Since.
+	RightTimeBucket store.Bucket = "voting_right_time"
+)
 
 var rightKey = []byte("right")
 
@@ -30,7 +34,7 @@ func LoadRight(disk Scanner) (right *standby.StoredRight, err error) {
 		var encoded encodedRight
 		size, err := binary.Decode(value, binary.BigEndian, &encoded)
 		if err != nil || (len(value)-size)%8 != 0 || encoded.State > standby.RightMissing {
-			return fmt.Errorf("%w: bucket %s, key %x has the invalid value %x", store.ErrCorrupt, RightBucket, key, value)
+			return newInvalidValueError(RightBucket, key, value)
 		}
 		right = &standby.StoredRight{VotingRight: standby.VotingRight{State: encoded.State, Since: time.UnixMicro(encoded.SinceUnixMicros)}, Release: encoded.Release}
 		if size < len(value) {
@@ -41,7 +45,21 @@ func LoadRight(disk Scanner) (right *standby.StoredRight, err error) {
 		}
 		return nil
 	})
-	return right, err
+	if right == nil || err != nil {
+		return nil, err
+	}
+	right.PeerSince = right.Since
+	return right, disk.Scan(RightTimeBucket, nil, func(key, value []byte) error {
+		if len(value) != 8 {
+			return newInvalidValueError(RightTimeBucket, key, value)
+		}
+		right.PeerSince = time.UnixMicro(int64(binary.BigEndian.Uint64(value)))
+		return nil
+	})
+}
+
+func newInvalidValueError(bucket store.Bucket, key, value []byte) error {
+	return fmt.Errorf("%w: bucket %s, key %x has the invalid value %x", store.ErrCorrupt, bucket, key, value)
 }
 
 // encodeRight returns no record if right is nil.
@@ -53,7 +71,8 @@ func encodeRight(right *standby.StoredRight) []store.Record {
 	for _, number := range slices.Concat([]uint64{right.ReplacedVersion}, right.ExpectedReleases) {
 		value = binary.BigEndian.AppendUint64(value, number)
 	}
-	return []store.Record{{Bucket: RightBucket, Key: rightKey, Value: value}}
+	peerSince := binary.BigEndian.AppendUint64(nil, uint64(right.PeerSince.UnixMicro()))
+	return []store.Record{{Bucket: RightBucket, Key: rightKey, Value: value}, {Bucket: RightTimeBucket, Key: rightKey, Value: peerSince}}
 }
 
 // GetVotingRight returns this data directory's permission to vote in ceremonies. It does not block.

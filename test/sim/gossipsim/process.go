@@ -77,7 +77,7 @@ func startProcess(h *Host) error {
 			Key: w.keys[h.Validator], Nonce: p.nonce, Rules: rules, Seeds: w.seeds, Advertise: h.Advertise, Registry: h.registry,
 			Stored: stored, StoredOwn: storedOwn, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
 			StoredRight: storedRight, Origin: h.Origin, ListenAddress: netip.AddrPortFrom(h.ip, listenPort),
-			ListInterfaceIPs: h.listInterfaceIPs,
+			ListInterfaceIPs: h.listInterfaceIPs, ListClockOffsets: p.listClockOffsets,
 		},
 	})
 	if err != nil {
@@ -97,6 +97,14 @@ func (h *Host) listInterfaceIPs() []addressvote.InterfaceIP {
 		return nil
 	}
 	return []addressvote.InterfaceIP{{IP: h.ip}}
+}
+
+func (p *process) listClockOffsets() []time.Duration {
+	offsets := map[chain.ValidatorID]time.Duration{}
+	for _, e := range p.endpoints {
+		offsets[e.info.Peer] = e.peer.process.wallClock.Now().Sub(p.wallClock.Now())
+	}
+	return slices.Sorted(maps.Values(offsets))
 }
 
 func (p *process) isAlive() bool { return p.host.process == p }

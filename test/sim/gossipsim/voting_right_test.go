@@ -275,11 +275,7 @@ func TestVotingRightFollowsClockStepAtOnce(t *testing.T) {
 }
 
 func TestVotingRightFollowsClockStepDuringRestart(t *testing.T) {
-	require.KnownBug(t, "failover-16", checkRightAfterClockCorrection(t, func(spare *Host) {
-		spare.Stop(false)
-		spare.ClockSkew = 0
-		spare.Start()
-	}))
+	require.NoError(t, checkRightAfterClockCorrection(t, func(spare *Host) { restartWithSkew(spare, 0) }))
 }
 
 func checkRightAfterClockCorrection(t *testing.T, correctClock func(spare *Host)) error {
