@@ -1,6 +1,7 @@
 package tuvara_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -117,4 +120,29 @@ func TestRightFromSlowClockHasPeersTimeAfterRestart(t *testing.T) {
 	if right := network.StartNode(t, 3).GetVotingRight(); right.State != standby.RightHeld || right.Since.Before(confirmedAt.Add(-time.Minute)) {
 		t.Errorf("the right is %+v, expected that it is held since about %v", right, confirmedAt)
 	}
+}
+
+// A release without the voting right neither reads nor deletes the takeover file of a restore.
+func TestUpgradeIgnoresTakeoverFileOfEarlierRestore(t *testing.T) {
+	t.Parallel()
+	network := startVotingNetwork(t)
+	restoredAt := time.Now()
+	unreadPath := createTakeoverFile(t, t.TempDir())
+	require.NoError(t, network.Nodes[3].Stop())
+	network.StartNode(t, 3)
+	announcement := network.NewAnnouncement(1, 4, time.Hour)
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes[3])
+	key := []byte("right")
+	writeToStoppedNode(t, network, 3, store.Record{Bucket: gossipservice.RightBucket, Key: key}, store.Record{Bucket: gossipservice.RightTimeBucket, Key: key})
+	require.NoError(t, os.Rename(unreadPath, filepath.Join(network.Configs[3].DataDirectory, filepath.Base(unreadPath))))
+
+	right := network.StartNode(t, 3).GetVotingRight()
+	if right.State != standby.RightHeld || right.Since.Before(restoredAt) {
+		t.Fatalf("the right is %+v, expected that it is held since the restore at %v or later", right, restoredAt)
+	}
+	var violation error
+	if !right.Since.Before(announcement.CeremonyStart) {
+		violation = fmt.Errorf("the right counts from %v, which is after ceremony_start %v", right.Since, announcement.CeremonyStart)
+	}
+	require.KnownBug(t, "rollback-2", violation)
 }

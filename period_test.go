@@ -123,11 +123,17 @@ func TestWrongPeriodOnEmptyDiskServesNoDueTimeAndCanBeCorrected(t *testing.T) {
 // deletePeriodPin stops a node, and leaves its epochs' periods as the second release stores them.
 func deletePeriodPin(t *testing.T, network *nodetest.Network, index int) {
 	t.Helper()
+	writeToStoppedNode(t, network, index, store.Record{Bucket: "network", Key: []byte("beacon_period")}, store.Record{Bucket: "network", Key: []byte("provisional_beacon_period")})
+}
+
+// writeToStoppedNode stops a node and writes records to its store. A record without a value is a deletion.
+func writeToStoppedNode(t *testing.T, network *nodetest.Network, index int, records ...store.Record) {
+	t.Helper()
 	node := network.Nodes[index]
 	require.NoError(t, node.Stop())
 	database, err := store.Open(t.Context(), slog.Default(), network.Configs[index].DataDirectory, node.ID(), network.File.ChainID)
 	require.NoError(t, err)
-	err = database.Write(store.Record{Bucket: "network", Key: []byte("beacon_period")}, store.Record{Bucket: "network", Key: []byte("provisional_beacon_period")})
+	err = database.Write(records...)
 	require.NoError(t, errors.Join(err, database.Close()))
 }
 

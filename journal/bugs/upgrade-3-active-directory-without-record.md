@@ -8,4 +8,4 @@ After the upgrade it lists `takeover_unconfirmed` until its operator confirms.
 **Why it stays.** Only a timeout without an answer could tell the two apart, and that gives a second right to a machine in standby that is cut off from the holder:
 `RIGHT_AFTER_TIMEOUT` in `spec/failover.pml`. No code was tried.
 
-**Test.** `TestUpgradedDirectoryWithoutOwnRecordNeedsConfirmation` requires the safe result.
+**Test.** `TestUpgradedDirectoryWithoutOwnRecordNeedsConfirmation` is an expected failure, and requires the safe result.

@@ -107,6 +107,7 @@ func TestUpgradedDirectoryWithoutOwnRecordNeedsConfirmation(t *testing.T) {
 	host.Start()
 	w.RunFor(time.Minute)
 	requireStandbyWithin(t, host, false, 0)
+	require.KnownBug(t, "upgrade-3", checkVotesInEveryCeremony(host))
 	requireRightState(t, standby.RightMissing, host)
 }
 
@@ -128,6 +129,9 @@ func TestBootOfUpgradedOldMachineKeepsSpareVoting(t *testing.T) {
 }
 
 func checkVotesInEveryCeremony(holder *Host) error {
+	if !holder.hasRightState(standby.RightHeld) {
+		return fmt.Errorf("host %d lacks the voting right", holder.Index)
+	}
 	if since := holder.process.GetVotingRight().Since; !since.IsZero() {
 		return fmt.Errorf("host %d votes only in ceremonies that start after %v", holder.Index, since)
 	}
