@@ -1,13 +1,13 @@
-# rollback-1, upgrade-1: after a rolling upgrade, neither machine of a pair had the voting right
+# rollback-1, upgrade-1: after a rolling upgrade, the active machine of a pair lacks the voting right
 
-**Found by** a model that tested upgrades. With `f` others down, the epoch failed. In both cases the machine in standby took over while the active one was stopped.
+**Open. Found by** a model that tested upgrades. With `f` others down, the epoch failed. The node lists `takeover_unconfirmed` until its operator confirms.
 
-| Cause | Fix | Test |
-|---|---|---|
-| It did so under the third release, after a rollback. The next upgrade loaded the missing right of its standby. | That stored state beside an uncontested own record counts as an upgrade. This release never stores the two together. | `TestUpgradeAfterRollbackGivesRightToActiveDirectory` |
-| It did so upgraded, and so without the right. The other machine yielded, and was upgraded in standby. | An upgrade gives the right to a directory that has yielded to a record with the fail-back mark. It then releases it. | `TestUpgradedDirectoryReleasesRightToFailback` |
+**Cause.** The machine in standby took over while the active one was stopped.
 
-**Cost.** An earlier release's version has that mark by chance for 1 record in 128, which brings back [failover-4](failover-4-standby-upgrade-ends-votes.md).
-A directory that an earlier release would let vote gets the right even if a holder is cut off or stopped, as in [failover-12](failover-12-second-holder-ends-votes.md).
+| Bug | Case | Tried | Expected failure |
+|---|---|---|---|
+| rollback-1 | It did so under the third release, after a rollback. The next upgrade loads the missing right of its standby. | That stored state beside an uncontested own record counted as an upgrade. | `TestTakeoverDuringRollbackGivesNoSecondRight` |
+| upgrade-1 | It did so upgraded, and so without the right. The other machine yielded, and was upgraded in standby. | An upgrade gave the right to a directory that had yielded to a record with the fail-back mark, which then released it. | `TestUpgradedDirectoryReleasesRightToFailback` |
 
-**What remains.** By reading, the first case needs `confirm-takeover` without an own record, and the second under a shared DNS name or without a record.
+**Why it stays.** Both fixes were undone, because they gave [two holders and two outcomes](upgrade-4-two-holders.md).
+Rejected by reasoning: a right that its directory can only release. After a mark by chance, that release ends the holder's votes, or reaches a third machine.

@@ -70,24 +70,16 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 	return err
 }
 
-// selectRight gives the voting right to a directory that has voted under a release without it: one that is active, or that has
-// yielded to a process without the right.
+// selectRight gives the voting right to a directory of a release that stored none, unless it is empty or in standby.
 func (c *MachineConfig) selectRight(self chain.ValidatorID) (right standby.StoredRight) {
-	var highest *addresstable.Entry
-	for _, entry := range c.Stored {
-		if entry.Validator == self && entry.Supersedes(highest) {
-			highest = entry
-		}
+	if c.StoredRight != nil {
+		return *c.StoredRight
 	}
-	switch stored := c.StoredRight; {
-	case stored != nil:
-		// Only such a release leaves standby without storing the time of the takeover.
-		if !stored.IsMissingInStandby() || highest == nil || highest.Stamp() != c.StoredOwn.Stamp() {
-			return *stored
-		}
+	isContesting := func(entry *addresstable.Entry) bool { return entry.Validator == self && entry.Supersedes(c.StoredOwn) }
+	switch {
 	case c.StoredOwn == nil && len(c.Stored) == 0:
 		right.State = standby.RightUndecided
-	case highest != nil && highest.Supersedes(c.StoredOwn) && !standby.IsFailback(highest):
+	case slices.ContainsFunc(c.Stored, isContesting):
 		right.State = standby.RightMissing
 	}
 	return right

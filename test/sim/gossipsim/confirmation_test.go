@@ -107,7 +107,7 @@ func TestUpgradedDirectoryWithoutOwnRecordNeedsConfirmation(t *testing.T) {
 	host.Start()
 	w.RunFor(time.Minute)
 	requireStandbyWithin(t, host, false, 0)
-	require.KnownBug(t, "upgrade-3", checkVotesInEveryCeremony(host))
+	require.KnownBug(t, "upgrade-3", checkHasRight(host))
 	requireRightState(t, standby.RightMissing, host)
 }
 
@@ -128,10 +128,14 @@ func TestBootOfUpgradedOldMachineKeepsSpareVoting(t *testing.T) {
 	require.KnownBug(t, "failover-12", checkVotesInEveryCeremony(spare))
 }
 
-func checkVotesInEveryCeremony(holder *Host) error {
-	if !holder.hasRightState(standby.RightHeld) {
-		return fmt.Errorf("host %d lacks the voting right", holder.Index)
+func checkHasRight(host *Host) error {
+	if !host.hasRightState(standby.RightHeld) {
+		return fmt.Errorf("host %d lacks the voting right", host.Index)
 	}
+	return nil
+}
+
+func checkVotesInEveryCeremony(holder *Host) error {
 	if since := holder.process.GetVotingRight().Since; !since.IsZero() {
 		return fmt.Errorf("host %d votes only in ceremonies that start after %v", holder.Index, since)
 	}
@@ -199,26 +203,43 @@ func startFailback(t *testing.T) (old *Host, standbyRight []store.Record, spare 
 }
 
 // A release without the voting right leaves the stored one unchanged when it takes over.
-func TestUpgradeAfterRollbackGivesRightToActiveDirectory(t *testing.T) {
-	old, standbyRight, _ := startFailback(t)
-	old.Stop(false)
-	old.Start()
-	requireRightState(t, standby.RightMissing, old)
+func TestTakeoverDuringRollbackGivesNoSecondRight(t *testing.T) {
+	old, standbyRight, spare := startFailback(t)
 	old.Stop(false)
 	old.RestoreDisk(slices.Concat(old.Disk.Snapshot(), standbyRight))
-	old.Start()
-	requireRightState(t, standby.RightHeld, old)
+	startHostsAtInterval(old.world, time.Minute, []*Host{old})
+	requireStandbyWithin(t, old, false, 0)
+	if !spare.mayVote() {
+		t.Fatal("the stopped holder's disk lacks the voting right")
+	}
+	requireRightState(t, standby.RightMissing, old)
+	require.KnownBug(t, "rollback-1", checkHasRight(old))
+}
+
+// restoreYieldedDisk gives a stopped host the disk of an earlier release that has yielded to the record with version and addresses.
+func restoreYieldedDisk(host *Host, version uint64, addresses []string) {
+	var log gossipservice.RecordLog
+	entries := []*addresstable.Entry{host.world.SignRecord(host.Validator, version, addresses...)}
+	host.RestoreDisk(log.EncodeCommit(&gossip.Commit{Entries: entries}, addresstable.NewTable(host.world.registry, entries)))
+}
+
+// An earlier release can sign a version with the fail-back mark by chance, and then has the right after its upgrade.
+func TestUpgradeInStandbyGivesNoRightBesideFailbackRecord(t *testing.T) {
+	old, _, spare := startFailback(t)
+	w, record := old.world, old.GetRecord(old.ID())
+	restoreYieldedDisk(spare, record.Version, record.Addresses)
+	isolateHosts(w, old)
+	startHostsAtInterval(w, time.Minute, []*Host{spare})
+	requireStandbyWithin(t, spare, false, 0)
+	requireRightState(t, standby.RightMissing, spare)
 }
 
 func TestUpgradedDirectoryReleasesRightToFailback(t *testing.T) {
 	old, _, spare := startFailback(t)
-	w := old.world
-	// The disk of an earlier release that has yielded to old holds its record, and no right.
-	var log gossipservice.RecordLog
 	record := old.GetRecord(old.ID())
-	entries := []*addresstable.Entry{w.SignRecord(old.Validator, record.Version, record.Addresses...)}
-	spare.RestoreDisk(log.EncodeCommit(&gossip.Commit{Entries: entries}, addresstable.NewTable(w.registry, entries)))
-	spare.Start()
-	requireRenewedRight(t, old)
-	requireOneVoter(t, []*Host{old, spare})
+	restoreYieldedDisk(spare, record.Version, record.Addresses)
+	startHostsAtInterval(old.world, time.Minute, []*Host{spare})
+	requireStandbyWithin(t, old, false, 0)
+	requireStandbyWithin(t, spare, true, 0)
+	require.KnownBug(t, "upgrade-1", checkHasRight(old))
 }
