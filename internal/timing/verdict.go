@@ -8,6 +8,9 @@ import (
 // RedialTime is the time in which a process connects to every peer that it can reach.
 const RedialTime = 20 * time.Second
 
+// claimResolution is the least jump of the supported time, and the least interval, between two pending claims.
+const claimResolution = time.Second
+
 // maxRequiredMinority is below the number of gossip peers that a node dials.
 const maxRequiredMinority = 4
 
@@ -31,8 +34,8 @@ func ComputeOffsetRange(peerOffsets []time.Duration, faultLimit int) (lowest, hi
 // [RedialTime], in which honest peers connect and outvote them. The zero value has proven nothing.
 type ConfirmedClock struct {
 	proven Instant
-	// claimed is the time that too few peers support, as of the moment at which they began to.
-	claimed Instant
+	// claims holds the times that too few peers support, each as of the moment at which they began to, oldest first.
+	claims []Instant
 }
 
 // Update returns the latest time that has certainly passed, or the zero time. Each of peerOffsets is a connected peer's
@@ -73,24 +76,28 @@ func (c *ConfirmedClock) limitToProven(now Instant, supported time.Time, peerCou
 	return selectEarlier(supported, c.proven.ConvertToWall(now.Monotonic))
 }
 
-// updateClaim proves the time that has been supported throughout the last RedialTime.
+// updateClaim proves the time that has been supported throughout the last RedialTime. A forward jump starts its own claim,
+// so that it does not first wait for the pending one.
 func (c *ConfirmedClock) updateClaim(now Instant, supported time.Time, hasEnoughPeers bool) {
 	if !hasEnoughPeers {
-		c.claimed = Instant{}
+		c.claims = nil
 		return
 	}
 	current := Instant{Wall: supported, Monotonic: now.Monotonic}
-	if c.claimed.Wall.IsZero() {
-		c.claimed = current
+	pending, startsClaim := c.claims[:0], true
+	for _, claim := range c.claims {
+		claim.Wall = selectEarlier(claim.Wall, current.ConvertToWall(claim.Monotonic))
+		if age := now.Monotonic - claim.Monotonic; age < RedialTime {
+			pending = append(pending, claim)
+			startsClaim = min(age, supported.Sub(claim.ConvertToWall(now.Monotonic))) >= claimResolution
+		} else if claim.Wall.After(c.proven.ConvertToWall(claim.Monotonic)) {
+			c.proven = claim
+		}
 	}
-	c.claimed.Wall = selectEarlier(c.claimed.Wall, current.ConvertToWall(c.claimed.Monotonic))
-	if now.Monotonic < c.claimed.Monotonic+RedialTime {
-		return
+	if startsClaim {
+		pending = append(pending, current)
 	}
-	if c.claimed.Wall.After(c.proven.ConvertToWall(c.claimed.Monotonic)) {
-		c.proven = c.claimed
-	}
-	c.claimed = current
+	c.claims = pending
 }
 
 func selectEarlier(first, second time.Time) time.Time {

@@ -85,3 +85,20 @@ func TestOnePeerConfirmsTrueTimeForSigningAfterRedialTime(t *testing.T) {
 		}
 	}
 }
+
+func TestCorrectedClockIsConfirmedAfterRedialTime(t *testing.T) {
+	for _, correctedAt := range []time.Duration{7 * time.Second, RedialTime + 7*time.Second} {
+		var clock ConfirmedClock
+		for elapsed := time.Duration(0); elapsed <= correctedAt+RedialTime; elapsed += time.Second {
+			var ownError time.Duration
+			if elapsed < correctedAt {
+				ownError = -clockError
+			}
+			now := Instant{Wall: trueStart.Wall.Add(elapsed + ownError), Monotonic: elapsed}
+			isConfirmed := clock.UpdateForSigning(now, []time.Duration{-ownError}, 49).Equal(trueStart.Wall.Add(elapsed))
+			if expected := elapsed == correctedAt+RedialTime; isConfirmed != expected {
+				t.Errorf("%v after a correction at %v, the true time is confirmed: %t, expected %t", elapsed-correctedAt, correctedAt, isConfirmed, expected)
+			}
+		}
+	}
+}
