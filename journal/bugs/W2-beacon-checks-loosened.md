@@ -38,10 +38,22 @@ counts a statement that an earlier process has sent, for the 24 s in which it ho
 at the end that the six others stated, and the check required the next round. Such a successor no longer counts as current knowledge. No other seed from 151 to 2,000 failed at that commit.
 
 **Review at 5e92148.** The exemption for an earlier process's statement lasted 34 s; it now lasts 24 s. No test failed without the two majorities of
-`updateNonMemberEnd`; `TestFalseEndWithoutBothMajoritiesStopsNoMember` fails without either. A model that read the checks found these still looser:
+`updateNonMemberEnd`; `TestFalseEndWithoutBothMajoritiesStopsNoMember` fails without either. A model that read the checks found five that were still looser:
 
-- That exemption trusts the product's own statement, and ignores its retraction.
-- `mayHaveHeardNonMembers` omits both majorities.
-- A resumption within `settleTime`, or after `deliveryTimeout`, starts no new timed check.
-- `checkLinkRelay` allows a malicious member's partial signature of any unreleased round. Only a directed test bounds those.
-- `TestStatementsOfAnEndHoldAfterACancellationAndExpire` requires the last round on any node, not on node 0.
+| Check | It now requires |
+|---|---|
+| The exemption for an earlier process's statement | The sender's records imply the end, and it was sent to that member. A retraction ends the exemption after 10 s. |
+| `mayHaveHeardNonMembers` | Both majorities. A dialed malicious non-member counts as dissent. |
+| The timed check after a resumption | Every resumption restarts it, for every watched round. |
+| `checkLinkRelay` | An unreleased round is the relay's lowest missing one, or among its lowest 16 after a relay has succeeded. |
+| `TestStatementsOfAnEndHoldAfterACancellationAndExpire` | The last round on node 0, and no later one on any node. |
+
+The first, second and fourth stay looser than at 7b5b1aa. That check required rounds after a stated end, which is retention-1, and forbade every relay on a link, which is K19.
+
+**A stalled disk at a chain-paced handover: the check was wrong.** It read only stored starts, so it required clock-paced rounds from members that had verified the successor's round.
+Those are rounds of an ended epoch, which is ends-7. Such a member no longer counts as a signer above its highest round, and its signature there is now a violation.
+It must still receive every round that `t` others sign, and the check of the successor's released rounds is unchanged. Chain-paced seeds 20287, 20289, 20452, 20472,
+20566, 20863, 20952, 20955 and 21098 failed at 8bba874, and pass now.
+
+**Clock-paced seed 21211 at 8bba874: the check was wrong.** A member left standby while half of its peers' clocks were behind, so it had to wait 20 s. The check read
+those clocks only at the limit of 10 s, which was 0.25 s after their correction. It now counts a clock for 10 s after its correction; the limit of 30 s then applies.

@@ -11,7 +11,13 @@
   - The first verified round after the confirmed end starts the confirmation again, with its dials.
 - **Cost:** For each such epoch, one request per new connection, and one per peer at intervals that grow to 5 minutes. A member signs no round of the epoch
   during a repeated confirmation.
-- **Limit:** A node that lacks the cancellation, and reaches only members that lack it too, has their end until it reaches `f+1` others.
-  It cannot tell their statements from true ones. `TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd` is the expected failure.
-- **Tests:** `TestMembersThatLackACancellationConfirmNoLastingEnd`, `TestConfirmedEndFollowsMembersThatReceiveACancellation` and
-  `TestConfirmedEndFollowsALaterCancellation` fail without the fix.
+- **Tests:** `TestMembersThatLackACancellationConfirmNoLastingEnd`, `TestLaterStatementsReplaceAConfirmedEnd` and `TestConfirmedEndFollowsALaterCancellation`.
+
+**Second fix.** Members whose chain nodes were behind the node's own still confirmed their end. A statement now counts only if its author holds the node's successor or
+its active epoch: it names that epoch, or has answered a request for its last round. `TestMembersThatLackTheSuccessorConfirmNoEnd` is the former expected failure.
+That costs up to two more requests per member until it has answered. A node that reaches only members without those epochs replies 503, and signs no missed round.
+
+**Still open.** The node and all members that it reaches hold the later epochs, and lack only the cancellation.
+`TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd` is the expected failure. Take a second run in which the chain cancels nothing, and the unreachable
+nodes have stopped. The node receives the same input in both, so it gives the same reply, and in the second run the confirmed end is true and later rounds must be 404.
+No larger quorum helps: every member may lack a cancellation, or receive it just after its statement.

@@ -12,5 +12,4 @@
 
 **With stalled disks.** Members that held the successor in time, but could not sync its first round, signed from round 10 to 35. The kept statements stop them.
 If too few peers state the end, so does the successor's verified round: it limits a member to its highest round at once.
-`TestMembersWithStalledDisksStopAtChainPacedSuccessor` fails without that rule when 3 of 4 disks stall. Its stall lasts 8 s, because the simulator's
-delivery check reads only stored starts, and after 10 s would require a round of the ended epoch.
+`TestMembersWithStalledDisksStopAtChainPacedSuccessor` fails without that rule when 3 of 4 disks stall. Its stalls last 8 s and 2 minutes.

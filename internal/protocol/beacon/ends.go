@@ -13,6 +13,7 @@ import (
 // chain repeats only the active epoch and later ones. So a node that learned of its successor only after that one's start
 // signs no round of the epoch until f+1 members of one committee state the same last round.
 // It states none itself until then, so such nodes never confirm each other, and f liars confirm nothing.
+// A member whose chain node is behind may lack a cancellation, so it counts only if it holds this node's successor or active epoch.
 // A confirmed end is not final: the cancellation of an epoch that the node lacks moves it, and the members may have lacked that
 // cancellation. So the node keeps asking, and f+1 equal statements of a later end replace it.
 
@@ -31,6 +32,8 @@ type endState struct {
 	isDisputed bool
 	// statements holds the last round according to each member that has replied, or unscheduledEnd.
 	statements map[chain.ValidatorID]uint64
+	// holdsLaterEpoch marks the members that have shown that they hold one of listLaterCommittees.
+	holdsLaterEpoch map[chain.ValidatorID]bool
 	// confirmedRound is valid if isConfirmed.
 	confirmedRound uint64
 	isConfirmed    bool
@@ -202,6 +205,22 @@ func (f *endFinder) listCommittees(e *epochState) []*epochState {
 	})
 }
 
+func (f *endFinder) listLaterCommittees(e *epochState) []*epochState {
+	return slices.DeleteFunc(f.listCommittees(e), func(committee *epochState) bool { return committee == e })
+}
+
+// recordHeldEpoch notes that peer holds the key of heldEpoch, if that lets it confirm the end of e.
+func (f *endFinder) recordHeldEpoch(e *epochState, peer chain.ValidatorID, heldEpoch uint64) {
+	isHeld := func(later *epochState) bool { return later.Number == heldEpoch }
+	if !e.needsStatements() || !slices.ContainsFunc(f.listLaterCommittees(e), isHeld) || !f.canConfirm(e, peer) {
+		return
+	}
+	if e.end.holdsLaterEpoch == nil {
+		e.end.holdsLaterEpoch = map[chain.ValidatorID]bool{}
+	}
+	e.end.holdsLaterEpoch[peer] = true
+}
+
 func (f *endFinder) canConfirm(e *epochState, peer chain.ValidatorID) bool {
 	return slices.ContainsFunc(f.listCommittees(e), func(committee *epochState) bool { return committee.Announcement.ShareIndex(peer) != 0 })
 }
@@ -215,6 +234,13 @@ func (f *endFinder) requestLastRound(e *epochState, routes ...Route) {
 	for _, route := range routes {
 		if (e.succession.isRunning && !route.IsMesh) || f.canConfirm(e, route.Peer) {
 			recipients = replaceRoute(recipients, route)
+		}
+	}
+	if e.needsStatements() {
+		// A peer replies only for an epoch that it holds, and in the order of the requests.
+		unproven := slices.DeleteFunc(slices.Clone(recipients), func(route Route) bool { return e.end.holdsLaterEpoch[route.Peer] })
+		for _, later := range f.listLaterCommittees(e) {
+			f.outbox.sendMessage(unproven, Message{Key: Key{Epoch: later.Number}, Kind: KindLastRoundRequest})
 		}
 	}
 	f.outbox.sendMessage(recipients, Message{Key: Key{Epoch: e.Number}, Kind: KindLastRoundRequest})
@@ -274,7 +300,11 @@ func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, messa
 	f.outbox.chargePeer(peer, requestCost)
 	lastRound := message.Round
 	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor, message.IsLowerBound})
-	if lastRound == math.MaxUint64 || !e.needsStatements() || !f.canConfirm(e, peer) {
+	for _, other := range f.rounds.epochs {
+		f.recordHeldEpoch(other, peer, e.Number)
+	}
+	f.recordHeldEpoch(e, peer, message.Successor)
+	if lastRound == math.MaxUint64 || !e.needsStatements() || !e.end.holdsLaterEpoch[peer] {
 		return
 	}
 	if successor := f.rounds.findEpoch(message.Successor); successor != nil && successor.IsCancelled {

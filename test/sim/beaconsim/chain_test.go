@@ -24,6 +24,8 @@ type chainEpoch struct {
 	handover.Epoch
 	announcement *chain.Announcement
 	members      []*node
+	// expectingNodes holds the nodes on which G9 is checked for each clock-paced round.
+	expectingNodes map[uint64][]*node
 	// blockTimes holds the time at which the block of each chain-paced round became final.
 	blockTimes []time.Time
 	// honestRelease is the highest round that the chain node of an honest member has released.
@@ -62,7 +64,7 @@ func (w *world) announceEpoch(number uint64, members []*node, start time.Time, p
 	for _, member := range members {
 		announcement.Members = append(announcement.Members, chain.Validator{ID: member.id})
 	}
-	epoch := &chainEpoch{Epoch: handover.NewEpoch(announcement, period), announcement: announcement, members: members}
+	epoch := &chainEpoch{Epoch: handover.NewEpoch(announcement, period), announcement: announcement, members: members, expectingNodes: map[uint64][]*node{}}
 	w.epochs = append(w.epochs, epoch)
 	w.logEvent(fmt.Sprintf("epoch %d from %v with period %v", number, start.Sub(sim.StartTime), period), members)
 	w.publishChain()
@@ -99,6 +101,10 @@ func (n *node) scheduleReplay() {
 		if n.process == nil || n.isChainDown {
 			return
 		}
+		hadSuccessorRound := map[uint64]bool{}
+		for number, record := range n.disk.epochs {
+			hadSuccessorRound[number] = !record.IsChainPaced() && n.hasVerifiedSuccessorRound(record.Epoch)
+		}
 		for _, epoch := range n.world.epochs {
 			if epoch == n.skippedEpoch {
 				continue
@@ -122,10 +128,12 @@ func (n *node) scheduleReplay() {
 			if hasLeftSuccessor && !planned.IsChainPaced() {
 				before.End = n.world.findEpoch(planned.Number).getDueTime(n.highestRounds[planned.Number] + 1)
 			}
-			if planned.IsEligible() && !before.End.IsZero() && (planned.End.IsZero() || planned.End.After(before.End)) {
-				n.resumedAt[planned.Number] = n.world.Now()
-				n.removedEnds[planned.Number] = before.End
-				n.world.counters["predecessor resumed"]++
+			hasMovedEnd := planned.IsEligible() && !before.End.IsZero() && (planned.End.IsZero() || planned.End.After(before.End))
+			if hasMovedEnd {
+				n.removedEnds[planned.Number] = removedEnd{before.End, n.world.Now()}
+			}
+			if hasMovedEnd || (planned.IsActive && hadSuccessorRound[planned.Number] && !n.hasVerifiedSuccessorRound(planned.Epoch)) {
+				n.world.watchResumption(n.world.findEpoch(planned.Number), n)
 			}
 		}
 	})

@@ -23,6 +23,10 @@ const (
 	syncQueryTimeout = 5 * time.Second
 	// statementLifetime is how long a member's statement of an end outlasts its last reply.
 	statementLifetime = 24 * time.Second
+	// A node relays its lowest missing round without a release, or its lowest relayWindowSize for relayWindowDuration after a
+	// relay has succeeded. That is 30 s, and the interval of the timer that notices their end.
+	relayWindowSize     = 16
+	relayWindowDuration = 40 * time.Second
 	// repairTimeout exceeds the longest backoff.
 	repairTimeout = 6 * time.Minute
 )
@@ -167,8 +171,11 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	if message.Kind == beacon.KindRound && message.Signature != computeSignature(message.Key, 0) {
 		w.reportViolation(n, "an invalid round %v is forwarded", message.Key)
 	}
-	if message.Kind == beacon.KindLastRound && message.Round != math.MaxUint64 {
-		n.statedEnds[message.Epoch] = statedEnd{message.Round, w.Now()}
+	if message.Kind == beacon.KindLastRound {
+		n.recordStatement(w.findNode(route.Peer), message.Key)
+	}
+	if message.Kind == beacon.KindRequest && message.Unconnected != nil && !route.IsMesh {
+		n.process.isSubscribed[message.Key] = true
 	}
 	if message.Kind != beacon.KindPartial && message.Kind != beacon.KindRelayedPartial {
 		return
@@ -199,7 +206,7 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 }
 
 // checkLinkRelay allows a partial signature outside the mesh only if it is valid. A clock-paced round must be due on the sender.
-// A relay needs no release, but an honest signer does.
+// A chain-paced one must be released on it, or be among its lowest missing ones. An honest signer needs the release.
 func (w *world) checkLinkRelay(n *node, epoch *chainEpoch, message beacon.Message) {
 	w.counters["partial signature relayed on a link"]++
 	isEarly := !epoch.IsChainPaced() && message.Round > epoch.countDueRounds(n.clock.Now())
@@ -209,6 +216,48 @@ func (w *world) checkLinkRelay(n *node, epoch *chainEpoch, message beacon.Messag
 	if epoch.IsChainPaced() && !epoch.members[message.ShareIndex-1].isMalicious && message.Round > epoch.honestRelease {
 		w.reportViolation(n, "G11: an honest partial signature of %v is relayed on a link before its release", message.Key)
 	}
+	isReleased := message.Round <= max(n.process.releases[epoch.Number], n.highestRounds[epoch.Number])
+	if epoch.IsChainPaced() && !isReleased && !n.isInRelayWindow(message.Key) {
+		w.reportViolation(n, "a partial signature of %v is relayed on a link, but is neither released nor among the lowest missing rounds", message.Key)
+	}
+}
+
+func (n *node) isInRelayWindow(key beacon.Key) bool {
+	remainingCount := 1
+	if n.world.Now().Sub(n.process.relayCompletedAt[key.Epoch]) < relayWindowDuration {
+		remainingCount = relayWindowSize
+	}
+	for key.Round--; key.Round > 0 && remainingCount > 0; key.Round-- {
+		if signature := computeSignature(key, 0); n.process.verifiedAt[key].IsZero() && !n.process.loadedSignatures[string(signature[:])] {
+			remainingCount--
+		}
+	}
+	return remainingCount > 0
+}
+
+// recordStatement keeps a stated end only if the node's records imply it. Any other statement retracts the previous one.
+func (n *node) recordStatement(recipient *node, end beacon.Key) {
+	key, epoch, now := statementKey{end.Epoch, recipient}, n.world.findEpoch(end.Epoch), n.world.Now()
+	if end.Round != math.MaxUint64 && !n.isScheduled(end.Epoch, epoch.getDueTime(end.Round+1)) {
+		n.statedEnds[key] = statedEnd{end.Round, now, now.Add(statementLifetime)}
+	} else if stated := n.statedEnds[key]; stated.excusedUntil.After(now.Add(deliveryTimeout)) {
+		stated.excusedUntil = now.Add(deliveryTimeout)
+		n.statedEnds[key] = stated
+	}
+}
+
+// hasVerifiedSuccessorRound reports whether a later eligible chain-paced epoch has started in the running process, which
+// may not have stored that yet.
+func (n *node) hasVerifiedSuccessorRound(epoch handover.Epoch) bool {
+	return slices.ContainsFunc(n.process.startedEpochs, func(number uint64) bool {
+		started := n.disk.epochs[number].Epoch
+		return n.highestRounds[number] > 0 && isEligible(started) && isLater(started, epoch)
+	})
+}
+
+// isAfterChainPacedEnd reports whether a successor's verified round forbids this node to sign round.
+func (n *node) isAfterChainPacedEnd(epoch *chainEpoch, round uint64) bool {
+	return round > n.highestRounds[epoch.Number] && n.isActiveAt(epoch.Number, n.clock.Now()) && n.hasVerifiedSuccessorRound(epoch.Epoch)
 }
 
 func (w *world) checkScheduledSignature(n *node, epoch *chainEpoch, message beacon.Message) {
@@ -218,7 +267,7 @@ func (w *world) checkScheduledSignature(n *node, epoch *chainEpoch, message beac
 	planned, _ := n.process.plan.FindEpoch(epoch.Number)
 	isBeforeChainPacedEnd := (successor.IsChainPaced() || n.isPreempted(successor)) && (message.Round < n.highestRounds[epoch.Number] || planned.HasMesh)
 	switch {
-	case !n.isScheduled(message.Epoch, dueAt) && !isBeforeChainPacedEnd:
+	case !n.isScheduled(message.Epoch, dueAt) && !isBeforeChainPacedEnd, n.isAfterChainPacedEnd(epoch, message.Round):
 		w.reportViolation(n, "round %v is signed, but its epoch had ended", message.Key)
 	case n.clock.Now().Before(dueAt):
 		w.reportViolation(n, "round %v is signed before it is due on the node's clock", message.Key)
@@ -262,9 +311,8 @@ func (w *world) watchRound(epoch *chainEpoch, round uint64) {
 	w.At(dueAt.Add(-settleTime), func() {
 		w.watchRound(epoch, round+1)
 		expecting := filterNodes(w.listHonestRunningNodes(), func(n *node) bool { return n.expectsRound(epoch, round) })
-		if len(expecting) > 0 {
-			w.watchDelivery(epoch, round, expecting, w.Now(), dueAt)
-		}
+		epoch.expectingNodes[round] = expecting
+		w.watchDelivery(epoch, round, w.Now(), dueAt)
 	})
 }
 
@@ -272,27 +320,43 @@ func (n *node) expectsRound(epoch *chainEpoch, round uint64) bool {
 	return n.isScheduled(epoch.Number, epoch.getDueTime(round)) && !n.disk.epochs[epoch.Number].AreRoundsPruned
 }
 
-// watchDelivery checks those of expecting that stay undisturbed from settledAt, with limits that count from startAt. No member
-// may sign while a successor is active, so the limits start again when a cancellation resumes the epoch.
-func (w *world) watchDelivery(epoch *chainEpoch, round uint64, expecting []*node, settledAt, startAt time.Time) {
+// watchDelivery checks the nodes that expect round and stay undisturbed from settledAt, with limits that count from startAt.
+// It leaves a node whose epoch resumes later to watchResumption.
+func (w *world) watchDelivery(epoch *chainEpoch, round uint64, settledAt, startAt time.Time) {
+	expecting, watchedAt := epoch.expectingNodes[round], w.Now()
+	if len(expecting) == 0 {
+		return
+	}
 	for _, timeout := range []time.Duration{deliveryTimeout, deliveryTimeout + timing.RedialTime, retiredDeliveryTimeout} {
 		w.At(startAt.Add(timeout), func() {
 			for side := 0; side < 2 && w.networkFaultAt.Before(settledAt) && w.overloadedUntil.Before(settledAt); side++ {
 				w.checkDelivery(epoch, round, timeout, filterNodes(expecting, func(n *node) bool {
-					return n.side == side && n.expectsRound(epoch, round) && n.resumedAt[epoch.Number].Before(settledAt) &&
+					return n.side == side && n.process != nil && n.expectsRound(epoch, round) && !n.resumedAt[epoch.Number].After(watchedAt) &&
 						n.disturbedAt.Before(settledAt) && n.clock.Skew().Abs() <= maxClockError
 				}))
 			}
-			var resumedAt time.Time
-			for _, n := range expecting {
-				resumedAt = slices.MaxFunc([]time.Time{resumedAt, n.resumedAt[epoch.Number]}, time.Time.Compare)
-			}
-			if timeout == deliveryTimeout && resumedAt.After(startAt) {
-				w.counters["delivery watched again after a resumption"]++
-				running := filterNodes(expecting, func(n *node) bool { return n.process != nil })
-				w.watchDelivery(epoch, round, running, resumedAt.Add(time.Nanosecond), resumedAt)
-			}
 		})
+	}
+}
+
+// watchResumption starts the limits of the watched rounds again when a cancellation has resumed epoch on n, because no member
+// may sign while a successor is active. After a round's first limit, a fault since its time has left it to backfill.
+func (w *world) watchResumption(epoch *chainEpoch, n *node) {
+	now := w.Now()
+	n.resumedAt[epoch.Number] = now
+	w.counters["predecessor resumed"]++
+	for _, round := range slices.Sorted(maps.Keys(epoch.expectingNodes)) {
+		switch dueAt := epoch.getDueTime(round); {
+		case now.Before(dueAt):
+			if !n.isMalicious && n.expectsRound(epoch, round) && !slices.Contains(epoch.expectingNodes[round], n) {
+				epoch.expectingNodes[round] = append(epoch.expectingNodes[round], n)
+			}
+			w.watchDelivery(epoch, round, dueAt.Add(-settleTime), dueAt)
+		case now.Sub(dueAt) <= deliveryTimeout:
+			w.watchDelivery(epoch, round, now, now)
+		default:
+			w.watchDelivery(epoch, round, dueAt.Add(-settleTime), now)
+		}
 	}
 }
 
@@ -304,7 +368,9 @@ func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout tim
 		peerCount = min(peerCount, countNodes(signers, func(peer *node) bool { return peer != n && !w.getMeshConnection(n.index, peer.index).isBlocked }))
 	}
 	connectedCount := countNodes(epoch.members, func(n *node) bool { return n.process != nil && n.side == signers[0].side }) - 1
-	behindCount := countNodes(epoch.members, func(n *node) bool { return n.clock.Skew() < -maxClockError })
+	behindCount := countNodes(epoch.members, func(n *node) bool {
+		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.wasBehindAt) < deliveryTimeout
+	})
 	if peerCount > epoch.announcement.FaultLimit() && 2*behindCount < connectedCount {
 		return false
 	}
@@ -331,8 +397,6 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	if w.mayWaitForClocks(epoch, reached, timeout) {
 		return
 	}
-	// A member whose chain node is behind stops at the end that f+1 others know, or its gossip peers outside the committee.
-	informedCount := countNodes(epoch.members, func(n *node) bool { return n.mayHaveStatedEnd(epoch, round, reached[0].side) })
 	hasCurrentKeys := func(n *node) bool {
 		hasKey, lacksKey := false, false
 		for _, other := range w.epochs {
@@ -346,6 +410,11 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 		return (hasSuccessor && !successor.IsChainPaced()) || (hasKey && !lacksKey)
 	}
 	mustSign := func(n *node) bool {
+		if n.isAfterChainPacedEnd(epoch, round) {
+			return false
+		}
+		// A member whose chain node is behind stops at the end that f+1 others know, or its gossip peers outside the committee.
+		informedCount := countNodes(epoch.members, func(member *node) bool { return member.mayHaveStatedEnd(epoch, round, n) })
 		return hasCurrentKeys(n) || (informedCount <= epoch.announcement.FaultLimit() && !n.mayHaveHeardNonMembers(epoch, round))
 	}
 	if countNodes(reached, mustSign) < epoch.announcement.Threshold {
@@ -362,41 +431,57 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 }
 
 // mayHaveHeardNonMembers reports whether at least four honest gossip peers outside the committee can have stated that round
-// is after the epoch's end, and no connected honest one that this member dialed lacks that end.
+// is after the epoch's end. They must include every connected non-member that this member dialed, and outnumber the other
+// peers that it has had for a statement's lifetime: among all, and among the dialed ones.
 func (n *node) mayHaveHeardNonMembers(epoch *chainEpoch, round uint64) bool {
-	informed := map[*node]bool{}
+	expiredAt := n.world.Now().Add(-deliveryTimeout - statementLifetime)
+	// These hold 1 for each informed peer, and -1 for each other one.
+	votes, dialedVotes := map[*node]int{}, map[*node]int{}
 	for _, link := range n.world.links {
 		side := slices.Index(link.ends[:], n)
 		if side < 0 {
 			continue
 		}
-		switch peer := link.ends[1-side]; {
-		case peer.isMalicious || slices.Contains(epoch.members, peer):
-		case peer.mayHaveStatedEnd(epoch, round, n.side):
-			informed[peer] = true
-		case side == 0 && link.isOpen():
+		peer := link.ends[1-side]
+		switch isMember := slices.Contains(epoch.members, peer); {
+		case !isMember && peer.mayHaveStatedEnd(epoch, round, n):
+			votes[peer] = 1
+		case !isMember && side == 0 && link.isOpen():
 			return false
+		case link.isOpen() && link.openedAt.Before(expiredAt):
+			votes[peer] = -1
+		default:
+			continue
+		}
+		if side == 0 {
+			dialedVotes[peer] = votes[peer]
 		}
 	}
-	return len(informed) >= 4
+	informedCount, margin, dialedMargin := 0, 0, 0
+	for peer, vote := range votes {
+		informedCount += max(vote, 0)
+		margin += vote
+		dialedMargin += dialedVotes[peer]
+	}
+	return informedCount >= 4 && margin > 0 && dialedMargin > 0
 }
 
 // mayHaveStatedEnd reports whether this honest node's statement that round is after the epoch's end can have held on
-// side within the last deliveryTimeout.
-func (n *node) mayHaveStatedEnd(epoch *chainEpoch, round uint64, side int) bool {
+// recipient within the last deliveryTimeout.
+func (n *node) mayHaveStatedEnd(epoch *chainEpoch, round uint64, recipient *node) bool {
 	since := n.world.Now().Add(-deliveryTimeout)
 	expiredAt := since.Add(-statementLifetime)
-	hasExpired := (n.process == nil && n.disturbedAt.Before(expiredAt)) || (n.side != side && n.world.networkFaultAt.Before(expiredAt))
+	hasExpired := (n.process == nil && n.disturbedAt.Before(expiredAt)) || (n.side != recipient.side && n.world.networkFaultAt.Before(expiredAt))
 	// The statement of an earlier process holds although this one may have an empty or old disk.
-	stated := n.statedEnds[epoch.Number]
-	if stated.lastRound < round && n.world.Now().Sub(stated.sentAt) < statementLifetime && n.disturbedAt.After(stated.sentAt) {
+	stated := n.statedEnds[statementKey{epoch.Number, recipient}]
+	if stated.lastRound < round && n.world.Now().Before(stated.excusedUntil) && n.disturbedAt.After(stated.sentAt) {
 		return true
 	}
 	if n.isMalicious || hasExpired || !n.disk.epochs[epoch.Number].HasKey() {
 		return false
 	}
-	dueAt := epoch.getDueTime(round)
-	return !n.isScheduled(epoch.Number, dueAt) || (n.resumedAt[epoch.Number].After(since) && !dueAt.Before(n.removedEnds[epoch.Number]))
+	dueAt, removed := epoch.getDueTime(round), n.removedEnds[epoch.Number]
+	return !n.isScheduled(epoch.Number, dueAt) || (removed.removedAt.After(since) && !dueAt.Before(removed.end))
 }
 
 // checkSpread requires a round on each of reached, and on each of nodes that has a path to them through nodes.

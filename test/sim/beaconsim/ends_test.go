@@ -133,6 +133,9 @@ func TestStatementsOfAnEndHoldAfterACancellationAndExpire(t *testing.T) {
 	third := w.startEpoch(w.nodes[:4], time.Second)
 	require.NoError(t, w.run(time.Minute))
 	require.NoError(t, w.checkHighestRound(first, third))
+	if highest, lastRound := w.nodes[0].highestRounds[first.Number], first.countDueRounds(third.Start.Add(-time.Nanosecond)); highest != lastRound {
+		t.Fatalf("the highest round of node 0 is %d, expected the last one, %d", highest, lastRound)
+	}
 
 	applyToEach(informed, (*node).crash, nil)
 	w.cancelEpoch(third)
@@ -249,15 +252,18 @@ func TestEndHoldsUntilLateChainPacedSuccessorStarts(t *testing.T) {
 // The disks of stalledCount members stall before a chain-paced successor starts, so they cannot store its start.
 // With 3, only f members state the end.
 func TestMembersWithStalledDisksStopAtChainPacedSuccessor(t *testing.T) {
-	for _, stalledCount := range []int{2, 3} {
-		t.Run(fmt.Sprintf("stalledCount=%d", stalledCount), func(t *testing.T) {
+	for _, c := range []struct {
+		stalledCount int
+		duration     time.Duration
+	}{{2, 5 * time.Second}, {3, 5 * time.Second}, {2, 2 * time.Minute}, {3, 2 * time.Minute}} {
+		t.Run(fmt.Sprintf("stalledCount=%d,duration=%s", c.stalledCount, c.duration), func(t *testing.T) {
 			w, members := newCommitteeWorld()
 			first := w.startEpoch(members, time.Second)
 			w.startChainPacedEpoch(w.nodes[:4])
-			endStall := applyToEach(members[len(members)-stalledCount:], func(n *node) { n.stallCount++ }, func(n *node) { n.stallCount-- })
+			endStall := applyToEach(members[len(members)-c.stalledCount:], func(n *node) { n.stallCount++ }, func(n *node) { n.stallCount-- })
 			require.NoError(t, w.runBlocks(1, 3*time.Second))
 			lastRound := members[0].highestRounds[first.Number]
-			require.NoError(t, w.run(5*time.Second))
+			require.NoError(t, w.run(c.duration))
 			endStall()
 			require.NoError(t, w.run(time.Minute))
 			w.requireLastRound(t, first, lastRound)
@@ -442,6 +448,19 @@ func (w *world) replaceEpochWithStaleMembers(t *testing.T, cancelled *chainEpoch
 	return replacement, stale
 }
 
+// cancelReplacedEpochWithStaleMembers is replaceEpochWithStaleMembers, but the stale members hold the replacement.
+func (w *world) cancelReplacedEpochWithStaleMembers(t *testing.T, cancelled *chainEpoch) (replacement *chainEpoch, stale []*node) {
+	t.Helper()
+	replacement = w.startEpoch(w.nodes[1:5], time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	stale = cancelled.members[2:]
+	stopChainNodes(stale)
+	w.partition(stale)
+	w.cancelEpoch(cancelled)
+	require.NoError(t, w.run(retiredDeliveryTimeout))
+	return replacement, stale
+}
+
 // startInPartition starts n without skipped, and runs it for 30 s in a partition with peers.
 func (w *world) startInPartition(t *testing.T, n *node, skipped *chainEpoch, peers []*node) {
 	t.Helper()
@@ -491,10 +510,37 @@ func TestMembersThatLackACancellationConfirmNoLastingEnd(t *testing.T) {
 	}
 }
 
-// A returning validator lacks the cancellation of the second epoch, and reaches only f+1 members that lack it too.
-func TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd(t *testing.T) {
+// A returning validator lacks the cancellation of the second epoch, and reaches only f+1 members that lack the third epoch too.
+func TestMembersThatLackTheSuccessorConfirmNoEnd(t *testing.T) {
 	w, first, second, returning := newReturningWorld(t)
 	third, stale := w.replaceEpochWithStaleMembers(t, second)
+	w.startInPartition(t, returning, second, stale)
+	returning.requireReportedEnd(t, first, third)
+}
+
+// Members that hold the third epoch, and lack the later cancellation of the second, confirm an end.
+func TestLaterStatementsReplaceAConfirmedEnd(t *testing.T) {
+	for _, heals := range []bool{false, true} {
+		w, first, second, returning := newReturningWorld(t)
+		third, stale := w.cancelReplacedEpochWithStaleMembers(t, second)
+		w.startInPartition(t, returning, second, stale)
+		returning.requireReportedEnd(t, first, second)
+		if heals {
+			w.partition(nil)
+			require.NoError(t, w.run(2*time.Second))
+		} else {
+			applyToEach(stale, func(n *node) { n.isChainDown = false }, nil)
+			w.publishChain()
+			require.NoError(t, w.run(time.Minute))
+		}
+		returning.requireReportedEnd(t, first, third)
+	}
+}
+
+// A returning validator lacks the cancellation of the second epoch, and reaches only f+1 members that lack nothing else.
+func TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd(t *testing.T) {
+	w, first, second, returning := newReturningWorld(t)
+	third, stale := w.cancelReplacedEpochWithStaleMembers(t, second)
 	w.startInPartition(t, returning, second, stale)
 	violation := returning.checkReportedEnd(t, first, third)
 	if violation != nil {

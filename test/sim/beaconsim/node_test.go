@@ -49,10 +49,13 @@ type node struct {
 	highestSignedRound uint64
 	// disturbedAt is the time of the node's last start, stop, clock step or change of standby.
 	disturbedAt, steppedAt time.Time
-	// resumedAt holds for each epoch when a cancellation last moved its end, and removedEnds the end before that.
-	resumedAt, removedEnds map[uint64]time.Time
-	// statedEnds holds for each epoch the last end that the node has sent.
-	statedEnds map[uint64]statedEnd
+	// wasBehindAt is the time of the last step of a clock that was behind.
+	wasBehindAt time.Time
+	// resumedAt holds for each epoch when a cancellation last moved its end, and removedEnds the last such end of its plan.
+	resumedAt   map[uint64]time.Time
+	removedEnds map[uint64]removedEnd
+	// statedEnds holds the last end that the node has sent.
+	statedEnds map[statementKey]statedEnd
 	// certifiedAt holds for each epoch when the node stored its success certificate.
 	certifiedAt map[uint64]time.Time
 
@@ -62,9 +65,16 @@ type node struct {
 	served map[beacon.Key]time.Time
 }
 
+type removedEnd struct{ end, removedAt time.Time }
+
+type statementKey struct {
+	epoch     uint64
+	recipient *node
+}
+
 type statedEnd struct {
-	lastRound uint64
-	sentAt    time.Time
+	lastRound            uint64
+	sentAt, excusedUntil time.Time
 }
 
 // usage counts frames and bytes in both directions.
@@ -146,6 +156,14 @@ type process struct {
 	lastMeshAt map[uint64]time.Time
 	// verifiedAt holds the node's clock at each round's verification, also for those that wait for a disk.
 	verifiedAt map[beacon.Key]time.Time
+	// loadedSignatures holds the group signatures that were on the disk at the start.
+	loadedSignatures map[string]bool
+	// startedEpochs lists the chain-paced epochs of which this process holds a round.
+	startedEpochs []uint64
+	// isSubscribed marks the rounds whose partial signatures this process has requested on a link. relayCompletedAt holds for
+	// each epoch when it last verified one of them.
+	isSubscribed     map[beacon.Key]bool
+	relayCompletedAt map[uint64]time.Time
 }
 
 func (n *node) String() string {
@@ -157,7 +175,11 @@ func (n *node) start() {
 	p := &process{
 		node: n, sockets: map[beacon.Route]*socket{},
 		held: map[beacon.Key]bool{}, verifiedAt: map[beacon.Key]time.Time{}, releases: map[uint64]uint64{},
-		lastMeshAt: map[uint64]time.Time{},
+		lastMeshAt: map[uint64]time.Time{}, isSubscribed: map[beacon.Key]bool{}, relayCompletedAt: map[uint64]time.Time{},
+	}
+	p.loadedSignatures = map[string]bool{}
+	for _, signature := range n.disk.rounds {
+		p.loadedSignatures[string(signature)] = true
 	}
 	p.clock = sim.NewProcessClock(n.clock, p.dispatchTimer)
 	p.budgets = budget.NewTable(w.Elapsed)
@@ -194,6 +216,9 @@ func (n *node) pause(duration time.Duration) {
 }
 
 func (n *node) stepClock(delta time.Duration) {
+	if n.clock.Skew() < -maxClockError {
+		n.wasBehindAt = n.world.Now()
+	}
 	n.clock.Step(delta)
 	n.disturbedAt, n.steppedAt = n.world.Now(), n.world.Now()
 }
@@ -246,6 +271,9 @@ func (p *process) handleRound(round beacon.Round) {
 func (p *process) handleVerifiedRound(key beacon.Key) {
 	n := p.node
 	p.verifiedAt[key] = n.clock.Now()
+	if p.isSubscribed[key] {
+		p.relayCompletedAt[key.Epoch] = n.world.Now()
+	}
 	n.highestRounds[key.Epoch] = max(n.highestRounds[key.Epoch], key.Round)
 	p.syncAfter(n.world.DrawDuration(0, n.world.maxCommitTime), func() {})
 }
@@ -265,6 +293,7 @@ func (p *process) syncAfter(delay time.Duration, onSynced func()) {
 // handleEpochStarted does what the epoch manager does: it syncs the rounds, and then stores the start.
 func (p *process) handleEpochStarted(epoch uint64) {
 	n := p.node
+	p.startedEpochs = append(p.startedEpochs, epoch)
 	p.syncAfter(n.world.DrawDuration(0, min(n.world.maxCommitTime, time.Second)), func() {
 		record := n.disk.epochs[epoch]
 		record.HasVerifiedRound = true

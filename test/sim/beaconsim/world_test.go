@@ -75,8 +75,8 @@ func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	for index := range nodeCount {
 		n := &node{
 			world: w, index: index, disk: newDisk(), served: map[beacon.Key]time.Time{}, resumedAt: map[uint64]time.Time{},
-			removedEnds: map[uint64]time.Time{}, certifiedAt: map[uint64]time.Time{}, highestRounds: map[uint64]uint64{},
-			statedEnds: map[uint64]statedEnd{},
+			removedEnds: map[uint64]removedEnd{}, certifiedAt: map[uint64]time.Time{}, highestRounds: map[uint64]uint64{},
+			statedEnds: map[statementKey]statedEnd{},
 			clock:      sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
 		}
 		binary.BigEndian.PutUint32(n.id[:], uint32(index))
