@@ -21,6 +21,45 @@ type backfillState struct {
 	openedAt time.Duration
 }
 
+// gapScanState compares all gaps of an epoch with the peers, in ascending order, when backfill has stalled.
+type gapScanState struct {
+	isRunning bool
+	// cursor is the last round of the last gap that the running scan has compared.
+	cursor uint64
+	// nextBatchAt is zero before the first comparison.
+	nextBatchAt time.Duration
+	// foundRounds have arrived unrequested since the last batch. A peer sends only its highest round of a gap, so the rest is
+	// compared again.
+	foundRounds []uint64
+}
+
+// recordRound notes a round that has arrived without a request, if it may answer a comparison.
+func (s *gapScanState) recordRound(now time.Duration, round uint64) {
+	if s.nextBatchAt != 0 && now < s.nextBatchAt+slotTimeout && len(s.foundRounds) < maxComparedGapCount {
+		s.foundRounds = append(s.foundRounds, round)
+	}
+}
+
+// takeBatch returns the next gaps of rounds to compare.
+func (s *gapScanState) takeBatch(rounds *RoundSet) []interval {
+	batch := slices.DeleteFunc(rounds.listGapsAfter(0), func(gap interval) bool { return !slices.Contains(s.foundRounds, gap.last+1) })
+	s.foundRounds = nil
+	if !s.isRunning {
+		return batch
+	}
+	for _, gap := range rounds.listGapsAfter(s.cursor) {
+		if len(batch) == maxComparedGapCount {
+			return batch
+		}
+		s.cursor = gap.last
+		if !slices.Contains(batch, gap) {
+			batch = append(batch, gap)
+		}
+	}
+	s.isRunning, s.cursor = false, 0
+	return batch
+}
+
 // backfiller finds missed rounds, by their gaps or by comparison with peers, and paces their requests over all epochs.
 type backfiller struct {
 	now          *timing.Instant
@@ -37,6 +76,7 @@ func (b *backfiller) advanceBackfills(epochs []*epochState) {
 	slices.SortStableFunc(queue, func(x, y *epochState) int { return cmp.Compare(x.backfill.openedAt, y.backfill.openedAt) })
 	for _, e := range queue {
 		b.advanceBackfill(e)
+		b.compareGaps(e)
 	}
 }
 
@@ -84,7 +124,7 @@ func (b *backfiller) advanceBackfill(e *epochState) {
 	case state.attemptCount > firstProbeAttempt && b.now.Monotonic >= state.dueAt:
 		// The random round keeps one that nobody has from blocking the others.
 		state.window = slices.Compact([]uint64{e.Rounds.FindMissing(0), e.Rounds.FindMissing(b.drawMissingIndex(e, missingCount))})
-		b.compareGaps(e)
+		e.gapScan.isRunning = true
 	}
 	state.end = end
 	b.requester.advanceRequest(e, &state.backoff, state.window, purposeBackfill)
@@ -135,14 +175,20 @@ func (b *backfiller) sendHighestRound(e *epochState, route Route) {
 	b.outbox.sendMessage([]Route{route}, Message{Key: Key{e.Number, e.findNewestRound(b.now.Wall)}, Kind: KindHighestRound})
 }
 
-// compareGaps asks all links for any round of the gaps after an epoch's end, or of a random selection of them. Members sign
-// no such round, so most may not exist, and requests for single rounds would rarely find the others.
+// compareGaps asks all links for any round of each gap. Most of those rounds may not exist, as after the epoch's end or with
+// fewer than t members, and requests for single rounds would then rarely find the others.
 func (b *backfiller) compareGaps(e *epochState) {
-	gaps := e.Rounds.listGapsAfter(e.getLastRound())
-	b.peers.Rand.Shuffle(len(gaps), func(i, j int) { gaps[i], gaps[j] = gaps[j], gaps[i] })
-	for _, gap := range gaps[:min(len(gaps), maxComparedGapCount)] {
-		b.outbox.sendMessage(b.peers.listVersion3Routes(), Message{Key: Key{e.Number, gap.first - 1}, Kind: KindHighestRound, Below: gap.last + 1})
+	state := &e.gapScan
+	if !state.isRunning && len(state.foundRounds) == 0 {
+		return
 	}
+	if b.now.Monotonic >= state.nextBatchAt {
+		for _, gap := range state.takeBatch(e.Rounds) {
+			b.outbox.sendMessage(b.peers.listVersion3Routes(), Message{Key: Key{e.Number, gap.first - 1}, Kind: KindHighestRound, Below: gap.last + 1})
+		}
+		state.nextBatchAt = b.now.Monotonic + b.requester.load.scaleTimeout(gapScanInterval)
+	}
+	b.outbox.WakeAt.ArmBy(state.nextBatchAt)
 }
 
 // handleHighestRound ignores a claim above this node's highest round, because only a verified round counts.

@@ -73,7 +73,9 @@ const (
 	// highestRoundInterval is the time between two comparisons of an epoch's highest round, each with one link. It
 	// doubles after the epoch has retired.
 	highestRoundInterval = 2 * time.Second
-	maxComparedGapCount  = 16
+	// A stalled backfill compares maxComparedGapCount gaps with all links per gapScanInterval.
+	maxComparedGapCount = 16
+	gapScanInterval     = 500 * time.Millisecond
 
 	// FetchTimeout is how long a round is requested for a client.
 	FetchTimeout  = 10 * time.Second

@@ -59,6 +59,7 @@ type epochState struct {
 	memberGates        [priorityCount]memberGate
 	backfill           backfillState
 	comparison         backoff
+	gapScan            gapScanState
 	dials              dialState
 	gaps               gapRelayState
 	recovery           recoveryState

@@ -219,6 +219,9 @@ func (t *roundTable) observeProgress(p *pendingRound) {
 		t.restartLaterTimers(p)
 	}
 	newestRound := e.findNewestRound(t.now.Wall)
+	if !p.isRequested && p.timers == nil && p.Round < newestRound {
+		e.gapScan.recordRound(t.now.Monotonic, p.Round)
+	}
 	if p.isRequested || p.Round != newestRound+1 {
 		e.resetBackoff()
 	}
