@@ -23,5 +23,11 @@ members down, or with peers of wire version 3 that have pruned the epoch.
 **What remains.** The reply is still 404 if a member falsely states first a sync and then a lower round while no honest holder is connected, or, without the mesh, if
 most dialed peers lack the round. Excluding the first takes a statement of every member, so one stopped member would prevent every 404.
 
+No rule after the restart closes the second case. Take a run in which the round never existed, and the unreachable peers have left for good. The node has the same disk and
+receives the same statements, so it gives the same reply; a 503 there would be permanent for every epoch whose committee has left.
+
+Two rules before the crash are untried. Serving only after the node's own sync closes both cases, but a stalled disk then withholds every round. Serving only on the statements of
+`2f+1` members closes the first, but one stopped member of four then has that effect.
+
 **Tests.** `beaconservice.TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers`, `beaconsim.TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk`,
 `beacon.TestPeersWithoutAHighestRoundEndTheRecovery`. `TestServedRoundIsNotDeniedAmongPeersThatLackIt` is the expected failure.

@@ -1,6 +1,7 @@
 package beaconsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,4 +27,23 @@ func TestPermanentGapsBlockNoHeldRound(t *testing.T) {
 			t.Fatalf("%d of %d nodes hold round %d", count, len(nodes), round)
 		}
 	}
+}
+
+// Three nodes miss the last rounds before a chain-paced successor, and return in one partition.
+func TestNodesThatMissedTheLastRoundsDoNotDenyThem(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first, returning := w.startEpoch(members, time.Second), w.nodes[:3]
+	restart := applyToEach(returning, (*node).crash, (*node).start)
+	w.startChainPacedEpoch(w.nodes[1:5])
+	require.NoError(t, w.runBlocks(1, deliveryTimeout))
+	w.partition(returning)
+	restart()
+	require.NoError(t, w.run(time.Minute))
+	status, err := returning[0].process.service.GetEpochStatus(first.Number)
+	require.NoError(t, err)
+	var violation error
+	if lastRound := members[0].highestRounds[first.Number]; max(status.LastRound, status.UnconfirmedRound, status.MaxLostRound) < lastRound {
+		violation = fmt.Errorf("status %+v excludes the existing round %d", status, lastRound)
+	}
+	require.KnownBug(t, "rounds-8", violation)
 }
