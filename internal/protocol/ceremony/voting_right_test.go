@@ -1,11 +1,13 @@
 package ceremony
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func TestVotingRightLimitsSignatures(t *testing.T) {
@@ -57,12 +59,27 @@ func TestFalseClocksDoNotBackdateVotingRight(t *testing.T) {
 		{7, []time.Duration{0, 0, ahead, ahead}, false},
 		{7, []time.Duration{0, 0, 0, ahead, ahead}, true},
 	} {
-		f := newFixtureOfSize(t, c.memberCount)
-		f.guard.getVotingRight = func() standby.VotingRight { return standby.VotingRight{Since: testStart.Add(-time.Minute)} }
-		f.guard.memberClocks = newMemberClocks(f.committee, Config{GetClockOffset: func(member int) (time.Duration, bool) { return c.offsets[member], true }})
-		f.guard.memberClocks.readClocks(f.guard.clock, []int{0, 1, 2, 3, 4}[:len(c.offsets)])
-		if f.guard.isOnlyVoter() != c.mayVote {
+		if mayVoteWithOffsets(t, c.memberCount, c.offsets) != c.mayVote {
 			t.Errorf("isOnlyVoter is %t with %+v", !c.mayVote, c)
 		}
 	}
+}
+
+func mayVoteWithOffsets(t *testing.T, memberCount int, offsets []time.Duration) bool {
+	f := newFixtureOfSize(t, memberCount)
+	f.guard.getVotingRight = func() standby.VotingRight { return standby.VotingRight{Since: testStart.Add(-time.Minute)} }
+	f.guard.memberClocks = newMemberClocks(f.committee, Config{GetClockOffset: func(member int) (time.Duration, bool) { return offsets[member], true }})
+	f.guard.memberClocks.readClocks(f.guard.clock, []int{0, 1, 2, 3, 4}[:len(offsets)])
+	return f.guard.isOnlyVoter()
+}
+
+func TestFastClockOfOneMemberStopsNoVote(t *testing.T) {
+	if !mayVoteWithOffsets(t, 4, []time.Duration{0, 0}) {
+		t.Fatal("isOnlyVoter is false although all clocks agree")
+	}
+	var violation error
+	if !mayVoteWithOffsets(t, 4, []time.Duration{0, 2 * time.Minute}) {
+		violation = errors.New("isOnlyVoter is false with one correct clock, one fast clock and one stopped member")
+	}
+	require.KnownBug(t, "failover-23", violation)
 }

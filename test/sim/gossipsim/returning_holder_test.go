@@ -90,3 +90,18 @@ func TestRightSurvivesReturnOfNameDuringRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseSurvivesTakeoverWhileAddresseeIsCutOff(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := w.AddHost(old.Validator)
+	spare.Start()
+	w.RunUntil(w.Now().Add(time.Minute), func() bool { return !old.mayVote() })
+	isolateHosts(w, spare)
+	old.Stop(false)
+	startHostsAtInterval(w, time.Minute, []*Host{old})
+	requireStandbyWithin(t, old, false, 0)
+	requireRightState(t, standby.RightMissing, old, spare)
+	w.Network.Heal()
+	w.RunFor(2 * G7Timeout)
+	requireOneVoter(t, []*Host{old, spare})
+}
