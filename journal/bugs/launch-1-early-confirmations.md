@@ -6,4 +6,8 @@
 
 **Fix.** Both use the limit. Those directories and the asker exceed it, so they are not all spares, as in the count of a new network.
 
-**Test.** `TestEarlyConfirmationsCostNewNetworkNoVote`.
+**Second cause**, found by a model that tested this fix. Two of seven confirmed and restarted, which ended their count. A third counted them as older, and so
+reached neither limit among five. A confirmed candidate now [stays one](launch-2-confirmation-ends-candidacy.md) after a restart.
+By reading, confirmations before the first peer's message still have this effect until a sixth validator starts.
+
+**Tests.** `TestEarlyConfirmationsCostNewNetworkNoVote`, `TestCandidateCountsRestartedConfirmedDirectories`.

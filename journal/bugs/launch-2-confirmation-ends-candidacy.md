@@ -7,7 +7,8 @@
 **Fix.** A confirmed candidate keeps counting, and needs the same evidence as an unconfirmed one. A confirmation before the first peer's message still ends the count:
 it may be a restore's, of a backup from before the directory voted. `RESTORE_KEEPS_CANDIDATE` in `spec/failover.pml` shows that.
 
-**What remains.** The right still counts from the confirmation if the node restarts before the others start, or had published no record.
-`TestRestartedConfirmedCandidateProvesToBeFirst` is an expected failure.
+The state is stored, in the bucket `confirmed_candidate`, so it survives a restart.
 
-**Tests.** `TestEarlyConfirmationsCostNewNetworkNoVote`; `TestRestoredBackupOfCandidateIsNotFirst` guards the other direction.
+**What remains.** The right still counts from the confirmation if the node had published no record.
+
+**Tests.** `TestEarlyConfirmationsCostNewNetworkNoVote`, `TestRestartedConfirmedCandidateProvesToBeFirst`; `TestRestoredBackupOfCandidateIsNotFirst` guards the other direction.

@@ -123,9 +123,7 @@ type Detector struct {
 	missingMark versionMark
 	// firstRightVersion is the clock version at which this process found its directory to be the first, or 0.
 	firstRightVersion uint64
-	// isConfirmedCandidate means that a candidate has the right only by a confirmation, and may still prove to be the first.
-	isConfirmedCandidate bool
-	isStandby            bool
+	isStandby         bool
 	// isTakingOver means that standby ends when the pending writes are synced.
 	isTakingOver bool
 	// isDuplicateSuspected makes an active process with an uncontested record run a deciding round.
@@ -163,7 +161,9 @@ func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	d := &Detector{config: config, self: config.getSelf(), addresses: config.Addresses, own: config.OwnRecord}
 	d.right = rightHolder{config: &d.config, current: &config.Right, synced: &config.Right, startRight: newHeldRight(now)}
 	d.right.expectedReleases, d.right.replacedVersion = slices.Clone(config.Right.ExpectedReleases), config.Right.ReplacedVersion
-	if !IsSignedWithRight(d.own) {
+	if config.Right.IsConfirmedCandidate {
+		d.right.isConfirmedCandidate, d.missingMark = true, markCandidate
+	} else if !IsSignedWithRight(d.own) {
 		d.missingMark = getMark(d.own.Stamp().Version)
 	}
 	d.right.expectRelease(config.Host.GetHighestRecord())
@@ -513,7 +513,7 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.relayLinksUntil = now.Monotonic + relayLinkDuration
 	d.supersedeCount++
 	highest := d.config.Host.GetHighestRecord()
-	d.missingMark = d.selectTakeoverMark(highest)
+	d.endCandidacy(d.selectTakeoverMark(highest))
 	d.right.revokeUnsentRelease()
 	switch {
 	case d.right.current.State != RightHeld:

@@ -50,7 +50,16 @@ func (d *Detector) MustReportNewDirectory(peerRecord *addresstable.Entry) bool {
 }
 
 func (d *Detector) isCandidate() bool {
-	return (d.right.current.State == RightMissing || d.isConfirmedCandidate) && d.own != nil && d.missingMark == markCandidate && d.CanPublish()
+	return (d.right.current.State == RightMissing || d.right.isConfirmedCandidate) && d.own != nil && d.missingMark == markCandidate && d.CanPublish()
+}
+
+// endCandidacy sets the mark of later records without the right. The directory can then no longer prove to be the first.
+func (d *Detector) endCandidacy(missingMark versionMark) {
+	d.missingMark = missingMark
+	if d.right.isConfirmedCandidate {
+		d.right.isConfirmedCandidate = false
+		d.right.rewriteRight()
+	}
 }
 
 // selectTakeoverMark returns markFailback only if this directory has yielded to a process on other addresses. That process

@@ -95,6 +95,8 @@ type StoredRight struct {
 	ReplacedVersion uint64
 	// ExpectedReleases is empty while the right is held. A release names one process, which may end before it arrives.
 	ExpectedReleases []uint64
+	// IsConfirmedCandidate means that a candidate has the right only by a confirmation, and may still prove to be the first.
+	IsConfirmedCandidate bool
 }
 
 // rightHolder is one process's state of the voting right.
@@ -111,8 +113,9 @@ type rightHolder struct {
 	// revocableRight is the right that this process has last given up, until it sends the release.
 	revocableRight *StoredRight
 	// usedReleases are those that this process has taken. Two records can have one version, and so one release.
-	usedReleases    []uint64
-	replacedVersion uint64
+	usedReleases         []uint64
+	replacedVersion      uint64
+	isConfirmedCandidate bool
 	// isConfirmed means that the operator has confirmed a takeover to this process, and that it has not yielded since.
 	// confirmedRecord was the highest at the confirmation.
 	isConfirmed     bool
@@ -120,7 +123,7 @@ type rightHolder struct {
 }
 
 func (h *rightHolder) storeRight(right StoredRight) {
-	right.ReplacedVersion = h.replacedVersion
+	right.ReplacedVersion, right.IsConfirmedCandidate = h.replacedVersion, h.isConfirmedCandidate
 	if right.State != RightHeld {
 		right.ExpectedReleases = slices.Clone(h.expectedReleases)
 	}
@@ -282,7 +285,7 @@ func (d *Detector) HandleEmptyLookup(now timing.Instant) {
 	if !needsNewRecord {
 		d.sendWithheldRecord()
 	}
-	d.isConfirmedCandidate = false
+	d.right.isConfirmedCandidate = false
 	d.right.holdFirstRight()
 	if needsNewRecord {
 		d.replaceOwnRecord(d.firstRightVersion) // candidates count only a record that is newer than their own
@@ -303,7 +306,7 @@ func (d *Detector) HandleLookupTimeout(now timing.Instant) {
 
 // HandleEstablishedNetwork reports, after HandleLookupTimeout, that the network is older than this directory.
 func (d *Detector) HandleEstablishedNetwork() {
-	d.missingMark = markSpare
+	d.endCandidacy(markSpare)
 	d.replaceOwnRecord(1)
 }
 
@@ -315,7 +318,7 @@ func (d *Detector) replaceOwnRecord(minVersion uint64) {
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
 // A candidate stays one if hasMetPeers. Otherwise the confirmation may be that of a restore, and the directory a candidate's backup.
 func (d *Detector) ConfirmTakeover(now timing.Instant, hasMetPeers bool) {
-	d.isConfirmedCandidate = hasMetPeers && d.isCandidate()
+	d.right.isConfirmedCandidate = hasMetPeers && d.isCandidate()
 	d.abandonRounds() // they may hold answers from before the other process ended
 	d.right.isConfirmed = true
 	d.right.confirmedRecord = d.config.Host.GetHighestRecord()
@@ -332,7 +335,7 @@ func (d *Detector) HandleChallenge(now timing.Instant, challenge uint64) {
 		d.overrideCount = 0
 	}
 	if d.right.takeRelease(challenge) {
-		d.isConfirmedCandidate = false
+		d.right.isConfirmedCandidate = false
 		d.obtainRight(now)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	RightBucket store.Bucket = "voting_right"
 	// RightTimeBucket holds its PeerSince, as big-endian Unix microseconds. Without a record, that equals Since.
 	RightTimeBucket store.Bucket = "voting_right_time"
+	// CandidateBucket holds one record while IsConfirmedCandidate is set.
+	CandidateBucket store.Bucket = "confirmed_candidate"
 )
 
 var rightKey = []byte("right")
@@ -48,6 +50,13 @@ func LoadRight(disk Scanner) (right *standby.StoredRight, err error) {
 	if right == nil || err != nil {
 		return nil, err
 	}
+	err = disk.Scan(CandidateBucket, nil, func(_, _ []byte) error {
+		right.IsConfirmedCandidate = true
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	right.PeerSince = right.Since
 	return right, disk.Scan(RightTimeBucket, nil, func(key, value []byte) error {
 		if len(value) != 8 {
@@ -72,7 +81,11 @@ func encodeRight(right *standby.StoredRight) []store.Record {
 		value = binary.BigEndian.AppendUint64(value, number)
 	}
 	peerSince := binary.BigEndian.AppendUint64(nil, uint64(right.PeerSince.UnixMicro()))
-	return []store.Record{{Bucket: RightBucket, Key: rightKey, Value: value}, {Bucket: RightTimeBucket, Key: rightKey, Value: peerSince}}
+	candidate := store.Record{Bucket: CandidateBucket, Key: rightKey} // a deletion
+	if right.IsConfirmedCandidate {
+		candidate.Value = []byte{1}
+	}
+	return []store.Record{candidate, {Bucket: RightBucket, Key: rightKey, Value: value}, {Bucket: RightTimeBucket, Key: rightKey, Value: peerSince}}
 }
 
 // GetVotingRight returns this data directory's permission to vote in ceremonies. It does not block.

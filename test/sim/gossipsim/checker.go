@@ -51,7 +51,7 @@ func (c *checker) checkVerification(entry *addresstable.Entry) error {
 // recordSyncedValues decodes what the runtime has written, so that it does not trust the runtime's reports.
 func (c *checker) recordSyncedValues(records []store.Record) error {
 	for _, record := range records {
-		if record.Bucket == gossipservice.RightBucket || record.Bucket == gossipservice.RightTimeBucket {
+		if record.Bucket == gossipservice.RightBucket || record.Bucket == gossipservice.RightTimeBucket || record.Bucket == gossipservice.CandidateBucket {
 			continue
 		}
 		var segment wire.GossipSegment

@@ -151,7 +151,7 @@ func TestRestartedConfirmedCandidateProvesToBeFirst(t *testing.T) {
 	host.Stop(false)
 	startHostsAtInterval(w, 5*time.Second, w.Hosts)
 	requireRightState(t, standby.RightHeld, host)
-	require.KnownBug(t, "launch-2", checkVotesInEveryCeremony(host))
+	require.NoError(t, checkVotesInEveryCeremony(host))
 }
 
 // The release of a second holder does not say whether that has voted, as it may have here.
@@ -242,4 +242,16 @@ func TestUpgradedDirectoryReleasesRightToFailback(t *testing.T) {
 	requireStandbyWithin(t, old, false, 0)
 	requireStandbyWithin(t, spare, true, 0)
 	require.KnownBug(t, "upgrade-1", checkHasRight(old))
+}
+
+func TestCandidateCountsRestartedConfirmedDirectories(t *testing.T) {
+	w := newCheckedWorld(t, 7)
+	startHostsAtInterval(w, time.Minute, w.Hosts[:2])
+	for _, host := range w.Hosts[:2] {
+		host.callProcess((*process).ConfirmTakeover)
+		w.RunFor(time.Second)
+		host.Stop(false)
+	}
+	startHostsAtInterval(w, time.Minute, w.Hosts[:5])
+	requireFirstRight(t, w.Hosts[:5]...)
 }

@@ -130,17 +130,25 @@ func TestEarlyConfirmationsCostNewNetworkNoVote(t *testing.T) {
 }
 
 func TestRestoredBackupOfCandidateIsNotFirst(t *testing.T) {
-	w := newCheckedWorld(t, 10)
-	host := w.Hosts[1]
-	startHostsAtInterval(w, time.Minute, w.Hosts[:2])
-	backup := slices.Clone(host.Disk.Snapshot())
-	startHostsAtInterval(w, 5*time.Second, w.Hosts[2:])
-	requireFirstRight(t, host)
-	host.Stop(false)
-	host.RestoreDisk(backup)
-	host.Start()
-	host.callProcess((*process).ConfirmTakeover)
-	requireRenewedRight(t, host)
+	for name, isConfirmed := range map[string]bool{"unconfirmed": false, "confirmed": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newCheckedWorld(t, 10)
+			host := w.Hosts[1]
+			startHostsAtInterval(w, time.Minute, w.Hosts[:2])
+			if isConfirmed {
+				host.callProcess((*process).ConfirmTakeover)
+				w.RunFor(time.Second)
+			}
+			backup := slices.Clone(host.Disk.Snapshot())
+			startHostsAtInterval(w, 5*time.Second, w.Hosts[2:])
+			requireFirstRight(t, host)
+			host.Stop(false)
+			host.RestoreDisk(backup)
+			host.Start()
+			host.callProcess((*process).ConfirmTakeover)
+			requireRenewedRight(t, host)
+		})
+	}
 }
 
 func TestSpareOnRunningMachinesIPLacksVotingRight(t *testing.T) {
