@@ -6,6 +6,7 @@
 |---|---|---|
 | A round found the other process before its fail-back record had arrived, which the holder would have superseded. | A peer sends the highest record with another process's proof. | `TestHolderOverridesFailbackWhoseRecordSpreadsLate` |
 | The limit of three such attempts also counted the successful ones. | A challenge that the holder has not sent resets the count: the other process finds it. | `TestHolderKeepsRightThroughRepeatedPauses` |
+| With `auto`, the holder signs only after a proof of its address. A round before that found the other process, in 8 of 18 runs. | That round waits for the new record, for at most 1 minute. Both processes are active meanwhile. | `TestReturningHolderWithAutomaticAddressKeepsRight` |
 
 **Cost.** One more record per reply to a process in standby. Any peer can reset the count; the other process's backoff still limits the rate.
 

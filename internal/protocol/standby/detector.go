@@ -301,6 +301,9 @@ func (d *Detector) Advance(now timing.Instant) {
 		d.overrideCount++
 		d.abandonRounds()
 		d.supersedeHighestRecord(now)
+		if d.own == nil {
+			d.nextRoundAt = now.Monotonic + firstAddressTimeout // until an address is proven, a round finds only the other process
+		}
 	}
 	for _, r := range slices.Clone(d.rounds) {
 		if !r.canFinish(now.Monotonic) && !d.isReplaced(r) {

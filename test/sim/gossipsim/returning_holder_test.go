@@ -105,3 +105,25 @@ func TestReleaseSurvivesTakeoverWhileAddresseeIsCutOff(t *testing.T) {
 	w.RunFor(2 * G7Timeout)
 	requireOneVoter(t, []*Host{old, spare})
 }
+
+func TestReturningHolderWithAutomaticAddressKeepsRight(t *testing.T) {
+	for downtime := 30 * time.Second; downtime < time.Minute; downtime += 9 * time.Second {
+		t.Run(downtime.String(), func(t *testing.T) {
+			w, old := startColdNetwork(t)
+			holder := w.AddHost(old.Validator)
+			advertiseAutomatically(holder)
+			startHostsAtInterval(w, 2*time.Minute, []*Host{holder})
+			requireRightState(t, standby.RightHeld, holder)
+			since := holder.process.GetVotingRight().Since
+			isolateHosts(w, holder)
+			w.RunFor(downtime)
+			holder.IsFirewalled = true // delays the proof of its address
+			w.Network.Heal()
+			w.RunFor(10 * time.Second)
+			holder.IsFirewalled = false
+			w.RunFor(2 * time.Minute)
+			requireRightSince(t, holder, since)
+			requireStandbyWithin(t, old, true, 0)
+		})
+	}
+}
