@@ -15,4 +15,7 @@ more than the right's age at `ceremony_start`.
 A restart with a provisional date ends the votes in a running ceremony. If the clock is still slow after a restart, its lag counts twice.
 False clocks of half of the peers can make the date provisional, or an hour too late. The database has the new bucket `voting_right_time`.
 
+A model that tested this fix lost votes at a plain restart, with two peers or before the first tick. Two clocks now suffice, because their upper median
+also withstands one false clock, and they count as soon as they are known: `TestTwoPeersDateRightAtOnce`.
+
 **Assumption.** A member cannot notice a slow clock if most of its peers' clocks are as slow; `docs/guarantees.md` assumes that most are right.

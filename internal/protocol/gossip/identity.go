@@ -15,7 +15,7 @@ import (
 )
 
 // minClockCount is the number of peers' clocks that can date the voting right. Half of the registry suffices too.
-const minClockCount = 3
+const minClockCount = 2
 
 // identity connects the node's own record to the links. It implements [standby.Host] and [addressvote.Host].
 type identity struct {
@@ -97,6 +97,7 @@ func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) 
 
 func (i *identity) runTimers() {
 	i.lookup.evaluateAnswers()
+	i.detector.DateNewRight(i.clock.instant)
 	if i.detector.Deadline.IsDue(i.clock.now) {
 		i.detector.Deadline.Stop()
 		i.selectRelayPeers()

@@ -36,6 +36,13 @@ func (h *rightHolder) selectRightTime() VotingRight {
 	return right
 }
 
+// DateNewRight must be called in each step, so that a right is provisional only until enough clocks are known.
+func (d *Detector) DateNewRight(now timing.Instant) {
+	if d.right.requiredClockCount == 0 && d.right.selectRightTime().heldAt != nil {
+		d.right.correctSince(now)
+	}
+}
+
 // correctSince stores the right again after a step of the wall clock, or a change of the peers' clocks.
 func (h *rightHolder) correctSince(now timing.Instant) {
 	h.startRight = h.startRight.FollowClockStep(now)

@@ -95,3 +95,17 @@ func TestProvisionalRightCountsFromNextRestart(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoPeersDateRightAtOnce(t *testing.T) {
+	w := newCheckedWorld(t, 6)
+	startHostsAtInterval(w, 10*time.Second, w.Hosts)
+	for _, host := range w.Hosts[2:] {
+		host.Stop(false)
+	}
+	holder, confirmedAt := w.Hosts[2], w.Now()
+	holder.Start()
+	holder.callProcess((*process).ConfirmTakeover)
+	w.RunFor(time.Second)
+	restartWithSkew(holder, 0)
+	requireRightSince(t, holder, confirmedAt)
+}
