@@ -20,3 +20,5 @@ So few runs cannot show whether the two commits differ.
 **CPU time.** At 1715a81, one run of seed 4017 alone on four cores, with data on tmpfs, had its key after 37.9 s, and all 150 members had succeeded 61 s
 after the launch. Until then the nodes used 161 CPU-seconds, their children at least 15, and the observer 5, of 240 available. The load then fell to
 0.8 cores, so this run had no lasting feedback. It made 27,515 dials for 11,175 pairs, with 49 members cut off for a time. The failed runs remain untraced.
+
+**Alone on eight cores,** at 8bba874 with data on tmpfs, all seven seeds passed their one run with the original flags, and so did K11's seed 4158.
