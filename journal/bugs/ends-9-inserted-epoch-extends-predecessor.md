@@ -6,6 +6,8 @@
 - **Cause:** A successor without that marker counted as proof that no epoch lay before it, so the node asked nobody.
 - **Fix:** The succession check also runs for a superseded epoch that lacks its last two rounds. If it finds an earlier end, the end needs a confirmation.
   Requiring that the node ran at the handover was rejected: after a halt of all nodes, none could state an end, and the missed rounds would never be signed.
+- **Second case:** A model that tested the fix still extended the epoch if the missed one was chain-paced (3 of 3 runs). The statements were lower bounds that named the
+  active epoch, which the node held, so it ignored them. They now count. `TestEndHoldsIfInsertedSuccessorIsChainPaced` fails without that.
 - **Cost:** After a start, such an epoch's missed rounds wait 3 s, and each connection carries one request for it.
 - **What remains:** `t` such members that get too few statements still sign, as in [retention-1](retention-1-departed-members-extend-epoch.md).
 - **Test:** `TestEndHoldsIfSuccessorIsAnnouncedAfterLaterEpoch` fails without the fix.

@@ -335,6 +335,7 @@ func (m *Machine) HandleConnected(now timing.Instant, route Route, isVersion3 bo
 		}
 	}
 	for _, e := range m.rounds.epochs {
+		m.ends.endIsolation(e)
 		if isVersion3 {
 			m.ends.requestLastRound(e, route)
 		} else {

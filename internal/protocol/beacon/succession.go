@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (
 	// successionWaitTime is the time in which a member that has just started connects to most others.
 	successionWaitTime = 3 * time.Second
+	// minIsolationTime without a peer exceeds that of an ordinary start.
+	minIsolationTime = time.Second
 	// successionInterval is the time between two requests while a limit holds. A cancellation can remove the successor.
 	successionInterval = 4 * time.Second
 	// maxUnansweredCount requests outlast a reconnection. After them a statement expires.
@@ -50,6 +53,8 @@ type successionCheck struct {
 	// isWaiting holds until waitEnd, so that the first replies precede the first signature.
 	isWaiting                          bool
 	waitEnd, advancedAt, nextRequestAt time.Duration
+	// isolatedAt is armed while this node has no peer.
+	isolatedAt timing.Deadline
 	// statements holds the last statement of each member and of each gossip peer.
 	statements map[chain.ValidatorID]*endStatement
 	// nonMemberEnd is the last statement on which the other gossip peers agreed. It outlasts their links until it expires.
@@ -71,6 +76,11 @@ func (f *endFinder) advanceSuccession(e *epochState) {
 		f.startSuccession(e)
 	}
 	c.advancedAt = now
+	if len(f.peers.meshPeers) == 0 && len(f.peers.ListLinks()) == 0 {
+		c.isolatedAt.ArmBy(now + minIsolationTime)
+	} else {
+		f.endIsolation(e)
+	}
 	c.isWaiting = now < c.waitEnd
 	if c.isWaiting {
 		f.outbox.WakeAt.ArmBy(c.waitEnd)
@@ -101,10 +111,26 @@ func (f *endFinder) startSuccession(e *epochState) {
 	if !c.isRunning {
 		*c = successionCheck{isRunning: true, statements: map[chain.ValidatorID]*endStatement{}, nonMemberEnd: endStatement{statedEnd: unknownEnd}}
 	}
-	if isReturning && e.getDueRound(f.now.Wall) > e.Rounds.GetHighest()+1 {
-		c.waitEnd = f.now.Monotonic + successionWaitTime
+	if isReturning {
+		f.startWait(e)
 	}
 	f.askPeers(e)
+}
+
+// endIsolation makes a node that was without peers wait for statements, as after a start.
+func (f *endFinder) endIsolation(e *epochState) {
+	if e.succession.isolatedAt.IsDue(f.now.Monotonic) {
+		f.startWait(e)
+	}
+	e.succession.isolatedAt.Stop()
+}
+
+// startWait does nothing unless this node lacks the last two due rounds.
+func (f *endFinder) startWait(e *epochState) {
+	if c := &e.succession; e.getDueRound(f.now.Wall) > e.Rounds.GetHighest()+1 {
+		c.isWaiting, c.waitEnd = true, f.now.Monotonic+successionWaitTime
+		f.outbox.WakeAt.ArmBy(c.waitEnd)
+	}
 }
 
 func (f *endFinder) askPeers(e *epochState) {
@@ -157,6 +183,10 @@ func (f *endFinder) hasVerifiedSuccessorRound(e *epochState) bool {
 // getLimit returns math.MaxUint64 if this node's plan covers end.successor. A chain-paced one has no start time, so the plan
 // covers it only with its first verified round, which supersedes e, or with its cancellation.
 func (f *endFinder) getLimit(e *epochState, end statedEnd) uint64 {
+	// A lower bound names the active epoch, and its cause may be a chain-paced one in between.
+	if end.isLowerBound && e.mayLackInsertedEpoch() {
+		return end.lastRound
+	}
 	successor := f.rounds.findEpoch(end.successor)
 	if end.successor != e.Number && successor != nil && (successor.IsCancelled || !successor.IsChainPaced()) {
 		return math.MaxUint64

@@ -369,7 +369,7 @@ func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout tim
 	}
 	connectedCount := countNodes(epoch.members, func(n *node) bool { return n.process != nil && n.side == signers[0].side }) - 1
 	behindCount := countNodes(epoch.members, func(n *node) bool {
-		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.wasBehindAt) < deliveryTimeout
+		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.wasBehindAt) < settleTime
 	})
 	if peerCount > epoch.announcement.FaultLimit() && 2*behindCount < connectedCount {
 		return false

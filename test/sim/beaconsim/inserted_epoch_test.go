@@ -31,3 +31,26 @@ func TestEndHoldsIfSuccessorIsAnnouncedAfterLaterEpoch(t *testing.T) {
 		})
 	}
 }
+
+func TestEndHoldsIfInsertedSuccessorIsChainPaced(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	returning := members[:2]
+	first := w.startEpoch(members, time.Second)
+	w.certifyEpoch(w.announceEpoch(2, w.nodes[:4], w.Now().Add(2*time.Minute), time.Second), chain.OutcomeSuccess)
+	require.NoError(t, w.run(10*time.Second))
+	applyToEach(returning, (*node).crash, nil)
+	inserted := w.announceEpoch(3, w.nodes[:4], w.Now().Add(30*time.Second), chainPaced)
+	w.adopted = inserted
+	w.certifyEpoch(inserted, chain.OutcomeSuccess)
+	require.NoError(t, w.run(30*time.Second))
+	require.NoError(t, w.runBlocks(3, time.Second))
+	w.adopted = nil
+	require.NoError(t, w.run(3*time.Minute))
+	lastRound := members[3].highestRounds[first.Number]
+	for _, n := range returning {
+		n.skippedEpoch = inserted
+		n.start()
+	}
+	require.NoError(t, w.run(2*time.Minute))
+	w.requireLastRound(t, first, lastRound)
+}
