@@ -165,3 +165,19 @@ Each ran once, on its own cores of a shared 32-core machine.
 | The same with SIGTERM before each change of executable, and without the final refusal, which only 1fc052b shows | bc18a44 | 4 | Passed: 3,250 values |
 
 By reading, the killed processes of both failures ran 7b5b1aa, which syncs a round up to 10 s late ([K1](bugs/K1-served-round-lost.md)).
+
+## After the third release
+
+Data was on tmpfs, and other cores of the same virtual machine ran other tests.
+
+At 8bba874, 19 fault cases of 150 members ran once each, alone on 8 cores, and passed. They include the eight seeds that had failed above, and two cases in version 1.
+
+| Rolling upgrade from 7b5b1aa, 200 processes | Cores | Result |
+|---|---|---|
+| To 970c45f | 8 | **Failed:** no key in epoch 6, in which all members are killed and 150 nodes run 7b5b1aa |
+| To ce5e488 | 8 | The key of epoch 6 came after its deadline: 13 s later, 88 members had succeeded. Stopped there |
+| To 7b5b1aa itself, as a control | 8 | 145 members had succeeded 5 s after that deadline. Stopped there |
+| To 3a0592f | 16 | Passed: 179,417 values, 559,257 calls |
+
+In the second and third run the cores were saturated throughout epoch 6, so the test has no margin on 8 cores with either release.
+Between ceremonies, at one round in 3 s, an upgraded process used 6 to 7 ms of CPU time per second, and one of 7b5b1aa 4 to 6 ms.

@@ -188,3 +188,24 @@ func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnPartialIsNotRelayedDuringWaitForStatements(t *testing.T) {
+	for _, wasPaused := range []bool{false, true} {
+		member := newTestMember(0)
+		if wasPaused {
+			member.HandleTimer(member.now)
+			member.now.Monotonic += time.Minute
+		}
+		member.HandleTimer(member.now)
+		p := member.rounds.epochs[0].current[0]
+		p.partials[1], p.relay.servesLinks = heldPartial{isVerified: true}, true
+		link := Route{Peer: chain.ValidatorID{200}}
+		isRelayed := false
+		for _, sent := range member.HandleMessage(member.now, link, Message{Key: p.Key, Kind: KindRequest, Unconnected: big.NewInt(1 << 1)}).Messages {
+			isRelayed = isRelayed || sent.Message.Kind == KindRelayedPartial
+		}
+		if isRelayed == wasPaused {
+			t.Errorf("wasPaused is %t, and isRelayed is %t", wasPaused, isRelayed)
+		}
+	}
+}

@@ -1,14 +1,26 @@
 package beaconsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // t members are cut off from all nodes and from each other during a handover, and their chain nodes stay behind.
+// After a late cut they sign rounds after the end, until their connections time out.
 func TestIsolatedMembersExtendNoEpochAfterTheHeal(t *testing.T) {
+	for _, leadTime := range []time.Duration{2 * time.Second, 8 * time.Second} {
+		for _, duration := range []time.Duration{25 * time.Second, 40 * time.Second, time.Minute} {
+			t.Run(fmt.Sprint(leadTime, duration), func(t *testing.T) { checkIsolatedMembers(t, leadTime, duration) })
+		}
+	}
+}
+
+// checkIsolatedMembers cuts the members off from leadTime before the handover until duration after it.
+func checkIsolatedMembers(t *testing.T, leadTime, duration time.Duration) {
 	w, members := newLinkedWorld(8, 4)
 	first, isolated := w.startEpoch(members, time.Second), members[:2]
 	for _, n := range isolated {
@@ -16,6 +28,7 @@ func TestIsolatedMembersExtendNoEpochAfterTheHeal(t *testing.T) {
 			w.addLink(n, peer, false)
 		}
 	}
+	w.addLink(isolated[0], isolated[1], false)
 	require.NoError(t, w.run(10*time.Second))
 	stopChainNodes(isolated)
 	w.partition(isolated)
@@ -27,8 +40,9 @@ func TestIsolatedMembersExtendNoEpochAfterTheHeal(t *testing.T) {
 	}
 	isolated[1].side = 2
 	w.network.Partition(others, []int{isolated[0].index}, []int{isolated[1].index})
-	second := w.startEpoch(w.nodes[:4], time.Second)
-	require.NoError(t, w.run(time.Minute))
+	second := w.announceEpoch(2, w.nodes[:4], w.Now().Add(leadTime), time.Second)
+	w.certifyEpoch(second, chain.OutcomeSuccess)
+	require.NoError(t, w.run(leadTime+duration))
 	w.partition(isolated)
 	require.NoError(t, w.run(time.Second))
 	w.partition(nil)
