@@ -1,12 +1,12 @@
 # failover-22: a short partition during the release lost the voting right
 
-**Found by** a model that tested failover. The spare was cut off for 50 s. Afterwards one machine listed `takeover_unconfirmed`, and the other was in standby.
+**Open. Found by** a model that tested failover. The spare was cut off for 50 s. Afterwards one machine listed `takeover_unconfirmed`, and the other was in standby.
 
 **Cause.** The old machine took over again without the right, and discarded the release that had not arrived.
 
-**Fix.** It keeps the release until it obtains the right. While active, it sends it to a rendezvous peer at each tick, for 2 minutes after a takeover or a sign of another process.
-The addressee in standby takes the right and releases it. `spec/failover.pml` already lets a release arrive late or twice.
+**Tried and undone.** With 0f3fbfe the old machine kept the release and repeated it. A spare that had been confirmed meanwhile, and had passed
+its right on, then took the old release too. A model that tested it got two holders and both outcomes, in 4 of 4 runs.
 
-**Cost.** One more probe per tick during that time.
+**Not tried.** A confirmation could store the releases that it expects as used.
 
-**Test.** `TestReleaseSurvivesTakeoverWhileAddresseeIsCutOff`.
+**Test.** `TestReleaseSurvivesTakeoverWhileAddresseeIsCutOff` is an expected failure.

@@ -249,9 +249,6 @@ func (d *Detector) HandleCommitted(now timing.Instant, right *StoredRight) {
 // contests no record. An inbound link shows that this process answers at its IP, but a name can move at any time.
 func (d *Detector) HandleTick(now timing.Instant) {
 	d.right.correctSince(now)
-	if !d.isStandby && now.Monotonic < d.relayLinksUntil {
-		d.right.repeatRelease()
-	}
 	host := d.config.Host
 	if host.HasInboundLink() {
 		d.isCheckedWithoutInboundLink = false
@@ -472,7 +469,7 @@ func (d *Detector) enterStandby(now timing.Instant, r *round) {
 		d.config.Host.DeleteOwnRecord() // the stored record is then contested, so a restart is in standby
 	}
 	if right := d.right.current; right.State == RightMissing && !right.Since.IsZero() {
-		d.right.dropRight(right.Release)
+		d.right.dropRight(0)
 	}
 	d.right.setReplacedVersion(0)
 	d.right.isConfirmed = false // a copy of this directory can vote without a new record

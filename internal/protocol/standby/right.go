@@ -167,7 +167,7 @@ func (h *rightHolder) dropRight(release uint64) {
 }
 
 func (h *rightHolder) takeOverWithoutRight(now timing.Instant) {
-	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightMissing, Since: now.Wall}, Release: h.current.Release})
+	h.storeRight(StoredRight{VotingRight: VotingRight{State: RightMissing, Since: now.Wall}})
 }
 
 // computeRelease returns the challenge that passes the right to the process with nonce while record is the highest.
@@ -228,20 +228,6 @@ func (h *rightHolder) deliverRelease(r *round) {
 	} else if h.revocableRight != nil {
 		return
 	}
-	h.sendRelease(peers...)
-}
-
-// repeatRelease is deliverRelease for an active process, which runs no deciding rounds. An addressee in standby returns the right.
-func (h *rightHolder) repeatRelease() {
-	if h.current.Release == 0 || !h.isSynced() || h.revocableRight != nil {
-		return
-	}
-	if peers := h.config.Host.ListRelayPeers(); len(peers) > 0 {
-		h.sendRelease(peers[h.config.Random.IntN(len(peers))])
-	}
-}
-
-func (h *rightHolder) sendRelease(peers ...chain.ValidatorID) {
 	for _, peer := range peers {
 		h.config.Host.SendRequest(peer, Request{Challenge: h.current.Release, AllowsRelay: true})
 	}
@@ -329,8 +315,7 @@ func (d *Detector) ConfirmTakeover(now timing.Instant, hasMetPeers bool) {
 // HandleChallenge must follow each received challenge, because it may be a release. One that this process has not sent is a sign
 // of another, which must find this one at the relay peers as soon as its probes fail.
 func (d *Detector) HandleChallenge(now timing.Instant, challenge uint64) {
-	isRepeatedRelease := !d.isStandby && challenge == d.right.current.Release
-	if !isRepeatedRelease && !slices.ContainsFunc(d.rounds, func(r *round) bool { return r.challenge == challenge }) {
+	if !slices.ContainsFunc(d.rounds, func(r *round) bool { return r.challenge == challenge }) {
 		d.relayLinksUntil = now.Monotonic + relayLinkDuration
 		d.overrideCount = 0
 	}
