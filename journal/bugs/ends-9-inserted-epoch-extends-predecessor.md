@@ -8,6 +8,8 @@
   Requiring that the node ran at the handover was rejected: after a halt of all nodes, none could state an end, and the missed rounds would never be signed.
 - **Second case:** A model that tested the fix still extended the epoch if the missed one was chain-paced (3 of 3 runs). The statements were lower bounds that named the
   active epoch, which the node held, so it ignored them. They now count. `TestEndHoldsIfInsertedSuccessorIsChainPaced` fails without that.
+  That made a staggered cancellation of a chain-paced epoch leave the old end on all nodes (4 of 4 runs; `TestStaggeredCancellationOfChainPacedEpochMovesTheEnd`).
+  So they count only on a node without a later cancelled chain-paced epoch. With one, the second case remains.
 - **Cost:** After a start, such an epoch's missed rounds wait 3 s, and each connection carries one request for it.
 - **What remains:** `t` such members that get too few statements still sign, as in [retention-1](retention-1-departed-members-extend-epoch.md).
 - **Test:** `TestEndHoldsIfSuccessorIsAnnouncedAfterLaterEpoch` fails without the fix.

@@ -174,17 +174,22 @@ func (f *endFinder) updateLimit(e *epochState) {
 // hasVerifiedSuccessorRound reports whether a later eligible chain-paced epoch has a verified round. The plan supersedes e only
 // after that round is synced, which a stalled disk delays.
 func (f *endFinder) hasVerifiedSuccessorRound(e *epochState) bool {
-	laterEpochs := f.rounds.epochs[slices.Index(f.rounds.epochs, e)+1:]
-	return slices.ContainsFunc(laterEpochs, func(later *epochState) bool {
+	return slices.ContainsFunc(f.listLaterEpochs(e), func(later *epochState) bool {
 		return later.IsEligible() && later.IsChainPaced() && later.Rounds.GetHighest() > 0
 	})
+}
+
+func (f *endFinder) listLaterEpochs(e *epochState) []*epochState {
+	return f.rounds.epochs[slices.Index(f.rounds.epochs, e)+1:]
 }
 
 // getLimit returns math.MaxUint64 if this node's plan covers end.successor. A chain-paced one has no start time, so the plan
 // covers it only with its first verified round, which supersedes e, or with its cancellation.
 func (f *endFinder) getLimit(e *epochState, end statedEnd) uint64 {
-	// A lower bound names the active epoch, and its cause may be a chain-paced one in between.
-	if end.isLowerBound && e.mayLackInsertedEpoch() {
+	// A lower bound names the active epoch, and its cause may be a chain-paced one in between. If this node holds a cancelled
+	// one, the author may only lack that cancellation.
+	isCancelledChainPaced := func(later *epochState) bool { return later.IsCancelled && later.IsChainPaced() }
+	if end.isLowerBound && e.mayLackInsertedEpoch() && !slices.ContainsFunc(f.listLaterEpochs(e), isCancelledChainPaced) {
 		return end.lastRound
 	}
 	successor := f.rounds.findEpoch(end.successor)

@@ -54,3 +54,23 @@ func TestEndHoldsIfInsertedSuccessorIsChainPaced(t *testing.T) {
 	require.NoError(t, w.run(2*time.Minute))
 	w.requireLastRound(t, first, lastRound)
 }
+
+// Nodes that still lack the cancellation state a lower bound, which the others must not take for a missed epoch.
+func TestStaggeredCancellationOfChainPacedEpochMovesTheEnd(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	first := w.startEpoch(members, time.Second)
+	cancelled := w.startChainPacedEpoch(w.nodes[:4])
+	require.NoError(t, w.runBlocks(20, time.Second))
+	w.adopted = nil
+	third := w.startEpoch(w.nodes[:4], time.Second)
+	require.NoError(t, w.run(10*time.Second))
+	stopChainNodes(w.nodes)
+	w.cancelEpoch(cancelled)
+	for _, n := range w.nodes {
+		n.isChainDown = false
+		n.scheduleReplay()
+		require.NoError(t, w.run(time.Second))
+	}
+	require.NoError(t, w.run(time.Minute))
+	w.requireLastRound(t, first, first.countDueRounds(third.Start.Add(-time.Nanosecond)))
+}
