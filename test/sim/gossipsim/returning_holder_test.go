@@ -132,3 +132,28 @@ func TestReturningHolderWithAutomaticAddressKeepsRight(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseFromBeforeConfirmationGivesNoSecondRight(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare, third := w.AddHost(old.Validator), w.AddHost(old.Validator)
+	spare.Start()
+	w.RunUntil(w.Now().Add(time.Minute), func() bool { return !old.mayVote() })
+	isolateHosts(w, spare)
+	old.Stop(false)
+	w.RunFor(30 * time.Second)
+	w.Network.Heal()
+	spare.callProcess((*process).ConfirmTakeover)
+	w.RunFor(time.Minute)
+	requireRightState(t, standby.RightHeld, spare)
+	third.Start()
+	w.RunFor(time.Minute)
+	requireRightState(t, standby.RightHeld, third)
+	requireRightState(t, standby.RightMissing, spare)
+	isolateHosts(w, third)
+	old.Start()
+	var violation error
+	if w.RunUntil(w.Now().Add(2*time.Minute), func() bool { return third.mayVote() && (old.mayVote() || spare.mayVote()) }) {
+		violation = errors.New("two machines have the voting right")
+	}
+	require.KnownBug(t, "failover-24", violation)
+}
