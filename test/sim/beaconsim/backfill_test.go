@@ -47,3 +47,26 @@ func TestNodesThatMissedTheLastRoundsDoNotDenyThem(t *testing.T) {
 	}
 	require.KnownBug(t, "rounds-8", violation)
 }
+
+// The active epoch has rounds only from a short time between two long halts.
+func TestStalledBackfillFindsRoundsAboveItsHighest(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	epoch, returning := w.startEpoch(members, time.Second), w.nodes[0]
+	require.NoError(t, w.run(5*time.Second))
+	returning.crash()
+	restart := applyToEach(members[1:], (*node).crash, (*node).start)
+	require.NoError(t, w.run(10*time.Minute))
+	restart()
+	require.NoError(t, w.run(6*time.Second))
+	applyToEach(members[1:], (*node).crash, nil)
+	require.NoError(t, w.run(time.Hour))
+	expected := w.nodes[1].highestRounds[epoch.Number]
+	if expected <= returning.highestRounds[epoch.Number] {
+		t.Fatal("no round was signed between the halts")
+	}
+	returning.start()
+	require.NoError(t, w.run(deliveryTimeout))
+	if actual := returning.highestRounds[epoch.Number]; actual != expected {
+		t.Fatalf("the highest round is %d, expected %d", actual, expected)
+	}
+}
