@@ -7,5 +7,5 @@
   so a member now also relays its own earlier signature only while it may sign that round.
 - **Cost:** Such a member signs 3 s later if it lacks the last two due rounds.
 - **What remains:** Members that keep a connection through the cut, or reach only each other for over 3 s, are a case of [retention-1](retention-1-departed-members-extend-epoch.md).
-  With one of the two on 7b5b1aa, the epoch still grew by two to four rounds (2 of 2 runs).
+  With one of the two on 7b5b1aa, the epoch still grew by two to four rounds (2 of 2 runs). Leaving the own signature out of the aggregation during the wait was not tried.
 - **Test:** `TestIsolatedMembersExtendNoEpochAfterTheHeal` and `TestOwnPartialIsNotRelayedDuringWaitForStatements` each fail without their part.
