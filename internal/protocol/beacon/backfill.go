@@ -125,12 +125,6 @@ func (b *backfiller) advanceBackfill(e *epochState) {
 		// The random round keeps one that nobody has from blocking the others.
 		state.window = slices.Compact([]uint64{e.Rounds.FindMissing(0), e.Rounds.FindMissing(b.drawMissingIndex(e, missingCount))})
 		e.gapScan.isRunning = true
-		// The scan ends at the highest round, and advanceComparison skips an active clock-paced epoch.
-		if !e.needsComparison() {
-			for _, route := range b.peers.listVersion3Routes() {
-				b.sendHighestRound(e, route)
-			}
-		}
 	}
 	state.end = end
 	b.requester.advanceRequest(e, &state.backoff, state.window, purposeBackfill)
