@@ -105,8 +105,18 @@ type Job struct {
 	partialValidity map[int]bool
 }
 
+// isPartialWithheld reports whether the partial signature of shareIndex must be neither relayed nor aggregated. This node's own
+// may predate a doubt about the epoch's end.
+func (p *pendingRound) isPartialWithheld(shareIndex int) bool {
+	return shareIndex == p.epoch.ShareIndex && !p.epoch.canSign(p.Round)
+}
+
 func (p *pendingRound) canAggregate() bool {
-	return len(p.partials) >= p.epoch.Announcement.Threshold && p.epoch.canCollect(p.Round)
+	e, partialCount := p.epoch, len(p.partials)
+	if p.hasPartial(e.ShareIndex) && p.isPartialWithheld(e.ShareIndex) {
+		partialCount--
+	}
+	return partialCount >= e.Announcement.Threshold && e.canCollect(p.Round)
 }
 
 // mayComplete reports whether the round only waits for a job, unless a signature is invalid.
@@ -158,7 +168,7 @@ func newJob(p *pendingRound, class Class, now time.Duration) *Job {
 		if p.hasFailedAggregate {
 			job.partialValidity = map[int]bool{}
 		}
-		for _, shareIndex := range slices.Sorted(maps.Keys(p.partials)) {
+		for _, shareIndex := range slices.DeleteFunc(slices.Sorted(maps.Keys(p.partials)), p.isPartialWithheld) {
 			partial := p.partials[shareIndex]
 			job.partials = append(job.partials, Partial{ShareIndex: shareIndex, Signature: partial.signature})
 			if p.hasFailedAggregate && partial.isVerified {

@@ -215,8 +215,7 @@ func (c *collector) relayHeldPartials(p *pendingRound) {
 
 // relayPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
 func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
-	// The own signature may predate a doubt about the epoch's end.
-	if shareIndex == p.epoch.ShareIndex && !p.epoch.canSign(p.Round) {
+	if p.isPartialWithheld(shareIndex) {
 		return
 	}
 	partial := p.partials[shareIndex]
