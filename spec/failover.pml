@@ -10,12 +10,11 @@
  * peer, or as a candidate from the count of new directories, which is assumed to be too low if an earlier record exists.
  * A candidate stays one after a confirmation, unless that belongs to a restore. Any other new directory inherits the
  * right only on the machine that signed that record, which a loopback address proves. The operator confirms a takeover
- * only when the other machines are off for good.
+ * only when the other machines that have run are off for good. Their releases may still arrive, and a new spare may start.
  *
  * Properties: certificatesAreExclusive (G4), signaturesAreConsistent (G5).
  */
 
-#define MACHINE_COUNT 3
 #define bit(machine) (1 << (machine))
 
 mtype = { UNDECIDED, HELD, MISSING };
@@ -24,8 +23,8 @@ bool isStarted, isDeadlinePassed;
 /* The machine that signed the highest record, and whether its directory held the right. */
 byte recordMachine;
 bool hasRecord, isRecordConfirmed;
-/* Bitmaps of the machines that are off for good, and of those for whose process a release was sent. */
-byte stopped, released;
+/* Bitmaps of the machines that have run, that are off for good, and for whose process a release was sent. */
+byte booted, stopped, released;
 bool hasVoted, hasConfirmed, hasAborted;
 byte otherConfirmationCount;
 
@@ -74,9 +73,12 @@ inline publishRecord() {
   isRecordConfirmed = right == HELD
 }
 
-/* The second property implies the first. */
+/* The second property implies the first. Two machines suffice to violate the first. */
 #if defined(SIGN_WITHOUT_RIGHT) || defined(RIGHT_AFTER_TIMEOUT)
 #define CHECK_CERTIFICATES
+#define MACHINE_COUNT 2
+#else
+#define MACHINE_COUNT 3
 #endif
 
 inline checkProperties() {
@@ -92,11 +94,12 @@ inline checkProperties() {
 active [MACHINE_COUNT] proctype Machine() {
   mtype right = UNDECIDED;
   /* isLate means that the directory obtained the right after ceremony_start. */
-  bool isLate, isCandidate, isReleaseUnsynced, hasOwnVote, hasOwnConfirmation;
+  bool isLate, isCandidate, hasConfirmedTakeover, isReleaseUnsynced, hasOwnVote, hasOwnConfirmation;
   bool certificatesAreExclusive = true, signaturesAreConsistent = true;
   do
   :: d_step { /* The lookup of a new directory, or its timeout. */
        isRunning && right == UNDECIDED;
+       booted = booted | bit(_pid);
        isCandidate = mayBeFirst;
        if
        :: mayInherit -> holdRight()
@@ -120,6 +123,9 @@ active [MACHINE_COUNT] proctype Machine() {
 #ifdef RELEASE_BEFORE_SYNC
        isReleaseUnsynced = true;
 #endif
+#ifndef KEEP_STALE_RELEASE
+       released = (hasConfirmedTakeover -> released & ~bit(_pid) : released);
+#endif
        released = released | bit(recordMachine)
      }
   :: d_step {
@@ -131,8 +137,10 @@ active [MACHINE_COUNT] proctype Machine() {
      }
   :: d_step { /* The operator confirms the takeover. */
        isRunning;
+       booted = booted | bit(_pid);
+       hasConfirmedTakeover = true;
 #ifndef RIGHT_AFTER_TIMEOUT
-       stopped = (bit(MACHINE_COUNT) - 1) & ~bit(_pid);
+       stopped = booted & ~bit(_pid);
 #endif
        holdRight();
        if
@@ -151,6 +159,7 @@ active [MACHINE_COUNT] proctype Machine() {
        released = released & ~bit(_pid);
        isLate = isStarted;
        isCandidate = false;
+       hasConfirmedTakeover = false;
        isReleaseUnsynced = false;
        hasOwnVote = false;
        hasOwnConfirmation = false

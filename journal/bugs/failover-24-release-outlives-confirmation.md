@@ -1,12 +1,17 @@
 # failover-24: a release from before a confirmation gives a second voting right
 
-**Open. Found by** a model that tested the attempt at [failover-22](failover-22-release-lost-at-takeover.md). Spare B missed the release of A.
+**Found by** a model that tested the attempt at [failover-22](failover-22-release-lost-at-takeover.md). Spare B missed the release of A.
 The operator stopped A, confirmed at B, and later failed over to C. A then started in a partition with B, and the epoch had both outcomes (2 of 2 runs).
 
-**Cause.** A confirmation leaves the expected releases valid, so B takes the right a second time. It needs a machine that runs again after the
-operator has confirmed that it is off, which also gives two holders if that machine never released the right.
+**Cause.** A confirmation left the expected releases valid, so B took the right a second time.
 
-**Not attempted.** B cannot just ignore that release: while it holds the right, the release must move the right's date, because A may have voted.
-It could discard the release when it passes the right on.
+**Fix.** A confirmed process discards its expected releases in the commit that passes the right on. It keeps only that of the current record, if the record is newer than
+the confirmation, because the addressee can return the right under it. Until then a release still moves the date of the held right, because A may have voted.
+A restart of a holder has always discarded them.
 
-**Test.** `TestReleaseFromBeforeConfirmationGivesNoSecondRight` is an expected failure.
+**Cost.** If the right passes to a process whose record predates the confirmation, or comes from a slow clock, it cannot return before there is a newer record.
+
+**What remains.** A machine that was confirmed to be off and runs again is still a second holder if it never released the right, or if its release reaches
+another such machine. Neither can learn of the confirmation in a partition. That is a case of [K3](K3-conflicting-votes.md).
+
+**Tests.** `TestReleaseFromBeforeConfirmationGivesNoSecondRight`, `TestConfirmedHolderDiscardsStaleReleasesWithItsRight`, and `KEEP_STALE_RELEASE` in `spec/failover.pml`.

@@ -134,6 +134,56 @@ func TestSecondRecordOfOneVersionPermitsNoReplayOfRelease(t *testing.T) {
 	}
 }
 
+func TestConfirmedHolderDiscardsStaleReleasesWithItsRight(t *testing.T) {
+	const confirmationVersion = 100
+	for _, c := range []struct {
+		name string
+		// The process learns of all versions but the first after the confirmation.
+		versions       []uint64
+		releaseVersion uint64
+		passesRight    bool
+		expectsTaken   bool
+	}{
+		{"held right gets a new date", []uint64{10, 200}, 10, false, true},
+		{"record known at the confirmation", []uint64{10, 200}, 10, true, false},
+		{"earlier record that arrives late", []uint64{10, 20, 200}, 20, true, false},
+		{"right passed under an earlier record", []uint64{10, 20}, 20, true, false},
+		{"record ahead of the clock", []uint64{150}, 150, true, false},
+		{"addressee returns the right", []uint64{10, 200}, 200, true, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			host, now := &silentHost{}, timing.Instant{Wall: time.UnixMilli(confirmationVersion)}
+			config := Config{Key: keyfile.FromSeed([32]byte{}).Identity(), Host: host}
+			config.Right.State = RightMissing
+			signVersion := func(version uint64) *addresstable.Entry {
+				return config.Rules.Sign(config.Key, version, []string{"192.0.2.1:7400"})
+			}
+			detector, err := NewDetector(now, config)
+			require.NoError(t, err)
+			for index, version := range c.versions {
+				host.highest = signVersion(version)
+				if detector.HandleRecordChange(now); index == 0 {
+					detector.ConfirmTakeover(now, true)
+				}
+			}
+			detectors := map[string]*Detector{"running": detector}
+			if c.passesRight {
+				detector.right.releaseRight(&round{record: host.highest, answers: []answer{{nonce: Nonce{1}, path: pathPeer}}})
+				config.Right, config.Nonce = *detector.right.current, Nonce{2}
+				detectors["restarted"], err = NewDetector(now, config)
+				require.NoError(t, err)
+			}
+			now = now.Add(time.Minute)
+			for name, d := range detectors {
+				d.HandleChallenge(now, detector.right.computeRelease(Nonce{}, signVersion(c.releaseVersion)))
+				if right := d.right.current; (right.State == RightHeld) != c.expectsTaken || right.Since.Equal(now.Wall) != c.expectsTaken {
+					t.Errorf("the %s process has the right %+v, but expectsTaken is %t", name, right.VotingRight, c.expectsTaken)
+				}
+			}
+		})
+	}
+}
+
 // stalledHost syncs no own record.
 type stalledHost struct{ silentHost }
 

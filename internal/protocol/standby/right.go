@@ -112,7 +112,7 @@ type rightHolder struct {
 	expectedReleases []uint64
 	// revocableRight is the right that this process has last given up, until it sends the release.
 	revocableRight *StoredRight
-	// usedReleases are those that this process has taken. Two records can have one version, and so one release.
+	// usedReleases are those that this process has taken or discarded. Two records can have one version, and so one release.
 	usedReleases         []uint64
 	replacedVersion      uint64
 	isConfirmedCandidate bool
@@ -120,6 +120,8 @@ type rightHolder struct {
 	// confirmedRecord was the highest at the confirmation.
 	isConfirmed     bool
 	confirmedRecord *addresstable.Entry
+	// confirmedVersion is an upper bound on the versions of the records from before this process's last confirmation, or 0 without one.
+	confirmedVersion uint64
 }
 
 func (h *rightHolder) storeRight(right StoredRight) {
@@ -200,6 +202,20 @@ func (h *rightHolder) takeRelease(challenge uint64) bool {
 	return true
 }
 
+// discardStaleReleases must precede a release under record. A confirmation replaces a release that may still arrive, and would
+// then give a second right. The addressee knows record, so the right never returns under an earlier one.
+func (h *rightHolder) discardStaleReleases(record *addresstable.Entry) {
+	if h.confirmedVersion == 0 {
+		return
+	}
+	currentRelease := h.computeRelease(h.config.Nonce, record)
+	for _, release := range slices.Clone(h.expectedReleases) {
+		if release != currentRelease || record.Stamp().Version <= h.confirmedVersion {
+			h.takeRelease(release)
+		}
+	}
+}
+
 // rejectsRelease reports whether this process lacks the right, and would take a release under record for a replay.
 func (h *rightHolder) rejectsRelease(record *addresstable.Entry) bool {
 	return h.current.State != RightHeld && slices.Contains(h.usedReleases, h.computeRelease(h.config.Nonce, record))
@@ -210,6 +226,7 @@ func (h *rightHolder) releaseRight(r *round) {
 	duplicates := r.listDuplicates(h.config.Nonce)
 	if index := slices.IndexFunc(duplicates, func(a answer) bool { return a.path != pathDirect }); index >= 0 {
 		h.revocableRight = h.current
+		h.discardStaleReleases(r.record)
 		h.dropRight(h.computeRelease(duplicates[index].nonce, r.record))
 	}
 }
@@ -308,6 +325,7 @@ func (d *Detector) ConfirmTakeover(now timing.Instant, hasMetPeers bool) {
 	d.abandonRounds() // they may hold answers from before the other process ended
 	d.right.isConfirmed = true
 	d.right.confirmedRecord = d.config.Host.GetHighestRecord()
+	d.right.confirmedVersion = max(d.right.confirmedRecord.Stamp().Version, computeClockVersion(now))
 	d.sendWithheldRecord()
 	d.obtainRight(now)
 }

@@ -151,9 +151,10 @@ func TestReleaseFromBeforeConfirmationGivesNoSecondRight(t *testing.T) {
 	requireRightState(t, standby.RightMissing, spare)
 	isolateHosts(w, third)
 	old.Start()
-	var violation error
 	if w.RunUntil(w.Now().Add(2*time.Minute), func() bool { return third.mayVote() && (old.mayVote() || spare.mayVote()) }) {
-		violation = errors.New("two machines have the voting right")
+		t.Fatal("two machines have the voting right")
 	}
-	require.KnownBug(t, "failover-24", violation)
+	w.Network.Heal()
+	w.RunFor(2 * G7Timeout)
+	requireOneVoter(t, []*Host{old, spare, third})
 }
