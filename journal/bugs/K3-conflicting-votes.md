@@ -22,6 +22,9 @@ Such a spare has the same files, and gets the same answers, as a validator that 
 registry and a new network. Giving the right only to an unused key would close both, but every node of `docs/deployment.md` reads its key from
 a read-only directory, and would not vote until its operator confirmed. Not tried: a record without addresses, which earlier releases reject.
 
+A holder that runs again after the operator has confirmed that it is off keeps its right, while it cannot reach the spare.
+If its peers lack the spare's record, it cannot tell that from a plain restart. `TestHolderThatReturnsAfterConfirmationOfSpareLacksRight` is an expected failure.
+
 **Suspected** by a model that read the code:
 
 | Case | Result | Test |

@@ -15,6 +15,9 @@ more than the right's age at `ceremony_start`.
 A restart with a provisional date ends the votes in a running ceremony. If the clock is still slow after a restart, its lag counts twice.
 False clocks of half of the peers can make the date provisional, or an hour too late. The database has the new bucket `voting_right_time`.
 
+**Open.** `TestRestartWithUnchangedClockKeepsDateOfRight` shows both losses at a restart as expected failures. An earlier date would be unsafe, because the new process
+cannot know whether its clock was corrected during the restart.
+
 A model that tested this fix lost votes at a plain restart, with two peers or before the first tick. Two clocks now suffice, because their upper median
 also withstands one false clock, and they count as soon as they are known: `TestTwoPeersDateRightAtOnce`.
 

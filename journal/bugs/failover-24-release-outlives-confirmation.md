@@ -12,6 +12,8 @@ A restart of a holder has always discarded them.
 **Cost.** If the right passes to a process whose record predates the confirmation, or comes from a slow clock, it cannot return before there is a newer record.
 
 **What remains.** A machine that was confirmed to be off and runs again is still a second holder if it never released the right, or if its release reaches
-another such machine. Neither can learn of the confirmation in a partition. That is a case of [K3](K3-conflicting-votes.md).
+another such machine. A partition can hide the confirmation from both. That is a case of [K3](K3-conflicting-votes.md).
+Its late release also ends the spare's votes in a running ceremony: `TestReleaseFromBeforeConfirmationKeepsDateOfRight` is an expected failure.
+A release carries no time, so the spare cannot tell whether A voted after the confirmation.
 
 **Tests.** `TestReleaseFromBeforeConfirmationGivesNoSecondRight`, `TestConfirmedHolderDiscardsStaleReleasesWithItsRight`, and `KEEP_STALE_RELEASE` in `spec/failover.pml`.

@@ -8,6 +8,8 @@
 
 **Second cause**, found by a model that tested this fix. Two of seven confirmed and restarted, which ended their count. A third counted them as older, and so
 reached neither limit among five. A confirmed candidate now [stays one](launch-2-confirmation-ends-candidacy.md) after a restart.
-By reading, confirmations before the first peer's message still have this effect until a sixth validator starts.
+
+**Open.** Confirmations before the first peer's message still have this effect: `TestCandidateCountsDirectoriesConfirmedBeforeTheirFirstPeer` is an expected failure.
+Their records look like those of an established network, in which a candidate must not become the first.
 
 **Tests.** `TestEarlyConfirmationsCostNewNetworkNoVote`, `TestCandidateCountsRestartedConfirmedDirectories`.

@@ -9,6 +9,7 @@ it may be a restore's, of a backup from before the directory voted. `RESTORE_KEE
 
 The state is stored, in the bucket `confirmed_candidate`, so it survives a restart.
 
-**What remains.** The right still counts from the confirmation if the node had published no record.
+**What remains.** The right still counts from the confirmation if the node had published no record:
+`TestDirectoryConfirmedBeforeItsFirstRecordProvesToBeFirst` is an expected failure. No fix was attempted, because a confirmed empty directory is also the runbook's restore without a backup.
 
 **Tests.** `TestEarlyConfirmationsCostNewNetworkNoVote`, `TestRestartedConfirmedCandidateProvesToBeFirst`; `TestRestoredBackupOfCandidateIsNotFirst` guards the other direction.

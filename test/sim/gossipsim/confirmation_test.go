@@ -1,6 +1,7 @@
 package gossipsim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -254,4 +255,61 @@ func TestCandidateCountsRestartedConfirmedDirectories(t *testing.T) {
 	}
 	startHostsAtInterval(w, time.Minute, w.Hosts[:5])
 	requireFirstRight(t, w.Hosts[:5]...)
+}
+
+func TestCandidateCountsDirectoriesConfirmedBeforeTheirFirstPeer(t *testing.T) {
+	checkLaunch := func(t *testing.T, isConfirmed bool) error {
+		w := newCheckedWorld(t, 7)
+		for _, host := range w.Hosts[:2] {
+			if host.Start(); isConfirmed {
+				host.callProcess((*process).ConfirmTakeover)
+			}
+		}
+		w.RunFor(time.Minute)
+		startHostsAtInterval(w, time.Minute, w.Hosts[2:5])
+		if !w.Hosts[2].mayVote() {
+			return errors.New("the third validator lacks the voting right although five of seven run")
+		}
+		return nil
+	}
+	t.Run("unconfirmed", func(t *testing.T) {
+		require.NoError(t, checkLaunch(t, false))
+	})
+	t.Run("confirmed", func(t *testing.T) {
+		require.KnownBug(t, "launch-1", checkLaunch(t, true))
+	})
+}
+
+func TestDirectoryConfirmedBeforeItsFirstRecordProvesToBeFirst(t *testing.T) {
+	checkLaunch := func(t *testing.T, confirmationDelay time.Duration, expected standby.RightState) error {
+		w := newCheckedWorld(t, 10)
+		host := w.Hosts[1]
+		startHostsAtInterval(w, 0, w.Hosts[:2])
+		w.RunFor(confirmationDelay)
+		requireRightState(t, expected, host)
+		host.callProcess((*process).ConfirmTakeover)
+		startHostsAtInterval(w, 5*time.Second, w.Hosts[2:])
+		requireRightState(t, standby.RightHeld, host)
+		return checkVotesInEveryCeremony(host)
+	}
+	t.Run("after the record", func(t *testing.T) {
+		require.NoError(t, checkLaunch(t, time.Minute, standby.RightMissing))
+	})
+	t.Run("before the record", func(t *testing.T) {
+		require.KnownBug(t, "launch-2", checkLaunch(t, 10*time.Second, standby.RightUndecided))
+	})
+}
+
+func TestHolderThatReturnsAfterConfirmationOfSpareLacksRight(t *testing.T) {
+	w, old := startColdNetwork(t)
+	spare := replaceWithSkewedSpare(old, 0)
+	runConfirmation(spare)
+	requireRightState(t, standby.RightHeld, spare)
+	isolateHosts(w, spare)
+	old.Start()
+	var violation error
+	if w.RunUntil(w.Now().Add(2*time.Minute), func() bool { return old.mayVote() && spare.mayVote() }) {
+		violation = errors.New("two machines have the voting right")
+	}
+	require.KnownBug(t, "K3", violation)
 }

@@ -92,9 +92,10 @@ func TestRightSurvivesReturnOfNameDuringRelease(t *testing.T) {
 	}
 }
 
-func TestReleaseSurvivesTakeoverWhileAddresseeIsCutOff(t *testing.T) {
-	w, old := startColdNetwork(t)
-	spare := w.AddHost(old.Validator)
+// takeOverDuringRelease leaves old active without the right, and spare isolated without the release.
+func takeOverDuringRelease(t *testing.T) (w *World, old, spare *Host) {
+	w, old = startColdNetwork(t)
+	spare = w.AddHost(old.Validator)
 	spare.Start()
 	w.RunUntil(w.Now().Add(time.Minute), func() bool { return !old.mayVote() })
 	isolateHosts(w, spare)
@@ -102,6 +103,25 @@ func TestReleaseSurvivesTakeoverWhileAddresseeIsCutOff(t *testing.T) {
 	startHostsAtInterval(w, time.Minute, []*Host{old})
 	requireStandbyWithin(t, old, false, 0)
 	requireRightState(t, standby.RightMissing, old, spare)
+	return w, old, spare
+}
+
+func TestUndeliveredReleaseGivesNoRightBesideConfirmedThirdMachine(t *testing.T) {
+	w, old, spare := takeOverDuringRelease(t)
+	spare.Stop(false)
+	third := w.AddHost(old.Validator)
+	third.Start()
+	runConfirmation(third)
+	requireRightState(t, standby.RightHeld, third)
+	isolateHosts(w, third)
+	spare.Start()
+	if w.RunUntil(w.Now().Add(2*time.Minute), func() bool { return old.mayVote() || spare.mayVote() }) {
+		t.Error("a second machine has the voting right")
+	}
+}
+
+func TestReleaseSurvivesTakeoverWhileAddresseeIsCutOff(t *testing.T) {
+	w, old, spare := takeOverDuringRelease(t)
 	w.Network.Heal()
 	w.RunFor(2 * G7Timeout)
 	var violation error
@@ -133,9 +153,10 @@ func TestReturningHolderWithAutomaticAddressKeepsRight(t *testing.T) {
 	}
 }
 
-func TestReleaseFromBeforeConfirmationGivesNoSecondRight(t *testing.T) {
-	w, old := startColdNetwork(t)
-	spare, third := w.AddHost(old.Validator), w.AddHost(old.Validator)
+// confirmAfterLostRelease leaves old stopped with an undelivered release, and spare confirmed.
+func confirmAfterLostRelease(t *testing.T) (w *World, old, spare *Host) {
+	w, old = startColdNetwork(t)
+	spare = w.AddHost(old.Validator)
 	spare.Start()
 	w.RunUntil(w.Now().Add(time.Minute), func() bool { return !old.mayVote() })
 	isolateHosts(w, spare)
@@ -145,6 +166,19 @@ func TestReleaseFromBeforeConfirmationGivesNoSecondRight(t *testing.T) {
 	spare.callProcess((*process).ConfirmTakeover)
 	w.RunFor(time.Minute)
 	requireRightState(t, standby.RightHeld, spare)
+	return w, old, spare
+}
+
+func TestReleaseFromBeforeConfirmationKeepsDateOfRight(t *testing.T) {
+	w, old, spare := confirmAfterLostRelease(t)
+	expected := spare.process.GetVotingRight().Since
+	startHostsAtInterval(w, time.Minute, []*Host{old})
+	require.KnownBug(t, "failover-24", checkDateOfRight(t, spare, expected))
+}
+
+func TestReleaseFromBeforeConfirmationGivesNoSecondRight(t *testing.T) {
+	w, old, spare := confirmAfterLostRelease(t)
+	third := w.AddHost(old.Validator)
 	third.Start()
 	w.RunFor(time.Minute)
 	requireRightState(t, standby.RightHeld, third)

@@ -1,10 +1,12 @@
 package gossipsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 func restartWithSkew(host *Host, skew time.Duration) {
@@ -108,4 +110,32 @@ func TestTwoPeersDateRightAtOnce(t *testing.T) {
 	w.RunFor(time.Second)
 	restartWithSkew(holder, 0)
 	requireRightSince(t, holder, confirmedAt)
+}
+
+func checkDateOfRight(t *testing.T, holder *Host, expected time.Time) error {
+	t.Helper()
+	requireRightState(t, standby.RightHeld, holder)
+	if shift := holder.process.GetVotingRight().Since.Sub(expected); shift > time.Second {
+		return fmt.Errorf("the date of the right has moved forward by %v", shift)
+	}
+	return nil
+}
+
+func TestRestartWithUnchangedClockKeepsDateOfRight(t *testing.T) {
+	checkRestart := func(t *testing.T, skew time.Duration, isIsolated bool) error {
+		w, old := startColdNetwork(t)
+		spare := replaceWithSkewedSpare(old, skew)
+		if isIsolated {
+			isolateHosts(w, spare)
+		}
+		expected := runConfirmation(spare).Add(skew)
+		requireRightSince(t, spare, expected)
+		w.Network.Heal()
+		restartWithSkew(spare, skew)
+		w.RunFor(time.Minute)
+		return checkDateOfRight(t, spare, expected)
+	}
+	t.Run("dated right", func(t *testing.T) { require.NoError(t, checkRestart(t, 0, false)) })
+	t.Run("slow clock", func(t *testing.T) { require.KnownBug(t, "failover-16", checkRestart(t, -30*time.Second, false)) })
+	t.Run("provisional date", func(t *testing.T) { require.KnownBug(t, "failover-16", checkRestart(t, 0, true)) })
 }
