@@ -348,9 +348,11 @@ type BeaconLastRound struct {
 	// The number of the epoch that causes this end, or the frame's epoch if the sender holds none.
 	Successor uint64 `protobuf:"varint,1,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The epoch ends at the highest round that any node holds, so the frame's round is only a lower bound.
-	IsLowerBound  bool `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLowerBound bool `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
+	// The number of the chain-paced epoch that causes a lower bound, or 0 if the sender holds none. successor is then the active epoch.
+	ChainPacedEpoch uint64 `protobuf:"varint,3,opt,name=chain_paced_epoch,json=chainPacedEpoch,proto3" json:"chain_paced_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BeaconLastRound) Reset() {
@@ -395,6 +397,13 @@ func (x *BeaconLastRound) GetIsLowerBound() bool {
 		return x.IsLowerBound
 	}
 	return false
+}
+
+func (x *BeaconLastRound) GetChainPacedEpoch() uint64 {
+	if x != nil {
+		return x.ChainPacedEpoch
+	}
+	return 0
 }
 
 // BeaconRelayedPartial is another member's partial signature, which the sender has verified.
@@ -521,10 +530,11 @@ const file_beacon_proto_rawDesc = "" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12/\n" +
 	"\x13unconnected_members\x18\x02 \x01(\fR\x12unconnectedMembers\"*\n" +
 	"\x12BeaconHighestRound\x12\x14\n" +
-	"\x05below\x18\x01 \x01(\x04R\x05below\"U\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\"\x81\x01\n" +
 	"\x0fBeaconLastRound\x12\x1c\n" +
 	"\tsuccessor\x18\x01 \x01(\x04R\tsuccessor\x12$\n" +
-	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\"U\n" +
+	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\x12*\n" +
+	"\x11chain_paced_epoch\x18\x03 \x01(\x04R\x0fchainPacedEpoch\"U\n" +
 	"\x14BeaconRelayedPartial\x12\x1f\n" +
 	"\vshare_index\x18\x01 \x01(\rR\n" +
 	"shareIndex\x12\x1c\n" +

@@ -17,6 +17,10 @@
 its active epoch: it names that epoch, or has answered a request for its last round. `TestMembersThatLackTheSuccessorConfirmNoEnd` is the former expected failure.
 That costs up to two more requests per member until it has answered. A node that reaches only members without those epochs replies 503, and signs no missed round.
 
+**Third fix.** A simulation for ends-9 showed that a committee which had all skipped the cancelled epoch never signed the rounds after its confirmed end. Its members
+had no connection to `f+1` members of the active epoch, and no later round could exist. For 10 minutes after any peer states a later end, a member's requests now dial the committees.
+The rounds can wait 5 minutes for the next request, and a malicious peer can cause those dials with every request. `TestCommitteeThatSkippedAnEpochFollowsItsCancellation` fails without it.
+
 **Still open.** The node and all members that it reaches hold the later epochs, and lack only the cancellation.
 `TestNodeThatReachesOnlyMembersWithoutACancellationReportsTheTrueEnd` is the expected failure. Take a second run in which the chain cancels nothing, and the unreachable
 nodes have stopped. The node receives the same input in both, so it gives the same reply, and in the second run the confirmed end is true and later rounds must be 404.

@@ -40,6 +40,8 @@ type endState struct {
 	// hadLaterRound means that this node held a round after confirmedRound at the confirmation.
 	hadLaterRound bool
 	requests      backoff
+	// recheckUntil is set when any peer states an end after confirmedRound. It covers at least two requests.
+	recheckUntil time.Duration
 	// onTimeAt is armed while the peers' clocks are before the end.
 	onTimeAt timing.Deadline
 }
@@ -78,6 +80,12 @@ func (e *epochState) mayEndLater() bool {
 
 // needsStatements reports whether the members' statements can change the epoch's last round.
 func (e *epochState) needsStatements() bool { return e.isEndUnconfirmed() || e.mayEndLater() }
+
+// needsCommitteeDials reports whether the requests for statements also go to unconnected members. After a confirmation they
+// do so only on a sign of a later end: if too few members know that end to sign a round, no round shows it.
+func (e *epochState) needsCommitteeDials(now time.Duration) bool {
+	return e.isEndUnconfirmed() || (now < e.end.recheckUntil && e.mayEndLater())
+}
 
 // getLastRound returns the last round that members sign. Later ones exist if the end was once later.
 func (e *epochState) getLastRound() uint64 {
@@ -139,7 +147,7 @@ func (f *endFinder) advanceRequests(e *epochState) {
 		}
 		for _, committee := range f.listCommittees(e) {
 			routes = append(routes, f.peers.listMembers(committee, true)...)
-			if state.attemptCount >= firstProbeAttempt && e.isEndUnconfirmed() {
+			if state.attemptCount >= firstProbeAttempt && e.needsCommitteeDials(f.now.Monotonic) {
 				f.dialCommittee(e, committee)
 			}
 		}
@@ -261,7 +269,20 @@ func (f *endFinder) computeStatement(e *epochState) statedEnd {
 	if index := slices.IndexFunc(f.rounds.epochs, e.isEndedBy); index >= 0 {
 		end.successor = f.rounds.epochs[index].Number
 	}
+	if end.isLowerBound {
+		end.chainPacedEpoch = f.findChainPacedSuccessor(e)
+	}
 	return end
+}
+
+// findChainPacedSuccessor returns the number of the chain-paced epoch that ends e in this node's plan, or 0.
+func (f *endFinder) findChainPacedSuccessor(e *epochState) uint64 {
+	for _, later := range f.listLaterEpochs(e) {
+		if later.IsEligible() && later.IsChainPaced() && (e.End.IsZero() || e.end.isPreempted) {
+			return later.Number
+		}
+	}
+	return 0
 }
 
 // isEndedBy reports whether other is the cause of the epoch's last round.
@@ -293,18 +314,27 @@ func (f *endFinder) publishStatement(e *epochState) {
 }
 
 func (f *endFinder) sendStatement(e *epochState, end statedEnd, routes ...Route) {
-	f.outbox.sendMessage(routes, Message{Key: Key{e.Number, end.lastRound}, Kind: KindLastRound, Successor: end.successor, IsLowerBound: end.isLowerBound})
+	f.outbox.sendMessage(routes, Message{
+		Key: Key{e.Number, end.lastRound}, Kind: KindLastRound,
+		Successor: end.successor, IsLowerBound: end.isLowerBound, ChainPacedEpoch: end.chainPacedEpoch,
+	})
 }
 
 func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, message Message) {
 	f.outbox.chargePeer(peer, requestCost)
 	lastRound := message.Round
-	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor, message.IsLowerBound})
+	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor, message.IsLowerBound, message.ChainPacedEpoch})
 	for _, other := range f.rounds.epochs {
 		f.recordHeldEpoch(other, peer, e.Number)
 	}
 	f.recordHeldEpoch(e, peer, message.Successor)
-	if lastRound == math.MaxUint64 || !e.needsStatements() || !e.end.holdsLaterEpoch[peer] {
+	if lastRound == math.MaxUint64 || !e.needsStatements() {
+		return
+	}
+	if e.isMember && e.mayEndLater() && !message.IsLowerBound && lastRound > e.getLastRound() {
+		e.end.recheckUntil = f.now.Monotonic + 2*maxEndRetryDelay
+	}
+	if !e.end.holdsLaterEpoch[peer] {
 		return
 	}
 	if successor := f.rounds.findEpoch(message.Successor); successor != nil && successor.IsCancelled {

@@ -57,6 +57,8 @@ type Message struct {
 	Successor uint64
 	// IsLowerBound means that the epoch of KindLastRound ends at the highest round on any node, and Round is the sender's.
 	IsLowerBound bool
+	// ChainPacedEpoch is the number of the epoch that causes IsLowerBound, or 0 if the sender holds none.
+	ChainPacedEpoch uint64
 	// Rounds is the list of KindSyncQuery and KindSyncedRounds.
 	Rounds []uint64
 }
@@ -91,6 +93,7 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 		message.Kind = KindLastRound
 		message.Successor = payload.LastRound.GetSuccessor()
 		message.IsLowerBound = payload.LastRound.GetIsLowerBound()
+		message.ChainPacedEpoch = payload.LastRound.GetChainPacedEpoch()
 	case *wire.BeaconFrame_RelayedPartial:
 		shareIndex := payload.RelayedPartial.GetShareIndex()
 		if shareIndex == 0 || shareIndex > chain.MaxCommitteeSize {
@@ -135,7 +138,8 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	case KindLastRoundRequest:
 		frame.Payload = &wire.BeaconFrame_LastRoundRequest{LastRoundRequest: true}
 	case KindLastRound:
-		frame.Payload = &wire.BeaconFrame_LastRound{LastRound: &wire.BeaconLastRound{Successor: m.Successor, IsLowerBound: m.IsLowerBound}}
+		lastRound := &wire.BeaconLastRound{Successor: m.Successor, IsLowerBound: m.IsLowerBound, ChainPacedEpoch: m.ChainPacedEpoch}
+		frame.Payload = &wire.BeaconFrame_LastRound{LastRound: lastRound}
 	case KindRelayedPartial:
 		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.ShareIndex), Signature: m.Signature[:]}
 		frame.Payload = &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}

@@ -25,6 +25,7 @@ const (
 type statedEnd struct {
 	lastRound, successor uint64
 	isLowerBound         bool
+	chainPacedEpoch      uint64
 }
 
 // unknownEnd is the statement of a node that is certain of no end.
@@ -187,9 +188,10 @@ func (f *endFinder) listLaterEpochs(e *epochState) []*epochState {
 // covers it only with its first verified round, which supersedes e, or with its cancellation.
 func (f *endFinder) getLimit(e *epochState, end statedEnd) uint64 {
 	// A lower bound names the active epoch, and its cause may be a chain-paced one in between. If this node holds a cancelled
-	// one, the author may only lack that cancellation.
+	// one, the author may only lack that cancellation, so it must name a cause that this node lacks.
 	isCancelledChainPaced := func(later *epochState) bool { return later.IsCancelled && later.IsChainPaced() }
-	if end.isLowerBound && e.mayLackInsertedEpoch() && !slices.ContainsFunc(f.listLaterEpochs(e), isCancelledChainPaced) {
+	lacksCause := end.chainPacedEpoch != 0 && f.rounds.findEpoch(end.chainPacedEpoch) == nil
+	if end.isLowerBound && e.mayLackInsertedEpoch() && (lacksCause || !slices.ContainsFunc(f.listLaterEpochs(e), isCancelledChainPaced)) {
 		return end.lastRound
 	}
 	successor := f.rounds.findEpoch(end.successor)
@@ -208,7 +210,11 @@ func (f *endFinder) updateNonMemberEnd(e *epochState) {
 	for _, link := range f.peers.ListLinks() {
 		isDialed[link.Peer] = isDialed[link.Peer] || link.IsOutbound
 	}
-	type tally struct{ peerCount, dialedCount, unansweredCount int }
+	type tally struct {
+		peerCount, dialedCount, unansweredCount int
+		// chainPacedEpoch is 0 unless all dialed peers of the tally name it.
+		chainPacedEpoch uint64
+	}
 	tallies, dialedCount, dialedNonMemberCount := map[statedEnd]tally{}, 0, 0
 	for peer, isOutbound := range isDialed {
 		if isOutbound {
@@ -221,18 +227,27 @@ func (f *endFinder) updateNonMemberEnd(e *epochState) {
 			dialedNonMemberCount++
 		}
 		if statement := c.statements[peer]; statement != nil {
-			votes := tallies[statement.statedEnd]
+			// A peer that has skipped the chain-paced epoch agrees on the end without naming it.
+			end := statement.statedEnd
+			end.chainPacedEpoch = 0
+			votes := tallies[end]
 			votes.peerCount++
 			votes.unansweredCount = max(votes.unansweredCount, statement.unansweredCount)
 			if isOutbound {
+				if votes.dialedCount == 0 {
+					votes.chainPacedEpoch = statement.chainPacedEpoch
+				} else if votes.chainPacedEpoch != statement.chainPacedEpoch {
+					votes.chainPacedEpoch = 0
+				}
 				votes.dialedCount++
 			}
-			tallies[statement.statedEnd] = votes
+			tallies[end] = votes
 		}
 	}
 	for end, votes := range tallies {
 		isMajority := votes.peerCount > max(len(isDialed)/2, minDialedFaultLimit) && votes.dialedCount > dialedCount/2
 		if isMajority && votes.dialedCount == dialedNonMemberCount {
+			end.chainPacedEpoch = votes.chainPacedEpoch
 			c.nonMemberEnd = endStatement{end, votes.unansweredCount}
 		}
 	}
