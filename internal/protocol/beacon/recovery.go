@@ -13,53 +13,85 @@ import (
 // rounds on its peers' statements, and can record neither them nor its crash. So after every start, an absent round may
 // exist until enough peers have stated a lower highest round. The zero value means that none is lost.
 type recoveryState struct {
-	maxLostRound uint64
-	// These hold the first highest round that each peer has stated to this process.
-	memberRounds, dialedPeerRounds map[chain.ValidatorID]uint64
+	// storedRound is the highest round on the disk at the start.
+	storedRound          uint64
+	members, dialedPeers roundBound
+}
+
+// roundBound is the upper bound that the statements of one group of peers put on an epoch's rounds.
+type roundBound struct {
+	maxRound uint64
+	// statedRounds holds the first highest round that each peer has stated to this process.
+	statedRounds map[chain.ValidatorID]uint64
 }
 
 func newRecoveryState(e *epochState, wall time.Time) recoveryState {
-	state := recoveryState{math.MaxUint64, map[chain.ValidatorID]uint64{}, map[chain.ValidatorID]uint64{}}
+	maxRound := uint64(math.MaxUint64)
 	if !e.IsChainPaced() {
-		state.maxLostRound = e.getDueRound(wall)
+		maxRound = e.getDueRound(wall)
 	}
-	return state
+	return recoveryState{
+		storedRound: e.Rounds.GetHighest(),
+		members:     roundBound{maxRound, map[chain.ValidatorID]uint64{}},
+		dialedPeers: roundBound{maxRound, map[chain.ValidatorID]uint64{}},
+	}
 }
 
-// getMaxLostRound returns 0 when this node has reached the bound, because backfill then finds the lower rounds.
-func (e *epochState) getMaxLostRound() uint64 {
-	isOnlyMember := e.isMember && len(e.Announcement.Members) == 1
-	if isOnlyMember || e.Rounds.GetHighest() >= e.recovery.maxLostRound {
+// getMaxLostRound returns 0 when this node has reached the bound, because backfill then finds the lower rounds. The dialed
+// peers count only if isReceivingRounds, because otherwise they may be cut off from the holders together with this node.
+func (e *epochState) getMaxLostRound(isReceivingRounds bool) uint64 {
+	maxRound := e.recovery.members.maxRound
+	if isReceivingRounds {
+		maxRound = min(maxRound, e.recovery.dialedPeers.maxRound)
+	}
+	if e.countRequiredStatements() == 0 || e.Rounds.GetHighest() >= maxRound {
 		return 0
 	}
-	return e.recovery.maxLostRound
+	return maxRound
 }
 
-// recordHighestRound mirrors handleStatement. All members but f include one of the f+1 whose statements served a round.
+// isReceivingRounds reports whether the active epoch's highest round shows that its signers reach this node. A chain-paced
+// round has no time, so it must reach the members' bound, or be new both to this process and to most dialed peers.
+func (t *roundTable) isReceivingRounds(wall time.Time) bool {
+	return slices.ContainsFunc(t.epochs, func(e *epochState) bool {
+		switch {
+		case !e.IsActive:
+			return false
+		case e.IsChainPaced():
+			return e.getMaxLostRound(false) == 0 || e.Rounds.GetHighest() > max(e.recovery.storedRound, e.recovery.dialedPeers.maxRound)
+		}
+		return e.Rounds.GetHighest() >= max(e.getDueRound(wall.Add(-FetchTimeout)), 1)
+	})
+}
+
+// countRequiredStatements returns how many other members make all members but f.
+func (e *epochState) countRequiredStatements() int {
+	count := len(e.Announcement.Members) - e.Announcement.FaultLimit()
+	if e.isMember {
+		count--
+	}
+	return count
+}
+
+// recordHighestRound mirrors handleStatement. All members but f include an honest one of the 2f+1 whose statements served a round.
 func (t *syncTable) recordHighestRound(e *epochState, peer chain.ValidatorID, round uint64) {
-	state := &e.recovery
-	if e.getMaxLostRound() == 0 {
-		*state = recoveryState{}
+	if e.getMaxLostRound(false) == 0 {
 		return
 	}
 	if e.Announcement.ShareIndex(peer) != 0 {
-		requiredCount := len(e.Announcement.Members) - e.Announcement.FaultLimit()
-		if e.isMember {
-			requiredCount--
-		}
-		state.addStatement(state.memberRounds, peer, round, requiredCount)
+		e.recovery.members.addStatement(peer, round, e.countRequiredStatements())
 	}
-	if isDialed, faultLimit := t.findDialedWitnesses(e); isDialed[peer] {
-		state.addStatement(state.dialedPeerRounds, peer, round, faultLimit+1)
+	if isDialed, faultLimit := t.findDialedWitnesses(e); isDialed[peer] && e.getMaxLostRound(true) != 0 {
+		e.recovery.dialedPeers.addStatement(peer, round, faultLimit+1)
 	}
 }
 
-// addStatement lowers maxLostRound to a round that requiredCount of the stated rounds do not exceed.
-func (s *recoveryState) addStatement(rounds map[chain.ValidatorID]uint64, peer chain.ValidatorID, round uint64, requiredCount int) {
-	if _, found := rounds[peer]; !found {
-		rounds[peer] = round
+// addStatement lowers maxRound to a round that requiredCount of the stated rounds do not exceed.
+func (b *roundBound) addStatement(peer chain.ValidatorID, round uint64, requiredCount int) {
+	if _, found := b.statedRounds[peer]; !found {
+		b.statedRounds[peer] = round
 	}
-	if len(rounds) >= requiredCount {
-		s.maxLostRound = min(s.maxLostRound, slices.Sorted(maps.Values(rounds))[requiredCount-1])
+	if len(b.statedRounds) >= requiredCount {
+		b.maxRound = min(b.maxRound, slices.Sorted(maps.Values(b.statedRounds))[requiredCount-1])
 	}
 }

@@ -73,7 +73,7 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 		IsChainPaced:  e.IsChainPaced(),
 		DueRound:      min(e.getDueRound(now.Wall), e.getLastRound()),
 		LastRound:     e.getLastRound(),
-		MaxLostRound:  e.getMaxLostRound(),
+		MaxLostRound:  e.getMaxLostRound(m.rounds.isReceivingRounds(now.Wall)),
 		NewestRound:   m.syncs.findNewestServed(e, now.Wall),
 		Threshold:     e.Announcement.Threshold,
 		IsSigner:      e.canSign(1),

@@ -1,11 +1,12 @@
 package beaconsim
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -85,18 +86,25 @@ func TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk(t *testing.T) {
 		requireMaxLostRound(func(round uint64) bool { return round >= key.Round })
 		w.partition(nil)
 		require.NoError(t, w.run(2*time.Second))
+		if count := countNodes(stalled, func(n *node) bool { return n.hasRound(key) }); count != len(stalled) {
+			t.Fatalf("%d of %d nodes hold round %d after the heal", count, len(stalled), key.Round)
+		}
+		w.startEpoch(members, time.Second)
+		require.NoError(t, w.run(2*time.Second))
 		requireMaxLostRound(func(round uint64) bool { return round == 0 })
 	}
 }
 
-func TestServedRoundIsNotDeniedAmongPeersThatLackIt(t *testing.T) {
-	w := newWorld(1, sim.Counters{}, 16)
+// restartAmongLaggingPeers lets a non-member serve round 1 with a stalled disk, crash, and return in a partition that lacks the round.
+func restartAmongLaggingPeers(t *testing.T) (w *world, epoch *chainEpoch, stalled *node, lagging []*node) {
+	t.Helper()
+	w = newWorld(1, sim.Counters{}, 16)
 	stalled, holders, lagging, members := w.nodes[0], w.nodes[1:5], w.nodes[5:9], w.nodes[9:]
 	for index, peer := range slices.Concat(holders, lagging) {
 		w.addLink(stalled, peer, false)
 		w.addLink(peer, members[index%len(members)], true)
 	}
-	epoch := w.startChainPacedEpoch(members)
+	epoch = w.startChainPacedEpoch(members)
 	w.partition(lagging)
 	require.NoError(t, w.run(time.Minute))
 	stalled.stallCount++
@@ -111,11 +119,68 @@ func TestServedRoundIsNotDeniedAmongPeersThatLackIt(t *testing.T) {
 	stalled.stallCount--
 	stalled.start()
 	require.NoError(t, w.run(time.Minute))
-	status, err := stalled.process.service.GetEpochStatus(epoch.Number)
+	return w, epoch, stalled, lagging
+}
+
+// checkRoundMayExist returns an error if n lacks the round of key, and would reply 404 for it as unreleased or after the end.
+func (n *node) checkRoundMayExist(t *testing.T, key beacon.Key) error {
+	t.Helper()
+	status, err := n.process.service.GetEpochStatus(key.Epoch)
 	require.NoError(t, err)
-	var violation error
-	if !stalled.hasRound(epoch.getKey(1)) && status.MaxLostRound == 0 {
-		violation = errors.New("the node lacks the served round 1, and excludes that it exists")
+	if !n.hasRound(key) && max(status.DueRound, status.UnconfirmedRound, status.MaxLostRound) < key.Round {
+		return fmt.Errorf("status %+v of node %d excludes round %d", status, n.index, key.Round)
 	}
-	require.KnownBug(t, "storage-2", violation)
+	return nil
+}
+
+func TestServedRoundIsNotDeniedAmongPeersThatLackIt(t *testing.T) {
+	for _, period := range []time.Duration{chainPaced, time.Second} {
+		w, epoch, stalled, lagging := restartAmongLaggingPeers(t)
+		require.NoError(t, stalled.checkRoundMayExist(t, epoch.getKey(1)))
+
+		// The node has no link to a member of epoch, so only its dialed peers can exclude round 2.
+		w.partition(nil)
+		if next := w.startEpoch(lagging, period); period == chainPaced {
+			w.adopted = next
+			w.finalizeBlocks(1)
+		}
+		require.NoError(t, w.run(deliveryTimeout))
+		if !stalled.hasRound(epoch.getKey(1)) || stalled.checkRoundMayExist(t, epoch.getKey(2)) == nil {
+			t.Fatalf("with period %s, the node lacks round 1 or does not exclude round 2", period)
+		}
+	}
+}
+
+func TestServedRoundIsNotDeniedBesideAnotherBeacon(t *testing.T) {
+	w, epoch, stalled, lagging := restartAmongLaggingPeers(t)
+	w.requireDelay(t, w.startEpoch(lagging, time.Second), 1, []*node{stalled}, deliveryTimeout)
+	require.KnownBug(t, "storage-2", stalled.checkRoundMayExist(t, epoch.getKey(1)))
+}
+
+// One member states a sync of round 1, and after the crash that it holds no round. The only honest holder is then cut off.
+func TestFalseStatementsHideNoServedRound(t *testing.T) {
+	w, members := newLinkedWorld(4, 4)
+	stalled, holder, malicious, lagging := members[0], members[1], members[2], members[3]
+	key := w.startChainPacedEpoch(members).getKey(1)
+	w.corruptNode(malicious, strategy{"false sync and highest round", func(*node, *chainEpoch, uint64) []beacon.Message {
+		return []beacon.Message{
+			{Key: beacon.Key{Epoch: key.Epoch}, Kind: beacon.KindSyncedRounds, Rounds: []uint64{key.Round}},
+			{Key: beacon.Key{Epoch: key.Epoch}, Kind: beacon.KindHighestRound},
+		}
+	}}, time.Second)
+	w.partition([]*node{lagging})
+	stalled.stallCount++
+	require.NoError(t, w.runBlocks(1, deliveryTimeout))
+	if !holder.hasRound(key) {
+		t.Fatal("round 1 was not produced")
+	}
+	stalled.crash()
+	stopChainNodes(members)
+	w.partition([]*node{holder})
+	stalled.stallCount--
+	stalled.start()
+	require.NoError(t, w.run(time.Minute))
+	if _, wasServed := stalled.served[key]; wasServed {
+		require.NoError(t, stalled.checkRoundMayExist(t, key))
+	}
 }
