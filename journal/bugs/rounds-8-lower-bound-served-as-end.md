@@ -4,5 +4,9 @@
 - **Symptom:** Two of four members and a validator missed rounds 6 to 28 of a clock-paced epoch with a chain-paced successor, and returned in one partition.
   They replied 404 for round 28 until the heal.
 - **Cause:** Such an epoch ends at the node's highest round, and `f+1` dialed peers that had missed the same rounds ended the 503 after the start.
-- **Not fixed.** No fix was tried. A 503 until all members but `f` have stated their highest round would be permanent once the committee has left.
-- **Test:** `TestNodesThatMissedTheLastRoundsDoNotDenyThem` is the expected failure.
+- **Fix:** `beacon/unscheduled_end.go`. A round above the node's highest, and due when the node first held the epoch as retired, is 503 until all members but `f`
+  have stated no higher round. They include one of its `t` signers. Dialed peers do not count, and the rule also covers a node that was only cut off.
+  It changes no frame and no signature.
+- **Cost:** On a node that reaches fewer members, as in a large network or after the committee has left, those rounds of this one epoch stay 503 until it is pruned.
+- **Limit:** As for any ended epoch, the reply is 404 if every reachable signer lies, or has signed the round without receiving it.
+- **Test:** `TestNodesThatMissedTheLastRoundsDoNotDenyThem` fails without the fix, with and without a restart.

@@ -63,6 +63,7 @@ type epochState struct {
 	dials              dialState
 	gaps               gapRelayState
 	recovery           recoveryState
+	unscheduledEnd     unscheduledEndState
 }
 
 func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *epochState {

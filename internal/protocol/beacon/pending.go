@@ -96,6 +96,7 @@ func (t *roundTable) setEpochs(epochs []Epoch) {
 			}
 		}
 		e.update(epoch)
+		e.updateUnscheduledEnd(t.now.Wall)
 		states[index] = e
 	}
 	for _, e := range t.epochs {

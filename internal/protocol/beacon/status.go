@@ -20,6 +20,8 @@ type Status struct {
 	UnconfirmedRound uint64
 	// MaxLostRound is the highest round that the node may have served before its start without storing it, or 0.
 	MaxLostRound uint64
+	// MaxUnscheduledRound is the highest round that may exist while LastRound is only this node's highest one, or 0.
+	MaxUnscheduledRound uint64
 	// NewestRound is the highest due round that the node serves.
 	NewestRound uint64
 	// NewestDueAt is zero if NewestRound is 0, and in a chain-paced epoch.
@@ -82,6 +84,7 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 		verifiedRound: e.findNewestRound(now.Wall),
 	}
 	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
+	status.MaxUnscheduledRound = e.getMaxUnscheduledRound()
 	if e.isEndUnconfirmed() {
 		status.UnconfirmedRound = e.getScheduledLastRound()
 	}

@@ -206,6 +206,9 @@ func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
 	case round.Round <= status.MaxLostRound && (round.Round > status.LastRound || (isEarly && status.IsChainPaced)):
 		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d may exist: since this node's start, too few peers have stated a lower highest round",
 			round.Round, round.Epoch)
+	case round.Round <= status.MaxUnscheduledRound && round.Round > status.LastRound:
+		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d may exist: the epoch has no scheduled end, and too few members have stated "+
+			"a lower highest round", round.Round, round.Epoch)
 	case status.LastRound == 0:
 		return api.Errorf(api.ErrNotFound, "epoch %d has no round %d: it is cancelled, or ended before its first round", round.Epoch, round.Round)
 	case round.Round > status.LastRound:

@@ -29,23 +29,39 @@ func TestPermanentGapsBlockNoHeldRound(t *testing.T) {
 	}
 }
 
-// Three nodes miss the last rounds before a chain-paced successor, and return in one partition.
+// Three nodes miss the last rounds before a chain-paced successor, and are then in one partition, in which that successor runs.
 func TestNodesThatMissedTheLastRoundsDoNotDenyThem(t *testing.T) {
-	w, members := newCommitteeWorld()
-	first, returning := w.startEpoch(members, time.Second), w.nodes[:3]
-	restart := applyToEach(returning, (*node).crash, (*node).start)
-	w.startChainPacedEpoch(w.nodes[1:5])
-	require.NoError(t, w.runBlocks(1, deliveryTimeout))
-	w.partition(returning)
-	restart()
-	require.NoError(t, w.run(time.Minute))
-	status, err := returning[0].process.service.GetEpochStatus(first.Number)
-	require.NoError(t, err)
-	var violation error
-	if lastRound := members[0].highestRounds[first.Number]; max(status.LastRound, status.UnconfirmedRound, status.MaxLostRound) < lastRound {
-		violation = fmt.Errorf("status %+v excludes the existing round %d", status, lastRound)
+	for _, isRestarted := range []bool{true, false} {
+		w, members := newCommitteeWorld()
+		first, returning := w.startEpoch(members, time.Second), w.nodes[:3]
+		restart := func() {}
+		if isRestarted {
+			restart = applyToEach(returning, (*node).crash, (*node).start)
+		} else {
+			w.partition(returning)
+		}
+		w.startChainPacedEpoch(w.nodes[1:5])
+		require.NoError(t, w.runBlocks(1, deliveryTimeout))
+		w.partition(returning)
+		restart()
+		require.NoError(t, w.runBlocks(6, deliveryTimeout))
+		lastRound := members[0].highestRounds[first.Number]
+		if highest := returning[0].highestRounds[first.Number]; highest >= lastRound {
+			t.Fatalf("the partition holds round %d, expected less than %d", highest, lastRound)
+		}
+		if err := returning[0].checkRoundMayExist(t, first.getKey(lastRound)); err != nil {
+			t.Errorf("isRestarted %t: %v", isRestarted, err)
+		}
+
+		for _, member := range members[1:3] {
+			w.addLink(member, returning[0], false)
+		}
+		w.partition(nil)
+		require.NoError(t, w.run(deliveryTimeout))
+		if !returning[0].hasRound(first.getKey(lastRound)) || returning[0].checkRoundMayExist(t, first.getKey(lastRound+1)) == nil {
+			t.Errorf("isRestarted %t: the node lacks round %d after the heal, or does not exclude the next", isRestarted, lastRound)
+		}
 	}
-	require.KnownBug(t, "rounds-8", violation)
 }
 
 // The active epoch has rounds only from a short time between two long halts.

@@ -127,7 +127,7 @@ func (n *node) checkRoundMayExist(t *testing.T, key beacon.Key) error {
 	t.Helper()
 	status, err := n.process.service.GetEpochStatus(key.Epoch)
 	require.NoError(t, err)
-	if !n.hasRound(key) && max(status.DueRound, status.UnconfirmedRound, status.MaxLostRound) < key.Round {
+	if !n.hasRound(key) && max(status.DueRound, status.UnconfirmedRound, status.MaxLostRound, status.MaxUnscheduledRound) < key.Round {
 		return fmt.Errorf("status %+v of node %d excludes round %d", status, n.index, key.Round)
 	}
 	return nil
