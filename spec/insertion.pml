@@ -4,7 +4,8 @@
  *
  * The chain runs the chain-paced epoch FIRST before that successor, cancels it, runs RETRY, and cancels that too. The member
  * and the peer each follow these steps at their own pace, and the member may hold a signature of a round after their start.
- * It may lose all statements at any time, and a reply arrives within its wait. A disputed end needs the confirmation of ends.pml.
+ * RETRY may instead be clock-paced and stated without its number, as by a peer that has skipped it. Its start then identifies it.
+ * The member may lose all statements at any time, and a reply arrives within its wait. ends.pml confirms a disputed end.
  *
  *   endIsRespected        while the peer runs RETRY, a member that lacks it uses no signature of a later round, except while
  *                         the peer's first statement of it is in transit
@@ -19,7 +20,7 @@
 
 /* statement is the chain-paced epoch that causes the peer's last lower bound. */
 byte memberStep = FIRST, peerStep = FIRST, statement;
-bool isRunning, isWaiting, isInTransit, hasEarlierSignature;
+bool isRunning, isWaiting, isInTransit, hasEarlierSignature, isRetryUnnamed;
 
 #define getCause(step) (step == FIRST || step == RETRY -> step : NO_CAUSE)
 
@@ -27,6 +28,8 @@ bool isRunning, isWaiting, isInTransit, hasEarlierSignature;
 #define isDisputed false
 #elif defined(COUNT_ALL_LOWER_BOUNDS)
 #define isDisputed (statement != NO_CAUSE)
+#elif defined(COUNT_UNNAMED_END)
+#define isDisputed (statement > memberStep || (statement == RETRY && isRetryUnnamed))
 #else
 #define isDisputed (statement > memberStep)
 #endif
@@ -42,6 +45,7 @@ bool isRunning, isWaiting, isInTransit, hasEarlierSignature;
 
 active proctype Member() {
   bool endIsRespected = true, cancellationMovesEnd = true;
+  if :: isRetryUnnamed = true :: skip fi;
   do
   :: atomic {
        if

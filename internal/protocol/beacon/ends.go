@@ -51,8 +51,10 @@ func (e *epochState) hasScheduledEnd() bool {
 	return !e.IsChainPaced() && !e.End.IsZero() && !e.end.isPreempted && e.end.confirmedRound != unscheduledEnd
 }
 
-func (e *epochState) getScheduledLastRound() uint64 {
-	return e.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
+func (e *epochState) getScheduledLastRound() uint64 { return e.getLastRoundBefore(e.End) }
+
+func (e *epochState) getLastRoundBefore(end time.Time) uint64 {
+	return e.schedule.GetCurrentRound(end.Add(-time.Nanosecond))
 }
 
 // isPruned reports whether the epoch has returned to retention, and no peer has supplied one of its deleted rounds yet.

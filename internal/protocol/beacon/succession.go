@@ -194,11 +194,22 @@ func (f *endFinder) getLimit(e *epochState, end statedEnd) uint64 {
 	if end.isLowerBound && e.mayLackInsertedEpoch() && (lacksCause || !slices.ContainsFunc(f.listLaterEpochs(e), isCancelledChainPaced)) {
 		return end.lastRound
 	}
+	if e.mayLackInsertedEpoch() && f.isUnnamedCancelledEnd(e, end) {
+		return math.MaxUint64
+	}
 	successor := f.rounds.findEpoch(end.successor)
 	if end.successor != e.Number && successor != nil && (successor.IsCancelled || !successor.IsChainPaced()) {
 		return math.MaxUint64
 	}
 	return end.lastRound
+}
+
+// isUnnamedCancelledEnd reports whether end names no successor, and is at the start of a cancelled clock-paced epoch. Its author
+// has skipped that epoch, so it learns of the cancellation only from the statements of the nodes that hold it.
+func (f *endFinder) isUnnamedCancelledEnd(e *epochState, end statedEnd) bool {
+	return end.successor == e.Number && slices.ContainsFunc(f.listLaterEpochs(e), func(later *epochState) bool {
+		return later.IsCancelled && !later.IsChainPaced() && e.getLastRoundBefore(later.Start) == end.lastRound
+	})
 }
 
 // updateNonMemberEnd looks for a statement of the gossip peers outside the committee. No fault limit holds for them, so one

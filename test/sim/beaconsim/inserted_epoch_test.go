@@ -14,20 +14,45 @@ func TestEndHoldsIfSuccessorIsAnnouncedAfterLaterEpoch(t *testing.T) {
 	for _, test := range []struct{ nodeCount, memberCount, returningCount int }{{8, 4, 2}, {30, 10, 4}, {60, 10, 4}, {60, 10, 7}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			w, members := newLinkedWorld(test.nodeCount, test.memberCount)
-			returning := members[:test.returningCount]
-			first := w.startEpoch(members, time.Second)
-			w.certifyEpoch(w.announceEpoch(2, w.nodes[:4], w.Now().Add(2*time.Minute), time.Second), chain.OutcomeSuccess)
-			require.NoError(t, w.run(10*time.Second))
-			applyToEach(returning, (*node).crash, nil)
-			inserted := w.announceEpoch(3, w.nodes[:4], w.Now().Add(30*time.Second), time.Second)
-			w.certifyEpoch(inserted, chain.OutcomeSuccess)
-			require.NoError(t, w.run(3*time.Minute))
+			w.requireEndAtMissedClockPacedEpoch(t, w.startEpoch(members, time.Second), members[:test.returningCount])
+		})
+	}
+}
+
+// requireEndAtMissedClockPacedEpoch is requireEndAtMissedChainPacedEpoch for a clock-paced inserted epoch.
+func (w *world) requireEndAtMissedClockPacedEpoch(t *testing.T, first *chainEpoch, returning []*node) (inserted, successor *chainEpoch) {
+	t.Helper()
+	successor = w.announceEpoch(2, w.nodes[:4], w.Now().Add(2*time.Minute), time.Second)
+	w.certifyEpoch(successor, chain.OutcomeSuccess)
+	require.NoError(t, w.run(10*time.Second))
+	applyToEach(returning, (*node).crash, nil)
+	inserted = w.announceEpoch(3, w.nodes[:4], w.Now().Add(30*time.Second), time.Second)
+	w.certifyEpoch(inserted, chain.OutcomeSuccess)
+	require.NoError(t, w.run(3*time.Minute))
+	for _, n := range returning {
+		n.skippedEpoch = inserted
+		n.start()
+	}
+	require.NoError(t, w.run(2*time.Minute))
+	w.requireLastRound(t, first, first.countDueRounds(inserted.Start.Add(-time.Nanosecond)))
+	return inserted, successor
+}
+
+// More than f members have skipped the cancelled epoch, so they state its start as the end without naming it.
+func TestMembersThatSkippedCancelledEpochSpreadNoOldEnd(t *testing.T) {
+	for _, test := range []struct{ nodeCount, memberCount, returningCount int }{{8, 4, 2}, {8, 4, 3}, {16, 10, 6}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			w, members := newLinkedWorld(test.nodeCount, test.memberCount)
+			first, returning := w.startEpoch(members, time.Second), members[:test.returningCount]
 			for _, n := range returning {
-				n.skippedEpoch = inserted
-				n.start()
+				for _, peer := range filterNodes(w.nodes, func(peer *node) bool { return peer != n }) {
+					w.addLink(n, peer, false)
+				}
 			}
-			require.NoError(t, w.run(2*time.Minute))
-			w.requireLastRound(t, first, first.countDueRounds(inserted.Start.Add(-time.Nanosecond)))
+			skipped, successor := w.requireEndAtMissedClockPacedEpoch(t, first, returning)
+			w.cancelEpoch(skipped)
+			require.NoError(t, w.run(time.Minute))
+			w.requireLastRound(t, first, first.countDueRounds(successor.Start.Add(-time.Nanosecond)))
 		})
 	}
 }
