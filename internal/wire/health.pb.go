@@ -113,9 +113,11 @@ type HealthEpoch struct {
 	// The period that the sender froze with the announcement.
 	BeaconPeriodSeconds uint32 `protobuf:"varint,4,opt,name=beacon_period_seconds,json=beaconPeriodSeconds,proto3" json:"beacon_period_seconds,omitempty"`
 	// The sender's own problem in this ceremony: 1 is encryption_key_mismatch, 2 cpu_insufficient, and 3 takeover_unconfirmed.
-	Problem       uint32 `protobuf:"varint,5,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problem uint32 `protobuf:"varint,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	// From wire version 4: most of the sender's own peers report only later epochs, so this entry is no sign that the epoch is in use.
+	HasEndedOnPeers bool `protobuf:"varint,6,opt,name=has_ended_on_peers,json=hasEndedOnPeers,proto3" json:"has_ended_on_peers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HealthEpoch) Reset() {
@@ -181,6 +183,13 @@ func (x *HealthEpoch) GetProblem() uint32 {
 		return x.Problem
 	}
 	return 0
+}
+
+func (x *HealthEpoch) GetHasEndedOnPeers() bool {
+	if x != nil {
+		return x.HasEndedOnPeers
+	}
+	return false
 }
 
 // MemberReport is what a member tells its fellow members about itself, from wire version 3. It is never relayed.
@@ -257,13 +266,14 @@ const file_health_proto_rawDesc = "" +
 	"\x06epochs\x18\x02 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochs\x12)\n" +
 	"\x10witnessed_epochs\x18\x03 \x03(\x04R\x0fwitnessedEpochs\x128\n" +
 	"\x18witnessed_period_seconds\x18\x04 \x03(\rR\x16witnessedPeriodSeconds\x12'\n" +
-	"\x0fattested_epochs\x18\x05 \x03(\x04R\x0eattestedEpochs\"\xd0\x01\n" +
+	"\x0fattested_epochs\x18\x05 \x03(\x04R\x0eattestedEpochs\"\xfd\x01\n" +
 	"\vHealthEpoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12-\n" +
 	"\x12start_milliseconds\x18\x02 \x01(\x03R\x11startMilliseconds\x12,\n" +
 	"\x12ceremony_id_prefix\x18\x03 \x01(\x06R\x10ceremonyIdPrefix\x122\n" +
 	"\x15beacon_period_seconds\x18\x04 \x01(\rR\x13beaconPeriodSeconds\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\rR\aproblem\"x\n" +
+	"\aproblem\x18\x05 \x01(\rR\aproblem\x12+\n" +
+	"\x12has_ended_on_peers\x18\x06 \x01(\bR\x0fhasEndedOnPeers\"x\n" +
 	"\fMemberReport\x12.\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochs\x12\x1f\n" +
 	"\vneeds_reply\x18\x02 \x01(\bR\n" +

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -8,8 +9,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// HasEpochEnded reports whether most voting peers, and at least two, report only epochs that start after epoch. A report
-// begins with its sender's active epoch. One peer that still reports epoch overrides them.
+// HasEpochEnded reports whether most voting peers, and at least two, report only epochs that follow epoch. A report begins
+// with its sender's active epoch. One peer that still reports epoch overrides them, unless most of its own peers agree with them.
 func (e *Exchange) HasEpochEnded(epoch handover.Epoch) bool {
 	hasMajority, objectors := e.tallyEnd(epoch)
 	return hasMajority && len(objectors) == 0
@@ -30,7 +31,7 @@ func (e *Exchange) HasEpochEndedForMember(epoch handover.Epoch, announcement *ch
 	return len(objectors) <= announcement.FaultLimit()
 }
 
-// tallyEnd also returns the voting peers that still report epoch.
+// tallyEnd also returns the voting peers that still use epoch.
 func (e *Exchange) tallyEnd(epoch handover.Epoch) (hasMajority bool, objectors map[chain.ValidatorID]bool) {
 	_, reports := e.selectReports()
 	objectors = map[chain.ValidatorID]bool{}
@@ -46,7 +47,11 @@ func (e *Exchange) tallyEnd(epoch handover.Epoch) (hasMajority bool, objectors m
 }
 
 func beginsAfter(report *wire.HealthReport, epoch handover.Epoch) bool {
-	return len(report.Epochs) > 0 && report.Epochs[0].StartMilliseconds > epoch.Start.UnixMilli()
+	if len(report.Epochs) == 0 {
+		return false
+	}
+	first := report.Epochs[0]
+	return cmp.Or(cmp.Compare(first.StartMilliseconds, epoch.Start.UnixMilli()), cmp.Compare(first.Number, epoch.Number)) > 0
 }
 
 func (m *MemberMonitor) reportsEpoch(peer chain.ValidatorID, number uint64) bool {
@@ -55,6 +60,7 @@ func (m *MemberMonitor) reportsEpoch(peer chain.ValidatorID, number uint64) bool
 	return m.members[peer] != nil && containsEpoch(m.members[peer].report.GetEpochs(), number)
 }
 
+// containsEpoch ignores an entry whose sender is behind its own peers.
 func containsEpoch(reported []*wire.HealthEpoch, number uint64) bool {
-	return slices.ContainsFunc(reported, func(epoch *wire.HealthEpoch) bool { return epoch.Number == number })
+	return slices.ContainsFunc(reported, func(epoch *wire.HealthEpoch) bool { return epoch.Number == number && !epoch.HasEndedOnPeers })
 }

@@ -66,7 +66,9 @@ func NewExchange(sendPayload func(gossip.LinkID, []byte)) *Exchange {
 func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan, witnessed map[uint64]time.Duration, attested []uint64) {
 	report := &wire.HealthReport{BeaconPeriodSeconds: uint32(beaconPeriod / time.Second), AttestedEpochs: attested}
 	for _, view := range views {
-		report.Epochs = append(report.Epochs, encodeEpoch(view, plan))
+		epoch := encodeEpoch(view, plan)
+		epoch.HasEndedOnPeers, _ = e.tallyEnd(handover.Epoch{Number: view.Epoch, Start: view.EpochStart})
+		report.Epochs = append(report.Epochs, epoch)
 	}
 	report.WitnessedEpochs = slices.Sorted(maps.Keys(witnessed))
 	for _, number := range report.WitnessedEpochs {

@@ -88,6 +88,35 @@ func TestEpochHasEndedOnMostPeersOnlyIfNoneStillReportsIt(t *testing.T) {
 	}
 }
 
+func TestHigherNumberEndsAnEpochWithTheSameStart(t *testing.T) {
+	epoch := newRecord(2, 0, 0)
+	for number, expected := range map[uint64]bool{1: false, 3: true} {
+		other := epoch
+		other.Number = number
+		exchange := newPublishedExchange(0, epoch)
+		for peer := range byte(minWitnessCount) {
+			addReport(exchange, peer, true, newPublishedExchange(0, other).payload)
+		}
+		if hasEnded := exchange.HasEpochEnded(epoch.Epoch); hasEnded != expected {
+			t.Errorf("the peers report epoch %d: HasEpochEnded is %t, expected %t", number, hasEnded, expected)
+		}
+	}
+}
+
+func TestPeerThatIsBehindItsOwnPeersKeepsNoEpochInUse(t *testing.T) {
+	epoch := newRecord(2, 0, 0)
+	exchange, laggingPeer, later := newPublishedExchange(0, epoch), newPublishedExchange(0, epoch), newPublishedExchange(0, newRecord(3, 0, 0))
+	for peer := range byte(minWitnessCount) {
+		addReport(exchange, peer, true, later.payload)
+		addReport(laggingPeer, peer, true, later.payload)
+	}
+	laggingPeer.PublishReport(0, []api.Epoch{{Epoch: epoch.Number, EpochStart: epoch.Start}}, handover.Plan{}, nil, nil)
+	addReport(exchange, minWitnessCount, true, laggingPeer.payload)
+	if !exchange.HasEpochEnded(epoch.Epoch) {
+		t.Error("HasEpochEnded is false, expected true")
+	}
+}
+
 func TestMoreThanFPeersKeepAnEpochInUseForAMember(t *testing.T) {
 	const faultLimit, laterCount = 2, 5
 	epoch := newRecord(2, 0, 0)

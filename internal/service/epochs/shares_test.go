@@ -52,6 +52,29 @@ func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
 	}
 }
 
+// The sidecar runs during the replay, so it begins to deal between the announcement and the certificate.
+func TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		replaying, peers := network.nodes[0], network.nodes[1:]
+		missed := network.runChainPacedEpoch(1, peers)
+		certificate := requireValue(peers[0].GetCertificate(1))
+		for _, peer := range peers {
+			peer.stop()
+		}
+		replaying.activeEpochOfPeers.Store(2)
+		requireValue(replaying.Announce(missed))
+		advanceClock(time.Second)
+		if status := expectState(t, replaying, 1, api.StateRunning).Status; !isTakingPart(status) {
+			t.Fatalf("the phase is %s before the certificate, expected one of a participant", status.Phase)
+		}
+		require.NoError(t, replaying.PutCertificate(t.Context(), certificate))
+		advanceClock(time.Minute)
+		if status := expectState(t, replaying, 1, api.StateCertified).Status; status.Reason != deferredShareReason {
+			t.Errorf("the reason is %q, expected %q", status.Reason, deferredShareReason)
+		}
+	})
+}
+
 func TestMemberWithDeferredShareServesItsTranscript(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 		returning, holder := network.nodes[0], network.nodes[1]

@@ -99,7 +99,8 @@ func (r *startedRunner) waitUntilUnloaded(ctx context.Context) error {
 // publishResult makes a result visible. The commit queue calls it after the result's records are synced.
 func (m *Manager) publishResult(entry *entry, result *ceremonyrunner.Result) {
 	previous := entry.result.Swap(result)
-	if isTakingPart(result.Status) {
+	// In a replay before its deadline, the ceremony of an ended epoch runs until its certificate arrives.
+	if isTakingPart(result.Status) && !entry.isShareRequired.Load() && !m.config.HasEndedOnPeers(entry.record.Load().Epoch) {
 		entry.isShareRequired.Store(true)
 	}
 	m.reportResult(entry, previous, result)
