@@ -6,6 +6,9 @@
 - **Fix:** Each such attempt starts a scan of all gaps below the highest round, 16 per 500 ms. When a peer supplies a round, the rest of that gap is compared again.
 - **Cost:** One frame per gap and link for each attempt of a stalled backfill, and at most 32 per second, epoch and link.
 - **Test:** `TestPermanentGapsBlockNoHeldRound` fails without the fix.
-- **Open:** In an active clock-paced epoch, nothing compares the rounds above the node's highest. `TestStalledBackfillFindsRoundsAboveItsHighest` is an expected failure.
-- **Tried and undone:** Sending the highest round to all links with each attempt passed that test. But `TestCancellationOfChainPacedSuccessorRemovesTheStatedEnd` then
-  lacked a round after 10 s. That is not traced, and may be another bug that the changed schedule exposes.
+- **Second fix:** In an active clock-paced epoch, nothing compared the rounds above the node's highest. Each attempt now compares them as one more gap, at one frame
+  per link. `TestStalledBackfillFindsRoundsAboveItsHighest` fails without that.
+- **A fault of the checker:** The first version of that fix was undone, because `TestCancellationOfChainPacedSuccessorRemovesTheStatedEnd` then lacked a round.
+  Two members had stopped at their peers' stated end, as they must, and got the successor's key together with its cancellation. The checker restarted its 10 s only
+  for a node whose own plan had held the end, so it required the round 30 ms after the second member's cancellation. The old schedule passed by chance: its rounds
+  came within 0.5 s, between two checks. The limit now restarts for such a member too.

@@ -125,6 +125,10 @@ func (b *backfiller) advanceBackfill(e *epochState) {
 		// The random round keeps one that nobody has from blocking the others.
 		state.window = slices.Compact([]uint64{e.Rounds.FindMissing(0), e.Rounds.FindMissing(b.drawMissingIndex(e, missingCount))})
 		e.gapScan.isRunning = true
+		// The scan ends at the highest round, and advanceComparison skips an active clock-paced epoch.
+		if highest := e.Rounds.GetHighest(); highest < end && !e.needsComparison() {
+			b.compareGap(e, interval{highest + 1, end})
+		}
 	}
 	state.end = end
 	b.requester.advanceRequest(e, &state.backoff, state.window, purposeBackfill)
@@ -184,11 +188,15 @@ func (b *backfiller) compareGaps(e *epochState) {
 	}
 	if b.now.Monotonic >= state.nextBatchAt {
 		for _, gap := range state.takeBatch(e.Rounds) {
-			b.outbox.sendMessage(b.peers.listVersion3Routes(), Message{Key: Key{e.Number, gap.first - 1}, Kind: KindHighestRound, Below: gap.last + 1})
+			b.compareGap(e, gap)
 		}
 		state.nextBatchAt = b.now.Monotonic + b.requester.load.scaleTimeout(gapScanInterval)
 	}
 	b.outbox.WakeAt.ArmBy(state.nextBatchAt)
+}
+
+func (b *backfiller) compareGap(e *epochState, gap interval) {
+	b.outbox.sendMessage(b.peers.listVersion3Routes(), Message{Key: Key{e.Number, gap.first - 1}, Kind: KindHighestRound, Below: gap.last + 1})
 }
 
 // handleHighestRound ignores a claim above this node's highest round, because only a verified round counts.

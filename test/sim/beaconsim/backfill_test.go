@@ -1,7 +1,6 @@
 package beaconsim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -82,9 +81,13 @@ func TestStalledBackfillFindsRoundsAboveItsHighest(t *testing.T) {
 	}
 	returning.start()
 	require.NoError(t, w.run(deliveryTimeout))
-	var violation error
 	if actual := returning.highestRounds[epoch.Number]; actual != expected {
-		violation = fmt.Errorf("the highest round is %d, expected %d", actual, expected)
+		t.Fatalf("the highest round is %d, expected %d", actual, expected)
 	}
-	require.KnownBug(t, "rounds-7", violation)
+	require.NoError(t, w.run(time.Minute))
+	for key := range w.nodes[1].served {
+		if !returning.hasRound(key) {
+			t.Errorf("the returning node lacks round %d", key.Round)
+		}
+	}
 }

@@ -101,9 +101,12 @@ func (n *node) scheduleReplay() {
 		if n.process == nil || n.isChainDown {
 			return
 		}
-		hadSuccessorRound := map[uint64]bool{}
+		hadSuccessorRound, hadStatedEnd := map[uint64]bool{}, map[uint64]bool{}
 		for number, record := range n.disk.epochs {
 			hadSuccessorRound[number] = !record.IsChainPaced() && n.hasVerifiedSuccessorRound(record.Epoch)
+			if epoch := n.world.findEpoch(number); !epoch.IsChainPaced() && slices.Contains(epoch.members, n) {
+				hadStatedEnd[number] = n.mayStopAtStatedEnd(epoch, epoch.countDueRounds(n.world.Now()))
+			}
 		}
 		for _, epoch := range n.world.epochs {
 			if epoch == n.skippedEpoch {
@@ -132,7 +135,8 @@ func (n *node) scheduleReplay() {
 			if hasMovedEnd {
 				n.removedEnds[planned.Number] = removedEnd{before.End, n.world.Now()}
 			}
-			if hasMovedEnd || (planned.IsActive && hadSuccessorRound[planned.Number] && !n.hasVerifiedSuccessorRound(planned.Epoch)) {
+			hasLeftStatedEnd := planned.IsActive && hadStatedEnd[planned.Number] && n.hasCurrentKeys(n.world.findEpoch(planned.Number))
+			if hasMovedEnd || hasLeftStatedEnd || (planned.IsActive && hadSuccessorRound[planned.Number] && !n.hasVerifiedSuccessorRound(planned.Epoch)) {
 				n.world.watchResumption(n.world.findEpoch(planned.Number), n)
 			}
 		}

@@ -397,25 +397,8 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	if w.mayWaitForClocks(epoch, reached, timeout) {
 		return
 	}
-	hasCurrentKeys := func(n *node) bool {
-		hasKey, lacksKey := false, false
-		for _, other := range w.epochs {
-			if isLater(other.Epoch, epoch.Epoch) && other.HasKey() {
-				hasKey = hasKey || n.disk.epochs[other.Number].HasKey()
-				lacksKey = lacksKey || !n.disk.epochs[other.Number].HasKey()
-			}
-		}
-		// A chain-paced successor that has not started does not exclude a later one that has.
-		successor, hasSuccessor := n.findSuccessor(epoch.Epoch)
-		return (hasSuccessor && !successor.IsChainPaced()) || (hasKey && !lacksKey)
-	}
 	mustSign := func(n *node) bool {
-		if n.isAfterChainPacedEnd(epoch, round) {
-			return false
-		}
-		// A member whose chain node is behind stops at the end that f+1 others know, or its gossip peers outside the committee.
-		informedCount := countNodes(epoch.members, func(member *node) bool { return member.mayHaveStatedEnd(epoch, round, n) })
-		return hasCurrentKeys(n) || (informedCount <= epoch.announcement.FaultLimit() && !n.mayHaveHeardNonMembers(epoch, round))
+		return !n.isAfterChainPacedEnd(epoch, round) && !n.mayStopAtStatedEnd(epoch, round)
 	}
 	if countNodes(reached, mustSign) < epoch.announcement.Threshold {
 		return
@@ -428,6 +411,26 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 		w.counters["delivery checked after an ineligible epoch's start"]++
 	}
 	w.checkSpread(epoch.getKey(round), timeout, reached, nodes)
+}
+
+// mayStopAtStatedEnd reports whether this member's chain node is behind, and round is after the end that f+1 other members
+// know, or its gossip peers outside the committee.
+func (n *node) mayStopAtStatedEnd(epoch *chainEpoch, round uint64) bool {
+	informedCount := countNodes(epoch.members, func(member *node) bool { return member.mayHaveStatedEnd(epoch, round, n) })
+	return !n.hasCurrentKeys(epoch) && (informedCount > epoch.announcement.FaultLimit() || n.mayHaveHeardNonMembers(epoch, round))
+}
+
+func (n *node) hasCurrentKeys(epoch *chainEpoch) bool {
+	hasKey, lacksKey := false, false
+	for _, other := range n.world.epochs {
+		if isLater(other.Epoch, epoch.Epoch) && other.HasKey() {
+			hasKey = hasKey || n.disk.epochs[other.Number].HasKey()
+			lacksKey = lacksKey || !n.disk.epochs[other.Number].HasKey()
+		}
+	}
+	// A chain-paced successor that has not started does not exclude a later one that has.
+	successor, hasSuccessor := n.findSuccessor(epoch.Epoch)
+	return (hasSuccessor && !successor.IsChainPaced()) || (hasKey && !lacksKey)
 }
 
 // mayHaveHeardNonMembers reports whether at least four honest gossip peers outside the committee can have stated that round
