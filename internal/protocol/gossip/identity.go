@@ -70,7 +70,7 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 	return err
 }
 
-// selectRight gives the voting right to a directory of a release that stored none, unless it is empty or in standby.
+// selectRight gives the voting right to a directory of a release that stored none, unless it is empty, in standby or a declared spare.
 func (c *MachineConfig) selectRight(self chain.ValidatorID) (right standby.StoredRight) {
 	if c.StoredRight != nil {
 		return *c.StoredRight
@@ -79,7 +79,7 @@ func (c *MachineConfig) selectRight(self chain.ValidatorID) (right standby.Store
 	switch {
 	case c.StoredOwn == nil && len(c.Stored) == 0:
 		right.State = standby.RightUndecided
-	case slices.ContainsFunc(c.Stored, isContesting):
+	case c.Origin == standby.OriginSpare, slices.ContainsFunc(c.Stored, isContesting):
 		right.State = standby.RightMissing
 	}
 	return right

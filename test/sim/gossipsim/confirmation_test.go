@@ -196,7 +196,7 @@ func startFailback(t *testing.T) (old *Host, standbyRight []store.Record, spare 
 	w, old := startColdNetwork(t)
 	spare = w.AddHost(old.Validator)
 	startHostsAtInterval(w, time.Minute, []*Host{spare})
-	standbyRight = slices.DeleteFunc(slices.Clone(old.Disk.Snapshot()), func(record store.Record) bool { return record.Bucket != gossipservice.RightBucket })
+	standbyRight = old.copyStoredRight()
 	spare.Stop(false)
 	w.RunFor(time.Minute)
 	requireStandbyWithin(t, old, false, 0)
@@ -222,6 +222,40 @@ func restoreYieldedDisk(host *Host, version uint64, addresses []string) {
 	var log gossipservice.RecordLog
 	entries := []*addresstable.Entry{host.world.SignRecord(host.Validator, version, addresses...)}
 	host.RestoreDisk(log.EncodeCommit(&gossip.Commit{Entries: entries}, addresstable.NewTable(host.world.registry, entries)))
+}
+
+// upgradePairAfterRollback starts old in standby with its right from before the rollback, and isolates spare, which has stored none.
+func upgradePairAfterRollback(t *testing.T, origin standby.Origin) (old, spare *Host) {
+	w, old := startColdNetwork(t)
+	heldRight := old.copyStoredRight()
+	spare = w.AddHost(old.Validator)
+	startHostsAtInterval(w, time.Minute, []*Host{spare})
+	old.Stop(false)
+	old.RestoreDisk(slices.Concat(old.Disk.Snapshot(), heldRight))
+	spare.Stop(false)
+	spare.deleteStoredRight()
+	spare.Origin = origin
+	isolateHosts(w, spare)
+	startHostsAtInterval(w, time.Minute, []*Host{spare, old})
+	requireRightState(t, standby.RightHeld, old)
+	return old, spare
+}
+
+func TestFailoverDuringRollbackGivesNoSecondRight(t *testing.T) {
+	t.Run("declared spare", func(t *testing.T) {
+		old, spare := upgradePairAfterRollback(t, standby.OriginSpare)
+		requireRightState(t, standby.RightMissing, spare)
+		old.world.Network.Heal()
+		old.world.RunFor(2 * G7Timeout)
+		requireOneVoter(t, []*Host{old, spare})
+	})
+	t.Run("undeclared spare", func(t *testing.T) {
+		var violation error
+		if _, spare := upgradePairAfterRollback(t, standby.OriginUnknown); spare.mayVote() {
+			violation = errors.New("two machines have the voting right")
+		}
+		require.KnownBug(t, "rollback-3", violation)
+	})
 }
 
 // An earlier release can sign a version with the fail-back mark by chance, and then has the right after its upgrade.

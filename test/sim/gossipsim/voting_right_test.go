@@ -182,6 +182,10 @@ func startColdNetwork(t *testing.T) (*World, *Host) {
 	return w, w.Hosts[9]
 }
 
+func (h *Host) copyStoredRight() []store.Record {
+	return slices.DeleteFunc(slices.Clone(h.Disk.Snapshot()), func(record store.Record) bool { return record.Bucket != gossipservice.RightBucket })
+}
+
 // deleteStoredRight makes the disk of a stopped host that of a release without the voting right.
 func (h *Host) deleteStoredRight() {
 	h.RestoreDisk(slices.DeleteFunc(slices.Clone(h.Disk.Snapshot()), func(record store.Record) bool { return record.Bucket == gossipservice.RightBucket }))
