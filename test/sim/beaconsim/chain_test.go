@@ -146,7 +146,7 @@ func (n *node) scheduleReplay() {
 // The remaining methods implement beaconservice.Epochs.
 
 func (n *node) GetSnapshot() *epochs.Snapshot {
-	snapshot := &epochs.Snapshot{RetainCount: n.world.retainCount, IsStandby: n.isStandby}
+	snapshot := &epochs.Snapshot{RetainCount: n.world.retainCount + n.extraRetainCount, IsStandby: n.isStandby}
 	for record := range maps.Values(n.disk.epochs) {
 		snapshot.Epochs = append(snapshot.Epochs, record.Epoch)
 	}

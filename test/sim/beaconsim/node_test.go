@@ -41,6 +41,8 @@ type node struct {
 	skippedEpoch *chainEpoch
 	// syncedAt holds when the running process wrote each group signature.
 	syncedAt map[string]time.Time
+	// extraRetainCount is added to the world's retainCount.
+	extraRetainCount int
 	// hasDeparted means that the node has left the registry.
 	hasDeparted bool
 	// highestRounds holds the highest round of each epoch that the node has ever verified.
