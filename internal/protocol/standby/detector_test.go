@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -219,4 +220,27 @@ func TestConfirmationBeforeFirstPeerEndsCandidacy(t *testing.T) {
 			t.Errorf("MayBeFirst is %t with hasMetPeers %t", !hasMetPeers, hasMetPeers)
 		}
 	}
+}
+
+func TestReplacedHolderDoesNotOverrideAddressChangeOfSpare(t *testing.T) {
+	checkAddressChange := func(previousVersion uint64) error {
+		host, now := &silentHost{}, timing.Instant{}
+		startHolder := func(version uint64, address string) *Detector {
+			config := Config{Key: keyfile.FromSeed([32]byte{}).Identity(), Random: rand.New(rand.NewPCG(1, 1)), Host: host, Addresses: []string{address}}
+			config.OwnRecord = config.Rules.Sign(config.Key, version, config.Addresses)
+			host.highest = config.OwnRecord
+			detector, err := NewDetector(now, config)
+			require.NoError(t, err)
+			return detector
+		}
+		old, spare := startHolder(100, "192.0.2.1:7400"), startHolder(previousVersion, "192.0.2.2:7400")
+		require.NoError(t, spare.Publish(now, []string{"192.0.2.3:7400"}))
+		old.HandleRecordChange(now)
+		if old.Advance(now); host.highest != spare.GetOwnRecord() {
+			return errors.New("the replaced holder has superseded the spare's record without a probe")
+		}
+		return nil
+	}
+	require.NoError(t, checkAddressChange(versionBlockSize+markSize*uint64(markHolder)))
+	require.KnownBug(t, "failover-25", checkAddressChange(versionBlockSize+markSize*uint64(markFailback)-1))
 }
