@@ -15,6 +15,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 // autoAddress is the value of Config.AdvertiseAddresses, optionally with a port, that follows the IP that peers observe.
@@ -65,7 +66,7 @@ func parseAdvertisement(configured []string, listenAddress netip.AddrPort, allow
 }
 
 func (n *Node) openGossip() error {
-	isTakeoverConfirmed, err := n.hasDataFile(takeoverFileName)
+	isTakeoverConfirmed, err := n.hasDataFile(store.TakeoverFileName)
 	if err != nil {
 		return err
 	}

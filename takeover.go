@@ -11,16 +11,10 @@ import (
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-const (
-	// takeoverFileName is the file in the data directory with which the operator states that every other process of this
-	// validator is off and stays off. The node deletes it, so that it confirms no later takeover.
-	takeoverFileName     = "confirm-takeover"
-	takeoverPollInterval = 2 * time.Second
-	// spareFileName is the file in a new data directory with which the operator states that the validator has another one.
-	spareFileName = "spare"
-)
+const takeoverPollInterval = 2 * time.Second
 
 func (n *Node) getVotingRight() standby.VotingRight { return n.gossip.GetVotingRight() }
 
@@ -29,7 +23,7 @@ func (n *Node) isTakeoverUnconfirmed() bool { return n.getVotingRight().State ==
 // findOrigin must run at every start, because it records that the key is in use.
 func (n *Node) findOrigin() (standby.Origin, error) {
 	isFirstUse := keyfile.ClaimFirstUse(n.config.KeyFile, n.key)
-	switch isSpare, err := n.hasDataFile(spareFileName); {
+	switch isSpare, err := n.hasDataFile(store.SpareFileName); {
 	case isSpare || err != nil:
 		return standby.OriginSpare, err
 	case isFirstUse:
@@ -47,7 +41,7 @@ func (n *Node) hasDataFile(name string) (bool, error) {
 }
 
 func (n *Node) removeTakeoverFile() error {
-	if err := os.Remove(filepath.Join(n.config.DataDirectory, takeoverFileName)); err != nil {
+	if err := os.Remove(filepath.Join(n.config.DataDirectory, store.TakeoverFileName)); err != nil {
 		return fmt.Errorf("confirm the takeover: %w", err)
 	}
 	n.config.Logger.Info("the operator has confirmed the takeover")
@@ -64,11 +58,11 @@ func (n *Node) watchTakeoverFile(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if exists, _ := n.hasDataFile(takeoverFileName); !exists {
+		if exists, _ := n.hasDataFile(store.TakeoverFileName); !exists {
 			continue
 		}
 		if err := n.removeTakeoverFile(); err != nil {
-			n.config.Logger.Warn("ignored the file "+takeoverFileName, "error", err)
+			n.config.Logger.Warn("ignored the file "+store.TakeoverFileName, "error", err)
 			continue
 		}
 		n.gossip.ConfirmTakeover()

@@ -135,6 +135,18 @@ func TestOpenKeepsModeOfDirectoryWithOtherFiles(t *testing.T) {
 	}
 }
 
+func TestOpenRestrictsDirectoryOfASpare(t *testing.T) {
+	directory, expected := t.TempDir(), os.ModeDir|0o750
+	require.NoError(t, os.Chmod(directory, 0o777))
+	for _, name := range []string{"spare", "confirm-takeover"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
+	openStore(t, directory)
+	if info, err := os.Stat(directory); err != nil || info.Mode() != expected {
+		t.Errorf("Stat(%s) = %v, %v; expected mode %v", directory, info, err, expected)
+	}
+}
+
 func TestRelativeDirectoryIsResolvedAsByTheKernel(t *testing.T) {
 	root := t.TempDir()
 	release, link := filepath.Join(root, "releases", "v1"), filepath.Join(root, "current")

@@ -28,6 +28,11 @@ const (
 	FileName = "tuvara.db"
 	// TokenFileName is the only other file that a node keeps there.
 	TokenFileName = "api-token"
+	// TakeoverFileName is the file there with which the operator states that every other process of this validator is off
+	// and stays off. The node deletes it, so that it confirms no later takeover.
+	TakeoverFileName = "confirm-takeover"
+	// SpareFileName is the file there with which the operator states that the validator has another data directory.
+	SpareFileName = "spare"
 	// FormatVersion is the newest database format that this release opens.
 	FormatVersion = 2
 	// initialFormatVersion is the format of a new database, which older releases open too: see [BuildFormatRecord].
