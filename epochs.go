@@ -32,8 +32,7 @@ func (n *Node) AnnounceEpoch(ctx context.Context, announcement *chain.Announceme
 // resumes. It is idempotent. An unknown epoch is [api.ErrNotFound], and any call on a network with a schedule is
 // [api.ErrConflict].
 func (n *Node) CancelEpoch(ctx context.Context, epoch uint64) error {
-	_, err := callService(ctx, n, func(ctx context.Context) (struct{}, error) { return struct{}{}, n.epochs.Cancel(ctx, epoch) })
-	return err
+	return n.callWrite(func() error { return n.epochs.Cancel(ctx, epoch) })
 }
 
 // PutCertificate durably stores a certificate that the chain has included. It is idempotent. An unknown epoch is
@@ -42,9 +41,12 @@ func (n *Node) PutCertificate(ctx context.Context, certificate *chain.Certificat
 	if certificate == nil {
 		return api.Errorf(api.ErrInvalid, "certificate is nil")
 	}
-	_, err := callService(ctx, n, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, n.epochs.PutCertificate(ctx, copyCertificate(certificate))
-	})
+	return n.callWrite(func() error { return n.epochs.PutCertificate(ctx, copyCertificate(certificate)) })
+}
+
+// callWrite is callService for a write that detects the stop itself, and then reports whether it was stored.
+func (n *Node) callWrite(write func() error) error {
+	_, err := callService(context.Background(), n, func(context.Context) (struct{}, error) { return struct{}{}, write() })
 	return err
 }
 

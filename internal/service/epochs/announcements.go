@@ -98,6 +98,11 @@ func (m *Manager) Cancel(ctx context.Context, number uint64) error {
 	if m.network.Schedule != nil {
 		return api.Errorf(api.ErrConflict, "the network file has a schedule, so epochs cannot be cancelled")
 	}
+	isStored := func(record Record) bool { return record.IsCancelled }
+	return m.runWrite(ctx, number, isStored, func(ctx context.Context) error { return m.cancelEpoch(ctx, number) })
+}
+
+func (m *Manager) cancelEpoch(ctx context.Context, number uint64) error {
 	return m.useEntry(number, nil, func(cancelled *entry) error {
 		if record := cancelled.record.Load(); !record.IsCancelled {
 			if err := m.storeCancellation(ctx, record); err != nil {

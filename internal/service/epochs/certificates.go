@@ -45,6 +45,11 @@ func (m *Manager) AcceptCertificate(certificate *chain.Certificate) error {
 
 // PutCertificate is AcceptCertificate for the chain: it returns when the certificate is on disk and in effect.
 func (m *Manager) PutCertificate(ctx context.Context, certificate *chain.Certificate) error {
+	isStored := func(record Record) bool { return record.Outcome == certificate.Outcome }
+	return m.runWrite(ctx, certificate.Epoch, isStored, func(ctx context.Context) error { return m.storeCertificate(ctx, certificate) })
+}
+
+func (m *Manager) storeCertificate(ctx context.Context, certificate *chain.Certificate) error {
 	if err := m.adoptCertificate(ctx, certificate); err != nil {
 		return err
 	}

@@ -84,6 +84,8 @@ type Manager struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 	close    func() error
+	// closed is closed after the last commit.
+	closed chan struct{}
 	// isRunning is false before Run, when only archived ceremonies start.
 	isRunning atomic.Bool
 
@@ -128,7 +130,9 @@ func Open(config Config) (*Manager, error) {
 	committer.Go(func() { m.stop(m.queue.Run(m.lifetime)) })
 	m.deferred = newDeferredFrames()
 	committer.Go(func() { m.stop(m.routeDeferredFrames()) })
+	m.closed = make(chan struct{})
 	m.close = sync.OnceValue(func() error {
+		defer close(m.closed)
 		m.stop(errStopped)
 		m.runtime.Close()
 		committer.Wait()
