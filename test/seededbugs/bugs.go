@@ -102,7 +102,7 @@ var bugs = []bug{
 	{"beacon/admits_no_departed_member", beaconDirectory + "machine.go", "m.outbox.HaveSourcesChanged = true", "", "beaconsim.TestRoundsOfDepartedMembersReachEveryValidator"},
 	{"beacon/backfill_precedes_the_burn", beaconDirectory + "jobs.go", "level == priorityBackfill", "false", "beaconservice.TestOnlyBackfillWaitsForTheBurn"},
 	{"beacon/ignores_overload", beaconDirectory + "constants.go", "maxSlowdown    = 12", "maxSlowdown = 1", "beaconsim.TestOverloadDoesNotMultiplyTheWork"},
-	{"beacon/trusts_one_sync_statement", beaconDirectory + "durability.go", "len(withheld.syncedMembers) > 2*faultLimit", "faultLimit >= 0", "beaconsim.TestFalseSyncStatementsServeNoRound"},
+	{"beacon/trusts_one_sync_statement", beaconDirectory + "durability.go", "len(withheld.syncedMembers) > faultLimit", "faultLimit >= 0", "beaconsim.TestFalseSyncStatementsServeNoRound"},
 
 	{"clocks/pruning_trusts_few_validators", "internal/service/epochs/pruning.go", "(m.config.CountValidators() - 1) / 3", "1", "epochs.TestThirdOfValidatorsCannotConfirm"},
 	{"clocks/inbound_peers_always_count", "internal/system/transport/peer_clock.go", "len(selected) >= minSelectedClockCount", "false", "transport.TestInboundGossipPeersDoNotOutvote"},

@@ -108,9 +108,9 @@ func (t *syncTable) handleQuery(e *epochState, from Route, message Message) {
 	}
 }
 
-// handleStatement serves a round that more than 2f members have synced, so that f false statements cannot hide it from
-// recordHighestRound after a crash. A node without the epoch's mesh rarely reaches that many, so it also accepts most of
-// the gossip peers that it has dialed. No peer can make itself one of those.
+// handleStatement serves a round that more than f members have synced, because one of them is honest. A node without
+// the epoch's mesh rarely reaches that many, so it also accepts most of the gossip peers that it has dialed. No peer can
+// make itself one of those.
 func (t *syncTable) handleStatement(e *epochState, peer chain.ValidatorID, message Message) {
 	t.outbox.chargePeer(peer, requestCost)
 	if len(message.Rounds) == 0 {
@@ -130,7 +130,7 @@ func (t *syncTable) handleStatement(e *epochState, peer chain.ValidatorID, messa
 		if isDialed[peer] {
 			withheld.syncedDialedPeers[peer] = true
 		}
-		if len(withheld.syncedMembers) > 2*faultLimit || len(withheld.syncedDialedPeers) > dialedFaultLimit {
+		if len(withheld.syncedMembers) > faultLimit || len(withheld.syncedDialedPeers) > dialedFaultLimit {
 			t.serveRound(withheld.Key)
 			t.queries = backoff{dueAt: t.now.Monotonic + syncQueryDelay}
 			t.outbox.WakeAt.ArmBy(t.queries.dueAt)

@@ -73,7 +73,7 @@ func (e *epochState) countRequiredStatements() int {
 	return count
 }
 
-// recordHighestRound mirrors handleStatement. All members but f include an honest one of the 2f+1 whose statements served a round.
+// recordHighestRound mirrors handleStatement. All members but f include one of the f+1 whose statements served a round.
 func (t *syncTable) recordHighestRound(e *epochState, peer chain.ValidatorID, round uint64) {
 	if e.getMaxLostRound(false) == 0 {
 		return

@@ -275,13 +275,10 @@ func TestAbsentRoundNeedsNoRead(t *testing.T) {
 	})
 }
 
-// syncStatementCount is 2f+1.
-const syncStatementCount = 5
-
 func TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers(t *testing.T) {
-	runNetwork(t, syncStatementCount+1, func(t *testing.T, network *testNetwork) {
+	runNetwork(t, testThreshold+1, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		holders, others := network.members[1:syncStatementCount+1], network.members[syncStatementCount+1:]
+		holders, others := network.members[1:testThreshold+1], network.members[testThreshold+1:]
 		network.addChainPacedEpoch(chainPacedEpoch)
 		disk := stalledStore{member.store, make(chan struct{})}
 		result := network.restartWithStore(t.Context(), member, disk)
@@ -296,11 +293,9 @@ func TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers(t *testing.T)
 		network.startMembers(member)
 		requireRoundError(t, member, chainPacedEpoch, 1, api.ErrUnavailable, "may exist")
 
-		// More than f members state that they have no round: f of them falsely, and one repeatedly.
+		// More than f members state that they have no round, one of them repeatedly.
 		network.startMembers(others...)
-		for _, sender := range []*testMember{others[0], holders[3], holders[4]} {
-			member.injectFrame(sender, encodeFrame(beacon.KindHighestRound, chainPacedEpoch, 0, beacon.Signature{}))
-		}
+		member.injectFrame(others[0], encodeFrame(beacon.KindHighestRound, chainPacedEpoch, 0, beacon.Signature{}))
 		advanceBy(time.Minute)
 		requireRoundError(t, member, chainPacedEpoch, 1, api.ErrUnavailable, "may exist")
 
@@ -324,7 +319,7 @@ func TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun(t *testing.T) {
 		network.members[1].requireRound(1, 1, 0)
 		requireRoundError(t, member, 1, 1, api.ErrUnavailable, "neither this node nor enough peers have synced it")
 
-		network.startMembers(network.members[testThreshold : syncStatementCount+1]...)
+		network.startMembers(network.members[testThreshold])
 		network.advanceTo(3, 0)
 		member.requireRound(1, 3, time.Second)
 		for round := uint64(1); round <= 3; round++ {

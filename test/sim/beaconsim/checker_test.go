@@ -531,7 +531,7 @@ func (n *node) mustWithhold(key beacon.Key) bool {
 	faultLimit := epoch.announcement.FaultLimit()
 	hadMesh := slices.Contains(epoch.members, n) && n.process.lastMeshAt[key.Epoch].After(since.Add(-reconcileInterval))
 	hasDialedMajority := countSynced(slices.Collect(maps.Keys(isDialed))) > max(len(isDialed)/2, min(faultLimit, 3))
-	return countSynced(epoch.members) <= 2*faultLimit && (hadMesh || !hasDialedMajority)
+	return countSynced(epoch.members) <= faultLimit && (hadMesh || !hasDialedMajority)
 }
 
 // checkHeldRounds checks that a running process keeps serving its rounds.

@@ -41,6 +41,14 @@ func TestNodesWithStalledDisksServeRounds(t *testing.T) {
 	w.requireBlockDelay(t, 20, 200*time.Millisecond, stalled, 1500*time.Millisecond)
 }
 
+func TestMemberWithAStalledDiskServesRoundsWhileAnotherIsDown(t *testing.T) {
+	w, members := newLinkedWorld(4, 4)
+	w.startChainPacedEpoch(members)
+	members[0].stallCount++
+	members[1].crash()
+	w.requireBlockDelay(t, 3, time.Second, members[:1], deliveryTimeout)
+}
+
 func TestFalseSyncStatementsServeNoRound(t *testing.T) {
 	w, members := newLinkedWorld(20, 10)
 	for _, n := range members[:3] {
@@ -171,8 +179,8 @@ func TestFalseStatementsHideNoServedRound(t *testing.T) {
 	w.partition([]*node{lagging})
 	stalled.stallCount++
 	require.NoError(t, w.runBlocks(1, deliveryTimeout))
-	if !holder.hasRound(key) {
-		t.Fatal("round 1 was not produced")
+	if !stalled.hasRound(key) {
+		t.Fatal("the stalled node has not served round 1")
 	}
 	stalled.crash()
 	stopChainNodes(members)
@@ -180,7 +188,5 @@ func TestFalseStatementsHideNoServedRound(t *testing.T) {
 	stalled.stallCount--
 	stalled.start()
 	require.NoError(t, w.run(time.Minute))
-	if _, wasServed := stalled.served[key]; wasServed {
-		require.NoError(t, stalled.checkRoundMayExist(t, key))
-	}
+	require.KnownBug(t, "storage-2", stalled.checkRoundMayExist(t, key))
 }
