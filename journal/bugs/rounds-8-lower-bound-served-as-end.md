@@ -6,7 +6,7 @@
 - **Cause:** Such an epoch ends at the node's highest round, and `f+1` dialed peers that had missed the same rounds ended the 503 after the start.
 - **Fix:** `beacon/unscheduled_end.go`. A round above the node's highest, and due when the node first held the epoch as retired, is 503 until all members but `f`
   have stated no higher round. They include one of its `t` signers. Dialed peers do not count, and the rule also covers a node that was only cut off.
-  It changes no frame and no signature.
+  A model that tested this showed that statements from before a cancelled successor still counted. A statement now excludes only the rounds that were due when it arrived.
 - **Cost:** On a node that reaches fewer members, as in a large network or after the committee has left, those rounds of this one epoch stay 503 until it is pruned.
 - **Limit:** As for any ended epoch, the reply is 404 if every reachable signer lies, or has signed the round without receiving it.
-- **Test:** `TestNodesThatMissedTheLastRoundsDoNotDenyThem` fails without the fix, with and without a restart.
+- **Test:** `TestNodesThatMissedTheLastRoundsDoNotDenyThem` fails without the fix, with and without a restart. So does `TestStatementsBeforeAResumptionExcludeNoRound`.

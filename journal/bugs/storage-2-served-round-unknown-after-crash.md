@@ -13,30 +13,28 @@ highest round that the node has reached. Peers already stated it on each new con
 | Choice | Reason |
 |---|---|
 | Every start, not only an unclean one | A stalled disk cannot record that the process runs, and a restored backup looks clean. |
-| All members but `f`, not `f+1` | That set includes an honest one of the `2f+1` members whose statements served the round. |
+| All members but `f`, not `f+1` | That set includes one of the `f+1` members whose statements served the round. |
 | Without the mesh, also most dialed peers | Such a node rarely reaches that many members. |
 | No release ends the 503 | A chain node that replays releases lower rounds than the node has served. |
 
 **Cost.** Such a request is 503 for one round trip after a start. It stays 503 for the epochs of that start while too few peers can state a round: with more than `f`
 members down, or with peers of wire version 3 that have pruned the epoch.
 
-**Second fix.** Two cases were left, and each got a rule.
+**Second fix.** Without the mesh, the dialed peers may be cut off too, and lack the round. They now end the 503 only while the active epoch's rounds reach the node.
+A model that tested this showed that one old chain-paced round from a slightly less lagging peer passed for that, so the own chain node must also have released the round.
+The cost: a restarted node that reaches too few members replies 503, not 404, while no beacon runs, and with chain pacing until its chain node releases a new round.
+So `TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk` now starts a next epoch before it expects the end of the 503.
 
-| Case | Rule | Cost |
-|---|---|---|
-| A member falsely states first a sync and then a lower round. | A round is served on the statements of `2f+1` members, not `f+1`. | A member with a stalled disk serves no new round while `f` others are down or stalled too: one other of four. It still signs and forwards. |
-| Without the mesh, most dialed peers are cut off too, and lack the round. | They end the 503 only while the active epoch's rounds reach the node. | A restarted node that reaches too few members replies 503, not 404, while no beacon runs, and until the next block of a chain-paced one. |
+**What remains.** The reply is still 404 if the node reaches no honest holder, and:
 
-Three tests and the simulator's `mustWithhold` encoded the old rules. The service tests now start `2f+1` peers, and
-`TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk` starts a next epoch before it expects the end of the 503.
+| Case | Why it stays |
+|---|---|
+| A member falsely states first a sync and then a lower round. | Serving only on `2f+1` statements closed it, and was undone: a member of four with a stalled disk then served nothing beside one member that was down, unconnected or of an earlier release. Awaiting every member's statement after the start would let one stopped member prevent every 404. |
+| Without the mesh, most dialed peers lack the round, although the active epoch's rounds reach the node, or seem to. | In a run in which the round never existed, and the unreachable peers have left for good, the node has the same disk and receives the same statements. A 503 there would be permanent for every epoch whose committee has left. |
 
-**What remains.** A node without the epoch's mesh still replies 404 if it reaches no holder, most dialed peers lack or deny the round, and a beacon runs among them
-(clock-paced: ran in the last 10 s).
-
-No rule after the restart closes that. Take a run in which the round never existed, and the unreachable peers have left for good. The node has the same disk and
-receives the same statements, so it gives the same reply; a 503 there would be permanent for every epoch whose committee has left. Serving only after the node's own
-sync would close it, but one stalled disk alone would then withhold every round from its chain node, which is [beacon-8](beacon-8-stalled-read-stops-gossip.md).
+Serving only after the node's own sync would close both, but one stalled disk alone would then withhold every round from its chain node, as in
+[beacon-8](beacon-8-stalled-read-stops-gossip.md).
 
 **Tests.** `beaconservice.TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers`, `beacon.TestPeersWithoutAHighestRoundEndTheRecovery`, and in `beaconsim`
-`TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk`. `TestFalseStatementsHideNoServedRound` and `TestServedRoundIsNotDeniedAmongPeersThatLackIt` fail without
-the second fix. `TestServedRoundIsNotDeniedBesideAnotherBeacon` is the expected failure.
+`TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk`. `TestServedRoundIsNotDeniedAmongPeersThatLackIt` and `TestOldRoundOfALaggingPeerDoesNotEndTheRecovery` fail
+without the second fix. `TestFalseStatementsHideNoServedRound` and `TestServedRoundIsNotDeniedBesideAnotherBeacon` are the expected failures.

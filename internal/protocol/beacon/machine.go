@@ -230,7 +230,7 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 		m.backfiller.handleHighestRound(e, from, message)
 		if message.Below == 0 {
 			m.syncs.recordHighestRound(e, from.Peer, message.Round)
-			e.recordMemberRound(from.Peer, message.Round)
+			e.recordMemberRound(from.Peer, message.Round, now.Wall)
 		}
 	case message.Kind == KindLastRoundRequest:
 		m.ends.handleRequest(e, from)

@@ -51,14 +51,15 @@ func (e *epochState) getMaxLostRound(isReceivingRounds bool) uint64 {
 }
 
 // isReceivingRounds reports whether the active epoch's highest round shows that its signers reach this node. A chain-paced
-// round has no time, so it must reach the members' bound, or be new both to this process and to most dialed peers.
+// round has no time, so it must reach the members' bound, or be released by the chain node and new both to this
+// process and to most dialed peers.
 func (t *roundTable) isReceivingRounds(wall time.Time) bool {
 	return slices.ContainsFunc(t.epochs, func(e *epochState) bool {
 		switch {
 		case !e.IsActive:
 			return false
 		case e.IsChainPaced():
-			return e.getMaxLostRound(false) == 0 || e.Rounds.GetHighest() > max(e.recovery.storedRound, e.recovery.dialedPeers.maxRound)
+			return e.getMaxLostRound(false) == 0 || min(e.Rounds.GetHighest(), e.releasedRound) > max(e.recovery.storedRound, e.recovery.dialedPeers.maxRound)
 		}
 		return e.Rounds.GetHighest() >= max(e.getDueRound(wall.Add(-FetchTimeout)), 1)
 	})

@@ -14,11 +14,14 @@ type unscheduledEndState struct {
 	isRetired bool
 	// dueRound was the highest due round when this node first held the epoch as retired.
 	dueRound uint64
-	// memberRounds holds the last highest round that each member has stated.
-	memberRounds map[chain.ValidatorID]uint64
+	// memberRounds holds the last statement of each member.
+	memberRounds map[chain.ValidatorID]memberRound
 }
 
-// updateUnscheduledEnd discards the statements when a cancellation resumes the epoch.
+// memberRound is a member's highest round while dueRound was the highest due one. It excludes no round after dueRound, because a
+// cancellation can resume the epoch.
+type memberRound struct{ highestRound, dueRound uint64 }
+
 func (e *epochState) updateUnscheduledEnd(wall time.Time) {
 	switch state := &e.unscheduledEnd; {
 	case e.isRetired() && !state.isRetired:
@@ -28,14 +31,14 @@ func (e *epochState) updateUnscheduledEnd(wall time.Time) {
 	}
 }
 
-func (e *epochState) recordMemberRound(peer chain.ValidatorID, round uint64) {
+func (e *epochState) recordMemberRound(peer chain.ValidatorID, round uint64, wall time.Time) {
 	if e.IsChainPaced() || e.Announcement.ShareIndex(peer) == 0 {
 		return
 	}
 	if e.unscheduledEnd.memberRounds == nil {
-		e.unscheduledEnd.memberRounds = map[chain.ValidatorID]uint64{}
+		e.unscheduledEnd.memberRounds = map[chain.ValidatorID]memberRound{}
 	}
-	e.unscheduledEnd.memberRounds[peer] = round
+	e.unscheduledEnd.memberRounds[peer] = memberRound{round, e.getDueRound(wall)}
 }
 
 // getMaxUnscheduledRound returns the highest round that may exist above this node's highest, or 0 if none may.
@@ -45,8 +48,8 @@ func (e *epochState) getMaxUnscheduledRound() uint64 {
 		return 0
 	}
 	count := 0
-	for _, round := range state.memberRounds {
-		if round <= highest {
+	for _, stated := range state.memberRounds {
+		if stated.highestRound <= highest && stated.dueRound >= state.dueRound {
 			count++
 		}
 	}

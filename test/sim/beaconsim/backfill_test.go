@@ -63,6 +63,30 @@ func TestNodesThatMissedTheLastRoundsDoNotDenyThem(t *testing.T) {
 	}
 }
 
+// A node lacks a chain-paced epoch, during which the members state their highest rounds. After its cancellation they sign more.
+func TestStatementsBeforeAResumptionExcludeNoRound(t *testing.T) {
+	w, members := newCommitteeWorld()
+	behind := w.nodes[0]
+	for _, member := range members[1:] {
+		w.addLink(member, behind, false)
+	}
+	first := w.startEpoch(members, time.Second)
+	behind.isChainDown = true
+	second := w.startChainPacedEpoch(members)
+	require.NoError(t, w.runBlocks(1, deliveryTimeout))
+	w.partition(members)
+	w.adopted = nil
+	w.cancelEpoch(second)
+	behind.isChainDown = false
+	w.startChainPacedEpoch(w.nodes[:4])
+	require.NoError(t, w.runBlocks(1, deliveryTimeout))
+	missed := first.getKey(behind.highestRounds[first.Number] + 1)
+	if !members[0].hasRound(missed) {
+		t.Fatalf("the members have not signed round %d", missed.Round)
+	}
+	require.NoError(t, behind.checkRoundMayExist(t, missed))
+}
+
 // The active epoch has rounds only from a short time between two long halts.
 func TestStalledBackfillFindsRoundsAboveItsHighest(t *testing.T) {
 	w, members := newLinkedWorld(8, 4)

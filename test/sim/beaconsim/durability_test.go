@@ -190,3 +190,36 @@ func TestFalseStatementsHideNoServedRound(t *testing.T) {
 	require.NoError(t, w.run(time.Minute))
 	require.KnownBug(t, "storage-2", stalled.checkRoundMayExist(t, key))
 }
+
+// Most dialed peers lack round 1, and one holds it. None holds the served round 2.
+func TestOldRoundOfALaggingPeerDoesNotEndTheRecovery(t *testing.T) {
+	w := newWorld(1, sim.Counters{}, 9)
+	stalled, lagging, members := w.nodes[0], w.nodes[1:5], w.nodes[5:]
+	for _, peer := range slices.Concat(lagging, members[:2]) {
+		w.addLink(stalled, peer, true)
+	}
+	epoch := w.startChainPacedEpoch(members)
+	stalled.stallCount++
+	for _, isolated := range [][]*node{lagging[1:], lagging} {
+		w.partition(isolated)
+		require.NoError(t, w.runBlocks(1, deliveryTimeout))
+	}
+	if !stalled.hasRound(epoch.getKey(2)) || !lagging[0].hasRound(epoch.getKey(1)) {
+		t.Fatal("the stalled node has not served round 2, or its peer lacks round 1")
+	}
+	stalled.crash()
+	stopChainNodes(w.nodes[:5])
+	w.partition(members)
+	stalled.stallCount--
+	stalled.start()
+	require.NoError(t, w.run(time.Minute))
+	require.NoError(t, stalled.checkRoundMayExist(t, epoch.getKey(2)))
+
+	// Two members' statements are too few, so a new released round must end the recovery.
+	w.partition(nil)
+	stalled.isChainDown = false
+	require.NoError(t, w.runBlocks(1, deliveryTimeout))
+	if stalled.checkRoundMayExist(t, epoch.getKey(4)) == nil {
+		t.Fatal("the node does not exclude the unreleased round 4 after the heal")
+	}
+}
