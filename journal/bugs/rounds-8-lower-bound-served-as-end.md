@@ -8,5 +8,6 @@
   have stated no higher round. They include one of its `t` signers. Dialed peers do not count, and the rule also covers a node that was only cut off.
   A model that tested this showed that statements from before a cancelled successor still counted. A statement now excludes only the rounds that were due when it arrived.
 - **Cost:** On a node that reaches fewer members, as in a large network or after the committee has left, those rounds of this one epoch stay 503 until it is pruned.
+  With 10 members and a clean rolling restart, a model that tested the fix saw that on 6 of 30 nodes, and on 50 of 60.
 - **Limit:** As for any ended epoch, the reply is 404 if every reachable signer lies, or has signed the round without receiving it.
 - **Test:** `TestNodesThatMissedTheLastRoundsDoNotDenyThem` fails without the fix, with and without a restart. So does `TestStatementsBeforeAResumptionExcludeNoRound`.
