@@ -126,6 +126,10 @@ func (n *Node) GetTranscript(epoch uint64) ([]api.SignedMessage, error) {
 // an ended epoch whose share this member lacks makes it obtain that share.
 func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
 	key, err := readEpoch(n, epoch, n.epochs.RequestSigningKey)
+	// The status shows standby before gossip has reported it to the epochs.
+	if err == nil && n.gossip.Standby() {
+		err = epochs.ErrStandby
+	}
 	if err != nil {
 		return beacon.Partial{}, err
 	}

@@ -21,3 +21,6 @@ func (n *Node) HasAttestedPeriod(epoch uint64) bool {
 	record, err := n.epochs.GetRecord(epoch)
 	return err == nil && record.IsPeriodAttested
 }
+
+// ReportStandby tells the other services of a change of standby, as gossip does some time after that change.
+func (n *Node) ReportStandby(isStandby bool) { n.handleStandbyChange(isStandby) }

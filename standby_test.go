@@ -1,6 +1,7 @@
 package tuvara_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -30,5 +31,16 @@ func TestInstanceInStandbySignsNothing(t *testing.T) {
 	require.NoError(t, err)
 	if view.DealingHash != (chain.Hash{}) {
 		t.Errorf("the instance in standby has signed the dealing %s", view.DealingHash)
+	}
+
+	// This is the state of both instances between a change of standby and its report.
+	older.ReportStandby(false)
+	network.Nodes[3].ReportStandby(true)
+	for epoch, node := range map[uint64]*nodetest.Node{1: older, 2: network.Nodes[3]} {
+		status, err := node.Client.GetStatus(t.Context())
+		require.NoError(t, err)
+		if _, err := node.Sign(epoch, []byte("message")); status.Standby != errors.Is(err, api.ErrConflict) {
+			t.Errorf("standby is %t, and Sign has the error %v", status.Standby, err)
+		}
 	}
 }

@@ -92,6 +92,9 @@ func (m *Manager) GetCertificate(number uint64) (certificate *chain.Certificate,
 	return certificate, err
 }
 
+// ErrStandby refuses a signature in standby.
+var ErrStandby = api.Errorf(api.ErrConflict, "this node is in standby and signs nothing")
+
 // GetSigningKey returns this member's share of a succeeded epoch, if it may sign with it.
 func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
 	found, err := m.lookUpEntry(number)
@@ -104,7 +107,7 @@ func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
 	case result.Status.State != api.StateSucceeded:
 		return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state %s, but signing requires succeeded", number, result.Status.State)
 	case m.GetSnapshot().IsStandby:
-		return SigningKey{}, api.Errorf(api.ErrConflict, "this node is in standby and signs nothing")
+		return SigningKey{}, ErrStandby
 	default:
 		return SigningKey{found.announcement, result.Certificate, result.Status.ShareIndex, result.Share}, nil
 	}
