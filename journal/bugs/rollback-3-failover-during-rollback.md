@@ -4,6 +4,7 @@
 a partition gave both outcomes (2 of 2 runs).
 
 **Cause.** The third release left A's stored right unchanged. B had stored none, so its upgrade gave it one, although its directory held the file `spare`.
+A pair without an address record needs no rollback for that: the third release stores no sign of A's standby, so the upgrade gives A a right too.
 
 **Fix.** An upgrade gives no right to a directory with that file, as `SPARE_MAY_BE_FIRST` in `spec/failover.pml` requires. B obtains it by A's release, or by a confirmation.
 

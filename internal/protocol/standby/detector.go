@@ -156,7 +156,7 @@ type Detector struct {
 	nextRoundAt, nextSupersedeAt, nextRoutineCheckAt, nextRelayedCheckAt time.Duration
 }
 
-// NewDetector returns a detector in standby if the stored record is contested. Otherwise it publishes config.Addresses.
+// NewDetector returns a detector in standby if the stored record is contested, or the directory has yielded. Otherwise it publishes config.Addresses.
 func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	d := &Detector{config: config, self: config.getSelf(), addresses: config.Addresses, own: config.OwnRecord}
 	d.right = rightHolder{config: &d.config, current: &config.Right, synced: &config.Right, startRight: newHeldRight(now)}
@@ -168,7 +168,8 @@ func NewDetector(now timing.Instant, config Config) (*Detector, error) {
 	}
 	d.right.expectRelease(config.Host.GetHighestRecord())
 	switch {
-	case d.isContested(), d.own == nil && len(d.addresses) > 0 && config.Host.GetHighestRecord() != nil:
+	case d.isContested(), d.own == nil && len(d.addresses) > 0 && config.Host.GetHighestRecord() != nil,
+		d.own == nil && config.Right.IsMissingInStandby(): // the validator may have no record that could be contested
 		d.isStandby = true
 		d.Deadline.ArmBy(now.Monotonic)
 	case len(d.addresses) > 0:

@@ -115,7 +115,7 @@ func NewService(config Config) (*Service, error) {
 		}
 	}
 	if s.Standby() {
-		config.Logger.Warn("started in standby: the data directory holds a higher address record of this identity than it signed")
+		config.Logger.Warn("started in standby: the data directory holds a higher address record of this identity than it signed, or lacks the voting right")
 	}
 	config.Transport.Handle(transport.KindGossip, s.connections.acceptConnection)
 	return s, nil

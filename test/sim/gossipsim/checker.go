@@ -130,12 +130,14 @@ func (c *checker) checkStandby() error {
 
 // checkInitialStandby requires standby exactly if the disk holds a higher record of the validator than it signed. The exception
 // is a directory that took over from that record and has yet to prove an address, unless its last process was in standby.
+// A directory without an own record must also stand by if its stored right shows that it has yielded.
 func (c *checker) checkInitialStandby(stored []*addresstable.Entry, own *addresstable.Entry, right *standby.StoredRight) error {
 	host := c.process.host
 	isSearching := own == nil && host.Advertise.AutoPort != 0 && right != nil && !host.hasStoppedInStandby
 	expected := slices.ContainsFunc(stored, func(entry *addresstable.Entry) bool {
 		return entry.Validator == host.ID() && entry.Supersedes(own) && (!isSearching || entry.Version > right.ReplacedVersion)
 	})
+	expected = expected || (own == nil && right != nil && right.State == standby.RightMissing && right.Since.IsZero())
 	if c.wasStandby = c.process.Standby(); c.wasStandby != expected {
 		return fmt.Errorf("initial standby: standby is %t at the start, expected %t", c.wasStandby, expected)
 	}

@@ -2,6 +2,7 @@ package gossipsim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -227,6 +228,37 @@ func TestAutomaticNodeSignsOnlyProvenAddresses(t *testing.T) {
 			if actual, expected := w.Hosts[0].GetRecord(host.ID()).Addresses, []string{host.formatAddress(listenPort)}; !slices.Equal(actual, expected) {
 				t.Errorf("the record lists %v, expected %v", actual, expected)
 			}
+		})
+	}
+}
+
+func TestStandbyWithoutRecordSurvivesRestart(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			w := NewWorld(Config{Seed: seed, ValidatorCount: 6, SeedCount: 2, IsChecked: true, MaxCommitTime: 20 * time.Millisecond})
+			old, spare := w.Hosts[5], w.AddHost(5)
+			spare.Origin = standby.OriginSpare
+			for _, host := range []*Host{old, spare} {
+				host.IsFirewalled = true
+				advertiseAutomatically(host)
+			}
+			startHostsAtInterval(w, time.Minute, w.Hosts)
+			w.RunFor(3 * G7Timeout)
+			requireRightState(t, standby.RightHeld, spare)
+			since := spare.process.GetVotingRight().Since
+			restartWithSkew(old, 0)
+			requireStandbyWithin(t, old, true, 0)
+			w.RunFor(3 * G7Timeout)
+			requireRightSince(t, spare, since)
+			requireStandbyWithin(t, old, true, 0)
+
+			spare.Stop(false)
+			restartWithSkew(old, 0)
+			old.callProcess((*process).ConfirmTakeover)
+			requireStandbyWithin(t, old, false, 30*time.Second)
+			requireRightState(t, standby.RightHeld, old)
+			require.NoError(t, w.Err())
 		})
 	}
 }
