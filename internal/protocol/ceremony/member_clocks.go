@@ -159,6 +159,16 @@ func (m *memberClocks) permitsConfirmation(clock *clockState) bool {
 		(m.hasQueriedAllPeers(clock) && clock.Monotonic >= m.readingsDueAt)
 }
 
+// isBeforeDeadline reports whether wall, a time on this member's clock, precedes the deadline on all known clocks, or on more
+// than f and most of the other members'. Unlike in isLagBelow, those outvote the own clock and the connected ones.
+func (m *memberClocks) isBeforeDeadline(wall time.Time) bool {
+	offset := slices.Max(slices.Concat([]time.Duration{0}, m.knownOffsets))
+	if _, highest, isKnown := timing.ComputeOffsetRange(m.knownOffsets, m.faultLimit); isKnown {
+		offset = highest
+	}
+	return wall.Add(offset).Before(m.deadline)
+}
+
 // isLagBelow reports whether this member's clock is less than limit behind the others. If any clock contradicts that, more
 // than f must support it, because f false clocks and the own one can be most of the known ones.
 func (m *memberClocks) isLagBelow(limit time.Duration) bool {

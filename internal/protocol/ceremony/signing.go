@@ -98,8 +98,8 @@ func (g *signingGuard) canSign(kind Kind) bool {
 	case KindReport:
 		return !g.isExpired()
 	case KindConfirmation:
-		// It conflicts only with an abort. The right has come here before the deadline, so no earlier holder has signed one.
-		return !g.isExpired() && g.readVotingRight().State == standby.RightHeld && g.memberClocks.permitsConfirmation(g.clock)
+		// It conflicts only with an abort.
+		return !g.isExpired() && g.hasRightSinceBeforeDeadline() && g.memberClocks.permitsConfirmation(g.clock)
 	default:
 		// After a success the transcript may have been pruned, with this member's votes.
 		return !g.isExpired() && g.isOnlyVoter() && g.outcome.success == nil
@@ -120,6 +120,12 @@ func (g *signingGuard) isOnlyVoter() bool {
 		return false
 	}
 	return right.Since.IsZero() || g.memberClocks.isLagBelow(g.announcement.CeremonyStart.Sub(right.Since))
+}
+
+// hasRightSinceBeforeDeadline reports whether no other data directory has aborted or can abort for this member.
+func (g *signingGuard) hasRightSinceBeforeDeadline() bool {
+	right := g.readVotingRight()
+	return right.State == standby.RightHeld && (right.Since.IsZero() || g.memberClocks.isBeforeDeadline(right.Since))
 }
 
 func (g *signingGuard) hasSigned(kind Kind) bool {

@@ -66,11 +66,38 @@ func TestFalseClocksDoNotBackdateVotingRight(t *testing.T) {
 }
 
 func mayVoteWithOffsets(t *testing.T, memberCount int, offsets []time.Duration) bool {
+	return newGuardWithOffsets(t, memberCount, offsets).isOnlyVoter()
+}
+
+// newGuardWithOffsets returns the guard of a member whose own clock dates its right a minute before ceremony_start.
+func newGuardWithOffsets(t *testing.T, memberCount int, offsets []time.Duration) *signingGuard {
 	f := newFixtureOfSize(t, memberCount)
 	f.guard.getVotingRight = func() standby.VotingRight { return standby.VotingRight{Since: testStart.Add(-time.Minute)} }
 	f.guard.memberClocks = newMemberClocks(f.committee, Config{GetClockOffset: func(member int) (time.Duration, bool) { return offsets[member], true }})
 	f.guard.memberClocks.readClocks(f.guard.clock, []int{0, 1, 2, 3, 4}[:len(offsets)])
-	return f.guard.isOnlyVoter()
+	return f.guard
+}
+
+// A clock with the offset late dates the right at the deadline.
+func TestConfirmationNeedsRightSinceBeforeDeadline(t *testing.T) {
+	late := testDeadline.Sub(testStart) + time.Minute
+	for _, c := range []struct {
+		memberCount int
+		offsets     []time.Duration
+		expected    bool
+	}{
+		{4, []time.Duration{late - time.Second}, true},
+		{4, []time.Duration{late}, false},
+		{4, []time.Duration{0, late}, false},
+		{4, []time.Duration{0, late, late}, false},
+		{4, []time.Duration{0, 0, late}, true},
+		{7, []time.Duration{0, 0, late, late}, false},
+		{7, []time.Duration{0, 0, 0, late, late}, true},
+	} {
+		if newGuardWithOffsets(t, c.memberCount, c.offsets).hasRightSinceBeforeDeadline() != c.expected {
+			t.Errorf("hasRightSinceBeforeDeadline is %t with %+v", !c.expected, c)
+		}
+	}
 }
 
 func TestFastClockOfOneMemberStopsNoVote(t *testing.T) {
