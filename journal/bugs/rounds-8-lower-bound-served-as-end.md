@@ -9,5 +9,6 @@
   A model that tested this showed that statements from before a cancelled successor still counted. A statement now excludes only the rounds that were due when it arrived.
 - **Cost:** On a node that reaches fewer members, as in a large network or after the committee has left, those rounds of this one epoch stay 503 until it is pruned.
   With 10 members and a clean rolling restart, a model that tested the fix saw that on 6 of 30 nodes, and on 50 of 60.
+  A node that learns of the successor late waits for the members' next periodic comparisons: over 110 s in one run of 10 nodes.
 - **Limit:** As for any ended epoch, the reply is 404 if every reachable signer lies, or has signed the round without receiving it.
 - **Test:** `TestNodesThatMissedTheLastRoundsDoNotDenyThem` fails without the fix, with and without a restart. So does `TestStatementsBeforeAResumptionExcludeNoRound`.

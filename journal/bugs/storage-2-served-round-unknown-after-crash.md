@@ -30,7 +30,7 @@ So `TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk` now starts a next
 | Case | Why it stays |
 |---|---|
 | A member falsely states first a sync and then a lower round. | Serving only on `2f+1` statements closed it, and was undone: a member of four with a stalled disk then served nothing beside one member that was down, unconnected or of an earlier release. Awaiting every member's statement after the start would let one stopped member prevent every 404. |
-| Without the mesh, most dialed peers lack the round, although the active epoch's rounds reach the node, or seem to. | In a run in which the round never existed, and the unreachable peers have left for good, the node has the same disk and receives the same statements. A 503 there would be permanent for every epoch whose committee has left. |
+| Without the mesh, most dialed peers lack the round, although the active epoch's rounds reach the node. A chain node that replays the release of a lagging peer's newest round passes for that too. | In a run in which the round never existed, and the unreachable peers have left for good, the node has the same disk and receives the same statements. A 503 there would be permanent for every epoch whose committee has left. |
 
 Serving only after the node's own sync would close both, but one stalled disk alone would then withhold every round from its chain node, as in
 [beacon-8](beacon-8-stalled-read-stops-gossip.md).
