@@ -4,7 +4,7 @@
  *
  * The chain runs the chain-paced epoch FIRST before that successor, cancels it, runs RETRY, and cancels that too. The member
  * and the peer each follow these steps at their own pace, and the member may hold a signature of a round after their start.
- * RETRY may instead be clock-paced and stated without its number, as by a peer that has skipped it. Its start then identifies it.
+ * Both may instead be clock-paced with one start, and the peer may have skipped RETRY. It then names RETRY only as the cause.
  * The member may lose all statements at any time, and a reply arrives within its wait. ends.pml confirms a disputed end.
  *
  *   endIsRespected        while the peer runs RETRY, a member that lacks it uses no signature of a later round, except while
@@ -18,7 +18,7 @@
 #define RETRY 3
 #define RETRY_CANCELLED 4
 
-/* statement is the chain-paced epoch that causes the peer's last lower bound. */
+/* statement is the cause in the peer's last statement. */
 byte memberStep = FIRST, peerStep = FIRST, statement;
 bool isRunning, isWaiting, isInTransit, hasEarlierSignature, isRetryUnnamed;
 
@@ -30,6 +30,8 @@ bool isRunning, isWaiting, isInTransit, hasEarlierSignature, isRetryUnnamed;
 #define isDisputed (statement != NO_CAUSE)
 #elif defined(COUNT_UNNAMED_END)
 #define isDisputed (statement > memberStep || (statement == RETRY && isRetryUnnamed))
+#elif defined(MATCH_CANCELLED_START)
+#define isDisputed (statement > memberStep && !isRetryUnnamed)
 #else
 #define isDisputed (statement > memberStep)
 #endif

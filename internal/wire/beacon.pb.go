@@ -349,10 +349,11 @@ type BeaconLastRound struct {
 	Successor uint64 `protobuf:"varint,1,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The epoch ends at the highest round that any node holds, so the frame's round is only a lower bound.
 	IsLowerBound bool `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
-	// The number of the chain-paced epoch that causes a lower bound, or 0 if the sender holds none. successor is then the active epoch.
-	ChainPacedEpoch uint64 `protobuf:"varint,3,opt,name=chain_paced_epoch,json=chainPacedEpoch,proto3" json:"chain_paced_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of the epoch that causes this end if that is not successor, or 0. For a lower bound, whose successor is the active
+	// epoch, it is a chain-paced one. Otherwise the sender lacks it, and the members that confirmed the end have named it.
+	Cause         uint64 `protobuf:"varint,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeaconLastRound) Reset() {
@@ -399,9 +400,9 @@ func (x *BeaconLastRound) GetIsLowerBound() bool {
 	return false
 }
 
-func (x *BeaconLastRound) GetChainPacedEpoch() uint64 {
+func (x *BeaconLastRound) GetCause() uint64 {
 	if x != nil {
-		return x.ChainPacedEpoch
+		return x.Cause
 	}
 	return 0
 }
@@ -530,11 +531,11 @@ const file_beacon_proto_rawDesc = "" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12/\n" +
 	"\x13unconnected_members\x18\x02 \x01(\fR\x12unconnectedMembers\"*\n" +
 	"\x12BeaconHighestRound\x12\x14\n" +
-	"\x05below\x18\x01 \x01(\x04R\x05below\"\x81\x01\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\"k\n" +
 	"\x0fBeaconLastRound\x12\x1c\n" +
 	"\tsuccessor\x18\x01 \x01(\x04R\tsuccessor\x12$\n" +
-	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\x12*\n" +
-	"\x11chain_paced_epoch\x18\x03 \x01(\x04R\x0fchainPacedEpoch\"U\n" +
+	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\x04R\x05cause\"U\n" +
 	"\x14BeaconRelayedPartial\x12\x1f\n" +
 	"\vshare_index\x18\x01 \x01(\rR\n" +
 	"shareIndex\x12\x1c\n" +

@@ -32,11 +32,15 @@ type endState struct {
 	isDisputed bool
 	// statements holds the last round according to each member that has replied, or unscheduledEnd.
 	statements map[chain.ValidatorID]uint64
+	// causes holds the number of the epoch that causes each of statements, or 0.
+	causes map[chain.ValidatorID]uint64
 	// holdsLaterEpoch marks the members that have shown that they hold one of listLaterCommittees.
 	holdsLaterEpoch map[chain.ValidatorID]bool
 	// confirmedRound is valid if isConfirmed.
 	confirmedRound uint64
 	isConfirmed    bool
+	// confirmedCause is the epoch that f+1 of the statements of confirmedRound name, or 0.
+	confirmedCause uint64
 	// hadLaterRound means that this node held a round after confirmedRound at the confirmation.
 	hadLaterRound bool
 	requests      backoff
@@ -51,10 +55,8 @@ func (e *epochState) hasScheduledEnd() bool {
 	return !e.IsChainPaced() && !e.End.IsZero() && !e.end.isPreempted && e.end.confirmedRound != unscheduledEnd
 }
 
-func (e *epochState) getScheduledLastRound() uint64 { return e.getLastRoundBefore(e.End) }
-
-func (e *epochState) getLastRoundBefore(end time.Time) uint64 {
-	return e.schedule.GetCurrentRound(end.Add(-time.Nanosecond))
+func (e *epochState) getScheduledLastRound() uint64 {
+	return e.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
 }
 
 // isPruned reports whether the epoch has returned to retention, and no peer has supplied one of its deleted rounds yet.
@@ -182,16 +184,17 @@ func (f *endFinder) confirmByClocks(e *epochState) {
 	case e.confirmedWall.IsZero():
 		e.end.onTimeAt.Stop()
 	case e.end.onTimeAt.IsDue(f.now.Monotonic):
-		f.confirmEnd(e, e.getScheduledLastRound())
+		f.confirmEnd(e, e.getScheduledLastRound(), 0)
 	default:
 		e.end.onTimeAt.ArmBy(f.now.Monotonic + timing.RedialTime)
 	}
 	f.outbox.wakeAfter(f.now.Monotonic, clockPollInterval)
 }
 
-func (f *endFinder) confirmEnd(e *epochState, lastRound uint64) {
+func (f *endFinder) confirmEnd(e *epochState, lastRound, cause uint64) {
 	e.end.isConfirmed = true
 	e.end.confirmedRound = lastRound
+	e.end.confirmedCause = cause
 	e.end.hadLaterRound = e.Rounds.GetHighest() > lastRound
 	e.resetBackoff()
 	f.outbox.WakeAt.ArmBy(f.now.Monotonic)
@@ -272,7 +275,9 @@ func (f *endFinder) computeStatement(e *epochState) statedEnd {
 		end.successor = f.rounds.epochs[index].Number
 	}
 	if end.isLowerBound {
-		end.chainPacedEpoch = f.findChainPacedSuccessor(e)
+		end.cause = f.findChainPacedSuccessor(e)
+	} else if e.mayEndLater() {
+		end.cause = e.end.confirmedCause
 	}
 	return end
 }
@@ -318,14 +323,14 @@ func (f *endFinder) publishStatement(e *epochState) {
 func (f *endFinder) sendStatement(e *epochState, end statedEnd, routes ...Route) {
 	f.outbox.sendMessage(routes, Message{
 		Key: Key{e.Number, end.lastRound}, Kind: KindLastRound,
-		Successor: end.successor, IsLowerBound: end.isLowerBound, ChainPacedEpoch: end.chainPacedEpoch,
+		Successor: end.successor, IsLowerBound: end.isLowerBound, Cause: end.cause,
 	})
 }
 
 func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, message Message) {
 	f.outbox.chargePeer(peer, requestCost)
 	lastRound := message.Round
-	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor, message.IsLowerBound, message.ChainPacedEpoch})
+	f.recordSuccession(e, peer, statedEnd{lastRound, message.Successor, message.IsLowerBound, message.Cause})
 	for _, other := range f.rounds.epochs {
 		f.recordHeldEpoch(other, peer, e.Number)
 	}
@@ -349,21 +354,38 @@ func (f *endFinder) handleStatement(e *epochState, peer chain.ValidatorID, messa
 	}
 	if e.end.statements == nil {
 		e.end.statements = map[chain.ValidatorID]uint64{}
+		e.end.causes = map[chain.ValidatorID]uint64{}
 	}
-	e.end.statements[peer] = lastRound
+	cause := message.Cause
+	if !message.IsLowerBound && message.Successor != e.Number {
+		cause = message.Successor
+	}
+	e.end.statements[peer], e.end.causes[peer] = lastRound, cause
 	if e.end.isConfirmed && !isLater {
 		return
 	}
-	for _, committee := range f.listCommittees(e) {
+	hasSameRound := func(member chain.ValidatorID) bool {
+		stated, found := e.end.statements[member]
+		return found && stated == lastRound
+	}
+	if !f.exceedsFaultLimit(e, hasSameRound) {
+		return
+	}
+	if !f.exceedsFaultLimit(e, func(member chain.ValidatorID) bool { return hasSameRound(member) && e.end.causes[member] == cause }) {
+		cause = 0
+	}
+	f.confirmEnd(e, lastRound, cause)
+}
+
+// exceedsFaultLimit reports whether isCounted holds for f+1 members of one of listCommittees.
+func (f *endFinder) exceedsFaultLimit(e *epochState, isCounted func(member chain.ValidatorID) bool) bool {
+	return slices.ContainsFunc(f.listCommittees(e), func(committee *epochState) bool {
 		count := 0
 		for _, member := range committee.Announcement.Members {
-			if stated, found := e.end.statements[member.ID]; found && stated == lastRound {
+			if isCounted(member.ID) {
 				count++
 			}
 		}
-		if count > committee.Announcement.FaultLimit() {
-			f.confirmEnd(e, lastRound)
-			return
-		}
-	}
+		return count > committee.Announcement.FaultLimit()
+	})
 }

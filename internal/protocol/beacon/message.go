@@ -57,8 +57,8 @@ type Message struct {
 	Successor uint64
 	// IsLowerBound means that the epoch of KindLastRound ends at the highest round on any node, and Round is the sender's.
 	IsLowerBound bool
-	// ChainPacedEpoch is the number of the epoch that causes IsLowerBound, or 0 if the sender holds none.
-	ChainPacedEpoch uint64
+	// Cause is the number of the chain-paced epoch that causes IsLowerBound, or of a successor that the sender lacks, or 0.
+	Cause uint64
 	// Rounds is the list of KindSyncQuery and KindSyncedRounds.
 	Rounds []uint64
 }
@@ -93,7 +93,7 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 		message.Kind = KindLastRound
 		message.Successor = payload.LastRound.GetSuccessor()
 		message.IsLowerBound = payload.LastRound.GetIsLowerBound()
-		message.ChainPacedEpoch = payload.LastRound.GetChainPacedEpoch()
+		message.Cause = payload.LastRound.GetCause()
 	case *wire.BeaconFrame_RelayedPartial:
 		shareIndex := payload.RelayedPartial.GetShareIndex()
 		if shareIndex == 0 || shareIndex > chain.MaxCommitteeSize {
@@ -138,7 +138,7 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	case KindLastRoundRequest:
 		frame.Payload = &wire.BeaconFrame_LastRoundRequest{LastRoundRequest: true}
 	case KindLastRound:
-		lastRound := &wire.BeaconLastRound{Successor: m.Successor, IsLowerBound: m.IsLowerBound, ChainPacedEpoch: m.ChainPacedEpoch}
+		lastRound := &wire.BeaconLastRound{Successor: m.Successor, IsLowerBound: m.IsLowerBound, Cause: m.Cause}
 		frame.Payload = &wire.BeaconFrame_LastRound{LastRound: lastRound}
 	case KindRelayedPartial:
 		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.ShareIndex), Signature: m.Signature[:]}

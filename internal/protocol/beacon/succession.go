@@ -25,7 +25,7 @@ const (
 type statedEnd struct {
 	lastRound, successor uint64
 	isLowerBound         bool
-	chainPacedEpoch      uint64
+	cause                uint64
 }
 
 // unknownEnd is the statement of a node that is certain of no end.
@@ -190,11 +190,12 @@ func (f *endFinder) getLimit(e *epochState, end statedEnd) uint64 {
 	// A lower bound names the active epoch, and its cause may be a chain-paced one in between. If this node holds a cancelled
 	// one, the author may only lack that cancellation, so it must name a cause that this node lacks.
 	isCancelledChainPaced := func(later *epochState) bool { return later.IsCancelled && later.IsChainPaced() }
-	lacksCause := end.chainPacedEpoch != 0 && f.rounds.findEpoch(end.chainPacedEpoch) == nil
+	lacksCause := f.lacksCause(end)
 	if end.isLowerBound && e.mayLackInsertedEpoch() && (lacksCause || !slices.ContainsFunc(f.listLaterEpochs(e), isCancelledChainPaced)) {
 		return end.lastRound
 	}
-	if e.mayLackInsertedEpoch() && f.isUnnamedCancelledEnd(e, end) {
+	// An author that has skipped the cause learns of its cancellation only from the statements of the nodes that hold it.
+	if e.mayLackInsertedEpoch() && !end.isLowerBound && f.isCauseCancelled(end) && !f.lacksStatedEpoch(e) {
 		return math.MaxUint64
 	}
 	successor := f.rounds.findEpoch(end.successor)
@@ -204,12 +205,23 @@ func (f *endFinder) getLimit(e *epochState, end statedEnd) uint64 {
 	return end.lastRound
 }
 
-// isUnnamedCancelledEnd reports whether end names no successor, and is at the start of a cancelled clock-paced epoch. Its author
-// has skipped that epoch, so it learns of the cancellation only from the statements of the nodes that hold it.
-func (f *endFinder) isUnnamedCancelledEnd(e *epochState, end statedEnd) bool {
-	return end.successor == e.Number && slices.ContainsFunc(f.listLaterEpochs(e), func(later *epochState) bool {
-		return later.IsCancelled && !later.IsChainPaced() && e.getLastRoundBefore(later.Start) == end.lastRound
-	})
+func (f *endFinder) lacksCause(end statedEnd) bool {
+	return end.cause != 0 && f.rounds.findEpoch(end.cause) == nil
+}
+
+func (f *endFinder) isCauseCancelled(end statedEnd) bool {
+	cause := f.rounds.findEpoch(end.cause)
+	return end.cause != 0 && cause != nil && cause.IsCancelled
+}
+
+// lacksStatedEpoch reports whether any peer states that e ends before e.End because of an epoch that this node lacks.
+func (f *endFinder) lacksStatedEpoch(e *epochState) bool {
+	for _, statement := range e.succession.statements {
+		if statement.lastRound < e.getScheduledLastRound() && (f.rounds.findEpoch(statement.successor) == nil || f.lacksCause(statement.statedEnd)) {
+			return true
+		}
+	}
+	return false
 }
 
 // updateNonMemberEnd looks for a statement of the gossip peers outside the committee. No fault limit holds for them, so one
@@ -223,8 +235,8 @@ func (f *endFinder) updateNonMemberEnd(e *epochState) {
 	}
 	type tally struct {
 		peerCount, dialedCount, unansweredCount int
-		// chainPacedEpoch is 0 unless all dialed peers of the tally name it.
-		chainPacedEpoch uint64
+		// cause is 0 unless all dialed peers of the tally name it.
+		cause uint64
 	}
 	tallies, dialedCount, dialedNonMemberCount := map[statedEnd]tally{}, 0, 0
 	for peer, isOutbound := range isDialed {
@@ -240,15 +252,15 @@ func (f *endFinder) updateNonMemberEnd(e *epochState) {
 		if statement := c.statements[peer]; statement != nil {
 			// A peer that has skipped the chain-paced epoch agrees on the end without naming it.
 			end := statement.statedEnd
-			end.chainPacedEpoch = 0
+			end.cause = 0
 			votes := tallies[end]
 			votes.peerCount++
 			votes.unansweredCount = max(votes.unansweredCount, statement.unansweredCount)
 			if isOutbound {
 				if votes.dialedCount == 0 {
-					votes.chainPacedEpoch = statement.chainPacedEpoch
-				} else if votes.chainPacedEpoch != statement.chainPacedEpoch {
-					votes.chainPacedEpoch = 0
+					votes.cause = statement.cause
+				} else if votes.cause != statement.cause {
+					votes.cause = 0
 				}
 				votes.dialedCount++
 			}
@@ -258,7 +270,7 @@ func (f *endFinder) updateNonMemberEnd(e *epochState) {
 	for end, votes := range tallies {
 		isMajority := votes.peerCount > max(len(isDialed)/2, minDialedFaultLimit) && votes.dialedCount > dialedCount/2
 		if isMajority && votes.dialedCount == dialedNonMemberCount {
-			end.chainPacedEpoch = votes.chainPacedEpoch
+			end.cause = votes.cause
 			c.nonMemberEnd = endStatement{end, votes.unansweredCount}
 		}
 	}

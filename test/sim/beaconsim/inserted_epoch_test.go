@@ -29,16 +29,13 @@ func (w *world) requireEndAtMissedClockPacedEpoch(t *testing.T, first *chainEpoc
 	inserted = w.announceEpoch(3, w.nodes[:4], w.Now().Add(30*time.Second), time.Second)
 	w.certifyEpoch(inserted, chain.OutcomeSuccess)
 	require.NoError(t, w.run(3*time.Minute))
-	for _, n := range returning {
-		n.skippedEpoch = inserted
-		n.start()
-	}
+	startWithoutEpoch(returning, inserted)
 	require.NoError(t, w.run(2*time.Minute))
 	w.requireLastRound(t, first, first.countDueRounds(inserted.Start.Add(-time.Nanosecond)))
 	return inserted, successor
 }
 
-// More than f members have skipped the cancelled epoch, so they state its start as the end without naming it.
+// More than f members have skipped the cancelled epoch, so they keep stating its start as the end.
 func TestMembersThatSkippedCancelledEpochSpreadNoOldEnd(t *testing.T) {
 	for _, test := range []struct{ nodeCount, memberCount, returningCount int }{{8, 4, 2}, {8, 4, 3}, {16, 10, 6}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
@@ -54,6 +51,76 @@ func TestMembersThatSkippedCancelledEpochSpreadNoOldEnd(t *testing.T) {
 			require.NoError(t, w.run(time.Minute))
 			w.requireLastRound(t, first, first.countDueRounds(successor.Start.Add(-time.Nanosecond)))
 		})
+	}
+}
+
+func startWithoutEpoch(nodes []*node, skipped *chainEpoch) {
+	for _, n := range nodes {
+		n.skippedEpoch = skipped
+		n.start()
+	}
+}
+
+// All members miss the replacement of a cancelled epoch, which has the same start. The last two reach only the first two.
+func TestEndHoldsIfMembersThatSkippedReplacementStateIt(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	first := w.startEpoch(members, time.Second)
+	w.linkAllPairs(members)
+	cancelled := w.announceCertifiedEpoch(w.Now().Add(time.Minute))
+	w.announceCertifiedEpoch(w.Now().Add(2 * time.Minute))
+	w.cancelEpoch(cancelled)
+	applyToEach(members[:2], (*node).crash, nil)
+	require.NoError(t, w.run(10*time.Second))
+	applyToEach(members[2:], (*node).crash, nil)
+	replacement := w.announceCertifiedEpoch(cancelled.Start)
+	require.NoError(t, w.run(3*time.Minute))
+	startWithoutEpoch(members[:2], replacement)
+	require.NoError(t, w.run(time.Minute))
+	applyToEach(w.nodes[:4], (*node).crash, nil)
+	startWithoutEpoch(members[2:], replacement)
+	require.NoError(t, w.run(time.Minute))
+	w.requireLastRound(t, first, first.countDueRounds(replacement.Start.Add(-time.Nanosecond)))
+}
+
+// Two members without links to the active committee state the start of a cancelled epoch. The other two hold that cancellation,
+// but have missed the next epoch.
+func TestEndHoldsIfEpochAfterCancelledCauseIsMissed(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	first := w.startEpoch(members, time.Second)
+	w.linkAllPairs(members)
+	cancelled := w.announceCertifiedEpoch(w.Now().Add(time.Minute))
+	w.announceCertifiedEpoch(w.Now().Add(2 * time.Minute))
+	applyToEach(members[:2], (*node).crash, nil)
+	require.NoError(t, w.run(10*time.Second))
+	applyToEach(members[2:], (*node).crash, nil)
+	missed := w.announceCertifiedEpoch(cancelled.Start.Add(time.Second))
+	require.NoError(t, w.run(3*time.Minute))
+	startWithoutEpoch(members[:2], cancelled)
+	require.NoError(t, w.run(3*time.Minute))
+	w.blockLinksBetween(w.nodes[:6])
+	w.blockConnections(w.nodes[:6], func(_, higher int) bool { return higher >= 4 })
+	// Three non-members are too few to state an end.
+	w.nodes[0].crash()
+	require.NoError(t, w.run(10*time.Second))
+	w.cancelEpoch(cancelled)
+	require.NoError(t, w.run(2*maxReplayDelay))
+	startWithoutEpoch(members[2:], missed)
+	require.NoError(t, w.run(repairTimeout))
+	w.requireLastRound(t, first, first.countDueRounds(missed.Start.Add(-time.Nanosecond)))
+}
+
+// announceCertifiedEpoch adds a clock-paced epoch of the first four nodes.
+func (w *world) announceCertifiedEpoch(start time.Time) *chainEpoch {
+	epoch := w.announceEpoch(uint64(len(w.epochs)+1), w.nodes[:4], start, time.Second)
+	w.certifyEpoch(epoch, chain.OutcomeSuccess)
+	return epoch
+}
+
+func (w *world) linkAllPairs(nodes []*node) {
+	for index, n := range nodes {
+		for _, peer := range nodes[:index] {
+			w.addLink(n, peer, false)
+		}
 	}
 }
 
@@ -78,10 +145,7 @@ func (w *world) requireEndAtMissedChainPacedEpoch(t *testing.T, first *chainEpoc
 	w.adopted = nil
 	require.NoError(t, w.run(3*time.Minute))
 	lastRound := w.nodes[0].highestRounds[first.Number]
-	for _, n := range returning {
-		n.skippedEpoch = inserted
-		n.start()
-	}
+	startWithoutEpoch(returning, inserted)
 	require.NoError(t, w.run(2*time.Minute))
 	w.requireLastRound(t, first, lastRound)
 	return inserted, successor
