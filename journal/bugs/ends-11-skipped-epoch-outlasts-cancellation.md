@@ -11,4 +11,4 @@
   members missed. They extended the predecessor from round 26 to 44 (2 of 2 runs).
 - **What remains:** The old end still spreads if the authors run an earlier release, or if a malicious peer names an unknown epoch. No round after the end is signed then.
 - **Tests:** `TestMembersThatSkippedCancelledEpochSpreadNoOldEnd` fails without a fix, and `TestEndHoldsIfMembersThatSkippedReplacementStateIt` with the first one.
-  `TestEndHoldsIfEpochAfterCancelledCauseIsMissed`; `spec/insertion.pml`.
+  `TestCancelledCauseCountsIfPeerNamesUnknownEpoch`; `spec/insertion.pml`.

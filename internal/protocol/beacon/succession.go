@@ -174,10 +174,14 @@ func (f *endFinder) updateLimit(e *epochState) {
 
 // hasVerifiedSuccessorRound reports whether a later eligible chain-paced epoch has a verified round. The plan supersedes e only
 // after that round is synced, which a stalled disk delays.
+// A non-member ignores those after a clock-paced epoch with a round, so that it still states the end to the members.
 func (f *endFinder) hasVerifiedSuccessorRound(e *epochState) bool {
-	return slices.ContainsFunc(f.listLaterEpochs(e), func(later *epochState) bool {
-		return later.IsEligible() && later.IsChainPaced() && later.Rounds.GetHighest() > 0
-	})
+	for _, later := range f.listLaterEpochs(e) {
+		if later.IsEligible() && later.Rounds.GetHighest() > 0 && (later.IsChainPaced() || !e.isMember) {
+			return later.IsChainPaced()
+		}
+	}
+	return false
 }
 
 func (f *endFinder) listLaterEpochs(e *epochState) []*epochState {

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"math"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -22,6 +23,26 @@ func TestNonMembersAgreeOnCauseOnlyIfAllDialedOnesNameIt(t *testing.T) {
 		expected := statedEnd{lastRound: 5, successor: 3, isLowerBound: true, cause: expectedCause}
 		if end := member.rounds.epochs[0].succession.nonMemberEnd.statedEnd; end != expected {
 			t.Errorf("the end with causes %v is %+v, expected %+v", causes, end, expected)
+		}
+	}
+}
+
+func TestCancelledCauseCountsIfPeerNamesUnknownEpoch(t *testing.T) {
+	e := newTestMember(0).rounds.epochs[0]
+	e.Rounds, e.End, e.IsSuperseded = &RoundSet{}, e.schedule.GetDueTime(20), true
+	cancelled := &epochState{}
+	cancelled.Number, cancelled.IsCancelled = 2, true
+	finder := endFinder{rounds: &roundTable{epochs: []*epochState{e, cancelled}}}
+	for other, expectedLimit := range map[statedEnd]uint64{
+		unknownEnd:                              math.MaxUint64,
+		{lastRound: 5, successor: 2}:            math.MaxUint64,
+		{lastRound: 30, successor: 3}:           math.MaxUint64,
+		{lastRound: 10, successor: 3}:           5,
+		{lastRound: 10, successor: 1, cause: 3}: 5,
+	} {
+		e.succession.statements = map[chain.ValidatorID]*endStatement{{200}: {statedEnd: other}}
+		if limit := finder.getLimit(e, statedEnd{lastRound: 5, successor: 1, cause: 2}); limit != expectedLimit {
+			t.Errorf("the limit with statement %+v is %d, expected %d", other, limit, expectedLimit)
 		}
 	}
 }

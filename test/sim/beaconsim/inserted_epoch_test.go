@@ -82,33 +82,6 @@ func TestEndHoldsIfMembersThatSkippedReplacementStateIt(t *testing.T) {
 	w.requireLastRound(t, first, first.countDueRounds(replacement.Start.Add(-time.Nanosecond)))
 }
 
-// Two members without links to the active committee state the start of a cancelled epoch. The other two hold that cancellation,
-// but have missed the next epoch.
-func TestEndHoldsIfEpochAfterCancelledCauseIsMissed(t *testing.T) {
-	w, members := newLinkedWorld(8, 4)
-	first := w.startEpoch(members, time.Second)
-	w.linkAllPairs(members)
-	cancelled := w.announceCertifiedEpoch(w.Now().Add(time.Minute))
-	w.announceCertifiedEpoch(w.Now().Add(2 * time.Minute))
-	applyToEach(members[:2], (*node).crash, nil)
-	require.NoError(t, w.run(10*time.Second))
-	applyToEach(members[2:], (*node).crash, nil)
-	missed := w.announceCertifiedEpoch(cancelled.Start.Add(time.Second))
-	require.NoError(t, w.run(3*time.Minute))
-	startWithoutEpoch(members[:2], cancelled)
-	require.NoError(t, w.run(3*time.Minute))
-	w.blockLinksBetween(w.nodes[:6])
-	w.blockConnections(w.nodes[:6], func(_, higher int) bool { return higher >= 4 })
-	// Three non-members are too few to state an end.
-	w.nodes[0].crash()
-	require.NoError(t, w.run(10*time.Second))
-	w.cancelEpoch(cancelled)
-	require.NoError(t, w.run(2*maxReplayDelay))
-	startWithoutEpoch(members[2:], missed)
-	require.NoError(t, w.run(repairTimeout))
-	w.requireLastRound(t, first, first.countDueRounds(missed.Start.Add(-time.Nanosecond)))
-}
-
 // announceCertifiedEpoch adds a clock-paced epoch of the first four nodes.
 func (w *world) announceCertifiedEpoch(start time.Time) *chainEpoch {
 	epoch := w.announceEpoch(uint64(len(w.epochs)+1), w.nodes[:4], start, time.Second)
@@ -207,4 +180,61 @@ func TestCommitteeThatSkippedAnEpochFollowsItsCancellation(t *testing.T) {
 	w.cancelEpoch(skipped)
 	require.NoError(t, w.run(repairTimeout))
 	w.requireLastRound(t, first, first.countDueRounds(successor.Start.Add(-time.Nanosecond)))
+}
+
+// runHaltBeforeTwoHandovers stops three of four members before a clock-paced successor, which the first skippingCount of them skip.
+// They return after a chain-paced epoch has followed it. lastRound is the scheduled end of first.
+func (w *world) runHaltBeforeTwoHandovers(t *testing.T, members []*node, skippingCount int) (first *chainEpoch, lastRound uint64) {
+	t.Helper()
+	first = w.startEpoch(members, time.Second)
+	w.linkAllPairs(w.nodes)
+	require.NoError(t, w.run(5*time.Second))
+	applyToEach(members[:skippingCount], (*node).crash, nil)
+	successor := w.announceCertifiedEpoch(w.Now().Add(20 * time.Second))
+	require.NoError(t, w.run(5*time.Second))
+	applyToEach(members[skippingCount:3], (*node).crash, nil)
+	require.NoError(t, w.run(30*time.Second))
+	w.startChainPacedEpoch(w.nodes[:4])
+	require.NoError(t, w.runBlocks(10, time.Second))
+	startWithoutEpoch(members[:skippingCount], successor)
+	require.NoError(t, w.run(10*time.Second))
+	applyToEach(members[skippingCount:3], (*node).start, nil)
+	require.NoError(t, w.run(repairTimeout))
+	return first, first.countDueRounds(successor.Start.Add(-time.Nanosecond))
+}
+
+func TestChainPacedEpochAfterSuccessorKeepsScheduledEnd(t *testing.T) {
+	for _, skippingCount := range []int{0, 2} {
+		w, members := newLinkedWorld(8, 4)
+		first, lastRound := w.runHaltBeforeTwoHandovers(t, members, skippingCount)
+		w.requireLastRound(t, first, lastRound)
+	}
+}
+
+func TestUnchangedCommitteeKeepsScheduledEndAfterChainPacedEpoch(t *testing.T) {
+	w, members := newLinkedWorld(4, 4)
+	first, lastRound := w.runHaltBeforeTwoHandovers(t, members, 0)
+	require.KnownBug(t, "ends-13", w.checkProduced(first, lastRound))
+}
+
+// Three of four members hold the cancelled epoch as eligible, and their chain nodes no longer send it.
+func TestMembersThatMissedCancellationSignDueRounds(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	first := w.startEpoch(members, time.Second)
+	cancelled := w.announceCertifiedEpoch(w.Now().Add(20 * time.Second))
+	require.NoError(t, w.run(5*time.Second))
+	applyToEach(members[:3], (*node).crash, nil)
+	w.cancelEpoch(cancelled)
+	successor := w.announceCertifiedEpoch(w.Now().Add(30 * time.Second))
+	require.NoError(t, w.run(time.Minute))
+	startWithoutEpoch(members[:3], cancelled)
+	require.NoError(t, w.run(repairTimeout))
+	require.KnownBug(t, "ends-12", w.checkProduced(first, first.countDueRounds(successor.Start.Add(-time.Nanosecond))))
+}
+
+func (w *world) checkProduced(epoch *chainEpoch, round uint64) error {
+	if !w.produced[epoch.getKey(round)] {
+		return fmt.Errorf("no node has served round %d of epoch %d", round, epoch.Number)
+	}
+	return nil
 }
