@@ -46,6 +46,8 @@ type endState struct {
 	requests      backoff
 	// recheckUntil is set when any peer states an end after confirmedRound. It covers at least two requests.
 	recheckUntil time.Duration
+	// maxStatedRound is the last result of findMaxStatedRound. It outlasts the successionCheck.
+	maxStatedRound uint64
 	// onTimeAt is armed while the peers' clocks are before the end.
 	onTimeAt timing.Deadline
 }

@@ -22,6 +22,8 @@ type Status struct {
 	MaxLostRound uint64
 	// MaxUnscheduledRound is the highest round that may exist while LastRound is only this node's highest one, or 0.
 	MaxUnscheduledRound uint64
+	// MaxStatedRound is an end after LastRound that f+1 members of one committee state, or 0.
+	MaxStatedRound uint64
 	// NewestRound is the highest due round that the node serves.
 	NewestRound uint64
 	// NewestDueAt is zero if NewestRound is 0, and in a chain-paced epoch.
@@ -85,6 +87,7 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 	}
 	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
 	status.MaxUnscheduledRound = e.getMaxUnscheduledRound()
+	status.MaxStatedRound = e.end.maxStatedRound
 	if e.isEndUnconfirmed() {
 		status.UnconfirmedRound = e.getScheduledLastRound()
 	}

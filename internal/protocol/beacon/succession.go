@@ -87,6 +87,9 @@ func (f *endFinder) advanceSuccession(e *epochState) {
 		f.outbox.WakeAt.ArmBy(c.waitEnd)
 	}
 	f.updateLimit(e)
+	if e.mayLackInsertedEpoch() {
+		e.end.maxStatedRound = f.findMaxStatedRound(e)
+	}
 	if c.lastRound == math.MaxUint64 {
 		return
 	}
@@ -226,6 +229,21 @@ func (f *endFinder) lacksStatedEpoch(e *epochState) bool {
 		}
 	}
 	return false
+}
+
+// findMaxStatedRound returns the highest end after the scheduled one that f+1 members of one committee state, or 0. This node may
+// lack a cancellation, or they an inserted epoch, so the result only selects the error for an absent round.
+func (f *endFinder) findMaxStatedRound(e *epochState) (maxRound uint64) {
+	for _, candidate := range e.succession.statements {
+		hasSameEnd := func(member chain.ValidatorID) bool {
+			statement := e.succession.statements[member]
+			return statement != nil && statement.statedEnd == candidate.statedEnd
+		}
+		if candidate.lastRound != math.MaxUint64 && candidate.lastRound > max(maxRound, e.getScheduledLastRound()) && f.exceedsFaultLimit(e, hasSameEnd) {
+			maxRound = candidate.lastRound
+		}
+	}
+	return maxRound
 }
 
 // updateNonMemberEnd looks for a statement of the gossip peers outside the committee. No fault limit holds for them, so one

@@ -203,6 +203,9 @@ func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
 	case round.Round <= status.UnconfirmedRound:
 		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: this node missed the handover, and too few members have confirmed "+
 			"the epoch's last round", round.Round, round.Epoch)
+	case round.Round <= status.MaxStatedRound && round.Round > status.LastRound:
+		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d may exist: members state the last round %d, so this node may lack a cancellation",
+			round.Round, round.Epoch, status.MaxStatedRound)
 	case round.Round <= status.MaxLostRound && (round.Round > status.LastRound || (isEarly && status.IsChainPaced)):
 		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d may exist: since this node's start, too few peers have stated a lower highest round",
 			round.Round, round.Epoch)

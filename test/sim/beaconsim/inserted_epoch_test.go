@@ -229,7 +229,13 @@ func TestMembersThatMissedCancellationSignDueRounds(t *testing.T) {
 	require.NoError(t, w.run(time.Minute))
 	startWithoutEpoch(members[:3], cancelled)
 	require.NoError(t, w.run(repairTimeout))
-	require.KnownBug(t, "ends-12", w.checkProduced(first, first.countDueRounds(successor.Start.Add(-time.Nanosecond))))
+	lastRound := first.countDueRounds(successor.Start.Add(-time.Nanosecond))
+	for _, n := range members[:3] {
+		if status, err := n.process.service.GetEpochStatus(first.Number); err != nil || status.MaxStatedRound != lastRound {
+			t.Fatalf("node %d has status %+v (%v), expected MaxStatedRound %d", n.index, status, err, lastRound)
+		}
+	}
+	require.KnownBug(t, "ends-12", w.checkProduced(first, lastRound))
 }
 
 func (w *world) checkProduced(epoch *chainEpoch, round uint64) error {
