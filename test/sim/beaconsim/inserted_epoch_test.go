@@ -217,6 +217,13 @@ func TestUnchangedCommitteeKeepsScheduledEndAfterChainPacedEpoch(t *testing.T) {
 	require.KnownBug(t, "ends-13", w.checkProduced(first, lastRound))
 }
 
+// Fewer than t members hold the clock-paced successor.
+func TestMembersThatReturnInChainPacedEpochSignDueRounds(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	first, lastRound := w.runHaltBeforeTwoHandovers(t, members, 3)
+	require.KnownBug(t, "ends-14", w.checkProduced(first, lastRound))
+}
+
 // Three of four members hold the cancelled epoch as eligible, and their chain nodes no longer send it.
 func TestMembersThatMissedCancellationSignDueRounds(t *testing.T) {
 	w, members := newLinkedWorld(8, 4)
