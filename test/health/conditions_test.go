@@ -127,10 +127,15 @@ func stopMembersBeforeCeremony(n *network) {
 
 func pauseMembersBeforeCeremony(n *network) {
 	n.announceEpoch(newAnnouncement(1, n.Nodes, 2*time.Hour, time.Hour), n.Nodes...)
-	waitUntil(n.t, "the mesh is complete", func() bool {
-		status, _ := n.newClient(n.subject).GetStatus(n.t.Context())
-		return status.MeshPeerCount == len(n.others)
-	})
+	// A dialer also counts a connection that its peer still holds unread.
+	for _, node := range n.Nodes {
+		waitUntil(n.t, node.Name+" has a complete mesh", func() bool {
+			status, _ := n.newClient(node).GetStatus(n.t.Context())
+			view, err := n.newClient(node).GetEpoch(n.t.Context(), 1)
+			hasProblem := slices.ContainsFunc(view.Members, func(member api.MemberProgress) bool { return member.Problem != "" })
+			return status.MeshPeerCount == len(n.others) && err == nil && !hasProblem
+		})
+	}
 	n.Launcher.Pause(n.Nodes[:2]...)
 	n.expectConditions(api.ConditionQuorumUnreachable)
 	n.Launcher.Resume(n.Nodes[:2]...)

@@ -5,7 +5,6 @@ package health_test
 import (
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -17,17 +16,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
 )
 
-// runIsolated gives the network a file system of its own and a higher CPU priority, because other tests can stall a shared
-// disk or core for longer than a short ceremony's timeout.
+// runIsolated gives the network a file system of its own, because other tests can stall a shared disk for longer than a short
+// ceremony's timeout.
 func runIsolated(t *testing.T, options localnet.Options, test func(*network)) {
 	prepareTest(t)
 	localnet.RunInNamespaces(t, func() {
 		localnet.BuildBinary(t)
-		// The test in the namespaces has its own process group, and the nodes inherit its priority.
-		err := syscall.Setpriority(syscall.PRIO_PGRP, 0, -15)
-		if err != nil {
-			t.Logf("the nodes compete with other tests for the CPU: setpriority: %v", err)
-		}
 		// Every later t.TempDir is in the same parent directory.
 		directory := filepath.Dir(t.TempDir())
 		require.NoError(t, namespace.MountSmallDisk(directory, 4<<30))
