@@ -47,7 +47,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Peers have another chain_id or beacon_period.
-          action: Restart the node with the chain's network file.
+          action: Run tuvara status, and restart the node with the chain's network file.
 
       - alert: TuvaraNotRegistered
         expr: tuvara_health_condition{code="not_registered"} == 1

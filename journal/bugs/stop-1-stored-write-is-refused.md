@@ -5,4 +5,6 @@
 - **Cause:** The stop ended the call while its commit went on.
 - **Fix:** Such a call waits for the last commit, and replies by the epoch's record.
 - **Cost:** On a stalled disk it waits until its caller gives up, as an announcement does.
+- **Regression:** A model that tested the fix got `context.Canceled` instead of `ErrUnavailable` after a failed commit, in 59 of 338 embedded calls.
+  `TestWriteWhoseCommitFailsIsUnavailable` shows the correction.
 - **Test:** `TestWriteThatIsCommittedDuringTheStopSucceeds` fails without the fix.

@@ -39,11 +39,18 @@ func (e *Exchange) tallyEnd(epoch handover.Epoch) (hasMajority bool, objectors m
 	for peer, report := range reports {
 		if containsEpoch(report.Epochs, epoch.Number) {
 			objectors[peer] = true
-		} else if beginsAfter(report, epoch) {
+		} else if beginsAfter(report, epoch) && !e.isCancelled(report.Epochs[0].Number) {
 			voteCount++
 		}
 	}
 	return voteCount >= max(minWitnessCount, len(reports)/2+1), objectors
+}
+
+func (e *Exchange) isCancelled(number uint64) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	planned, _ := e.plan.FindEpoch(number)
+	return planned.IsCancelled
 }
 
 func beginsAfter(report *wire.HealthReport, epoch handover.Epoch) bool {

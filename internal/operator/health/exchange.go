@@ -51,6 +51,7 @@ type Exchange struct {
 	sendPayload func(gossip.LinkID, []byte)
 
 	mutex   sync.Mutex
+	plan    handover.Plan
 	own     *wire.HealthReport
 	payload []byte
 	links   map[gossip.LinkID]*linkState
@@ -64,6 +65,9 @@ func NewExchange(sendPayload func(gossip.LinkID, []byte)) *Exchange {
 // PublishReport sets this node's report: its configured period, its views of up to MaxReportedEpochs epochs of plan,
 // the periods that it has witnessed, by epoch, and the epochs for which it passes on a witness's report of beaconPeriod.
 func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan, witnessed map[uint64]time.Duration, attested []uint64) {
+	e.mutex.Lock()
+	e.plan = plan
+	e.mutex.Unlock()
 	report := &wire.HealthReport{BeaconPeriodSeconds: uint32(beaconPeriod / time.Second), AttestedEpochs: attested}
 	for _, view := range views {
 		epoch := encodeEpoch(view, plan)

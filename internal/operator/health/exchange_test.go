@@ -117,6 +117,19 @@ func TestPeerThatIsBehindItsOwnPeersKeepsNoEpochInUse(t *testing.T) {
 	}
 }
 
+func TestPeersThatLackACancellationEndNoEpoch(t *testing.T) {
+	epoch, successor := newRecord(2, 0, 0), newRecord(3, 0, 0)
+	laggingPeer := newPublishedExchange(0, successor)
+	successor.IsCancelled = true
+	exchange := newPublishedExchange(0, epoch, successor)
+	for peer := range byte(minWitnessCount) {
+		addReport(exchange, peer, true, laggingPeer.payload)
+	}
+	if exchange.HasEpochEnded(epoch.Epoch) {
+		t.Error("HasEpochEnded is true, expected false")
+	}
+}
+
 func TestMoreThanFPeersKeepAnEpochInUseForAMember(t *testing.T) {
 	const faultLimit, laterCount = 2, 5
 	epoch := newRecord(2, 0, 0)

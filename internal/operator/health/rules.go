@@ -35,7 +35,8 @@ const unreachableAction = "Open the TCP port in the firewall, forward it through
 var rules = []rule{
 	{
 		code: api.ConditionDatabaseMissing, severity: api.SeverityCritical, blocksReadiness: true, detect: detectMissingDatabase,
-		action: "Check that the data directory is still mounted, then restart the node and let the chain node replay its calls.",
+		action: "Check that the data directory is still mounted, then restart the node and let the chain node replay its calls. " +
+			"If the database is lost, create confirm-takeover in the directory first.",
 	},
 	{
 		code: api.ConditionDiskStalled, severity: api.SeverityCritical, blocksReadiness: true, detect: detectStalledDisk,
@@ -57,7 +58,7 @@ var rules = []rule{
 	},
 	{
 		code: api.ConditionNetworkMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectNetworkMismatch,
-		action: "Restart the node with the chain's network file.",
+		action: "Restart the node with the chain's network file. Another chain_id needs a new data directory with the file confirm-takeover.",
 	},
 	{
 		code: api.ConditionNotRegistered, severity: api.SeverityCritical, delay: 15 * time.Second, blocksReadiness: true, detect: detectMissingRegistration,
@@ -86,7 +87,7 @@ var rules = []rule{
 		code: api.ConditionAnnouncementMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectAnnouncementMismatch,
 		causes: []api.ConditionCode{api.ConditionNetworkMismatch},
 		action: "Correct the chain node or the network file. A stored announcement never changes: " +
-			"to join this epoch, restart the node with an empty data directory.",
+			"to join this epoch, restart the node with a data directory that holds only the file confirm-takeover.",
 	},
 	{
 		code: api.ConditionAnnouncementMissing, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectMissingAnnouncement,

@@ -12,8 +12,11 @@ func (m *Manager) runWrite(ctx context.Context, number uint64, isStored func(Rec
 	defer cancel()
 	defer context.AfterFunc(m.lifetime, cancel)()
 	err := write(writeContext)
-	if !errors.Is(err, context.Canceled) || !errors.Is(context.Cause(m.lifetime), errStopped) {
+	if !errors.Is(err, context.Canceled) || m.lifetime.Err() == nil {
 		return err
+	}
+	if !errors.Is(context.Cause(m.lifetime), errStopped) {
+		return errStopped // No commit follows a failure.
 	}
 	select {
 	case <-m.closed:

@@ -2,9 +2,11 @@ package epochs
 
 import (
 	"context"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
@@ -46,4 +48,16 @@ func TestWriteThatIsCommittedDuringTheStopSucceeds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWriteWhoseCommitFailsIsUnavailable(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
+		node, peers := network.nodes[0], network.nodes[1:]
+		announcement := network.runEpoch(1, peers)
+		require.NoError(t, network.openNode(node))
+		requireValue(node.Announce(announcement))
+		failWrite := func() error { return syscall.EIO }
+		node.beforeWrite.Store(&failWrite)
+		expectKind(t, node.PutCertificate(t.Context(), requireValue(peers[0].GetCertificate(1))), api.ErrUnavailable)
+	})
 }
