@@ -177,10 +177,11 @@ func (f *endFinder) updateLimit(e *epochState) {
 
 // hasVerifiedSuccessorRound reports whether a later eligible chain-paced epoch has a verified round. The plan supersedes e only
 // after that round is synced, which a stalled disk delays.
-// A non-member ignores those after a clock-paced epoch with a round, so that it still states the end to the members.
+// A non-member in a later committee ignores those after a clock-paced epoch with a round, so that it can still confirm the end.
 func (f *endFinder) hasVerifiedSuccessorRound(e *epochState) bool {
+	keepsEnd := !e.isMember && slices.ContainsFunc(f.listLaterCommittees(e), func(later *epochState) bool { return later.isMember })
 	for _, later := range f.listLaterEpochs(e) {
-		if later.IsEligible() && later.Rounds.GetHighest() > 0 && (later.IsChainPaced() || !e.isMember) {
+		if later.IsEligible() && later.Rounds.GetHighest() > 0 && (later.IsChainPaced() || keepsEnd) {
 			return later.IsChainPaced()
 		}
 	}
