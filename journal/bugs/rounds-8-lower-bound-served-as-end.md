@@ -5,10 +5,12 @@
   They replied 404 for round 28 until the heal.
 - **Cause:** Such an epoch ends at the node's highest round, and `f+1` dialed peers that had missed the same rounds ended the 503 after the start.
 - **Fix:** `beacon/unscheduled_end.go`. A round above the node's highest, and due when the node first held the epoch as retired, is 503 until all members but `f`
-  have stated no higher round. They include one of its `t` signers. Dialed peers do not count, and the rule also covers a node that was only cut off.
+  have stated no higher round. They include one of its `t` signers. The rule also covers a node that was only cut off.
   A model that tested this showed that statements from before a cancelled successor still counted. A statement now excludes only the rounds that were due when it arrived.
-- **Cost:** On a node that reaches fewer members, as in a large network or after the committee has left, those rounds of this one epoch stay 503 until it is pruned.
-  With 10 members and a clean rolling restart, a model that tested the fix saw that on 6 of 30 nodes, and on 50 of 60.
-  A node that learns of the successor late waits for the members' next periodic comparisons: over 110 s in one run of 10 nodes.
+- **Cost:** The 503 never ended on most nodes of a large network: [rounds-9](rounds-9-permanent-503-after-unscheduled-end.md). Its fix also accepts dialed peers.
+- **What remains:** The reply is 404 if most dialed peers, and at least four, have missed the same rounds, no holder is reachable, and the active epoch's rounds
+  reach the node. For a chain-paced epoch that the node received after its start, one round shows that. The node then receives the same statements as in a healthy
+  network in which the epoch ended earlier, and in which it has no link to the other members.
 - **Limit:** As for any ended epoch, the reply is 404 if every reachable signer lies, or has signed the round without receiving it.
 - **Test:** `TestNodesThatMissedTheLastRoundsDoNotDenyThem` fails without the fix, with and without a restart. So does `TestStatementsBeforeAResumptionExcludeNoRound`.
+  `TestFiveNodesThatMissedTheLastRoundsDoNotDenyThem` is the expected failure.

@@ -165,6 +165,7 @@ func (b *backfiller) advanceComparison(e *epochState) {
 				b.sendHighestRound(e, route)
 			}
 		}
+		b.requestStatedRounds(e)
 		interval := highestRoundInterval
 		if e.isRetired() {
 			interval = timing.ComputeBackoff(highestRoundInterval, maxRetryDelay, state.attemptCount)

@@ -140,12 +140,8 @@ func (t *syncTable) handleStatement(e *epochState, peer chain.ValidatorID, messa
 
 // findDialedWitnesses returns the gossip peers whose statements count, and how many of them may be false.
 func (t *syncTable) findDialedWitnesses(e *epochState) (isDialed map[chain.ValidatorID]bool, faultLimit int) {
-	hasMesh := e.isMember && e.HasMesh && !e.IsStandby
-	isDialed = map[chain.ValidatorID]bool{}
-	for _, link := range t.peers.ListLinks() {
-		if link.IsOutbound && !hasMesh {
-			isDialed[link.Peer] = true
-		}
+	if hasMesh := e.isMember && e.HasMesh && !e.IsStandby; !hasMesh {
+		isDialed = t.peers.findDialedPeers()
 	}
 	return isDialed, max(len(isDialed)/2, min(e.Announcement.FaultLimit(), minDialedFaultLimit))
 }

@@ -230,12 +230,15 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 		m.backfiller.handleHighestRound(e, from, message)
 		if message.Below == 0 {
 			m.syncs.recordHighestRound(e, from.Peer, message.Round)
-			e.recordMemberRound(from.Peer, message.Round, now.Wall)
+			m.peers.recordStatedRound(e, from.Peer, message.Round, now.Wall)
 		}
 	case message.Kind == KindLastRoundRequest:
 		m.ends.handleRequest(e, from)
 	case message.Kind == KindLastRound:
 		m.ends.handleStatement(e, from.Peer, message)
+		if message.IsLowerBound {
+			m.peers.recordStatedRound(e, from.Peer, message.Round, now.Wall)
+		}
 	case message.Kind == KindRequest:
 		m.handleRequest(e, from, message)
 	case message.Kind == KindSyncQuery:

@@ -38,6 +38,16 @@ func (t *peerTable) findUnconnectedMembers(e *epochState) *big.Int {
 	return unconnected
 }
 
+func (t *peerTable) findDialedPeers() map[chain.ValidatorID]bool {
+	isDialed := map[chain.ValidatorID]bool{}
+	for _, link := range t.ListLinks() {
+		if link.IsOutbound {
+			isDialed[link.Peer] = true
+		}
+	}
+	return isDialed
+}
+
 func (t *peerTable) listVersion3Routes() (routes []Route) {
 	for _, link := range t.ListLinks() {
 		if link.IsVersion3 {

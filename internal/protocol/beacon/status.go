@@ -72,12 +72,13 @@ func (m *Machine) ListStatuses(now timing.Instant) []Status {
 }
 
 func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
+	isReceivingRounds := m.rounds.isReceivingRounds(now.Wall)
 	status := Status{
 		Epoch:         e.Number,
 		IsChainPaced:  e.IsChainPaced(),
 		DueRound:      min(e.getDueRound(now.Wall), e.getLastRound()),
 		LastRound:     e.getLastRound(),
-		MaxLostRound:  e.getMaxLostRound(m.rounds.isReceivingRounds(now.Wall)),
+		MaxLostRound:  e.getMaxLostRound(isReceivingRounds),
 		NewestRound:   m.syncs.findNewestServed(e, now.Wall),
 		Threshold:     e.Announcement.Threshold,
 		IsSigner:      e.canSign(1),
@@ -86,7 +87,7 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 		verifiedRound: e.findNewestRound(now.Wall),
 	}
 	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
-	status.MaxUnscheduledRound = e.getMaxUnscheduledRound()
+	status.MaxUnscheduledRound = m.peers.getMaxUnscheduledRound(e, isReceivingRounds)
 	status.MaxStatedRound = e.end.maxStatedRound
 	if e.isEndUnconfirmed() {
 		status.UnconfirmedRound = e.getScheduledLastRound()

@@ -59,6 +59,8 @@ type testMember struct {
 	charges                            map[chain.ValidatorID]time.Duration
 	service                            *Service
 	stop                               func()
+	// verifiedEpoch is the epoch that has HasVerifiedRound in the snapshot.
+	verifiedEpoch atomic.Uint64
 }
 
 // runNetwork calls test with epoch 1 announced to start in one minute, and the first runningCount members started.
@@ -356,7 +358,9 @@ func (m *testMember) GetSnapshot() *epochs.Snapshot {
 	defer m.network.mutex.Unlock()
 	snapshot := &epochs.Snapshot{RetainCount: 2, IsStandby: m.isStandby}
 	for _, key := range m.keys {
-		snapshot.Epochs = append(snapshot.Epochs, convertKey(key))
+		epoch := convertKey(key)
+		epoch.HasVerifiedRound = epoch.Number == m.verifiedEpoch.Load()
+		snapshot.Epochs = append(snapshot.Epochs, epoch)
 	}
 	return snapshot
 }

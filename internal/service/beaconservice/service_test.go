@@ -169,6 +169,42 @@ func TestRoundsStopAtTheNextEpochAndArePruned(t *testing.T) {
 	})
 }
 
+func TestRoundAfterAnUnscheduledEndIsUnavailableUntilMembersExcludeIt(t *testing.T) {
+	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.addChainPacedEpoch(chainPacedEpoch)
+		network.advanceTo(1, time.Second)
+		network.stopMembers(network.members[1:]...)
+		network.advanceTo(3, 0)
+		member.verifiedEpoch.Store(chainPacedEpoch)
+		member.service.NotifyEpochChange()
+		advanceBy(time.Second)
+		// With this member, four peers are all members but f.
+		for _, peer := range network.members[1:5] {
+			requireRoundError(t, member, 1, 2, api.ErrUnavailable, "no scheduled end")
+			member.injectFrame(peer, encodeFrame(beacon.KindHighestRound, 1, 1, beacon.Signature{}))
+		}
+		requireRoundError(t, member, 1, 2, api.ErrNotFound, "after the end")
+	})
+}
+
+func TestRoundsUpToALaterStatedEndAreUnavailable(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		member := network.members[0]
+		network.addEpoch(2, network.start.Add(4*testPeriod))
+		network.advanceTo(10, 0)
+		member.service.NotifyEpochChange()
+		statement := EncodeMessage(beacon.Message{Key: beacon.Key{Epoch: 1, Round: 8}, Kind: beacon.KindLastRound, Successor: 3}, true)
+		for _, peer := range network.members[1 : testThreshold+1] {
+			requireRoundError(t, member, 1, 8, api.ErrNotFound, "after the end")
+			member.injectFrame(peer, statement)
+			advanceBy(10 * time.Second)
+		}
+		requireRoundError(t, member, 1, 8, api.ErrUnavailable, "members state the last round 8")
+		requireRoundError(t, member, 1, 9, api.ErrNotFound, "after the end")
+	})
+}
+
 func TestLatestRoundIsAtMostTwoPeriodsOld(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		requireResult := func(expected beacon.Key, expectedErr error) {

@@ -1,9 +1,11 @@
 package beaconsim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -85,6 +87,70 @@ func TestStatementsBeforeAResumptionExcludeNoRound(t *testing.T) {
 		t.Fatalf("the members have not signed round %d", missed.Round)
 	}
 	require.NoError(t, behind.checkRoundMayExist(t, missed))
+}
+
+// checkRoundIsExcluded returns an error if one of nodes would not reply 404 for the round of key.
+func checkRoundIsExcluded(t *testing.T, nodes []*node, key beacon.Key) error {
+	t.Helper()
+	if count := countNodes(nodes, func(n *node) bool { return n.checkRoundMayExist(t, key) == nil }); count > 0 {
+		return fmt.Errorf("%d of %d nodes do not exclude round %d", count, len(nodes), key.Round)
+	}
+	return nil
+}
+
+// Few of the 60 nodes have links to all members but f. One learns of the chain-paced successor late, and then all restart.
+func TestHealthyNetworkExcludesRoundsAfterAnUnscheduledEnd(t *testing.T) {
+	w, members := newLinkedWorld(60, 10)
+	first, late := w.startEpoch(members, time.Second), w.nodes[20]
+	late.isChainDown = true
+	w.startChainPacedEpoch(w.nodes[:10])
+	require.NoError(t, w.runBlocks(4, deliveryTimeout))
+	afterEnd := first.getKey(members[0].highestRounds[first.Number] + 1)
+	late.isChainDown = false
+	late.scheduleReplay()
+	require.NoError(t, w.runBlocks(2, deliveryTimeout))
+	require.NoError(t, checkRoundIsExcluded(t, w.nodes, afterEnd))
+
+	for _, n := range w.nodes {
+		n.crash()
+		n.start()
+		require.NoError(t, w.run(reconcileInterval))
+	}
+	require.NoError(t, w.runBlocks(2, deliveryTimeout))
+	require.NoError(t, checkRoundIsExcluded(t, w.nodes, afterEnd))
+}
+
+// The node has dialed three peers, and has a link to one member.
+func TestNodeWithFewDialedPeersExcludesRoundsAfterAnUnscheduledEnd(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first := w.startEpoch(members, time.Second)
+	w.startChainPacedEpoch(members)
+	require.NoError(t, w.runBlocks(1, deliveryTimeout))
+	applyToEach(w.nodes[:2], (*node).crash, (*node).start)()
+	require.NoError(t, w.runBlocks(6, deliveryTimeout))
+	afterEnd := first.getKey(members[0].highestRounds[first.Number] + 1)
+	require.NoError(t, checkRoundIsExcluded(t, w.nodes[:1], afterEnd))
+	require.KnownBug(t, "rounds-9", checkRoundIsExcluded(t, w.nodes[1:2], afterEnd))
+}
+
+// A node and its four dialed peers miss the last rounds before a chain-paced successor. Later that successor runs among them.
+func TestFiveNodesThatMissedTheLastRoundsDoNotDenyThem(t *testing.T) {
+	w, members := newCommitteeWorld()
+	first, isolated := w.startEpoch(members, time.Second), w.nodes[:5]
+	w.partition(isolated)
+	w.startChainPacedEpoch(isolated[1:])
+	require.NoError(t, w.runBlocks(1, deliveryTimeout))
+	missed := first.getKey(isolated[0].highestRounds[first.Number] + 1)
+	if !members[1].hasRound(missed) {
+		t.Fatalf("the members have not signed round %d", missed.Round)
+	}
+	require.KnownBug(t, "rounds-8", isolated[0].checkRoundMayExist(t, missed))
+
+	// The dialed peers do not count while the rounds of the active epoch are missing.
+	w.adopted = nil
+	w.startEpoch(members, time.Second)
+	require.NoError(t, w.run(time.Minute))
+	require.NoError(t, isolated[0].checkRoundMayExist(t, missed))
 }
 
 // The active epoch has rounds only from a short time between two long halts.

@@ -78,28 +78,39 @@ func TestServedRoundIsNeverNotFoundAfterACrashWithAStalledDisk(t *testing.T) {
 		w.cancelEpoch(epoch)
 		require.NoError(t, w.run(2*time.Second))
 		key := epoch.getKey(stalled[0].highestRounds[epoch.Number])
-		requireMaxLostRound := func(isExpected func(maxLostRound uint64) bool) {
+		checkMaxLostRound := func(isExpected func(maxLostRound uint64) bool) error {
 			t.Helper()
 			for _, n := range stalled {
 				status, err := n.process.service.GetEpochStatus(epoch.Number)
-				if _, wasServed := n.served[key]; err != nil || !wasServed || !isExpected(status.MaxLostRound) {
-					t.Fatalf("node %d has served round %d: %t; its MaxLostRound is %d (%v)", n.index, key.Round, wasServed, status.MaxLostRound, err)
+				if _, wasServed := n.served[key]; err != nil || !wasServed {
+					t.Fatalf("node %d has served round %d: %t (%v)", n.index, key.Round, wasServed, err)
+				}
+				if !isExpected(status.MaxLostRound) {
+					return fmt.Errorf("node %d has served round %d, and its MaxLostRound is %d", n.index, key.Round, status.MaxLostRound)
 				}
 			}
+			return nil
 		}
 		w.partition(stalled)
 		applyToEach(stalled, (*node).crash, (*node).start)()
 		endStall()
 		require.NoError(t, w.run(time.Minute))
-		requireMaxLostRound(func(round uint64) bool { return round >= key.Round })
+		require.NoError(t, checkMaxLostRound(func(round uint64) bool { return round >= key.Round }))
 		w.partition(nil)
 		require.NoError(t, w.run(2*time.Second))
 		if count := countNodes(stalled, func(n *node) bool { return n.hasRound(key) }); count != len(stalled) {
 			t.Fatalf("%d of %d nodes hold round %d after the heal", count, len(stalled), key.Round)
 		}
+		// The network is connected again, but no beacon runs until the next epoch.
+		isZero := func(round uint64) bool { return round == 0 }
+		if period == chainPaced {
+			require.KnownBug(t, "rounds-9", checkMaxLostRound(isZero))
+		} else {
+			require.NoError(t, checkMaxLostRound(isZero))
+		}
 		w.startEpoch(members, time.Second)
 		require.NoError(t, w.run(2*time.Second))
-		requireMaxLostRound(func(round uint64) bool { return round == 0 })
+		require.NoError(t, checkMaxLostRound(isZero))
 	}
 }
 
