@@ -1,6 +1,7 @@
 /*
  * The rule of internal/protocol/beacon/succession.go for a member of a clock-paced epoch whose clock-paced successor was stored
  * on time and has started. As in succession.pml, one peer stands for f+1 honest members, or for the non-members that agree.
+ * Those members may be of a later committee.
  *
  * The chain runs the chain-paced epoch FIRST before that successor, cancels it, runs RETRY, and cancels that too. The member
  * and the peer each follow these steps at their own pace, and the member may hold a signature of a round after their start.
@@ -20,7 +21,7 @@
 
 /* statement is the cause in the peer's last statement. */
 byte memberStep = FIRST, peerStep = FIRST, statement;
-bool isRunning, isWaiting, isInTransit, hasEarlierSignature, isRetryUnnamed;
+bool isRunning, isWaiting, isInTransit, hasEarlierSignature, isRetryUnnamed, isPeerInLaterCommittee;
 
 #define getCause(step) (step == FIRST || step == RETRY -> step : NO_CAUSE)
 
@@ -32,6 +33,8 @@ bool isRunning, isWaiting, isInTransit, hasEarlierSignature, isRetryUnnamed;
 #define isDisputed (statement > memberStep || (statement == RETRY && isRetryUnnamed))
 #elif defined(MATCH_CANCELLED_START)
 #define isDisputed (statement > memberStep && !isRetryUnnamed)
+#elif defined(IGNORE_LATER_COMMITTEES)
+#define isDisputed (statement > memberStep && !isPeerInLaterCommittee)
 #else
 #define isDisputed (statement > memberStep)
 #endif
@@ -48,6 +51,7 @@ bool isRunning, isWaiting, isInTransit, hasEarlierSignature, isRetryUnnamed;
 active proctype Member() {
   bool endIsRespected = true, cancellationMovesEnd = true;
   if :: isRetryUnnamed = true :: skip fi;
+  if :: isPeerInLaterCommittee = true :: skip fi;
   do
   :: atomic {
        if

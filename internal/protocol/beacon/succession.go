@@ -160,19 +160,34 @@ func (f *endFinder) updateLimit(e *epochState) {
 	c := &e.succession
 	f.updateNonMemberEnd(e)
 	c.lastRound = f.getLimit(e, c.nonMemberEnd.statedEnd)
-	var limits []uint64
-	for _, member := range e.Announcement.Members {
-		if statement := c.statements[member.ID]; statement != nil && statement.statedEnd != unknownEnd {
-			limits = append(limits, f.getLimit(e, statement.statedEnd))
-		}
+	committees := []*epochState{e}
+	// Later committees count only after the handover, so they cannot stop the active epoch.
+	if e.mayLackInsertedEpoch() {
+		committees = f.listCommittees(e)
 	}
-	if faultLimit := e.Announcement.FaultLimit(); len(limits) > faultLimit {
-		slices.Sort(limits)
-		c.lastRound = min(c.lastRound, limits[faultLimit])
+	for _, committee := range committees {
+		c.lastRound = min(c.lastRound, f.computeCommitteeLimit(e, committee))
 	}
 	if f.hasVerifiedSuccessorRound(e) {
 		c.lastRound = min(c.lastRound, e.Rounds.GetHighest())
 	}
+}
+
+// computeCommitteeLimit returns the lowest round after which e has ended according to f+1 members of committee, or math.MaxUint64.
+// Members of a later committee must name an epoch that this node lacks. Otherwise they may only lack a cancellation.
+func (f *endFinder) computeCommitteeLimit(e, committee *epochState) uint64 {
+	var limits []uint64
+	for _, member := range committee.Announcement.Members {
+		statement := e.succession.statements[member.ID]
+		if statement != nil && statement.statedEnd != unknownEnd && (committee == e || f.lacksNamedEpoch(statement.statedEnd)) {
+			limits = append(limits, f.getLimit(e, statement.statedEnd))
+		}
+	}
+	if faultLimit := committee.Announcement.FaultLimit(); len(limits) > faultLimit {
+		slices.Sort(limits)
+		return limits[faultLimit]
+	}
+	return math.MaxUint64
 }
 
 // hasVerifiedSuccessorRound reports whether a later eligible chain-paced epoch has a verified round. The plan supersedes e only
@@ -217,6 +232,10 @@ func (f *endFinder) lacksCause(end statedEnd) bool {
 	return end.cause != 0 && f.rounds.findEpoch(end.cause) == nil
 }
 
+func (f *endFinder) lacksNamedEpoch(end statedEnd) bool {
+	return f.rounds.findEpoch(end.successor) == nil || f.lacksCause(end)
+}
+
 func (f *endFinder) isCauseCancelled(end statedEnd) bool {
 	cause := f.rounds.findEpoch(end.cause)
 	return end.cause != 0 && cause != nil && cause.IsCancelled
@@ -225,7 +244,7 @@ func (f *endFinder) isCauseCancelled(end statedEnd) bool {
 // lacksStatedEpoch reports whether any peer states that e ends before e.End because of an epoch that this node lacks.
 func (f *endFinder) lacksStatedEpoch(e *epochState) bool {
 	for _, statement := range e.succession.statements {
-		if statement.lastRound < e.getScheduledLastRound() && (f.rounds.findEpoch(statement.successor) == nil || f.lacksCause(statement.statedEnd)) {
+		if statement.lastRound < e.getScheduledLastRound() && f.lacksNamedEpoch(statement.statedEnd) {
 			return true
 		}
 	}

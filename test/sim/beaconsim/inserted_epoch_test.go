@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
 // The returning nodes have stored a later epoch on time, and have missed one that starts before it.
@@ -17,6 +19,35 @@ func TestEndHoldsIfSuccessorIsAnnouncedAfterLaterEpoch(t *testing.T) {
 			w.requireEndAtMissedClockPacedEpoch(t, w.startEpoch(members, time.Second), members[:test.returningCount])
 		})
 	}
+}
+
+// All members miss the inserted epoch. So does a non-member that they dial, so the non-members do not agree on the end.
+func TestEndHoldsIfOnlyLaterCommitteeStatesIt(t *testing.T) {
+	for name, requireEnd := range map[string]func(*world, *testing.T, *chainEpoch, []*node) (inserted, successor *chainEpoch){
+		"clock-paced": (*world).requireEndAtMissedClockPacedEpoch,
+		"chain-paced": (*world).requireEndAtMissedChainPacedEpoch,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(1, sim.Counters{}, 9)
+			w.linkAllPairs(w.nodes)
+			requireEnd(w, t, w.startEpoch(w.nodes[5:], time.Second), w.nodes[4:])
+		})
+	}
+}
+
+// Node 4 is an honest non-member, so the non-members do not agree on the false end.
+func TestFalseEndOfLaterCommitteeStopsNoActiveEpoch(t *testing.T) {
+	w := newWorld(1, sim.Counters{}, 9)
+	w.linkAllPairs(w.nodes)
+	for _, n := range w.nodes[:4] {
+		w.corruptNode(n, strategy{"unknown successor", func(*node, *chainEpoch, uint64) []beacon.Message {
+			return []beacon.Message{{Key: beacon.Key{Epoch: 1, Round: 1}, Kind: beacon.KindLastRound, Successor: 99}}
+		}}, 50*time.Millisecond)
+	}
+	first := w.startEpoch(w.nodes[5:], time.Second)
+	w.announceCertifiedEpoch(w.Now().Add(time.Hour))
+	require.NoError(t, w.run(10*time.Second))
+	w.requireDelay(t, first, 10, first.members, time.Second)
 }
 
 // requireEndAtMissedClockPacedEpoch is requireEndAtMissedChainPacedEpoch for a clock-paced inserted epoch.
@@ -209,6 +240,25 @@ func TestChainPacedEpochAfterSuccessorKeepsScheduledEnd(t *testing.T) {
 		first, lastRound := w.runHaltBeforeTwoHandovers(t, members, skippingCount)
 		w.requireLastRound(t, first, lastRound)
 	}
+}
+
+// The returning node is in no committee, and its only peer cannot dispute the end. It dials the active committee only for a confirmation.
+func TestNodeOutsideCommitteesConfirmsEndAfterChainPacedEpoch(t *testing.T) {
+	w := newWorld(1, sim.Counters{}, 9)
+	returning := w.nodes[8]
+	w.linkAllPairs(w.nodes[:8])
+	w.addLink(returning, w.nodes[0], false)
+	first := w.startEpoch(w.nodes[4:8], time.Second)
+	w.announceCertifiedEpoch(w.Now().Add(time.Minute))
+	require.NoError(t, w.run(10*time.Second))
+	returning.crash()
+	inserted := w.announceCertifiedEpoch(w.Now().Add(20 * time.Second))
+	require.NoError(t, w.run(time.Minute))
+	startWithoutEpoch([]*node{returning}, inserted)
+	require.NoError(t, w.run(20*time.Second))
+	w.startChainPacedEpoch(w.nodes[:4])
+	require.NoError(t, w.runBlocks(30, time.Second))
+	w.requireLastRound(t, first, first.countDueRounds(inserted.Start.Add(-time.Nanosecond)))
 }
 
 func TestUnchangedCommitteeKeepsScheduledEndAfterChainPacedEpoch(t *testing.T) {
