@@ -181,3 +181,17 @@ At 8bba874, 19 fault cases of 150 members ran once each, alone on 8 cores, and p
 
 In the second and third run the cores were saturated throughout epoch 6, so the test has no margin on 8 cores with either release.
 Between ceremonies, at one round in 3 s, an upgraded process used 6 to 7 ms of CPU time per second, and one of 7b5b1aa 4 to 6 ms.
+
+## Time to key of 150 members before the third release
+
+Three alternating runs on 32 cores, at commit 4330c9e. `--faults pause-proposers --churn 0` pauses 49 members. The burn alone takes 14.1 s.
+
+| Time to key, s | 1fc052b | Version 2 | Target |
+|---|---|---|---|
+| Nobody faulty | 29.2, 21.2, 18.8 | **21.8, 19.7, 18.2** | 17.5 |
+| 49 paused: until the others were seen to have the key | 28.7, 21.9, 17.3 | **24.3, 19.2, 18.2** | 17.5 |
+| 49 paused: until all 150 had it, after resuming | 34.6, 25.7, 20.9 | 27.7, 21.4, 20.3 | |
+| Steal time of both scenarios, CPU-seconds | 687, 131, 0 | 296, 1, 0 | |
+
+Without steal time, paused members cost the others nothing in version 2, but the machine is short of CPU time. Over a whole run without faults, each member uses 1.0 to 1.6 CPU-seconds
+beside its 3 s of burn. In its last run, 1fc052b paused the members 2.3 s earlier, which freed their cores.
