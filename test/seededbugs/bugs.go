@@ -115,7 +115,7 @@ var bugs = []bug{
 	{"standby/old_disk_signs_clock_version", detectorFile, "d.signRecord(addresses, 0)", "d.signRecord(addresses, computeClockVersion(now))", "gossipsim.TestSpareWinsEveryFailoverOrder"},
 	{"standby/isolated_instance_takes_over", detectorFile, "r.GetResult().AskedCount == 0", "false", "gossipsim.TestIsolatedProcessStaysInStandby"},
 	{"standby/failed_lookup_ends_standby", detectorFile, "now.Monotonic < d.inconclusiveUntil", "false", "standby.TestFailedLookupsDelayTakeoverUntilTimeout"},
-	{"standby/old_machine_ignores_relay", detectorFile, "d.isStandby || d.isContested() || (isLower", "d.isStandby || (!isLower", "gossipsim.TestSpareReplacesNodeWithoutInboundPorts"},
+	{"standby/old_machine_ignores_relay", detectorFile, "d.yieldsToRelayedDuplicate() || (isLower", "d.isStandby || (!isLower", "gossipsim.TestSpareReplacesNodeWithoutInboundPorts"},
 	{"standby/spare_votes_without_right", ceremonyDirectory + "signing.go", "g.getVotingRight == nil", "true", "ceremonysim.TestRandomFailoversGiveOneOutcome"},
 	{"standby/inherits_missing_right", "internal/protocol/standby/right.go", "IsSignedWithRight(record) && ", "", "gossipsim.TestErasedSpareInheritsNoVotingRight"},
 	{"addresses/unproven_is_published", "internal/protocol/addressvote/attempt.go", "c.ProbeResult = c.getResult()", "c.ProbeResult = c.getResult(); c.ReachedCount += int(c.origin)", "gossipsim.TestFirstAddressIsPublishedOnlyWhenItAnswers"},

@@ -126,6 +126,8 @@ type Detector struct {
 	isStandby         bool
 	// isTakingOver means that standby ends when the pending writes are synced.
 	isTakingOver bool
+	// isTakeoverTentative means that this process has left standby, and no deciding round has found another one since.
+	isTakeoverTentative bool
 	// isDuplicateSuspected makes an active process with an uncontested record run a deciding round.
 	isDuplicateSuspected bool
 	// isCheckRequested makes a process run the next routine check although it is known to be reachable.
@@ -314,6 +316,8 @@ func (d *Detector) Advance(now timing.Instant) {
 		}
 		if r == d.decidingRound {
 			d.concludeRound(now, r)
+			// Two active processes that both answer as if in standby would otherwise never find each other.
+			d.isTakeoverTentative = d.isTakeoverTentative && !r.hasOtherProcess(d.config.Nonce)
 			d.decidingRound = nil
 		} else {
 			d.isDuplicateSuspected = d.isDuplicateSuspected || d.isInconclusive || len(r.listDuplicates(d.config.Nonce)) > 0
@@ -398,8 +402,8 @@ func (d *Detector) isReplaced(r *round) bool {
 }
 
 // mustYield decides between this process and a duplicate that answered in r. The one that peers do not reach yields,
-// else the one whose record is contested, else the one with the lower nonce, which started earlier. A process in standby
-// never displaces one that is proven to be active.
+// else the one for which yieldsToRelayedDuplicate holds, else the one with the lower nonce, which started earlier. A process
+// in standby never displaces one that is proven to be active.
 func (d *Detector) mustYield(now timing.Instant, r *round, duplicate answer) bool {
 	nonce := d.config.Nonce
 	isReached, isLower := len(r.ReachedBy) > 0, bytes.Compare(nonce[:], duplicate.nonce[:]) < 0
@@ -409,8 +413,14 @@ func (d *Detector) mustYield(now timing.Instant, r *round, duplicate answer) boo
 	case pathDirect: // a handshake does not tell whether the duplicate is in standby
 		return r.countAnswers(nonce, pathDirect) == 0 || (!isReached && isLower)
 	default:
-		return !isReached && (d.isStandby || d.isContested() || (isLower && now.Monotonic >= d.tieBreakAt))
+		return !isReached && (d.yieldsToRelayedDuplicate() || (isLower && now.Monotonic >= d.tieBreakAt))
 	}
+}
+
+// yieldsToRelayedDuplicate reports whether this process yields to an active one that a relay peer finds, whatever their nonces.
+// After a takeover without the right and without an own record it must, because overridesFailback in the holder needs a record.
+func (d *Detector) yieldsToRelayedDuplicate() bool {
+	return d.isStandby || d.isContested() || (d.isTakeoverTentative && d.own == nil && d.right.current.State == RightMissing)
 }
 
 // startTieBreakDelay gives a duplicate that only a relay peer has found the time to yield first.
@@ -507,7 +517,7 @@ func (d *Detector) supersedeHighestRecord(now timing.Instant) {
 	d.expireSupersedeCount(now)
 	backoff := timing.ComputeBackoff(initialSupersedeBackoff, maxSupersedeBackoff, d.supersedeCount)
 	d.nextSupersedeAt = now.Monotonic + timing.DrawInterval(d.config.Random, backoff)
-	d.isTakingOver = d.isStandby
+	d.isTakingOver, d.isTakeoverTentative = d.isStandby, d.isStandby
 	d.inconclusiveUntil = 0
 	d.emptyRoundCount = 0
 	d.nextRoundAt = now.Monotonic

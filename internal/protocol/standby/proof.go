@@ -28,11 +28,11 @@ type Proof struct {
 	IsInconclusive bool
 }
 
-// SignProof answers a challenge. A process whose record is contested yields to any that a relay peer finds, so it answers
-// a relayed challenge as if in standby, and the other one does not yield too.
+// SignProof answers a challenge. A process that yields to any that a relay peer finds answers a relayed challenge
+// as if in standby, so that the other one does not yield too.
 func (d *Detector) SignProof(challenge uint64, isRelayed bool) *Proof {
 	proof, domain := &Proof{Challenge: challenge, Nonce: d.config.Nonce}, activeProofDomain
-	if d.isStandby || (isRelayed && d.isContested()) {
+	if d.isStandby || (isRelayed && d.yieldsToRelayedDuplicate()) {
 		domain = standbyProofDomain
 	}
 	proof.Signature = chain.Signature(ed25519.Sign(d.config.Key, proof.buildSigningBytes(d.config.Rules, d.self, domain)))

@@ -232,20 +232,27 @@ func TestAutomaticNodeSignsOnlyProvenAddresses(t *testing.T) {
 	}
 }
 
+// failOverWithoutRecord returns the two machines of a validator without an address record. spare holds the voting right.
+func failOverWithoutRecord(t *testing.T, seed uint64) (w *World, old, spare *Host) {
+	t.Helper()
+	w = NewWorld(Config{Seed: seed, ValidatorCount: 6, SeedCount: 2, IsChecked: true, MaxCommitTime: 20 * time.Millisecond})
+	old, spare = w.Hosts[5], w.AddHost(5)
+	spare.Origin = standby.OriginSpare
+	for _, host := range []*Host{old, spare} {
+		host.IsFirewalled = true
+		advertiseAutomatically(host)
+	}
+	startHostsAtInterval(w, time.Minute, w.Hosts)
+	w.RunFor(3 * G7Timeout)
+	requireRightState(t, standby.RightHeld, spare)
+	return w, old, spare
+}
+
 func TestStandbyWithoutRecordSurvivesRestart(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()
-			w := NewWorld(Config{Seed: seed, ValidatorCount: 6, SeedCount: 2, IsChecked: true, MaxCommitTime: 20 * time.Millisecond})
-			old, spare := w.Hosts[5], w.AddHost(5)
-			spare.Origin = standby.OriginSpare
-			for _, host := range []*Host{old, spare} {
-				host.IsFirewalled = true
-				advertiseAutomatically(host)
-			}
-			startHostsAtInterval(w, time.Minute, w.Hosts)
-			w.RunFor(3 * G7Timeout)
-			requireRightState(t, standby.RightHeld, spare)
+			w, old, spare := failOverWithoutRecord(t, seed)
 			since := spare.process.GetVotingRight().Since
 			restartWithSkew(old, 0)
 			requireStandbyWithin(t, old, true, 0)
@@ -258,6 +265,56 @@ func TestStandbyWithoutRecordSurvivesRestart(t *testing.T) {
 			old.callProcess((*process).ConfirmTakeover)
 			requireStandbyWithin(t, old, false, 30*time.Second)
 			requireRightState(t, standby.RightHeld, old)
+			require.NoError(t, w.Err())
+		})
+	}
+}
+
+func TestHolderWithoutRecordKeepsRightAfterPartition(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			w, old, spare := failOverWithoutRecord(t, seed)
+			since := spare.process.GetVotingRight().Since
+			restartWithSkew(old, 0) // old now has the higher nonce
+			for range 3 {
+				w.RunFor(G7Timeout)
+				isolateHosts(w, spare)
+				requireStandbyWithin(t, old, false, G7Timeout)
+				w.RunFor(time.Duration(seed) * time.Minute)
+				w.Network.Heal()
+				if w.RunUntil(w.Now().Add(3*G7Timeout), spare.IsStandby) {
+					t.Fatal("the holder entered standby after the partition")
+				}
+				requireStandbyWithin(t, old, true, 0)
+				requireRightSince(t, spare, since)
+			}
+			require.NoError(t, w.Err())
+		})
+	}
+}
+
+func TestOneOfTwoTentativeTakeoversStaysActive(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			w, old, spare := failOverWithoutRecord(t, seed)
+			holder := w.AddHost(old.Validator)
+			holder.Origin, holder.IsFirewalled = standby.OriginSpare, true
+			advertiseAutomatically(holder)
+			holder.Start()
+			w.RunFor(3 * G7Timeout)
+			requireRightState(t, standby.RightHeld, holder)
+			holder.Stop(false)
+			isolateHosts(w, spare, w.Hosts[0], w.Hosts[2])
+			requireStandbyWithin(t, old, false, 2*G7Timeout)
+			requireStandbyWithin(t, spare, false, 2*G7Timeout)
+			w.Network.Heal()
+			w.RunFor(5 * G7Timeout)
+			if w.RunUntil(w.Now().Add(5*G7Timeout), func() bool { return old.IsStandby() == spare.IsStandby() }) {
+				t.Fatalf("standby is %t on both machines, expected exactly one active process", old.IsStandby())
+			}
+			requireRightState(t, standby.RightMissing, old, spare)
 			require.NoError(t, w.Err())
 		})
 	}
