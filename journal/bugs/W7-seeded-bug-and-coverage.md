@@ -6,8 +6,8 @@
 address tests now pass with it. By reading, the tracker's `provenIPs` removes that IP again before it publishes. The replacement forges the
 probe's result, which passes both filters, so it stays. No test is known to cover the first filter alone.
 
-**`-sim.coverage`. Not restored.** The documented command requires each path in 1 run instead of 8, because random scenarios rarely reach both
-certificates. `TestSuccessReplacesFailureAfterDoubleSignature` requires that path in each of 8 seeds; the other paths keep the lower threshold.
+**`-sim.coverage`. Restored** to 8, with six times the seeds. Seeds 0 to 3999 reach both certificates in only 2 runs. At 75311c1, seeds 0 to 23999
+passed in both versions, and reached them in 13.
 
 **Departing seeds (caf76f1). Restored** as a second test, which found a [bug](K28-departed-seed-keeps-links.md).
 
@@ -16,5 +16,3 @@ certificates. `TestSuccessReplacesFailureAfterDoubleSignature` requires that pat
 **G7's timing (42132eb).** A record that no call returned counted from its first sample, which hid a delay on all followed nodes. Versions are no longer
 times, so it now counts from its owner's restart, or from an address change without a reply: `TestRecordThatNoCallReturnedIsTimedFromItsCause`. Only a record without
 any recorded cause still counts from its first sample.
-Seeds 0 to 3999 of both versions pass their checks in 7 minutes on three cores. They reach both certificates in 2 runs, and every other path in at least 25.
-At that rate a threshold of 8 needs over four times the seeds, or another scenario generator.

@@ -6,6 +6,9 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 )
 
+// newDirectoryAction leaves the confirmation to the action of takeover_unconfirmed, which states when that is safe.
+const newDirectoryAction = "use a data directory that holds only the empty file spare, and then follow the action of takeover_unconfirmed."
+
 // rule declares one condition.
 type rule struct {
 	code     api.ConditionCode
@@ -36,7 +39,7 @@ var rules = []rule{
 	{
 		code: api.ConditionDatabaseMissing, severity: api.SeverityCritical, blocksReadiness: true, detect: detectMissingDatabase,
 		action: "Check that the data directory is still mounted, then restart the node and let the chain node replay its calls. " +
-			"If the database is lost, create confirm-takeover in the directory first.",
+			"If the database is lost, " + newDirectoryAction,
 	},
 	{
 		code: api.ConditionDiskStalled, severity: api.SeverityCritical, blocksReadiness: true, detect: detectStalledDisk,
@@ -58,7 +61,7 @@ var rules = []rule{
 	},
 	{
 		code: api.ConditionNetworkMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectNetworkMismatch,
-		action: "Restart the node with the chain's network file. Another chain_id needs a new data directory with the file confirm-takeover.",
+		action: "Restart the node with the chain's network file. For another chain_id, " + newDirectoryAction,
 	},
 	{
 		code: api.ConditionNotRegistered, severity: api.SeverityCritical, delay: 15 * time.Second, blocksReadiness: true, detect: detectMissingRegistration,
@@ -87,7 +90,7 @@ var rules = []rule{
 		code: api.ConditionAnnouncementMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectAnnouncementMismatch,
 		causes: []api.ConditionCode{api.ConditionNetworkMismatch},
 		action: "Correct the chain node or the network file. A stored announcement never changes: " +
-			"to join this epoch, restart the node with a data directory that holds only the file confirm-takeover.",
+			"to join this epoch, " + newDirectoryAction,
 	},
 	{
 		code: api.ConditionAnnouncementMissing, severity: api.SeverityCritical, delay: 20 * time.Second, detect: detectMissingAnnouncement,

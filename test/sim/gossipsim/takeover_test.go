@@ -294,17 +294,41 @@ func TestHolderWithoutRecordKeepsRightAfterPartition(t *testing.T) {
 	}
 }
 
+func failOverToThirdMachine(t *testing.T, w *World, old *Host) (holder *Host) {
+	t.Helper()
+	holder = w.AddHost(old.Validator)
+	holder.Origin, holder.IsFirewalled = standby.OriginSpare, true
+	advertiseAutomatically(holder)
+	holder.Start()
+	w.RunFor(3 * G7Timeout)
+	requireRightState(t, standby.RightHeld, holder)
+	return holder
+}
+
+func TestHolderWithoutRecordKeepsRightBesideTwoMachinesInStandby(t *testing.T) {
+	w, old, spare := failOverWithoutRecord(t, 0)
+	holder := failOverToThirdMachine(t, w, old)
+	restartWithSkew(old, 0)
+	restartWithSkew(spare, 0)
+	w.RunFor(G7Timeout)
+	requireStandbyWithin(t, holder, false, 0)
+	isolateHosts(w, holder)
+	w.RunFor(3 * G7Timeout)
+	w.Network.Heal()
+	var violation error
+	if w.RunUntil(w.Now().Add(3*G7Timeout), holder.IsStandby) {
+		violation = errors.New("the holder entered standby after the partition")
+	}
+	require.NoError(t, w.Err())
+	require.KnownBug(t, "failover-27", violation)
+}
+
 func TestOneOfTwoTentativeTakeoversStaysActive(t *testing.T) {
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
 			t.Parallel()
 			w, old, spare := failOverWithoutRecord(t, seed)
-			holder := w.AddHost(old.Validator)
-			holder.Origin, holder.IsFirewalled = standby.OriginSpare, true
-			advertiseAutomatically(holder)
-			holder.Start()
-			w.RunFor(3 * G7Timeout)
-			requireRightState(t, standby.RightHeld, holder)
+			holder := failOverToThirdMachine(t, w, old)
 			holder.Stop(false)
 			isolateHosts(w, spare, w.Hosts[0], w.Hosts[2])
 			requireStandbyWithin(t, old, false, 2*G7Timeout)
