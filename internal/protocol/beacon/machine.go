@@ -18,6 +18,7 @@
 package beacon
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -236,7 +237,8 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 		m.ends.handleRequest(e, from)
 	case message.Kind == KindLastRound:
 		m.ends.handleStatement(e, from.Peer, message)
-		if message.IsLowerBound {
+		// An exact end excludes later rounds too, except the 0 of a cancelled epoch.
+		if message.IsLowerBound || (message.Round > 0 && message.Round != math.MaxUint64) {
 			m.peers.recordStatedRound(e, from.Peer, message.Round, now.Wall)
 		}
 	case message.Kind == KindRequest:

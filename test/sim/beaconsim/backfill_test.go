@@ -120,6 +120,20 @@ func TestHealthyNetworkExcludesRoundsAfterAnUnscheduledEnd(t *testing.T) {
 	require.NoError(t, checkRoundIsExcluded(t, w.nodes, afterEnd))
 }
 
+func TestNodeThatSkippedClockPacedSuccessorExcludesLaterRounds(t *testing.T) {
+	w, members := newLinkedWorld(30, 10)
+	first, returning := w.startEpoch(members, time.Second), w.nodes[15]
+	returning.isChainDown = true
+	skipped := w.startEpoch(w.nodes[:10], time.Second)
+	w.startChainPacedEpoch(w.nodes[:10])
+	require.NoError(t, w.runBlocks(4, deliveryTimeout))
+	returning.skippedEpoch = skipped
+	returning.isChainDown = false
+	returning.scheduleReplay()
+	require.NoError(t, w.runBlocks(4, deliveryTimeout))
+	require.NoError(t, checkRoundIsExcluded(t, []*node{returning}, first.getKey(members[0].highestRounds[first.Number]+1)))
+}
+
 // The node has dialed three peers, and has a link to one member.
 func TestNodeWithFewDialedPeersExcludesRoundsAfterAnUnscheduledEnd(t *testing.T) {
 	w, members := newCommitteeWorld()
