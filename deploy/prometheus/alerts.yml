@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The database file was deleted or replaced under the running node.
-          action: Check the mount of the data directory, and restart the node.
+          action: Run tuvara status, check the mount of the data directory, and restart the node.
 
       - alert: TuvaraDiskStalled
         expr: tuvara_health_condition{code="disk_stalled"} == 1

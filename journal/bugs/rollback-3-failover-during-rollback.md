@@ -11,7 +11,8 @@ A pair without an address record needs no rollback for that: the third release s
 **Cost.** If A has stored no right, B lists `takeover_unconfirmed` until its operator confirms. B does not vote in a ceremony that started before it obtained the right.
 
 **Procedure.** A model that tested this fix lost a key by upgrading B during a ceremony. It also got both outcomes by confirming B and then starting A,
-as the upgrade steps suggested (2 of 2 runs each). The runbook now gives the order.
+as the upgrade steps suggested (2 of 2 runs each). The runbook now gives the order. Its first version also declared the spare of a pair
+whose old machine has no right to release, which left neither with it.
 
 **Open.** Without the file, B looks like any upgraded node, and both have the right. The same holds if A was off during the failover ([failover-12](failover-12-second-holder-ends-votes.md)).
 Rejected by reasoning: A drops a stored right if it starts with a contested record. A holder of this release that restarts before its release has the same disk, and would lose the only right.
