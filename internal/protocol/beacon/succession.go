@@ -34,6 +34,8 @@ var unknownEnd = statedEnd{lastRound: math.MaxUint64}
 type endStatement struct {
 	statedEnd
 	unansweredCount int
+	// isAfterHandover means that the epoch was superseded when the statement arrived.
+	isAfterHandover bool
 }
 
 // countRequest reports whether the statement has expired.
@@ -147,7 +149,7 @@ func (f *endFinder) recordSuccession(e *epochState, peer chain.ValidatorID, end 
 		return
 	}
 	previous, previousLimit := c.statements[peer], c.lastRound
-	c.statements[peer] = &endStatement{statedEnd: end}
+	c.statements[peer] = &endStatement{statedEnd: end, isAfterHandover: e.IsSuperseded}
 	if previous == nil || previous.statedEnd != end {
 		f.updateLimit(e)
 	}
@@ -257,7 +259,7 @@ func (f *endFinder) findMaxStatedRound(e *epochState) (maxRound uint64) {
 	for _, candidate := range e.succession.statements {
 		hasSameEnd := func(member chain.ValidatorID) bool {
 			statement := e.succession.statements[member]
-			return statement != nil && statement.statedEnd == candidate.statedEnd
+			return statement != nil && statement.isAfterHandover && statement.statedEnd == candidate.statedEnd
 		}
 		if candidate.lastRound != math.MaxUint64 && candidate.lastRound > max(maxRound, e.getScheduledLastRound()) && f.exceedsFaultLimit(e, hasSameEnd) {
 			maxRound = candidate.lastRound
@@ -313,7 +315,7 @@ func (f *endFinder) updateNonMemberEnd(e *epochState) {
 		isMajority := votes.peerCount > max(len(isDialed)/2, minDialedFaultLimit) && votes.dialedCount > dialedCount/2
 		if isMajority && votes.dialedCount == dialedNonMemberCount {
 			end.cause = votes.cause
-			c.nonMemberEnd = endStatement{end, votes.unansweredCount}
+			c.nonMemberEnd = endStatement{statedEnd: end, unansweredCount: votes.unansweredCount}
 		}
 	}
 	if len(c.statements) > len(isDialed)+len(e.Announcement.Members) {

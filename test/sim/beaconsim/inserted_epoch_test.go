@@ -113,6 +113,47 @@ func TestEndHoldsIfMembersThatSkippedReplacementStateIt(t *testing.T) {
 	w.requireLastRound(t, first, first.countDueRounds(replacement.Start.Add(-time.Nanosecond)))
 }
 
+// Two members without links to the active committee state the start of a cancelled epoch. The other two hold that cancellation,
+// but have missed the next epoch.
+func TestEndHoldsIfEpochAfterCancelledCauseIsMissed(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	first := w.startEpoch(members, time.Second)
+	w.linkAllPairs(members)
+	cancelled := w.announceCertifiedEpoch(w.Now().Add(time.Minute))
+	w.announceCertifiedEpoch(w.Now().Add(2 * time.Minute))
+	applyToEach(members[:2], (*node).crash, nil)
+	require.NoError(t, w.run(10*time.Second))
+	applyToEach(members[2:], (*node).crash, nil)
+	missed := w.announceCertifiedEpoch(cancelled.Start.Add(time.Second))
+	require.NoError(t, w.run(3*time.Minute))
+	startWithoutEpoch(members[:2], cancelled)
+	require.NoError(t, w.run(3*time.Minute))
+	w.blockLinksBetween(w.nodes[:6])
+	w.blockConnections(w.nodes[:6], func(_, higher int) bool { return higher >= 4 })
+	// Three non-members are too few to state an end.
+	w.nodes[0].crash()
+	require.NoError(t, w.run(10*time.Second))
+	w.cancelEpoch(cancelled)
+	require.NoError(t, w.run(2*maxReplayDelay))
+	startWithoutEpoch(members[2:], missed)
+	require.NoError(t, w.run(repairTimeout))
+	w.requireLastRound(t, first, first.countDueRounds(missed.Start.Add(-time.Nanosecond)))
+}
+
+// The statements from before the cut name the start of the later epoch.
+func TestStatementsFromBeforeAnInsertionLeaveNoStatedEnd(t *testing.T) {
+	w, members := newLinkedWorld(8, 4)
+	first := w.startEpoch(members, time.Second)
+	w.announceCertifiedEpoch(w.Now().Add(time.Hour))
+	require.NoError(t, w.run(10*time.Second))
+	w.partition(members[:1])
+	w.announceCertifiedEpoch(w.Now().Add(20 * time.Second))
+	require.NoError(t, w.run(40*time.Second))
+	if status, err := members[0].process.service.GetEpochStatus(first.Number); err != nil || status.MissingCount == 0 || status.MaxStatedRound != 0 {
+		t.Fatalf("the status is %+v (%v), expected missing rounds and MaxStatedRound 0", status, err)
+	}
+}
+
 // announceCertifiedEpoch adds a clock-paced epoch of the first four nodes.
 func (w *world) announceCertifiedEpoch(start time.Time) *chainEpoch {
 	epoch := w.announceEpoch(uint64(len(w.epochs)+1), w.nodes[:4], start, time.Second)
