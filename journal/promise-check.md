@@ -237,3 +237,12 @@ assertions, and none had a violation. The node's code has not changed since.
 
 In between, `transitions` failed once at committee 16, by [its own mistake](full-size-runs.md). Its last block came while 11 members were down,
 and its chain then stopped without repeating that release.
+
+## All five scenarios at committee 150
+
+Each run had ten cores, and took about 26 minutes.
+
+| Commit | Seed | Violations, of 63 promises |
+|---|---|---|
+| 5f36c2b | 1900434832 | One: [standby-1](bugs/standby-1-signature-in-standby.md) |
+| 5c23a8c | 3409883047 | None |

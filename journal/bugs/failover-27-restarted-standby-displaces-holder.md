@@ -13,6 +13,6 @@ so two such processes do not both stay active. The rules that move the right are
 
 **What remains.** The state is not stored. A machine that restarts after its takeover, and before the holder returns, looks like a spare, as in [K8](K8-erased-machine-displaces-spare.md).
 A second machine in standby ends the tentative state early, so the holder still yields (2 of 2 runs of a model that tested this fix).
-`TestHolderWithoutRecordKeepsRightBesideTwoMachinesInStandby` is an expected failure. No fix was tried.
+`TestHolderWithoutRecordKeepsRightBesideTwoMachinesInStandby` is an expected failure. No fix was tried. It also yields to a single one whose port is open, also before failover-26's fix.
 
 **Tests.** `TestHolderWithoutRecordKeepsRightAfterPartition`, `TestOneOfTwoTentativeTakeoversStaysActive`.
