@@ -33,61 +33,19 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
-// A fixture is one member's files after epochs 1 to 3 have succeeded and epoch 4 has failed. The release has pruned
+// The first two releases' fixtures are one member's files after epochs 1 to 3 have succeeded and epoch 4 has failed. The release has pruned
 // the transcript of epoch 1. Its key belongs to no real network.
 const (
-	firstReleaseDirectory = "testdata/first-release"
-	// fixtureDirectory holds the fixture of the latest release.
-	fixtureDirectory = "testdata/second-release"
-	fixtureLastEpoch = 4
-	fixtureDatabase  = "tuvara.db.gz"
-	fixtureKey       = "key"
-	fixtureNetwork   = "network.json"
-	fixtureState     = "state.json"
+	firstReleaseDirectory  = "testdata/first-release"
+	secondReleaseDirectory = "testdata/second-release"
+	fixtureLastEpoch       = 4
+	fixtureDatabase        = "tuvara.db.gz"
+	fixtureKey             = "key"
+	fixtureNetwork         = "network.json"
+	fixtureState           = "state.json"
 )
 
-var (
-	writesFixture  = flag.Bool("write-fixture", false, "replace "+fixtureDirectory+" with files of the given release")
-	pastEpochCount = flag.Int("past-epochs", 0, "measure the start of both releases with this many stored announcements of 150 members")
-)
-
-func TestWriteFixture(t *testing.T) {
-	if !*writesFixture {
-		t.Skip("needs -write-fixture")
-	}
-	options := localnet.Options{
-		NodeCount: 4, Binary: buildRelease(t), Network: chain.Network{BeaconPeriod: time.Second}, ExtraArguments: []string{"--retain-epochs", "2"},
-	}
-	localnet.Run(t, options, func(ctx context.Context, network *localnet.Network) error {
-		node := network.Nodes[0]
-		for epoch := uint64(1); epoch <= fixtureLastEpoch; epoch++ {
-			plan := observer.Plan{Epoch: epoch, Members: network.Nodes, LeadTime: time.Second, CeremonyTimeout: 4 * time.Second}
-			if epoch == fixtureLastEpoch {
-				plan.Down = network.Nodes[2:]
-				network.Kill(plan.Down)
-			}
-			result, err := network.RunEpoch(ctx, plan)
-			require.NoError(t, err)
-			require.NoError(t, network.Connect(node).PutValidators(ctx, chain.Registry{Height: epoch, Validators: result.Announcement.Members}))
-			require.NoError(t, observer.Sleep(ctx, time.Until(result.Announcement.EpochStart)))
-		}
-		_, pruningError := network.WaitForEpoch(ctx, node, 1, func(view api.Epoch) bool { return view.Pruned })
-		state, stateError := readDurableState(ctx, network.Connect(node), fixtureLastEpoch)
-		file, networkError := chain.LoadNetwork(network.Manifest.NetworkPath())
-		require.NoError(t, errors.Join(pruningError, stateError, networkError, os.MkdirAll(fixtureDirectory, 0o755)))
-		network.Kill(network.Nodes)
-
-		file.Seeds = nil
-		var compressed bytes.Buffer
-		writer := gzip.NewWriter(&compressed)
-		_, err := writer.Write(readFile(t, network.Launcher.DataPath(node), store.FileName))
-		return errors.Join(err, writer.Close(),
-			os.WriteFile(filepath.Join(fixtureDirectory, fixtureDatabase), compressed.Bytes(), 0o644),
-			os.WriteFile(filepath.Join(fixtureDirectory, fixtureKey), readFile(t, network.Manifest.KeyPath(node)), 0o644),
-			manifest.WriteJSON(filepath.Join(fixtureDirectory, fixtureNetwork), file),
-			manifest.WriteJSON(filepath.Join(fixtureDirectory, fixtureState), state))
-	})
-}
+var pastEpochCount = flag.Int("past-epochs", 0, "measure the start of both releases with this many stored announcements of 150 members")
 
 func readFile(t *testing.T, pathElements ...string) []byte {
 	t.Helper()
@@ -142,14 +100,17 @@ func (f fixtureNode) startNode() time.Duration {
 
 // checkContent starts the node, compares its replies with the release's, and kills it.
 func (f fixtureNode) checkContent() {
-	t, ctx := f.t, f.t.Context()
 	f.startNode()
 	defer f.Launcher.Kill(f.node)
-	var expected durableState
-	actual, err := readDurableState(ctx, f.client, fixtureLastEpoch)
-	require.NoError(t, errors.Join(err, json.Unmarshal(readFile(t, f.source, fixtureState), &expected)))
-	require.NoError(t, expected.checkKeptIn(actual))
+	f.checkStoredValues(fixtureLastEpoch)
 	f.checkEpochViews()
+}
+
+func (f fixtureNode) checkStoredValues(lastEpoch uint64) {
+	var expected durableState
+	actual, err := readDurableState(f.t.Context(), f.client, lastEpoch)
+	require.NoError(f.t, errors.Join(err, json.Unmarshal(readFile(f.t, f.source, fixtureState), &expected)))
+	require.NoError(f.t, expected.checkKeptIn(actual))
 }
 
 func (f fixtureNode) checkEpochViews() {
@@ -235,8 +196,29 @@ func (f fixtureNode) checkPeriodIsPinned() {
 	require.NoError(f.t, manifest.WriteJSON(f.Manifest.NetworkPath(), f.file))
 }
 
+func TestDatabasesOfFourthReleaseOpenWhole(t *testing.T) {
+	for _, directory := range []string{memberDirectory, spareDirectory, disputedDirectory} {
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			runWithFixture(t, directory, func(f fixtureNode) {
+				// The disputed directory's operator has corrected the network file.
+				f.file.BeaconPeriod = time.Second
+				require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), f.file))
+				// The first start migrates, and the second reads the result.
+				for range 2 {
+					f.startNode()
+					f.checkStoredValues(failedEpoch)
+					if info, err := f.client.GetBeaconInfo(t.Context(), version1Epoch); directory != spareDirectory && info.Period != 1 {
+						t.Errorf("epoch %d has period %d s and error %v, expected 1 s", version1Epoch, info.Period, err)
+					}
+					f.Launcher.Kill(f.node)
+				}
+			})
+		})
+	}
+}
+
 func TestDatabaseOfSecondReleaseOpensWhole(t *testing.T) {
-	runWithFixture(t, fixtureDirectory, func(f fixtureNode) {
+	runWithFixture(t, secondReleaseDirectory, func(f fixtureNode) {
 		// That release lets the period change between announcements. It changes no stored epoch, and is not pinned without peers.
 		changed := *f.file
 		changed.BeaconPeriod *= 4
@@ -283,7 +265,7 @@ func TestMeasureStartWithPastEpochs(t *testing.T) {
 		t.Skip("needs -past-epochs")
 	}
 	release := buildRelease(t)
-	runWithFixture(t, fixtureDirectory, func(f fixtureNode) {
+	runWithFixture(t, secondReleaseDirectory, func(f fixtureNode) {
 		f.addPastEpochs(*pastEpochCount)
 		releaseDirectory := t.TempDir()
 		require.NoError(t, os.CopyFS(releaseDirectory, os.DirFS(f.Launcher.DataPath(f.node))))

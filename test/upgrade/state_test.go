@@ -68,6 +68,9 @@ func (s *durableState) addEpoch(ctx context.Context, client *api.Client, epoch u
 	}
 	certificate, certificateError := client.GetCertificate(ctx, epoch)
 	err = errors.Join(err, certificateError, addValue(s, prefix+"certificate", certificate))
+	if view.Cancelled {
+		return errors.Join(err, addValue(s, prefix+"cancellation", true))
+	}
 	if view.State == api.StateFailed {
 		return err
 	}
