@@ -44,7 +44,7 @@ linters:
             - github.com/tuvara-chain/tuvara/internal/testnet/reference
             - github.com/consensys/gnark-crypto
         public:
-          files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{curve,dkg,timing,wire}/**", "!$test"]
+          files: ["${base-path}/{api,beacon,dkg,verifier}/**", "**/internal/{committee,curve,dkg,timing,wire}/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/tuvara-chain/tuvara/chain
@@ -53,6 +53,7 @@ linters:
             - github.com/tuvara-chain/tuvara/internal/dkg
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
+            - github.com/tuvara-chain/tuvara/internal/committee
             - github.com/tuvara-chain/tuvara/internal/curve
           deny:
             - { pkg: github.com/tuvara-chain/tuvara, desc: it is not in a lower layer }
@@ -67,6 +68,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/committee
             - github.com/tuvara-chain/tuvara/internal/timing
             - github.com/tuvara-chain/tuvara/internal/protocol
           deny:
@@ -85,6 +87,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/committee
             - github.com/tuvara-chain/tuvara/internal/timing
             - github.com/tuvara-chain/tuvara/internal/system
           deny:
@@ -100,6 +103,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/committee
             - github.com/tuvara-chain/tuvara/internal/timing
             - github.com/tuvara-chain/tuvara/internal/protocol
             - github.com/tuvara-chain/tuvara/internal/system
@@ -116,6 +120,7 @@ linters:
             - github.com/tuvara-chain/tuvara/verifier
             - github.com/tuvara-chain/tuvara/internal/strictjson
             - github.com/tuvara-chain/tuvara/internal/wire
+            - github.com/tuvara-chain/tuvara/internal/committee
             - github.com/tuvara-chain/tuvara/internal/timing
             - github.com/tuvara-chain/tuvara/internal/protocol
             - github.com/tuvara-chain/tuvara/internal/system
