@@ -71,6 +71,8 @@ type Hooks struct {
 	OnStandby func(bool)
 	// OnVotingRight follows a change of [Runtime.GetVotingRight].
 	OnVotingRight func()
+	// OnTenure follows each change of a result of [Runtime.GetTenure].
+	OnTenure func()
 	// IsBusy reports whether the node is verifying dealings. It then trades delay for fewer packets and commits.
 	IsBusy func() bool
 	// IsMember reports whether the node is a member of an announced or active committee.
@@ -273,9 +275,13 @@ func (r *Runtime) refreshState() {
 		r.wasStandby = isStandby
 		r.reportStandby(isStandby)
 	}
-	if right := r.votingRight.Load(); right != r.reportedRight && r.hooks.OnVotingRight != nil {
+	if right := r.votingRight.Load(); right != r.reportedRight {
 		r.reportedRight = right
-		r.hooks.OnVotingRight()
+		for _, hook := range []func(){r.hooks.OnVotingRight, r.hooks.OnTenure} {
+			if hook != nil {
+				hook()
+			}
+		}
 	}
 	var outcomes map[uint64]chain.Outcome
 	if r.hooks.Certificates != nil {

@@ -95,3 +95,9 @@ func (r *Runtime) GetVotingRight() standby.VotingRight {
 
 // ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
 func (r *Runtime) ConfirmTakeover() { r.Apply((*gossip.Machine).ConfirmTakeover) }
+
+// GetTenure returns what this data directory was to its validator at announcedAt. A result that permits a vote is durable.
+// It does not block.
+func (r *Runtime) GetTenure(announcedAt time.Time) standby.Tenure {
+	return r.GetVotingRight().GetTenure(announcedAt)
+}
