@@ -72,7 +72,8 @@ func parseKey(data []byte) (*Key, error) {
 		return nil, fmt.Errorf("size exceeds %d bytes", maxFileSize)
 	}
 	var content fileContent
-	err := json.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &content)
+	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
+	err := json.Unmarshal(data, &content)
 	// A newer format may change the other fields' types, so the version is reported first.
 	if content.Version > formatVersion {
 		return nil, fmt.Errorf("version %d is newer than the supported version %d; upgrade tuvara",
@@ -83,7 +84,7 @@ func parseKey(data []byte) (*Key, error) {
 		return nil, fmt.Errorf("%s is not a valid %s", typeError.Field, typeError.Type)
 	}
 	if err != nil {
-		return nil, errors.New("content is not a JSON object; create a key file with tuvara keygen")
+		return nil, describeSyntaxError(data, err)
 	}
 	if content.Version != formatVersion {
 		return nil, fmt.Errorf("version is missing or 0, expected %d", formatVersion)
@@ -97,6 +98,16 @@ func parseKey(data []byte) (*Key, error) {
 		return nil, errors.New("id does not match seed, so the file is corrupt; restore it from a backup")
 	}
 	return key, nil
+}
+
+// describeSyntaxError never advises a new key, because the file may still hold the only copy of the validator's seed.
+func describeSyntaxError(data []byte, err error) error {
+	problem := "content is not a JSON object"
+	var syntaxError *json.SyntaxError
+	if errors.As(err, &syntaxError) {
+		problem += fmt.Sprintf(": syntax error in line %d", 1+bytes.Count(data[:max(0, syntaxError.Offset-1)], []byte("\n")))
+	}
+	return fmt.Errorf("%s; correct the file or restore it from a backup, because a new key would be another validator", problem)
 }
 
 // createSyncedFile creates path exclusively and syncs it and its directory. It removes an incomplete file.

@@ -79,6 +79,13 @@ func TestErrorsNameTheFieldButNoSecret(t *testing.T) {
 	}
 }
 
+func TestSyntaxErrorNamesItsLineAndAdvisesNoNewKey(t *testing.T) {
+	_, err := parseKey([]byte("{\n\"version\": 1,\n\"seed\": \"00\",\n}\n"))
+	if err == nil || !strings.Contains(err.Error(), "line 4; correct the file") || strings.Contains(err.Error(), "keygen") {
+		t.Errorf("error is %v, expected the advice to correct line 4", err)
+	}
+}
+
 func TestLetterCaseLineEndingsAndByteOrderMarkDoNotMatter(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seed := rapid.Make[[32]byte]().Draw(t, "seed")
