@@ -93,6 +93,36 @@ func TestDeficitOutlastsSweepsAndFullAccountsAreRemoved(t *testing.T) {
 	}
 }
 
+func TestDeficitsEndInTheOrderOfTheirSizes(t *testing.T) {
+	f := newFixture()
+	f.Charge(honestPeer, PeerBurst+SharedBurst)
+	small, refunded, large := chain.ValidatorID{1}, chain.ValidatorID{2}, chain.ValidatorID{3}
+	f.Charge(large, PeerBurst+time.Second)
+	f.Charge(refunded, PeerBurst+time.Minute)
+	f.Charge(small, PeerBurst+PeerRate+SharedRate/2)
+	f.Charge(refunded, -time.Minute)
+	if delay := f.GetDelay(refunded); delay != 0 {
+		t.Errorf("the delay after a full refund is %s, expected 0", delay)
+	}
+	f.now = time.Second - time.Millisecond
+	if f.GetDelay(small) == 0 {
+		t.Errorf("the small deficit ended at %s, expected 1s", f.now)
+	}
+	f.now = time.Second + time.Millisecond
+	if smallDelay, largeDelay := f.GetDelay(small), f.GetDelay(large); smallDelay != 0 || largeDelay.Round(time.Second) != 9*time.Second {
+		t.Errorf("delays are %s and %s, expected 0 and 9s", smallDelay, largeDelay)
+	}
+}
+
+func BenchmarkChargeWithThrottledPeers(b *testing.B) {
+	const peerCount = 1000
+	f := newFixture()
+	for index := 0; b.Loop(); index = (index + 1) % peerCount {
+		f.now += time.Microsecond
+		f.Charge(chain.ValidatorID{byte(index), byte(index >> 8)}, time.Second)
+	}
+}
+
 func TestPoolEnforcesQuotaAndCapacity(t *testing.T) {
 	pool, first, second := NewPool(3, 2), chain.ValidatorID{1}, chain.ValidatorID{2}
 	expectAcquire := func(peer chain.ValidatorID, expected bool) {

@@ -8,8 +8,8 @@
 package budget
 
 import (
+	"container/heap"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -51,17 +51,25 @@ type Table struct {
 
 	mutex sync.Mutex
 	// A validator without an account has its whole allowance.
-	accounts           map[chain.ValidatorID]*account
-	throttledAccounts  []*account
+	accounts          map[chain.ValidatorID]*account
+	throttledAccounts deficitHeap
+	// credit is the total refill of an account that had been throttled since the start. All throttled accounts are
+	// refilled equally, so advancing it refills them all in constant time.
+	credit             time.Duration
 	reserve            time.Duration
 	updatedAt, sweptAt time.Duration
 }
 
+// account has a balance while heapIndex is notThrottled, and otherwise a deficit that ends when Table.credit reaches repaidAt.
 type account struct {
-	// balance is negative for a throttled validator.
-	balance   time.Duration
-	updatedAt time.Duration
+	balance, updatedAt time.Duration
+	repaidAt           time.Duration
+	heapIndex          int
 }
+
+const notThrottled = -1
+
+func (a *account) isThrottled() bool { return a.heapIndex != notThrottled }
 
 // NewTable returns a Table in which every budget is full. The results of getMonotonic must not decrease.
 func NewTable(getMonotonic func() time.Duration) *Table {
@@ -78,17 +86,22 @@ func (t *Table) Charge(peer chain.ValidatorID, cost time.Duration) {
 	now := t.advanceTime()
 	charged := t.accounts[peer]
 	if charged == nil {
-		charged = &account{balance: PeerBurst, updatedAt: now}
+		charged = &account{balance: PeerBurst, updatedAt: now, heapIndex: notThrottled}
 		t.accounts[peer] = charged
 	}
+	if charged.isThrottled() {
+		heap.Remove(&t.throttledAccounts, charged.heapIndex)
+		charged.balance = t.credit - charged.repaidAt
+		charged.updatedAt = now
+	}
 	charged.refillBalance(now)
-	wasThrottled := charged.balance < 0
 	charged.balance = min(PeerBurst, charged.balance-cost)
 	borrowed := min(t.reserve, max(0, -charged.balance))
 	t.reserve -= borrowed
 	charged.balance += borrowed
-	if charged.balance < 0 && !wasThrottled {
-		t.throttledAccounts = append(t.throttledAccounts, charged)
+	if charged.balance < 0 {
+		charged.repaidAt = t.credit - charged.balance
+		heap.Push(&t.throttledAccounts, charged)
 	}
 }
 
@@ -97,34 +110,42 @@ func (t *Table) GetDelay(peer chain.ValidatorID) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	throttled := t.accounts[peer]
-	if throttled == nil || throttled.balance >= 0 {
+	if throttled == nil || !throttled.isThrottled() {
 		return 0
 	}
 	t.advanceTime()
-	if throttled.balance >= 0 {
+	if !throttled.isThrottled() {
 		return 0
 	}
 	rate := PeerRate + SharedRate/time.Duration(len(t.throttledAccounts))
-	return max(minDelay, time.Duration(float64(-throttled.balance)/rate.Seconds()))
+	return max(minDelay, time.Duration(float64(throttled.repaidAt-t.credit)/rate.Seconds()))
 }
 
 // advanceTime refills the reserve and the throttled accounts, and returns the current time.
 func (t *Table) advanceTime() time.Duration {
 	now := t.getMonotonic()
 	refill := computeRefill(SharedRate, now-t.updatedAt)
-	t.updatedAt = now
 	share := refill / time.Duration(max(1, len(t.throttledAccounts)))
-	t.throttledAccounts = slices.DeleteFunc(t.throttledAccounts, func(throttled *account) bool {
-		throttled.refillBalance(now)
-		refilled := min(share, max(0, -throttled.balance))
-		refill -= refilled
-		throttled.balance += refilled
-		return throttled.balance >= 0
-	})
+	creditBeforeShare := t.credit + computeRefill(PeerRate, now-t.updatedAt)
+	t.credit = creditBeforeShare + share
+	t.updatedAt = now
+	for len(t.throttledAccounts) > 0 && t.throttledAccounts[0].repaidAt <= t.credit {
+		repaid := t.throttledAccounts[0]
+		heap.Pop(&t.throttledAccounts)
+		// The reserve covers only the part of the deficit that the validator's own refill has left.
+		surplus := creditBeforeShare - repaid.repaidAt
+		refill -= max(0, -surplus)
+		repaid.balance = min(PeerBurst, max(0, surplus))
+		repaid.updatedAt = now
+	}
+	refill -= share * time.Duration(len(t.throttledAccounts))
 	t.reserve = min(SharedBurst, t.reserve+refill)
 	if now-t.sweptAt >= sweepInterval {
 		t.sweptAt = now
 		maps.DeleteFunc(t.accounts, func(_ chain.ValidatorID, swept *account) bool {
+			if swept.isThrottled() {
+				return false
+			}
 			swept.refillBalance(now)
 			return swept.balance == PeerBurst
 		})
