@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
@@ -19,37 +23,44 @@ const (
 	portsPerNode = 3
 )
 
-// ParseHosts returns the nodes of a hosts file, with consecutive ports from basePort on each host. A line
-// is "HOST [COUNT]"; the count defaults to 1 and "#" starts a comment. With dedicatedMembers, only
+// lineBreakPattern matches each of Unicode's line breaks. One that it missed would extend a comment over later hosts.
+var lineBreakPattern = regexp.MustCompile(`\r\n|[\n\v\f\r\x{85}\x{2028}\x{2029}]`)
+
+// ParseHosts returns the nodes of a hosts file, with consecutive ports from basePort on each host. A line is
+// "HOST [COUNT] [NAME=VALUE...]"; the count defaults to 1 and "#" starts a comment. With dedicatedMembers, only
 // nodes that have a host to themselves are eligible for committees.
 func ParseHosts(text string, basePort uint16, dedicatedMembers bool) ([]Node, error) {
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), text)
+	if err != nil {
+		return nil, err
+	}
 	var nodes []Node
 	seenHosts := map[string]bool{}
-	for lineIndex, line := range strings.Split(text, "\n") {
+	for lineIndex, line := range lineBreakPattern.Split(text, -1) {
 		content, _, _ := strings.Cut(line, "#")
 		fields := strings.Fields(content)
 		if len(fields) == 0 {
 			continue
 		}
-		host, nodeCount, err := parseHostLine(fields, int(basePort))
+		node, nodeCount, err := parseHostLine(fields, int(basePort))
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("line %d: %w", lineIndex+1, err)
-		case seenHosts[host]:
-			return nil, fmt.Errorf("line %d: host %q is listed twice", lineIndex+1, host)
+		case seenHosts[node.Host]:
+			return nil, fmt.Errorf("line %d: host %q is listed twice", lineIndex+1, node.Host)
 		case len(nodes)+nodeCount > MaxNodeCount:
 			return nil, fmt.Errorf("line %d: node count %d exceeds the total limit of %d", lineIndex+1, nodeCount, MaxNodeCount)
 		}
-		seenHosts[host] = true
+		seenHosts[node.Host] = true
+		if dedicatedMembers && nodeCount > 1 {
+			node.CommitteeEligible = false
+		}
 		for index := range nodeCount {
 			port := int(basePort) + portsPerNode*index
-			nodes = append(nodes, Node{
-				Host:              host,
-				PeerAddress:       joinHostPort(host, port),
-				APIAddress:        joinHostPort(host, port+1),
-				SpareAddress:      joinHostPort(host, port+2),
-				CommitteeEligible: nodeCount == 1 || !dedicatedMembers,
-			})
+			node.PeerAddress = joinHostPort(node.Host, port)
+			node.APIAddress = joinHostPort(node.Host, port+1)
+			node.SpareAddress = joinHostPort(node.Host, port+2)
+			nodes = append(nodes, node)
 		}
 	}
 	if len(nodes) == 0 {
@@ -58,24 +69,53 @@ func ParseHosts(text string, basePort uint16, dedicatedMembers bool) ([]Node, er
 	return nodes, nil
 }
 
-func parseHostLine(fields []string, basePort int) (host string, nodeCount int, err error) {
-	if len(fields) > 2 {
-		return "", 0, fmt.Errorf("%q has %d fields, expected HOST [COUNT]", strings.Join(fields, " "), len(fields))
+// parseHostLine returns the fields that all nodes of the host have in common.
+func parseHostLine(fields []string, basePort int) (node Node, nodeCount int, err error) {
+	node.CommitteeEligible = true
+	for len(fields) > 1 && strings.Contains(fields[len(fields)-1], "=") {
+		if err := node.setAttribute(fields[len(fields)-1]); err != nil {
+			return Node{}, 0, err
+		}
+		fields = fields[:len(fields)-1]
 	}
-	if host, err = normalizeHost(fields[0]); err != nil {
-		return "", 0, err
+	if len(fields) > 2 {
+		return Node{}, 0, fmt.Errorf("%q has %d fields, expected HOST [COUNT] [NAME=VALUE...]", strings.Join(fields, " "), len(fields))
+	}
+	if node.Host, err = normalizeHost(fields[0]); err != nil {
+		return Node{}, 0, err
 	}
 	nodeCount = 1
 	if len(fields) == 2 {
 		nodeCount, err = strconv.Atoi(fields[1])
 		if err != nil || nodeCount < 1 {
-			return "", 0, fmt.Errorf("node count %q is not a positive integer", fields[1])
+			return Node{}, 0, fmt.Errorf("node count %q is not a positive integer", fields[1])
 		}
 	}
 	if basePort == 0 || nodeCount > (math.MaxUint16+1-basePort)/portsPerNode {
-		return "", 0, fmt.Errorf("node count %d with base port %d needs ports outside 1 to 65535", nodeCount, basePort)
+		return Node{}, 0, fmt.Errorf("node count %d with base port %d needs ports outside 1 to 65535", nodeCount, basePort)
 	}
-	return host, nodeCount, nil
+	return node, nodeCount, nil
+}
+
+func (n *Node) setAttribute(attribute string) (err error) {
+	name, value, _ := strings.Cut(strings.ToLower(attribute), "=")
+	switch name {
+	case "region":
+		n.Region = value
+	case "link_mbit":
+		n.LinkMbit, err = strconv.Atoi(value)
+		if err != nil || n.LinkMbit < 1 {
+			return fmt.Errorf("link_mbit %q is not a positive integer", value)
+		}
+	case "members":
+		n.CommitteeEligible, err = strconv.ParseBool(value)
+		if err != nil {
+			return fmt.Errorf("members is %q, expected true or false", value)
+		}
+	default:
+		return fmt.Errorf("attribute %q is unknown, expected region, link_mbit or members", name)
+	}
+	return nil
 }
 
 func normalizeHost(host string) (string, error) {

@@ -41,6 +41,9 @@ type Node struct {
 	APIAddress   string `json:"api_address"`
 	// CommitteeEligible is true if committees may include the node.
 	CommitteeEligible bool `json:"committee_eligible"`
+	// Region and LinkMbit, the node's part of its host's bandwidth in Mbit/s, are optional. They only describe the network.
+	Region   string `json:"region,omitempty"`
+	LinkMbit int    `json:"link_mbit,omitempty"`
 }
 
 // ID returns the node's validator ID.
@@ -177,7 +180,7 @@ func Load(directory string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.Token = strings.TrimSpace(string(token))
+	m.Token = strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff"))
 	return m, nil
 }
 

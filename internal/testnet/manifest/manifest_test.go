@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -73,6 +74,31 @@ func TestParseHostsIgnoresCaseSpacingAndComments(t *testing.T) {
 	}
 }
 
+func TestParseHostsAcceptsEveryLineBreakAndByteOrderMark(t *testing.T) {
+	const text = "alpha # first\nbeta 2 # second\ngamma\n"
+	expected, err := ParseHosts(text, 7400, false)
+	require.NoError(t, err)
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	require.NoError(t, err)
+	variants := []string{"\ufeff" + text, utf16}
+	for _, lineBreak := range []string{"\r", "\r\n", "\r\r\n", "\u0085", "\u2028"} {
+		variants = append(variants, strings.ReplaceAll(text, "\n", lineBreak))
+	}
+	for _, variant := range variants {
+		if actual, err := ParseHosts(variant, 7400, false); !slices.Equal(actual, expected) || len(actual) != 4 {
+			t.Errorf("%q gives %+v with error %v, expected %+v", variant, actual, err, expected)
+		}
+	}
+}
+
+func TestParseHostsAppliesAttributesToEachNodeOfTheHost(t *testing.T) {
+	nodes, err := ParseHosts("alpha 2 region=EU link_mbit=25\nbeta members=false", 7400, false)
+	require.NoError(t, err)
+	if second := nodes[1]; second.Region != "eu" || second.LinkMbit != 25 || !second.CommitteeEligible || nodes[2].CommitteeEligible {
+		t.Errorf("nodes are %+v", nodes)
+	}
+}
+
 func TestParseHostsNamesTheInvalidValue(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                        "no host",
@@ -80,6 +106,10 @@ func TestParseHostsNamesTheInvalidValue(t *testing.T) {
 		"alpha 0":                 `node count "0"`,
 		"alpha many":              `node count "many"`,
 		"alpha 1 2":               "3 fields",
+		"alpha zone=eu":           `attribute "zone"`,
+		"alpha link_mbit=0":       `link_mbit "0"`,
+		"alpha members=some":      `members is "some"`,
+		"a\rb\rc 0":               "line 3",
 		"alpha:7400":              `host "alpha:7400"`,
 		"alpha 19500":             "ports outside",
 		"alpha 15000\nbeta 15000": "total limit",
