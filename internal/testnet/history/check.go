@@ -2,7 +2,9 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -60,6 +62,8 @@ type Result struct {
 	// AssertionCounts is the number of conditions evaluated. A guarantee without an entry was not exercised.
 	AssertionCounts map[Guarantee]int `json:"assertion_counts"`
 	Violations      []Violation       `json:"violations"`
+	// TruncatedFiles end early, as after a SIGKILL of their recorder. Only their complete entries were checked.
+	TruncatedFiles []string `json:"truncated_files,omitempty"`
 }
 
 // Err returns an error that lists the violations, or nil if there is none.
@@ -80,7 +84,11 @@ func (r *Result) String() string {
 	for _, guarantee := range slices.SortedFunc(maps.Keys(r.AssertionCounts), compareGuarantees) {
 		counts = append(counts, fmt.Sprintf("%s %d", guarantee, r.AssertionCounts[guarantee]))
 	}
-	return fmt.Sprintf("history: %d API calls, %d violations (assertions: %s)", r.CallCount, len(r.Violations), strings.Join(counts, ", "))
+	summary := fmt.Sprintf("history: %d API calls, %d violations (assertions: %s)", r.CallCount, len(r.Violations), strings.Join(counts, ", "))
+	if len(r.TruncatedFiles) > 0 {
+		summary += fmt.Sprintf("\nwarning: truncated, and checked up to the last complete entry: %q", r.TruncatedFiles)
+	}
+	return summary
 }
 
 // CheckFiles checks the history files at paths, which must belong to one network, as one history.
@@ -108,7 +116,11 @@ func CheckSafety(path string) (*Result, error) {
 func readRecord(paths ...string) (*record, error) {
 	decoded := newRecord()
 	for _, path := range paths {
-		if err := ReadFile(path, decoded.newReader().addEntry); err != nil {
+		reader := decoded.newReader()
+		err := ReadFile(path, reader.addEntry)
+		if errors.Is(err, io.ErrUnexpectedEOF) && reader.fileHeader != nil {
+			decoded.truncatedFiles = append(decoded.truncatedFiles, path)
+		} else if err != nil {
 			return nil, fmt.Errorf("history %q: %w", path, err)
 		}
 	}
@@ -171,7 +183,7 @@ func (c *checker) checkTimeLimits() {
 }
 
 func (c *checker) buildResult() *Result {
-	result := &Result{CallCount: c.callCount, AssertionCounts: c.assertionCounts, Violations: slices.AppendSeq([]Violation{}, maps.Keys(c.violations))}
+	result := &Result{TruncatedFiles: c.truncatedFiles, CallCount: c.callCount, AssertionCounts: c.assertionCounts, Violations: slices.AppendSeq([]Violation{}, maps.Keys(c.violations))}
 	slices.SortFunc(result.Violations, func(a, b Violation) int {
 		return cmp.Or(compareGuarantees(a.Guarantee, b.Guarantee), cmp.Compare(a.Message, b.Message))
 	})

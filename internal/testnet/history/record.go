@@ -117,6 +117,8 @@ func findFirst(views []observation[epochView], states ...epochState) (observatio
 
 // record is a decoded history.
 type record struct {
+	truncatedFiles []string
+
 	chainID   string
 	callCount int
 	faults    faultTable

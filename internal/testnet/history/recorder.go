@@ -19,6 +19,9 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 )
 
+// flushInterval limits the entries that a killed recorder loses.
+const flushInterval = time.Second
+
 type digest = [sha256.Size]byte
 
 // rawTranscript is a transcript reply whose messages are not decoded.
@@ -34,6 +37,7 @@ type Recorder struct {
 	buffer         *bufio.Writer
 	compressor     *gzip.Writer
 	writeError     error
+	flushedAt      time.Time
 	lastReplies    map[replyKey]digest
 	messageIndexes map[digest]int
 }
@@ -81,6 +85,10 @@ func (r *Recorder) recordFault(fault Fault) {
 func (r *Recorder) writeEntry(entry Entry) {
 	if r.writeError == nil {
 		r.writeError = json.NewEncoder(r.compressor).Encode(entry)
+	}
+	if r.writeError == nil && time.Since(r.flushedAt) >= flushInterval {
+		r.flushedAt = time.Now()
+		r.writeError = errors.Join(r.compressor.Flush(), r.buffer.Flush())
 	}
 }
 

@@ -96,7 +96,7 @@ func TestRecorderLosesNoReplyAndStoresNoToken(t *testing.T) {
 	})
 }
 
-func TestCheckFilesRejectsTruncatedAndForeignFiles(t *testing.T) {
+func TestCheckFilesRejectsForeignFiles(t *testing.T) {
 	server := startEchoServer(t)
 	path := recordReplies(t, server, testChainID, []string{"1", "2"})
 	if result, err := CheckFiles(path, path); err != nil || result.CallCount != 4 {
@@ -108,10 +108,30 @@ func TestCheckFilesRejectsTruncatedAndForeignFiles(t *testing.T) {
 	if _, err := CheckFiles(path, recordReplies(t, server, "other", nil)); err == nil || !strings.Contains(err.Error(), `chain_id is "other"`) {
 		t.Errorf("error for two chains is %v", err)
 	}
-	info, err := os.Stat(path)
+}
+
+func TestCheckFilesReportsTruncationAndChecksTheCompleteEntries(t *testing.T) {
+	path := recordReplies(t, startEchoServer(t), testChainID, []string{"1", "2"})
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.NoError(t, os.Truncate(path, info.Size()-4))
+	callCounts := map[int]bool{}
+	for size := range len(content) {
+		require.NoError(t, os.WriteFile(path, content[:size], 0o600))
+		result, err := CheckFiles(path)
+		if err != nil && len(callCounts) == 0 {
+			continue // The header is incomplete.
+		}
+		if err != nil || len(result.TruncatedFiles) != 1 || !strings.Contains(result.String(), "truncated") {
+			t.Fatalf("%d of %d bytes give %v with error %v, expected a result that names the truncation", size, len(content), result, err)
+		}
+		callCounts[result.CallCount] = true
+	}
+	if len(callCounts) != 3 {
+		t.Errorf("call counts are %v, expected 0, 1 and 2", callCounts)
+	}
+	content[len(content)-8] ^= 1
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	if _, err := CheckFiles(path); err == nil {
-		t.Error("a truncated history was accepted")
+		t.Error("a history with a wrong checksum was accepted")
 	}
 }
