@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,31 +16,36 @@ const (
 	maxFlippedBitCount = 32
 )
 
-// visitFiles calls visit with the name and content of each file in directory, which has no subdirectory.
+// visitFiles calls visit with the relative path and the content of each file below directory.
 func visitFiles(directory string, visit func(name string, content []byte) error) error {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		content, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+	files := os.DirFS(directory)
+	return fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := fs.ReadFile(files, name)
 		if err != nil {
 			return err
 		}
-		if err := visit(entry.Name(), content); err != nil {
+		return visit(name, content)
+	})
+}
+
+// copyFiles replaces the files of destination, which may be a mount point, with those of source. Unlike os.CopyFS it
+// keeps them private.
+func copyFiles(destination, source string) error {
+	entries, _ := os.ReadDir(destination) // A new destination has none.
+	for _, entry := range entries {
+		if err := os.RemoveAll(filepath.Join(destination, entry.Name())); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-// copyFiles overwrites the files of destination with those of source. Unlike os.CopyFS it keeps them private.
-func copyFiles(destination, source string) error {
-	if err := os.MkdirAll(destination, 0o700); err != nil {
-		return err
-	}
 	return visitFiles(source, func(name string, content []byte) error {
-		return os.WriteFile(filepath.Join(destination, name), content, 0o600)
+		path := filepath.Join(destination, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		return os.WriteFile(path, content, 0o600)
 	})
 }
 

@@ -71,6 +71,7 @@ var scenarios = []Scenario{
 	{Name: "chain-replay", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: replaySteps},
 	{Name: "chain-halt", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: haltSteps},
 	{Name: "chain-mistaken-release", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: mistakenReleaseSteps},
+	{Name: "moves", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: []chainStep{(*chainScript).moveBeforeEachHandover}},
 	{Name: "pacing-change", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: pacingChangeSteps},
 }
 

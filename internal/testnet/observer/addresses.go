@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -165,6 +166,20 @@ func (o *Observer) MoveNode(node manifest.Node) {
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	state.node.PeerAddress, state.node.SpareAddress = state.node.SpareAddress, state.node.PeerAddress
+}
+
+// MoveNodeToUnusedAddress is MoveNode, but also selects a port that node has never used, if it has its IPs to itself.
+func (o *Observer) MoveNodeToUnusedAddress(node manifest.Node) {
+	o.MoveNode(node)
+	state := o.addresses[node.ID()]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	current, currentErr := netip.ParseAddrPort(state.node.PeerAddress)
+	previous, previousErr := netip.ParseAddrPort(state.node.SpareAddress)
+	if currentErr == nil && previousErr == nil && current.Addr() != previous.Addr() {
+		// The port after the first one is the API's.
+		state.node.PeerAddress = netip.AddrPortFrom(current.Addr(), max(current.Port(), previous.Port())+2).String()
+	}
 }
 
 // changeAddresses adds or removes node's spare address. The first address, on which it listens, stays.
