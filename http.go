@@ -103,6 +103,7 @@ func (n *Node) collectMetrics() metrics.Snapshot {
 		Store:          n.store.Stats(),
 		Pacer:          n.pacer.Stats(),
 		Transport:      n.transport.Stats(),
+		Traffic:        n.transport.GetTraffic(),
 		WorkerCount:    n.pacer.Workers(),
 		DiskFreeBytes:  n.health.disk.Load().FreeBytes,
 		BeaconCounters: n.beacon.GetCounters(),

@@ -177,6 +177,14 @@ func TestMetricsAreDocumentedAndDoNotGrowWithEpochs(t *testing.T) {
 			t.Errorf("%s is %v, expected %v", series, second[series], expected)
 		}
 	}
+	for _, series := range []string{
+		`tuvara_frames_total{direction="sent",kind="ceremony_dealing"}`, `tuvara_frame_bytes_total{direction="received",kind="ceremony_batch"}`,
+		`tuvara_budget_charged_seconds_total{kind="link"}`,
+	} {
+		if second[series] <= first[series] {
+			t.Errorf("%s went from %v to %v in a ceremony, expected an increase", series, first[series], second[series])
+		}
+	}
 	manual, err := os.ReadFile("docs/monitoring.md")
 	require.NoError(t, err)
 	for series := range second {

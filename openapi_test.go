@@ -95,7 +95,7 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 	var info api.BeaconInfo
 	checkCall := func(caller *nodetest.Node, call string, expectedStatusCode int) {
 		t.Helper()
-		parameters := strings.NewReplacer("{epoch}", epoch, "{round}", "1", "{id}", node.ID().String(), "{chain_hash}", info.Hash.String())
+		parameters := strings.NewReplacer("{epoch}", epoch, "{round}", "1", "{id}", node.ID().String(), "{profile}", "heap", "{chain_hash}", info.Hash.String())
 		validateExchange(t, operations[call], sendRequest(t, caller, node.APIAddress(), parameters.Replace(call), bodies[call]), expectedStatusCode)
 	}
 

@@ -398,6 +398,39 @@ paths:
           description: The Prometheus text format.
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
+  /debug/pprof/:
+    get:
+      operationId: listProfiles
+      summary: List the names of Go's profiles
+      security: [{token: []}]
+      responses:
+        "200":
+          description: The names.
+          content:
+            application/json:
+              schema: {type: object, required: [profiles], properties: {profiles: {type: array, items: {type: string}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Error"}
+  /debug/pprof/{profile}:
+    get:
+      operationId: getProfile
+      summary: Get one of Go's profiles of the process
+      description: "`profile` (CPU) and `trace` are recorded for `seconds`, and are 409 during another recording. The others are snapshots."
+      security: [{token: []}]
+      parameters:
+        - {name: profile, in: path, required: true, schema: {type: string}}
+        - {name: seconds, in: query, description: 0 selects the default., schema: {type: integer, minimum: 0, maximum: 3600, default: 30}}
+        - {name: debug, in: query, description: A positive value selects a snapshot's text format., schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The input for `go tool pprof` or `go tool trace`.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
 
 components:
   securitySchemes:

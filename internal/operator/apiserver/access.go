@@ -41,14 +41,18 @@ func (c *accessControl) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		protectConnection(request)
 		c.next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), authorizedKey{}, true)))
 	case request.Method != http.MethodGet && request.Method != http.MethodHead && request.Method != http.MethodOptions:
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-		writeError(writer, api.Errorf(api.ErrUnauthorized, "header Authorization: expected \"Bearer\" and the content of the node's API token file"))
+		writeUnauthorized(writer)
 	case !c.isAllowedHost(request.Host):
 		writeError(writer, api.Errorf(api.ErrForbidden,
 			"header Host %.80q is not allowed: use an IP address, send the API token or start the node with --api-allowed-host", request.Host))
 	default:
 		c.next.ServeHTTP(writer, request)
 	}
+}
+
+func writeUnauthorized(writer http.ResponseWriter) {
+	writer.Header().Set("WWW-Authenticate", "Bearer")
+	writeError(writer, api.Errorf(api.ErrUnauthorized, "header Authorization: expected \"Bearer\" and the content of the node's API token file"))
 }
 
 type authorizedKey struct{}

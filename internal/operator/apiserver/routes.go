@@ -45,6 +45,8 @@ type Node interface {
 	GetHealth() api.Health
 	CheckReady() error
 	RunChecks(ctx context.Context) ([]api.Check, error)
+	ListProfiles() []string
+	GetProfile(ctx context.Context, request api.ProfileRequest) ([]byte, error)
 	Subscribe(ctx context.Context, kinds ...api.EventKind) (<-chan api.Event, error)
 }
 
@@ -68,7 +70,7 @@ type Route struct {
 // ListRoutes returns every operation of the API.
 func ListRoutes(config Config) []Route {
 	h := handlers{config.Node}
-	return slices.Concat(listMonitoringRoutes(config), listBeaconRoutes(config), []Route{
+	return slices.Concat(listMonitoringRoutes(config), listBeaconRoutes(config), listProfileRoutes(h), []Route{
 		{http.MethodGet, "/v1/epochs", limitMemory(serveJSON(h.listEpochs), "limit")},
 		{http.MethodGet, "/v1/epochs/{epoch}", limitMemory(serveEpochValue(h.node.GetEpoch))},
 		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
@@ -155,9 +157,12 @@ func newRouter(routes []Route) http.Handler {
 		methodsByPath[route.Path][route.Method] = route.handler
 	}
 	for path, methods := range methodsByPath {
-		if strings.HasPrefix(path, drandChainPath) {
+		switch {
+		case strings.HasPrefix(path, drandChainPath):
 			fallback.Handle(path, methods)
-		} else {
+		case strings.HasSuffix(path, "/"):
+			router.Handle(path+"{$}", methods)
+		default:
 			router.Handle(path, methods)
 		}
 	}

@@ -30,6 +30,7 @@ type Snapshot struct {
 	Store          store.Stats
 	Pacer          pacer.Stats
 	Transport      transport.Stats
+	Traffic        map[string]transport.Traffic
 	DiskFreeBytes  uint64
 	WorkerCount    int
 }
@@ -39,6 +40,7 @@ func (s Snapshot) writeSeries(w seriesWriter) {
 	writeConditions(w, s.Status.Conditions)
 	writeBeacon(w, s.Beacon, s.BeaconCounters)
 	writeTransport(w, s.Transport)
+	writeTraffic(w, s.Traffic)
 	writeStore(w, s.Store)
 	w.writeGauge("disk_free_bytes", "Free space on the file system of the data directory.", float64(s.DiskFreeBytes))
 	w.writeGauge("pacer_workers", "Size of the verification pool.", float64(s.WorkerCount))
@@ -104,6 +106,19 @@ func writeTransport(w seriesWriter, stats transport.Stats) {
 	w.writeCounter("transport_timeouts_total", "Established connections that timed out.", float64(stats.TimeoutCount))
 	w.writeCounter("transport_throttles_total", "Frames that waited because their sender had exhausted its budget.", float64(stats.ThrottleCount))
 	w.writeCounter("transport_refused_handshakes_total", "Inbound connections that did not complete a handshake.", float64(stats.RefusedHandshakeCount))
+}
+
+func writeTraffic(w seriesWriter, byKind map[string]transport.Traffic) {
+	writeDirection := func(w seriesWriter, byteCount, frameCount uint64) {
+		w.writeCounter("frame_bytes_total", "Payload bytes of the frames of one kind.", float64(byteCount))
+		w.writeCounter("frames_total", "Frames of one kind.", float64(frameCount))
+	}
+	for kind, traffic := range byKind {
+		w := w.withLabel("kind", kind)
+		writeDirection(w.withLabel("direction", "sent"), traffic.BytesSent, traffic.FramesSent)
+		writeDirection(w.withLabel("direction", "received"), traffic.BytesReceived, traffic.FramesReceived)
+		w.writeCounter("budget_charged_seconds_total", "Estimated CPU time charged to the peers' budgets, before refunds.", traffic.Charged.Seconds())
+	}
 }
 
 func writeStore(w seriesWriter, stats store.Stats) {

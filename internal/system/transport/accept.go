@@ -83,7 +83,7 @@ func (t *Transport) serveHandshake(ctx context.Context, raw net.Conn) error {
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return err
 	}
-	t.Charge(info.Peer, budget.ConnectionCost)
+	t.chargeLink(info.Peer, budget.ConnectionCost)
 	if info.Peer == t.identity.id && info.Nonce != t.identity.nonce && t.config.OnOwnProbe != nil {
 		t.config.OnOwnProbe(info)
 	}

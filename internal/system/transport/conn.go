@@ -51,6 +51,8 @@ type Conn struct {
 	releaseLargeFrameSlot func()
 	// largeFrameTicks is 1 plus the monitor ticks for which a large frame has been arriving, or 0.
 	largeFrameTicks atomic.Int32
+	// handledFrame holds the counters of the frame that Receive returned last, until it is called again.
+	handledFrame atomic.Pointer[trafficCounters]
 
 	sendMutex sync.Mutex
 	sendState sendState

@@ -131,7 +131,7 @@ func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn
 		raw.Close()
 		return nil, explainHandshakeError(ctx, err)
 	}
-	t.Charge(d.peer, budget.ConnectionCost)
+	t.chargeLink(d.peer, budget.ConnectionCost)
 	return t.newConn(socket, stream, info)
 }
 

@@ -12,6 +12,7 @@ import (
 // caller owns. After an error the connection is closed or closing. Time spent outside Receive, or waiting for the
 // budget, does not count towards ReceiveTimeout.
 func (c *Conn) Receive() ([]byte, error) {
+	c.handledFrame.Store(nil)
 	if err := c.checkOpen(); err != nil {
 		return nil, err
 	}
@@ -35,6 +36,7 @@ func (c *Conn) Receive() ([]byte, error) {
 		}
 		c.largeFrameTicks.Store(0)
 		c.transport.counters.framesReceived.Add(1)
+		c.countReceivedFrame(received.payload)
 		return received.payload, nil
 	}
 }
@@ -54,7 +56,7 @@ func (c *Conn) admitFrame(size int) error {
 // spendBudget charges cost to the peer, and waits until it has no deficit.
 func (c *Conn) spendBudget(cost time.Duration) error {
 	t := c.transport
-	t.Charge(c.info.Peer, cost)
+	t.chargeLink(c.info.Peer, cost)
 	for delay := t.budgets.GetDelay(c.info.Peer); delay > 0; delay = t.budgets.GetDelay(c.info.Peer) {
 		t.counters.throttleCount.Add(1)
 		select {

@@ -40,7 +40,8 @@ func (c *Conn) Send(priority Priority, payload []byte) bool {
 		c.closeWithWarning(err)
 	}
 	if isQueued {
-		c.transport.Charge(c.info.Peer, budget.EstimateFrameCost(len(payload)))
+		c.countSentFrame(payload)
+		c.transport.chargeLink(c.info.Peer, budget.EstimateFrameCost(len(payload)))
 		c.transport.limitTotalBacklog()
 	}
 	return isQueued

@@ -29,6 +29,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // Errors that the methods of Transport and Conn wrap.
@@ -95,6 +96,7 @@ type Transport struct {
 	handshakes    handshakeTable
 	budgets       *budget.Table
 	counters      counters
+	traffic       trafficTable
 	foreignChains foreignChainTable
 
 	largeFrameSlots chan struct{}
@@ -156,6 +158,7 @@ func Listen(config Config) (*Transport, error) {
 		closeWarning:    rate.Sometimes{Interval: time.Minute},
 		descriptorLimit: int(min(limit.Cur, math.MaxInt32)),
 	}
+	t.traffic.frames = make([]trafficCounters, len(wire.ListFrameKinds()))
 	t.handshakes.capacity = t.LimitPoolSize(maxInboundHandshakes)
 	t.readClock()
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
@@ -206,9 +209,6 @@ func (t *Transport) Nonce() ProcessNonce { return t.identity.nonce }
 // LimitPoolSize returns size, but at most an eighth of the process's limit on descriptors. It is for a pool of
 // connections that peers can fill.
 func (t *Transport) LimitPoolSize(size int) int { return min(size, max(1, t.descriptorLimit/8)) }
-
-// Charge adds the estimated CPU time of work that peer caused to its budget. It never blocks.
-func (t *Transport) Charge(peer chain.ValidatorID, cost time.Duration) { t.budgets.Charge(peer, cost) }
 
 // Stats returns the current counters.
 func (t *Transport) Stats() Stats {
