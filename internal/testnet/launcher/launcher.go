@@ -208,8 +208,7 @@ func (l *Launcher) StartInstance(instance Instance) error {
 
 func (l *Launcher) buildCommand(instance Instance) *exec.Cmd {
 	overrides := l.overrides[instance.Name]
-	arguments := slices.Concat(overrides.CommandPrefix, []string{
-		cmp.Or(overrides.Binary, l.config.Binary), "run",
+	defaults := []string{
 		"--key", cmp.Or(instance.KeyPath, l.config.Manifest.KeyPath(instance.Node)),
 		"--network", l.config.Manifest.NetworkPath(),
 		"--data", l.DataPath(instance.Node),
@@ -218,7 +217,9 @@ func (l *Launcher) buildCommand(instance Instance) *exec.Cmd {
 		"--api", cmp.Or(overrides.APIListenAddress, l.toListenAddress(instance.APIAddress)),
 		"--api-token-file", l.config.Manifest.TokenPath(),
 		"--burn", l.config.Burn.String(),
-	}, l.config.ExtraArguments, overrides.Arguments)
+	}
+	program := []string{cmp.Or(overrides.Binary, l.config.Binary), "run"}
+	arguments := slices.Concat(overrides.CommandPrefix, program, replaceFlags(defaults, slices.Concat(l.config.ExtraArguments, overrides.Arguments)))
 	command := exec.Command(arguments[0], arguments[1:]...)
 	// TUVARA_ variables configure the operator's real node, such as its seeds, and must not reach a test node.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "TUVARA_") })
@@ -227,6 +228,20 @@ func (l *Launcher) buildCommand(instance Instance) *exec.Cmd {
 	}
 	command.Env = slices.Concat(command.Env, []string{ClockOffsetVariable + "=" + l.getClockPath(instance.Node)}, overrides.Environment)
 	return command
+}
+
+// replaceFlags returns those pairs of flag and value in defaults whose flag is not in arguments, followed by arguments.
+// `tuvara run` refuses a second file, directory or address.
+func replaceFlags(defaults, arguments []string) []string {
+	var kept []string
+	for pair := range slices.Chunk(defaults, 2) {
+		isReplacement := func(argument string) bool { return argument == pair[0] || strings.HasPrefix(argument, pair[0]+"=") }
+		// Every --advertise adds an address.
+		if pair[0] == "--advertise" || !slices.ContainsFunc(arguments, isReplacement) {
+			kept = append(kept, pair...)
+		}
+	}
+	return append(kept, arguments...)
 }
 
 // divideCores returns the GOMAXPROCS value for each of nodeCount nodes on this machine.

@@ -93,3 +93,11 @@ func TestLimitErrorNamesEachExceededLimit(t *testing.T) {
 		t.Errorf("error for 10 million nodes is %v", err)
 	}
 }
+
+func TestGivenFlagsReplaceTheDefaults(t *testing.T) {
+	defaults := strings.Fields("--data a --api b --api-token-file c --advertise d")
+	actual := strings.Join(replaceFlags(defaults, strings.Fields("--data x --api-token-file= --advertise y")), " ")
+	if expected := "--api b --advertise d --data x --api-token-file= --advertise y"; actual != expected {
+		t.Errorf("arguments are %q, expected %q", actual, expected)
+	}
+}
