@@ -96,13 +96,7 @@ func Verify(publicKey [48]byte, message []byte, signature Signature) error {
 	if err != nil {
 		return err
 	}
-	_, _, generator, _ := bls.Generators()
-	valid, err := bls.PairingCheck(
-		[]bls.G1Affine{keyPoint, *generator.Neg(&generator)}, []bls.G2Affine{hashToPoint(message), signaturePoint})
-	if err != nil {
-		return fmt.Errorf("compute pairing: %w", err)
-	}
-	if !valid {
+	if !curve.IsSignature(keyPoint, hashToPoint(message), signaturePoint) {
 		return fmt.Errorf("signature does not match the message under public key %x", publicKey)
 	}
 	return nil

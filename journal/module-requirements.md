@@ -39,3 +39,20 @@ package. The node now requires 1.5.0, the newest version for Go 1.25, and the ch
 
 `govulncheck` found 12 reachable advisories: 11 in the standard library of Go 1.26.8, and one in `klauspost/compress`, which the
 Prometheus client imports. `go.mod` now names Go 1.27.3 as its toolchain, which importers ignore, and `compress` 1.20.2.
+
+## A fix that needs a newer language version
+
+gnark-crypto before v0.23.0 tests the wrong coordinate for zero in `BatchDecompressKarabina`, which every final exponentiation calls. A random
+input meets the case with probability about 2^-762. No way to reach it with a signature is known to me, but a wrong verdict would split a chain.
+
+| Option | Result |
+|---|---|
+| v0.23.0 | Its `go.mod` says Go 1.27.5, so ours and every importer's must. With Go 1.26 and `GOTOOLCHAIN=local`, every `go` command then fails |
+| The fix's own commit, which needs Go 1.26.8 | The module proxy does not serve it |
+| The final exponentiation from the library's uncompressed squarings | 35 lines; 393 to 397 µs against 339 to 358. **Chosen** |
+
+A test compares the two on random elements, and `.ci/steps/55-vulnerabilities` fails if a node or the verifier links the faulty function. Only the history checker
+of test networks still calls it, on purpose with code that is not the node's. When Go 1.27.5 is an acceptable minimum, require v0.23.0 and delete both.
+
+That step scanned only the root module. It now finds every `go.mod`. `examples/cometbft` reached five advisories in `x/net`, and needs v0.60.0 and so Go 1.26.
+`bench` reached two in the pion libraries, which libp2p imports. The root module imports nothing of `x/net` that has one. The toolchain is Go 1.27.5.
