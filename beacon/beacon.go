@@ -2,7 +2,8 @@
 // drand's scheme pedersen-bls-unchained.
 //
 // Invariants: a key and a message have exactly one signature that Verify accepts, whichever partial signatures
-// produced it; no user message equals a round message, because their lengths differ.
+// produced it; no user message equals a round message, because their lengths differ. A batched check draws secret
+// weights: it never rejects valid signatures, and accepts an invalid one with a probability of about 2^-64.
 package beacon
 
 import (
@@ -12,9 +13,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/consensys/gnark-crypto/ecc"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/hash_to_curve"
 
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/curve"
@@ -60,7 +63,7 @@ func (s Signature) Validate() error {
 // Randomness returns the random value of a round with this group signature.
 func (s Signature) Randomness() [32]byte { return sha256.Sum256(s[:]) }
 
-// Partial is one member's signature under its share.
+// Partial is the signature under one share. A [MemberSignature] holds those of all shares of a member.
 type Partial struct {
 	ShareIndex int
 	Signature  Signature
@@ -80,17 +83,14 @@ func UserMessage(message []byte) []byte {
 
 // Sign returns the deterministic partial signature of message, which comes from RoundMessage or UserMessage.
 func Sign(share dkg.Share, message []byte) Signature {
-	return secret.ReduceScalar(share).SignPoint(hashToPoint(message))
+	return secret.SignPoint(hashToPoint(message), secret.ReduceScalar(share))[0].Bytes()
 }
 
 // Verify checks a group signature against the group key, or a partial signature against a public share.
 func Verify(publicKey [48]byte, message []byte, signature Signature) error {
-	var keyPoint bls.G1Affine
-	if _, err := keyPoint.SetBytes(publicKey[:]); err != nil {
-		return fmt.Errorf("public key %x is not a compressed G1 point: %w", publicKey, err)
-	}
-	if keyPoint.IsInfinity() {
-		return errors.New("public key is the identity")
+	keyPoint, err := decodePublicKey(publicKey)
+	if err != nil {
+		return err
 	}
 	signaturePoint, err := decodeSignature(signature)
 	if err != nil {
@@ -120,15 +120,27 @@ func Aggregate(partials []Partial) (Signature, error) {
 		}
 		indexes[position] = partial.ShareIndex
 	}
+	return interpolate(indexes, points)
+}
+
+func interpolate(indexes []int, points []bls.G2Affine) (Signature, error) {
 	coefficients, err := curve.ComputeLagrangeCoefficients(indexes, 0)
 	if err != nil {
 		return Signature{}, err
 	}
-	var sum bls.G2Affine
-	if _, err := sum.MultiExp(points, coefficients, ecc.MultiExpConfig{NbTasks: 1}); err != nil {
-		return Signature{}, fmt.Errorf("interpolate %d partial signatures: %w", len(partials), err)
+	return toAffine(curve.SumG2Multiples(points, coefficients)).Bytes(), nil
+}
+
+func toAffine(point bls.G2Jac) *bls.G2Affine { return new(bls.G2Affine).FromJacobian(&point) }
+
+func decodePublicKey(publicKey [48]byte) (point bls.G1Affine, err error) {
+	if _, err := point.SetBytes(publicKey[:]); err != nil {
+		return point, fmt.Errorf("public key %x is not a compressed G1 point: %w", publicKey, err)
 	}
-	return sum.Bytes(), nil
+	if point.IsInfinity() {
+		return point, errors.New("public key is the identity")
+	}
+	return point, nil
 }
 
 func decodeSignature(signature Signature, options ...func(*bls.Decoder)) (bls.G2Affine, error) {
@@ -139,11 +151,23 @@ func decodeSignature(signature Signature, options ...func(*bls.Decoder)) (bls.G2
 	return point, nil
 }
 
+// hashToPoint is RFC 9380's hash_to_curve.
 func hashToPoint(message []byte) bls.G2Affine {
-	point, err := bls.HashToG2(message, []byte(ciphersuite))
+	point := mapToCurve(message)
+	return *toAffine(*point.ClearCofactor(&point))
+}
+
+// mapToCurve is hashToPoint without the last step, which is linear, so that a batch needs it only once.
+func mapToCurve(message []byte) (sum bls.G2Jac) {
+	elements, err := fp.Hash(message, []byte(ciphersuite), 4)
 	if err != nil {
 		// Only a domain tag above 255 bytes fails.
 		panic(fmt.Sprintf("hash to G2 with domain %q: %v", ciphersuite, err))
 	}
-	return point
+	for pair := range slices.Chunk(elements, 2) {
+		point := bls.MapToCurve2(&bls.E2{A0: pair[0], A1: pair[1]})
+		hash_to_curve.G2Isogeny(&point.X, &point.Y)
+		sum.AddMixed(&point)
+	}
+	return sum
 }

@@ -40,19 +40,9 @@ type Polynomial struct {
 // ParsePolynomial decodes compressed commitments, constant term first. All must be subgroup points, and the constant
 // term must not be the identity.
 func ParsePolynomial[P ~[48]byte](commitments []P) (*Polynomial, error) {
-	if len(commitments) == 0 {
-		return nil, errors.New("commitment count is 0, expected at least 1")
-	}
-	coefficients := make([]bls.G1Affine, len(commitments))
-	for degree, commitment := range commitments {
-		var err error
-		coefficients[degree], err = curve.DecodeSubgroupPoint(commitment)
-		if err != nil {
-			return nil, fmt.Errorf("commitments[%d]: %w", degree, err)
-		}
-	}
-	if coefficients[0].IsInfinity() {
-		return nil, errors.New("commitments[0], the group key, is the identity")
+	coefficients, err := curve.DecodePolynomial(commitments)
+	if err != nil {
+		return nil, err
 	}
 	return &Polynomial{coefficients: coefficients}, nil
 }

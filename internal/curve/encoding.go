@@ -2,8 +2,7 @@
 // the DKG and the beacon.
 //
 // Invariants: every argument is public, because the operations take variable time; package secret is for the rest.
-// Only EvaluatePolynomial and ProjectToSubgroup accept points outside the prime-order subgroup.
-// Multiply uses the GLV endomorphism, which gives wrong results there.
+// A function accepts points outside the prime-order subgroup only if it says so: the endomorphisms give wrong results there.
 package curve
 
 import (
@@ -46,6 +45,17 @@ func DecodeCurvePoint(encoded [UncompressedSize]byte) (bls.G1Affine, error) {
 	return point, nil
 }
 
+// DecodeG2CurvePoint is DecodeCurvePoint for the curve of G2.
+func DecodeG2CurvePoint(encoded [bls.SizeOfG2AffineUncompressed]byte) (bls.G2Affine, error) {
+	var point bls.G2Affine
+	// The decoder also accepts compressed points, points off the curve, and a second encoding of the identity.
+	err := bls.NewDecoder(bytes.NewReader(encoded[:]), bls.NoSubgroupChecks()).Decode(&point)
+	if err != nil || point.RawBytes() != encoded || !point.IsOnCurve() {
+		return bls.G2Affine{}, fmt.Errorf("%x is not an uncompressed point on the curve of G2", encoded)
+	}
+	return point, nil
+}
+
 // DecompressCurvePoint decodes the canonical compressed encoding of any point on the curve, without a subgroup check.
 func DecompressCurvePoint(encoded [CompressedSize]byte) (bls.G1Affine, error) {
 	return decompress(encoded, bls.NoSubgroupChecks())
@@ -62,6 +72,26 @@ func decompress(encoded [CompressedSize]byte, options ...func(*bls.Decoder)) (bl
 		return bls.G1Affine{}, fmt.Errorf("%x is not a compressed G1 point: %w", encoded, err)
 	}
 	return point, nil
+}
+
+// DecodePolynomial decodes compressed commitments, constant term first. All must be subgroup points, and the constant
+// term must not be the identity.
+func DecodePolynomial[P ~[CompressedSize]byte](commitments []P) ([]bls.G1Affine, error) {
+	if len(commitments) == 0 {
+		return nil, errors.New("commitment count is 0, expected at least 1")
+	}
+	coefficients := make([]bls.G1Affine, len(commitments))
+	for degree, commitment := range commitments {
+		var err error
+		coefficients[degree], err = DecodeSubgroupPoint(commitment)
+		if err != nil {
+			return nil, fmt.Errorf("commitments[%d]: %w", degree, err)
+		}
+	}
+	if coefficients[0].IsInfinity() {
+		return nil, errors.New("commitments[0], the group key, is the identity")
+	}
+	return coefficients, nil
 }
 
 // ToAffine normalizes point with one field inversion.

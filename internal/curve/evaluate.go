@@ -77,7 +77,7 @@ func (c additionChain) multiply(point *bls.G1Jac) {
 	point.Z.Mul(&point.Z, &scale)
 }
 
-// EvaluatePolynomial returns the sum of index^k * coefficients[k] for index >= 1, by Horner's rule.
+// EvaluatePolynomial returns the sum of index^k * coefficients[k] for index >= 1 and any points on the curve, by Horner's rule.
 func EvaluatePolynomial(coefficients []bls.G1Affine, index int) bls.G1Jac {
 	chain := findChain(index, map[int]additionChain{})
 	var value bls.G1Jac

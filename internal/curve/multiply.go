@@ -12,10 +12,10 @@ const (
 	// ShortScalarSize is the size in bytes of the input of ExpandShortScalar.
 	ShortScalarSize = 16
 
-	// curveSeed is the absolute value of the BLS12-381 parameter x.
-	curveSeed = 0xd201000000010000
+	// Seed is the absolute value of the BLS12-381 parameter x.
+	Seed = 0xd201000000010000
 	// EffectiveCofactor is h: G1Jac.ClearCofactor multiplies by it.
-	EffectiveCofactor = curveSeed + 1
+	EffectiveCofactor = Seed + 1
 )
 
 var (
@@ -29,7 +29,7 @@ var (
 
 	// endomorphismEigenvalue is lambda = x^2 - 1.
 	endomorphismEigenvalue = *new(fr.Element).Mul(
-		new(fr.Element).SetUint64(curveSeed-1), new(fr.Element).SetUint64(curveSeed+1))
+		new(fr.Element).SetUint64(Seed-1), new(fr.Element).SetUint64(Seed+1))
 )
 
 // Multiply returns scalar * point in variable time. point must be in the subgroup.

@@ -43,7 +43,7 @@ func raiseToSeed(base *bls.GT) *bls.GT {
 	power := *base
 	for bit := 62; bit >= 0; bit-- {
 		power.CyclotomicSquare(&power)
-		if uint64(curveSeed)>>bit&1 == 1 {
+		if uint64(Seed)>>bit&1 == 1 {
 			power.Mul(&power, base)
 		}
 	}

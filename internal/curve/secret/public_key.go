@@ -3,28 +3,28 @@ package secret
 import (
 	"errors"
 
-	circl "github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
 	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
 // PublicKey is a subgroup point other than the identity, so a secret scalar may multiply it. It is immutable.
 type PublicKey struct {
-	Point     bls.G1Affine
-	converted circl.G1
+	Point  bls.G1Affine
+	powers curve.SeedPowers[fp.Element]
 }
 
-// NewPublicKey checks a point on the curve. circl checks the subgroup whenever it imports a point, so callers need not.
+// NewPublicKey checks a point on the curve.
 func NewPublicKey(point bls.G1Affine) (*PublicKey, error) {
 	if point.IsInfinity() {
 		return nil, errors.New("point is the identity")
 	}
-	key := &PublicKey{Point: point}
-	if key.converted.SetBytes(point.Marshal()) != nil {
+	powers, isInSubgroup := curve.ComputeG1SeedPowers(point)
+	if !isInSubgroup {
 		return nil, errors.New("point is outside the prime-order subgroup")
 	}
-	return key, nil
+	return &PublicKey{Point: point, powers: powers}, nil
 }
 
 // DecodeUncompressedKey decodes the canonical uncompressed encoding of a public key.

@@ -53,8 +53,47 @@ func TestPointMultiplicationsMatchGnark(t *testing.T) {
 				t.Fatalf("%x * %s differs from %s", encoded, &base, expected)
 			}
 		}
-		if expected := new(bls.G2Affine).ScalarMultiplication(&messagePoint, integer); scalar.SignPoint(messagePoint) != expected.Bytes() {
-			t.Fatalf("signature under %x differs from %s", encoded, expected)
+		expected := new(bls.G2Affine).ScalarMultiplication(&messagePoint, integer)
+		for _, count := range []int{1, minSharedScalarCount} {
+			if signatures := SignPoint(messagePoint, append(make([]Scalar, count-1), scalar)...); signatures[count-1] != *expected {
+				t.Fatalf("signature %d under %x differs from %s", count, encoded, expected)
+			}
 		}
 	})
+}
+
+func TestDigitsRepresentTheScalar(t *testing.T) {
+	digit := rapid.OneOf(rapid.Uint64Range(0, curve.Seed-1), rapid.SampledFrom([]uint64{0, 1, 1<<63 - 1, 1 << 63, curve.Seed - 1}))
+	rapid.Check(t, func(t *rapid.T) {
+		var scalar Scalar
+		var expected [curve.DigitCount]uint64
+		for position := curve.DigitCount - 1; position >= 0; position-- {
+			expected[position] = digit.Draw(t, "digit")
+			if position == curve.DigitCount-1 {
+				expected[position] = min(expected[position], curve.Seed-2) // Stay below the group order.
+			}
+			scalar = scalar.Multiply(NewScalar(curve.Seed)).Add(NewScalar(expected[position]))
+		}
+		if actual := scalar.splitIntoDigits(); actual != expected {
+			t.Fatalf("digits are %x, expected %x", actual, expected)
+		}
+	})
+}
+
+func BenchmarkMultiplication(b *testing.B) {
+	scalar := HashToScalar("benchmark", nil)
+	point := scalar.MultiplyToPublic(curve.Generator)
+	key, err := NewPublicKey(point)
+	require.NoError(b, err)
+	for name, operation := range map[string]func(){
+		"generator":      func() { scalar.MultiplyToPublic(curve.Generator) },
+		"key_check":      func() { _, err = NewPublicKey(point) },
+		"diffie_hellman": func() { scalar.ComputeSharedPoint(key) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				operation()
+			}
+		})
+	}
 }

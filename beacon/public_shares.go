@@ -1,0 +1,74 @@
+package beacon
+
+import (
+	"fmt"
+	"slices"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/tuvara-chain/tuvara/internal/curve"
+)
+
+// PublicShares checks partial signatures against an epoch's public polynomial, without computing any share's public key
+// by itself. It is safe for concurrent use.
+type PublicShares struct {
+	polynomial []bls.G1Affine
+}
+
+// ParsePublicShares decodes a certificate's commitments, by the rules of dkg.ParsePolynomial.
+func ParsePublicShares[P ~[48]byte](commitments []P) (*PublicShares, error) {
+	polynomial, err := curve.DecodePolynomial(commitments)
+	if err != nil {
+		return nil, err
+	}
+	return &PublicShares{polynomial: polynomial}, nil
+}
+
+// Verify returns nil if each of member's partial signatures is valid. It needs one pairing check.
+func (p *PublicShares) Verify(message []byte, member MemberSignature) error {
+	if len(p.FindInvalid(message, []MemberSignature{member})) > 0 {
+		return fmt.Errorf("one of the %d partial signatures from share index %d does not match the message", member.Weight(), member.firstIndex)
+	}
+	return nil
+}
+
+// FindInvalid returns the ascending positions of the members that have an invalid partial signature. It never names a
+// valid member. One invalid member among n takes about 1.5*log2(n) pairing checks, and any number fewer than 2n.
+func (p *PublicShares) FindInvalid(message []byte, members []MemberSignature) (invalid []int) {
+	messagePoint := hashToPoint(message)
+	// If a set fails and its first half passes, its second half needs no check. A single member always gets one.
+	var search func(positions []int, needsCheck bool)
+	search = func(positions []int, needsCheck bool) {
+		selected := make([]MemberSignature, len(positions))
+		for offset, position := range positions {
+			selected[offset] = members[position]
+		}
+		switch {
+		case len(positions) == 0 || (needsCheck || len(positions) == 1) && p.checkCombination(messagePoint, selected):
+		case len(positions) == 1:
+			invalid = append(invalid, positions[0])
+		default:
+			earlierCount := len(invalid)
+			search(positions[:len(positions)/2], true)
+			search(positions[len(positions)/2:], len(invalid) > earlierCount)
+		}
+	}
+	var wellFormed []int
+	for position, member := range members {
+		if member.isWellFormed() {
+			wellFormed = append(wellFormed, position)
+		} else {
+			invalid = append(invalid, position)
+		}
+	}
+	search(wellFormed, true)
+	slices.Sort(invalid)
+	return invalid
+}
+
+func (p *PublicShares) checkCombination(messagePoint bls.G2Affine, members []MemberSignature) bool {
+	indexes, points := flattenMembers(members)
+	evaluator := curve.NewEvaluator(indexes, len(p.polynomial))
+	signature := curve.SumShortG2Multiples(points, evaluator.Weights)
+	return curve.IsSignature(curve.ToAffine(evaluator.Evaluate(p.polynomial)), messagePoint, *toAffine(signature))
+}
