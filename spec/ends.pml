@@ -1,99 +1,135 @@
 /*
- * The end of a superseded clock-paced epoch in internal/protocol/beacon/ends.go, for a committee of four, of which two
- * sign a round.
+ * The end of an epoch in internal/protocol/beacon, for two honest members. Malicious ones have signed every round, so one
+ * honest signature completes it.
  *
- * The epoch truly ends with round TRUE_END. Each honest member has stored the true successor on time, has stored it late,
- * or has skipped it and stored a later one late, which gives it the end SKIPPED_END, or knows no successor.
- * The fourth member is malicious: it
- * signs every round, and states any end to each member. A member may restart, or lose its disk, at any time.
+ * The epoch is clock-paced or chain-paced, and its successor starts at the time of round TRUE_END + 1. Each
+ * honest member receives the successor's key at any time or never, and sees a
+ * round of a chain-paced successor at any time after its start. A member's release mark is raised by its ticker, or by its
+ * chain node. Member 0 also stores and serves rounds, and restarts, which loses its releases and its unsynced rounds.
  *
- *   endIsRespected        no honest member signs a round after TRUE_END, unless it knows no successor and has heard fewer
- *                         than two honest members that do
- *   missedRoundIsSigned   a member signs up to TRUE_END once it has heard two honest members that know the end
+ *   G9   dueRoundIsSigned, extensionNeedsStalePlan
+ *   G10  servedRoundIsStored, dueRoundIsNotDenied
+ *   G11  signatureIsDue
  */
 
-#define HONEST_COUNT 3
-#define MALICIOUS 3
-#define EARLY_END 1
-#define TRUE_END 2
-#define SKIPPED_END 3
-#define NO_END 4
+#define HONEST_COUNT 2
+#define LAST_ROUND 3
+#define TRUE_END 1
 
-#ifdef CONFIRM_BY_F_MEMBERS
-#define REQUIRED_COUNT 1
+/* A set of rounds is a bit mask. */
+#define toSet(round) (1 << ((round) - 1))
+#define selectUpTo(round) ((1 << (round)) - 1)
+#define isSubset(subset, set) (((subset) & ~(set)) == 0)
+#define findHighest(set) ((set) >= 4 -> 3 : ((set) >= 2 -> 2 : (set)))
+#define minimum(a, b) ((a) < (b) -> (a) : (b))
+
+bool isChainPaced, isSuccessorChainPaced;
+/* dueRound is the highest round that the true time or the chain has made due. */
+byte dueRound, completed;
+byte mark[HONEST_COUNT], highest[HONEST_COUNT];
+bool hasSuccessorKey[HONEST_COUNT], hasSuccessorRound[HONEST_COUNT];
+/* The rounds that a member signed while it lacked the proof of the end. */
+byte signedWhileStale;
+
+/* The rounds of member 0. released outlasts a restart, because its client remembers. */
+byte verified, synced, served, released;
+bool isSyncedWithChain = true;
+
+hidden byte round;
+
+#ifdef IGNORE_OWN_END
+#define hasScheduledEnd(member) false
 #else
-#define REQUIRED_COUNT 2
+#define hasScheduledEnd(member) (hasSuccessorKey[member] && !isSuccessorChainPaced)
 #endif
-#ifdef STOP_BY_F_MEMBERS
-#define STOPPING_COUNT 1
+#if defined(IGNORE_SUCCESSOR_ROUND)
+#define isStopped(member) false
+#elif defined(STOP_AT_SUCCESSOR_KEY)
+#define isStopped(member) (hasSuccessorKey[member] && isSuccessorChainPaced)
 #else
-#define STOPPING_COUNT 2
+#define isStopped(member) hasSuccessorRound[member]
 #endif
-
-byte ownEnd[HONEST_COUNT] = TRUE_END, confirmedEnd[HONEST_COUNT];
-bool isLate[HONEST_COUNT];
-/* statements[4 * member + sender] is the end that sender has stated to member, or 0. */
-byte statements[4 * HONEST_COUNT];
-
-#ifdef TRUST_OWN_END
-#define isCertain(member) true
+#ifdef STOP_RELEASED_ROUNDS
+#define HAS_NO_END false
 #else
-#define isCertain(member) (!isLate[member] || confirmedEnd[member] != 0)
+#define HAS_NO_END isChainPaced
 #endif
-#ifdef STATE_UNCONFIRMED_END
-#define mayState(member) true
+#define getLastRound(member) \
+  (HAS_NO_END -> LAST_ROUND : (isStopped(member) -> highest[member] : (hasScheduledEnd(member) -> TRUE_END : LAST_ROUND)))
+#ifdef SIGN_ABOVE_MARK
+#define selectSignable(member) selectUpTo(getLastRound(member))
 #else
-#define mayState(member) isCertain(member)
+#define selectSignable(member) selectUpTo(minimum(mark[member], getLastRound(member)))
 #endif
-#define getEnd(member) (confirmedEnd[member] != 0 && confirmedEnd[member] < ownEnd[member] -> confirmedEnd[member] : ownEnd[member])
-#define isAtMost(index, end) (statements[index] != 0 && statements[index] <= end)
-#define hasLimit(member, end) (isAtMost(4 * member, end) + isAtMost(4 * member + 1, end) + isAtMost(4 * member + 2, end) + isAtMost(4 * member + 3, end) >= STOPPING_COUNT)
-#define getLimit(member) (hasLimit(member, EARLY_END) -> EARLY_END : (hasLimit(member, TRUE_END) -> TRUE_END : NO_END))
-#define getSignedEnd(member) (ownEnd[member] == NO_END -> getLimit(member) : (isCertain(member) -> getEnd(member) : 0))
-#define countHonest(member, end) ((statements[4 * member] == end) + (statements[4 * member + 1] == end) + (statements[4 * member + 2] == end))
-#define respectsEnd(member) (getSignedEnd(member) <= TRUE_END || (ownEnd[member] == NO_END && countHonest(member, TRUE_END) < 2))
-#define signsMissedRounds(member) ((ownEnd[member] != NO_END && countHonest(member, TRUE_END) < 2) || getSignedEnd(member) >= TRUE_END)
 
-#define receiveStatement(member, sender, condition, end) \
-  :: d_step { \
-       !isCertain(member) && member != sender && condition -> \
-       statements[4 * member + sender] = end; \
-       confirmedEnd[member] = (ownEnd[member] != NO_END && countHonest(member, end) + (statements[4 * member + MALICIOUS] == end) >= REQUIRED_COUNT -> end : 0) \
-     }
+#ifdef SERVE_BEFORE_SYNC
+#define SERVABLE verified
+#else
+#define SERVABLE synced
+#endif
+/* The rounds for which member 0 replies 404. */
+#ifdef DENY_AFTER_START
+#define DENIED (~synced & ~selectUpTo(mark[0]))
+#else
+#define DENIED (isSyncedWithChain -> ~synced & ~selectUpTo(mark[0]) : 0)
+#endif
 
-#define restartMember(member, late, end) \
-  :: d_step { \
-       isLate[member] = late; ownEnd[member] = end; confirmedEnd[member] = 0; \
-       statements[4 * member] = 0; statements[4 * member + 1] = 0; statements[4 * member + 2] = 0; statements[4 * member + 3] = 0 \
-     }
+#define hasProofOfEnd(member) (isSuccessorChainPaced -> hasSuccessorRound[member] : hasSuccessorKey[member])
+
+#define signRound(member, number) \
+  :: (selectSignable(member) & toSet(number)) != 0 -> \
+     if \
+     :: !hasProofOfEnd(member) && (completed & toSet(number)) == 0 -> signedWhileStale = signedWhileStale | toSet(number) \
+     :: else \
+     fi; \
+     completed = completed | toSet(number)
 
 #define changeMember(member) \
-  restartMember(member, true, SKIPPED_END) \
-  restartMember(member, true, TRUE_END) \
-  restartMember(member, true, NO_END) \
-  restartMember(member, isLate[member], ownEnd[member]) \
-  receiveStatement(member, MALICIOUS, true, SKIPPED_END) \
-  receiveStatement(member, MALICIOUS, true, TRUE_END) \
-  receiveStatement(member, MALICIOUS, true, EARLY_END) \
-  receiveStatement(member, 0, mayState(0), getEnd(0)) \
-  receiveStatement(member, 1, mayState(1), getEnd(1)) \
-  receiveStatement(member, 2, mayState(2), getEnd(2))
+  :: mark[member] < dueRound -> mark[member] = dueRound \
+  :: hasSuccessorKey[member] = true \
+  :: isSuccessorChainPaced && hasSuccessorKey[member] && dueRound > TRUE_END -> hasSuccessorRound[member] = true \
+  :: isSuccessorChainPaced -> highest[member] = findHighest(completed) \
+  signRound(member, 1) \
+  signRound(member, 2) \
+  signRound(member, 3)
 
 #define checkProperty(name, condition) name = (condition); assert(name)
 
-active proctype Committee() {
-  bool endIsRespected = true, missedRoundIsSigned = true;
+active proctype Network() {
+  bool signatureIsDue = true, dueRoundIsSigned = true, extensionNeedsStalePlan = true;
+  bool servedRoundIsStored = true, dueRoundIsNotDenied = true;
+  if
+  :: isChainPaced = true
+  :: skip
+  fi;
+  if
+  :: isSuccessorChainPaced = true
+  :: skip
+  fi;
   do
   :: atomic {
        if
+       :: dueRound < LAST_ROUND -> dueRound++
        changeMember(0)
        changeMember(1)
-       changeMember(2)
+       :: isChainPaced && !isSuccessorChainPaced -> verified = verified | completed
+       :: synced = verified
+       :: served = served | SERVABLE
+       :: isChainPaced && mark[0] == dueRound -> released = selectUpTo(mark[0]); isSyncedWithChain = true
+       :: /* Restart. */
+          verified = synced; mark[0] = 0; isSyncedWithChain = false
        fi;
        skip;
        d_step {
-         checkProperty(endIsRespected, respectsEnd(0) && respectsEnd(1) && respectsEnd(2));
-         checkProperty(missedRoundIsSigned, signsMissedRounds(0) && signsMissedRounds(1) && signsMissedRounds(2))
+         checkProperty(signatureIsDue, isSubset(completed, selectUpTo(dueRound)));
+         /* Nothing stops a released round, and only proof stops a clock: no round up to the true end is left unsigned. */
+         round = (isChainPaced -> mark[1] : (hasSuccessorRound[1] -> 0 : minimum(mark[1], TRUE_END)));
+         checkProperty(dueRoundIsSigned, isSubset(selectUpTo(round), selectSignable(1)));
+         /* The highest round after the true end has the signature of a member that lacked the proof of that end. */
+         round = findHighest(completed);
+         checkProperty(extensionNeedsStalePlan, isChainPaced || round <= TRUE_END || (signedWhileStale & toSet(round)) != 0);
+         checkProperty(servedRoundIsStored, isSubset(served, synced));
+         checkProperty(dueRoundIsNotDenied, (released & DENIED) == 0)
        }
      }
   od
