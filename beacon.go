@@ -24,22 +24,15 @@ import (
 const startWaitTimeout = time.Second
 
 // GetLatestRound returns the active epoch's newest verified round.
-// It is [api.ErrUnavailable] if there is none, if it is more than two periods old, or if its epoch has ended on the peers.
+// It is [api.ErrUnavailable] if there is none, or if it is clock-paced and more than two periods old.
 func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
 	// A client that has seen a chain-paced epoch's first round must not get the predecessor's while the start is stored.
 	startContext, cancel := context.WithTimeout(ctx, startWaitTimeout)
 	defer cancel()
 	n.epochs.WaitForStarts(startContext)
 	round, err := callService(ctx, n, n.beacon.GetLatestRound)
-	if err == nil {
-		err = n.epochs.CheckDueTimes(round.Epoch)
-	}
 	if err != nil {
 		return api.Round{}, err
-	}
-	// A chain-paced round has no age, and a node that replays its chain starts one ended epoch after another.
-	if record, err := n.epochs.GetRecord(round.Epoch); err == nil && record.IsChainPaced() && n.health.exchange.HasEpochEnded(record.Epoch) {
-		return api.Round{}, api.Errorf(api.ErrUnavailable, "this node has no round of the active epoch yet: its peers report that epoch %d has ended", round.Epoch)
 	}
 	return convertRound(round), nil
 }
@@ -47,9 +40,6 @@ func (n *Node) GetLatestRound(ctx context.Context) (api.Round, error) {
 // GetBeaconInfo returns the parameters of an epoch's beacon. It is [api.ErrNotFound] without a success certificate.
 func (n *Node) GetBeaconInfo(epoch uint64) (api.BeaconInfo, error) {
 	schedule, err := readEpoch(n, epoch, n.beacon.GetSchedule)
-	if err == nil {
-		err = n.epochs.CheckDueTimes(epoch)
-	}
 	if err != nil {
 		return api.BeaconInfo{}, err
 	}
@@ -116,9 +106,6 @@ func (n *Node) openBeacon() error {
 		OnEpochStarted: n.epochs.MarkStarted,
 		OnRound: func(round beacon.Round) {
 			converted := convertRound(round)
-			if n.epochs.HasDisputedPeriod(round.Epoch) {
-				converted.Time = time.Time{}
-			}
 			n.events.Publish(api.Event{Kind: api.EventRound, Round: &converted})
 		},
 		RunBackground: n.pacer.RunBackground,
@@ -150,29 +137,10 @@ func (b beaconNetwork) ListLinks() (links []beacon.Link) {
 }
 
 func convertBeaconLink(link gossipservice.Link) beacon.Link {
-	return beacon.Link{
-		ID: link.ID, Peer: link.Peer, IsOutbound: link.IsOutbound, IsTree: link.IsTree, IsVersion3: link.WireVersion >= transport.Version3,
-	}
+	return beacon.Link{ID: link.ID, Peer: link.Peer, IsOutbound: link.IsOutbound, IsTree: link.IsTree}
 }
 
 func (b beaconNetwork) SetSources(peers []chain.ValidatorID) { b.node.registry.SetRoundSources(peers) }
-
-func (b beaconNetwork) IsMeshVersion3(peer chain.ValidatorID) bool {
-	return b.node.mesh.GetVersion(peer) >= transport.Version3
-}
-
-func (b beaconNetwork) FindPeriod(route beacon.Route, epoch uint64) (time.Duration, bool) {
-	if !route.IsMesh {
-		return b.node.health.exchange.FindPeriod(route.LinkID, epoch)
-	}
-	// A member of the second release reports its period only in gossip.
-	if !b.IsMeshVersion3(route.Peer) && b.node.epochs.HasDisputedPeriod(epoch) {
-		period := b.node.health.exchange.FindMajorityPeriod(&epoch)
-		return period, period != 0
-	}
-	period, hasReport := b.node.health.members.FindPeriod(route.Peer, epoch)
-	return period, hasReport || !b.IsMeshVersion3(route.Peer)
-}
 
 func (b beaconNetwork) LeaseConnections(peers []chain.ValidatorID, duration time.Duration) {
 	b.node.mesh.LeaseConnections(peers, duration)

@@ -118,7 +118,7 @@ func TestBeaconIsHealthyAtTheHighestPossibleRound(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestReplayingNodeServesNoEndedEpochAsTheLatest(t *testing.T) {
+func TestReplayingNodeServesTheLatestRoundOfItsOwnActiveEpoch(t *testing.T) {
 	t.Parallel()
 	network := nodetest.StartNetwork(t, 5)
 	members, replaying := network.Nodes[:4], network.Nodes[4]
@@ -132,9 +132,9 @@ func TestReplayingNodeServesNoEndedEpochAsTheLatest(t *testing.T) {
 	}
 	nodetest.AnnounceEpoch(t, announcements[0], replaying)
 	waitForRound(t, 1, 1, replaying)
-	nodetest.WaitUntil(t, "the node refuses the latest round", func() bool {
-		_, err := replaying.GetLatestRound(t.Context())
-		return err != nil && strings.Contains(err.Error(), "epoch 1 has ended")
+	nodetest.WaitUntil(t, "the latest round is of epoch 1", func() bool {
+		latest, err := replaying.GetLatestRound(t.Context())
+		return err == nil && latest.Epoch == 1
 	})
 	nodetest.AnnounceEpoch(t, announcements[1], replaying)
 	nodetest.WaitUntil(t, "the latest round is of epoch 2", func() bool {

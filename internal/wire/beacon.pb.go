@@ -32,11 +32,7 @@ type BeaconFrame struct {
 	//	*BeaconFrame_GroupSignature
 	//	*BeaconFrame_Request
 	//	*BeaconFrame_HighestRound
-	//	*BeaconFrame_LastRoundRequest
-	//	*BeaconFrame_LastRound
 	//	*BeaconFrame_RelayedPartial
-	//	*BeaconFrame_SyncQuery
-	//	*BeaconFrame_SyncedRounds
 	Payload       isBeaconFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -129,46 +125,10 @@ func (x *BeaconFrame) GetHighestRound() *BeaconHighestRound {
 	return nil
 }
 
-func (x *BeaconFrame) GetLastRoundRequest() bool {
-	if x != nil {
-		if x, ok := x.Payload.(*BeaconFrame_LastRoundRequest); ok {
-			return x.LastRoundRequest
-		}
-	}
-	return false
-}
-
-func (x *BeaconFrame) GetLastRound() *BeaconLastRound {
-	if x != nil {
-		if x, ok := x.Payload.(*BeaconFrame_LastRound); ok {
-			return x.LastRound
-		}
-	}
-	return nil
-}
-
 func (x *BeaconFrame) GetRelayedPartial() *BeaconRelayedPartial {
 	if x != nil {
 		if x, ok := x.Payload.(*BeaconFrame_RelayedPartial); ok {
 			return x.RelayedPartial
-		}
-	}
-	return nil
-}
-
-func (x *BeaconFrame) GetSyncQuery() *BeaconRoundList {
-	if x != nil {
-		if x, ok := x.Payload.(*BeaconFrame_SyncQuery); ok {
-			return x.SyncQuery
-		}
-	}
-	return nil
-}
-
-func (x *BeaconFrame) GetSyncedRounds() *BeaconRoundList {
-	if x != nil {
-		if x, ok := x.Payload.(*BeaconFrame_SyncedRounds); ok {
-			return x.SyncedRounds
 		}
 	}
 	return nil
@@ -193,31 +153,11 @@ type BeaconFrame_Request struct {
 }
 
 type BeaconFrame_HighestRound struct {
-	// From wire version 3.
 	HighestRound *BeaconHighestRound `protobuf:"bytes,6,opt,name=highest_round,json=highestRound,proto3,oneof"`
 }
 
-type BeaconFrame_LastRoundRequest struct {
-	// From wire version 4; earlier versions ignore it. Asks for last_round.
-	LastRoundRequest bool `protobuf:"varint,14,opt,name=last_round_request,json=lastRoundRequest,proto3,oneof"`
-}
-
-type BeaconFrame_LastRound struct {
-	LastRound *BeaconLastRound `protobuf:"bytes,15,opt,name=last_round,json=lastRound,proto3,oneof"`
-}
-
 type BeaconFrame_RelayedPartial struct {
-	// From wire version 3 on the mesh, and from version 4 also on gossip links.
 	RelayedPartial *BeaconRelayedPartial `protobuf:"bytes,7,opt,name=relayed_partial,json=relayedPartial,proto3,oneof"`
-}
-
-type BeaconFrame_SyncQuery struct {
-	// From wire version 4; earlier versions ignore both. The query asks which of its rounds are on the receiver's disk.
-	SyncQuery *BeaconRoundList `protobuf:"bytes,8,opt,name=sync_query,json=syncQuery,proto3,oneof"`
-}
-
-type BeaconFrame_SyncedRounds struct {
-	SyncedRounds *BeaconRoundList `protobuf:"bytes,9,opt,name=synced_rounds,json=syncedRounds,proto3,oneof"`
 }
 
 func (*BeaconFrame_PartialSignature) isBeaconFrame_Payload() {}
@@ -228,18 +168,9 @@ func (*BeaconFrame_Request) isBeaconFrame_Payload() {}
 
 func (*BeaconFrame_HighestRound) isBeaconFrame_Payload() {}
 
-func (*BeaconFrame_LastRoundRequest) isBeaconFrame_Payload() {}
-
-func (*BeaconFrame_LastRound) isBeaconFrame_Payload() {}
-
 func (*BeaconFrame_RelayedPartial) isBeaconFrame_Payload() {}
 
-func (*BeaconFrame_SyncQuery) isBeaconFrame_Payload() {}
-
-func (*BeaconFrame_SyncedRounds) isBeaconFrame_Payload() {}
-
 // BeaconRequest asks for the group signature of a round that is due, or else for the receiver's partial signature.
-// Wire version 2 ignores both fields.
 type BeaconRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round is current on the sender, or a client waits for it. Other requests are backfill.
@@ -341,72 +272,6 @@ func (x *BeaconHighestRound) GetBelow() uint64 {
 	return 0
 }
 
-// BeaconLastRound states that the frame's round, which may be 0, is the epoch's last one. 2^64 - 1: the sender is certain
-// of none.
-type BeaconLastRound struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of the epoch that causes this end, or the frame's epoch if the sender holds none.
-	Successor uint64 `protobuf:"varint,1,opt,name=successor,proto3" json:"successor,omitempty"`
-	// The epoch ends at the highest round that any node holds, so the frame's round is only a lower bound.
-	IsLowerBound bool `protobuf:"varint,2,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
-	// The number of the epoch that causes this end if that is not successor, or 0. For a lower bound, whose successor is the active
-	// epoch, it is a chain-paced one. Otherwise the sender lacks it, and the members that confirmed the end have named it.
-	Cause         uint64 `protobuf:"varint,3,opt,name=cause,proto3" json:"cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BeaconLastRound) Reset() {
-	*x = BeaconLastRound{}
-	mi := &file_beacon_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BeaconLastRound) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BeaconLastRound) ProtoMessage() {}
-
-func (x *BeaconLastRound) ProtoReflect() protoreflect.Message {
-	mi := &file_beacon_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BeaconLastRound.ProtoReflect.Descriptor instead.
-func (*BeaconLastRound) Descriptor() ([]byte, []int) {
-	return file_beacon_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *BeaconLastRound) GetSuccessor() uint64 {
-	if x != nil {
-		return x.Successor
-	}
-	return 0
-}
-
-func (x *BeaconLastRound) GetIsLowerBound() bool {
-	if x != nil {
-		return x.IsLowerBound
-	}
-	return false
-}
-
-func (x *BeaconLastRound) GetCause() uint64 {
-	if x != nil {
-		return x.Cause
-	}
-	return 0
-}
-
 // BeaconRelayedPartial is another member's partial signature, which the sender has verified.
 type BeaconRelayedPartial struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -419,7 +284,7 @@ type BeaconRelayedPartial struct {
 
 func (x *BeaconRelayedPartial) Reset() {
 	*x = BeaconRelayedPartial{}
-	mi := &file_beacon_proto_msgTypes[4]
+	mi := &file_beacon_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +296,7 @@ func (x *BeaconRelayedPartial) String() string {
 func (*BeaconRelayedPartial) ProtoMessage() {}
 
 func (x *BeaconRelayedPartial) ProtoReflect() protoreflect.Message {
-	mi := &file_beacon_proto_msgTypes[4]
+	mi := &file_beacon_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +309,7 @@ func (x *BeaconRelayedPartial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeaconRelayedPartial.ProtoReflect.Descriptor instead.
 func (*BeaconRelayedPartial) Descriptor() ([]byte, []int) {
-	return file_beacon_proto_rawDescGZIP(), []int{4}
+	return file_beacon_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeaconRelayedPartial) GetShareIndex() uint32 {
@@ -461,87 +326,32 @@ func (x *BeaconRelayedPartial) GetSignature() []byte {
 	return nil
 }
 
-// BeaconRoundList holds at most 128 rounds of the frame's epoch. The frame's round is 0.
-// An empty synced_rounds answers highest_round, and states that the sender lacks the epoch.
-type BeaconRoundList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rounds        []uint64               `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BeaconRoundList) Reset() {
-	*x = BeaconRoundList{}
-	mi := &file_beacon_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BeaconRoundList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BeaconRoundList) ProtoMessage() {}
-
-func (x *BeaconRoundList) ProtoReflect() protoreflect.Message {
-	mi := &file_beacon_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BeaconRoundList.ProtoReflect.Descriptor instead.
-func (*BeaconRoundList) Descriptor() ([]byte, []int) {
-	return file_beacon_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *BeaconRoundList) GetRounds() []uint64 {
-	if x != nil {
-		return x.Rounds
-	}
-	return nil
-}
-
 var File_beacon_proto protoreflect.FileDescriptor
 
 const file_beacon_proto_rawDesc = "" +
 	"\n" +
-	"\fbeacon.proto\x12\ttuvara.v1\"\xd3\x04\n" +
+	"\fbeacon.proto\x12\ttuvara.v1\"\xb9\x03\n" +
 	"\vBeaconFrame\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12-\n" +
 	"\x11partial_signature\x18\x03 \x01(\fH\x00R\x10partialSignature\x12)\n" +
 	"\x0fgroup_signature\x18\x04 \x01(\fH\x00R\x0egroupSignature\x124\n" +
 	"\arequest\x18\x05 \x01(\v2\x18.tuvara.v1.BeaconRequestH\x00R\arequest\x12D\n" +
-	"\rhighest_round\x18\x06 \x01(\v2\x1d.tuvara.v1.BeaconHighestRoundH\x00R\fhighestRound\x12.\n" +
-	"\x12last_round_request\x18\x0e \x01(\bH\x00R\x10lastRoundRequest\x12;\n" +
-	"\n" +
-	"last_round\x18\x0f \x01(\v2\x1a.tuvara.v1.BeaconLastRoundH\x00R\tlastRound\x12J\n" +
-	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartial\x12;\n" +
-	"\n" +
-	"sync_query\x18\b \x01(\v2\x1a.tuvara.v1.BeaconRoundListH\x00R\tsyncQuery\x12A\n" +
-	"\rsynced_rounds\x18\t \x01(\v2\x1a.tuvara.v1.BeaconRoundListH\x00R\fsyncedRoundsB\t\n" +
-	"\apayload\"]\n" +
+	"\rhighest_round\x18\x06 \x01(\v2\x1d.tuvara.v1.BeaconHighestRoundH\x00R\fhighestRound\x12J\n" +
+	"\x0frelayed_partial\x18\a \x01(\v2\x1f.tuvara.v1.BeaconRelayedPartialH\x00R\x0erelayedPartialB\t\n" +
+	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10R\n" +
+	"sync_queryR\rsynced_roundsR\x12last_round_requestR\n" +
+	"last_round\"]\n" +
 	"\rBeaconRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12/\n" +
 	"\x13unconnected_members\x18\x02 \x01(\fR\x12unconnectedMembers\"*\n" +
 	"\x12BeaconHighestRound\x12\x14\n" +
-	"\x05below\x18\x01 \x01(\x04R\x05below\"k\n" +
-	"\x0fBeaconLastRound\x12\x1c\n" +
-	"\tsuccessor\x18\x01 \x01(\x04R\tsuccessor\x12$\n" +
-	"\x0eis_lower_bound\x18\x02 \x01(\bR\fisLowerBound\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\x04R\x05cause\"U\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\"U\n" +
 	"\x14BeaconRelayedPartial\x12\x1f\n" +
 	"\vshare_index\x18\x01 \x01(\rR\n" +
 	"shareIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\")\n" +
-	"\x0fBeaconRoundList\x12\x16\n" +
-	"\x06rounds\x18\x01 \x03(\x04R\x06roundsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\tsignature\x18\x02 \x01(\fR\tsignatureB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_beacon_proto_rawDescOnce sync.Once
@@ -555,27 +365,22 @@ func file_beacon_proto_rawDescGZIP() []byte {
 	return file_beacon_proto_rawDescData
 }
 
-var file_beacon_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_beacon_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_beacon_proto_goTypes = []any{
 	(*BeaconFrame)(nil),          // 0: tuvara.v1.BeaconFrame
 	(*BeaconRequest)(nil),        // 1: tuvara.v1.BeaconRequest
 	(*BeaconHighestRound)(nil),   // 2: tuvara.v1.BeaconHighestRound
-	(*BeaconLastRound)(nil),      // 3: tuvara.v1.BeaconLastRound
-	(*BeaconRelayedPartial)(nil), // 4: tuvara.v1.BeaconRelayedPartial
-	(*BeaconRoundList)(nil),      // 5: tuvara.v1.BeaconRoundList
+	(*BeaconRelayedPartial)(nil), // 3: tuvara.v1.BeaconRelayedPartial
 }
 var file_beacon_proto_depIdxs = []int32{
 	1, // 0: tuvara.v1.BeaconFrame.request:type_name -> tuvara.v1.BeaconRequest
 	2, // 1: tuvara.v1.BeaconFrame.highest_round:type_name -> tuvara.v1.BeaconHighestRound
-	3, // 2: tuvara.v1.BeaconFrame.last_round:type_name -> tuvara.v1.BeaconLastRound
-	4, // 3: tuvara.v1.BeaconFrame.relayed_partial:type_name -> tuvara.v1.BeaconRelayedPartial
-	5, // 4: tuvara.v1.BeaconFrame.sync_query:type_name -> tuvara.v1.BeaconRoundList
-	5, // 5: tuvara.v1.BeaconFrame.synced_rounds:type_name -> tuvara.v1.BeaconRoundList
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 2: tuvara.v1.BeaconFrame.relayed_partial:type_name -> tuvara.v1.BeaconRelayedPartial
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_beacon_proto_init() }
@@ -588,11 +393,7 @@ func file_beacon_proto_init() {
 		(*BeaconFrame_GroupSignature)(nil),
 		(*BeaconFrame_Request)(nil),
 		(*BeaconFrame_HighestRound)(nil),
-		(*BeaconFrame_LastRoundRequest)(nil),
-		(*BeaconFrame_LastRound)(nil),
 		(*BeaconFrame_RelayedPartial)(nil),
-		(*BeaconFrame_SyncQuery)(nil),
-		(*BeaconFrame_SyncedRounds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -600,7 +401,7 @@ func file_beacon_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_beacon_proto_rawDesc), len(file_beacon_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,9 +33,13 @@ type gapScanState struct {
 	foundRounds []uint64
 }
 
-// recordRound notes a round that has arrived without a request, if it may answer a comparison.
-func (s *gapScanState) recordRound(now time.Duration, round uint64) {
-	if s.nextBatchAt != 0 && now < s.nextBatchAt+slotTimeout && len(s.foundRounds) < maxComparedGapCount {
+func (s *gapScanState) isAwaitingReplies(now time.Duration) bool {
+	return s.nextBatchAt != 0 && now < s.nextBatchAt+slotTimeout
+}
+
+// recordRound notes a round that may answer a comparison.
+func (s *gapScanState) recordRound(round uint64) {
+	if len(s.foundRounds) < maxComparedGapCount {
 		s.foundRounds = append(s.foundRounds, round)
 	}
 }
@@ -80,6 +84,11 @@ func (b *backfiller) advanceBackfills(epochs []*epochState) {
 	}
 }
 
+// isBackfilling reports whether a window or a batch has requested round.
+func (e *epochState) isBackfilling(round uint64) bool {
+	return slices.Contains(e.backfill.window, round) || slices.Contains(e.copying.batch, round)
+}
+
 // findLastPastRound returns the highest round that is left to backfill.
 func (e *epochState) findLastPastRound(wall time.Time) uint64 {
 	for _, p := range e.current {
@@ -98,11 +107,8 @@ func (b *backfiller) advanceBackfill(e *epochState) {
 	if !e.IsChainPaced() {
 		end = max(end, e.getLastRound())
 	}
-	// Fetching needs no confirmation, and a peer of wire version 2 offers no round by itself.
-	if e.isEndUnconfirmed() {
-		end = max(end, e.getScheduledLastRound())
-	}
 	end = min(end, e.findLastPastRound(b.now.Wall))
+	state.end = end
 	state.window = slices.DeleteFunc(state.window, func(round uint64) bool { return round > end || e.Rounds.Contains(round) })
 	missingCount := e.Rounds.CountMissing(end)
 	switch {
@@ -117,7 +123,7 @@ func (b *backfiller) advanceBackfill(e *epochState) {
 		if state.cursor != 0 {
 			firstIndex = e.Rounds.CountMissing(state.cursor) % missingCount
 		}
-		*state = backfillState{openedAt: b.now.Monotonic}
+		*state = backfillState{end: end, openedAt: b.now.Monotonic}
 		for offset := range min(missingCount, backfillWindowSize) {
 			state.window = append(state.window, e.Rounds.FindMissing((firstIndex+offset)%missingCount))
 		}
@@ -130,7 +136,6 @@ func (b *backfiller) advanceBackfill(e *epochState) {
 			b.compareGap(e, interval{highest + 1, end})
 		}
 	}
-	state.end = end
 	b.requester.advanceRequest(e, &state.backoff, state.window, purposeBackfill)
 }
 
@@ -159,13 +164,12 @@ func (b *backfiller) advanceComparison(e *epochState) {
 	}
 	state := &e.comparison
 	if b.now.Monotonic >= state.dueAt {
-		routes := b.peers.listVersion3Routes()
+		routes := b.peers.listLinkRoutes()
 		for index, route := range routes {
 			if state.attemptCount == 0 || index == state.attemptCount%len(routes) {
 				b.sendHighestRound(e, route)
 			}
 		}
-		b.requestStatedRounds(e)
 		interval := highestRoundInterval
 		if e.isRetired() {
 			interval = timing.ComputeBackoff(highestRoundInterval, maxRetryDelay, state.attemptCount)
@@ -197,7 +201,7 @@ func (b *backfiller) compareGaps(e *epochState) {
 }
 
 func (b *backfiller) compareGap(e *epochState, gap interval) {
-	b.outbox.sendMessage(b.peers.listVersion3Routes(), Message{Key: Key{e.Number, gap.first - 1}, Kind: KindHighestRound, Below: gap.last + 1})
+	b.outbox.sendMessage(b.peers.listLinkRoutes(), Message{Key: Key{e.Number, gap.first - 1}, Kind: KindHighestRound, Below: gap.last + 1})
 }
 
 // handleHighestRound ignores a claim above this node's highest round, because only a verified round counts.

@@ -23,18 +23,6 @@ const (
 	clockPollInterval = time.Second
 )
 
-// Rounds that wait for a disk.
-const (
-	// After syncTimeout without this node's own sync, the peers are asked for theirs.
-	syncTimeout = time.Second
-	// syncQueryDelay lets the peers sync a round that has just arrived.
-	syncQueryDelay       = 100 * time.Millisecond
-	maxSyncQueryDelay    = 4 * time.Second
-	maxQueriedRoundCount = 128
-	// However few peers a node has dialed, it distrusts this many of them, or f if that is lower.
-	minDialedFaultLimit = 3
-)
-
 // Requests.
 const (
 	// pushTimeout is the time in which pushes reach almost all nodes across regions, so a healthy round causes few
@@ -66,6 +54,9 @@ const (
 	// Backfill requests backfillWindowSize missed rounds per backfillInterval, over all epochs.
 	backfillWindowSize = 8
 	backfillInterval   = 250 * time.Millisecond
+	// A link that holds the missed rounds is asked for up to maxCopyBatchSize at once, and for maxCopyRate per second.
+	maxCopyBatchSize = 512
+	maxCopyRate      = 800
 	// A chain-paced epoch that lacks more rounds than this has had a mistaken release. Backfill then only copies the
 	// rounds that peers hold. The value is three days of blocks at one per second.
 	maxProducedBackfill = 1 << 18
@@ -73,6 +64,8 @@ const (
 	// highestRoundInterval is the time between two comparisons of an epoch's highest round, each with one link. It
 	// doubles after the epoch has retired.
 	highestRoundInterval = 2 * time.Second
+	// catchUpDuration covers the comparison on a new link, and the verification of its replies, also on a busy node.
+	catchUpDuration = 2 * time.Second
 	// A stalled backfill compares maxComparedGapCount gaps with all links per gapScanInterval.
 	maxComparedGapCount = 16
 	gapScanInterval     = 500 * time.Millisecond

@@ -53,7 +53,7 @@ type dialer struct {
 // has no mesh, so nothing else would notice a heal before the next attempt. The rate of those dials is constant.
 func (d *dialer) advanceDials(e *epochState) {
 	state := &e.dials
-	if len(state.peers) == 0 || e.IsStandby || (e.countMissingRounds(d.now.Wall) == 0 && !e.needsCommitteeDials(d.now.Monotonic)) {
+	if len(state.peers) == 0 || e.IsStandby || e.countMissingRounds(d.now.Wall) == 0 {
 		*state = dialState{}
 		return
 	}

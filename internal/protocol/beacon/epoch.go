@@ -15,8 +15,6 @@ type Epoch struct {
 	Announcement *chain.Announcement
 	Keys         Keys
 	IsStandby    bool
-	// IsLoadedAtStart means that the process has started with this epoch, before it had any connection.
-	IsLoadedAtStart bool
 	// WasPruned means that this node has once deleted the epoch's rounds.
 	WasPruned bool
 	// ShareIndex is 0 unless this node holds a share and is not in standby.
@@ -32,9 +30,10 @@ type epochState struct {
 	// schedule applies to a clock-paced epoch, and releasedRound to a chain-paced one.
 	schedule      Schedule
 	releasedRound uint64
-	end           endState
-	succession    successionCheck
-	publishedEnd  statedEnd
+	// highestRound outlasts a damaged record of that round.
+	highestRound uint64
+	// isStopped means that a chain-paced successor has stopped the clock of a clock-paced epoch.
+	isStopped bool
 	// confirmedWall is the last result of clock: the latest time that has certainly passed, or zero.
 	clock         timing.ConfirmedClock
 	confirmedWall time.Time
@@ -58,12 +57,11 @@ type epochState struct {
 	failedAttemptCount int
 	memberGates        [priorityCount]memberGate
 	backfill           backfillState
+	copying            copyState
 	comparison         backoff
 	gapScan            gapScanState
 	dials              dialState
 	gaps               gapRelayState
-	recovery           recoveryState
-	unscheduledEnd     unscheduledEndState
 }
 
 func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *epochState {
@@ -72,7 +70,6 @@ func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *e
 		isMember:      epoch.Announcement.ShareIndex(self) != 0,
 		schedule:      Schedule{Start: epoch.Start, Period: epoch.BeaconPeriod},
 		releasedRound: releasedRound,
-		publishedEnd:  unknownEnd,
 		pending:       map[uint64]*pendingRound{},
 		excluded:      map[chain.ValidatorID]bool{},
 	}
@@ -81,9 +78,6 @@ func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *e
 func (e *epochState) update(epoch Epoch) {
 	previous, previousLastRound := e.Epoch, e.getLastRound()
 	e.Epoch = epoch
-	if !e.End.Equal(previous.End) {
-		e.end = endState{}
-	}
 	if e.getLastRound() != previousLastRound || e.ShareIndex != previous.ShareIndex || e.HasMesh != previous.HasMesh {
 		e.resetBackoff()
 	}
@@ -112,7 +106,10 @@ func (e *epochState) resetBackoff() {
 func (e *epochState) isRetired() bool { return !e.HasMesh }
 
 // getReleaseMark includes the verified rounds, because a valid round proves that an honest member had its release.
-func (e *epochState) getReleaseMark() uint64 { return max(e.releasedRound, e.Rounds.GetHighest()) }
+func (e *epochState) getReleaseMark() uint64 { return max(e.releasedRound, e.getHighestRound()) }
+
+// getHighestRound returns the highest round that this node has verified.
+func (e *epochState) getHighestRound() uint64 { return max(e.highestRound, e.Rounds.GetHighest()) }
 
 // getDueRound returns the highest round that is due, whatever the epoch's end.
 func (e *epochState) getDueRound(wall time.Time) uint64 {
@@ -164,7 +161,7 @@ func (e *epochState) canCollect(round uint64) bool {
 
 // canSign reports whether this node signs round once it is due.
 func (e *epochState) canSign(round uint64) bool {
-	return e.ShareIndex != 0 && round <= e.getLastRound() && !e.isEndUnconfirmed() && e.succession.allowsRound(round)
+	return e.ShareIndex != 0 && round <= e.getLastRound()
 }
 
 // findNewestRound ignores held rounds that are not due, which exist after the clock has stepped back.

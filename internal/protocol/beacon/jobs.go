@@ -106,7 +106,7 @@ type Job struct {
 }
 
 // isPartialWithheld reports whether the partial signature of shareIndex must be neither relayed nor aggregated. This node's own
-// may predate a doubt about the epoch's end.
+// may predate an earlier end of the epoch, or its cancellation.
 func (p *pendingRound) isPartialWithheld(shareIndex int) bool {
 	return shareIndex == p.epoch.ShareIndex && !p.epoch.canSign(p.Round)
 }

@@ -8,17 +8,16 @@
 // which produces the rounds that no collector did.
 //
 // Invariants:
-//   - This node signs only a due round of an uncancelled epoch. A clock-paced round must also be before the epoch's end,
-//     and due on the peers' clocks.
+//   - This node signs only a due round of an uncancelled epoch. A clock-paced round must also be before the epoch's end
+//     in this node's plan, and due on the peers' clocks.
 //   - A round is output once, after it has passed verification under the group key. A clock-paced round must also be due
 //     on this node's clock.
-//   - A client sees a round only when it is on a disk.
+//   - A client sees a round only when it is on this node's disk.
 //   - A late round keeps its work, and a node that lacks CPU time sends fewer fallbacks, not more.
 //   - Each peer occupies bounded memory, and causes at most one failed verification per epoch and job runner.
 package beacon
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -40,8 +39,6 @@ type Link struct {
 	ID                 gossip.LinkID
 	Peer               chain.ValidatorID
 	IsOutbound, IsTree bool
-	// IsVersion3 means that the peer understands KindHighestRound.
-	IsVersion3 bool
 }
 
 // GetRoute returns the route of the link.
@@ -54,9 +51,6 @@ type Config struct {
 	ListLinks func() []Link
 	// GetClockOffset returns a connected peer's wall clock minus this node's.
 	GetClockOffset func(chain.ValidatorID) (time.Duration, bool)
-	// FindPeriod returns the beacon period that a peer reports for an epoch, or 0. It returns false while the peer's first
-	// report is awaited.
-	FindPeriod func(route Route, epoch uint64) (time.Duration, bool)
 }
 
 // Round is a verified group signature.
@@ -89,7 +83,7 @@ type Violation struct {
 type Output struct {
 	// VerifiedRounds are new. The caller syncs them at once, and then calls HandleSynced.
 	VerifiedRounds []Round
-	// DurableRounds have reached a disk. The caller serves them.
+	// DurableRounds have reached this node's disk. The caller serves them.
 	DurableRounds []Round
 	// StartedEpochs are chain-paced, and have their first verified round or were loaded with one.
 	StartedEpochs []uint64
@@ -151,7 +145,6 @@ type Machine struct {
 	outbox     outbox
 	peers      peerTable
 	load       loadLimiter
-	syncs      syncTable
 	dialer     dialer
 	rounds     roundTable
 	signer     signer
@@ -159,26 +152,26 @@ type Machine struct {
 	requester  requester
 	fetches    fetchTable
 	backfiller backfiller
-	ends       endFinder
+	copier     copier
 	// sourceEpochs are the retired epochs that lack rounds.
 	sourceEpochs []*epochState
+	// caughtUpAt is armed by the first gossip link.
+	caughtUpAt timing.Deadline
 }
 
 // NewMachine returns a Machine without epochs.
 func NewMachine(config Config) *Machine {
 	m := &Machine{peers: peerTable{config, map[chain.ValidatorID]bool{}}}
 	now, outbox, peers, rounds := &m.now, &m.outbox, &m.peers, &m.rounds
-	m.syncs = syncTable{now: now, outbox: outbox, peers: peers, load: &m.load,
-		unsynced: map[Key]time.Duration{}, withheld: map[Key]*withheldRound{}}
-	m.rounds = roundTable{now: now, outbox: outbox, peers: peers, syncs: &m.syncs, load: &m.load, isFetching: m.fetches.isFetching,
-		releases: map[uint64]uint64{}, slotCounts: map[slotClass]int{}}
+	m.rounds = roundTable{now: now, outbox: outbox, peers: peers, load: &m.load, isFetching: m.fetches.isFetching,
+		releases: map[uint64]uint64{}, slotCounts: map[slotClass]int{}, unsynced: unsyncedRounds{}}
 	m.signer = signer{now, outbox, peers, rounds, &m.load}
 	m.dialer = dialer{now, outbox, peers}
 	m.collector = collector{now, outbox, peers, rounds, &m.signer, &m.load, &m.fetches.delegationLimiter}
 	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, signer: &m.signer, load: &m.load}
 	m.fetches = fetchTable{now: now, outbox: outbox, peers: peers, rounds: rounds, requester: &m.requester}
 	m.backfiller = backfiller{now: now, outbox: outbox, peers: peers, requester: &m.requester}
-	m.ends = endFinder{now, outbox, peers, rounds, &m.signer}
+	m.copier = copier{now: now, outbox: outbox, load: &m.load}
 	return m
 }
 
@@ -222,37 +215,19 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 	m.now = now
 	e := m.rounds.findEpoch(message.Epoch)
 	switch {
-	case e == nil && message.Kind == KindHighestRound:
-		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
-		m.outbox.sendMessage([]Route{from}, Message{Key: Key{Epoch: message.Epoch}, Kind: KindSyncedRounds})
-	case e == nil || message.Kind == KindUnknown:
+	case message.Kind == KindUnknown:
+	case e == nil:
 		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
 	case message.Kind == KindHighestRound:
 		m.backfiller.handleHighestRound(e, from, message)
-		if message.Below == 0 {
-			m.syncs.recordHighestRound(e, from.Peer, message.Round)
-			m.peers.recordStatedRound(e, from.Peer, message.Round, now.Wall)
-		}
-	case message.Kind == KindLastRoundRequest:
-		m.ends.handleRequest(e, from)
-	case message.Kind == KindLastRound:
-		m.ends.handleStatement(e, from.Peer, message)
-		// An exact end excludes later rounds too, except the 0 of a cancelled epoch.
-		if message.IsLowerBound || (message.Round > 0 && message.Round != math.MaxUint64) {
-			m.peers.recordStatedRound(e, from.Peer, message.Round, now.Wall)
-		}
 	case message.Kind == KindRequest:
 		m.handleRequest(e, from, message)
-	case message.Kind == KindSyncQuery:
-		m.syncs.handleQuery(e, from, message)
-	case message.Kind == KindSyncedRounds:
-		m.syncs.handleStatement(e, from.Peer, message)
 	case message.Kind == KindRelayedPartial && !from.IsMesh && !e.excluded[from.Peer]:
 		m.collector.handleRelayedPartial(e, from.Peer, message)
 	case e.excluded[from.Peer], message.Kind != KindRound && (!e.isMemberRoute(from) || !e.canCollect(message.Round)):
 		m.outbox.chargePeer(from.Peer, unusedSignatureCost)
 	case message.Kind == KindRound:
-		m.rounds.handleCandidate(e, from.Peer, message)
+		m.rounds.handleCandidate(e, from, message)
 	case message.Kind == KindPartial:
 		m.collector.handlePartial(e, from.Peer, message)
 	case message.Kind == KindRelayedPartial:
@@ -303,7 +278,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 	}
 	m.now = now
 	m.outbox.WakeAt = timing.NewDeadline(m.now.Monotonic + maxTimerInterval)
-	m.ends.advanceEnds()
+	m.rounds.updateStops()
 	var sourceEpochs []*epochState
 	for _, e := range slices.Backward(m.rounds.epochs) {
 		m.rounds.openCurrentRounds(e)
@@ -315,6 +290,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 	}
 	m.fetches.advanceFetches()
 	m.backfiller.advanceBackfills(m.rounds.epochs)
+	m.copier.advanceCopies(m.rounds.epochs)
 	for _, e := range slices.Backward(m.rounds.epochs) {
 		m.dialer.advanceDials(e)
 		e.updateMissingSince(m.now)
@@ -326,34 +302,28 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 		m.sourceEpochs = sourceEpochs
 		m.outbox.HaveSourcesChanged = true
 	}
-	m.syncs.advanceQueries(m.rounds.epochs)
 	m.rounds.sweepRounds()
 	return m.outbox.takeOutput()
 }
 
-// HandleConnected reports a new route. isVersion3 means that the peer understands KindHighestRound.
-func (m *Machine) HandleConnected(now timing.Instant, route Route, isVersion3 bool) Output {
+// HandleConnected reports a new route.
+func (m *Machine) HandleConnected(now timing.Instant, route Route) Output {
 	m.now = now
 	if route.IsMesh {
 		m.peers.meshPeers[route.Peer] = true
 		for _, e := range m.rounds.epochs {
 			e.dials.handleConnected(now.Monotonic, route.Peer)
 		}
+	} else {
+		m.caughtUpAt.ArmBy(now.Monotonic + catchUpDuration)
 	}
 	for _, e := range m.rounds.epochs {
-		m.ends.endIsolation(e)
-		if isVersion3 {
-			m.ends.requestLastRound(e, route)
-		} else {
-			// Such a peer states no highest round, but it cannot have stated a sync either.
-			m.syncs.recordHighestRound(e, route.Peer, 0)
-		}
 		if route.IsMesh && e.Announcement.ShareIndex(route.Peer) == 0 {
 			continue
 		}
 		m.requester.repeatRequests(e, route)
 		m.collector.repeatLinkRelays(e, route)
-		if isVersion3 && e.needsComparison() {
+		if e.needsComparison() {
 			m.backfiller.sendHighestRound(e, route)
 		}
 	}

@@ -3,6 +3,7 @@ package beacon
 import (
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,7 +39,6 @@ func newTestMember(period chain.BeaconPeriod) *testMember {
 	member := &testMember{
 		Machine: NewMachine(Config{
 			Self: routes[0].Peer, Rand: rand.New(rand.NewPCG(1, 1)), ListLinks: func() []Link { return nil },
-			FindPeriod:     func(Route, uint64) (time.Duration, bool) { return 0, true },
 			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return 0, true },
 		}),
 		now:   timing.Instant{Wall: announcement.EpochStart.Add(clockLead), Monotonic: time.Second},
@@ -72,7 +72,7 @@ func TestFirstPeersCannotConfirmClockThatIsAhead(t *testing.T) {
 	for peerCount, expectsPartials := range map[int]bool{1: false, 49: false, 50: true} {
 		member := newTestMember(0)
 		for _, route := range member.peers[:peerCount] {
-			member.HandleConnected(member.now, route, true)
+			member.HandleConnected(member.now, route)
 		}
 		for round := range uint64(clockLead / testPeriod) {
 			member.HandleMessage(member.now, member.peers[0], Message{Key: Key{1, round + 2}, Kind: KindRequest})
@@ -88,7 +88,7 @@ func TestCollectorKeepsBoundedPartialsAboveItsMarkAndSignsNone(t *testing.T) {
 	member := newTestMember(chain.ChainPaced)
 	senders := member.peers[:2]
 	for _, route := range senders {
-		member.HandleConnected(member.now, route, true)
+		member.HandleConnected(member.now, route)
 		for round := range uint64(roundCount) {
 			for _, kind := range []Kind{KindRequest, KindPartial, KindHighestRound} {
 				member.HandleMessage(member.now, route, Message{Key: Key{1, round + 1}, Kind: kind, IsUrgent: true})
@@ -108,13 +108,11 @@ func TestCollectorKeepsBoundedPartialsAboveItsMarkAndSignsNone(t *testing.T) {
 func TestQueuedSignatureIsNotSentAfterTheEpochsEnd(t *testing.T) {
 	member := newTestMember(0)
 	for _, route := range member.peers {
-		member.HandleConnected(member.now, route, true)
+		member.HandleConnected(member.now, route)
 	}
 	member.HandleTimer(member.now)
 	job := member.TakeJob(ClassForeground)
-	epoch := member.rounds.epochs[0].Epoch
-	epoch.End = epoch.Start.Add(clockLead / 2)
-	member.SetEpochs(member.now, []Epoch{epoch})
+	member.endEpoch()
 	job.Run()
 	if sent := member.HandleJob(member.now, job).Messages; len(sent) > 0 {
 		t.Errorf("the member sent %v, expected nothing", sent)
@@ -142,35 +140,6 @@ func TestInvalidPartialIsNotRelayed(t *testing.T) {
 	}
 }
 
-func TestPeersWithoutAHighestRoundEndTheRecovery(t *testing.T) {
-	const requiredCount = 100
-	for name, connect := range map[string]func(*testMember, Route){
-		"wire version 2": func(member *testMember, route Route) { member.HandleConnected(member.now, route, false) },
-		"no epoch": func(member *testMember, route Route) {
-			peer := newTestMember(chain.ChainPaced)
-			peer.SetEpochs(peer.now, nil)
-			for _, request := range member.HandleConnected(member.now, route, true).Messages {
-				for _, reply := range peer.HandleMessage(peer.now, route, request.Message).Messages {
-					decoded, err := DecodeMessage(reply.Message.EncodeFrame())
-					require.NoError(t, err)
-					member.HandleMessage(member.now, route, decoded)
-				}
-			}
-		},
-	} {
-		member := newTestMember(chain.ChainPaced)
-		epoch := member.rounds.epochs[0].Epoch
-		epoch.IsLoadedAtStart, epoch.Rounds = true, &RoundSet{}
-		member.SetEpochs(member.now, []Epoch{epoch})
-		for index, route := range member.peers[:requiredCount] {
-			connect(member, route)
-			if status, _ := member.GetStatus(member.now, 1); (status.MaxLostRound == 0) != (index+1 == requiredCount) {
-				t.Fatalf("%s: MaxLostRound is %d with %d peers, expected 0 from %d", name, status.MaxLostRound, index+1, requiredCount)
-			}
-		}
-	}
-}
-
 func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
 	relay := func(shareIndex uint32, signatureSize int) *wire.BeaconFrame {
 		relayed := &wire.BeaconRelayedPartial{ShareIndex: shareIndex, Signature: make([]byte, signatureSize)}
@@ -180,7 +149,6 @@ func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
 		"share index 0":    relay(0, 96),
 		"high share index": relay(chain.MaxCommitteeSize+1, 96),
 		"short signature":  relay(1, 95),
-		"long list":        {Payload: &wire.BeaconFrame_SyncQuery{SyncQuery: &wire.BeaconRoundList{Rounds: make([]uint64, maxQueriedRoundCount+1)}}},
 		"long bitmap":      {Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{UnconnectedMembers: make([]byte, maxBitmapSize+1)}}},
 	} {
 		if _, err := DecodeMessage(frame); err == nil {
@@ -189,23 +157,83 @@ func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
 	}
 }
 
-func TestOwnPartialIsNotRelayedDuringWaitForStatements(t *testing.T) {
-	for _, wasPaused := range []bool{false, true} {
+// signCurrentRound returns the current round, after the member has sent its partial signature to the collectors.
+func (m *testMember) signCurrentRound(t *testing.T) *pendingRound {
+	t.Helper()
+	for _, route := range m.peers {
+		m.HandleConnected(m.now, route)
+	}
+	if m.runJobs() == 0 {
+		t.Fatal("the member sent no partial signature")
+	}
+	return m.rounds.epochs[0].current[0]
+}
+
+// endEpoch moves the epoch's end before the current round.
+func (m *testMember) endEpoch() {
+	epoch := m.rounds.epochs[0].Epoch
+	epoch.End = epoch.Start.Add(clockLead / 2)
+	m.SetEpochs(m.now, []Epoch{epoch})
+}
+
+func TestOwnPartialIsNotRelayedAfterTheEpochsEnd(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
 		member := newTestMember(0)
-		if wasPaused {
-			member.HandleTimer(member.now)
-			member.now.Monotonic += time.Minute
+		p := member.signCurrentRound(t)
+		if hasEnded {
+			member.endEpoch()
 		}
-		member.HandleTimer(member.now)
-		p := member.rounds.epochs[0].current[0]
-		p.partials[1], p.relay.servesLinks = heldPartial{isVerified: true}, true
-		link := Route{Peer: chain.ValidatorID{200}}
-		isRelayed := false
-		for _, sent := range member.HandleMessage(member.now, link, Message{Key: p.Key, Kind: KindRequest, Unconnected: big.NewInt(1 << 1)}).Messages {
-			isRelayed = isRelayed || sent.Message.Kind == KindRelayedPartial
+		p.partials[1] = heldPartial{isVerified: true}
+		p.relay.addSubscriber(member.peers[0], big.NewInt(1<<1))
+		member.collector.relayHeldPartials(p)
+		isRelayed := slices.ContainsFunc(member.outbox.Messages, func(sent Envelope) bool { return sent.Message.Kind == KindRelayedPartial })
+		if isRelayed == hasEnded {
+			t.Errorf("hasEnded is %t, and isRelayed is %t", hasEnded, isRelayed)
 		}
-		if isRelayed == wasPaused {
-			t.Errorf("wasPaused is %t, and isRelayed is %t", wasPaused, isRelayed)
+	}
+}
+
+func TestOwnPartialIsNotAggregatedAfterTheEpochsEnd(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
+		member := newTestMember(0)
+		key := member.signCurrentRound(t).Key
+		for _, route := range member.peers[:51] {
+			member.HandleMessage(member.now, route, Message{Key: key, Kind: KindPartial})
 		}
+		if hasEnded {
+			member.endEpoch()
+		}
+		if job := member.TakeJob(ClassForeground); (job != nil && job.kind == jobAggregate) == hasEnded {
+			t.Errorf("hasEnded is %t, and the job is %+v", hasEnded, job)
+		}
+	}
+}
+
+// The previous release sends these frames on each new connection, and while its disk stalls.
+func TestReservedPayloadsAreIgnoredWithoutACharge(t *testing.T) {
+	for name, payload := range map[string][]byte{
+		"sync_query": {8<<3 | 2, 0}, "synced_rounds": {9<<3 | 2, 0}, "last_round_request": {14 << 3, 1}, "last_round": {15<<3 | 2, 0},
+	} {
+		var frame wire.BeaconFrame
+		require.NoError(t, wire.Unmarshal(append(wire.Marshal(&wire.BeaconFrame{Epoch: 1, Round: 1}), payload...), &frame))
+		message, err := DecodeMessage(&frame)
+		require.NoError(t, err)
+		member := newTestMember(0)
+		if output := member.HandleMessage(member.now, member.peers[0], message); len(output.Charges)+len(output.Messages)+len(output.Violations) > 0 {
+			t.Errorf("%s has the output %+v, expected none", name, output)
+		}
+	}
+}
+
+func TestDamagedRoundStaysDueAndIsRequested(t *testing.T) {
+	member, key := newTestMember(chain.ChainPaced), Key{1, 5}
+	member.rounds.epochs[0].Rounds.AddRange(1, key.Round)
+	member.HandleConnected(member.now, member.peers[0])
+	member.HandleDamaged(member.now, key)
+	isRequest := func(sent Envelope) bool { return sent.Message.Kind == KindRequest && sent.Message.Key == key }
+	member.HandleTimer(member.now.Add(reserveDelay))
+	isRequested := slices.ContainsFunc(member.HandleTimer(member.now.Add(pushTimeout)).Messages, isRequest)
+	if mark := member.GetReleaseMark(1); !member.IsAbsent(key) || mark != key.Round || !isRequested {
+		t.Errorf("IsAbsent is %t, the mark is %d and isRequested is %t; expected true, %d and true", member.IsAbsent(key), mark, isRequested, key.Round)
 	}
 }

@@ -38,21 +38,9 @@ func (t *peerTable) findUnconnectedMembers(e *epochState) *big.Int {
 	return unconnected
 }
 
-func (t *peerTable) findDialedPeers() map[chain.ValidatorID]bool {
-	isDialed := map[chain.ValidatorID]bool{}
+func (t *peerTable) listLinkRoutes() (routes []Route) {
 	for _, link := range t.ListLinks() {
-		if link.IsOutbound {
-			isDialed[link.Peer] = true
-		}
-	}
-	return isDialed
-}
-
-func (t *peerTable) listVersion3Routes() (routes []Route) {
-	for _, link := range t.ListLinks() {
-		if link.IsVersion3 {
-			routes = append(routes, link.GetRoute())
-		}
+		routes = append(routes, link.GetRoute())
 	}
 	return routes
 }

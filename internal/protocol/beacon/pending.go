@@ -45,6 +45,8 @@ type candidate struct {
 	sender     chain.ValidatorID
 	shareIndex int
 	signature  Signature
+	// route is set only for a group signature.
+	route Route
 }
 
 func (p *pendingRound) hasCandidate(sender chain.ValidatorID) bool {
@@ -69,7 +71,6 @@ type roundTable struct {
 	now        *timing.Instant
 	outbox     *outbox
 	peers      *peerTable
-	syncs      *syncTable
 	load       *loadLimiter
 	isFetching func(Key) bool
 	// epochs ascend by start time.
@@ -78,6 +79,7 @@ type roundTable struct {
 	releases map[uint64]uint64
 	// slotCounts counts the rounds that are not current and hold a message of a peer.
 	slotCounts map[slotClass]int
+	unsynced   unsyncedRounds
 	jobs       jobQueue
 	sweepAt    time.Duration
 }
@@ -88,15 +90,11 @@ func (t *roundTable) setEpochs(epochs []Epoch) {
 		e := t.findEpoch(epoch.Number)
 		if e == nil || e.Rounds != epoch.Rounds {
 			e = newEpochState(epoch, t.peers.Self, t.releases[epoch.Number])
-			if e.IsLoadedAtStart {
-				e.recovery = newRecoveryState(e, t.now.Wall)
-			}
 			if e.IsChainPaced() && e.Rounds.GetHighest() > 0 {
 				t.outbox.StartedEpochs = append(t.outbox.StartedEpochs, e.Number)
 			}
 		}
 		e.update(epoch)
-		e.updateUnscheduledEnd(t.now.Wall)
 		states[index] = e
 	}
 	for _, e := range t.epochs {
@@ -140,13 +138,14 @@ func (t *roundTable) openRoundForPeer(e *epochState, peer chain.ValidatorID, mes
 	return p
 }
 
-func (t *roundTable) handleCandidate(e *epochState, sender chain.ValidatorID, message Message) {
+func (t *roundTable) handleCandidate(e *epochState, from Route, message Message) {
+	sender := from.Peer
 	p := t.openRoundForPeer(e, sender, message)
 	if p == nil || p.hasCandidate(sender) {
 		t.outbox.chargePeer(sender, unusedSignatureCost)
 		return
 	}
-	p.candidates = append(p.candidates, candidate{sender: sender, signature: message.Signature})
+	p.candidates = append(p.candidates, candidate{sender: sender, signature: message.Signature, route: from})
 	if e.isEarly(p.Round, t.now.Wall) {
 		t.outbox.chargePeer(sender, unusedSignatureCost)
 		t.outbox.wakeAfter(t.now.Monotonic, e.schedule.GetDueTime(p.Round).Sub(t.now.Wall))
@@ -163,7 +162,7 @@ func (t *roundTable) sweepRounds() {
 	for _, e := range t.epochs {
 		for _, p := range e.pending {
 			if t.now.Monotonic >= p.openedAt+t.load.scaleTimeout(slotTimeout) && !p.isRunning && !p.isQueued[priorityCurrent] &&
-				!e.isCurrent(p.Round, t.now.Wall) && !slices.Contains(e.backfill.window, p.Round) && !t.isFetching(p.Key) && !p.isRelayedGap() {
+				!e.isCurrent(p.Round, t.now.Wall) && !e.isBackfilling(p.Round) && !t.isFetching(p.Key) && !p.isRelayedGap() {
 				t.closeRound(p)
 			}
 		}
@@ -200,7 +199,8 @@ func (t *roundTable) completeRound(p *pendingRound, signature Signature, isAggre
 	if e.isRecent(p.Round, t.now.Wall) {
 		t.outbox.counters.LastRoundDelay = delay
 	}
-	t.syncs.addRound(round)
+	t.unsynced[round.Key] = round
+	t.outbox.VerifiedRounds = append(t.outbox.VerifiedRounds, round)
 	t.outbox.sendMessage(t.peers.selectRecipients(p, isAggregated, t.now.Wall), Message{Key: p.Key, Kind: KindRound, Signature: signature})
 }
 
@@ -220,8 +220,13 @@ func (t *roundTable) observeProgress(p *pendingRound) {
 		t.restartLaterTimers(p)
 	}
 	newestRound := e.findNewestRound(t.now.Wall)
-	if !p.isRequested && p.timers == nil && p.Round < newestRound {
-		e.gapScan.recordRound(t.now.Monotonic, p.Round)
+	isCompared := !p.isRequested && p.timers == nil && p.Round < newestRound && e.gapScan.isAwaitingReplies(t.now.Monotonic)
+	if isCompared {
+		e.gapScan.recordRound(p.Round)
+	}
+	isCopied := slices.Contains(e.backfill.window, p.Round) && !p.isRequestRepeated
+	if (isCompared || isCopied) && len(p.candidates) > 0 {
+		e.copying.offerSource(p.candidates[0].route, p.Round)
 	}
 	if p.isRequested || p.Round != newestRound+1 {
 		e.resetBackoff()

@@ -226,7 +226,7 @@ func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
 			continue
 		}
 		if !partial.isVerified {
-			p.relay.addUnverified(candidate{p.epoch.Announcement.Members[shareIndex-1].ID, shareIndex, partial.signature})
+			p.relay.addUnverified(candidate{sender: p.epoch.Announcement.Members[shareIndex-1].ID, shareIndex: shareIndex, signature: partial.signature})
 			return
 		}
 		s.missing.SetBit(s.missing, shareIndex, 0)
@@ -245,7 +245,7 @@ func (c *collector) handleRelayedPartial(e *epochState, sender chain.ValidatorID
 		c.rounds.excludePeer(p, sender)
 		return
 	}
-	p.relay.addUnverified(candidate{sender, message.ShareIndex, message.Signature})
+	p.relay.addUnverified(candidate{sender: sender, shareIndex: message.ShareIndex, signature: message.Signature})
 	c.rounds.queueJob(p)
 }
 

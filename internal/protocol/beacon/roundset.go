@@ -27,13 +27,33 @@ func (s *RoundSet) Contains(round uint64) bool {
 }
 
 // Add inserts round, which is at least 1.
-func (s *RoundSet) Add(round uint64) {
-	merged, start := interval{round, round}, s.findInterval(round-1)
+func (s *RoundSet) Add(round uint64) { s.AddRange(round, round) }
+
+// AddRange inserts the rounds from first, which is at least 1, to last.
+func (s *RoundSet) AddRange(first, last uint64) {
+	merged, start := interval{first, last}, s.findInterval(first-1)
 	end := start
-	for ; end < len(s.intervals) && s.intervals[end].first-1 <= round; end++ {
+	for ; end < len(s.intervals) && s.intervals[end].first-1 <= last; end++ {
 		merged = interval{min(merged.first, s.intervals[end].first), max(merged.last, s.intervals[end].last)}
 	}
 	s.intervals = slices.Replace(s.intervals, start, end, merged)
+}
+
+// Remove deletes round, if it is in the set.
+func (s *RoundSet) Remove(round uint64) {
+	if !s.Contains(round) {
+		return
+	}
+	index := s.findInterval(round)
+	containing := s.intervals[index]
+	var parts []interval
+	if containing.first < round {
+		parts = append(parts, interval{containing.first, round - 1})
+	}
+	if round < containing.last {
+		parts = append(parts, interval{round + 1, containing.last})
+	}
+	s.intervals = slices.Replace(s.intervals, index, index+1, parts...)
 }
 
 // FindNewest returns the highest round up to last, or 0.
@@ -79,6 +99,18 @@ func (s *RoundSet) listGapsAfter(round uint64) (gaps []interval) {
 		previousLast = i.last
 	}
 	return gaps
+}
+
+// listLastMissing returns the highest count rounds up to last that are not in the set, in descending order.
+func (s *RoundSet) listLastMissing(last, count uint64) (missing []uint64) {
+	for round := last; round > 0 && uint64(len(missing)) < count; round-- {
+		if s.Contains(round) {
+			round = s.intervals[s.findInterval(round)].first
+		} else {
+			missing = append(missing, round)
+		}
+	}
+	return missing
 }
 
 // GetHighest returns the highest round in the set, or 0.

@@ -12,8 +12,16 @@ func TestRoundSetMatchesAMap(t *testing.T) {
 		var set RoundSet
 		expected := map[uint64]bool{}
 		for _, round := range rapid.SliceOfN(rapid.Uint64Range(1, maxRound), 1, -1).Draw(t, "rounds") {
-			set.Add(round)
-			expected[round] = true
+			if rapid.Bool().Draw(t, "isRemoved") {
+				set.Remove(round)
+				delete(expected, round)
+				continue
+			}
+			last := min(round+rapid.Uint64Range(0, 3).Draw(t, "extraCount"), maxRound)
+			set.AddRange(round, last)
+			for ; round <= last; round++ {
+				expected[round] = true
+			}
 		}
 		var missingCount, newest uint64
 		for round := uint64(1); round <= maxRound+1; round++ {

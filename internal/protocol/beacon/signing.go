@@ -43,7 +43,7 @@ func (s *signer) updateConfirmedWall(e *epochState) {
 			}
 		}
 	}
-	offsets := s.readClockOffsets(e, routes)
+	offsets := s.readClockOffsets(routes)
 	previousRound := e.getSignableRound()
 	e.confirmedWall = e.clock.UpdateForSigning(*s.now, offsets, e.Announcement.FaultLimit())
 	if len(routes) == 0 {
@@ -70,7 +70,7 @@ func (s *signer) computeIsolatedWall(e *epochState) time.Time {
 			routes = replaceRoute(routes, link.GetRoute())
 		}
 	}
-	offsets := s.readClockOffsets(e, routes)
+	offsets := s.readClockOffsets(routes)
 	provenWall := e.clock.GetProvenWall(*s.now, offsets)
 	linkWall := e.inboundClock.UpdateForSigning(*s.now, offsets, len(offsets))
 	if round := min(e.findRoundSignedByOthers(), e.getDueRound(linkWall)); round > e.getDueRound(provenWall) {
@@ -96,27 +96,13 @@ func (e *epochState) findRoundSignedByOthers() (highest uint64) {
 	return highest
 }
 
-func (s *signer) readClockOffsets(e *epochState, routes []Route) (offsets []time.Duration) {
+func (s *signer) readClockOffsets(routes []Route) (offsets []time.Duration) {
 	for _, route := range routes {
-		if offset, isKnown := s.readClockOffset(e, route); isKnown {
+		if offset, isKnown := s.peers.GetClockOffset(route.Peer); isKnown {
 			offsets = append(offsets, offset)
 		}
 	}
 	return offsets
-}
-
-// readClockOffset counts a peer with a longer period as a clock at which only that peer's rounds are due. Version 1 takes the
-// period from the network file, and a member with a wrong one would otherwise sign rounds early.
-func (s *signer) readClockOffset(e *epochState, route Route) (time.Duration, bool) {
-	offset, hasOffset := s.peers.GetClockOffset(route.Peer)
-	if e.Announcement.BeaconPeriod != 0 {
-		return offset, hasOffset
-	}
-	period, hasReport := s.peers.FindPeriod(route, e.Number)
-	if peerWall := s.now.Wall.Add(offset); period > e.BeaconPeriod && peerWall.After(e.Start) {
-		offset = e.schedule.GetDueTime(Schedule{Start: e.Start, Period: period}.GetCurrentRound(peerWall)).Sub(s.now.Wall)
-	}
-	return offset, hasOffset && hasReport
 }
 
 // advanceSigning sends the partial signatures of the current rounds to their collectors.

@@ -16,14 +16,6 @@ type Status struct {
 	DueRound uint64
 	// LastRound is 0 for a cancelled epoch, and math.MaxUint64 for a chain-paced one or one without a successor.
 	LastRound uint64
-	// UnconfirmedRound is the highest value that LastRound takes when peers confirm the epoch's end, or 0 if none must.
-	UnconfirmedRound uint64
-	// MaxLostRound is the highest round that the node may have served before its start without storing it, or 0.
-	MaxLostRound uint64
-	// MaxUnscheduledRound is the highest round that may exist while LastRound is only this node's highest one, or 0.
-	MaxUnscheduledRound uint64
-	// MaxStatedRound is an end after LastRound that f+1 members of one committee state, or 0.
-	MaxStatedRound uint64
 	// NewestRound is the highest due round that the node serves.
 	NewestRound uint64
 	// NewestDueAt is zero if NewestRound is 0, and in a chain-paced epoch.
@@ -72,14 +64,12 @@ func (m *Machine) ListStatuses(now timing.Instant) []Status {
 }
 
 func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
-	isReceivingRounds := m.rounds.isReceivingRounds(now.Wall)
 	status := Status{
 		Epoch:         e.Number,
 		IsChainPaced:  e.IsChainPaced(),
 		DueRound:      min(e.getDueRound(now.Wall), e.getLastRound()),
 		LastRound:     e.getLastRound(),
-		MaxLostRound:  e.getMaxLostRound(isReceivingRounds),
-		NewestRound:   m.syncs.findNewestServed(e, now.Wall),
+		NewestRound:   m.rounds.unsynced.findNewestServed(e, now.Wall),
 		Threshold:     e.Announcement.Threshold,
 		IsSigner:      e.canSign(1),
 		ExcludedCount: len(e.excluded),
@@ -87,11 +77,6 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 		verifiedRound: e.findNewestRound(now.Wall),
 	}
 	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
-	status.MaxUnscheduledRound = m.peers.getMaxUnscheduledRound(e, isReceivingRounds)
-	status.MaxStatedRound = e.end.maxStatedRound
-	if e.isEndUnconfirmed() {
-		status.UnconfirmedRound = e.getScheduledLastRound()
-	}
 	if !e.IsChainPaced() {
 		status.Period = e.schedule.Period
 		if status.NewestRound > 0 {

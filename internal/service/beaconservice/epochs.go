@@ -101,7 +101,6 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 		if err != nil {
 			return epoch, err
 		}
-		epoch.IsLoadedAtStart = l.loaded == nil
 	}
 	epoch.PlannedEpoch = planned
 	epoch.IsStandby = isStandby

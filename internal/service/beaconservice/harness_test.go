@@ -50,6 +50,8 @@ type testNetwork struct {
 
 // testMember is one node. It implements Epochs, and Network with frames on the mesh only.
 type testMember struct {
+	// isIsolated means that no gossip link opens at the next start.
+	isIsolated                         bool
 	network                            *testNetwork
 	id                                 chain.ValidatorID
 	store                              *store.Store
@@ -156,6 +158,9 @@ func (n *testNetwork) startMembers(members ...*testMember) {
 			service.PeerConnected(peer.id)
 			peer.service.PeerConnected(member.id)
 		}
+		if !member.isIsolated {
+			service.HandleLinkOpened(member.ListLinks()[0])
+		}
 		go func() { result <- service.Run(ctx) }()
 	}
 	synctest.Wait()
@@ -206,9 +211,7 @@ func (m *testMember) Send(route beacon.Route, payload []byte) {
 	defer n.mutex.Unlock()
 	announcement := m.keys[frame.GetEpoch()].Announcement
 	elapsed := time.Since(announcement.EpochStart)
-	mayOmitRound := frame.GetHighestRound() != nil || frame.GetSyncQuery() != nil || frame.GetSyncedRounds() != nil
-	isAboutEnd := frame.GetLastRoundRequest() || frame.GetLastRound() != nil
-	hasDueTime := !announcement.IsChainPaced() && !isAboutEnd && (!mayOmitRound || frame.GetRound() > 0)
+	hasDueTime := !announcement.IsChainPaced() && (frame.GetHighestRound() == nil || frame.GetRound() > 0)
 	if hasDueTime && (elapsed < 0 || frame.GetRound() == 0 || frame.GetRound() > uint64(elapsed/testPeriod)+1) {
 		n.t.Errorf("frame for round %d was sent %s after the epoch's start", frame.GetRound(), elapsed)
 	}
@@ -234,12 +237,10 @@ func (*testMember) ListLinks() (links []beacon.Link) {
 
 func (*testMember) RedialPeers([]chain.ValidatorID)                        {}
 func (*testMember) LeaseConnections([]chain.ValidatorID, time.Duration)    {}
-func (*testMember) FindPeriod(beacon.Route, uint64) (time.Duration, bool)  { return 0, true }
 func (*testMember) GetClockOffset(chain.ValidatorID) (time.Duration, bool) { return 0, true }
 func (m *testMember) IsBacklogged(chain.ValidatorID) bool                  { return m.isBacklogged }
 
-func (*testMember) IsMeshVersion3(chain.ValidatorID) bool { return true }
-func (*testMember) SetSources([]chain.ValidatorID)        {}
+func (*testMember) SetSources([]chain.ValidatorID) {}
 
 func (m *testMember) runBackground(ctx context.Context, work func()) error {
 	if m.isBurning {

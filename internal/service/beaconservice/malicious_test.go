@@ -150,10 +150,10 @@ func FuzzHandleFrame(f *testing.F) {
 	})
 }
 
-func TestMalformedAndUnknownGossipPayloadsAreCharged(t *testing.T) {
+func TestMalformedGossipPayloadsAreCharged(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
-		// A truncated varint, a group signature of one byte, and round 1 of epoch 1 without a payload.
-		for index, payload := range [][]byte{{0xff}, {0x22, 1, 0}, {0x08, 1, 0x10, 1}} {
+		// A truncated varint, and a group signature of one byte.
+		for index, payload := range [][]byte{{0xff}, {0x22, 1, 0}} {
 			sender := network.members[1+index]
 			network.members[0].service.HandleGossipPayload(beacon.Route{Peer: sender.id}, payload)
 			if network.members[0].getCharge(sender) == 0 {

@@ -2,7 +2,6 @@ package beaconservice
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -19,13 +18,11 @@ type Network interface {
 	// Send queues a wire.MeshFrame on a mesh route, or a wire.BeaconFrame on a gossip route.
 	Send(route beacon.Route, payload []byte)
 	ListLinks() []beacon.Link
-	IsMeshVersion3(peer chain.ValidatorID) bool
 	LeaseConnections(peers []chain.ValidatorID, duration time.Duration)
 	RedialPeers(peers []chain.ValidatorID)
 	// SetSources replaces the identities that are admitted because they may hold rounds that this node lacks.
 	SetSources(peers []chain.ValidatorID)
 	GetClockOffset(peer chain.ValidatorID) (time.Duration, bool)
-	FindPeriod(route beacon.Route, epoch uint64) (time.Duration, bool)
 	Charge(peer chain.ValidatorID, cost time.Duration)
 	IsBacklogged(peer chain.ValidatorID) bool
 }
@@ -33,8 +30,7 @@ type Network interface {
 // PeerConnected reports a new mesh connection.
 func (s *Service) PeerConnected(peer chain.ValidatorID) {
 	route := beacon.Route{Peer: peer, IsMesh: true}
-	isVersion3 := s.config.Network.IsMeshVersion3(peer)
-	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleConnected(now, route, isVersion3) })
+	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleConnected(now, route) })
 }
 
 // PeerDisconnected reports the end of the mesh connection to peer.
@@ -51,14 +47,12 @@ func (s *Service) HandleFrame(_ context.Context, peer chain.ValidatorID, frame *
 
 // HandleLinkOpened reports a new gossip link.
 func (s *Service) HandleLinkOpened(link beacon.Link) {
-	s.handleEvent(func(now timing.Instant) beacon.Output {
-		return s.machine.HandleConnected(now, link.GetRoute(), link.IsVersion3)
-	})
+	s.handleEvent(func(now timing.Instant) beacon.Output { return s.machine.HandleConnected(now, link.GetRoute()) })
 }
 
 func (s *Service) receiveFrame(from beacon.Route, frame *wire.BeaconFrame) error {
 	message, err := beacon.DecodeMessage(frame)
-	expectsReply := slices.Contains([]beacon.Kind{beacon.KindRequest, beacon.KindHighestRound, beacon.KindSyncQuery, beacon.KindLastRoundRequest}, message.Kind)
+	expectsReply := message.Kind == beacon.KindRequest || message.Kind == beacon.KindHighestRound
 	if err != nil || (expectsReply && s.config.Network.IsBacklogged(from.Peer)) {
 		return err
 	}

@@ -18,7 +18,8 @@ const (
 	earlyRequestTolerance = time.Second
 	// latestWaitTimeout is how long a request for the newest round waits for the one that is due.
 	latestWaitTimeout = time.Second
-	// unscheduledWaitTimeout bounds the wait for a round after the epoch's end, which peers hold only if the end has moved.
+	// unscheduledWaitTimeout bounds the wait for a round that is not due on this node, which peers hold only if they have
+	// another plan, or if this node is catching up.
 	unscheduledWaitTimeout = 2 * time.Second
 	// pollInterval is how often a waiting request repeats a fetch that the machine did not start.
 	pollInterval = time.Second
@@ -167,16 +168,16 @@ func (s *Service) waitForRound(ctx context.Context, key beacon.Key, timeout time
 	if err != nil {
 		return round, err
 	}
-	if key.Round > status.LastRound {
-		timeout = min(timeout, unscheduledWaitTimeout)
-	}
 	isEarly := round.DueAt.Sub(s.config.Clock.Now().Wall) > earlyRequestTolerance
-	if status.IsChainPaced {
-		isEarly = key.Round > s.GetReleaseMark(key.Epoch)
+	if key.Round > status.LastRound || (status.IsChainPaced && key.Round > status.DueRound) {
+		timeout = min(timeout, unscheduledWaitTimeout)
 	}
 	isFetched := true
 	if !isEarly {
 		s.waitUntil(ctx, timeout, func() bool {
+			if isEarly = status.IsChainPaced && key.Round > s.GetReleaseMark(key.Epoch); isEarly {
+				return !s.isCatchingUp()
+			}
 			isFetched = s.FetchRound(key)
 			round, found, err = s.FindRound(key)
 			return found || err != nil
@@ -193,25 +194,23 @@ func (s *Service) waitForRound(ctx context.Context, key beacon.Key, timeout time
 	return round, s.explainMissingRound(round, isEarly)
 }
 
+// explainMissingRound returns api.ErrNotFound for a round that is not due on this node, and otherwise api.ErrUnavailable.
+// isEarly means that the round was in the future, or above the release mark.
 func (s *Service) explainMissingRound(round beacon.Round, isEarly bool) error {
 	status, err := s.GetEpochStatus(round.Epoch)
+	// The clock says which clock-paced rounds are in the future, so those need no catch-up.
+	mayExist := round.Round > status.LastRound && !isEarly
+	if status.IsChainPaced {
+		mayExist = round.Round > status.LastRound || isEarly
+	}
 	switch {
 	case err != nil:
 		return err
 	case s.isWithheld(round.Key):
-		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: neither this node nor enough peers have synced it", round.Round, round.Epoch)
-	case round.Round <= status.UnconfirmedRound:
-		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: this node missed the handover, and too few members have confirmed "+
-			"the epoch's last round", round.Round, round.Epoch)
-	case round.Round <= status.MaxStatedRound && round.Round > status.LastRound:
-		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d may exist: members state the last round %d, so this node may lack a cancellation",
-			round.Round, round.Epoch, status.MaxStatedRound)
-	case round.Round <= status.MaxLostRound && (round.Round > status.LastRound || (isEarly && status.IsChainPaced)):
-		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d may exist: since this node's start, too few peers have stated a lower highest round",
-			round.Round, round.Epoch)
-	case round.Round <= status.MaxUnscheduledRound && round.Round > status.LastRound:
-		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d may exist: the epoch has no scheduled end, and too few members have stated "+
-			"a lower highest round", round.Round, round.Epoch)
+		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d is not ready: this node has not synced it to its disk", round.Round, round.Epoch)
+	case mayExist && s.isCatchingUp():
+		return api.Errorf(api.ErrUnavailable, "round %d of epoch %d may exist: since this node's start, its chain node has released no round, "+
+			"and no gossip sync has finished", round.Round, round.Epoch)
 	case status.LastRound == 0:
 		return api.Errorf(api.ErrNotFound, "epoch %d has no round %d: it is cancelled, or ended before its first round", round.Epoch, round.Round)
 	case round.Round > status.LastRound:
@@ -255,6 +254,12 @@ func (s *Service) isAbsent(key beacon.Key) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.machine.IsAbsent(key)
+}
+
+func (s *Service) isCatchingUp() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.IsCatchingUp(s.config.Clock.Now())
 }
 
 func (s *Service) isWithheld(key beacon.Key) bool {

@@ -22,11 +22,23 @@ func (s *Service) ReleaseRound(epoch, round uint64) (mark uint64, err error) {
 		return 0, api.Errorf(api.ErrConflict, "epoch %d is clock-paced with beacon_period %s, so its rounds need no release", epoch, record.BeaconPeriod)
 	}
 	s.handleEvent(func(now timing.Instant) beacon.Output {
-		output := s.machine.ReleaseRound(now, beacon.Key{Epoch: epoch, Round: round})
+		key := beacon.Key{Epoch: epoch, Round: round}
+		if key.Compare(s.GetLastRelease()) > 0 {
+			s.lastRelease.Store(&key)
+		}
+		output := s.machine.ReleaseRound(now, key)
 		mark = s.machine.GetReleaseMark(epoch)
 		return output
 	})
 	return mark, nil
+}
+
+// GetLastRelease returns the highest release that this process has accepted, or the zero Key. It takes no lock.
+func (s *Service) GetLastRelease() beacon.Key {
+	if key := s.lastRelease.Load(); key != nil {
+		return *key
+	}
+	return beacon.Key{}
 }
 
 // GetReleaseMark returns the higher of an epoch's release and its highest verified round, or 0 if it is not chain-paced.

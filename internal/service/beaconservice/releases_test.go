@@ -37,6 +37,17 @@ func (m *testMember) isSynced(key beacon.Key) bool {
 	return value != nil
 }
 
+func TestLastReleaseNeverFalls(t *testing.T) {
+	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
+		network.addChainPacedEpoch(chainPacedEpoch)
+		releaseRound(t, network.members[:1], 5, 5)
+		releaseRound(t, network.members[:1], 3, 5)
+		if actual, expected := network.members[0].service.GetLastRelease(), (beacon.Key{Epoch: chainPacedEpoch, Round: 5}); actual != expected {
+			t.Fatalf("the last release is %v, expected %v", actual, expected)
+		}
+	})
+}
+
 func TestThresholdOfReleasesStartsTheEpochOnAllMembers(t *testing.T) {
 	runNetwork(t, testMemberCount, func(t *testing.T, network *testNetwork) {
 		network.addChainPacedEpoch(chainPacedEpoch)

@@ -1,7 +1,7 @@
 // Package beaconservice runs the beacon state machine: it stores and serves the rounds, sends the messages, and runs the
 // cryptography outside its lock, one urgent job and one backfill job at a time.
 //
-// Signing and forwarding wait for no disk. A client sees a round when this node, or enough of its peers, have synced it.
+// Signing and forwarding wait for no disk. A client sees a round when this node has synced it.
 package beaconservice
 
 import (
@@ -58,6 +58,8 @@ type Service struct {
 	// corruptionError buffers one error for Run.
 	corruptionError    chan error
 	isLoadRetryPending atomic.Bool
+	// lastRelease is written under the mutex.
+	lastRelease atomic.Pointer[beacon.Key]
 
 	// mutex guards the remaining fields. It is not held during cryptography or disk access.
 	mutex   sync.Mutex
@@ -79,7 +81,7 @@ func New(config Config) *Service {
 		lifetime: lifetime, cancelLifetime: cancelLifetime, corruptionError: make(chan error, 1),
 		machine: beacon.NewMachine(beacon.Config{
 			Self: config.Self, Rand: config.Rand, ListLinks: config.Network.ListLinks,
-			GetClockOffset: config.Network.GetClockOffset, FindPeriod: config.Network.FindPeriod,
+			GetClockOffset: config.Network.GetClockOffset,
 		}),
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -39,9 +40,7 @@ func TestRoundTakesOneRoundTripThroughThreeCollectors(t *testing.T) {
 				requireLatest(t, member, 1, uint64(round))
 			}
 		}
-		// Each member asks each other one for the epoch's end once.
-		const endFrameCount = 2 * testMemberCount * (testMemberCount - 1)
-		if count, expected := len(network.takeSentFrames()), 3*3*2*(testMemberCount-1)+endFrameCount; count != expected {
+		if count, expected := len(network.takeSentFrames()), 3*3*2*(testMemberCount-1); count != expected {
 			t.Fatalf("%d frames were sent, expected %d", count, expected)
 		}
 	})
@@ -52,7 +51,6 @@ func TestRoundNeedsExactlyThresholdMembers(t *testing.T) {
 		member, returning := network.members[0], network.members[1]
 		network.advanceTo(1, -time.Second)
 		member.requireRound(1, 1, time.Second+testLinkDelay)
-		// It gets the round at the same instant. Without the round, it would wait for statements of the end after its start.
 		returning.requireRound(1, 1, 0)
 
 		network.stopMembers(returning)
@@ -116,7 +114,7 @@ func TestRoundsMissedByAllMembersAreProducedLater(t *testing.T) {
 		network.addEpoch(2, network.start.Add(20*testPeriod))
 		network.advanceTo(21, time.Second)
 		network.startMembers(network.members[:testThreshold]...)
-		network.advanceTo(21, 4*time.Second) // The members first wait 3 s for statements of an earlier end.
+		network.advanceTo(21, 2*time.Second)
 		network.members[0].requireRound(1, 19, 2*testLinkDelay)
 		network.advanceTo(21, 10*time.Second)
 		for round := uint64(1); round <= 20; round++ {
@@ -131,8 +129,8 @@ func TestNewConnectionIsAskedForMissingRounds(t *testing.T) {
 		network.takeSentFrames()
 		network.members[0].service.PeerConnected(chain.ValidatorID{1, 0xff})
 		network.members[0].service.PeerConnected(network.members[1].id)
-		if frames := network.takeSentFrames(); len(frames) != 2 || !frames[0].GetLastRoundRequest() || frames[1].GetRequest() == nil {
-			t.Fatalf("sent frames are %v, expected one request for the end and one for the round", frames)
+		if frames := network.takeSentFrames(); len(frames) != 1 || frames[0].GetRequest() == nil {
+			t.Fatalf("sent frames are %v, expected one request", frames)
 		}
 	})
 }
@@ -169,7 +167,7 @@ func TestRoundsStopAtTheNextEpochAndArePruned(t *testing.T) {
 	})
 }
 
-func TestRoundAfterAnUnscheduledEndIsUnavailableUntilMembersExcludeIt(t *testing.T) {
+func TestRoundAfterAnUnscheduledEndIsNotDueUntilALaterOneArrives(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
 		network.addChainPacedEpoch(chainPacedEpoch)
@@ -179,29 +177,17 @@ func TestRoundAfterAnUnscheduledEndIsUnavailableUntilMembersExcludeIt(t *testing
 		member.verifiedEpoch.Store(chainPacedEpoch)
 		member.service.NotifyEpochChange()
 		advanceBy(time.Second)
-		// With this member, four peers are all members but f.
-		for _, peer := range network.members[1:5] {
-			requireRoundError(t, member, 1, 2, api.ErrUnavailable, "no scheduled end")
-			member.injectFrame(peer, encodeFrame(beacon.KindHighestRound, 1, 1, beacon.Signature{}))
-		}
 		requireRoundError(t, member, 1, 2, api.ErrNotFound, "after the end")
-	})
-}
 
-func TestRoundsUpToALaterStatedEndAreUnavailable(t *testing.T) {
-	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
-		member := network.members[0]
-		network.addEpoch(2, network.start.Add(4*testPeriod))
-		network.advanceTo(10, 0)
-		member.service.NotifyEpochChange()
-		statement := EncodeMessage(beacon.Message{Key: beacon.Key{Epoch: 1, Round: 8}, Kind: beacon.KindLastRound, Successor: 3}, true)
-		for _, peer := range network.members[1 : testThreshold+1] {
-			requireRoundError(t, member, 1, 8, api.ErrNotFound, "after the end")
-			member.injectFrame(peer, statement)
-			advanceBy(10 * time.Second)
+		var partials []beacon.Partial
+		for index, signer := range network.members[:testThreshold] {
+			partials = append(partials, beacon.Partial{ShareIndex: index + 1, Signature: signer.signRound(3)})
 		}
-		requireRoundError(t, member, 1, 8, api.ErrUnavailable, "members state the last round 8")
-		requireRoundError(t, member, 1, 9, api.ErrNotFound, "after the end")
+		signature, err := bls.Aggregate(partials)
+		require.NoError(t, err)
+		member.injectFrame(network.members[1], encodeFrame(beacon.KindRound, 1, 3, signature))
+		member.requireRound(1, 3, 0)
+		requireRoundError(t, member, 1, 2, api.ErrUnavailable, "not ready")
 	})
 }
 
@@ -311,55 +297,54 @@ func TestAbsentRoundNeedsNoRead(t *testing.T) {
 	})
 }
 
-func TestRoundServedWithAStalledDiskIsKnownAfterACrashWithoutPeers(t *testing.T) {
-	runNetwork(t, testThreshold+1, func(t *testing.T, network *testNetwork) {
-		member := network.members[0]
-		holders, others := network.members[1:testThreshold+1], network.members[testThreshold+1:]
-		network.addChainPacedEpoch(chainPacedEpoch)
-		disk := stalledStore{member.store, make(chan struct{})}
-		result := network.restartWithStore(t.Context(), member, disk)
-		releaseRound(t, network.listRunningMembers(), 1, 1)
-		member.requireRound(chainPacedEpoch, 1, 2*time.Second)
-		close(disk.failure)
-		if runErr := <-result; runErr == nil {
-			t.Fatal("Run ended without an error, expected that of the write")
-		}
-		member.setService(nil)
-		network.stopMembers(network.members...)
-		network.startMembers(member)
-		requireRoundError(t, member, chainPacedEpoch, 1, api.ErrUnavailable, "may exist")
+func TestAbsentRoundIsUnavailableUntilTheNodeHasCaughtUp(t *testing.T) {
+	for name, catchUp := range map[string]func(*testing.T, *testMember){
+		"release":     func(t *testing.T, member *testMember) { releaseRound(t, []*testMember{member}, 1, 1) },
+		"gossip sync": func(_ *testing.T, member *testMember) { member.service.HandleLinkOpened(member.ListLinks()[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 0, func(t *testing.T, network *testNetwork) {
+				member := network.members[0]
+				network.addChainPacedEpoch(chainPacedEpoch)
+				network.addEpoch(3, network.start.Add(testPeriod))
+				network.advanceTo(3, 0)
+				member.isIsolated = true
+				network.startMembers(member)
+				advanceBy(time.Minute)
+				requireRoundError(t, member, chainPacedEpoch, 2, api.ErrUnavailable, "may exist")
+				requireRoundError(t, member, 1, 2, api.ErrUnavailable, "may exist")
+				requireRoundError(t, member, 3, 1000, api.ErrNotFound, "not due until")
 
-		// More than f members state that they have no round, one of them repeatedly.
-		network.startMembers(others...)
-		member.injectFrame(others[0], encodeFrame(beacon.KindHighestRound, chainPacedEpoch, 0, beacon.Signature{}))
-		advanceBy(time.Minute)
-		requireRoundError(t, member, chainPacedEpoch, 1, api.ErrUnavailable, "may exist")
-
-		// A false statement counts as none, so f faulty members cannot prevent the 404.
-		member.injectFrame(holders[1], encodeFrame(beacon.KindHighestRound, chainPacedEpoch, math.MaxUint64, beacon.Signature{}))
-		requireRoundError(t, member, chainPacedEpoch, 2, api.ErrUnavailable, "may exist")
-		network.startMembers(holders[0])
-		advanceBy(time.Second)
-		member.requireRound(chainPacedEpoch, 1, 0)
-		requireRoundError(t, member, chainPacedEpoch, 2, api.ErrNotFound, "not released")
-	})
+				catchUp(t, member)
+				requireRoundError(t, member, chainPacedEpoch, 2, api.ErrNotFound, "not released")
+				requireRoundError(t, member, 1, 2, api.ErrNotFound, "after the end")
+			})
+		})
+	}
 }
 
-func TestStalledDiskServesWhatPeersSyncedAndAFailedWriteStopsRun(t *testing.T) {
+func TestStalledDiskServesNoRoundButSignsAndAFailedWriteStopsRun(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
 		disk := stalledStore{member.store, make(chan struct{})}
 		result := network.restartWithStore(t.Context(), member, disk)
-		// The two peers need this member's signature. They are only f, so their statements prove no sync.
+		// The two peers need this member's signature.
 		network.advanceTo(1, testLinkDelay)
 		network.members[1].requireRound(1, 1, 0)
-		requireRoundError(t, member, 1, 1, api.ErrUnavailable, "neither this node nor enough peers have synced it")
+		requireRoundError(t, member, 1, 1, api.ErrUnavailable, "has not synced it")
 
+		// A new member gets the round from this one alone.
+		network.stopMembers(network.members[1:testThreshold]...)
 		network.startMembers(network.members[testThreshold])
-		network.advanceTo(3, 0)
-		member.requireRound(1, 3, time.Second)
+		network.members[testThreshold].requireRound(1, 1, time.Second)
+
+		network.startMembers(network.members[1:testThreshold]...)
+		network.advanceTo(3, time.Second)
 		for round := uint64(1); round <= 3; round++ {
-			member.requireRound(1, round, 0)
+			network.members[1].requireRound(1, round, 0)
+		}
+		for round := uint64(1); round <= 3; round++ {
+			requireRoundError(t, member, 1, round, api.ErrUnavailable, "has not synced it")
 		}
 		close(disk.failure)
 		if err := <-result; !errors.Is(err, store.ErrClosed) {

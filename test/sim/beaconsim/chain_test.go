@@ -101,12 +101,9 @@ func (n *node) scheduleReplay() {
 		if n.process == nil || n.isChainDown {
 			return
 		}
-		hadSuccessorRound, hadStatedEnd := map[uint64]bool{}, map[uint64]bool{}
+		hadSuccessorRound := map[uint64]bool{}
 		for number, record := range n.disk.epochs {
 			hadSuccessorRound[number] = !record.IsChainPaced() && n.hasVerifiedSuccessorRound(record.Epoch)
-			if epoch := n.world.findEpoch(number); !epoch.IsChainPaced() && slices.Contains(epoch.members, n) {
-				hadStatedEnd[number] = n.mayStopAtStatedEnd(epoch, epoch.countDueRounds(n.world.Now()))
-			}
 		}
 		for _, epoch := range n.world.epochs {
 			if epoch == n.skippedEpoch {
@@ -115,10 +112,9 @@ func (n *node) scheduleReplay() {
 			if epoch.HasKey() && !n.disk.epochs[epoch.Number].HasKey() {
 				n.certifiedAt[epoch.Number] = n.world.Now()
 			}
-			stored, isStored := n.disk.epochs[epoch.Number]
+			stored := n.disk.epochs[epoch.Number]
 			record := epochs.Record{Epoch: epoch.Epoch, AreRoundsPruned: stored.AreRoundsPruned}
 			record.HasVerifiedRound = stored.HasVerifiedRound
-			record.IsAnnouncedLate = stored.IsAnnouncedLate || (!isStored && n.skippedEpoch != nil && !n.clock.Now().Before(epoch.Start))
 			n.disk.epochs[epoch.Number] = record
 		}
 		previous := n.process.plan
@@ -132,11 +128,7 @@ func (n *node) scheduleReplay() {
 				before.End = n.world.findEpoch(planned.Number).getDueTime(n.highestRounds[planned.Number] + 1)
 			}
 			hasMovedEnd := planned.IsEligible() && !before.End.IsZero() && (planned.End.IsZero() || planned.End.After(before.End))
-			if hasMovedEnd {
-				n.removedEnds[planned.Number] = removedEnd{before.End, n.world.Now()}
-			}
-			hasLeftStatedEnd := planned.IsActive && hadStatedEnd[planned.Number] && n.hasCurrentKeys(n.world.findEpoch(planned.Number))
-			if hasMovedEnd || hasLeftStatedEnd || (planned.IsActive && hadSuccessorRound[planned.Number] && !n.hasVerifiedSuccessorRound(planned.Epoch)) {
+			if hasMovedEnd || (planned.IsActive && hadSuccessorRound[planned.Number] && !n.hasVerifiedSuccessorRound(planned.Epoch)) {
 				n.world.watchResumption(n.world.findEpoch(planned.Number), n)
 			}
 		}

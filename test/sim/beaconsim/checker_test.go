@@ -3,7 +3,6 @@ package beaconsim
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -19,10 +18,6 @@ const (
 	settleTime      = 2 * time.Second
 	// retiredDeliveryTimeout applies if the mesh closes while the members wait for clocks, so that they wait twice.
 	retiredDeliveryTimeout = 2 * (deliveryTimeout + timing.RedialTime)
-	// syncQueryTimeout covers the longest interval between two queries for the peers' syncs, and their replies.
-	syncQueryTimeout = 5 * time.Second
-	// statementLifetime is how long a member's statement of an end outlasts its last reply.
-	statementLifetime = 24 * time.Second
 	// A node relays its lowest missing round without a release, or its lowest relayWindowSize for relayWindowDuration after a
 	// relay has succeeded. That is 30 s, and the interval of the timer that notices their end.
 	relayWindowSize     = 16
@@ -143,16 +138,13 @@ func (w *world) checkValue(n *node, round beacon.Round) {
 	if round.Signature != computeSignature(round.Key, 0) || !round.DueAt.Equal(dueAt) {
 		w.reportViolation(n, "G10: round %v has a wrong value or due time", round.Key)
 	}
+	if signature := string(round.Signature[:]); !n.isMalicious && n.syncedAt[signature].IsZero() && !n.process.loadedSignatures[signature] {
+		w.reportViolation(n, "G10: round %v is served before this node has synced it", round.Key)
+	}
 }
 
 func (w *world) checkNewRound(n *node, round beacon.Round) {
 	w.checkValue(n, round)
-	if !n.isMalicious && !w.syncedSignatures[string(round.Signature[:])] {
-		w.reportViolation(n, "G10: round %v is served before an honest node has synced it", round.Key)
-	}
-	if n.stallCount > 0 {
-		w.counters["round served with a stalled disk"]++
-	}
 	if n.process.verifiedAt[round.Key].Before(round.DueAt) {
 		w.reportViolation(n, "round %v is accepted before it is due on the node's clock", round.Key)
 	}
@@ -171,8 +163,8 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 	if message.Kind == beacon.KindRound && message.Signature != computeSignature(message.Key, 0) {
 		w.reportViolation(n, "an invalid round %v is forwarded", message.Key)
 	}
-	if message.Kind == beacon.KindLastRound {
-		n.recordStatement(w.findNode(route.Peer), message.Key)
+	if message.Kind == beacon.KindRound && n.stallCount > 0 {
+		w.counters["round forwarded with a stalled disk"]++
 	}
 	if message.Kind == beacon.KindRequest && message.Unconnected != nil && !route.IsMesh {
 		n.process.isSubscribed[message.Key] = true
@@ -233,17 +225,6 @@ func (n *node) isInRelayWindow(key beacon.Key) bool {
 		}
 	}
 	return remainingCount > 0
-}
-
-// recordStatement keeps a stated end only if the node's records imply it. Any other statement retracts the previous one.
-func (n *node) recordStatement(recipient *node, end beacon.Key) {
-	key, epoch, now := statementKey{end.Epoch, recipient}, n.world.findEpoch(end.Epoch), n.world.Now()
-	if end.Round != math.MaxUint64 && !n.isScheduled(end.Epoch, epoch.getDueTime(end.Round+1)) {
-		n.statedEnds[key] = statedEnd{end.Round, now, now.Add(statementLifetime)}
-	} else if stated := n.statedEnds[key]; stated.excusedUntil.After(now.Add(deliveryTimeout)) {
-		stated.excusedUntil = now.Add(deliveryTimeout)
-		n.statedEnds[key] = stated
-	}
 }
 
 // hasVerifiedSuccessorRound reports whether a later eligible chain-paced epoch has started in the running process, which
@@ -397,9 +378,7 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 	if w.mayWaitForClocks(epoch, reached, timeout) {
 		return
 	}
-	mustSign := func(n *node) bool {
-		return !n.isAfterChainPacedEnd(epoch, round) && !n.mayStopAtStatedEnd(epoch, round)
-	}
+	mustSign := func(n *node) bool { return !n.isAfterChainPacedEnd(epoch, round) }
 	if countNodes(reached, mustSign) < epoch.announcement.Threshold {
 		return
 	}
@@ -411,80 +390,6 @@ func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Dura
 		w.counters["delivery checked after an ineligible epoch's start"]++
 	}
 	w.checkSpread(epoch.getKey(round), timeout, reached, nodes)
-}
-
-// mayStopAtStatedEnd reports whether this member's chain node is behind, and round is after the end that f+1 other members
-// know, or its gossip peers outside the committee.
-func (n *node) mayStopAtStatedEnd(epoch *chainEpoch, round uint64) bool {
-	informedCount := countNodes(epoch.members, func(member *node) bool { return member.mayHaveStatedEnd(epoch, round, n) })
-	return !n.hasCurrentKeys(epoch) && (informedCount > epoch.announcement.FaultLimit() || n.mayHaveHeardNonMembers(epoch, round))
-}
-
-func (n *node) hasCurrentKeys(epoch *chainEpoch) bool {
-	hasKey, lacksKey := false, false
-	for _, other := range n.world.epochs {
-		if isLater(other.Epoch, epoch.Epoch) && other.HasKey() {
-			hasKey = hasKey || n.disk.epochs[other.Number].HasKey()
-			lacksKey = lacksKey || !n.disk.epochs[other.Number].HasKey()
-		}
-	}
-	// A chain-paced successor that has not started does not exclude a later one that has.
-	successor, hasSuccessor := n.findSuccessor(epoch.Epoch)
-	return (hasSuccessor && !successor.IsChainPaced()) || (hasKey && !lacksKey)
-}
-
-// mayHaveHeardNonMembers reports whether at least four honest gossip peers outside the committee can have stated that round
-// is after the epoch's end. They must include every connected non-member that this member dialed, and outnumber the other
-// peers that it has had for a statement's lifetime: among all, and among the dialed ones.
-func (n *node) mayHaveHeardNonMembers(epoch *chainEpoch, round uint64) bool {
-	expiredAt := n.world.Now().Add(-deliveryTimeout - statementLifetime)
-	// These hold 1 for each informed peer, and -1 for each other one.
-	votes, dialedVotes := map[*node]int{}, map[*node]int{}
-	for _, link := range n.world.links {
-		side := slices.Index(link.ends[:], n)
-		if side < 0 {
-			continue
-		}
-		peer := link.ends[1-side]
-		switch isMember := slices.Contains(epoch.members, peer); {
-		case !isMember && peer.mayHaveStatedEnd(epoch, round, n):
-			votes[peer] = 1
-		case !isMember && side == 0 && link.isOpen():
-			return false
-		case link.isOpen() && link.openedAt.Before(expiredAt):
-			votes[peer] = -1
-		default:
-			continue
-		}
-		if side == 0 {
-			dialedVotes[peer] = votes[peer]
-		}
-	}
-	informedCount, margin, dialedMargin := 0, 0, 0
-	for peer, vote := range votes {
-		informedCount += max(vote, 0)
-		margin += vote
-		dialedMargin += dialedVotes[peer]
-	}
-	return informedCount >= 4 && margin > 0 && dialedMargin > 0
-}
-
-// mayHaveStatedEnd reports whether this honest node's statement that round is after the epoch's end can have held on
-// recipient within the last deliveryTimeout.
-func (n *node) mayHaveStatedEnd(epoch *chainEpoch, round uint64, recipient *node) bool {
-	since := n.world.Now().Add(-deliveryTimeout)
-	expiredAt := since.Add(-statementLifetime)
-	hasExpired := (n.process == nil && n.disturbedAt.Before(expiredAt)) || (n.side != recipient.side && n.world.networkFaultAt.Before(expiredAt))
-	// The statement of an earlier process holds although this one may have an empty or old disk.
-	stated := n.statedEnds[statementKey{epoch.Number, recipient}]
-	if stated.lastRound < round && n.world.Now().Before(stated.excusedUntil) && n.disturbedAt.After(stated.sentAt) {
-		return true
-	}
-	if n.isMalicious || hasExpired || !n.disk.epochs[epoch.Number].HasKey() {
-		return false
-	}
-	dueAt, removed := epoch.getDueTime(round), n.removedEnds[epoch.Number]
-	return !n.isScheduled(epoch.Number, dueAt) || (removed.removedAt.After(since) && !dueAt.Before(removed.end))
 }
 
 // checkSpread requires a round on each of reached, and on each of nodes that has a path to them through nodes.
@@ -506,32 +411,11 @@ func (w *world) checkSpread(key beacon.Key, timeout time.Duration, reached, node
 	}
 }
 
-// mustWithhold reports whether the node has verified a round, but its disk stalls, and too few connected peers have had
-// the round on theirs for the longest interval between two queries.
+// mustWithhold reports whether the node has verified a round, and its disk has had no time to sync it.
 func (n *node) mustWithhold(key beacon.Key) bool {
-	epoch, signature := n.world.findEpoch(key.Epoch), computeSignature(key, 0)
-	since := n.world.Now().Add(-syncQueryTimeout)
-	hasStalled := n.stallCount > 0 || n.stallEndedAt.After(since)
-	if n.process.verifiedAt[key].IsZero() || !hasStalled {
-		return false
-	}
-	hasSynced, isDialed := map[*node]bool{}, map[*node]bool{}
-	for route, s := range n.process.sockets {
-		peer := s.remote.process.node
-		syncedAt, isSynced := peer.syncedAt[string(signature[:])]
-		if isSynced && syncedAt.Before(since) && s.connection.openedAt.Before(since) && s.remote.isOpen() && peer.process.held[key] &&
-			!peer.disk.epochs[key.Epoch].AreRoundsPruned {
-			hasSynced[peer] = true
-		}
-		if !route.IsMesh && s.connection.ends[0] == n {
-			isDialed[peer] = true
-		}
-	}
-	countSynced := func(nodes []*node) int { return countNodes(nodes, func(peer *node) bool { return hasSynced[peer] }) }
-	faultLimit := epoch.announcement.FaultLimit()
-	hadMesh := slices.Contains(epoch.members, n) && n.process.lastMeshAt[key.Epoch].After(since.Add(-reconcileInterval))
-	hasDialedMajority := countSynced(slices.Collect(maps.Keys(isDialed))) > max(len(isDialed)/2, min(faultLimit, 3))
-	return countSynced(epoch.members) <= faultLimit && (hadMesh || !hasDialedMajority)
+	w, verifiedAt := n.world, n.process.verifiedAt[key]
+	hasStalled := n.stallCount > 0 || w.Now().Sub(n.stallEndedAt) <= stallPollInterval
+	return !verifiedAt.IsZero() && (hasStalled || n.clock.Now().Sub(verifiedAt) <= w.maxCommitTime+n.getCPUBacklog())
 }
 
 // checkHeldRounds checks that a running process keeps serving its rounds.

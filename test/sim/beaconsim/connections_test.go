@@ -104,7 +104,7 @@ func (c *connection) open() {
 		c.sockets[side] = &socket{connection: c, process: p, route: beacon.Route{Peer: peer, IsMesh: c.isMesh, LinkID: c.linkID}}
 		p.sockets[c.sockets[side].route] = c.sockets[side]
 		if !c.isMesh {
-			p.links = append(p.links, beacon.Link{ID: c.linkID, Peer: peer, IsOutbound: side == 0, IsTree: c.isTree, IsVersion3: true})
+			p.links = append(p.links, beacon.Link{ID: c.linkID, Peer: peer, IsOutbound: side == 0, IsTree: c.isTree})
 		}
 	}
 	c.sockets[0].remote, c.sockets[1].remote, c.isBroken = c.sockets[1], c.sockets[0], false
@@ -219,8 +219,6 @@ func (p *process) Send(route beacon.Route, payload []byte) {
 
 func (p *process) ListLinks() []beacon.Link { return p.links }
 
-func (*process) IsMeshVersion3(chain.ValidatorID) bool { return true }
-
 func (p *process) SetSources(peers []chain.ValidatorID) { p.sources = peers }
 
 // RedialPeers has nothing to do, because the model dials without a backoff.
@@ -236,8 +234,6 @@ func (p *process) LeaseConnections(peers []chain.ValidatorID, duration time.Dura
 func (p *process) GetClockOffset(peer chain.ValidatorID) (time.Duration, bool) {
 	return p.node.world.findNode(peer).clock.Skew() - p.node.clock.Skew(), true
 }
-
-func (*process) FindPeriod(beacon.Route, uint64) (time.Duration, bool) { return 0, true }
 
 func (p *process) Charge(peer chain.ValidatorID, cost time.Duration) { p.budgets.Charge(peer, cost) }
 

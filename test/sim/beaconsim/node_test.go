@@ -20,6 +20,9 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
+// stallPollInterval is the longest time from the end of a disk's stall to its next sync.
+const stallPollInterval = time.Second
+
 // node is one validator's machine with one core.
 type node struct {
 	world *world
@@ -53,11 +56,8 @@ type node struct {
 	disturbedAt, steppedAt time.Time
 	// wasBehindAt is the time of the last step of a clock that was behind.
 	wasBehindAt time.Time
-	// resumedAt holds for each epoch when a cancellation last moved its end, and removedEnds the last such end of its plan.
-	resumedAt   map[uint64]time.Time
-	removedEnds map[uint64]removedEnd
-	// statedEnds holds the last end that the node has sent.
-	statedEnds map[statementKey]statedEnd
+	// resumedAt holds for each epoch when a cancellation last moved its end.
+	resumedAt map[uint64]time.Time
 	// certifiedAt holds for each epoch when the node stored its success certificate.
 	certifiedAt map[uint64]time.Time
 
@@ -65,18 +65,6 @@ type node struct {
 	usage     usage
 	// served holds every round that the node has served, with the time of the first.
 	served map[beacon.Key]time.Time
-}
-
-type removedEnd struct{ end, removedAt time.Time }
-
-type statementKey struct {
-	epoch     uint64
-	recipient *node
-}
-
-type statedEnd struct {
-	lastRound            uint64
-	sentAt, excusedUntil time.Time
 }
 
 // usage counts frames and bytes in both directions.
@@ -129,7 +117,6 @@ type recordedDisk struct {
 func (d recordedDisk) Write(records ...store.Record) error {
 	for _, record := range records {
 		if !d.node.isMalicious {
-			d.node.world.syncedSignatures[string(record.Value)] = true
 			d.node.syncedAt[string(record.Value)] = d.node.world.Now()
 		}
 	}
@@ -154,8 +141,6 @@ type process struct {
 	releases map[uint64]uint64
 	// held lists the rounds that this process has output.
 	held map[beacon.Key]bool
-	// lastMeshAt holds for each epoch the time of the last plan that gave it a mesh, outside standby.
-	lastMeshAt map[uint64]time.Time
 	// verifiedAt holds the node's clock at each round's verification, also for those that wait for a disk.
 	verifiedAt map[beacon.Key]time.Time
 	// loadedSignatures holds the group signatures that were on the disk at the start.
@@ -177,7 +162,7 @@ func (n *node) start() {
 	p := &process{
 		node: n, sockets: map[beacon.Route]*socket{},
 		held: map[beacon.Key]bool{}, verifiedAt: map[beacon.Key]time.Time{}, releases: map[uint64]uint64{},
-		lastMeshAt: map[uint64]time.Time{}, isSubscribed: map[beacon.Key]bool{}, relayCompletedAt: map[uint64]time.Time{},
+		isSubscribed: map[beacon.Key]bool{}, relayCompletedAt: map[uint64]time.Time{},
 	}
 	p.loadedSignatures = map[string]bool{}
 	for _, signature := range n.disk.rounds {
@@ -284,7 +269,7 @@ func (p *process) handleVerifiedRound(key beacon.Key) {
 func (p *process) syncAfter(delay time.Duration, onSynced func()) {
 	p.clock.AfterFunc(delay, func() {
 		if p.node.stallCount > 0 {
-			p.syncAfter(time.Second, onSynced)
+			p.syncAfter(stallPollInterval, onSynced)
 			return
 		}
 		p.node.world.reportError(p.node, p.service.Flush())
@@ -321,11 +306,6 @@ func (p *process) applyPlan() {
 			}
 		}
 		p.service.NotifyEpochChange()
-	}
-	for _, planned := range plan.Epochs {
-		if planned.HasMesh && !n.isStandby {
-			p.lastMeshAt[planned.Number] = n.world.Now()
-		}
 	}
 	n.world.checkPlan(n, plan)
 	if len(p.links) > 0 && len(n.disk.epochs) > n.world.retainCount {

@@ -195,7 +195,7 @@ func TestRandomScenarios(t *testing.T) {
 		"delivery checked with exactly the threshold", "delivery checked after an ineligible epoch's start",
 		"invalid partial found", "lost round of an inactive epoch fetched", "round fetched again",
 		"round of an inactive epoch received", "round signed after the epoch's end", "round signed with a clock ahead",
-		"predecessor resumed", "round served with a stalled disk", "rounds pruned", "short-lived connection",
+		"predecessor resumed", "round forwarded with a stalled disk", "rounds pruned", "short-lived connection",
 	}
 	for _, epochCase := range epochCases {
 		paths = append(paths, "epoch "+epochCase.name)

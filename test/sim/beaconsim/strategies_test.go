@@ -81,13 +81,7 @@ var (
 		return messages
 	}}
 
-	// falseSyncs states that it has synced the newest rounds and the next ones.
-	falseSyncs = strategy{"false syncs", func(_ *node, epoch *chainEpoch, current uint64) []beacon.Message {
-		message := beacon.Message{Key: epoch.getKey(0), Kind: beacon.KindSyncedRounds, Rounds: []uint64{current - 1, current, current, current + 1}}
-		return []beacon.Message{message, message}
-	}}
-
-	strategies           = []strategy{silence, invalidPartials, invalidRounds, validToSome, earlyRequests, falseSyncs}
+	strategies           = []strategy{silence, invalidPartials, invalidRounds, validToSome, earlyRequests}
 	chainPacedStrategies = slices.Concat(strategies, []strategy{relayAbuse, futurePartials})
 )
 

@@ -51,9 +51,7 @@ type world struct {
 	networkFaultAt time.Time
 	// produced holds every round that a node has served.
 	produced map[beacon.Key]bool
-	// syncedSignatures holds every group signature that an honest node has synced.
-	syncedSignatures map[string]bool
-	err              error
+	err      error
 }
 
 func getRegionDelay(from, to int) time.Duration {
@@ -65,7 +63,7 @@ func getRegionDelay(from, to int) time.Duration {
 func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	w := &world{
 		Scheduler: sim.NewScheduler(seed), counters: counters, retainCount: 28, slowdown: 1, maxCommitTime: 10 * time.Millisecond,
-		meshByPair: map[[2]int]*connection{}, produced: map[beacon.Key]bool{}, syncedSignatures: map[string]bool{},
+		meshByPair: map[[2]int]*connection{}, produced: map[beacon.Key]bool{},
 	}
 	w.network = sim.NewNetwork(w.Scheduler, sim.Conditions{
 		MinDelay: 400 * time.Microsecond, MaxDelay: 600 * time.Microsecond, ExtraDelay: func(from, to int) time.Duration {
@@ -75,9 +73,8 @@ func newWorld(seed uint64, counters sim.Counters, nodeCount int) *world {
 	for index := range nodeCount {
 		n := &node{
 			world: w, index: index, disk: newDisk(), served: map[beacon.Key]time.Time{}, resumedAt: map[uint64]time.Time{},
-			removedEnds: map[uint64]removedEnd{}, certifiedAt: map[uint64]time.Time{}, highestRounds: map[uint64]uint64{},
-			statedEnds: map[statementKey]statedEnd{},
-			clock:      sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
+			certifiedAt: map[uint64]time.Time{}, highestRounds: map[uint64]uint64{},
+			clock: sim.NewClock(w.Scheduler, w.DrawDuration(-maxClockError, maxClockError)),
 		}
 		binary.BigEndian.PutUint32(n.id[:], uint32(index))
 		w.nodes = append(w.nodes, n)
