@@ -1,190 +1,80 @@
 /*
- * The voting right of internal/protocol/standby and its use in internal/protocol/ceremony, for n = 4, f = 1, q = 3.
+ * Which data directory of one validator votes, in internal/protocol/ceremony, for n = 4, f = 1, q = 3.
  *
- * No member is malicious. One has three machines that start with empty data directories: its first, and two declared spares.
- * Each machine may restart, lose its directory, stand by and take over at any time, and any number may be active. The
- * network is arbitrary: a machine may never learn what another has signed, and a release may arrive late, twice or
- * never. Any number of the other three members confirm, and the rest abort, which covers every partition.
+ * Directory 0 was the active one when the ceremony was announced, or is the validator's first. Directory 1 is created
+ * later, and its lookup of the address record may miss directory 0. Both may run at once, restart and stand by. A
+ * message reaches any subset of the three other members. Every directory signs deterministic messages, such as its report.
  *
- * A new directory that is no declared spare is the first if the validator has no record. It learns that from an established
- * peer, or as a candidate from the count of new directories, which is assumed to be too low if an earlier record exists.
- * A candidate stays one after a confirmation, unless that belongs to a restore. Any other new directory inherits the
- * right only on the machine that signed that record, which a loopback address proves. The operator confirms a takeover
- * only when the other machines that have run are off for good. Their releases may still arrive, and a new spare may start.
- *
- * Properties: certificatesAreExclusive (G4), signaturesAreConsistent (G5).
+ * Properties: oneDirectoryVotes (G5: directory 1 votes only if its lookup failed, and no message of directory 0 had
+ * reached a quorum), and voterKeepsVote (G3: no restart, standby or message of the other directory ends a vote).
  */
 
-#define bit(machine) (1 << (machine))
+#define bit(index) (1 << (index))
+#define countPeers(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1))
 
-mtype = { UNDECIDED, HELD, MISSING };
+mtype = { ACTIVE, FIRST, LATER, OPEN, PROVEN, REFUTED };
 
-bool isStarted, isDeadlinePassed;
-/* The machine that signed the highest record, and whether its directory held the right. */
-byte recordMachine;
-bool hasRecord, isRecordConfirmed;
-/* Bitmaps of the machines that have run, that are off for good, and for whose process a release was sent. */
-byte booted, stopped, released;
-bool hasVoted, hasConfirmed, hasAborted;
-byte otherConfirmationCount;
+mtype tenure[2];
+/* The bitmaps of the members that hold a message of each directory. */
+byte holders[2];
+bool wasKnownToQuorum;
 
-#ifdef SIGN_WITHOUT_RIGHT
-#define maySign true
+#if defined(FIRST_AFTER_TIMEOUT)
+#define hasSyncedQuorum true
+#elif defined(FIRST_AFTER_F_SYNCS)
+#define hasSyncedQuorum (countPeers(synced) >= 1)
 #else
-#define maySign (right == HELD)
+#define hasSyncedQuorum (countPeers(synced) >= 2)
 #endif
 
-#ifdef VOTE_AFTER_LATE_TAKEOVER
-#define mayVote maySign
+#ifdef LATER_VOTES
+#define mayVote (tenure[_pid] != FIRST || verdict == PROVEN)
 #else
-#define mayVote (maySign && !isLate)
+#define mayVote (tenure[_pid] == ACTIVE || (tenure[_pid] == FIRST && verdict == PROVEN))
 #endif
 
-#ifdef RELEASE_WITHOUT_RIGHT
-#define mayRelease true
-#else
-#define mayRelease (right == HELD)
-#endif
-
-#ifdef INHERIT_MISSING_RIGHT
-#define mayInherit (recordMachine == _pid)
-#else
-#define mayInherit (recordMachine == _pid && isRecordConfirmed)
-#endif
-
-#if defined(SPARE_MAY_BE_FIRST)
-#define mayBeFirst (!hasRecord || _pid != 0) /* spares that meet only each other learn of no record */
-#elif defined(TRUST_NEW_PEER)
-#define mayBeFirst (_pid == 0)
-#else
-#define mayBeFirst (_pid == 0 && !hasRecord)
-#endif
-
-#define isRunning ((stopped & bit(_pid)) == 0)
-
-inline holdRight() {
-  right = HELD;
-  isLate = isStarted
-}
-
-inline publishRecord() {
-  hasRecord = true;
-  recordMachine = _pid;
-  isRecordConfirmed = right == HELD
-}
-
-/* The second property implies the first. Two machines suffice to violate the first. */
-#if defined(SIGN_WITHOUT_RIGHT) || defined(RIGHT_AFTER_TIMEOUT)
-#define CHECK_CERTIFICATES
-#define MACHINE_COUNT 2
-#else
-#define MACHINE_COUNT 3
-#endif
-
-inline checkProperties() {
-#ifdef CHECK_CERTIFICATES
-  certificatesAreExclusive = hasConfirmed + otherConfirmationCount < 3 || hasAborted + (3 - otherConfirmationCount) < 2;
-  assert(certificatesAreExclusive)
-#else
-  signaturesAreConsistent = signaturesAreConsistent && !(hasConfirmed && hasAborted);
-  assert(signaturesAreConsistent)
-#endif
-}
-
-active [MACHINE_COUNT] proctype Machine() {
-  mtype right = UNDECIDED;
-  /* isLate means that the directory obtained the right after ceremony_start. */
-  bool isLate, isCandidate, hasConfirmedTakeover, isReleaseUnsynced, hasOwnVote, hasOwnConfirmation;
-  bool certificatesAreExclusive = true, signaturesAreConsistent = true;
+active [2] proctype Directory() {
+  mtype verdict = OPEN;
+  byte synced, peer;
+  /* A message of the other directory looks like an own one once it is on this disk. */
+  bool storesForeignMessage, hasVoted;
+  bool oneDirectoryVotes = true, voterKeepsVote = true;
+  if
+  :: _pid == 0 -> tenure[0] = ACTIVE
+  :: _pid == 0 -> tenure[0] = FIRST
+  :: d_step { _pid == 1; tenure[1] = LATER }
+  :: d_step { _pid == 1; tenure[1] = FIRST; wasKnownToQuorum = countPeers(holders[0]) >= 2 }
+  fi;
   do
-  :: d_step { /* The lookup of a new directory, or its timeout. */
-       isRunning && right == UNDECIDED;
-       booted = booted | bit(_pid);
-       isCandidate = mayBeFirst;
+  :: atomic { select(peer : 0 .. 2); holders[_pid] = holders[_pid] | bit(peer); peer = 0 }
+  :: atomic { /* A sync. */
+       select(peer : 0 .. 2);
        if
-       :: mayInherit -> holdRight()
-       :: else -> right = MISSING
-       fi;
-       publishRecord()
-     }
-  :: d_step { /* The directory proves to be the first. */
-       isRunning && isCandidate;
-       right = HELD;
-       isLate = false;
-       isCandidate = false;
-       publishRecord()
-     }
-  :: d_step { isRunning && right != UNDECIDED; publishRecord() } /* A takeover. */
-  :: d_step { /* Standby, in favour of the process that has published the highest record. */
-       isRunning && mayRelease && recordMachine != _pid;
-       right = MISSING;
-       isLate = false;
-       isCandidate = false;
-#ifdef RELEASE_BEFORE_SYNC
-       isReleaseUnsynced = true;
-#endif
-#ifndef KEEP_STALE_RELEASE
-       released = (hasConfirmedTakeover -> released & ~bit(_pid) : released);
-#endif
-       released = released | bit(recordMachine)
-     }
-  :: d_step {
-       isRunning && (released & bit(_pid)) != 0;
-#ifndef ACCEPT_RELEASE_TWICE
-       released = released & ~bit(_pid);
-#endif
-       holdRight()
-     }
-  :: d_step { /* The operator confirms the takeover. */
-       isRunning;
-       booted = booted | bit(_pid);
-       hasConfirmedTakeover = true;
-#ifndef RIGHT_AFTER_TIMEOUT
-       stopped = booted & ~bit(_pid);
-#endif
-       holdRight();
-       if
-       :: !hasRecord -> publishRecord()
+       :: (holders[1 - _pid] & bit(peer)) != 0 && !storesForeignMessage ->
+          storesForeignMessage = true;
+          verdict = (verdict == OPEN -> REFUTED : verdict)
        :: else
-       fi
+       fi;
+       synced = synced | bit(peer);
+       peer = 0
      }
-#ifdef RESTORE_KEEPS_CANDIDATE
-  /* Otherwise a restore equals the loss of the directory and a confirmation. */
-  :: d_step { isRunning && _pid == 0 && right == HELD; isCandidate = true; hasOwnVote = false; holdRight() }
+  :: d_step { tenure[_pid] == FIRST && verdict == OPEN && hasSyncedQuorum; verdict = PROVEN }
+  :: d_step { /* A restart, or the end of a standby. */
+       synced = 0;
+#if defined(REFUTATION_NOT_STORED)
+       verdict = (verdict == REFUTED -> OPEN : verdict)
+#elif defined(PROOF_NOT_STORED)
+       verdict = (verdict == PROVEN -> OPEN : verdict)
+#elif defined(STANDBY_ENDS_VOTE)
+       tenure[_pid] = LATER
 #endif
-  :: d_step { isRunning && isReleaseUnsynced; right = HELD } /* A restart. */
-  :: d_step { /* The loss of the directory, and with it of the process. */
-       isRunning;
-       right = UNDECIDED;
-       released = released & ~bit(_pid);
-       isLate = isStarted;
-       isCandidate = false;
-       hasConfirmedTakeover = false;
-       isReleaseUnsynced = false;
-       hasOwnVote = false;
-       hasOwnConfirmation = false
      }
   :: d_step {
-       isRunning && isStarted && mayVote && !hasOwnVote;
-       signaturesAreConsistent = !hasVoted;
-       hasOwnVote = true;
+       mayVote;
        hasVoted = true;
-       checkProperties()
+       oneDirectoryVotes = _pid == 0 || (tenure[1] == FIRST && !wasKnownToQuorum);
+       assert(oneDirectoryVotes)
      }
-  :: d_step {
-       isRunning && isStarted && !isDeadlinePassed && maySign;
-       hasOwnConfirmation = true;
-       hasConfirmed = true;
-       checkProperties()
-     }
-  :: d_step { isRunning && isDeadlinePassed && mayVote && !hasOwnConfirmation; hasAborted = true; checkProperties() }
+  :: d_step { hasVoted; voterKeepsVote = mayVote; assert(voterKeepsVote) }
   od
-}
-
-active proctype Environment() {
-#ifdef CHECK_CERTIFICATES
-  select(otherConfirmationCount : 0 .. 3);
-#endif
-  isStarted = true;
-  isDeadlinePassed = true
 }

@@ -6,9 +6,8 @@
  * either backward clock steps or the loss of its disk; a member that suffers both, or that restores an old disk,
  * counts as the malicious one.
  *
- * The two certificates need q + f + 1 = n + 1 signatures, so one member that signs both can complete both. G4 covers
- * only runs without such a member, so the malicious member chooses one signature. DOUBLE_SIGNER shows the limit,
- * and abort.pml what the abort rule still guarantees with such a member.
+ * The two certificates need a quorum and a majority, which overlap in two members. So the malicious member signs both
+ * a confirmation and an abort, and still completes at most one. certificates.pml has the bound for other sizes.
  *
  * Properties: certificatesAreExclusive (G4), signaturesAreConsistent (G5), successIsDurable (G2).
  */
@@ -22,9 +21,9 @@
 #endif
 
 #ifdef FAILURE_COUNT_ONE_LOWER
-#define FAILURE_COUNT 1
-#else
 #define FAILURE_COUNT 2
+#else
+#define FAILURE_COUNT 3
 #endif
 
 /* Bits of memory, disk and sent. */
@@ -108,12 +107,5 @@ active [HONEST_COUNT] proctype Member() {
 }
 
 active proctype MaliciousMember() {
-#ifdef DOUBLE_SIGNER
   sent[_pid] = SIGNATURES
-#else
-  if
-  :: sent[_pid] = CONFIRMATION
-  :: sent[_pid] = ABORT
-  fi
-#endif
 }

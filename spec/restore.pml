@@ -1,64 +1,58 @@
 /*
- * The confirmation of a member whose data directory has obtained the voting right from another, for n = 7, f = 2.
+ * The catch-up of a member that starts during a ceremony, in internal/protocol/ceremony, for n = 7, f = 2.
  *
- * The earlier holder may have aborted if the right moved after the deadline. Member 0 decides, and its own clock may be wrong.
- * The last f members claim any time. The readings arrive in any order, and any may be missing, except that of member 1.
+ * Its disk may be a backup that lacks one of its votes. The four honest members hold that vote, and the f malicious
+ * ones hide it. The member can reach any subset of them. It connects in any order, and to all of that subset within the
+ * redial time.
  *
- * Properties: signaturesAreConsistent (G4, G5: no confirmation if the right moved after the deadline), and
- * timelyHolderConfirms (otherwise the member may confirm if no clock is wrong, or once it knows those of all honest members).
+ * Properties: voteIsAdopted (G5: it signs only after it has adopted the vote, unless all its links are to malicious
+ * members), and memberResumes (G3: one link is enough).
  */
 
-#define MEMBER_COUNT 7
 #define FAULT_LIMIT 2
-#define HONEST_PEERS 30
+#define HONEST_PEERS 15
 
-bool isRightLate, isLateOnOwnClock;
-/* The counts are those of the other members' clocks that date the right before and after the deadline. */
-byte known, timelyCount, lateCount;
-bool signaturesAreConsistent = true, timelyHolderConfirms = true;
+byte reachable, connected, synced, syncedCount;
+bool hasRedialed;
 
-#define isUndisputed (lateCount == 0 && !isLateOnOwnClock)
-#define hasEnoughSupport (timelyCount > FAULT_LIMIT && timelyCount > lateCount)
-
-#if defined(CONFIRM_ON_HALF_OF_CLOCKS)
-#define mayConfirm (lateCount + isLateOnOwnClock <= timelyCount + 1 - isLateOnOwnClock)
-#elif defined(CONFIRM_ON_F_CLOCKS)
-#define mayConfirm (isUndisputed || (timelyCount >= FAULT_LIMIT && timelyCount > lateCount))
-#elif defined(REQUIRE_OWN_CLOCK)
-#define mayConfirm (isUndisputed || (hasEnoughSupport && !isLateOnOwnClock))
+#ifdef CATCH_UP_ON_F_SYNCS
+#define hasEnoughSyncs (syncedCount >= FAULT_LIMIT)
 #else
-#define mayConfirm (isUndisputed || hasEnoughSupport)
+#define hasEnoughSyncs (syncedCount > FAULT_LIMIT)
 #endif
 
-inline readClock(member) {
-  if
-  :: known & (1 << member)
-  :: else ->
-     known = known | (1 << member);
-     if
-     :: member >= MEMBER_COUNT - FAULT_LIMIT || isRightLate -> lateCount++
-     :: member >= MEMBER_COUNT - FAULT_LIMIT || !isRightLate -> timelyCount++
-     fi
-  fi
-}
+#if defined(NO_REDIAL_TIME)
+#define hasSyncedAll (synced == connected && synced != 0)
+#elif defined(IGNORE_PENDING_PEERS)
+#define hasSyncedAll (hasRedialed && synced != 0)
+#elif defined(CATCH_UP_ALONE)
+#define hasSyncedAll (hasRedialed && synced == connected)
+#elif defined(REQUIRE_ENOUGH_SYNCS)
+#define hasSyncedAll false
+#else
+#define hasSyncedAll (hasRedialed && synced == connected && synced != 0)
+#endif
+
+#define isCaughtUp (hasEnoughSyncs || hasSyncedAll)
 
 init {
-  byte next;
-  select(next : 0 .. 3);
-  isRightLate = next & 1;
-  isLateOnOwnClock = next >> 1;
-  readClock(1);
+  byte peer;
+  bool voteIsAdopted = true, memberResumes = true;
+  select(reachable : 0 .. 63);
   do
-  :: atomic { select(next : 2 .. 6); readClock(next) }
-  :: d_step {
-       signaturesAreConsistent = !isRightLate || !mayConfirm;
-       assert(signaturesAreConsistent)
+  :: atomic { select(peer : 0 .. 5); connected = connected | (reachable & (1 << peer)); peer = 0 }
+  :: atomic {
+       select(peer : 0 .. 5);
+       syncedCount = syncedCount + (((connected & ~synced) >> peer) & 1);
+       synced = synced | (connected & (1 << peer));
+       peer = 0
      }
-#ifndef CONFIRM_ON_HALF_OF_CLOCKS
+  :: d_step { connected == reachable; hasRedialed = true }
   :: d_step {
-       timelyHolderConfirms = isRightLate || mayConfirm || (!isUndisputed && (known & HONEST_PEERS) != HONEST_PEERS);
-       assert(timelyHolderConfirms)
+       isCaughtUp;
+       voteIsAdopted = (synced & HONEST_PEERS) != 0 || (reachable != 0 && (reachable & HONEST_PEERS) == 0);
+       assert(voteIsAdopted)
      }
-#endif
+  :: d_step { hasRedialed && reachable != 0 && synced == reachable; memberResumes = isCaughtUp; assert(memberResumes) }
   od
 }
