@@ -93,7 +93,7 @@ func (n *Node) openGossip() error {
 			OnAddressChange: func(entry *addresstable.Entry) { n.mesh.NotifyAddressChange(entry.Validator) },
 			OnRecord:        n.handleAddressRecord,
 			OnStandby:       n.handleStandbyChange,
-			OnVotingRight:   n.epochs.NotifyVotingRight,
+			OnTenure:        n.epochs.NotifyTenure,
 			IsBusy:          func() bool { return n.pacer.Stats().RunningCount > 0 },
 			IsMember:        func() bool { return n.expectedMeshPeerCount.Load() > 0 },
 		},

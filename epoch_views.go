@@ -34,12 +34,7 @@ func convertView(view epochs.View) api.Epoch {
 		epoch.Reason = "the chain has cancelled this epoch"
 		epoch.WaitingFor = []chain.ValidatorID{}
 	}
-	progress := status.ProgressAtEnd
-	// Without the record, the members' progress is final only in a ceremony that no longer runs.
-	if progress == nil && (view.IsRetiredFailure || (status.IsArchived && (view.IsCancelled || view.IsTranscriptPruned))) {
-		progress = status.ProgressAfterAbort
-	}
-	health.ExplainFailure(&epoch, progress)
+	health.ExplainFailure(&epoch, status.ProgressAtEnd)
 	return epoch
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/system/transport"
@@ -144,16 +145,14 @@ func (n *Node) openEpochs() (err error) {
 			Send: func(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
 				return n.mesh.Send(peer, priority, payload)
 			},
-			GetVotingRight: n.getVotingRight,
+			GetTenure: func(announcedAt time.Time) standby.Tenure { return n.gossip.GetTenure(announcedAt) },
 
-			Charge: n.transport.Charge, IsBacklogged: n.transport.IsBacklogged, GetClockOffset: n.transport.GetClockOffset,
-			GetConfirmedClockOffset: n.transport.GetConfirmedClockOffset,
+			Charge: n.transport.Charge, IsBacklogged: n.transport.IsBacklogged, GetClockOffset: n.transport.GetConfirmedClockOffset,
 		},
 		Store:              n.store,
 		RetainEpochs:       n.config.RetainEpochs,
 		ListClockOffsets:   n.transport.ListClockOffsets,
 		CountValidators:    func() int { return len(n.registry.Admitted()) },
-		GetVersion:         func(peer chain.ValidatorID) int { return n.mesh.GetVersion(peer) },
 		RedialPeers:        func(peers []chain.ValidatorID) { n.mesh.RedialPeers(peers) },
 		RequestConnections: func(peers []chain.ValidatorID) { n.mesh.RequestConnections(peers) },
 		DeleteRounds:       func(epoch uint64) error { return n.beacon.DeleteRounds(epoch) },

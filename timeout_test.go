@@ -17,9 +17,9 @@ import (
 
 func TestFailedEpochNeedsAttentionButLeavesTheNodeReady(t *testing.T) {
 	t.Parallel()
-	network := nodetest.NewNetwork(t, 4)
-	node, other := network.StartNode(t, 0), network.StartNode(t, 1)
-	nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 4, time.Second), node, other)
+	network := nodetest.NewNetwork(t, 5)
+	node, second, third := network.StartNode(t, 0), network.StartNode(t, 1), network.StartNode(t, 2)
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 5, time.Second), node, second, third)
 	node.WaitForState(t, 2, api.StateFailed)
 	require.NoError(t, node.Client.CheckReady(t.Context()))
 	if status := node.GetStatus(); status.OnTime || !strings.Contains(status.Summary, "epoch 2 failed") {
@@ -33,14 +33,14 @@ func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
 	for name, isRetired := range map[string]bool{"current": false, "retired": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := nodetest.NewNetwork(t, 7)
+			network := nodetest.NewNetwork(t, 11)
 			var nodes []*nodetest.Node
-			for index := range 4 {
+			for index := range 7 {
 				nodes = append(nodes, network.StartNode(t, index))
 			}
-			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 7, 5*time.Second), nodes...)
+			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 11, 5*time.Second), nodes...)
 			if isRetired {
-				nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 7, 6*time.Second), nodes...)
+				nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 11, 6*time.Second), nodes...)
 			}
 			for _, node := range nodes {
 				nodetest.WaitUntil(t, "the member holds the dealings", func() bool {
@@ -61,8 +61,8 @@ func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
 				return first.State == api.StateFailed && (isRetired || strings.Contains(first.Reason, "missing: "))
 			})
 			missing, expected := returned.WaitForState(t, 1, api.StateFailed).Missing, nodes[0].WaitForState(t, 1, api.StateFailed).Missing
-			if len(expected) != 3 || (missing != nil && !slices.Equal(missing, expected)) {
-				t.Errorf("missing is %s, and %s on a member that ran throughout; expected the three that never started", missing, expected)
+			if len(expected) != 4 || (missing != nil && !slices.Equal(missing, expected)) {
+				t.Errorf("missing is %s, and %s on a member that ran throughout; expected the four that never started", missing, expected)
 			}
 		})
 	}
@@ -70,14 +70,14 @@ func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
 
 func TestListEpochsFollowsALateCertificate(t *testing.T) {
 	t.Parallel()
-	network := nodetest.NewNetwork(t, 5)
-	first, second := network.StartNode(t, 0), network.StartNode(t, 1)
-	announcement := network.NewAnnouncement(1, 4, time.Second)
-	nodetest.AnnounceEpoch(t, announcement, first, second)
+	network := nodetest.NewNetwork(t, 6)
+	first, second, third := network.StartNode(t, 0), network.StartNode(t, 1), network.StartNode(t, 2)
+	announcement := network.NewAnnouncement(1, 5, time.Second)
+	nodetest.AnnounceEpoch(t, announcement, first, second, third)
 	first.WaitForState(t, 1, api.StateFailed)
-	require.NoError(t, errors.Join(first.Stop(), second.Stop()))
+	require.NoError(t, errors.Join(first.Stop(), second.Stop(), third.Stop()))
 
-	observer := network.StartNode(t, 4)
+	observer := network.StartNode(t, 5)
 	waitForListedState := func(expected api.State) {
 		nodetest.WaitUntil(t, "epoch 1 is listed as "+string(expected), func() bool {
 			summaries, err := observer.Client.ListEpochs(t.Context(), 5)

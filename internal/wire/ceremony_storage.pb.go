@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Precedence says whether this data directory was the first to sign for its member in a ceremony.
+type Precedence int32
+
+const (
+	Precedence_PRECEDENCE_UNKNOWN Precedence = 0
+	// A sync with a quorum showed no message of this member that this disk lacked.
+	Precedence_PRECEDENCE_FIRST Precedence = 1
+	// Such a message arrived before that.
+	Precedence_PRECEDENCE_LATER Precedence = 2
+)
+
+// Enum value maps for Precedence.
+var (
+	Precedence_name = map[int32]string{
+		0: "PRECEDENCE_UNKNOWN",
+		1: "PRECEDENCE_FIRST",
+		2: "PRECEDENCE_LATER",
+	}
+	Precedence_value = map[string]int32{
+		"PRECEDENCE_UNKNOWN": 0,
+		"PRECEDENCE_FIRST":   1,
+		"PRECEDENCE_LATER":   2,
+	}
+)
+
+func (x Precedence) Enum() *Precedence {
+	p := new(Precedence)
+	*p = x
+	return p
+}
+
+func (x Precedence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Precedence) Descriptor() protoreflect.EnumDescriptor {
+	return file_ceremony_storage_proto_enumTypes[0].Descriptor()
+}
+
+func (Precedence) Type() protoreflect.EnumType {
+	return &file_ceremony_storage_proto_enumTypes[0]
+}
+
+func (x Precedence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Precedence.Descriptor instead.
+func (Precedence) EnumDescriptor() ([]byte, []int) {
+	return file_ceremony_storage_proto_rawDescGZIP(), []int{0}
+}
+
 // StoredMessage is one message of a ceremony's transcript on disk.
 type StoredMessage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -148,14 +200,13 @@ func (x *StoredVerification) GetComplaint() []byte {
 // StoredSummary is the part of a ceremony that stays after its transcript is pruned.
 type StoredSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// True if a process has used this disk since before ceremony_start, and no other instance has signed.
-	MayAbort bool `protobuf:"varint,1,opt,name=may_abort,json=mayAbort,proto3" json:"may_abort,omitempty"`
-	// True if a proposal, vote or round change of this member has arrived that this disk lacked.
-	HasForeignVote     bool   `protobuf:"varint,30,opt,name=has_foreign_vote,json=hasForeignVote,proto3" json:"has_foreign_vote,omitempty"`
-	DealingHash        []byte `protobuf:"bytes,2,opt,name=dealing_hash,json=dealingHash,proto3" json:"dealing_hash,omitempty"`
-	VerifiedCount      uint32 `protobuf:"varint,3,opt,name=verified_count,json=verifiedCount,proto3" json:"verified_count,omitempty"`
-	BurnCpuNanoseconds int64  `protobuf:"varint,4,opt,name=burn_cpu_nanoseconds,json=burnCpuNanoseconds,proto3" json:"burn_cpu_nanoseconds,omitempty"`
-	CheckNanoseconds   int64  `protobuf:"varint,5,opt,name=check_nanoseconds,json=checkNanoseconds,proto3" json:"check_nanoseconds,omitempty"`
+	// True if a process has used this disk since before ceremony_start, and no other instance has voted.
+	MayAbort           bool       `protobuf:"varint,1,opt,name=may_abort,json=mayAbort,proto3" json:"may_abort,omitempty"`
+	Precedence         Precedence `protobuf:"varint,22,opt,name=precedence,proto3,enum=tuvara.v1.Precedence" json:"precedence,omitempty"`
+	DealingHash        []byte     `protobuf:"bytes,2,opt,name=dealing_hash,json=dealingHash,proto3" json:"dealing_hash,omitempty"`
+	VerifiedCount      uint32     `protobuf:"varint,3,opt,name=verified_count,json=verifiedCount,proto3" json:"verified_count,omitempty"`
+	BurnCpuNanoseconds int64      `protobuf:"varint,4,opt,name=burn_cpu_nanoseconds,json=burnCpuNanoseconds,proto3" json:"burn_cpu_nanoseconds,omitempty"`
+	CheckNanoseconds   int64      `protobuf:"varint,5,opt,name=check_nanoseconds,json=checkNanoseconds,proto3" json:"check_nanoseconds,omitempty"`
 	// Share indexes, set by the agreements' decisions.
 	Absent       []uint32 `protobuf:"varint,6,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	Qualified    []uint32 `protobuf:"varint,7,rep,packed,name=qualified,proto3" json:"qualified,omitempty"`
@@ -220,11 +271,11 @@ func (x *StoredSummary) GetMayAbort() bool {
 	return false
 }
 
-func (x *StoredSummary) GetHasForeignVote() bool {
+func (x *StoredSummary) GetPrecedence() Precedence {
 	if x != nil {
-		return x.HasForeignVote
+		return x.Precedence
 	}
-	return false
+	return Precedence_PRECEDENCE_UNKNOWN
 }
 
 func (x *StoredSummary) GetDealingHash() []byte {
@@ -380,10 +431,12 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\x06dealer\x18\x01 \x01(\rR\x06dealer\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\fR\x05share\x12\x1c\n" +
-	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\x86\x06\n" +
+	"\tcomplaint\x18\x04 \x01(\fR\tcomplaint\"\x99\x06\n" +
 	"\rStoredSummary\x12\x1b\n" +
-	"\tmay_abort\x18\x01 \x01(\bR\bmayAbort\x12(\n" +
-	"\x10has_foreign_vote\x18\x1e \x01(\bR\x0ehasForeignVote\x12!\n" +
+	"\tmay_abort\x18\x01 \x01(\bR\bmayAbort\x125\n" +
+	"\n" +
+	"precedence\x18\x16 \x01(\x0e2\x15.tuvara.v1.PrecedenceR\n" +
+	"precedence\x12!\n" +
 	"\fdealing_hash\x18\x02 \x01(\fR\vdealingHash\x12%\n" +
 	"\x0everified_count\x18\x03 \x01(\rR\rverifiedCount\x120\n" +
 	"\x14burn_cpu_nanoseconds\x18\x04 \x01(\x03R\x12burnCpuNanoseconds\x12+\n" +
@@ -405,7 +458,12 @@ const file_ceremony_storage_proto_rawDesc = "" +
 	"\fdealt_at_end\x18\x13 \x01(\fR\n" +
 	"dealtAtEnd\x12&\n" +
 	"\x0freported_at_end\x18\x14 \x01(\fR\rreportedAtEnd\x12(\n" +
-	"\x10confirmed_at_end\x18\x15 \x01(\fR\x0econfirmedAtEndB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\x10confirmed_at_end\x18\x15 \x01(\fR\x0econfirmedAtEndJ\x04\b\x1e\x10\x1f*P\n" +
+	"\n" +
+	"Precedence\x12\x16\n" +
+	"\x12PRECEDENCE_UNKNOWN\x10\x00\x12\x14\n" +
+	"\x10PRECEDENCE_FIRST\x10\x01\x12\x14\n" +
+	"\x10PRECEDENCE_LATER\x10\x02B.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_ceremony_storage_proto_rawDescOnce sync.Once
@@ -419,20 +477,23 @@ func file_ceremony_storage_proto_rawDescGZIP() []byte {
 	return file_ceremony_storage_proto_rawDescData
 }
 
+var file_ceremony_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ceremony_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_ceremony_storage_proto_goTypes = []any{
-	(*StoredMessage)(nil),      // 0: tuvara.v1.StoredMessage
-	(*StoredVerification)(nil), // 1: tuvara.v1.StoredVerification
-	(*StoredSummary)(nil),      // 2: tuvara.v1.StoredSummary
-	(*SignedMessage)(nil),      // 3: tuvara.v1.SignedMessage
+	(Precedence)(0),            // 0: tuvara.v1.Precedence
+	(*StoredMessage)(nil),      // 1: tuvara.v1.StoredMessage
+	(*StoredVerification)(nil), // 2: tuvara.v1.StoredVerification
+	(*StoredSummary)(nil),      // 3: tuvara.v1.StoredSummary
+	(*SignedMessage)(nil),      // 4: tuvara.v1.SignedMessage
 }
 var file_ceremony_storage_proto_depIdxs = []int32{
-	3, // 0: tuvara.v1.StoredMessage.message:type_name -> tuvara.v1.SignedMessage
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: tuvara.v1.StoredMessage.message:type_name -> tuvara.v1.SignedMessage
+	0, // 1: tuvara.v1.StoredSummary.precedence:type_name -> tuvara.v1.Precedence
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ceremony_storage_proto_init() }
@@ -446,13 +507,14 @@ func file_ceremony_storage_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ceremony_storage_proto_rawDesc), len(file_ceremony_storage_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_ceremony_storage_proto_goTypes,
 		DependencyIndexes: file_ceremony_storage_proto_depIdxs,
+		EnumInfos:         file_ceremony_storage_proto_enumTypes,
 		MessageInfos:      file_ceremony_storage_proto_msgTypes,
 	}.Build()
 	File_ceremony_storage_proto = out.File

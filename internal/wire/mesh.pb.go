@@ -132,8 +132,6 @@ type CeremonyFrame struct {
 	//	*CeremonyFrame_FetchRequest
 	//	*CeremonyFrame_LivenessCheck
 	//	*CeremonyFrame_RelayRequest
-	//	*CeremonyFrame_ClockQuery
-	//	*CeremonyFrame_ClockReading
 	Payload       isCeremonyFrame_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -237,24 +235,6 @@ func (x *CeremonyFrame) GetRelayRequest() *RelayRequest {
 	return nil
 }
 
-func (x *CeremonyFrame) GetClockQuery() *ClockQuery {
-	if x != nil {
-		if x, ok := x.Payload.(*CeremonyFrame_ClockQuery); ok {
-			return x.ClockQuery
-		}
-	}
-	return nil
-}
-
-func (x *CeremonyFrame) GetClockReading() *ClockReading {
-	if x != nil {
-		if x, ok := x.Payload.(*CeremonyFrame_ClockReading); ok {
-			return x.ClockReading
-		}
-	}
-	return nil
-}
-
 type isCeremonyFrame_Payload interface {
 	isCeremonyFrame_Payload()
 }
@@ -280,17 +260,7 @@ type CeremonyFrame_LivenessCheck struct {
 }
 
 type CeremonyFrame_RelayRequest struct {
-	// Wire version 3.
 	RelayRequest *RelayRequest `protobuf:"bytes,7,opt,name=relay_request,json=relayRequest,proto3,oneof"`
-}
-
-type CeremonyFrame_ClockQuery struct {
-	// Wire version 4.
-	ClockQuery *ClockQuery `protobuf:"bytes,8,opt,name=clock_query,json=clockQuery,proto3,oneof"`
-}
-
-type CeremonyFrame_ClockReading struct {
-	ClockReading *ClockReading `protobuf:"bytes,9,opt,name=clock_reading,json=clockReading,proto3,oneof"`
 }
 
 func (*CeremonyFrame_Batch) isCeremonyFrame_Payload() {}
@@ -304,10 +274,6 @@ func (*CeremonyFrame_FetchRequest) isCeremonyFrame_Payload() {}
 func (*CeremonyFrame_LivenessCheck) isCeremonyFrame_Payload() {}
 
 func (*CeremonyFrame_RelayRequest) isCeremonyFrame_Payload() {}
-
-func (*CeremonyFrame_ClockQuery) isCeremonyFrame_Payload() {}
-
-func (*CeremonyFrame_ClockReading) isCeremonyFrame_Payload() {}
 
 // SignedMessage is one statement of a member. docs/ceremony.md specifies the kinds and the signed bytes.
 type SignedMessage struct {
@@ -663,7 +629,7 @@ func (x *FetchRequest) GetId() uint64 {
 type LivenessCheck struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	IsReply bool                   `protobuf:"varint,1,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
-	// Wire version 3, in a reply: the sender is running, but has no announcement with this ceremony_id.
+	// In a reply: the sender is running, but has no announcement with this ceremony_id.
 	LacksAnnouncement bool `protobuf:"varint,2,opt,name=lacks_announcement,json=lacksAnnouncement,proto3" json:"lacks_announcement,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -759,176 +725,6 @@ func (x *RelayRequest) GetAuthors() []byte {
 	return nil
 }
 
-// ClockQuery asks for the clocks of members to which its requester has no connection.
-type ClockQuery struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 32 bytes that only the requester can predict.
-	Nonce []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The requester's share index. If that is the sender, the receiver forwards the query. Otherwise it answers.
-	Requester uint32 `protobuf:"varint,2,opt,name=requester,proto3" json:"requester,omitempty"`
-	// The members to forward to. Bit i%8 of byte i/8 selects share index i+1.
-	Members []byte `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
-	// The share index of the member whose history the readings must include, or 0.
-	HistoryAuthor uint32 `protobuf:"varint,4,opt,name=history_author,json=historyAuthor,proto3" json:"history_author,omitempty"`
-	// How many more times a member with few connections may repeat the query as its own.
-	ProxyLimit    uint32 `protobuf:"varint,5,opt,name=proxy_limit,json=proxyLimit,proto3" json:"proxy_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClockQuery) Reset() {
-	*x = ClockQuery{}
-	mi := &file_mesh_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockQuery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockQuery) ProtoMessage() {}
-
-func (x *ClockQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockQuery.ProtoReflect.Descriptor instead.
-func (*ClockQuery) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *ClockQuery) GetNonce() []byte {
-	if x != nil {
-		return x.Nonce
-	}
-	return nil
-}
-
-func (x *ClockQuery) GetRequester() uint32 {
-	if x != nil {
-		return x.Requester
-	}
-	return 0
-}
-
-func (x *ClockQuery) GetMembers() []byte {
-	if x != nil {
-		return x.Members
-	}
-	return nil
-}
-
-func (x *ClockQuery) GetHistoryAuthor() uint32 {
-	if x != nil {
-		return x.HistoryAuthor
-	}
-	return 0
-}
-
-func (x *ClockQuery) GetProxyLimit() uint32 {
-	if x != nil {
-		return x.ProxyLimit
-	}
-	return 0
-}
-
-// ClockReading answers a ClockQuery, and returns through the member that forwarded it.
-type ClockReading struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Nonce     []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Requester uint32                 `protobuf:"varint,2,opt,name=requester,proto3" json:"requester,omitempty"`
-	Author    uint32                 `protobuf:"varint,3,opt,name=author,proto3" json:"author,omitempty"`
-	// The author's wall clock.
-	UnixMicroseconds int64 `protobuf:"varint,4,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
-	// docs/ceremony.md specifies the signed bytes.
-	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
-	// What the author holds of the query's history_author, or empty. docs/ceremony.md specifies the format.
-	History       []byte `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClockReading) Reset() {
-	*x = ClockReading{}
-	mi := &file_mesh_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockReading) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockReading) ProtoMessage() {}
-
-func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_mesh_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
-func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_mesh_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ClockReading) GetNonce() []byte {
-	if x != nil {
-		return x.Nonce
-	}
-	return nil
-}
-
-func (x *ClockReading) GetRequester() uint32 {
-	if x != nil {
-		return x.Requester
-	}
-	return 0
-}
-
-func (x *ClockReading) GetAuthor() uint32 {
-	if x != nil {
-		return x.Author
-	}
-	return 0
-}
-
-func (x *ClockReading) GetUnixMicroseconds() int64 {
-	if x != nil {
-		return x.UnixMicroseconds
-	}
-	return 0
-}
-
-func (x *ClockReading) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
-func (x *ClockReading) GetHistory() []byte {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
 var File_mesh_proto protoreflect.FileDescriptor
 
 const file_mesh_proto_rawDesc = "" +
@@ -939,7 +735,7 @@ const file_mesh_proto_rawDesc = "" +
 	"\bceremony\x18\x01 \x01(\v2\x18.tuvara.v1.CeremonyFrameH\x00R\bceremony\x120\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x16.tuvara.v1.BeaconFrameH\x00R\x06beacon\x121\n" +
 	"\x06member\x18\b \x01(\v2\x17.tuvara.v1.MemberReportH\x00R\x06memberB\t\n" +
-	"\apayload\"\xab\x04\n" +
+	"\apayload\"\xbd\x03\n" +
 	"\rCeremonyFrame\x12\x1f\n" +
 	"\vceremony_id\x18\x01 \x01(\fR\n" +
 	"ceremonyId\x12/\n" +
@@ -948,11 +744,9 @@ const file_mesh_proto_rawDesc = "" +
 	"\tinventory\x18\x04 \x01(\v2\x14.tuvara.v1.InventoryH\x00R\tinventory\x12>\n" +
 	"\rfetch_request\x18\x05 \x01(\v2\x17.tuvara.v1.FetchRequestH\x00R\ffetchRequest\x12A\n" +
 	"\x0eliveness_check\x18\x06 \x01(\v2\x18.tuvara.v1.LivenessCheckH\x00R\rlivenessCheck\x12>\n" +
-	"\rrelay_request\x18\a \x01(\v2\x17.tuvara.v1.RelayRequestH\x00R\frelayRequest\x128\n" +
-	"\vclock_query\x18\b \x01(\v2\x15.tuvara.v1.ClockQueryH\x00R\n" +
-	"clockQuery\x12>\n" +
-	"\rclock_reading\x18\t \x01(\v2\x17.tuvara.v1.ClockReadingH\x00R\fclockReadingB\t\n" +
-	"\apayload\"\xb3\x01\n" +
+	"\rrelay_request\x18\a \x01(\v2\x17.tuvara.v1.RelayRequestH\x00R\frelayRequestB\t\n" +
+	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\xb3\x01\n" +
 	"\rSignedMessage\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\rR\x06author\x12\x14\n" +
@@ -983,22 +777,7 @@ const file_mesh_proto_rawDesc = "" +
 	"\bis_reply\x18\x01 \x01(\bR\aisReply\x12-\n" +
 	"\x12lacks_announcement\x18\x02 \x01(\bR\x11lacksAnnouncement\"(\n" +
 	"\fRelayRequest\x12\x18\n" +
-	"\aauthors\x18\x01 \x01(\fR\aauthors\"\xa2\x01\n" +
-	"\n" +
-	"ClockQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\trequester\x18\x02 \x01(\rR\trequester\x12\x18\n" +
-	"\amembers\x18\x03 \x01(\fR\amembers\x12%\n" +
-	"\x0ehistory_author\x18\x04 \x01(\rR\rhistoryAuthor\x12\x1f\n" +
-	"\vproxy_limit\x18\x05 \x01(\rR\n" +
-	"proxyLimit\"\xbf\x01\n" +
-	"\fClockReading\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\trequester\x18\x02 \x01(\rR\trequester\x12\x16\n" +
-	"\x06author\x18\x03 \x01(\rR\x06author\x12+\n" +
-	"\x11unix_microseconds\x18\x04 \x01(\x03R\x10unixMicroseconds\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x18\n" +
-	"\ahistory\x18\x06 \x01(\fR\ahistoryB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
+	"\aauthors\x18\x01 \x01(\fR\aauthorsB.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
 var (
 	file_mesh_proto_rawDescOnce sync.Once
@@ -1012,7 +791,7 @@ func file_mesh_proto_rawDescGZIP() []byte {
 	return file_mesh_proto_rawDescData
 }
 
-var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_mesh_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_mesh_proto_goTypes = []any{
 	(*MeshFrame)(nil),        // 0: tuvara.v1.MeshFrame
 	(*CeremonyFrame)(nil),    // 1: tuvara.v1.CeremonyFrame
@@ -1023,28 +802,24 @@ var file_mesh_proto_goTypes = []any{
 	(*FetchRequest)(nil),     // 6: tuvara.v1.FetchRequest
 	(*LivenessCheck)(nil),    // 7: tuvara.v1.LivenessCheck
 	(*RelayRequest)(nil),     // 8: tuvara.v1.RelayRequest
-	(*ClockQuery)(nil),       // 9: tuvara.v1.ClockQuery
-	(*ClockReading)(nil),     // 10: tuvara.v1.ClockReading
-	(*BeaconFrame)(nil),      // 11: tuvara.v1.BeaconFrame
-	(*MemberReport)(nil),     // 12: tuvara.v1.MemberReport
+	(*BeaconFrame)(nil),      // 9: tuvara.v1.BeaconFrame
+	(*MemberReport)(nil),     // 10: tuvara.v1.MemberReport
 }
 var file_mesh_proto_depIdxs = []int32{
 	1,  // 0: tuvara.v1.MeshFrame.ceremony:type_name -> tuvara.v1.CeremonyFrame
-	11, // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
-	12, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
+	9,  // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
+	10, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
 	3,  // 3: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
 	4,  // 4: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
 	5,  // 5: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
 	6,  // 6: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
 	7,  // 7: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
 	8,  // 8: tuvara.v1.CeremonyFrame.relay_request:type_name -> tuvara.v1.RelayRequest
-	9,  // 9: tuvara.v1.CeremonyFrame.clock_query:type_name -> tuvara.v1.ClockQuery
-	10, // 10: tuvara.v1.CeremonyFrame.clock_reading:type_name -> tuvara.v1.ClockReading
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -1066,8 +841,6 @@ func file_mesh_proto_init() {
 		(*CeremonyFrame_FetchRequest)(nil),
 		(*CeremonyFrame_LivenessCheck)(nil),
 		(*CeremonyFrame_RelayRequest)(nil),
-		(*CeremonyFrame_ClockQuery)(nil),
-		(*CeremonyFrame_ClockReading)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1075,7 +848,7 @@ func file_mesh_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mesh_proto_rawDesc), len(file_mesh_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

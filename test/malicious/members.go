@@ -133,9 +133,9 @@ func (m *maliciousMembers) connectMesh(ends link, isReading bool) {
 	m.keepConnected(ends, transport.KindMesh, func(conn *transport.Conn) {
 		m.useCoalition(func() {
 			m.connections[ends] = conn
-			m.coalition.HandleConnection(ends.member, ends.peer, conn.Info().Version)
+			m.coalition.HandleConnection(ends.member, ends.peer, true)
 		})
-		defer m.useCoalition(func() { m.coalition.HandleConnection(ends.member, ends.peer, 0) })
+		defer m.useCoalition(func() { m.coalition.HandleConnection(ends.member, ends.peer, false) })
 		for isReading {
 			payload, err := conn.Receive()
 			if err != nil {

@@ -180,14 +180,6 @@ func (a *Agreement) LockHighestQuorum() {
 	a.lock = selectHigher(a.lock, a.highestQuorum)
 }
 
-// CountRoundsToHighestQuorum returns 1 plus the round of the highest known prevote quorum, or 0 without one.
-func (a *Agreement) CountRoundsToHighestQuorum() uint32 {
-	if a.highestQuorum == nil {
-		return 0
-	}
-	return a.highestQuorum.Round + 1
-}
-
 // GetDecision returns the ballot that has a precommit quorum, if there is one.
 func (a *Agreement) GetDecision() (Ballot, bool) {
 	if a.decision == nil {

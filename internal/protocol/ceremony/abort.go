@@ -1,7 +1,6 @@
 package ceremony
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -14,44 +13,49 @@ const (
 	latenciesPerAbortSync = 16
 )
 
-// abortCheck establishes that an abort, which cannot be taken back, does not rest on this member's view alone. The
-// deadline must have passed on the median clock too, and the member must have had time to reconnect. After that it
-// syncs with at least f others, and with every connected member that answers. So an isolated instance never aborts, nor
-// one that reaches an honest holder of the success certificate or of its own confirmation.
+// abortCheck establishes that an abort, which cannot be taken back, does not rest on a minority's view. After the deadline
+// the member syncs with members that form a majority with it. Any quorum of confirmations overlaps that majority.
+//
+// In protocol versions 1 and 2, malicious members can complete a valid failure certificate from one honest abort. So the
+// member first has the time to reconnect, and also waits for every other connected member that answers.
 type abortCheck struct {
-	isSyncing bool
-	// hasEnoughPeers means that f members are synced, since hasEnoughPeersAt.
-	hasEnoughPeers   bool
-	hasEnoughPeersAt time.Duration
-	isComplete       bool
-	nextCheckAt      time.Duration
+	step abortStep
+	// waitEnd is the monotonic end of the step's wait, or 0.
+	waitEnd time.Duration
 }
+
+type abortStep uint8
+
+const (
+	abortNotDue abortStep = iota
+	abortSyncingMajority
+	abortSyncingRemainder
+	abortPermitted
+)
 
 // hasReasonToAbort holds after the deadline if this member knows of no success, and is sure that it has not confirmed.
 func (g *signingGuard) hasReasonToAbort() bool {
-	return g.isExpiredAt(g.clock.Wall) && g.outcome.summary.MayAbort && g.outcome.success == nil &&
-		!g.hasSigned(KindConfirmation) && !g.outcome.hasConfirmationQuorum() && g.isOnlyVoter()
+	return g.outcome.summary.MayAbort && g.outcome.success == nil && g.isExpired() &&
+		!g.hasSigned(KindConfirmation) && !g.outcome.hasConfirmationQuorum() && g.getRole() == roleVoter
 }
 
 func (g *signingGuard) updateAbortCheck() {
 	check, now := &g.abortCheck, g.clock.Monotonic
-	switch redialEnd := g.clock.stableSince + timing.RedialTime; {
+	switch {
 	case g.isStandby || g.hasSigned(KindAbort) || !g.hasReasonToAbort():
 		*check = abortCheck{}
-	case now < redialEnd:
-		*check = abortCheck{nextCheckAt: redialEnd}
-	case g.memberClocks.isMedianBeforeDeadline(g.clock.Instant):
-		*check = abortCheck{nextCheckAt: now + clockReadInterval}
-	case !check.isSyncing:
-		*check = abortCheck{isSyncing: true}
+	case now < g.clock.getRedialEnd():
+		*check = abortCheck{waitEnd: g.clock.getRedialEnd()}
+	case check.step == abortNotDue:
+		*check = abortCheck{step: abortSyncingMajority}
 		g.sync.Restart()
-	case g.sync.GetSyncedCount() >= g.faultLimit:
-		if !check.hasEnoughPeers {
-			check.hasEnoughPeers = true
-			check.hasEnoughPeersAt = now
-		}
-		check.nextCheckAt = check.hasEnoughPeersAt + abortSyncTimeout + latenciesPerAbortSync*g.peers.getLatency()
-		check.isComplete = !g.sync.HasPendingPeer() || now >= check.nextCheckAt
+	case check.step == abortSyncingMajority && g.sync.GetSyncedCount()+1 >= g.majority:
+		*check = abortCheck{step: abortSyncingRemainder, waitEnd: now + abortSyncTimeout + latenciesPerAbortSync*g.peers.getLatency()}
+	}
+	if check.step == abortSyncingRemainder && (!g.sync.HasPendingPeer() || now >= check.waitEnd) {
+		check.step = abortPermitted
+		// The last reading may predate the connections over which the syncs ran.
+		g.memberClocks.readClocks()
 	}
 }
 
@@ -65,7 +69,7 @@ func (g *signingGuard) updateAbortPermission() {
 		mayAbort = false
 	case g.isStandby || g.outcome.success != nil || g.outcome.failure != nil:
 	case !mayAbort && isEarly:
-		mayAbort = g.sync.GetSyncedCount() >= g.faultLimit && len(g.memberClocks.connectedOffsets) >= g.faultLimit && g.isEarlyOnMedianClock()
+		mayAbort = g.sync.GetSyncedCount() >= g.faultLimit && g.memberClocks.getMedian().peerCount >= g.faultLimit && g.isEarlyOnMedianClock()
 		g.hasGrantedAbort = mayAbort
 	case mayAbort && g.hasGrantedAbort && !isEarly:
 		mayAbort = g.isEarlyOnMedianClock()
@@ -77,14 +81,5 @@ func (g *signingGuard) updateAbortPermission() {
 }
 
 func (g *signingGuard) isEarlyOnMedianClock() bool {
-	offset := computeUpperMedian(g.memberClocks.connectedOffsets)
-	return g.isEarlyProcess(timing.Instant{Wall: g.clock.Wall.Add(offset), Monotonic: g.clock.Monotonic})
-}
-
-// computeUpperMedian returns the median of the members' clock offsets and of the own one, which is 0. An even count has the
-// later clock, so that half of the clocks cannot make an event look earlier than ceremony_start.
-func computeUpperMedian(memberOffsets []time.Duration) time.Duration {
-	offsets := append([]time.Duration{0}, memberOffsets...)
-	slices.Sort(offsets)
-	return offsets[len(offsets)/2]
+	return g.isEarlyProcess(timing.Instant{Wall: g.clock.Wall.Add(g.memberClocks.getMedian().later), Monotonic: g.clock.Monotonic})
 }

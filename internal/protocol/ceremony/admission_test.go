@@ -218,8 +218,8 @@ func TestOnlyReportOfBlockedAuthorIsAdmitted(t *testing.T) {
 
 func TestMembersPresentAtDeadlineOutlastReconnectionAndRestart(t *testing.T) {
 	f := newFixture(t)
-	f.HandleConnection(f.clock.Instant, 3, 0)
-	f.HandleConnection(f.clock.Instant, 4, 0)
+	f.HandleConnection(f.clock.Instant, 3, false)
+	f.HandleConnection(f.clock.Instant, 4, false)
 	f.runUntil(testDeadline)
 	expected := f.Status().Members
 	f.restart(testDeadline)
@@ -235,7 +235,7 @@ func TestLaterProcessTakesPresenceFromAborts(t *testing.T) {
 	f := newFixture(t)
 	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}), f.signAs(3, Message{Kind: KindAbort}))
 	f.restart(testDeadline.Add(time.Hour))
-	f.HandleConnection(f.clock.Instant, 3, 0)
+	f.HandleConnection(f.clock.Instant, 3, false)
 	f.runUntil(testDeadline.Add(time.Hour + time.Minute))
 	if progress := f.Status().ProgressAtEnd; !progress[2].Connected || progress[3].Connected {
 		t.Errorf("the progress at the end is %+v, expected that member 3 was present and member 4 was not", progress)
@@ -245,12 +245,12 @@ func TestLaterProcessTakesPresenceFromAborts(t *testing.T) {
 // A retired epoch has no periodic event that would record it.
 func TestRetiredEpochRecordsProgressAtEnd(t *testing.T) {
 	f := newFixture(t)
-	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}), f.signAs(3, Message{Kind: KindAbort}))
+	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}), f.signAs(3, Message{Kind: KindAbort}), f.signAs(4, Message{Kind: KindAbort}))
 	delete(f.records, summaryKey)
 	f.restart(testDeadline.Add(time.Hour))
 	f.SetRetired(true)
 	for member := 2; member <= f.memberCount; member++ {
-		f.HandleConnection(f.clock.Instant, member, 0)
+		f.HandleConnection(f.clock.Instant, member, false)
 	}
 	for range 10 {
 		if f.clock.wakeAt.IsArmed() {

@@ -6,8 +6,8 @@
 //
 // A Ceremony passes each event to its parts, which own the state: publisher what to sign, signingGuard whether signing is
 // safe, admission what enters the transcript, a stageState when to agree and on what, verification the burns, outcome the
-// key and the certificates, peerTable who answers, relayTable the detours around missing links, clockRelay the clocks
-// and histories behind them, and package transcriptsync the repair of missed messages.
+// key and the certificates, peerTable who answers, relayTable the detours around missing links, and
+// package transcriptsync the repair of missed messages.
 //
 // Invariants, if the caller follows the contract of Output:
 //   - The member never signs two conflicting messages, and never both a confirmation and an abort.
@@ -50,17 +50,16 @@ type Config struct {
 	JobLimit int
 	// StartedAt is the monotonic time at which this process started or last left standby.
 	StartedAt time.Duration
-	// GetClockOffset returns a connected member's wall clock minus this node's as of now, if it is known. It may be nil.
+	// GetClockOffset returns a connected member's wall clock minus this node's as of now, if it is known. It must not take a
+	// late heartbeat for a clock that is behind. It may be nil.
 	GetClockOffset func(member int) (time.Duration, bool)
-	// GetConfirmedClockOffset does the same, but never takes a late heartbeat for a clock that is behind. It defaults to GetClockOffset.
-	GetConfirmedClockOffset func(member int) (time.Duration, bool)
 	// IsBacklogged reports whether the send queue to a member is so long that its requests get no answer. It may be nil.
 	IsBacklogged func(member int) bool
 	// ReportsMissingAnnouncement reports whether a connected member would answer a liveness check even without this
 	// ceremony's announcement. It may be nil.
 	ReportsMissingAnnouncement func(member int) bool
-	// GetVotingRight returns this data directory's permission to vote. If it is nil, the directory is the validator's only one.
-	GetVotingRight func() standby.VotingRight
+	// GetTenure returns what this data directory was to its validator at announcedAt. If it is nil, it was the active one.
+	GetTenure func(announcedAt time.Time) standby.Tenure
 	// IsArchived means that the epoch is pruned or cancelled, or that the caller only reads it. The records then
 	// need not include the transcript. The ceremony reports its result and adopts certificates, but never signs,
 	// verifies or sends.
@@ -69,8 +68,6 @@ type Config struct {
 	VerifySignature func(publicKey ed25519.PublicKey, message, signature []byte) bool
 	// RunCheck defaults to VerifyJob.Run, and can be memoized likewise.
 	RunCheck func(VerifyJob) VerifyResult
-	// IgnoresForeignVotes is for a simulated malicious member, which signs further votes beside this state machine.
-	IgnoresForeignVotes bool
 	// Dealing is the body of this member's dealing, which is deterministic. If it is nil, the ceremony computes it.
 	Dealing []byte
 }
@@ -112,7 +109,6 @@ type Ceremony struct {
 	guard             *signingGuard
 	publisher         *publisher
 	relays            *relayTable
-	clockRelay        *clockRelay
 	peers             *peerTable
 	transcript        *transcript
 	admission         *admission
@@ -125,7 +121,6 @@ type Ceremony struct {
 	isShareDeferred     bool
 	isRetired           bool
 	storedEvidenceCount int
-	surplusKeys         []string
 }
 
 // New restores a ceremony from the records that earlier outputs stored, if any. The caller then calls HandleTimer,
@@ -149,14 +144,8 @@ func New(config Config, records []Record) (*Ceremony, error) {
 	c.guard = &signingGuard{
 		committee: committee, clock: &c.clock, peers: c.peers, transcript: c.transcript, sync: c.sync, outcome: c.outcome,
 		dealings: c.dealings, reports: c.reports,
-		memberClocks: newMemberClocks(committee, config), startedAt: config.StartedAt,
+		memberClocks: newMemberClocks(c.peers, config.GetClockOffset), getTenure: config.GetTenure, startedAt: config.StartedAt,
 	}
-	c.clockRelay = &clockRelay{
-		committee: committee, key: config.Key, peers: c.peers, guard: c.guard, clocks: c.guard.memberClocks, outbox: &c.outbox,
-		queries: map[int]*clockQuery{},
-	}
-	c.guard.getVotingRight = config.GetVotingRight
-	c.guard.ignoresForeignVotes = config.IgnoresForeignVotes
 	c.publisher = &publisher{
 		committee: committee, key: config.Key, clock: &c.clock, guard: c.guard, transcript: c.transcript,
 		dealings: c.dealings, reports: c.reports, verification: c.verification, outcome: c.outcome, outbox: &c.outbox,
@@ -243,9 +232,6 @@ func (c *Ceremony) setClock(now timing.Instant) {
 	if isFirstEvent {
 		c.peers.extendRedialGrace()
 	}
-	if c.guard.memberClocks.isOutdated(&c.clock) {
-		c.guard.readMemberClocks()
-	}
 	c.sync.SetTime(now.Monotonic, c.peers.getLatency())
 }
 
@@ -270,14 +256,17 @@ func (c *Ceremony) takeOutput() Output {
 func (c *Ceremony) computeWakeTime() timing.Deadline {
 	var wake timing.Deadline
 	if c.Certificate() == nil {
-		c.clock.addWallDeadlines(&wake, c.committee.announcement.CeremonyStart, c.committee.announcement.CeremonyDeadline)
+		deadline := c.committee.announcement.CeremonyDeadline
+		c.clock.addWallDeadlines(&wake, c.committee.announcement.CeremonyStart, deadline, deadline.Add(-c.GetClockCorrection()))
 	}
 	if c.isParticipant() {
 		c.sync.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
-		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.nextCheckAt, c.relays.update.GetTime(), c.clockRelay.nextQuery.GetTime(),
-			c.clockRelay.proxy.wake.GetTime(), c.computeProgressRecordTime())
+		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.waitEnd, c.relays.update.GetTime(), c.computeProgressRecordTime())
+		if c.guard.isCatchingUp() {
+			wake.ArmByNext(c.clock.Monotonic, c.clock.getRedialEnd())
+		}
 	}
 	if wake.GetTime() == never {
 		wake.Stop()

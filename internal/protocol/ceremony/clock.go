@@ -20,8 +20,6 @@ type clockState struct {
 	timing.Instant
 	// stableSince is the monotonic time of the first event, or of the last pause or step of the wall clock.
 	stableSince time.Duration
-	// stepSettlesAt is timing.RedialTime after the last step of the wall clock.
-	stepSettlesAt time.Duration
 	// wakeAt is the last Output.WakeAt.
 	wakeAt        timing.Deadline
 	lag           timing.LagMeter
@@ -39,13 +37,11 @@ func (s *clockState) setTime(now timing.Instant) {
 	if isStepped || isPaused {
 		s.stableSince = now.Monotonic
 	}
-	if isStepped && !s.Wall.IsZero() {
-		s.stepSettlesAt = now.Monotonic + timing.RedialTime
-	}
 	s.Instant = now
 }
 
-func (s *clockState) hasJustStepped() bool { return s.Monotonic < s.stepSettlesAt }
+// getRedialEnd returns when this process has had the time to connect to every member that it can reach.
+func (s *clockState) getRedialEnd() time.Duration { return s.stableSince + timing.RedialTime }
 
 // getLocalLatency returns the delay that this machine adds to a message.
 func (s *clockState) getLocalLatency() time.Duration {

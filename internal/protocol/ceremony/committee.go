@@ -24,6 +24,8 @@ type committee struct {
 	// self is 0 on a node that is not a member.
 	self                            int
 	memberCount, quorum, faultLimit int
+	// majority is the number of aborts in a failure certificate that this node assembles.
+	majority int
 }
 
 func newCommittee(config Config) (*committee, error) {
@@ -31,6 +33,7 @@ func newCommittee(config Config) (*committee, error) {
 	c := &committee{
 		announcement: announcement, id: announcement.CeremonyID(config.ChainID), self: announcement.ShareIndex(config.Key.Validator().ID),
 		memberCount: len(announcement.Members), quorum: announcement.Quorum(), faultLimit: announcement.FaultLimit(),
+		majority: len(announcement.Members)/2 + 1,
 	}
 	encryptionKeys := make([][48]byte, c.memberCount)
 	for index, member := range announcement.Members {

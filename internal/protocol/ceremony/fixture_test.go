@@ -70,7 +70,7 @@ func (f *fixture) restart(now time.Time) {
 	}
 	f.committee = f.Ceremony.committee
 	for member := 2; member <= f.memberCount; member++ {
-		f.storeOutput(f.HandleConnection(toInstant(now), member, relayWireVersion))
+		f.storeOutput(f.HandleConnection(toInstant(now), member, true))
 	}
 }
 

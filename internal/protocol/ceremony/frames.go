@@ -13,12 +13,11 @@ import (
 // maxFetchReplySize bounds what a slow reader can pin in its send queue.
 const maxFetchReplySize = 500 << 10
 
-// HandleConnection reports that the connection to a member opened, was replaced, or closed. version is the
-// connection's wire version, or 0 if it closed.
-func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Output {
+// HandleConnection reports that the connection to a member opened or was replaced, or that it closed.
+func (c *Ceremony) HandleConnection(now timing.Instant, member int, isConnected bool) Output {
 	c.setClock(now)
 	if c.isPeer(member) {
-		isFirstConnection := version != 0 && !c.peers.states[member].wasConnected
+		isFirstConnection := isConnected && !c.peers.states[member].wasConnected
 		if isFirstConnection && c.guard.hasSigned(KindDealing) && !c.guard.hasEarlierSigner && !c.dealings.isComplete() && !c.guard.isStandby {
 			// The announcement came so late that this member dealt before its mesh had formed.
 			c.outbox.sendMessages([]int{member}, c.transcript.listByAuthor(KindDealing, c.committee.self))
@@ -29,11 +28,10 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member, version int) Out
 		if isFirstConnection && !c.dealings.items.hasQuorum {
 			c.peers.extendRedialGrace()
 		}
-		c.peers.setConnection(member, version)
-		c.guard.memberClocks.hasConnectionChange = true
+		c.peers.setConnection(member, isConnected)
 		c.relays.resetPeer(member)
-		c.sync.SetConnection(member, version != 0)
-		if c.selectSyncRate() != noSync || c.guard.abortCheck.isSyncing {
+		c.sync.SetConnection(member, isConnected)
+		if c.selectSyncRate() != noSync || c.guard.abortCheck.step != abortNotDue {
 			c.sync.QueuePass(member)
 		}
 	}
@@ -88,10 +86,6 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 		return c.answerFetch(sender, payload.FetchRequest)
 	case *wire.CeremonyFrame_RelayRequest:
 		return 0, c.relays.handleRequest(sender, payload.RelayRequest)
-	case *wire.CeremonyFrame_ClockQuery:
-		return c.clockRelay.handleQuery(sender, payload.ClockQuery, c.guard.isStandby)
-	case *wire.CeremonyFrame_ClockReading:
-		return c.clockRelay.handleReading(sender, payload.ClockReading), nil
 	case *wire.CeremonyFrame_LivenessCheck:
 		if payload.LivenessCheck.GetIsReply() {
 			c.peers.recordReply(sender)
@@ -99,7 +93,6 @@ func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Du
 			c.peers.answerCheck(sender)
 		}
 	}
-	// Any other payload belongs to a later version.
 	return 0, nil
 }
 

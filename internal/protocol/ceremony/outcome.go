@@ -250,8 +250,8 @@ func (o *outcome) buildCertificate() *chain.Certificate {
 	case len(confirmations) >= o.quorum:
 		signers = confirmations[:o.quorum]
 		certificate = o.buildUnsignedSuccess()
-	case o.failure == nil && len(aborts) > o.faultLimit:
-		signers, certificate = aborts[:o.faultLimit+1], &chain.Certificate{Outcome: chain.OutcomeFailure}
+	case o.failure == nil && len(aborts) >= o.majority:
+		signers, certificate = aborts[:o.majority], &chain.Certificate{Outcome: chain.OutcomeFailure}
 	default:
 		return nil
 	}

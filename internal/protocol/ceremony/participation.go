@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -74,7 +73,7 @@ func (c *Ceremony) computeProgressRecordTime() time.Duration {
 	case !c.hasEndedWithoutKey() || c.outcome.summary.PresentAtEnd != nil:
 		return never
 	case c.guard.isCatchingUp() || !c.hasObservedEnd():
-		return c.clock.stableSince + timing.RedialTime
+		return c.clock.getRedialEnd()
 	default:
 		return c.clock.stableSince + failureTimeout
 	}
@@ -94,11 +93,11 @@ func (c *Ceremony) recordProgressAtEnd() {
 	c.outbox.output.MustSync = true
 }
 
-// hasObservedEnd reports whether this process has taken part since before the deadline, and has caught up or had the time to.
+// hasObservedEnd reports whether this process has taken part since before the deadline, and had caught up by then or had the time to.
 func (c *Ceremony) hasObservedEnd() bool {
-	observingSince := c.clock.stableSince
-	if c.guard.isCatchingUp() {
-		observingSince += timing.RedialTime
+	observingSince := c.clock.getRedialEnd()
+	if !c.guard.isCatchingUp() {
+		observingSince = min(observingSince, max(c.clock.stableSince, c.guard.caughtUpAt))
 	}
 	return c.isParticipant() && !c.guard.isStandby && observingSince < c.clock.Monotonic &&
 		c.clock.ConvertToWall(observingSince).Add(c.GetClockCorrection()).Before(c.committee.announcement.CeremonyDeadline)
@@ -140,18 +139,8 @@ func (o *outcome) listProgressAtEnd() []api.MemberProgress {
 	if o.summary.PresentAtEnd == nil {
 		return nil
 	}
-	return o.listProgress(o.summary.PresentAtEnd, o.summary.DealtAtEnd, o.summary.ReportedAtEnd, o.summary.ConfirmedAtEnd)
-}
-
-func (c *Ceremony) listProgressAfterAbort() []api.MemberProgress {
-	summary := c.outcome.summary
-	if c.HasProgressAtEnd() || !c.outcome.hasSyncedForAbort() {
-		return nil
-	}
-	return c.outcome.listProgress(c.selectPresentAtEnd(), summary.Dealt, summary.Reported, summary.Confirmed)
-}
-
-func (o *outcome) listProgress(present, dealt, reported, confirmed memberBitmap) []api.MemberProgress {
+	present, dealt := memberBitmap(o.summary.PresentAtEnd), memberBitmap(o.summary.DealtAtEnd)
+	reported, confirmed := memberBitmap(o.summary.ReportedAtEnd), memberBitmap(o.summary.ConfirmedAtEnd)
 	members := make([]api.MemberProgress, o.memberCount)
 	for index := range members {
 		member := index + 1

@@ -50,28 +50,6 @@ func TestLaterProcessInfersNoAbsenceFromMissingAbort(t *testing.T) {
 	}
 }
 
-func TestOnlyAbortOfThisDirectoryReplacesProgressAtEnd(t *testing.T) {
-	for _, hasSigned := range []bool{false, true} {
-		f := newFixture(t)
-		if hasSigned {
-			f.acceptOwnMessage(f.signAs(1, Message{Kind: KindAbort}))
-		}
-		f.storeAbortPermission()
-		f.config.IsArchived = true
-		f.restart(testDeadline.Add(time.Hour))
-		if progress := f.Status().ProgressAfterAbort; (progress != nil) != hasSigned {
-			t.Errorf("hasSigned is %t, and the progress %+v", hasSigned, progress)
-		}
-		f.config.IsArchived = false
-		f.restart(testDeadline.Add(time.Hour))
-		f.deliverFailure(1, 2)
-		f.restart(testDeadline.Add(time.Hour))
-		if progress := f.Status().ProgressAfterAbort; (progress != nil) != hasSigned {
-			t.Errorf("hasSigned is %t, and the progress after the certificate %+v", hasSigned, progress)
-		}
-	}
-}
-
 func TestCancellationRecordsProgressOfRunningMember(t *testing.T) {
 	f := newFixture(t)
 	expected := f.Status().Members

@@ -28,9 +28,6 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-// relayWireVersion is the first wire version with RelayRequest.
-const relayWireVersion = 3
-
 // peerTable is the failure detector: it knows which members are connected and answer, and how fast. A wrong suspicion
 // can cost a member its turn or its item's inclusion, but never affects safety.
 type peerTable struct {
@@ -50,9 +47,9 @@ type peerTable struct {
 }
 
 type peerState struct {
-	orderIndex int
-	// version is the connection's wire version, or 0 without one. hasSentFrame also refers to that connection.
-	version                    int
+	orderIndex  int
+	isConnected bool
+	// hasSentFrame refers to the current connection.
 	hasSentFrame, wasConnected bool
 	// connectedAt is when the last connection opened. disconnectedAt is when a connection closed on which the member was not silent.
 	connectedAt, disconnectedAt time.Duration
@@ -115,17 +112,20 @@ func (t *peerTable) extendRedialGrace() {
 	t.meshGrewAt = t.clock.Monotonic
 }
 
-func (t *peerTable) setConnection(member, version int) {
+func (t *peerTable) setConnection(member int, isConnected bool) {
 	state := &t.states[member]
-	if version == 0 && t.isResponsive(member) {
+	if !isConnected && t.isResponsive(member) {
 		state.disconnectedAt = t.clock.Monotonic
 	}
-	if version != 0 {
+	if state.isConnected {
+		t.connectedCount--
+	}
+	if isConnected {
+		t.connectedCount++
 		state.wasConnected = true
 		state.connectedAt = t.clock.Monotonic
 	}
-	t.connectedCount += min(version, 1) - min(state.version, 1)
-	state.version = version
+	state.isConnected = isConnected
 	state.hasSentFrame = false
 	state.hasOpenCheck = false
 }
@@ -155,7 +155,7 @@ func (t *peerTable) recordFrame(member int) {
 }
 
 func (t *peerTable) isConnected(member int) bool {
-	return t.states[member].version != 0
+	return t.states[member].isConnected
 }
 
 func (t *peerTable) isConnectedSince(member int, since time.Duration) bool {
@@ -171,7 +171,7 @@ func (t *peerTable) isResponsive(member int) bool {
 }
 
 func (t *peerTable) canRelay(member int) bool {
-	return t.states[member].version >= relayWireVersion && t.states[member].hasSentFrame
+	return t.isConnected(member) && t.states[member].hasSentFrame
 }
 
 // listRelays returns the first relayCount peers of the secret order that can relay.
@@ -183,7 +183,7 @@ func (t *peerTable) listRelays() []int {
 // computeFailureTime returns when a member counts as failed, unless it connects or answers.
 func (t *peerTable) computeFailureTime(member int) time.Duration {
 	switch state := &t.states[member]; {
-	case member != t.self && state.version == 0:
+	case member != t.self && !state.isConnected:
 		return max(t.meshGrewAt, state.disconnectedAt) + failureTimeout + 2*t.getLatency()
 	case state.lacksAnnouncement && state.hasOpenCheck:
 		return min(state.checkedAt+t.getHopTime()+failureTimeout, state.announcementDeadline)
@@ -199,7 +199,7 @@ func (t *peerTable) computeFailureTime(member int) time.Duration {
 // computeSuspicionTime returns when a member loses its turn as a scheduled proposer, unless it answers.
 func (t *peerTable) computeSuspicionTime(member int) time.Duration {
 	switch state := &t.states[member]; {
-	case member != t.self && state.version == 0:
+	case member != t.self && !state.isConnected:
 		return 0
 	case state.hasOpenCheck:
 		return state.checkedAt + 2*t.getHopTime()

@@ -27,7 +27,7 @@ func (f *fixture) answerLivenessChecks(delay time.Duration, members ...int) {
 func TestFMembersCannotRaiseRoundTripOnIncompleteMesh(t *testing.T) {
 	const honestRoundTrip = 200 * time.Millisecond
 	f := newFixtureOfSize(t, 7)
-	f.HandleConnection(f.clock.Instant, 2, 0)
+	f.HandleConnection(f.clock.Instant, 2, false)
 	for range 3 {
 		f.peers.measureRoundTrip()
 		f.answerLivenessChecks(honestRoundTrip, 3, 4, 5)
@@ -70,10 +70,10 @@ func TestMemberAsksRelaysOnlyWhileLinkIsMissing(t *testing.T) {
 		f.finishSync(member)
 	}
 	for _, test := range []struct {
-		version  int
-		expected []byte
-	}{{0, []byte{0b10}}, {relayWireVersion, nil}} {
-		f.HandleConnection(f.clock.Instant, 2, test.version)
+		isConnected bool
+		expected    []byte
+	}{{false, []byte{0b10}}, {true, nil}} {
+		f.HandleConnection(f.clock.Instant, 2, test.isConnected)
 		count := 0
 		for _, envelope := range f.runUntil(f.clock.Wall.Add(time.Second)).Envelopes {
 			if request := envelope.Frame.GetRelayRequest(); request != nil && bytes.Equal(request.GetAuthors(), test.expected) {

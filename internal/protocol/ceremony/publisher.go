@@ -115,13 +115,7 @@ func (p *publisher) revealShares() {
 }
 
 func (p *publisher) confirmOrAbort() {
-	summary := p.outcome.summary
-	isConfirmationDue := summary.Share != nil && !p.guard.hasSigned(KindConfirmation) && p.guard.canSign(KindConfirmation)
-	if isConfirmationDue || p.guard.abortCheck.isSyncing {
-		// Neither message can be taken back, so it must not rest on outdated clocks.
-		p.guard.readMemberClocks()
-	}
-	if isConfirmationDue {
+	if summary := p.outcome.summary; summary.Share != nil {
 		p.sign(Message{Kind: KindConfirmation, Subject: chain.Hash(summary.ResultDigest)})
 	}
 	p.guard.updateAbortCheck()

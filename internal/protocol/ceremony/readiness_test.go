@@ -16,7 +16,7 @@ func newWaitingFixture(t *testing.T, unconnected ...int) *fixture {
 		f.finishSync(member)
 	}
 	for _, member := range unconnected {
-		f.HandleConnection(f.clock.Instant, member, 0)
+		f.HandleConnection(f.clock.Instant, member, false)
 		f.peers.states[member].wasConnected = false
 	}
 	f.deliverFromQuorum(Message{Kind: KindDealing})
@@ -48,7 +48,7 @@ func TestDealerThatLacksAnnouncementAndFallsSilentLosesItsGrace(t *testing.T) {
 func TestReturningDealerDoesNotRenewWaitForOthers(t *testing.T) {
 	f := newWaitingFixture(t, 6, 7)
 	f.runUntil(testStart.Add(time.Second))
-	f.HandleConnection(f.clock.Instant, 6, relayWireVersion)
+	f.HandleConnection(f.clock.Instant, 6, true)
 	f.deliverMessages(f.signAs(6, Message{Kind: KindDealing}))
 	f.expectReadinessAt(failureTimeout)
 }
@@ -62,7 +62,7 @@ func TestPrevotesOfFPlusOneMembersEndOnlyWaitForReturnedDealers(t *testing.T) {
 		f := newWaitingFixture(t, test.returned...)
 		f.runUntil(testStart.Add(time.Second))
 		for _, member := range test.returned {
-			f.HandleConnection(f.clock.Instant, member, relayWireVersion)
+			f.HandleConnection(f.clock.Instant, member, true)
 		}
 		prevote := Message{Kind: KindPrevote, Stage: StageDealings}
 		if test.isHeld {

@@ -152,7 +152,7 @@ func (c *Ceremony) restoreMessages(messages []storedMessage) error {
 		switch {
 		case stored.Hash == lastAdopted:
 		case stored.Kind == KindProposal && len(c.transcript.listVariants(stored.Message)) > maxViolations:
-			c.surplusKeys = append(c.surplusKeys, stored.key)
+			// An old database can hold any number of variants.
 		case stored.verdict != verdictUnchecked && c.transcript.find(KindDealing, stored.Subject) == nil:
 			return fmt.Errorf("dealing %s of a stored complaint is missing", stored.Subject)
 		default:
@@ -161,14 +161,6 @@ func (c *Ceremony) restoreMessages(messages []storedMessage) error {
 		}
 	}
 	return nil
-}
-
-// TakeSurplusKeys returns, once, the keys of the records that New skipped because they exceed the limit on a proposal's
-// variants. A database of the third release can hold any number of them. The caller may delete them at any time.
-func (c *Ceremony) TakeSurplusKeys() []string {
-	keys := c.surplusKeys
-	c.surplusKeys = nil
-	return keys
 }
 
 func (c *committee) decodeStoredMessage(data []byte) (*Message, error) {

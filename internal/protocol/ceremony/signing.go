@@ -6,6 +6,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/timing"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // signingGuard knows whether this process may sign: what time it is, and whether another process may have signed for
@@ -20,19 +21,18 @@ type signingGuard struct {
 	dealings, reports *stageState
 
 	memberClocks *memberClocks
-	// getVotingRight may be nil.
-	getVotingRight      func() standby.VotingRight
-	ignoresForeignVotes bool
+	// getTenure may be nil.
+	getTenure func(announcedAt time.Time) standby.Tenure
 	// startedAt is the monotonic time at which this process started or last left standby.
 	startedAt time.Duration
 	isStandby bool
 	// hasEarlierSigner means that another process may have signed for this member, whatever the clock says.
 	hasEarlierSigner bool
-	// hasIncompleteDisk means that such a process did not use this disk.
+	// hasIncompleteDisk means that such a process has voted, and did not use this disk.
 	hasIncompleteDisk bool
 	isCaughtUp        bool
-	// witnesses holds the members whose signed history counts as a sync.
-	witnesses  memberBitmap
+	// caughtUpAt is the monotonic time at which the last catch-up ended, or 0.
+	caughtUpAt time.Duration
 	abortCheck abortCheck
 	// hasGrantedAbort means that this process has set may_abort in the summary.
 	hasGrantedAbort bool
@@ -44,9 +44,8 @@ func (g *signingGuard) setStandby(isStandby bool) {
 		g.startedAt = g.clock.Monotonic
 		g.clock.stableSince = g.clock.Monotonic
 		g.hasEarlierSigner = g.hasEarlierSigner || g.isStarted()
-		g.hasIncompleteDisk = g.hasEarlierSigner
+		g.hasGrantedAbort = false
 		g.isCaughtUp = false
-		g.witnesses = nil
 		g.peers.extendRedialGrace()
 		g.sync.Restart()
 	}
@@ -63,18 +62,13 @@ func (g *signingGuard) recordEarlierSignature() {
 	g.hasEarlierSigner = true
 }
 
-// recordForeignSignature notes an own message that this disk lacked. Where one vote is missing, more may be, and no
-// number of syncs is certain to find them all.
+// recordForeignSignature notes an own message that this disk lacked. A spare signs the deterministic kinds too. A
+// vote proves that this disk may also lack a confirmation.
 func (g *signingGuard) recordForeignSignature(message *Message) {
-	g.hasIncompleteDisk = true
-	if _, isVote := message.toStatement(); isVote && !g.ignoresForeignVotes && !g.outcome.summary.HasForeignVote {
-		g.outcome.summary.HasForeignVote = true
-		g.outcome.isDirty = true
+	g.setPrecedence(wire.Precedence_PRECEDENCE_LATER)
+	if _, isVote := message.toStatement(); isVote {
+		g.hasIncompleteDisk = true
 	}
-}
-
-func (g *signingGuard) readMemberClocks() {
-	g.memberClocks.readClocks(g.clock, g.peers.listConnected())
 }
 
 // canSign is the one place that decides whether signing a kind of message is safe now.
@@ -83,8 +77,9 @@ func (g *signingGuard) canSign(kind Kind) bool {
 		return false
 	}
 	if kind == KindDealing {
-		// A dealing is deterministic, so a lost disk cannot make it conflict.
-		return !g.isExpired()
+		// A dealing is deterministic, so a lost disk cannot make it conflict. A directory that must prove to be the first
+		// looks for an earlier one's dealing, which it could not tell from its own afterwards.
+		return !g.isExpired() && (!g.isCatchingUp() || g.getRole() != roleUndecided)
 	}
 	if g.isCatchingUp() {
 		return false
@@ -94,47 +89,34 @@ func (g *signingGuard) canSign(kind Kind) bool {
 		// A member may return for its share at any time.
 		return true
 	case KindAbort:
-		return g.abortCheck.isComplete && g.hasReasonToAbort()
+		return g.abortCheck.step == abortPermitted && g.hasReasonToAbort()
 	case KindReport:
 		return !g.isExpired()
 	case KindConfirmation:
-		// It conflicts only with an abort.
-		return !g.isExpired() && g.hasRightSinceBeforeDeadline() && g.memberClocks.permitsConfirmation(g.clock)
+		return !g.isExpired() && g.getRole() == roleVoter
 	default:
 		// After a success the transcript may have been pruned, with this member's votes.
-		return !g.isExpired() && g.isOnlyVoter() && g.outcome.success == nil
+		return !g.isExpired() && g.getRole() == roleVoter && g.outcome.success == nil
 	}
-}
-
-func (g *signingGuard) readVotingRight() standby.VotingRight {
-	if g.getVotingRight == nil {
-		return standby.VotingRight{State: standby.RightHeld}
-	}
-	return g.getVotingRight()
-}
-
-// isOnlyVoter reports whether no other data directory has voted or can vote for this member in this ceremony.
-func (g *signingGuard) isOnlyVoter() bool {
-	right := g.readVotingRight()
-	if right.State != standby.RightHeld || g.outcome.summary.HasForeignVote {
-		return false
-	}
-	return right.Since.IsZero() || g.memberClocks.isLagBelow(g.announcement.CeremonyStart.Sub(right.Since))
-}
-
-// hasRightSinceBeforeDeadline reports whether no other data directory has aborted or can abort for this member.
-func (g *signingGuard) hasRightSinceBeforeDeadline() bool {
-	right := g.readVotingRight()
-	return right.State == standby.RightHeld && (right.Since.IsZero() || g.memberClocks.isBeforeDeadline(right.Since))
 }
 
 func (g *signingGuard) hasSigned(kind Kind) bool {
 	return g.transcript.hasMessage(kind, g.self)
 }
 
-// isExpired reports whether this member has stopped working towards a key. It uses the corrected clock.
+// isExpired reports whether the deadline has passed on the own clock and on the median, so that this member has stopped
+// working towards a key. Other members' clocks can thus postpone the deadline, but never advance it.
 func (g *signingGuard) isExpired() bool {
-	return g.isExpiredAt(g.clock.Wall.Add(g.memberClocks.correction))
+	return g.isExpiredAt(g.clock.Wall.Add(g.getClockCorrection()))
+}
+
+// getClockCorrection returns how far the median is behind the own clock, as a negative offset. It reads no clock
+// before the own one has reached the deadline.
+func (g *signingGuard) getClockCorrection() time.Duration {
+	if g.clock.Wall.Before(g.announcement.CeremonyDeadline) {
+		return 0
+	}
+	return min(0, g.memberClocks.getMedian().earlier)
 }
 
 // isExpiredAt stays true after an abort, even if the clock steps back.
@@ -160,9 +142,17 @@ func (g *signingGuard) isCatchingUp() bool {
 func (g *signingGuard) updateCatchUp() {
 	// If the ceremony has started before this clock says so, the clock cannot show that this process predates it.
 	g.hasEarlierSigner = g.hasEarlierSigner || (g.isStarted() && g.clock.Wall.Before(g.announcement.CeremonyStart))
-	if g.isCatchingUp() && !g.isStandby && g.countCatchUpSources() > g.faultLimit {
+	if g.isCatchingUp() && !g.isStandby && g.hasSyncedForCatchUp() {
 		g.isCaughtUp = true
+		g.caughtUpAt = g.clock.Monotonic
 		g.dealings.agreement.LockHighestQuorum()
 		g.reports.agreement.LockHighestQuorum()
 	}
+}
+
+// hasSyncedForCatchUp holds after syncs with f+1 members, of which one is honest. A member with fewer links makes do with
+// all connected members that answer, once it has had the time to connect to others.
+func (g *signingGuard) hasSyncedForCatchUp() bool {
+	syncedCount := g.sync.GetSyncedCount()
+	return syncedCount > g.faultLimit || (syncedCount > 0 && g.clock.Monotonic >= g.clock.getRedialEnd() && !g.sync.HasPendingPeer())
 }

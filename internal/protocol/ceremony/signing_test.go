@@ -44,16 +44,68 @@ func (f *fixture) setPeerClockOffset(offset time.Duration) {
 	f.runUntil(f.clock.Wall.Add(clockReadInterval))
 }
 
-func TestRestartedMemberAbortsOnlyAfterCatchUp(t *testing.T) {
+func TestRestartedMemberAbortsOnlyAfterSyncWithMajority(t *testing.T) {
+	for memberCount, peers := range map[int][]int{4: {2, 3}, 6: {2, 3, 4}, 7: {2, 3, 4}} {
+		f := newFixtureOfSize(t, memberCount)
+		f.runWithAnswers(testStart.Add(time.Second), peers...)
+		f.restart(testDeadline)
+		f.runWithAnswers(testDeadline.Add(time.Hour), peers[1:]...)
+		f.requireAbort(false, "synced with one member fewer than a majority")
+		f.runWithAnswers(testDeadline.Add(time.Hour+3*time.Minute), peers...)
+		f.requireAbort(true, "synced with a majority")
+	}
+}
+
+func TestFailureCertificateIsAssembledFromMajority(t *testing.T) {
+	for _, memberCount := range []int{4, 5, 6, 7, 10} {
+		f := newFixtureOfSize(t, memberCount)
+		for count := 1; count < memberCount; count++ {
+			f.deliverMessages(f.signAs(1+count, Message{Kind: KindAbort}))
+			if hasFailed := f.State() == api.StateFailed; hasFailed != (2*count > memberCount) {
+				t.Errorf("state is %s with the aborts of %d of %d members", f.State(), count, memberCount)
+			}
+		}
+		if count := len(f.Certificate().Signatures); count != memberCount/2+1 {
+			t.Errorf("the certificate has %d signatures of %d members, expected a majority", count, memberCount)
+		}
+	}
+}
+
+func TestFailureCertificateWithFPlusOneAbortsIsAdopted(t *testing.T) {
+	for _, version := range []uint32{chain.ProtocolVersion, chain.ProtocolVersion2} {
+		f := newVersionedFixture(t, 7, version)
+		f.deliverFailure(2, 3, 4)
+		f.restart(testDeadline)
+		if status := f.Status(); status.State != api.StateFailed || !strings.Contains(status.Reason, "3 members aborted") {
+			t.Errorf("version %d: state is %s (%s), expected failed with 3 aborts", version, status.State, status.Reason)
+		}
+	}
+}
+
+func TestCatchUpWithFewLinksNeedsRedialTimeAndEveryConnectedMember(t *testing.T) {
+	f := newFixtureOfSize(t, 7)
+	f.restart(testStart.Add(time.Second))
+	for member := 3; member <= f.memberCount; member++ {
+		f.HandleConnection(f.clock.Instant, member, false)
+	}
+	f.runWithAnswers(testStart.Add(timing.RedialTime), 2)
+	if !f.guard.isCatchingUp() {
+		t.Error("one sync has ended the catch-up before the redial time")
+	}
+	f.storeOutput(f.HandleConnection(f.clock.Instant, 3, true))
+	if f.runWithAnswers(f.clock.Wall.Add(3*time.Second), 2); !f.guard.isCatchingUp() {
+		t.Error("the catch-up has ended before the sync with connected member 3")
+	}
+	if f.finishSync(3); f.guard.isCatchingUp() {
+		t.Error("the syncs with all connected members have not ended the catch-up")
+	}
+}
+
+func TestMemberWithoutAnswersNeverCatchesUp(t *testing.T) {
 	f := newFixture(t)
-	f.finishSync(2)
-	f.restart(testDeadline)
-	f.runWithAnswers(testDeadline.Add(time.Minute), 2)
-	f.requireAbort(false, "synced with 1 member of f+1 = 2")
-	f.runWithAnswers(testDeadline.Add(3*time.Minute), 2, 3)
-	f.deliverMessages(f.signAs(2, Message{Kind: KindAbort}))
-	if f.State() != api.StateFailed {
-		t.Fatalf("state is %s, expected failed", f.State())
+	f.restart(testStart.Add(time.Second))
+	if f.runUntil(testDeadline.Add(time.Hour)); !f.guard.isCatchingUp() {
+		t.Error("the catch-up has ended without a sync")
 	}
 }
 
@@ -105,16 +157,6 @@ func TestAbortNeedsMedianClock(t *testing.T) {
 	f.requireAbort(true, "all clocks have reached the deadline")
 }
 
-func TestConfirmationNeedsMedianClock(t *testing.T) {
-	f := newFixture(t)
-	if !f.guard.canSign(KindConfirmation) {
-		t.Fatal("the member cannot confirm before the deadline")
-	}
-	if f.setPeerClockOffset(time.Hour); f.guard.canSign(KindConfirmation) {
-		t.Error("the member can confirm although the other clocks have passed the deadline")
-	}
-}
-
 func TestMemberWithEmptyDiskNeverAborts(t *testing.T) {
 	for _, clockError := range []time.Duration{0, 10 * time.Minute} {
 		f := newFixture(t)
@@ -131,12 +173,12 @@ func TestMemberWithEmptyDiskNeverAborts(t *testing.T) {
 	}
 }
 
-func TestMemberThatFindsAnotherInstancesMessageNeverAborts(t *testing.T) {
+func TestMemberThatFindsAnotherInstancesVoteNeverAborts(t *testing.T) {
 	f := newFixture(t)
 	f.finishSync(2)
-	f.deliverMessages(f.signAs(1, Message{Kind: KindReport}))
+	f.deliverMessages(f.signAs(1, Message{Kind: KindPrevote, Stage: StageDealings}))
 	f.runWithAnswers(testDeadline.Add(time.Minute), 2, 3, 4)
-	f.requireAbort(false, "another instance has reported")
+	f.requireAbort(false, "another instance has voted")
 }
 
 func TestAbortOutlastsBackwardClockStep(t *testing.T) {

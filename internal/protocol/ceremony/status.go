@@ -66,9 +66,13 @@ func (c *Ceremony) GetWorkPhase() api.Phase {
 	return c.computePhase(state)
 }
 
-// GetClockCorrection returns the corrected clock minus the own one.
+// GetClockCorrection returns the negative offset from the own clock by which the other members' clocks postpone the deadline,
+// or 0.
 func (c *Ceremony) GetClockCorrection() time.Duration {
-	return c.guard.memberClocks.correction
+	if c.Certificate() != nil {
+		return 0
+	}
+	return c.guard.getClockCorrection()
 }
 
 func (c *Ceremony) computePhase(state api.State) api.Phase {
@@ -127,12 +131,11 @@ func (c *Ceremony) Status() Status {
 		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
 		EvidenceCount: len(c.transcript.evidence),
 		DealingRound:  c.dealings.agreement.GetRound(), ComplaintRound: c.reports.agreement.GetRound(),
-		ProgressAtEnd:      c.outcome.listProgressAtEnd(),
-		ProgressAfterAbort: c.listProgressAfterAbort(),
-		IsPastDeadline:     c.guard.isExpiredAt(c.clock.Wall),
-		IsArchived:         c.config.IsArchived,
-		HasUnsignedReveal:  c.publisher.hasUnsignedReveal,
-		Members:            make([]api.MemberProgress, c.committee.memberCount),
+		ProgressAtEnd:     c.outcome.listProgressAtEnd(),
+		IsNonVoter:        c.IsNonVoter(),
+		IsPastDeadline:    c.guard.isExpiredAt(c.clock.Wall),
+		HasUnsignedReveal: c.publisher.hasUnsignedReveal,
+		Members:           make([]api.MemberProgress, c.committee.memberCount),
 	}
 	copy(status.DealingHash[:], c.outcome.summary.DealingHash)
 	if success := c.outcome.success; success != nil {
@@ -171,7 +174,7 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	case state == api.StateSucceeded:
 		return "", nil
 	case state == api.StateFailed:
-		return fmt.Sprintf("at least %d members aborted at the deadline, so the epoch has no key", c.committee.faultLimit+1), nil
+		return fmt.Sprintf("at least %d members aborted at the deadline, so the epoch has no key", len(c.outcome.failure.Signatures)), nil
 	case c.outcome.keyError != nil:
 		return "this node gets no share: " + c.outcome.keyError.Error(), nil
 	case state == api.StateTimedOut:
@@ -185,8 +188,8 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	case api.PhaseWaiting:
 		return "waiting for ceremony_start", c.committee.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
 	case api.PhaseCatchingUp:
-		return fmt.Sprintf("synced with %d of the %d members required after a start", c.guard.countCatchUpSources(), c.committee.faultLimit+1),
-			c.committee.selectMembers(func(member int) bool { return member != c.committee.self && !c.guard.isCatchUpSource(member) })
+		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSyncedCount(), c.committee.faultLimit+1),
+			c.committee.selectMembers(func(member int) bool { return member != c.committee.self && !c.sync.IsSynced(member) })
 	case api.PhaseDealing, api.PhaseDealingAgreement:
 		return c.dealings.explainStatus()
 	case api.PhaseVerifying:

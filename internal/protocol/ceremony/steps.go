@@ -5,6 +5,7 @@ func (c *Ceremony) advance() Output {
 	if c.isParticipant() {
 		c.guard.updateAbortPermission()
 		c.guard.updateCatchUp()
+		c.guard.updatePrecedence()
 		c.publisher.deal()
 		c.verification.isEnabled = c.canBurn()
 		c.advanceStage(c.dealings)
@@ -41,10 +42,8 @@ func (c *Ceremony) advanceStage(stage *stageState) {
 	stage.forwarder.forwardDecision(stage, &c.outbox)
 }
 
-// canBurn holds until the deadline has passed on both the own and the corrected clock, since either may be wrong.
 func (c *Ceremony) canBurn() bool {
-	isExpired := c.guard.isExpired() && c.guard.isExpiredAt(c.clock.Wall)
-	isUseless := c.outcome.success == nil && (c.outcome.failure != nil || isExpired)
+	isUseless := c.outcome.success == nil && (c.outcome.failure != nil || c.guard.isExpired())
 	return c.guard.isStarted() && !c.guard.isStandby && c.outcome.keyError == nil && !isUseless && !c.isShareDeferred
 }
 

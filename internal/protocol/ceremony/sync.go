@@ -80,7 +80,5 @@ func (c *Ceremony) advanceSync() {
 	}
 	if c.Certificate() == nil {
 		c.relays.sendRequests()
-		c.clockRelay.sendQuery()
-		c.clockRelay.sendProxyQuery()
 	}
 }

@@ -48,8 +48,6 @@ type transcript struct {
 	bySlot  map[slot][]*Message
 	byTopic map[topic][]*Message
 	byGroup map[messageGroup][]*Message
-	// roundCounts holds, by share index and sync group, 1 plus the highest round of that author's messages, or 0 without any.
-	roundCounts [][len(syncGroups)]uint32
 	// proofs maps the hash of a faulty dealing to one valid complaint against it.
 	proofs map[chain.Hash]*Message
 	// proofsByKey holds the same complaints under computeProofKey, and conflicting dealings under computeConflictKey.
@@ -67,7 +65,6 @@ type transcript struct {
 func newTranscript(committee *committee) *transcript {
 	return &transcript{
 		committee:   committee,
-		roundCounts: make([][len(syncGroups)]uint32, committee.memberCount+1),
 		proofsByKey: map[chain.Hash]*Message{},
 		provers:     map[int]bool{},
 		byKey:       map[chain.Hash]*Message{},
@@ -83,8 +80,6 @@ func newTranscript(committee *committee) *transcript {
 
 func (t *transcript) add(message *Message) {
 	key := message.getSlot()
-	roundCount := &t.roundCounts[message.Author][slices.Index(syncGroups[:], message.getGroup())]
-	*roundCount = max(*roundCount, message.Round+1)
 	t.byKey[t.getKey(message)] = message
 	t.byGroup[message.getGroup()] = append(t.byGroup[message.getGroup()], message)
 	if message.Kind == KindRoundChange {

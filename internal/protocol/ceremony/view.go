@@ -44,12 +44,10 @@ type Status struct {
 	// ProgressAtEnd is Members as of the time at which the ceremony ended without a key, or nil until that is recorded.
 	// It holds no message if this member has neither observed that time nor fetched the transcript.
 	ProgressAtEnd []api.MemberProgress
-	// ProgressAfterAbort is what ProgressAtEnd would be on a member that aborted under a release without that record, and otherwise nil.
-	ProgressAfterAbort []api.MemberProgress
+	// IsNonVoter means that this member casts no vote in the ceremony.
+	IsNonVoter bool
 	// IsPastDeadline means that State would be timed_out without a certificate.
 	IsPastDeadline bool
-	// IsArchived is Config.IsArchived: no further message can change Members.
-	IsArchived bool
 	// Members is in share index order.
 	Members []api.MemberProgress
 }

@@ -24,12 +24,13 @@ func (r *Runner) applyOutput(output ceremony.Output) {
 		r.sendEnvelope(envelope)
 	}
 	if last := &r.submitted.Status; r.machine.State() != last.State || r.machine.Phase() != last.Phase ||
-		r.machine.HasProgressAtEnd() != (last.ProgressAtEnd != nil) {
+		r.machine.HasProgressAtEnd() != (last.ProgressAtEnd != nil) || r.machine.IsNonVoter() != last.IsNonVoter {
 		result := r.captureResult()
 		r.submitted = result
 		r.runtime.config.Queue.Submit(nil, false, func() { r.publishResult(result) })
 	}
 	r.runtime.workers.updateRunner(r, r.describeDemand(), output.Jobs, output.CancelledJobs)
+	r.setVoting(r.machine.IsVoting())
 	r.timer.SetDeadline(output.WakeAt)
 }
 

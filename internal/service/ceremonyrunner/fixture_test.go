@@ -62,15 +62,14 @@ func newFixture(t *testing.T) *fixture {
 	f.Runtime = New(Config{
 		Network: &chain.Network{ChainID: testChainID, DealingWindow: time.Minute, ComplaintWindow: time.Minute},
 		Key:     f.keys[0], Clock: clock, Store: database, Queue: f.queue, Verifier: f, Logger: slog.New(slog.DiscardHandler),
-		Send:                    f.recordPayload,
-		Charge:                  func(peer chain.ValidatorID, cost time.Duration) { f.charges[peer] += cost },
-		IsBacklogged:            func(chain.ValidatorID) bool { return f.isBacklogged },
-		GetClockOffset:          func(chain.ValidatorID) (time.Duration, bool) { return f.clockOffset, true },
-		GetConfirmedClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return f.clockOffset, true },
-		OnFailure:               func(err error) { t.Error(err) },
+		Send:           f.recordPayload,
+		Charge:         func(peer chain.ValidatorID, cost time.Duration) { f.charges[peer] += cost },
+		IsBacklogged:   func(chain.ValidatorID) bool { return f.isBacklogged },
+		GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return f.clockOffset, true },
+		OnFailure:      func(err error) { t.Error(err) },
 	})
 	for _, key := range f.keys[1:] {
-		f.HandleConnection(key.ID(), 1)
+		f.HandleConnection(key.ID(), true)
 	}
 	return f
 }

@@ -16,9 +16,6 @@ const Bucket store.Bucket = "ceremonies"
 // EpochKeySize is the length of the epoch number at the start of a key.
 const EpochKeySize = 8
 
-// deletionBatchLength is the largest number of surplus records that one commit deletes.
-const deletionBatchLength = 4096
-
 // BuildKey returns the big-endian epoch number followed by suffix.
 func BuildKey(epoch uint64, suffix string) []byte {
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, EpochKeySize+len(suffix)), epoch), suffix...)
@@ -26,7 +23,7 @@ func BuildKey(epoch uint64, suffix string) []byte {
 
 // Load restores the ceremony of a normalized announcement from the store. With isArchived it reads no transcript, and
 // the ceremony never signs, verifies or sends. Before starting an epoch again, the caller stops its previous runner and
-// syncs the queue. Load's only effect is to delete records that no ceremony restores.
+// syncs the queue.
 func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runner, error) {
 	prefix := ""
 	if isArchived {
@@ -61,20 +58,16 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 		JobLimit:       r.config.Verifier.Workers(),
 		StartedAt:      runner.startedAt,
 		GetClockOffset: func(member int) (time.Duration, bool) { return r.config.GetClockOffset(runner.getMemberID(member)) },
-		GetConfirmedClockOffset: func(member int) (time.Duration, bool) {
-			return r.config.GetConfirmedClockOffset(runner.getMemberID(member))
-		},
-		IsBacklogged: runner.isBacklogged,
+		IsBacklogged:   runner.isBacklogged,
 		ReportsMissingAnnouncement: func(member int) bool {
 			return r.reportsMissingAnnouncement(runner.getMemberID(member))
 		},
-		IsArchived:     isArchived,
-		GetVotingRight: r.config.GetVotingRight,
+		IsArchived: isArchived,
+		GetTenure:  r.config.GetTenure,
 	}, records)
 	if err != nil {
 		return nil, err
 	}
-	runner.deleteRecords(runner.machine.TakeSurplusKeys())
 	if isArchived {
 		// The state depends on the time. An archived ceremony has no output that could be lost here.
 		runner.machine.HandleTimer(runner.readClock())
@@ -83,16 +76,4 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 	runner.resultCount = runner.submitted.Status.VerifiedCount
 	runner.durable.Store(runner.submitted)
 	return runner, nil
-}
-
-// deleteRecords submits each batch after the previous one is synced, so that no commit of a running ceremony is long.
-func (r *Runner) deleteRecords(keys []string) {
-	if len(keys) == 0 {
-		return
-	}
-	deletions := make([]store.Record, min(len(keys), deletionBatchLength))
-	for index := range deletions {
-		deletions[index] = store.Record{Bucket: Bucket, Key: BuildKey(r.announcement.Epoch, keys[index])}
-	}
-	r.runtime.config.Queue.Submit(deletions, true, func() { r.deleteRecords(keys[len(deletions):]) })
 }

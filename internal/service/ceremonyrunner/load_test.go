@@ -14,7 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-func TestLoadDeletesSurplusVariantsOfFloodedDatabase(t *testing.T) {
+func TestLoadSkipsSurplusVariantsOfFloodedDatabase(t *testing.T) {
 	const keptCount = 5
 	for name, prefixes := range map[string][]string{"retained": {"tm", "re"}, "pruned": {"re"}} {
 		t.Run(name, func(t *testing.T) {
@@ -23,7 +23,7 @@ func TestLoadDeletesSurplusVariantsOfFloodedDatabase(t *testing.T) {
 			announcement.ProtocolVersion = chain.ProtocolVersion2
 			announcement.BeaconPeriod = chain.ChainPaced
 			value := sha256.Sum256(nil)
-			for index := range uint32(deletionBatchLength + 2*keptCount) {
+			for index := range uint32(4096 + 2*keptCount) {
 				ticket := binary.BigEndian.AppendUint32(make([]byte, dkg.TicketSize-4), index)
 				stored := wire.Marshal(&wire.StoredMessage{Message: &wire.SignedMessage{
 					Kind: uint32(ceremony.KindProposal), Author: 2, Stage: uint32(ceremony.StageReports), Round: 1,
@@ -34,17 +34,10 @@ func TestLoadDeletesSurplusVariantsOfFloodedDatabase(t *testing.T) {
 				}
 			}
 			f.flushQueue()
-			for range 2 {
-				runner, err := f.Load(&announcement, name == "pruned")
-				require.NoError(t, err)
-				for f.queue.HasWork() {
-					f.flushQueue()
-				}
-				recordCount := 0
-				require.NoError(t, f.config.Store.Scan(Bucket, nil, func(_, _ []byte) error { recordCount++; return nil }))
-				if count := runner.GetResult().Status.EvidenceCount; count != keptCount-1 || recordCount != keptCount*len(prefixes) {
-					t.Fatalf("%d proofs and %d records remain, expected %d and %d", count, recordCount, keptCount-1, keptCount*len(prefixes))
-				}
+			runner, err := f.Load(&announcement, name == "pruned")
+			require.NoError(t, err)
+			if count := runner.GetResult().Status.EvidenceCount; count != keptCount-1 || f.queue.HasWork() {
+				t.Fatalf("%d proofs remain, and HasWork is %t; expected %d and false", count, f.queue.HasWork(), keptCount-1)
 			}
 		})
 	}

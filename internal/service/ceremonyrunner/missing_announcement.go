@@ -7,11 +7,11 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// HandleUnknownFrame takes a frame of a ceremony whose announcement this node lacks. version is the connection's wire version.
-func (r *Runtime) HandleUnknownFrame(peer chain.ValidatorID, version int, frame *wire.CeremonyFrame) {
+// HandleUnknownFrame takes a frame of a ceremony whose announcement this node lacks.
+func (r *Runtime) HandleUnknownFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) {
 	r.markReading(peer)
 	reply := ceremony.AnswerWithoutAnnouncement(frame)
-	if reply == nil || version < transport.Version3 || r.config.IsBacklogged(peer) {
+	if reply == nil || r.config.IsBacklogged(peer) {
 		return
 	}
 	payload := wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: reply}})
@@ -25,8 +25,8 @@ func (r *Runtime) markReading(peer chain.ValidatorID) {
 }
 
 // reportsMissingAnnouncement reports whether a peer would call HandleUnknownFrame for this node's frames. A node leaves a
-// connection unread while it shares no epoch with the other end, and sends no ceremony frame on it. The caller holds the mutex.
+// connection unread while it shares no epoch with the other end, and sends no ceremony frame on it.
 func (r *Runtime) reportsMissingAnnouncement(peer chain.ValidatorID) bool {
 	_, isReading := r.readingPeers.Load(peer)
-	return isReading && r.versions[peer] >= transport.Version3
+	return isReading
 }

@@ -14,13 +14,13 @@ type demand struct {
 	isActive     bool
 	// jobCount is the number of dealings that the member has yet to verify.
 	jobCount int
-	// clockCorrection is the ceremony's corrected clock minus the own one.
+	// clockCorrection is the negative offset by which the other members' clocks postpone the deadline, or 0.
 	clockCorrection time.Duration
 }
 
-// isUndecided reports whether the epoch's key can still depend on this member's speed, by the own or the corrected clock.
+// isUndecided reports whether the epoch's key can still depend on this member's speed.
 func (d demand) isUndecided(now time.Time) bool {
-	return !d.hasOutcome && now.Add(min(0, d.clockCorrection)).Before(d.announcement.CeremonyDeadline)
+	return !d.hasOutcome && now.Add(d.clockCorrection).Before(d.announcement.CeremonyDeadline)
 }
 
 func (d demand) computeRank(now time.Time) int {

@@ -44,6 +44,7 @@ type Runner struct {
 	machine   *ceremony.Ceremony
 	role      Role
 	isRunning bool
+	isVoting  bool
 	// resultCount is the number of dealings that this member has verified.
 	resultCount int
 	// submitted is the last result that was queued for publication.
@@ -52,8 +53,8 @@ type Runner struct {
 	timer *clock.WakeTimer
 }
 
-// Start lets the ceremony take part. The commit queue calls onPublish after each change of the state, the phase or
-// ProgressAtEnd is on disk. A second call, and one after Runtime.Close, does nothing.
+// Start lets the ceremony take part. The commit queue calls onPublish after each change of the state, the phase,
+// IsNonVoter or ProgressAtEnd is on disk. A second call, and one after Runtime.Close, does nothing.
 func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	runtime := r.runtime
 	runtime.mutex.Lock()
@@ -78,8 +79,8 @@ func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	}
 	r.applyOutput(r.machine.HandleStandby(now, runtime.isStandby))
 	for index, member := range r.announcement.Members {
-		if version := runtime.versions[member.ID]; version != 0 {
-			r.applyOutput(r.machine.HandleConnection(now, index+1, version))
+		if runtime.isConnected[member.ID] {
+			r.applyOutput(r.machine.HandleConnection(now, index+1, true))
 		}
 	}
 }
@@ -93,6 +94,7 @@ func (r *Runner) Stop() {
 	defer r.mutex.Unlock()
 	if r.isRunning {
 		r.isRunning = false
+		r.setVoting(false)
 		r.timer.Stop()
 		runtime.workers.removeRunner(r)
 		runtime.runners = slices.DeleteFunc(runtime.runners, func(other *Runner) bool { return other == r })
@@ -116,9 +118,13 @@ func (r *Runner) Cancel() {
 	})
 }
 
-// HandleFrame processes a peer's frame and charges the peer for it. It returns false if the ceremony is not running.
+// HandleFrame processes a peer's frame and charges the peer for it. It returns false if that needs a running ceremony.
 func (r *Runner) HandleFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) bool {
 	r.runtime.markReading(peer)
+	if frame.GetPayload() == nil {
+		// A payload of another release is no event, and costs its sender nothing.
+		return true
+	}
 	return r.handleEvent(func(now timing.Instant) ceremony.Output {
 		output, err := r.machine.HandleFrame(now, r.shareIndexes[peer], frame)
 		if err != nil {
@@ -155,6 +161,17 @@ func (r *Runner) handleEvent(event func(now timing.Instant) ceremony.Output) boo
 		r.applyOutput(event(r.readClock()))
 	}
 	return r.isRunning
+}
+
+// setVoting updates Runtime.votingCount. The caller holds the mutex.
+func (r *Runner) setVoting(isVoting bool) {
+	switch {
+	case isVoting && !r.isVoting:
+		r.runtime.votingCount.Add(1)
+	case !isVoting && r.isVoting:
+		r.runtime.votingCount.Add(-1)
+	}
+	r.isVoting = isVoting
 }
 
 func (r *Runner) readClock() timing.Instant { return r.runtime.config.Clock.Now() }

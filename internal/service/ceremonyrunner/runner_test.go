@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/pacer"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -229,7 +232,7 @@ func TestEarlierDeadlineKeepsWorkerAndDelaysProjection(t *testing.T) {
 
 // The ceremony of one hour has run for a minute, which leaves 29 of the 30 minutes that the burns may take.
 func TestBacklogFollowsCorrectedClock(t *testing.T) {
-	for _, clockError := range []time.Duration{0, 2 * time.Hour, -2 * time.Hour} {
+	for _, clockError := range []time.Duration{0, 2 * time.Hour} {
 		f := newFixture(t)
 		f.clockOffset = -clockError
 		runner := f.startRunner(f.loadEpoch(1, -time.Minute-clockError))
@@ -240,6 +243,39 @@ func TestBacklogFollowsCorrectedClock(t *testing.T) {
 		expected := pacer.Backlog{JobCount: testMemberCount - 1, FinishWithin: 29*time.Minute - time.Second}
 		if backlog := f.finishJob().backlog; backlog != expected {
 			t.Errorf("with a clock error of %v the backlog is %+v, expected %+v", clockError, backlog, expected)
+		}
+	}
+}
+
+func TestFrameOfAnotherReleaseCostsNothing(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startCeremony(1)
+	for _, fieldNumber := range []protowire.Number{8, 9} {
+		var frame wire.CeremonyFrame
+		require.NoError(t, wire.Unmarshal(protowire.AppendBytes(protowire.AppendTag(nil, fieldNumber, protowire.BytesType), []byte{0x10, 2}), &frame))
+		f.deliverFrame(runner, 2, &frame)
+	}
+	if cost := f.charges[f.keys[1].ID()]; cost != 0 || f.CountInvalidFrames() != 0 {
+		t.Errorf("a clock query and a reading cost %v, and %d are invalid; expected 0 and 0", cost, f.CountInvalidFrames())
+	}
+}
+
+func TestIsVotingOnlyWhileCeremonyRuns(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startRunner(f.loadEpoch(1, time.Second))
+	for _, step := range []struct {
+		name     string
+		apply    func()
+		expected bool
+	}{
+		{"before ceremony_start", func() {}, false},
+		{"after ceremony_start", func() { f.scheduler.RunFor(time.Second) }, true},
+		{"in standby", func() { f.SetStandby(true) }, false},
+		{"after standby", func() { f.SetStandby(false) }, true},
+		{"after Stop", runner.Stop, false},
+	} {
+		if step.apply(); f.IsVoting() != step.expected {
+			t.Errorf("%s: IsVoting is %t", step.name, !step.expected)
 		}
 	}
 }

@@ -61,12 +61,11 @@ type Config struct {
 	Charge func(chain.ValidatorID, time.Duration)
 	// IsBacklogged reports whether the send queue to a peer is long.
 	IsBacklogged func(chain.ValidatorID) bool
-	// GetClockOffset returns a connected peer's wall clock minus this node's.
+	// GetClockOffset returns a connected peer's wall clock minus this node's. It must not take a late heartbeat for a clock
+	// that is behind.
 	GetClockOffset func(chain.ValidatorID) (time.Duration, bool)
-	// GetConfirmedClockOffset does the same, but never takes a late heartbeat for a clock that is behind.
-	GetConfirmedClockOffset func(chain.ValidatorID) (time.Duration, bool)
-	// GetVotingRight returns this data directory's permission to vote. Without it, the directory is the validator's only one.
-	GetVotingRight func() standby.VotingRight
+	// GetTenure returns what this data directory was to its validator at announcedAt. If it is nil, it was the active one.
+	GetTenure func(announcedAt time.Time) standby.Tenure
 	// OnFailure receives an error after which the node must stop.
 	OnFailure func(error)
 
@@ -83,16 +82,18 @@ type Runtime struct {
 	jobs              sync.WaitGroup
 	invalidFrameLog   rate.Sometimes
 	invalidFrameCount atomic.Uint64
+	// votingCount is the number of runners with isVoting.
+	votingCount atomic.Int64
 	// readingPeers holds the IDs of the peers that have sent a ceremony frame on their current connection.
 	readingPeers sync.Map
 
 	mutex sync.Mutex
 	// runners are started and not stopped.
 	runners []*Runner
-	// versions holds the protocol version of each open mesh connection.
-	versions  map[chain.ValidatorID]int
-	isStandby bool
-	isClosed  bool
+	// isConnected holds the peers with an open mesh connection.
+	isConnected map[chain.ValidatorID]bool
+	isStandby   bool
+	isClosed    bool
 	// startedAt is the monotonic time at which the process started or last left standby.
 	startedAt time.Duration
 	// runningSince is the monotonic time of MarkRunning.
@@ -104,7 +105,7 @@ func New(config Config) *Runtime {
 	r := &Runtime{
 		config:          config,
 		invalidFrameLog: rate.Sometimes{Interval: invalidFrameLogInterval},
-		versions:        map[chain.ValidatorID]int{},
+		isConnected:     map[chain.ValidatorID]bool{},
 		startedAt:       config.Clock.Now().Monotonic,
 	}
 	if config.Verifier == nil {
@@ -117,20 +118,20 @@ func New(config Config) *Runtime {
 	return r
 }
 
-// HandleConnection reports that the mesh connection to peer opened or was replaced, or with version 0 that it closed.
-func (r *Runtime) HandleConnection(peer chain.ValidatorID, version int) {
+// HandleConnection reports that the mesh connection to peer opened or was replaced, or that it closed.
+func (r *Runtime) HandleConnection(peer chain.ValidatorID, isConnected bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.readingPeers.Delete(peer)
-	if version == 0 {
-		delete(r.versions, peer)
+	if isConnected {
+		r.isConnected[peer] = true
 	} else {
-		r.versions[peer] = version
+		delete(r.isConnected, peer)
 	}
 	for _, runner := range r.runners {
 		if member := runner.shareIndexes[peer]; member != 0 {
 			runner.handleEvent(func(now timing.Instant) ceremony.Output {
-				output := runner.machine.HandleConnection(now, member, version)
+				output := runner.machine.HandleConnection(now, member, isConnected)
 				r.config.Charge(peer, output.Cost)
 				return output
 			})
@@ -159,14 +160,17 @@ func (r *Runtime) MarkRunning() {
 	r.runningSince = r.config.Clock.Now().Monotonic
 }
 
-// NotifyVotingRight makes every ceremony call Config.GetVotingRight again.
-func (r *Runtime) NotifyVotingRight() {
+// NotifyTenure makes every ceremony call Config.GetTenure again.
+func (r *Runtime) NotifyTenure() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, runner := range r.runners {
 		runner.handleEvent(runner.machine.HandleTimer)
 	}
 }
+
+// IsVoting reports whether this process votes in a ceremony that has started and still runs. It does not block.
+func (r *Runtime) IsVoting() bool { return r.votingCount.Load() > 0 }
 
 // CountInvalidFrames returns the number of frames so far that no honest member would have sent.
 func (r *Runtime) CountInvalidFrames() uint64 { return r.invalidFrameCount.Load() }

@@ -28,13 +28,13 @@ const (
 // PeerConnected tells the ceremonies that a mesh connection opened or was replaced.
 func (m *Manager) PeerConnected(peer chain.ValidatorID) {
 	m.window.dropRequests(peer)
-	m.runtime.HandleConnection(peer, m.config.GetVersion(peer))
+	m.runtime.HandleConnection(peer, true)
 }
 
 // PeerDisconnected tells the ceremonies that a mesh connection closed.
 func (m *Manager) PeerDisconnected(peer chain.ValidatorID) {
 	m.window.dropRequests(peer)
-	m.runtime.HandleConnection(peer, 0)
+	m.runtime.HandleConnection(peer, false)
 }
 
 // HandleFrame passes a frame to its ceremony. If that cannot be loaded now, it queues a sync request, and drops any other frame:
@@ -50,7 +50,7 @@ func (m *Manager) routeFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame, 
 	now := m.readClock()
 	requested := m.window.noteRequest(ceremonyID, peer, now)
 	if requested == nil {
-		m.runtime.HandleUnknownFrame(peer, m.config.GetVersion(peer), frame)
+		m.runtime.HandleUnknownFrame(peer, frame)
 		return nil
 	}
 	if m.isArchived(requested) {

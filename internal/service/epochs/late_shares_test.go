@@ -152,12 +152,17 @@ func TestRequestedEpochsAreServedInRotation(t *testing.T) {
 
 func TestMembersOfRetiredEpochConnectUntilItHasACertificate(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
-		members := network.nodes[:2]
-		network.certifyChainPacedEpoch(1, members)
+		members, announcement := network.nodes[:3], network.newVersion2Announcement(1, chain.ChainPaced)
+		announcement.CeremonyDeadline = announcement.CeremonyStart.Add(time.Hour)
+		announcement.EpochStart = announcement.CeremonyDeadline
+		network.announceToMajority(announcement)
+		advanceClock(20 * time.Second)
 		network.runChainPacedEpoch(2, network.nodes[:testMemberCount])
 		network.connectsOnRequest.Store(true)
-		members[0].PeerDisconnected(members[1].key.ID())
-		members[1].PeerDisconnected(members[0].key.ID())
+		for _, other := range members[1:] {
+			members[0].PeerDisconnected(other.key.ID())
+			other.PeerDisconnected(members[0].key.ID())
+		}
 		advanceClock(time.Hour + maxOutcomeRequestInterval)
 		expectState(t, members[0], 1, api.StateFailed)
 		requestCount := members[0].requestCount.Load()

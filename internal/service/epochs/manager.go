@@ -43,8 +43,6 @@ type Config struct {
 	ListClockOffsets func(faultLimit int) []time.Duration
 	// CountValidators returns the number of identities that may connect.
 	CountValidators func() int
-	// GetVersion returns the protocol version of the mesh connection to a peer.
-	GetVersion func(chain.ValidatorID) int
 	// RequestConnections opens short-lived mesh connections, and RedialPeers ends the backoff of expected ones.
 	RequestConnections, RedialPeers func([]chain.ValidatorID)
 	// DeleteRounds deletes an epoch's beacon rounds durably.
@@ -240,8 +238,11 @@ func (m *Manager) SetStandby(isStandby bool) {
 	m.notifyChange()
 }
 
-// NotifyVotingRight must follow a change of the result of Config.Ceremonies.GetVotingRight.
-func (m *Manager) NotifyVotingRight() { m.runtime.NotifyVotingRight() }
+// NotifyTenure must follow a change of the result of Config.Ceremonies.GetTenure.
+func (m *Manager) NotifyTenure() { m.runtime.NotifyTenure() }
+
+// IsVoting reports whether this process votes in a ceremony that still runs. It does not block.
+func (m *Manager) IsVoting() bool { return m.runtime.IsVoting() }
 
 func (m *Manager) notifyChange() {
 	m.planSignal.send()

@@ -144,10 +144,9 @@ func (n *testNetwork) openNode(node *testNode) error {
 		Self: id, Store: hookedStore{database, node}, RetainEpochs: n.retainEpochs,
 		Ceremonies: ceremonyrunner.Config{
 			Key: node.key, Pacer: workers, Logger: logger, Network: &file, Clock: steppedClock{clocktest.New(), &node.clockOffset},
-			Charge:                  func(chain.ValidatorID, time.Duration) {},
-			IsBacklogged:            func(chain.ValidatorID) bool { return false },
-			GetClockOffset:          func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
-			GetConfirmedClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
+			Charge:         func(chain.ValidatorID, time.Duration) {},
+			IsBacklogged:   func(chain.ValidatorID) bool { return false },
+			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
 			Send: func(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
 				node.sentCount.Add(1)
 				return n.sendFrame(peer, testFrame{id, payload})
@@ -167,7 +166,6 @@ func (n *testNetwork) openNode(node *testNode) error {
 			return []time.Duration{getOffset(), getOffset()}
 		},
 		CountValidators:    func() int { return 4 + int(node.addedValidatorCount.Load()) },
-		GetVersion:         func(chain.ValidatorID) int { return transport.Version2 },
 		RequestConnections: func(peers []chain.ValidatorID) { n.handleConnectionRequest(node, peers) },
 		RedialPeers:        func([]chain.ValidatorID) {},
 		DeleteRounds: func(epoch uint64) error {
@@ -354,4 +352,10 @@ func expectKind(t *testing.T, err error, expected error) {
 	if !errors.Is(err, expected) {
 		t.Errorf("error is %v, expected kind %q", err, expected)
 	}
+}
+
+// announceToMajority adds the last node to the committee, and announces it to three of those five: a majority, but no quorum.
+func (n *testNetwork) announceToMajority(announcement *chain.Announcement) {
+	announcement.Members = append(announcement.Members, n.nodes[testMemberCount].key.Validator())
+	announceTo(n.nodes[:3], announcement)
 }

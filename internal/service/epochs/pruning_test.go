@@ -16,7 +16,8 @@ func TestPruningKeepsShareCertificateAndParticipants(t *testing.T) {
 		node := network.nodes[0]
 		first := network.runEpoch(1, network.nodes[:3])
 		before, keyBefore := expectState(t, node, 1, api.StateSucceeded), requireValue(node.GetSigningKey(1))
-		network.runEpoch(2, network.nodes[:2])
+		network.announceToMajority(network.newAnnouncement(2))
+		advanceClock(2 * time.Minute)
 		for epoch := range uint64(testRetainEpochs) {
 			network.runEpoch(3+epoch, network.nodes)
 		}
@@ -32,7 +33,7 @@ func TestPruningKeepsShareCertificateAndParticipants(t *testing.T) {
 		failed := expectState(t, node, 2, api.StateFailed)
 		for index, member := range first.Members {
 			expected := api.MemberProgress{ID: member.ID, Connected: index == 0, Dealt: index < 3, Reported: index < 3, Confirmed: index < 3}
-			expectedInFailed := api.MemberProgress{ID: member.ID, Connected: index == 0, Dealt: index < 2, Aborted: index < 2}
+			expectedInFailed := api.MemberProgress{ID: member.ID, Connected: index == 0, Dealt: index < 3, Aborted: index < 3}
 			if after.Status.Members[index] != expected || failed.Status.Members[index] != expectedInFailed {
 				t.Errorf("member %d is %+v in epoch 1 and %+v in epoch 2", index+1, after.Status.Members[index], failed.Status.Members[index])
 			}

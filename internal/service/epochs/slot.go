@@ -141,5 +141,5 @@ func (m *Manager) notifyEpochChange(entry *entry) {
 func (m *Manager) publishView(entry *entry) {
 	m.eventMutex.Lock()
 	defer m.eventMutex.Unlock()
-	m.config.OnEpochChange(m.buildView(entry))
+	m.config.OnEpochChange(m.window.buildView(entry))
 }

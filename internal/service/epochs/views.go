@@ -21,17 +21,6 @@ type View struct {
 	ProjectedFinish time.Time
 	// Timeline lists the phase changes of the current process.
 	Timeline []api.PhaseChange
-	// IsRetiredFailure means that the epoch has a failure certificate and no mesh, so the planner starts no runner for it.
-	IsRetiredFailure bool
-}
-
-func (m *Manager) buildView(entry *entry) View {
-	view := m.window.buildView(entry)
-	if view.Status.State == api.StateFailed {
-		planned, _ := m.GetSnapshot().ComputePlan(m.readClock().Wall).FindEpoch(view.Number)
-		view.IsRetiredFailure = !planned.HasMesh
-	}
-	return view
 }
 
 // SigningKey is a member's part of an epoch's threshold key.
@@ -124,7 +113,7 @@ func (m *Manager) GetView(number uint64) (View, error) {
 		return View{}, err
 	}
 	status, projectedFinish := runner.GetStatus()
-	view := m.buildView(found)
+	view := m.window.buildView(found)
 	if status.State == view.Status.State || (!hasCertificate(status.State) && !hasCertificate(view.Status.State)) {
 		view.Status = status
 		view.ProjectedFinish = projectedFinish

@@ -1,7 +1,7 @@
 package ceremonysim
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,19 +24,20 @@ func TestDoubleSignerCompletesOnlyOneCertificate(t *testing.T) {
 	})
 	s.runPastDeadline(2 * time.Minute)
 	require.NoError(t, s.violation)
-	var violation error
 	if len(s.outcome.certificates) > 1 {
-		violation = errors.New("honest members hold a success and a failure certificate")
+		t.Error("honest members hold a success and a failure certificate")
 	}
-	require.KnownBug(t, "K4", violation)
 }
 
-func TestMembersThatStartAfterCeremonyStartDeclareFailure(t *testing.T) {
+// Their disks could be backups that lack a confirmation.
+func TestMembersThatStartAfterCeremonyStartTimeOut(t *testing.T) {
 	s := newPartialSimulation(7, 0)
 	for _, n := range s.nodes[:4] {
 		s.At(ceremonyStart.Add(time.Second), n.bringOnline)
 	}
-	require.KnownBug(t, "ceremony-4", checkDeclaredFailure(t, s))
+	s.requireFailure(api.StateTimedOut)
+	s.requireNoHonestAbort()
+	require.NoError(t, s.violation)
 }
 
 // Member 4 is loaded before ceremony_start, and runs only after it.
@@ -85,14 +86,26 @@ func TestNewDiskWithSlowClockNeverAborts(t *testing.T) {
 	}
 }
 
-func TestSideOfFPlusOneDeclaresFailureAfterRestart(t *testing.T) {
-	s := newPartialSimulation(4, 2)
+func TestMajorityDeclaresFailureAfterRestart(t *testing.T) {
+	s := newPartialSimulation(7, 4)
 	s.At(ceremonyStart.Add(10*time.Second), func() { s.getNode(1).restartAfter(0) })
-	require.KnownBug(t, "core-6", checkDeclaredFailure(t, s))
+	s.requireFailure(api.StateFailed)
+	require.NoError(t, s.violation)
 }
 
-func TestSideOfFMembersDeclaresFailure(t *testing.T) {
-	require.KnownBug(t, "K18", checkDeclaredFailure(t, newPartialSimulation(7, 2)))
+func TestOnlyMajorityDeclaresFailure(t *testing.T) {
+	for memberCount := 4; memberCount <= 10; memberCount++ {
+		for runningCount := 1; runningCount < memberCount-(memberCount-1)/3; runningCount++ {
+			s := newPartialSimulation(memberCount, runningCount)
+			if 2*runningCount > memberCount {
+				s.requireFailure(api.StateFailed)
+			} else {
+				s.requireFailure(api.StateTimedOut)
+				s.requireNoHonestAbort()
+			}
+			require.NoError(t, s.violation)
+		}
+	}
 }
 
 // newPartialSimulation starts only the first runningCount members.
@@ -104,9 +117,14 @@ func newPartialSimulation(memberCount, runningCount int) *simulation {
 	return s
 }
 
-func checkDeclaredFailure(t *testing.T, s *simulation) error {
+// requireFailure requires that the running members end in the expected state, and name exactly the others as missing.
+func (s *simulation) requireFailure(expected api.State) {
 	s.runPastDeadline(2 * time.Minute)
-	require.NoError(t, s.violation)
-	s.requireState("G4 declaration", api.StateFailed, s.Now())
-	return s.violation
+	s.requireState("G4 declaration", expected, s.Now())
+	for _, n := range s.selectNodes(func(n *node) bool { return !n.isOffline }) {
+		isNamed := func(progress api.MemberProgress, other *node) bool { return progress.Dealt != other.isOffline }
+		if progress := n.getReport().Status.ProgressAtEnd; !slices.EqualFunc(progress, s.nodes, isNamed) {
+			s.reportViolation("member %d recorded the progress %+v, expected the dealings of the running members", n.member, progress)
+		}
+	}
 }

@@ -40,7 +40,8 @@ func (p *process) recordDisruption(size time.Duration) {
 	}
 }
 
-// checkAbort checks every condition of the abort rule when an honest member signs an abort.
+// checkAbort checks the promises about an honest member's abort: none comes from one wrong or briefly wrong clock, from a
+// minority, or from a disk that may lack a confirmation.
 func (p *participant) checkAbort() {
 	deadline := p.announcement.CeremonyDeadline
 	clocks, syncCount := []time.Time{p.clock.Now()}, 0
@@ -58,19 +59,18 @@ func (p *participant) checkAbort() {
 		p.reportViolation("G4 abort: member %d aborted before the deadline on its own or the median clock", p.member)
 	case steadyTime < redialTime:
 		p.reportViolation("G4 abort: member %d aborted %v after a start, pause or clock step, expected %v", p.member, steadyTime, redialTime)
-	case syncCount < p.faultLimit:
-		p.reportViolation("G4 abort: member %d aborted after %d inventories since the deadline, expected %d", p.member, syncCount, p.faultLimit)
+	case syncCount+1 < p.getMajority():
+		p.reportViolation("G4 abort: member %d aborted with news of %d members since the deadline, expected a majority", p.member, syncCount)
 	case p.diskCreatedAt.Sub(p.announcement.CeremonyStart) > minDisruption:
 		p.reportViolation("G4 abort: member %d aborted on a disk that is newer than the ceremony", p.member)
 	}
 }
 
-// isPastDeadline follows the true time, or the honest clocks if all of them have passed the deadline. No member can tell
-// the true time if the slow and false clocks are as many as the right ones that it is connected to, and are either more than
-// f or include its own. Unconnected ones count, because malicious relays can deliver just those.
+// isPastDeadline reports whether the member must know that the deadline has passed: its own clock says so, and the clocks
+// that agree outnumber all slow and false ones.
 func (p *participant) isPastDeadline() bool {
 	isPast := func(skew time.Duration) bool { return !p.Now().Add(skew).Before(p.announcement.CeremonyDeadline) }
-	slowMembers, rightCount, hasSlowHonestClock := map[int]bool{}, 0, false
+	slowMembers, rightCount := map[int]bool{}, 0
 	for _, n := range p.nodes {
 		skew := min(n.observedSkew, n.clock.Skew())
 		if !n.isHonest() {
@@ -79,11 +79,11 @@ func (p *participant) isPastDeadline() bool {
 		switch {
 		case !isPast(skew):
 			slowMembers[n.member] = true
-			hasSlowHonestClock = hasSlowHonestClock || n.isHonest()
 		case n == p.node || (n.process != nil && p.connections[n.member].peer == n.process):
 			rightCount++
 		}
 	}
-	isOwnClockDecisive := isPast(p.clock.Skew()) && len(slowMembers) <= p.faultLimit
-	return isOwnClockDecisive || ((isPast(0) || !hasSlowHonestClock) && len(slowMembers) < rightCount)
+	return isPast(p.clock.Skew()) && len(slowMembers) < rightCount
 }
+
+func (c *committee) getMajority() int { return c.memberCount/2 + 1 }

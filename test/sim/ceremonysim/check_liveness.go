@@ -4,9 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 const (
@@ -62,10 +65,14 @@ func (s *simulation) requireLateShares(offline []*node) {
 }
 
 // requireCommonOutcome checks G4 after faults beyond the limit: once the network is stable, a certificate that an
-// honest node holds, or that the messages of correct members form, reaches every honest node.
+// honest node holds, or that the messages of correct members form, reaches every honest node. A connected majority without
+// confirmations declares the failure.
 func (s *simulation) requireCommonOutcome() {
 	s.runUntil(s.Now().Add(fullTimeout), func() bool { return s.isStable && s.Now().After(s.announcement.CeremonyDeadline) })
 	s.runUntil(s.Now().Add(observationTime), func() bool { return s.findOutcome() != "" })
+	if s.hasMajorityToAbort() && !s.runUntil(s.computeAdoptionDeadline(), func() bool { return s.findOutcome() != "" }) {
+		s.reportViolation("G4 failure: a connected majority has not confirmed, and no certificate exists")
+	}
 	if s.findOutcome() == chain.OutcomeFailure {
 		// A double signer may still complete a success certificate, which outranks the failure.
 		s.runUntil(s.computeAdoptionDeadline(), func() bool { return s.hasState(api.StateFailed) || s.findOutcome() == chain.OutcomeSuccess })
@@ -80,6 +87,19 @@ func (s *simulation) requireCommonOutcome() {
 	}
 }
 
+// hasMajorityToAbort counts the correct members that run, have not confirmed, and have stored that their disk is complete.
+func (s *simulation) hasMajorityToAbort() bool {
+	nodes := s.selectNodes(func(n *node) bool {
+		if !n.isCorrect() || n.process == nil || n.getReport().Certificate != nil {
+			return false
+		}
+		var summary wire.StoredSummary
+		return mustSucceed(&summary, proto.Unmarshal(n.getMachine().EncodeSummary().Value, &summary)).GetMayAbort() &&
+			!n.getMachine().Status().Members[n.member-1].Confirmed
+	})
+	return len(nodes) >= s.getMajority() && s.counters[pathMissingLinks] == 0
+}
+
 func (s *simulation) findOutcome() chain.Outcome {
 	isHeld := func(outcome chain.Outcome) bool {
 		return slices.ContainsFunc(s.nodes, func(n *node) bool {
@@ -90,7 +110,7 @@ func (s *simulation) findOutcome() chain.Outcome {
 	switch {
 	case isHeld(chain.OutcomeSuccess) || confirmationCount >= s.quorum:
 		return chain.OutcomeSuccess
-	case isHeld(chain.OutcomeFailure) || s.ledger.sentCounts[statement{kind: ceremony.KindAbort}] > s.faultLimit:
+	case isHeld(chain.OutcomeFailure) || s.ledger.sentCounts[statement{kind: ceremony.KindAbort}] >= s.getMajority():
 		return chain.OutcomeFailure
 	default:
 		return ""

@@ -1,13 +1,13 @@
 package ceremonysim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -39,9 +39,12 @@ func (p *participant) checkNewMessages(records []store.Record) {
 }
 
 func (p *participant) checkSigningConditions(message *ceremony.Message) {
+	isExclusive := message.Stage != 0 || message.Kind == ceremony.KindConfirmation || message.Kind == ceremony.KindAbort
 	switch {
 	case p.isStandby:
 		p.reportViolation("G5 standby: member %d signed a %s in standby", p.member, message.Kind)
+	case isExclusive && p.getTenure(p.announcement.CeremonyStart) == standby.TenureLater:
+		p.reportViolation("G5 tenure: member %d signed a %s in a directory that is newer than the announcement", p.member, message.Kind)
 	case message.Kind == ceremony.KindConfirmation && p.isPastDeadline():
 		p.reportViolation("G4 deadline: member %d confirmed after the deadline", p.member)
 	case message.Kind == ceremony.KindAbort:
@@ -55,11 +58,11 @@ func (p *participant) checkSigningConditions(message *ceremony.Message) {
 
 func (p *participant) resetCatchUp() {
 	p.hasSignedSinceStart, p.inventoryTimes = false, map[int]time.Time{}
-	p.witnesses = map[int]bool{}
 }
 
-// checkCatchUp requires the inventories or histories of f+1 members before the first signature of a late process, apart
-// from its dealing. A process is late if it became active after ceremony_start both in true time and by its current clock.
+// checkCatchUp runs at the first signature of a late process, apart from its dealing. It must have heard from f+1 members,
+// or from one after it had the time to connect to more. A process is late if it became active after ceremony_start both in
+// true time and by its current clock.
 func (p *participant) checkCatchUp(message *ceremony.Message) {
 	if p.hasSignedSinceStart || message.Kind == ceremony.KindDealing {
 		return
@@ -68,11 +71,13 @@ func (p *participant) checkCatchUp(message *ceremony.Message) {
 		return
 	}
 	p.markReached(pathCatchUp)
-	if len(p.witnesses) <= p.faultLimit {
-		p.reportViolation("G5 catch-up: member %d signed a %s after the inventories or histories of %d members, expected %d",
-			p.member, message.Kind, len(p.witnesses), p.faultLimit+1)
+	sourceCount, activeTime := len(p.inventoryTimes), p.Now().Sub(p.activeSince)
+	if sourceCount == 0 || (sourceCount <= p.faultLimit && activeTime < redialTime) {
+		p.reportViolation("G5 catch-up: member %d signed a %s after %v and the inventories of %d members, expected %d",
+			p.member, message.Kind, activeTime, sourceCount, p.faultLimit+1)
 	}
-	if p.witnessDisks != nil {
+	hasCorrectSource := slices.ContainsFunc(slices.Collect(maps.Keys(p.inventoryTimes)), func(member int) bool { return !p.ledger.byzantine[member] })
+	if p.witnessDisks != nil && hasCorrectSource {
 		p.checkAdoptedHistory()
 	}
 }
@@ -81,7 +86,7 @@ func (p *participant) isEarly(trueTime time.Time) bool {
 	return trueTime.Add(min(0, p.clock.Skew())).Before(p.announcement.CeremonyStart)
 }
 
-// checkAdoptedHistory runs after the catch-up that follows a rollback. One of the f+1 peers is correct, so the member
+// checkAdoptedHistory runs after the catch-up that follows a rollback. One of its peers is correct, so the member
 // must have recovered each of its messages that all correct members had stored.
 func (p *participant) checkAdoptedHistory() {
 	isHeld := map[chain.Signature]bool{}
@@ -133,22 +138,6 @@ func (e *epoch) checkConflict(message *ceremony.Message) {
 	case !e.ledger.mayConflict(message.Author) || message.Kind == ceremony.KindDealing:
 		e.reportViolation("G5 conflict: member %d sent a %s that conflicts with its %s (stage %d, round %d)",
 			message.Author, message.Kind, earlier.Kind, message.Stage, message.Round)
-	}
-}
-
-// oldestFieldCounts holds the highest field number of each message of oldestWireVersion.
-var oldestFieldCounts = map[protoreflect.Name]protoreflect.FieldNumber{
-	"CeremonyFrame": 6, "MessageBatch": 3, "InventoryRequest": 5, "Inventory": 3, "FetchRequest": 2, "LivenessCheck": 1,
-}
-
-// checkOldestFields runs for each frame on a connection of oldestWireVersion, whose other end would drop a newer field.
-func (p *participant) checkOldestFields(message protoreflect.Message) {
-	for field, value := range message.Range {
-		if field.Number() > oldestFieldCounts[message.Descriptor().Name()] {
-			p.reportViolation("compatibility: member %d sent %s on a connection of wire version %d", p.member, field.FullName(), oldestWireVersion)
-		} else if field.Message() != nil {
-			p.checkOldestFields(value.Message())
-		}
 	}
 }
 

@@ -48,7 +48,10 @@ func (p *participant) publishReport(current *ceremonyrunner.Result) {
 	p.reports[p.epoch] = current
 	p.traceEvent("member %d reports %s in phase %s of epoch %d", p.member, state, current.Status.Phase, p.announcement.Epoch)
 	p.markReached(statePathPrefix + string(state))
-	// Success outranks failure; checkExclusion limits that to runs with a double signer.
+	if current.Status.IsNonVoter {
+		p.markReached(pathNonVoter)
+	}
+	// Success outranks failure; checkExclusion limits that to runs with enough double signers.
 	hasKey := state == api.StateSucceeded || state == api.StateCertified
 	if previous.Status.State == api.StateSucceeded || (previous.Status.State == api.StateFailed && !hasKey) {
 		if !containsResult(current, previous) {
@@ -94,7 +97,7 @@ func (p *participant) checkDisqualified(status ceremony.Status) {
 func (p *participant) checkCertificate(certificate *chain.Certificate) {
 	requiredCount := p.quorum
 	if certificate.Outcome == chain.OutcomeFailure {
-		requiredCount = p.faultLimit + 1
+		requiredCount = p.getMajority()
 	}
 	if count := p.countSigners(certificate); count < requiredCount {
 		p.reportViolation("G4 certificate: the %s certificate of member %d has %d signers, expected %d",
@@ -112,20 +115,26 @@ func (p *participant) checkCertificate(certificate *chain.Certificate) {
 	}
 }
 
-// checkExclusion permits both certificates only if every member that signed both may conflict. Their sizes imply that
-// there is such a member.
+// checkExclusion permits both certificates only if floor(n/2)+1-f members signed both, and each of them may conflict.
 func (e *epoch) checkExclusion() {
 	success, failure := e.outcome.certificates[chain.OutcomeSuccess], e.outcome.certificates[chain.OutcomeFailure]
 	if success == nil || failure == nil {
 		return
 	}
 	e.markReached(pathBothCertificates)
-	signatureCounts := map[int]int{}
+	signatureCounts, doubleSignerCount := map[int]int{}, 0
 	for _, signature := range slices.Concat(success.Signatures, failure.Signatures) {
 		signer := signature.ShareIndex
-		if signatureCounts[signer]++; signatureCounts[signer] > 1 && !e.ledger.mayConflict(signer) {
+		if signatureCounts[signer]++; signatureCounts[signer] == 1 {
+			continue
+		}
+		doubleSignerCount++
+		if !e.ledger.mayConflict(signer) {
 			e.reportViolation("G4 exclusion: honest member %d is in both certificates", signer)
 		}
+	}
+	if bound := e.getMajority() - e.faultLimit; doubleSignerCount < bound {
+		e.reportViolation("G4 exclusion: both certificates exist with %d double signers, expected at least %d", doubleSignerCount, bound)
 	}
 }
 

@@ -1,14 +1,11 @@
 package ceremonysim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/wire"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -120,8 +117,9 @@ func TestWrongClockDoesNotCountAgainstFaultLimit(t *testing.T) {
 	})
 }
 
-// The target's clock is behind. It finishes its burns after the deadline, and then loses every connection.
-func TestIsolatedMemberRemembersThatDeadlineHasPassed(t *testing.T) {
+// The target's clock is behind. It finishes its burns after the deadline, and then loses every connection. Its
+// late confirmation completes the only certificate.
+func TestSlowClockCausesNoSecondOutcome(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, counters sim.Counters) error {
 		s := newTimedSimulation(seed, committeeSpec{memberCount: 4, timeout: mediumTimeout}, defaultTiming, counters)
 		s.getNode(1).makeMalicious(withheldOutcome)
@@ -138,9 +136,8 @@ func TestIsolatedMemberRemembersThatDeadlineHasPassed(t *testing.T) {
 		s.network.Heal()
 		s.refreshAllConnections()
 		s.runPastDeadline(3 * time.Minute)
-		if s.hasSigned(target.member, ceremony.KindConfirmation) {
-			s.reportViolation("member %d confirmed after the deadline", target.member)
-		}
+		s.requireLateShares(nil)
+		s.requireNoHonestAbort()
 		return s.violation
 	})
 }
@@ -159,47 +156,43 @@ func (s *simulation) surroundWithFalseClocks(claimedError time.Duration, selecte
 	return target
 }
 
-// The malicious members do not vote, so every quorum needs the target. In odd seeds its own clock is ahead too. It then takes
-// its process for a late one, which must sync with f+1 peers, so they answer its syncs.
+// The malicious members do not vote, so every quorum needs the target.
 func TestFalseClocksDoNotStopMemberWithOneHonestLink(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 		s := newTimedSimulation(seed, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, counters)
-		target := s.surroundWithFalseClocks(time.Hour, []strategy{silence, withheldVotes}[seed%2])
-		s.At(ceremonyStart, func() { target.stepClock(time.Duration(seed%2) * time.Hour) })
+		s.surroundWithFalseClocks(time.Hour, []strategy{silence, withheldVotes}[seed%2])
 		s.requireSuccess()
 		s.requireNoHonestAbort()
 		return s.violation
 	})
 }
 
-// The target's clock is behind, and the malicious members claim its time. It finishes its burns after the deadline.
+// The malicious members claim an earlier time. The target finishes its burns after the deadline.
 func TestFalseClocksDoNotLetSlowMemberConfirmLate(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, counters sim.Counters) error {
 		s := newTimedSimulation(seed, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, counters)
-		target := s.surroundWithFalseClocks(-10*time.Minute, withheldOutcome)
-		target.burn = (mediumTimeout + 20*time.Second) / 10
-		target.stepClock(-10 * time.Minute)
+		members := s.drawMembers(s.faultLimit + 1)
+		for _, member := range members[1:] {
+			s.getNode(member).makeMalicious(withheldOutcome)
+			s.getNode(member).attacker.clockError = -10 * time.Minute
+		}
+		target := s.getNode(members[0])
+		target.burn = (mediumTimeout + 5*time.Second) / 10
 		s.runPastDeadline(3 * time.Minute)
-		if phase := target.getMachine().Phase(); phase != api.PhaseConfirming || s.hasSigned(target.member, ceremony.KindConfirmation) {
-			s.reportViolation("member %d is in phase %s, expected confirming without a confirmation", target.member, phase)
+		if status := target.getMachine().Status(); status.VerifiedCount != s.memberCount || s.hasSigned(target.member, ceremony.KindConfirmation) {
+			s.reportViolation("member %d has verified %d dealings, expected all and no confirmation", target.member, status.VerifiedCount)
 		}
 		return s.violation
 	})
 }
 
-// hideRightClocks lets f members claim a time past the deadline and forward no reading. The first pathLength of the others
-// form a path, so most clocks within that many links of member 1 are false.
+// hideRightClocks lets f members claim a time past the deadline. The first pathLength of the others form a path, so most
+// of member 1's peers have false clocks.
 func hideRightClocks(memberCount, pathLength int) *simulation {
 	s := newTimedSimulation(0, committeeSpec{memberCount: memberCount, timeout: mediumTimeout}, defaultTiming, sim.Counters{})
 	for _, n := range s.nodes[s.quorum:] {
 		n.makeMalicious(withheldOutcome)
 		n.attacker.clockError = time.Hour
-		n.attacker.frameRewriters = append(n.attacker.frameRewriters, func(frame *wire.CeremonyFrame) *wire.CeremonyFrame {
-			if frame.GetClockReading() != nil {
-				return nil
-			}
-			return frame
-		})
 	}
 	s.connectAsPath(pathLength)
 	return s
@@ -213,19 +206,14 @@ func TestFalseClocksDoNotStopMemberThreeLinksAway(t *testing.T) {
 
 func TestFalseClocksDoNotStopMemberSixLinksAway(t *testing.T) {
 	s := hideRightClocks(22, 5)
-	s.runPastDeadline(-time.Second)
+	s.requireSuccess()
 	require.NoError(t, s.violation)
-	var err error
-	if s.nodes[0].getMachine().Phase() == api.PhaseConfirming && !s.hasSigned(1, ceremony.KindConfirmation) {
-		err = errors.New("member 1 has its share, but has not confirmed by the deadline")
-	}
-	require.KnownBug(t, "K10", err)
 }
 
 // The target takes its process for a late one, and cannot sync with f+1 peers.
 func TestFastClockDoesNotStopMemberWithOneAnsweringPeer(t *testing.T) {
 	s := newTimedSimulation(0, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, sim.Counters{})
-	target := s.surroundWithFalseClocks(time.Hour, silence)
+	target := s.surroundWithFalseClocks(0, silence)
 	s.At(ceremonyStart, func() { target.stepClock(time.Hour) })
 	s.requireSuccess()
 	s.requireNoHonestAbort()

@@ -120,10 +120,10 @@ func (c *Coalition) Advance(now time.Time) {
 	s.RunFor(max(0, s.realTime.Sub(s.Now())))
 }
 
-// HandleConnection reports a malicious member's connection to a real process. Version 0 means that it closed.
-func (c *Coalition) HandleConnection(member, peer, version int) {
+// HandleConnection reports that a malicious member's connection to a real process opened or closed.
+func (c *Coalition) HandleConnection(member, peer int, isOpen bool) {
 	p := c.simulation.getNode(member).process
-	p.runAction(func() { p.setVersion(peer, version) })
+	p.runAction(func() { p.setOpen(peer, isOpen) })
 }
 
 // HandleFrame passes a mesh frame of a real process to a malicious member. All strategies see its messages.
@@ -189,7 +189,7 @@ func (s *simulation) isRemote(member int) bool {
 }
 
 func (p *process) sendToRemote(recipient int, outgoing packet) {
-	if p.connections[recipient].version != 0 {
+	if p.connections[recipient].isOpen {
 		p.markForgedPaths(outgoing)
 		payload := mustSucceed(proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: outgoing.frame}}))
 		p.remote.Send(p.member, recipient, payload)

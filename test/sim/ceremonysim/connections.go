@@ -13,9 +13,8 @@ const heartbeatTimeout = 20 * time.Second
 // connection is one process's end of a mesh connection.
 type connection struct {
 	// peer is the process at the other end, if this end considers the connection open and that process is simulated.
-	peer *process
-	// version is 0 while the connection is closed.
-	version int
+	peer   *process
+	isOpen bool
 	inbox
 }
 
@@ -73,10 +72,10 @@ func (p *process) setPeer(member int, peer *process) {
 	}
 	p.connections[member] = connection{peer: peer}
 	if peer == nil {
-		p.setVersion(member, 0)
+		p.setOpen(member, false)
 	} else {
 		p.budgets.Charge(p.getMemberID(member), budget.ConnectionCost)
-		p.setVersion(member, min(p.version, peer.version))
+		p.setOpen(member, true)
 	}
 }
 
@@ -95,9 +94,9 @@ func (p *process) replaceConnection(member int) {
 	})
 }
 
-func (p *process) setVersion(member, version int) {
-	p.connections[member].version = version
-	p.runtime.HandleConnection(p.getMemberID(member), version)
+func (p *process) setOpen(member int, isOpen bool) {
+	p.connections[member].isOpen = isOpen
+	p.runtime.HandleConnection(p.getMemberID(member), isOpen)
 }
 
 // getClockOffset is right at once after a local step, and within maxOffsetDelay after a remote one.

@@ -18,13 +18,13 @@ const (
 	pathLockChange           = "path/lock_change"
 	pathMissingLinks         = "fault/permanently_missing_links"
 	pathNoCertificate        = "path/no_certificate"
+	pathNonVoter             = "path/non_voter"
 	pathRecovery             = "path/recovery"
 	pathRetiredRecovery      = "path/recovery_in_retired_epoch"
 	pathRoundChange          = "path/round_change"
 	pathStandby              = "path/standby"
 	pathSuccessAfterDeadline = "path/success_after_deadline"
 	pathUnsyncedDataLost     = "path/unsynced_data_lost"
-	pathOldestWireVersion    = "path/oldest_wire_version"
 	pathWorkerContention     = "path/worker_contention"
 
 	evidencePathPrefix = "evidence/"
@@ -38,7 +38,7 @@ func ListPaths() []string {
 	paths := []string{
 		pathAbort, pathAbsentMemberSucceeds, pathCatchUp, pathDisqualification, pathLockChange, pathNoCertificate,
 		pathRecovery, pathRetiredRecovery, pathRoundChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
-		pathBothCertificates, pathMissingLinks, pathBudgetExhausted, pathOldestWireVersion, pathWorkerContention,
+		pathMissingLinks, pathBudgetExhausted, pathNonVoter, pathWorkerContention,
 	}
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
 		paths = append(paths, evidencePathPrefix+kind)

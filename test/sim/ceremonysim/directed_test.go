@@ -78,11 +78,17 @@ func TestDealerOfOneBadShareIsDisqualifiedEverywhere(t *testing.T) {
 }
 
 func TestOutcomeWithOfflineMembers(t *testing.T) {
-	for extraCount, expected := range []api.State{api.StateSucceeded, api.StateFailed} {
+	for extraCount := range 2 {
 		sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 			s := newStableSimulation(seed, selectSmallSize(seed), counters)
 			for _, member := range s.drawMembers(s.faultLimit + extraCount) {
 				s.getNode(member).takeOffline()
+			}
+			expected := api.StateSucceeded
+			if runningCount := s.quorum - extraCount; runningCount < s.getMajority() {
+				expected = api.StateTimedOut
+			} else if runningCount < s.quorum {
+				expected = api.StateFailed
 			}
 			s.requireState("offline members", expected, s.announcement.CeremonyDeadline.Add(time.Second))
 			return s.violation

@@ -8,7 +8,8 @@ import (
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-// The runbook's failover starts the identity on an empty disk. In no order may the two machines sign a conflict.
+// The runbook's failover starts the identity on an empty disk. The two machines may sign a conflict only if both were
+// active at the announcement.
 func TestFailoverLeavesNoEvidence(t *testing.T) {
 	for _, order := range failoverOrders {
 		t.Run(order.name, func(t *testing.T) {
@@ -17,7 +18,7 @@ func TestFailoverLeavesNoEvidence(t *testing.T) {
 				old := s.planOtherFaultyMembers()
 				s.planFailover(old, order, seed%3, seed/3%3)
 				s.runPastDeadline(4 * time.Minute)
-				if s.hasSigned(old.member, ceremony.KindAbort) && s.hasSigned(old.member, ceremony.KindConfirmation) {
+				if !s.ledger.mayConflict(old.member) && s.hasSigned(old.member, ceremony.KindAbort) && s.hasSigned(old.member, ceremony.KindConfirmation) {
 					s.reportViolation("runbook: member %d signed a confirmation and an abort", old.member)
 				}
 				s.checkTranscripts()
@@ -47,6 +48,36 @@ func TestRandomFailoversGiveOneOutcome(t *testing.T) {
 	})
 }
 
+// Any number of members, up to all, get a spare after the announcement, while their old machines keep running. In every
+// second run the spares form one side of the partition.
+func TestRandomFailoversOfAllMembersGiveOneKeyAndOutcome(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 200}, func(seed uint64, counters sim.Counters) error {
+		s := newFailoverSimulation(seed, counters)
+		s.isStable = false
+		for _, member := range s.drawMembers(s.drawMember()) {
+			s.At(ceremonyStart.Add(s.DrawDuration(0, 10*time.Second)), func() { s.getNode(member).failOver(unreachableMachine, 0) })
+		}
+		s.At(ceremonyStart.Add(s.DrawDuration(0, 10*time.Second)), func() {
+			if seed/4%2 == 0 {
+				partitionNetwork(s.getNode(1), s.DrawDuration(mediumTimeout/2, 2*mediumTimeout))
+				return
+			}
+			for _, old := range s.nodes[:s.memberCount] {
+				for spare := s.memberCount; spare < 2*s.memberCount; spare++ {
+					s.network.BlockLink(old.address, spare)
+				}
+			}
+			s.scheduleHeal(s.DrawDuration(mediumTimeout/2, 2*mediumTimeout))
+		})
+		s.runPastDeadline(mediumTimeout + time.Minute)
+		s.checkTranscripts()
+		if len(s.outcome.certificates) > 1 {
+			s.reportViolation("honest members hold a success and a failure certificate")
+		}
+		return s.violation
+	})
+}
+
 // unreachableMachine keeps running, and only its operator cannot reach it.
 var unreachableMachine = failoverOrder{"unreachable", func(*node) {}, func(_, _ *node) {}}
 
@@ -54,7 +85,6 @@ func newFailoverSimulation(seed uint64, counters sim.Counters) *simulation {
 	timing := defaultTiming
 	timing.leadTime, timing.burn = time.Minute, time.Second
 	s := newTimedSimulation(seed, committeeSpec{memberCount: 4 + int(seed%4), timeout: mediumTimeout}, timing, counters)
-	s.planVersions()
 	return s
 }
 

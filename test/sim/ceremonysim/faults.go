@@ -36,6 +36,7 @@ var transientFaults = []fault{
 var byzantineFaults = append([]fault{
 	{"old_disk", restoreOldDisk},
 	{"empty_disk", (*node).eraseDisk},
+	{"empty_disk_and_missed_record", eraseDiskAndMissRecord},
 	{"two_instances", startSecondInstance},
 	{"clock_step_past_deadline", func(target *node, _ time.Duration) { target.stepClock(2 * fullTimeout) }},
 	{"empty_disk_and_wrong_clock", bootEmptyWithWrongClock},
@@ -123,10 +124,16 @@ func (n *node) rollBackDisk(snapshot []store.Record, downtime time.Duration) {
 	n.replaceDisk(snapshot, downtime)
 }
 
-// eraseDisk restarts the node on the same address, so it inherits the voting right.
 func (n *node) eraseDisk(downtime time.Duration) {
 	n.replaceDisk(nil, downtime)
-	n.rightHeldAt = n.Now()
+	n.tenureState = tenureState{isUndated: true}
+}
+
+// eraseDiskAndMissRecord lets the new directory's lookup of its address record find none.
+func eraseDiskAndMissRecord(target *node, downtime time.Duration) {
+	target.ledger.followsRunbook[target.member] = false
+	target.eraseDisk(downtime)
+	target.isFirst = true
 }
 
 func (n *node) replaceDisk(snapshot []store.Record, downtime time.Duration) {
@@ -139,7 +146,7 @@ func (n *node) replaceDisk(snapshot []store.Record, downtime time.Duration) {
 	}
 }
 
-// startSecondInstance runs the target's identity on an empty or copied disk. Both instances have the voting right.
+// startSecondInstance runs the target's identity on an empty or copied disk. Both instances vote.
 func startSecondInstance(target *node, detectionDelay time.Duration) {
 	if len(target.instances[target.member]) > 1 {
 		return

@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
@@ -23,11 +24,11 @@ var (
 		stoppedMachine,
 		{"cut_off", func(old *node) { old.setCutOff(true) }, func(old, _ *node) { old.setCutOff(false) }},
 		{"paused", func(old *node) { old.setPaused(true) }, func(old, _ *node) { old.setPaused(false) }},
-		{"standing_by", func(old *node) { old.setStandby(true) }, func(old, spare *node) {
+		{"standing_by", (*node).yieldToSpare, func(old, spare *node) {
 			spare.takeOffline()
 			old.setStandby(false)
 		}},
-		{"restarted_in_standby", func(old *node) { old.setStandby(true) }, func(old, _ *node) {
+		{"restarted_in_standby", (*node).yieldToSpare, func(old, _ *node) {
 			old.crashProcess()
 			old.startProcessWith(true)
 		}},
@@ -39,49 +40,66 @@ var (
 func (n *node) failOver(order failoverOrder, gap time.Duration) (restore func()) {
 	n.traceEvent("member %d fails over from a %s machine", n.member, order.name)
 	spare := n.addNode(n.member)
-	spare.lacksRight = true
+	spare.isUndated = true
 	order.fail(n)
-	n.After(gap, func() {
-		spare.startProcess()
-		n.releaseRight(spare)
-	})
+	n.After(gap, spare.startProcess)
 	return func() {
 		n.traceEvent("the old machine of member %d returns", n.member)
 		order.restore(n, spare)
 		n.After(n.DrawDuration(0, maxStandbyDelay), func() {
 			if !spare.isOffline {
-				n.setStandby(true)
-				n.releaseRight(spare)
+				n.yieldToSpare()
 			}
 		})
 	}
 }
 
-// rightState stands for package standby's voting right, which gossipsim tests.
-type rightState struct {
-	lacksRight bool
-	// rightHeldAt is a true time, or zero on the member's first disk.
-	rightHeldAt time.Time
+// tenureState stands for what package standby stores, which gossipsim tests. The times are on the node's own clock.
+type tenureState struct {
+	// activeFrom is zero on the member's original disk, and activeUntil until the node yields to a spare.
+	activeFrom, activeUntil time.Time
+	// isUndated means that the next process creates the directory.
+	isUndated bool
+	// isFirst means that the lookup of the address record finds no earlier directory.
+	isFirst bool
 }
 
-func (n *node) getVotingRight() standby.VotingRight {
+func (t *tenureState) getTenure(announcedAt time.Time) standby.Tenure {
 	switch {
-	case n.lacksRight:
-		return standby.VotingRight{State: standby.RightMissing}
-	case n.rightHeldAt.IsZero():
-		return standby.VotingRight{State: standby.RightHeld}
+	case t.isUndated:
+		return standby.TenureUnknown
+	case t.activeFrom.Before(announcedAt) && (t.activeUntil.IsZero() || t.activeUntil.After(announcedAt)):
+		return standby.TenureActive
+	case t.isFirst:
+		return standby.TenureFirst
+	default:
+		return standby.TenureLater
 	}
-	return standby.VotingRight{State: standby.RightHeld, Since: n.rightHeldAt.Add(n.clock.Skew())}
 }
 
-// releaseRight passes the voting right to successor if the node is in standby.
-func (n *node) releaseRight(successor *node) {
-	if n.process == nil || !n.process.isStandby || successor.process == nil {
+// dateNewDirectory runs when a process starts. The member may sign twice if two of its directories date themselves before
+// an announcement: the old machine has not noticed its spare, or the new directory's clock is behind.
+func (n *node) dateNewDirectory() {
+	if !n.isUndated {
 		return
 	}
-	n.lacksRight = true
-	successor.rightState = rightState{rightHeldAt: n.Now()}
-	successor.process.runAction(successor.process.runtime.NotifyVotingRight)
+	n.isUndated, n.activeFrom = false, n.clock.Now()
+	for _, announced := range n.epochs {
+		isActive := func(instance *node) bool {
+			return instance.getTenure(announced.announcement.CeremonyStart) == standby.TenureActive
+		}
+		hasActiveTwin := slices.ContainsFunc(n.instances[n.member], func(other *node) bool { return other != n && isActive(other) })
+		if isActive(n) && (hasActiveTwin || len(announced.ledger.dealings[n.member]) > 0) {
+			n.ledger.followsRunbook[n.member] = false
+		}
+	}
+}
+
+func (n *node) yieldToSpare() {
+	if n.activeUntil.IsZero() {
+		n.activeUntil = n.clock.Now()
+	}
+	n.setStandby(true)
 }
 
 func (n *node) setCutOff(isCutOff bool) {

@@ -80,7 +80,7 @@ func getItemKind(stage ceremony.Stage) ceremony.Kind {
 	return ceremony.KindReport
 }
 
-// splitOutcome is the schedule that tests the deadline. Up to f+1 members verify too slowly to confirm, and
+// splitOutcome is the schedule that tests the deadline. Up to a majority verifies too slowly to confirm, and
 // confirmations reach only some members, so both confirmations and aborts exist. A clock may step back after an abort.
 func (s *simulation) splitOutcome() {
 	added := drawElement(s.Scheduler, confirmationAndAbort, confirmationAndAbort, withheldOutcome)
@@ -90,7 +90,7 @@ func (s *simulation) splitOutcome() {
 			n.attacker.addStrategy(added)
 		}
 	}
-	slowMembers := s.drawMembers(1 + s.Rand.IntN(s.faultLimit+1))
+	slowMembers := s.drawMembers(1 + s.Rand.IntN(s.getMajority()))
 	for _, member := range slowMembers {
 		s.getNode(member).burn = 3 * shortTimeout / time.Duration(s.quorum)
 	}

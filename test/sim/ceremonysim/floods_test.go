@@ -14,18 +14,10 @@ func (s *simulation) makeCoalition(selected ...strategy) {
 	}
 }
 
-func (s *simulation) selectWireVersion(seed uint64) int {
-	if seed%2 == 1 && !s.isVersion2() {
-		return oldestWireVersion
-	}
-	return newestWireVersion
-}
-
 func TestDependentMessagesDoNotPreventKey(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, _ sim.Counters) error {
 		s := newRegionalSimulation(seed)
 		s.makeCoalition(dependentMessages)
-		s.getNode(s.getVictim()).version = s.selectWireVersion(seed)
 		s.requireSuccess()
 		t.Logf("seed %d: key after %v", seed, s.Now().Sub(ceremonyStart))
 		return s.violation
@@ -41,7 +33,6 @@ func TestDependentMessagesDoNotPreventLateShare(t *testing.T) {
 			broadcasts = append(broadcasts, func() { a.broadcastMessages(buildBatch()...) })
 		}})
 		late := s.getNode(s.getVictim())
-		late.version = s.selectWireVersion(seed)
 		late.takeOffline()
 		s.requireSuccess()
 		for _, broadcast := range broadcasts {

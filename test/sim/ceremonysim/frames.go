@@ -2,8 +2,6 @@ package ceremonysim
 
 import (
 	"bytes"
-	"crypto/ed25519"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -83,15 +81,12 @@ func (p *process) sendPayload(peer chain.ValidatorID, _ transport.Priority, payl
 			sender.checkSend(sender.ledger.bySignature[message.Signature])
 		}
 	}
-	if p.connections[recipient].version == oldestWireVersion {
-		sender.checkOldestFields(outgoing.frame.ProtoReflect())
-	}
 	if sender.isAttacking() {
 		p.attacker.interceptPacket(recipient, outgoing)
 	} else {
 		p.sendPacket(recipient, outgoing)
 	}
-	return p.connections[recipient].version != 0
+	return p.connections[recipient].isOpen
 }
 
 // sendPacket uses datagrams, so the ceremony gets weaker guarantees than from a real connection.
@@ -179,7 +174,7 @@ func (p *process) readInbox(member int) {
 		if recipient := p.findParticipant(p.findEpoch(next.frame)); recipient != nil {
 			recipient.handlePacket(next.sender.node, next.packet)
 		} else {
-			p.runtime.HandleUnknownFrame(id, connection.version, next.frame)
+			p.runtime.HandleUnknownFrame(id, next.frame)
 		}
 	}
 }
@@ -187,10 +182,6 @@ func (p *process) readInbox(member int) {
 func (p *participant) handlePacket(sender *node, incoming packet) {
 	if incoming.frame.GetInventory() != nil {
 		p.inventoryTimes[sender.member] = p.Now()
-		p.witnesses[sender.member] = true
-	}
-	if reading := incoming.frame.GetClockReading(); p.isOwnHistory(reading) {
-		p.witnesses[int(reading.GetAuthor())] = true
 	}
 	if p.isHonest() && !sender.isHonest() {
 		p.markForgedPaths(incoming)
@@ -200,18 +191,6 @@ func (p *participant) handlePacket(sender *node, incoming packet) {
 	if sender.isHonest() && p.runtime.CountInvalidFrames() > invalidCount {
 		p.reportViolation("honest frame: member %d refused a frame of member %d: %.200v", p.member, sender.member, incoming.frame)
 	}
-}
-
-// isOwnHistory reports whether reading's author signed its history for this member. A proxy also receives those of others.
-func (p *participant) isOwnHistory(reading *wire.ClockReading) bool {
-	if int(reading.GetRequester()) != p.member || len(reading.GetHistory()) == 0 {
-		return false
-	}
-	id, author := p.machine.Status().CeremonyID, p.getMemberID(int(reading.GetAuthor()))
-	data := slices.Concat([]byte("tuvara/clock-reading/v1\x00"), id[:], author[:], reading.GetNonce())
-	data = binary.BigEndian.AppendUint64(data, uint64(reading.GetUnixMicroseconds()))
-	data = binary.BigEndian.AppendUint32(data, uint32(p.member))
-	return ed25519.Verify(author[:], append(data, reading.GetHistory()...), reading.GetSignature())
 }
 
 func (e *epoch) markForgedPaths(delivered packet) {

@@ -16,20 +16,12 @@ import (
 // maxOffsetDelay is how long peers may take to notice a step of a node's clock.
 const maxOffsetDelay = 5 * time.Second
 
-// The wire versions that connections negotiate.
-const (
-	oldestWireVersion = 2
-	newestWireVersion = 4
-)
-
 // node is one machine. It outlives its processes.
 type node struct {
 	*simulation
 	// address identifies the node in the network model.
 	address int
 	member  int
-	// version is the highest wire version that the node offers.
-	version int
 	clock   *sim.Clock
 	// observedSkew is the skew of the clock as peers know it.
 	observedSkew time.Duration
@@ -51,7 +43,7 @@ type node struct {
 	reports map[*epoch]*ceremonyrunner.Result
 	// diskCreatedAt is the true time at which a process last started on an empty disk.
 	diskCreatedAt time.Time
-	rightState
+	tenureState
 	// witnessDisks holds the disks of all correct members at the time of this node's last rollback.
 	witnessDisks [][]store.Record
 
@@ -61,12 +53,9 @@ type node struct {
 
 func (s *simulation) addNode(member int) *node {
 	n := &node{
-		simulation: s, address: len(s.nodes), member: member, version: newestWireVersion, burn: s.timing.burn,
+		simulation: s, address: len(s.nodes), member: member, burn: s.timing.burn,
 		clock: sim.NewClock(s.Scheduler, s.announcement.CeremonyStart.Sub(ceremonyStart)), disk: sim.NewDisk[store.Record](s.Scheduler),
 		reports: map[*epoch]*ceremonyrunner.Result{},
-	}
-	if member <= len(s.nodes) {
-		n.version = s.getNode(member).version
 	}
 	s.nodes = append(s.nodes, n)
 	s.instances[member] = append(s.instances[member], n)
@@ -123,6 +112,7 @@ func (n *node) startProcessWith(isStandby bool) {
 	if recordCount == 0 {
 		n.diskCreatedAt = n.Now()
 	}
+	n.dateNewDirectory()
 	n.process, n.observedSkew = newProcess(n), n.clock.Skew()
 	n.setStandby(isStandby)
 	n.loadEpochs()

@@ -47,9 +47,7 @@ type participant struct {
 	// The checks keep the remaining fields independently of the state machine.
 	hasSignedSinceStart bool
 	// inventoryTimes holds the true time of each member's last inventory since activeSince.
-	inventoryTimes map[int]time.Time
-	// witnesses holds the members whose inventory or history has arrived since activeSince.
-	witnesses        map[int]bool
+	inventoryTimes   map[int]time.Time
 	burnCounts       map[int]int
 	runningJobCount  int
 	declarationCheck *sim.Event
@@ -70,11 +68,11 @@ func (p *process) buildConfig(clock clock.Clock) ceremonyrunner.Config {
 	return ceremonyrunner.Config{
 		Network: &chain.Network{ChainID: n.chainID, DealingWindow: n.timing.dealingWindow, ComplaintWindow: n.timing.complaintWindow},
 		Key:     n.keys[n.member], Clock: clock, Store: n, Queue: observedQueue{p.queue, p}, Verifier: verifier{p},
-		Send: p.sendPayload, Charge: p.budgets.Charge, GetClockOffset: p.getClockOffset, GetConfirmedClockOffset: p.getClockOffset,
-		IsBacklogged:   func(peer chain.ValidatorID) bool { return p.isBacklogged(n.shareIndexes[peer]) },
-		Logger:         slog.New(slog.DiscardHandler),
-		OnFailure:      func(err error) { n.reportViolation("runtime: member %d failed: %v", n.member, err) },
-		GetVotingRight: n.getVotingRight,
+		Send: p.sendPayload, Charge: p.budgets.Charge, GetClockOffset: p.getClockOffset,
+		IsBacklogged: func(peer chain.ValidatorID) bool { return p.isBacklogged(n.shareIndexes[peer]) },
+		Logger:       slog.New(slog.DiscardHandler),
+		OnFailure:    func(err error) { n.reportViolation("runtime: member %d failed: %v", n.member, err) },
+		GetTenure:    n.getTenure,
 	}
 }
 
@@ -94,7 +92,6 @@ func (p *process) newCeremony(config ceremony.Config, records []ceremony.Record)
 	if loading.isAttacking() && p.attacker.dealing != nil {
 		records = append(records, encodeRecord(p.attacker.dealing))
 	}
-	config.IgnoresForeignVotes = !p.isHonest()
 	config.VerifySignature = p.verifySignature
 	config.RunCheck = loading.runCheck
 	config.Dealing = loading.computeDealing(p.member)

@@ -4,14 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
 // Members 1 and 2 confirm, and 3 and 4 abort. Member 4 then starts on an empty disk with a clock before ceremony_start.
-// It reaches only member 1, which holds none of its messages.
-func TestRestoredMemberWithSlowClockDoesNotConfirmAfterAbort(t *testing.T) {
+// It reaches only member 1, which holds none of its messages, and confirms.
+func TestRestoredMemberWithSlowClockCausesNoSecondOutcome(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: 4}, func(seed uint64, counters sim.Counters) error {
 		s := newTimedSimulation(seed, committeeSpec{memberCount: 4, timeout: mediumTimeout}, defaultTiming, counters)
 		target := s.getNode(4)
@@ -22,13 +21,17 @@ func TestRestoredMemberWithSlowClockDoesNotConfirmAfterAbort(t *testing.T) {
 		})
 		s.runPastDeadline(0)
 		s.network.Heal()
-		s.network.Partition([]int{0, 1}, []int{2, 3})
+		s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
+			return (recipient == 1 && message.Author == 4 && message.Kind == ceremony.KindAbort) || (recipient == 4 && message.Kind == ceremony.KindPrecommit)
+		})
 		s.refreshAllConnections()
 		s.runPastDeadline(2 * time.Minute)
-		if state := target.getReport().Status.State; state != api.StateFailed {
-			s.reportViolation("member 4 is %s before the restore, expected failed", state)
+		if !s.hasSigned(3, ceremony.KindAbort) || !s.hasSigned(4, ceremony.KindAbort) {
+			s.reportViolation("members 3 and 4 have not both aborted before the restore")
 		}
 
+		s.dropRules = nil
+		s.ledger.byzantine[target.member] = true
 		target.eraseDisk(0)
 		target.stepClock(ceremonyStart.Add(-5 * time.Second).Sub(s.Now()))
 		lateAnnouncement.inject(target, s.Now().Sub(ceremonyStart)+7*time.Second)
@@ -36,8 +39,11 @@ func TestRestoredMemberWithSlowClockDoesNotConfirmAfterAbort(t *testing.T) {
 		s.network.Partition([]int{0, 3}, []int{1}, []int{2})
 		s.refreshAllConnections()
 		s.runPastDeadline(4 * time.Minute)
-		if phase := target.getMachine().Phase(); phase != api.PhaseConfirming || s.hasSigned(target.member, ceremony.KindConfirmation) {
-			s.reportViolation("member 4 is in phase %s, expected confirming without a confirmation", phase)
+		s.network.Heal()
+		s.refreshAllConnections()
+		s.requireLateShares(nil)
+		if len(s.outcome.certificates) != 1 {
+			s.reportViolation("honest members hold %d outcomes, expected 1", len(s.outcome.certificates))
 		}
 		return s.violation
 	})
@@ -64,7 +70,7 @@ func TestMemberRestoredBeforeDeadlineConfirms(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim.RunSeeds(t, sim.SeedRange{Count: 3}, func(seed uint64, counters sim.Counters) error {
 				s := newTimedSimulation(seed, committeeSpec{memberCount: 4 + 3*int(seed%3), timeout: mediumTimeout}, defaultTiming, counters)
-				planFaults(s).rightHeldAt = ceremonyStart.Add(-time.Minute)
+				planFaults(s).activeFrom = ceremonyStart.Add(-time.Minute)
 				s.requireSuccess()
 				return s.violation
 			})

@@ -29,7 +29,6 @@ func RunSeed(seed uint64, protocolVersion uint32, memberCount int, counters sim.
 	s := newSimulation(scheduler, getCommittee(spec), drawTiming(scheduler, memberCount), counters)
 	s.trace, s.hasGossip = trace, s.DrawBool(0.3)
 	s.traceEvent("committee %+v, timing %+v", s.committeeSpec, s.timing)
-	s.planVersions()
 	s.planOverlappingEpochs()
 
 	unstableTime := s.DrawDuration(time.Second, maxUnstableTime)
@@ -80,17 +79,6 @@ func drawTiming(scheduler *sim.Scheduler, memberCount int) durations {
 		maxDelay:        drawElement(scheduler, 2*millisecond, 10*millisecond, 40*millisecond, 120*millisecond, 400*millisecond, 2*time.Second),
 		leadTime:        defaultLeadTime,
 		workerCount:     1 + scheduler.Rand.IntN(2),
-	}
-}
-
-// planVersions may leave some members, or all, at oldestWireVersion, whose nodes know only protocol version 1.
-func (s *simulation) planVersions() {
-	rate := drawElement(s.Scheduler, 0, 0, 0, 0.2, 0.6, 1)
-	for _, n := range s.nodes {
-		if s.DrawBool(rate) && !s.isVersion2() {
-			n.version = oldestWireVersion
-			s.markReached(pathOldestWireVersion)
-		}
 	}
 }
 

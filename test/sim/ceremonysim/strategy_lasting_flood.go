@@ -94,7 +94,7 @@ func newFlood(name string, buildPacket func(attack) packet) strategy {
 func (a attack) floodVictim(buildPacket func(attack) packet) {
 	a.repeatForever(func() {
 		p, victim := a.process, a.getVictim()
-		if p.connections[victim].version == 0 || p.countUnreadBytes(victim) > 0 || p.isBacklogged(victim) {
+		if !p.connections[victim].isOpen || p.countUnreadBytes(victim) > 0 || p.isBacklogged(victim) {
 			return
 		}
 		a.markReached(a.path)
