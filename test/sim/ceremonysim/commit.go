@@ -55,6 +55,8 @@ func (p *process) startWrite(records []store.Record, finish func(error)) {
 		return
 	}
 	p.isCommitting = true
+	p.sharedDealing.replaceValues(records)
+	p.addCommitCost(records)
 	p.disk.Write(records...)
 	p.commitCount++
 	latency := cmp.Or(p.commitLatency, p.timing.commitLatency)

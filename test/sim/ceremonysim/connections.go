@@ -16,6 +16,8 @@ type connection struct {
 	peer   *process
 	isOpen bool
 	inbox
+	// stream is nil without hardware, and before the first frame.
+	stream *stream
 }
 
 // refreshConnections lets both ends of the node's connections notice a change of its state.
@@ -60,6 +62,9 @@ func (p *process) scheduleConnectionUpdate(member int) {
 		return
 	}
 	delay := p.DrawDuration(p.timing.minDelay, 3*p.timing.maxDelay)
+	if p.hardware != nil && selected != nil {
+		delay += p.DrawDuration(0, time.Duration(p.memberCount)*meshTimePerMember)
+	}
 	if selected == nil && (current.isRunning() || p.DrawBool(0.5)) {
 		delay += heartbeatTimeout
 	}
@@ -70,10 +75,14 @@ func (p *process) setPeer(member int, peer *process) {
 	if p.connections[member].peer == peer {
 		return
 	}
+	if stream := p.connections[member].stream; stream != nil {
+		stream.Close()
+	}
 	p.connections[member] = connection{peer: peer}
 	if peer == nil {
 		p.setOpen(member, false)
 	} else {
+		p.addCost(handshakeCost)
 		p.budgets.Charge(p.getMemberID(member), budget.ConnectionCost)
 		p.setOpen(member, true)
 	}

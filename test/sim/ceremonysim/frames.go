@@ -89,7 +89,7 @@ func (p *process) sendPayload(peer chain.ValidatorID, _ transport.Priority, payl
 	return p.connections[recipient].isOpen
 }
 
-// sendPacket uses datagrams, so the ceremony gets weaker guarantees than from a real connection.
+// sendPacket uses datagrams unless the node has hardware, so the ceremony gets weaker guarantees than from a real connection.
 func (p *process) sendPacket(recipient int, outgoing packet) {
 	if p == nil {
 		return
@@ -109,6 +109,10 @@ func (p *process) sendPacket(recipient int, outgoing packet) {
 	p.sentFrameCount++
 	p.sentByteCount += size
 	p.budgets.Charge(p.getMemberID(recipient), budget.EstimateFrameCost(size))
+	if p.hardware != nil {
+		p.writeToStream(recipient, unreadPacket{packet: outgoing, sender: p, size: size})
+		return
+	}
 	p.network.Send(p.address, peer.address, func() {
 		peer.runAction(func() { peer.receivePacket(unreadPacket{outgoing, p, size, p.Elapsed()}) })
 	})
@@ -131,7 +135,11 @@ func (p *process) isBacklogged(member int) bool {
 	if p.isRemote(member) {
 		return p.remote.IsBacklogged(p.member, member)
 	}
-	return p.countUnreadBytes(member) > maxUnreadBytes
+	unsentBytes := 0
+	if stream := p.connections[member].stream; stream != nil {
+		unsentBytes = stream.CountPendingBytes()
+	}
+	return unsentBytes+p.countUnreadBytes(member) > maxUnreadBytes
 }
 
 func (p *process) countUnreadBytes(member int) int {
@@ -147,12 +155,21 @@ func (p *process) receivePacket(incoming unreadPacket) {
 	if connection.peer != incoming.sender && p.selectPeer(member) == incoming.sender {
 		p.setPeer(member, incoming.sender)
 	}
-	if connection.peer == nil {
-		return
+	if connection.peer != nil {
+		p.bufferPacket(incoming)
 	}
+}
+
+func (p *process) bufferPacket(incoming unreadPacket) {
+	member := incoming.sender.member
+	connection := &p.connections[member]
 	connection.packets, connection.byteCount = append(connection.packets, incoming), connection.byteCount+incoming.size
-	if len(connection.packets) == 1 {
+	switch {
+	case len(connection.packets) > 1:
+	case p.hardware == nil:
 		p.readInbox(member)
+	default:
+		p.runAction(func() { p.readInbox(member) })
 	}
 }
 
@@ -176,6 +193,25 @@ func (p *process) readInbox(member int) {
 		} else {
 			p.runtime.HandleUnknownFrame(id, next.frame)
 		}
+		if p.hardware != nil {
+			p.finishRead(next)
+			return
+		}
+	}
+}
+
+// finishRead lets the other connections and the timers go before the sender's next frame, as goroutines do.
+func (p *process) finishRead(read unreadPacket) {
+	member := read.sender.member
+	p.addCost(receivedFrameCost + time.Duration(read.size)*receivedByteCost)
+	p.receivedByteCount += read.size
+	if stream := read.sender.connections[p.member].stream; stream != nil {
+		stream.Transmit()
+	}
+	if connection := &p.connections[member]; len(connection.packets) == 0 {
+		connection.packets = nil
+	} else {
+		p.runAction(func() { p.readInbox(member) })
 	}
 }
 

@@ -27,6 +27,8 @@ type node struct {
 	observedSkew time.Duration
 	disk         *sim.Disk[store.Record]
 	burn         time.Duration
+	// hardware is nil, or set on all nodes.
+	hardware *hardware
 	// commitLatency, if not 0, replaces that of the run.
 	commitLatency time.Duration
 	// process is nil while the node is down.
@@ -49,6 +51,9 @@ type node struct {
 
 	// The counters cover all processes of the node.
 	sentFrameCount, sentByteCount, commitCount int
+	// The other counters need hardware. cpuTime excludes burns.
+	receivedByteCount, closedConnectionCount int
+	cpuTime                                  time.Duration
 }
 
 func (s *simulation) addNode(member int) *node {

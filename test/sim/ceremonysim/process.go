@@ -31,6 +31,7 @@ type process struct {
 	// isBusy means that an action is running, so production code may hold a lock.
 	isBusy  bool
 	backlog []func()
+	cpuState
 
 	// The checks keep these true times independently of the state machine. activeSince is the start of the process or
 	// the end of standby, and disruptedAt the start of the process, the end of a pause or a clock step.
@@ -94,7 +95,10 @@ func (p *process) newCeremony(config ceremony.Config, records []ceremony.Record)
 	}
 	config.VerifySignature = p.verifySignature
 	config.RunCheck = loading.runCheck
-	config.Dealing = loading.computeDealing(p.member)
+	config.Dealing = loading.getDealingBody()
+	if len(records) == 0 {
+		p.addCost(time.Duration(p.memberCount) * dealingCostPerShare)
+	}
 	loading.machine, err = ceremony.New(config, records)
 	return loading.machine, err
 }
@@ -124,12 +128,13 @@ func (p *process) runBacklog() {
 		return
 	}
 	p.isBusy = true
-	for p.isRunning() && !p.isPaused && len(p.backlog) > 0 {
+	for p.isRunning() && !p.isPaused && !p.isComputing && len(p.backlog) > 0 {
 		action := p.backlog[0]
 		p.backlog = p.backlog[1:]
 		action()
 		p.flushQueue()
 		p.checkIdleWorkers()
+		p.finishAction()
 	}
 	p.isBusy = false
 }

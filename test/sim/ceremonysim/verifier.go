@@ -15,7 +15,7 @@ import (
 // maxBurnsPerDealer allows for a dealer's first dealing and its agreed one.
 const maxBurnsPerDealer = 2
 
-// verifier implements ceremonyrunner.Verifier. A burn takes simulated time, and the check takes none.
+// verifier implements ceremonyrunner.Verifier.
 type verifier struct{ *process }
 
 func (v verifier) Workers() int { return v.timing.workerCount }
@@ -32,7 +32,7 @@ func (v verifier) StartSlice(slice ceremonyrunner.Slice, finish func(ceremony.Ve
 	owner.checkJobOrder()
 	owner.runningJobCount++
 	isFinished := false
-	v.scheduleAction(slice.Length, func() {
+	v.runWorker(slice.Length, slice.Progress.BurnCPU == 0, func() {
 		if !isFinished {
 			isFinished = true
 			owner.runningJobCount--
@@ -71,6 +71,9 @@ func (p *participant) completeJob(job ceremony.VerifyJob) ceremony.VerifyResult 
 
 // runCheck does not cache forged dealings, whose number across runs has no bound.
 func (p *participant) runCheck(job ceremony.VerifyJob) ceremony.VerifyResult {
+	if p.sharedDealing != nil {
+		return p.checkSharedDealing(job)
+	}
 	if p.isForged(p.ledger.byHash[job.DealingHash]) {
 		return job.Run()
 	}

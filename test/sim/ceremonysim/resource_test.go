@@ -1,0 +1,222 @@
+//go:build e2e
+
+package ceremonysim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+var (
+	loadSizeFlag  = flag.Int("sim.load-size", 0, "committee size of TestMeasureLoad")
+	loadLimitFlag = flag.Duration("sim.load-limit", 7*time.Minute, "simulated time after ceremony_start at which TestMeasureLoad gives up")
+)
+
+const fastLinkMegabits = 1000
+
+// loadScenario changes a run without a burn, in which each member has one core and fast links.
+type loadScenario func(*simulation)
+
+var loadScenarios = map[string]loadScenario{
+	"healthy":         func(*simulation) {},
+	"one_core":        shareCores(1),
+	"two_cores":       shareCores(2),
+	"four_cores":      shareCores(4),
+	"uplinks_2":       limitLinks(1, 2, fastLinkMegabits),
+	"uplinks_5":       limitLinks(1, 5, fastLinkMegabits),
+	"thin_links":      combineScenarios(useRegions, limitLinks(4, 25, 25)),
+	"thin_uplinks":    combineScenarios(useRegions, limitLinks(4, 10, fastLinkMegabits)),
+	"thin_links_stop": combineScenarios(useRegions, limitLinks(4, 25, 25), stopThird),
+	"power_loss":      combineScenarios(useRegions, cutPower),
+}
+
+func combineScenarios(scenarios ...loadScenario) loadScenario {
+	return func(s *simulation) {
+		for _, scenario := range scenarios {
+			scenario(s)
+		}
+	}
+}
+
+func useRegions(s *simulation) { s.network.Conditions.ExtraDelay = getRegionDelay }
+
+func shareCores(coreCount int) loadScenario {
+	return func(s *simulation) {
+		cores := sim.NewCores(s.Scheduler, coreCount)
+		for _, n := range s.nodes {
+			n.hardware.cores = cores
+		}
+	}
+}
+
+// limitLinks affects one of every interval members.
+func limitLinks(interval, uplinkMegabits, downlinkMegabits int) loadScenario {
+	return func(s *simulation) {
+		for _, member := range s.drawMembers(s.memberCount / interval) {
+			hardware := s.getNode(member).hardware
+			hardware.Uplink, hardware.Downlink = sim.NewLink(s.Scheduler, uplinkMegabits), sim.NewLink(s.Scheduler, downlinkMegabits)
+		}
+	}
+}
+
+// getDealingMidpoint is a time at which members have checked a part of the dealings.
+func (s *simulation) getDealingMidpoint() time.Time {
+	return ceremonyStart.Add(time.Duration(s.memberCount) * checkCost)
+}
+
+func stopThird(s *simulation) {
+	s.At(s.getDealingMidpoint(), func() {
+		for _, member := range s.drawMembers(s.faultLimit) {
+			s.getNode(member).isOffline = true
+			s.getNode(member).setPaused(true)
+		}
+	})
+}
+
+func cutPower(s *simulation) {
+	s.At(s.getDealingMidpoint(), func() {
+		for _, n := range s.nodes {
+			n.restartAfter(s.DrawDuration(3*time.Second, 5*time.Second))
+		}
+	})
+}
+
+func newLoadSimulation(seed uint64, memberCount int, scenario loadScenario) *simulation {
+	timing := defaultTiming
+	timing.burn, timing.commitLatency, timing.leadTime = 0, 3*time.Millisecond, defaultLeadTime+time.Duration(memberCount)*meshTimePerMember
+	s := newTimedSimulation(seed, committeeSpec{protocolVersion: chain.ProtocolVersion2, memberCount: memberCount, timeout: fullTimeout}, timing, sim.Counters{})
+	s.shareDealing()
+	for _, n := range s.nodes {
+		endpoint := sim.Endpoint{Address: n.address, Uplink: sim.NewLink(s.Scheduler, fastLinkMegabits), Downlink: sim.NewLink(s.Scheduler, fastLinkMegabits)}
+		n.hardware = &hardware{endpoint, sim.NewCores(s.Scheduler, 1)}
+	}
+	scenario(s)
+	return s
+}
+
+// loadResult holds one value for each live member, in ascending order.
+type loadResult struct {
+	// keySeconds omits the members without a key.
+	keySeconds, cpuSeconds, sentMegabytes, receivedMegabytes, closedConnectionCounts []float64
+}
+
+// measureLoad runs until every live member has its key, or until limit. It calls showProgress every simulated second.
+func (s *simulation) measureLoad(limit time.Duration, showProgress func()) (result loadResult) {
+	const step = 50 * time.Millisecond
+	keyTimes := map[*node]time.Duration{}
+	for elapsed := step; elapsed <= limit && s.violation == nil && !s.hasState(api.StateSucceeded); elapsed += step {
+		s.runUntil(ceremonyStart.Add(elapsed), func() bool { return false })
+		for _, n := range s.nodes {
+			if keyTimes[n] == 0 && n.getReport().Status.State == api.StateSucceeded {
+				keyTimes[n] = elapsed
+				result.keySeconds = append(result.keySeconds, elapsed.Seconds())
+			}
+		}
+		if elapsed%time.Second == 0 {
+			showProgress()
+		}
+	}
+	collect := func(getValue func(*node) float64) (values []float64) {
+		for _, n := range s.selectNodes(func(n *node) bool { return !n.isOffline }) {
+			values = append(values, getValue(n))
+		}
+		slices.Sort(values)
+		return values
+	}
+	result.cpuSeconds = collect(func(n *node) float64 { return n.cpuTime.Seconds() })
+	result.sentMegabytes = collect(func(n *node) float64 { return float64(n.sentByteCount) / 1e6 })
+	result.receivedMegabytes = collect(func(n *node) float64 { return float64(n.receivedByteCount) / 1e6 })
+	result.closedConnectionCounts = collect(func(n *node) float64 { return float64(n.closedConnectionCount) })
+	return result
+}
+
+func (r loadResult) String() string {
+	count := len(r.cpuSeconds)
+	format := func(values []float64) (text string) {
+		for _, index := range []int{count / 2, count * 9 / 10, count - 1} {
+			if index < len(values) {
+				text += fmt.Sprintf(" / %.1f", values[index])
+			} else {
+				text += " / none"
+			}
+		}
+		return text[len(" / "):]
+	}
+	return fmt.Sprintf("half / 90%% / last: key %s s; CPU %s s; sent %s MB; received %s MB; closed connections %s",
+		format(r.keySeconds), format(r.cpuSeconds), format(r.sentMegabytes), format(r.receivedMegabytes), format(r.closedConnectionCounts))
+}
+
+func (s *simulation) describeProgress() string {
+	phaseCounts := map[api.Phase]int{}
+	var unreadBytes, frameCount, closedCount int
+	for _, n := range s.nodes {
+		frameCount, closedCount = frameCount+n.sentFrameCount, closedCount+n.closedConnectionCount
+		if p := n.process.findParticipant(s.epoch); p != nil {
+			phaseCounts[p.machine.Phase()]++
+			for _, connection := range p.connections {
+				unreadBytes += connection.byteCount
+			}
+		}
+	}
+	return fmt.Sprintf("%v: %v, highest round %d; per member %d frames sent, %d kB unread, %d connections closed; longest wait of a frame %v",
+		s.Now().Sub(ceremonyStart), phaseCounts, s.ledger.highestRound, frameCount/s.memberCount, unreadBytes/s.memberCount/1000, closedCount/s.memberCount,
+		s.longestHonestWait.Round(time.Millisecond))
+}
+
+func TestMeasureLoad(t *testing.T) {
+	if *loadSizeFlag == 0 {
+		t.Skip("needs -sim.load-size")
+	}
+	for _, name := range slices.Sorted(maps.Keys(loadScenarios)) {
+		t.Run(name, func(t *testing.T) {
+			sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
+				s := newLoadSimulation(seed, *loadSizeFlag, loadScenarios[name])
+				result := s.measureLoad(*loadLimitFlag, func() { t.Log(s.describeProgress()) })
+				t.Logf("seed %d, highest round %d, %s", seed, s.ledger.highestRound, result)
+				return s.violation
+			})
+		})
+	}
+}
+
+// The limits are those of the links and cores, which no run may beat.
+func TestHardwareLimitsTimeToKey(t *testing.T) {
+	const memberCount = 31
+	for name, scenario := range map[string]loadScenario{"uplinks": limitLinks(1, 1, fastLinkMegabits), "cores": shareCores(1)} {
+		t.Run(name, func(t *testing.T) {
+			sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, _ sim.Counters) error {
+				s := newLoadSimulation(seed, memberCount, scenario)
+				limit := time.Duration(s.quorum*s.quorum) * checkCost
+				if name == "uplinks" {
+					limit = time.Duration((s.quorum-1)*s.session.DealingSize()*8) * time.Microsecond
+				}
+				result := s.measureLoad(time.Minute, func() {})
+				if len(result.keySeconds) != memberCount || result.keySeconds[0] < limit.Seconds() {
+					s.reportViolation("expected every key, and none before %v; %s", limit, result)
+				}
+				return s.violation
+			})
+		})
+	}
+}
+
+func TestPowerLossOfAllMembersEndsInKey(t *testing.T) {
+	memberCount := 31
+	if *largeFlag {
+		memberCount = 150
+	}
+	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, _ sim.Counters) error {
+		s := newLoadSimulation(seed, memberCount, loadScenarios["power_loss"])
+		s.requireSuccess()
+		return cmp.Or(s.violation, s.counters.RequireCoverage(1, pathCatchUp))
+	})
+}
