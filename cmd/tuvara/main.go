@@ -85,6 +85,9 @@ func newParser(ctx context.Context, commands *commandLine, stdout, stderr io.Wri
 // runCommandLine runs the command that arguments select and returns the exit code.
 func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
 	selected, err := newParser(ctx, &commandLine{}, stdout, stderr).Parse(arguments)
+	if err == nil {
+		err = checkRepeatedFlags(selected)
+	}
 	if err != nil {
 		fmt.Fprintf(stderr, "tuvara: %s\nRun \"tuvara --help\" for usage.\n", escapeText(err.Error()))
 		return exitCodeFailure

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -23,13 +24,31 @@ import (
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
-// buildRunArguments returns a valid command line for validator 0. A later flag overrides an earlier one.
+// buildRunArguments returns a valid command line for validator 0. overrides holds flags and their values, which replace the defaults.
 func buildRunArguments(t *testing.T, network *nodetest.Network, overrides ...string) []string {
 	config := network.Configs[0]
-	return append([]string{
-		"run", "--key", config.KeyFile, "--network", createJSONFile(t, network.File), "--data", config.DataDirectory,
-		"--listen", "127.0.0.1:0", "--api", "127.0.0.1:0",
-	}, overrides...)
+	arguments := []string{"run"}
+	for flag, value := range map[string]string{
+		"--key": config.KeyFile, "--network": createJSONFile(t, network.File), "--data": config.DataDirectory,
+		"--listen": "127.0.0.1:0", "--api": "127.0.0.1:0",
+	} {
+		if !slices.Contains(overrides, flag) {
+			arguments = append(arguments, flag, value)
+		}
+	}
+	return append(arguments, overrides...)
+}
+
+func TestRepeatedNameIsRefusedAndRepeatedSettingOverrides(t *testing.T) {
+	network := nodetest.NewNetwork(t, 4)
+	first, second := network.Configs[0].KeyFile, network.Configs[1].KeyFile
+	expectCommand(t, 1, "--key is given more than once", "identity", "--key", first, "--key="+second)
+	for _, flag := range []string{"--key", "--network", "--data", "--listen", "--api", "--api-token-file", "--metrics-listen"} {
+		expectCommand(t, 1, flag+" is given more than once", buildRunArguments(t, network, flag, "a", flag, "b")...)
+	}
+	expectCommand(t, 1, "-7", buildRunArguments(t, network, "--workers", "1", "--workers", "-7")...)
+	t.Setenv("TUVARA_KEY", first)
+	expectCommand(t, 0, network.File.Validators[1].ID.String(), "identity", "--key", second)
 }
 
 func TestRunRejectsBadInputBeforeItCreatesTheDataDirectory(t *testing.T) {
