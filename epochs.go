@@ -10,7 +10,6 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
@@ -158,13 +157,7 @@ func (n *Node) openEpochs() (err error) {
 		DeleteRounds:       func(epoch uint64) error { return n.beacon.DeleteRounds(epoch) },
 		SyncRounds:         func(ctx context.Context) error { return n.beacon.SyncRounds(ctx) },
 		HasOverdueRound:    n.hasOverdueRound,
-		HasEndedOnPeers:    n.hasEpochEndedOnPeers,
-		FindAttestation:    func(epoch handover.Epoch) (bool, bool) { return n.health.exchange.FindAttestation(epoch) },
-		FindPeersPeriod:    func() time.Duration { return n.health.exchange.FindMajorityPeriod(nil) },
-		ListPeersPeriods: func(epoch uint64) (voters, all map[chain.ValidatorID]time.Duration) {
-			return n.health.exchange.ListWitnessedPeriods(epoch)
-		},
-		OnMembers: n.handleMemberChange,
+		OnMembers:          n.handleMemberChange,
 		OnPlanChange: func() {
 			n.gossip.NotifyEpochChange()
 			n.beacon.NotifyEpochChange()
@@ -181,11 +174,6 @@ func (n *Node) openEpochs() (err error) {
 		})
 	}
 	return err
-}
-
-func (n *Node) hasEpochEndedOnPeers(epoch handover.Epoch) bool {
-	announcement, err := n.epochs.GetAnnouncement(epoch.Number)
-	return err == nil && n.health.exchange.HasEpochEndedForMember(epoch, announcement, n.health.members)
 }
 
 func (n *Node) hasOverdueRound(epoch uint64) bool {

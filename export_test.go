@@ -16,11 +16,5 @@ func (n *Node) LoadVotingRight() (*standby.StoredRight, error) {
 // GetVotingRight returns the right that the node's ceremonies use.
 func (n *Node) GetVotingRight() standby.VotingRight { return n.getVotingRight() }
 
-// HasAttestedPeriod reports whether the node has stored an attestation of an epoch's period.
-func (n *Node) HasAttestedPeriod(epoch uint64) bool {
-	record, err := n.epochs.GetRecord(epoch)
-	return err == nil && record.IsPeriodAttested
-}
-
 // ReportStandby tells the other services of a change of standby, as gossip does some time after that change.
 func (n *Node) ReportStandby(isStandby bool) { n.handleStandbyChange(isStandby) }

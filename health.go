@@ -289,8 +289,7 @@ func (c *factCollector) addConnectivity() {
 }
 
 func (c *factCollector) addDisagreements() {
-	periods := c.node.epochs.ListWitnessedPeriods()
-	c.node.health.exchange.PublishReport(c.facts.Network.BeaconPeriod, c.views, c.facts.Plan, periods, c.node.epochs.ListAttestedEpochs(periods))
+	c.node.health.exchange.PublishReport(c.facts.Network.BeaconPeriod, c.views, c.facts.Plan)
 	active, _ := c.facts.Plan.FindActive()
 	c.facts.Disagreements = c.node.health.exchange.CompareReports(active.Start, func(number uint64) bool {
 		_, isPlanned := c.facts.Plan.FindEpoch(number)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"strings"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
@@ -83,9 +82,6 @@ func (n *Node) GetStatus() api.Status {
 	}
 	if beacon, found := n.beacon.GetStatus(); found && beacon.NewestRound > 0 {
 		status.LatestRound = &api.RoundSummary{Round: beacon.NewestRound, Time: beacon.NewestDueAt.UTC()}
-		if n.epochs.HasDisputedPeriod(beacon.Epoch) {
-			status.LatestRound.Time = time.Time{}
-		}
 	}
 	setEpochNumbers(&status, facts.Plan)
 	status.OnTime = status.Ready && len(status.Conditions) == 0

@@ -26,16 +26,9 @@ type HealthReport struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	BeaconPeriodSeconds uint32                 `protobuf:"varint,1,opt,name=beacon_period_seconds,json=beaconPeriodSeconds,proto3" json:"beacon_period_seconds,omitempty"`
 	// The sender's active epoch and the announced ones that start first: at most 8.
-	Epochs []*HealthEpoch `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
-	// From wire version 4: the numbers of the sender's last version 1 epochs, at most 128, and the period of each. The period
-	// is 0 if the sender stored the announcement after the epoch's start, and its peers have not confirmed the period,
-	// or if they contradict it.
-	WitnessedEpochs        []uint64 `protobuf:"varint,3,rep,packed,name=witnessed_epochs,json=witnessedEpochs,proto3" json:"witnessed_epochs,omitempty"`
-	WitnessedPeriodSeconds []uint32 `protobuf:"varint,4,rep,packed,name=witnessed_period_seconds,json=witnessedPeriodSeconds,proto3" json:"witnessed_period_seconds,omitempty"`
-	// Those of witnessed_epochs with period 0 for which a witness has reported beacon_period_seconds, directly or through this field.
-	AttestedEpochs []uint64 `protobuf:"varint,5,rep,packed,name=attested_epochs,json=attestedEpochs,proto3" json:"attested_epochs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Epochs        []*HealthEpoch `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -82,27 +75,6 @@ func (x *HealthReport) GetEpochs() []*HealthEpoch {
 	return nil
 }
 
-func (x *HealthReport) GetWitnessedEpochs() []uint64 {
-	if x != nil {
-		return x.WitnessedEpochs
-	}
-	return nil
-}
-
-func (x *HealthReport) GetWitnessedPeriodSeconds() []uint32 {
-	if x != nil {
-		return x.WitnessedPeriodSeconds
-	}
-	return nil
-}
-
-func (x *HealthReport) GetAttestedEpochs() []uint64 {
-	if x != nil {
-		return x.AttestedEpochs
-	}
-	return nil
-}
-
 type HealthEpoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -110,14 +82,13 @@ type HealthEpoch struct {
 	StartMilliseconds int64 `protobuf:"varint,2,opt,name=start_milliseconds,json=startMilliseconds,proto3" json:"start_milliseconds,omitempty"`
 	// The first 8 bytes of the ceremony ID, big-endian. They detect mistakes, and prove nothing.
 	CeremonyIdPrefix uint64 `protobuf:"fixed64,3,opt,name=ceremony_id_prefix,json=ceremonyIdPrefix,proto3" json:"ceremony_id_prefix,omitempty"`
-	// The period that the sender froze with the announcement.
+	// The period that the sender froze with the announcement. A node of the fourth release signs and serves a version 1
+	// epoch only if its peers report this.
 	BeaconPeriodSeconds uint32 `protobuf:"varint,4,opt,name=beacon_period_seconds,json=beaconPeriodSeconds,proto3" json:"beacon_period_seconds,omitempty"`
 	// The sender's own problem in this ceremony: 1 is encryption_key_mismatch, 2 cpu_insufficient, and 3 takeover_unconfirmed.
-	Problem uint32 `protobuf:"varint,5,opt,name=problem,proto3" json:"problem,omitempty"`
-	// From wire version 4: most of the sender's own peers report only later epochs, so this entry is no sign that the epoch is in use.
-	HasEndedOnPeers bool `protobuf:"varint,6,opt,name=has_ended_on_peers,json=hasEndedOnPeers,proto3" json:"has_ended_on_peers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Problem       uint32 `protobuf:"varint,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthEpoch) Reset() {
@@ -183,13 +154,6 @@ func (x *HealthEpoch) GetProblem() uint32 {
 		return x.Problem
 	}
 	return 0
-}
-
-func (x *HealthEpoch) GetHasEndedOnPeers() bool {
-	if x != nil {
-		return x.HasEndedOnPeers
-	}
-	return false
 }
 
 // MemberReport is what a member tells its fellow members about itself, from wire version 3. It is never relayed.
@@ -260,20 +224,16 @@ var File_health_proto protoreflect.FileDescriptor
 
 const file_health_proto_rawDesc = "" +
 	"\n" +
-	"\fhealth.proto\x12\ttuvara.v1\"\x80\x02\n" +
+	"\fhealth.proto\x12\ttuvara.v1\"\x84\x01\n" +
 	"\fHealthReport\x122\n" +
 	"\x15beacon_period_seconds\x18\x01 \x01(\rR\x13beaconPeriodSeconds\x12.\n" +
-	"\x06epochs\x18\x02 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochs\x12)\n" +
-	"\x10witnessed_epochs\x18\x03 \x03(\x04R\x0fwitnessedEpochs\x128\n" +
-	"\x18witnessed_period_seconds\x18\x04 \x03(\rR\x16witnessedPeriodSeconds\x12'\n" +
-	"\x0fattested_epochs\x18\x05 \x03(\x04R\x0eattestedEpochs\"\xfd\x01\n" +
+	"\x06epochs\x18\x02 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd6\x01\n" +
 	"\vHealthEpoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12-\n" +
 	"\x12start_milliseconds\x18\x02 \x01(\x03R\x11startMilliseconds\x12,\n" +
 	"\x12ceremony_id_prefix\x18\x03 \x01(\x06R\x10ceremonyIdPrefix\x122\n" +
 	"\x15beacon_period_seconds\x18\x04 \x01(\rR\x13beaconPeriodSeconds\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\rR\aproblem\x12+\n" +
-	"\x12has_ended_on_peers\x18\x06 \x01(\bR\x0fhasEndedOnPeers\"x\n" +
+	"\aproblem\x18\x05 \x01(\rR\aproblemJ\x04\b\x06\x10\a\"x\n" +
 	"\fMemberReport\x12.\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochs\x12\x1f\n" +
 	"\vneeds_reply\x18\x02 \x01(\bR\n" +

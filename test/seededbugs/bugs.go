@@ -74,7 +74,6 @@ var bugs = []bug{
 	{"handover/keyless_epoch_supersedes", planFile, "IsSuperseded: later.eligible > 0", "IsSuperseded: later.uncancelled > 0", "handover.TestChainPacedHandover"},
 	{"handover/start_is_not_stored", "internal/service/epochs/starts.go", "m.writeRecords(record.encodeMarker(tagVerifiedRound))", "m.writeRecords()", "epochs.TestChainPacedRetentionNeedsNoClock"},
 	{"handover/overdue_round_gets_no_share", "internal/service/epochs/shares.go", " && !m.config.HasOverdueRound(planned.Number)", "", "epochs.TestShareOfEndedEpochIsObtainedOnlyWhenNeeded"},
-	{"handover/format_is_not_raised", "internal/service/epochs/announcements.go", "stored.ProtocolVersion >= chain.ProtocolVersion2", "false", "epochs.TestOnlyStoredVersion2AnnouncementRaisesTheFormat"},
 
 	{"beacon/signs_on_own_clock", beaconDirectory + "signing.go", "e.clock.UpdateForSigning(*s.now, offsets, e.Announcement.FaultLimit())", "s.now.Wall\n\t_ = offsets", "beacon.TestFirstPeersCannotConfirmClockThatIsAhead"},
 	{"beacon/accepts_unverified_round", beaconDirectory + "jobs.go", "j.keys.Verify(j.candidate.shareIndex, j.pending.Round, j.candidate.signature)", "true", "beaconservice.TestInvalidSignaturesAreIgnored"},

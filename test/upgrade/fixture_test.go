@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
-	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -128,38 +127,6 @@ func (f fixtureNode) checkEpochViews() {
 	}
 }
 
-// checkOnlyDueTimesAreWithheld starts the node with another period than its epochs have, which no witness can confirm, and kills it.
-func (f fixtureNode) checkOnlyDueTimesAreWithheld() {
-	f.startNode()
-	defer f.Launcher.Kill(f.node)
-	var expected durableState
-	require.NoError(f.t, json.Unmarshal(readFile(f.t, f.source, fixtureState), &expected))
-	actual, err := readDurableState(f.t.Context(), f.client, fixtureLastEpoch)
-	// errors.Join puts each error on one line.
-	if infoCount := fixtureLastEpoch - 1; err == nil || 1+strings.Count(err.Error(), "\n") != infoCount {
-		f.t.Fatalf("reading the state gives %v, expected only the %d errors of the infos", err, infoCount)
-	}
-	for description := range expected.Values {
-		var epoch, number uint64
-		if strings.HasSuffix(description, " beacon") {
-			delete(expected.Values, description)
-		} else if _, err := fmt.Sscanf(description, "epoch %d round %d", &epoch, &number); err == nil {
-			round, err := readRound(f.t.Context(), f.client, epoch, number)
-			require.NoError(f.t, errors.Join(err, addValue(actual, description, round)))
-		}
-	}
-	require.NoError(f.t, expected.checkKeptIn(actual))
-	f.checkEpochViews()
-	for epoch := uint64(1); epoch < fixtureLastEpoch; epoch++ {
-		if info, err := f.client.GetBeaconInfo(f.t.Context(), epoch); !errors.Is(err, api.ErrUnavailable) {
-			f.t.Errorf("epoch %d has period %d s and error %v, expected unavailable", epoch, info.Period, err)
-		}
-		if _, err := readRound(f.t.Context(), f.client, epoch, math.MaxUint32); !errors.Is(err, api.ErrUnavailable) {
-			f.t.Errorf("a round of epoch %d that is not due by its stored period gives error %v, expected unavailable", epoch, err)
-		}
-	}
-}
-
 // addPastEpochs stores, as the release does, the announcements that precede the fixture's by 6 hours each.
 func (f fixtureNode) addPastEpochs(count int) {
 	members := make([]chain.Validator, chain.DefaultCommitteeSize)
@@ -219,11 +186,11 @@ func TestDatabasesOfFourthReleaseOpenWhole(t *testing.T) {
 
 func TestDatabaseOfSecondReleaseOpensWhole(t *testing.T) {
 	runWithFixture(t, secondReleaseDirectory, func(f fixtureNode) {
-		// That release lets the period change between announcements. It changes no stored epoch, and is not pinned without peers.
+		// That release lets the period change between announcements. It changes no stored epoch, and is not pinned before an epoch has used it.
 		changed := *f.file
 		changed.BeaconPeriod *= 4
 		require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), &changed))
-		f.checkOnlyDueTimesAreWithheld()
+		f.checkContent()
 		require.NoError(t, manifest.WriteJSON(f.Manifest.NetworkPath(), f.file))
 		f.checkContent()
 		f.checkPeriodIsPinned()

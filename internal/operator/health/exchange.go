@@ -51,7 +51,6 @@ type Exchange struct {
 	sendPayload func(gossip.LinkID, []byte)
 
 	mutex   sync.Mutex
-	plan    handover.Plan
 	own     *wire.HealthReport
 	payload []byte
 	links   map[gossip.LinkID]*linkState
@@ -62,21 +61,11 @@ func NewExchange(sendPayload func(gossip.LinkID, []byte)) *Exchange {
 	return &Exchange{sendPayload: sendPayload, links: map[gossip.LinkID]*linkState{}}
 }
 
-// PublishReport sets this node's report: its configured period, its views of up to MaxReportedEpochs epochs of plan,
-// the periods that it has witnessed, by epoch, and the epochs for which it passes on a witness's report of beaconPeriod.
-func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan, witnessed map[uint64]time.Duration, attested []uint64) {
-	e.mutex.Lock()
-	e.plan = plan
-	e.mutex.Unlock()
-	report := &wire.HealthReport{BeaconPeriodSeconds: uint32(beaconPeriod / time.Second), AttestedEpochs: attested}
+// PublishReport sets this node's report: its configured period, and its views of up to MaxReportedEpochs epochs of plan.
+func (e *Exchange) PublishReport(beaconPeriod time.Duration, views []api.Epoch, plan handover.Plan) {
+	report := &wire.HealthReport{BeaconPeriodSeconds: uint32(beaconPeriod / time.Second)}
 	for _, view := range views {
-		epoch := encodeEpoch(view, plan)
-		epoch.HasEndedOnPeers, _ = e.tallyEnd(handover.Epoch{Number: view.Epoch, Start: view.EpochStart})
-		report.Epochs = append(report.Epochs, epoch)
-	}
-	report.WitnessedEpochs = slices.Sorted(maps.Keys(witnessed))
-	for _, number := range report.WitnessedEpochs {
-		report.WitnessedPeriodSeconds = append(report.WitnessedPeriodSeconds, uint32(witnessed[number]/time.Second))
+		report.Epochs = append(report.Epochs, encodeEpoch(view, plan))
 	}
 	payload := wire.Marshal(report)
 	e.mutex.Lock()
@@ -126,7 +115,7 @@ func (e *Exchange) HandlePayload(link gossipservice.Link, payload []byte) {
 	}
 	report := &wire.HealthReport{}
 	err := wire.Unmarshal(payload, report)
-	if err != nil || len(report.Epochs) > MaxReportedEpochs || len(report.WitnessedEpochs) != len(report.WitnessedPeriodSeconds) {
+	if err != nil || len(report.Epochs) > MaxReportedEpochs {
 		return
 	}
 	e.mutex.Lock()
@@ -134,23 +123,6 @@ func (e *Exchange) HandlePayload(link gossipservice.Link, payload []byte) {
 	if state := e.links[link.ID]; state != nil {
 		state.report = report
 	}
-}
-
-// FindPeriod returns the beacon period that a link's peer reports for an epoch, or 0. It returns false without a report.
-func (e *Exchange) FindPeriod(id gossip.LinkID, number uint64) (time.Duration, bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	report := cmp.Or(e.links[id], &linkState{}).report
-	return findPeriod(report.GetEpochs(), number), report != nil
-}
-
-func findPeriod(reported []*wire.HealthEpoch, number uint64) time.Duration {
-	for _, epoch := range reported {
-		if epoch.Number == number {
-			return time.Duration(epoch.BeaconPeriodSeconds) * time.Second
-		}
-	}
-	return 0
 }
 
 // CompareReports compares the peers' reports with this node's. An epoch that starts before activeStart is not missing.
@@ -189,12 +161,6 @@ func (e *Exchange) CompareReports(activeStart time.Time, isStored func(number ui
 func (e *Exchange) selectReports() (*wire.HealthReport, map[chain.ValidatorID]*wire.HealthReport) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	voters, _ := e.listReports()
-	return e.own, voters
-}
-
-// listReports requires the mutex.
-func (e *Exchange) listReports() (voters, all map[chain.ValidatorID]*wire.HealthReport) {
 	all, outbound := map[chain.ValidatorID]*wire.HealthReport{}, map[chain.ValidatorID]*wire.HealthReport{}
 	for _, id := range slices.Sorted(maps.Keys(e.links)) {
 		if link := e.links[id]; link.report != nil {
@@ -205,9 +171,9 @@ func (e *Exchange) listReports() (voters, all map[chain.ValidatorID]*wire.Health
 		}
 	}
 	if len(outbound) >= minOutboundVoters {
-		return outbound, all
+		return e.own, outbound
 	}
-	return all, all
+	return e.own, all
 }
 
 // tally holds the distinct peers that claim each value.

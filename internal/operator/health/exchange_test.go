@@ -26,7 +26,7 @@ func newPublishedExchange(period time.Duration, records ...epochs.Record) *Excha
 		views = append(views, api.Epoch{Epoch: record.Number, EpochStart: record.Start, CeremonyID: record.CeremonyID})
 		plan.Epochs = append(plan.Epochs, handover.PlannedEpoch{Epoch: record.Epoch})
 	}
-	exchange.PublishReport(period, views, plan, nil, nil)
+	exchange.PublishReport(period, views, plan)
 	return exchange
 }
 
@@ -64,103 +64,12 @@ func TestDisagreementNeedsTwoPeersAndMoreThanAThird(t *testing.T) {
 	}
 }
 
-func TestEpochHasEndedOnMostPeersOnlyIfNoneStillReportsIt(t *testing.T) {
-	epoch := newRecord(2, 0, 0)
-	earlier := newPublishedExchange(0, newRecord(1, 0, 0))
-	current := newPublishedExchange(0, newRecord(1, 0, 0), epoch)
-	later := newPublishedExchange(0, newRecord(3, 0, 0))
-	for name, test := range map[string]struct {
-		peers    []*Exchange
-		expected bool
-	}{
-		"one peer":                      {[]*Exchange{later}, false},
-		"half of the peers":             {[]*Exchange{later, later, earlier, earlier}, false},
-		"all but a peer that is behind": {[]*Exchange{later, later, earlier}, true},
-		"all but the only honest peer":  {[]*Exchange{later, later, later, later, current}, false},
-	} {
-		exchange := newPublishedExchange(0, epoch)
-		for index, peer := range test.peers {
-			addReport(exchange, byte(index), true, peer.payload)
-		}
-		if hasEnded := exchange.HasEpochEnded(epoch.Epoch); hasEnded != test.expected {
-			t.Errorf("%s: HasEpochEnded is %t", name, hasEnded)
-		}
-	}
-}
-
-func TestHigherNumberEndsAnEpochWithTheSameStart(t *testing.T) {
-	epoch := newRecord(2, 0, 0)
-	for number, expected := range map[uint64]bool{1: false, 3: true} {
-		other := epoch
-		other.Number = number
-		exchange := newPublishedExchange(0, epoch)
-		for peer := range byte(minWitnessCount) {
-			addReport(exchange, peer, true, newPublishedExchange(0, other).payload)
-		}
-		if hasEnded := exchange.HasEpochEnded(epoch.Epoch); hasEnded != expected {
-			t.Errorf("the peers report epoch %d: HasEpochEnded is %t, expected %t", number, hasEnded, expected)
-		}
-	}
-}
-
-func TestPeerThatIsBehindItsOwnPeersKeepsNoEpochInUse(t *testing.T) {
-	epoch := newRecord(2, 0, 0)
-	exchange, laggingPeer, later := newPublishedExchange(0, epoch), newPublishedExchange(0, epoch), newPublishedExchange(0, newRecord(3, 0, 0))
-	for peer := range byte(minWitnessCount) {
-		addReport(exchange, peer, true, later.payload)
-		addReport(laggingPeer, peer, true, later.payload)
-	}
-	laggingPeer.PublishReport(0, []api.Epoch{{Epoch: epoch.Number, EpochStart: epoch.Start}}, handover.Plan{}, nil, nil)
-	addReport(exchange, minWitnessCount, true, laggingPeer.payload)
-	if !exchange.HasEpochEnded(epoch.Epoch) {
-		t.Error("HasEpochEnded is false, expected true")
-	}
-}
-
-func TestPeersThatLackACancellationEndNoEpoch(t *testing.T) {
-	epoch, successor := newRecord(2, 0, 0), newRecord(3, 0, 0)
-	laggingPeer := newPublishedExchange(0, successor)
-	successor.IsCancelled = true
-	exchange := newPublishedExchange(0, epoch, successor)
-	for peer := range byte(minWitnessCount) {
-		addReport(exchange, peer, true, laggingPeer.payload)
-	}
-	if exchange.HasEpochEnded(epoch.Epoch) {
-		t.Error("HasEpochEnded is true, expected false")
-	}
-}
-
-func TestMoreThanFPeersKeepAnEpochInUseForAMember(t *testing.T) {
-	const faultLimit, laterCount = 2, 5
-	epoch := newRecord(2, 0, 0)
-	current, later := newPublishedExchange(0, epoch), newPublishedExchange(0, newRecord(3, 0, 0))
-	announcement := &chain.Announcement{}
-	for index := range byte(3*faultLimit + 1) {
-		announcement.Members = append(announcement.Members, chain.Validator{ID: chain.ValidatorID{index}})
-	}
-	for name, test := range map[string]struct {
-		gossipPeers, members []byte
-		expected             bool
-	}{
-		"f gossip peers":             {[]byte{20, 21}, nil, true},
-		"f members, counted once":    {[]byte{1, 2}, []byte{1, 2}, true},
-		"mesh peers of other epochs": {nil, []byte{20, 21, 22}, true},
-		"f members and a peer":       {[]byte{20}, []byte{1, 2}, false},
-		"f+1 members":                {nil, []byte{1, 2, 3}, false},
-	} {
-		exchange, monitor := newPublishedExchange(0, epoch), NewMemberMonitor(func(chain.ValidatorID, []byte) {})
-		for index := range byte(laterCount) {
-			addReport(exchange, 10+index, true, later.payload)
-		}
-		for _, peer := range test.gossipPeers {
-			addReport(exchange, peer, true, current.payload)
-		}
-		for _, peer := range test.members {
-			require.NoError(t, monitor.HandleFrame(t.Context(), chain.ValidatorID{peer}, &wire.MemberReport{Epochs: current.own.Epochs}))
-		}
-		if hasEnded := exchange.HasEpochEndedForMember(epoch.Epoch, announcement, monitor); hasEnded != test.expected {
-			t.Errorf("%s: HasEpochEndedForMember is %t", name, hasEnded)
-		}
+// A node of the fourth release signs and serves a version 1 epoch only if its peers report that epoch's period.
+func TestReportHoldsThePeriodOfEachEpoch(t *testing.T) {
+	var report wire.HealthReport
+	require.NoError(t, wire.Unmarshal(newPublishedExchange(time.Second, newRecord(2, 0, time.Minute)).payload, &report))
+	if report.BeaconPeriodSeconds != 1 || len(report.Epochs) != 1 || report.Epochs[0].BeaconPeriodSeconds != 60 {
+		t.Errorf("the report is %v, expected a period of 1 s and one epoch with 60 s", &report)
 	}
 }
 
@@ -169,7 +78,7 @@ func TestUnchangedReportIsSentOncePerLink(t *testing.T) {
 	exchange := NewExchange(func(gossip.LinkID, []byte) { sendCount++ })
 	for peer := range byte(3) {
 		addReport(exchange, peer, true, nil)
-		exchange.PublishReport(time.Second, nil, handover.Plan{}, nil, nil)
+		exchange.PublishReport(time.Second, nil, handover.Plan{})
 	}
 	if sendCount != 3 {
 		t.Errorf("sent %d reports, expected 3", sendCount)

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -181,14 +180,6 @@ func (m *MemberMonitor) FindProblem(view *api.Epoch, member api.MemberProgress) 
 		return api.ProblemUnreachable
 	}
 	return ownProblem
-}
-
-// FindPeriod is [Exchange.FindPeriod] for a peer with a mesh connection.
-func (m *MemberMonitor) FindPeriod(peer chain.ValidatorID, number uint64) (time.Duration, bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	report := cmp.Or(m.members[peer], &memberState{}).report
-	return findPeriod(report.GetEpochs(), number), report != nil
 }
 
 func readProblems(report *wire.MemberReport, view *api.Epoch) (announcementProblem, ownProblem api.MemberProblem) {

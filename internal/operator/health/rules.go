@@ -61,7 +61,7 @@ var rules = []rule{
 	},
 	{
 		code: api.ConditionNetworkMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectNetworkMismatch,
-		action: "Restart the node with the chain's network file. For another chain_id, " + newDirectoryAction,
+		action: "Restart the node with the chain's network file. For another chain_id or beacon_period, " + newDirectoryAction,
 	},
 	{
 		code: api.ConditionNotRegistered, severity: api.SeverityCritical, delay: 15 * time.Second, blocksReadiness: true, detect: detectMissingRegistration,

@@ -22,10 +22,6 @@ type Epoch struct {
 	IsCancelled bool
 	// HasVerifiedRound means that the epoch is chain-paced, and that this node has verified one of its rounds.
 	HasVerifiedRound bool
-	// IsAnnouncedLate means that this node stored the announcement after Start, so the chain may have omitted earlier epochs.
-	IsAnnouncedLate bool
-	// MayBeAnnouncedLate means that only this node's own clock, which may have been behind, contradicts IsAnnouncedLate.
-	MayBeAnnouncedLate bool
 }
 
 // NewEpoch returns the epoch of a new announcement. networkPeriod applies to version 1.

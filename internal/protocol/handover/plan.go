@@ -35,11 +35,9 @@ type PlannedEpoch struct {
 	// End is the Start of the next eligible epoch, which may be in the future, or zero if there is none or it is
 	// chain-paced. A clock-paced epoch signs the rounds that are due from Start until before End. A cancellation can move
 	// End later, and a late certificate earlier.
-	End time.Time
-	// MayEndEarlier means that an epoch which this node lacks may have started before End.
-	MayEndEarlier bool
-	HasStarted    bool
-	IsActive      bool
+	End        time.Time
+	HasStarted bool
+	IsActive   bool
 	// IsSuperseded means that a later eligible epoch has started.
 	IsSuperseded bool
 	// HasMesh means that the members stay connected. An epoch without a mesh is retired.
@@ -112,21 +110,15 @@ type roleAssigner struct {
 	now, end                  time.Time
 	retainCount, waitingCount int
 	later                     startedCounts
-	// isEndLate holds if an epoch with a key, up to the one that starts at end, may have been announced late.
-	isEndLate bool
 }
 
 func (a *roleAssigner) assignRole(epoch Epoch) PlannedEpoch {
 	later := a.later
-	planned := PlannedEpoch{
-		Epoch: epoch, End: a.end, MayEndEarlier: a.isEndLate, IsSuperseded: later.eligible > 0, KeepsTranscript: true, KeepsRounds: true,
-	}
+	planned := PlannedEpoch{Epoch: epoch, End: a.end, IsSuperseded: later.eligible > 0, KeepsTranscript: true, KeepsRounds: true}
 	planned.HasStarted = planned.IsSuperseded || epoch.hasStartedItself(a.now)
 	if epoch.IsEligible() {
 		a.end = epoch.getScheduledStart()
-		a.isEndLate = false
 	}
-	a.isEndLate = a.isEndLate || (epoch.HasKey() && (epoch.IsAnnouncedLate || epoch.MayBeAnnouncedLate))
 	switch {
 	case planned.isWaiting():
 		a.waitingCount++

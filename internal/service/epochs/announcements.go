@@ -40,11 +40,10 @@ func (m *Manager) storeAnnouncement(announcement *chain.Announcement) error {
 		if _, err := m.GetRecord(announcement.Epoch); !errors.Is(err, api.ErrNotFound) {
 			return nil, err
 		}
-		stored, err := m.writeAnnouncement(announcement)
-		if err != nil {
+		if err := m.writeAnnouncement(announcement); err != nil {
 			return nil, fmt.Errorf("store the announcement of epoch %d: %w", announcement.Epoch, err)
 		}
-		return nil, m.useEntry(stored.Epoch, stored, func(added *entry) error {
+		return nil, m.useEntry(announcement.Epoch, announcement, func(added *entry) error {
 			m.window.addPhaseChange(added, m.readClock().Wall)
 			m.notifyEpochChange(added)
 			m.storageSignal.send()
@@ -54,39 +53,13 @@ func (m *Manager) storeAnnouncement(announcement *chain.Announcement) error {
 	return err
 }
 
-// writeAnnouncement returns the announcement that the epoch has on disk. That is another one if a release without the
-// index stored it, below a number that was already indexed.
-func (m *Manager) writeAnnouncement(announcement *chain.Announcement) (*chain.Announcement, error) {
-	var records []store.Record
-	stored, err := m.catalog.readAnnouncement(announcement.Epoch)
-	if err == nil {
-		records, err = m.buildIndexRecords(stored)
-	} else if errors.Is(err, api.ErrNotFound) {
-		encoded := store.Record{Bucket: announcementBucket, Key: encodeNumber(announcement.Epoch)}
-		encoded.Value, err = json.Marshal(announcement)
-		record := m.buildRecord(announcement)
-		stored, records = announcement, append(record.encodeDescriptor(), encoded)
-		isOnTime := m.isBeforeStart(announcement)
-		switch {
-		case announcement.BeaconPeriod != 0:
-		case m.getPeriodState() != periodConfirmed:
-			records = append(records, record.encodeMarker(tagProvisionalPeriod))
-		case isOnTime && m.readClock().Wall.Before(record.CeremonyStart):
-			records = append(records, record.encodeMarker(tagPeriodConfirmed))
-		}
-		if !m.readClock().Wall.Before(record.Start) {
-			records = append(records, record.encodeMarker(tagAnnouncedLate))
-		} else if !isOnTime {
-			records = append(records, record.encodeMarker(tagMayBeLate))
-		}
-	}
+func (m *Manager) writeAnnouncement(announcement *chain.Announcement) error {
+	value, err := json.Marshal(announcement)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if stored.ProtocolVersion >= chain.ProtocolVersion2 {
-		records = append(records, store.BuildFormatRecord())
-	}
-	return stored, m.writeRecords(records...)
+	encoded := store.Record{Bucket: announcementBucket, Key: encodeNumber(announcement.Epoch), Value: value}
+	return m.writeRecords(append(m.buildRecord(announcement).encodeDescriptor(), encoded)...)
 }
 
 func (m *Manager) buildRecord(announcement *chain.Announcement) Record {

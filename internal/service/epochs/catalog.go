@@ -30,20 +30,17 @@ const (
 type indexTag byte
 
 const (
-	tagDescriptor        indexTag = 'a'
-	tagCancelled         indexTag = 'c'
-	tagPeriodDisputed    indexTag = 'd'
-	tagFailure           indexTag = 'f'
+	tagDescriptor       indexTag = 'a'
+	tagCancelled        indexTag = 'c'
+	tagFailure          indexTag = 'f'
+	tagRoundsResumed    indexTag = 'q'
+	tagRoundsPruned     indexTag = 'r'
+	tagSuccess          indexTag = 's'
+	tagTranscriptPruned indexTag = 't'
+	tagVerifiedRound    indexTag = 'v'
+	// Only the fourth release writes these two, and 'd', 'l', 'u' and 'w', which nothing reads.
 	tagPeriodConfirmed   indexTag = 'k'
-	tagAnnouncedLate     indexTag = 'l'
 	tagProvisionalPeriod indexTag = 'p'
-	tagRoundsResumed     indexTag = 'q'
-	tagRoundsPruned      indexTag = 'r'
-	tagSuccess           indexTag = 's'
-	tagTranscriptPruned  indexTag = 't'
-	tagMayBeLate         indexTag = 'u'
-	tagVerifiedRound     indexTag = 'v'
-	tagPeriodAttested    indexTag = 'w'
 
 	tagCount      = 14
 	positionSize  = 16
@@ -67,12 +64,6 @@ type Record struct {
 	IsTranscriptPruned, AreRoundsPruned bool
 	// AreRoundsResumed means that the epoch has returned to retention since its rounds were pruned, so it may hold new ones.
 	AreRoundsResumed bool
-	// HasProvisionalPeriod means that BeaconPeriod came from a network file that no peers had confirmed.
-	HasProvisionalPeriod bool
-	// IsPeriodConfirmed and IsPeriodDisputed are the last verdict on a version 1 epoch's BeaconPeriod. The first is final.
-	IsPeriodConfirmed, IsPeriodDisputed bool
-	// IsPeriodAttested means that this node is no witness, but that the report of one with the same BeaconPeriod has reached it.
-	IsPeriodAttested bool
 }
 
 // descriptor is the stored form of a Record's immutable fields, in nanoseconds.
@@ -97,13 +88,6 @@ func (r Record) encodeMarkerDeletion(tag indexTag) store.Record {
 	return deletion
 }
 
-func (r Record) encodeFlag(tag indexTag, isSet bool) store.Record {
-	if isSet {
-		return r.encodeMarker(tag)
-	}
-	return r.encodeMarkerDeletion(tag)
-}
-
 // encodeDescriptor returns the records that add the epoch to the index.
 func (r Record) encodeDescriptor() []store.Record {
 	stored := r.encodeMarker(tagDescriptor)
@@ -113,13 +97,9 @@ func (r Record) encodeDescriptor() []store.Record {
 	return []store.Record{stored, {Bucket: positionBucket, Key: encodeNumber(r.Number), Value: r.encodePosition()}}
 }
 
-// applyMarker ignores the tags of later releases.
+// applyMarker ignores the tags of other releases.
 func (r *Record) applyMarker(tag indexTag) {
 	switch tag {
-	case tagAnnouncedLate:
-		r.IsAnnouncedLate = true
-	case tagMayBeLate:
-		r.MayBeAnnouncedLate = true
 	case tagCancelled:
 		r.IsCancelled = true
 	case tagFailure:
@@ -128,14 +108,6 @@ func (r *Record) applyMarker(tag indexTag) {
 		r.Outcome = chain.OutcomeSuccess
 	case tagRoundsPruned:
 		r.AreRoundsPruned = true
-	case tagProvisionalPeriod:
-		r.HasProvisionalPeriod = true
-	case tagPeriodConfirmed:
-		r.IsPeriodConfirmed = true
-	case tagPeriodAttested:
-		r.IsPeriodAttested = true
-	case tagPeriodDisputed:
-		r.IsPeriodDisputed = true
 	case tagRoundsResumed:
 		r.AreRoundsResumed = true
 	case tagTranscriptPruned:

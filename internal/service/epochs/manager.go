@@ -2,7 +2,7 @@
 // the plan of package handover: which ceremonies run, who is in the mesh, and what is pruned.
 //
 // Invariants:
-//   - A stored announcement and a confirmed period never change, a cancelled epoch never signs again, and a pruned
+//   - A stored announcement and its period never change, a cancelled epoch never signs again, and a pruned
 //     one never votes or aborts again.
 //   - A change is on disk before a read or a callback shows it, and a read changes nothing.
 //   - Only the epochs of the current plan are in memory, and only those that are in use have their transcript there.
@@ -23,7 +23,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -51,16 +50,6 @@ type Config struct {
 	SyncRounds func(context.Context) error
 	// HasOverdueRound reports whether a due round of an epoch has failed to arrive, so that it may need this member's share.
 	HasOverdueRound func(epoch uint64) bool
-	// HasEndedOnPeers reports whether the peers agree that a later epoch is active.
-	HasEndedOnPeers func(handover.Epoch) bool
-	// ListPeersPeriods returns the period that each peer reports as a witness of an epoch, or 0. voters is the subset that
-	// malicious peers cannot fill by dialing.
-	ListPeersPeriods func(epoch uint64) (voters, all map[chain.ValidatorID]time.Duration)
-	// FindAttestation reports whether a peer has witnessed or attests an epoch's BeaconPeriod, and whether one has dropped the epoch
-	// from its report.
-	FindAttestation func(handover.Epoch) (isAttested, isDropped bool)
-	// FindPeersPeriod returns the beacon period of most peers' network files, or 0.
-	FindPeersPeriod func() time.Duration
 	// OnMembers receives the first member sets during Run, and then each change.
 	OnMembers func(MemberSets)
 	// OnPlanChange is called after a change of the snapshot, of an epoch's role or result, and after a step of the clock.
@@ -94,7 +83,6 @@ type Manager struct {
 	// pruningClock and its last result, confirmedWall, belong to the loop of maintainStorage.
 	pruningClock  timing.ConfirmedClock
 	confirmedWall time.Time
-	periodState   atomic.Int32
 	// eventMutex is held from the reading of a view until OnEpochChange has returned, so the last event is the newest.
 	eventMutex sync.Mutex
 	// announcing lets one caller store an epoch number, and gives concurrent callers its result.
@@ -148,7 +136,8 @@ func Open(config Config) (*Manager, error) {
 }
 
 func (m *Manager) loadState() error {
-	for _, step := range []func() error{m.deleteEpochsAfterSchedule, m.checkOlderBeaconPeriod, m.pinBeaconPeriod, m.indexOlderEpochs} {
+	pinPeriod := func() error { return m.catalog.pinBeaconPeriod(m.network.BeaconPeriod) }
+	for _, step := range []func() error{m.deleteEpochsAfterSchedule, m.checkOlderBeaconPeriod, pinPeriod, m.indexOlderEpochs} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -166,8 +155,6 @@ func (m *Manager) Run(ctx context.Context) error {
 	loops.Go(func() { m.runLoop(m.planSignal, (&planner{manager: m}).applyPlan) })
 	loops.Go(func() { m.runLoop(m.storageSignal, m.maintainStorage) })
 	loops.Go(func() { m.runLoop(m.startSignal, m.storeStarts) })
-	loops.Go(func() { m.runLoop(newSignal(), (&periodChecker{manager: m}).checkPeriod) })
-	loops.Go(func() { m.runLoop(newSignal(), (&epochPeriodChecker{manager: m}).checkPeriods) })
 	loops.Wait()
 	return m.close()
 }

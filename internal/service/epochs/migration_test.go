@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -66,18 +65,6 @@ func TestIndexingRefusesPeriodThatMakesPublicRoundFuture(t *testing.T) {
 		if period := requireValue(node.GetRecord(1)).BeaconPeriod; period != time.Second {
 			t.Errorf("period is %s, expected 1s", period)
 		}
-	})
-}
-
-func TestAnnouncementStoredDuringDowngradeIsKept(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
-		node := network.nodes[0]
-		requireValue(node.Announce(network.newAnnouncement(900_000)))
-		network.storeOlderEpochs(node, 1)
-		network.restartNode(node)
-		_, err := node.Announce(network.newAnnouncement(1))
-		expectKind(t, err, api.ErrConflict)
-		expectState(t, node, 1, api.StateTimedOut)
 	})
 }
 

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
@@ -82,17 +81,16 @@ type testNode struct {
 	directory string
 	stop      func()
 
-	clockOffset, readCount, eventCount, sentCount, requestCount                  atomic.Int64
-	beforeWrite                                                                  atomic.Pointer[func() error]
-	onEvent                                                                      atomic.Pointer[func(View)]
-	members                                                                      atomic.Pointer[MemberSets]
-	deletedRounds                                                                sync.Map
-	scanStall                                                                    atomic.Pointer[chan struct{}]
-	syncCount, addedValidatorCount, periodOfPeers, epochPeriodOfPeers            atomic.Int64
-	peerOffsets                                                                  atomic.Pointer[[]time.Duration]
-	overdueEpoch, activeEpochOfPeers                                             atomic.Uint64
-	periodsByPeer                                                                atomic.Pointer[map[chain.ValidatorID]time.Duration]
-	isIsolated, hasInboundPeer, hasSingleWitness, hasAttestation, isEpochDropped atomic.Bool
+	clockOffset, readCount, eventCount, sentCount, requestCount atomic.Int64
+	beforeWrite                                                 atomic.Pointer[func() error]
+	onEvent                                                     atomic.Pointer[func(View)]
+	members                                                     atomic.Pointer[MemberSets]
+	deletedRounds                                               sync.Map
+	scanStall                                                   atomic.Pointer[chan struct{}]
+	syncCount, addedValidatorCount                              atomic.Int64
+	peerOffsets                                                 atomic.Pointer[[]time.Duration]
+	overdueEpoch                                                atomic.Uint64
+	isIsolated                                                  atomic.Bool
 }
 
 // testNetwork connects managers with real stores through channels, inside a synctest bubble, which also fails the
@@ -152,12 +150,8 @@ func (n *testNetwork) openNode(node *testNode) error {
 				return n.sendFrame(peer, testFrame{id, payload})
 			},
 		},
-		ListClockOffsets: func(faultLimit int) []time.Duration {
+		ListClockOffsets: func(int) []time.Duration {
 			if offsets := node.peerOffsets.Load(); offsets != nil {
-				// The transport lowers an inbound peer's offset to one that more than faultLimit peers reach.
-				if node.hasInboundPeer.Load() && len(*offsets) == faultLimit {
-					return append([]time.Duration{(*offsets)[0]}, *offsets...)
-				}
 				return *offsets
 			}
 			if node.isIsolated.Load() {
@@ -177,22 +171,8 @@ func (n *testNetwork) openNode(node *testNode) error {
 			return nil
 		},
 		HasOverdueRound: func(epoch uint64) bool { return node.overdueEpoch.Load() == epoch },
-		HasEndedOnPeers: func(epoch handover.Epoch) bool { return epoch.Number < node.activeEpochOfPeers.Load() },
-		FindAttestation: func(handover.Epoch) (bool, bool) { return node.hasAttestation.Load(), node.isEpochDropped.Load() },
-		FindPeersPeriod: func() time.Duration { return time.Duration(node.periodOfPeers.Load()) },
-		ListPeersPeriods: func(uint64) (voters, all map[chain.ValidatorID]time.Duration) {
-			if periods := node.periodsByPeer.Load(); periods != nil {
-				return *periods, *periods
-			}
-			period := time.Duration(node.epochPeriodOfPeers.Load())
-			all = map[chain.ValidatorID]time.Duration{{1}: period, {2}: period}
-			if node.hasSingleWitness.Load() {
-				all[chain.ValidatorID{2}] = 0
-			}
-			return all, all
-		},
-		OnMembers:    func(members MemberSets) { node.members.Store(&members) },
-		OnPlanChange: func() {},
+		OnMembers:       func(members MemberSets) { node.members.Store(&members) },
+		OnPlanChange:    func() {},
 		OnEpochChange: func(view View) {
 			node.eventCount.Add(1)
 			if hook := node.onEvent.Load(); hook != nil {

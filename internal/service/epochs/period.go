@@ -4,146 +4,65 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 const (
-	// networkBucket holds the values of the network file that must not change.
-	networkBucket store.Bucket = "network"
-	// The keys map to big-endian nanoseconds. provisionalPeriodKey exists until peers confirm the period, and confirmedPeriodKey
-	// from then on. The third release writes only beaconPeriodKey, and asks no peer.
-	beaconPeriodKey      = "beacon_period"
+	// networkBucket holds the values of the network file that must not change. The keys map to big-endian nanoseconds.
+	networkBucket   store.Bucket = "network"
+	beaconPeriodKey              = "beacon_period"
+	// The fourth release writes only provisionalPeriodKey while its peers dispute the period.
 	provisionalPeriodKey = "provisional_beacon_period"
-	confirmedPeriodKey   = "confirmed_beacon_period"
-
-	periodCheckInterval = 2 * time.Second
 )
-
-// periodState says how far this node relies on the network file's beacon_period.
-type periodState int32
-
-const (
-	// periodConfirmed is pinned for good.
-	periodConfirmed periodState = iota
-	// periodProvisional is pinned until most peers contradict it.
-	periodProvisional
-	// periodDisputed is not pinned: the next start accepts another one, and applies it to the epochs that got this one.
-	periodDisputed
-)
-
-func (m *Manager) getPeriodState() periodState { return periodState(m.periodState.Load()) }
 
 // pinBeaconPeriod stores the network file's beacon_period on the first start, and refuses another one afterwards. A
 // member with a shorter period than its committee's would sign a version 1 epoch's rounds before they are due.
-func (m *Manager) pinBeaconPeriod() error {
-	period := m.network.BeaconPeriod
-	pinned, pinnedErr := m.catalog.readPeriod(beaconPeriodKey)
-	provisional, provisionalErr := m.catalog.readPeriod(provisionalPeriodKey)
-	confirmed, confirmedErr := m.catalog.readPeriod(confirmedPeriodKey)
-	if err := cmp.Or(pinnedErr, provisionalErr, confirmedErr); err != nil {
+func (c catalog) pinBeaconPeriod(period time.Duration) error {
+	pinned, pinnedErr := c.readPeriod(beaconPeriodKey)
+	disputed, disputedErr := c.readPeriod(provisionalPeriodKey)
+	if err := cmp.Or(pinnedErr, disputedErr); err != nil || pinned == period {
 		return err
 	}
-	switch {
-	case pinned == period && confirmed == period:
-	case pinned == period:
-		m.periodState.Store(int32(periodProvisional))
-	case pinned == 0 && provisional == period:
-		m.periodState.Store(int32(periodDisputed))
-	case pinned == 0 && provisional != 0:
-		return m.replaceDisputedPeriod()
-	default:
-		return m.pinNewPeriod(pinned)
-	}
-	return nil
-}
-
-// pinNewPeriod allows for older releases, which pin nothing and apply a changed period from the next announcement on.
-func (m *Manager) pinNewPeriod(pinned time.Duration) error {
-	switch last, err := m.catalog.readLastVersion1Period(); {
-	case err != nil:
-		return err
-	case last == m.network.BeaconPeriod:
-		return m.storePeriodState(periodProvisional)
-	case pinned != 0:
+	if pinned != 0 {
 		return fmt.Errorf("the network file has beacon_period %s, but this data directory was used with %s: restore that value, "+
 			"or start with an empty data directory if it was a mistake; to change the period, announce epochs with protocol_version 2 and their own beacon_period",
-			m.network.BeaconPeriod, pinned)
-	case last != 0:
-		return m.storePeriodState(periodDisputed)
-	default:
-		return m.storePeriodState(periodProvisional)
+			period, pinned)
 	}
+	pin := store.Record{Bucket: networkBucket, Key: []byte(beaconPeriodKey), Value: encodeNumber(uint64(period))}
+	if disputed != 0 {
+		descriptors, err := c.replaceDisputedPeriod(period)
+		if err != nil {
+			return err
+		}
+		return c.store.Write(append(descriptors, pin)...)
+	}
+	// The second release pins nothing, and lets the period change. A new value may be a mistake until an epoch has used it.
+	if last, err := c.readLastVersion1Period(); err != nil || (last != 0 && last != period) {
+		return err
+	}
+	return c.store.Write(pin)
 }
 
-func (m *Manager) replaceDisputedPeriod() error {
-	var descriptors []store.Record
-	err := m.catalog.visitDescending(nil, indexPageSize, func(record Record) bool {
-		if record.HasProvisionalPeriod && !record.IsPeriodConfirmed {
-			record.BeaconPeriod = m.network.BeaconPeriod
+// replaceDisputedPeriod returns the records that give period to the epochs whose stored one the fourth release never confirmed.
+func (c catalog) replaceDisputedPeriod(period time.Duration) (descriptors []store.Record, err error) {
+	hasMarker := map[string]bool{}
+	err = c.store.Scan(indexBucket, nil, func(key, _ []byte) error {
+		hasMarker[string(key)] = true
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = c.visitDescending(nil, indexPageSize, func(record Record) bool {
+		if hasMarker[string(record.encodeMarker(tagProvisionalPeriod).Key)] && !hasMarker[string(record.encodeMarker(tagPeriodConfirmed).Key)] {
+			record.BeaconPeriod = period
 			descriptors = append(descriptors, record.encodeDescriptor()...)
-			descriptors = append(descriptors, record.encodeMarkerDeletion(tagPeriodDisputed), record.encodeMarkerDeletion(tagPeriodAttested))
 		}
 		return true
 	})
-	if err != nil {
-		return err
-	}
-	return m.storePeriodState(periodProvisional, descriptors...)
-}
-
-// storePeriodState writes state atomically with records.
-func (m *Manager) storePeriodState(state periodState, records ...store.Record) error {
-	value := encodeNumber(uint64(m.network.BeaconPeriod))
-	pin := store.Record{Bucket: networkBucket, Key: []byte(beaconPeriodKey)}
-	if state != periodDisputed {
-		pin.Value = value
-	}
-	provisional := store.Record{Bucket: networkBucket, Key: []byte(provisionalPeriodKey)}
-	confirmed := store.Record{Bucket: networkBucket, Key: []byte(confirmedPeriodKey)}
-	if state == periodConfirmed {
-		confirmed.Value = value
-	} else {
-		provisional.Value = value
-	}
-	if err := m.writeRecords(append(records, pin, provisional, confirmed)...); err != nil {
-		return err
-	}
-	m.periodState.Store(int32(state))
-	return nil
-}
-
-// periodChecker compares an unconfirmed period with the peers'. One goroutine owns it.
-type periodChecker struct {
-	manager *Manager
-	// confirmAt is armed while most peers agree. The first peers may all be wrong, so it leaves time for others to connect.
-	confirmAt timing.Deadline
-}
-
-// checkPeriod returns the delay until its next call.
-func (c *periodChecker) checkPeriod(now timing.Instant) (time.Duration, error) {
-	m := c.manager
-	// The announcements of a version 2 schedule contain the period, so no later start could replace it.
-	if schedule := m.network.Schedule; m.getPeriodState() == periodConfirmed || (schedule != nil && schedule.ProtocolVersion == chain.ProtocolVersion2) {
-		return math.MaxInt64, nil
-	}
-	var err error
-	switch peersPeriod := m.config.FindPeersPeriod(); {
-	case peersPeriod != m.network.BeaconPeriod:
-		c.confirmAt.Stop()
-		if peersPeriod != 0 && m.getPeriodState() != periodDisputed {
-			err = m.storePeriodState(periodDisputed)
-		}
-	case c.confirmAt.IsDue(now.Monotonic):
-		err = m.storePeriodState(periodConfirmed)
-	default:
-		c.confirmAt.ArmBy(now.Monotonic + timing.RedialTime)
-	}
-	return periodCheckInterval, err
+	return descriptors, err
 }
 
 // readPeriod returns 0 if key has no value.
@@ -168,7 +87,7 @@ func (c catalog) readLastVersion1Period() (time.Duration, error) {
 		return 0, err
 	}
 	announcement, err := c.readAnnouncement(last.Number)
-	if err != nil || announcement.ProtocolVersion != chain.ProtocolVersion {
+	if err != nil || announcement.BeaconPeriod != 0 {
 		return 0, err
 	}
 	return last.BeaconPeriod, nil

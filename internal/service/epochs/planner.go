@@ -66,8 +66,6 @@ func (p *planner) applyPlan(now timing.Instant) (time.Duration, error) {
 			return 0, err
 		}
 	}
-	m.confirmAnnouncementTimes()
-	m.storeAttestations()
 	// An entry that is listed first is in the snapshot, so a new one is not mistaken for one without a role.
 	entries, snapshot := m.window.listEntries(), m.GetSnapshot()
 	plan := snapshot.ComputePlan(now.Wall)

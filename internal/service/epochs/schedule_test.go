@@ -79,7 +79,7 @@ func TestClockFarAheadLeavesNoEpochBehind(t *testing.T) {
 		}
 		// An older release stores such an announcement.
 		invalid, _ := network.file.ScheduledAnnouncements(time.Now().Add(century / 10 * 22))
-		requireValue(node.writeAnnouncement(invalid[0]))
+		require.NoError(t, node.writeAnnouncement(invalid[0]))
 		network.restartNode(node)
 		if records := requireValue(node.ListRecords(10)); len(records) != 1 {
 			t.Errorf("the listed epochs are %+v, expected only the first", records)

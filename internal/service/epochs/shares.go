@@ -20,9 +20,7 @@ func (m *Manager) canDeferShare(entry *entry, planned handover.PlannedEpoch) boo
 	if !planned.IsEligible() || !planned.KeepsTranscript {
 		return false
 	}
-	// During a replay the node lacks the later epochs, and only its peers know that this one has ended.
-	hasEnded := planned.IsSuperseded || m.config.HasEndedOnPeers(planned.Epoch)
-	return hasEnded && !m.config.HasOverdueRound(planned.Number)
+	return planned.IsSuperseded && !m.config.HasOverdueRound(planned.Number)
 }
 
 // isTakingPart reports whether a ceremony without an outcome counts on this member, which then finishes it in any case.

@@ -11,6 +11,13 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
+// replayEpoch gives node the announcement, the certificate and the first round of a chain-paced epoch of source.
+func replayEpoch(t *testing.T, node, source *testNode, announcement *chain.Announcement) {
+	requireValue(node.Announce(announcement))
+	require.NoError(t, node.PutCertificate(t.Context(), requireValue(source.GetCertificate(announcement.Epoch))))
+	node.MarkStarted(announcement.Epoch)
+}
+
 func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
 	require.E2E(t)
 	for name, createNeed := range map[string]func(*testing.T, *testNode){
@@ -25,17 +32,15 @@ func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
 			runWithNetwork(t, func(t *testing.T, network *testNetwork) {
 				replaying, peers := network.nodes[0], network.nodes[1:]
 				missed := []*chain.Announcement{network.runChainPacedEpoch(1, peers), network.runChainPacedEpoch(2, peers)}
-				replaying.activeEpochOfPeers.Store(2)
-				for _, announcement := range missed {
-					// Frames and burns take no time here, so a running node could get its share before the certificate.
-					require.NoError(t, network.openNode(replaying))
-					requireValue(replaying.Announce(announcement))
-					require.NoError(t, replaying.PutCertificate(t.Context(), requireValue(peers[0].GetCertificate(announcement.Epoch))))
-					network.restartNode(replaying)
-					replaying.MarkStarted(announcement.Epoch)
-					advanceClock(time.Minute)
-				}
-				replaying.activeEpochOfPeers.Store(0)
+				// Frames and burns take no time here, so a running node would get its share while epoch 1 is its active one.
+				require.NoError(t, network.openNode(replaying))
+				replayEpoch(t, replaying, peers[0], missed[1])
+				network.restartNode(replaying)
+				replaying.MarkStarted(2)
+				advanceClock(time.Minute)
+				require.NoError(t, network.openNode(replaying))
+				replayEpoch(t, replaying, peers[0], missed[0])
+				network.restartNode(replaying)
 				advanceClock(time.Minute)
 				expectState(t, replaying, 2, api.StateSucceeded)
 				status := expectState(t, replaying, 1, api.StateCertified).Status
@@ -58,10 +63,11 @@ func TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch(t *testing.T) {
 		replaying, peers := network.nodes[0], network.nodes[1:]
 		missed := network.runChainPacedEpoch(1, peers)
 		certificate := requireValue(peers[0].GetCertificate(1))
+		replayEpoch(t, replaying, peers[0], network.runChainPacedEpoch(2, peers))
+		advanceClock(time.Minute)
 		for _, peer := range peers {
 			peer.stop()
 		}
-		replaying.activeEpochOfPeers.Store(2)
 		requireValue(replaying.Announce(missed))
 		advanceClock(time.Second)
 		if status := expectState(t, replaying, 1, api.StateRunning).Status; !isTakingPart(status) {

@@ -99,8 +99,8 @@ func (r *startedRunner) waitUntilUnloaded(ctx context.Context) error {
 // publishResult makes a result visible. The commit queue calls it after the result's records are synced.
 func (m *Manager) publishResult(entry *entry, result *ceremonyrunner.Result) {
 	previous := entry.result.Swap(result)
-	// In a replay before its deadline, the ceremony of an ended epoch runs until its certificate arrives.
-	if isTakingPart(result.Status) && !entry.isShareRequired.Load() && !m.config.HasEndedOnPeers(entry.record.Load().Epoch) {
+	planned, _ := m.GetSnapshot().ComputePlan(m.readClock().Wall).FindEpoch(entry.announcement.Epoch)
+	if isTakingPart(result.Status) && !planned.IsSuperseded {
 		entry.isShareRequired.Store(true)
 	}
 	m.reportResult(entry, previous, result)

@@ -1,0 +1,34 @@
+# Replaced tests: epochs
+
+## Witnesses of a version 1 period
+
+The old rule: a node compares an unconfirmed period with its peers', and withholds due times and early signatures while they disagree. The new
+rule: the period is the stored one, or else the network file's; the file's cannot change; a difference is a health condition, and a member with a wrong one is faulty.
+
+| Removed or changed test | Test of the new rule |
+|---|---|
+| `epochs`: `TestContradictedPeriodIsNeitherServedNorPinned`, `TestPinOfThirdReleaseIsNotConfirmed` | `TestDisputedPeriodIsReplacedOnce`, `TestChangedNetworkPeriodIsRefused` (unchanged), `upgrade.TestDatabasesOfFourthReleaseOpenWhole` |
+| `epochs`: `TestPeriodChangedUnderOlderReleaseIsPinnedOncePeersConfirmIt`, `TestPeersDisputeOnlyUnconfirmedPeriodsAndOverwriteNone`, `TestMistakenPeriodWithoutWitnessIsNotServed`, `TestMembersConfirmOutdatedPeriodInCommitteeOfAnySize` (expected failure period-3) | `TestPeriodChangedUnderOlderReleaseAppliesOnlyToNewEpochs` |
+| `epochs`: `TestFirstWitnessesConfirmNoPeriodBeforeOthersCanConnect`, `TestGuessedPeriodWithoutWitnessIsNotServed`, `TestGuessedPeriodOfDroppedEpochIsNotServed` (expected failure retention-4), `TestNodeWithContradictedPeriodIsNoWitness`, `TestSingleWitnessOutweighsNoEvidenceAgainstPeriod`, `TestAttestationIsStoredWithoutDelay` | `TestAnnouncementAndPeriodAreImmutable` (unchanged), root `TestWrongPeriodIsAConditionAndIsCorrectedWithAnEmptyDirectory` |
+| `health`: `TestAttestationNeedsReportOfSamePeriod` | `TestReportHoldsThePeriodOfEachEpoch`: what a peer of 32be1b4 needs from this node |
+| root: `TestWrongPeriodOnEmptyDiskServesNoDueTimeAndCanBeCorrected`, `TestNewValidatorsNeitherServeNorSpreadGuessedPeriod`, `TestMistakenPeriodOfEndedEpochIsNotServed`, `TestGuessedPeriodIsServedAfterRelayedAttestation` | `TestWrongPeriodIsAConditionAndIsCorrectedWithAnEmptyDirectory` |
+| root: `TestWrongPeriodOnEmptyDiskRevealsNoFutureRound` (`t` members with a wrong period) | `TestWrongPeriodOfOneMemberRevealsNoFutureRound` (`f` members, the same assertions on all four) |
+| `upgrade`: `TestDatabaseOfSecondReleaseOpensWhole`, changed | Under a changed network file it expected 503 for the due times. It now expects every stored value, the due times included. |
+
+## Ends according to peers
+
+The old rule: an epoch has also ended if most peers' health reports begin with a later one, and a node records whether it stored an announcement in time.
+The new rule: only the node's own plan ends an epoch.
+
+| Removed or changed test | Test of the new rule |
+|---|---|
+| `health`: `TestEpochHasEndedOnMostPeersOnlyIfNoneStillReportsIt`, `TestHigherNumberEndsAnEpochWithTheSameStart`, `TestPeerThatIsBehindItsOwnPeersKeepsNoEpochInUse`, `TestPeersThatLackACancellationEndNoEpoch`, `TestMoreThanFPeersKeepAnEpochInUseForAMember` | The next row |
+| `epochs`: `TestShareOfEndedEpochIsObtainedOnlyWhenNeeded`, `TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch`, changed | The node holds the started successor, instead of its peers' reports. The assertions are the same. |
+| `epochs`: `TestOnlyPeersClocksShowThatSuccessorWasStoredOnTime` | `handover.TestActiveEpochEndAndMesh` (unchanged): the end is that of the plan |
+
+## Rollbacks
+
+| Removed test | Reason |
+|---|---|
+| `epochs`: `TestAnnouncementStoredDuringDowngradeIsKept` | It covers a rollback to the first release. Rollbacks need a backup now. |
+| `epochs`: `TestOnlyStoredVersion2AnnouncementRaisesTheFormat` | The store raises the format of every database when it opens it, and has the test for that. |
