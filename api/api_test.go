@@ -81,7 +81,7 @@ func TestAssessProgress(t *testing.T) {
 		{api.StateCertified, 1, 3, time.Minute, 0, true, "no share yet"},
 		{api.StateCertified, 1, 3, time.Hour, 0, false, "no share yet"},
 		{api.StateFailed, 1, 3, time.Hour, 0, false, "failed"},
-		{api.StateTimedOut, 1, 3, time.Hour, 0, false, "timed out"},
+		{api.StateTimedOut, 1, 3, time.Hour, 0, false, "failed: it timed out"},
 	} {
 		epoch := api.Epoch{
 			MemberCount: 4, Members: slices.Repeat([]api.MemberProgress{{Connected: true}}, test.connectedCount),

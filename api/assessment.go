@@ -32,7 +32,7 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	case e.State == StateFailed:
 		sentence = "failed"
 	case e.State == StateTimedOut:
-		sentence = "timed out"
+		sentence = "failed: it timed out"
 	case now.Before(e.CeremonyStart):
 		return quorumClause == "", fmt.Sprintf("the ceremony of epoch %d starts in %s%s", e.Epoch, e.CeremonyStart.Sub(now).Round(time.Second), quorumClause)
 	case e.ShareIndex == 0:

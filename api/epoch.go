@@ -14,10 +14,11 @@ const (
 	StateRunning State = "running"
 	// StateSucceeded means that the success certificate, the group key and the node's share are on disk. It is final.
 	StateSucceeded State = "succeeded"
-	// StateFailed means that a failure certificate is on disk. The epoch has no key, unless a malicious member has both
+	// StateFailed means that a failure certificate is on disk. The epoch has no key, unless several members have both
 	// confirmed and aborted; a success certificate then replaces this state.
 	StateFailed State = "failed"
-	// StateTimedOut means that the deadline passed without a certificate. One can still arrive.
+	// StateTimedOut means that the ceremony failed without a certificate, as it does without a connected majority. One can
+	// still arrive.
 	StateTimedOut State = "timed_out"
 	// StateCertified means that a success certificate is on disk and the node has no share.
 	StateCertified State = "certified"

@@ -224,7 +224,7 @@ type StoredSummary struct {
 	Reported  []byte `protobuf:"bytes,15,opt,name=reported,proto3" json:"reported,omitempty"`
 	Confirmed []byte `protobuf:"bytes,16,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Aborted   []byte `protobuf:"bytes,17,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	// The members that were connected and answering when the ceremony ended without a key, in the same form.
+	// The members that were connected, answering and voting when the ceremony ended without a key, in the same form.
 	PresentAtEnd []byte `protobuf:"bytes,18,opt,name=present_at_end,json=presentAtEnd,proto3" json:"present_at_end,omitempty"`
 	// Copies of dealt, reported and confirmed as of that time.
 	DealtAtEnd     []byte `protobuf:"bytes,19,opt,name=dealt_at_end,json=dealtAtEnd,proto3" json:"dealt_at_end,omitempty"`

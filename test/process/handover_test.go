@@ -16,7 +16,7 @@ import (
 
 func TestBeaconContinuesThroughFailedEpochUntilRetrySucceeds(t *testing.T) {
 	runChainDriver(t, localnet.Options{NodeCount: 6}, func(d chainDriver) {
-		nextMembers, absent := d.Nodes[1:5], d.Nodes[3:5]
+		nextMembers, absent := d.Nodes[1:6], d.Nodes[3:5]
 		d.activateEpoch(1, d.Nodes[:4])
 		d.Kill(absent)
 		failed := d.announceEpoch(buildAnnouncement(2, nextMembers, driverLeadTime))
@@ -32,7 +32,7 @@ func TestBeaconContinuesThroughFailedEpochUntilRetrySucceeds(t *testing.T) {
 		view, err := d.Connect(nextMembers[0]).GetEpoch(d.ctx, 2)
 		require.NoError(t, err)
 		for index, member := range view.Members {
-			if wasPresent := index < 2; member.Dealt != wasPresent || member.Aborted != wasPresent || member.Confirmed {
+			if wasPresent := index < 2 || index == 4; member.Dealt != wasPresent || member.Aborted != wasPresent || member.Confirmed {
 				t.Errorf("the failed epoch lists member %d as %+v", index+1, member)
 			}
 		}

@@ -189,7 +189,7 @@ func detectEpochWithoutKey(f *Facts) finding {
 			// A node that catches up can get a retired epoch's certificate before that of its successor.
 			return finding{epoch: &epoch.Number, isCertain: epoch.HasMesh, message: fmt.Sprintf("epoch %d failed; %s until a later epoch starts with a key", epoch.Number, consequence)}
 		case !f.Now.Wall.Before(epoch.CeremonyDeadline):
-			return finding{epoch: &epoch.Number, isCertain: isTimeoutCertain(f.findView(epoch.Number)), message: fmt.Sprintf("epoch %d timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
+			return finding{epoch: &epoch.Number, isCertain: isTimeoutCertain(f.findView(epoch.Number)), message: fmt.Sprintf("epoch %d failed: it timed out; %s until it or a later epoch has a key", epoch.Number, consequence)}
 		}
 	}
 	return finding{}

@@ -114,10 +114,11 @@ func (o *outcome) hasSyncedForAbort() bool {
 	return o.self != 0 && o.summary.MayAbort && o.hasParticipant(KindAbort, o.self)
 }
 
-// selectPresentAtEnd uses the connections only if hasObservedEnd. A healthy member may sign no abort, so any other process
-// omits only the members that also lack the message of the last step.
+// selectPresentAtEnd omits the members that did not answer or did not vote, but only if hasObservedEnd. A healthy member may
+// sign no abort, so any other process omits only the members that also lack the message of the last step.
 func (c *Ceremony) selectPresentAtEnd() memberBitmap {
-	wasPresent := c.peers.isResponsive
+	voters := c.selectLastVoters()
+	wasPresent := func(member int) bool { return c.peers.isResponsive(member) && (voters == nil || voters.contains(member)) }
 	if !c.hasObservedEnd() {
 		lastKind := KindDealing
 		if c.outcome.summary.Reported != nil {
@@ -132,6 +133,18 @@ func (c *Ceremony) selectPresentAtEnd() memberBitmap {
 		}
 	}
 	return present
+}
+
+// selectLastVoters returns the members that have prevoted in the last stage with any prevote, or nil without one.
+func (c *Ceremony) selectLastVoters() (voters memberBitmap) {
+	prevotes := c.transcript.byGroup[messageGroup{KindPrevote, StageReports}]
+	if len(prevotes) == 0 {
+		prevotes = c.transcript.byGroup[messageGroup{KindPrevote, StageDealings}]
+	}
+	for _, prevote := range prevotes {
+		voters.add(prevote.Author)
+	}
+	return voters
 }
 
 // listProgressAtEnd returns nil until recordProgressAtEnd has stored it.

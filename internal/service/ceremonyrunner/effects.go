@@ -25,9 +25,7 @@ func (r *Runner) applyOutput(output ceremony.Output) {
 	}
 	if last := &r.submitted.Status; r.machine.State() != last.State || r.machine.Phase() != last.Phase ||
 		r.machine.HasProgressAtEnd() != (last.ProgressAtEnd != nil) || r.machine.IsNonVoter() != last.IsNonVoter {
-		result := r.captureResult()
-		r.submitted = result
-		r.runtime.config.Queue.Submit(nil, false, func() { r.publishResult(result) })
+		r.submitResult()
 	}
 	r.runtime.workers.updateRunner(r, r.describeDemand(), output.Jobs, output.CancelledJobs)
 	r.setVoting(r.machine.IsVoting())
@@ -78,6 +76,13 @@ func (r *Runner) addUnsentBytes(members []int, size int) {
 
 func (r *Runner) isBacklogged(member int) bool {
 	return r.unsentBytes[member].Load() > maxUnsentBytes || r.runtime.config.IsBacklogged(r.getMemberID(member))
+}
+
+// submitResult publishes the current result once its records are synced. The caller holds the mutex.
+func (r *Runner) submitResult() {
+	result := r.captureResult()
+	r.submitted = result
+	r.runtime.config.Queue.Submit(nil, false, func() { r.publishResult(result) })
 }
 
 func (r *Runner) publishResult(result *Result) {

@@ -53,7 +53,7 @@ type Runner struct {
 	timer *clock.WakeTimer
 }
 
-// Start lets the ceremony take part. The commit queue calls onPublish after each change of the state, the phase,
+// Start lets the ceremony take part. The commit queue calls onPublish for the first phase, and after each change of the state, the phase,
 // IsNonVoter or ProgressAtEnd is on disk. A second call, and one after Runtime.Close, does nothing.
 func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	runtime := r.runtime
@@ -72,12 +72,16 @@ func (r *Runner) Start(role Role, onPublish func(*Result)) {
 	r.machine.SetRetired(role.IsRetired)
 	r.machine.SetShareDeferred(role.IsShareDeferred)
 	r.machine.PostponeStart(runtime.runningSince)
-	now := r.readClock()
+	now, loaded := r.readClock(), r.submitted
 	if r.startedAt != runtime.startedAt {
 		// The process has been in standby since this ceremony was loaded.
 		r.applyOutput(r.machine.HandleStandby(now, true))
 	}
 	r.applyOutput(r.machine.HandleStandby(now, runtime.isStandby))
+	if r.submitted == loaded && isTakingPart(loaded.Status.Phase) {
+		// Nobody has seen this process in its first phase, which after a restart is catching_up.
+		r.submitResult()
+	}
 	for index, member := range r.announcement.Members {
 		if runtime.isConnected[member.ID] {
 			r.applyOutput(r.machine.HandleConnection(now, index+1, true))

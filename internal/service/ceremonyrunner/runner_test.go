@@ -279,3 +279,19 @@ func TestIsVotingOnlyWhileCeremonyRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartPublishesCatchingUp(t *testing.T) {
+	f := newFixture(t)
+	runner := f.startCeremony(1)
+	f.deliverDealing(runner, 2)
+	f.scheduler.RunFor(time.Second)
+	f.flushQueue()
+	runner.Stop()
+	f.published = nil
+	restarted, err := f.Load(runner.announcement, false)
+	require.NoError(t, err)
+	f.startRunner(restarted)
+	if f.flushQueue(); len(f.published) != 1 || f.published[0].Status.Phase != api.PhaseCatchingUp {
+		t.Errorf("the runner published %d results, expected one in phase catching_up", len(f.published))
+	}
+}

@@ -36,6 +36,8 @@ func (e *epochChecker) countMembers(matches func(validatorID) bool) (count int) 
 	return count
 }
 
+func (e *epochChecker) isMajority(count int) bool { return 2*count > len(e.announcement.Members) }
+
 // checkUniqueOutcome checks that G4's success excludes failure.
 func (e *epochChecker) checkUniqueOutcome() {
 	instances := map[bool]string{} // By whether the instance reports a key.
@@ -67,7 +69,7 @@ func (e *epochChecker) checkCleanFailure() {
 	e.checkAbortsMeet()
 }
 
-// checkAbortsMeet checks that f+1 fault-free members that did not confirm reach failed: each of them must
+// checkAbortsMeet checks that a majority of fault-free members that did not confirm reaches failed: each of them must
 // abort, and they can reach each other.
 func (e *epochChecker) checkAbortsMeet() {
 	start := e.announcement.CeremonyStart
@@ -80,7 +82,7 @@ func (e *epochChecker) checkAbortsMeet() {
 		}
 	}
 	if count := e.countMembers(func(member validatorID) bool { return timedOut[member] }); count > 0 {
-		e.assert(CleanFailure, count <= e.announcement.GetFaultLimit(), "%d fault-free members without a confirmation remain timed_out, expected failed", count)
+		e.assert(CleanFailure, !e.isMajority(count), "%d fault-free members without a confirmation remain timed_out, expected failed", count)
 	}
 }
 
@@ -117,7 +119,7 @@ func (e *epochChecker) checkTimedOut(views []observation[epochView]) {
 			continue
 		}
 		timedOutUnconfirmed = timedOutUnconfirmed || !view.value.hasConfirmed
-		isCertifiable := view.value.abortedCount > e.announcement.GetFaultLimit() || view.value.confirmedCount >= e.announcement.GetQuorum()
+		isCertifiable := e.isMajority(view.value.abortedCount) || view.value.confirmedCount >= e.announcement.GetQuorum()
 		if isCertifiable && view.end.Before(certifiableSince) {
 			certifiableSince = view.end
 		}

@@ -103,15 +103,18 @@ var violationCases = map[string]violationCase{
 		b.addState(deadlineSecond+1, 0, api.StateTimedOut)
 		b.addState(deadlineSecond+2, 0, api.StateTimedOut, func(e *api.Epoch) { e.Members[0].Confirmed = true })
 	}, loseDisk(0)},
-	"aborts meet without failure": {CleanFailure, "remains timed_out with 2 aborts", func(b *builder) {
+	"aborts meet without failure": {CleanFailure, "remains timed_out with 3 aborts", func(b *builder) {
 		for _, second := range []int{deadlineSecond + 1, deadlineSecond + 12} {
-			b.addState(second, 0, api.StateTimedOut, func(e *api.Epoch) { e.Members[0].Aborted, e.Members[1].Aborted = true, true })
+			b.addState(second, 0, api.StateTimedOut, func(e *api.Epoch) {
+				e.Members[0].Aborted, e.Members[1].Aborted, e.Members[2].Aborted = true, true, true
+			})
 		}
 	}, nil},
-	"members never abort": {CleanFailure, "2 fault-free members", func(b *builder) {
-		b.addFault(FaultCutOff, 1, 400, 2, 3)
-		b.addState(deadlineSecond+11, 0, api.StateTimedOut)
-		b.addState(deadlineSecond+11, 1, api.StateTimedOut)
+	"members never abort": {CleanFailure, "3 fault-free members", func(b *builder) {
+		b.addFault(FaultCutOff, 1, 400, 3)
+		for node := range 3 {
+			b.addState(deadlineSecond+11, node, api.StateTimedOut)
+		}
 	}, func(b *builder) { b.addFault(FaultCutOff, 1, 400, 1) }},
 	"two prevotes on different nodes": {ConsistentSigning, "conflicting prevote", func(b *builder) {
 		b.addTranscript(1, api.SignedMessage{Kind: "prevote", Subject: chain.Hash{1}})

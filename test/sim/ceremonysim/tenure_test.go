@@ -107,3 +107,16 @@ func TestEarlierDealingRefutesFirstDirectory(t *testing.T) {
 		t.Error("member 1 has voted, or does not report that it casts no vote")
 	}
 }
+
+// One of four members is down, and another does not vote.
+func TestFailureNamesNonVoter(t *testing.T) {
+	s := newPartialSimulation(4, 3)
+	s.getNode(3).startNewDirectory(false)
+	s.runPastDeadline(time.Minute)
+	s.requireState("G4 declaration", api.StateTimedOut, s.Now())
+	require.NoError(t, s.violation)
+	progress := s.getNode(1).getReport().Status.ProgressAtEnd
+	if !slices.EqualFunc(progress, []bool{true, true, false, false}, func(member api.MemberProgress, isPresent bool) bool { return member.Connected == isPresent }) {
+		t.Errorf("the progress is %+v, expected that only members 1 and 2 were present", progress)
+	}
+}
