@@ -177,8 +177,11 @@ type BeaconRequest struct {
 	IsUrgent bool `protobuf:"varint,1,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// A big-endian bitmap. Bit i asks the receiver to obtain and relay the partial signature of share index i.
 	UnconnectedMembers []byte `protobuf:"bytes,2,opt,name=unconnected_members,json=unconnectedMembers,proto3" json:"unconnected_members,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// At most 511. Also asks for the group signatures that the receiver holds of this many rounds below the frame's. A receiver may
+	// ignore it.
+	PrecedingCount uint32 `protobuf:"varint,3,opt,name=preceding_count,json=precedingCount,proto3" json:"preceding_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeaconRequest) Reset() {
@@ -223,6 +226,13 @@ func (x *BeaconRequest) GetUnconnectedMembers() []byte {
 		return x.UnconnectedMembers
 	}
 	return nil
+}
+
+func (x *BeaconRequest) GetPrecedingCount() uint32 {
+	if x != nil {
+		return x.PrecedingCount
+	}
+	return 0
 }
 
 // BeaconHighestRound states that the frame's round, which may be 0, is the highest one that the sender holds. A receiver
@@ -342,10 +352,11 @@ const file_beacon_proto_rawDesc = "" +
 	"\apayloadJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10R\n" +
 	"sync_queryR\rsynced_roundsR\x12last_round_requestR\n" +
-	"last_round\"]\n" +
+	"last_round\"\x86\x01\n" +
 	"\rBeaconRequest\x12\x1b\n" +
 	"\tis_urgent\x18\x01 \x01(\bR\bisUrgent\x12/\n" +
-	"\x13unconnected_members\x18\x02 \x01(\fR\x12unconnectedMembers\"*\n" +
+	"\x13unconnected_members\x18\x02 \x01(\fR\x12unconnectedMembers\x12'\n" +
+	"\x0fpreceding_count\x18\x03 \x01(\rR\x0eprecedingCount\"*\n" +
 	"\x12BeaconHighestRound\x12\x14\n" +
 	"\x05below\x18\x01 \x01(\x04R\x05below\"U\n" +
 	"\x14BeaconRelayedPartial\x12\x1f\n" +

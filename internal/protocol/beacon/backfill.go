@@ -90,24 +90,24 @@ func (e *epochState) isBackfilling(round uint64) bool {
 }
 
 // findLastPastRound returns the highest round that is left to backfill.
-func (e *epochState) findLastPastRound(wall time.Time) uint64 {
+func (e *epochState) findLastPastRound() uint64 {
 	for _, p := range e.current {
 		if !p.isBackfilled() {
 			return p.Round - 1
 		}
 	}
-	return e.getDueRound(wall)
+	return e.marks.due
 }
 
 func (b *backfiller) advanceBackfill(e *epochState) {
 	state := &e.backfill
-	end := e.findNewestRound(b.now.Wall)
+	end := e.findNewestRound()
 	// A chain-paced round above the newest one may not be released on enough members. If it is, the member with the
 	// lowest release mark among them requests a round that covers it.
-	if !e.IsChainPaced() {
+	if e.ticker != nil {
 		end = max(end, e.getLastRound())
 	}
-	end = min(end, e.findLastPastRound(b.now.Wall))
+	end = min(end, e.findLastPastRound())
 	state.end = end
 	state.window = slices.DeleteFunc(state.window, func(round uint64) bool { return round > end || e.Rounds.Contains(round) })
 	missingCount := e.Rounds.CountMissing(end)
@@ -154,7 +154,7 @@ func (b *backfiller) drawMissingIndex(e *epochState, missingCount uint64) uint64
 
 // needsComparison reports whether peers can hold rounds of which no schedule tells this node. Its chain node may be down,
 // and a retired epoch's members may have signed after its end.
-func (e *epochState) needsComparison() bool { return e.IsChainPaced() || e.isRetired() }
+func (e *epochState) needsComparison() bool { return e.ticker == nil || e.isRetired() }
 
 // advanceComparison states this node's highest round to its links: to all when the epoch is loaded or retires, and then to
 // one at a time, in rotation. No peer can postpone it.
@@ -181,7 +181,7 @@ func (b *backfiller) advanceComparison(e *epochState) {
 }
 
 func (b *backfiller) sendHighestRound(e *epochState, route Route) {
-	b.outbox.sendMessage([]Route{route}, Message{Key: Key{e.Number, e.findNewestRound(b.now.Wall)}, Kind: KindHighestRound})
+	b.outbox.sendMessage([]Route{route}, Message{Key: Key{e.Number, e.findNewestRound()}, Kind: KindHighestRound})
 }
 
 // compareGaps asks all links for any round of each gap. Most of those rounds may not exist, as after the epoch's end or with
@@ -207,7 +207,7 @@ func (b *backfiller) compareGap(e *epochState, gap interval) {
 // handleHighestRound ignores a claim above this node's highest round, because only a verified round counts.
 func (b *backfiller) handleHighestRound(e *epochState, from Route, message Message) {
 	b.outbox.chargePeer(from.Peer, requestCost)
-	last := e.getDueRound(b.now.Wall)
+	last := e.marks.due
 	if message.Below != 0 {
 		last = min(last, message.Below-1)
 	}

@@ -57,6 +57,8 @@ const (
 	// A link that holds the missed rounds is asked for up to maxCopyBatchSize at once, and for maxCopyRate per second.
 	maxCopyBatchSize = 512
 	maxCopyRate      = 800
+	// One verification of maxVerifiedCount rounds takes about 15 ms, and a third of the time of separate ones.
+	maxVerifiedCount = 32
 	// A chain-paced epoch that lacks more rounds than this has had a mistaken release. Backfill then only copies the
 	// rounds that peers hold. The value is three days of blocks at one per second.
 	maxProducedBackfill = 1 << 18
@@ -114,6 +116,8 @@ const (
 	sweepInterval = time.Second
 
 	requestCost = 50 * time.Microsecond
+	// readCost applies to each further round of a request.
+	readCost    = 20 * time.Microsecond
 	signingCost = 2 * time.Millisecond
 	// productionCost covers the requests to all members and the aggregation.
 	productionCost = 10 * time.Millisecond

@@ -16,7 +16,7 @@ type copyState struct {
 	// batchSize is 0 while there is no source.
 	batchSize uint64
 	source    Route
-	// batch holds the requested rounds that are still missing.
+	// batch holds the requested rounds that are still missing, in descending order.
 	batch []uint64
 	// The next batch is below cursor, so it moves away from the ascending windows.
 	cursor uint64
@@ -85,14 +85,31 @@ func (c *copier) requestBatch(e *epochState) {
 		return
 	}
 	state.cursor = state.batch[len(state.batch)-1]
-	for _, round := range state.batch {
-		p := e.openRound(round, c.now.Monotonic)
-		p.isRequested = true
+	var requests []Message
+	for index, round := range state.batch {
+		e.openRound(round, c.now.Monotonic).isRequested = true
+		if index > 0 && state.batch[index-1] == round+1 {
+			requests[len(requests)-1].PrecedingCount++
+		} else {
+			requests = append(requests, Message{Key: Key{e.Number, round}, Kind: KindRequest})
+		}
+	}
+	for _, request := range requests {
 		c.outbox.counters.Requests++
-		c.outbox.sendMessage([]Route{state.source}, Message{Key: p.Key, Kind: KindRequest})
+		c.outbox.sendMessage([]Route{state.source}, request)
 	}
 	duration := time.Duration(len(state.batch)) * time.Second / maxCopyRate
 	c.nextBatchAt = c.now.Monotonic + duration
 	state.expiresAt = c.nextBatchAt + c.load.scaleTimeout(retryDelay)
 	c.outbox.WakeAt.ArmBy(state.expiresAt)
+}
+
+// sendPrecedingRounds replies to the part of a request that asks only for copies.
+func (c *copier) sendPrecedingRounds(e *epochState, from Route, request Message) {
+	c.outbox.chargePeer(from.Peer, time.Duration(request.PrecedingCount)*readCost)
+	for offset := range request.PrecedingCount {
+		if round := request.Round - 1 - offset; e.Rounds.Contains(round) {
+			c.outbox.sendStoredRound(from, Key{e.Number, round})
+		}
+	}
 }

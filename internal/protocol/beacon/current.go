@@ -22,7 +22,7 @@ func (p *pendingRound) isBackfilled() bool { return p.timers != nil && p.timers.
 // openCurrentRounds starts the timers of the rounds that have become due. A round stays current when later ones follow, so
 // a late one keeps its collectors, its partial signatures and its relays.
 func (t *roundTable) openCurrentRounds(e *epochState) {
-	dueRound := e.getDueRound(t.now.Wall)
+	dueRound := e.marks.due
 	for _, round := range e.listNewCurrent(dueRound) {
 		if p := e.openRound(round, t.now.Monotonic); p.timers == nil {
 			t.startTimers(p)
@@ -45,7 +45,7 @@ func (t *roundTable) openCurrentRounds(e *epochState) {
 func (e *epochState) listNewCurrent(dueRound uint64) []uint64 {
 	burstSize := dueRound - min(dueRound, max(e.openedRound, e.Rounds.GetHighest()))
 	isBurst := burstSize <= maxBurstSize
-	if !e.IsChainPaced() {
+	if e.ticker != nil {
 		isBurst = burstSize <= currentRoundCount && e.openedRound > 0
 	}
 	if isBurst && burstSize > e.getCurrentCount() && !e.isRetired() {
@@ -57,8 +57,8 @@ func (e *epochState) listNewCurrent(dueRound uint64) []uint64 {
 func (t *roundTable) startTimers(p *pendingRound) {
 	e := p.epoch
 	p.timers = &currentTimers{dueSince: t.now.Monotonic}
-	if !e.IsChainPaced() {
-		p.timers.dueSince += e.schedule.GetDueTime(p.Round).Sub(t.now.Wall)
+	if e.ticker != nil {
+		p.timers.dueSince += e.getDueTime(p.Round).Sub(t.now.Wall)
 		// No chain stops a stalled schedule, so its rounds share one backoff.
 		if e.isStalled() {
 			p.timers.attemptCount = e.failedAttemptCount

@@ -53,7 +53,7 @@ type dialer struct {
 // has no mesh, so nothing else would notice a heal before the next attempt. The rate of those dials is constant.
 func (d *dialer) advanceDials(e *epochState) {
 	state := &e.dials
-	if len(state.peers) == 0 || e.IsStandby || e.countMissingRounds(d.now.Wall) == 0 {
+	if len(state.peers) == 0 || e.IsStandby || e.countMissingRounds() == 0 {
 		*state = dialState{}
 		return
 	}
@@ -70,7 +70,7 @@ func (d *dialer) renewLeases(e *epochState) {
 	for _, id := range slices.SortedFunc(maps.Keys(state.peers), chain.ValidatorID.Compare) {
 		peer := state.peers[id]
 		age := d.now.Monotonic - peer.since
-		isAwaited := !peer.isReached && e.isMember && (len(e.current) > 0 || e.lacksRounds(d.now.Wall))
+		isAwaited := !peer.isReached && e.isMember() && (len(e.current) > 0 || e.lacksRounds())
 		if age >= connectionDuration && !isAwaited {
 			delete(state.peers, id)
 			continue

@@ -2,7 +2,6 @@ package beacon
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -16,8 +15,8 @@ func (u unsyncedRounds) contains(key Key) bool {
 }
 
 // findNewestServed returns the highest due round that clients may see, or 0.
-func (u unsyncedRounds) findNewestServed(e *epochState, wall time.Time) uint64 {
-	round := e.findNewestRound(wall)
+func (u unsyncedRounds) findNewestServed(e *epochState) uint64 {
+	round := e.findNewestRound()
 	for u.contains(Key{e.Number, round}) {
 		round = e.Rounds.FindNewest(round - 1)
 	}
@@ -45,7 +44,6 @@ func (m *Machine) HandleDiscarded(keys []Key) {
 // HandleDamaged reports that the stored copy of a round is unreadable. The Machine then fetches it like any missing round.
 func (m *Machine) HandleDamaged(now timing.Instant, key Key) Output {
 	if e := m.rounds.findEpoch(key.Epoch); e != nil && !m.rounds.unsynced.contains(key) {
-		e.highestRound = e.getHighestRound()
 		e.Rounds.Remove(key.Round)
 		e.resetBackoff()
 	}

@@ -1,10 +1,12 @@
 package beacon
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -26,20 +28,16 @@ type Epoch struct {
 // epochState answers which rounds of an epoch are due, and holds the work on those that this node lacks.
 type epochState struct {
 	Epoch
-	isMember bool
-	// schedule applies to a clock-paced epoch, and releasedRound to a chain-paced one.
-	schedule      Schedule
-	releasedRound uint64
-	// highestRound outlasts a damaged record of that round.
+	committee *committee.Committee
+	// position is this node's in committee, or 0.
+	position int
+	marks    marks
+	// ticker is nil in a chain-paced epoch.
+	ticker *ticker
+	// highestRound is the highest verified round. It outlasts a damaged record of that round.
 	highestRound uint64
 	// isStopped means that a chain-paced successor has stopped the clock of a clock-paced epoch.
 	isStopped bool
-	// confirmedWall is the last result of clock: the latest time that has certainly passed, or zero.
-	clock         timing.ConfirmedClock
-	confirmedWall time.Time
-	// isolatedWall replaces confirmedWall, for signing only, while this member has no peer that it chose.
-	inboundClock timing.ConfirmedClock
-	isolatedWall time.Time
 
 	pending map[uint64]*pendingRound
 	// current holds the pending rounds that have timers, in ascending order. It was last updated when openedRound was the
@@ -64,16 +62,25 @@ type epochState struct {
 	gaps               gapRelayState
 }
 
-func newEpochState(epoch Epoch, self chain.ValidatorID, releasedRound uint64) *epochState {
-	return &epochState{
-		Epoch:         epoch,
-		isMember:      epoch.Announcement.ShareIndex(self) != 0,
-		schedule:      Schedule{Start: epoch.Start, Period: epoch.BeaconPeriod},
-		releasedRound: releasedRound,
-		pending:       map[uint64]*pendingRound{},
-		excluded:      map[chain.ValidatorID]bool{},
+func (t *roundTable) newEpochState(epoch Epoch) *epochState {
+	e := &epochState{
+		Epoch:     epoch,
+		committee: committee.FromAnnouncement(epoch.Announcement),
+		position:  epoch.Announcement.ShareIndex(t.peers.Self),
+		marks:     marks{accepted: math.MaxUint64},
+		pending:   map[uint64]*pendingRound{},
+		excluded:  map[chain.ValidatorID]bool{},
 	}
+	if epoch.IsChainPaced() {
+		e.marks.releaseRound(t.releases[epoch.Number])
+	} else {
+		e.ticker = &ticker{schedule: Schedule{Start: epoch.Start, Period: epoch.BeaconPeriod}}
+	}
+	t.recordVerifiedRound(e, epoch.Rounds.GetHighest())
+	return e
 }
+
+func (e *epochState) isMember() bool { return e.position != 0 }
 
 func (e *epochState) update(epoch Epoch) {
 	previous, previousLastRound := e.Epoch, e.getLastRound()
@@ -105,28 +112,12 @@ func (e *epochState) resetBackoff() {
 // isRetired reports whether the epoch is cancelled, or a later one has started.
 func (e *epochState) isRetired() bool { return !e.HasMesh }
 
-// getReleaseMark includes the verified rounds, because a valid round proves that an honest member had its release.
-func (e *epochState) getReleaseMark() uint64 { return max(e.releasedRound, e.getHighestRound()) }
+// isEarly reports whether round must not be served yet.
+func (e *epochState) isEarly(round uint64) bool { return round > e.marks.accepted }
 
-// getHighestRound returns the highest round that this node has verified.
-func (e *epochState) getHighestRound() uint64 { return max(e.highestRound, e.Rounds.GetHighest()) }
-
-// getDueRound returns the highest round that is due, whatever the epoch's end.
-func (e *epochState) getDueRound(wall time.Time) uint64 {
-	if e.IsChainPaced() {
-		return e.getReleaseMark()
-	}
-	return e.schedule.GetCurrentRound(wall)
-}
-
-// isEarly reports whether round must not be served yet. No chain-paced round is.
-func (e *epochState) isEarly(round uint64, wall time.Time) bool {
-	return !e.IsChainPaced() && round > e.schedule.GetCurrentRound(wall)
-}
-
-// getCurrentCount returns how many of the newest due rounds have their own timers.
+// getCurrentCount returns how many of the newest due rounds have their own timers. A chain releases several at once.
 func (e *epochState) getCurrentCount() uint64 {
-	if e.IsChainPaced() {
+	if e.ticker == nil {
 		return currentRoundCount
 	}
 	return 1
@@ -140,14 +131,14 @@ func (e *epochState) listMissingCurrent(dueRound uint64) []uint64 {
 	return e.Rounds.ListMissing(dueRound, e.getCurrentCount())
 }
 
-// isCurrent reports whether round has its own timers. In a clock-paced epoch it also holds for the next round, which is
+// isCurrent reports whether round has its own timers. It also holds for the first early round, which is
 // current on a peer's clock that is ahead.
-func (e *epochState) isCurrent(round uint64, wall time.Time) bool {
-	dueRound := e.getDueRound(wall)
+func (e *epochState) isCurrent(round uint64) bool {
+	dueRound := e.marks.due
 	if round > dueRound {
-		return !e.IsChainPaced() && round == dueRound+1
+		return round-1 == e.marks.accepted
 	}
-	return dueRound-round < e.getCurrentCount() || round == e.getSignableRound() || e.hasTimers(round)
+	return dueRound-round < e.getCurrentCount() || round == e.marks.released || e.hasTimers(round)
 }
 
 func (e *epochState) hasTimers(round uint64) bool {
@@ -156,7 +147,7 @@ func (e *epochState) hasTimers(round uint64) bool {
 
 // canCollect reports whether this node aggregates partial signatures of round, which takes no share.
 func (e *epochState) canCollect(round uint64) bool {
-	return e.isMember && !e.IsStandby && round <= e.getLastRound()
+	return e.isMember() && !e.IsStandby && round <= e.getLastRound()
 }
 
 // canSign reports whether this node signs round once it is due.
@@ -165,8 +156,8 @@ func (e *epochState) canSign(round uint64) bool {
 }
 
 // findNewestRound ignores held rounds that are not due, which exist after the clock has stepped back.
-func (e *epochState) findNewestRound(wall time.Time) uint64 {
-	return e.Rounds.FindNewest(e.getDueRound(wall))
+func (e *epochState) findNewestRound() uint64 {
+	return e.Rounds.FindNewest(e.marks.due)
 }
 
 // isUnscheduledHighest reports whether round is the highest of a retired epoch, and no schedule implies that it exists.
@@ -177,16 +168,16 @@ func (e *epochState) isUnscheduledHighest(round uint64) bool {
 
 // hasMistakenRelease reports whether more rounds are missing below the highest one than backfill produces.
 func (e *epochState) hasMistakenRelease() bool {
-	return e.IsChainPaced() && e.Rounds.CountMissing(e.Rounds.GetHighest()) > maxProducedBackfill
+	return e.ticker == nil && e.Rounds.CountMissing(e.Rounds.GetHighest()) > maxProducedBackfill
 }
 
-func (e *epochState) countMissingRounds(wall time.Time) uint64 {
-	return e.Rounds.CountMissing(min(e.getDueRound(wall), e.getLastRound()))
+func (e *epochState) countMissingRounds() uint64 {
+	return e.Rounds.CountMissing(min(e.marks.due, e.getLastRound()))
 }
 
 // lacksRounds reports whether a due round is missing that the members produce without a client's request.
-func (e *epochState) lacksRounds(wall time.Time) bool {
-	return e.countMissingRounds(wall) > 0 && !e.hasMistakenRelease()
+func (e *epochState) lacksRounds() bool {
+	return e.countMissingRounds() > 0 && !e.hasMistakenRelease()
 }
 
 // isUnanswered reports whether this node has asked for a round that members sign, and lacks the replies to complete it.
@@ -199,7 +190,7 @@ func (e *epochState) isUnanswered(round uint64) bool {
 func (e *epochState) updateMissingSince(now timing.Instant) {
 	isUnanswered := slices.ContainsFunc(e.backfill.window, e.isUnanswered) ||
 		slices.ContainsFunc(e.current, func(p *pendingRound) bool { return !p.isBackfilled() && e.isUnanswered(p.Round) })
-	if isUnanswered && e.lacksRounds(now.Wall) {
+	if isUnanswered && e.lacksRounds() {
 		e.missingSince.ArmBy(now.Monotonic)
 	} else {
 		e.missingSince.Stop()
@@ -212,12 +203,7 @@ func (e *epochState) isMemberRoute(route Route) bool {
 }
 
 // isRecent reports whether a round that has just completed is still spreading.
-func (e *epochState) isRecent(round uint64, wall time.Time) bool {
-	isNewest := round == e.findNewestRound(wall)
-	return e.isCurrent(round, wall) || (isNewest && (e.IsChainPaced() || e.isCurrent(round+1, wall)))
-}
-
-// getSignableRound returns the highest round that this node may sign, whatever the epoch's end.
-func (e *epochState) getSignableRound() uint64 {
-	return max(e.getDueRound(e.confirmedWall), e.getDueRound(e.isolatedWall))
+func (e *epochState) isRecent(round uint64) bool {
+	isNewest := round == e.findNewestRound()
+	return e.isCurrent(round) || (isNewest && (e.ticker == nil || e.isCurrent(round+1)))
 }

@@ -45,7 +45,7 @@ func (t *fetchTable) isFetching(key Key) bool {
 }
 
 func (t *fetchTable) needsFetch(e *epochState, key Key, purpose purpose) bool {
-	dueRound := e.getDueRound(t.now.Wall)
+	dueRound := e.marks.due
 	if key.Round == 0 || key.Round > dueRound || e.Rounds.Contains(key.Round) || t.isFetching(key) {
 		return false
 	}

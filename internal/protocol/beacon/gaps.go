@@ -73,7 +73,7 @@ func (c *collector) updateGapWindow(e *epochState) {
 	}
 	e.gaps.window = e.gaps.window[:0]
 	for round := e.gaps.lowestRound; uint64(len(e.gaps.window)) < size; round = e.Rounds.FindMissing(uint64(len(e.gaps.window))) {
-		if round > e.getLastRound() || e.isEarly(round, c.now.Wall) {
+		if round > e.getLastRound() || e.isEarly(round) {
 			return
 		}
 		e.gaps.window = append(e.gaps.window, round)
@@ -87,7 +87,7 @@ func (c *collector) listStalledGaps(e *epochState) (rounds []uint64) {
 		if p != nil && (p.mayComplete() || (p.timers != nil && c.now.Monotonic < p.timers.dueSince+c.load.scaleTimeout(linkRelayDelay))) {
 			continue
 		}
-		isSignable := e.canSign(round) && round <= e.getSignableRound() && !e.hasMistakenRelease()
+		isSignable := e.canSign(round) && round <= e.marks.released && !e.hasMistakenRelease()
 		if (p != nil && p.relay.hasLinkSubscriber()) || (isSignable && c.needsLinkRelays(e)) {
 			rounds = append(rounds, round)
 		}

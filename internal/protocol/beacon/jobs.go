@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -33,8 +34,8 @@ const (
 
 // computePriority treats the newest rounds of a clock-paced epoch like those of a chain-paced one. Otherwise an overload
 // that delays rounds by one period would turn all of them into backfill.
-func (e *epochState) computePriority(round uint64, isUrgent bool, wall time.Time) priority {
-	dueRound := e.getDueRound(wall)
+func (e *epochState) computePriority(round uint64, isUrgent bool) priority {
+	dueRound := e.marks.due
 	switch {
 	case round > dueRound || dueRound-round < currentRoundCount || e.hasTimers(round):
 		return priorityCurrent
@@ -84,9 +85,11 @@ const (
 	jobSign jobKind = iota
 	jobVerify
 	jobAggregate
+	// jobVerifyBatch checks group signatures of one sender, so a failure needs no search for the invalid one.
+	jobVerifyBatch
 )
 
-// Job is the cryptography of one step of one round. It shares no mutable state with the Machine.
+// Job is the cryptography of one step of one round, or the verification of several old ones. It shares no mutable state with the Machine.
 type Job struct {
 	kind      jobKind
 	pending   *pendingRound
@@ -94,8 +97,11 @@ type Job struct {
 	threshold int
 	candidate candidate
 	partials  []Partial
-	class     Class
-	takenAt   time.Duration
+	// batch holds the rounds of jobVerifyBatch, and signedRounds their candidates.
+	batch        []*pendingRound
+	signedRounds []SignedRound
+	class        Class
+	takenAt      time.Duration
 
 	signature Signature
 	isValid   bool
@@ -105,7 +111,7 @@ type Job struct {
 	partialValidity map[int]bool
 }
 
-// isPartialWithheld reports whether the partial signature of shareIndex must be neither relayed nor aggregated. This node's own
+// isPartialWithheld reports whether the partial signature of shareIndex must not be aggregated. This node's own
 // may predate an earlier end of the epoch, or its cancellation.
 func (p *pendingRound) isPartialWithheld(shareIndex int) bool {
 	return shareIndex == p.epoch.ShareIndex && !p.epoch.canSign(p.Round)
@@ -116,7 +122,7 @@ func (p *pendingRound) canAggregate() bool {
 	if p.hasPartial(e.ShareIndex) && p.isPartialWithheld(e.ShareIndex) {
 		partialCount--
 	}
-	return partialCount >= e.Announcement.Threshold && e.canCollect(p.Round)
+	return committee.Weight(partialCount) >= e.committee.GetThreshold() && e.canCollect(p.Round)
 }
 
 // mayComplete reports whether the round only waits for a job, unless a signature is invalid.
@@ -124,16 +130,16 @@ func (p *pendingRound) mayComplete() bool { return len(p.candidates) > 0 || p.ca
 
 func (p *pendingRound) mustSign() bool { return p.signing.isNeeded && p.epoch.canSign(p.Round) }
 
-func (p *pendingRound) hasJob(wall time.Time) bool {
-	if p.isClosed || p.isRunning || p.epoch.isEarly(p.Round, wall) {
+func (p *pendingRound) hasJob() bool {
+	if p.isClosed || p.isRunning || p.epoch.isEarly(p.Round) {
 		return false
 	}
 	return p.mustSign() || p.mayComplete() || len(p.relay.unverified) > 0
 }
 
 func (t *roundTable) queueJob(p *pendingRound) {
-	if p.hasJob(t.now.Wall) {
-		t.jobs.pushRound(p, p.epoch.computePriority(p.Round, p.isUrgent, t.now.Wall))
+	if p.hasJob() {
+		t.jobs.pushRound(p, p.epoch.computePriority(p.Round, p.isUrgent))
 	}
 }
 
@@ -144,16 +150,46 @@ func (m *Machine) HasBackgroundJobs() bool { return len(m.rounds.jobs[priorityBa
 // are taken late, so that of the signatures that arrive together only one is verified.
 func (m *Machine) TakeJob(class Class) *Job {
 	for p := m.rounds.jobs.popRound(class); p != nil; p = m.rounds.jobs.popRound(class) {
-		if p.hasJob(m.now.Wall) {
+		if p.hasJob() {
 			p.isRunning = true
-			return newJob(p, class, m.now.Monotonic)
+			job := newJob(p, class, m.now.Monotonic)
+			if class == ClassBackground {
+				m.rounds.extendToBatch(job)
+			}
+			return job
 		}
 	}
 	return nil
 }
 
+// extendToBatch adds the next queued rounds to the verification of a group signature, while they have the same sender.
+func (t *roundTable) extendToBatch(job *Job) {
+	if job.kind != jobVerify || job.candidate.shareIndex != 0 {
+		return
+	}
+	batch := []*pendingRound{job.pending}
+	for len(batch) < maxVerifiedCount && len(t.jobs[priorityBackfill]) > 0 {
+		p := t.jobs[priorityBackfill][0]
+		hasSameSender := len(p.candidates) > 0 && p.candidates[0].sender == job.candidate.sender
+		if !hasSameSender || p.epoch != job.pending.epoch || !p.hasJob() {
+			break
+		}
+		t.jobs.popRound(ClassBackground)
+		p.isRunning = true
+		batch = append(batch, p)
+	}
+	if len(batch) == 1 {
+		return
+	}
+	job.kind = jobVerifyBatch
+	job.batch = batch
+	for _, p := range batch {
+		job.signedRounds = append(job.signedRounds, SignedRound{Round: p.Round, Signature: p.candidates[0].signature})
+	}
+}
+
 func newJob(p *pendingRound, class Class, now time.Duration) *Job {
-	job := &Job{pending: p, keys: p.epoch.Keys, threshold: p.epoch.Announcement.Threshold, class: class, takenAt: now}
+	job := &Job{pending: p, keys: p.epoch.Keys, threshold: int(p.epoch.committee.GetThreshold()), class: class, takenAt: now}
 	switch {
 	case p.mustSign():
 		job.kind = jobSign
@@ -188,6 +224,8 @@ func (j *Job) Run() {
 		j.isValid = j.keys.Verify(j.candidate.shareIndex, j.pending.Round, j.candidate.signature)
 	case jobAggregate:
 		j.aggregatePartials()
+	case jobVerifyBatch:
+		j.isValid = j.keys.VerifyRounds(j.signedRounds)
 	}
 }
 
@@ -224,7 +262,11 @@ func (j *Job) computeAggregate(partials []Partial) {
 
 // HandleJob applies the result of a job that has run.
 func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
-	m.now = now
+	m.setTime(now)
+	if job.kind == jobVerifyBatch {
+		m.rounds.applyBatch(job)
+		return m.HandleTimer(now)
+	}
 	p := job.pending
 	p.isRunning = false
 	if job.class == ClassForeground && job.kind != jobAggregate {
@@ -233,7 +275,7 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	switch {
 	case job.kind == jobVerify && !job.isValid:
 		m.rounds.excludePeer(p, job.candidate.sender)
-	case p.isClosed || p.epoch.isEarly(p.Round, now.Wall):
+	case p.isClosed || p.epoch.isEarly(p.Round):
 	case job.kind == jobSign:
 		m.outbox.counters.Signed++
 		p.signing.signature = &job.signature
@@ -260,6 +302,20 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	}
 	m.rounds.queueJob(p)
 	return m.HandleTimer(now)
+}
+
+func (t *roundTable) applyBatch(job *Job) {
+	if !job.isValid {
+		t.excludePeer(job.pending, job.candidate.sender)
+	}
+	for index, p := range job.batch {
+		p.isRunning = false
+		if job.isValid && !p.isClosed && !p.epoch.isEarly(p.Round) {
+			t.outbox.counters.Received++
+			t.completeRound(p, job.signedRounds[index].Signature, false)
+		}
+		t.queueJob(p)
+	}
 }
 
 func (t *roundTable) applyPartialValidity(p *pendingRound, validity map[int]bool) {

@@ -13,6 +13,8 @@ type (
 	Signature = bls.Signature
 	// Partial is one member's signature under its share.
 	Partial = bls.Partial
+	// SignedRound is a round and its alleged group signature.
+	SignedRound = bls.SignedRound
 	// Schedule maps an epoch's rounds to their due times.
 	Schedule = bls.Schedule
 )
@@ -23,6 +25,8 @@ type Keys interface {
 	Sign(round uint64) Signature
 	// Verify checks a member's partial signature, or the group signature if shareIndex is 0.
 	Verify(shareIndex int, round uint64, signature Signature) bool
+	// VerifyRounds checks several group signatures at once. It does not say which one is invalid.
+	VerifyRounds(rounds []SignedRound) bool
 	// Aggregate returns a group signature that is valid if all partials are.
 	Aggregate(partials []Partial) (Signature, error)
 }
@@ -54,6 +58,10 @@ func (k *blsKeys) Verify(shareIndex int, round uint64, signature Signature) bool
 		publicKey = polynomial.PublicShare(shareIndex)
 	}
 	return bls.Verify(publicKey, bls.RoundMessage(round), signature) == nil
+}
+
+func (k *blsKeys) VerifyRounds(rounds []SignedRound) bool {
+	return bls.VerifyRounds(k.groupKey, rounds) == nil
 }
 
 func (*blsKeys) Aggregate(partials []Partial) (Signature, error) { return bls.Aggregate(partials) }

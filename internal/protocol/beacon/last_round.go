@@ -8,12 +8,12 @@ import (
 
 // isPruned reports whether the epoch has returned to retention, and no peer has supplied one of its deleted rounds yet.
 func (e *epochState) isPruned() bool {
-	return e.WasPruned && e.isRetired() && e.getHighestRound() == 0
+	return e.WasPruned && e.isRetired() && e.highestRound == 0
 }
 
 // hasScheduledEnd reports whether all nodes can compute the epoch's last round from the announcements.
 func (e *epochState) hasScheduledEnd() bool {
-	return !e.IsChainPaced() && !e.End.IsZero() && !e.isStopped
+	return e.ticker != nil && !e.End.IsZero() && !e.isStopped
 }
 
 // getLastRound returns the last round that this node signs. It depends only on the node's own plan and verified rounds, so
@@ -23,15 +23,15 @@ func (e *epochState) getLastRound() uint64 {
 		return 0
 	}
 	lastRound := uint64(math.MaxUint64)
-	if e.IsChainPaced() {
+	if e.ticker == nil {
 		return lastRound
 	}
 	if !e.End.IsZero() {
-		lastRound = e.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
+		lastRound = e.ticker.schedule.GetCurrentRound(e.End.Add(-time.Nanosecond))
 	}
 	// A chain-paced successor starts at another time on each node, but the nodes converge on the highest round.
 	if e.isStopped {
-		lastRound = min(lastRound, e.getHighestRound())
+		lastRound = min(lastRound, e.highestRound)
 	}
 	return lastRound
 }
@@ -47,7 +47,7 @@ func (t *roundTable) updateStops() {
 		if wasStopped && !e.isStopped {
 			e.resetBackoff()
 		}
-		hasRound := e.getHighestRound() > 0
+		hasRound := e.highestRound > 0
 		switch {
 		case !e.IsEligible():
 		case e.IsChainPaced():

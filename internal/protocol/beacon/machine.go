@@ -1,15 +1,15 @@
 // Package beacon is the state machine that produces each epoch's rounds and spreads them to all validators.
 //
-// A round is due at its time in a clock-paced epoch. In a chain-paced epoch it is due up to the release mark: the higher
-// of the chain node's release and the highest verified round. Each member sends its partial signature of a due round to
-// the round's collectors, a few members that change with every round. A collector aggregates the group signature and
-// sends it to all members, and every node forwards a new round on gossip's push tree. A node that lacks a due round
-// requests it, and the peer replies when it has it. A member that lacks the round too replies with its partial signature,
-// which produces the rounds that no collector did.
+// Each epoch has a release mark, up to which its members sign. In a chain-paced epoch the chain node raises it, and so does
+// a verified round. In a clock-paced one a ticker does.
+//
+// Each member sends its partial signature of a released round to the round's collectors, a few members that change with
+// every round. A collector aggregates the group signature and sends it to all members, and every node forwards a new round
+// on gossip's push tree. A node that lacks a due round requests it, and the peer replies when it has it. A member that lacks
+// the round too replies with its partial signature, which produces the rounds that no collector did.
 //
 // Invariants:
-//   - This node signs only a due round of an uncancelled epoch. A clock-paced round must also be before the epoch's end
-//     in this node's plan, and due on the peers' clocks.
+//   - This node signs only up to the release mark, and up to the epoch's end in its own plan.
 //   - A round is output once, after it has passed verification under the group key. A clock-paced round must also be due
 //     on this node's clock.
 //   - A client sees a round only when it is on this node's disk.
@@ -168,7 +168,7 @@ func NewMachine(config Config) *Machine {
 	m.signer = signer{now, outbox, peers, rounds, &m.load}
 	m.dialer = dialer{now, outbox, peers}
 	m.collector = collector{now, outbox, peers, rounds, &m.signer, &m.load, &m.fetches.delegationLimiter}
-	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, signer: &m.signer, load: &m.load}
+	m.requester = requester{now: now, outbox: outbox, peers: peers, rounds: rounds, load: &m.load}
 	m.fetches = fetchTable{now: now, outbox: outbox, peers: peers, rounds: rounds, requester: &m.requester}
 	m.backfiller = backfiller{now: now, outbox: outbox, peers: peers, requester: &m.requester}
 	m.copier = copier{now: now, outbox: outbox, load: &m.load}
@@ -177,7 +177,7 @@ func NewMachine(config Config) *Machine {
 
 // SetEpochs replaces the epochs whose rounds are kept, which ascend by start time.
 func (m *Machine) SetEpochs(now timing.Instant, epochs []Epoch) Output {
-	m.now = now
+	m.setTime(now)
 	m.rounds.setEpochs(epochs)
 	return m.HandleTimer(now)
 }
@@ -188,16 +188,16 @@ func (m *Machine) ReleaseRound(now timing.Instant, key Key) Output {
 		return m.outbox.takeOutput()
 	}
 	m.rounds.releases[key.Epoch] = key.Round
-	if e := m.rounds.findEpoch(key.Epoch); e != nil {
-		e.releasedRound = key.Round
+	if e := m.rounds.findEpoch(key.Epoch); e != nil && e.ticker == nil {
+		e.marks.releaseRound(key.Round)
 	}
 	return m.HandleTimer(now)
 }
 
 // GetReleaseMark returns the highest due round of a chain-paced epoch, or 0.
 func (m *Machine) GetReleaseMark(epoch uint64) uint64 {
-	if e := m.rounds.findEpoch(epoch); e != nil && e.IsChainPaced() {
-		return e.getReleaseMark()
+	if e := m.rounds.findEpoch(epoch); e != nil && e.ticker == nil {
+		return e.marks.released
 	}
 	return m.rounds.releases[epoch]
 }
@@ -205,14 +205,14 @@ func (m *Machine) GetReleaseMark(epoch uint64) uint64 {
 // FetchRound requests a round for FetchTimeout. It returns false if too many are being fetched. It does nothing for a
 // round that is not due, or that its own timers request.
 func (m *Machine) FetchRound(now timing.Instant, key Key) (output Output, isAccepted bool) {
-	m.now = now
+	m.setTime(now)
 	isAccepted = m.fetches.fetchForClient(key)
 	return m.outbox.takeOutput(), isAccepted
 }
 
 // HandleMessage processes a message from an authenticated peer. It verifies nothing: see TakeJob.
 func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message) Output {
-	m.now = now
+	m.setTime(now)
 	e := m.rounds.findEpoch(message.Epoch)
 	switch {
 	case message.Kind == KindUnknown:
@@ -238,6 +238,9 @@ func (m *Machine) HandleMessage(now timing.Instant, from Route, message Message)
 
 func (m *Machine) handleRequest(e *epochState, from Route, message Message) {
 	m.outbox.chargePeer(from.Peer, requestCost)
+	if message.PrecedingCount > 0 {
+		m.copier.sendPrecedingRounds(e, from, message)
+	}
 	if e.Rounds.Contains(message.Round) {
 		m.outbox.sendStoredRound(from, message.Key)
 		return
@@ -276,7 +279,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 	if m.outbox.WakeAt.IsDue(now.Monotonic) {
 		m.load.addLagSample(now.Monotonic - m.outbox.WakeAt.GetTime())
 	}
-	m.now = now
+	m.setTime(now)
 	m.outbox.WakeAt = timing.NewDeadline(m.now.Monotonic + maxTimerInterval)
 	m.rounds.updateStops()
 	var sourceEpochs []*epochState
@@ -294,7 +297,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 	for _, e := range slices.Backward(m.rounds.epochs) {
 		m.dialer.advanceDials(e)
 		e.updateMissingSince(m.now)
-		if e.isRetired() && e.lacksRounds(m.now.Wall) {
+		if e.isRetired() && e.lacksRounds() {
 			sourceEpochs = append(sourceEpochs, e)
 		}
 	}
@@ -308,7 +311,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 
 // HandleConnected reports a new route.
 func (m *Machine) HandleConnected(now timing.Instant, route Route) Output {
-	m.now = now
+	m.setTime(now)
 	if route.IsMesh {
 		m.peers.meshPeers[route.Peer] = true
 		for _, e := range m.rounds.epochs {

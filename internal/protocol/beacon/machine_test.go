@@ -146,10 +146,12 @@ func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
 		return &wire.BeaconFrame{Payload: &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}}
 	}
 	for name, frame := range map[string]*wire.BeaconFrame{
-		"share index 0":    relay(0, 96),
-		"high share index": relay(chain.MaxCommitteeSize+1, 96),
-		"short signature":  relay(1, 95),
-		"long bitmap":      {Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{UnconnectedMembers: make([]byte, maxBitmapSize+1)}}},
+		"share index 0":        relay(0, 96),
+		"high share index":     relay(chain.MaxCommitteeSize+1, 96),
+		"short signature":      relay(1, 95),
+		"high preceding count": {Round: 1000, Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{PrecedingCount: maxCopyBatchSize}}},
+		"preceding round 0":    {Round: 5, Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{PrecedingCount: 5}}},
+		"long bitmap":          {Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{UnconnectedMembers: make([]byte, maxBitmapSize+1)}}},
 	} {
 		if _, err := DecodeMessage(frame); err == nil {
 			t.Errorf("the frame with %s was accepted", name)
@@ -176,6 +178,14 @@ func (m *testMember) endEpoch() {
 	m.SetEpochs(m.now, []Epoch{epoch})
 }
 
+// relayOwnPartial reports whether the member relays its own verified partial signature of p to a subscriber.
+func (m *testMember) relayOwnPartial(p *pendingRound) bool {
+	p.partials[1] = heldPartial{isVerified: true}
+	p.relay.addSubscriber(m.peers[0], big.NewInt(1<<1))
+	m.collector.relayHeldPartials(p)
+	return slices.ContainsFunc(m.outbox.Messages, func(sent Envelope) bool { return sent.Message.Kind == KindRelayedPartial })
+}
+
 func TestOwnPartialIsNotRelayedAfterTheEpochsEnd(t *testing.T) {
 	for _, hasEnded := range []bool{false, true} {
 		member := newTestMember(0)
@@ -183,12 +193,19 @@ func TestOwnPartialIsNotRelayedAfterTheEpochsEnd(t *testing.T) {
 		if hasEnded {
 			member.endEpoch()
 		}
-		p.partials[1] = heldPartial{isVerified: true}
-		p.relay.addSubscriber(member.peers[0], big.NewInt(1<<1))
-		member.collector.relayHeldPartials(p)
-		isRelayed := slices.ContainsFunc(member.outbox.Messages, func(sent Envelope) bool { return sent.Message.Kind == KindRelayedPartial })
-		if isRelayed == hasEnded {
+		if isRelayed := member.relayOwnPartial(p); isRelayed == hasEnded {
 			t.Errorf("hasEnded is %t, and isRelayed is %t", hasEnded, isRelayed)
+		}
+	}
+}
+
+func TestOwnPartialIsNotRelayedAboveTheMark(t *testing.T) {
+	for _, mark := range []uint64{1, 2} {
+		member := newTestMember(chain.ChainPaced)
+		member.ReleaseRound(member.now, Key{1, mark})
+		p := member.rounds.epochs[0].openRound(2, member.now.Monotonic)
+		if isRelayed := member.relayOwnPartial(p); isRelayed != (mark == p.Round) {
+			t.Errorf("with the mark %d, isRelayed is %t for round %d", mark, isRelayed, p.Round)
 		}
 	}
 }
@@ -227,7 +244,10 @@ func TestReservedPayloadsAreIgnoredWithoutACharge(t *testing.T) {
 
 func TestDamagedRoundStaysDueAndIsRequested(t *testing.T) {
 	member, key := newTestMember(chain.ChainPaced), Key{1, 5}
-	member.rounds.epochs[0].Rounds.AddRange(1, key.Round)
+	epoch := member.rounds.epochs[0].Epoch
+	epoch.Rounds = &RoundSet{}
+	epoch.Rounds.AddRange(1, key.Round)
+	member.SetEpochs(member.now, []Epoch{epoch})
 	member.HandleConnected(member.now, member.peers[0])
 	member.HandleDamaged(member.now, key)
 	isRequest := func(sent Envelope) bool { return sent.Message.Kind == KindRequest && sent.Message.Key == key }

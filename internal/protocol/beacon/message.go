@@ -46,6 +46,8 @@ type Message struct {
 	IsUrgent bool
 	// Unconnected may be nil. In a request it has a bit for each share index whose partial signature is to be relayed.
 	Unconnected *big.Int
+	// PrecedingCount extends a request to the group signatures that the receiver holds of that many lower rounds.
+	PrecedingCount uint64
 	// ShareIndex identifies the signer of a relayed partial signature.
 	ShareIndex int
 	// Below, unless it is 0, restricts a comparison of highest rounds to the rounds below it.
@@ -67,6 +69,10 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 		bitmap := payload.Request.GetUnconnectedMembers()
 		if len(bitmap) > maxBitmapSize {
 			return Message{}, fmt.Errorf("unconnected_members has %d bytes, limit %d", len(bitmap), maxBitmapSize)
+		}
+		message.PrecedingCount = uint64(payload.Request.GetPrecedingCount())
+		if limit := min(maxCopyBatchSize, max(message.Round, 1)) - 1; message.PrecedingCount > limit {
+			return Message{}, fmt.Errorf("preceding_count is %d for round %d, limit %d", message.PrecedingCount, message.Round, limit)
 		}
 		message.Kind = KindRequest
 		message.IsUrgent = payload.Request.GetIsUrgent()
@@ -101,7 +107,7 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	case KindRound:
 		frame.Payload = &wire.BeaconFrame_GroupSignature{GroupSignature: m.Signature[:]}
 	case KindRequest:
-		request := &wire.BeaconRequest{IsUrgent: m.IsUrgent}
+		request := &wire.BeaconRequest{IsUrgent: m.IsUrgent, PrecedingCount: uint32(m.PrecedingCount)}
 		if m.Unconnected != nil {
 			request.UnconnectedMembers = m.Unconnected.Bytes()
 		}

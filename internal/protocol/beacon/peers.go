@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
 // peerTable knows this node's connections, and selects the recipients of messages among them.
@@ -25,6 +26,20 @@ func (t *peerTable) listMembers(e *epochState, isConnected bool) (routes []Route
 		}
 	}
 	return routes
+}
+
+// selectConnected returns the epoch's members with a mesh connection, and this node if it is one of them.
+func (t *peerTable) selectConnected(e *epochState) *committee.Set {
+	return e.committee.SelectMembers(func(member int) bool { return member == e.position || t.meshPeers[e.Announcement.Members[member-1].ID] })
+}
+
+func (t *peerTable) readClockOffsets(routes []Route) (offsets []time.Duration) {
+	for _, route := range routes {
+		if offset, isKnown := t.GetClockOffset(route.Peer); isKnown {
+			offsets = append(offsets, offset)
+		}
+	}
+	return offsets
 }
 
 // findUnconnectedMembers returns a bit for the share index of each other member without a mesh connection.
@@ -53,7 +68,7 @@ func (t *peerTable) selectLinks(e *epochState, attempt int, purpose purpose) []R
 	}
 	var routes, memberRoutes []Route
 	for _, link := range t.ListLinks() {
-		if purpose == purposeClient && !e.isMember && e.Announcement.ShareIndex(link.Peer) != 0 {
+		if purpose == purposeClient && !e.isMember() && e.Announcement.ShareIndex(link.Peer) != 0 {
 			memberRoutes = replaceRoute(memberRoutes, link.GetRoute())
 		} else {
 			routes = replaceRoute(routes, link.GetRoute())
@@ -99,9 +114,9 @@ func (t *peerTable) isAmongCollectors(p *pendingRound, count int) bool {
 }
 
 // selectRecipients returns one route to each peer that gets a round that has just completed.
-func (t *peerTable) selectRecipients(p *pendingRound, isAggregated bool, wall time.Time) []Route {
+func (t *peerTable) selectRecipients(p *pendingRound, isAggregated bool) []Route {
 	// The neighbours of a node that catches up rarely lack the same rounds, and they ask if they do.
-	isCatchingUp := p.isRequested && !p.isRequestRepeated && !isAggregated && !p.epoch.isRecent(p.Round, wall)
+	isCatchingUp := p.isRequested && !p.isRequestRepeated && !isAggregated && !p.epoch.isRecent(p.Round)
 	isFlooded := p.epoch.isUnscheduledHighest(p.Round)
 	var routes []Route
 	for _, link := range t.ListLinks() {
@@ -109,7 +124,7 @@ func (t *peerTable) selectRecipients(p *pendingRound, isAggregated bool, wall ti
 			routes = append(routes, link.GetRoute())
 		}
 	}
-	isCollected := isAggregated && (p.epoch.isCurrent(p.Round, wall) || !p.isRequested)
+	isCollected := isAggregated && (p.epoch.isCurrent(p.Round) || !p.isRequested)
 	if isCollected && t.isAmongCollectors(p, collectorCount+reserveCollectorCount) {
 		routes = append(routes, t.listMembers(p.epoch, true)...)
 	}

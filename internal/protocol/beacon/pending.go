@@ -89,10 +89,7 @@ func (t *roundTable) setEpochs(epochs []Epoch) {
 	for index, epoch := range epochs {
 		e := t.findEpoch(epoch.Number)
 		if e == nil || e.Rounds != epoch.Rounds {
-			e = newEpochState(epoch, t.peers.Self, t.releases[epoch.Number])
-			if e.IsChainPaced() && e.Rounds.GetHighest() > 0 {
-				t.outbox.StartedEpochs = append(t.outbox.StartedEpochs, e.Number)
-			}
+			e = t.newEpochState(epoch)
 		}
 		e.update(epoch)
 		states[index] = e
@@ -120,13 +117,13 @@ func (t *roundTable) findEpoch(number uint64) *epochState {
 // next one of a clock-paced epoch, or exceeds the peer's quota.
 func (t *roundTable) openRoundForPeer(e *epochState, peer chain.ValidatorID, message Message) *pendingRound {
 	round := message.Round
-	if round == 0 || e.Rounds.Contains(round) || e.isEarly(round-1, t.now.Wall) {
+	if round == 0 || e.Rounds.Contains(round) || e.isEarly(round-1) {
 		return nil
 	}
 	t.sweepRounds()
 	p := e.pending[round]
-	class := slotClass{peer, message.Kind, e.computePriority(round, message.IsUrgent, t.now.Wall)}
-	if e.isCurrent(round, t.now.Wall) || (p != nil && (p.isRequested || slices.Contains(p.slots, class))) {
+	class := slotClass{peer, message.Kind, e.computePriority(round, message.IsUrgent)}
+	if e.isCurrent(round) || (p != nil && (p.isRequested || slices.Contains(p.slots, class))) {
 		return e.openRound(round, t.now.Monotonic)
 	}
 	if t.slotCounts[class] >= maxPeerSlots {
@@ -146,9 +143,9 @@ func (t *roundTable) handleCandidate(e *epochState, from Route, message Message)
 		return
 	}
 	p.candidates = append(p.candidates, candidate{sender: sender, signature: message.Signature, route: from})
-	if e.isEarly(p.Round, t.now.Wall) {
+	if e.isEarly(p.Round) {
 		t.outbox.chargePeer(sender, unusedSignatureCost)
-		t.outbox.wakeAfter(t.now.Monotonic, e.schedule.GetDueTime(p.Round).Sub(t.now.Wall))
+		t.outbox.WakeAt.Merge(e.marks.nextDueAt)
 	}
 	t.queueJob(p)
 }
@@ -162,7 +159,7 @@ func (t *roundTable) sweepRounds() {
 	for _, e := range t.epochs {
 		for _, p := range e.pending {
 			if t.now.Monotonic >= p.openedAt+t.load.scaleTimeout(slotTimeout) && !p.isRunning && !p.isQueued[priorityCurrent] &&
-				!e.isCurrent(p.Round, t.now.Wall) && !e.isBackfilling(p.Round) && !t.isFetching(p.Key) && !p.isRelayedGap() {
+				!e.isCurrent(p.Round) && !e.isBackfilling(p.Round) && !t.isFetching(p.Key) && !p.isRelayedGap() {
 				t.closeRound(p)
 			}
 		}
@@ -183,25 +180,22 @@ func (t *roundTable) completeRound(p *pendingRound, signature Signature, isAggre
 	e := p.epoch
 	t.observeProgress(p)
 	t.closeRound(p)
-	if e.IsChainPaced() && e.Rounds.GetHighest() == 0 {
-		t.outbox.StartedEpochs = append(t.outbox.StartedEpochs, e.Number)
-	}
+	t.recordVerifiedRound(e, p.Round)
 	e.Rounds.Add(p.Round)
 	e.missingSince.Stop()
-	round := Round{Key: p.Key, Signature: signature}
+	round := Round{Key: p.Key, DueAt: e.getDueTime(p.Round), Signature: signature}
 	var delay time.Duration
-	if !e.IsChainPaced() {
-		round.DueAt = e.schedule.GetDueTime(p.Round)
+	if !round.DueAt.IsZero() {
 		delay = t.now.Wall.Sub(round.DueAt)
 	} else if p.timers != nil {
 		delay = t.now.Monotonic - p.timers.dueSince
 	}
-	if e.isRecent(p.Round, t.now.Wall) {
+	if e.isRecent(p.Round) {
 		t.outbox.counters.LastRoundDelay = delay
 	}
 	t.unsynced[round.Key] = round
 	t.outbox.VerifiedRounds = append(t.outbox.VerifiedRounds, round)
-	t.outbox.sendMessage(t.peers.selectRecipients(p, isAggregated, t.now.Wall), Message{Key: p.Key, Kind: KindRound, Signature: signature})
+	t.outbox.sendMessage(t.peers.selectRecipients(p, isAggregated), Message{Key: p.Key, Kind: KindRound, Signature: signature})
 }
 
 // observeProgress resets the backoffs for which the completion of p is evidence. The epoch does not hold p yet.
@@ -219,7 +213,7 @@ func (t *roundTable) observeProgress(p *pendingRound) {
 	if !p.isRequested {
 		t.restartLaterTimers(p)
 	}
-	newestRound := e.findNewestRound(t.now.Wall)
+	newestRound := e.findNewestRound()
 	isCompared := !p.isRequested && p.timers == nil && p.Round < newestRound && e.gapScan.isAwaitingReplies(t.now.Monotonic)
 	if isCompared {
 		e.gapScan.recordRound(p.Round)

@@ -75,7 +75,7 @@ func (c *collector) addPartial(p *pendingRound, shareIndex int, partial heldPart
 func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 	e, relay := p.epoch, &p.relay
 	// The other members charge this node for its requests, so a peer must not cause them for arbitrary rounds.
-	if p.Round > e.getDueRound(c.now.Wall) {
+	if p.Round > e.marks.due {
 		return
 	}
 	relay.addSubscriber(from, missing)
@@ -97,7 +97,7 @@ func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 	if len(routes) == 0 {
 		return
 	}
-	if !e.isCurrent(p.Round, c.now.Wall) {
+	if !e.isCurrent(p.Round) {
 		if c.now.Monotonic < c.delegationLimiter.availableAt {
 			return
 		}
@@ -136,7 +136,7 @@ func (c *collector) advanceLinkRelays(e *epochState) {
 
 // needsLinkRelays is false for a member that is connected to a threshold of honest ones, however many others are faulty.
 func (c *collector) needsLinkRelays(e *epochState) bool {
-	return len(c.peers.listMembers(e, true))+1 < e.Announcement.Threshold+e.Announcement.FaultLimit()
+	return c.peers.selectConnected(e).GetWeight() < e.committee.GetThreshold()+e.committee.GetFaultLimit()
 }
 
 // serveLinks also signs a round that has become signable since an earlier call.
@@ -155,7 +155,7 @@ func (c *collector) serveLinks(p *pendingRound) {
 func (c *collector) subscribeOnLinks(p *pendingRound) {
 	e := p.epoch
 	interval := uint64(linkProbeInterval)
-	if !e.IsChainPaced() {
+	if e.ticker != nil {
 		// After a start, the first round of a stall has no timers.
 		interval = uint64(max(1, linkProbePeriod/e.BeaconPeriod))
 	}
@@ -215,11 +215,11 @@ func (c *collector) relayHeldPartials(p *pendingRound) {
 
 // relayPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
 func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
-	if p.isPartialWithheld(shareIndex) {
+	if shareIndex == p.epoch.ShareIndex && !c.signer.maySend(p) {
 		return
 	}
 	partial := p.partials[shareIndex]
-	servesLinks := p.relay.servesLinks && (p.timers != nil || p.isRelayedGap()) && !p.epoch.isEarly(p.Round, c.now.Wall)
+	servesLinks := p.relay.servesLinks && (p.timers != nil || p.isRelayedGap()) && !p.epoch.isEarly(p.Round)
 	var routes []Route
 	for _, s := range p.relay.subscribers {
 		if s.missing.Bit(shareIndex) == 0 || (!s.route.IsMesh && !servesLinks) {

@@ -38,7 +38,6 @@ type requester struct {
 	outbox *outbox
 	peers  *peerTable
 	rounds *roundTable
-	signer *signer
 	load   *loadLimiter
 	// backfillLimiter limits the rounds that this node has the members sign for its own backfill.
 	backfillLimiter productionLimiter
@@ -48,10 +47,8 @@ type requester struct {
 // advanceCurrentRounds requests the current rounds. Only the highest due round is requested without end, so a stalled
 // beacon costs a few attempts per round.
 func (r *requester) advanceCurrentRounds(e *epochState) {
-	dueRound := e.getDueRound(r.now.Wall)
-	if !e.IsChainPaced() {
-		r.wakeForNextRound(e, dueRound)
-	}
+	dueRound := e.marks.due
+	r.wakeForNextRound(e)
 	if p := e.pending[dueRound]; p != nil {
 		r.rounds.queueJob(p)
 	}
@@ -88,12 +85,14 @@ func (r *requester) endAttempts(p *pendingRound) {
 	}
 }
 
-func (r *requester) wakeForNextRound(e *epochState, dueRound uint64) {
-	untilNextRound := min(e.schedule.GetDueTime(dueRound+1).Sub(r.now.Wall), maxTimerInterval)
-	if e.pending[dueRound+1] != nil || e.canCollect(dueRound+1) {
-		r.outbox.wakeAfter(r.now.Monotonic, untilNextRound)
-	} else if dueRound < e.getLastRound() {
-		r.outbox.wakeAfter(r.now.Monotonic, untilNextRound+pushTimeout)
+func (r *requester) wakeForNextRound(e *epochState) {
+	nextRound := e.marks.due + 1
+	switch {
+	case !e.marks.nextDueAt.IsArmed():
+	case e.pending[nextRound] != nil || e.canCollect(nextRound):
+		r.outbox.WakeAt.Merge(e.marks.nextDueAt)
+	case nextRound <= e.getLastRound():
+		r.outbox.WakeAt.ArmBy(e.marks.nextDueAt.GetTime() + pushTimeout)
 	}
 }
 
@@ -118,7 +117,7 @@ func (r *requester) advanceRequest(e *epochState, b *backoff, rounds []uint64, p
 
 func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, purpose purpose) {
 	members := r.peers.listMembers(e, true)
-	r.signer.updateConfirmedWall(e)
+	e.updateReleaseMark(r.peers, *r.now)
 	asksAllMembers := b.attemptCount > 0 && r.canAskAllMembers(e, slices.Min(rounds), purpose)
 	if asksAllMembers && purpose == purposeCurrent {
 		asksAllMembers = r.peers.isAmongCollectors(e.pending[rounds[0]], (collectorCount+reserveCollectorCount)<<min(b.attemptCount, maxDoublingCount))
@@ -137,11 +136,11 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 	}
 	isProbe := b.attemptCount >= firstProbeAttempt
 	// For a current round the collectors have already failed. Other rounds are mostly produced without relays.
-	needsRelays := asksAllMembers && (purpose == purposeCurrent || isProbe || len(members)+1 < e.Announcement.Threshold)
+	needsRelays := asksAllMembers && (purpose == purposeCurrent || isProbe || !r.peers.selectConnected(e).CanSign())
 	switch {
 	case asksAllMembers && isProbe && e.isRetired():
 		r.dialMembers(e, len(e.Announcement.Members))
-	case isProbe && purpose == purposeClient && !e.isMember && len(members) <= firstMemberCount:
+	case isProbe && purpose == purposeClient && !e.isMember() && len(members) <= firstMemberCount:
 		// No link has produced the round. clientDialAt bounds the connections that the clients of all validators cause during
 		// a stall. A connection from a process in standby would replace one of the active process.
 		if !e.IsStandby && slices.Min(rounds) <= e.getLastRound() && r.now.Monotonic >= r.clientDialAt {
@@ -175,7 +174,7 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 	}
 	b.dueAt = r.now.Monotonic + timing.ComputeBackoff(retryDelay, maxRetryDelay, b.attemptCount)
 	b.attemptCount++
-	if purpose == purposeCurrent && rounds[0] > e.findNewestRound(r.now.Wall) {
+	if purpose == purposeCurrent && rounds[0] > e.findNewestRound() {
 		e.failedAttemptCount = max(e.failedAttemptCount, b.attemptCount)
 	}
 }
@@ -197,16 +196,11 @@ func (r *requester) canAskAllMembers(e *epochState, round uint64, purpose purpos
 	switch {
 	case !e.canCollect(round) || !e.memberGates[purposePriorities[purpose]].canPass(r.now.Monotonic, maxDelay):
 		return false
-	case e.IsChainPaced():
-		return purpose != purposeBackfill || !e.hasMistakenRelease()
+	case purpose == purposeBackfill && e.hasMistakenRelease():
+		return false
 	}
 	// Without enough peers no time is confirmed, but a request and a dial reveal nothing.
 	return e.mayBeDueOnPeers(round)
-}
-
-// mayBeDueOnPeers is false if the peers' clocks have confirmed a time before that of round.
-func (e *epochState) mayBeDueOnPeers(round uint64) bool {
-	return e.confirmedWall.IsZero() || round <= e.getSignableRound()
 }
 
 // dialMembers asks for short-lived connections to at most count random members that have no connection.
@@ -236,7 +230,7 @@ func (r *requester) sendRequest(p *pendingRound, routes []Route) int {
 
 // isAwaited reports whether a round's own timers or a fetch request it.
 func (r *requester) isAwaited(p *pendingRound) bool {
-	return (p.epoch.isCurrent(p.Round, r.now.Wall) && !p.isBackfilled()) || r.rounds.isFetching(p.Key)
+	return (p.epoch.isCurrent(p.Round) && !p.isBackfilled()) || r.rounds.isFetching(p.Key)
 }
 
 // repeatRequests sends the open requests on a new route, so that a heal or a restart does not wait for their backoff.

@@ -47,6 +47,7 @@ func (s Status) IsTooOld(round uint64, wall time.Time) bool {
 
 // GetStatus returns the status of an epoch, unless the Machine lacks it or it is pruned.
 func (m *Machine) GetStatus(now timing.Instant, epoch uint64) (Status, bool) {
+	m.rounds.advanceTickers(now)
 	e := m.rounds.findEpoch(epoch)
 	if e == nil || e.isPruned() {
 		return Status{}, false
@@ -56,6 +57,7 @@ func (m *Machine) GetStatus(now timing.Instant, epoch uint64) (Status, bool) {
 
 // ListStatuses returns the status of each epoch, by start time.
 func (m *Machine) ListStatuses(now timing.Instant) []Status {
+	m.rounds.advanceTickers(now)
 	statuses := make([]Status, len(m.rounds.epochs))
 	for index, e := range m.rounds.epochs {
 		statuses[index] = m.computeStatus(e, now)
@@ -67,20 +69,20 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 	status := Status{
 		Epoch:         e.Number,
 		IsChainPaced:  e.IsChainPaced(),
-		DueRound:      min(e.getDueRound(now.Wall), e.getLastRound()),
+		DueRound:      min(e.marks.due, e.getLastRound()),
 		LastRound:     e.getLastRound(),
-		NewestRound:   m.rounds.unsynced.findNewestServed(e, now.Wall),
-		Threshold:     e.Announcement.Threshold,
+		NewestRound:   m.rounds.unsynced.findNewestServed(e),
+		Threshold:     int(e.committee.GetThreshold()),
 		IsSigner:      e.canSign(1),
 		ExcludedCount: len(e.excluded),
 		start:         e.Start,
-		verifiedRound: e.findNewestRound(now.Wall),
+		verifiedRound: e.findNewestRound(),
 	}
 	status.MissingCount = e.Rounds.CountMissing(status.DueRound)
-	if !e.IsChainPaced() {
-		status.Period = e.schedule.Period
+	if e.ticker != nil {
+		status.Period = e.BeaconPeriod
 		if status.NewestRound > 0 {
-			status.NewestDueAt = e.schedule.GetDueTime(status.NewestRound)
+			status.NewestDueAt = e.getDueTime(status.NewestRound)
 		}
 	}
 	if e.missingSince.IsArmed() {

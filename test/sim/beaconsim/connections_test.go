@@ -9,6 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -179,6 +180,19 @@ func (s *socket) readFrames() {
 			p.node.world.reportError(p.node, p.service.HandleFrame(context.Background(), s.route.Peer, decodeFrame(s.route, payload)))
 		} else {
 			p.service.HandleGossipPayload(s.route, payload)
+			s.sendMaliciousReplies(payload)
+		}
+	}
+}
+
+func (s *socket) sendMaliciousReplies(payload []byte) {
+	answerRequest := s.process.node.answerRequest
+	if answerRequest == nil {
+		return
+	}
+	if request, err := beacon.DecodeMessage(decodeFrame(s.route, payload)); err == nil && request.Kind == beacon.KindRequest {
+		for _, reply := range answerRequest(request) {
+			s.writeFrame(beaconservice.EncodeMessage(reply, false))
 		}
 	}
 }

@@ -262,4 +262,3 @@ func TestUnchangedCommitteeKeepsScheduledEndAfterChainPacedEpoch(t *testing.T) {
 	first, successor := w.runHaltBeforeTwoHandovers(t, members)
 	w.requireLastRound(t, first, first.countRoundsBefore(successor))
 }
-

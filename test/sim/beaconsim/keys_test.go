@@ -12,6 +12,7 @@ import (
 const (
 	signTime             = 1100 * time.Microsecond
 	verifyTime           = 1300 * time.Microsecond
+	batchedVerifyTime    = 400 * time.Microsecond
 	aggregatePartialTime = 130 * time.Microsecond
 	frameTime            = 45 * time.Microsecond
 )
@@ -47,6 +48,20 @@ func (k hashKeys) Verify(shareIndex int, round uint64, signature beacon.Signatur
 		k.node.process.handleVerifiedRound(k.epoch.getKey(round))
 	}
 	return isValid
+}
+
+func (k hashKeys) VerifyRounds(rounds []beacon.SignedRound) bool {
+	k.node.useCPU(verifyTime + time.Duration(len(rounds))*batchedVerifyTime)
+	for _, round := range rounds {
+		if round.Signature != computeSignature(k.epoch.getKey(round.Round), 0) {
+			k.node.world.counters["invalid batch found"]++
+			return false
+		}
+	}
+	for _, round := range rounds {
+		k.node.process.handleVerifiedRound(k.epoch.getKey(round.Round))
+	}
+	return true
 }
 
 // Aggregate reads the round from the bytes after the hash.

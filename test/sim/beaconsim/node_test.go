@@ -35,6 +35,8 @@ type node struct {
 	// A malicious node drops its service's frames. Its strategy sends others.
 	isMalicious, isChainDown, isStandby bool
 	side                                int
+	// answerRequest, unless it is nil, gives the replies of a malicious node to a request on a gossip link.
+	answerRequest func(request beacon.Message) []beacon.Message
 	// chainLag is the time from a block's finality to its release on this node.
 	chainLag time.Duration
 	// stallCount faults keep the rounds from being synced.
