@@ -36,23 +36,6 @@ func (p *PublicShares) Verify(message []byte, member MemberSignature) error {
 // valid member. One invalid member among n takes about 1.5*log2(n) pairing checks, and any number fewer than 2n.
 func (p *PublicShares) FindInvalid(message []byte, members []MemberSignature) (invalid []int) {
 	messagePoint := hashToPoint(message)
-	// If a set fails and its first half passes, its second half needs no check. A single member always gets one.
-	var search func(positions []int, needsCheck bool)
-	search = func(positions []int, needsCheck bool) {
-		selected := make([]MemberSignature, len(positions))
-		for offset, position := range positions {
-			selected[offset] = members[position]
-		}
-		switch {
-		case len(positions) == 0 || (needsCheck || len(positions) == 1) && p.checkCombination(messagePoint, selected):
-		case len(positions) == 1:
-			invalid = append(invalid, positions[0])
-		default:
-			earlierCount := len(invalid)
-			search(positions[:len(positions)/2], true)
-			search(positions[len(positions)/2:], len(invalid) > earlierCount)
-		}
-	}
 	var wellFormed []int
 	for position, member := range members {
 		if member.isWellFormed() {
@@ -61,7 +44,13 @@ func (p *PublicShares) FindInvalid(message []byte, members []MemberSignature) (i
 			invalid = append(invalid, position)
 		}
 	}
-	search(wellFormed, true)
+	invalid = append(invalid, curve.Bisect(wellFormed, func(positions []int) bool {
+		selected := make([]MemberSignature, len(positions))
+		for offset, position := range positions {
+			selected[offset] = members[position]
+		}
+		return p.checkCombination(messagePoint, selected)
+	})...)
 	slices.Sort(invalid)
 	return invalid
 }

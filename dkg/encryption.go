@@ -13,13 +13,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
-// Domain tags of the key derivations.
-const (
-	encryptionSecretDomain = "tuvara/dkg/encryption-secret/v1"
-	ephemeralSecretDomain  = "tuvara/dkg/ephemeral-secret/v1"
-	coefficientDomain      = "tuvara/dkg/coefficient/v1"
-	sharePadDomain         = "tuvara/dkg/share-pad/v1"
-)
+// encryptionSecretDomain is the same for all protocol versions, because a key is registered once.
+const encryptionSecretDomain = "tuvara/dkg/encryption-secret/v1"
 
 // EncryptionSecret is a validator's long-term key for decrypting shares.
 type EncryptionSecret struct {
@@ -39,13 +34,24 @@ func (e *EncryptionSecret) PublicKey() [48]byte { return e.publicKey.Bytes() }
 // Format prints a placeholder for every verb.
 func (EncryptionSecret) Format(state fmt.State, _ rune) { fmt.Fprint(state, redactedText) }
 
-// applyPad encrypts or decrypts recipient's share. The pad hashes the recipient's index, so two members with the
-// same key get independent pads.
-func (s *Session) applyPad(input [32]byte, dealer, recipient int, ephemeralKey bls.G1Affine, sharedPoint [48]byte) [32]byte {
+// channel encrypts and decrypts the shares from one dealer to one recipient.
+type channel struct {
+	session *Session
+	dealer  int
+	// points holds the recipient's key, the ephemeral key and their Diffie-Hellman value.
+	points []byte
+}
+
+func (s *Session) newChannel(dealer, recipient int, ephemeralKey bls.G1Affine, sharedPoint [48]byte) channel {
 	encodedEphemeralKey := ephemeralKey.Bytes()
-	pad := sha256.Sum256(slices.Concat(
-		[]byte(sharePadDomain), []byte{0}, proof.EncodeContext(s.ceremonyID, dealer, recipient),
-		s.keys[recipient-1].encoded[:], encodedEphemeralKey[:], sharedPoint[:]))
+	return channel{s, dealer, slices.Concat(s.members[recipient-1].EncryptionKey[:], encodedEphemeralKey[:], sharedPoint[:])}
+}
+
+// applyPad encrypts or decrypts one share. The pad hashes the share index, so the shares of one member, and those of two
+// members with the same key, get independent pads.
+func (c channel) applyPad(input [32]byte, shareIndex int) [32]byte {
+	context := proof.EncodeContext(c.session.ceremonyID, c.dealer, shareIndex)
+	pad := sha256.Sum256(slices.Concat([]byte(c.session.domains.sharePad), []byte{0}, context, c.points))
 	subtle.XORBytes(input[:], input[:], pad[:])
 	return input
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
-	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
 // These tests forge proofs that do verify, so each fails if its one subgroup or identity check is removed.
@@ -42,13 +41,13 @@ func TestForgedComplaintWithTorsionIsRejected(t *testing.T) {
 	forgeryCount := 0
 	for attempt := range byte(forgeryAttemptCount) {
 		dealing := session.Deal(1, [32]byte{attempt})
-		checked, err := session.checkDealing(1, dealing)
+		ephemeralKey, err := session.checkHeader(1, dealing[:session.HeaderSize()], make([]bls.G1Affine, 1))
 		if err != nil {
 			t.Fatal(err)
 		}
-		sharedPoint := encryptionSecret.scalar.MultiplyToPublic(checked.ephemeralKey.Point)
+		sharedPoint := encryptionSecret.scalar.MultiplyToPublic(ephemeralKey.Point)
 		sharedPoint.Add(&sharedPoint, &orderThreePoint)
-		statement := proof.NewComplaintStatement(session.ceremonyID, 1, 1, encryptionSecret.publicKey, checked.ephemeralKey.Point, sharedPoint)
+		statement := (&Part{session: session, dealer: 1, recipient: 1}).newComplaintStatement(encryptionSecret.publicKey, ephemeralKey.Point, sharedPoint)
 		if forged := statement.Prove(encryptionSecret.scalar); statement.Verify(forged) {
 			forgeryCount++
 			complaint := layout.EncodeShareComplaint(sharedPoint.Bytes(), forged)
@@ -81,7 +80,7 @@ func TestEphemeralKeyWithValidProofMustBeNonIdentitySubgroupPoint(t *testing.T) 
 		copy(fields.EphemeralKeyProof, statement.Prove(witness))
 		if statement.Verify(fields.EphemeralKeyProof) {
 			forgeryCount++
-			_, err := session.checkDealing(1, dealing)
+			_, err := session.checkHeader(1, dealing[:session.HeaderSize()], make([]bls.G1Affine, 1))
 			requireErrorText(t, err, expected)
 		}
 	}
@@ -93,9 +92,9 @@ func TestEphemeralKeyWithValidProofMustBeNonIdentitySubgroupPoint(t *testing.T) 
 func TestIdentityAndPureTorsionCommitToZero(t *testing.T) {
 	for _, commitment := range []bls.G1Affine{{}, orderThreePoint} {
 		commitments := []bls.G1Affine{curve.Generator, commitment}
-		if err := checkShareEquation(commitments, 2, Share{31: 1}); err != nil {
+		if err := checkShares(commitments, []int{2}, []Share{{31: 1}}); err != nil {
 			t.Error(err)
 		}
-		requireErrorText(t, checkShareEquation(commitments, 2, Share{31: 2}), "does not match")
+		requireErrorText(t, checkShares(commitments, []int{2}, []Share{{31: 2}}), "does not match")
 	}
 }

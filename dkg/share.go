@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
@@ -61,28 +59,19 @@ func SumShares(shares []Share) Share {
 	return sum.Bytes()
 }
 
-// RecoverShare interpolates one dealer's share for index from at least Threshold shares, keyed by share index, each
-// of which has passed VerifyShare.
-func (s *Session) RecoverShare(index int, revealed map[int]Share) (Share, error) {
-	indexes := slices.Sorted(maps.Keys(revealed))
-	if err := errors.Join(s.checkIndexes(index), s.checkIndexes(indexes...)); err != nil {
-		return Share{}, err
+// SumWeightedShares is SumShares for a member of any weight: each list holds its shares from one qualified dealer.
+func SumWeightedShares(lists [][]Share) ([]Share, error) {
+	if len(lists) == 0 {
+		return nil, errors.New("share list count is 0, expected at least 1")
 	}
-	if len(indexes) < s.threshold {
-		return Share{}, fmt.Errorf("%d shares are revealed, expected at least %d", len(indexes), s.threshold)
-	}
-	indexes = indexes[:s.threshold]
-	coefficients, err := curve.ComputeLagrangeCoefficients(indexes, index)
-	if err != nil {
-		return Share{}, err
-	}
-	var sum secret.Scalar
-	for position, revealer := range indexes {
-		term, err := revealed[revealer].decodeScalar(revealer)
-		if err != nil {
-			return Share{}, err
+	sums := make([]Share, len(lists[0]))
+	for position, shares := range lists {
+		if len(shares) == 0 || len(shares) != len(sums) {
+			return nil, fmt.Errorf("lists[%d] has %d shares, expected the member's weight in every list", position, len(shares))
 		}
-		sum = sum.Add(term.Multiply(secret.ReduceScalar(coefficients[position].Bytes())))
+		for offset, share := range shares {
+			sums[offset] = SumShares([]Share{sums[offset], share})
+		}
 	}
-	return sum.Bytes(), nil
+	return sums, nil
 }

@@ -17,8 +17,6 @@ import (
 // TicketSize is the size of a [Ticket] in bytes.
 const TicketSize = layout.TicketSize
 
-const ticketBaseDomain = "TUVARA-TICKET-V01-with-BLS12381G1_XMD:SHA-256_SSWU_RO_"
-
 // Ticket is the output of a verifiable random function of a member's encryption key, followed by its proof. The ceremony
 // ranks the proposers of an agreement round by their tickets.
 type Ticket [TicketSize]byte
@@ -30,12 +28,23 @@ func (t Ticket) ComputeRank() uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
+// ComputeWeightedRank returns the lowest of weight independent ranks, of which ComputeRank is the first. A member
+// therefore has the same chance of the lowest rank as that many members of weight 1.
+func (t Ticket) ComputeWeightedRank(weight int) uint64 {
+	rank := t.ComputeRank()
+	for draw := 1; draw < weight; draw++ {
+		digest := sha256.Sum256(binary.BigEndian.AppendUint32(t[:curve.CompressedSize:curve.CompressedSize], uint32(draw)))
+		rank = min(rank, binary.BigEndian.Uint64(digest[:]))
+	}
+	return rank
+}
+
 // DrawTicket returns a member's ticket. It is valid if encryptionSecret belongs to the member's encryption key.
 func (s *Session) DrawTicket(member, stage, round int, encryptionSecret *EncryptionSecret) Ticket {
 	context := proof.EncodeContext(s.ceremonyID, member, stage, round)
-	base := deriveTicketBase(context)
+	base := s.deriveTicketBase(context)
 	output := encryptionSecret.scalar.MultiplyToPublic(base)
-	statement := proof.NewTicketStatement(context, encryptionSecret.publicKey, base, output)
+	statement := proof.NewEqualityStatement(s.domains.ticketProof, context, encryptionSecret.publicKey, base, output)
 	encodedOutput := output.Bytes()
 	return Ticket(slices.Concat(encodedOutput[:], statement.Prove(encryptionSecret.scalar)))
 }
@@ -51,7 +60,7 @@ func (s *Session) VerifyTicket(member, stage, round int, ticket Ticket) error {
 		return fmt.Errorf("ticket of member %d: %w", member, err)
 	}
 	context := proof.EncodeContext(s.ceremonyID, member, stage, round)
-	statement := proof.NewTicketStatement(context, key.Point, deriveTicketBase(context), output.Point)
+	statement := proof.NewEqualityStatement(s.domains.ticketProof, context, key.Point, s.deriveTicketBase(context), output.Point)
 	if !statement.Verify(ticket[curve.CompressedSize:]) {
 		return fmt.Errorf("ticket of member %d has an invalid proof for stage %d and round %d", member, stage, round)
 	}
@@ -60,10 +69,10 @@ func (s *Session) VerifyTicket(member, stage, round int, ticket Ticket) error {
 
 // deriveTicketBase hashes to the curve. Nobody knows how the result relates to a dealing's ephemeral key, so a ticket
 // reveals no Diffie-Hellman value that decrypts a share.
-func deriveTicketBase(context []byte) bls.G1Affine {
-	base, err := bls.HashToG1(context, []byte(ticketBaseDomain))
+func (s *Session) deriveTicketBase(context []byte) bls.G1Affine {
+	base, err := bls.HashToG1(context, []byte(s.domains.ticketBase))
 	if err != nil {
-		panic(fmt.Errorf("hash to G1 with domain %q: %w", ticketBaseDomain, err))
+		panic(fmt.Errorf("hash to G1 with domain %q: %w", s.domains.ticketBase, err))
 	}
 	return base
 }

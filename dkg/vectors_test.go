@@ -55,12 +55,75 @@ func TestBytesMatchFrozenVectors(t *testing.T) {
 	for _, commitment := range committee.ComputeCommitments() {
 		vector.Commitments = append(vector.Commitments, hex.EncodeToString(commitment[:]))
 	}
+	requireVector(t, vectorPath, vector)
+}
+
+// weightedVectorPath holds protocol version 3, which is not frozen yet. test/interop recomputes it with another library.
+const weightedVectorPath = "testdata/vectors-v3.json"
+
+type weightedMemberVector struct {
+	Weight         int    `json:"weight"`
+	EncryptionSeed string `json:"encryption_seed"`
+	DealingSeed    string `json:"dealing_seed"`
+	Dealing        string `json:"dealing"`
+	Digest         string `json:"digest"`
+	PackedHeader   string `json:"packed_header"`
+	Opening        string `json:"opening_from_dealer_1"`
+	// Complaint is this member's complaint if dealer 1 sent it an invalid share.
+	Complaint string `json:"complaint_against_dealer_1"`
+	Ticket    string `json:"ticket_of_stage_1_round_2"`
+	Rank      uint64 `json:"rank,string"`
+	Shares    string `json:"shares"`
+	Partials  string `json:"uncompressed_partial_signatures_of_round_1"`
+}
+
+func TestBytesMatchWeightedVectors(t *testing.T) {
+	const label = "weighted vectors"
+	committee := dkgtest.NewWeightedCommittee(label, []int{1, 6, 3, 2, 5}, 7)
+	session := committee.Session
+	vector := struct {
+		CeremonyID  string                 `json:"ceremony_id"`
+		Threshold   int                    `json:"threshold"`
+		Members     []weightedMemberVector `json:"members"`
+		Commitments []string               `json:"commitments"`
+	}{CeremonyID: fmt.Sprintf("%x", session.CeremonyID()), Threshold: session.Threshold()}
+	for position, secret := range committee.Secrets {
+		member := position + 1
+		firstIndex, weight := session.ShareRange(member)
+		parts, ticket := extractParts(session, committee.Dealings, member), session.DrawTicket(member, 1, 2, secret)
+		corrupted := dkgtest.CorruptShares(session, committee.Dealings[0], firstIndex)
+		shares, encodedShares := sumVerdicts(t, verifyDealings(t, committee, committee.Dealings, member)), ""
+		for _, share := range shares {
+			encodedShares += hex.EncodeToString(share[:])
+		}
+		vector.Members = append(vector.Members, weightedMemberVector{
+			Weight:         weight,
+			EncryptionSeed: fmt.Sprintf("%x", dkgtest.DeriveSeed(label, "encryption", member)),
+			DealingSeed:    fmt.Sprintf("%x", dkgtest.DeriveSeed(label, "dealing", member)),
+			Dealing:        hex.EncodeToString(committee.Dealings[position]),
+			Digest:         fmt.Sprintf("%x", parts[position].Digest()),
+			PackedHeader:   hex.EncodeToString(parts[position].PackHeader()),
+			Opening:        hex.EncodeToString(parts[0].Opening()),
+			Complaint:      hex.EncodeToString(dkgtest.VerifyDealing(session, 1, corrupted, member, secret).Complaint),
+			Ticket:         hex.EncodeToString(ticket[:]),
+			Rank:           ticket.ComputeWeightedRank(weight),
+			Shares:         encodedShares,
+			Partials:       hex.EncodeToString(beacon.SignShares(firstIndex, shares, beacon.RoundMessage(1)).Encode(beacon.Uncompressed)),
+		})
+	}
+	for _, commitment := range committee.ComputeCommitments() {
+		vector.Commitments = append(vector.Commitments, hex.EncodeToString(commitment[:]))
+	}
+	requireVector(t, weightedVectorPath, vector)
+}
+
+func requireVector(t *testing.T, path string, vector any) {
 	actual, err := json.MarshalIndent(vector, "", "  ")
 	if err != nil {
 		t.Fatal(err)
 	}
-	expected, err := os.ReadFile(vectorPath)
+	expected, err := os.ReadFile(path)
 	if err != nil || !bytes.Equal(actual, bytes.TrimSpace(bytes.ReplaceAll(expected, []byte("\r"), nil))) {
-		t.Fatalf("output differs from %s (%v), which requires a new protocol version:\n%s", vectorPath, err, actual)
+		t.Fatalf("output differs from %s (%v); a released protocol version must keep its bytes:\n%s", path, err, actual)
 	}
 }

@@ -1,161 +1,196 @@
 package dkg
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
-	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
-	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
 )
 
-// MaxComplaintSize is the size in bytes of the largest valid complaint.
-const MaxComplaintSize = layout.ShareComplaintSize
+// minCombinedCount is the fewest dealings for which a combination is faster than separate checks.
+const minCombinedCount = 8
 
-// checkedDealing has passed every check that needs no secret.
-type checkedDealing struct {
-	fields       layout.Dealing
-	ephemeralKey *secret.PublicKey
-	// commitments are on the curve, but may be outside the subgroup.
-	commitments []bls.G1Affine
+// Verdict is a recipient's result for one dealing. Exactly one of its fields is set.
+type Verdict struct {
+	// Shares holds the recipient's shares of the dealing in share index order. Each one matches the commitments.
+	Shares []Share
+	// Complaint is deterministic, and [Part.VerifyComplaint] accepts it. It makes the recipient's shares of this one
+	// dealing public.
+	Complaint []byte
 }
 
-// VerifyDealing fully checks a dealing for one recipient. It returns either the recipient's share, or a non-empty,
-// deterministic complaint that VerifyComplaint accepts.
+// VerifyParts fully checks the parts of one recipient, and returns a verdict for each. No verdict depends on the other
+// parts, so it stays true whichever dealers qualify. It fails only on a caller's mistake, or if the recipient's registered
+// key is not that of encryptionSecret.
+//
+// Pass the parts that have accumulated, about 100 or more where possible: the commitments of a batch are checked in one
+// random combination, which gets cheaper per part as the batch grows. A call needs at most 16 MiB.
+func (s *Session) VerifyParts(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) ([]Verdict, error) {
+	if err := s.checkMembers(recipient); err != nil {
+		return nil, err
+	}
+	if key := s.members[recipient-1].EncryptionKey; key != encryptionSecret.PublicKey() {
+		return nil, fmt.Errorf("member %d has encryption key %x, but the secret's is %x", recipient, key, encryptionSecret.PublicKey())
+	}
+	for position, part := range parts {
+		if err := s.checkOwnPart(part); err != nil {
+			return nil, fmt.Errorf("parts[%d]: %w", position, err)
+		}
+		if part.recipient != recipient {
+			return nil, fmt.Errorf("parts[%d] is for member %d, expected %d", position, part.recipient, recipient)
+		}
+	}
+	return s.verifyBatch(recipient, encryptionSecret, parts), nil
+}
+
+// VerifyDealing is [Session.VerifyParts] for one whole, encoded dealing of protocol version 1 or 2. It returns either the
+// recipient's share, or a non-empty, deterministic complaint that VerifyComplaint accepts.
 //
 // encryptionSecret must belong to the recipient's key in the session; otherwise the complaint is invalid. It panics
-// if dealer or recipient is out of range.
+// if dealer or recipient is out of range, and in a weighted session.
 func (s *Session) VerifyDealing(
 	dealer int, dealing []byte, recipient int, encryptionSecret *EncryptionSecret,
 ) (share Share, complaint []byte) {
-	s.requireIndexes(dealer, recipient)
-	checked, err := s.checkDealing(dealer, dealing)
+	if s.format != unweightedFormat {
+		panic("VerifyDealing returns one share, so a weighted session needs VerifyParts")
+	}
+	s.requireMembers(dealer, recipient)
+	parsed, err := s.ParseDealing(dealer, dealing)
 	if err != nil {
-		// Without a valid proof the ephemeral key may be another dealer's, so no Diffie-Hellman value is published.
-		return Share{}, []byte{layout.KindMalformedDealing}
+		return Share{}, newMalformedComplaint()
 	}
-	sharedPoint := encryptionSecret.scalar.ComputeSharedPoint(checked.ephemeralKey)
-	share, err = s.decryptShare(checked, dealer, recipient, sharedPoint)
-	if err == nil {
-		return share, nil
+	verdict := s.verifyBatch(recipient, encryptionSecret, []*Part{parsed.ExtractPart(recipient)})[0]
+	if verdict.Complaint != nil {
+		return Share{}, verdict.Complaint
 	}
-	revealedPoint, _ := curve.DecodeSubgroupPoint(sharedPoint) // It is a multiple of a subgroup point.
-	statement := proof.NewComplaintStatement(
-		s.ceremonyID, dealer, recipient, encryptionSecret.publicKey, checked.ephemeralKey.Point, revealedPoint)
-	return Share{}, layout.EncodeShareComplaint(sharedPoint, statement.Prove(encryptionSecret.scalar))
+	return verdict.Shares[0], nil
 }
 
-// VerifyComplaint returns nil if complaint proves that dealing is faulty. It needs no secret.
-func (s *Session) VerifyComplaint(dealer int, dealing []byte, complainer int, complaint []byte) error {
-	if err := s.checkIndexes(dealer, complainer); err != nil {
-		return err
-	}
-	if bytes.Equal(complaint, []byte{layout.KindMalformedDealing}) {
-		if _, err := s.checkDealing(dealer, dealing); err == nil {
-			return fmt.Errorf("complaint of member %d: dealing from member %d is well-formed", complainer, dealer)
+// batch is the state of one call of verifyBatch.
+type batch struct {
+	encryptionSecret *EncryptionSecret
+	equation         shareEquation
+	// commitments holds those of the part that was decoded last.
+	commitments []bls.G1Affine
+}
+
+// candidate is a well-formed part whose decrypted shares await the share equation.
+type candidate struct {
+	part          *Part
+	verdict       *Verdict
+	ephemeralKey  bls.G1Affine
+	sharedPoint   [48]byte
+	combinedShare secret.Scalar
+	// weight is the part's factor in the combination.
+	weight fr.Element
+}
+
+func (s *Session) verifyBatch(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) []Verdict {
+	b := batch{encryptionSecret, newShareEquation(s.listShareIndexes(recipient), s.threshold), make([]bls.G1Affine, s.threshold)}
+	verdicts := make([]Verdict, len(parts))
+	if len(parts) < minCombinedCount {
+		for position, part := range parts {
+			if next := b.openPart(part, &verdicts[position]); next != nil {
+				b.checkDecodedCandidate(next)
+			}
 		}
+		return verdicts
+	}
+	combination := curve.NewCombination(len(parts), s.threshold)
+	var candidates []*candidate
+	var combinedShare secret.Scalar
+	for position, part := range parts {
+		if next := b.openPart(part, &verdicts[position]); next != nil {
+			next.weight = combination.Add(b.commitments)
+			combinedShare = combinedShare.Add(next.combinedShare.Multiply(secret.ReduceScalar(next.weight.Bytes())))
+			candidates = append(candidates, next)
+		}
+	}
+	if residual := b.equation.computeResidual(combination.ComputeSum(), combinedShare); !isIdentity(residual) {
+		b.findInvalid(candidates, residual)
+	}
+	return verdicts
+}
+
+// openPart checks the header and decrypts the shares. It returns nil if that already gives a complaint.
+func (b *batch) openPart(part *Part, verdict *Verdict) *candidate {
+	ephemeralKey, err := part.session.checkHeader(part.dealer, part.header, b.commitments)
+	if err != nil {
+		verdict.Complaint = newMalformedComplaint()
 		return nil
 	}
-	if err := s.verifyShareComplaint(dealer, dealing, complainer, complaint); err != nil {
-		return fmt.Errorf("complaint of member %d against member %d: %w", complainer, dealer, err)
+	next := &candidate{part: part, verdict: verdict, ephemeralKey: ephemeralKey.Point}
+	next.sharedPoint = b.encryptionSecret.scalar.ComputeSharedPoint(ephemeralKey)
+	verdict.Shares = part.decryptShares(next.ephemeralKey, next.sharedPoint)
+	if next.combinedShare, err = b.equation.combineShares(verdict.Shares); err != nil {
+		b.rejectCandidate(next)
+		return nil
 	}
-	return nil
+	return next
 }
 
-// VerifyShare checks a revealed share of the member with the given share index against the dealing's commitments.
-func (s *Session) VerifyShare(dealing []byte, index int, share Share) error {
-	if err := s.checkIndexes(index); err != nil {
-		return err
-	}
-	_, commitments, err := s.decodeCommitments(dealing)
-	if err != nil {
-		return err
-	}
-	return checkShareEquation(commitments, index, share)
+func (b *batch) rejectCandidate(c *candidate) {
+	*c.verdict = Verdict{Complaint: c.part.newShareComplaint(b.encryptionSecret, c.ephemeralKey, c.sharedPoint)}
 }
 
-func (s *Session) verifyShareComplaint(dealer int, dealing []byte, complainer int, complaint []byte) error {
-	encodedSharedPoint, sharedPointProof, err := layout.SplitShareComplaint(complaint)
-	if err != nil {
-		return err
+// checkDecodedCandidate decides the verdict of the candidate that was decoded last, and returns its residual.
+func (b *batch) checkDecodedCandidate(c *candidate) bls.G1Jac {
+	residual := b.equation.computeResidual(b.commitments, c.combinedShare)
+	if !isIdentity(residual) {
+		b.rejectCandidate(c)
 	}
-	key, err := s.decodeKey(complainer)
-	if err != nil {
-		return err
-	}
-	sharedPoint, err := secret.DecodeCompressedKey(encodedSharedPoint)
-	if err != nil {
-		return fmt.Errorf("decode Diffie-Hellman value: %w", err)
-	}
-	checked, err := s.checkDealing(dealer, dealing)
-	if err != nil {
-		return fmt.Errorf("a malformed dealing requires complaint kind %d: %w", layout.KindMalformedDealing, err)
-	}
-	statement := proof.NewComplaintStatement(s.ceremonyID, dealer, complainer, key.Point, checked.ephemeralKey.Point, sharedPoint.Point)
-	if !statement.Verify(sharedPointProof) {
-		return errors.New("proof of the Diffie-Hellman value is invalid")
-	}
-	if _, err := s.decryptShare(checked, dealer, complainer, encodedSharedPoint); err == nil {
-		return errors.New("the share matches the commitments")
-	}
-	return nil
+	return residual
 }
 
-func (s *Session) checkDealing(dealer int, dealing []byte) (*checkedDealing, error) {
-	fields, commitments, err := s.decodeCommitments(dealing)
-	if err != nil {
-		return nil, err
-	}
-	ephemeralKey, err := secret.DecodeUncompressedKey([curve.UncompressedSize]byte(fields.EphemeralKey))
-	if err != nil {
-		return nil, fmt.Errorf("ephemeral key: %w", err)
-	}
-	if !s.newEphemeralKeyStatement(dealer, ephemeralKey.Point).Verify(fields.EphemeralKeyProof) {
-		return nil, errors.New("proof of knowledge of the ephemeral key is invalid")
-	}
-	if !s.newConstantTermStatement(dealer, commitments[0]).Verify(fields.ConstantTermProof) {
-		return nil, errors.New("proof of knowledge of the constant term is invalid")
-	}
-	return &checkedDealing{fields: fields, ephemeralKey: ephemeralKey, commitments: commitments}, nil
+func (b *batch) decodeCandidate(c *candidate) {
+	_ = decodeCommitments(b.commitments, c.part.header) // openPart has decoded them before.
 }
 
-func (s *Session) decodeCommitments(dealing []byte) (layout.Dealing, []bls.G1Affine, error) {
-	fields, err := layout.SplitDealing(dealing, s.threshold, len(s.keys))
-	if err != nil {
-		return fields, nil, err
-	}
-	commitments := make([]bls.G1Affine, s.threshold)
-	for degree := range commitments {
-		commitments[degree], err = curve.DecodeCurvePoint(*fields.Commitment(degree))
-		if err != nil {
-			return fields, nil, fmt.Errorf("commitment %d: %w", degree, err)
+// findInvalid rejects the candidates that cause the combination's residual. Plain sums of random groups cost a fifth of a
+// combination, and point to the groups whose candidates need separate checks. Errors can cancel in such a sum, so it
+// proves nothing: the other candidates are accepted only if the errors that were found explain the whole residual.
+func (b *batch) findInvalid(candidates []*candidate, residual bls.G1Jac) {
+	rand.Shuffle(len(candidates), func(first, second int) { candidates[first], candidates[second] = candidates[second], candidates[first] })
+	var unchecked []*candidate
+	// Once most groups have failed, their sums are a waste.
+	excessFailureCount := 0
+	for group := range slices.Chunk(candidates, int(math.Sqrt(float64(len(candidates))/2))+1) {
+		if excessFailureCount < 3 && b.isSumValid(group) {
+			unchecked = append(unchecked, group...)
+			excessFailureCount--
+			continue
+		}
+		excessFailureCount++
+		for _, next := range group {
+			b.decodeCandidate(next)
+			if ownResidual := b.checkDecodedCandidate(next); !isIdentity(ownResidual) {
+				term := curve.Multiply(curve.ToAffine(ownResidual), next.weight)
+				residual.SubAssign(&term)
+			}
 		}
 	}
-	return fields, commitments, nil
+	if isIdentity(residual) {
+		return
+	}
+	for _, next := range unchecked {
+		b.decodeCandidate(next)
+		b.checkDecodedCandidate(next)
+	}
 }
 
-// decryptShare returns an error if the plaintext is not a valid share.
-func (s *Session) decryptShare(dealing *checkedDealing, dealer, recipient int, sharedPoint [48]byte) (Share, error) {
-	share := s.applyPad(*dealing.fields.Ciphertext(recipient), dealer, recipient, dealing.ephemeralKey.Point, sharedPoint)
-	return share, checkShareEquation(dealing.commitments, recipient, share)
-}
-
-// checkShareEquation tests h * (sum of index^k * commitments[k] - share * G) = O.
-func checkShareEquation(commitments []bls.G1Affine, index int, share Share) error {
-	scalar, err := share.decodeScalar(index)
-	if err != nil {
-		return err
+func (b *batch) isSumValid(group []*candidate) bool {
+	sum := curve.NewSum(len(b.commitments))
+	var combinedShare secret.Scalar
+	for _, next := range group {
+		b.decodeCandidate(next)
+		sum.Add(b.commitments)
+		combinedShare = combinedShare.Add(next.combinedShare)
 	}
-	difference := curve.EvaluatePolynomial(commitments, index)
-	// The product is public: the commitments determine it for a valid share, and a complaint reveals an invalid share.
-	publicShare := scalar.MultiplyToPublic(curve.Generator)
-	difference.AddMixed(publicShare.Neg(&publicShare))
-	if !difference.ClearCofactor(&difference).Z.IsZero() {
-		return fmt.Errorf("share %d does not match the commitments", index)
-	}
-	return nil
+	return isIdentity(b.equation.computeResidual(sum.Coefficients, combinedShare))
 }

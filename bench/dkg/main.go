@@ -11,8 +11,9 @@ import (
 	"log"
 	"runtime"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/bench/dkg/cputime"
 )
 
 // parameters describes one ceremony and the measured member.
@@ -85,19 +86,11 @@ func compareLibraries(libraries []library, ceremony parameters, runCount int) er
 
 func measureRun(run memberRun) (time.Duration, error) {
 	runtime.GC()
-	start := readCPUTime()
+	start := cputime.Read()
 	checkResult, err := run()
-	elapsed := readCPUTime() - start
+	elapsed := cputime.Read() - start
 	if err != nil {
 		return 0, err
 	}
 	return elapsed, checkResult()
-}
-
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		log.Fatalf("getrusage: %v", err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

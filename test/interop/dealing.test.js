@@ -3,14 +3,15 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hash_to_field } from "@noble/curves/abstract/hash-to-curve.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import vectors from "../../dkg/testdata/vectors-v1.json" with { type: "json" };
-import { encodeInteger, fromHex, joinBytes, sha256, toHex, u32, u64 } from "./bytes.js";
+import unweightedVectors from "../../dkg/testdata/vectors-v1.json" with { type: "json" };
+import weightedVectors from "../../dkg/testdata/vectors-v3.json" with { type: "json" };
+import { encodeInteger, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
 import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
 
-const encodeContext = (...indexes) => joinBytes(fromHex(vectors.ceremony_id), ...indexes.map(u32));
 const encodeScalar = (scalar) => encodeInteger(scalar % groupOrder, 32);
 const evaluatePolynomial = (coefficients, index) =>
   coefficients.reduceRight((value, coefficient) => value * BigInt(index) + coefficient);
+const listRange = (first, count) => Array.from({ length: count }, (_, offset) => first + offset);
 
 function hashToScalar(domain, ...parts) {
   return hash_to_field(joinBytes(...parts), 1, { ...bls12_381.G1.defaults, DST: domain, p: groupOrder, m: 1 })[0][0];
@@ -24,54 +25,136 @@ function createProof(domain, context, bases, witness) {
   return joinBytes(challenge, encodeScalar(nonce + expandChallenge(challenge) * witness));
 }
 
-const members = vectors.members.map((vector, position) => {
-  const index = position + 1;
-  const dealingSeed = fromHex(vector.dealing_seed);
-  const secret = hashToScalar("tuvara/dkg/encryption-secret/v1", fromHex(vector.encryption_seed));
-  const ephemeralSecret = hashToScalar("tuvara/dkg/ephemeral-secret/v1", dealingSeed, encodeContext(index));
-  const coefficients = Array.from({ length: vectors.threshold }, (_, degree) =>
-    hashToScalar("tuvara/dkg/coefficient/v1", dealingSeed, encodeContext(index, degree)),
-  );
-  const [key, ephemeralKey] = [secret, ephemeralSecret].map((scalar) => generator.multiply(scalar));
-  return { vector, index, secret, key, ephemeralSecret, ephemeralKey, coefficients };
-});
+class Ceremony {
+  constructor(vectors, version) {
+    this.formatTag = (name) => `tuvara/dkg/${name}/v${version}`;
+    this.encodeContext = (...indexes) => joinBytes(fromHex(vectors.ceremony_id), ...indexes.map(u32));
+    let shareCount = 0;
+    this.members = vectors.members.map((vector, position) => {
+      const index = position + 1;
+      const dealingSeed = fromHex(vector.dealing_seed);
+      const secret = hashToScalar("tuvara/dkg/encryption-secret/v1", fromHex(vector.encryption_seed));
+      const ephemeralSecret = hashToScalar(this.formatTag("ephemeral-secret"), dealingSeed, this.encodeContext(index));
+      const coefficients = listRange(0, vectors.threshold).map((degree) =>
+        hashToScalar(this.formatTag("coefficient"), dealingSeed, this.encodeContext(index, degree)),
+      );
+      const [key, ephemeralKey] = [secret, ephemeralSecret].map((scalar) => generator.multiply(scalar));
+      const shareIndexes = listRange(shareCount + 1, vector.weight ?? 1);
+      shareCount += shareIndexes.length;
+      return { vector, index, shareIndexes, secret, key, ephemeralSecret, ephemeralKey, coefficients };
+    });
+    this.sums = vectors.commitments.map((_, degree) => this.members.reduce((sum, dealer) => sum + dealer.coefficients[degree], 0n));
+  }
 
-function encryptShare(dealer, recipient) {
-  const points = [recipient.key, dealer.ephemeralKey, recipient.key.multiply(dealer.ephemeralSecret)];
-  const pad = sha256("tuvara/dkg/share-pad/v1", [0], encodeContext(dealer.index, recipient.index), ...points.map(compressPoint));
-  return encodeScalar(evaluatePolynomial(dealer.coefficients, recipient.index)).map((byte, offset) => byte ^ pad[offset]);
+  encodeHeader(dealer) {
+    const context = this.encodeContext(dealer.index);
+    return joinBytes(
+      dealer.ephemeralKey.toBytes(false),
+      createProof(this.formatTag("ephemeral-key-proof"), context, [generator], dealer.ephemeralSecret),
+      createProof(this.formatTag("constant-term-proof"), context, [generator], (cofactor * dealer.coefficients[0]) % groupOrder),
+      ...dealer.coefficients.map((coefficient) => generator.multiply(coefficient).toBytes(false)),
+    );
+  }
+
+  listCiphertexts(dealer) {
+    return this.members.flatMap((recipient) => {
+      const points = [recipient.key, dealer.ephemeralKey, recipient.key.multiply(dealer.ephemeralSecret)].map(compressPoint);
+      return recipient.shareIndexes.map((shareIndex) => {
+        const pad = sha256(this.formatTag("share-pad"), [0], this.encodeContext(dealer.index, shareIndex), ...points);
+        return encodeScalar(evaluatePolynomial(dealer.coefficients, shareIndex)).map((byte, offset) => byte ^ pad[offset]);
+      });
+    });
+  }
+
+  listShares(member) {
+    return member.shareIndexes.map((shareIndex) => encodeScalar(evaluatePolynomial(this.sums, shareIndex)));
+  }
 }
 
-test("keys and dealings match the vectors", () => {
-  for (const dealer of members) {
-    const context = encodeContext(dealer.index);
-    const dealing = joinBytes(
-      dealer.ephemeralKey.toBytes(false),
-      createProof("tuvara/dkg/ephemeral-key-proof/v1", context, [generator], dealer.ephemeralSecret),
-      createProof("tuvara/dkg/constant-term-proof/v1", context, [generator], (cofactor * dealer.coefficients[0]) % groupOrder),
-      ...dealer.coefficients.map((coefficient) => generator.multiply(coefficient).toBytes(false)),
-      ...members.map((recipient) => encryptShare(dealer, recipient)),
-    );
-    assert.equal(toHex(compressPoint(dealer.key)), dealer.vector.encryption_key);
-    assert.equal(toHex(dealing), dealer.vector.dealing);
+const unweighted = new Ceremony(unweightedVectors, 1);
+const weighted = new Ceremony(weightedVectors, 3);
+const signRoundOne = (share) => bls12_381.longSignatures.sign(hashToG2(sha256(u64(1))), share);
+
+for (const [version, ceremony, vectors] of [
+  [1, unweighted, unweightedVectors],
+  [3, weighted, weightedVectors],
+]) {
+  test(`dealings and the public polynomial match the vectors of version ${version}`, () => {
+    for (const dealer of ceremony.members) {
+      assert.equal(toHex(joinBytes(ceremony.encodeHeader(dealer), ...ceremony.listCiphertexts(dealer))), dealer.vector.dealing);
+    }
+    assert.deepEqual(ceremony.sums.map((sum) => toHex(compressPoint(generator.multiply(sum % groupOrder)))), vectors.commitments);
+  });
+
+  test(`complaints match the vectors of version ${version}`, () => {
+    const { ephemeralKey } = ceremony.members[0];
+    for (const { index, secret, vector } of ceremony.members) {
+      const proof = createProof(ceremony.formatTag("complaint-proof"), ceremony.encodeContext(1, index), [generator, ephemeralKey], secret);
+      assert.equal(toHex(joinBytes([2], compressPoint(ephemeralKey.multiply(secret)), proof)), vector.complaint_against_dealer_1);
+    }
+  });
+}
+
+test("keys, shares and partial signatures match the vectors of version 1", () => {
+  for (const member of unweighted.members) {
+    const [share] = unweighted.listShares(member);
+    assert.equal(toHex(compressPoint(member.key)), member.vector.encryption_key);
+    assert.equal(toHex(share), member.vector.share);
+    assert.equal(toHex(compressPoint(signRoundOne(share))), member.vector.partial_signature_of_round_1);
   }
 });
 
-test("complaints match the vectors", () => {
-  const { ephemeralKey } = members[0];
-  for (const { index, secret, vector } of members) {
-    const proof = createProof("tuvara/dkg/complaint-proof/v1", encodeContext(1, index), [generator, ephemeralKey], secret);
-    assert.equal(toHex(joinBytes([2], compressPoint(ephemeralKey.multiply(secret)), proof)), vector.complaint_against_dealer_1);
+test("shares and partial signatures match the vectors of version 3", () => {
+  for (const member of weighted.members) {
+    const shares = weighted.listShares(member);
+    assert.equal(toHex(joinBytes(...shares)), member.vector.shares);
+    const partials = shares.map((share) => signRoundOne(share).toBytes(false));
+    assert.equal(toHex(joinBytes(...partials)), member.vector.uncompressed_partial_signatures_of_round_1);
   }
 });
 
-test("the public polynomial, shares and partial signatures match the vectors", () => {
-  const sums = vectors.commitments.map((_, degree) => members.reduce((sum, dealer) => sum + dealer.coefficients[degree], 0n));
-  assert.deepEqual(sums.map((sum) => toHex(compressPoint(generator.multiply(sum % groupOrder)))), vectors.commitments);
-  const messagePoint = hashToG2(sha256(u64(1)));
-  for (const { index, vector } of members) {
-    const share = encodeScalar(evaluatePolynomial(sums, index));
-    assert.equal(toHex(share), vector.share);
-    assert.equal(toHex(compressPoint(bls12_381.longSignatures.sign(messagePoint, share))), vector.partial_signature_of_round_1);
+const splitInHalves = (items) => [items.slice(0, items.length >> 1), items.slice(items.length >> 1)];
+
+function hashTree(ciphertexts) {
+  return ciphertexts.length <= 8 ? sha256([0], ...ciphertexts) : sha256([1], ...splitInHalves(ciphertexts).map(hashTree));
+}
+
+function openTree(ciphertexts, opened) {
+  if (!ciphertexts.some((ciphertext) => opened.includes(ciphertext))) return hashTree(ciphertexts);
+  return joinBytes(...(ciphertexts.length <= 8 ? ciphertexts : splitInHalves(ciphertexts).map((half) => openTree(half, opened))));
+}
+
+function packHeader(header, threshold) {
+  const getCoordinate = (degree, offset) => header.subarray(192 + 96 * degree + offset).subarray(0, 48);
+  const tripleCount = Math.floor(threshold / 3);
+  const triples = listRange(0, tripleCount).flatMap((triple) => {
+    const degrees = listRange(3 * triple, 3);
+    const sum = degrees.reduce((partialSum, degree) => partialSum + toInteger(getCoordinate(degree, 48)), 0n);
+    return [...degrees.map((degree) => getCoordinate(degree, 0)), encodeInteger(sum % bls12_381.fields.Fp.ORDER, 48)];
+  });
+  return joinBytes(header.subarray(0, 192), ...triples, header.subarray(192 + 288 * tripleCount));
+}
+
+test("digests, packed headers and openings match the vectors of version 3", () => {
+  const firstCiphertexts = weighted.listCiphertexts(weighted.members[0]);
+  for (const member of weighted.members) {
+    const [header, root] = [weighted.encodeHeader(member), hashTree(weighted.listCiphertexts(member))];
+    const digest = sha256(weighted.formatTag("dealing-digest"), [0], weighted.encodeContext(member.index), sha256(header), root);
+    assert.equal(toHex(digest), member.vector.digest);
+    assert.equal(toHex(packHeader(header, weightedVectors.threshold)), member.vector.packed_header);
+    const opened = member.shareIndexes.map((shareIndex) => firstCiphertexts[shareIndex - 1]);
+    assert.equal(toHex(openTree(firstCiphertexts, opened)), member.vector.opening_from_dealer_1);
+  }
+});
+
+test("tickets and ranks match the vectors of version 3", () => {
+  for (const { index, secret, vector } of weighted.members) {
+    const context = weighted.encodeContext(index, 1, 2);
+    const base = bls12_381.G1.hashToCurve(context, { DST: "TUVARA-TICKET-V03-with-BLS12381G1_XMD:SHA-256_SSWU_RO_" });
+    const output = compressPoint(base.multiply(secret));
+    const proof = createProof(weighted.formatTag("ticket-proof"), context, [generator, base], secret);
+    assert.equal(toHex(joinBytes(output, proof)), vector.ticket_of_stage_1_round_2);
+    const ranks = listRange(0, vector.weight).map((draw) => toInteger(sha256(output, draw === 0 ? [] : u32(draw)).subarray(0, 8)));
+    assert.equal(ranks.reduce((lowest, rank) => (rank < lowest ? rank : lowest)), BigInt(vector.rank));
   }
 });

@@ -37,7 +37,8 @@ func MakeFalseComplaint(
 	session *dkg.Session, dealer int, dealing []byte, complainer int, secret *dkg.EncryptionSecret, fault ComplaintFault,
 ) []byte {
 	// A complaint does not depend on the ciphertext, so this one has the correct value and proof for dealing too.
-	_, complaint := session.VerifyDealing(dealer, CorruptShares(session, dealing, complainer), complainer, secret)
+	firstIndex, _ := session.ShareRange(complainer)
+	complaint := VerifyDealing(session, dealer, CorruptShares(session, dealing, firstIndex), complainer, secret).Complaint
 	encodedSharedPoint, sharedPointProof, err := layout.SplitShareComplaint(complaint)
 	if err != nil {
 		panic(fmt.Sprintf("dealing from member %d is not valid: %v", dealer, err))

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/curve"
@@ -76,11 +77,23 @@ func CorruptDealing(session *dkg.Session, dealing []byte, fault DealingFault) []
 	return corrupted
 }
 
-// CorruptShares returns dealing with an invalid share for each distinct share index in victims. Only they complain.
+// CorruptShares returns dealing with an invalid share for each distinct share index in victims. Only their holders complain.
 func CorruptShares(session *dkg.Session, dealing []byte, victims ...int) []byte {
 	corrupted, fields := cloneDealing(session, dealing)
 	for _, victim := range victims {
 		flipLastBit(fields.Ciphertext(victim)[:])
+	}
+	return corrupted
+}
+
+// OffsetShare returns dealing with offset added to the plaintext of one share, whose current value is share. Opposite
+// offsets give errors that cancel in a sum.
+func OffsetShare(session *dkg.Session, dealing []byte, shareIndex int, share dkg.Share, offset int64) []byte {
+	corrupted, fields := cloneDealing(session, dealing)
+	var value fr.Element
+	replacement := value.SetBytes(share[:]).Add(&value, new(fr.Element).SetInt64(offset)).Bytes()
+	for position := range replacement {
+		fields.Ciphertext(shareIndex)[position] ^= share[position] ^ replacement[position]
 	}
 	return corrupted
 }
@@ -119,7 +132,7 @@ func CopyEphemeralKey(session *dkg.Session, dealing, other []byte) []byte {
 
 func cloneDealing(session *dkg.Session, dealing []byte) ([]byte, layout.Dealing) {
 	clone := slices.Clone(dealing)
-	fields, err := layout.SplitDealing(clone, session.Threshold(), session.MemberCount())
+	fields, err := layout.SplitDealing(clone, session.Threshold(), session.ShareCount())
 	if err != nil {
 		panic(err)
 	}

@@ -33,14 +33,14 @@ type Dealing struct {
 	Ciphertexts       []byte
 }
 
-// DealingSize returns the size in bytes of every well-formed dealing.
-func DealingSize(threshold, memberCount int) int {
-	return commitmentsOffset + threshold*curve.UncompressedSize + memberCount*curve.ScalarSize
+// DealingSize returns the size in bytes of every well-formed dealing. With a shareCount of 0 it is that of the header.
+func DealingSize(threshold, shareCount int) int {
+	return commitmentsOffset + threshold*curve.UncompressedSize + shareCount*curve.ScalarSize
 }
 
 // SplitDealing checks the length of encoded and returns its fields.
-func SplitDealing(encoded []byte, threshold, memberCount int) (Dealing, error) {
-	if expected := DealingSize(threshold, memberCount); len(encoded) != expected {
+func SplitDealing(encoded []byte, threshold, shareCount int) (Dealing, error) {
+	if expected := DealingSize(threshold, shareCount); len(encoded) != expected {
 		return Dealing{}, fmt.Errorf("dealing has %d bytes, expected %d", len(encoded), expected)
 	}
 	ciphertextsOffset := DealingSize(threshold, 0)
@@ -58,9 +58,9 @@ func (d Dealing) Commitment(degree int) *[curve.UncompressedSize]byte {
 	return (*[curve.UncompressedSize]byte)(d.Commitments[degree*curve.UncompressedSize:])
 }
 
-// Ciphertext returns the encrypted share for the share index recipient, from 1.
-func (d Dealing) Ciphertext(recipient int) *[curve.ScalarSize]byte {
-	return (*[curve.ScalarSize]byte)(d.Ciphertexts[(recipient-1)*curve.ScalarSize:])
+// Ciphertext returns the encrypted share with the given share index, from 1.
+func (d Dealing) Ciphertext(shareIndex int) *[curve.ScalarSize]byte {
+	return (*[curve.ScalarSize]byte)(d.Ciphertexts[(shareIndex-1)*curve.ScalarSize:])
 }
 
 // EncodeShareComplaint returns a complaint of kind KindInvalidShare.

@@ -17,7 +17,7 @@ func newTestStatement(seed []byte) (Statement, secret.Scalar) {
 	witness := secret.HashToScalar("witness", seed)
 	base := secret.HashToScalar("base", seed).MultiplyToPublic(curve.Generator)
 	key, sharedPoint := witness.MultiplyToPublic(curve.Generator), witness.MultiplyToPublic(base)
-	return NewComplaintStatement([32]byte{1}, 2, 3, key, base, sharedPoint), witness
+	return NewEqualityStatement("test", EncodeContext([32]byte{1}, 2, 3), key, base, sharedPoint), witness
 }
 
 func extractNonce(encoded []byte, witness secret.Scalar) fr.Element {
@@ -47,7 +47,7 @@ func TestProofAndNonceBindTheWholeStatement(t *testing.T) {
 	encoded := original.Prove(witness)
 	doublePoint := func(point *bls.G1Affine) { point.Double(point) }
 	for field, modifyStatement := range map[string]func(*Statement){
-		"domain":       func(s *Statement) { s.Domain = EphemeralKeyDomain },
+		"domain":       func(s *Statement) { s.Domain = possessionDomain },
 		"ceremony ID":  func(s *Statement) { s.Context[0]++ },
 		"dealer":       func(s *Statement) { s.Context[35]++ },
 		"complainer":   func(s *Statement) { s.Context[39]++ },

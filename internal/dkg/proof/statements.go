@@ -8,14 +8,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/curve"
 )
 
-// Domain tags of the proofs.
-const (
-	ConstantTermDomain = "tuvara/dkg/constant-term-proof/v1"
-	EphemeralKeyDomain = "tuvara/dkg/ephemeral-key-proof/v1"
-	complaintDomain    = "tuvara/dkg/complaint-proof/v1"
-	possessionDomain   = "tuvara/dkg/possession-proof/v1"
-	ticketDomain       = "tuvara/dkg/ticket-proof/v1"
-)
+// possessionDomain is the same for all protocol versions, because a key is registered once.
+const possessionDomain = "tuvara/dkg/possession-proof/v1"
 
 // EncodeContext returns ceremonyID followed by each index as a big-endian 32-bit integer.
 func EncodeContext(ceremonyID [32]byte, indexes ...int) []byte {
@@ -41,24 +35,18 @@ func NewPossessionStatement(context [32]byte, encryptionKey bls.G1Affine) Statem
 	return Statement{Domain: possessionDomain, Context: context[:], Bases: []bls.G1Affine{curve.Generator}, Images: []bls.G1Affine{encryptionKey}}
 }
 
-// NewComplaintStatement states that sharedPoint is the Diffie-Hellman value of encryptionKey and ephemeralKey.
-func NewComplaintStatement(
-	ceremonyID [32]byte, dealer, complainer int, encryptionKey, ephemeralKey, sharedPoint bls.G1Affine,
-) Statement {
+// NewEqualityStatement states that image is base multiplied by the secret of encryptionKey: a complaint's Diffie-Hellman
+// value, or a ticket's output.
+func NewEqualityStatement(domain string, context []byte, encryptionKey, base, image bls.G1Affine) Statement {
 	return Statement{
-		Domain:  complaintDomain,
-		Context: EncodeContext(ceremonyID, dealer, complainer),
-		Bases:   []bls.G1Affine{curve.Generator, ephemeralKey},
-		Images:  []bls.G1Affine{encryptionKey, sharedPoint},
+		Domain:  domain,
+		Context: context,
+		Bases:   []bls.G1Affine{curve.Generator, base},
+		Images:  []bls.G1Affine{encryptionKey, image},
 	}
 }
 
-// NewTicketStatement states that output is base multiplied by the secret of encryptionKey.
+// NewTicketStatement is the statement of a ticket of protocol version 2, for tests that forge one.
 func NewTicketStatement(context []byte, encryptionKey, base, output bls.G1Affine) Statement {
-	return Statement{
-		Domain:  ticketDomain,
-		Context: context,
-		Bases:   []bls.G1Affine{curve.Generator, base},
-		Images:  []bls.G1Affine{encryptionKey, output},
-	}
+	return NewEqualityStatement("tuvara/dkg/ticket-proof/v1", context, encryptionKey, base, output)
 }

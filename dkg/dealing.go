@@ -1,0 +1,185 @@
+package dkg
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/internal/curve"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
+	"github.com/tuvara-chain/tuvara/internal/dkg/merkle"
+	"github.com/tuvara-chain/tuvara/internal/dkg/proof"
+)
+
+// Digest identifies a dealing of protocol version 3, and binds its ceremony and dealer. The dealer signs it in place of the
+// dealing's bytes, so that one signature authenticates the whole dealing and each of its parts.
+type Digest [32]byte
+
+// Dealing is a whole dealing of the right size. Its contents are unchecked.
+type Dealing struct {
+	session *Session
+	dealer  int
+	encoded []byte
+	// tree and digest are set in protocol version 3 only.
+	tree   *merkle.Tree
+	digest Digest
+}
+
+// Part is what one recipient needs of a dealing: the header and its own ciphertexts. That also suffices to judge this
+// recipient's complaint. Its contents are unchecked.
+type Part struct {
+	session           *Session
+	dealer, recipient int
+	header            []byte
+	ciphertexts       []byte
+	opening           []byte
+	digest            Digest
+}
+
+// ParseDealing checks the size of the result of [Session.Deal]. The dealing and its parts retain encoded, which the
+// caller must not modify.
+//
+// In protocol version 3, bytes of another size have no digest, and so are no dealing. In versions 1 and 2 they are a
+// malformed one, about which [Session.VerifyDealing] complains.
+func (s *Session) ParseDealing(dealer int, encoded []byte) (*Dealing, error) {
+	if err := s.checkMembers(dealer); err != nil {
+		return nil, err
+	}
+	fields, err := layout.SplitDealing(encoded, s.threshold, s.shareCount)
+	if err != nil {
+		return nil, err
+	}
+	dealing := &Dealing{session: s, dealer: dealer, encoded: encoded}
+	if s.format == weightedFormat {
+		dealing.tree = merkle.NewTree(fields.Ciphertexts)
+		dealing.digest = s.computeDigest(dealer, encoded[:s.HeaderSize()], dealing.tree.GetRoot())
+	}
+	return dealing, nil
+}
+
+// Digest returns the value that the dealer signs. It panics in protocol versions 1 and 2, which sign the dealing's bytes.
+func (d *Dealing) Digest() Digest {
+	d.session.requireDigests()
+	return d.digest
+}
+
+// ExtractPart returns the part for recipient. It panics if recipient is out of range.
+func (d *Dealing) ExtractPart(recipient int) *Part {
+	s := d.session
+	shares, headerSize := s.getCiphertextRange(recipient), s.HeaderSize()
+	part := &Part{
+		session: s, dealer: d.dealer, recipient: recipient, digest: d.digest,
+		header:      d.encoded[:headerSize:headerSize],
+		ciphertexts: d.encoded[headerSize+shares.Start*curve.ScalarSize : headerSize+shares.End*curve.ScalarSize],
+	}
+	if d.tree != nil {
+		part.opening = d.tree.Open(shares)
+	}
+	return part
+}
+
+// ParsePart checks that header and opening are recipient's part of the dealing with the given digest, for which the caller
+// must have verified the dealer's signature. An error therefore blames whoever sent the bytes, and never the dealer.
+// The part retains header and opening, which the caller must not modify. Only protocol version 3 has such parts.
+func (s *Session) ParsePart(dealer int, digest Digest, recipient int, header, opening []byte) (*Part, error) {
+	if err := errors.Join(s.checkHasDigests(), s.checkMembers(dealer, recipient)); err != nil {
+		return nil, err
+	}
+	if len(header) != s.HeaderSize() {
+		return nil, fmt.Errorf("header has %d bytes, expected %d", len(header), s.HeaderSize())
+	}
+	ciphertexts, root, err := merkle.ParseOpening(s.shareCount, s.getCiphertextRange(recipient), opening)
+	if err != nil {
+		return nil, err
+	}
+	if s.computeDigest(dealer, header, root) != digest {
+		return nil, fmt.Errorf("part from dealer %d for member %d does not match digest %x", dealer, recipient, digest)
+	}
+	return &Part{
+		session: s, dealer: dealer, recipient: recipient, digest: digest, header: header, ciphertexts: ciphertexts, opening: opening,
+	}, nil
+}
+
+// OpeningSize returns the size in bytes of recipient's [Part.Opening]. It panics if recipient is out of range.
+func (s *Session) OpeningSize(recipient int) int {
+	return merkle.GetOpeningSize(s.shareCount, s.getCiphertextRange(recipient))
+}
+
+// Dealer returns the dealer's position.
+func (p *Part) Dealer() int { return p.dealer }
+
+// Recipient returns the position of the member whose ciphertexts the part holds.
+func (p *Part) Recipient() int { return p.recipient }
+
+// Digest returns the digest of the whole dealing. It panics in protocol versions 1 and 2.
+func (p *Part) Digest() Digest {
+	p.session.requireDigests()
+	return p.digest
+}
+
+// Header returns the bytes that all parts of the dealing have in common. The caller must not modify them.
+func (p *Part) Header() []byte { return p.header }
+
+// Opening returns the recipient's ciphertexts with their Merkle proof. A complaint that is sent with it can be judged by
+// everyone who has the header. The caller must not modify it. It panics in protocol versions 1 and 2.
+func (p *Part) Opening() []byte {
+	p.session.requireDigests()
+	return p.opening
+}
+
+// PackHeader returns the header in a form for slow links, which is up to a third smaller. It returns the header itself if
+// that has no such form, which only a faulty dealer causes. Packing costs more than unpacking, so keep the result.
+func (p *Part) PackHeader() []byte {
+	offset := layout.DealingSize(0, 0)
+	packed := slices.Concat(p.header[:offset], curve.PackPoints(p.header[offset:]))
+	if unpacked, err := p.session.UnpackHeader(packed); err != nil || !bytes.Equal(unpacked, p.header) {
+		return p.header
+	}
+	return packed
+}
+
+// UnpackHeader is the inverse of [Part.PackHeader], and returns a header that is not packed as it is. Only the digest shows
+// whether the result is the dealer's.
+func (s *Session) UnpackHeader(packed []byte) ([]byte, error) {
+	offset := layout.DealingSize(0, 0)
+	switch packedSize := offset + curve.GetPackedSize(s.threshold); len(packed) {
+	case s.HeaderSize():
+		return packed, nil
+	case packedSize:
+		return curve.UnpackPoints(append(make([]byte, 0, s.HeaderSize()), packed[:offset]...), packed[offset:], s.threshold)
+	default:
+		return nil, fmt.Errorf("packed header has %d bytes, expected %d or %d", len(packed), packedSize, s.HeaderSize())
+	}
+}
+
+func (s *Session) computeDigest(dealer int, header []byte, root merkle.Hash) Digest {
+	headerHash := sha256.Sum256(header)
+	return sha256.Sum256(slices.Concat([]byte(s.domains.digest), []byte{0}, proof.EncodeContext(s.ceremonyID, dealer), headerHash[:], root[:]))
+}
+
+func (s *Session) getCiphertextRange(recipient int) merkle.Range {
+	firstIndex, weight := s.ShareRange(recipient)
+	return merkle.Range{Start: firstIndex - 1, End: firstIndex - 1 + weight}
+}
+
+func (s *Session) checkOwnPart(part *Part) error {
+	if part == nil || part.session != s {
+		return errors.New("part is not from this session")
+	}
+	return nil
+}
+
+func (s *Session) checkHasDigests() error {
+	if s.format != weightedFormat {
+		return errors.New("dealings of protocol versions 1 and 2 have no digest and no openings")
+	}
+	return nil
+}
+
+func (s *Session) requireDigests() {
+	if err := s.checkHasDigests(); err != nil {
+		panic(err)
+	}
+}
