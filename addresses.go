@@ -15,7 +15,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
-	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
 // autoAddress is the value of Config.AdvertiseAddresses, optionally with a port, that follows the IP that peers observe.
@@ -66,11 +65,7 @@ func parseAdvertisement(configured []string, listenAddress netip.AddrPort, allow
 }
 
 func (n *Node) openGossip() error {
-	isTakeoverConfirmed, err := n.hasDataFile(store.TakeoverFileName)
-	if err != nil {
-		return err
-	}
-	origin, err := n.findOrigin()
+	isTakeoverConfirmed, err := n.hasTakeoverFile()
 	if err != nil {
 		return err
 	}
@@ -86,7 +81,7 @@ func (n *Node) openGossip() error {
 		Store:                 n.store,
 		Clock:                 n.clock,
 		Logger:                n.config.Logger,
-		Origin:                origin,
+		GetActivity:           n.getActivity,
 		IsTakeoverConfirmed:   isTakeoverConfirmed,
 		Hooks: gossipservice.Hooks{
 			Certificates:    &guardedCertificates{Certificates: n.epochs},

@@ -159,8 +159,6 @@ func (n *Node) addMemberProblems(view *api.Epoch, announcement *chain.Announceme
 			problem = n.health.members.FindProblem(view, *member)
 		case announcement.Members[index] != n.key.Validator():
 			problem = api.ProblemEncryptionKeyMismatch
-		case n.isTakeoverUnconfirmed():
-			problem = api.ProblemTakeoverUnconfirmed
 		case n.projectLoad(view).IsExcessive():
 			problem = api.ProblemCPUInsufficient
 		}
@@ -188,7 +186,6 @@ func (n *Node) evaluateHealth() evaluation {
 	collector.addLoad()
 	collector.addConnectivity()
 	collector.addDisagreements()
-	facts.IsTakeoverUnconfirmed = n.isTakeoverUnconfirmed()
 	facts.Beacons = n.beacon.ListStatuses()
 	n.health.members.PublishReport(collector.views, facts.Plan)
 	conditions, pending := n.health.tracker.EvaluateFacts(facts)

@@ -20,6 +20,7 @@ func TestInstanceInStandbySignsNothing(t *testing.T) {
 	changes, err := older.Subscribe(t.Context(), api.EventStandby)
 	require.NoError(t, err)
 	network.Configs[3].DataDirectory = t.TempDir()
+	createTakeoverFile(t, network.Configs[3].DataDirectory)
 	network.StartNode(t, 3)
 	nodetest.WaitUntil(t, "the older instance reports standby", func() bool { return len(changes) == 1 })
 

@@ -86,6 +86,9 @@ func (n *Node) GetStatus() api.Status {
 	setEpochNumbers(&status, facts.Plan)
 	status.OnTime = status.Ready && len(status.Conditions) == 0
 	status.Summary = summarizeStatus(status, facts)
+	if status.SecondProcessIP != "" {
+		status.Summary += "; this process is active, and a second one with the same identity runs at " + status.SecondProcessIP
+	}
 	return status
 }
 
@@ -120,11 +123,7 @@ func summarizeStatus(status api.Status, facts *health.Facts) string {
 	if facts.Active != nil {
 		addProgress(*facts.Active)
 	}
-	summary := cmp.Or(strings.Join(sentences, "; "), "no epoch is announced")
-	if status.SecondProcessIP != "" {
-		summary += "; this process is active, and a second one with the same identity runs at " + status.SecondProcessIP
-	}
-	return summary
+	return cmp.Or(strings.Join(sentences, "; "), "no epoch is announced")
 }
 
 func joinMessages(conditions []api.Condition) string {

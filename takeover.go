@@ -10,30 +10,33 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
-	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-const takeoverPollInterval = 2 * time.Second
+const (
+	takeoverPollInterval = 2 * time.Second
+	// takeoverCommitTime is the duration of a commit after which a process in standby takes over. Probes of a process that
+	// nobody can dial take the rest of the 30 s.
+	takeoverCommitTime = 10 * time.Second
+)
 
-func (n *Node) getVotingRight() standby.VotingRight { return n.gossip.GetVotingRight() }
-
-func (n *Node) isTakeoverUnconfirmed() bool { return n.getVotingRight().State == standby.RightMissing }
-
-// findOrigin must run at every start, because it records that the key is in use.
-func (n *Node) findOrigin() (standby.Origin, error) {
-	isFirstUse := keyfile.ClaimFirstUse(n.config.KeyFile, n.key)
-	switch isSpare, err := n.hasDataFile(store.SpareFileName); {
-	case isSpare || err != nil:
-		return standby.OriginSpare, err
-	case isFirstUse:
-		return standby.OriginFirst, nil
+// getActivity describes this process to another one with its key. It waits for no disk.
+func (n *Node) getActivity() standby.Activity {
+	disk := n.health.disk.Load() // nil until the node is open
+	activity := standby.Activity{
+		HasFailedDisk: n.store.Stats().RunningCommitTime > takeoverCommitTime || (disk != nil && disk.Err != nil),
+		IsVoting:      n.epochs.IsVoting(),
 	}
-	return standby.OriginUnknown, nil
+	for _, epoch := range n.epochs.GetSnapshot().Epochs {
+		activity.AnnouncedEpoch = max(activity.AnnouncedEpoch, epoch.Number)
+	}
+	release := n.beacon.GetLastRelease()
+	activity.ReleasedEpoch, activity.ReleasedRound = release.Epoch, release.Round
+	return activity
 }
 
-func (n *Node) hasDataFile(name string) (bool, error) {
-	_, err := os.Lstat(filepath.Join(n.config.DataDirectory, name))
+func (n *Node) hasTakeoverFile() (bool, error) {
+	_, err := os.Lstat(filepath.Join(n.config.DataDirectory, store.TakeoverFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -58,7 +61,7 @@ func (n *Node) watchTakeoverFile(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if exists, _ := n.hasDataFile(store.TakeoverFileName); !exists {
+		if exists, _ := n.hasTakeoverFile(); !exists {
 			continue
 		}
 		if err := n.removeTakeoverFile(); err != nil {

@@ -98,6 +98,7 @@ func TestOlderInstanceStandsByAndTakesOver(t *testing.T) {
 	changes, err := older.Subscribe(t.Context(), api.EventStandby)
 	require.NoError(t, err)
 	network.Configs[1].DataDirectory = t.TempDir()
+	createTakeoverFile(t, network.Configs[1].DataDirectory)
 	newer := network.StartNode(t, 1)
 
 	nodetest.WaitUntil(t, "the older instance reports standby", func() bool { return len(changes) == 1 })

@@ -8,13 +8,15 @@ import (
 // ConditionCode names a health condition. Later versions may add codes.
 type ConditionCode string
 
+// ConditionTakeoverUnconfirmed is reported only by nodes of earlier releases.
+const ConditionTakeoverUnconfirmed ConditionCode = "takeover_unconfirmed"
+
 // The health conditions; docs/monitoring.md says when each holds.
 const (
 	ConditionDatabaseMissing       ConditionCode = "database_missing"
 	ConditionDiskStalled           ConditionCode = "disk_stalled"
 	ConditionDiskSpaceLow          ConditionCode = "disk_space_low"
 	ConditionStandby               ConditionCode = "standby"
-	ConditionTakeoverUnconfirmed   ConditionCode = "takeover_unconfirmed"
 	ConditionNotRegistered         ConditionCode = "not_registered"
 	ConditionEncryptionKeyMismatch ConditionCode = "encryption_key_mismatch"
 	ConditionNetworkMismatch       ConditionCode = "network_mismatch"

@@ -33,14 +33,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Another process runs with the same key file.
-          action: Stop one of the two processes.
-
-      - alert: TuvaraTakeoverUnconfirmed
-        expr: tuvara_health_condition{code="takeover_unconfirmed"} == 1
-        labels: {severity: critical}
-        annotations:
-          summary: The node does not vote, because another process with its key may run.
-          action: Turn that machine off for good, then create confirm-takeover in the data directory.
+          action: None for a spare. Otherwise stop one of the two processes.
 
       - alert: TuvaraNetworkMismatch
         expr: tuvara_health_condition{code="network_mismatch"} == 1

@@ -54,7 +54,9 @@ type GossipFrame struct {
 	ObservedIp   []byte              `protobuf:"bytes,18,opt,name=observed_ip,json=observedIp,proto3" json:"observed_ip,omitempty"`
 	ProbeOptions *GossipProbeOptions `protobuf:"bytes,19,opt,name=probe_options,json=probeOptions,proto3" json:"probe_options,omitempty"`
 	// Fills a packet beside a challenge, and then also beside its proof.
-	Padding       []byte `protobuf:"bytes,20,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding []byte `protobuf:"bytes,20,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Beside the proof of the process at the addresses, the relayed one of another process.
+	OtherProof    *GossipProof `protobuf:"bytes,21,opt,name=other_proof,json=otherProof,proto3" json:"other_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *GossipFrame) GetPadding() []byte {
 	return nil
 }
 
+func (x *GossipFrame) GetOtherProof() *GossipProof {
+	if x != nil {
+		return x.OtherProof
+	}
+	return nil
+}
+
 // GossipProbeOptions modifies probe_request.
 type GossipProbeOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -236,9 +245,9 @@ type GossipProbeOptions struct {
 	Port uint32 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
 	// The receiver sends padding with the challenge.
 	IsFullSize bool `protobuf:"varint,2,opt,name=is_full_size,json=isFullSize,proto3" json:"is_full_size,omitempty"`
-	// If nobody answers, the receiver sends the challenge on another link of the sender's validator.
+	// Unless another active process answers, the receiver sends the challenge on the other links of the sender's validator.
 	AllowsRelay bool `protobuf:"varint,3,opt,name=allows_relay,json=allowsRelay,proto3" json:"allows_relay,omitempty"`
-	// Wire version 3. With port, this IP of 4 or 16 bytes replaces the observed one.
+	// With port, this IP of 4 or 16 bytes replaces the observed one.
 	Ip            []byte `protobuf:"bytes,4,opt,name=ip,proto3" json:"ip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -312,10 +321,10 @@ type GossipLinkStatus struct {
 	IsBatching bool `protobuf:"varint,3,opt,name=is_batching,json=isBatching,proto3" json:"is_batching,omitempty"`
 	// The sender forwards nothing, asks its parent for records with a ping, and asks for few stamps.
 	IsQuiet bool `protobuf:"varint,4,opt,name=is_quiet,json=isQuiet,proto3" json:"is_quiet,omitempty"`
-	// The sender requests its missing records by key, and needs no stamps for them. Wire version 2 ignores this.
+	// The sender requests its missing records by key, and needs no stamps for them.
 	IsFilling bool `protobuf:"varint,5,opt,name=is_filling,json=isFilling,proto3" json:"is_filling,omitempty"`
-	// The sender dialed this link and has another one. Unless the receiver is assigned to it, it asks not to evict anybody.
-	// Wire versions 2 and 3 ignore this.
+	// The sender dialed this link and has another one. Unless the receiver is assigned to it, the link evicts nobody,
+	// and is evicted first.
 	IsOptional    bool `protobuf:"varint,6,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -592,10 +601,10 @@ type GossipProof struct {
 	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The process answered on its own link: see allows_relay.
 	IsRelayed bool `protobuf:"varint,4,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
-	// The probe failed in a name lookup or after the handshake, so a process may run at the addresses.
-	IsInconclusive bool `protobuf:"varint,5,opt,name=is_inconclusive,json=isInconclusive,proto3" json:"is_inconclusive,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only from an active process, and for a challenge that is not its own.
+	Status        *GossipProcessStatus `protobuf:"bytes,6,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipProof) Reset() {
@@ -656,11 +665,171 @@ func (x *GossipProof) GetIsRelayed() bool {
 	return false
 }
 
-func (x *GossipProof) GetIsInconclusive() bool {
+func (x *GossipProof) GetStatus() *GossipProcessStatus {
 	if x != nil {
-		return x.IsInconclusive
+		return x.Status
+	}
+	return nil
+}
+
+// GossipProcessStatus tells another process of the same validator whether to take over, or to yield.
+type GossipProcessStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasFailedDisk bool                   `protobuf:"varint,1,opt,name=has_failed_disk,json=hasFailedDisk,proto3" json:"has_failed_disk,omitempty"`
+	// The process votes in a ceremony that still runs.
+	IsVoting bool `protobuf:"varint,2,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// The highest announcement and release from its own chain node.
+	AnnouncedEpoch uint64 `protobuf:"varint,3,opt,name=announced_epoch,json=announcedEpoch,proto3" json:"announced_epoch,omitempty"`
+	ReleasedEpoch  uint64 `protobuf:"varint,4,opt,name=released_epoch,json=releasedEpoch,proto3" json:"released_epoch,omitempty"`
+	ReleasedRound  uint64 `protobuf:"varint,5,opt,name=released_round,json=releasedRound,proto3" json:"released_round,omitempty"`
+	// That of its own record.
+	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Covers the proof's challenge and nonce, and the fields above.
+	Signature     []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GossipProcessStatus) Reset() {
+	*x = GossipProcessStatus{}
+	mi := &file_gossip_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GossipProcessStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GossipProcessStatus) ProtoMessage() {}
+
+func (x *GossipProcessStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_gossip_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GossipProcessStatus.ProtoReflect.Descriptor instead.
+func (*GossipProcessStatus) Descriptor() ([]byte, []int) {
+	return file_gossip_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GossipProcessStatus) GetHasFailedDisk() bool {
+	if x != nil {
+		return x.HasFailedDisk
 	}
 	return false
+}
+
+func (x *GossipProcessStatus) GetIsVoting() bool {
+	if x != nil {
+		return x.IsVoting
+	}
+	return false
+}
+
+func (x *GossipProcessStatus) GetAnnouncedEpoch() uint64 {
+	if x != nil {
+		return x.AnnouncedEpoch
+	}
+	return 0
+}
+
+func (x *GossipProcessStatus) GetReleasedEpoch() uint64 {
+	if x != nil {
+		return x.ReleasedEpoch
+	}
+	return 0
+}
+
+func (x *GossipProcessStatus) GetReleasedRound() uint64 {
+	if x != nil {
+		return x.ReleasedRound
+	}
+	return 0
+}
+
+func (x *GossipProcessStatus) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GossipProcessStatus) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// GossipHistory is the stored record of when a data directory was its validator's active one.
+type GossipHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0: the lookup of the own record has not finished; 1: no earlier directory is known; 2: there was one.
+	Origin uint32 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Two Unix times in microseconds per period: its start and its end. The open period ends at 0001-01-01.
+	Periods        []int64 `protobuf:"zigzag64,2,rep,packed,name=periods,proto3" json:"periods,omitempty"`
+	ClaimedVersion uint64  `protobuf:"varint,3,opt,name=claimed_version,json=claimedVersion,proto3" json:"claimed_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GossipHistory) Reset() {
+	*x = GossipHistory{}
+	mi := &file_gossip_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GossipHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GossipHistory) ProtoMessage() {}
+
+func (x *GossipHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_gossip_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GossipHistory.ProtoReflect.Descriptor instead.
+func (*GossipHistory) Descriptor() ([]byte, []int) {
+	return file_gossip_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GossipHistory) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *GossipHistory) GetPeriods() []int64 {
+	if x != nil {
+		return x.Periods
+	}
+	return nil
+}
+
+func (x *GossipHistory) GetClaimedVersion() uint64 {
+	if x != nil {
+		return x.ClaimedVersion
+	}
+	return 0
 }
 
 // GossipSegment is one value of the record log on disk.
@@ -673,7 +842,7 @@ type GossipSegment struct {
 
 func (x *GossipSegment) Reset() {
 	*x = GossipSegment{}
-	mi := &file_gossip_proto_msgTypes[7]
+	mi := &file_gossip_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +854,7 @@ func (x *GossipSegment) String() string {
 func (*GossipSegment) ProtoMessage() {}
 
 func (x *GossipSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_gossip_proto_msgTypes[7]
+	mi := &file_gossip_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +867,7 @@ func (x *GossipSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipSegment.ProtoReflect.Descriptor instead.
 func (*GossipSegment) Descriptor() ([]byte, []int) {
-	return file_gossip_proto_rawDescGZIP(), []int{7}
+	return file_gossip_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GossipSegment) GetRecords() []*GossipRecord {
@@ -712,7 +881,7 @@ var File_gossip_proto protoreflect.FileDescriptor
 
 const file_gossip_proto_rawDesc = "" +
 	"\n" +
-	"\fgossip.proto\x12\ttuvara.v1\"\x8a\x06\n" +
+	"\fgossip.proto\x12\ttuvara.v1\"\xc3\x06\n" +
 	"\vGossipFrame\x123\n" +
 	"\x06status\x18\x01 \x01(\v2\x1b.tuvara.v1.GossipLinkStatusR\x06status\x12/\n" +
 	"\x06pushed\x18\x02 \x03(\v2\x17.tuvara.v1.GossipRecordR\x06pushed\x121\n" +
@@ -736,7 +905,9 @@ const file_gossip_proto_rawDesc = "" +
 	"\vobserved_ip\x18\x12 \x01(\fR\n" +
 	"observedIp\x12B\n" +
 	"\rprobe_options\x18\x13 \x01(\v2\x1d.tuvara.v1.GossipProbeOptionsR\fprobeOptions\x12\x18\n" +
-	"\apadding\x18\x14 \x01(\fR\apadding\"}\n" +
+	"\apadding\x18\x14 \x01(\fR\apadding\x127\n" +
+	"\vother_proof\x18\x15 \x01(\v2\x16.tuvara.v1.GossipProofR\n" +
+	"otherProof\"}\n" +
 	"\x12GossipProbeOptions\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\rR\x04port\x12 \n" +
 	"\fis_full_size\x18\x02 \x01(\bR\n" +
@@ -765,14 +936,26 @@ const file_gossip_proto_rawDesc = "" +
 	"\x04hash\x18\x04 \x01(\fR\x04hash\"9\n" +
 	"\rGossipOutcome\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\rR\x04rank\"\xa7\x01\n" +
+	"\x04rank\x18\x02 \x01(\rR\x04rank\"\xbc\x01\n" +
 	"\vGossipProof\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\x06R\tchallenge\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
-	"is_relayed\x18\x04 \x01(\bR\tisRelayed\x12'\n" +
-	"\x0fis_inconclusive\x18\x05 \x01(\bR\x0eisInconclusive\"H\n" +
+	"is_relayed\x18\x04 \x01(\bR\tisRelayed\x126\n" +
+	"\x06status\x18\x06 \x01(\v2\x1e.tuvara.v1.GossipProcessStatusR\x06statusJ\x04\b\x05\x10\x06\"\x89\x02\n" +
+	"\x13GossipProcessStatus\x12&\n" +
+	"\x0fhas_failed_disk\x18\x01 \x01(\bR\rhasFailedDisk\x12\x1b\n" +
+	"\tis_voting\x18\x02 \x01(\bR\bisVoting\x12'\n" +
+	"\x0fannounced_epoch\x18\x03 \x01(\x04R\x0eannouncedEpoch\x12%\n" +
+	"\x0ereleased_epoch\x18\x04 \x01(\x04R\rreleasedEpoch\x12%\n" +
+	"\x0ereleased_round\x18\x05 \x01(\x04R\rreleasedRound\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"j\n" +
+	"\rGossipHistory\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x18\n" +
+	"\aperiods\x18\x02 \x03(\x12R\aperiods\x12'\n" +
+	"\x0fclaimed_version\x18\x03 \x01(\x04R\x0eclaimedVersion\"H\n" +
 	"\rGossipSegment\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.tuvara.v1.GossipRecordR\arecordsJ\x04\b\x02\x10\x03B.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 
@@ -788,31 +971,35 @@ func file_gossip_proto_rawDescGZIP() []byte {
 	return file_gossip_proto_rawDescData
 }
 
-var file_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_gossip_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_gossip_proto_goTypes = []any{
-	(*GossipFrame)(nil),        // 0: tuvara.v1.GossipFrame
-	(*GossipProbeOptions)(nil), // 1: tuvara.v1.GossipProbeOptions
-	(*GossipLinkStatus)(nil),   // 2: tuvara.v1.GossipLinkStatus
-	(*GossipRecord)(nil),       // 3: tuvara.v1.GossipRecord
-	(*GossipDigest)(nil),       // 4: tuvara.v1.GossipDigest
-	(*GossipOutcome)(nil),      // 5: tuvara.v1.GossipOutcome
-	(*GossipProof)(nil),        // 6: tuvara.v1.GossipProof
-	(*GossipSegment)(nil),      // 7: tuvara.v1.GossipSegment
+	(*GossipFrame)(nil),         // 0: tuvara.v1.GossipFrame
+	(*GossipProbeOptions)(nil),  // 1: tuvara.v1.GossipProbeOptions
+	(*GossipLinkStatus)(nil),    // 2: tuvara.v1.GossipLinkStatus
+	(*GossipRecord)(nil),        // 3: tuvara.v1.GossipRecord
+	(*GossipDigest)(nil),        // 4: tuvara.v1.GossipDigest
+	(*GossipOutcome)(nil),       // 5: tuvara.v1.GossipOutcome
+	(*GossipProof)(nil),         // 6: tuvara.v1.GossipProof
+	(*GossipProcessStatus)(nil), // 7: tuvara.v1.GossipProcessStatus
+	(*GossipHistory)(nil),       // 8: tuvara.v1.GossipHistory
+	(*GossipSegment)(nil),       // 9: tuvara.v1.GossipSegment
 }
 var file_gossip_proto_depIdxs = []int32{
-	2, // 0: tuvara.v1.GossipFrame.status:type_name -> tuvara.v1.GossipLinkStatus
-	3, // 1: tuvara.v1.GossipFrame.pushed:type_name -> tuvara.v1.GossipRecord
-	3, // 2: tuvara.v1.GossipFrame.fetched:type_name -> tuvara.v1.GossipRecord
-	4, // 3: tuvara.v1.GossipFrame.digests:type_name -> tuvara.v1.GossipDigest
-	5, // 4: tuvara.v1.GossipFrame.outcomes:type_name -> tuvara.v1.GossipOutcome
-	6, // 5: tuvara.v1.GossipFrame.proof:type_name -> tuvara.v1.GossipProof
-	1, // 6: tuvara.v1.GossipFrame.probe_options:type_name -> tuvara.v1.GossipProbeOptions
-	3, // 7: tuvara.v1.GossipSegment.records:type_name -> tuvara.v1.GossipRecord
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: tuvara.v1.GossipFrame.status:type_name -> tuvara.v1.GossipLinkStatus
+	3,  // 1: tuvara.v1.GossipFrame.pushed:type_name -> tuvara.v1.GossipRecord
+	3,  // 2: tuvara.v1.GossipFrame.fetched:type_name -> tuvara.v1.GossipRecord
+	4,  // 3: tuvara.v1.GossipFrame.digests:type_name -> tuvara.v1.GossipDigest
+	5,  // 4: tuvara.v1.GossipFrame.outcomes:type_name -> tuvara.v1.GossipOutcome
+	6,  // 5: tuvara.v1.GossipFrame.proof:type_name -> tuvara.v1.GossipProof
+	1,  // 6: tuvara.v1.GossipFrame.probe_options:type_name -> tuvara.v1.GossipProbeOptions
+	6,  // 7: tuvara.v1.GossipFrame.other_proof:type_name -> tuvara.v1.GossipProof
+	7,  // 8: tuvara.v1.GossipProof.status:type_name -> tuvara.v1.GossipProcessStatus
+	3,  // 9: tuvara.v1.GossipSegment.records:type_name -> tuvara.v1.GossipRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_gossip_proto_init() }
@@ -826,7 +1013,7 @@ func file_gossip_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gossip_proto_rawDesc), len(file_gossip_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

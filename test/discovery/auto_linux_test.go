@@ -225,16 +225,27 @@ func TestSpareReplacesNodeWithoutInboundPorts(t *testing.T) {
 					n.Launcher.SetOverrides(old, listenAt("127.0.0.1:7400"))
 					_, err := n.StartNodes(ctx, n.Manifest.SelectSeeds())
 					require.NoError(t, errors.Join(err, n.Launcher.Start(old)))
-					<-time.After(time.Minute) // a process without a record yields only after its first minute
-					startedAt := time.Now()
-					spare := n.startSpare(t, old, listenAt("127.0.0.1:7402"))
-					n.waitForOnlyActive(t, spare, old)
-					t.Logf("both were active for %.1f s", time.Since(startedAt).Seconds())
-					<-time.After(time.Until(startedAt.Add(80 * time.Second)))
-					if n.readFirstStatus(t, spare).Standby || !n.readFirstStatus(t, old).Standby {
-						return errors.New("the spare did not remain the only active process")
+					n.readFirstStatus(t, old)
+					<-time.After(10 * time.Second) // until it has linked to the relay peers
+					first, second := old, n.startSpare(t, old, listenAt("127.0.0.1:7402"))
+					if advertise == "auto" { // without a record, both directories take themselves for the first, and either can stay
+						require.NoError(t, n.WaitUntil(ctx, time.Now().Add(maxTakeoverTime), func() error {
+							if n.readFirstStatus(t, first).Standby {
+								first, second = second, first
+							} else if !n.readFirstStatus(t, second).Standby {
+								return errors.New("both processes are active")
+							}
+							return nil
+						}))
 					}
-					return nil
+					n.requireWaiting(t, first, second, time.Minute)
+					n.Launcher.Kill(first)
+					return n.WaitUntil(ctx, time.Now().Add(maxTakeoverTime), func() error {
+						if n.readFirstStatus(t, second).Standby {
+							return errors.New("the remaining process is in standby")
+						}
+						return nil
+					})
 				})
 			})
 		})

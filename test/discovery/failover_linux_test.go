@@ -65,6 +65,7 @@ func TestReplacedMachineStaysInStandbyAndSignsNothing(t *testing.T) {
 		old := n.listNonSeeds()[0]
 		n.Launcher.Kill(old)
 		spare := n.startSpare(t, old, launcher.Overrides{})
+		n.waitForTakeover(t, spare, n.Nodes[0])
 		require.NoError(t, n.restartOnNewAddress(ctx, old))
 		n.waitForOnlyActive(t, spare, old)
 

@@ -286,8 +286,6 @@ func startSecondInstance(n *network) {
 	}
 	n.Launcher.Kill(spare)
 	waitUntil(n.t, "the subject has left standby", func() bool { return !n.getStatus(n.subject).Standby })
-	n.expectConditions(api.ConditionTakeoverUnconfirmed)
-	require.NoError(n.t, os.WriteFile(filepath.Join(n.Launcher.DataPath(n.subject), "confirm-takeover"), nil, 0o600))
 }
 
 func stopAllPeers(n *network) {

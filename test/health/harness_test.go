@@ -5,10 +5,12 @@ package health_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -171,10 +173,12 @@ func (n *network) expectNoConditionLogged(nodes []manifest.Node) {
 	}
 }
 
-// startSpare starts a second process with the subject's key and an empty data directory.
+// startSpare starts a second process with the subject's key, which takes over at once.
 func (n *network) startSpare() manifest.Node {
 	spare := localnet.ReserveNodes(n.t, 1)[0]
 	spare.Name = "spare"
+	directory := n.Launcher.DataPath(spare)
+	require.NoError(n.t, errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, "confirm-takeover"), nil, 0o600)))
 	require.NoError(n.t, n.Launcher.StartInstance(launcher.Instance{Node: spare, KeyPath: n.files.KeyPath(n.subject)}))
 	return spare
 }

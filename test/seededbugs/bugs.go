@@ -6,7 +6,8 @@ const (
 	beaconDirectory   = "internal/protocol/beacon/"
 	planFile          = "internal/protocol/handover/plan.go"
 	epochFile         = "internal/protocol/handover/epoch.go"
-	detectorFile      = "internal/protocol/standby/detector.go"
+	standbyDirectory  = "internal/protocol/standby/"
+	detectorFile      = standbyDirectory + "detector.go"
 )
 
 var bugs = []bug{
@@ -112,14 +113,16 @@ var bugs = []bug{
 	{"health/checks_are_unlimited", "internal/operator/health/members.go", "== 0 && m.tick-state.reportTick", "== 0 && checkTicks", "health.TestChecksCauseBoundedTraffic"},
 	{"health/peer_without_report_is_faulty", "internal/operator/health/members.go", "report == nil || len(report.Epochs)", "len(report.GetEpochs())", "health.TestPeerWithoutReportsHasNoProblemWhileConnected"},
 
-	{"standby/contested_disk_starts_active", detectorFile, "d.isStandby = true\n\t\td.Deadline", "d.Deadline", "gossipsim.TestSpareWinsEveryFailoverOrder"},
-	{"standby/old_disk_signs_clock_version", detectorFile, "d.signRecord(addresses, 0)", "d.signRecord(addresses, computeClockVersion(now))", "gossipsim.TestSpareWinsEveryFailoverOrder"},
+	{"standby/standby_ends_at_restart", detectorFile, "case config.History.isActive() && !d.isContested():", "case true:", "gossipsim.TestSpareWinsEveryFailoverOrder"},
+	{"standby/old_disk_signs_clock_version", standbyDirectory + "own_record.go", "d.getVersion() == 0 && d.state", "d.state", "gossipsim.TestSpareWinsEveryFailoverOrder"},
 	{"standby/isolated_instance_takes_over", detectorFile, "r.GetResult().AskedCount == 0", "false", "gossipsim.TestIsolatedProcessStaysInStandby"},
-	{"standby/failed_lookup_ends_standby", detectorFile, "now.Monotonic < d.inconclusiveUntil", "false", "standby.TestFailedLookupsDelayTakeoverUntilTimeout"},
-	{"standby/old_machine_ignores_relay", detectorFile, "d.yieldsToRelayedDuplicate() || (isLower", "d.isStandby || (!isLower", "gossipsim.TestSpareReplacesNodeWithoutInboundPorts"},
+	{"standby/voter_yields", standbyDirectory + "rules.go", "compareBooleans(own.IsVoting, rival.status.IsVoting),", "", "gossipsim.TestVoterStaysBesideHigherRecord"},
+	{"standby/lagging_process_stays", standbyDirectory + "rules.go", "(!isLagging && !isDisplaced)", "(isLagging || !isDisplaced)", "gossipsim.TestSecondProcessTakesOverInTime"},
+	{"standby/unsigned_status_counts", standbyDirectory + "round.go", "proof.hasValidStatus(rules, self)", "true", "standby.TestPeerCannotChangeStatusOfRival"},
+	{"standby/replaced_directory_votes", standbyDirectory + "own_record.go", "version <= d.getVersion()+maxVersionStep", "true", "gossipsim.TestTenureFollowsFailoverAndFailback"},
 	{"standby/later_directory_votes", ceremonyDirectory + "tenure.go", "g.getTenure == nil", "true", "ceremonysim.TestRandomFailoversGiveOneOutcome"},
 	{"standby/first_directory_votes_without_quorum", ceremonyDirectory + "tenure.go", "+1 >= g.quorum", "+2 >= g.quorum", "ceremony.TestFirstDirectoryKeepsItsVoteAcrossRestart"},
-	{"standby/inherits_missing_right", "internal/protocol/standby/right.go", "IsSignedWithRight(record) && ", "", "gossipsim.TestErasedSpareInheritsNoVotingRight"},
+	{"standby/unsynced_tenure_votes", standbyDirectory + "tenure.go", "tenure != v.Synced.GetTenure(announcedAt)", "false", "gossipsim.TestLaterDirectoryNeverVotes"},
 	{"addresses/unproven_is_published", "internal/protocol/addressvote/attempt.go", "c.ProbeResult = c.getResult()", "c.ProbeResult = c.getResult(); c.ReachedCount += int(c.origin)", "gossipsim.TestFirstAddressIsPublishedOnlyWhenItAnswers"},
 	{"addresses/member_checks_rarely", "internal/protocol/addressvote/tracker.go", "case t.isMember:", "case false:", "gossipsim.TestAddressIsReplacedWhileOldConnectionsSurvive"},
 	{"gossip/fill_repeats_recent_blocks", "internal/protocol/gossip/filler.go", "f.postponeBlock(block)", "", "gossip.TestFillingNodeSpreads"},

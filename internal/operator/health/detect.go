@@ -65,10 +65,6 @@ func detectStandby(f *Facts) finding {
 	return found
 }
 
-func detectUnconfirmedTakeover(f *Facts) finding {
-	return reportIf(f.IsTakeoverUnconfirmed && !f.IsStandby, "this node does not vote in ceremonies, because another process with its key may run")
-}
-
 func detectNetworkMismatch(f *Facts) finding {
 	// A node without any peer has a problem anyway, so a single refusal may name its cause.
 	if count := f.ForeignChainPeerCount; count > f.GossipPeerCount {

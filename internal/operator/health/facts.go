@@ -43,8 +43,6 @@ type Facts struct {
 	// IsDiagnosis means that an operator asked for the doctor's checks. They also grade the clock against a single peer,
 	// and the CPU of a node that is in no committee.
 	IsDiagnosis bool
-	// IsTakeoverUnconfirmed means that another data directory may have the voting right.
-	IsTakeoverUnconfirmed bool
 
 	// GossipPeerCount counts distinct validators, and ForeignChainPeerCount those that refused this node's chain_id.
 	ValidatorCount, GossipPeerCount, ForeignChainPeerCount int

@@ -292,11 +292,3 @@ func TestPeerThatFailsEverySpotCheckCausesNoFailure(t *testing.T) {
 		}
 	})
 }
-
-func TestOnlyOneActionAdvisesAConfirmation(t *testing.T) {
-	for _, rule := range rules {
-		if strings.Contains(rule.action, "confirm-takeover") != (rule.code == api.ConditionTakeoverUnconfirmed) {
-			t.Errorf("%s has the action %q, expected confirm-takeover only in that of takeover_unconfirmed", rule.code, rule.action)
-		}
-	}
-}

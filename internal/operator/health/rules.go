@@ -6,8 +6,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 )
 
-// newDirectoryAction leaves the confirmation to the action of takeover_unconfirmed, which states when that is safe.
-const newDirectoryAction = "use a data directory that holds only the empty file spare, and then follow the action of takeover_unconfirmed."
+const newDirectoryAction = "start the node on an empty data directory."
 
 // rule declares one condition.
 type rule struct {
@@ -52,12 +51,7 @@ var rules = []rule{
 	},
 	{
 		code: api.ConditionStandby, severity: api.SeverityWarning, delay: 15 * time.Second, blocksReadiness: true, detect: detectStandby,
-		action: "Stop the other process if this one should be active; this one then takes over.",
-	},
-	{
-		code: api.ConditionTakeoverUnconfirmed, severity: api.SeverityCritical, delay: 45 * time.Second, detect: detectUnconfirmedTakeover,
-		action: "Make sure that every other machine with this key file is off and stays off. " +
-			"Then create the file confirm-takeover in this node's data directory.",
+		action: "None for a spare. Stop the other process if this one should be active; this one then takes over.",
 	},
 	{
 		code: api.ConditionNetworkMismatch, severity: api.SeverityCritical, delay: 10 * time.Second, detect: detectNetworkMismatch,

@@ -38,10 +38,18 @@ func makeMessage(getLength func() int) *Message {
 	}
 }
 
+func drawProof(t *rapid.T) *standby.Proof {
+	proof := rapid.Make[*standby.Proof]().Draw(t, "proof")
+	if proof != nil && proof.Status == nil {
+		proof.StatusSignature = chain.Signature{}
+	}
+	return proof
+}
+
 func TestEncodedFramesFitAndRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sent := makeMessage(func() int { return rapid.SampledFrom([]int{0, 1, 32, 33, 65, 513}).Draw(t, "length") })
-		sent.Status, sent.Proof = rapid.Make[*LinkStatus]().Draw(t, "status"), rapid.Make[*standby.Proof]().Draw(t, "proof")
+		sent.Status, sent.Proof, sent.OtherProof = rapid.Make[*LinkStatus]().Draw(t, "status"), drawProof(t), drawProof(t)
 		sent.Ping, sent.Pong, sent.IsClosing = rapid.Bool().Draw(t, "ping"), rapid.Bool().Draw(t, "pong"), rapid.Bool().Draw(t, "isClosing")
 		sent.Challenge, sent.ProbeRequest = rapid.Uint64().Draw(t, "challenge"), rapid.Make[standby.Request]().Draw(t, "probe request")
 		sent.IsPadded = rapid.Bool().Draw(t, "padding")

@@ -13,14 +13,14 @@ import (
 
 // committer batches writes: one commit is in flight at a time, and a pause follows it.
 type committer struct {
-	self        chain.ValidatorID
-	clock       *stepClock
-	durable     *addresstable.Table
-	staged      map[chain.ValidatorID]*addresstable.Entry
-	stagedOwn   *addresstable.Entry
-	deletesOwn  bool
-	stagedRight *standby.StoredRight
-	inFlight    *Commit
+	self          chain.ValidatorID
+	clock         *stepClock
+	durable       *addresstable.Table
+	staged        map[chain.ValidatorID]*addresstable.Entry
+	stagedOwn     *addresstable.Entry
+	deletesOwn    bool
+	stagedHistory *standby.History
+	inFlight      *Commit
 	// started is inFlight during the step that started it.
 	started   *Commit
 	startedAt time.Duration
@@ -51,8 +51,8 @@ func (c *committer) stageOwnDeletion() {
 	c.scheduleCommit()
 }
 
-func (c *committer) stageRight(right *standby.StoredRight) {
-	c.stagedRight = right
+func (c *committer) stageHistory(history *standby.History) {
+	c.stagedHistory = history
 	c.scheduleCommit()
 }
 
@@ -72,7 +72,7 @@ func (c *committer) skipPause() {
 func (c *committer) scheduleCommit() {
 	switch {
 	case c.inFlight != nil:
-	case c.stagedOwn != nil || c.deletesOwn || c.stagedRight != nil || c.staged[c.self] != nil:
+	case c.stagedOwn != nil || c.deletesOwn || c.stagedHistory != nil || c.staged[c.self] != nil:
 		// The push of an own record waits for its commit, and a contested one decides whether a restart is in standby.
 		c.deadline.ArmBy(c.clock.now)
 	case len(c.staged) == 0:
@@ -84,7 +84,7 @@ func (c *committer) scheduleCommit() {
 }
 
 func (c *committer) startCommit() {
-	c.inFlight = &Commit{Entries: slices.Collect(maps.Values(c.staged)), Own: c.stagedOwn, DeletesOwn: c.deletesOwn, Right: takeValue(&c.stagedRight)}
+	c.inFlight = &Commit{Entries: slices.Collect(maps.Values(c.staged)), Own: c.stagedOwn, DeletesOwn: c.deletesOwn, History: takeValue(&c.stagedHistory)}
 	addresstable.SortEntries(c.inFlight.Entries)
 	c.staged = nil
 	c.stagedOwn = nil

@@ -102,9 +102,6 @@ const (
 	changeInterval = 200 * time.Millisecond
 	changeBurst    = 12
 
-	// privateRecordWireVersion is the first version that skips a private record.
-	privateRecordWireVersion = 4
-
 	// announceInterval is the period in which one link outside the tree gets stamps and each batching link gets records.
 	announceInterval = time.Second
 	// announceLag keeps stamps from overtaking the push, which would cause redundant fetches.
@@ -153,11 +150,9 @@ const (
 
 // Probes.
 const (
-	// maxProbesPerLink covers a standby round, a routine check, a reachability check and all candidate addresses at once.
+	// maxProbesPerLink covers two standby rounds, a reachability check and all candidate addresses at once.
 	// A probe ends with its link, so no pool is shared between validators.
 	maxProbesPerLink = 3 + addressvote.MaxCandidateCount
-	// probeIPWireVersion is the first version in which a request can name the IP.
-	probeIPWireVersion = 3
 	// paddingSize makes a frame exceed the payload of a 1,500-byte packet.
 	paddingSize = 1500
 )

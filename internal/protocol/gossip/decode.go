@@ -50,11 +50,7 @@ func DecodeMessage(payload []byte) (*Message, error) {
 		message.ProbeRequest.IP = d.decodeIP("probe_options.ip", options.Ip)
 	}
 	message.ObservedIP = d.decodeIP("observed_ip", frame.ObservedIp)
-	if proof := frame.Proof; proof != nil {
-		message.Proof = &standby.Proof{Challenge: proof.Challenge, IsRelayed: proof.IsRelayed, IsInconclusive: proof.IsInconclusive}
-		d.copyBytes("proof.nonce", message.Proof.Nonce[:], proof.Nonce)
-		d.copyBytes("proof.signature", message.Proof.Signature[:], proof.Signature)
-	}
+	message.Proof, message.OtherProof = d.decodeProof(frame.Proof), d.decodeProof(frame.OtherProof)
 	if len(frame.Certificate) > 0 {
 		message.Certificate = &chain.Certificate{}
 		d.setError(message.Certificate.UnmarshalBinary(frame.Certificate))
@@ -93,6 +89,23 @@ func (d *decoder) decodeIP(field string, encoded []byte) netip.Addr {
 		d.setError(fmt.Errorf("gossip field %s has %d bytes, expected 4 or 16", field, len(encoded)))
 	}
 	return ip.Unmap()
+}
+
+func (d *decoder) decodeProof(encoded *wire.GossipProof) *standby.Proof {
+	if encoded == nil {
+		return nil
+	}
+	proof := &standby.Proof{Challenge: encoded.Challenge, IsRelayed: encoded.IsRelayed}
+	d.copyBytes("proof.nonce", proof.Nonce[:], encoded.Nonce)
+	d.copyBytes("proof.signature", proof.Signature[:], encoded.Signature)
+	if status := encoded.Status; status != nil {
+		progress := standby.Progress{AnnouncedEpoch: status.AnnouncedEpoch, ReleasedEpoch: status.ReleasedEpoch, ReleasedRound: status.ReleasedRound}
+		proof.Status = &standby.Status{
+			Activity: standby.Activity{HasFailedDisk: status.HasFailedDisk, IsVoting: status.IsVoting, Progress: progress}, Version: status.Version,
+		}
+		d.copyBytes("proof.status.signature", proof.StatusSignature[:], status.Signature)
+	}
+	return proof
 }
 
 func (d *decoder) decodeRecords(records []*wire.GossipRecord) (entries []*addresstable.Entry) {

@@ -194,6 +194,11 @@ func (d *dialer) setRelayPeers(peers []chain.ValidatorID) {
 	}
 }
 
+func (d *dialer) isDialingRelayPeer(peer chain.ValidatorID) bool {
+	_, isPending := d.pending[peer]
+	return isPending || slices.Contains(d.undialedRelayPeers, peer)
+}
+
 func (d *dialer) dialRelayPeers() {
 	for _, peer := range takeValue(&d.undialedRelayPeers) {
 		if d.table.Get(peer) == nil {

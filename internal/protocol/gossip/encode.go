@@ -79,15 +79,25 @@ func encodeSingleFields(frame *wire.GossipFrame, message *Message) (err error) {
 			IsOptional: status.IsOptional,
 		}
 	}
-	if proof := message.Proof; proof != nil {
-		frame.Proof = &wire.GossipProof{
-			Challenge: proof.Challenge, Nonce: proof.Nonce[:], Signature: proof.Signature[:], IsRelayed: proof.IsRelayed, IsInconclusive: proof.IsInconclusive,
-		}
-	}
+	frame.Proof, frame.OtherProof = encodeProof(message.Proof), encodeProof(message.OtherProof)
 	if message.Certificate != nil {
 		frame.Certificate, err = message.Certificate.MarshalBinary()
 	}
 	return err
+}
+
+func encodeProof(proof *standby.Proof) *wire.GossipProof {
+	if proof == nil {
+		return nil
+	}
+	encoded := &wire.GossipProof{Challenge: proof.Challenge, Nonce: proof.Nonce[:], Signature: proof.Signature[:], IsRelayed: proof.IsRelayed}
+	if status := proof.Status; status != nil {
+		encoded.Status = &wire.GossipProcessStatus{
+			HasFailedDisk: status.HasFailedDisk, IsVoting: status.IsVoting, AnnouncedEpoch: status.AnnouncedEpoch,
+			ReleasedEpoch: status.ReleasedEpoch, ReleasedRound: status.ReleasedRound, Version: status.Version, Signature: proof.StatusSignature[:],
+		}
+	}
+	return encoded
 }
 
 // EncodeRecords returns the wire form of entries.

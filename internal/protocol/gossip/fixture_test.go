@@ -22,7 +22,7 @@ func newLinkedMachine(t testing.TB, stored ...*addresstable.Entry) *Machine {
 	machine, err := NewMachine(testTime, MachineConfig{
 		Key: transporttest.DeriveKey(0), Rules: gossiptest.Rules, Advertise: Advertisement{Addresses: []string{transporttest.DeriveAddress(0)}},
 		Registry: addresstable.NewRegistry(gossiptest.IDs), Stored: stored, Random: rand.New(rand.NewPCG(1, 1)), Verify: gossiptest.Rules.Verify,
-		StoredRight: &standby.StoredRight{},
+		History: standby.History{Origin: standby.OriginFirst, Periods: []standby.Period{{}}}, GetActivity: func() standby.Activity { return standby.Activity{} },
 	})
 	require.NoError(t, err)
 	machine.FinishStep()

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
@@ -13,9 +12,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
-
-// minClockCount is the number of peers' clocks that can date the voting right. Half of the registry suffices too.
-const minClockCount = 2
 
 // identity connects the node's own record to the links. It implements [standby.Host] and [addressvote.Host].
 type identity struct {
@@ -31,11 +27,8 @@ type identity struct {
 	effects               IdentityEffects // of the current step
 	allowPrivateAddresses bool
 	detector              *standby.Detector
-	lookup                recordLookup
 	tracker               *addressvote.Tracker // nil unless the node follows its IP
 	reachability          *standby.Check       // nil unless one is running
-
-	listClockOffsets func() []time.Duration // may be nil
 
 	nonce standby.Nonce
 	// selfProbes holds the tracker's running self-probes by their challenges.
@@ -44,7 +37,6 @@ type identity struct {
 
 func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (err error) {
 	i.allowPrivateAddresses = config.Rules.AllowPrivateAddresses
-	i.listClockOffsets = config.ListClockOffsets
 	i.nonce, i.selfProbes = config.Nonce, map[uint64]func(bool){}
 	var addresses []string
 	if config.Advertise.AutoPort == 0 {
@@ -60,34 +52,15 @@ func (i *identity) initialize(config MachineConfig, seeds []chain.ValidatorID) (
 	}
 	i.detector, err = standby.NewDetector(i.clock.instant, standby.Config{
 		Key: config.Key, Nonce: config.Nonce, Rules: config.Rules, Random: i.random, Host: i, Addresses: addresses, OwnRecord: config.StoredOwn,
-		Right: config.selectRight(i.self), Origin: config.Origin, ListenAddress: config.ListenAddress,
+		History: config.History, IsHistoryUnsynced: config.IsHistoryUnsynced, GetActivity: config.GetActivity,
 	})
-	i.lookup = recordLookup{
-		self: i.self, clock: i.clock, table: i.table, links: i.links, detector: i.detector, origin: config.Origin,
-		peers: map[chain.ValidatorID]*lookupPeer{},
-	}
 	i.selectRelayPeers()
 	return err
 }
 
-// selectRight gives the voting right to a directory of a release that stored none, unless it is empty, in standby or a declared spare.
-func (c *MachineConfig) selectRight(self chain.ValidatorID) (right standby.StoredRight) {
-	if c.StoredRight != nil {
-		return *c.StoredRight
-	}
-	isContesting := func(entry *addresstable.Entry) bool { return entry.Validator == self && entry.Supersedes(c.StoredOwn) }
-	switch {
-	case c.StoredOwn == nil && len(c.Stored) == 0:
-		right.State = standby.RightUndecided
-	case c.Origin == standby.OriginSpare, slices.ContainsFunc(c.Stored, isContesting):
-		right.State = standby.RightMissing
-	}
-	return right
-}
-
 // listSendableRecords returns the stored entries, except those that [standby.Detector.WithholdsRecord] applies to.
 func (c *MachineConfig) listSendableRecords(self chain.ValidatorID) []*addresstable.Entry {
-	if c.selectRight(self).State != standby.RightUndecided {
+	if c.History.Origin != standby.OriginUnknown {
 		return c.Stored
 	}
 	return slices.DeleteFunc(slices.Clone(c.Stored), func(entry *addresstable.Entry) bool { return entry.Validator == self })
@@ -96,8 +69,6 @@ func (c *MachineConfig) listSendableRecords(self chain.ValidatorID) []*addressta
 func (i *identity) takeEffects() IdentityEffects { return takeValue(&i.effects) }
 
 func (i *identity) runTimers() {
-	i.lookup.evaluateAnswers()
-	i.detector.DateNewRight(i.clock.instant)
 	if i.detector.Deadline.IsDue(i.clock.now) {
 		i.detector.Deadline.Stop()
 		i.selectRelayPeers()
@@ -116,20 +87,13 @@ func (i *identity) runTimers() {
 	}
 }
 
-func (i *identity) ListClockOffsets() (offsets []time.Duration, minCount int) {
-	if i.listClockOffsets != nil {
-		offsets = i.listClockOffsets()
-	}
-	return offsets, min(minClockCount, max(1, len(i.table.Registry())/2)) // a new directory has no registry
-}
-
 func (i *identity) runTick() {
 	i.selectRelayPeers()
 	i.detector.HandleTick(i.clock.instant)
 }
 
 // selectRelayPeers derives them from the hash of the highest own record, which no other validator controls, or else
-// from the validator's ID. A process of wire version 2 selects only the first.
+// from the validator's ID.
 func (i *identity) selectRelayPeers() {
 	var peers []chain.ValidatorID
 	if i.detector.NeedsRelayPeers(i.clock.instant) {
@@ -146,7 +110,6 @@ func (i *identity) selectRelayPeers() {
 
 func (i *identity) getNextDeadline() timing.Deadline {
 	next := i.detector.Deadline
-	next.Merge(i.lookup.deadline)
 	if i.tracker != nil {
 		next.Merge(i.tracker.Deadline)
 	}
@@ -164,22 +127,16 @@ func (i *identity) sendGreeting(l *link) {
 }
 
 func (i *identity) receiveMessage(l *link, message *Message) {
-	i.lookup.receiveMessage(l, message)
+	i.receiveLookupAnswer(message)
 	if message.Challenge != 0 {
-		i.detector.HandleChallenge(i.clock.instant, message.Challenge)
 		reply := i.links.composeMessage(l)
-		reply.Proof = i.detector.SignProof(message.Challenge, !message.IsClosing)
+		reply.Proof = i.detector.AnswerChallenge(i.clock.instant, message.Challenge)
 		reply.IsPadded = message.IsPadded
-		l.cost += signatureCost
-		if message.Challenge == duplicateChallenge {
-			i.detector.RequestRoutineCheck()
-		} else if !message.IsClosing {
-			i.detector.HandleRelayedChallenge(i.clock.instant)
-		}
+		l.cost += 2 * signatureCost
 	}
 	if message.Proof != nil {
-		i.detector.HandleProof(l.Peer, message.Proof)
-		l.cost += 2 * signatureCost
+		i.detector.Prober.HandleProof(l.Peer, message.Proof, message.OtherProof)
+		l.cost += 4 * signatureCost
 	}
 	// A sample opens periodically, so its report is no sign of a change, and must not end the backoff of polls.
 	if ip := message.ObservedIP; i.tracker != nil && ip.IsValid() && !l.reportedIP.IsValid() && l.purpose != purposeSample {
@@ -217,7 +174,7 @@ func (i *identity) checkReachability(peerCount int) {
 		return
 	}
 	if i.reachability == nil {
-		i.reachability = i.detector.StartCheck(i.clock.instant, standby.Request{IsFullSize: true}, i.DrawPeers(peerCount))
+		i.reachability = i.detector.Prober.StartCheck(i.clock.instant, standby.Request{IsFullSize: true}, i.DrawPeers(peerCount))
 	}
 }
 
@@ -247,23 +204,27 @@ func (i *identity) StoreOwnRecord(record *addresstable.Entry) { i.committer.stag
 
 func (i *identity) DeleteOwnRecord() { i.committer.stageOwnDeletion() }
 
-func (i *identity) StoreRight(right *standby.StoredRight) { i.committer.stageRight(right) }
+func (i *identity) StoreHistory(history *standby.History) { i.committer.stageHistory(history) }
 
 func (i *identity) HasInboundLink() bool {
 	return i.links.hasLink(func(l *link) bool { return !l.IsOutbound && !l.isUnresponsive })
 }
 
-func (i *identity) ListRelayPeers() []chain.ValidatorID {
-	return slices.DeleteFunc(slices.Clone(i.dialer.relayPeers), func(peer chain.ValidatorID) bool { return i.links.findResponsiveLink(peer) == nil })
+func (i *identity) ListRelayPeers() (linked []chain.ValidatorID, isDialing bool) {
+	for _, peer := range i.dialer.relayPeers {
+		if i.links.findResponsiveLink(peer) != nil {
+			linked = append(linked, peer)
+		} else {
+			isDialing = isDialing || i.dialer.isDialingRelayPeer(peer)
+		}
+	}
+	return linked, isDialing
 }
 
 func (i *identity) SendRequest(peer chain.ValidatorID, request standby.Request) {
 	l := i.links.findResponsiveLink(peer)
 	if l == nil {
 		return
-	}
-	if l.WireVersion < probeIPWireVersion {
-		request.IP = netip.Addr{}
 	}
 	message := i.links.composeMessage(l)
 	if message.ProbeRequest.Challenge != 0 {
@@ -288,7 +249,7 @@ func (i *identity) StartSelfProbe(endpoint netip.AddrPort, report func(isReached
 func (i *identity) finishSelfProbe(challenge uint64, result standby.DirectResult) {
 	report := i.selfProbes[challenge]
 	if report == nil {
-		i.detector.HandleDirectResult(challenge, result)
+		i.detector.Prober.HandleDirectResult(challenge, result)
 		return
 	}
 	delete(i.selfProbes, challenge)
@@ -330,19 +291,18 @@ func (i *identity) hasFamily(l *link, isIPv6 bool) bool {
 }
 
 // StartProbe prefers peers that are known to have the endpoint's family. Without any, it links to one for the
-// next attempt. A peer of wire version 2 dials only the IP that it observes.
+// next attempt.
 func (i *identity) StartProbe(endpoint netip.AddrPort, peerCount int) func() addressvote.ProbeResult {
 	ip := endpoint.Addr()
-	canAsk := func(l *link) bool { return l.WireVersion >= probeIPWireVersion || l.reportedIP == ip }
-	isCapable := func(l *link) bool { return canAsk(l) && i.hasFamily(l, ip.Is6()) }
+	isCapable := func(l *link) bool { return i.hasFamily(l, ip.Is6()) }
 	// After a change of the IP, only the links whose peers observe the new one may still work.
 	capable := i.drawPeers(peerCount/2, func(l *link) bool { return isCapable(l) && l.IsOutbound && l.reportedIP == ip })
 	capable = append(capable, i.drawPeers(peerCount-len(capable), func(l *link) bool { return isCapable(l) && !slices.Contains(capable, l.Peer) })...)
-	others := i.drawPeers(peerCount-len(capable), func(l *link) bool { return canAsk(l) && !isCapable(l) })
+	others := i.drawPeers(peerCount-len(capable), func(l *link) bool { return !isCapable(l) })
 	if len(capable) == 0 {
 		i.dialInFamily(ip.Is6())
 	}
-	check := i.detector.StartCheck(i.clock.instant, standby.Request{IP: ip, Port: endpoint.Port(), IsFullSize: true}, slices.Concat(capable, others))
+	check := i.detector.Prober.StartCheck(i.clock.instant, standby.Request{IP: ip, Port: endpoint.Port(), IsFullSize: true}, slices.Concat(capable, others))
 	return func() addressvote.ProbeResult {
 		result := addressvote.ProbeResult{AskedCount: len(check.ReachedBy), ReachedCount: len(check.ReachedBy), IsFinished: check.IsFinished}
 		for _, peer := range capable {
@@ -364,8 +324,8 @@ func (i *identity) StartProbe(endpoint netip.AddrPort, peerCount int) func() add
 // dialInFamily opens an auxiliary link, because all other links may use the other address family.
 func (i *identity) dialInFamily(isIPv6 bool) {
 	candidate := drawRecord(i.table, i.random, 0, len(i.table.Registry()), func(entry *addresstable.Entry) bool {
-		// A second link would close the seed's link with its probes. Only an older peer needs one, to observe the IP.
-		if l := i.links.findResponsiveLink(entry.Validator); l != nil && l.WireVersion >= probeIPWireVersion {
+		// A second link would close the seed's link with its probes.
+		if i.links.findResponsiveLink(entry.Validator) != nil {
 			return false
 		}
 		return i.dialer.hasDialSlot(entry.Validator) && len(i.listFamilyAddresses(entry.Validator, isIPv6)) > 0

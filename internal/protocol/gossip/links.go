@@ -20,8 +20,6 @@ type LinkInfo struct {
 	Nonce      standby.Nonce
 	RemoteIP   netip.Addr
 	IsOutbound bool
-	// WireVersion is the version that the connection negotiated.
-	WireVersion int
 }
 
 // link is one open connection. Each of its embedded states is written only by the part that declares it.
@@ -39,8 +37,6 @@ type link struct {
 	reportedIP netip.Addr
 	// hasOtherFamily belongs to the identity too. The peer has reached this node in the family that the link does not use.
 	hasOtherFamily bool
-	// hasReportedNewDirectory means that this node has told a candidate on this link to count it as new.
-	hasReportedNewDirectory bool
 
 	isClosed bool
 	// lastTurns holds the time of the link's last turn in each rotation, or of its opening.

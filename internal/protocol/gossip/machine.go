@@ -21,23 +21,20 @@ type MachineConfig struct {
 	Rules     addresstable.Rules
 	Seeds     []chain.Seed
 	Advertise Advertisement
-	// ListenAddress is the bound address of this process.
-	ListenAddress netip.AddrPort
 	// ListInterfaceIPs is called only with Advertise.AutoPort.
 	ListInterfaceIPs func() []addressvote.InterfaceIP
 	Registry         addresstable.Registry
-	// ListClockOffsets, if not nil, returns upper bounds of the peers' wall clocks minus the local one. It must not block.
-	ListClockOffsets func() []time.Duration
+	// GetActivity describes this process to another one with its key. It must not block.
+	GetActivity func() standby.Activity
 	// ListFormerMembers, if not nil, returns the members of retained epochs that have left the registry. It must not block.
 	ListFormerMembers func() addresstable.Registry
 	// Stored holds the entries of all earlier commits, in any order. They are not verified again.
 	Stored []*addresstable.Entry
 	// StoredOwn is the last Commit.Own, if any.
 	StoredOwn *addresstable.Entry
-	// StoredRight is the last Commit.Right, if any.
-	StoredRight *standby.StoredRight
-	// Origin matters only in a new data directory.
-	Origin standby.Origin
+	// History is the last Commit.History. IsHistoryUnsynced means that there is none, so the machine stores this one.
+	History           standby.History
+	IsHistoryUnsynced bool
 	// Random must be unpredictable in production: it draws peers and challenges.
 	Random *rand.Rand
 	// Verify is Rules.Verify; a simulator passes a version whose results its nodes share.
@@ -163,7 +160,7 @@ func (m *Machine) FinishStep() Output {
 	m.dialer.markOptionalLinks()
 	m.filler.sendRequests()
 	m.tree.sendStatusChanges(m.filler.isFilling())
-	m.identity.lookup.addRequests()
+	m.identity.addLookupRequests()
 	next := m.identity.getNextDeadline()
 	for _, task := range m.timerTasks {
 		next.Merge(*task.deadline)
@@ -197,19 +194,14 @@ func (m *Machine) GetDialAddresses(id chain.ValidatorID) []string { return m.dia
 // IsStandby reports whether this process must sign nothing, because another one with its identity key is active.
 func (m *Machine) IsStandby() bool { return m.identity.detector.IsStandby() }
 
-// GetVotingRight returns this data directory's permission to vote in ceremonies. It is missing after an overdue lookup,
-// which may never end without the operator's confirmation.
-func (m *Machine) GetVotingRight() standby.VotingRight {
-	if m.identity.lookup.isOverdue && m.identity.detector.NeedsLookup() {
-		return standby.VotingRight{State: standby.RightMissing}
-	}
-	return m.identity.detector.GetVotingRight()
-}
+// IsUndecided reports whether Publish would return [standby.ErrContested].
+func (m *Machine) IsUndecided() bool { return m.identity.detector.IsUndecided() }
 
-// ConfirmTakeover takes the operator's statement that every other process of this validator is off and stays off.
-func (m *Machine) ConfirmTakeover() {
-	m.identity.detector.ConfirmTakeover(m.clock.instant, len(m.identity.lookup.peers) > 0)
-}
+// GetTenureView returns when this data directory was the validator's active one.
+func (m *Machine) GetTenureView() standby.TenureView { return m.identity.detector.GetTenureView() }
+
+// ConfirmTakeover takes over at once. This data directory then votes only in later ceremonies.
+func (m *Machine) ConfirmTakeover() { m.identity.detector.ConfirmTakeover(m.clock.instant) }
 
 // IsTreeLink reports whether link id leads to the node's parent or to one of its children.
 func (m *Machine) IsTreeLink(id LinkID) bool {
@@ -386,8 +378,8 @@ func (m *Machine) HandleAddressAnswer(query AddressQuery, ip netip.Addr) {
 
 // HandleCommitted reports that the last Output.Commit is synced.
 func (m *Machine) HandleCommitted() {
-	if right := m.committer.inFlight.Right; right != nil {
-		m.identity.detector.HandleCommitted(m.clock.instant, right)
+	if history := m.committer.inFlight.History; history != nil {
+		m.identity.detector.HandleCommitted(history)
 	}
 	own, visible := m.committer.finishCommit()
 	m.output.Visible = append(m.output.Visible, visible...)
@@ -429,7 +421,7 @@ func (m *Machine) handleLinkRemoved(removed *link) {
 	m.syncer.fetcher.removeLink(removed)
 	m.certificates.fetcher.removeLink(removed)
 	if m.links.findResponsiveLink(removed.Peer) == nil {
-		m.identity.detector.HandlePeerLost(removed.Peer)
+		m.identity.detector.Prober.HandlePeerLost(removed.Peer)
 	}
 }
 

@@ -20,11 +20,11 @@ type Message struct {
 	Certificate           *chain.Certificate
 	Ping, Pong, IsClosing bool
 	// ProbeRequest is absent if its Challenge is 0.
-	ProbeRequest standby.Request
-	Challenge    uint64
-	Proof        *standby.Proof
-	IsPadded     bool
-	ObservedIP   netip.Addr
+	ProbeRequest      standby.Request
+	Challenge         uint64
+	Proof, OtherProof *standby.Proof
+	IsPadded          bool
+	ObservedIP        netip.Addr
 	// Topic, if not 0, marks a message for another service, which the Machine does not handle.
 	Topic        Topic
 	TopicPayload []byte

@@ -88,8 +88,8 @@ type Commit struct {
 	Own *addresstable.Entry
 	// DeletesOwn makes MachineConfig.StoredOwn nil at the next start. It takes precedence over Own.
 	DeletesOwn bool
-	// Right, if not nil, must be passed as MachineConfig.StoredRight at the next start.
-	Right *standby.StoredRight
+	// History, if not nil, must be passed as MachineConfig.History at the next start.
+	History *standby.History
 }
 
 // CertificateWork needs the certificate store. The caller may drop it: anti-entropy repeats it.

@@ -39,7 +39,7 @@ func TestStoredPrivateRecordIsNotSpreadAndKeepsItsVersion(t *testing.T) {
 func TestAuthorGetsAndAcceptsItsPrivateRecord(t *testing.T) {
 	private := signPrivateRecord()
 	holder := newLinkedMachine(t, private)
-	require.NoError(t, holder.HandleLinkOpened(LinkInfo{ID: 2, Peer: private.Validator, WireVersion: 4}, nil))
+	require.NoError(t, holder.HandleLinkOpened(LinkInfo{ID: 2, Peer: private.Validator}, nil))
 	hasRecord := func(envelope Envelope) bool {
 		return envelope.Link == 2 && slices.Contains(envelope.Message.Fetched, private)
 	}

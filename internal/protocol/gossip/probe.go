@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A relayed challenge is awaited until relayTimeout after the request, so that the reply falls into the requester's
-	// round, but for at least minRelayTimeout.
+	// A relayed challenge is awaited for minRelayTimeout. If nobody has answered at the addresses, it is awaited until relayTimeout
+	// after the request, so that the reply still falls into the requester's round.
 	relayTimeout    = 9500 * time.Millisecond
 	minRelayTimeout = 1500 * time.Millisecond
 	// duplicateChallenge is the challenge of notifyDuplicates. Nobody reads its proof.
@@ -39,15 +39,16 @@ type probeState struct {
 	probeCount int
 }
 
-// relay is a failed probe whose challenge was sent to all other processes of the requester's validator. The first proof
-// of an active one is the reply, because that of a process in standby counts as no answer.
+// relay is a probe that found no other active process, and whose challenge was sent to the remaining processes of the
+// requester's validator. The first proof of an active one ends it.
 type relay struct {
 	requester *link
+	challenge uint64
 	// pending holds the links on which no proof has arrived.
 	pending []*link
-	// result is the reply if no further proof arrives by expiresAt.
-	result    *standby.Proof
-	expiresAt time.Duration
+	// dialed is the proof of the process at the addresses, and relayed the last one from a link. Either may be nil.
+	dialed, relayed *standby.Proof
+	expiresAt       time.Duration
 }
 
 func (s *probeServer) takeProbes() []Probe { return takeValue(&s.started) }
@@ -63,13 +64,13 @@ func (s *probeServer) receiveMessage(l *link, message *Message) {
 }
 
 func (s *probeServer) receiveProof(l *link, proof standby.Proof) {
-	index := slices.IndexFunc(s.relays, func(r *relay) bool { return r.result.Challenge == proof.Challenge && slices.Contains(r.pending, l) })
+	index := slices.IndexFunc(s.relays, func(r *relay) bool { return r.challenge == proof.Challenge && slices.Contains(r.pending, l) })
 	if index < 0 {
 		return
 	}
 	r := s.relays[index]
 	proof.IsRelayed = true
-	r.result = &proof
+	r.relayed = &proof
 	r.pending = slices.DeleteFunc(r.pending, func(other *link) bool { return other == l })
 	if len(r.pending) > 0 {
 		l.cost += signatureCost
@@ -78,7 +79,7 @@ func (s *probeServer) receiveProof(l *link, proof standby.Proof) {
 		}
 	}
 	s.removeRelay(r)
-	s.sendProof(r.requester, r.result)
+	s.sendReply(r)
 }
 
 func (s *probeServer) removeRelay(removed *relay) {
@@ -87,7 +88,7 @@ func (s *probeServer) removeRelay(removed *relay) {
 }
 
 // expireRelays reports the result if a process has not answered on its link, which outlasts it if it hangs. A link that
-// has closed may have been evicted, so that relay gets no reply.
+// has closed may have been evicted, so "nobody answered" could be false.
 func (s *probeServer) expireRelays() {
 	for _, r := range slices.Clone(s.relays) {
 		if s.clock.now < r.expiresAt {
@@ -95,8 +96,8 @@ func (s *probeServer) expireRelays() {
 			continue
 		}
 		s.removeRelay(r)
-		if !slices.ContainsFunc(r.pending, func(l *link) bool { return l.isClosed }) {
-			s.sendProof(r.requester, r.result)
+		if r.dialed != nil || !slices.ContainsFunc(r.pending, func(l *link) bool { return l.isClosed }) {
+			s.sendReply(r)
 		}
 	}
 }
@@ -114,16 +115,6 @@ func (s *probeServer) notifyDuplicates() {
 // hasPendingRelay reports whether a further challenge on l could replace one whose proof is awaited.
 func (s *probeServer) hasPendingRelay(l *link) bool {
 	return slices.ContainsFunc(s.relays, func(r *relay) bool { return slices.Contains(r.pending, l) })
-}
-
-// forwardChallenge sends the challenge of proof to the processes other than its signer, and awaits no reply. It may be the
-// release of the voting right to a process that has since entered standby, or lost the DNS name to the requester.
-func (s *probeServer) forwardChallenge(processes []*link, proof *standby.Proof) {
-	for _, l := range processes {
-		if l.Nonce != proof.Nonce && !s.hasPendingRelay(l) {
-			s.links.composeMessage(l).Challenge = proof.Challenge
-		}
-	}
 }
 
 // listOtherProcesses returns the newest responsive link to each other process of l's validator.
@@ -159,39 +150,44 @@ func (s *probeServer) finishProbe(probe Probe, proof *standby.Proof) {
 	}
 }
 
+// sendResult relays the challenge also if the requester itself has answered: a process that nobody dials may be active too.
 func (s *probeServer) sendResult(requester *link, probe Probe, proof *standby.Proof) {
-	others := s.listOtherProcesses(requester)
-	failure := &standby.Proof{Challenge: probe.Request.Challenge, IsInconclusive: proof != nil}
-	switch {
-	case proof != nil && !proof.IsInconclusive:
-		s.sendProof(requester, proof)
-		if probe.Request.AllowsRelay {
-			s.forwardChallenge(others, proof)
-		}
-	case probe.Request.AllowsRelay && len(others) > 0:
-		expiresAt := max(probe.requestedAt+relayTimeout, s.clock.now+minRelayTimeout) + LagFactor*s.clock.lag
-		s.relays = append(s.relays, &relay{requester: requester, pending: others, result: failure, expiresAt: expiresAt})
-		s.relayDeadline.ArmBy(expiresAt)
-		requester.probeCount++
-		for _, other := range others {
-			s.links.composeMessage(other).Challenge = probe.Request.Challenge
-		}
-	default:
-		s.sendProof(requester, failure)
+	r := &relay{requester: requester, challenge: probe.Request.Challenge, dialed: proof}
+	if probe.Request.AllowsRelay {
+		r.pending = slices.DeleteFunc(s.listOtherProcesses(requester), func(l *link) bool { return proof != nil && l.Nonce == proof.Nonce })
+	}
+	if len(r.pending) == 0 || (proof != nil && proof.Nonce != requester.Nonce && proof.IsActive(s.rules, requester.Peer)) {
+		s.sendReply(r)
+		return
+	}
+	r.expiresAt = s.clock.now + minRelayTimeout
+	if proof == nil {
+		r.expiresAt = max(r.expiresAt, probe.requestedAt+relayTimeout)
+	}
+	r.expiresAt += LagFactor * s.clock.lag
+	s.relays = append(s.relays, r)
+	s.relayDeadline.ArmBy(r.expiresAt)
+	requester.probeCount++
+	for _, other := range r.pending {
+		s.links.composeMessage(other).Challenge = r.challenge
 	}
 }
 
-func (s *probeServer) sendProof(requester *link, proof *standby.Proof) {
-	if requester.isClosed {
+func (s *probeServer) sendReply(r *relay) {
+	if r.requester.isClosed {
 		return
 	}
-	message := s.links.composeMessage(requester)
+	message := s.links.composeMessage(r.requester)
 	if message.Proof != nil {
-		message = s.links.startMessage(requester) // a message holds one proof
+		message = s.links.startMessage(r.requester) // a message holds one reply
 	}
-	message.Proof = proof
-	// The requester may lack the record of the process that has answered, which decides who yields.
-	if record := s.records.getHighestRecord(requester.Peer); record != nil && proof.Nonce != requester.Nonce && proof.Nonce != (standby.Nonce{}) {
+	message.Proof = cmp.Or(r.dialed, r.relayed, &standby.Proof{Challenge: r.challenge})
+	if r.dialed != nil {
+		message.OtherProof = r.relayed
+	}
+	// The requester may lack the record of the process that has answered.
+	hasOtherProcess := r.relayed != nil || (r.dialed != nil && r.dialed.Nonce != r.requester.Nonce)
+	if record := s.records.getHighestRecord(r.requester.Peer); record != nil && hasOtherProcess {
 		message.Pushed = append(message.Pushed, record)
 	}
 }

@@ -139,9 +139,9 @@ func (f *recordFilter) getHighestRecord(id chain.ValidatorID) *addresstable.Entr
 }
 
 // sendPrivateRecord shows a peer its own highest record if nobody spreads that. A peer on a restored disk then
-// supersedes it. An earlier release would close the link.
+// supersedes it.
 func (f *recordFilter) sendPrivateRecord(links *linkSet, l *link) {
-	if entry := f.private.Get(l.Peer); entry != nil && f.table.Get(l.Peer) == nil && l.WireVersion >= privateRecordWireVersion {
+	if entry := f.private.Get(l.Peer); entry != nil && f.table.Get(l.Peer) == nil {
 		message := links.composeMessage(l)
 		message.Fetched = append(message.Fetched, entry)
 	}

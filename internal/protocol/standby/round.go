@@ -25,7 +25,8 @@ type Request struct {
 	IP   netip.Addr
 	// IsFullSize asks for a challenge and a proof that each fill a packet.
 	IsFullSize bool
-	// AllowsRelay asks the peer, if nobody answers, to send the challenge on another link of the requester's validator.
+	// AllowsRelay asks the peer, unless another active process answers, to send the challenge on the other links of the
+	// requester's validator.
 	AllowsRelay bool
 }
 
@@ -38,10 +39,15 @@ func (r Request) GetLookupTime(addresses []string) time.Duration {
 	return 0
 }
 
+func isName(address string) bool {
+	_, err := netip.ParseAddrPort(address)
+	return err != nil
+}
+
 // Result counts the peers that tried a probe, and those that reached this process.
 type Result struct{ AskedCount, ReachedCount int }
 
-// Check holds the replies to one request. Only the Detector modifies it.
+// Check holds the replies to one request. Only the Prober modifies it.
 type Check struct {
 	// ReachedBy lists the peers that reached this process, and FailedBy the others that replied.
 	ReachedBy, FailedBy []chain.ValidatorID
@@ -58,145 +64,170 @@ type DirectResult struct {
 	// Nonce is authenticated by a handshake if IsAnswered.
 	Nonce      Nonce
 	IsAnswered bool
-	// IsInconclusive means that the name lookup failed.
-	IsInconclusive bool
 }
 
-// path is the way in which a process answered.
-type path uint8
-
-const (
-	pathPeer path = iota
-	pathDirect
-	pathRelay
-)
-
-type answer struct {
+// process is what one round shows about another process of this validator.
+type process struct {
 	nonce     Nonce
-	path      path
 	isStandby bool
-	// peer has delivered the answer, unless path is pathDirect.
-	peer chain.ValidatorID
+	// isReached means that a peer has reached it at the addresses.
+	isReached bool
+	// status is nil if only a handshake, or peers that drop the status, have found it.
+	status *Status
 }
 
 // round collects the answers to one challenge.
 type round struct {
 	Check
+	request Request
 	// record is nil if the validator has none.
-	record             *addresstable.Entry
-	challenge          uint64
-	deadline           time.Duration
-	lookupTime         time.Duration
-	pendingPeers       []chain.ValidatorID
-	pendingDirectCount int
-	// inconclusiveCount of the replies were inconclusive.
-	inconclusiveCount    int
-	isDirectInconclusive bool
-	answers              []answer
+	record              *addresstable.Entry
+	startedAt, deadline time.Duration
+	pendingPeers        []chain.ValidatorID
+	pendingDirectCount  int
+	others              []*process
 }
 
-// canFinish applies the deadline only to peers. A direct probe has its own timeouts, for the lookup and the dial.
-func (r *round) canFinish(now time.Duration) bool {
-	return r.pendingDirectCount == 0 && (now >= r.deadline || len(r.pendingPeers) == 0)
-}
+func (r *round) isReached() bool { return len(r.ReachedBy) > 0 }
 
-func (r *round) isInconclusive() bool {
-	return r.isDirectInconclusive || 2*r.inconclusiveCount > r.GetResult().AskedCount
-}
-
-func (r *round) removePeer(peer chain.ValidatorID) {
-	r.pendingPeers = slices.DeleteFunc(r.pendingPeers, func(pending chain.ValidatorID) bool { return pending == peer })
-}
-
-func (r *round) countAnswers(nonce Nonce, path path) (count int) {
-	for _, a := range r.answers {
-		if a.nonce == nonce && a.path == path {
-			count++
-		}
+func (r *round) addProcess(nonce Nonce) *process {
+	if index := slices.IndexFunc(r.others, func(p *process) bool { return p.nonce == nonce }); index >= 0 {
+		return r.others[index]
 	}
-	return count
+	added := &process{nonce: nonce}
+	r.others = append(r.others, added)
+	return added
 }
 
-func (r *round) hasOtherProcess(self Nonce) bool {
-	return slices.ContainsFunc(r.answers, func(a answer) bool { return a.nonce != self })
+// listRivals returns the other processes that are not proven to be in standby.
+func (r *round) listRivals() []*process {
+	return slices.DeleteFunc(slices.Clone(r.others), func(p *process) bool { return p.isStandby })
 }
 
-// listDuplicates returns the answers of the processes other than self that are not proven to be in standby.
-func (r *round) listDuplicates(self Nonce) []answer {
-	return slices.DeleteFunc(slices.Clone(r.answers), func(a answer) bool {
-		return a.nonce == self || slices.ContainsFunc(r.answers, func(other answer) bool { return other.nonce == a.nonce && other.isStandby })
-	})
+// canFinish does not wait for silent peers once the status of a working rival is known, unless the round has yet to show whether
+// the addresses lead to that one too.
+func (r *round) canFinish(now time.Duration) bool {
+	isDecisive := func(p *process) bool {
+		return p.status != nil && !p.status.HasFailedDisk && (p.isReached || !r.isReached())
+	}
+	return now >= r.deadline || len(r.pendingPeers)+r.pendingDirectCount == 0 || (r.request.AllowsRelay && slices.ContainsFunc(r.others, isDecisive))
+}
+
+// Prober runs the rounds that show which processes answer for this validator.
+type Prober struct {
+	config *Config
+	// deadline is that of the Detector.
+	deadline *timing.Deadline
+	rounds   []*round
 }
 
 // StartCheck sends request, with a fresh challenge, to peers.
-func (d *Detector) StartCheck(now timing.Instant, request Request, peers []chain.ValidatorID) *Check {
-	return &d.startRound(now, request, peers).Check
+func (p *Prober) StartCheck(now timing.Instant, request Request, peers []chain.ValidatorID) *Check {
+	return &p.startRound(now, request, peers).Check
 }
 
-func (d *Detector) startRound(now timing.Instant, request Request, peers []chain.ValidatorID) *round {
-	request.Challenge = max(1, d.config.Random.Uint64())
+func (p *Prober) startRound(now timing.Instant, request Request, peers []chain.ValidatorID) *round {
+	request.Challenge = max(1, p.config.Random.Uint64())
 	for _, peer := range peers {
-		d.config.Host.SendRequest(peer, request)
+		p.config.Host.SendRequest(peer, request)
 	}
-	started := &round{record: d.config.Host.GetHighestRecord(), challenge: request.Challenge, deadline: now.Monotonic + roundTimeout, pendingPeers: slices.Clone(peers)}
-	if started.record != nil {
-		started.lookupTime = request.GetLookupTime(started.record.Addresses)
-		started.deadline += started.lookupTime
+	r := &round{
+		request: request, record: p.config.Host.GetHighestRecord(), startedAt: now.Monotonic, deadline: now.Monotonic + roundTimeout,
+		pendingPeers: slices.Clone(peers),
 	}
-	d.rounds = append(d.rounds, started)
-	d.Deadline.ArmBy(now.Monotonic)
-	return started
+	if r.record != nil {
+		r.deadline += request.GetLookupTime(r.record.Addresses)
+	}
+	p.rounds = append(p.rounds, r)
+	p.deadline.ArmBy(now.Monotonic)
+	return r
 }
 
-// HandleProof counts a peer's reply. The signature keeps a malicious peer from forcing the node into standby.
-func (d *Detector) HandleProof(peer chain.ValidatorID, proof *Proof) {
-	for _, r := range d.rounds {
-		if r.challenge != proof.Challenge || !slices.Contains(r.pendingPeers, peer) {
-			continue
-		}
-		r.removePeer(peer)
-		d.Deadline.ArmBy(0)
-		received, isValid := d.parseProof(proof)
-		if isValid {
-			received.peer = peer
-			r.answers = append(r.answers, received)
-		} else if proof.IsInconclusive {
-			r.inconclusiveCount++
-		}
-		if isValid && received.nonce == d.config.Nonce && received.path == pathPeer {
-			r.ReachedBy = append(r.ReachedBy, peer)
-		} else {
-			r.FailedBy = append(r.FailedBy, peer)
-		}
+// startDirectProbes finds a process that all asked peers deny. Each address has its own probe, because one that leads back to
+// this process would answer first.
+func (p *Prober) startDirectProbes(r *round) {
+	if r.record == nil {
+		return
+	}
+	r.pendingDirectCount = len(r.record.Addresses)
+	for _, address := range r.record.Addresses {
+		p.config.Host.StartDirectProbe(r.request.Challenge, address)
 	}
 }
 
-func (d *Detector) parseProof(proof *Proof) (received answer, isValid bool) {
-	received = answer{nonce: proof.Nonce, isStandby: !d.verifyProof(activeProofDomain, proof)}
-	if proof.IsRelayed {
-		received.path = pathRelay
+func (p *Prober) findRound(challenge uint64) *round {
+	if index := slices.IndexFunc(p.rounds, func(r *round) bool { return r.request.Challenge == challenge }); index >= 0 {
+		return p.rounds[index]
 	}
-	return received, !received.isStandby || d.verifyProof(standbyProofDomain, proof)
+	return nil
+}
+
+func (p *Prober) finishRounds(now time.Duration) {
+	for _, r := range p.rounds {
+		if r.IsFinished = r.canFinish(now); !r.IsFinished {
+			p.deadline.ArmBy(r.deadline)
+		}
+	}
+	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool { return r.IsFinished })
+}
+
+// HandleProof counts a peer's reply. otherProof, if not nil, is that of a second process. The signatures keep a malicious peer
+// from forcing the node into standby.
+func (p *Prober) HandleProof(peer chain.ValidatorID, proof, otherProof *Proof) {
+	r := p.findRound(proof.Challenge)
+	if r == nil || !p.removePeer(r, peer) {
+		return
+	}
+	if p.addProof(r, proof) && proof.Nonce == p.config.Nonce && !proof.IsRelayed {
+		r.ReachedBy = append(r.ReachedBy, peer)
+	} else {
+		r.FailedBy = append(r.FailedBy, peer)
+	}
+	if otherProof != nil && otherProof.Challenge == proof.Challenge {
+		p.addProof(r, otherProof)
+	}
+}
+
+func (p *Prober) addProof(r *round, proof *Proof) (isValid bool) {
+	rules, self := p.config.Rules, p.config.getSelf()
+	isActive := proof.IsActive(rules, self)
+	if !isActive && !proof.isStandby(rules, self) {
+		return false
+	}
+	if proof.Nonce != p.config.Nonce {
+		other := r.addProcess(proof.Nonce)
+		other.isStandby = other.isStandby || !isActive
+		other.isReached = other.isReached || !proof.IsRelayed
+		if proof.hasValidStatus(rules, self) {
+			other.status = proof.Status
+		}
+	}
+	return true
 }
 
 // HandleDirectResult ends a probe that [Host.StartDirectProbe] started.
-func (d *Detector) HandleDirectResult(challenge uint64, result DirectResult) {
-	if r := d.decidingRound; r != nil && r.challenge == challenge {
+func (p *Prober) HandleDirectResult(challenge uint64, result DirectResult) {
+	if r := p.findRound(challenge); r != nil {
 		r.pendingDirectCount--
-		r.isDirectInconclusive = r.isDirectInconclusive || result.IsInconclusive
-		if result.IsAnswered {
-			r.answers = append(r.answers, answer{nonce: result.Nonce, path: pathDirect})
+		if result.IsAnswered && result.Nonce != p.config.Nonce {
+			r.addProcess(result.Nonce)
 		}
-		d.Deadline.ArmBy(0)
+		p.deadline.ArmBy(0)
 	}
 }
 
 // HandlePeerLost stops waiting for the replies of a peer to which no link is left.
-func (d *Detector) HandlePeerLost(peer chain.ValidatorID) {
-	for _, r := range d.rounds {
-		if slices.Contains(r.pendingPeers, peer) {
-			r.removePeer(peer)
-			d.Deadline.ArmBy(0)
-		}
+func (p *Prober) HandlePeerLost(peer chain.ValidatorID) {
+	for _, r := range p.rounds {
+		p.removePeer(r, peer)
 	}
+}
+
+func (p *Prober) removePeer(r *round, peer chain.ValidatorID) (wasPending bool) {
+	index := slices.Index(r.pendingPeers, peer)
+	if index >= 0 {
+		r.pendingPeers = slices.Delete(r.pendingPeers, index, index+1)
+		p.deadline.ArmBy(0)
+	}
+	return index >= 0
 }

@@ -2,7 +2,6 @@ package gossipservice
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -56,7 +55,6 @@ func (c connection) describeLink() gossip.LinkInfo {
 	remote, _ := netip.ParseAddrPort(info.Address) // a socket's address always parses
 	return gossip.LinkInfo{
 		Peer: info.Peer, Nonce: standby.Nonce(info.Nonce), RemoteIP: remote.Addr().Unmap(), IsOutbound: info.Outbound,
-		WireVersion: info.Version,
 	}
 }
 
@@ -248,17 +246,12 @@ func (m *connectionManager) resolveFamily(addresses []string, isIPv6 bool) (endp
 	return endpoints
 }
 
-// exchangeMessage sends request on a connection of its own. It returns the reply, an empty message if no process of
-// the peer runs at the addresses, or else an inconclusive proof.
+// exchangeMessage sends request on a connection of its own. It returns the reply, or an empty message.
 func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dial, request *gossip.Message, timeout time.Duration) *gossip.Message {
 	ctx, cancel := clock.WithTimeout(ctx, m.service.clock, m.extendTimeout(timeout))
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
-	inconclusive := &gossip.Message{Proof: &standby.Proof{IsInconclusive: true}}
 	dialed, err := m.Dial(ctx, transport.KindGossip, dial.Peer, dial.Addresses)
-	if errors.Is(err, transport.ErrLookupFailed) {
-		return inconclusive
-	}
 	if err != nil {
 		return &gossip.Message{}
 	}
@@ -275,13 +268,13 @@ func (m *connectionManager) exchangeMessage(ctx context.Context, dial gossip.Dia
 			return reply
 		}
 	}
-	return inconclusive
+	return &gossip.Message{}
 }
 
 func (m *connectionManager) StartSelfProbe(probe gossip.SelfProbe) {
 	m.startTask(func() {
 		nonce, err := m.probeAddress(probe.Peer, probe.Addresses[0])
-		result := standby.DirectResult{Nonce: standby.Nonce(nonce), IsAnswered: err == nil, IsInconclusive: errors.Is(err, transport.ErrLookupFailed)}
+		result := standby.DirectResult{Nonce: standby.Nonce(nonce), IsAnswered: err == nil}
 		m.service.Apply(func(machine *gossip.Machine) { machine.HandleSelfProbeResult(probe, result) })
 	})
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip/gossiptest"
-	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/clock/clocktest"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
@@ -61,9 +60,6 @@ func startNodeOnTransport(t *testing.T, transportConfig transport.Config, valida
 		Transport: nodeTransport, Store: openStore(t, directory, validator), Hooks: Hooks{Certificates: node.certificates},
 		Clock: clocktest.New(), listInterfaceIPs: func() []addressvote.InterfaceIP { return nil },
 	}
-	if transportConfig.ListenAddress == transporttest.DeriveAddress(validator) {
-		config.Origin = standby.OriginFirst // the key was generated on the validator's own host
-	}
 	for _, option := range options {
 		option(&config)
 	}
@@ -83,6 +79,8 @@ func startNodeOnTransport(t *testing.T, transportConfig transport.Config, valida
 	t.Cleanup(node.stop)
 	return node
 }
+
+func confirmTakeover(config *Config) { config.IsTakeoverConfirmed = true }
 
 func startNetwork(t *testing.T, nodeCount int) (*transporttest.Network, []*testNode) {
 	network := &transporttest.Network{Latency: 20 * time.Millisecond}

@@ -119,7 +119,7 @@ func TestStandbyEndsWhileOneValidatorRequestsProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, nodes := startNetwork(t, 8)
 		network.SetFilter(func(_, target netip.Addr) bool { return target == transporttest.DeriveIP(200) })
-		replacement := startNode(t, network, 7, 100, t.TempDir())
+		replacement := startNode(t, network, 7, 100, t.TempDir(), confirmTakeover)
 		waitUntil(t, "the old instance is in standby", nodes[7].Standby)
 		record := gossiptest.Rules.Sign(transporttest.DeriveKey(flooderIndex), 1, []string{transporttest.DeriveAddress(200)})
 		requests := slices.Repeat([]*gossip.Message{{ProbeRequest: standby.Request{Challenge: 1}}}, 8)

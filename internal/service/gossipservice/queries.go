@@ -1,9 +1,13 @@
 package gossipservice
 
 import (
+	"time"
+
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 )
 
 // SetValidators replaces the validators whose links and records are accepted: the registry and the members of the
@@ -23,6 +27,15 @@ func (r *Runtime) NotifyEpochChange() {
 
 // Standby reports whether this process must sign nothing, because another one with its identity key is active.
 func (r *Runtime) Standby() bool { return r.isStandby.Load() }
+
+// GetTenure returns what this data directory was to its validator at announcedAt. A result that permits a vote is durable.
+// It does not block.
+func (r *Runtime) GetTenure(announcedAt time.Time) standby.Tenure {
+	return r.tenure.Load().GetTenure(announcedAt)
+}
+
+// ConfirmTakeover takes over at once. This data directory then votes only in later ceremonies.
+func (r *Runtime) ConfirmTakeover() { r.Apply((*gossip.Machine).ConfirmTakeover) }
 
 // Record returns the durable record of id.
 func (r *Runtime) Record(id chain.ValidatorID) (addresstable.Record, bool) {

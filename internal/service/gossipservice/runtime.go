@@ -69,8 +69,6 @@ type Hooks struct {
 	OnRecord func(*addresstable.Entry)
 	// OnStandby reports, in order, each change of [Runtime.Standby] from its initial value.
 	OnStandby func(bool)
-	// OnVotingRight follows a change of [Runtime.GetVotingRight].
-	OnVotingRight func()
 	// OnTenure follows each change of a result of [Runtime.GetTenure].
 	OnTenure func()
 	// IsBusy reports whether the node is verifying dealings. It then trades delay for fewer packets and commits.
@@ -106,14 +104,14 @@ type Runtime struct {
 
 	pendingRegistry atomic.Pointer[addresstable.Registry]
 	isStandby       atomic.Bool
-	votingRight     atomic.Pointer[standby.VotingRight]
+	tenure          atomic.Pointer[standby.TenureView]
 	isRunning       atomic.Bool
 
 	refreshTimer clock.Timer
-	// refreshMutex orders the runs of refreshState, and guards wasStandby and reportedRight.
-	refreshMutex  sync.Mutex
-	wasStandby    bool
-	reportedRight *standby.VotingRight
+	// refreshMutex orders the runs of refreshState, and guards wasStandby and reportedTenure.
+	refreshMutex   sync.Mutex
+	wasStandby     bool
+	reportedTenure *standby.TenureView
 
 	// mutex guards the fields below. Each connection's reader calls the machine itself, so that a forwarded record
 	// costs one wakeup.
@@ -124,7 +122,7 @@ type Runtime struct {
 	links      map[gossip.LinkID]openLink
 	lastLinkID gossip.LinkID
 	relayed    relayAccount
-	// changed is closed and replaced after each commit and each change of standby.
+	// changed is closed and replaced after each commit and when the machine ceases to be undecided.
 	changed      chan struct{}
 	reachability *reachabilityCheck
 }
@@ -154,7 +152,7 @@ func (r *Runtime) Start() {
 	r.NotifyEpochChange()
 }
 
-// Stop ends the timers. No call of Hooks.OnStandby, Hooks.OnVotingRight or Certificates.GetOutcomes follows it.
+// Stop ends the timers. No call of Hooks.OnStandby, Hooks.OnTenure or Certificates.GetOutcomes follows it.
 func (r *Runtime) Stop() {
 	r.refreshMutex.Lock()
 	defer r.refreshMutex.Unlock()
@@ -187,12 +185,16 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 	now := r.clock.Now()
 	r.machine.BeginStep(now)
 	r.machine.SetLag(r.network.GetLag())
+	wasUndecided := r.machine.IsUndecided()
 	event(r.machine)
 	output := r.machine.FinishStep()
+	if wasUndecided && !r.machine.IsUndecided() {
+		r.signalChange()
+	}
 	r.startNetworkEffects(&output)
 	if output.Commit != nil {
 		records := r.log.EncodeCommit(output.Commit, r.machine.GetDurable())
-		r.queue.Submit(append(records, encodeRight(output.Commit.Right)...), true, r.handleCommitted)
+		r.queue.Submit(append(records, encodeHistory(output.Commit.History)...), true, r.handleCommitted)
 	}
 	if check := r.reachability; check != nil && output.Reachability != nil {
 		check.result = *output.Reachability
@@ -201,12 +203,11 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 	}
 	if isStandby := r.machine.IsStandby(); isStandby != r.isStandby.Load() {
 		r.isStandby.Store(isStandby)
-		r.signalChange()
 		r.NotifyEpochChange()
 	}
-	if right, previous := r.machine.GetVotingRight(), r.votingRight.Load(); previous == nil || right != *previous {
-		changed := right // only this copy is allocated
-		r.votingRight.Store(&changed)
+	if view, previous := r.machine.GetTenureView(), r.tenure.Load(); previous == nil || view != *previous {
+		changed := view // only this copy is allocated
+		r.tenure.Store(&changed)
 		r.NotifyEpochChange()
 	}
 	if r.isRunning.Load() {
@@ -275,13 +276,9 @@ func (r *Runtime) refreshState() {
 		r.wasStandby = isStandby
 		r.reportStandby(isStandby)
 	}
-	if right := r.votingRight.Load(); right != r.reportedRight {
-		r.reportedRight = right
-		for _, hook := range []func(){r.hooks.OnVotingRight, r.hooks.OnTenure} {
-			if hook != nil {
-				hook()
-			}
-		}
+	if view := r.tenure.Load(); view != r.reportedTenure && r.hooks.OnTenure != nil {
+		r.reportedTenure = view
+		r.hooks.OnTenure()
 	}
 	var outcomes map[uint64]chain.Outcome
 	if r.hooks.Certificates != nil {
@@ -307,9 +304,9 @@ func (r *Runtime) reportStandby(isStandby bool) {
 		r.hooks.OnStandby(isStandby) // first, because the log may be on a stalled disk
 	}
 	if isStandby {
-		r.logger.Warn("entered standby: another process with this identity key is active")
+		r.logger.Info("entered standby: another process with this identity key may be active")
 	} else {
-		r.logger.Info("left standby: no other active process with this identity key answers")
+		r.logger.Info("left standby: no other process with this identity key serves the validator")
 	}
 }
 
@@ -347,7 +344,7 @@ func (r *Runtime) filterRequests(peer chain.ValidatorID, message *gossip.Message
 	}
 	filtered := &gossip.Message{
 		Status: message.Status, Pushed: message.Pushed, Fetched: message.Fetched, Certificate: message.Certificate,
-		Pong: message.Pong, IsClosing: message.IsClosing, Proof: message.Proof, ObservedIP: message.ObservedIP,
+		Pong: message.Pong, IsClosing: message.IsClosing, Proof: message.Proof, OtherProof: message.OtherProof, ObservedIP: message.ObservedIP,
 	}
 	if message.IsClosing {
 		filtered.Challenge = message.Challenge // a probe's connection closes after this one reply

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -27,7 +26,7 @@ import (
 // ErrStopped is returned by calls that were waiting when Run returned.
 var ErrStopped = errors.New("gossip service has stopped")
 
-// Config configures a Service. Clock and Logger are optional.
+// Config configures a Service. Clock, Logger and GetActivity are optional.
 type Config struct {
 	Hooks
 	Key                   ed25519.PrivateKey
@@ -41,7 +40,8 @@ type Config struct {
 	Store                 *store.Store
 	Clock                 clock.Clock
 	Logger                *slog.Logger
-	Origin                standby.Origin
+	// GetActivity describes this process to another one with its key. It must not block.
+	GetActivity func() standby.Activity
 	// IsTakeoverConfirmed makes NewService call [Runtime.ConfirmTakeover], and sync the result.
 	IsTakeoverConfirmed bool
 	// verify replaces the check of a record in tests.
@@ -73,6 +73,9 @@ func NewService(config Config) (*Service, error) {
 	if config.Clock == nil {
 		config.Clock = clock.NewSystem()
 	}
+	if config.GetActivity == nil {
+		config.GetActivity = func() standby.Activity { return standby.Activity{} }
+	}
 	rules := addresstable.Rules{ChainID: config.ChainID, AllowPrivateAddresses: config.AllowPrivateAddresses}
 	if config.verify == nil {
 		config.verify = rules.Verify
@@ -85,9 +88,9 @@ func NewService(config Config) (*Service, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load address records: %w", err)
 	}
-	storedRight, err := LoadRight(config.Store)
+	history, isHistoryStored, err := LoadHistory(config.Store, config.Clock.Now().Wall, len(stored) > 0)
 	if err != nil {
-		return nil, fmt.Errorf("load the voting right: %w", err)
+		return nil, fmt.Errorf("load the history of the data directory: %w", err)
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
@@ -99,8 +102,7 @@ func NewService(config Config) (*Service, error) {
 			Key: config.Key, Nonce: standby.Nonce(config.Transport.Nonce()), Rules: rules, Seeds: config.Seeds, Advertise: config.Advertise,
 			ListInterfaceIPs: config.listInterfaceIPs, Registry: addresstable.NewRegistry(config.Validators), Stored: stored, StoredOwn: storedOwn,
 			Random: rand.New(rand.NewChaCha8(seed)), Verify: config.verify, ListFormerMembers: config.ListFormerMembers,
-			StoredRight: storedRight, Origin: config.Origin, ListenAddress: netip.MustParseAddrPort(config.Transport.Address()),
-			ListClockOffsets: config.Transport.ListMaxClockOffsets,
+			History: history, IsHistoryUnsynced: !isHistoryStored, GetActivity: config.GetActivity,
 		},
 	})
 	if err != nil {
@@ -115,7 +117,7 @@ func NewService(config Config) (*Service, error) {
 		}
 	}
 	if s.Standby() {
-		config.Logger.Warn("started in standby: the data directory holds a higher address record of this identity than it signed, or lacks the voting right")
+		config.Logger.Warn("started in standby: another data directory of this validator was active after this one")
 	}
 	config.Transport.Handle(transport.KindGossip, s.connections.acceptConnection)
 	return s, nil

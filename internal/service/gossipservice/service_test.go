@@ -43,8 +43,7 @@ func TestRestartKeepsRecordsAndNeedsNoSeed(t *testing.T) {
 			config.OnAddressChange = func(*addresstable.Entry) { receivedCount.Add(1) }
 			config.OnRecord = func(*addresstable.Entry) { visibleCount.Add(1) }
 		})
-		// The own record is durable before the start, and enters the table after the lookup.
-		waitUntil(t, "both callbacks report the 3 other records", func() bool { return receivedCount.Load() == 4 && visibleCount.Load() == 3 })
+		waitUntil(t, "both callbacks report all 4 records", func() bool { return receivedCount.Load() == 4 && visibleCount.Load() == 4 })
 		first.stop()
 		nodes[0].stop()
 		second := startNode(t, network, 3, 3, directory)
@@ -68,7 +67,7 @@ func TestLowerInstanceStandsByUntilTheOtherStops(t *testing.T) {
 				var isStandby atomic.Bool
 				old := startNode(t, network, 3, 3, t.TempDir(), func(config *Config) { config.OnStandby = isStandby.Store })
 				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
-				replacement := startNode(t, network, 3, 100, t.TempDir())
+				replacement := startNode(t, network, 3, 100, t.TempDir(), confirmTakeover)
 				waitUntil(t, "the old instance is in standby", isStandby.Load)
 				if _, err := old.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, standby.ErrStandby) || replacement.Standby() {
 					t.Fatalf("Publish in standby returned %v; standby of the replacement: %t", err, replacement.Standby())
@@ -78,6 +77,24 @@ func TestLowerInstanceStandsByUntilTheOtherStops(t *testing.T) {
 				waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
 				waitUntil(t, "the old instance has left standby", func() bool { return !isStandby.Load() })
 			})
+		})
+	}
+}
+
+func TestPublishOfNewDirectoryWaitsForProbes(t *testing.T) {
+	for isFirstRunning, expected := range map[bool]error{true: standby.ErrStandby, false: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			network, nodes := startNetwork(t, 4)
+			if !isFirstRunning {
+				nodes[3].stop()
+			}
+			isStandby := make(chan bool, 2)
+			second := startNode(t, network, 3, 100, t.TempDir(), func(config *Config) { config.OnStandby = func(value bool) { isStandby <- value } })
+			<-isStandby
+			startedAt := time.Now()
+			if _, err := second.Publish(t.Context(), []string{"a.example:1"}); !errors.Is(err, expected) || time.Since(startedAt) > 30*time.Second {
+				t.Errorf("Publish returned %v after %v, expected %v", err, time.Since(startedAt), expected)
+			}
 		})
 	}
 }

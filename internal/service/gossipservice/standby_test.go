@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/transport/transporttest"
 )
@@ -17,8 +18,6 @@ import (
 const validatorName = "validator.example"
 
 func advertiseName(config *Config) { config.Advertise.Addresses = []string{validatorName + ":7400"} }
-
-var waitMinutesUntil = require.Poller{Interval: time.Second, Timeout: 5 * time.Minute}.WaitUntil
 
 func TestNameServerFailureEndsNoStandby(t *testing.T) {
 	require.E2E(t)
@@ -40,7 +39,7 @@ func TestNameServerFailureEndsNoStandby(t *testing.T) {
 				var changeCount atomic.Int32
 				old := startNode(t, network, 4, 4, t.TempDir(), func(config *Config) { config.OnStandby = func(bool) { changeCount.Add(1) } })
 				waitForAddress(t, nodes, 4, transporttest.DeriveAddress(4))
-				replacement := startNode(t, network, 4, 100, t.TempDir(), advertiseName)
+				replacement := startNode(t, network, 4, 100, t.TempDir(), advertiseName, confirmTakeover)
 				waitUntil(t, "the old instance is in standby", old.Standby)
 
 				network.SetLookupDelay(fault.lookupDelay)
@@ -49,7 +48,7 @@ func TestNameServerFailureEndsNoStandby(t *testing.T) {
 					t.Fatalf("the old instance changed standby %d times, expected 1; standby of the replacement: %t", count, replacement.Standby())
 				}
 				replacement.stop()
-				waitMinutesUntil(t, "the old instance has left standby", func() bool { return !old.Standby() })
+				waitUntil(t, "the old instance has left standby", func() bool { return !old.Standby() })
 			})
 		})
 	}
@@ -59,7 +58,9 @@ func TestNameServerFailureEndsNoStandby(t *testing.T) {
 func startOnCopiedDisks(t *testing.T, network *transporttest.Network, copyDirectory string) (original, duplicate *testNode) {
 	network.SetName(validatorName, transporttest.DeriveIP(4))
 	directory := t.TempDir()
-	startNode(t, network, 4, 4, directory, advertiseName).stop()
+	first := startNode(t, network, 4, 4, directory, advertiseName)
+	waitUntil(t, "the lookup has ended", func() bool { return first.GetTenure(time.Now()) == standby.TenureActive })
+	first.stop()
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
 	return startNode(t, network, 4, 4, directory, advertiseName), startNode(t, network, 4, 100, copyDirectory, advertiseName)
 }
@@ -70,8 +71,8 @@ func TestCopiedDiskIsFoundDespiteSlowLookups(t *testing.T) {
 		network.SetLookupDelay(10 * time.Second)
 		original, duplicate := startOnCopiedDisks(t, network, t.TempDir())
 		<-time.After(5 * time.Minute)
-		if original.Standby() || !duplicate.Standby() {
-			t.Errorf("standby is %t in the original and %t in the duplicate, expected false and true", original.Standby(), duplicate.Standby())
+		if original.Standby() == duplicate.Standby() {
+			t.Errorf("standby is %t in the original and in the duplicate, expected one active process", original.Standby())
 		}
 	})
 }
@@ -112,7 +113,7 @@ func TestStandbyIsReportedWhileLogIsBlocked(t *testing.T) {
 			}
 		})
 		waitForAddress(t, nodes, 3, transporttest.DeriveAddress(3))
-		startNode(t, network, 3, 100, t.TempDir())
+		startNode(t, network, 3, 100, t.TempDir(), confirmTakeover)
 		waitUntil(t, "OnStandby is called", func() bool { return len(changes) == 1 })
 	})
 }

@@ -14,8 +14,6 @@ type Link struct {
 	Peer chain.ValidatorID
 	// IsOutbound is true if this node chose the peer. IsTree is true if the link is in the push tree now.
 	IsOutbound, IsTree bool
-	// WireVersion is transport.Version2 or transport.Version3.
-	WireVersion int
 }
 
 // TopicHandler receives the events of one topic. The calls for one link are ordered, those for different links are
@@ -53,5 +51,5 @@ func (s *Service) findTopicLink(info gossip.LinkInfo) (Link, bool) {
 }
 
 func (s *Service) describeLink(info gossip.LinkInfo) Link {
-	return Link{ID: info.ID, Peer: info.Peer, IsOutbound: info.IsOutbound, IsTree: s.machine.IsTreeLink(info.ID), WireVersion: info.WireVersion}
+	return Link{ID: info.ID, Peer: info.Peer, IsOutbound: info.IsOutbound, IsTree: s.machine.IsTreeLink(info.ID)}
 }

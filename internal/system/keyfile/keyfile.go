@@ -32,7 +32,7 @@ type fileContent struct {
 	Seed    string `json:"seed"`
 }
 
-// Generate writes a new random key to path, and beside it the marker of [ClaimFirstUse]. If path exists, the error wraps fs.ErrExist.
+// Generate writes a new random key to path. If path exists, the error wraps fs.ErrExist.
 func Generate(path string) (*Key, error) {
 	var seed [32]byte
 	rand.Read(seed[:])
@@ -49,7 +49,6 @@ func Generate(path string) (*Key, error) {
 	if err != nil {
 		return nil, fmt.Errorf("write key file: %w", err)
 	}
-	markUnused(path, key)
 	return key, nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 )
 
 // falseIP is what all lying validators report.
@@ -89,7 +88,7 @@ func TestStandbyProcessDoesNotFollowItsIP(t *testing.T) {
 	startWarmNetwork(w)
 	spare := w.AddHost(old.Validator)
 	advertiseAutomatically(spare)
-	spare.Start()
+	startConfirmed(spare)
 	waitUntil(t, w, w.CheckActiveInstances)
 	moveToUnusedIP(old)
 	requireOnlyActive(t, w, spare, old)
@@ -130,11 +129,10 @@ func TestAddressIsReplacedWhileOldConnectionsSurvive(t *testing.T) {
 		peerCount     int
 		timeLimit     time.Duration
 	}{
-		"member":                          {true, nil, 0, time.Minute},
-		"non-member":                      {false, nil, 0, 10 * time.Minute},
-		"member, a third lies":            {true, makeLiar, 5, time.Minute},
-		"member, a third is silent":       {true, func(h *Host) { h.Tamper = dropPayload }, 5, time.Minute},
-		"member, peers of wire version 2": {true, func(h *Host) { h.WireVersion = transport.Version2 }, 15, time.Minute},
+		"member":                    {true, nil, 0, time.Minute},
+		"non-member":                {false, nil, 0, 10 * time.Minute},
+		"member, a third lies":      {true, makeLiar, 5, time.Minute},
+		"member, a third is silent": {true, func(h *Host) { h.Tamper = dropPayload }, 5, time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newCheckedWorld(t, 16)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,7 +23,8 @@ type checker struct {
 	process          *process
 	synced, verified map[addresstable.Stamp]bool
 	receivedVersions map[chain.ValidatorID]uint64
-	wasStandby       bool
+	// role is the last one that the checker has seen.
+	role role
 }
 
 func newChecker(p *process, stored []*addresstable.Entry) *checker {
@@ -51,7 +53,7 @@ func (c *checker) checkVerification(entry *addresstable.Entry) error {
 // recordSyncedValues decodes what the runtime has written, so that it does not trust the runtime's reports.
 func (c *checker) recordSyncedValues(records []store.Record) error {
 	for _, record := range records {
-		if record.Bucket == gossipservice.RightBucket || record.Bucket == gossipservice.RightTimeBucket || record.Bucket == gossipservice.CandidateBucket {
+		if record.Bucket == gossipservice.HistoryBucket {
 			continue
 		}
 		var segment wire.GossipSegment
@@ -69,7 +71,7 @@ func (c *checker) checkState() error {
 	if count := len(c.process.endpoints); count > gossip.MaxLinkCount {
 		return fmt.Errorf("bounded links: %d links are open, limit %d", count, gossip.MaxLinkCount)
 	}
-	return errors.Join(c.checkVisibleRecords(), c.checkStandby())
+	return errors.Join(c.checkVisibleRecords(), c.checkRole())
 }
 
 func (c *checker) checkVisibleRecords() error {
@@ -110,36 +112,73 @@ func (c *checker) checkSentMessage(message *gossip.Message) error {
 	return nil
 }
 
-func (c *checker) checkStandby() error {
-	host, isStandby := c.process.host, c.process.Standby()
-	if isStandby == c.wasStandby {
+// role is what a process shows of its standby and its tenure.
+type role uint8
+
+const (
+	// roleUndecided is outside standby, and would not vote in a later ceremony.
+	roleUndecided role = iota
+	roleVoter
+	roleStandby
+)
+
+// farFuture is after the time of every clock in a simulation.
+var farFuture = time.Date(3000, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func (p *process) getRole() role {
+	switch {
+	case p.Standby():
+		return roleStandby
+	case p.GetTenure(farFuture) == standby.TenureActive:
+		return roleVoter
+	}
+	return roleUndecided
+}
+
+func (c *checker) checkRole() error {
+	p, previous := c.process, c.role
+	host, w := p.host, p.host.world
+	if c.role = p.getRole(); c.role != roleStandby {
+		host.lastActiveAt = w.Now()
+	}
+	if c.role == previous {
 		return nil
 	}
-	if c.wasStandby = isStandby; !isStandby {
-		host.world.Counters["standby left"]++
-		return nil
+	if previous == roleStandby {
+		w.Counters["standby left"]++
 	}
-	host.world.Counters["standby entered"]++
-	if !slices.ContainsFunc(host.world.Hosts, func(other *Host) bool {
-		return other != host && other.Validator == host.Validator && (other.IsRunning() || other.stoppedAt.After(c.process.startedAt))
-	}) {
-		return errors.New("proven standby: entered standby although no other instance ran during this process")
+	switch c.role {
+	case roleVoter:
+		p.isNewDirectory = false
+		history, _, err := gossipservice.LoadHistory(diskScanner(host.Disk.Snapshot()), w.Now(), false)
+		if err != nil || history.GetTenure(farFuture) != standby.TenureActive {
+			return errors.Join(err, errors.New("durable tenure: may vote, but the disk does not say so"))
+		}
+	case roleStandby:
+		if p.isNewDirectory {
+			p.isNewDirectory = false
+			return nil // it waits for the probes of its predecessor
+		}
+		w.Counters["standby entered"]++
+		if !slices.ContainsFunc(w.Hosts, func(other *Host) bool {
+			return other != host && other.Validator == host.Validator && other.wasActiveSince(p.startedAt)
+		}) {
+			return errors.New("undisturbed: entered standby although no other instance was active during this process")
+		}
+	case roleUndecided:
 	}
 	return nil
 }
 
-// checkInitialStandby requires standby exactly if the disk holds a higher record of the validator than it signed. The exception
-// is a directory that took over from that record and has yet to prove an address, unless its last process was in standby.
-// A directory without an own record must also stand by if its stored right shows that it has yielded.
-func (c *checker) checkInitialStandby(stored []*addresstable.Entry, own *addresstable.Entry, right *standby.StoredRight) error {
-	host := c.process.host
-	isSearching := own == nil && host.Advertise.AutoPort != 0 && right != nil && !host.hasStoppedInStandby
-	expected := slices.ContainsFunc(stored, func(entry *addresstable.Entry) bool {
-		return entry.Validator == host.ID() && entry.Supersedes(own) && (!isSearching || entry.Version > right.ReplacedVersion)
-	})
-	expected = expected || (own == nil && right != nil && right.State == standby.RightMissing && right.Since.IsZero())
-	if c.wasStandby = c.process.Standby(); c.wasStandby != expected {
-		return fmt.Errorf("initial standby: standby is %t at the start, expected %t", c.wasStandby, expected)
+func (h *Host) wasActiveSince(start time.Time) bool {
+	return (h.IsRunning() && !h.IsStandby()) || !h.lastActiveAt.Before(start)
+}
+
+// checkInitialRole requires that a restart changes neither standby nor the tenure.
+func (c *checker) checkInitialRole() error {
+	c.role = c.process.getRole()
+	if expected := c.process.host.stoppedRole; expected != roleUndecided && c.role != expected {
+		return fmt.Errorf("durable role: the role is %d at the start, expected %d", c.role, expected)
 	}
 	return nil
 }

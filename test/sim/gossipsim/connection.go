@@ -45,7 +45,6 @@ func connectProcesses(dialer, listener *process) (outbound, inbound *endpoint) {
 	describePeer := func(peer *process) gossip.LinkInfo {
 		return gossip.LinkInfo{
 			Peer: peer.host.ID(), Nonce: peer.nonce, RemoteIP: peer.host.ip, IsOutbound: peer == listener,
-			WireVersion: min(dialer.host.WireVersion, listener.host.WireVersion),
 		}
 	}
 	outbound, inbound = &endpoint{process: dialer, info: describePeer(listener)}, &endpoint{process: listener, info: describePeer(dialer)}

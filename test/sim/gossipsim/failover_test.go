@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 const sharedName = "validator.example:7400"
@@ -33,8 +35,40 @@ func requireStableStandby(t *testing.T, w *World) {
 
 func startFailoverNetwork(t *testing.T) (w *World, old *Host) {
 	w = newCheckedWorld(t, 16)
-	startWarmNetwork(w)
+	w.StartHosts(time.Second)
+	w.RunFor(time.Minute)
 	return w, w.Hosts[9]
+}
+
+func startHostsAtInterval(w *World, interval time.Duration, hosts []*Host) {
+	for _, host := range hosts {
+		host.Start()
+		w.RunFor(interval)
+	}
+}
+
+// replaceHost cuts the power of old, and returns a machine with an empty disk that has run for a minute.
+func replaceHost(old *Host) *Host {
+	spare := moveHost(old, nil, 0)
+	old.world.RunFor(time.Minute)
+	return spare
+}
+
+func startConfirmed(host *Host) {
+	host.Start()
+	host.callProcess((*process).ConfirmTakeover)
+}
+
+func restartWithSkew(host *Host, skew time.Duration) {
+	host.Stop(false)
+	host.ClockSkew = skew
+	host.Start()
+}
+
+// isolateHosts separates hosts from all others.
+func isolateHosts(w *World, hosts ...*Host) {
+	others := slices.DeleteFunc(slices.Clone(w.Hosts), func(host *Host) bool { return slices.Contains(hosts, host) })
+	w.Network.Partition(listIndexes(hosts), listIndexes(others))
 }
 
 // Each order starts a spare with an empty disk, and returns it and the old machine.
@@ -46,7 +80,10 @@ func TestSpareWinsEveryFailoverOrder(t *testing.T) {
 		return spare
 	}
 	for name, failOver := range map[string]func(w *World, old *Host) (spare, returned *Host){
-		"old machine keeps running": func(_ *World, old *Host) (*Host, *Host) { return startSpare(old), old },
+		"old machine boots with an empty disk": func(_ *World, old *Host) (*Host, *Host) {
+			spare := replaceHost(old)
+			return spare, moveHost(old, nil, 0)
+		},
 		"old machine is paused": func(_ *World, old *Host) (*Host, *Host) {
 			old.Pause(time.Minute)
 			return startSpare(old), old
@@ -68,13 +105,15 @@ func TestSpareWinsEveryFailoverOrder(t *testing.T) {
 			return startSpare(old), moveHost(old, old.Disk.Snapshot(), 5*time.Hour)
 		},
 		"standby process restarts": func(_ *World, old *Host) (*Host, *Host) {
-			spare := startSpare(old)
+			spare := replaceHost(old)
+			startHostsAtInterval(old.world, time.Minute, []*Host{old})
 			old.Stop(true)
 			old.Start() // the checker requires standby from the first step
 			return spare, old
 		},
 		"spare restarts": func(w *World, old *Host) (*Host, *Host) {
-			spare := startSpare(old)
+			spare := replaceHost(old)
+			startHostsAtInterval(w, time.Minute, []*Host{old})
 			spare.Stop(false)
 			w.RunFor(2 * time.Second)
 			spare.Start()
@@ -85,7 +124,7 @@ func TestSpareWinsEveryFailoverOrder(t *testing.T) {
 			w, old := startFailoverNetwork(t)
 			spare, returned := failOver(w, old)
 			requireOnlyActive(t, w, spare, returned)
-			requireAtMost(t, "count of takeovers", w.Counters["standby left"], 0)
+			requireAtMost(t, "count of takeovers", w.Counters["standby left"], 1)
 			waitUntil(t, w, w.CheckActiveInstances)
 		})
 	}
@@ -121,13 +160,13 @@ func TestProcessThatAnswersAtSharedNameIsActive(t *testing.T) {
 	}
 }
 
-func TestLowerNonceYieldsIfBothOrNeitherAnswer(t *testing.T) {
+func TestOneProcessYieldsIfBothOrNeitherAnswer(t *testing.T) {
 	for _, isFirewalled := range []bool{false, true} {
 		t.Run(fmt.Sprintf("firewalled %t", isFirewalled), func(t *testing.T) {
 			w := startCheckedNetwork(t)
 			old := w.Hosts[9]
 			old.IsFirewalled = isFirewalled
-			spare := startUnderOneName(w, old, false)
+			spare := startUnderOneName(w, old, true)
 			spare.IsFirewalled, w.Names[sharedName] = isFirewalled, []*Host{old, spare}
 			spare.Start()
 			w.RunFor(5 * time.Minute)
@@ -139,42 +178,51 @@ func TestLowerNonceYieldsIfBothOrNeitherAnswer(t *testing.T) {
 	}
 }
 
-func TestSpareReplacesNodeWithoutInboundPorts(t *testing.T) {
-	for name, c := range map[string]struct {
-		isSpareFirewalled, isOldAutomatic, isSpareAutomatic bool
-		timeLimit                                           time.Duration
-	}{
-		"spare can be dialed":    {false, false, false, 3 * time.Second},
-		"neither can be dialed":  {true, false, false, 30 * time.Second},
-		"spare has no record":    {true, false, true, 30 * time.Second},
-		"neither has a record":   {true, true, true, 30 * time.Second},
-		"old node has no record": {false, true, false, 3 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newCheckedWorld(t, scenarioSize)
-			old := w.Hosts[9]
-			old.IsFirewalled = true
-			if c.isOldAutomatic {
-				advertiseAutomatically(old)
-			}
-			w.StartHosts(time.Second)
-			w.RunFor(time.Minute + w.DrawDuration(0, time.Minute))
-			spare := w.AddHost(old.Validator)
-			spare.IsFirewalled = c.isSpareFirewalled
-			if c.isSpareAutomatic {
-				advertiseAutomatically(spare)
-			}
+func TestVoterStaysWhileSharedNameLeadsToSpare(t *testing.T) {
+	w, old := startFailoverNetwork(t)
+	spare := startUnderOneName(w, old, false)
+	old.Activity.IsVoting, w.Names[sharedName] = true, []*Host{spare}
+	spare.Start()
+	w.RunFor(time.Minute)
+	requireOnlyActive(t, w, old, spare)
+	old.Activity.IsVoting = false
+	requireOnlyActive(t, w, spare, old)
+}
+
+func TestLaggingProcessAtSharedNameStaysInStandby(t *testing.T) {
+	w, old := startFailoverNetwork(t)
+	spare := startUnderOneName(w, old, false)
+	spare.Activity.AnnouncedEpoch = 1
+	spare.Start()
+	w.RunFor(maxTakeoverTime)
+	requireOnlyActive(t, w, spare, old)
+}
+
+// The validator has no record, so the second directory takes itself for the first too.
+func TestProcessesWithoutRecordMeet(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			w := NewWorld(Config{Seed: seed, ValidatorCount: 6, SeedCount: 2, IsChecked: true, MaxCommitTime: 20 * time.Millisecond})
+			old, spare := w.Hosts[5], w.AddHost(5)
+			old.IsFirewalled, spare.IsFirewalled, old.Activity.IsVoting = true, true, true
+			advertiseAutomatically(old, spare)
+			startHostsAtInterval(w, time.Minute, w.Hosts[:6])
 			spare.Start()
-			startedAt := w.Now()
-			if !w.RunUntil(startedAt.Add(c.timeLimit), old.IsStandby) {
-				t.Errorf("the old process is active %v after the start of the spare", c.timeLimit)
+			requireStandbyWithin(t, spare, true, maxTakeoverTime)
+			for range 3 {
+				restartWithSkew(spare, 0)
+				w.RunFor(G7Timeout)
+				isolateHosts(w, old)
+				requireStandbyWithin(t, spare, false, maxTakeoverTime)
+				w.RunFor(time.Duration(seed%2) * time.Minute)
+				w.Network.Heal()
+				if w.RunUntil(w.Now().Add(3*G7Timeout), old.IsStandby) {
+					t.Fatal("the voter entered standby after the partition")
+				}
+				requireStandbyWithin(t, spare, true, 0)
 			}
-			t.Logf("both were active for %v", w.Now().Sub(startedAt))
-			requireOnlyActive(t, w, spare, old)
-			spare.Stop(true)
-			if !w.RunUntil(w.Now().Add(G7Timeout), func() bool { return !old.IsStandby() }) {
-				t.Errorf("the old process is in standby %v after the spare has stopped", G7Timeout)
-			}
+			require.NoError(t, w.Err())
 		})
 	}
 }

@@ -29,16 +29,14 @@ type Host struct {
 	// Advertise and ClockSkew apply from the next start.
 	Advertise gossip.Advertisement
 	ClockSkew time.Duration
-	// Origin applies to the next start only.
-	Origin standby.Origin
+	// Activity is what the process tells another one with its key.
+	Activity standby.Activity
 	// Outcomes stands in for the durable store of announcements and certificates.
 	Outcomes map[uint64]chain.Outcome
 	// IsMember makes the host a member of a committee.
 	IsMember bool
 	// HasSchedule makes the host derive any epoch whose success certificate it receives.
 	HasSchedule bool
-	// WireVersion is the highest version that the host negotiates.
-	WireVersion int
 	// RedirectProbe, if not nil, modifies each probe that the host runs for a peer.
 	RedirectProbe func(*gossip.Probe)
 	// IsFirewalled makes the host drop all inbound dials.
@@ -54,9 +52,9 @@ type Host struct {
 	registry       addresstable.Registry
 	process        *process
 	publishCount   int
-	stoppedAt      time.Time
-	// hasStoppedInStandby means that the last process on this disk was in standby, and had synced all its writes.
-	hasStoppedInStandby bool
+	lastActiveAt   time.Time
+	// stoppedRole is that of the last process on this disk, if it had synced all its writes.
+	stoppedRole role
 	// shownVersions holds, per validator, the highest version that a process on this disk has shown.
 	shownVersions map[chain.ValidatorID]uint64
 }
@@ -105,8 +103,13 @@ func (h *Host) Stop(isPowerLoss bool) {
 	if p == nil {
 		return
 	}
-	h.process, h.stoppedAt = nil, h.world.Now()
-	h.hasStoppedInStandby = p.Standby() && !p.queue.HasWork()
+	if !p.Standby() {
+		h.lastActiveAt = h.world.Now()
+	}
+	h.process, h.stoppedRole = nil, roleUndecided
+	if !p.queue.HasWork() {
+		h.stoppedRole = p.getRole()
+	}
 	_ = p.queue.Flush(false) // a commit in flight reaches the disk, and fails before its sync
 	h.world.Counters["unsynced commit lost"] += h.Disk.Crash()
 	for _, e := range slices.Clone(p.endpoints) {
@@ -117,7 +120,7 @@ func (h *Host) Stop(isPowerLoss bool) {
 // RestoreDisk replaces the disk of a stopped host. A nil snapshot gives an empty disk.
 func (h *Host) RestoreDisk(snapshot []store.Record) {
 	h.Disk.Restore(snapshot)
-	h.shownVersions, h.hasStoppedInStandby = nil, false
+	h.shownVersions, h.stoppedRole = nil, roleUndecided
 }
 
 // Pause freezes the process for duration. Its kernel still accepts data.

@@ -137,7 +137,7 @@ func TestOldMachineThatBootsLaterYieldsToSpareWithoutInboundPorts(t *testing.T) 
 			w.RunFor(delay)
 			old.Start()
 			requireOnlyActive(t, w, spare, old)
-			requireAtMost(t, "count of takeovers", w.Counters["standby left"], 0)
+			requireAtMost(t, "count of takeovers", w.Counters["standby left"], 1)
 		})
 	}
 }

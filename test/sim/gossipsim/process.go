@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -39,6 +38,8 @@ type process struct {
 	endpoints                      []*endpoint
 	startedAt                      time.Time
 	isBusy, isCommitting, isPaused bool
+	// isNewDirectory holds until the result of the lookup.
+	isNewDirectory bool
 	// computeTime is the duration of the running event. backlog holds the events that wait for it or for a pause.
 	computeTime time.Duration
 	backlog     []func()
@@ -57,10 +58,11 @@ func startProcess(h *Host) error {
 	if err != nil {
 		return err
 	}
-	storedRight, err := gossipservice.LoadRight(diskScanner(h.Disk.Snapshot()))
+	history, isHistoryStored, err := gossipservice.LoadHistory(diskScanner(h.Disk.Snapshot()), p.wallClock.Now(), len(stored) > 0)
 	if err != nil {
 		return err
 	}
+	p.isNewDirectory = history.Origin == standby.OriginUnknown
 	for index, entry := range stored {
 		stored[index] = w.internEntry(entry)
 	}
@@ -76,16 +78,16 @@ func startProcess(h *Host) error {
 		Machine: gossip.MachineConfig{
 			Key: w.keys[h.Validator], Nonce: p.nonce, Rules: rules, Seeds: w.seeds, Advertise: h.Advertise, Registry: h.registry,
 			Stored: stored, StoredOwn: storedOwn, Random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Verify: p.verifyRecord,
-			StoredRight: storedRight, Origin: h.Origin, ListenAddress: netip.AddrPortFrom(h.ip, listenPort),
-			ListInterfaceIPs: h.listInterfaceIPs, ListClockOffsets: p.listClockOffsets,
+			History: history, IsHistoryUnsynced: !isHistoryStored, GetActivity: func() standby.Activity { return h.Activity },
+			ListInterfaceIPs: h.listInterfaceIPs,
 		},
 	})
 	if err != nil {
 		return err
 	}
-	h.process, h.Origin = p, standby.OriginUnknown
+	h.process = p
 	if p.checker != nil {
-		w.reportViolation(h, p.checker.checkInitialStandby(stored, storedOwn, storedRight))
+		w.reportViolation(h, p.checker.checkInitialRole())
 	}
 	p.handleEvent(p.Start)
 	return nil
@@ -97,14 +99,6 @@ func (h *Host) listInterfaceIPs() []addressvote.InterfaceIP {
 		return nil
 	}
 	return []addressvote.InterfaceIP{{IP: h.ip}}
-}
-
-func (p *process) listClockOffsets() []time.Duration {
-	offsets := map[chain.ValidatorID]time.Duration{}
-	for _, e := range p.endpoints {
-		offsets[e.info.Peer] = e.peer.process.wallClock.Now().Sub(p.wallClock.Now())
-	}
-	return slices.Sorted(maps.Values(offsets))
 }
 
 func (p *process) isAlive() bool { return p.host.process == p }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -43,6 +42,8 @@ var faults = []struct {
 	{"pause", func(r *faultRun, h *Host) { h.Pause(r.drawOutage()) }},
 	{"move", func(r *faultRun, h *Host) { r.addInstance(h, true) }},
 	{"second instance", func(r *faultRun, h *Host) { r.addInstance(h, false) }},
+	{"activity", (*faultRun).changeActivity},
+	{"confirmation", func(_ *faultRun, h *Host) { h.callProcess((*process).ConfirmTakeover) }},
 	{"partition", (*faultRun).partition},
 	{"one-way links", (*faultRun).blockLinks},
 	{"heal", func(r *faultRun, _ *Host) { r.Network.Heal() }},
@@ -101,6 +102,10 @@ func (r *faultRun) addInstance(old *Host, stopsOld bool) {
 	added.Start()
 }
 
+func (r *faultRun) changeActivity(h *Host) {
+	h.Activity.IsVoting, h.Activity.AnnouncedEpoch = r.DrawBool(0.5), r.Rand.Uint64N(3)
+}
+
 func (r *faultRun) partition(*Host) {
 	sides := make([][]int, 2+r.Rand.IntN(3))
 	for index := range r.Hosts {
@@ -145,11 +150,6 @@ func runRandomFaults(seed uint64) (*World, error) {
 		w.Counters[adversaries[index].name]++
 		for _, host := range w.Hosts[len(w.Hosts)-(len(w.Hosts)-1)/3:] {
 			host.Tamper = adversaries[index].newTamper(w)
-		}
-	}
-	for index, host := range w.Hosts {
-		if seed%4 == 0 && index%2 == 0 {
-			host.WireVersion = transport.Version2
 		}
 	}
 	w.StartHosts(w.DrawDuration(0, 10*time.Second))

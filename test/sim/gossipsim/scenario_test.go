@@ -200,7 +200,7 @@ func TestFloodOfRecordsStopsAtFirstHop(t *testing.T) {
 	scheduleChurn(w, floodSeconds*time.Second)
 	var last *addresstable.Entry
 	for index := range uint64(1000 * floodSeconds) {
-		last = w.SignRecord(9, 2+index, flooder.formatAddress(listenPort))
+		last = w.SignRecord(9, filledVersion+1+index, flooder.formatAddress(listenPort))
 		flooder.Broadcast(&gossip.Message{Pushed: []*addresstable.Entry{last}})
 		w.RunFor(time.Millisecond)
 	}

@@ -1,20 +1,17 @@
 package gossipsim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
-	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
-// maxStandbyExitTime is the runbook's limit from the active process's last answer.
-const maxStandbyExitTime = 30 * time.Second
+// maxTakeoverTime is the runbook's limit, from when the active process stops serving the validator.
+const maxTakeoverTime = 30 * time.Second
 
 func requireStandbyWithin(t *testing.T, host *Host, expected bool, timeout time.Duration) {
 	t.Helper()
@@ -23,27 +20,181 @@ func requireStandbyWithin(t *testing.T, host *Host, expected bool, timeout time.
 	}
 }
 
-func TestEveryFailBackEndsStandbyInTime(t *testing.T) {
-	for name, failSpare := range map[string]func(*Host){
-		"stopped": func(spare *Host) { spare.Stop(false) },
-		"hung":    func(spare *Host) { spare.Pause(time.Hour) },
+// reachabilities configure a first and a second machine of one validator.
+var reachabilities = map[string]func(first, second *Host){
+	"both can be dialed":      func(_, _ *Host) {},
+	"first cannot be dialed":  func(first, _ *Host) { first.IsFirewalled = true },
+	"second cannot be dialed": func(_, second *Host) { second.IsFirewalled = true },
+	"neither can be dialed":   func(first, second *Host) { first.IsFirewalled, second.IsFirewalled = true, true },
+	"second has no record": func(_, second *Host) {
+		second.IsFirewalled = true
+		advertiseAutomatically(second)
+	},
+	"no dial, and second has no record": func(first, second *Host) {
+		first.IsFirewalled, second.IsFirewalled = true, true
+		advertiseAutomatically(second)
+	},
+}
+
+// runPairs runs check for each of reachabilities, with the first machine running and the second one stopped.
+func runPairs(t *testing.T, check func(t *testing.T, w *World, first, second *Host)) {
+	for name, configure := range reachabilities {
+		t.Run(name, func(t *testing.T) {
+			w := newCheckedWorld(t, 16)
+			first, second := w.Hosts[9], w.AddHost(9)
+			configure(first, second)
+			startHostsAtInterval(w, 50*time.Millisecond, w.Hosts[:16])
+			w.RunFor(time.Minute + w.DrawDuration(0, time.Minute))
+			check(t, w, first, second)
+		})
+	}
+}
+
+func TestSecondProcessWaitsWithoutDisturbingFirst(t *testing.T) {
+	runPairs(t, func(t *testing.T, w *World, first, second *Host) {
+		expected := first.GetRecord(first.ID())
+		second.Start()
+		requireStandbyWithin(t, second, true, 5*time.Second)
+		for range 600 { // the first machine's chain node lags by 3 s
+			second.Activity.ReleasedRound++
+			w.After(3*time.Second, func() { first.Activity.ReleasedRound++ })
+			w.RunFor(time.Second)
+		}
+		requireAtMost(t, "count of changes of standby", w.Counters["standby entered"]+w.Counters["standby left"], 0)
+		for _, host := range w.Hosts {
+			if shown := host.GetRecord(first.ID()); shown.Version != expected.Version {
+				t.Errorf("host %d shows the record %+v, expected %+v", host.Index, shown, expected)
+			}
+		}
+	})
+}
+
+func TestSecondProcessTakesOverInTime(t *testing.T) {
+	for name, failFirst := range map[string]func(first, second *Host){
+		"stopped":            func(first, _ *Host) { first.Stop(false) },
+		"power loss":         func(first, _ *Host) { first.Stop(true) },
+		"hung":               func(first, _ *Host) { first.Pause(2 * time.Minute) },
+		"cut off":            func(first, _ *Host) { isolateHosts(first.world, first) },
+		"lacks announcement": func(_, second *Host) { second.Activity.AnnouncedEpoch++ },
+		"lacks release":      func(_, second *Host) { second.Activity.ReleasedRound++ },
+		"stalled disk": func(first, _ *Host) {
+			first.process.isCommitting, first.Activity.IsVoting = true, true // no commit starts
+			first.world.After(10*time.Second, func() { first.Activity.HasFailedDisk = true })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runPairs(t, func(t *testing.T, w *World, first, second *Host) {
+				second.Start()
+				w.RunFor(w.DrawDuration(10*time.Second, time.Minute))
+				requireStandbyWithin(t, second, true, 0)
+				failedAt := w.Now()
+				failFirst(first, second)
+				requireStandbyWithin(t, second, false, maxTakeoverTime)
+				t.Logf("took over after %v", w.Now().Sub(failedAt).Round(100*time.Millisecond))
+				w.RunFor(2 * time.Minute)
+				w.Network.Heal()
+				first.Start()
+				requireOnlyActive(t, w, second, first)
+				requireAtMost(t, "count of takeovers", w.Counters["standby left"], 1)
+			})
+		})
+	}
+}
+
+func TestNewDirectoryReplacesStoppedMachineInTime(t *testing.T) {
+	runPairs(t, func(t *testing.T, w *World, first, second *Host) {
+		first.Stop(true)
+		startedAt := w.Now()
+		second.Start()
+		if !w.RunUntil(startedAt.Add(maxTakeoverTime), func() bool { return second.process.getRole() == roleVoter }) {
+			t.Fatalf("the new directory is not active after %v", maxTakeoverTime)
+		}
+		t.Logf("took over after %v", w.Now().Sub(startedAt).Round(100*time.Millisecond))
+	})
+}
+
+func TestVoterStaysBesideHigherRecord(t *testing.T) {
+	runPairs(t, func(t *testing.T, w *World, first, second *Host) {
+		announcedAt := w.Now()
+		first.Activity.IsVoting = true
+		isolateHosts(w, first, w.Hosts[2])
+		second.Start()
+		w.RunFor(2 * time.Minute)
+		requireStandbyWithin(t, second, false, 0)
+		w.Network.Heal()
+		requireOnlyActive(t, w, first, second)
+		requireAtMost(t, "count of entries into standby", w.Counters["standby entered"], 1)
+		requireVotes(t, first, announcedAt, true)
+		requireVotes(t, first, w.Now(), true)
+		requireVotes(t, second, announcedAt, false)
+		require.NoError(t, w.CheckActiveInstances())
+	})
+}
+
+func TestLaggingVoterIsReplacedOnlyAfterItsCeremony(t *testing.T) {
+	w, first := startFailoverNetwork(t)
+	second := w.AddHost(first.Validator)
+	first.Activity.IsVoting, second.Activity.ReleasedRound = true, 1
+	second.Start()
+	requireOnlyActive(t, w, first, second)
+	first.Activity.IsVoting = false
+	requireStandbyWithin(t, second, false, maxTakeoverTime)
+	requireOnlyActive(t, w, second, first)
+}
+
+func TestConfirmationTakesOverAtOnce(t *testing.T) {
+	runPairs(t, func(t *testing.T, w *World, first, second *Host) {
+		second.Start()
+		w.RunFor(time.Minute)
+		second.callProcess((*process).ConfirmTakeover)
+		requireStandbyWithin(t, second, false, time.Second)
+		requireOnlyActive(t, w, second, first)
+	})
+}
+
+func TestEveryFailoverEndsStandbyInTime(t *testing.T) {
+	for name, fail := range map[string]func(*Host){
+		"stopped": func(host *Host) { host.Stop(false) },
+		"hung":    func(host *Host) { host.Pause(time.Hour) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newCheckedWorld(t, 6)
 			startWarmNetwork(w)
-			old := w.Hosts[5]
+			active, waiting := w.Hosts[5], w.AddHost(5)
 			for range 10 {
-				spare := w.AddHost(old.Validator)
-				spare.Start()
-				requireStandbyWithin(t, old, true, G7Timeout)
+				waiting.Start()
+				requireStandbyWithin(t, waiting, true, G7Timeout)
 				w.RunFor(w.DrawDuration(5*time.Second, 15*time.Second))
-				failSpare(spare)
-				requireStandbyWithin(t, old, false, maxStandbyExitTime)
-				spare.Stop(false)
+				fail(active)
+				requireStandbyWithin(t, waiting, false, maxTakeoverTime)
+				active.Stop(false)
 				w.RunFor(5 * time.Second)
+				active, waiting = waiting, active
 			}
 		})
 	}
+}
+
+func TestIsolatedProcessStaysInStandby(t *testing.T) {
+	w, first := startFailoverNetwork(t)
+	second := w.AddHost(first.Validator)
+	second.Start()
+	requireOnlyActive(t, w, first, second)
+	isolateHosts(w, second)
+	requireStableStandby(t, w)
+}
+
+func TestProcessWithFailedDiskStaysInStandby(t *testing.T) {
+	w, first := startFailoverNetwork(t)
+	second := w.AddHost(first.Validator)
+	second.Start()
+	requireOnlyActive(t, w, first, second)
+	second.process.isCommitting, second.Activity.HasFailedDisk = true, true
+	first.Stop(false)
+	w.RunFor(time.Minute)
+	first.Start()
+	requireOnlyActive(t, w, first, second)
 }
 
 func TestSpareSupersedesRecordOfClockThatWasAhead(t *testing.T) {
@@ -52,127 +203,54 @@ func TestSpareSupersedesRecordOfClockThatWasAhead(t *testing.T) {
 	old.ClockSkew = 24 * time.Hour
 	w.StartHosts(time.Second)
 	w.RunFor(time.Minute)
-	spare := w.AddHost(old.Validator)
-	spare.Start()
+	spare := replaceHost(old)
+	old.Start()
 	requireOnlyActive(t, w, spare, old)
 }
 
-func TestSpareThatRestartsBeforeItsFirstAddressTakesOver(t *testing.T) {
+func TestSpareThatRestartsBeforeItsFirstAddressStaysActive(t *testing.T) {
 	w, old := startFailoverNetwork(t)
+	old.Stop(true)
 	spare := w.AddHost(old.Validator)
 	advertiseAutomatically(spare)
 	spare.IsFirewalled = true
 	spare.Start()
-	w.RunFor(5 * time.Second)
+	w.RunFor(maxTakeoverTime)
 	spare.Stop(false)
 	spare.IsFirewalled = false
 	spare.Start()
+	requireStandbyWithin(t, spare, false, 0)
+	old.Start()
 	requireOnlyActive(t, w, spare, old)
 }
 
 func TestReplacedMachineWithoutOwnRecordStandsBy(t *testing.T) {
-	w, old := startColdNetwork(t)
-	restartWithoutAddress(old)
-	old.Stop(true)
-	spare := w.AddHost(old.Validator)
-	spare.Start()
-	w.RunFor(time.Minute)
+	w, first := startFailoverNetwork(t)
+	first.Stop(false)
+	old := w.AddHost(first.Validator)
+	old.IsFirewalled = true
+	advertiseAutomatically(old)
+	startHostsAtInterval(w, time.Minute, []*Host{old})
+	spare := replaceHost(old)
 	old.IsFirewalled = false
 	old.Start()
 	requireOnlyActive(t, w, spare, old)
-}
-
-func TestStandbyWithoutOwnRecordSurvivesRestart(t *testing.T) {
-	w, old := startColdNetwork(t)
-	restartWithoutAddress(old)
-	spare := w.AddHost(old.Validator)
-	spare.IsFirewalled = true
-	advertiseAutomatically(spare)
-	spare.Start()
-	requireStandbyWithin(t, old, true, 2*G7Timeout)
-	w.RunFor(time.Second)
-	old.Stop(true)
-	old.Start()
+	restartWithSkew(old, 0)
 	requireStandbyWithin(t, old, true, 0)
 }
 
-// In each case the spare supersedes a record after its lookup, and has no voting right when the old machine boots.
-func TestOldMachineDoesNotOverrideUnconfirmedSpare(t *testing.T) {
-	for name, failOver := range map[string]func(t *testing.T, w *World, old *Host) *Host{
-		"name moves": func(t *testing.T, w *World, old *Host) *Host {
-			spare := startUnderOneName(w, old, false)
-			spare.Start()
-			requireStandbyWithin(t, spare, true, G7Timeout)
-			old.Stop(true)
-			w.Names[sharedName] = []*Host{spare}
-			return spare
-		},
-		"higher record arrives late": func(_ *testing.T, w *World, old *Host) *Host {
-			spare := w.AddHost(old.Validator)
-			old.Stop(true)
-			spare.Start()
-			w.RunFor(10 * time.Second)
-			records := []*addresstable.Entry{w.SignRecord(old.Validator, spare.GetRecord(spare.ID()).Version+100, deadAddress)}
-			w.Hosts[0].process.checker.recordSynced(records)
-			w.Hosts[0].Broadcast(&gossip.Message{Pushed: records})
-			return spare
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, old := startColdNetwork(t)
-			spare := failOver(t, w, old)
-			w.RunFor(time.Minute)
-			requireRightState(t, standby.RightMissing, spare)
-			old.Advertise.Addresses = []string{old.formatAddress(listenPort)}
-			old.Start()
-			requireOnlyActive(t, w, spare, old)
-			requireRightState(t, standby.RightHeld, spare)
-		})
-	}
-}
-
-func TestErasedOldMachineDoesNotDisplaceSpare(t *testing.T) {
-	w, old := startFailoverNetwork(t)
-	old.Stop(true)
-	spare := w.AddHost(old.Validator)
-	spare.Start()
-	w.RunFor(time.Minute)
-	old.RestoreDisk(nil)
-	old.Start()
-	w.RunFor(time.Minute)
-	var violation error
-	if spare.IsStandby() {
-		violation = errors.New("the spare is in standby")
-	}
-	require.KnownBug(t, "K8", violation)
-}
-
-func TestProcessWithStalledDiskStaysInStandby(t *testing.T) {
-	w, old := startFailoverNetwork(t)
-	old.process.isCommitting = true // no commit starts
-	spare := w.AddHost(old.Validator)
-	spare.Start()
-	requireStandbyWithin(t, old, true, G7Timeout)
-	spare.Stop(false)
-	w.RunFor(time.Minute)
-	spare.Start()
-	requireOnlyActive(t, w, spare, old)
-}
-
-// Few validators have a link to the spare by chance.
+// Few validators have a link to the active process by chance.
 func TestStandbyOutlastsFailureOfActiveProcessAddress(t *testing.T) {
 	require.E2E(t)
 	w := newCheckedWorld(t, 150)
 	startWarmNetwork(w)
-	var spares []*Host
-	for _, old := range w.Hosts[135:150] {
-		spare := w.AddHost(old.Validator)
-		spare.Start()
-		spares = append(spares, spare)
+	actives := w.Hosts[135:150]
+	for _, active := range actives {
+		w.AddHost(active.Validator).Start()
 	}
 	w.RunFor(4 * time.Minute)
-	for _, spare := range spares {
-		spare.IsFirewalled = true
+	for _, active := range actives {
+		active.IsFirewalled = true
 	}
 	w.RunFor(time.Minute)
 	requireAtMost(t, "count of takeovers", w.Counters["standby left"], 0)
@@ -209,7 +287,7 @@ func TestAutomaticNodeSignsOnlyProvenAddresses(t *testing.T) {
 		},
 		"IP changed in standby": func(w *World, host *Host) {
 			spare := w.AddHost(host.Validator)
-			spare.Start()
+			startConfirmed(spare)
 			w.RunFor(time.Minute)
 			host.Stop(false)
 			spare.Stop(false)
@@ -232,114 +310,31 @@ func TestAutomaticNodeSignsOnlyProvenAddresses(t *testing.T) {
 	}
 }
 
-// failOverWithoutRecord returns the two machines of a validator without an address record. spare holds the voting right.
-func failOverWithoutRecord(t *testing.T, seed uint64) (w *World, old, spare *Host) {
-	t.Helper()
-	w = NewWorld(Config{Seed: seed, ValidatorCount: 6, SeedCount: 2, IsChecked: true, MaxCommitTime: 20 * time.Millisecond})
-	old, spare = w.Hosts[5], w.AddHost(5)
-	spare.Origin = standby.OriginSpare
-	for _, host := range []*Host{old, spare} {
-		host.IsFirewalled = true
-		advertiseAutomatically(host)
-	}
-	startHostsAtInterval(w, time.Minute, w.Hosts)
-	w.RunFor(3 * G7Timeout)
-	requireRightState(t, standby.RightHeld, spare)
-	return w, old, spare
-}
-
-func TestStandbyWithoutRecordSurvivesRestart(t *testing.T) {
-	for seed := range uint64(10) {
-		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
-			t.Parallel()
-			w, old, spare := failOverWithoutRecord(t, seed)
-			since := spare.process.GetVotingRight().Since
-			restartWithSkew(old, 0)
-			requireStandbyWithin(t, old, true, 0)
-			w.RunFor(3 * G7Timeout)
-			requireRightSince(t, spare, since)
-			requireStandbyWithin(t, old, true, 0)
-
-			spare.Stop(false)
-			restartWithSkew(old, 0)
-			old.callProcess((*process).ConfirmTakeover)
-			requireStandbyWithin(t, old, false, 30*time.Second)
-			requireRightState(t, standby.RightHeld, old)
-			require.NoError(t, w.Err())
-		})
+// dropStatus makes a peer forward proofs like a release that does not know the status.
+func dropStatus(message *gossip.Message) {
+	if proof := message.Proof; proof != nil {
+		stripped := *proof
+		stripped.Status = nil
+		message.Proof, message.OtherProof = &stripped, nil
 	}
 }
 
-func TestHolderWithoutRecordKeepsRightAfterPartition(t *testing.T) {
-	for seed := range uint64(2) {
-		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
-			t.Parallel()
-			w, old, spare := failOverWithoutRecord(t, seed)
-			since := spare.process.GetVotingRight().Since
-			restartWithSkew(old, 0) // old now has the higher nonce
-			for range 3 {
-				w.RunFor(G7Timeout)
-				isolateHosts(w, spare)
-				requireStandbyWithin(t, old, false, G7Timeout)
-				w.RunFor(time.Duration(seed) * time.Minute)
-				w.Network.Heal()
-				if w.RunUntil(w.Now().Add(3*G7Timeout), spare.IsStandby) {
-					t.Fatal("the holder entered standby after the partition")
-				}
-				requireStandbyWithin(t, old, true, 0)
-				requireRightSince(t, spare, since)
+func TestOneProcessStaysActiveIfPeersDropStatus(t *testing.T) {
+	for _, copiesDisk := range []bool{false, true} {
+		t.Run(fmt.Sprintf("copied disk %t", copiesDisk), func(t *testing.T) {
+			w, old := startFailoverNetwork(t)
+			for _, host := range w.Hosts {
+				host.Tamper = dropStatus
 			}
-			require.NoError(t, w.Err())
-		})
-	}
-}
-
-func failOverToThirdMachine(t *testing.T, w *World, old *Host) (holder *Host) {
-	t.Helper()
-	holder = w.AddHost(old.Validator)
-	holder.Origin, holder.IsFirewalled = standby.OriginSpare, true
-	advertiseAutomatically(holder)
-	holder.Start()
-	w.RunFor(3 * G7Timeout)
-	requireRightState(t, standby.RightHeld, holder)
-	return holder
-}
-
-func TestHolderWithoutRecordKeepsRightBesideTwoMachinesInStandby(t *testing.T) {
-	w, old, spare := failOverWithoutRecord(t, 0)
-	holder := failOverToThirdMachine(t, w, old)
-	restartWithSkew(old, 0)
-	restartWithSkew(spare, 0)
-	w.RunFor(G7Timeout)
-	requireStandbyWithin(t, holder, false, 0)
-	isolateHosts(w, holder)
-	w.RunFor(3 * G7Timeout)
-	w.Network.Heal()
-	var violation error
-	if w.RunUntil(w.Now().Add(3*G7Timeout), holder.IsStandby) {
-		violation = errors.New("the holder entered standby after the partition")
-	}
-	require.NoError(t, w.Err())
-	require.KnownBug(t, "failover-27", violation)
-}
-
-func TestOneOfTwoTentativeTakeoversStaysActive(t *testing.T) {
-	for seed := range uint64(2) {
-		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
-			t.Parallel()
-			w, old, spare := failOverWithoutRecord(t, seed)
-			holder := failOverToThirdMachine(t, w, old)
-			holder.Stop(false)
-			isolateHosts(w, spare, w.Hosts[0], w.Hosts[2])
-			requireStandbyWithin(t, old, false, 2*G7Timeout)
-			requireStandbyWithin(t, spare, false, 2*G7Timeout)
-			w.Network.Heal()
-			w.RunFor(5 * G7Timeout)
-			if w.RunUntil(w.Now().Add(5*G7Timeout), func() bool { return old.IsStandby() == spare.IsStandby() }) {
-				t.Fatalf("standby is %t on both machines, expected exactly one active process", old.IsStandby())
-			}
-			requireRightState(t, standby.RightMissing, old, spare)
-			require.NoError(t, w.Err())
+			spare := startUnderOneName(w, old, copiesDisk)
+			old.Tamper = nil
+			spare.Start()
+			requireOnlyActive(t, w, old, spare)
+			old.Stop(true)
+			w.Names[sharedName] = []*Host{spare}
+			requireStandbyWithin(t, spare, false, maxTakeoverTime)
+			old.Start()
+			requireOnlyActive(t, w, spare, old)
 		})
 	}
 }

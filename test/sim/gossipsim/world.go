@@ -17,11 +17,14 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/service/gossipservice"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
-	"github.com/tuvara-chain/tuvara/internal/system/transport"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
-const listenPort = 7400
+const (
+	listenPort = 7400
+	// filledVersion is that of the records of FillDisks. Version 1 is the placeholder of a new directory.
+	filledVersion = 2
+)
 
 var rules = addresstable.Rules{ChainID: "gossipsim", AllowPrivateAddresses: true}
 
@@ -88,7 +91,7 @@ func (w *World) AddHost(validator int) *Host {
 	index := len(w.Hosts)
 	host := &Host{
 		Index: index, Validator: validator, Disk: sim.NewDisk[store.Record](w.Scheduler), Outcomes: map[uint64]chain.Outcome{},
-		WireVersion: transport.Version4, world: w, registry: w.registry, ip: netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
+		world: w, registry: w.registry, ip: netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
 	}
 	host.Advertise.Addresses = []string{host.formatAddress(listenPort)}
 	w.Hosts, w.hostsByIP[host.ip] = append(w.Hosts, host), host
@@ -104,7 +107,7 @@ func (w *World) SignRecord(validator int, version uint64, addresses ...string) *
 func (w *World) FillDisks() {
 	entries := make([]*addresstable.Entry, len(w.IDs))
 	for validator := range entries {
-		entries[validator] = w.SignRecord(validator, 1, w.Hosts[validator].formatAddress(listenPort))
+		entries[validator] = w.SignRecord(validator, filledVersion, w.Hosts[validator].formatAddress(listenPort))
 	}
 	var sharedLog gossipservice.RecordLog
 	table := addresstable.NewTable(w.registry, entries)

@@ -125,6 +125,11 @@ function describeRound(round, now) {
   return round.time ? `${round.round}, ${formatDuration(measureAge(round.time, now))} old` : round.round;
 }
 
+function describeRole(status) {
+  if (status.standby) return "in standby";
+  return status.second_process_ip && `active, beside a second process at ${status.second_process_ip}`;
+}
+
 function renderStatus(status) {
   const { conditions } = status;
   const summary = spellOutNames(status.summary);
@@ -133,7 +138,7 @@ function renderStatus(status) {
   else if (status.pending_conditions) renderVerdict("pending", "Pending", summary);
   else renderVerdict("ok", "OK", summary);
   setChildren("conditions", ...conditions.map(createCondition));
-  const identity = [status.chain_id, `validator ${status.id}`, status.standby && "in standby", status.addresses.join(", "), status.version];
+  const identity = [status.chain_id, `validator ${status.id}`, describeRole(status), status.addresses.join(", "), status.version];
   setChildren("identity", identity.filter(Boolean).join(" · "));
   renderFacts("node-facts", {
     "Active epoch": status.active_epoch ?? "none",

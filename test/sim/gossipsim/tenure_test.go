@@ -1,0 +1,231 @@
+package gossipsim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/test/sim"
+)
+
+func requireTenure(t *testing.T, host *Host, announcedAt time.Time, expected standby.Tenure) {
+	t.Helper()
+	if actual := host.process.GetTenure(announcedAt); actual != expected {
+		t.Errorf("host %d has tenure %d for an announcement %v ago, expected %d", host.Index, actual, host.world.Now().Sub(announcedAt), expected)
+	}
+}
+
+func requireVotes(t *testing.T, host *Host, announcedAt time.Time, expected bool) {
+	t.Helper()
+	requireTenure(t, host, announcedAt, map[bool]standby.Tenure{true: standby.TenureActive, false: standby.TenureLater}[expected])
+}
+
+// Three machines of one validator start, crash, lose their disks and are partitioned in a random order.
+func TestLaterDirectoryNeverVotes(t *testing.T) {
+	counters := sim.RunSeeds(t, sim.SeedRange{Count: 40}, func(seed uint64, counters sim.Counters) error {
+		const validatorCount = 6
+		w := NewWorld(Config{
+			Seed: seed, ValidatorCount: validatorCount, SeedCount: 3, IsChecked: true,
+			MaxCommitTime: 5 * time.Millisecond << (seed % 9), Conditions: sim.Conditions{MaxDelay: 4 * time.Millisecond << (seed % 5)},
+		})
+		startWarmNetwork(w)
+		machines := []*Host{w.Hosts[validatorCount-1], w.AddHost(validatorCount - 1), w.AddHost(validatorCount - 1)}
+		// excluded holds the times at which a machine's directory did not exist, or had been replaced.
+		excluded, wasActive, exists := map[*Host][]time.Time{}, map[*Host]bool{machines[0]: true}, map[*Host]bool{machines[0]: true}
+		var announcements []time.Time
+		var violation error
+		checkTenures := func() bool {
+			for _, machine := range machines {
+				if !machine.IsRunning() {
+					continue
+				}
+				wasActive[machine] = wasActive[machine] || machine.process.getRole() == roleVoter
+				for _, announcedAt := range excluded[machine] {
+					if tenure := machine.process.GetTenure(announcedAt); tenure == standby.TenureActive || tenure == standby.TenureFirst {
+						violation = fmt.Errorf("at %v host %d has tenure %d for an announcement from before its takeover", w.Elapsed(), machine.Index, tenure)
+					}
+				}
+			}
+			return violation != nil
+		}
+		for step := 0; step < 30 && violation == nil; step++ {
+			announcements = append(announcements, w.Now())
+			for _, machine := range machines {
+				isReplaced := wasActive[machine] && machine.IsRunning() && machine.IsStandby() && machine.process.GetTenure(farFuture) == standby.TenureLater
+				if isReplaced || !exists[machine] {
+					excluded[machine] = append(excluded[machine], w.Now())
+				}
+			}
+			switch machine := machines[w.Rand.IntN(len(machines))]; w.Rand.IntN(8) {
+			case 0:
+				(&faultRun{World: w}).partition(nil)
+			case 1, 2:
+				w.Network.Heal()
+			case 3:
+				machine.Stop(w.DrawBool(0.5))
+			case 4:
+				machine.Stop(true)
+				machine.RestoreDisk(nil)
+				excluded[machine], wasActive[machine], exists[machine] = slices.Clone(announcements), false, false
+			default:
+				machine.Start()
+				exists[machine] = true
+			}
+			w.RunUntil(w.Now().Add(w.DrawDuration(0, 30*time.Second>>w.Rand.IntN(6))), checkTenures)
+		}
+		counters.Merge(w.Counters)
+		if violation != nil {
+			return violation
+		}
+		w.Network.Heal()
+		_, err := w.WaitUntil(settleTimeout, w.CheckActiveInstances)
+		return err
+	})
+	if err := counters.RequireCoverage(10, "standby entered", "standby left"); err != nil && !sim.HasSeedOverride() {
+		t.Error(err)
+	}
+}
+
+func TestTenureFollowsFailoverAndFailback(t *testing.T) {
+	w, old := startFailoverNetwork(t)
+	beforeCreation, beforeFailover := w.Now().Add(-time.Hour), w.Now()
+	spare := replaceHost(old)
+	whileOff := w.Now().Add(-50 * time.Second) // the spare was still probing
+	startHostsAtInterval(w, time.Minute, []*Host{old})
+	inStandby := w.Now()
+	spare.Stop(true)
+	w.RunFor(time.Minute)
+	afterFailback := w.Now()
+	spare.Start()
+	for range 2 {
+		w.RunFor(time.Minute)
+		requireTenure(t, old, beforeCreation, standby.TenureFirst)
+		requireTenure(t, spare, beforeCreation, standby.TenureLater)
+		for announcedAt, voter := range map[time.Time]*Host{beforeFailover: old, whileOff: spare, inStandby: spare, afterFailback: old} {
+			requireVotes(t, old, announcedAt, voter == old)
+			requireVotes(t, spare, announcedAt, voter == spare)
+		}
+		restartWithSkew(old, 0)
+		restartWithSkew(spare, 0)
+	}
+}
+
+func TestNewDirectoryPublishesNothingBeforeItsLookup(t *testing.T) {
+	w := newCheckedWorld(t, 16)
+	host := w.Hosts[9]
+	startHostsAtInterval(w, time.Second, w.Hosts[:9])
+	isolateHosts(w, host)
+	startHostsAtInterval(w, time.Hour, []*Host{host})
+	restartWithSkew(host, 0)
+	announcedAt := w.Now()
+	requireTenure(t, host, announcedAt, standby.TenureUnknown)
+	records := collectRecords(w, host.ID())
+	w.Network.Heal()
+	w.RunFor(G7Timeout)
+	requireTenure(t, host, announcedAt, standby.TenureFirst)
+	requireVotes(t, host, w.Now(), true)
+	if len(records) != 1 {
+		t.Errorf("the directory has published %d records, expected 1", len(records))
+	}
+}
+
+func TestEmptyDiskOnSameAddressVotesInLaterCeremonies(t *testing.T) {
+	w, host := startFailoverNetwork(t)
+	for _, c := range []struct{ isolation, timeLimit time.Duration }{{0, 5 * time.Second}, {time.Minute, G7Timeout}} {
+		host.Stop(true)
+		host.RestoreDisk(nil)
+		isolateHosts(w, host)
+		host.Start()
+		if c.isolation > 0 {
+			w.RunFor(c.isolation)
+		}
+		w.Network.Heal()
+		connectedAt := w.Now()
+		w.RunFor(c.timeLimit)
+		requireVotes(t, host, connectedAt, false)
+		requireVotes(t, host, w.Now(), true)
+	}
+}
+
+func TestConfirmedBackupVotesOnlyInLaterCeremonies(t *testing.T) {
+	w, host := startFailoverNetwork(t)
+	backup, announcedAt := host.Disk.Snapshot(), w.Now()
+	w.RunFor(time.Minute)
+	host.Stop(true)
+	host.RestoreDisk(backup)
+	startConfirmed(host)
+	for range 2 {
+		w.RunFor(time.Second)
+		requireVotes(t, host, announcedAt.Add(-time.Hour), false)
+		requireVotes(t, host, announcedAt, false)
+		requireVotes(t, host, w.Now(), true)
+		restartWithSkew(host, 0)
+	}
+}
+
+// Each case returns an event that involves no other voter.
+func TestVoterKeepsTenureInRunningCeremony(t *testing.T) {
+	for name, prepare := range map[string]func(w *World, host *Host) func(){
+		"restart with a slow clock": func(w *World, host *Host) func() {
+			return func() {
+				restartWithSkew(host, -time.Hour)
+				w.RunFor(15 * time.Second)
+				host.process.wallClock.Step(time.Hour)
+			}
+		},
+		"spare stands by": func(w *World, host *Host) func() { return startUnderOneName(w, host, false).Start },
+		"copy starts on another address": func(w *World, host *Host) func() {
+			duplicate := w.AddHost(host.Validator)
+			duplicate.RestoreDisk(host.Disk.Snapshot())
+			return duplicate.Start
+		},
+		"machine in standby is cut off": func(w *World, host *Host) func() {
+			spare := w.AddHost(host.Validator)
+			startHostsAtInterval(w, time.Minute, []*Host{spare})
+			return func() {
+				isolateHosts(w, spare, w.Hosts[0])
+				w.RunFor(2 * time.Minute)
+				w.Network.Heal()
+			}
+		},
+		"repeated pauses beside a spare": func(w *World, host *Host) func() {
+			startHostsAtInterval(w, time.Minute, []*Host{w.AddHost(host.Validator)})
+			return func() {
+				for range 6 {
+					host.Pause(40 * time.Second)
+					w.RunFor(2 * time.Minute)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, host := startFailoverNetwork(t)
+			host.Activity.IsVoting = true
+			runEvent := prepare(w, host)
+			announcedAt := w.Now()
+			runEvent()
+			if w.RunUntil(w.Now().Add(2*G7Timeout), host.IsStandby) {
+				t.Error("the voter has entered standby")
+			}
+			requireVotes(t, host, announcedAt, true)
+			require.NoError(t, w.CheckActiveInstances())
+		})
+	}
+}
+
+func TestTakeoverWithFastClockCountsFromRestart(t *testing.T) {
+	w, old := startFailoverNetwork(t)
+	spare := moveHost(old, nil, time.Hour)
+	w.RunFor(time.Minute)
+	beforeRestart := w.Now()
+	restartWithSkew(spare, 0)
+	w.RunFor(time.Second)
+	announcedAt := w.Now()
+	w.RunFor(time.Minute)
+	restartWithSkew(spare, 0)
+	requireVotes(t, spare, beforeRestart, false)
+	requireVotes(t, spare, announcedAt, true)
+}
