@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/devnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/faults"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/measure/plan"
+	"github.com/tuvara-chain/tuvara/internal/testnet/measure/runner"
 	"github.com/tuvara-chain/tuvara/internal/testnet/namespace"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
@@ -26,19 +29,22 @@ type devnetCommand struct {
 	Keep            bool          `help:"After the last epoch, print the API addresses and keep the nodes running until Ctrl-C."`
 	JSON            bool          `help:"Print the result as one JSON object."`
 
-	Offline    int     `group:"Faults" placeholder:"N" help:"Keep this many members of each committee down."`
-	Faults     string  `group:"Faults" placeholder:"SCENARIO[:PHASE]" help:"Run a fault scenario during the first epoch."`
-	ListFaults bool    `group:"Faults" help:"Print the values of --faults and exit."`
-	Seed       uint64  `group:"Faults" default:"1" help:"Seed for the choice and timing of faults and address changes."`
-	Churn      float64 `group:"Faults" placeholder:"RATE" help:"Address changes per second. Default: 10 with --faults, else none."`
+	Offline    int      `group:"Faults" placeholder:"N" help:"Keep this many members of each committee down."`
+	Faults     string   `group:"Faults" placeholder:"SCENARIO[:PHASE]" help:"Run a fault scenario during the first epoch."`
+	ListFaults bool     `group:"Faults" help:"Print the values of --faults and exit."`
+	Seed       uint64   `group:"Faults" default:"1" help:"Seed for the choice and timing of faults and address changes."`
+	Churn      *float64 `group:"Faults" placeholder:"RATE" help:"Address changes per second. Default: 10 with --faults or --report, else none."`
 
 	CeremonyTimeout time.Duration      `group:"Timing" placeholder:"D" help:"Time from a ceremony's start to its deadline. Default: 20s plus three times its estimated duration."`
-	LeadTime        time.Duration      `group:"Timing" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 1s plus the estimated time to connect."`
+	LeadTime        time.Duration      `group:"Timing" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 1s plus the estimated time to connect; 10s with --report."`
 	DealingWindow   time.Duration      `group:"Timing" placeholder:"D" help:"The network's dealing_window. Default: a sixth of the ceremony timeout, at most 30s."`
 	ComplaintWindow time.Duration      `group:"Timing" placeholder:"D" help:"The network's complaint_window. Default: a twelfth of the ceremony timeout, at most 10s."`
 	BeaconPeriod    chain.BeaconPeriod `group:"Timing" placeholder:"D" help:"The beacon_period: whole seconds, or chain, with which this command releases one round per block. Default: 1s, or more for a large network."`
-	BlockInterval   time.Duration      `group:"Timing" placeholder:"D" help:"Time between two blocks with --beacon-period chain. Default: 1s, or more for a large network."`
+	BlockInterval   time.Duration      `group:"Timing" placeholder:"D" help:"Time between two blocks with --beacon-period chain. Default: 1s, or more for a large network; 400ms with --report."`
 	BeaconWait      time.Duration      `group:"Timing" default:"45s" help:"Follow the beacon across the handovers if the last epoch starts within this time after its ceremony."`
+
+	Report           string `group:"Measurement" placeholder:"DIR" help:"Run timed handovers under a chain-paced beacon, and write where the time goes into this new directory."`
+	measurementFlags `embed:""`
 }
 
 func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorWriter) error {
@@ -48,6 +54,15 @@ func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorW
 	}
 	config, err := c.buildConfig()
 	if err != nil {
+		return err
+	}
+	if c.Report != "" {
+		return c.measureHandovers(ctx, config, stdout, observer.NewProgress(stderr.Writer))
+	}
+	if len(c.Handovers) > 0 || c.AdoptionDelay != 0 || c.Binary != "" {
+		return errors.New("--handovers, --adoption-delay and --binary need --report")
+	}
+	if err := config.Normalize(); err != nil {
 		return err
 	}
 	if config.Scenario != nil && config.Scenario.NeedsNamespaces {
@@ -73,7 +88,7 @@ func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorW
 func (c *devnetCommand) buildConfig() (config devnet.Config, err error) {
 	config = devnet.Config{
 		ValidatorCount: c.Validators, CommitteeSize: c.Committee, EpochCount: c.Epochs, Burn: c.Burn, Directory: c.Dir,
-		OfflineCount: c.Offline, Seed: c.Seed, ChurnRate: c.Churn, CeremonyTimeout: c.CeremonyTimeout, LeadTime: c.LeadTime,
+		OfflineCount: c.Offline, Seed: c.Seed, ChurnRate: getChurnRate(c.Churn, 0), CeremonyTimeout: c.CeremonyTimeout, LeadTime: c.LeadTime,
 		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: c.BeaconPeriod, BeaconWait: c.BeaconWait,
 		ProtocolVersion: c.ProtocolVersion, BlockInterval: c.BlockInterval,
 	}
@@ -83,12 +98,25 @@ func (c *devnetCommand) buildConfig() (config devnet.Config, err error) {
 			return config, fmt.Errorf("--faults: %w", err)
 		}
 	}
-	config.Binary, err = os.Executable()
-	if err != nil {
-		return config, err
-	}
-	err = config.Normalize()
+	config.Binary, err = c.findBinary()
 	return config, err
+}
+
+func (c *devnetCommand) measureHandovers(ctx context.Context, network devnet.Config, stdout io.Writer, progress *observer.Progress) error {
+	if c.Faults != "" || c.Offline != 0 || c.Keep || c.CeremonyTimeout != 0 || c.BeaconPeriod > 0 {
+		return errors.New("--report excludes --faults, --offline, --keep, --ceremony-timeout and a clock-paced --beacon-period: use --handovers and --adoption-delay")
+	}
+	config := runner.Config{RecordDirectory: c.Report, Progress: progress, Plan: plan.Plan{
+		ProtocolVersion: c.ProtocolVersion, ChurnRate: getChurnRate(c.Churn, measuredChurnRate), Seed: c.Seed, Burn: c.Burn,
+		BlockInterval: c.BlockInterval, LeadTime: c.LeadTime,
+	}}
+	if err := c.completeConfig(&config, c.Epochs-1); err != nil {
+		return err
+	}
+	if err := devnet.Measure(ctx, network, config); err != nil {
+		return err
+	}
+	return (&testnetReportCommand{Records: []string{c.Report}, Output: c.Report, JSON: c.JSON}).Run(stdout)
 }
 
 // runAndKeep prints the report while the nodes run. A signal then is the normal way to stop.

@@ -20,6 +20,8 @@ import (
 
 type testnetCommand struct {
 	Generate testnetGenerateCommand `cmd:"" help:"Write keys, a network file, an API token and a manifest for a list of hosts."`
+	Run      testnetRunCommand      `cmd:"" help:"Run this host's nodes through timed handovers under a running beacon, and record them."`
+	Report   testnetReportCommand   `cmd:"" help:"Merge the hosts' records into tables and a plot of where the time goes. Exit 1: a failed check."`
 	Start    testnetStartCommand    `cmd:"" help:"Run this host's nodes in the foreground."`
 	Churn    testnetChurnCommand    `cmd:"" help:"Change the addresses of Zipf-distributed validators at a fixed rate."`
 	Observe  testnetObserveCommand  `cmd:"" help:"Announce epochs, record the history and check it. Exit codes are those of devnet."`
@@ -27,7 +29,7 @@ type testnetCommand struct {
 }
 
 type testnetGenerateCommand struct {
-	Hosts            string             `required:"" placeholder:"FILE" help:"File with one \"HOST [COUNT]\" per line."`
+	Hosts            string             `required:"" placeholder:"FILE" help:"File with one \"HOST [COUNT] [NAME=VALUE...]\" per line."`
 	Dir              string             `required:"" placeholder:"DIR" help:"New or empty directory for the network."`
 	BasePort         uint16             `default:"7400" help:"First port on each host. Each node uses three."`
 	DedicatedMembers bool               `help:"Form committees only from hosts that run one node."`
@@ -66,7 +68,8 @@ func (c *testnetGenerateCommand) Run(stdout io.Writer) error {
 	return err
 }
 
-type testnetStartCommand struct {
+// hostFlags say where and how one host runs its nodes.
+type hostFlags struct {
 	Dir  string        `required:"" placeholder:"DIR" help:"Directory written by testnet generate."`
 	Host string        `required:"" placeholder:"HOST" help:"This host's name in the hosts file."`
 	Data string        `required:"" placeholder:"DIR" help:"Parent of the nodes' data directories."`
@@ -77,13 +80,22 @@ type testnetStartCommand struct {
 	RunFlags []string `arg:"" optional:"" help:"Further flags for tuvara run, after \"--\"."`
 }
 
-func (c *testnetStartCommand) Run(ctx context.Context, stderr errorWriter) (err error) {
-	config := launcher.Config{DataDirectory: c.Data, LogDirectory: cmp.Or(c.Logs, c.Data), Burn: c.Burn, BindHost: c.Bind, ExtraArguments: c.RunFlags}
-	config.Manifest, err = manifest.Load(c.Dir)
+func (f *hostFlags) buildLauncherConfig() (config launcher.Config, err error) {
+	config = launcher.Config{DataDirectory: f.Data, LogDirectory: cmp.Or(f.Logs, f.Data), Burn: f.Burn, BindHost: f.Bind, ExtraArguments: f.RunFlags}
+	config.Manifest, err = manifest.Load(f.Dir)
 	if err != nil {
-		return err
+		return config, err
 	}
 	config.Binary, err = os.Executable()
+	return config, err
+}
+
+type testnetStartCommand struct {
+	hostFlags `embed:""`
+}
+
+func (c *testnetStartCommand) Run(ctx context.Context, stderr errorWriter) error {
+	config, err := c.buildLauncherConfig()
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/testnet/faults"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
@@ -68,8 +69,7 @@ type Config struct {
 
 // Normalize validates c and fills in the defaults. Errors name the command's flags.
 func (c *Config) Normalize() error {
-	c.ValidatorCount = cmp.Or(c.ValidatorCount, min(manifest.MaxNodeCount, max(defaultValidatorCount, c.CommitteeSize+c.CommitteeSize/3)))
-	c.CommitteeSize = cmp.Or(c.CommitteeSize, min(defaultCommitteeSize, c.ValidatorCount))
+	c.selectSizes()
 	if err := c.validate(); err != nil {
 		return err
 	}
@@ -93,6 +93,16 @@ func (c *Config) Normalize() error {
 	var err error
 	c.announcedPeriod, err = observer.SelectBeaconPeriod(c.ProtocolVersion, c.BeaconPeriod)
 	return err
+}
+
+func (c *Config) selectSizes() {
+	c.ValidatorCount = cmp.Or(c.ValidatorCount, min(manifest.MaxNodeCount, max(defaultValidatorCount, c.CommitteeSize+c.CommitteeSize/3)))
+	c.CommitteeSize = cmp.Or(c.CommitteeSize, min(defaultCommitteeSize, c.ValidatorCount))
+}
+
+// checkLimits counts the members of two committees, which are connected at once in a handover.
+func (c *Config) checkLimits() error {
+	return launcher.CheckLimits(c.ValidatorCount, min(c.ValidatorCount, c.CommitteeSize+c.CommitteeSize/3))
 }
 
 func (c *Config) hasChainScenario() bool { return c.Scenario != nil && c.Scenario.IsChainPaced() }

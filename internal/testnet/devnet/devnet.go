@@ -39,8 +39,7 @@ type KeepFunc func(ctx context.Context, network *manifest.Manifest, report *obse
 // Run runs the network that config, which must be normalized, describes. keep may be nil. The report is nil
 // if no node was started. Broken guarantees are errors; an epoch that fails cleanly is not.
 func Run(ctx context.Context, config Config, progress *observer.Progress, keep KeepFunc) (report *observer.Report, err error) {
-	memberCount := min(config.ValidatorCount, config.CommitteeSize+config.CommitteeSize/3)
-	if err := launcher.CheckLimits(config.ValidatorCount, memberCount); err != nil {
+	if err := config.checkLimits(); err != nil {
 		return nil, err
 	}
 	isTemporary := config.Directory == ""

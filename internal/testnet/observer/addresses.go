@@ -108,13 +108,17 @@ func ValidateChurnRate(flag string, rate float64) error {
 	return fmt.Errorf("%s is %v, expected %v to %v changes per second", flag, rate, minChurnRate, maxChurnRate)
 }
 
+// RankForChurn returns the index of the node with each rank, and the source of the rank that changes its addresses next.
+func RankForChurn(nodeCount int, seed uint64) (nodeIndexes []int, ranks *rand.Zipf) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return random.Perm(nodeCount), rand.NewZipf(random, zipfExponent, 1, uint64(nodeCount-1))
+}
+
 // Churn changes addresses at rate per second until ctx ends. Owners are Zipf-distributed; a node has at
 // most one change in flight, and its turn otherwise passes to the next rank.
 func (o *Observer) Churn(ctx context.Context, rate float64, seed uint64) ChurnReport {
 	nodes := o.Manifest.Nodes
-	random := rand.New(rand.NewPCG(seed, 0))
-	nodeIndexes := random.Perm(len(nodes))
-	ranks := rand.NewZipf(random, zipfExponent, 1, uint64(len(nodes)-1))
+	nodeIndexes, ranks := RankForChurn(len(nodes), seed)
 	isBusy := make([]atomic.Bool, len(nodes))
 	var changeCount, failedCount atomic.Int64
 	var changes sync.WaitGroup

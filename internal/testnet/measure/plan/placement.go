@@ -1,0 +1,130 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+)
+
+// Role says in which epochs a node is a member.
+type Role string
+
+// The roles. A third of the seats alternate between two nodes.
+const (
+	RoleNone       Role = ""
+	RoleAllEpochs  Role = "all"
+	RoleOddEpochs  Role = "odd"
+	RoleEvenEpochs Role = "even"
+)
+
+// Placement is one node's part in a Plan.
+type Placement struct {
+	// Index is the node's index in the manifest.
+	Index    int    `json:"index"`
+	Name     string `json:"name"`
+	Host     string `json:"host"`
+	LinkMbit int    `json:"link_mbit,omitzero"`
+	Role     Role   `json:"role,omitzero"`
+	// Slot numbers the seats of a host from 0, and then its non-members. Two nodes that alternate on a host have one slot.
+	Slot int `json:"slot"`
+	// Faults lists the faults that hit the node.
+	Faults []Fault `json:"faults"`
+}
+
+// IsMember reports whether the node is in the committee of epoch.
+func (p Placement) IsMember(epoch uint64) bool {
+	return p.Role == RoleAllEpochs || p.Role == [2]Role{RoleEvenEpochs, RoleOddEpochs}[epoch%2]
+}
+
+// PlaceNodes returns the placement of each of nodes. Both committees are spread evenly over the hosts.
+func (p *Plan) PlaceNodes(nodes []manifest.Node) ([]Placement, error) {
+	placements := make([]Placement, len(nodes))
+	nodeCounts := map[string]int{}
+	var eligible []*Placement
+	for index, node := range nodes {
+		placements[index] = Placement{
+			Index: index, Name: node.Name, Host: node.Host, LinkMbit: node.LinkMbit, Slot: nodeCounts[node.Host], Faults: []Fault{FaultKillAll},
+		}
+		nodeCounts[node.Host]++
+		if node.CommitteeEligible {
+			eligible = append(eligible, &placements[index])
+		}
+	}
+	if err := manifest.ValidateCommitteeSize(p.CommitteeSize, len(eligible)); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(eligible, func(a, b *Placement) int { return cmp.Compare(a.Slot, b.Slot) })
+	seats, spares := eligible[:p.CommitteeSize], eligible[p.CommitteeSize:]
+	continuing := assignRoles(seats, spares[:min(len(spares), p.CommitteeSize/3)])
+
+	// A stopped member belongs to both committees, so the beacon loses it too.
+	for _, index := range rand.New(rand.NewPCG(p.Seed, 0)).Perm(len(continuing))[:(p.CommitteeSize-1)/3] {
+		continuing[index].Faults = append(continuing[index].Faults, FaultStop)
+	}
+	region, hasRegions := findSmallestRegion(seats, nodes)
+	if !hasRegions && slices.ContainsFunc(p.Handovers, func(handover Handover) bool { return handover.Fault == FaultKillRegion }) {
+		return nil, errors.New("--handovers has kill-region, which needs members in at least two regions: add region=NAME to the hosts file")
+	}
+	for index, node := range nodes {
+		if node.Region == region {
+			placements[index].Faults = append(placements[index].Faults, FaultKillRegion)
+		}
+	}
+	return placements, nil
+}
+
+// assignRoles lets each of joining alternate with one of seats, on its own host if possible. It returns the other seats.
+func assignRoles(seats, joining []*Placement) (continuing []*Placement) {
+	for _, seat := range seats {
+		seat.Role = RoleAllEpochs
+	}
+	continuing = slices.Clone(seats)
+	for _, node := range joining {
+		node.Role = RoleEvenEpochs
+		index := slices.IndexFunc(continuing, func(seat *Placement) bool { return seat.Host == node.Host })
+		if index >= 0 {
+			node.Slot = continuing[index].Slot
+		} else {
+			index = 0
+		}
+		continuing[index].Role = RoleOddEpochs
+		continuing = slices.Delete(continuing, index, index+1)
+	}
+	return continuing
+}
+
+func findSmallestRegion(seats []*Placement, nodes []manifest.Node) (region string, hasSeveral bool) {
+	seatCounts := map[string]int{}
+	for _, seat := range seats {
+		seatCounts[nodes[seat.Index].Region]++
+	}
+	regions := slices.Sorted(maps.Keys(seatCounts))
+	return slices.MinFunc(regions, func(a, b string) int { return cmp.Compare(seatCounts[a], seatCounts[b]) }), len(regions) > 1
+}
+
+// AssignCores returns the core of each of one host's placements. Non-members get the cores that no member has, if there are any.
+func AssignCores(placements []Placement, cores []int) []int {
+	seatCount := 0
+	for _, placement := range placements {
+		if placement.Role != RoleNone {
+			seatCount = max(seatCount, placement.Slot+1)
+		}
+	}
+	spareCores := cores
+	if seatCount < len(cores) {
+		spareCores = cores[seatCount:]
+	}
+	assigned := make([]int, len(placements))
+	for index, placement := range placements {
+		candidates := cores
+		if placement.Role == RoleNone {
+			candidates = spareCores
+		}
+		assigned[index] = candidates[placement.Slot%len(candidates)]
+	}
+	return assigned
+}

@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+)
+
+func TestEveryBlockReleasesOneRoundOfOneEpoch(t *testing.T) {
+	handovers, err := ParseHandovers([]string{" Stop:7s", "none"})
+	require.NoError(t, err)
+	p := Plan{Handovers: handovers, BlockInterval: 400 * time.Millisecond, LeadTime: time.Second, AdoptionDelay: 5 * time.Second, IdleTime: 2 * time.Second}
+	epochs := p.ListEpochs()
+	if second := epochs[1]; second.Fault != FaultStop || second.AnnounceAt != 8*time.Second || second.StartAt != 9*time.Second || second.AdoptAt != 16*time.Second {
+		t.Errorf("epoch 2 is %+v, expected the fault stop and times of 8s, 9s and 16s", second)
+	}
+	for index, expectedCount := range []uint64{25, 20, 5} {
+		epoch := epochs[index]
+		if count := epoch.CountRounds(); count != expectedCount || epoch.CountReleasedRounds(time.Hour) != count {
+			t.Errorf("epoch %d has %d rounds, expected %d", epoch.Number, count, expectedCount)
+		}
+		for round := uint64(1); round <= expectedCount; round++ {
+			at := epoch.GetReleaseTime(round)
+			if before, after := epoch.CountReleasedRounds(at-1), epoch.CountReleasedRounds(at); before != round-1 || after != round {
+				t.Errorf("epoch %d has %d rounds just before the release of round %d, and then %d", epoch.Number, before, round, after)
+			}
+		}
+	}
+}
+
+func TestParseHandoversNamesTheInvalidValue(t *testing.T) {
+	for value, expected := range map[string]string{"flood": `fault "flood"`, "stop:": `delay ""`, "none:-1s": `delay "-1s"`} {
+		if _, err := ParseHandovers([]string{value}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error for %q is %v, expected %q", value, err, expected)
+		}
+	}
+}
+
+func TestBothCommitteesOf512HaveOneMemberOnEachCoreOf64Hosts(t *testing.T) {
+	hosts := "packed 100 members=false region=r0\n"
+	for index := range 64 {
+		hosts += fmt.Sprintf("host-%d 11 region=r%d\n", index, index%3)
+	}
+	nodes, err := manifest.ParseHosts(hosts, 7400, false)
+	require.NoError(t, err)
+	p := Plan{CommitteeSize: 512, Handovers: []Handover{{Fault: FaultKillRegion}}}
+	placements, err := p.PlaceNodes(nodes)
+	require.NoError(t, err)
+
+	counts := map[string]int{}
+	for local := range slices.Chunk(placements[100:], 11) {
+		cores := AssignCores(local, []int{0, 1, 2, 3, 4, 5, 6, 7})
+		for epoch := uint64(1); epoch <= 2; epoch++ {
+			var memberCores []int
+			for index, placement := range local {
+				if placement.IsMember(epoch) {
+					memberCores = append(memberCores, cores[index])
+				}
+			}
+			if slices.Sort(memberCores); !slices.Equal(memberCores, []int{0, 1, 2, 3, 4, 5, 6, 7}) {
+				t.Errorf("the members of epoch %d on %s have cores %v, expected each once", epoch, local[0].Host, memberCores)
+			}
+		}
+		for _, placement := range local {
+			for _, fault := range placement.Faults {
+				counts[fmt.Sprint(fault, " ", placement.Role)]++
+			}
+		}
+	}
+	for key, expected := range map[string]int{"kill-all all": 342, "kill-all odd": 170, "kill-all even": 170, "stop all": 170} {
+		if counts[key] != expected {
+			t.Errorf("%d nodes have the fault and role %q, expected %d", counts[key], key, expected)
+		}
+	}
+	if count := counts["kill-region all"] + counts["kill-region odd"]; count != 168 {
+		t.Errorf("the killed region has %d members, expected 168", count)
+	}
+}
+
+func TestKillRegionNeedsRegions(t *testing.T) {
+	nodes, err := manifest.ParseHosts("alpha 4", 7400, false)
+	require.NoError(t, err)
+	p := Plan{CommitteeSize: 4, Handovers: []Handover{{Fault: FaultKillRegion}}}
+	if _, err := p.PlaceNodes(nodes); err == nil || !strings.Contains(err.Error(), "region=NAME") {
+		t.Errorf("error is %v, expected one that names the attribute", err)
+	}
+}

@@ -1,0 +1,72 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/testnet/measure/plan"
+)
+
+const (
+	// afterStopTime is how long rounds count as following the fault "stop".
+	afterStopTime = 15 * time.Second
+	// inFlightTime is how long before its own fault a node's rounds stop counting, because the fault decides their delay.
+	inFlightTime = time.Second
+)
+
+// Latency holds the milliseconds from the release of the rounds in one window to the nodes' events. Members are those
+// of the committee that signs. A round without an event on a node that was serving has an infinite delay.
+type Latency struct {
+	Window     string    `json:"window"`
+	RoundCount int       `json:"round_count"`
+	Members    Quantiles `json:"members_ms"`
+	NonMembers Quantiles `json:"non_members_ms"`
+	All        Quantiles `json:"all_ms"`
+}
+
+func (c *ceremony) summarizeLatency() []Latency {
+	r, idleTime := c.run, c.run.header.Plan.IdleTime
+	lastKeyAt := c.StartAt
+	for _, member := range c.live {
+		lastKeyAt = max(lastKeyAt, min(c.findKeyTime(member), c.AdoptAt))
+	}
+	windows := []Latency{
+		r.measureLatency("Lead time", c.AnnounceAt, c.StartAt),
+		r.measureLatency("Ceremony", c.StartAt, lastKeyAt),
+	}
+	if faultAt := c.StartAt + r.header.Plan.FaultDelay; c.Fault == plan.FaultStop {
+		windows = append(windows, r.measureLatency("The 15 s after the stop", faultAt, min(c.AdoptAt, faultAt+afterStopTime)))
+	}
+	windows = append(windows,
+		r.measureLatency("After the adoption", c.AdoptAt, c.AdoptAt+idleTime/2),
+		r.measureLatency("Idle", c.AdoptAt+idleTime/2, c.AdoptAt+idleTime),
+	)
+	return slices.DeleteFunc(windows, func(window Latency) bool { return window.RoundCount == 0 })
+}
+
+// measureLatency covers the rounds that were released in [from, to).
+func (r *run) measureLatency(window string, from, to time.Duration) Latency {
+	latency := Latency{Window: window}
+	var members, nonMembers []Number
+	for _, epoch := range r.epochs {
+		for round := epoch.CountReleasedRounds(from-1) + 1; round <= epoch.CountReleasedRounds(to-1); round++ {
+			latency.RoundCount++
+			releasedAt := epoch.GetReleaseTime(round)
+			for _, n := range r.nodes {
+				eventAt := n.getEpoch(epoch).roundAt[round-1]
+				if !n.isServing(releasedAt, releasedAt+inFlightTime) {
+					continue
+				}
+				if delay := 1000 * getSecondsBetween(releasedAt, eventAt); n.IsMember(epoch.Number) {
+					members = append(members, delay)
+				} else {
+					nonMembers = append(nonMembers, delay)
+				}
+			}
+		}
+	}
+	latency.Members = computeQuantiles(members)
+	latency.NonMembers = computeQuantiles(nonMembers)
+	latency.All = computeQuantiles(slices.Concat(members, nonMembers))
+	return latency
+}
