@@ -37,8 +37,8 @@ func TestExpectedStatesDuringSplitAt150(t *testing.T) {
 		totalConfirmedCount int
 		expected            []api.State
 	}{
-		{signatureCounts{abortedCount: 50}, 0, []api.State{api.StateFailed}},
-		{signatureCounts{abortedCount: 49}, 100, []api.State{api.StateTimedOut}},
+		{signatureCounts{abortedCount: 76}, 0, []api.State{api.StateFailed}},
+		{signatureCounts{abortedCount: 75}, 75, []api.State{api.StateTimedOut}},
 		{signatureCounts{confirmedCount: 100}, 100, []api.State{api.StateTimedOut}},
 		{signatureCounts{confirmedCount: 101}, 101, []api.State{api.StateSucceeded}},
 		{signatureCounts{confirmedCount: 100}, 101, []api.State{api.StateSucceeded, api.StateCertified, api.StateTimedOut}},

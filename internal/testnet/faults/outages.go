@@ -65,10 +65,15 @@ func killMembers(percent int) func(*script, context.Context) error {
 	}
 }
 
-// expectCleanFailure expects failed from the running members at the deadline, and from the victims when they return.
+// expectCleanFailure expects failed from the running members at the deadline, or timed_out if they are no majority. It
+// expects failed from all when the victims return.
 func (s *script) expectCleanFailure(ctx context.Context) error {
 	running := manifest.Subtract(s.members, s.victims)
-	if err := s.watch.WaitForStates(ctx, running, s.getDeadline().Add(history.ReactionTimeLimit), api.StateFailed); err != nil {
+	expected := api.StateTimedOut
+	if isMajority(len(running), len(s.members)) {
+		expected = api.StateFailed
+	}
+	if err := s.watch.WaitForStates(ctx, running, s.getDeadline().Add(history.ReactionTimeLimit), expected); err != nil {
 		return err
 	}
 	if err := s.Restart(ctx, s.victims); err != nil {

@@ -95,10 +95,10 @@ func splitAndHealLate(sizeSides sizeFunc) func(*script, context.Context) error {
 		total := countSignatures(s.watch, s.members)
 		for _, side := range sides {
 			counts := countSignatures(s.watch, side)
-			// A member aborts only after it has synced with f others.
-			if canAbort := len(side) > s.faultLimit; (canAbort && counts.undecidedCount > 0) || (!canAbort && counts.abortedCount > 0) {
-				return fmt.Errorf("on a side of %d members, %d have aborted and %d are undecided after the deadline; f is %d",
-					len(side), counts.abortedCount, counts.undecidedCount, s.faultLimit)
+			// A member aborts only after it has synced with members that form a majority with it.
+			if canAbort := isMajority(len(side), len(s.members)); (canAbort && counts.undecidedCount > 0) || (!canAbort && counts.abortedCount > 0) {
+				return fmt.Errorf("on a side with %d of %d members, %d have aborted and %d are undecided after the deadline",
+					len(side), len(s.members), counts.abortedCount, counts.undecidedCount)
 			}
 			expected := selectStatesDuringSplit(counts, total, len(s.members), s.faultLimit)
 			s.observer.Progress.Printf("side of %d: %d confirmed, %d aborted; expecting %v", len(side), counts.confirmedCount, counts.abortedCount, expected)
@@ -112,6 +112,8 @@ func splitAndHealLate(sizeSides sizeFunc) func(*script, context.Context) error {
 		return s.expectOutcomeAfterHeal(ctx, total)
 	}
 }
+
+func isMajority(count, memberCount int) bool { return 2*count > memberCount }
 
 // signatureCounts counts members by the last message of a ceremony that they signed.
 type signatureCounts struct {
@@ -143,7 +145,7 @@ func countSignatures(watch *observer.Watch, members []manifest.Node) (counts sig
 // during the split, so only those of the side meet. Confirmations may have crossed before it began.
 func selectStatesDuringSplit(side, total signatureCounts, memberCount, faultLimit int) []api.State {
 	switch quorum := memberCount - faultLimit; {
-	case side.abortedCount > faultLimit:
+	case isMajority(side.abortedCount, memberCount):
 		return []api.State{api.StateFailed}
 	case side.confirmedCount >= quorum:
 		return []api.State{api.StateSucceeded}
@@ -158,7 +160,7 @@ func (s *script) expectOutcomeAfterHeal(ctx context.Context, total signatureCoun
 	switch {
 	case total.confirmedCount >= s.watch.Announcement.Quorum():
 		return s.expectCatchUp(ctx)
-	case total.abortedCount+total.undecidedCount > s.faultLimit:
+	case isMajority(total.abortedCount+total.undecidedCount, len(s.members)):
 		return s.expectFailureEverywhere(ctx)
 	default:
 		return s.watch.WaitForStates(ctx, s.members, time.Now(), api.StateTimedOut)

@@ -172,8 +172,8 @@ func (w *Watch) waitForOutcome(ctx context.Context, required []manifest.Node, pl
 		case api.StateSucceeded, api.StateFailed:
 			return view.requestedAt.Before(calledAt) || !view.isReachable
 		case api.StateTimedOut:
-			// At most f members can assemble no certificate.
-			return len(required) > w.Announcement.FaultLimit() && view.requestedAt.Before(certificateDeadline)
+			// Only a majority can assemble a certificate.
+			return 2*len(required) > len(w.Members) && view.requestedAt.Before(certificateDeadline)
 		default:
 			return true
 		}
