@@ -1,5 +1,6 @@
-// Command member measures one real member's CPU time in a ceremony without a burn. The other members are scripted in
-// this process, so a committee of 1,000 needs two cores.
+// Command member measures one real member's CPU time and peak memory without a burn, in a first epoch and in a handover
+// that replaces a third. The other members are scripted in this process, so a committee of 1,000 needs two cores. They
+// neither gossip nor sign rounds.
 package main
 
 import (
@@ -19,116 +20,188 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 const (
-	epochNumber = 1
-	runTimeout  = 2 * time.Minute
-	// leadTimePerMember lets the scripted members compute their dealings and connect.
-	leadTimePerMember = 6 * time.Millisecond
-	pollInterval      = 500 * time.Millisecond
+	runTimeout = 5 * time.Minute
+	// startupTime lets the member find its file confirm-takeover, because it has no gossip peer that could confirm it.
+	startupTime = 3 * time.Second
+	// The lead time lets the scripted members compute their dealings and connect.
+	baseLeadTime      = 2 * time.Second
+	leadTimePerMember = 8 * time.Millisecond
+	// The first epoch is clock-paced, because no round could start it. It starts at its deadline.
+	baseCeremonyTimeout      = 5 * time.Second
+	ceremonyTimeoutPerMember = 30 * time.Millisecond
+	// settleTime follows the first epoch's start, so that the handover does not pay for it.
+	settleTime = 2 * time.Second
 )
 
-var (
-	memberCount   = flag.Int("members", 150, "committee size")
-	silentCount   = flag.Int("silent", 0, "number of members that send their dealing and nothing else")
-	commandPrefix = flag.String("prefix", "", "command that executes the member, such as 'taskset -c 0'")
-)
+type options struct {
+	memberCount, silentCount int
+	commandPrefix            string
+}
+
+// cost is what the member spent from an announcement to its key.
+type cost struct {
+	cpuSeconds      float64
+	peakMemoryBytes uint64
+	epoch           api.Epoch
+}
 
 func main() {
 	log.SetFlags(0)
+	var o options
+	flag.IntVar(&o.memberCount, "members", 150, "committee size")
+	flag.IntVar(&o.silentCount, "silent", 0, "number of members that send their dealing and nothing else in the handover")
+	flag.StringVar(&o.commandPrefix, "prefix", "", "command that executes the member, such as 'taskset -c 0'")
 	flag.Parse()
-	if flag.NArg() == 0 || *silentCount < 0 || *silentCount > (*memberCount-1)/3 {
+	if flag.NArg() == 0 || o.memberCount < chain.MinCommitteeSize || o.silentCount < 0 || o.silentCount > (o.memberCount-1)/3 {
 		log.Fatal("usage: member [-members N] [-silent 0..(N-1)/3] [-prefix COMMAND] TUVARA_EXECUTABLE...")
 	}
 	for _, binary := range flag.Args() {
-		err := measureMember(binary)
+		first, handover, err := measureMember(binary, o)
 		if err != nil {
 			log.Fatalf("%s: %v", binary, err)
 		}
+		fmt.Printf("%s, first epoch: %s\n%s, handover: %s\n", binary, first, binary, handover)
 	}
 }
 
-func measureMember(binary string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), runTimeout)
+func (c cost) String() string {
+	text := fmt.Sprintf("%.2f CPU-s, peak RSS %d MiB, %d dealers;", c.cpuSeconds, c.peakMemoryBytes>>20, len(c.epoch.Qualified))
+	for _, change := range c.epoch.Timeline[1:] {
+		text += fmt.Sprintf(" %s %.2f", change.Phase, change.At.Sub(c.epoch.CeremonyStart).Seconds())
+	}
+	return text
+}
+
+// benchmark is one real member and its scripted peers.
+type benchmark struct {
+	options
+	network   *manifest.Manifest
+	processes *launcher.Launcher
+	member    manifest.Node
+	client    *api.Client
+	peers     map[chain.ValidatorID]*peer
+}
+
+func measureMember(binary string, o options) (first, handover cost, err error) {
+	ctx, cancelWithCause := context.WithCancelCause(context.Background())
+	defer cancelWithCause(nil)
+	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	directory, err := os.MkdirTemp("", "tuvara-member-")
 	if err != nil {
-		return err
+		return first, handover, err
 	}
 	defer os.RemoveAll(directory)
-	nodes, reservation, err := manifest.ReserveLoopback(*memberCount)
+	nodes, reservation, err := manifest.ReserveLoopback(o.memberCount + o.memberCount/3)
 	if err != nil {
-		return err
+		return first, handover, err
 	}
 	defer reservation.Close()
-	network, err := manifest.Generate(filepath.Join(directory, "network"), chain.Network{ChainID: "bench", AllowPrivateAddresses: true}, nodes)
+	b := &benchmark{options: o, peers: map[chain.ValidatorID]*peer{}}
+	b.network, err = manifest.Generate(filepath.Join(directory, "network"), chain.Network{ChainID: "bench", AllowPrivateAddresses: true}, nodes)
 	if err != nil {
-		return err
+		return first, handover, err
 	}
-	processes, err := launcher.New(launcher.Config{
-		Binary: binary, Manifest: network, DataDirectory: directory, LogDirectory: directory, NodeCount: *memberCount,
-		ExtraArguments: []string{"--workers", "1"}, OnExit: func(err error) { log.Print(err) },
+	b.processes, err = launcher.New(launcher.Config{
+		Binary: binary, Manifest: b.network, DataDirectory: directory, LogDirectory: directory,
+		ExtraArguments: []string{"--workers", "1"}, ConfirmsTakeover: true, OnExit: cancelWithCause,
 	})
 	if err != nil {
-		return err
+		return first, handover, err
 	}
-	defer processes.Close()
+	defer b.processes.Close()
+	first, handover, err = b.runEpochs(ctx)
+	if err != nil {
+		err = fmt.Errorf("%w; the member's log ends with:\n%s", errors.Join(err, context.Cause(ctx)), b.processes.ReadLogTail(b.member, 2000))
+	}
+	return first, handover, err
+}
+
+func (b *benchmark) runEpochs(ctx context.Context) (first, handover cost, err error) {
 	// The cost of checking a dealing grows with the share index.
-	shareIndex := *memberCount * 59 / 100
-	member := network.Nodes[shareIndex-1]
-	processes.SetOverrides(member, launcher.Overrides{CommandPrefix: strings.Fields(*commandPrefix), Environment: []string{"GOMAXPROCS=1"}})
-	err = processes.Start(member)
-	if err != nil {
-		return err
+	b.member = b.network.Nodes[b.memberCount/3+b.memberCount*59/100-1]
+	b.client = api.NewClient(b.member.APIAddress, b.network.Token)
+	b.processes.SetOverrides(b.member, launcher.Overrides{CommandPrefix: strings.Fields(b.commandPrefix), Environment: []string{"GOMAXPROCS=1"}})
+	if err := errors.Join(b.processes.Start(b.member), observer.Sleep(ctx, startupTime)); err != nil {
+		return first, handover, err
 	}
-	process, err := procfs.NewProc(processes.GetProcessID(member))
-	if err != nil {
-		return err
+	firstTimeout := (baseCeremonyTimeout + time.Duration(b.memberCount)*ceremonyTimeoutPerMember).Truncate(time.Second)
+	if first, err = b.runEpoch(ctx, 1, firstTimeout, chain.BeaconPeriod(time.Hour), 0); err != nil {
+		return first, handover, err
 	}
-	client := api.NewClient(member.APIAddress, network.Token)
-	for client.CheckLive(ctx) != nil && ctx.Err() == nil {
-		time.Sleep(pollInterval)
+	if err := observer.Sleep(ctx, time.Until(first.epoch.EpochStart)+settleTime); err != nil {
+		return first, handover, err
 	}
-	before, beforeErr := process.Stat()
-	epoch, epochErr := runEpoch(ctx, network, client, shareIndex)
-	after, afterErr := process.Stat()
-	if err := errors.Join(beforeErr, epochErr, afterErr); err != nil {
-		return err
-	}
-	fmt.Printf("%s: %.2f CPU-s, %d MiB, %d dealers;", binary, after.CPUTime()-before.CPUTime(), after.ResidentMemory()>>20, len(epoch.Qualified))
-	for _, change := range epoch.Timeline[1:] {
-		fmt.Printf(" %s %.2f", change.Phase, change.At.Sub(epoch.CeremonyStart).Seconds())
-	}
-	fmt.Println()
-	return nil
+	handover, err = b.runEpoch(ctx, 2, chain.DefaultCeremonyTimeout, chain.ChainPaced, b.silentCount)
+	return first, handover, err
 }
 
 // runEpoch returns when the member has succeeded, for which it has checked its share against the public polynomial.
-func runEpoch(ctx context.Context, network *manifest.Manifest, client *api.Client, shareIndex int) (api.Epoch, error) {
-	start := time.Now().Add(2*time.Second + time.Duration(*memberCount)*leadTimePerMember).Truncate(time.Second)
-	draft := chain.Announcement{
-		Epoch: epochNumber, CeremonyStart: start, CeremonyDeadline: start.Add(time.Hour), EpochStart: start.Add(time.Hour),
-		ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: chain.ChainPaced,
+func (b *benchmark) runEpoch(ctx context.Context, number uint64, timeout time.Duration, period chain.BeaconPeriod, silentCount int) (cost, error) {
+	members, err := b.network.SelectCommittee(b.memberCount, uint(number-1))
+	if err != nil {
+		return cost{}, err
 	}
-	for _, node := range network.Nodes {
+	start := time.Now().Add(baseLeadTime + time.Duration(b.memberCount)*leadTimePerMember).Truncate(time.Second)
+	draft := chain.Announcement{
+		Epoch: number, CeremonyStart: start, CeremonyDeadline: start.Add(timeout), EpochStart: start.Add(timeout),
+		ProtocolVersion: chain.ProtocolVersion2, BeaconPeriod: period,
+	}
+	for _, node := range members {
 		draft.Members = append(draft.Members, node.Validator)
 	}
 	announcement, err := draft.Normalize()
 	if err != nil {
-		return api.Epoch{}, err
+		return cost{}, err
 	}
-	_, err = client.AnnounceEpoch(ctx, announcement)
+	joining, err := b.preparePeers(announcement, members, silentCount)
 	if err != nil {
-		return api.Epoch{}, err
+		return cost{}, err
 	}
-	err = startPeers(ctx, network, announcement, shareIndex)
-	for summaries := []api.EpochSummary{{}}; err == nil && summaries[0].State != api.StateSucceeded; {
-		time.Sleep(max(pollInterval, time.Until(start)))
-		summaries, err = client.ListEpochs(ctx, 1)
-	}
+	events, err := b.client.StreamEvents(ctx, api.EventEpoch)
 	if err != nil {
-		return api.Epoch{}, err
+		return cost{}, err
 	}
-	return client.GetEpoch(ctx, epochNumber)
+	defer events.Close()
+
+	b.processes.ResetPeakMemory(b.member)
+	before, beforeErr := b.readCPUSeconds()
+	_, announceErr := b.client.AnnounceEpoch(ctx, announcement)
+	if err := errors.Join(beforeErr, announceErr); err != nil {
+		return cost{}, err
+	}
+	if err := errors.Join(connectPeers(ctx, joining, b.network.ChainID, b.member), waitForKey(events, number)); err != nil {
+		return cost{}, fmt.Errorf("epoch %d: %w", number, err)
+	}
+	after, afterErr := b.readCPUSeconds()
+	result := cost{cpuSeconds: after - before, peakMemoryBytes: b.processes.ReadPeakMemory(b.member)}
+	result.epoch, err = b.client.GetEpoch(ctx, number)
+	return result, errors.Join(afterErr, err)
+}
+
+func (b *benchmark) readCPUSeconds() (float64, error) {
+	process, err := procfs.NewProc(b.processes.GetProcessID(b.member))
+	if err != nil {
+		return 0, err
+	}
+	stat, err := process.Stat()
+	return stat.CPUTime(), err
+}
+
+func waitForKey(events *api.EventStream, number uint64) error {
+	var last api.EpochSummary
+	for last.State != api.StateSucceeded {
+		event, err := events.Next()
+		if err == nil && event.Epoch.Epoch == number {
+			last = *event.Epoch
+		}
+		if err != nil || last.State == api.StateTimedOut || last.State == api.StateFailed {
+			return errors.Join(err, fmt.Errorf("state %q, phase %q, reason %q", last.State, last.Phase, last.Reason))
+		}
+	}
+	return nil
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"log"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,40 +24,62 @@ const maxDelay = 200 * time.Millisecond
 
 // peer is a scripted member. It signs whatever the real member signs, checks nothing, and has an empty inventory.
 type peer struct {
-	shareIndex int
-	key        *keyfile.Key
-	ceremonyID chain.Hash
-	dealing    []byte
-	delay      time.Duration
-	conn       *transport.Conn
-	hasSynced  bool
+	key   *keyfile.Key
+	delay time.Duration
+	conn  *transport.Conn
+	// current is the peer's part in the newest ceremony that has it as a member. It ignores frames of other ceremonies.
+	current atomic.Pointer[script]
 }
 
-// startPeers connects every other member to the real one. They run until ctx ends.
-func startPeers(ctx context.Context, network *manifest.Manifest, announcement *chain.Announcement, realIndex int) error {
-	ceremonyID := announcement.CeremonyID(network.ChainID)
-	dealings, err := buildDealings(announcement, ceremonyID, realIndex)
+// script is one peer's part in one ceremony.
+type script struct {
+	*peer
+	ceremonyID chain.Hash
+	shareIndex int
+	// dealing is nil once it is sent. A silent peer sends nothing after it.
+	dealing             []byte
+	isSilent, hasSynced bool
+}
+
+// preparePeers gives each of members other than the real one its script, and returns those that have no connection yet.
+func (b *benchmark) preparePeers(announcement *chain.Announcement, members []manifest.Node, silentCount int) (joining []*peer, _ error) {
+	ceremonyID := announcement.CeremonyID(b.network.ChainID)
+	dealings, err := buildDealings(announcement, ceremonyID, announcement.ShareIndex(b.member.ID()))
 	if err != nil {
-		return err
+		return nil, err
 	}
+	for index, node := range members {
+		if node == b.member {
+			continue
+		}
+		scripted := b.peers[node.ID()]
+		if scripted == nil {
+			key, err := keyfile.Load(b.network.KeyPath(node))
+			if err != nil {
+				return nil, err
+			}
+			scripted = &peer{key: key, delay: rand.N(maxDelay)}
+			b.peers[node.ID()] = scripted
+			joining = append(joining, scripted)
+		}
+		scripted.current.Store(&script{peer: scripted, ceremonyID: ceremonyID, shareIndex: index + 1, dealing: dealings[index], isSilent: index < silentCount})
+	}
+	return joining, nil
+}
+
+// connectPeers connects peers to the real member. They run until ctx ends.
+func connectPeers(ctx context.Context, peers []*peer, chainID string, member manifest.Node) error {
 	var dials errgroup.Group
 	dials.SetLimit(8)
-	for index, dealing := range dealings {
-		if index+1 != realIndex {
-			scripted := &peer{shareIndex: index + 1, ceremonyID: ceremonyID, dealing: dealing, delay: rand.N(maxDelay)}
-			dials.Go(func() error { return scripted.connect(ctx, network, network.Nodes[realIndex-1]) })
-		}
+	for _, scripted := range peers {
+		dials.Go(func() error { return scripted.connect(ctx, chainID, member) })
 	}
 	return dials.Wait()
 }
 
-func (p *peer) connect(ctx context.Context, network *manifest.Manifest, member manifest.Node) (err error) {
-	p.key, err = keyfile.Load(network.KeyPath(network.Nodes[p.shareIndex-1]))
-	if err != nil {
-		return err
-	}
+func (p *peer) connect(ctx context.Context, chainID string, member manifest.Node) error {
 	local, err := transport.Listen(transport.Config{
-		Key: p.key.Identity(), ChainID: network.ChainID, ListenAddress: "127.0.0.1:0", AllowPrivateAddresses: true,
+		Key: p.key.Identity(), ChainID: chainID, ListenAddress: "127.0.0.1:0", AllowPrivateAddresses: true,
 		Admit: func(chain.ValidatorID) bool { return false },
 	})
 	if err != nil {
@@ -82,51 +106,52 @@ func (p *peer) answerFrames() {
 		}
 		var frame wire.MeshFrame
 		err = wire.Unmarshal(payload, &frame)
-		if err == nil {
-			err = p.answerFrame(frame.GetCeremony())
+		current := p.current.Load()
+		if err == nil && bytes.Equal(frame.GetCeremony().GetCeremonyId(), current.ceremonyID[:]) {
+			err = current.answerFrame(frame.GetCeremony())
 		}
 		if err != nil {
-			log.Printf("member %d: %v", p.shareIndex, err)
+			log.Printf("member %d: %v", current.shareIndex, err)
 		}
 	}
 }
 
-func (p *peer) answerFrame(frame *wire.CeremonyFrame) error {
-	if p.dealing == nil && p.shareIndex <= *silentCount {
+func (s *script) answerFrame(frame *wire.CeremonyFrame) error {
+	if s.dealing == nil && s.isSilent {
 		return nil
 	}
 	switch payload := frame.GetPayload().(type) {
 	case *wire.CeremonyFrame_LivenessCheck:
 		payload.LivenessCheck.IsReply = true
-		p.sendFrame(frame)
+		s.sendFrame(frame)
 	case *wire.CeremonyFrame_InventoryRequest:
-		p.sendFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Id: payload.InventoryRequest.GetId()}}})
-		if !p.hasSynced {
-			p.hasSynced = true
-			p.sendFrame(frame)
+		s.sendFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{Id: payload.InventoryRequest.GetId()}}})
+		if !s.hasSynced {
+			s.hasSynced = true
+			s.sendFrame(frame)
 		}
 	case *wire.CeremonyFrame_Batch:
 		messages, err := ceremony.DecodeBatch(payload.Batch)
 		for _, message := range messages {
-			p.signCopy(message)
+			s.signCopy(message)
 		}
-		p.sendFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: ceremony.EncodeBatch(messages)}})
+		s.sendFrame(&wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Batch{Batch: ceremony.EncodeBatch(messages)}})
 		return err
 	}
 	return nil
 }
 
-func (p *peer) signCopy(message *ceremony.Message) {
-	message.Author = p.shareIndex
+func (s *script) signCopy(message *ceremony.Message) {
+	message.Author = s.shareIndex
 	if message.Kind == ceremony.KindDealing {
-		message.Body = p.dealing
-		p.dealing = nil
+		message.Body = s.dealing
+		s.dealing = nil
 	}
-	message.Sign(p.ceremonyID, p.key)
+	message.Sign(s.ceremonyID, s.key)
 }
 
-func (p *peer) sendFrame(frame *wire.CeremonyFrame) {
-	frame.CeremonyId = p.ceremonyID[:]
+func (s *script) sendFrame(frame *wire.CeremonyFrame) {
+	frame.CeremonyId = s.ceremonyID[:]
 	payload, _ := proto.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: frame}}) // It has no string field.
-	time.AfterFunc(p.delay, func() { p.conn.Send(transport.PriorityControl, payload) })
+	time.AfterFunc(s.delay, func() { s.conn.Send(transport.PriorityControl, payload) })
 }

@@ -52,7 +52,7 @@ func (f *measurementFlags) completeConfig(config *runner.Config, defaultHandover
 	p.IdleTime = f.IdleTime
 	p.FaultDelay = f.FaultDelay
 	p.Outage = f.Outage
-	config.ConfirmsTakeover = f.Binary != ""
+	config.Launcher.ConfirmsTakeover = f.Binary != ""
 	config.Launcher.Binary, err = f.findBinary()
 	return err
 }

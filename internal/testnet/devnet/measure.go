@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/measure/runner"
 )
@@ -64,10 +63,9 @@ func Measure(ctx context.Context, network Config, config runner.Config) (err err
 		return err
 	}
 	config.Host = measuredHost
-	config.Launcher = launcher.Config{
-		Binary: network.Binary, Manifest: generated,
-		DataDirectory: filepath.Join(network.Directory, "data"), LogDirectory: filepath.Join(config.RecordDirectory, "logs"),
-	}
+	config.Launcher.Manifest = generated
+	config.Launcher.DataDirectory = filepath.Join(network.Directory, "data")
+	config.Launcher.LogDirectory = filepath.Join(config.RecordDirectory, "logs")
 	startupCost := time.Duration(len(nodes))*costPerStart + time.Duration(len(nodes)*len(nodes))*costPerRecord
 	p.Start = time.Now().Add(baseStartupTime + startupCost/cores).Round(time.Second).UTC()
 	return runner.Run(ctx, config)

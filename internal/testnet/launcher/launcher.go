@@ -48,6 +48,9 @@ type Config struct {
 	BindHost string
 	// ExtraArguments are appended to every `tuvara run` command.
 	ExtraArguments []string
+	// ConfirmsTakeover creates the file confirm-takeover in each new data directory. Without it, commit 32be1b4 does not
+	// vote with a key file that an earlier run has used, or that a later version has generated.
+	ConfirmsTakeover bool
 	// OnExit is called when a process exits without a call of Kill, Terminate or Close, unless Instance.MayExit is set.
 	OnExit func(error)
 }
@@ -183,7 +186,7 @@ func (l *Launcher) StartInstance(instance Instance) error {
 	if l.processes[instance.Name] != nil {
 		return nil
 	}
-	if err := l.writeClockFile(instance.Node, nil); err != nil {
+	if err := errors.Join(l.writeClockFile(instance.Node, nil), l.confirmNewDirectory(instance.Node)); err != nil {
 		return err
 	}
 	logFile, err := os.OpenFile(l.LogPath(instance.Node), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
@@ -204,6 +207,17 @@ func (l *Launcher) StartInstance(instance Instance) error {
 	l.processes[instance.Name] = started
 	l.waiters.Go(func() { l.waitForExit(instance, started, stdout) })
 	return nil
+}
+
+func (l *Launcher) confirmNewDirectory(node manifest.Node) error {
+	if !l.config.ConfirmsTakeover {
+		return nil
+	}
+	err := os.Mkdir(l.DataPath(node), 0o700)
+	if errors.Is(err, os.ErrExist) {
+		return nil
+	}
+	return errors.Join(err, os.WriteFile(filepath.Join(l.DataPath(node), "confirm-takeover"), nil, 0o600))
 }
 
 func (l *Launcher) buildCommand(instance Instance) *exec.Cmd {

@@ -173,7 +173,7 @@ func (n *node) recordRound(entry record.Entry, signature beacon.Signature) {
 func (n *node) observeCeremony(ctx context.Context, epoch plan.Epoch) {
 	r := n.runner
 	if r.getTime() < epoch.AnnounceAt && r.sleepUntil(ctx, epoch.AnnounceAt-readMargin) == nil {
-		resetPeakMemory(r.processes.GetProcessID(n.Node))
+		r.processes.ResetPeakMemory(n.Node)
 		_ = retryCall(ctx, func(ctx context.Context) error {
 			counters, err := n.readCounters(ctx)
 			if err == nil {
@@ -193,7 +193,7 @@ func (n *node) observeCeremony(ctx context.Context, epoch plan.Epoch) {
 }
 
 func (n *node) recordCeremony(ctx context.Context, epoch uint64) error {
-	peakMemoryBytes := readPeakMemory(n.runner.processes.GetProcessID(n.Node))
+	peakMemoryBytes := n.runner.processes.ReadPeakMemory(n.Node)
 	counters, err := n.readCounters(ctx)
 	if err != nil {
 		return err

@@ -39,13 +39,10 @@ type Config struct {
 	Plan plan.Plan
 	// Launcher needs no Burn, NodeCount and OnExit. Its directories get a subdirectory for each Plan.Start, so every run
 	// begins with empty disks, and a restart of the same run does not.
-	Launcher launcher.Config
-	Host     string
-	// ConfirmsTakeover creates the file confirm-takeover in each new data directory. Without it, commit 32be1b4 does not
-	// vote with a key file that an earlier run has used, or that a later version has generated.
-	ConfirmsTakeover bool
-	RecordDirectory  string
-	Progress         *observer.Progress
+	Launcher        launcher.Config
+	Host            string
+	RecordDirectory string
+	Progress        *observer.Progress
 }
 
 type runner struct {
@@ -171,25 +168,12 @@ func (r *runner) addEntry(entry record.Entry) {
 
 func (r *runner) startNodes(ctx context.Context, nodes []*node) error {
 	for _, n := range nodes {
-		if r.ConfirmsTakeover {
-			if err := confirmNewDirectory(r.processes.DataPath(n.Node)); err != nil {
-				return err
-			}
-		}
 		if err := r.processes.Start(n.Node); err != nil {
 			return err
 		}
 		n.beginSession(ctx)
 	}
 	return nil
-}
-
-func confirmNewDirectory(path string) error {
-	err := os.Mkdir(path, 0o700)
-	if errors.Is(err, os.ErrExist) {
-		return nil
-	}
-	return errors.Join(err, os.WriteFile(filepath.Join(path, "confirm-takeover"), nil, 0o600))
 }
 
 func (r *runner) endSessions(nodes []*node) {

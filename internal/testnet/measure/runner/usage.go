@@ -109,21 +109,6 @@ func readProcessTimes(system procfs.FS, processID int, includesChildren bool) (t
 	return times, true
 }
 
-// resetPeakMemory sets the kernel's high-water mark to the present resident size. If that fails, the peak is too high.
-func resetPeakMemory(processID int) {
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", processID), []byte("5"), 0)
-}
-
-// readPeakMemory returns 0 for a process that has exited.
-func readPeakMemory(processID int) uint64 {
-	process, err := procfs.NewProc(processID)
-	if err != nil {
-		return 0
-	}
-	status, _ := process.NewStatus()
-	return status.VmHWM
-}
-
 // readCounters returns the node's own counters.
 func (n *node) readCounters(ctx context.Context) (record.Counters, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.APIAddress+"/metrics", nil)
