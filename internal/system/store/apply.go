@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"crypto/rand"
 	"strconv"
 
 	"go.etcd.io/bbolt"
@@ -38,10 +37,8 @@ func applyChanges(transaction *bbolt.Tx, changes []change) (modified bool, err e
 	if !edit.modified {
 		return false, nil
 	}
-	for key, value := range map[string]string{transactionIDKey: strconv.Itoa(transaction.ID()), transactionNonceKey: rand.Text()} {
-		if err := edit.putRecord(Record{metadataBucket, []byte(key), []byte(value)}); err != nil {
-			return false, err
-		}
+	if err := edit.putRecord(Record{metadataBucket, []byte(transactionIDKey), []byte(strconv.Itoa(transaction.ID()))}); err != nil {
+		return false, err
 	}
 	return true, metadata.SetSequence(edit.checksumTotal)
 }

@@ -273,25 +273,6 @@ func TestDamagedMetaPageWithoutCopyIsRefused(t *testing.T) {
 	}
 }
 
-func TestDamagedMetaPageOfFirstCommitAfterRollbackIsRefused(t *testing.T) {
-	directory := t.TempDir()
-	writeDatabaseFile(t, directory, readFixture(t))
-	store := openStore(t, directory)
-	require.NoError(t, store.Write(Record{"new", []byte("key"), []byte("value")}))
-	pageID := store.synced.metas.getCopyPageID()
-	// An earlier release commits without transactionIDKey and without a copy.
-	require.NoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
-		_, err := transaction.CreateBucket([]byte("rollback"))
-		return err
-	}))
-	require.NoError(t, store.Close())
-	damaged := readDatabaseFile(t, directory)
-	clear(damaged[pageID*pageSize:][:pageSize])
-	if !checkDamagedFile(t, directory, damaged) {
-		t.Error("Open undid the earlier release's commit")
-	}
-}
-
 func TestTornCopyIsRepairedAfterInterruptedAttemptAtThatCommit(t *testing.T) {
 	directory := t.TempDir()
 	store := openStore(t, directory)
@@ -314,7 +295,7 @@ func TestTornCopyIsRepairedAfterInterruptedAttemptAtThatCommit(t *testing.T) {
 	}
 }
 
-func TestMetaRepairFindsLastWriterInRootBucketWithSeveralLeaves(t *testing.T) {
+func TestMetaRepairFindsMetadataInRootBucketWithSeveralLeaves(t *testing.T) {
 	directory, key := t.TempDir(), []byte("key")
 	writeDatabaseFile(t, directory, readFixture(t))
 	store := openStore(t, directory)
@@ -333,16 +314,21 @@ func TestMetaRepairFindsLastWriterInRootBucketWithSeveralLeaves(t *testing.T) {
 	if leafCount := len(store.synced.bucketTree.children); leafCount < 2 {
 		t.Fatalf("the root bucket has %d child pages, expected at least 2", leafCount)
 	}
-	// Each commit of an earlier release stores the checksum total, and so rewrites the leaf with metadataBucket.
-	require.NoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
-		metadata := transaction.Bucket([]byte(metadataBucket))
-		edit := editor{transaction: transaction, checksumTotal: metadata.Sequence()}
-		if err := edit.putRecord(Record{"a", key, key}); err != nil {
-			return err
+}
+
+func TestRepairOfMetaPageIsLogged(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, openStore(t, directory).Close())
+	damaged := readDatabaseFile(t, directory)
+	clear(damaged[pageSize:][:pageSize])
+	writeDatabaseFile(t, directory, damaged)
+	for _, expectedCount := range []int{1, 0} {
+		var output bytes.Buffer
+		store, err := Open(t.Context(), slog.New(slog.NewTextHandler(&output, nil)), directory, testID, testChainID)
+		require.NoError(t, err)
+		require.NoError(t, store.Close())
+		if count := strings.Count(output.String(), "page_id=1"); count != expectedCount {
+			t.Errorf("the log names the page %d times, expected %d: %s", count, expectedCount, &output)
 		}
-		return metadata.SetSequence(edit.checksumTotal)
-	}))
-	if !isRefused(store.synced.metas.getCopyPageID()) {
-		t.Error("Open undid the earlier release's commit")
 	}
 }

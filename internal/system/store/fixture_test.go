@@ -60,6 +60,9 @@ func TestFormat1FixtureOpensAndAcceptsWrites(t *testing.T) {
 	writeDatabaseFile(t, directory, readFixture(t))
 	store := openStore(t, directory)
 	requireFixtureContent(t, store)
+	if version := readBucket(t, store, metadataBucket, "")[formatVersionKey]; version != "3" {
+		t.Errorf("format version is %q, expected 3", version)
+	}
 	require.NoError(t, store.Write(Record{"new", []byte("key"), make([]byte, 20_000)}))
 	require.NoError(t, store.Close())
 	requireFixtureContent(t, openStore(t, directory))

@@ -1,12 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"log/slog"
 	"os"
-	"slices"
 	"strconv"
 )
 
@@ -122,7 +121,7 @@ func syncWithDevice(file *os.File, metas metaPair) error {
 
 // repairMeta replaces the one invalid meta page, which bbolt's check may reject, and then calls check. If that fails,
 // it restores the page.
-func repairMeta(file *os.File, metas metaPair, check func() error) error {
+func repairMeta(logger *slog.Logger, file *os.File, metas metaPair, check func() error) error {
 	transactionID, err := findLostTransactionID(file, metas)
 	if err != nil {
 		return err
@@ -139,6 +138,8 @@ func repairMeta(file *os.File, metas metaPair, check func() error) error {
 		_, restoreError := file.WriteAt(invalidPage, offset)
 		return errors.Join(err, restoreError)
 	}
+	logger.Warn("repaired a meta page of the database from its copy; unless the machine lost power, check the disk",
+		"path", file.Name(), "page_id", metas.getCopyPageID())
 	return nil
 }
 
@@ -157,37 +158,9 @@ func findLostTransactionID(file *os.File, metas metaPair) (uint64, error) {
 	validID := metas.getNewest().getTransactionID()
 	switch metadata[transactionIDKey] {
 	case strconv.FormatUint(validID, 10):
-		return validID - 1, checkLastWriter(file, metadata[transactionNonceKey])
+		return validID - 1, nil
 	case strconv.FormatUint(validID+1, 10):
 		return validID + 1, nil
 	}
 	return 0, fmt.Errorf("%w: meta page %d is invalid and has no copy", ErrCorrupt, metas.getCopyPageID())
-}
-
-// checkLastWriter fails if a release that writes no copy has committed after the commit with nonce, as after a
-// rollback. It leaves transactionNonceKey unchanged, so a second page of the file has metadata with that value.
-func checkLastWriter(file *os.File, nonce string) error {
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	stored := append([]byte(transactionNonceKey), encodeValue(Record{metadataBucket, []byte(transactionNonceKey), []byte(nonce)})...)
-	isMatch := func(entry element) bool {
-		return Bucket(entry.key) == metadataBucket && bytes.Contains(entry.value, stored)
-	}
-	loader, matchCount := pageLoader{file: file, pageLimit: uint64(info.Size() / pageSize), visited: map[uint64]bool{}}, 0
-	for id := range loader.pageLimit {
-		// Free pages and overflow pages need not be valid.
-		content, err := loader.readPage(id)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
-			return err
-		}
-		if elements, _ := decodeElements(content); slices.ContainsFunc(elements, isMatch) {
-			matchCount++
-		}
-	}
-	if matchCount > 1 {
-		return fmt.Errorf("%w: a meta page is invalid, and an earlier release has committed without a copy", ErrCorrupt)
-	}
-	return nil
 }

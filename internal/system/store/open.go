@@ -17,15 +17,13 @@ import (
 )
 
 const (
-	// metadataBucket holds the five keys below, as text.
+	// metadataBucket holds the keys below, as text.
 	metadataBucket   = Bucket("store.metadata")
 	formatVersionKey = "format_version"
 	validatorIDKey   = "validator_id"
 	chainIDKey       = "chain_id"
 	// transactionIDKey names the last commit by a release that copies its meta page.
 	transactionIDKey = "transaction_id"
-	// transactionNonceKey is random, and separates that commit from an interrupted attempt with the same ID.
-	transactionNonceKey = "transaction_nonce"
 
 	temporarySuffix = ".new"
 	// pageSize is fixed so that the file does not depend on the machine.
@@ -42,7 +40,7 @@ const (
 // refuses, without changing it, a database that is corrupt, has a newer format,
 // or belongs to another validator or chain. The check of the database stops when ctx ends.
 func Open(ctx context.Context, logger *slog.Logger, directory string, id chain.ValidatorID, chainID string) (*Store, error) {
-	store, err := openDirectory(directory, id, chainID, func(path string) checkReport { return checkFile(ctx, logger, path) })
+	store, err := openDirectory(logger, directory, id, chainID, func(path string) checkReport { return checkFile(ctx, logger, path) })
 	if errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w; move %s away and restart to catch up from peers, or restore a backup", err, FileName)
 	}
@@ -52,7 +50,7 @@ func Open(ctx context.Context, logger *slog.Logger, directory string, id chain.V
 	return store, nil
 }
 
-func openDirectory(directory string, id chain.ValidatorID, chainID string, check func(path string) checkReport) (*Store, error) {
+func openDirectory(logger *slog.Logger, directory string, id chain.ValidatorID, chainID string, check func(path string) checkReport) (*Store, error) {
 	if directory == "" {
 		return nil, errors.New("path is empty")
 	}
@@ -68,13 +66,16 @@ func openDirectory(directory string, id chain.ValidatorID, chainID string, check
 	if err != nil {
 		return nil, err
 	}
-	if err := store.openDatabase(id, chainID, check); err != nil {
+	if err := store.openDatabase(logger, id, chainID, check); err != nil {
 		return nil, errors.Join(err, unlockAndClose(store.directoryLock))
+	}
+	if err := store.Write(BuildFormatRecord()); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
 }
 
-func (s *Store) openDatabase(id chain.ValidatorID, chainID string, check func(path string) checkReport) error {
+func (s *Store) openDatabase(logger *slog.Logger, id chain.ValidatorID, chainID string, check func(path string) checkReport) error {
 	_, err := os.Lstat(s.path)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
@@ -90,7 +91,7 @@ func (s *Store) openDatabase(id chain.ValidatorID, chainID string, check func(pa
 	disableAccessTime(s.file)
 	err = checkOwner(s.file)
 	if err == nil && !isNew {
-		err = recoverFile(s.file, func() error { return acceptDatabase(check(s.path), id, chainID) })
+		err = recoverFile(logger, s.file, func() error { return acceptDatabase(check(s.path), id, chainID) })
 	}
 	if err == nil {
 		err = s.loadFile()
@@ -103,7 +104,7 @@ func (s *Store) openDatabase(id chain.ValidatorID, chainID string, check func(pa
 
 // recoverFile calls check on an existing file as it is on the device. If that accepts it, it completes the last commit,
 // whose writer may have stopped before the copy of its meta page: a repeated write confirms that commit without a new one.
-func recoverFile(file *os.File, check func() error) error {
+func recoverFile(logger *slog.Logger, file *os.File, check func() error) error {
 	if err := lockFile(file); err != nil {
 		return err
 	}
@@ -115,7 +116,7 @@ func recoverFile(file *os.File, check func() error) error {
 		return err
 	}
 	if !metas.isValid(metas.getCopyPageID()) {
-		return repairMeta(file, metas, check)
+		return repairMeta(logger, file, metas, check)
 	}
 	if err := check(); err != nil {
 		return err
@@ -181,7 +182,7 @@ func createDatabase(path string, id chain.ValidatorID, chainID string) error {
 	}
 	err = database.Update(func(transaction *bbolt.Tx) error {
 		var changes []change
-		for key, value := range map[string]string{formatVersionKey: strconv.Itoa(initialFormatVersion), validatorIDKey: id.String(), chainIDKey: chainID} {
+		for key, value := range map[string]string{formatVersionKey: strconv.Itoa(FormatVersion), validatorIDKey: id.String(), chainIDKey: chainID} {
 			changes = append(changes, change{keyRange{bucket: metadataBucket, key: []byte(key)}, []byte(value)})
 		}
 		_, err := applyChanges(transaction, changes)
@@ -214,5 +215,6 @@ func acceptDatabase(report checkReport, id chain.ValidatorID, chainID string) er
 }
 
 func isSupportedFormat(version string) bool {
-	return version == strconv.Itoa(initialFormatVersion) || version == strconv.Itoa(FormatVersion)
+	number, err := strconv.Atoi(version)
+	return err == nil && number >= 1 && number <= FormatVersion
 }

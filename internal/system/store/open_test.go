@@ -76,11 +76,11 @@ func TestOpenRefusesNewerFormatBeforeReportingCorruption(t *testing.T) {
 	directory := t.TempDir()
 	store := openStore(t, directory)
 	require.NoError(t, store.database.Update(func(transaction *bbolt.Tx) error {
-		record := Record{metadataBucket, []byte(formatVersionKey), []byte("3")}
+		record := Record{metadataBucket, []byte(formatVersionKey), []byte("4")}
 		return transaction.Bucket([]byte(metadataBucket)).Put(record.Key, encodeValue(record))
 	}))
 	require.NoError(t, store.Close())
-	requireRefusal(t, directory, testID, testChainID, "format version 3")
+	requireRefusal(t, directory, testID, testChainID, "format version 4")
 }
 
 func TestOpenRefusesPathThatIsNotADirectory(t *testing.T) {

@@ -33,10 +33,8 @@ const (
 	TakeoverFileName = "confirm-takeover"
 	// SpareFileName is the file there with which the operator states that the validator has another data directory.
 	SpareFileName = "spare"
-	// FormatVersion is the newest database format that this release opens.
-	FormatVersion = 2
-	// initialFormatVersion is the format of a new database, which older releases open too: see [BuildFormatRecord].
-	initialFormatVersion = 1
+	// FormatVersion is the format of every open database. Open upgrades the earlier ones.
+	FormatVersion = 3
 	// MaxKeySize bounds a key and a bucket name, in bytes.
 	MaxKeySize = 1024
 	// MaxValueSize bounds a value, in bytes.

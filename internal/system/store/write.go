@@ -56,8 +56,7 @@ func (s *Store) DeletePrefix(bucket Bucket, prefix []byte) error {
 	return s.submitChanges([]change{{keyRange: keyRange{bucket: bucket, key: prefix, isPrefix: true}}}, 0)
 }
 
-// BuildFormatRecord returns the record that raises the database to [FormatVersion], after which older releases refuse
-// it. It belongs in the first Write whose other records they would misread.
+// BuildFormatRecord returns the record that raises the database to [FormatVersion], after which older releases refuse it.
 func BuildFormatRecord() Record {
 	return Record{Bucket: metadataBucket, Key: []byte(formatVersionKey), Value: []byte(strconv.Itoa(FormatVersion))}
 }
