@@ -99,7 +99,7 @@ func (n *Node) openBeacon() error {
 		Clock:          n.clock,
 		Rand:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Epochs:         n.epochs,
-		Store:          store.Background{Store: n.store},
+		Store:          n.store.GetRounds(),
 		ReplyGuard:     &store.StallGuard{},
 		Network:        beaconNetwork{n.transport, n},
 		NewKeys:        beacon.NewBLSKeys,

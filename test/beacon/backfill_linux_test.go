@@ -4,7 +4,6 @@ package beacon_test
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
@@ -19,6 +18,7 @@ import (
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
@@ -174,12 +174,11 @@ func TestStoredRoundsTakeNoMemoryAtStart(t *testing.T) {
 		// The node runs alone, so nobody reads these signatures.
 		database, err := store.Open(t.Context(), slog.Default(), network.Launcher.DataPath(subject), subject.ID(), chainID)
 		require.NoError(t, err)
-		records := make([]store.Record, storedCount)
+		records := make([]roundfile.Record, storedCount)
 		for index := range records {
-			key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 1), uint64(index+1))
-			records[index] = store.Record{Bucket: "beacon_rounds", Key: key, Value: make([]byte, len(beacon.Signature{}))}
+			records[index] = roundfile.Record{Round: uint64(index + 1), Value: make([]byte, len(beacon.Signature{}))}
 		}
-		require.NoError(t, errors.Join(database.Write(records...), database.Close()))
+		require.NoError(t, errors.Join(database.GetRounds().Write(1, records...), database.Close()))
 		fullBytes := measurePeakMemory(storedCount)
 		t.Logf("peak resident memory: %d MiB without rounds, %d MiB with %d", emptyBytes>>20, fullBytes>>20, storedCount)
 		if fullBytes > emptyBytes+maxGrowth {

@@ -84,7 +84,7 @@ func (d *device) replayCalls(t *testing.T, calls []systemCall) {
 			d.checkContent(t, "after the rename", d.content)
 		case call.path == d.directory:
 			d.hasEntry = d.hasEntry || d.isRenamed
-		case filepath.Dir(call.path) != d.directory:
+		case !strings.HasPrefix(call.path, filepath.Join(d.directory, store.FileName)):
 		case call.name == "fsync" || call.name == "fdatasync":
 			d.content = applyCalls(d.content, d.unsynced...)
 			d.unsynced = nil

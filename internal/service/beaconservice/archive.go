@@ -1,31 +1,24 @@
 package beaconservice
 
 import (
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
-// roundBucket maps the big-endian epoch and round to the group signature.
-const roundBucket store.Bucket = "beacon_rounds"
-
-// Store is the part of *store.Store that the beacon uses.
+// Store is the part of *store.Rounds that the beacon uses.
 type Store interface {
-	Get(bucket store.Bucket, key []byte) ([]byte, error)
-	ScanKeys(bucket store.Bucket, prefix []byte, visit func(key []byte)) error
-	Write(records ...store.Record) error
-	DeletePrefix(bucket store.Bucket, prefix []byte) error
-}
-
-func encodeEpochPrefix(epoch uint64) []byte { return binary.BigEndian.AppendUint64(nil, epoch) }
-
-func encodeKey(key beacon.Key) []byte {
-	return binary.BigEndian.AppendUint64(encodeEpochPrefix(key.Epoch), key.Round)
+	Get(epoch, round uint64) ([]byte, error)
+	ListRanges(epoch uint64) []roundfile.Range
+	Write(epoch uint64, records ...roundfile.Record) error
+	Delete(epoch uint64) error
 }
 
 // archive holds verified group signatures: in memory until they are synced, and then on disk.
@@ -34,7 +27,7 @@ type archive struct {
 	// syncSignal asks Service.Run for a sync. Signals coalesce in its one-element buffer.
 	syncSignal chan struct{}
 
-	// The caller of syncRounds or deleteRounds holds writeMutex until it has reported the result. It guards writeError.
+	// The caller of syncRounds or discardUnsynced holds writeMutex until it has reported the result. It guards writeError.
 	writeMutex sync.Mutex
 	writeError error
 
@@ -42,8 +35,8 @@ type archive struct {
 	unsynced map[beacon.Key]beacon.Signature
 }
 
-func newArchive(database Store) *archive {
-	return &archive{store: database, syncSignal: make(chan struct{}, 1), unsynced: map[beacon.Key]beacon.Signature{}}
+func newArchive(rounds Store) *archive {
+	return &archive{store: rounds, syncSignal: make(chan struct{}, 1), unsynced: map[beacon.Key]beacon.Signature{}}
 }
 
 // putRound makes round readable, and asks for its sync.
@@ -61,21 +54,22 @@ func (a *archive) requestSync() {
 	}
 }
 
-// syncRounds writes all unsynced rounds in one commit, and returns their keys. After a failed write, every call returns that error.
+// syncRounds writes all unsynced rounds, with one write per epoch, and returns their keys. After a failed write, every call returns that error.
 func (a *archive) syncRounds() ([]beacon.Key, error) {
 	batch := a.beginSync()
 	if a.writeError != nil || len(batch) == 0 {
 		return nil, a.writeError
 	}
-	var records []store.Record
+	recordsByEpoch := map[uint64][]roundfile.Record{}
 	for key, signature := range batch {
-		records = append(records, store.Record{Bucket: roundBucket, Key: encodeKey(key), Value: signature[:]})
+		recordsByEpoch[key.Epoch] = append(recordsByEpoch[key.Epoch], roundfile.Record{Round: key.Round, Value: signature[:]})
 	}
-	err := a.store.Write(records...)
-	if err != nil {
-		a.writeError = fmt.Errorf("commit %d beacon rounds: %w", len(records), err)
-		a.requestSync()
-		return nil, a.writeError
+	for epoch, records := range recordsByEpoch {
+		if err := a.store.Write(epoch, records...); err != nil {
+			a.writeError = fmt.Errorf("store %d beacon rounds of epoch %d: %w", len(records), epoch, err)
+			a.requestSync()
+			return nil, a.writeError
+		}
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -91,8 +85,8 @@ func (a *archive) beginSync() map[beacon.Key]beacon.Signature {
 	return maps.Clone(a.unsynced)
 }
 
-// readRoundSet reads the unsynced rounds first, so that a concurrent sync hides none.
-func (a *archive) readRoundSet(epoch uint64) (*beacon.RoundSet, error) {
+// readRoundSet reads the unsynced rounds first, so that a concurrent sync hides none. It does not wait for the disk.
+func (a *archive) readRoundSet(epoch uint64) *beacon.RoundSet {
 	rounds := &beacon.RoundSet{}
 	a.mutex.Lock()
 	for key := range a.unsynced {
@@ -101,8 +95,10 @@ func (a *archive) readRoundSet(epoch uint64) (*beacon.RoundSet, error) {
 		}
 	}
 	a.mutex.Unlock()
-	prefix := encodeEpochPrefix(epoch)
-	return rounds, a.store.ScanKeys(roundBucket, prefix, func(key []byte) { rounds.Add(binary.BigEndian.Uint64(key[len(prefix):])) })
+	for _, stored := range a.store.ListRanges(epoch) {
+		rounds.AddRange(stored.First, stored.Last)
+	}
+	return rounds
 }
 
 // getSignature reads the disk through guard, which may be nil.
@@ -113,29 +109,41 @@ func (a *archive) getSignature(key beacon.Key, guard *store.StallGuard) (signatu
 	if found {
 		return signature, true, nil
 	}
-	value, err := store.CallGuarded(guard, func() ([]byte, error) { return a.store.Get(roundBucket, encodeKey(key)) })
+	value, err := store.CallGuarded(guard, func() ([]byte, error) { return a.store.Get(key.Epoch, key.Round) })
 	if err != nil || value == nil {
 		return signature, false, err
-	}
-	if len(value) != len(signature) {
-		return signature, false, fmt.Errorf("%w: round %d of epoch %d has %d bytes, expected %d",
-			store.ErrCorrupt, key.Round, key.Epoch, len(value), len(signature))
 	}
 	return beacon.Signature(value), true, nil
 }
 
-// deleteRounds returns the keys of the deleted rounds that were unsynced.
-func (a *archive) deleteRounds(epoch uint64) (discarded []beacon.Key, err error) {
+// discardUnsynced removes the unsynced rounds of an epoch, and returns their keys.
+func (a *archive) discardUnsynced(epoch uint64) (discarded []beacon.Key) {
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	for key := range a.unsynced {
 		if key.Epoch == epoch {
 			discarded = append(discarded, key)
 			delete(a.unsynced, key)
 		}
 	}
-	a.mutex.Unlock()
-	if err := a.store.DeletePrefix(roundBucket, encodeEpochPrefix(epoch)); err != nil {
-		return discarded, fmt.Errorf("delete beacon rounds of epoch %d: %w", epoch, err)
+	return discarded
+}
+
+// deleteRounds needs no writeMutex, so the rounds of other epochs do not wait for it.
+func (a *archive) deleteRounds(epoch uint64) error {
+	if err := a.store.Delete(epoch); err != nil {
+		return fmt.Errorf("delete beacon rounds of epoch %d: %w", epoch, err)
 	}
-	return discarded, nil
+	return nil
+}
+
+// readSignature is getSignature, but treats a damaged round as absent, and has it fetched again.
+func (s *Service) readSignature(key beacon.Key, guard *store.StallGuard) (signature beacon.Signature, found bool, err error) {
+	signature, found, err = s.archive.getSignature(key, guard)
+	if !errors.Is(err, roundfile.ErrDamaged) {
+		return signature, found, err
+	}
+	s.config.Logger.Error("fetching a damaged beacon round again; check the disk", "epoch", key.Epoch, "round", key.Round, "error", err)
+	s.stepMachine(func(now timing.Instant) beacon.Output { return s.machine.HandleDamaged(now, key) })
+	return signature, false, nil
 }

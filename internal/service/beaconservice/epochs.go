@@ -129,6 +129,6 @@ func (l *epochLoader) readEpoch(planned handover.PlannedEpoch) (epoch beacon.Epo
 		return epoch, err
 	}
 	epoch.Keys = l.config.NewKeys(certificate, dkg.Share{})
-	epoch.Rounds, err = l.archive.readRoundSet(planned.Number)
-	return epoch, err
+	epoch.Rounds = l.archive.readRoundSet(planned.Number)
+	return epoch, nil
 }

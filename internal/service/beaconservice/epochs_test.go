@@ -6,27 +6,34 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-// failingScanStore returns scanError from each ScanKeys before recoveryTime.
-type failingScanStore struct {
-	*store.Store
-	scanError    error
+// failingEpochs returns readError from each GetCertificate before recoveryTime.
+type failingEpochs struct {
+	Epochs
+	readError    error
 	recoveryTime time.Time
 }
 
-func (s failingScanStore) ScanKeys(store.Bucket, []byte, func([]byte)) error {
-	if time.Now().Before(s.recoveryTime) {
-		return s.scanError
+func (e failingEpochs) GetCertificate(epoch uint64) (*chain.Certificate, error) {
+	if time.Now().Before(e.recoveryTime) {
+		return nil, e.readError
 	}
-	return nil
+	return e.Epochs.GetCertificate(epoch)
 }
 
-func TestCorruptRoundsStopTheService(t *testing.T) {
+func (n *testNetwork) restartWithReadError(member *testMember, readError error, duration time.Duration) <-chan error {
+	config := member.service.config
+	config.Epochs = failingEpochs{member, readError, time.Now().Add(duration)}
+	return n.restartWithConfig(n.t.Context(), member, config)
+}
+
+func TestCorruptCertificateStopsTheService(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		result := network.restartWithStore(t.Context(), member, failingScanStore{member.store, store.ErrCorrupt, time.Now().Add(time.Hour)})
+		result := network.restartWithReadError(member, store.ErrCorrupt, time.Hour)
 		select {
 		case err := <-result:
 			if !errors.Is(err, store.ErrCorrupt) {
@@ -41,7 +48,7 @@ func TestCorruptRoundsStopTheService(t *testing.T) {
 func TestEpochIsLoadedAfterTransientReadError(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		network.restartWithStore(t.Context(), member, failingScanStore{member.store, syscall.EIO, time.Now().Add(loadRetryDelay + time.Second)})
+		network.restartWithReadError(member, syscall.EIO, loadRetryDelay+time.Second)
 		network.advanceTo(5, time.Second)
 		network.members[1].requireRound(1, 5, 0)
 	})

@@ -130,13 +130,10 @@ func (n *testNetwork) addAnnouncement(announcement *chain.Announcement) {
 func (n *testNetwork) startMembers(members ...*testMember) {
 	for _, member := range members {
 		if member.store == nil {
-			var err error
-			if member.store, err = store.Open(n.t.Context(), slog.Default(), n.t.TempDir(), member.id, "test"); err != nil {
-				n.t.Fatal(err)
-			}
+			member.openStore(n.t.TempDir())
 		}
 		service := New(Config{
-			Self: member.id, Clock: clocktest.New(), Rand: rand.New(rand.NewPCG(1, 1)), Epochs: member, Store: member.store,
+			Self: member.id, Clock: clocktest.New(), Rand: rand.New(rand.NewPCG(1, 1)), Epochs: member, Store: member.store.GetRounds(),
 			Network: member, NewKeys: beacon.NewBLSKeys, OnRound: func(beacon.Round) {}, RunBackground: member.runBackground,
 			OnEpochStarted: member.startedEpoch.Store,
 		})
@@ -164,6 +161,13 @@ func (n *testNetwork) startMembers(members ...*testMember) {
 		go func() { result <- service.Run(ctx) }()
 	}
 	synctest.Wait()
+}
+
+func (m *testMember) openStore(directory string) {
+	var err error
+	if m.store, err = store.Open(m.network.t.Context(), slog.Default(), directory, m.id, "test"); err != nil {
+		m.network.t.Fatal(err)
+	}
 }
 
 func (n *testNetwork) listRunningMembers() []*testMember {

@@ -92,7 +92,7 @@ func (s *Service) sendEnvelope(envelope beacon.Envelope) {
 }
 
 func (s *Service) sendStoredReply(reply beacon.Envelope) {
-	signature, found, err := s.archive.getSignature(reply.Message.Key, s.config.ReplyGuard)
+	signature, found, err := s.readSignature(reply.Message.Key, s.config.ReplyGuard)
 	if err != nil {
 		s.config.Logger.Error("cannot read a beacon round", "epoch", reply.Message.Epoch, "round", reply.Message.Round, "error", err)
 	}

@@ -136,11 +136,8 @@ func (s *Service) GetNewestRound(ctx context.Context, epoch uint64) (beacon.Roun
 		}
 	}
 	if errors.Is(err, api.ErrUnavailable) {
-		var stored *beacon.RoundSet
-		stored, err = s.archive.readRoundSet(epoch)
-		status.NewestRound = stored.GetHighest()
-	}
-	if err != nil {
+		status.NewestRound = s.archive.readRoundSet(epoch).GetHighest()
+	} else if err != nil {
 		return beacon.Round{}, err
 	}
 	return s.GetRound(ctx, beacon.Key{Epoch: epoch, Round: max(status.NewestRound, 1)})
@@ -242,7 +239,7 @@ func (s *Service) FindRound(key beacon.Key) (round beacon.Round, found bool, err
 	if s.isAbsent(key) {
 		return round, false, nil
 	}
-	signature, found, err := s.archive.getSignature(key, nil)
+	signature, found, err := s.readSignature(key, nil)
 	if !found || s.isWithheld(key) {
 		return round, false, err
 	}

@@ -32,7 +32,7 @@ func advanceBy(duration time.Duration) {
 }
 
 func (m *testMember) isSynced(key beacon.Key) bool {
-	value, err := m.store.Get(roundBucket, encodeKey(key))
+	value, err := m.store.GetRounds().Get(key.Epoch, key.Round)
 	require.NoError(m.network.t, err)
 	return value != nil
 }

@@ -163,11 +163,12 @@ func (s *Service) DeleteRounds(epoch uint64) error {
 	s.epochs.isStale.Store(true)
 	s.refreshEpochs()
 	s.archive.writeMutex.Lock()
-	discarded, err := s.archive.deleteRounds(epoch)
+	discarded := s.archive.discardUnsynced(epoch)
 	s.mutex.Lock()
 	s.machine.HandleDiscarded(discarded)
 	s.mutex.Unlock()
 	s.archive.writeMutex.Unlock()
+	err := s.archive.deleteRounds(epoch)
 	// A cancellation may have returned the epoch to retention meanwhile, with rounds that the disk now lacks.
 	s.epochs.invalidateEpoch(epoch)
 	s.refreshEpochs()

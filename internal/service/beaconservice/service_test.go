@@ -14,6 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
+	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -241,11 +242,11 @@ func TestStandbyMemberSignsNothing(t *testing.T) {
 
 // stalledStore fails each write when failure is closed, and blocks it until then.
 type stalledStore struct {
-	*store.Store
+	Store
 	failure chan struct{}
 }
 
-func (s stalledStore) Write(...store.Record) error {
+func (s stalledStore) Write(uint64, ...roundfile.Record) error {
 	<-s.failure
 	return store.ErrClosed
 }
@@ -254,6 +255,10 @@ func (s stalledStore) Write(...store.Record) error {
 func (n *testNetwork) restartWithStore(ctx context.Context, member *testMember, disk Store) <-chan error {
 	config := member.service.config
 	config.Store = disk
+	return n.restartWithConfig(ctx, member, config)
+}
+
+func (n *testNetwork) restartWithConfig(ctx context.Context, member *testMember, config Config) <-chan error {
 	n.stopMembers(member)
 	peers, service, result := n.listRunningMembers(), New(config), make(chan error, 1)
 	member.setService(service)
@@ -269,7 +274,7 @@ func TestRoundsThatWaitForADiskAreNoStall(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
 		network.advanceTo(1, time.Second)
-		disk := stalledStore{member.store, make(chan struct{})}
+		disk := stalledStore{member.store.GetRounds(), make(chan struct{})}
 		defer close(disk.failure)
 		network.restartWithStore(t.Context(), member, disk)
 		network.advanceTo(3, 0)
@@ -284,14 +289,14 @@ func TestRoundsThatWaitForADiskAreNoStall(t *testing.T) {
 }
 
 // failingReadStore fails each read of a value, where a stalled disk would block it.
-type failingReadStore struct{ *store.Store }
+type failingReadStore struct{ Store }
 
-func (failingReadStore) Get(store.Bucket, []byte) ([]byte, error) { return nil, store.ErrClosed }
+func (failingReadStore) Get(_, _ uint64) ([]byte, error) { return nil, store.ErrClosed }
 
 func TestAbsentRoundNeedsNoRead(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		network.restartWithStore(t.Context(), member, failingReadStore{member.store})
+		network.restartWithStore(t.Context(), member, failingReadStore{member.store.GetRounds()})
 		network.advanceTo(1, 0)
 		requireRoundError(t, member, 1, 1, api.ErrUnavailable, "partial signatures")
 	})
@@ -326,7 +331,7 @@ func TestAbsentRoundIsUnavailableUntilTheNodeHasCaughtUp(t *testing.T) {
 func TestStalledDiskServesNoRoundButSignsAndAFailedWriteStopsRun(t *testing.T) {
 	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
-		disk := stalledStore{member.store, make(chan struct{})}
+		disk := stalledStore{member.store.GetRounds(), make(chan struct{})}
 		result := network.restartWithStore(t.Context(), member, disk)
 		// The two peers need this member's signature.
 		network.advanceTo(1, testLinkDelay)

@@ -10,11 +10,11 @@ import (
 
 // unreadableStore blocks each Get until recovered is closed.
 type unreadableStore struct {
-	*store.Store
+	Store
 	recovered <-chan struct{}
 }
 
-func (s unreadableStore) Get(store.Bucket, []byte) ([]byte, error) {
+func (s unreadableStore) Get(_, _ uint64) ([]byte, error) {
 	<-s.recovered
 	return nil, store.ErrClosed
 }
@@ -27,7 +27,7 @@ func TestStalledReadOfRequestedRoundReleasesTheReader(t *testing.T) {
 		network.stopMembers(member)
 		stall, endStall := context.WithTimeout(t.Context(), time.Minute)
 		defer endStall()
-		config.Store = unreadableStore{member.store, stall.Done()}
+		config.Store = unreadableStore{member.store.GetRounds(), stall.Done()}
 		config.ReplyGuard = &store.StallGuard{}
 		service := New(config)
 		member.setService(service)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 // countMajorFaults removes the file from memory, and returns the number of page faults in operation that wait for a disk.
@@ -17,7 +18,7 @@ func countMajorFaults(t *testing.T, store *Store, operation func() error) int64 
 	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, store.database.Info().Data, uintptr(store.Stats().SizeBytes), unix.MADV_DONTNEED); errno != 0 {
 		t.Fatal(errno)
 	}
-	require.NoError(t, dropCachedPages(store.file))
+	require.NoError(t, diskio.DropCachedPages(store.file))
 	var before, after unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_THREAD, &before))
 	require.NoError(t, operation())
@@ -33,7 +34,9 @@ func TestNoOperationWaitsForTheDiskInAPageFault(t *testing.T) {
 	}
 	require.NoError(t, store.Write(records...))
 	for name, operation := range map[string]func(prefix []byte) error{
-		"ScanKeys":     func(prefix []byte) error { return store.ScanKeys(testBucket, append(prefix, '1'), func([]byte) {}) },
+		"Scan": func(prefix []byte) error {
+			return store.Scan(testBucket, append(prefix, '1'), func(_, _ []byte) error { return nil })
+		},
 		"Write":        func(prefix []byte) error { return store.Write(Record{testBucket, append(prefix, '3'), prefix}) },
 		"DeletePrefix": func(prefix []byte) error { return store.DeletePrefix(testBucket, append(prefix, '5')) },
 	} {

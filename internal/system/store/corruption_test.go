@@ -194,7 +194,7 @@ func TestOverwrittenFileIsDetectedAndNotChanged(t *testing.T) {
 	for name, operation := range map[string]func(*Store) error{
 		"CheckFile": (*Store).CheckFile,
 		"Write":     func(store *Store) error { return store.Write(Record{"other", key, key}) },
-		"Scan":      func(store *Store) error { return store.ScanKeys(testBucket, nil, func([]byte) {}) },
+		"Scan":      func(store *Store) error { return store.Scan(testBucket, nil, func(_, _ []byte) error { return nil }) },
 	} {
 		directory := t.TempDir()
 		store := openStore(t, directory)

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 // ResolvePath returns a clean, absolute path for the file that the kernel finds at path, which need not exist.
@@ -67,19 +69,11 @@ func createDirectory(path string) error {
 // syncParent skips a parent that is unreadable or on a read-only file system, as
 // that of a mount point or of another user's directory can be.
 func syncParent(path string) error {
-	err := syncPath(filepath.Dir(path))
+	err := diskio.SyncPath(filepath.Dir(path))
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 		return nil
 	}
 	return err
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // lockDirectory locks the directory itself, so the lock also covers the creation
@@ -118,8 +112,8 @@ func unlockAndClose(file *os.File) error {
 	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
 }
 
-// checkOwner refuses a database, or a link to one, that any user can have put into the directory. Its owner could read
-// the shares whatever its mode, and choose its content.
+// checkOwner refuses an entry of the data directory, or a link in its place, that any user can have put there. Its owner
+// could read the shares whatever its mode, and choose its content.
 func checkOwner(file *os.File) error {
 	directory, directoryError := os.Stat(filepath.Dir(file.Name()))
 	entry, entryError := os.Lstat(file.Name())
@@ -130,7 +124,7 @@ func checkOwner(file *os.File) error {
 	for _, info := range []fs.FileInfo{entry, opened} {
 		if owner := getOwner(info); !slices.Contains([]int{0, os.Geteuid(), getOwner(directory)}, owner) {
 			return fmt.Errorf("all users can write to it, and %s belongs to user %d, expected %d; if you trust that file, run `chown` on it",
-				FileName, owner, os.Geteuid())
+				filepath.Base(file.Name()), owner, os.Geteuid())
 		}
 	}
 	return nil
@@ -163,6 +157,6 @@ func restrictMode(path string) error {
 func isSharedDirectory(path string, mode fs.FileMode) bool {
 	entries, err := os.ReadDir(path)
 	return err != nil || mode&fs.ModeSticky != 0 || slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		return !slices.Contains([]string{FileName, TokenFileName, TakeoverFileName, SpareFileName, "lost+found"}, entry.Name())
+		return !slices.Contains([]string{FileName, RoundDirectoryName, TokenFileName, TakeoverFileName, spareFileName, "lost+found"}, entry.Name())
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"strconv"
+
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 // bbolt ends a commit by writing one of the file's two meta pages. If that page is invalid at a start, it uses the
@@ -116,7 +118,7 @@ func syncWithDevice(file *os.File, metas metaPair) error {
 			return err
 		}
 	}
-	return dropCachedPages(file)
+	return diskio.DropCachedPages(file)
 }
 
 // repairMeta replaces the one invalid meta page, which bbolt's check may reject, and then calls check. If that fails,

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	formatVersionKey = "format_version"
 	validatorIDKey   = "validator_id"
 	chainIDKey       = "chain_id"
+	// databaseIDKey is random. It ties the round files to the announcements and certificates that they belong to.
+	databaseIDKey = "database_id"
 	// transactionIDKey names the last commit by a release that copies its meta page.
 	transactionIDKey = "transaction_id"
 
@@ -38,9 +41,9 @@ const (
 
 // Open locks directory and opens its database, creating both if needed. It
 // refuses, without changing it, a database that is corrupt, has a newer format,
-// or belongs to another validator or chain. The check of the database stops when ctx ends.
+// or belongs to another validator or chain. It upgrades an earlier format. The check and the upgrade stop when ctx ends.
 func Open(ctx context.Context, logger *slog.Logger, directory string, id chain.ValidatorID, chainID string) (*Store, error) {
-	store, err := openDirectory(logger, directory, id, chainID, func(path string) checkReport { return checkFile(ctx, logger, path) })
+	store, err := openDirectory(ctx, logger, directory, id, chainID)
 	if errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w; move %s away and restart to catch up from peers, or restore a backup", err, FileName)
 	}
@@ -50,7 +53,7 @@ func Open(ctx context.Context, logger *slog.Logger, directory string, id chain.V
 	return store, nil
 }
 
-func openDirectory(logger *slog.Logger, directory string, id chain.ValidatorID, chainID string, check func(path string) checkReport) (*Store, error) {
+func openDirectory(ctx context.Context, logger *slog.Logger, directory string, id chain.ValidatorID, chainID string) (*Store, error) {
 	if directory == "" {
 		return nil, errors.New("path is empty")
 	}
@@ -66,40 +69,69 @@ func openDirectory(logger *slog.Logger, directory string, id chain.ValidatorID, 
 	if err != nil {
 		return nil, err
 	}
-	if err := store.openDatabase(logger, id, chainID, check); err != nil {
+	if err := store.openDatabase(ctx, logger, id, chainID); err != nil {
 		return nil, errors.Join(err, unlockAndClose(store.directoryLock))
 	}
-	if err := store.Write(BuildFormatRecord()); err != nil {
+	if err := store.openRounds(logger); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
 }
 
-func (s *Store) openDatabase(logger *slog.Logger, id chain.ValidatorID, chainID string, check func(path string) checkReport) error {
+func (s *Store) openDatabase(ctx context.Context, logger *slog.Logger, id chain.ValidatorID, chainID string) error {
 	_, err := os.Lstat(s.path)
-	isNew := errors.Is(err, fs.ErrNotExist)
-	if isNew {
-		err = createDatabase(s.path, id, chainID)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = s.createDatabase(id, chainID)
+	} else if err == nil {
+		err = s.openExistingFile(ctx, logger, id, chainID)
 	}
 	if err != nil {
 		return err
 	}
-	s.file, err = os.OpenFile(s.path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	disableAccessTime(s.file)
-	err = checkOwner(s.file)
-	if err == nil && !isNew {
-		err = recoverFile(logger, s.file, func() error { return acceptDatabase(check(s.path), id, chainID) })
-	}
-	if err == nil {
-		err = s.loadFile()
-	}
-	if err != nil {
+	if err := s.loadFile(); err != nil {
 		_ = unlockAndClose(s.file) // Fails if bbolt has closed the file.
+		return err
 	}
-	return err
+	return nil
+}
+
+// openFile replaces s.file, unless it fails.
+func (s *Store) openFile() error {
+	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	diskio.DisableAccessTime(file)
+	if err := checkOwner(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if s.file != nil {
+		_ = unlockAndClose(s.file) // The upgrade has unlinked it.
+	}
+	s.file = file
+	return nil
+}
+
+// openExistingFile opens, checks and upgrades the database.
+func (s *Store) openExistingFile(ctx context.Context, logger *slog.Logger, id chain.ValidatorID, chainID string) error {
+	if err := s.openFile(); err != nil {
+		return err
+	}
+	var report checkReport
+	err := recoverFile(logger, s.file, func() error {
+		report = checkFile(ctx, logger, s.path)
+		return acceptDatabase(report, id, chainID)
+	})
+	if version := report.Metadata[formatVersionKey]; err == nil && version != strconv.Itoa(FormatVersion) {
+		logger.Info("upgrading the database; earlier releases cannot open it afterwards", "from_format", version, "to_format", FormatVersion)
+		if err = s.upgradeDatabase(ctx, logger, newIdentity(id, chainID)); err != nil {
+			err = fmt.Errorf("upgrade %s from format %s to %d: %w", FileName, version, FormatVersion, err)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, unlockAndClose(s.file))
+	}
+	return nil
 }
 
 // recoverFile calls check on an existing file as it is on the device. If that accepts it, it completes the last commit,
@@ -164,34 +196,6 @@ func openBolt(path string, syncCommits bool, openFile func(string, int, os.FileM
 	}
 	database.AllocSize = growthStep
 	return database, nil
-}
-
-// createDatabase builds the file under a temporary name and syncs it once before
-// the rename, so a crash leaves either no database or a complete one.
-func createDatabase(path string, id chain.ValidatorID, chainID string) error {
-	temporaryPath := path + temporarySuffix
-	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	// In a shared directory, another user may have created the name again.
-	database, err := openBolt(temporaryPath, false, func(path string, flags int, mode os.FileMode) (*os.File, error) {
-		return os.OpenFile(path, flags|os.O_EXCL, mode)
-	})
-	if err != nil {
-		return err
-	}
-	err = database.Update(func(transaction *bbolt.Tx) error {
-		var changes []change
-		for key, value := range map[string]string{formatVersionKey: strconv.Itoa(FormatVersion), validatorIDKey: id.String(), chainIDKey: chainID} {
-			changes = append(changes, change{keyRange{bucket: metadataBucket, key: []byte(key)}, []byte(value)})
-		}
-		_, err := applyChanges(transaction, changes)
-		return err
-	})
-	if err := errors.Join(err, database.Close(), syncPath(temporaryPath), syncParent(filepath.Dir(path))); err != nil {
-		return fmt.Errorf("create %s: %w", FileName, err)
-	}
-	return os.Rename(temporaryPath, path)
 }
 
 // acceptDatabase checks an existing file's report and owner.

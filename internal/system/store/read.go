@@ -8,9 +8,6 @@ import (
 	"slices"
 )
 
-// keyBatchSize is the number of records that ScanKeys reads from one snapshot.
-const keyBatchSize = 1024
-
 var errLimitReached = errors.New("record limit reached")
 
 // keyRange selects one key of a bucket, or all keys with a prefix.
@@ -60,25 +57,6 @@ func (s *Store) Scan(bucket Bucket, prefix []byte, visit func(key, value []byte)
 		return err
 	}
 	return visitInOrder(records, Ascending, func(record Record) error { return visit(record.Key, record.Value) })
-}
-
-// ScanKeys is Scan for a range of any size, in constant memory. It verifies each record and passes only its key to
-// visit, which must not keep it or call the store. It may or may not visit a key that is written or deleted during the call.
-func (s *Store) ScanKeys(bucket Bucket, prefix []byte, visit func(key []byte)) error {
-	keys := keyRange{key: prefix, isPrefix: true}.getInterval()
-	for {
-		var lastKey []byte
-		count := 0
-		err := s.visitRecords(bucket, keys, Ascending, keyBatchSize, func(key, _ []byte) {
-			visit(key)
-			lastKey = append(lastKey[:0], key...)
-			count++
-		})
-		if err != nil || count < keyBatchSize {
-			return err
-		}
-		keys.start = buildSuccessor(lastKey)
-	}
 }
 
 // Order is a direction in the order of keys.

@@ -1,5 +1,5 @@
 // Package store is a node's durable key-value storage: one bbolt file in a
-// locked data directory that belongs to one validator and one chain.
+// locked data directory that belongs to one validator and one chain. It also opens that directory's [Rounds].
 //
 // Invariants:
 //   - A write is atomic and synced before it returns, and no read returns it earlier.
@@ -26,13 +26,15 @@ import (
 const (
 	// FileName is the database file inside the data directory.
 	FileName = "tuvara.db"
+	// RoundDirectoryName is the directory there with the beacon rounds.
+	RoundDirectoryName = "rounds"
 	// TokenFileName is the only other file that a node keeps there.
 	TokenFileName = "api-token"
 	// TakeoverFileName is the file there with which the operator states that every other process of this validator is off
 	// and stays off. The node deletes it, so that it confirms no later takeover.
 	TakeoverFileName = "confirm-takeover"
-	// SpareFileName is the file there with which the operator states that the validator has another data directory.
-	SpareFileName = "spare"
+	// spareFileName is a file that earlier releases read there, and that may remain.
+	spareFileName = "spare"
 	// FormatVersion is the format of every open database. Open upgrades the earlier ones.
 	FormatVersion = 3
 	// MaxKeySize bounds a key and a bucket name, in bytes.
@@ -64,7 +66,7 @@ type Stats struct {
 	CommitCount uint64
 	// CommitTime is the total duration of all commits.
 	CommitTime time.Duration
-	// RunningCommitTime is the age of the commit in progress, or 0.
+	// RunningCommitTime is the age of the oldest commit or write of rounds in progress, or 0.
 	RunningCommitTime time.Duration
 	// SizeBytes is the used part of the file, reusable pages included.
 	SizeBytes int64
@@ -78,6 +80,7 @@ type Store struct {
 	file          *os.File
 	directoryLock *os.File
 	fileIdentity  os.FileInfo
+	rounds        *Rounds
 
 	// commitSlot is held by the one caller that commits or closes. It guards previous and hasPanicked.
 	commitSlot chan struct{}
@@ -105,8 +108,9 @@ func (s *Store) Stats() Stats {
 	defer s.mutex.Unlock()
 	stats := s.stats
 	stats.SizeBytes = s.synced.metas.getUsedSize()
+	stats.RunningCommitTime = s.rounds.GetRunningWriteTime()
 	if s.unsynced != nil {
-		stats.RunningCommitTime = time.Since(s.unsynced.startedAt)
+		stats.RunningCommitTime = max(stats.RunningCommitTime, time.Since(s.unsynced.startedAt))
 	}
 	return stats
 }
@@ -149,9 +153,12 @@ func (s *Store) checkPath() error {
 	return err
 }
 
-// Close waits for the commit in progress and releases the data directory.
+// Close waits for the writes in progress and releases the data directory.
 // Later calls return nil.
 func (s *Store) Close() error {
+	if s.rounds != nil {
+		s.rounds.close()
+	}
 	s.commitSlot <- struct{}{}
 	defer func() { <-s.commitSlot }()
 	s.mutex.Lock()

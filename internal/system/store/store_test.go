@@ -11,7 +11,6 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"go.etcd.io/bbolt"
 	"go.uber.org/goleak"
@@ -129,28 +128,6 @@ func TestWritesDuringACommitShareTheNextCommit(t *testing.T) {
 	})
 }
 
-func TestBackgroundWriteLeavesNextCommitToUrgentWriter(t *testing.T) {
-	const commitTime = time.Second
-	for gap, expectedCount := range map[time.Duration]uint64{commitTime / 4: 1, commitTime: 2} {
-		synctest.Test(t, func(t *testing.T) {
-			store := openStore(t, t.TempDir())
-			running := &batch{done: make(chan struct{}), startedAt: time.Now()}
-			store.unsynced = running
-			result := make(chan error, 1)
-			go func() { result <- Background{store}.Write(Record{testBucket, []byte("background"), []byte("value")}) }()
-			time.Sleep(commitTime)
-			synctest.Wait()
-			store.unsynced = nil
-			close(running.done)
-			time.Sleep(gap)
-			err := errors.Join(store.Write(Record{testBucket, []byte("urgent"), []byte("value")}), <-result)
-			if count := store.Stats().CommitCount; err != nil || count != expectedCount {
-				t.Errorf("a gap of %v gives %d commits and error %v, expected %d commits", gap, count, err, expectedCount)
-			}
-		})
-	}
-}
-
 func TestReadReturnsLastSyncedCommitWithoutWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openStore(t, t.TempDir())
@@ -213,21 +190,6 @@ func TestCommitKeepsPagesOfRunningRead(t *testing.T) {
 		acquired.readers.Done()
 		require.NoError(t, <-result)
 	})
-}
-
-func TestScanKeysVisitsSeveralBatches(t *testing.T) {
-	store := openStore(t, t.TempDir())
-	records := []Record{{testBucket, []byte{1, 0xfe}, []byte{}}, {testBucket, []byte{2}, []byte{}}}
-	var expected, actual []string
-	for index := range 2 * keyBatchSize {
-		expected = append(expected, fmt.Sprintf("\x01\xff%04d", index))
-		records = append(records, Record{testBucket, []byte(expected[index]), []byte{}})
-	}
-	require.NoError(t, store.Write(records...))
-	require.NoError(t, store.ScanKeys(testBucket, []byte{1, 0xff}, func(key []byte) { actual = append(actual, string(key)) }))
-	if !slices.Equal(actual, expected) {
-		t.Errorf("ScanKeys visited %d keys that differ from the %d with the prefix", len(actual), len(expected))
-	}
 }
 
 func TestUnchangedWriteDoesNotCommit(t *testing.T) {
@@ -299,20 +261,5 @@ func TestReadPageFollowsTheCursorInBothOrders(t *testing.T) {
 				t.Errorf("ReadPage after %q with descending=%v returned %q, %v; expected %q", after, order, actual, err, expected)
 			}
 		}
-	}
-}
-
-// The garbage collector falls behind on busy cores, so garbage raises a start's peak memory.
-func TestScanKeysCopiesNoRecord(t *testing.T) {
-	const recordCount, valueSize = 16 * keyBatchSize, 96
-	store := openStore(t, t.TempDir())
-	var records []Record
-	for index := range recordCount {
-		records = append(records, Record{testBucket, fmt.Appendf(nil, "%08d", index), make([]byte, valueSize)})
-	}
-	require.NoError(t, store.Write(records...))
-	count := testing.AllocsPerRun(1, func() { require.NoError(t, store.ScanKeys(testBucket, nil, func([]byte) {})) })
-	if count > 1.5*recordCount {
-		t.Errorf("ScanKeys makes %.0f allocations for %d records, expected no copy of a record", count, recordCount)
 	}
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"strconv"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -28,19 +27,7 @@ type batch struct {
 // changes nothing needs no sync. An invalid record fails only its own call; after
 // a failed commit every call fails.
 func (s *Store) Write(records ...Record) error {
-	return s.submitChanges(convertRecords(records), 0)
-}
-
-// maxBackgroundDelay applies after a commit that spanned a pause or a stall of the disk.
-const maxBackgroundDelay = time.Second
-
-// Background is a Store for writes that are not urgent.
-type Background struct{ *Store }
-
-// Write is [Store.Write]. If a commit is in progress, it waits half a commit time longer for another writer, because
-// a commit of its own would delay a ceremony, whose writes follow each other closely.
-func (b Background) Write(records ...Record) error {
-	return b.submitChanges(convertRecords(records), maxBackgroundDelay)
+	return s.submitChanges(convertRecords(records))
 }
 
 func convertRecords(records []Record) []change {
@@ -53,18 +40,11 @@ func convertRecords(records []Record) []change {
 
 // DeletePrefix deletes all keys of bucket that start with prefix, like one Write.
 func (s *Store) DeletePrefix(bucket Bucket, prefix []byte) error {
-	return s.submitChanges([]change{{keyRange: keyRange{bucket: bucket, key: prefix, isPrefix: true}}}, 0)
-}
-
-// BuildFormatRecord returns the record that raises the database to [FormatVersion], after which older releases refuse it.
-func BuildFormatRecord() Record {
-	return Record{Bucket: metadataBucket, Key: []byte(formatVersionKey), Value: []byte(strconv.Itoa(FormatVersion))}
+	return s.submitChanges([]change{{keyRange: keyRange{bucket: bucket, key: prefix, isPrefix: true}}})
 }
 
 func (c change) validate() error {
 	switch {
-	case c.bucket == metadataBucket && string(c.key) == formatVersionKey && string(c.value) == strconv.Itoa(FormatVersion):
-		return nil
 	case c.bucket == "" || c.bucket == metadataBucket || len(c.bucket) > MaxKeySize:
 		return fmt.Errorf("bucket name %.64q is empty, reserved or longer than %d bytes", c.bucket, MaxKeySize)
 	case (len(c.key) == 0 && !c.isPrefix) || len(c.key) > MaxKeySize:
@@ -76,8 +56,8 @@ func (c change) validate() error {
 }
 
 // submitChanges joins the pending batch. The first of its writers to get the
-// commit slot commits it for all of them. After a commit in progress, this writer waits up to maxDelay before it tries.
-func (s *Store) submitChanges(changes []change, maxDelay time.Duration) error {
+// commit slot commits it for all of them.
+func (s *Store) submitChanges(changes []change) error {
 	for _, change := range changes {
 		if err := change.validate(); err != nil {
 			return err
@@ -89,16 +69,8 @@ func (s *Store) submitChanges(changes []change, maxDelay time.Duration) error {
 	}
 	joined := s.pending
 	joined.changes = append(joined.changes, changes...)
-	running := s.unsynced
 	s.mutex.Unlock()
 
-	if running != nil && maxDelay > 0 {
-		<-running.done
-		select {
-		case <-joined.done:
-		case <-time.After(min(maxDelay, time.Since(running.startedAt)/2)):
-		}
-	}
 	select {
 	case <-joined.done:
 	case s.commitSlot <- struct{}{}:

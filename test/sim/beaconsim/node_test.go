@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -15,7 +14,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/service/beaconservice"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
 	"github.com/tuvara-chain/tuvara/internal/system/budget"
-	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -75,38 +74,38 @@ type usage struct {
 	cpuTime               time.Duration
 }
 
-// disk holds the synced state. It implements beaconservice.Store for one bucket.
+// disk holds the synced state. It implements beaconservice.Store.
 type disk struct {
 	epochs map[uint64]epochs.Record
-	rounds map[string][]byte
+	rounds map[beacon.Key][]byte
 }
 
-func newDisk() disk { return disk{map[uint64]epochs.Record{}, map[string][]byte{}} }
+func newDisk() disk { return disk{map[uint64]epochs.Record{}, map[beacon.Key][]byte{}} }
 
 func (d disk) clone() disk { return disk{maps.Clone(d.epochs), maps.Clone(d.rounds)} }
 
-func (d disk) Get(_ store.Bucket, key []byte) ([]byte, error) { return d.rounds[string(key)], nil }
+func (d disk) Get(epoch, round uint64) ([]byte, error) {
+	return d.rounds[beacon.Key{Epoch: epoch, Round: round}], nil
+}
 
-func (d disk) ScanKeys(_ store.Bucket, prefix []byte, visit func(key []byte)) error {
+func (d disk) ListRanges(epoch uint64) (ranges []roundfile.Range) {
 	for key := range d.rounds {
-		if strings.HasPrefix(key, string(prefix)) {
-			visit([]byte(key))
+		if key.Epoch == epoch {
+			ranges = append(ranges, roundfile.Range{First: key.Round, Last: key.Round})
 		}
 	}
-	return nil
+	return ranges
 }
 
-func (d disk) Write(records ...store.Record) error {
+func (d disk) Write(epoch uint64, records ...roundfile.Record) error {
 	for _, record := range records {
-		if d.rounds[string(record.Key)] = record.Value; record.Value == nil {
-			delete(d.rounds, string(record.Key))
-		}
+		d.rounds[beacon.Key{Epoch: epoch, Round: record.Round}] = record.Value
 	}
 	return nil
 }
 
-func (d disk) DeletePrefix(_ store.Bucket, prefix []byte) error {
-	maps.DeleteFunc(d.rounds, func(key string, _ []byte) bool { return strings.HasPrefix(key, string(prefix)) })
+func (d disk) Delete(epoch uint64) error {
+	maps.DeleteFunc(d.rounds, func(key beacon.Key, _ []byte) bool { return key.Epoch == epoch })
 	return nil
 }
 
@@ -116,13 +115,13 @@ type recordedDisk struct {
 	node *node
 }
 
-func (d recordedDisk) Write(records ...store.Record) error {
+func (d recordedDisk) Write(epoch uint64, records ...roundfile.Record) error {
 	for _, record := range records {
 		if !d.node.isMalicious {
 			d.node.syncedAt[string(record.Value)] = d.node.world.Now()
 		}
 	}
-	return d.disk.Write(records...)
+	return d.disk.Write(epoch, records...)
 }
 
 // process is one run of a node. It implements beaconservice.Network.

@@ -1,0 +1,26 @@
+package diskio
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// DropCachedPages removes the file's clean pages from the page cache.
+func DropCachedPages(file *os.File) error {
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
+// DisableAccessTime keeps a read of cached pages from waiting for the file system's journal, which an update of the
+// access time needs. It fails, and changes nothing, unless the node owns the file.
+func DisableAccessTime(file *os.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_NOATIME) }
+
+// SyncData is [os.File.Sync] without the file's times, so an overwrite does not wait for the file system's journal.
+func SyncData(file *os.File) error {
+	for {
+		if err := unix.Fdatasync(int(file.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fdatasync", err)
+		}
+	}
+}

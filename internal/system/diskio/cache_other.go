@@ -1,0 +1,14 @@
+//go:build !linux
+
+package diskio
+
+import "os"
+
+// DropCachedPages does nothing, because macOS has no posix_fadvise.
+func DropCachedPages(*os.File) error { return nil }
+
+// DisableAccessTime does nothing, because macOS has no O_NOATIME.
+func DisableAccessTime(*os.File) {}
+
+// SyncData is [os.File.Sync], because macOS has no fdatasync that flushes the device's cache.
+func SyncData(file *os.File) error { return file.Sync() }

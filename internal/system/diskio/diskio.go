@@ -1,0 +1,16 @@
+// Package diskio has the system calls with which the database and the round files control the page cache.
+package diskio
+
+import (
+	"errors"
+	"os"
+)
+
+// SyncPath syncs the file or directory at path.
+func SyncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/tuvara-chain/tuvara/internal/system/roundfile"
+)
+
+const (
+	// olderRoundBucket is where formats 1 and 2 keep the beacon rounds, by big-endian epoch and round.
+	olderRoundBucket  = Bucket("beacon_rounds")
+	olderRoundKeySize = 16
+	// The upgrade holds at most this many records, or a little more than this many bytes, in memory.
+	upgradeBatchCount = 1 << 15
+	upgradeBatchSize  = 8 << 20
+)
+
+// upgradeDatabase copies the rounds of s.file to round files, and its other records to a database that then replaces it.
+//
+// The earlier file stays valid for its release until that rename, and an interrupted upgrade starts again. Deleting the
+// rounds in place would leave their pages in the file, where each start reads them and each commit lists them as free.
+func (s *Store) upgradeDatabase(ctx context.Context, logger *slog.Logger, metadata identity) error {
+	metas, err := readMetas(s.file)
+	if err != nil {
+		return err
+	}
+	older, err := loadSnapshot(s.file, metas, nil)
+	if err != nil {
+		return err
+	}
+	path, err := filepath.EvalSymlinks(s.path)
+	if err != nil {
+		return err
+	}
+	return s.replaceDatabase(path, metadata, func(database *bbolt.DB) error {
+		files, err := s.openRoundFiles(metadata[databaseIDKey], nil, logger)
+		if err != nil {
+			return err
+		}
+		for bucket := range older.buckets {
+			switch bucket {
+			case metadataBucket:
+			case olderRoundBucket:
+				err = older.visitBatches(ctx, bucket, func(records []Record) error { return exportRounds(files, records) })
+			default:
+				err = older.visitBatches(ctx, bucket, func(records []Record) error { return addRecords(database, records) })
+			}
+			if err != nil {
+				return err
+			}
+		}
+		// The epochs of a first release's database are indexed later, and checked against its newest round.
+		newest, err := older.readRecords(olderRoundBucket, interval{}, Descending, 1)
+		if err != nil {
+			return err
+		}
+		return addRecords(database, append(newest, encodeHighestRounds(files.ListHighestRounds())...))
+	})
+}
+
+// visitBatches passes copies of all records of bucket to visit, in ascending order.
+func (s *snapshot) visitBatches(ctx context.Context, bucket Bucket, visit func([]Record) error) error {
+	var records []Record
+	size := 0
+	err := s.buckets[bucket].visitElements(s.file, interval{}, Ascending, func(entry element) error {
+		value, err := decodeValue(bucket, entry.key, entry.value)
+		if err != nil {
+			return err
+		}
+		records = append(records, Record{Bucket: bucket, Key: bytes.Clone(entry.key), Value: bytes.Clone(value)})
+		size += len(entry.key) + len(value)
+		if len(records) < upgradeBatchCount && size < upgradeBatchSize {
+			return nil
+		}
+		if err := visit(records); err != nil {
+			return err
+		}
+		records, size = records[:0], 0
+		return context.Cause(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	return visit(records)
+}
+
+func exportRounds(files *roundfile.Directory, records []Record) error {
+	recordsByEpoch := map[uint64][]roundfile.Record{}
+	for _, record := range records {
+		if len(record.Key) != olderRoundKeySize {
+			return fmt.Errorf("%w: the key %x of a round has %d bytes, expected %d", ErrCorrupt, record.Key, len(record.Key), olderRoundKeySize)
+		}
+		epoch, round := binary.BigEndian.Uint64(record.Key), binary.BigEndian.Uint64(record.Key[8:])
+		recordsByEpoch[epoch] = append(recordsByEpoch[epoch], roundfile.Record{Round: round, Value: record.Value})
+	}
+	for epoch, rounds := range recordsByEpoch {
+		if err := files.Write(epoch, rounds...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
