@@ -1,13 +1,14 @@
 package main
 
 const (
-	runnerDirectory   = "internal/service/ceremonyrunner/"
-	ceremonyDirectory = "internal/protocol/ceremony/"
-	beaconDirectory   = "internal/protocol/beacon/"
-	planFile          = "internal/protocol/handover/plan.go"
-	epochFile         = "internal/protocol/handover/epoch.go"
-	standbyDirectory  = "internal/protocol/standby/"
-	detectorFile      = standbyDirectory + "detector.go"
+	runnerDirectory    = "internal/service/ceremonyrunner/"
+	ceremonyDirectory  = "internal/protocol/ceremony/"
+	beaconDirectory    = "internal/protocol/beacon/"
+	lifecycleDirectory = "internal/protocol/lifecycle/"
+	planFile           = "internal/protocol/handover/plan.go"
+	epochFile          = "internal/protocol/handover/epoch.go"
+	standbyDirectory   = "internal/protocol/standby/"
+	detectorFile       = standbyDirectory + "detector.go"
 )
 
 var bugs = []bug{
@@ -23,7 +24,7 @@ var bugs = []bug{
 	{"runtime/continues_useless_burns", runnerDirectory + "effects.go", "output.CancelledJobs", "nil", "ceremonysim.TestRunningCeremonyPrecedesLateShares"},
 	{"runtime/queue_forgets_running_sync", "internal/service/commitqueue/queue.go", " && !q.isFlushing", "", "commitqueue.TestIsSyncedWaitsOnlyForRequestedSyncs"},
 	{"runtime/manager_does_not_forward_standby", "internal/service/epochs/manager.go", "m.runtime.SetStandby(isStandby)", "", "epochs.TestStandbyStopsCeremonyUntilItEnds"},
-	{"runtime/share_signs_in_standby", "internal/service/epochs/window.go", "w.isStandby = isStandby", "", "epochs.TestStandbyWithholdsSigningKey"},
+	{"runtime/share_signs_in_standby", lifecycleDirectory + "machine.go", "m.isStandby = isStandby", "", "epochs.TestStandbyWithholdsSigningKey"},
 
 	{"ceremony/signs_in_standby", ceremonyDirectory + "signing.go", "g.isStandby || !g.isStarted()", "!g.isStarted()", "ceremony.TestStandbySignsNothing"},
 	{"ceremony/signs_without_sync", ceremonyDirectory + "publisher.go", "&message)\n\tp.outbox.output.MustSync = true", "&message)", "ceremony.TestAbortWaitsForSyncsAfterDeadline"},
@@ -70,11 +71,11 @@ var bugs = []bug{
 	{"handover/orders_by_number", epochFile, "e.Start.Compare(other.Start), ", "", "handover.TestActiveEpochEndAndMesh"},
 	{"handover/failed_epoch_ends_beacon", planFile, "epoch.IsEligible() {\n\t\ta.end =", "true {\n\t\ta.end =", "handover.TestActiveEpochEndAndMesh"},
 	{"handover/active_epoch_leaves_mesh", planFile, "planned.HasMesh = planned.IsActive || ", "planned.HasMesh = ", "handover.TestActiveEpochEndAndMesh"},
-	{"handover/prunes_on_own_clock", "internal/service/epochs/pruning.go", "readPruningCandidates(confirmedWall)", "readPruningCandidates(now.Wall)", "epochs.TestFirstPeerCannotConfirmWrongClockForPruning"},
+	{"handover/prunes_on_own_clock", lifecycleDirectory + "retention.go", "m.retention.confirmedWall.After(m.now.Wall)", "true", "epochs.TestFirstPeerCannotConfirmWrongClockForPruning"},
 	{"handover/chain_paced_epoch_starts_by_clock", epochFile, "e.IsChainPaced() && e.HasKey()", "false", "handover.TestChainPacedHandover"},
 	{"handover/keyless_epoch_supersedes", planFile, "IsSuperseded: later.eligible > 0", "IsSuperseded: later.uncancelled > 0", "handover.TestChainPacedHandover"},
-	{"handover/start_is_not_stored", "internal/service/epochs/starts.go", "m.writeRecords(record.encodeMarker(tagVerifiedRound))", "m.writeRecords()", "epochs.TestChainPacedRetentionNeedsNoClock"},
-	{"handover/overdue_round_gets_no_share", "internal/service/epochs/shares.go", " && !m.config.HasOverdueRound(planned.Number)", "", "epochs.TestShareOfEndedEpochIsObtainedOnlyWhenNeeded"},
+	{"handover/start_is_not_stored", "internal/service/epochs/catalog.go", " lifecycle.ChangeStart: tagVerifiedRound,", "", "epochs.TestChainPacedRetentionNeedsNoClock"},
+	{"handover/overdue_round_gets_no_share", lifecycleDirectory + "shares.go", " && !e.share.isOverdue", "", "epochs.TestShareOfEndedEpochIsObtainedOnlyWhenNeeded"},
 
 	{"beacon/signs_on_own_clock", beaconDirectory + "ticker.go", "t.clock.UpdateForSigning(now, peers.readClockOffsets(routes), int(e.committee.GetFaultLimit()))", "now.Wall", "beacon.TestFirstPeersCannotConfirmClockThatIsAhead"},
 	{"beacon/accepts_unverified_round", beaconDirectory + "jobs.go", "j.keys.Verify(j.candidate.shareIndex, j.pending.Round, j.candidate.signature)", "true", "beaconservice.TestInvalidSignaturesAreIgnored"},
@@ -109,7 +110,7 @@ var bugs = []bug{
 	{"beacon/denies_rounds_after_a_start", beaconDirectory + "durability.go", "len(m.rounds.releases) == 0 &&", "false &&", "beaconservice.TestAbsentRoundIsUnavailableUntilTheNodeHasCaughtUp"},
 	{"beacon/accepts_unverified_batch", beaconDirectory + "jobs.go", "j.keys.VerifyRounds(j.signedRounds)", "true", "beaconsim.TestLyingSourcesCostOneBatchEach"},
 
-	{"clocks/pruning_trusts_few_validators", "internal/service/epochs/pruning.go", "(m.config.CountValidators() - 1) / 3", "1", "epochs.TestThirdOfValidatorsCannotConfirm"},
+	{"clocks/pruning_trusts_few_validators", "internal/service/epochs/manager.go", "(m.config.CountValidators() - 1) / 3", "1", "epochs.TestThirdOfValidatorsCannotConfirm"},
 	{"clocks/inbound_peers_always_count", "internal/system/transport/peer_clock.go", "len(selected) >= minSelectedClockCount", "false", "transport.TestInboundGossipPeersDoNotOutvote"},
 
 	{"health/silent_member_is_not_checked", "internal/operator/health/members.go", ">= checkTicks", ">= 2*checkTicks", "health.TestSilentMembersShowInTimeForAConditionWithinAMinute"},

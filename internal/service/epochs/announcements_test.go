@@ -81,7 +81,7 @@ func TestCancellationIsDurableAndResumesPredecessor(t *testing.T) {
 		synctest.Wait()
 		expectActive(t, node, 1)
 		requireValue(node.GetSigningKey(1))
-		if isPruned := !requireValue(node.GetRecord(1)).holdsRounds(); !wasPruned || isPruned {
+		if isPruned := !requireValue(node.GetRecord(1)).HoldsRounds(); !wasPruned || isPruned {
 			t.Errorf("the rounds are pruned: %t before epoch 1 resumes and %t after, expected true and false", wasPruned, isPruned)
 		}
 	})

@@ -1,8 +1,8 @@
 package epochs
 
 import (
-	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
@@ -47,7 +48,13 @@ const (
 	indexPageSize = 256
 )
 
-var tagByOutcome = map[chain.Outcome]indexTag{chain.OutcomeSuccess: tagSuccess, chain.OutcomeFailure: tagFailure}
+// tagByChange holds the marker that each change adds.
+var tagByChange = map[lifecycle.Change]indexTag{
+	lifecycle.ChangeSuccess: tagSuccess, lifecycle.ChangeFailure: tagFailure,
+	lifecycle.ChangeCancellation: tagCancelled, lifecycle.ChangeStart: tagVerifiedRound,
+	lifecycle.ChangePruneTranscript: tagTranscriptPruned, lifecycle.ChangePruneRounds: tagRoundsPruned,
+	lifecycle.ChangeResumeRounds: tagRoundsResumed,
+}
 
 // Store is the node's database.
 type Store interface {
@@ -55,15 +62,6 @@ type Store interface {
 	Get(bucket store.Bucket, key []byte) ([]byte, error)
 	ReadPage(bucket store.Bucket, after []byte, limit int, order store.Order) ([]store.Record, error)
 	Write(...store.Record) error
-}
-
-// Record is the fixed-size description of a stored epoch.
-type Record struct {
-	handover.Epoch
-	CeremonyID                          chain.Hash
-	IsTranscriptPruned, AreRoundsPruned bool
-	// AreRoundsResumed means that the epoch has returned to retention since its rounds were pruned, so it may hold new ones.
-	AreRoundsResumed bool
 }
 
 // descriptor is the stored form of a Record's immutable fields, in nanoseconds.
@@ -74,79 +72,98 @@ type descriptor struct {
 
 func encodeNumber(number uint64) []byte { return ceremonyrunner.BuildKey(number, "") }
 
-func (r Record) encodePosition() []byte {
+func encodePosition(r Record) []byte {
 	return slices.Concat(encodeNumber(uint64(r.Start.UnixNano())), encodeNumber(r.Number))
 }
 
-func (r Record) encodeMarker(tag indexTag) store.Record {
-	return store.Record{Bucket: indexBucket, Key: append(r.encodePosition(), byte(tag)), Value: []byte{}}
+func encodeMarker(r Record, tag indexTag) store.Record {
+	return store.Record{Bucket: indexBucket, Key: append(encodePosition(r), byte(tag)), Value: []byte{}}
 }
 
-func (r Record) encodeMarkerDeletion(tag indexTag) store.Record {
-	deletion := r.encodeMarker(tag)
+func encodeMarkerDeletion(r Record, tag indexTag) store.Record {
+	deletion := encodeMarker(r, tag)
 	deletion.Value = nil
 	return deletion
 }
 
 // encodeDescriptor returns the records that add the epoch to the index.
-func (r Record) encodeDescriptor() []store.Record {
-	stored := r.encodeMarker(tagDescriptor)
+func encodeDescriptor(r Record) []store.Record {
+	stored := encodeMarker(r, tagDescriptor)
 	// Encoding fails only for a type without a fixed size.
 	stored.Value, _ = binary.Append(nil, binary.BigEndian,
 		descriptor{r.CeremonyStart.UnixNano(), r.CeremonyDeadline.UnixNano(), int64(r.BeaconPeriod), r.CeremonyID})
-	return []store.Record{stored, {Bucket: positionBucket, Key: encodeNumber(r.Number), Value: r.encodePosition()}}
+	return []store.Record{stored, {Bucket: positionBucket, Key: encodeNumber(r.Number), Value: encodePosition(r)}}
 }
 
-// applyMarker ignores the tags of other releases.
-func (r *Record) applyMarker(tag indexTag) {
-	switch tag {
-	case tagCancelled:
-		r.IsCancelled = true
-	case tagFailure:
-		r.Outcome = cmp.Or(r.Outcome, chain.OutcomeFailure)
-	case tagSuccess:
-		r.Outcome = chain.OutcomeSuccess
-	case tagRoundsPruned:
-		r.AreRoundsPruned = true
-	case tagRoundsResumed:
-		r.AreRoundsResumed = true
-	case tagTranscriptPruned:
-		r.IsTranscriptPruned = true
-	case tagVerifiedRound:
-		// The marker of the certificate is not synced, so a crash can lose it and keep this one.
-		r.Outcome = chain.OutcomeSuccess
-		r.HasVerifiedRound = true
-	}
-}
-
-// catalog reads the stored announcements and their index, which is in the order of [handover.Epoch.Compare].
+// catalog holds the stored announcements and their index, which is in the order of [handover.Epoch.Compare].
 type catalog struct {
-	store    Store
-	schedule *chain.Schedule
+	store   Store
+	network *chain.Network
 }
 
-func (c catalog) buildRecord(epoch handover.Epoch, ceremonyID chain.Hash) Record {
-	if c.schedule != nil && epoch.Number > 1 {
-		epoch.AnnouncedAt = epoch.Start.Add(-c.schedule.EpochLength)
+func (c catalog) buildRecord(announcement *chain.Announcement) Record {
+	epoch := handover.NewEpoch(announcement, c.network.BeaconPeriod)
+	return lifecycle.NewRecord(epoch, announcement.CeremonyID(c.network.ChainID), c.network.Schedule)
+}
+
+func (c catalog) writeAnnouncement(announcement *chain.Announcement) error {
+	value, err := json.Marshal(announcement)
+	if err != nil {
+		return err
 	}
-	return Record{Epoch: epoch, CeremonyID: ceremonyID}
+	encoded := store.Record{Bucket: announcementBucket, Key: encodeNumber(announcement.Epoch), Value: value}
+	return c.store.Write(append(encodeDescriptor(c.buildRecord(announcement)), encoded)...)
 }
 
+// writeChange runs a [lifecycle.TaskCommit].
+func (c catalog) writeChange(task lifecycle.Task) error {
+	records := []store.Record{encodeMarker(task.Record, tagByChange[task.Change])}
+	switch task.Change {
+	case lifecycle.ChangeAnnouncement:
+		return c.writeAnnouncement(task.Announcement)
+	case lifecycle.ChangeResumeTranscript:
+		return c.store.Write(encodeMarkerDeletion(task.Record, tagTranscriptPruned))
+	case lifecycle.ChangePruneRounds:
+		records = append(records, encodeMarkerDeletion(task.Record, tagRoundsResumed))
+	case lifecycle.ChangePruneTranscript:
+		deletions, err := c.listDeletions(ceremonyrunner.Bucket, ceremonyrunner.BuildKey(task.Epoch, ceremony.TranscriptPrefix))
+		if err != nil {
+			return err
+		}
+		records = append(records, deletions...)
+	}
+	return c.store.Write(records...)
+}
+
+// listDeletions returns the records that delete every key with prefix.
+func (c catalog) listDeletions(bucket store.Bucket, prefix []byte) (deletions []store.Record, err error) {
+	err = c.store.Scan(bucket, prefix, func(key, _ []byte) error {
+		deletions = append(deletions, store.Record{Bucket: bucket, Key: key})
+		return nil
+	})
+	return deletions, err
+}
+
+// decodeRecord ignores the markers of other releases.
 func (c catalog) decodeRecord(stored store.Record, markers []indexTag) (Record, error) {
 	var fields descriptor
 	if _, err := binary.Decode(stored.Value, binary.BigEndian, &fields); err != nil {
 		return Record{}, fmt.Errorf("%w: epoch descriptor %x: %w", store.ErrCorrupt, stored.Key, err)
 	}
-	record := c.buildRecord(handover.Epoch{
+	record := lifecycle.NewRecord(handover.Epoch{
 		Number:           binary.BigEndian.Uint64(stored.Key[8:]),
 		CeremonyStart:    time.Unix(0, fields.CeremonyStart).UTC(),
 		CeremonyDeadline: time.Unix(0, fields.CeremonyDeadline).UTC(),
 		Start:            time.Unix(0, int64(binary.BigEndian.Uint64(stored.Key))).UTC(),
 		BeaconPeriod:     time.Duration(fields.BeaconPeriod),
-	}, fields.CeremonyID)
-	for _, tag := range markers {
-		record.applyMarker(tag)
+	}, fields.CeremonyID, c.network.Schedule)
+	for change, tag := range tagByChange {
+		if slices.Contains(markers, tag) {
+			record = record.Apply(change)
+		}
 	}
+	// ChangePruneRounds deletes this marker, so it is the later of the two.
+	record.AreRoundsResumed = slices.Contains(markers, tagRoundsResumed)
 	return record, nil
 }
 
@@ -177,11 +194,15 @@ func (c catalog) visitDescending(upperKey []byte, pageSize int, visit func(Recor
 	}
 }
 
+func newUnknownEpochError(number uint64) error {
+	return api.Errorf(api.ErrNotFound, "epoch %d is not announced", number)
+}
+
 // readValue returns [api.ErrNotFound] if bucket has no value for the epoch.
 func (c catalog) readValue(bucket store.Bucket, number uint64) ([]byte, error) {
 	value, err := c.store.Get(bucket, encodeNumber(number))
 	if err == nil && value == nil {
-		err = api.Errorf(api.ErrNotFound, "epoch %d is not announced", number)
+		err = newUnknownEpochError(number)
 	}
 	return value, err
 }
@@ -222,20 +243,4 @@ func (c catalog) readCertificate(number uint64) (*chain.Certificate, error) {
 		}
 	}
 	return nil, nil
-}
-
-// readPlan computes the plan at now from the disk.
-func (c catalog) readPlan(now time.Time, retainCount int) (plan handover.Plan, err error) {
-	plan = handover.ComputePlanDescending(func(yield func(handover.Epoch) bool) {
-		isStartedByRound := false
-		err = c.visitDescending(nil, indexPageSize, func(record Record) bool {
-			isStartedByRound = isStartedByRound || record.HasVerifiedRound
-			// A pruned epoch has yet to start only on a wrong clock, which would otherwise give every stored epoch a role.
-			if record.IsTranscriptPruned && !isStartedByRound && record.Start.After(now) {
-				return true
-			}
-			return yield(record.Epoch)
-		})
-	}, now, retainCount)
-	return plan, err
 }

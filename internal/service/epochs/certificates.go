@@ -6,13 +6,17 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 )
 
 // GetOutcomes returns gossip's window: the durable outcome of each epoch that is retained or in the plan. It is empty
 // without a certificate.
 func (m *Manager) GetOutcomes() map[uint64]chain.Outcome {
+	m.mutex.Lock()
+	uncertified := m.machine.ListUncertifiedEpochs()
+	m.mutex.Unlock()
 	outcomes := map[uint64]chain.Outcome{}
-	for _, number := range *m.uncertifiedEpochs.Load() {
+	for _, number := range uncertified {
 		outcomes[number] = ""
 	}
 	for _, planned := range m.GetSnapshot().ComputePlan(m.readClock().Wall).Epochs {
@@ -40,60 +44,37 @@ func (m *Manager) isDerivable(err error) bool {
 
 // AcceptCertificate verifies a peer's certificate against this node's own announcement, and queues it for the disk.
 func (m *Manager) AcceptCertificate(certificate *chain.Certificate) error {
-	return m.adoptCertificate(m.lifetime, certificate)
+	request, err := m.verifyCertificate(certificate)
+	if err == nil {
+		m.submitRequest(request)
+	}
+	return err
 }
 
 // PutCertificate is AcceptCertificate for the chain: it returns when the certificate is on disk and in effect.
 func (m *Manager) PutCertificate(ctx context.Context, certificate *chain.Certificate) error {
-	isStored := func(record Record) bool { return record.Outcome == certificate.Outcome }
-	return m.runWrite(ctx, certificate.Epoch, isStored, func(ctx context.Context) error { return m.storeCertificate(ctx, certificate) })
-}
-
-func (m *Manager) storeCertificate(ctx context.Context, certificate *chain.Certificate) error {
-	if err := m.adoptCertificate(ctx, certificate); err != nil {
+	request, err := m.verifyCertificate(certificate)
+	if err != nil {
 		return err
 	}
-	if err := m.queue.WaitForEffects(ctx); err != nil {
-		return err
-	}
-	// The publication has queued the index marker.
-	return m.queue.Sync(ctx)
+	return m.runRequest(ctx, request)
 }
 
-func (m *Manager) adoptCertificate(ctx context.Context, certificate *chain.Certificate) error {
+// verifyCertificate returns the request that stores a valid certificate, and with a schedule its announcement.
+func (m *Manager) verifyCertificate(certificate *chain.Certificate) (lifecycle.Request, error) {
 	announcement, err := m.GetAnnouncement(certificate.Epoch)
 	if m.isDerivable(err) {
 		announcement, err = m.network.DeriveAnnouncement(certificate.Epoch)
 		if err != nil {
-			return api.Errorf(api.ErrInvalid, "%w", err)
+			err = api.Errorf(api.ErrInvalid, "%w", err)
 		}
 	}
 	if err != nil {
-		return err
+		return lifecycle.Request{}, err
 	}
 	if _, err := chain.VerifyCertificate(m.network.ChainID, announcement, certificate); err != nil && !errors.Is(err, chain.ErrEpochFailed) {
-		return api.Errorf(api.ErrInvalid, "%w", err)
+		return lifecycle.Request{}, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	if err := m.storeAnnouncement(announcement); err != nil {
-		return err
-	}
-	return m.useEntry(announcement.Epoch, announcement, func(certified *entry) error {
-		for m.lifetime.Err() == nil {
-			if outcome := certified.record.Load().Outcome; outcome == certificate.Outcome {
-				return nil
-			}
-			runner, err := m.startRunner(certified)
-			if err != nil {
-				return err
-			}
-			isHandled := runner.HandleCertificate(certificate)
-			if isHandled {
-				return nil
-			}
-			if err := runner.waitUntilUnloaded(ctx); err != nil {
-				return err
-			}
-		}
-		return errStopped
-	})
+	key := lifecycle.RequestKey{Epoch: certificate.Epoch, Change: lifecycle.GetOutcomeChange(certificate.Outcome)}
+	return lifecycle.Request{RequestKey: key, Announcement: announcement, Certificate: certificate}, nil
 }

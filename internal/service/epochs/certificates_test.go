@@ -21,7 +21,7 @@ func TestEmptyDiskKeepsActiveEpochUntilItsCertificateArrives(t *testing.T) {
 		advanceClock(2 * time.Minute)
 		requireValue(node.Announce(active))
 		advanceClock(time.Minute)
-		if !node.LacksSuccessCertificate(1) || node.LacksSuccessCertificate(999) || node.window.findEntry(1) != nil {
+		if _, isInMemory := node.findEpoch(1); !node.LacksSuccessCertificate(1) || node.LacksSuccessCertificate(999) || isInMemory {
 			t.Fatal("expected epoch 1 to lack its certificate outside the window, and the unknown epoch not to")
 		}
 		require.NoError(t, node.AcceptCertificate(requireValue(network.nodes[1].GetCertificate(1))))

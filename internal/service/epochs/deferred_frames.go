@@ -61,22 +61,3 @@ func (d *deferredFrames) takeFrame() (deferredFrame, bool) {
 	d.byteCounts[oldest.peer] -= oldest.size
 	return oldest, true
 }
-
-// routeDeferredFrames runs until the Manager stops or the store fails.
-func (m *Manager) routeDeferredFrames() error {
-	for m.lifetime.Err() == nil {
-		if err := m.queue.WaitForCapacity(m.lifetime); err != nil {
-			return err
-		}
-		next, hasFrame := m.deferred.takeFrame()
-		if !hasFrame {
-			select {
-			case <-m.lifetime.Done():
-			case <-m.deferred.added:
-			}
-		} else if err := m.routeFrame(next.peer, next.frame, true); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -10,8 +10,8 @@ import (
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -41,7 +41,7 @@ func TestMemberObtainsSharesOfRetiredEpochs(t *testing.T) {
 // The member repeats an unanswered request after 2, 6, 14 and 30 s.
 func TestMemberObtainsSharesOfMoreEpochsThanAreServedAtOnce(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *testNetwork) {
-		const missedCount = 4*maxServedEpochs + 1
+		const missedCount = 4*lifecycle.MaxServedEpochs + 1
 		absent, present := network.nodes[0], network.nodes[1:]
 		network.retainEpochs = missedCount
 		for _, node := range network.nodes {
@@ -58,8 +58,8 @@ func TestMemberObtainsSharesOfMoreEpochsThanAreServedAtOnce(t *testing.T) {
 			require.NoError(t, absent.PutCertificate(t.Context(), requireValue(present[0].GetCertificate(announcement.Epoch))))
 		}
 		for range 20 {
-			if advanceClock(time.Second); present[0].countRunners() > maxServedEpochs+1 {
-				t.Fatalf("the peer has %d runners, expected at most %d", present[0].countRunners(), maxServedEpochs+1)
+			if advanceClock(time.Second); present[0].countRunners() > lifecycle.MaxServedEpochs+1 {
+				t.Fatalf("the peer has %d runners, expected at most %d", present[0].countRunners(), lifecycle.MaxServedEpochs+1)
 			}
 		}
 		for _, announcement := range missed {
@@ -124,30 +124,11 @@ func TestUnreachableLateShareIsRequestedWithoutCatchingUp(t *testing.T) {
 			requireValue(absent.Announce(announcement))
 			require.NoError(t, absent.PutCertificate(t.Context(), requireValue(network.nodes[1].GetCertificate(announcement.Epoch))))
 		}
-		advanceClock(3*connectionRequestInterval - planInterval)
+		advanceClock(3*lifecycle.ConnectionRequestInterval - lifecycle.PollInterval)
 		if absent.CatchingUp() || absent.requestCount.Load() != 3 {
 			t.Errorf("catching up %t after %d connection requests, expected false and 3", absent.CatchingUp(), absent.requestCount.Load())
 		}
 	})
-}
-
-func TestRequestedEpochsAreServedInRotation(t *testing.T) {
-	epochs, servedEpochs := newWindow(1), map[*entry]bool{}
-	for number := range uint64(3*maxServedEpochs - 1) {
-		epochs.entries[number] = &entry{announcement: &chain.Announcement{Epoch: number}, requestedUntil: time.Hour}
-	}
-	for interval := range 3 {
-		now := timing.Instant{Monotonic: time.Duration(interval) * servingInterval}
-		served := epochs.assignServingPositions(epochs.listEntries(), now)
-		for _, requested := range epochs.entries {
-			if epochs.reserveServingPosition(requested, now) {
-				servedEpochs[requested] = true
-			}
-		}
-		if len(served) != maxServedEpochs || len(servedEpochs) != min(len(epochs.entries), (interval+1)*maxServedEpochs) {
-			t.Fatalf("interval %d serves %d epochs, and %d so far", interval, len(served), len(servedEpochs))
-		}
-	}
 }
 
 func TestMembersOfRetiredEpochConnectUntilItHasACertificate(t *testing.T) {
@@ -163,10 +144,10 @@ func TestMembersOfRetiredEpochConnectUntilItHasACertificate(t *testing.T) {
 			members[0].PeerDisconnected(other.key.ID())
 			other.PeerDisconnected(members[0].key.ID())
 		}
-		advanceClock(time.Hour + maxOutcomeRequestInterval)
+		advanceClock(time.Hour + lifecycle.MaxOutcomeRequestInterval)
 		expectState(t, members[0], 1, api.StateFailed)
 		requestCount := members[0].requestCount.Load()
-		advanceClock(2 * maxOutcomeRequestInterval)
+		advanceClock(2 * lifecycle.MaxOutcomeRequestInterval)
 		if total := members[0].requestCount.Load(); requestCount > 12 || total != requestCount {
 			t.Errorf("%d connection requests until the certificate and %d in all, expected at most 12 and no further one", requestCount, total)
 		}

@@ -1,42 +1,45 @@
-// Package epochs keeps a node's epochs. It stores their announcements, cancellations and certificates, and carries out
-// the plan of package handover: which ceremonies run, who is in the mesh, and what is pruned.
+// Package epochs is the runtime of package lifecycle. It feeds the chain's calls, the ceremonies' results and the timer to the
+// machine, carries out its effects, and answers reads of any stored epoch.
 //
-// Invariants:
-//   - A stored announcement and its period never change, a cancelled epoch never signs again, and a pruned
-//     one never votes or aborts again.
-//   - A change is on disk before a read or a callback shows it, and a read changes nothing.
-//   - Only the epochs of the current plan are in memory, and only those that are in use have their transcript there.
-//   - No lock is held across a sync, and no ceremony signs, verifies or sends outside Run.
-//
-// The lock order is runnerSlot.mutex, then those of package ceremonyrunner. No lock is taken under window.mutex.
+// An event runs on the goroutine that delivers it, under Manager.mutex. Nothing blocks or calls another service under that
+// mutex: each access to the disk has its own goroutine, and commands and notifications each have a queue. So a stalled disk
+// blocks only the callers that wait for a write. No ceremony signs, verifies or sends outside Run.
 package epochs
 
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/service/commitqueue"
-	"github.com/tuvara-chain/tuvara/internal/system/store"
+	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
+// These are the types of package lifecycle that the other services read.
+type (
+	// Record is the fixed-size description of a stored epoch.
+	Record = lifecycle.Record
+	// Snapshot is the durable state of the epochs in memory.
+	Snapshot = lifecycle.Snapshot
+	// MemberSets lists the members of the node's epochs.
+	MemberSets = lifecycle.MemberSets
+)
+
 // Config connects a Manager to the rest of the node. The callbacks must not block, except for DeleteRounds and
-// SyncRounds.
+// SyncRounds. Open calls none of them.
 type Config struct {
 	Self chain.ValidatorID
 	// Ceremonies holds the dependencies of the ceremonies. Open sets its Store, Queue and OnFailure.
 	Ceremonies ceremonyrunner.Config
 	Store      Store
-	// RetainEpochs is the retainCount of [handover.ComputePlan].
+	// RetainEpochs is [lifecycle.Config.RetainCount].
 	RetainEpochs int
 	// ListClockOffsets returns connected peers' wall clocks minus this node's. faultLimit validators cannot raise them by dialing.
 	ListClockOffsets func(faultLimit int) []time.Duration
@@ -52,7 +55,7 @@ type Config struct {
 	HasOverdueRound func(epoch uint64) bool
 	// OnMembers receives the first member sets during Run, and then each change.
 	OnMembers func(MemberSets)
-	// OnPlanChange is called after a change of the snapshot, of an epoch's role or result, and after a step of the clock.
+	// OnPlanChange is called after a change of an epoch's record, role or result, and after a step of the clock.
 	OnPlanChange func()
 	// OnEpochChange receives an epoch when it is announced or cancelled, and when its state or phase has changed.
 	OnEpochChange func(View)
@@ -63,7 +66,6 @@ type Manager struct {
 	config  Config
 	network *chain.Network
 	catalog catalog
-	window  *window
 	queue   *commitqueue.Queue
 	runtime *ceremonyrunner.Runtime
 
@@ -71,158 +73,139 @@ type Manager struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 	close    func() error
-	// closed is closed after the last commit.
-	closed chan struct{}
-	// isRunning is false before Run, when only archived ceremonies start.
-	isRunning atomic.Bool
+	// opened is closed when the epochs of the plan are in memory, and closed after the last commit.
+	opened, closed chan struct{}
+	goroutines     sync.WaitGroup
 
-	planSignal, storageSignal, startSignal signal
+	commands, notifications *serialQueue
+	deferred                *deferredFrames
+	// snapshot is the machine's, for readers that must not wait for an event.
+	snapshot atomic.Pointer[Snapshot]
 
-	starts   pendingStarts
-	deferred *deferredFrames
-	// pruningClock and its last result, confirmedWall, belong to the loop of maintainStorage.
-	pruningClock  timing.ConfirmedClock
-	confirmedWall time.Time
-	// eventMutex is held from the reading of a view until OnEpochChange has returned, so the last event is the newest.
-	eventMutex sync.Mutex
-	// announcing lets one caller store an epoch number, and gives concurrent callers its result.
-	announcing singleflight.Group
-	// isWindowStale means that an epoch which is not in memory may have a role again.
-	isWindowStale atomic.Bool
-	// uncertifiedEpochs lists the started, retained epochs that had no certificate at the last pruning pass.
-	uncertifiedEpochs atomic.Pointer[[]uint64]
+	mutex   sync.Mutex
+	machine *lifecycle.Machine
+	timer   *clock.WakeTimer
+	slots   map[uint64]*runnerSlot
+	replies map[lifecycle.RequestKey]*pendingReply
 }
 
 var errStopped = api.Errorf(api.ErrUnavailable, "the node has stopped")
 
-// Open indexes the epochs of an older release and reads those that have a role. The caller must call Close.
+// Open migrates the data of an older release, and reads the epochs that have a role. The caller must call Close.
 func Open(config Config) (*Manager, error) {
 	m := &Manager{
 		config: config, network: config.Ceremonies.Network,
-		catalog:    catalog{store: config.Store, schedule: config.Ceremonies.Network.Schedule},
-		queue:      commitqueue.New(config.Ceremonies.Clock, config.Store.Write),
-		planSignal: newSignal(), storageSignal: newSignal(), startSignal: newSignal(),
-		starts: pendingStarts{doneByEpoch: map[uint64]chan struct{}{}},
-		window: newWindow(config.RetainEpochs),
+		catalog: catalog{store: config.Store, network: config.Ceremonies.Network},
+		queue:   commitqueue.New(config.Ceremonies.Clock, config.Store.Write),
+		opened:  make(chan struct{}), closed: make(chan struct{}),
+		commands: newSerialQueue(), notifications: newSerialQueue(), deferred: newDeferredFrames(),
+		slots: map[uint64]*runnerSlot{}, replies: map[lifecycle.RequestKey]*pendingReply{},
 	}
-	m.uncertifiedEpochs.Store(new([]uint64))
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
+	m.close = sync.OnceValue(m.shutDown)
+	m.timer = clock.NewWakeTimer(config.Ceremonies.Clock, func() { m.handleEvent(m.machine.HandleTimer) })
 	config.Ceremonies.Store = config.Store
 	config.Ceremonies.Queue = m.queue
 	config.Ceremonies.OnFailure = m.stop
 	m.runtime = ceremonyrunner.New(config.Ceremonies)
-
-	var committer sync.WaitGroup
-	committer.Go(func() { m.stop(m.queue.Run(m.lifetime)) })
-	m.deferred = newDeferredFrames()
-	committer.Go(func() { m.stop(m.routeDeferredFrames()) })
-	m.closed = make(chan struct{})
-	m.close = sync.OnceValue(func() error {
-		defer close(m.closed)
-		m.stop(errStopped)
-		m.runtime.Close()
-		committer.Wait()
-		if cause := context.Cause(m.lifetime); !errors.Is(cause, errStopped) {
-			return cause
-		}
-		// This saves the verification results that were waiting for a commit.
-		return m.queue.Flush(true)
-	})
-	if err := m.loadState(); err != nil {
+	if err := (migrator{m.catalog, m.runtime, config.Ceremonies.Logger}).migrate(m.readClock().Wall); err != nil {
 		m.Close()
 		return nil, err
 	}
-	return m, nil
-}
 
-func (m *Manager) loadState() error {
-	pinPeriod := func() error { return m.catalog.pinBeaconPeriod(m.network.BeaconPeriod) }
-	for _, step := range []func() error{m.deleteEpochsAfterSchedule, m.checkOlderBeaconPeriod, pinPeriod, m.indexOlderEpochs} {
-		if err := step(); err != nil {
-			return err
-		}
+	m.startGoroutine(func() error { return m.queue.Run(m.lifetime) })
+	m.goroutines.Go(m.routeDeferredFrames)
+	m.goroutines.Go(func() { m.commands.run(m.lifetime) })
+	m.goroutines.Go(func() { m.notifications.run(m.lifetime) })
+	m.handleEvent(func(now timing.Instant) (output lifecycle.Output) {
+		m.machine, output = lifecycle.Open(lifecycle.Config{Network: m.network, RetainCount: config.RetainEpochs}, now)
+		return output
+	})
+	select {
+	case <-m.opened:
+		return m, nil
+	case <-m.lifetime.Done():
+		return nil, m.close()
 	}
-	return m.loadWindow(m.readClock().Wall)
 }
 
 // Run drives the ceremonies until ctx ends or the store fails, and then closes the Manager.
 func (m *Manager) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { m.stop(errStopped) })()
 	m.runtime.MarkRunning()
-	m.isRunning.Store(true)
-	var loops sync.WaitGroup
-	// The loops are separate so that a stalled disk delays no clock-paced handover, and pruning no chain-paced one.
-	loops.Go(func() { m.runLoop(m.planSignal, (&planner{manager: m}).applyPlan) })
-	loops.Go(func() { m.runLoop(m.storageSignal, m.maintainStorage) })
-	loops.Go(func() { m.runLoop(m.startSignal, m.storeStarts) })
-	loops.Wait()
+	m.handleEvent(m.machine.HandleRun)
+	ticks := newSignal()
+	timer := m.config.Ceremonies.Clock.AfterFunc(0, ticks.send)
+	defer timer.Stop()
+	for ticks.wait(m.lifetime) {
+		readings := m.collectReadings()
+		m.handleEvent(func(now timing.Instant) lifecycle.Output { return m.machine.HandleReadings(now, readings) })
+		timer.Reset(lifecycle.PollInterval)
+	}
 	return m.close()
+}
+
+// collectReadings asks the other services, which may call the Manager, and so runs without the mutex.
+func (m *Manager) collectReadings() lifecycle.Readings {
+	// Gossip peers need not be members, so the fault limit is that of all validators.
+	readings := lifecycle.Readings{FaultLimit: (m.config.CountValidators() - 1) / 3}
+	for _, state := range m.listEpochs() {
+		number := state.Record.Number
+		if state.Result.NeedsShare && m.config.HasOverdueRound(number) {
+			readings.OverdueEpochs = append(readings.OverdueEpochs, number)
+		}
+		// The status of a running ceremony is costly, and its mesh serves its reveals anyway.
+		if slot := m.findLoadedSlot(number); slot != nil && (state.Result.Certificate != nil || !state.HasMesh) {
+			if status, _ := slot.runner.GetStatus(); status.HasUnsignedReveal {
+				readings.RevealingEpochs = append(readings.RevealingEpochs, number)
+			}
+		}
+	}
+	readings.At = m.readClock()
+	readings.ClockOffsets = m.config.ListClockOffsets(readings.FaultLimit)
+	return readings
 }
 
 // Close stops the Manager. It may be called more than once, and without Run, which reports the errors.
 func (m *Manager) Close() { _ = m.close() }
 
-// WatchFailure calls handle with the error that stops the Manager, also before Run. Close is no such error.
+func (m *Manager) shutDown() error {
+	defer close(m.closed)
+	m.stop(errStopped)
+	// No event starts a goroutine or the timer after this.
+	m.mutex.Lock()
+	m.timer.SetDeadline(timing.Deadline{})
+	m.mutex.Unlock()
+	m.runtime.Close()
+	m.goroutines.Wait()
+	if failure := m.getFailure(); failure != nil {
+		return failure
+	}
+	// This saves the verification results that were waiting for a commit.
+	return m.queue.Flush(true)
+}
+
+// getFailure returns the error that has stopped the Manager, or nil. Close is no failure.
+func (m *Manager) getFailure() error {
+	if cause := context.Cause(m.lifetime); !errors.Is(cause, errStopped) {
+		return cause
+	}
+	return nil
+}
+
+// WatchFailure calls handle with the error that stops the Manager, also before Run.
 func (m *Manager) WatchFailure(handle func(error)) {
 	context.AfterFunc(m.lifetime, func() {
-		if cause := context.Cause(m.lifetime); !errors.Is(cause, errStopped) {
-			handle(cause)
+		if failure := m.getFailure(); failure != nil {
+			handle(failure)
 		}
 	})
-}
-
-// runLoop calls step until the Manager stops: at once, after each wakeup, and after the delay that it returns.
-func (m *Manager) runLoop(wakeups signal, step func(timing.Instant) (time.Duration, error)) {
-	timer := m.config.Ceremonies.Clock.AfterFunc(0, wakeups.send)
-	defer timer.Stop()
-	for {
-		select {
-		case <-m.lifetime.Done():
-			return
-		case <-wakeups:
-		}
-		delay, err := step(m.readClock())
-		if err != nil {
-			m.stop(err)
-			return
-		}
-		timer.Reset(delay)
-	}
-}
-
-// maintainStorage follows the schedule and prunes. The planner requests it whenever the plan changes or the clock steps.
-func (m *Manager) maintainStorage(now timing.Instant) (time.Duration, error) {
-	nextAt, err := m.followSchedule(now.Wall)
-	if err == nil {
-		// A start can give a role to a waiting epoch that the previous plan omitted.
-		err = m.loadWindow(now.Wall)
-	}
-	if err == nil {
-		err = m.resumeEpochs(now.Wall)
-	}
-	if err != nil {
-		return 0, err
-	}
-	isComplete, err := m.pruneEpochs(now)
-	if err == nil && !m.confirmedWall.IsZero() {
-		// A member whose clock is several epochs ahead needs the announcement of the ceremony that its peers run.
-		_, err = m.followSchedule(m.confirmedWall)
-	}
-	delay := time.Duration(math.MaxInt64)
-	if !isComplete {
-		delay = pruningRetryInterval
-	}
-	if !nextAt.IsZero() {
-		delay = min(delay, nextAt.Sub(m.readClock().Wall))
-	}
-	return delay, err
 }
 
 // SetStandby makes every ceremony stop signing, or catch up and continue.
 func (m *Manager) SetStandby(isStandby bool) {
 	m.runtime.SetStandby(isStandby)
-	m.window.setStandby(isStandby)
-	m.notifyChange()
+	m.handleEvent(func(now timing.Instant) lifecycle.Output { return m.machine.HandleStandby(now, isStandby) })
 }
 
 // NotifyTenure must follow a change of the result of Config.Ceremonies.GetTenure.
@@ -231,33 +214,66 @@ func (m *Manager) NotifyTenure() { m.runtime.NotifyTenure() }
 // IsVoting reports whether this process votes in a ceremony that still runs. It does not block.
 func (m *Manager) IsVoting() bool { return m.runtime.IsVoting() }
 
-func (m *Manager) notifyChange() {
-	m.planSignal.send()
-	m.config.OnPlanChange()
+// handleEvent calls event with the mutex held, and starts its effects.
+func (m *Manager) handleEvent(event func(now timing.Instant) lifecycle.Output) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.runEvent(event)
 }
 
-// writeRecords returns when records are synced. A failure stops the Manager.
-func (m *Manager) writeRecords(records ...store.Record) error {
+// runEvent requires the mutex. After the stop, the machine still learns what the last commits have stored, but has no further effect.
+func (m *Manager) runEvent(event func(now timing.Instant) lifecycle.Output) {
+	output := event(m.readClock())
+	m.snapshot.Store(m.machine.GetSnapshot())
 	if m.lifetime.Err() != nil {
-		return errStopped
+		return
 	}
-	err := m.config.Store.Write(records...)
-	if err != nil {
-		m.stop(err)
+	for _, task := range output.Tasks {
+		m.startGoroutine(func() error { return m.runTask(task) })
 	}
-	return err
+	for _, scan := range output.Scans {
+		m.startGoroutine(func() error { return m.runScan(scan) })
+	}
+	for _, command := range output.Commands {
+		m.submitCommand(command)
+	}
+	m.submitNotifications(output)
+	m.timer.SetDeadline(output.WakeAt)
+}
+
+// submitNotifications requires the mutex.
+func (m *Manager) submitNotifications(output lifecycle.Output) {
+	config := &m.config
+	if committees := output.Committees; committees != nil {
+		m.notifications.add(func() { config.OnMembers(committees.BuildMemberSets(config.Self)) })
+	}
+	if requested := output.Requested; len(requested) > 0 {
+		m.notifications.add(func() { config.RequestConnections(lifecycle.ListPeers(requested, config.Self)) })
+	}
+	if redialed := output.Redialed; len(redialed) > 0 {
+		m.notifications.add(func() { config.RedialPeers(lifecycle.ListPeers(redialed, config.Self)) })
+	}
+	if output.HasPlanChanged {
+		m.notifications.add(config.OnPlanChange)
+	}
+	for _, state := range output.Events {
+		m.notifications.add(func() { config.OnEpochChange(buildView(state)) })
+	}
+	for _, reply := range output.Replies {
+		m.submitReply(reply)
+	}
+	if output.IsOpened {
+		close(m.opened)
+	}
+}
+
+// startGoroutine stops the Manager if run fails.
+func (m *Manager) startGoroutine(run func() error) {
+	m.goroutines.Go(func() {
+		if err := run(); err != nil {
+			m.stop(err)
+		}
+	})
 }
 
 func (m *Manager) readClock() timing.Instant { return m.config.Ceremonies.Clock.Now() }
-
-// signal wakes a loop. Wakeups coalesce in its one-element buffer.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}

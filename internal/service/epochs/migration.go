@@ -4,10 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
+	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -20,16 +23,64 @@ const (
 	olderPrunedBucket store.Bucket = "pruned_epochs"
 )
 
+// migrator brings the epochs of an older release into today's form. Each of its commits is complete by itself, so it resumes after a crash.
+type migrator struct {
+	catalog
+	runtime *ceremonyrunner.Runtime
+	logger  *slog.Logger
+}
+
+func (m migrator) migrate(now time.Time) error {
+	if err := m.deleteEpochsAfterSchedule(); err != nil {
+		return err
+	}
+	if err := m.checkOlderBeaconPeriod(now); err != nil {
+		return err
+	}
+	if err := m.pinBeaconPeriod(m.network.BeaconPeriod); err != nil {
+		return err
+	}
+	return m.indexOlderEpochs()
+}
+
+// deleteEpochsAfterSchedule deletes the invalid announcements that older releases derive from a clock in the far future.
+func (m migrator) deleteEpochsAfterSchedule() error {
+	for m.network.Schedule != nil {
+		last, err := m.store.ReadPage(announcementBucket, nil, 1, store.Descending)
+		if err != nil || len(last) == 0 {
+			return err
+		}
+		key := last[0].Key
+		_, parseErr := chain.ParseAnnouncement(last[0].Value)
+		if _, deriveErr := m.network.DeriveAnnouncement(binary.BigEndian.Uint64(key)); parseErr == nil || deriveErr == nil {
+			return nil
+		}
+		var deletions []store.Record
+		position, err := m.store.Get(positionBucket, key)
+		if position != nil {
+			deletions, err = m.listDeletions(indexBucket, position)
+		}
+		if err != nil {
+			return err
+		}
+		deletions = append(deletions, store.Record{Bucket: announcementBucket, Key: key}, store.Record{Bucket: positionBucket, Key: key})
+		if err := m.store.Write(deletions...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // indexOlderEpochs indexes the announcements that a release without the index has stored, and freezes the current
 // beacon_period with them. It works in ascending order of numbers, so it resumes after the highest indexed one.
-func (m *Manager) indexOlderEpochs() error {
-	page, err := m.config.Store.ReadPage(positionBucket, nil, 1, store.Descending)
+func (m migrator) indexOlderEpochs() error {
+	page, err := m.store.ReadPage(positionBucket, nil, 1, store.Descending)
 	var after []byte
 	for err == nil {
 		if len(page) > 0 {
 			after = page[len(page)-1].Key
 		}
-		page, err = m.config.Store.ReadPage(announcementBucket, after, migrationBatchSize, store.Ascending)
+		page, err = m.store.ReadPage(announcementBucket, after, migrationBatchSize, store.Ascending)
 		if len(page) == 0 {
 			break
 		}
@@ -39,28 +90,28 @@ func (m *Manager) indexOlderEpochs() error {
 }
 
 // checkOlderBeaconPeriod refuses to freeze a period under which a round that is already public would not be due yet.
-func (m *Manager) checkOlderBeaconPeriod() error {
-	newest, err := m.config.Store.ReadPage(olderRoundBucket, nil, 1, store.Descending)
+func (m migrator) checkOlderBeaconPeriod(now time.Time) error {
+	newest, err := m.store.ReadPage(olderRoundBucket, nil, 1, store.Descending)
 	if err != nil || len(newest) == 0 {
 		return err
 	}
 	number, round := binary.BigEndian.Uint64(newest[0].Key), binary.BigEndian.Uint64(newest[0].Key[8:])
-	if _, err := m.catalog.readRecord(number); !errors.Is(err, api.ErrNotFound) {
+	if _, err := m.readRecord(number); !errors.Is(err, api.ErrNotFound) {
 		return err
 	}
-	announcement, err := m.catalog.readAnnouncement(number)
+	announcement, err := m.readAnnouncement(number)
 	if err != nil {
 		return err
 	}
 	period := m.network.BeaconPeriod
-	if dueAt := announcement.EpochStart.Add(time.Duration(round-1) * period); dueAt.After(m.readClock().Wall) {
+	if dueAt := announcement.EpochStart.Add(time.Duration(round-1) * period); dueAt.After(now) {
 		return fmt.Errorf("round %d of epoch %d is stored, but with beacon_period %s it is not due until %s: correct the clock, "+
 			"or start once with the beacon_period that the previous release used", round, number, period, dueAt.Format(time.RFC3339))
 	}
 	return nil
 }
 
-func (m *Manager) indexAnnouncements(page []store.Record) error {
+func (m migrator) indexAnnouncements(page []store.Record) error {
 	var records []store.Record
 	for _, stored := range page {
 		announcement, err := chain.ParseAnnouncement(stored.Value)
@@ -73,13 +124,13 @@ func (m *Manager) indexAnnouncements(page []store.Record) error {
 		}
 		records = append(records, added...)
 	}
-	m.config.Ceremonies.Logger.Info("indexing the epochs of an older release", "epoch_count", len(page))
-	return m.writeRecords(records...)
+	m.logger.Info("indexing the epochs of an older release", "epoch_count", len(page))
+	return m.store.Write(records...)
 }
 
 // buildIndexRecords also copies who took part from the transcript to the summary, which outlives it.
-func (m *Manager) buildIndexRecords(announcement *chain.Announcement) ([]store.Record, error) {
-	prunedMarker, err := m.config.Store.Get(olderPrunedBucket, encodeNumber(announcement.Epoch))
+func (m migrator) buildIndexRecords(announcement *chain.Announcement) ([]store.Record, error) {
+	prunedMarker, err := m.store.Get(olderPrunedBucket, encodeNumber(announcement.Epoch))
 	if err != nil {
 		return nil, err
 	}
@@ -88,12 +139,12 @@ func (m *Manager) buildIndexRecords(announcement *chain.Announcement) ([]store.R
 		return nil, err
 	}
 	record, result := m.buildRecord(announcement), runner.GetResult()
-	records := record.encodeDescriptor()
+	records := encodeDescriptor(record)
 	if result.Certificate != nil {
-		records = append(records, record.encodeMarker(tagByOutcome[result.Certificate.Outcome]))
+		records = append(records, encodeMarker(record, tagByChange[lifecycle.GetOutcomeChange(result.Certificate.Outcome)]))
 	}
 	if prunedMarker != nil {
-		return append(records, record.encodeMarker(tagTranscriptPruned)), nil
+		return append(records, encodeMarker(record, tagTranscriptPruned)), nil
 	}
 	return append(records, runner.EncodeSummary()), nil
 }

@@ -85,9 +85,9 @@ func TestStartDoesNotDependOnNumberOfPastEpochs(t *testing.T) {
 			network.restartNode(node)
 		}
 		short, long := network.nodes[0], network.nodes[1]
-		if short.readCount.Load() != long.readCount.Load() || len(long.window.listEntries()) != handover.GossipWindowSize {
+		if short.readCount.Load() != long.readCount.Load() || len(long.listEpochs()) != handover.GossipWindowSize {
 			t.Errorf("starts read %d and %d records, and the second holds %d epochs; expected equal counts and %d",
-				short.readCount.Load(), long.readCount.Load(), len(long.window.listEntries()), handover.GossipWindowSize)
+				short.readCount.Load(), long.readCount.Load(), len(long.listEpochs()), handover.GossipWindowSize)
 		}
 	})
 }

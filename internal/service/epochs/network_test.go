@@ -308,7 +308,9 @@ func (node *testNode) blockWrites() (unblock func()) {
 }
 
 func (node *testNode) countRunners() int {
-	return len(slices.DeleteFunc(node.window.listEntries(), func(entry *entry) bool { return entry.slot.getRunner() == nil }))
+	node.Manager.mutex.Lock()
+	defer node.Manager.mutex.Unlock()
+	return len(node.slots)
 }
 
 func expectState(t *testing.T, node *testNode, epoch uint64, expected api.State) View {

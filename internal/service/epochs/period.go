@@ -56,9 +56,9 @@ func (c catalog) replaceDisputedPeriod(period time.Duration) (descriptors []stor
 		return nil, err
 	}
 	err = c.visitDescending(nil, indexPageSize, func(record Record) bool {
-		if hasMarker[string(record.encodeMarker(tagProvisionalPeriod).Key)] && !hasMarker[string(record.encodeMarker(tagPeriodConfirmed).Key)] {
+		if hasMarker[string(encodeMarker(record, tagProvisionalPeriod).Key)] && !hasMarker[string(encodeMarker(record, tagPeriodConfirmed).Key)] {
 			record.BeaconPeriod = period
-			descriptors = append(descriptors, record.encodeDescriptor()...)
+			descriptors = append(descriptors, encodeDescriptor(record)...)
 		}
 		return true
 	})

@@ -39,7 +39,7 @@ func TestDisputedPeriodIsReplacedOnce(t *testing.T) {
 		for index, tags := range []string{"dlpuw", "kp", ""} {
 			announcement := announceTo(network.nodes[:1], network.newAnnouncement(uint64(1+index)))
 			for _, tag := range []byte(tags) {
-				records = append(records, requireValue(node.GetRecord(announcement.Epoch)).encodeMarker(indexTag(tag)))
+				records = append(records, encodeMarker(requireValue(node.GetRecord(announcement.Epoch)), indexTag(tag)))
 			}
 		}
 		network.storeOlderEpochs(node, 0, records...)

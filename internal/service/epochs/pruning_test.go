@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
@@ -68,7 +69,7 @@ func TestWrongClockPrunesNothing(t *testing.T) {
 			node.clockOffset.Store(int64(2 * time.Hour))
 			advanceClock(time.Minute)
 			node.clockOffset.Store(0)
-			advanceClock(2 * planInterval)
+			advanceClock(2 * lifecycle.PollInterval)
 			expectActive(t, node, 1)
 			if record := requireValue(node.GetRecord(1)); record.IsTranscriptPruned || record.AreRoundsPruned {
 				t.Fatalf("isolated %t: the active epoch is %+v after the clock was ahead", isIsolated, record)

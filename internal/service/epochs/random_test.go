@@ -12,7 +12,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
-// The simulators run the ceremonies' runtime, but not the Manager that loads and unloads it.
+// The simulators run the machines, but not the goroutines that connect them.
 func TestConcurrentCallsLeaveTheActiveEpochWithItsShare(t *testing.T) {
 	require.E2E(t)
 	const epochCount, callerCount = 6, 3

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -75,11 +76,11 @@ func TestClockFarAheadLeavesNoEpochBehind(t *testing.T) {
 		network.startSchedule()
 		for _, offset := range []time.Duration{century, century / 2 * 5, 0} {
 			node.clockOffset.Store(int64(offset))
-			advanceClock(2 * planInterval)
+			advanceClock(2 * lifecycle.PollInterval)
 		}
 		// An older release stores such an announcement.
 		invalid, _ := network.file.ScheduledAnnouncements(time.Now().Add(century / 10 * 22))
-		require.NoError(t, node.writeAnnouncement(invalid[0]))
+		require.NoError(t, node.catalog.writeAnnouncement(invalid[0]))
 		network.restartNode(node)
 		if records := requireValue(node.ListRecords(10)); len(records) != 1 {
 			t.Errorf("the listed epochs are %+v, expected only the first", records)

@@ -16,6 +16,7 @@ func replayEpoch(t *testing.T, node, source *testNode, announcement *chain.Annou
 	requireValue(node.Announce(announcement))
 	require.NoError(t, node.PutCertificate(t.Context(), requireValue(source.GetCertificate(announcement.Epoch))))
 	node.MarkStarted(announcement.Epoch)
+	node.WaitForStarts(t.Context())
 }
 
 func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
@@ -34,12 +35,9 @@ func TestShareOfEndedEpochIsObtainedOnlyWhenNeeded(t *testing.T) {
 				missed := []*chain.Announcement{network.runChainPacedEpoch(1, peers), network.runChainPacedEpoch(2, peers)}
 				// Frames and burns take no time here, so a running node would get its share while epoch 1 is its active one.
 				require.NoError(t, network.openNode(replaying))
-				replayEpoch(t, replaying, peers[0], missed[1])
-				network.restartNode(replaying)
-				replaying.MarkStarted(2)
-				advanceClock(time.Minute)
-				require.NoError(t, network.openNode(replaying))
-				replayEpoch(t, replaying, peers[0], missed[0])
+				for _, announcement := range missed {
+					replayEpoch(t, replaying, peers[0], announcement)
+				}
 				network.restartNode(replaying)
 				advanceClock(time.Minute)
 				expectState(t, replaying, 2, api.StateSucceeded)
@@ -70,7 +68,7 @@ func TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch(t *testing.T) {
 		}
 		requireValue(replaying.Announce(missed))
 		advanceClock(time.Second)
-		if status := expectState(t, replaying, 1, api.StateRunning).Status; !isTakingPart(status) {
+		if status := expectState(t, replaying, 1, api.StateRunning).Status; status.Phase != api.PhaseDealing {
 			t.Fatalf("the phase is %s before the certificate, expected one of a participant", status.Phase)
 		}
 		require.NoError(t, replaying.PutCertificate(t.Context(), certificate))

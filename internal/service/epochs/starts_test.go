@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -33,7 +34,7 @@ func TestChainPacedEpochStartsOnlyByStoredMarker(t *testing.T) {
 		network.runEpoch(1, network.nodes)
 		network.certifyChainPacedEpoch(2, network.nodes)
 		node.clockOffset.Store(int64(24 * time.Hour))
-		advanceClock(2 * planInterval)
+		advanceClock(2 * lifecycle.PollInterval)
 		if active, _ := node.GetSnapshot().ComputePlan(node.readClock().Wall).FindActive(); active.Number != 1 || node.countRunners() != 2 {
 			t.Fatalf("epoch %d is active and %d ceremonies run after epoch_start, expected 1 and 2", active.Number, node.countRunners())
 		}

@@ -9,7 +9,9 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
+	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // View is one node's view of one epoch. It contains no secret. The caller must not modify its slices.
@@ -31,18 +33,49 @@ type SigningKey struct {
 	Share        dkg.Share
 }
 
-// lookUpEntry returns an epoch's entry for reading, and leaves the window as it is.
-func (m *Manager) lookUpEntry(number uint64) (*entry, error) {
-	if found := m.window.findEntry(number); found != nil {
+func buildView(state lifecycle.EpochState) View {
+	return View{Record: state.Record, Announcement: state.Announcement, Status: state.Result.Status, Timeline: state.Timeline}
+}
+
+// GetSnapshot returns the current snapshot. It does not block.
+func (m *Manager) GetSnapshot() *Snapshot { return m.snapshot.Load() }
+
+// GetMembers returns the current member sets.
+func (m *Manager) GetMembers() MemberSets {
+	m.mutex.Lock()
+	committees := m.machine.GetCommittees()
+	m.mutex.Unlock()
+	return committees.BuildMemberSets(m.config.Self)
+}
+
+func (m *Manager) findEpoch(number uint64) (lifecycle.EpochState, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.machine.FindEpoch(number)
+}
+
+func (m *Manager) listEpochs() []lifecycle.EpochState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.machine.ListEpochs()
+}
+
+// lookUpEpoch reads an epoch that is not in memory from the disk, and does not keep it.
+func (m *Manager) lookUpEpoch(number uint64) (lifecycle.EpochState, error) {
+	if found, isFound := m.findEpoch(number); isFound {
 		return found, nil
 	}
-	return m.readEntry(number, nil)
+	stored, err := m.readEpoch(number)
+	if err != nil {
+		return lifecycle.EpochState{}, err
+	}
+	return lifecycle.EpochState{Stored: *stored}, nil
 }
 
 // GetRecord returns the record of any stored epoch.
 func (m *Manager) GetRecord(number uint64) (Record, error) {
-	if found := m.window.findEntry(number); found != nil {
-		return *found.record.Load(), nil
+	if found, isFound := m.findEpoch(number); isFound {
+		return found.Record, nil
 	}
 	return m.catalog.readRecord(number)
 }
@@ -62,16 +95,16 @@ func (m *Manager) ListRecords(limit int) (records []Record, err error) {
 
 // GetAnnouncement returns a stored announcement, which the caller must not modify.
 func (m *Manager) GetAnnouncement(number uint64) (*chain.Announcement, error) {
-	if found := m.window.findEntry(number); found != nil {
-		return found.announcement, nil
+	if found, isFound := m.findEpoch(number); isFound {
+		return found.Announcement, nil
 	}
 	return m.catalog.readAnnouncement(number)
 }
 
 // GetCertificate returns the epoch's certificate, which the caller must not modify.
 func (m *Manager) GetCertificate(number uint64) (certificate *chain.Certificate, err error) {
-	if found := m.window.findEntry(number); found != nil {
-		certificate = found.result.Load().Certificate
+	if found, isFound := m.findEpoch(number); isFound {
+		certificate = found.Result.Certificate
 	} else {
 		certificate, err = m.catalog.readCertificate(number)
 	}
@@ -86,44 +119,56 @@ var ErrStandby = api.Errorf(api.ErrConflict, "this node is in standby and signs 
 
 // GetSigningKey returns this member's share of a succeeded epoch, if it may sign with it.
 func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
-	found, err := m.lookUpEntry(number)
+	found, err := m.lookUpEpoch(number)
 	if err != nil {
 		return SigningKey{}, err
 	}
-	switch result := found.result.Load(); {
-	case found.record.Load().IsCancelled:
+	switch result := found.Result; {
+	case found.Record.IsCancelled:
 		return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is cancelled and signs nothing", number)
 	case result.Status.State != api.StateSucceeded:
 		return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state %s, but signing requires succeeded", number, result.Status.State)
 	case m.GetSnapshot().IsStandby:
 		return SigningKey{}, ErrStandby
 	default:
-		return SigningKey{found.announcement, result.Certificate, result.Status.ShareIndex, result.Share}, nil
+		return SigningKey{found.Announcement, result.Certificate, result.Status.ShareIndex, result.Share}, nil
 	}
+}
+
+const deferredShareReason = "the epoch has ended; this node obtains its share when a round or a signature needs it"
+
+// RequestSigningKey is [Manager.GetSigningKey] for a client. It also makes this member obtain a deferred share.
+func (m *Manager) RequestSigningKey(number uint64) (SigningKey, error) {
+	if found, _ := m.findEpoch(number); !found.IsShareDeferred {
+		return m.GetSigningKey(number)
+	}
+	m.handleEvent(func(now timing.Instant) lifecycle.Output { return m.machine.HandleShareRequest(now, number) })
+	return SigningKey{}, api.Errorf(api.ErrConflict, "epoch %d is in state certified: this node requests the transcript, obtains its share if a member retains it, "+
+		"and signs in state succeeded", number)
 }
 
 // GetView returns the current view of an epoch. A state that rests on a certificate appears only once it is published.
 func (m *Manager) GetView(number uint64) (View, error) {
-	found, err := m.lookUpEntry(number)
+	found, err := m.lookUpEpoch(number)
 	if err != nil {
 		return View{}, err
 	}
-	runner, err := m.loadForReading(found, true)
+	runner, err := m.loadForReading(found.Announcement, true)
 	if err != nil {
 		return View{}, err
 	}
 	status, projectedFinish := runner.GetStatus()
-	view := m.window.buildView(found)
+	view := buildView(found)
 	if status.State == view.Status.State || (!hasCertificate(status.State) && !hasCertificate(view.Status.State)) {
 		view.Status = status
 		view.ProjectedFinish = projectedFinish
 	} else if hasCertificate(status.State) && !hasCertificate(view.Status.State) {
 		view.Status = status.WithOutcomeOf(view.Status)
 	}
-	if found.isShareDeferred.Load() {
+	if found.IsShareDeferred {
 		view.Status.Reason = deferredShareReason
 	}
-	view.copyCertifiedDealers(found.result.Load().Certificate)
+	view.copyCertifiedDealers(found.Result.Certificate)
 	return view, nil
 }
 
@@ -155,21 +200,22 @@ func hasCertificate(state api.State) bool {
 	return state != api.StateRunning && state != api.StateTimedOut
 }
 
-// loadForReading returns the started runner if it holds enough, and otherwise a private one that is never started.
-func (m *Manager) loadForReading(entry *entry, isArchiveEnough bool) (*ceremonyrunner.Runner, error) {
-	if started := entry.slot.getRunner(); started != nil && (isArchiveEnough || !started.isArchived) {
-		return started.Runner, nil
+// loadForReading returns the epoch's runner if it holds enough, and otherwise a private one that is never started.
+func (m *Manager) loadForReading(announcement *chain.Announcement, isArchiveEnough bool) (*ceremonyrunner.Runner, error) {
+	// A runner has not read the clock before its start.
+	if slot := m.findLoadedSlot(announcement.Epoch); slot != nil && slot.isSettled() && (isArchiveEnough || !slot.isArchived) {
+		return slot.runner, nil
 	}
-	return m.runtime.Load(entry.announcement, isArchiveEnough)
+	return m.runtime.Load(announcement, isArchiveEnough)
 }
 
 // ListEvidence returns the proofs of misbehaviour in an epoch. Pruning keeps them.
 func (m *Manager) ListEvidence(ctx context.Context, number uint64) ([]api.Evidence, error) {
-	found, err := m.lookUpEntry(number)
+	found, err := m.lookUpEpoch(number)
 	if err != nil {
 		return nil, err
 	}
-	runner, err := m.loadForReading(found, true)
+	runner, err := m.loadForReading(found.Announcement, true)
 	if err != nil {
 		return nil, err
 	}
@@ -178,16 +224,16 @@ func (m *Manager) ListEvidence(ctx context.Context, number uint64) ([]api.Eviden
 
 // ListTranscript returns every signed message that this node holds for an epoch.
 func (m *Manager) ListTranscript(ctx context.Context, number uint64) ([]api.SignedMessage, error) {
-	found, err := m.lookUpEntry(number)
+	found, err := m.lookUpEpoch(number)
 	if err != nil {
 		return nil, err
 	}
-	runner, err := m.loadForReading(found, found.record.Load().IsTranscriptPruned)
+	runner, err := m.loadForReading(found.Announcement, found.Record.IsTranscriptPruned)
 	if err != nil {
 		return nil, err
 	}
-	// The record is read after the transcript, which pruning may have deleted meanwhile.
-	if record, err := m.GetRecord(number); err != nil {
+	// Pruning may have deleted the transcript meanwhile, in one commit with its marker on disk.
+	if record, err := m.catalog.readRecord(number); err != nil {
 		return nil, err
 	} else if record.IsTranscriptPruned {
 		return nil, api.Errorf(api.ErrPruned, "the transcript of epoch %d is pruned: this node retains %d epochs", number, m.config.RetainEpochs)
@@ -198,12 +244,12 @@ func (m *Manager) ListTranscript(ctx context.Context, number uint64) ([]api.Sign
 // CatchingUp reports whether a running ceremony must sync with f+1 members before this node may vote. A late share does
 // not count: the node can take part in every new ceremony without it.
 func (m *Manager) CatchingUp() bool {
-	return slices.ContainsFunc(m.window.listEntries(), func(entry *entry) bool {
-		runner := entry.slot.getRunner()
-		if runner == nil {
+	return slices.ContainsFunc(m.listEpochs(), func(state lifecycle.EpochState) bool {
+		slot := m.findLoadedSlot(state.Record.Number)
+		if slot == nil {
 			return false
 		}
-		status := runner.GetResult().Status
+		status := slot.runner.GetResult().Status
 		return status.State == api.StateRunning && status.Phase == api.PhaseCatchingUp
 	})
 }
