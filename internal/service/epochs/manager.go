@@ -108,7 +108,7 @@ func Open(config Config) (*Manager, error) {
 	config.Ceremonies.Queue = m.queue
 	config.Ceremonies.OnFailure = m.stop
 	m.runtime = ceremonyrunner.New(config.Ceremonies)
-	if err := (migrator{m.catalog, m.runtime, config.Ceremonies.Logger}).migrate(m.readClock().Wall); err != nil {
+	if err := newMigrator(m.catalog, config.Ceremonies).migrate(m.readClock().Wall); err != nil {
 		m.Close()
 		return nil, err
 	}

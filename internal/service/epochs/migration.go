@@ -30,6 +30,12 @@ type migrator struct {
 	logger  *slog.Logger
 }
 
+func newMigrator(catalog catalog, ceremonies ceremonyrunner.Config) migrator {
+	// Its ceremonies are only read, and the service that knows the tenure opens later.
+	ceremonies.GetTenure = nil
+	return migrator{catalog: catalog, runtime: ceremonyrunner.New(ceremonies), logger: ceremonies.Logger}
+}
+
 func (m migrator) migrate(now time.Time) error {
 	if err := m.deleteEpochsAfterSchedule(); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
@@ -138,6 +139,8 @@ func (n *testNetwork) openNode(node *testNode) error {
 	database := requireValue(store.Open(n.t.Context(), slog.Default(), node.directory, id, file.ChainID))
 	workers := requireValue(pacer.New(pacer.Config{Workers: 1, CPULimit: 1, Logger: logger}))
 	getOffset := func() time.Duration { return -time.Duration(node.clockOffset.Load()) }
+	var isOpened atomic.Bool
+	defer isOpened.Store(true)
 	manager, err := Open(Config{
 		Self: id, Store: hookedStore{database, node}, RetainEpochs: n.retainEpochs,
 		Ceremonies: ceremonyrunner.Config{
@@ -145,6 +148,12 @@ func (n *testNetwork) openNode(node *testNode) error {
 			Charge:         func(chain.ValidatorID, time.Duration) {},
 			IsBacklogged:   func(chain.ValidatorID) bool { return false },
 			GetClockOffset: func(chain.ValidatorID) (time.Duration, bool) { return getOffset(), true },
+			GetTenure: func(time.Time) standby.Tenure {
+				if !isOpened.Load() {
+					n.t.Error("Open asks for the tenure, which the node does not know yet")
+				}
+				return standby.TenureActive
+			},
 			Send: func(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
 				node.sentCount.Add(1)
 				return n.sendFrame(peer, testFrame{id, payload})
