@@ -12,9 +12,8 @@
 package agreement
 
 import (
-	"slices"
-
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
 // Step is the type of a Statement.
@@ -46,9 +45,8 @@ type Ballot struct {
 
 // Config describes the committee. Members are identified by share indexes, from 1.
 type Config struct {
-	Self       int
-	FaultLimit int
-	Quorum     int
+	Self      int
+	Committee *committee.Committee
 	// Proposers is a permutation of all members. The scheduled round r uses Proposers[r mod n].
 	Proposers []int
 	// HasLottery makes round 0 leaderless, and rounds 1 to f lottery rounds.
@@ -65,11 +63,11 @@ type Agreement struct {
 	config Config
 
 	// proposals holds the proposals of the lowest rank in each round. There are several if their author equivocates.
-	proposals       map[uint32][]Statement
-	prevoteCounts   map[Ballot]int
-	precommitCounts map[Ballot]int
+	proposals        map[uint32][]Statement
+	prevoteWeights   map[Ballot]committee.Weight
+	precommitWeights map[Ballot]committee.Weight
 	// voters holds the members that have prevoted any value in each round.
-	voters map[uint32]map[int]bool
+	voters map[uint32]*committee.Set
 	// quorumRounds holds the highest round in which a value has a prevote quorum.
 	quorumRounds map[chain.Hash]uint32
 	// quorumCount is the number of ballots with a prevote quorum, and extendedRoundCount that of the rounds which they extended.
@@ -96,14 +94,14 @@ type Agreement struct {
 // New returns an agreement in round 0.
 func New(config Config) *Agreement {
 	return &Agreement{
-		config:          config,
-		proposals:       map[uint32][]Statement{},
-		voters:          map[uint32]map[int]bool{},
-		quorumRounds:    map[chain.Hash]uint32{},
-		prevoteCounts:   map[Ballot]int{},
-		precommitCounts: map[Ballot]int{},
-		ownSteps:        map[roundStep]bool{},
-		requestedRounds: make([]uint32, len(config.Proposers)),
+		config:           config,
+		proposals:        map[uint32][]Statement{},
+		voters:           map[uint32]*committee.Set{},
+		quorumRounds:     map[chain.Hash]uint32{},
+		prevoteWeights:   map[Ballot]committee.Weight{},
+		precommitWeights: map[Ballot]committee.Weight{},
+		ownSteps:         map[roundStep]bool{},
+		requestedRounds:  make([]uint32, len(config.Proposers)),
 	}
 }
 
@@ -129,22 +127,10 @@ func (a *Agreement) Observe(statement Statement) {
 	case StepProposal:
 		a.observeProposal(statement)
 	case StepPrevote:
-		a.prevoteCounts[ballot]++
-		if a.voters[ballot.Round] == nil {
-			a.voters[ballot.Round] = map[int]bool{}
-		}
-		a.voters[ballot.Round][statement.Author] = true
-		a.isLockPossible = a.isLockPossible || statement.Author == a.config.Self || a.prevoteCounts[ballot] > a.config.FaultLimit
-		if a.prevoteCounts[ballot] == a.config.Quorum {
-			a.quorumCount++
-		}
-		if a.prevoteCounts[ballot] >= a.config.Quorum {
-			a.quorumRounds[ballot.Value] = max(a.quorumRounds[ballot.Value], ballot.Round)
-			a.highestQuorum = selectHigher(a.highestQuorum, &ballot)
-		}
+		a.observePrevote(statement.Author, ballot)
 	case StepPrecommit:
-		a.precommitCounts[ballot]++
-		if a.decision == nil && a.precommitCounts[ballot] >= a.config.Quorum {
+		a.precommitWeights[ballot] += a.config.Committee.GetWeight(statement.Author)
+		if a.decision == nil && a.precommitWeights[ballot] >= a.config.Committee.GetQuorum() {
 			a.decision = &ballot
 		}
 		if statement.Author == a.config.Self {
@@ -167,11 +153,36 @@ func (a *Agreement) observeProposal(proposal Statement) {
 	}
 }
 
+func (a *Agreement) observePrevote(author int, ballot Ballot) {
+	members := a.config.Committee
+	hadQuorum := a.prevoteWeights[ballot] >= members.GetQuorum()
+	a.prevoteWeights[ballot] += members.GetWeight(author)
+	a.getVoters(ballot.Round).Add(author)
+	a.isLockPossible = a.isLockPossible || author == a.config.Self || a.prevoteWeights[ballot] > members.GetFaultLimit()
+	if !hadQuorum && a.prevoteWeights[ballot] >= members.GetQuorum() {
+		a.quorumCount++
+		a.quorumRounds[ballot.Value] = max(a.quorumRounds[ballot.Value], ballot.Round)
+		a.highestQuorum = selectHigher(a.highestQuorum, &ballot)
+	}
+}
+
+func (a *Agreement) getVoters(round uint32) *committee.Set {
+	if a.voters[round] == nil {
+		a.voters[round] = a.config.Committee.NewSet()
+	}
+	return a.voters[round]
+}
+
 func (a *Agreement) observeRoundChange(author int, round uint32) {
+	members := a.config.Committee
 	a.requestedRounds[author-1] = max(a.requestedRounds[author-1], round)
-	ascending := slices.Sorted(slices.Values(a.requestedRounds))
-	a.supportedRound = ascending[len(ascending)-1-a.config.FaultLimit]
-	a.round = max(a.round, ascending[len(ascending)-a.config.Quorum])
+	requests := make([]committee.Sample[uint32], len(a.requestedRounds))
+	for index, requested := range a.requestedRounds {
+		requests[index] = committee.Sample[uint32]{Value: requested, Weight: members.GetWeight(index + 1)}
+	}
+	a.supportedRound, _ = committee.FindHighestReached(requests, members.GetFaultLimit()+1)
+	quorumRound, _ := committee.FindHighestReached(requests, members.GetQuorum())
+	a.round = max(a.round, quorumRound)
 }
 
 // LockHighestQuorum locks the highest known prevote quorum. A member that may have lost its own precommit with its

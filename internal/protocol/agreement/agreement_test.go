@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -30,9 +31,8 @@ func newTestMember(self, memberCount int) *testMember {
 	for index := range proposers {
 		proposers[index] = index + 1
 	}
-	faultLimit := (memberCount - 1) / 3
 	return &testMember{
-		Agreement: New(Config{Self: self, FaultLimit: faultLimit, Quorum: memberCount - faultLimit, Proposers: proposers}),
+		Agreement: New(Config{Self: self, Committee: committee.NewEqual(memberCount, 1), Proposers: proposers}),
 		conditions: Conditions{
 			IsReady:     true,
 			Hop:         HopTimes{Minimum: testHopTime, Measured: testHopTime},
@@ -353,10 +353,27 @@ func TestMemberThatIsReadyAfterLeaderlessRoundStillPrevotesInIt(t *testing.T) {
 }
 
 func TestLotteryHopTimeGrowsOnlyDuringLongRounds(t *testing.T) {
-	config := Config{FaultLimit: 49, HasLottery: true}
+	config := Config{Committee: committee.NewEqual(150, 52), HasLottery: true}
 	for round, factor := range map[uint32]int{4: 1, 5: 2, 7: 4, 12: 16, 13: 1, 50: 2} {
 		if hopTime, expected := config.scaleHopTime(round, testHopTime), time.Duration(factor)*testHopTime; hopTime != expected {
 			t.Errorf("hop time of round %d is %v, expected %v", round, hopTime, expected)
 		}
+	}
+}
+
+// The total weight is 13, so f is 4 and q is 9. Members 4 to 7 are a majority, and weigh only f.
+func TestQuorumsCountWeight(t *testing.T) {
+	m := newTestMember(1, 7)
+	m.config.Committee = committee.New([]committee.Weight{1, 4, 4, 1, 1, 1, 1}, 5)
+	ballot := Ballot{Value: valueA}
+	m.observeAll(StepRoundChange, Ballot{Round: 5}, 4, 5, 6, 7)
+	m.observeAll(StepPrecommit, ballot, 2, 4, 5, 6, 7)
+	if _, isDecided := m.GetDecision(); isDecided || m.supportedRound != 0 {
+		t.Errorf("isDecided is %t after precommits of weight 8, and supportedRound is %d after requests of weight 4", isDecided, m.supportedRound)
+	}
+	m.observeAll(StepRoundChange, Ballot{Round: 2}, 2, 3)
+	m.observeAll(StepPrecommit, ballot, 3)
+	if _, isDecided := m.GetDecision(); !isDecided || m.round != 2 {
+		t.Errorf("isDecided is %t and the round is %d after a weight of 12, expected true and 2", isDecided, m.round)
 	}
 }

@@ -55,10 +55,13 @@ const (
 	maxExtendedRoundCount = 6
 )
 
-// ClassifyRound returns the kind of a round. It reads only FaultLimit and HasLottery.
+// countFaultyProposers bounds the number of faulty members, and so of the consecutive rounds that they can fail.
+func (c Config) countFaultyProposers() int { return int(c.Committee.GetFaultLimit()) }
+
+// ClassifyRound returns the kind of a round. It reads only Committee and HasLottery.
 func (c Config) ClassifyRound(round uint32) RoundKind {
 	switch {
-	case !c.HasLottery || int(round) > c.FaultLimit:
+	case !c.HasLottery || int(round) > c.countFaultyProposers():
 		return ScheduledRound
 	case round == 0:
 		return LeaderlessRound
@@ -84,7 +87,7 @@ func (c Config) ComputeRoundTimeout(round uint32, voteCount int, hopTime time.Du
 }
 
 func (c Config) scaleHopTime(round uint32, hopTime time.Duration) time.Duration {
-	doublings := min(int(round)/(c.FaultLimit+1), maxHopDoublings)
+	doublings := min(int(round)/(c.countFaultyProposers()+1), maxHopDoublings)
 	if c.HasLottery && round >= firstLongRound && round <= lastLongRound {
 		doublings = max(doublings, 1+int(round-firstLongRound)/2)
 	}
@@ -116,7 +119,7 @@ func (a *Agreement) updateTimer(conditions Conditions) {
 			a.timer.extendedHopTime = conditions.Hop.Minimum << min(a.extendedRoundCount, maxExtensionDoublings)
 		}
 	}
-	if a.timer.awaitsPrevotes && len(a.voters[0]) >= a.config.Quorum {
+	if a.timer.awaitsPrevotes && a.getVoters(0).HasQuorum() {
 		a.timer.awaitsPrevotes = false
 		a.timer.startedAt = conditions.Now
 	}
@@ -145,7 +148,7 @@ func (a *Agreement) computeProposalTime() time.Duration {
 // influence, because they could make one member prevote before the others propose. A slow member may have entered the
 // round on its own request, a commit ahead of the others. It waits that much longer, unless an honest member has prevoted.
 func (a *Agreement) computePrevoteTime() time.Duration {
-	if a.config.ClassifyRound(a.timer.round) == LotteryRound && len(a.voters[a.timer.round]) <= a.config.FaultLimit {
+	if a.config.ClassifyRound(a.timer.round) == LotteryRound && !a.getVoters(a.timer.round).ExceedsFaultLimit() {
 		return a.computeHopEnd(prevoteHop, a.timer.hop.Minimum) + a.timer.hop.Local
 	}
 	return a.timer.startedAt
@@ -190,7 +193,7 @@ func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
 	switch {
 	case requested <= round && (hasTimedOut || a.hasFailedProposer(conditions) || a.isSplit(conditions)):
 		next := round + 1
-		for next <= round+uint32(a.config.FaultLimit) && a.isSkipped(next, conditions) {
+		for next <= round+uint32(a.config.countFaultyProposers()) && a.isSkipped(next, conditions) {
 			next++
 		}
 		return next
@@ -218,12 +221,12 @@ func (a *Agreement) isSplit(conditions Conditions) bool {
 	if a.config.ClassifyRound(a.GetRound()) != LeaderlessRound || a.timer.awaitsPrevotes || a.highestQuorum != nil {
 		return false
 	}
-	for ballot := range a.prevoteCounts {
+	for ballot := range a.prevoteWeights {
 		if !conditions.IsValid(ballot.Value) {
 			return false
 		}
 	}
-	isAwaited := func(member int) bool { return !a.voters[0][member] && !conditions.IsSuspected(member) }
+	isAwaited := func(member int) bool { return !a.getVoters(0).Contains(member) && !conditions.IsSuspected(member) }
 	return !slices.ContainsFunc(a.config.Proposers, isAwaited)
 }
 

@@ -49,7 +49,7 @@ func (g *signingGuard) updateAbortCheck() {
 	case check.step == abortNotDue:
 		*check = abortCheck{step: abortSyncingMajority}
 		g.sync.Restart()
-	case check.step == abortSyncingMajority && g.sync.GetSyncedCount()+1 >= g.majority:
+	case check.step == abortSyncingMajority && g.getSyncedWeight() >= g.committee.GetMajority():
 		*check = abortCheck{step: abortSyncingRemainder, waitEnd: now + abortSyncTimeout + latenciesPerAbortSync*g.peers.getLatency()}
 	}
 	if check.step == abortSyncingRemainder && (!g.sync.HasPendingPeer() || now >= check.waitEnd) {
@@ -60,8 +60,8 @@ func (g *signingGuard) updateAbortCheck() {
 }
 
 // updateAbortPermission stores whether this disk holds everything that this member has signed: it does if a process
-// has used it since before ceremony_start. A clock can be wrong at boot, so the claim needs the clocks of f connected
-// members, and the process that made it withdraws it when its clock is corrected.
+// has used it since before ceremony_start. A clock can be wrong at boot, so the claim needs f+1 clocks, with
+// the own one, and the process that made it withdraws it when its clock is corrected.
 func (g *signingGuard) updateAbortPermission() {
 	mayAbort := g.outcome.summary.MayAbort
 	switch isEarly := g.isEarlyProcess(g.clock.Instant); {
@@ -69,7 +69,8 @@ func (g *signingGuard) updateAbortPermission() {
 		mayAbort = false
 	case g.isStandby || g.outcome.success != nil || g.outcome.failure != nil:
 	case !mayAbort && isEarly:
-		mayAbort = g.sync.GetSyncedCount() >= g.faultLimit && g.memberClocks.getMedian().peerCount >= g.faultLimit && g.isEarlyOnMedianClock()
+		faultLimit := g.committee.GetFaultLimit()
+		mayAbort = g.getSyncedWeight() > faultLimit && g.memberClocks.getMedian().weight > faultLimit && g.isEarlyOnMedianClock()
 		g.hasGrantedAbort = mayAbort
 	case mayAbort && g.hasGrantedAbort && !isEarly:
 		mayAbort = g.isEarlyOnMedianClock()

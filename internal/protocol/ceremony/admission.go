@@ -38,7 +38,7 @@ const refusalsPerMember = 4
 // one message per slot and maxViolations more, votes only for rounds that honest members have reached, one proof per
 // dealing, and reveals only for agreed dealings.
 type admission struct {
-	*committee
+	*parameters
 	transcript        *transcript
 	dealings, reports *stageState
 	verifySignature   func(publicKey ed25519.PublicKey, message, signature []byte) bool
@@ -62,7 +62,7 @@ func newAdmission(dealings, reports *stageState, verifySignature func(ed25519.Pu
 		verifySignature = ed25519.Verify
 	}
 	return &admission{
-		committee: dealings.committee, transcript: dealings.transcript, dealings: dealings, reports: reports,
+		parameters: dealings.parameters, transcript: dealings.transcript, dealings: dealings, reports: reports,
 		verifySignature: verifySignature, accept: accept, refused: map[chain.Hash]chain.Hash{}, refusalCounts: map[int]int{},
 	}
 }
@@ -252,7 +252,7 @@ func (a *admission) isAmongFirstItems(item *Message) bool {
 }
 
 func (a *admission) isSupported(statement topic) bool {
-	return len(a.transcript.byTopic[statement]) > a.faultLimit
+	return a.transcript.voteWeights[statement] > a.committee.GetFaultLimit()
 }
 
 func (a *admission) markRefused(sender int, message *Message, missingDealing chain.Hash) {

@@ -117,7 +117,7 @@ func TestParticipantsOfFailedCeremonyOutlastTranscript(t *testing.T) {
 	f.config.IsArchived = true
 	f.restart(testDeadline)
 	status := f.Status()
-	if member := status.Members[1]; !member.Dealt || !member.Reported || !slices.Equal(status.Absent, listIDs(f.committee, []int{3, 4})) {
+	if member := status.Members[1]; !member.Dealt || !member.Reported || !slices.Equal(status.Absent, listIDs(f.parameters, []int{3, 4})) {
 		t.Errorf("member 2 is %+v and %v are absent, expected a dealing, a report and members 3 and 4", member, status.Absent)
 	}
 }

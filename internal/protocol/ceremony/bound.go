@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
 )
 
@@ -19,7 +20,7 @@ const (
 // ceremony succeed if each agreement decides by lastRound. That is always so for 2f+1. For a lastRound up to f, it fails
 // in each stage with a probability of at most 3^(1-lastRound). roundTrip and commitTime bound those of the honest members.
 func ComputeDelayBound(announcement *chain.Announcement, network *chain.Network, roundTrip, commitTime time.Duration, lastRound int) time.Duration {
-	rounds := agreement.Config{FaultLimit: announcement.FaultLimit(), HasLottery: true}
+	rounds := agreement.Config{Committee: committee.FromAnnouncement(announcement), HasLottery: true}
 	hopTime := computeNetworkHopTime(len(announcement.Members), roundTrip) + commitsPerLotteryHop*commitTime
 	bound := network.DealingWindow + network.ComplaintWindow + hopsOutsideRounds*hopTime
 	for round := range uint32(lastRound + 1) {

@@ -102,8 +102,8 @@ type Envelope struct {
 
 // Ceremony is not safe for concurrent use. Members are identified by share indexes, from 1.
 type Ceremony struct {
-	committee *committee
-	config    Config
+	parameters *parameters
+	config     Config
 
 	clock             clockState
 	guard             *signingGuard
@@ -126,28 +126,28 @@ type Ceremony struct {
 // New restores a ceremony from the records that earlier outputs stored, if any. The caller then calls HandleTimer,
 // and HandleConnection for each connected member.
 func New(config Config, records []Record) (*Ceremony, error) {
-	committee, err := newCommittee(config)
+	parameters, err := newParameters(config)
 	if err != nil {
 		return nil, err
 	}
-	c := &Ceremony{committee: committee, config: config, outbox: outbox{ceremonyID: committee.id}}
-	c.transcript = newTranscript(committee)
-	c.peers = newPeerTable(committee, config, &c.clock, &c.outbox)
+	c := &Ceremony{parameters: parameters, config: config, outbox: outbox{ceremonyID: parameters.id}}
+	c.transcript = newTranscript(parameters)
+	c.peers = newPeerTable(parameters, config, &c.clock, &c.outbox)
 	c.relays = newRelayTable(c.peers, &c.outbox)
-	c.verification = newVerification(committee, config)
-	lottery := newLottery(committee, config.Key)
+	c.verification = newVerification(parameters, config)
+	lottery := newLottery(parameters, config.Key)
 	c.dealings = newStageState(StageDealings, dealingRules{c.transcript, c.verification}, config.DealingWindow, c.transcript, c.peers, lottery)
 	c.reports = newStageState(StageReports, selectReportRules(c.dealings), config.ComplaintWindow, c.transcript, c.peers, lottery)
-	c.outcome = newOutcome(committee, c.transcript, config.Key.Validator())
+	c.outcome = newOutcome(parameters, c.transcript, config.Key.Validator())
 	c.admission = newAdmission(c.dealings, c.reports, config.VerifySignature, c.acceptMessage)
 	c.sync = c.newSyncer()
 	c.guard = &signingGuard{
-		committee: committee, clock: &c.clock, peers: c.peers, transcript: c.transcript, sync: c.sync, outcome: c.outcome,
+		parameters: parameters, clock: &c.clock, peers: c.peers, transcript: c.transcript, sync: c.sync, outcome: c.outcome,
 		dealings: c.dealings, reports: c.reports,
 		memberClocks: newMemberClocks(c.peers, config.GetClockOffset), getTenure: config.GetTenure, startedAt: config.StartedAt,
 	}
 	c.publisher = &publisher{
-		committee: committee, key: config.Key, clock: &c.clock, guard: c.guard, transcript: c.transcript,
+		parameters: parameters, key: config.Key, clock: &c.clock, guard: c.guard, transcript: c.transcript,
 		dealings: c.dealings, reports: c.reports, verification: c.verification, outcome: c.outcome, outbox: &c.outbox,
 		accept: c.acceptOwnMessage, preparedDealing: config.Dealing,
 	}
@@ -186,7 +186,7 @@ func (c *Ceremony) HandleResult(now timing.Instant, result VerifyResult) Output 
 // HandleCertificate adopts a certificate that the caller has verified against the announcement.
 func (c *Ceremony) HandleCertificate(now timing.Instant, certificate *chain.Certificate) Output {
 	c.setClock(now)
-	if c.config.IsArchived && c.committee.self != 0 && c.computeProgressRecordTime() != never {
+	if c.config.IsArchived && c.parameters.self != 0 && c.computeProgressRecordTime() != never {
 		// Clients have seen the progress without this certificate's aborts.
 		c.recordProgressAtEnd()
 	}
@@ -256,8 +256,8 @@ func (c *Ceremony) takeOutput() Output {
 func (c *Ceremony) computeWakeTime() timing.Deadline {
 	var wake timing.Deadline
 	if c.Certificate() == nil {
-		deadline := c.committee.announcement.CeremonyDeadline
-		c.clock.addWallDeadlines(&wake, c.committee.announcement.CeremonyStart, deadline, deadline.Add(-c.GetClockCorrection()))
+		deadline := c.parameters.announcement.CeremonyDeadline
+		c.clock.addWallDeadlines(&wake, c.parameters.announcement.CeremonyStart, deadline, deadline.Add(-c.GetClockCorrection()))
 	}
 	if c.isParticipant() {
 		c.sync.AddDeadlines(&wake)
@@ -275,14 +275,14 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 }
 
 func (c *Ceremony) isParticipant() bool {
-	return c.committee.self != 0 && !c.config.IsArchived
+	return c.parameters.self != 0 && !c.config.IsArchived
 }
 
 // acceptMessage takes a message that admission has authenticated.
 func (c *Ceremony) acceptMessage(message *Message) {
 	c.outbox.storeMessage(messagePrefix, message)
 	c.adopt(message)
-	if message.Author == c.committee.self {
+	if message.Author == c.parameters.self {
 		c.guard.recordForeignSignature(message)
 	}
 	if c.admission.isRelayable(message) {
@@ -304,7 +304,7 @@ func (c *Ceremony) acceptOwnMessage(message *Message) {
 
 // adopt inserts a message that this process did not sign.
 func (c *Ceremony) adopt(message *Message) {
-	if message.Author == c.committee.self {
+	if message.Author == c.parameters.self {
 		c.guard.recordEarlierSignature()
 	}
 	c.insert(message)
@@ -338,14 +338,14 @@ func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
 		return false
 	}
 	for _, signature := range certificate.Signatures {
-		if template.Kind == KindAbort && signature.ShareIndex == c.committee.self {
+		if template.Kind == KindAbort && signature.ShareIndex == c.parameters.self {
 			// An own abort that the summary lacks is that of another data directory.
 			c.outcome.summary.MayAbort = c.outcome.hasSyncedForAbort()
 		}
 		message := template
 		message.Author = signature.ShareIndex
 		message.Signature = signature.Signature
-		message.Hash = sha256.Sum256(c.committee.buildSigningBytes(&message))
+		message.Hash = sha256.Sum256(c.parameters.buildSigningBytes(&message))
 		if c.transcript.byKey[message.Hash] == nil {
 			c.adopt(&message)
 		}

@@ -93,7 +93,7 @@ func (c *Ceremony) Evidence() []api.Evidence {
 	exported := make([]api.Evidence, len(c.transcript.evidence))
 	for index, item := range c.transcript.evidence {
 		exported[index] = api.Evidence{
-			Kind: item.kind, Offender: c.committee.getMemberID(item.offender), Messages: c.committee.exportMessages(item.messages),
+			Kind: item.kind, Offender: c.parameters.getMemberID(item.offender), Messages: c.parameters.exportMessages(item.messages),
 		}
 	}
 	return exported
@@ -101,10 +101,10 @@ func (c *Ceremony) Evidence() []api.Evidence {
 
 // Transcript returns every signed message that this node holds.
 func (c *Ceremony) Transcript() []api.SignedMessage {
-	return c.committee.exportMessages(c.transcript.listAll())
+	return c.parameters.exportMessages(c.transcript.listAll())
 }
 
-func (c *committee) exportMessages(messages []*Message) []api.SignedMessage {
+func (c *parameters) exportMessages(messages []*Message) []api.SignedMessage {
 	exported := make([]api.SignedMessage, len(messages))
 	for index, message := range messages {
 		exported[index] = api.SignedMessage{

@@ -24,7 +24,7 @@ func toInstant(wall time.Time) timing.Instant {
 // fixture is member 1 of a committee whose other members the test plays.
 type fixture struct {
 	*Ceremony
-	*committee
+	*parameters
 	t       testing.TB
 	keys    []*keyfile.Key
 	records map[string]Record
@@ -68,7 +68,7 @@ func (f *fixture) restart(now time.Time) {
 	if f.Ceremony, err = New(config, slices.Collect(maps.Values(f.records))); err != nil {
 		f.t.Fatal(err)
 	}
-	f.committee = f.Ceremony.committee
+	f.parameters = f.Ceremony.parameters
 	for member := 2; member <= f.memberCount; member++ {
 		f.storeOutput(f.HandleConnection(toInstant(now), member, true))
 	}

@@ -20,7 +20,7 @@ func (c *Ceremony) HandleConnection(now timing.Instant, member int, isConnected 
 		isFirstConnection := isConnected && !c.peers.states[member].wasConnected
 		if isFirstConnection && c.guard.hasSigned(KindDealing) && !c.guard.hasEarlierSigner && !c.dealings.isComplete() && !c.guard.isStandby {
 			// The announcement came so late that this member dealt before its mesh had formed.
-			c.outbox.sendMessages([]int{member}, c.transcript.listByAuthor(KindDealing, c.committee.self))
+			c.outbox.sendMessages([]int{member}, c.transcript.listByAuthor(KindDealing, c.parameters.self))
 		}
 		if isFirstConnection && (c.config.ReportsMissingAnnouncement == nil || !c.config.ReportsMissingAnnouncement(member)) {
 			c.peers.awaitAnnouncement(member)
@@ -48,8 +48,8 @@ func (c *Ceremony) HandleFrame(now timing.Instant, sender int, frame *wire.Cerem
 }
 
 func (c *Ceremony) dispatchFrame(sender int, frame *wire.CeremonyFrame) (time.Duration, error) {
-	if !bytes.Equal(frame.GetCeremonyId(), c.committee.id[:]) {
-		return 0, fmt.Errorf("frame has ceremony_id %.32x, expected %s", frame.GetCeremonyId(), c.committee.id)
+	if !bytes.Equal(frame.GetCeremonyId(), c.parameters.id[:]) {
+		return 0, fmt.Errorf("frame has ceremony_id %.32x, expected %s", frame.GetCeremonyId(), c.parameters.id)
 	}
 	if !c.isPeer(sender) {
 		return 0, nil
@@ -112,7 +112,7 @@ func isRequest(frame *wire.CeremonyFrame) bool {
 }
 
 func (c *Ceremony) isPeer(member int) bool {
-	return c.isParticipant() && c.committee.isMember(member) && member != c.committee.self
+	return c.isParticipant() && c.parameters.isMember(member) && member != c.parameters.self
 }
 
 // answerFetch truncates a large reply, and reports how many hashes it left unanswered.

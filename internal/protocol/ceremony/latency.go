@@ -1,12 +1,16 @@
 package ceremony
 
-import "time"
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/committee"
+)
 
 // roundTripMeter measures how long the members take to answer, so that a committee on overloaded machines or slow links
 // does not fail f+1 rounds before its hop time doubles.
 type roundTripMeter struct {
 	// replies holds the members that have answered since startedAt. It is nil between samples.
-	replies   map[int]bool
+	replies   *committee.Set
 	startedAt time.Duration
 	samples   [2]time.Duration
 }
@@ -16,9 +20,9 @@ func (m *roundTripMeter) getEstimate() time.Duration {
 	return min(m.samples[0], m.samples[1])
 }
 
-func (m *roundTripMeter) startSample(now time.Duration) {
+func (m *roundTripMeter) startSample(now time.Duration, members *committee.Committee) {
 	if m.replies == nil {
-		m.replies = map[int]bool{}
+		m.replies = members.NewSet()
 		m.startedAt = now
 	}
 }

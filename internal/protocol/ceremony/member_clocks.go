@@ -1,8 +1,9 @@
 package ceremony
 
 import (
-	"slices"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
 // clockReadInterval is how long one reading of the connected members' clocks is used.
@@ -19,12 +20,12 @@ type memberClocks struct {
 	validUntil, stableSince time.Duration
 }
 
-// clockMedian holds offsets from the own clock. They differ only for an even number of clocks. The caller takes the one
+// clockMedian holds offsets from the own clock. They differ only if the clocks split into equal halves. The caller takes the one
 // that refuses its step, so that half of the clocks permit nothing.
 type clockMedian struct {
 	earlier, later time.Duration
-	// peerCount is the number of other members' clocks.
-	peerCount int
+	// weight is that of all these clocks' members.
+	weight committee.Weight
 }
 
 func newMemberClocks(peers *peerTable, getOffset func(member int) (time.Duration, bool)) *memberClocks {
@@ -42,14 +43,17 @@ func (m *memberClocks) getMedian() clockMedian {
 }
 
 func (m *memberClocks) readClocks() {
-	offsets := []time.Duration{0}
-	for _, member := range m.peers.listConnected() {
+	members := m.peers.committee
+	m.median = clockMedian{weight: members.GetWeight(m.peers.self)}
+	offsets := []committee.Sample[time.Duration]{{Value: 0, Weight: m.median.weight}}
+	for member := range m.peers.connected.All() {
 		if offset, isKnown := m.getOffset(member); isKnown {
-			offsets = append(offsets, offset)
+			offsets = append(offsets, committee.Sample[time.Duration]{Value: offset, Weight: members.GetWeight(member)})
+			m.median.weight += members.GetWeight(member)
 		}
 	}
-	slices.Sort(offsets)
-	m.median = clockMedian{earlier: offsets[(len(offsets)-1)/2], later: offsets[len(offsets)/2], peerCount: len(offsets) - 1}
+	m.median.earlier, _ = committee.FindLowerMedian(offsets)
+	m.median.later, _ = committee.FindHighestReached(offsets, (m.median.weight+1)/2)
 	m.validUntil = m.peers.clock.Monotonic + clockReadInterval
 	m.stableSince = m.peers.clock.stableSince
 }

@@ -21,7 +21,7 @@ func TestVersion1RequiresNoDealingOfBlockedMember(t *testing.T) {
 	f := newFixture(t)
 	f.deliverMessages(f.signAs(4, Message{Kind: KindDealing}))
 	f.deliverFromQuorum(Message{Kind: KindDealing})
-	value := f.dealings.values.addEntries(f.dealings.listHeldEntries()[:f.quorum])
+	value := f.dealings.values.addEntries(f.dealings.listHeldEntries()[:f.announcement.Quorum()])
 	if !f.dealings.objectsTo(value) {
 		t.Fatal("the member accepts a value without the dealing of a member without violations")
 	}
@@ -45,7 +45,7 @@ func TestRestartKeepsWhatMemberRequires(t *testing.T) {
 func TestVotersValueIsAdmittedWhenBlockedMemberSignedIt(t *testing.T) {
 	f := newVersionedFixture(t, 4, chain.ProtocolVersion2)
 	f.blockMember(4)
-	body := slices.Repeat([]byte{1}, f.quorum*hashSize)
+	body := slices.Repeat([]byte{1}, f.announcement.Quorum()*hashSize)
 	value := sha256.Sum256(body)
 	f.deliverMessages(f.signAs(3, Message{Kind: KindPrevote, Stage: StageDealings, Subject: value}))
 	f.deliverFrame(3, f.buildBatchFrame(f.signAs(4, Message{Kind: KindProposal, Stage: StageDealings, Subject: value, Body: body})))

@@ -8,13 +8,14 @@ import (
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
 // outcome derives the key and this member's share, and holds the certificates and the summary, which outlasts the
 // transcript.
 type outcome struct {
-	*committee
+	*parameters
 	transcript *transcript
 
 	summary *wire.StoredSummary
@@ -32,14 +33,15 @@ type outcome struct {
 
 // recovery collects the valid revealed shares of one qualified dealing that cheated this member.
 type recovery struct {
-	shares map[int]dkg.Share
+	shares  map[int]dkg.Share
+	holders *committee.Set
 	// checkedCount is the number of the dealing's reveals that were checked, in transcript order.
 	checkedCount int
 }
 
-func newOutcome(committee *committee, transcript *transcript, own chain.Validator) *outcome {
+func newOutcome(parameters *parameters, transcript *transcript, own chain.Validator) *outcome {
 	o := &outcome{
-		committee: committee, transcript: transcript, summary: &wire.StoredSummary{}, isDirty: true, recoveries: map[chain.Hash]*recovery{},
+		parameters: parameters, transcript: transcript, summary: &wire.StoredSummary{}, isDirty: true, recoveries: map[chain.Hash]*recovery{},
 	}
 	if o.self != 0 {
 		if announced := o.announcement.Members[o.self-1]; announced != own {
@@ -200,11 +202,11 @@ func (o *outcome) computeShare(results map[chain.Hash]VerifyResult) (dkg.Share, 
 func (o *outcome) collectRevealedShares(dealing *Message) map[int]dkg.Share {
 	state := o.recoveries[dealing.Hash]
 	if state == nil {
-		state = &recovery{shares: map[int]dkg.Share{}}
+		state = &recovery{shares: map[int]dkg.Share{}, holders: o.committee.NewSet()}
 		o.recoveries[dealing.Hash] = state
 	}
 	reveals := o.transcript.byTopic[topic{kind: KindReveal, subject: dealing.Hash}]
-	for len(state.shares) < o.announcement.Threshold {
+	for !state.holders.CanSign() {
 		if state.checkedCount == len(reveals) {
 			return nil
 		}
@@ -212,6 +214,7 @@ func (o *outcome) collectRevealedShares(dealing *Message) map[int]dkg.Share {
 		state.checkedCount++
 		if share := dkg.Share(reveal.Body); o.session.VerifyShare(dealing.Body, reveal.Author, share) == nil {
 			state.shares[reveal.Author] = share
+			state.holders.Add(reveal.Author)
 		}
 	}
 	return state.shares
@@ -235,25 +238,25 @@ func (o *outcome) addCertificate(certificate *chain.Certificate) (signed Message
 // hasConfirmationQuorum detects success before this member can compute the key that a certificate must contain.
 func (o *outcome) hasConfirmationQuorum() bool {
 	return slices.ContainsFunc(o.transcript.byGroup[messageGroup{kind: KindConfirmation}], func(confirmation *Message) bool {
-		return len(o.transcript.byTopic[confirmation.getTopic()]) >= o.quorum
+		return o.transcript.voteWeights[confirmation.getTopic()] >= o.committee.GetQuorum()
 	})
 }
 
 // buildCertificate returns a certificate that the transcript completes and this member lacks, or nil.
 func (o *outcome) buildCertificate() *chain.Certificate {
-	var confirmations, signers []*Message
+	var signers []*Message
 	if o.success == nil && o.summary.ResultDigest != nil {
-		confirmations = o.transcript.byTopic[topic{kind: KindConfirmation, subject: chain.Hash(o.summary.ResultDigest)}]
+		signers = o.transcript.selectSigners(topic{kind: KindConfirmation, subject: chain.Hash(o.summary.ResultDigest)}, o.committee.GetQuorum())
 	}
-	var certificate *chain.Certificate
-	switch aborts := o.transcript.byTopic[topic{kind: KindAbort}]; {
-	case len(confirmations) >= o.quorum:
-		signers = confirmations[:o.quorum]
-		certificate = o.buildUnsignedSuccess()
-	case o.failure == nil && len(aborts) >= o.majority:
-		signers, certificate = aborts[:o.majority], &chain.Certificate{Outcome: chain.OutcomeFailure}
-	default:
+	if signers == nil && o.failure == nil {
+		signers = o.transcript.selectSigners(topic{kind: KindAbort}, o.committee.GetMajority())
+	}
+	if signers == nil {
 		return nil
+	}
+	certificate := &chain.Certificate{Outcome: chain.OutcomeFailure}
+	if signers[0].Kind == KindConfirmation {
+		certificate = o.buildUnsignedSuccess()
 	}
 	certificate.Epoch = o.announcement.Epoch
 	certificate.CeremonyID = o.id

@@ -100,13 +100,13 @@ func (c *Ceremony) hasObservedEnd() bool {
 		observingSince = min(observingSince, max(c.clock.stableSince, c.guard.caughtUpAt))
 	}
 	return c.isParticipant() && !c.guard.isStandby && observingSince < c.clock.Monotonic &&
-		c.clock.ConvertToWall(observingSince).Add(c.GetClockCorrection()).Before(c.committee.announcement.CeremonyDeadline)
+		c.clock.ConvertToWall(observingSince).Add(c.GetClockCorrection()).Before(c.parameters.announcement.CeremonyDeadline)
 }
 
 // hasFetchedTranscript reports whether f+1 of the members that answer are synced, and no sync with another is pending.
 func (c *Ceremony) hasFetchedTranscript() bool {
-	sources := c.committee.selectMembers(func(member int) bool { return c.sync.IsSynced(member) && c.peers.isResponsive(member) })
-	return len(sources) > c.committee.faultLimit && !c.sync.HasPendingPeer() && c.selectSyncRate() != noSync
+	sources := c.parameters.committee.SelectMembers(func(member int) bool { return c.sync.IsSynced(member) && c.peers.isResponsive(member) })
+	return sources.ExceedsFaultLimit() && !c.sync.HasPendingPeer() && c.selectSyncRate() != noSync
 }
 
 // hasSyncedForAbort reports whether this data directory has signed an abort, which follows a sync after the deadline.
@@ -118,7 +118,9 @@ func (o *outcome) hasSyncedForAbort() bool {
 // sign no abort, so any other process omits only the members that also lack the message of the last step.
 func (c *Ceremony) selectPresentAtEnd() memberBitmap {
 	voters := c.selectLastVoters()
-	wasPresent := func(member int) bool { return c.peers.isResponsive(member) && (voters == nil || voters.contains(member)) }
+	wasPresent := func(member int) bool {
+		return c.peers.isResponsive(member) && (voters == nil || voters.contains(member))
+	}
 	if !c.hasObservedEnd() {
 		lastKind := KindDealing
 		if c.outcome.summary.Reported != nil {
@@ -127,7 +129,7 @@ func (c *Ceremony) selectPresentAtEnd() memberBitmap {
 		wasPresent = selectParticipants(c.outcome.summary, lastKind).contains
 	}
 	present := memberBitmap{0} // An empty bitmap would be stored as no record.
-	for member := 1; member <= c.committee.memberCount; member++ {
+	for member := 1; member <= c.parameters.memberCount; member++ {
 		if wasPresent(member) || c.outcome.hasParticipant(KindAbort, member) {
 			present.add(member)
 		}

@@ -30,7 +30,7 @@ func TestReturningMemberRecordsMessagesOnlyAfterSync(t *testing.T) {
 			for _, restartTime := range []time.Time{testDeadline.Add(delay), testDeadline.Add(2 * time.Hour)} {
 				f.restart(restartTime)
 				f.runWithAnswers(restartTime.Add(2*time.Minute), sources...)
-				progress, expected := f.Status().ProgressAtEnd, len(sources) > f.faultLimit
+				progress, expected := f.Status().ProgressAtEnd, len(sources) > f.announcement.FaultLimit()
 				if progress == nil || progress[0].Dealt != expected {
 					t.Errorf("delay %s, sources %v: the progress is %+v, expected a dealing in it: %t", delay, sources, progress, expected)
 				}

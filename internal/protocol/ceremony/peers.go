@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -31,7 +32,7 @@ const (
 // peerTable is the failure detector: it knows which members are connected and answer, and how fast. A wrong suspicion
 // can cost a member its turn or its item's inclusion, but never affects safety.
 type peerTable struct {
-	*committee
+	*parameters
 	clock        *clockState
 	outbox       *outbox
 	isBacklogged func(member int) bool
@@ -41,14 +42,13 @@ type peerTable struct {
 	// states is indexed by share index.
 	states []peerState
 	// meshGrewAt is when this member began to dial, or last connected to a member for the first time before it had q dealings.
-	meshGrewAt     time.Duration
-	connectedCount int
-	roundTrip      roundTripMeter
+	meshGrewAt time.Duration
+	connected  *committee.Set
+	roundTrip  roundTripMeter
 }
 
 type peerState struct {
-	orderIndex  int
-	isConnected bool
+	orderIndex int
 	// hasSentFrame refers to the current connection.
 	hasSentFrame, wasConnected bool
 	// connectedAt is when the last connection opened. disconnectedAt is when a connection closed on which the member was not silent.
@@ -63,8 +63,9 @@ type peerState struct {
 	checkedAt    time.Duration
 }
 
-func newPeerTable(committee *committee, config Config, clock *clockState, outbox *outbox) *peerTable {
-	t := &peerTable{committee: committee, clock: clock, outbox: outbox, isBacklogged: config.IsBacklogged, states: make([]peerState, committee.memberCount+1)}
+func newPeerTable(parameters *parameters, config Config, clock *clockState, outbox *outbox) *peerTable {
+	t := &peerTable{parameters: parameters, clock: clock, outbox: outbox, isBacklogged: config.IsBacklogged, states: make([]peerState, parameters.memberCount+1)}
+	t.connected = parameters.committee.NewSet()
 	if t.isBacklogged == nil {
 		t.isBacklogged = func(int) bool { return false }
 	}
@@ -117,15 +118,12 @@ func (t *peerTable) setConnection(member int, isConnected bool) {
 	if !isConnected && t.isResponsive(member) {
 		state.disconnectedAt = t.clock.Monotonic
 	}
-	if state.isConnected {
-		t.connectedCount--
-	}
+	t.connected.Remove(member)
 	if isConnected {
-		t.connectedCount++
+		t.connected.Add(member)
 		state.wasConnected = true
 		state.connectedAt = t.clock.Monotonic
 	}
-	state.isConnected = isConnected
 	state.hasSentFrame = false
 	state.hasOpenCheck = false
 }
@@ -155,7 +153,7 @@ func (t *peerTable) recordFrame(member int) {
 }
 
 func (t *peerTable) isConnected(member int) bool {
-	return t.states[member].isConnected
+	return t.connected.Contains(member)
 }
 
 func (t *peerTable) isConnectedSince(member int, since time.Duration) bool {
@@ -183,7 +181,7 @@ func (t *peerTable) listRelays() []int {
 // computeFailureTime returns when a member counts as failed, unless it connects or answers.
 func (t *peerTable) computeFailureTime(member int) time.Duration {
 	switch state := &t.states[member]; {
-	case member != t.self && !state.isConnected:
+	case member != t.self && !t.isConnected(member):
 		return max(t.meshGrewAt, state.disconnectedAt) + failureTimeout + 2*t.getLatency()
 	case state.lacksAnnouncement && state.hasOpenCheck:
 		return min(state.checkedAt+t.getHopTime()+failureTimeout, state.announcementDeadline)
@@ -199,7 +197,7 @@ func (t *peerTable) computeFailureTime(member int) time.Duration {
 // computeSuspicionTime returns when a member loses its turn as a scheduled proposer, unless it answers.
 func (t *peerTable) computeSuspicionTime(member int) time.Duration {
 	switch state := &t.states[member]; {
-	case member != t.self && !state.isConnected:
+	case member != t.self && !t.isConnected(member):
 		return 0
 	case state.hasOpenCheck:
 		return state.checkedAt + 2*t.getHopTime()
@@ -222,7 +220,7 @@ func (t *peerTable) checkLiveness(isSelected func(member int) bool) {
 
 // measureRoundTrip runs after a failed round. It checks all members, so all silent proposers are found together.
 func (t *peerTable) measureRoundTrip() {
-	t.roundTrip.startSample(t.clock.Monotonic)
+	t.roundTrip.startSample(t.clock.Monotonic, t.committee)
 	t.checkLiveness(func(int) bool { return true })
 }
 
@@ -237,8 +235,8 @@ func (t *peerTable) recordReply(member int) {
 	if meter.replies == nil {
 		return
 	}
-	meter.replies[member] = true
-	if len(meter.replies) < max(t.faultLimit, t.connectedCount-t.faultLimit) {
+	meter.replies.Add(member)
+	if faultLimit := t.committee.GetFaultLimit(); meter.replies.GetWeight() < max(faultLimit, t.connected.GetWeight()-faultLimit) {
 		return
 	}
 	sample := meter.finishSample(t.clock.Monotonic)

@@ -36,13 +36,13 @@ func IsWinningTicket(ticket dkg.Ticket, memberCount int) bool {
 
 // lottery draws this member's tickets.
 type lottery struct {
-	*committee
+	*parameters
 	// secret is nil if the announcement lists another encryption key, with which no ticket would be valid.
 	secret *dkg.EncryptionSecret
 }
 
-func newLottery(committee *committee, key Key) *lottery {
-	l := &lottery{committee: committee}
+func newLottery(parameters *parameters, key Key) *lottery {
+	l := &lottery{parameters: parameters}
 	if l.self != 0 && l.announcement.Members[l.self-1] == key.Validator() {
 		l.secret = key.EncryptionSecret()
 	}

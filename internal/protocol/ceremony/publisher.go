@@ -12,7 +12,7 @@ const dealingPreparationTime = 2 * clockCheckInterval
 
 // publisher holds this member's keys, and signs each of its messages once that is due and the guard permits it.
 type publisher struct {
-	*committee
+	*parameters
 	key               Key
 	clock             *clockState
 	guard             *signingGuard

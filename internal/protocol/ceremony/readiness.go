@@ -1,8 +1,9 @@
 package ceremony
 
 import (
-	"slices"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
 // itemCollector holds each member's first valid item of a stage, and decides when this member is ready: when it stops
@@ -15,7 +16,7 @@ type itemCollector struct {
 	peers      *peerTable
 
 	byAuthor []*Message
-	count    int
+	authors  *committee.Set
 	isReady  bool
 
 	// quorumAt is the time of the first event with q items, once hasQuorum is set.
@@ -29,7 +30,10 @@ type itemCollector struct {
 }
 
 func newItemCollector(rules stageRules, window time.Duration, transcript *transcript, peers *peerTable) *itemCollector {
-	return &itemCollector{rules: rules, window: window, transcript: transcript, peers: peers, byAuthor: make([]*Message, peers.memberCount+1)}
+	return &itemCollector{
+		rules: rules, window: window, transcript: transcript, peers: peers,
+		byAuthor: make([]*Message, peers.memberCount+1), authors: peers.committee.NewSet(),
+	}
 }
 
 func (c *itemCollector) offerItem(item *Message) {
@@ -37,7 +41,7 @@ func (c *itemCollector) offerItem(item *Message) {
 		return
 	}
 	c.byAuthor[item.Author] = item
-	c.count++
+	c.authors.Add(item.Author)
 	c.quietAt = c.peers.clock.Monotonic + c.peers.getHopTime()
 	c.livenessCheckAt = c.quietAt
 }
@@ -47,7 +51,7 @@ func (c *itemCollector) hasItem(author int) bool {
 }
 
 func (c *itemCollector) listItems() []*Message {
-	items := make([]*Message, 0, c.count)
+	items := make([]*Message, 0, c.authors.CountMembers())
 	for _, item := range c.byAuthor {
 		if item != nil {
 			items = append(items, item)
@@ -64,7 +68,7 @@ func (c *itemCollector) listMissingMembers() []int {
 // to a value without a healthy member's item.
 func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue func() bool) {
 	now := c.peers.clock.Monotonic
-	if c.isReady || c.count < c.peers.quorum {
+	if c.isReady || !c.authors.HasQuorum() {
 		return
 	}
 	if !c.hasQuorum {
@@ -127,12 +131,13 @@ func (s *stageState) holdsHonestVotersValue() bool {
 		return false
 	}
 	ownValue := s.buildValue()
-	var voters []int
+	voters := s.committee.NewSet()
 	for _, value := range s.fetcher.leaderlessValues {
 		if value == ownValue || s.values.isValid(value) {
-			voters = append(voters, s.fetcher.sources[value].holders...)
+			for _, holder := range s.fetcher.sources[value].holders {
+				voters.Add(holder)
+			}
 		}
 	}
-	slices.Sort(voters)
-	return len(slices.Compact(voters)) > s.faultLimit
+	return voters.ExceedsFaultLimit()
 }

@@ -109,13 +109,13 @@ func (c *Ceremony) restore(records []Record) error {
 		switch {
 		case strings.HasPrefix(record.Key, messagePrefix), strings.HasPrefix(record.Key, evidencePrefix):
 			var message *Message
-			message, err = c.committee.decodeStoredMessage(record.Value)
+			message, err = c.parameters.decodeStoredMessage(record.Value)
 			messages = append(messages, storedMessage{message, record.Key})
 		case strings.HasPrefix(record.Key, verificationPrefix):
 			err = c.verification.restoreResult(record.Value)
 		case strings.HasPrefix(record.Key, certificatePrefix):
 			var certificate *chain.Certificate
-			certificate, err = c.committee.decodeStoredCertificate(record.Value)
+			certificate, err = c.parameters.decodeStoredCertificate(record.Value)
 			certificates = append(certificates, certificate)
 		case record.Key == summaryKey:
 			err = c.outcome.restoreSummary(record.Value)
@@ -163,7 +163,7 @@ func (c *Ceremony) restoreMessages(messages []storedMessage) error {
 	return nil
 }
 
-func (c *committee) decodeStoredMessage(data []byte) (*Message, error) {
+func (p *parameters) decodeStoredMessage(data []byte) (*Message, error) {
 	var stored wire.StoredMessage
 	if err := proto.Unmarshal(data, &stored); err != nil {
 		return nil, err
@@ -172,10 +172,10 @@ func (c *committee) decodeStoredMessage(data []byte) (*Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.validateFormat(message); err != nil {
+	if err := p.validateFormat(message); err != nil {
 		return nil, err
 	}
-	message.Hash = sha256.Sum256(c.buildSigningBytes(message))
+	message.Hash = sha256.Sum256(p.buildSigningBytes(message))
 	message.verdict = complaintVerdict(stored.GetVerdict())
 	return message, nil
 }
@@ -196,14 +196,14 @@ func (v *verification) restoreResult(data []byte) error {
 	return nil
 }
 
-func (c *committee) decodeStoredCertificate(data []byte) (*chain.Certificate, error) {
+func (p *parameters) decodeStoredCertificate(data []byte) (*chain.Certificate, error) {
 	certificate := &chain.Certificate{}
 	if err := certificate.UnmarshalBinary(data); err != nil {
 		return nil, err
 	}
 	for _, signature := range certificate.Signatures {
-		if !c.isMember(signature.ShareIndex) {
-			return nil, fmt.Errorf("signer is %d, expected 1 to %d", signature.ShareIndex, c.memberCount)
+		if !p.isMember(signature.ShareIndex) {
+			return nil, fmt.Errorf("signer is %d, expected 1 to %d", signature.ShareIndex, p.memberCount)
 		}
 	}
 	return certificate, nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -34,9 +35,10 @@ type valueFetcher struct {
 }
 
 type valueSources struct {
-	// holders starts with the askedCount members that were asked.
-	holders    []int
-	askedCount int
+	// holders starts with the askedCount members that were asked, who have askedWeight.
+	holders     []int
+	askedCount  int
+	askedWeight committee.Weight
 	// retryAt is one hop after the first requests, or 0 before them.
 	retryAt    time.Duration
 	isRetrying bool
@@ -66,6 +68,7 @@ func (f *valueFetcher) addHolder(message *Message, isLeaderless bool) {
 		// The earlier requests were for the value itself, and the next are for its entries.
 		sources.hasProposal = true
 		sources.askedCount = 0
+		sources.askedWeight = 0
 		sources.retryAt = 0
 	}
 	sources.isChecked = false
@@ -139,8 +142,7 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 		sources.isRetrying = true
 		sources.isChecked = false
 	}
-	holderLimit := max(minFetchCount, s.faultLimit+1)
-	if sources.isChecked || sources.askedCount >= holderLimit {
+	if sources.isChecked || sources.hasAskedEnough(s) {
 		return
 	}
 	sources.isChecked = true
@@ -149,7 +151,7 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 	isFirstAttempt := func(key chain.Hash) bool {
 		return f.requestCounts[key] < max(minFetchCount, maxFetchReplySize/replySize)
 	}
-	for sources.askedCount < holderLimit && len(keys) > 0 {
+	for !sources.hasAskedEnough(s) && len(keys) > 0 {
 		isRetry := !slices.ContainsFunc(keys, isFirstAttempt)
 		if isRetry && (!sources.isRetrying || f.retryBytes >= maxRetryBytes) {
 			return
@@ -173,6 +175,10 @@ func (f *valueFetcher) requestValue(value chain.Hash, s *stageState, syncer *tra
 	}
 }
 
+func (v *valueSources) hasAskedEnough(s *stageState) bool {
+	return v.askedCount >= minFetchCount && v.askedWeight > s.committee.GetFaultLimit()
+}
+
 // takeHolder returns the responsive holder that comes first in the secret peer order and was not asked yet, or 0.
 func (v *valueSources) takeHolder(s *stageState) int {
 	remaining := v.holders[v.askedCount:]
@@ -185,6 +191,7 @@ func (v *valueSources) takeHolder(s *stageState) int {
 	}
 	remaining[0], remaining[index] = remaining[index], remaining[0]
 	v.askedCount++
+	v.askedWeight += s.committee.GetWeight(remaining[0])
 	return remaining[0]
 }
 

@@ -13,7 +13,7 @@ func TestUnansweredValueIsFetchedFromMoreThanFaultLimitVoters(t *testing.T) {
 		f.deliverMessages(f.signAs(member, Message{Kind: KindDealing}))
 	}
 	vote := Message{Kind: KindPrevote, Stage: StageDealings, Subject: chain.Hash{1}}
-	lastVoter := 2 + f.faultLimit
+	lastVoter := 2 + f.announcement.FaultLimit()
 	var output Output
 	for voter := 2; voter <= lastVoter; voter++ {
 		output.Envelopes = append(output.Envelopes, f.deliverMessages(f.signAs(voter, vote)).Envelopes...)

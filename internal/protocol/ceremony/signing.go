@@ -3,6 +3,7 @@ package ceremony
 import (
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 	"github.com/tuvara-chain/tuvara/internal/timing"
@@ -12,7 +13,7 @@ import (
 // signingGuard knows whether this process may sign: what time it is, and whether another process may have signed for
 // this member.
 type signingGuard struct {
-	*committee
+	*parameters
 	clock             *clockState
 	peers             *peerTable
 	transcript        *transcript
@@ -113,7 +114,7 @@ func (g *signingGuard) isExpired() bool {
 // getClockCorrection returns how far the median is behind the own clock, as a negative offset. It reads no clock
 // before the own one has reached the deadline.
 func (g *signingGuard) getClockCorrection() time.Duration {
-	if g.clock.Wall.Before(g.announcement.CeremonyDeadline) {
+	if g.self == 0 || g.clock.Wall.Before(g.announcement.CeremonyDeadline) {
 		return 0
 	}
 	return min(0, g.memberClocks.getMedian().earlier)
@@ -126,7 +127,7 @@ func (g *signingGuard) isExpiredAt(wall time.Time) bool {
 
 // isStarted holds from ceremony_start on, or earlier when f+1 dealings prove that an honest member's clock has reached it.
 func (g *signingGuard) isStarted() bool {
-	return !g.clock.Wall.Before(g.announcement.CeremonyStart) || g.dealings.items.count > g.faultLimit
+	return !g.clock.Wall.Before(g.announcement.CeremonyStart) || g.dealings.items.authors.ExceedsFaultLimit()
 }
 
 // isEarlyProcess reports whether, according to a clock, this process has run since before ceremony_start.
@@ -153,6 +154,11 @@ func (g *signingGuard) updateCatchUp() {
 // hasSyncedForCatchUp holds after syncs with f+1 members, of which one is honest. A member with fewer links makes do with
 // all connected members that answer, once it has had the time to connect to others.
 func (g *signingGuard) hasSyncedForCatchUp() bool {
-	syncedCount := g.sync.GetSyncedCount()
-	return syncedCount > g.faultLimit || (syncedCount > 0 && g.clock.Monotonic >= g.clock.getRedialEnd() && !g.sync.HasPendingPeer())
+	synced := g.sync.GetSynced()
+	return synced.ExceedsFaultLimit() || (synced.GetWeight() > 0 && g.clock.Monotonic >= g.clock.getRedialEnd() && !g.sync.HasPendingPeer())
+}
+
+// getSyncedWeight returns the weight of this member and those that it has synced with.
+func (g *signingGuard) getSyncedWeight() committee.Weight {
+	return g.committee.GetWeight(g.self) + g.sync.GetSynced().GetWeight()
 }

@@ -12,7 +12,7 @@ import (
 // stageState emulates one use of a broadcast channel: it collects one signed item from at least q members, then agrees on
 // a value. Its stageRules say what the items and the entries of a value are.
 type stageState struct {
-	*committee
+	*parameters
 	stage      Stage
 	rules      stageRules
 	transcript *transcript
@@ -38,7 +38,7 @@ func newStageState(stage Stage, rules stageRules, window time.Duration, transcri
 	config := peers.describeAgreement()
 	config.Proposers = ProposerOrder(peers.id, stage, peers.memberCount)
 	return &stageState{
-		committee: peers.committee, stage: stage, rules: rules, transcript: transcript, peers: peers, lottery: lottery,
+		parameters: peers.parameters, stage: stage, rules: rules, transcript: transcript, peers: peers, lottery: lottery,
 		items:     newItemCollector(rules, window, transcript, peers),
 		values:    newValueTable(stage, rules, transcript),
 		agreement: agreement.New(config),

@@ -55,7 +55,7 @@ func (r dealingRules) selectValue(dealings []*Message, round uint32) []*Message 
 	uncontested := slices.DeleteFunc(slices.Clone(dealings), r.isContested)
 	// In version 1, round 0 also fails for a proposer that is only silent.
 	hasFailedWithThem := round > 1 || (round == 1 && r.transcript.isVersion2())
-	if !hasFailedWithThem || len(uncontested) < r.transcript.quorum || r.verification.hasLongBacklog() {
+	if !hasFailedWithThem || r.transcript.sumAuthorWeights(uncontested) < r.transcript.committee.GetQuorum() || r.verification.hasLongBacklog() {
 		return dealings
 	}
 	return uncontested

@@ -26,7 +26,7 @@ func (f *fixture) listSentMessages(output Output, member int) (messages []*Messa
 
 // deliverFromQuorum delivers a message of each of q-1 other members.
 func (f *fixture) deliverFromQuorum(template Message) (output Output) {
-	for member := 2; member <= f.quorum; member++ {
+	for member := 2; member <= f.announcement.Quorum(); member++ {
 		output = f.deliverMessages(f.signAs(member, template))
 	}
 	return output
@@ -124,7 +124,7 @@ func TestDecidedMemberSendsPrecommitQuorumOnceToMemberThatAsksForLaterRound(t *t
 	for member := 2; member <= 4; member++ {
 		f.deliverMessages(f.signAs(member, Message{Kind: KindPrecommit, Stage: StageDealings, Subject: chain.Hash{1}}))
 	}
-	for index, expectedCount := range []int{f.quorum, 0} {
+	for index, expectedCount := range []int{f.announcement.Quorum(), 0} {
 		output := f.deliverMessages(f.signAs(3, Message{Kind: KindRoundChange, Stage: StageDealings, Round: uint32(index + 1)}))
 		if count := len(f.listSentMessages(output, 3)); count != expectedCount || len(f.listSentMessages(output, 4)) > 0 {
 			t.Errorf("round change %d got %d precommits, expected %d, and none for another member", index+1, count, expectedCount)
@@ -136,7 +136,7 @@ func TestCertificateOfVersion2SuppliesDealerLists(t *testing.T) {
 	f := newVersionedFixture(t, 4, chain.ProtocolVersion2)
 	f.adoptCertificate(&chain.Certificate{Outcome: chain.OutcomeSuccess, Qualified: []int{1, 4}, Disqualified: []int{2}})
 	status := f.Status()
-	if lists := slices.Concat(status.Qualified, status.Disqualified, status.Absent); !slices.Equal(lists, listIDs(f.committee, []int{1, 4, 2, 3})) || len(status.Absent) != 1 {
+	if lists := slices.Concat(status.Qualified, status.Disqualified, status.Absent); !slices.Equal(lists, listIDs(f.parameters, []int{1, 4, 2, 3})) || len(status.Absent) != 1 {
 		t.Errorf("qualified, disqualified and absent are %v, %v and %v, expected members 1 and 4, 2, and 3", status.Qualified, status.Disqualified, status.Absent)
 	}
 }

@@ -27,7 +27,7 @@ func (c *Ceremony) Share() (dkg.Share, bool) {
 
 // NeedsShare reports whether the epoch has a key and this member can still obtain its missing share.
 func (c *Ceremony) NeedsShare() bool {
-	return c.committee.self != 0 && c.outcome.success != nil && c.outcome.summary.Share == nil && c.outcome.keyError == nil
+	return c.parameters.self != 0 && c.outcome.success != nil && c.outcome.summary.Share == nil && c.outcome.keyError == nil
 }
 
 // State returns the state as of the last event. The legal transitions are:
@@ -79,7 +79,7 @@ func (c *Ceremony) computePhase(state api.State) api.Phase {
 	switch {
 	case state != api.StateRunning && (!c.isObtainingShare() || c.config.IsArchived):
 		return api.PhaseDone
-	case c.committee.self == 0:
+	case c.parameters.self == 0:
 		return api.PhaseObserving
 	case c.guard.isStandby:
 		return api.PhaseStandby
@@ -110,7 +110,7 @@ func (c *Ceremony) countDealings() int {
 		return len(c.dealings.decidedEntries)
 	}
 	// Only the summary is available before the first event, and after pruning.
-	return max(c.dealings.items.count, int(c.outcome.summary.VerifiedCount), len(c.outcome.summary.Qualified)+len(c.outcome.summary.Disqualified))
+	return max(c.dealings.items.authors.CountMembers(), int(c.outcome.summary.VerifiedCount), len(c.outcome.summary.Qualified)+len(c.outcome.summary.Disqualified))
 }
 
 // RemainingJobCount returns the number of dealings that this member holds and still has to verify.
@@ -122,10 +122,10 @@ func (c *Ceremony) RemainingJobCount() int {
 func (c *Ceremony) Status() Status {
 	reason, awaited := c.explainStatus()
 	status := Status{
-		CeremonyID: c.committee.id, State: c.State(), Phase: c.Phase(),
-		Reason: reason, WaitingFor: listIDs(c.committee, awaited),
-		ShareIndex: c.committee.self, Qualified: listIDs(c.committee, c.outcome.summary.Qualified), Absent: listIDs(c.committee, c.outcome.summary.Absent),
-		Disqualified:  listIDs(c.committee, c.outcome.summary.Disqualified),
+		CeremonyID: c.parameters.id, State: c.State(), Phase: c.Phase(),
+		Reason: reason, WaitingFor: listIDs(c.parameters, awaited),
+		ShareIndex: c.parameters.self, Qualified: listIDs(c.parameters, c.outcome.summary.Qualified), Absent: listIDs(c.parameters, c.outcome.summary.Absent),
+		Disqualified:  listIDs(c.parameters, c.outcome.summary.Disqualified),
 		VerifiedCount: int(c.outcome.summary.VerifiedCount), DealingCount: c.countDealings(),
 		BurnCPU:       time.Duration(c.outcome.summary.BurnCpuNanoseconds),
 		CheckTime:     time.Duration(c.outcome.summary.CheckNanoseconds),
@@ -135,23 +135,23 @@ func (c *Ceremony) Status() Status {
 		IsNonVoter:        c.IsNonVoter(),
 		IsPastDeadline:    c.guard.isExpiredAt(c.clock.Wall),
 		HasUnsignedReveal: c.publisher.hasUnsignedReveal,
-		Members:           make([]api.MemberProgress, c.committee.memberCount),
+		Members:           make([]api.MemberProgress, c.parameters.memberCount),
 	}
 	copy(status.DealingHash[:], c.outcome.summary.DealingHash)
 	if success := c.outcome.success; success != nil {
 		status.GroupKey = success.GroupKey
 		status.Commitments = slices.Clone(success.Commitments)
-		if c.committee.isVersion2() && len(status.Qualified) == 0 {
-			status.Qualified = listIDs(c.committee, success.Qualified)
-			status.Disqualified = listIDs(c.committee, success.Disqualified)
-			status.Absent = listIDs(c.committee, c.committee.selectMembers(func(member int) bool {
+		if c.parameters.isVersion2() && len(status.Qualified) == 0 {
+			status.Qualified = listIDs(c.parameters, success.Qualified)
+			status.Disqualified = listIDs(c.parameters, success.Disqualified)
+			status.Absent = listIDs(c.parameters, c.parameters.selectMembers(func(member int) bool {
 				_, isQualified := slices.BinarySearch(success.Qualified, member)
 				return !isQualified && !slices.Contains(success.Disqualified, member)
 			}))
 		}
 	}
 	if hasNoKey := status.State == api.StateFailed || status.State == api.StateTimedOut; hasNoKey && c.outcome.summary.Dealt != nil && len(status.Qualified) == 0 {
-		status.Absent = listIDs(c.committee, c.committee.selectMembers(func(member int) bool { return !c.outcome.hasParticipant(KindDealing, member) }))
+		status.Absent = listIDs(c.parameters, c.parameters.selectMembers(func(member int) bool { return !c.outcome.hasParticipant(KindDealing, member) }))
 	}
 	if status.State == api.StateSucceeded {
 		copy(status.PublicShare[:], c.outcome.summary.PublicShare)
@@ -159,7 +159,7 @@ func (c *Ceremony) Status() Status {
 	for index := range status.Members {
 		member := index + 1
 		status.Members[index] = api.MemberProgress{
-			ID: c.committee.getMemberID(member), Connected: c.peers.isResponsive(member),
+			ID: c.parameters.getMemberID(member), Connected: c.peers.isResponsive(member),
 			Dealt:    c.outcome.hasParticipant(KindDealing, member) || slices.Contains(c.outcome.summary.Qualified, uint32(member)),
 			Reported: c.outcome.hasParticipant(KindReport, member), Confirmed: c.outcome.hasParticipant(KindConfirmation, member),
 			Aborted: c.outcome.hasParticipant(KindAbort, member),
@@ -179,17 +179,17 @@ func (c *Ceremony) explainStatus() (string, []int) {
 		return "this node gets no share: " + c.outcome.keyError.Error(), nil
 	case state == api.StateTimedOut:
 		return "the deadline passed without a certificate; one can still arrive", nil
-	case c.committee.self == 0:
+	case c.parameters.self == 0:
 		return "this node is not a member of the committee", nil
 	}
 	switch c.Phase() {
 	case api.PhaseStandby:
 		return "another instance of this validator is running", nil
 	case api.PhaseWaiting:
-		return "waiting for ceremony_start", c.committee.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
+		return "waiting for ceremony_start", c.parameters.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
 	case api.PhaseCatchingUp:
-		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSyncedCount(), c.committee.faultLimit+1),
-			c.committee.selectMembers(func(member int) bool { return member != c.committee.self && !c.sync.IsSynced(member) })
+		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSynced().GetWeight(), c.parameters.committee.GetFaultLimit()+1),
+			c.parameters.selectMembers(func(member int) bool { return member != c.parameters.self && !c.sync.IsSynced(member) })
 	case api.PhaseDealing, api.PhaseDealingAgreement:
 		return c.dealings.explainStatus()
 	case api.PhaseVerifying:
@@ -199,8 +199,9 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	case api.PhaseRecovering:
 		return "a qualified dealer sent an invalid share; waiting for other members to reveal theirs", nil
 	case api.PhaseConfirming:
-		awaited := c.committee.selectMembers(func(member int) bool { return !c.transcript.hasMessage(KindConfirmation, member) })
-		return fmt.Sprintf("holding %d of the %d confirmations required", c.committee.memberCount-len(awaited), c.committee.quorum), awaited
+		awaited := c.parameters.selectMembers(func(member int) bool { return !c.transcript.hasMessage(KindConfirmation, member) })
+		members := c.parameters.committee
+		return fmt.Sprintf("holding %d of the %d confirmations required", members.GetTotalWeight()-members.NewSet(awaited...).GetWeight(), members.GetQuorum()), awaited
 	default:
 		return "the epoch has a key, but this node has no matching share", nil
 	}
@@ -212,8 +213,8 @@ func (s *stageState) explainStatus() (string, []int) {
 		return fmt.Sprintf("fetching the agreed %ss", itemKind), nil
 	}
 	if !s.items.isReady {
-		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", itemKind, s.items.count,
-			s.memberCount, s.quorum), s.items.listMissingMembers()
+		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", itemKind, s.items.authors.GetWeight(),
+			s.committee.GetTotalWeight(), s.committee.GetQuorum()), s.items.listMissingMembers()
 	}
 	round := s.agreement.GetRound()
 	if proposer := s.agreement.GetProposer(); proposer != 0 && !s.transcript.hasStatement(KindProposal, s.stage, round, proposer) {
@@ -223,7 +224,7 @@ func (s *stageState) explainStatus() (string, []int) {
 		s.selectMembers(func(member int) bool { return !s.transcript.hasStatement(KindPrevote, s.stage, round, member) })
 }
 
-func listIDs[Index int | uint32](c *committee, members []Index) []chain.ValidatorID {
+func listIDs[Index int | uint32](c *parameters, members []Index) []chain.ValidatorID {
 	ids := make([]chain.ValidatorID, len(members))
 	for index, member := range members {
 		ids[index] = c.getMemberID(int(member))

@@ -41,6 +41,7 @@ var (
 
 func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 	return transcriptsync.New(transcriptsync.Config{
+		Committee:  c.parameters.committee,
 		PeerOrder:  c.peers.order,
 		GroupCount: len(syncGroups),
 		ListHashes: func(group int) []chain.Hash { return c.admission.listAdvertised(syncGroups[group]) },

@@ -19,7 +19,7 @@ const (
 )
 
 // getAnnouncementTime returns the time at which the validator's active directory became this ceremony's voter.
-func (c *committee) getAnnouncementTime() time.Time {
+func (c *parameters) getAnnouncementTime() time.Time {
 	return c.announcement.CeremonyStart
 }
 
@@ -47,7 +47,7 @@ func (g *signingGuard) getRole() votingRole {
 // updatePrecedence ends the check of a first directory once it forms a quorum with the members that it has synced with.
 // Any quorum that has heard an earlier directory overlaps that one. No timeout applies, because silence proves nothing.
 func (g *signingGuard) updatePrecedence() {
-	if !g.isStandby && g.sync.GetSyncedCount()+1 >= g.quorum && g.readTenure() == standby.TenureFirst {
+	if !g.isStandby && g.getSyncedWeight() >= g.committee.GetQuorum() && g.readTenure() == standby.TenureFirst {
 		g.setPrecedence(wire.Precedence_PRECEDENCE_FIRST)
 	}
 }

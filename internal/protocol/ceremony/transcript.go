@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 )
 
@@ -42,12 +43,14 @@ func (m *Message) getSlot() slot {
 // transcript indexes the authenticated messages that this member holds. Only a round change ever leaves it, when its
 // author asks for a higher round.
 type transcript struct {
-	*committee
+	*parameters
 	// byKey holds each message under the key by which members fetch it; see getKey.
 	byKey   map[chain.Hash]*Message
 	bySlot  map[slot][]*Message
 	byTopic map[topic][]*Message
 	byGroup map[messageGroup][]*Message
+	// voteWeights holds the weight of byTopic for the kinds without a body, of which an author has one message per topic.
+	voteWeights map[topic]committee.Weight
 	// proofs maps the hash of a faulty dealing to one valid complaint against it.
 	proofs map[chain.Hash]*Message
 	// proofsByKey holds the same complaints under computeProofKey, and conflicting dealings under computeConflictKey.
@@ -62,14 +65,15 @@ type transcript struct {
 	blockedCount int
 }
 
-func newTranscript(committee *committee) *transcript {
+func newTranscript(parameters *parameters) *transcript {
 	return &transcript{
-		committee:   committee,
+		parameters:  parameters,
 		proofsByKey: map[chain.Hash]*Message{},
 		provers:     map[int]bool{},
 		byKey:       map[chain.Hash]*Message{},
 		bySlot:      map[slot][]*Message{},
 		byTopic:     map[topic][]*Message{},
+		voteWeights: map[topic]committee.Weight{},
 		byGroup:     map[messageGroup][]*Message{},
 		proofs:      map[chain.Hash]*Message{},
 		violations:  map[int][]evidence{},
@@ -97,6 +101,21 @@ func (t *transcript) add(message *Message) {
 	}
 	t.bySlot[key] = append(t.bySlot[key], message)
 	t.byTopic[message.getTopic()] = append(t.byTopic[message.getTopic()], message)
+	if len(message.Body) == 0 {
+		t.voteWeights[message.getTopic()] += t.committee.GetWeight(message.Author)
+	}
+}
+
+// selectSigners returns the first messages of a topic whose authors reach weight, or nil if all of them do not.
+func (t *transcript) selectSigners(signed topic, weight committee.Weight) []*Message {
+	if t.voteWeights[signed] < weight {
+		return nil
+	}
+	messages, count := t.byTopic[signed], 0
+	for ; weight > 0; count++ {
+		weight -= t.committee.GetWeight(messages[count].Author)
+	}
+	return messages[:count]
 }
 
 // getKey returns a message's hash, except for a proposal of a leaderless round. That only stores a value, so one

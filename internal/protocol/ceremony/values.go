@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 )
 
@@ -24,6 +25,8 @@ type value struct {
 	entries []*Message
 	// validCount is the length of the longest prefix of entries that is known to be valid.
 	validCount int
+	// validWeight is the weight of that prefix's authors.
+	validWeight committee.Weight
 	// sortedHashes is built on first use, which takes a malicious member.
 	sortedHashes []chain.Hash
 }
@@ -75,9 +78,11 @@ func (t *valueTable) isValid(hash chain.Hash) bool {
 	}
 	v := t.byHash[hash]
 	for v.validCount < len(v.entries) && t.rules.isValidEntry(v.entries[v.validCount]) {
+		v.validWeight += t.transcript.committee.GetWeight(v.entries[v.validCount].Author)
 		v.validCount++
 	}
-	return v.validCount == len(v.entries)
+	hasEnoughWeight := v.validWeight >= t.transcript.committee.GetQuorum() || !t.transcript.needsQuorumOfEntries(t.stage)
+	return v.validCount == len(v.entries) && hasEnoughWeight
 }
 
 func (t *valueTable) containsEntry(hash, entry chain.Hash) bool {

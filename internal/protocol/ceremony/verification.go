@@ -42,7 +42,7 @@ func (j VerifyJob) Run() VerifyResult {
 // verification schedules the jobs and holds their results. It verifies each dealer's first dealing until the first
 // decision, and the agreed dealings after it. A dealer therefore costs at most two burns.
 type verification struct {
-	*committee
+	*parameters
 	secret   *dkg.EncryptionSecret
 	jobLimit int
 
@@ -69,9 +69,9 @@ type verification struct {
 	unsignedComplaints []VerifyResult
 }
 
-func newVerification(committee *committee, config Config) *verification {
+func newVerification(parameters *parameters, config Config) *verification {
 	v := &verification{
-		committee: committee, secret: config.Key.EncryptionSecret(), jobLimit: max(1, config.JobLimit), runCheck: config.RunCheck,
+		parameters: parameters, secret: config.Key.EncryptionSecret(), jobLimit: max(1, config.JobLimit), runCheck: config.RunCheck,
 		results: map[chain.Hash]VerifyResult{}, startedDealers: map[int]bool{},
 	}
 	if v.runCheck == nil {

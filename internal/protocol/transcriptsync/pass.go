@@ -147,11 +147,8 @@ func (s *Syncer) continuePeer(p *peer) {
 		p.pass = &pass{isRepetition: true}
 		s.startRequest(p, nil)
 	default:
-		if !p.isSynced {
-			s.syncedCount++
-		}
 		p.pass = nil
-		p.isSynced = true
+		s.synced.Add(p.member)
 		s.startCredit += 2
 	}
 }

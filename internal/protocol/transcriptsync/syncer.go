@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -34,6 +35,7 @@ const (
 
 // Config connects a Syncer to a transcript. Members are identified by share indexes, from 1.
 type Config struct {
+	Committee *committee.Committee
 	// PeerOrder is a permutation of all members, which should differ between them to spread the load.
 	PeerOrder []int
 	// GroupCount is the number of groups. A message can be admitted once the earlier groups are complete.
@@ -64,7 +66,8 @@ type Syncer struct {
 	peers []peer
 	// queued peers wait for a pass to start. active peers have a pass, a request or required hashes.
 	queued, active []*peer
-	syncedCount    int
+	// synced holds the peers with which a pass that began after the last Restart has finished.
+	synced *committee.Set
 	// claims holds the hashes in fetches that are not overdue.
 	claims        map[chain.Hash]bool
 	lastRequestID uint64
@@ -83,11 +86,9 @@ type peer struct {
 	member             int
 	isConnected        bool
 	isQueued, isActive bool
-	// isSynced means that a pass which began after the last Restart has finished.
-	isSynced   bool
-	nextPassAt time.Duration
-	pass       *pass
-	request    *request
+	nextPassAt         time.Duration
+	pass               *pass
+	request            *request
 	// required holds hashes to fetch from this peer even if another one was asked for them.
 	required []chain.Hash
 	// totalFetchTime is how long fetches from this peer have held their claims. Peers with less are asked first.
@@ -101,6 +102,7 @@ func New(config Config) *Syncer {
 		config:    config,
 		inventory: newInventory(config.GroupCount, ComputePageLength(memberCount), config.ListHashes),
 		peers:     make([]peer, memberCount+1),
+		synced:    config.Committee.NewSet(),
 		claims:    map[chain.Hash]bool{},
 	}
 	for member := range s.peers {
@@ -153,30 +155,29 @@ func (s *Syncer) FetchFrom(member int, hashes []chain.Hash) {
 
 // Restart discounts all passes so far, also the running ones, and queues one with each connected member.
 func (s *Syncer) Restart() {
-	s.syncedCount = 0
+	s.synced = s.config.Committee.NewSet()
 	for _, member := range s.config.PeerOrder {
 		s.SetConnection(member, s.peers[member].isConnected)
-		s.peers[member].isSynced = false
 		s.peers[member].nextPassAt = 0
 		s.QueuePass(member)
 	}
 }
 
-// GetSyncedCount returns the number of members for which IsSynced holds.
-func (s *Syncer) GetSyncedCount() int {
-	return s.syncedCount
+// GetSynced returns the members for which IsSynced holds. The caller must not modify the set.
+func (s *Syncer) GetSynced() *committee.Set {
+	return s.synced
 }
 
 // IsSynced reports whether a whole pass with a member has run since the last Restart.
 func (s *Syncer) IsSynced(member int) bool {
-	return s.peers[member].isSynced
+	return s.synced.Contains(member)
 }
 
 // HasPendingPeer reports whether a connected member that is not synced has yet to be asked, or is still answering.
 func (s *Syncer) HasPendingPeer() bool {
 	isPending := func(p *peer) bool {
 		isSilent := p.request != nil && p.request.retryCount >= silentRetryCount
-		return p.isConnected && !p.isSynced && !isSilent && (p.isQueued || p.pass != nil)
+		return p.isConnected && !s.IsSynced(p.member) && !isSilent && (p.isQueued || p.pass != nil)
 	}
 	return slices.ContainsFunc(s.queued, isPending) || slices.ContainsFunc(s.active, isPending)
 }
@@ -200,7 +201,7 @@ func (s *Syncer) Advance(rate Rate) {
 	if s.rate.PeerCount == 0 && rate.PeerCount > 0 {
 		// Connections that opened without periodic passes got no pass.
 		for _, member := range s.config.PeerOrder {
-			if p := &s.peers[member]; !p.isSynced && p.pass == nil {
+			if p := &s.peers[member]; !s.IsSynced(p.member) && p.pass == nil {
 				s.QueuePass(member)
 			}
 		}

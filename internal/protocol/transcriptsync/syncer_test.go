@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -47,7 +48,7 @@ func newTestMember(t *testing.T, memberCount int, hashes []chain.Hash) *testMemb
 		m.held[hash] = true
 	}
 	config := Config{
-		GroupCount: testGroupCount, ListHashes: m.listGroup,
+		Committee: committee.NewEqual(memberCount, 1), GroupCount: testGroupCount, ListHashes: m.listGroup,
 		IsMissing:  func(hash chain.Hash) bool { return !m.held[hash] },
 		NeedsShare: func() bool { return false },
 		Send:       func(member int, frame *wire.CeremonyFrame) { m.sent = append(m.sent, sentFrame{member, frame}) },
@@ -140,8 +141,8 @@ func TestCatchUpFetchesEachMessageOnceAndReadsFewInventories(t *testing.T) {
 	m := newTestMember(t, memberCount, nil)
 	m.Restart()
 	listedCount, fetchedCount := m.answerRequests(newTestMember(t, memberCount, hashes))
-	if m.GetSyncedCount() != memberCount-1 || fetchedCount != len(hashes) || listedCount > queuedPassBurst*len(hashes) {
-		t.Errorf("synced with %d members after listing %d and fetching %d of %d messages", m.GetSyncedCount(), listedCount, fetchedCount, len(hashes))
+	if m.GetSynced().CountMembers() != memberCount-1 || fetchedCount != len(hashes) || listedCount > queuedPassBurst*len(hashes) {
+		t.Errorf("synced with %d members after listing %d and fetching %d of %d messages", m.GetSynced().CountMembers(), listedCount, fetchedCount, len(hashes))
 	}
 }
 

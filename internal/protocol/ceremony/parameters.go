@@ -1,0 +1,199 @@
+package ceremony
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/committee"
+	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
+)
+
+const (
+	// maxRound keeps round arithmetic far from overflow. No ceremony lasts long enough to reach it.
+	maxRound = 1 << 24
+	// dealingSizeSlack lets a dealing with a few extra commitments be proven faulty. A larger one is dropped.
+	dealingSizeSlack = 1024
+)
+
+// parameters holds what the announcement fixes. It is immutable, and shared by all parts of a ceremony.
+type parameters struct {
+	announcement *chain.Announcement
+	id           chain.Hash
+	session      *dkg.Session
+	committee    *committee.Committee
+	// self is 0 on a node that is not a member.
+	self int
+	// memberCount sizes tables and costs. Decisions count weight, through committee.
+	memberCount int
+	// minQuorumCount is the size of the smallest set of members that is a quorum.
+	minQuorumCount int
+}
+
+func newParameters(config Config) (*parameters, error) {
+	announcement := config.Announcement
+	p := &parameters{
+		announcement: announcement, id: announcement.CeremonyID(config.ChainID), self: announcement.ShareIndex(config.Key.Validator().ID),
+		committee: committee.FromAnnouncement(announcement), memberCount: len(announcement.Members),
+	}
+	p.minQuorumCount = countSmallestQuorum(p.committee)
+	encryptionKeys := make([][48]byte, p.memberCount)
+	for index, member := range announcement.Members {
+		encryptionKeys[index] = member.EncryptionKey
+	}
+	var err error
+	p.session, err = dkg.NewSession(p.id, announcement.Threshold, encryptionKeys)
+	return p, err
+}
+
+func countSmallestQuorum(members *committee.Committee) int {
+	heaviestFirst := slices.SortedFunc(members.SelectMembers(func(int) bool { return true }).All(), func(a, b int) int {
+		return cmp.Compare(members.GetWeight(b), members.GetWeight(a))
+	})
+	quorum := members.NewSet()
+	for !quorum.HasQuorum() {
+		quorum.Add(heaviestFirst[quorum.CountMembers()])
+	}
+	return quorum.CountMembers()
+}
+
+// sumAuthorWeights returns the weight of the authors of messages, which must all differ.
+func (p *parameters) sumAuthorWeights(messages []*Message) (weight committee.Weight) {
+	for _, message := range messages {
+		weight += p.committee.GetWeight(message.Author)
+	}
+	return weight
+}
+
+// needsQuorumOfEntries is false for the stage whose entries are the faulty dealings.
+func (p *parameters) needsQuorumOfEntries(stage Stage) bool {
+	return stage == StageDealings || !p.isVersion2()
+}
+
+func (p *parameters) isMember(shareIndex int) bool {
+	return p.committee.IsMember(shareIndex)
+}
+
+func (p *parameters) getMemberID(member int) chain.ValidatorID {
+	return p.announcement.Members[member-1].ID
+}
+
+// selectMembers returns the ascending share indexes that satisfy a condition.
+func (p *parameters) selectMembers(condition func(member int) bool) []int {
+	var members []int
+	for member := 1; member <= p.memberCount; member++ {
+		if condition(member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+func (p *parameters) buildSigningBytes(message *Message) []byte {
+	return message.SigningBytes(p.id, p.getMemberID(message.Author))
+}
+
+// validateFormat checks everything about a message that needs no other message and no cryptography.
+func (p *parameters) validateFormat(message *Message) error {
+	if !message.Kind.IsValid() {
+		return fmt.Errorf("message kind %d is unknown", message.Kind)
+	}
+	if !p.isMember(message.Author) {
+		return fmt.Errorf("%s has author %d, expected 1 to %d", message.Kind, message.Author, p.memberCount)
+	}
+	_, isStatement := message.toStatement()
+	hasStage := message.Stage == StageDealings || message.Stage == StageReports
+	if (isStatement && (!hasStage || message.Round > maxRound)) || (!isStatement && (message.Stage != 0 || message.Round != 0)) {
+		return fmt.Errorf("%s of member %d has invalid stage %d or round %d", message.Kind, message.Author, message.Stage, message.Round)
+	}
+	takesSubject := message.Kind != KindDealing && message.Kind != KindRoundChange && message.Kind != KindAbort
+	if !takesSubject && message.Subject != (chain.Hash{}) {
+		return fmt.Errorf("%s of member %d has subject %s, expected none", message.Kind, message.Author, message.Subject)
+	}
+	if !p.isValidBody(message) {
+		return fmt.Errorf("%s of member %d has a malformed body of %d bytes", message.Kind, message.Author, len(message.Body))
+	}
+	return nil
+}
+
+func (p *parameters) isValidBody(message *Message) bool {
+	size := len(message.Body)
+	switch message.Kind {
+	case KindDealing:
+		return size <= p.computeMaxBodySize()
+	case KindComplaint:
+		return size <= dkg.MaxComplaintSize
+	case KindReveal:
+		return size == len(dkg.Share{})
+	case KindReport:
+		return p.isValidAccusationList(message.Body)
+	case KindProposal:
+		return p.isValidProposalBody(message)
+	default:
+		return size == 0
+	}
+}
+
+// describeAgreement returns the configuration of both agreements, without their proposer orders.
+func (p *parameters) describeAgreement() agreement.Config {
+	return agreement.Config{Self: p.self, Committee: p.committee, HasLottery: p.isVersion2()}
+}
+
+func (p *parameters) isVersion2() bool {
+	return p.announcement.ProtocolVersion == chain.ProtocolVersion2
+}
+
+// isLeaderless reports whether a proposal or vote belongs to a leaderless round.
+func (p *parameters) isLeaderless(statement *Message) bool {
+	return p.describeAgreement().ClassifyRound(statement.Round) == agreement.LeaderlessRound
+}
+
+// isStoredValue selects the proposals of a leaderless round, which are sent only to members that fetch them.
+func (p *parameters) isStoredValue(message *Message) bool {
+	return message.Kind == KindProposal && p.isLeaderless(message)
+}
+
+// splitProposal returns the hashes of a well-formed proposal's entries, and in a lottery round the ticket that follows them.
+func (p *parameters) splitProposal(proposal *Message) ([]byte, *dkg.Ticket) {
+	if p.describeAgreement().ClassifyRound(proposal.Round) != agreement.LotteryRound {
+		return proposal.Body, nil
+	}
+	size := len(proposal.Body) - dkg.TicketSize
+	return proposal.Body[:size], (*dkg.Ticket)(proposal.Body[size:])
+}
+
+func (p *parameters) isValidProposalBody(proposal *Message) bool {
+	if p.describeAgreement().ClassifyRound(proposal.Round) == agreement.LotteryRound && len(proposal.Body) < dkg.TicketSize {
+		return false
+	}
+	minCount := 0
+	if p.needsQuorumOfEntries(proposal.Stage) {
+		// The entries' weight is known only once they have arrived.
+		minCount = p.minQuorumCount
+	}
+	hashes, ticket := p.splitProposal(proposal)
+	count := len(hashes) / hashSize
+	return len(hashes)%hashSize == 0 && count >= minCount && count <= p.memberCount && proposal.Subject == sha256.Sum256(hashes) &&
+		(ticket == nil || IsWinningTicket(*ticket, p.memberCount))
+}
+
+func (p *parameters) computeMaxBodySize() int {
+	return p.session.DealingSize() + dealingSizeSlack
+}
+
+func (p *parameters) isValidAccusationList(body []byte) bool {
+	if len(body)%accusationSize != 0 || len(body) > accusationSize*p.memberCount {
+		return false
+	}
+	previous := 0
+	for _, dealer := range decodeAccusations(body) {
+		if dealer <= previous || dealer > p.memberCount {
+			return false
+		}
+		previous = dealer
+	}
+	return true
+}
