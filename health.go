@@ -159,13 +159,16 @@ func (n *Node) addMemberProblems(view *api.Epoch, announcement *chain.Announceme
 			problem = n.health.members.FindProblem(view, *member)
 		case announcement.Members[index] != n.key.Validator():
 			problem = api.ProblemEncryptionKeyMismatch
+		case member.Problem == api.ProblemNotVoting:
+			problem = member.Problem
 		case n.projectLoad(view).IsExcessive():
 			problem = api.ProblemCPUInsufficient
 		}
 		member.Connected = problem != api.ProblemUnreachable
-		if view.IsTakingPart() {
-			member.Problem = problem
+		if !view.IsTakingPart() {
+			problem = ""
 		}
+		member.Problem = problem
 	}
 }
 

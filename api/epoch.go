@@ -58,7 +58,7 @@ const (
 	ProblemAnnouncementMissing   MemberProblem = "announcement_missing"
 	ProblemAnnouncementMismatch  MemberProblem = "announcement_mismatch"
 	ProblemEncryptionKeyMismatch MemberProblem = "encryption_key_mismatch"
-	ProblemTakeoverUnconfirmed   MemberProblem = "takeover_unconfirmed"
+	ProblemNotVoting             MemberProblem = "not_voting"
 	ProblemCPUInsufficient       MemberProblem = "cpu_insufficient"
 )
 

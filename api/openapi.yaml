@@ -746,7 +746,7 @@ components:
         aborted: {type: boolean}
         problem:
           type: string
-          enum: [unreachable, announcement_missing, announcement_mismatch, encryption_key_mismatch, cpu_insufficient, takeover_unconfirmed]
+          enum: [unreachable, announcement_missing, announcement_mismatch, encryption_key_mismatch, cpu_insufficient, not_voting]
           description: Only on a member, in the state running. Omitted if that member has none.
     PhaseChange:
       type: object

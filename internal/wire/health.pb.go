@@ -85,7 +85,7 @@ type HealthEpoch struct {
 	// The period that the sender froze with the announcement. A node of the fourth release signs and serves a version 1
 	// epoch only if its peers report this.
 	BeaconPeriodSeconds uint32 `protobuf:"varint,4,opt,name=beacon_period_seconds,json=beaconPeriodSeconds,proto3" json:"beacon_period_seconds,omitempty"`
-	// The sender's own problem in this ceremony: 1 is encryption_key_mismatch, 2 cpu_insufficient, and 3 takeover_unconfirmed.
+	// The sender's own problem in this ceremony: 1 is encryption_key_mismatch, 2 cpu_insufficient, and 3 not_voting.
 	Problem       uint32 `protobuf:"varint,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -59,6 +59,7 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		"member-problems":       {run: announceToFaultyMembers, extraNodeCount: 5},
 		"paused-during-burn":    {run: func(n *network) { silenceMembersDuringBurn(n, n.Launcher.Pause, n.Launcher.Resume) }, extraNodeCount: 5},
 		"cut-off-during-burn":   {run: cutOffMembersDuringBurn, needsNamespaces: true, extraNodeCount: 5},
+		"non-voter":             {run: moveMemberDuringCeremony},
 		"paused-signers":        {run: pauseSigners},
 		"stopped-after-dealing": {run: stopMembersAfterDealing},
 		"lost-disk":             {run: loseDiskBeforeEpochStart},

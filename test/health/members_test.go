@@ -68,6 +68,21 @@ func announceToFaultyMembers(n *network) {
 	n.startNodes(n.Nodes...)
 }
 
+// moveMemberDuringCeremony leaves a quorum of members connected, but not of voters.
+func moveMemberDuringCeremony(n *network) {
+	stopped, moved := n.Nodes[0], n.Nodes[1]
+	n.Launcher.Kill(stopped, moved)
+	announcement := newAnnouncement(1, n.Nodes, 0, time.Hour)
+	n.announceEpoch(announcement, n.Nodes[2:]...)
+	n.restartWithEmptyDisk(moved)
+	n.announceEpoch(announcement, moved)
+	n.waitForProblems(api.ProblemUnreachable, api.ProblemNotVoting)
+	n.expectConditions(api.ConditionQuorumAtRisk)
+	n.startNodes(stopped)
+	n.announceEpoch(announcement, stopped)
+	n.waitForState(moved, 1, api.StateSucceeded)
+}
+
 func silenceMembersDuringBurn(n *network, silence, repair func(...manifest.Node)) {
 	for _, node := range n.Nodes {
 		n.restartNode(node, slowBurn...)

@@ -30,7 +30,7 @@ const (
 )
 
 // ownProblems are those that a member reports about itself, indexed by wire.HealthEpoch.Problem.
-var ownProblems = []api.MemberProblem{"", api.ProblemEncryptionKeyMismatch, api.ProblemCPUInsufficient, api.ProblemTakeoverUnconfirmed}
+var ownProblems = []api.MemberProblem{"", api.ProblemEncryptionKeyMismatch, api.ProblemCPUInsufficient, api.ProblemNotVoting}
 
 // MemberMonitor finds the problems of this node's fellow members. It is safe for concurrent use.
 //

@@ -16,7 +16,7 @@ var states = []api.State{api.StateRunning, api.StateSucceeded, api.StateFailed, 
 
 var problems = []api.MemberProblem{
 	api.ProblemUnreachable, api.ProblemAnnouncementMissing, api.ProblemAnnouncementMismatch, api.ProblemEncryptionKeyMismatch, api.ProblemCPUInsufficient,
-	api.ProblemTakeoverUnconfirmed,
+	api.ProblemNotVoting,
 }
 
 // Snapshot is the state of a node at one scrape.

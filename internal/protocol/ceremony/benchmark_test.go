@@ -2,7 +2,10 @@ package ceremony
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
@@ -53,5 +56,23 @@ func runCeremony(b *testing.B, f *fixture) {
 	deliverFromAll(Message{Kind: KindConfirmation, Subject: chain.Hash(f.outcome.summary.ResultDigest)})
 	if f.State() != api.StateSucceeded {
 		b.Fatalf("state is %s, expected succeeded", f.State())
+	}
+}
+
+// BenchmarkRestart measures a member that restarts during the dealing, and gets one connection per 100 µs.
+func BenchmarkRestart(b *testing.B) {
+	f := newVersionedFixture(b, 1000, chain.ProtocolVersion2)
+	for b.Loop() {
+		b.StopTimer()
+		restarted, err := New(f.config, slices.Collect(maps.Values(f.records)))
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.StartTimer()
+		now := toInstant(testStart.Add(time.Second))
+		for member := 2; member <= f.memberCount; member++ {
+			now = now.Add(100 * time.Microsecond)
+			restarted.HandleConnection(now, member, true)
+		}
 	}
 }

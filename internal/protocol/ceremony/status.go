@@ -165,6 +165,9 @@ func (c *Ceremony) Status() Status {
 			Aborted: c.outcome.hasParticipant(KindAbort, member),
 		}
 	}
+	if status.IsNonVoter && status.State == api.StateRunning {
+		status.Members[c.parameters.self-1].Problem = api.ProblemNotVoting
+	}
 	return status
 }
 

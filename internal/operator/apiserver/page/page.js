@@ -15,7 +15,7 @@ const phaseNames = {
 const problemNames = {
   disqualified: "disqualified", missing: "did not finish", absent: "absent", announcement_missing: "without the announcement",
   announcement_mismatch: "with another announcement", encryption_key_mismatch: "with a wrong encryption key",
-  takeover_unconfirmed: "with an unconfirmed takeover",
+  not_voting: "not voting",
   cpu_insufficient: "with too little CPU", unreachable: "unreachable", awaited: "connected, and waited for",
 };
 
