@@ -31,11 +31,14 @@ var (
 	beaconPeriod     = flag.Duration("beacon-period", time.Second, "the network's beacon_period")
 	burn             = flag.Duration("burn", 50*time.Millisecond, "CPU time per dealing")
 	seed             = flag.Uint64("seed", 1, "seed for the order of the upgrades and the address changes")
-	isThirdRelease   = flag.Bool("third-release", false, "the previous release reads database format 2, and syncs its newest rounds only on SIGTERM")
 )
 
-// churnRate is in address changes per second.
-const churnRate = 2
+const (
+	// churnRate is in address changes per second.
+	churnRate = 2
+	// comparedRoundCount is the least number of rounds that each epoch has before the next one is announced.
+	comparedRoundCount = 3
+)
 
 // rollingUpgrade is a network whose nodes move from the previous release to this checkout.
 type rollingUpgrade struct {
@@ -82,22 +85,22 @@ type epochStep struct {
 	injectFaults func(context.Context, *observer.Watch) error
 	lacksQuorum  bool
 	// period, unless it is 0, selects protocol version 2.
-	period      chain.BeaconPeriod
-	minLeadTime time.Duration
+	period chain.BeaconPeriod
 }
 
-// runEpochs runs one epoch on the release, five on a mixed network and one after the last upgrade. It then changes to
-// protocol version 2.
+// runEpochs runs one epoch on the release, six on a mixed network and three after the last upgrade. Each part has both protocol
+// versions and both kinds of pacing.
 func (u *rollingUpgrade) runEpochs(ctx context.Context) error {
 	churn := observer.NewBackground(ctx)
 	defer churn.Stop()
 	churn.Go(func(ctx context.Context) { u.Churn(ctx, churnRate, *seed) })
 	var last *chain.Announcement
+	clockPaced := chain.BeaconPeriod(*beaconPeriod)
 	for _, step := range []epochStep{
-		{}, {injectFaults: u.upgradeBlockingMinority}, {injectFaults: u.upgradeWhileMembersArePaused},
-		{injectFaults: u.rollBackMembers, minLeadTime: roundSyncDelay}, {lacksQuorum: true},
-		{injectFaults: u.upgradeRestAfterKillingAllMembers}, {},
-		{period: chain.BeaconPeriod(*beaconPeriod)}, {period: chain.ChainPaced},
+		{},
+		{injectFaults: u.upgradeBlockingMinority}, {injectFaults: u.upgradeWhileMembersArePaused, period: clockPaced},
+		{period: chain.ChainPaced}, {}, {lacksQuorum: true}, {injectFaults: u.upgradeRestAfterKillingAllMembers},
+		{}, {period: clockPaced}, {period: chain.ChainPaced},
 	} {
 		var err error
 		if last, err = u.runEpoch(ctx, step); err != nil {
@@ -105,12 +108,8 @@ func (u *rollingUpgrade) runEpochs(ctx context.Context) error {
 		}
 	}
 	churn.Stop()
-	// RecordHandover also waits for longer than roundSyncDelay.
 	if err := errors.Join(u.RecordHandover(ctx, last, u.Nodes), u.WaitForNewestRecords(ctx, u.Nodes)); err != nil {
 		return err
-	}
-	if *isThirdRelease {
-		return errors.Join(u.replaceBinary(ctx, u.Nodes, u.releaseBinary), u.upgradeNodes(ctx, u.Nodes))
 	}
 	return u.compareStatesAround(ctx, u.Nodes, func() error {
 		u.Kill(u.Nodes)
@@ -125,7 +124,7 @@ func (u *rollingUpgrade) runEpoch(ctx context.Context, step epochStep) (*chain.A
 	}
 	u.epoch++
 	plan := observer.Plan{
-		Epoch: u.epoch, Members: members, LeadTime: max(step.minLeadTime, *ceremonyTimeout/20), CeremonyTimeout: *faultFreeTimeout,
+		Epoch: u.epoch, Members: members, LeadTime: *ceremonyTimeout / 20, CeremonyTimeout: *faultFreeTimeout,
 		InjectFaults: step.injectFaults, TranscriptCount: 10, BeaconPeriod: step.period,
 	}
 	if step.injectFaults != nil {
@@ -224,32 +223,11 @@ func (u *rollingUpgrade) upgradeOneByOne(ctx context.Context, nodes []manifest.N
 	return nil
 }
 
-// rollBackMembers returns up to f+1 upgraded members to the release while they verify.
-func (u *rollingUpgrade) rollBackMembers(ctx context.Context, watch *observer.Watch) error {
-	upgraded := manifest.Subtract(watch.Members, u.pending)
-	victims := upgraded[:min(len(upgraded), getFaultLimit()+1)]
-	if len(victims) == 0 {
-		return errors.New("no member is upgraded, so none can be rolled back")
-	}
-	if err := watch.WaitForPhase(ctx, victims, api.PhaseVerifying); err != nil {
-		return err
-	}
-	u.pending = append(u.pending, victims...)
-	return u.replaceBinary(ctx, victims, u.releaseBinary)
-}
-
 func (u *rollingUpgrade) upgradeNodes(ctx context.Context, nodes []manifest.Node) error {
 	u.pending = manifest.Subtract(u.pending, nodes)
-	return u.replaceBinary(ctx, nodes, u.binary)
-}
-
-func (u *rollingUpgrade) replaceBinary(ctx context.Context, nodes []manifest.Node, binary string) error {
 	return u.compareStatesAround(ctx, nodes, func() error {
 		for _, node := range nodes {
-			if *isThirdRelease && binary == u.binary {
-				u.Terminate(node)
-			}
-			u.Launcher.SetOverrides(node, launcher.Overrides{Binary: binary})
+			u.Launcher.SetOverrides(node, launcher.Overrides{Binary: u.binary})
 		}
 		u.Kill(nodes)
 		return nil
@@ -263,8 +241,8 @@ func (u *rollingUpgrade) expectReleaseRefusesDatabases(ctx context.Context) erro
 	return observer.ForEach(u.Nodes, func(_ int, node manifest.Node) error {
 		output, err := exec.CommandContext(ctx, u.releaseBinary, "run", "--key", u.Manifest.KeyPath(node), "--network", u.Manifest.NetworkPath(),
 			"--data", u.Launcher.DataPath(node), "--listen", node.PeerAddress, "--api", node.APIAddress).CombinedOutput()
-		if err == nil || !strings.Contains(string(output), "has format version 2") {
-			return errors.Join(err, fmt.Errorf("the release printed %q, expected it to refuse format version 2", output))
+		if err == nil || !strings.Contains(string(output), "has format version 3") {
+			return errors.Join(err, fmt.Errorf("the release printed %q, expected it to refuse format version 3", output))
 		}
 		return nil
 	})

@@ -14,12 +14,8 @@ import (
 )
 
 const (
-	// comparedRoundCount is the number of each epoch's first rounds that are compared however new they are.
-	comparedRoundCount = 3
 	// missingRoundTimeout ends the wait for a round that an isolated node does not hold.
 	missingRoundTimeout = 5 * time.Second
-	// roundSyncDelay exceeds the time from a round's arrival until it is on disk.
-	roundSyncDelay = 11 * time.Second
 )
 
 // durableState is what a node without peers can serve, so what its disk holds.
@@ -81,7 +77,7 @@ func (s *durableState) addEpoch(ctx context.Context, client *api.Client, epoch u
 	return errors.Join(err, s.addBeacon(ctx, client, view))
 }
 
-// addBeacon adds the rounds that are old enough to be on disk. Those of a chain-paced epoch must all be.
+// addBeacon adds the rounds that the node serves, which must all be on its disk.
 func (s *durableState) addBeacon(ctx context.Context, client *api.Client, view api.Epoch) (err error) {
 	lastRound := view.ReleasedRound
 	if lastRound == 0 {
@@ -90,7 +86,10 @@ func (s *durableState) addBeacon(ctx context.Context, client *api.Client, view a
 			return infoError
 		}
 		err = addValue(s, fmt.Sprintf("epoch %d beacon", view.Epoch), info)
-		lastRound = countSyncedRounds(ctx, client, view, time.Duration(info.Period)*time.Second)
+		if !time.Now().Before(view.EpochStart) {
+			newest, _ := readRound(ctx, client, view.Epoch, 0)
+			lastRound = newest.Round
+		}
 	}
 	for number := uint64(1); number <= lastRound; number++ {
 		round, roundError := readRound(ctx, client, view.Epoch, number)
@@ -100,14 +99,6 @@ func (s *durableState) addBeacon(ctx context.Context, client *api.Client, view a
 		err = errors.Join(err, addValue(s, fmt.Sprintf("epoch %d round %d", view.Epoch, number), round))
 	}
 	return err
-}
-
-func countSyncedRounds(ctx context.Context, client *api.Client, view api.Epoch, period time.Duration) uint64 {
-	if time.Now().Before(view.EpochStart) {
-		return 0
-	}
-	newest, _ := readRound(ctx, client, view.Epoch, 0)
-	return min(newest.Round, uint64(max(comparedRoundCount, (time.Since(view.EpochStart)-roundSyncDelay)/period)))
 }
 
 func readRound(ctx context.Context, client *api.Client, epoch, number uint64) (api.BeaconRound, error) {
