@@ -35,11 +35,13 @@ type observedQueue struct {
 
 func (q observedQueue) Submit(records []store.Record, mustSync bool, effect func()) {
 	q.process.checkRecords(records)
+	q.process.sharedDealing.replaceValues(records)
 	q.Queue.Submit(records, mustSync, effect)
 }
 
 func (q observedQueue) SubmitLazy(records []store.Record, maxDelay time.Duration) {
 	q.process.checkRecords(records)
+	q.process.sharedDealing.replaceValues(records)
 	q.Queue.SubmitLazy(records, maxDelay)
 }
 
@@ -55,7 +57,6 @@ func (p *process) startWrite(records []store.Record, finish func(error)) {
 		return
 	}
 	p.isCommitting = true
-	p.sharedDealing.replaceValues(records)
 	p.addCommitCost(records)
 	p.disk.Write(records...)
 	p.commitCount++

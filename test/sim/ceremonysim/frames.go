@@ -224,6 +224,7 @@ func (p *participant) handlePacket(sender *node, incoming packet) {
 	}
 	invalidCount := p.runtime.CountInvalidFrames()
 	p.runner.HandleFrame(p.getMemberID(sender.member), incoming.frame)
+	p.replaceBodies(incoming.messages)
 	if sender.isHonest() && p.runtime.CountInvalidFrames() > invalidCount {
 		p.reportViolation("honest frame: member %d refused a frame of member %d: %.200v", p.member, sender.member, incoming.frame)
 	}

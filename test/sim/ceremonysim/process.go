@@ -100,6 +100,9 @@ func (p *process) newCeremony(config ceremony.Config, records []ceremony.Record)
 		p.addCost(time.Duration(p.memberCount) * dealingCostPerShare)
 	}
 	loading.machine, err = ceremony.New(config, records)
+	for _, dealings := range loading.ledger.dealings {
+		loading.replaceBodies(dealings)
+	}
 	return loading.machine, err
 }
 

@@ -2,14 +2,10 @@ package ceremonysim
 
 import (
 	"reflect"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
-
-// bodySharingInterval bounds the memory of the copies that members decode meanwhile.
-const bodySharingInterval = 200 * time.Millisecond
 
 // sharedDealing lets a run with 1,000 honest members fit one machine. All of them deal member 1's dealing, so a run needs n real
 // checks instead of n squared, and one copy of the body. Its key and shares are real, but it tests no proof of a dealing.
@@ -22,24 +18,19 @@ type sharedDealing struct {
 // shareDealing must precede the first event.
 func (s *simulation) shareDealing() {
 	s.sharedDealing = &sharedDealing{body: s.computeDealing(1), records: map[string][]byte{}}
-	var shareBodies func()
-	shareBodies = func() {
-		for _, n := range s.nodes {
-			if p := n.process.findParticipant(s.epoch); p != nil {
-				s.sharedDealing.replaceBodies(p.machine)
-			}
-		}
-		s.After(bodySharingInterval, shareBodies)
-	}
-	shareBodies()
 }
 
-// replaceBodies uses reflection, so that the product needs no method for it. The content of each body stays the same.
-func (d *sharedDealing) replaceBodies(machine *ceremony.Ceremony) {
-	messages := reflect.ValueOf(machine).Elem().FieldByName("transcript").Elem().FieldByName("byKey")
-	for iterator := messages.MapRange(); iterator.Next(); {
-		if message := (*ceremony.Message)(iterator.Value().UnsafePointer()); message.Kind == ceremony.KindDealing {
-			message.Body = d.body
+// replaceBodies lets a state machine's copies of the given dealings be collected. Their content stays the same. It uses
+// reflection, so that the product needs no method for it.
+func (p *participant) replaceBodies(messages []*ceremony.Message) {
+	for _, message := range messages {
+		if p.sharedDealing == nil || message.Kind != ceremony.KindDealing {
+			continue
+		}
+		message.Body = p.sharedDealing.body
+		messagesByHash := reflect.ValueOf(p.machine).Elem().FieldByName("transcript").Elem().FieldByName("byKey")
+		if held := messagesByHash.MapIndex(reflect.ValueOf(p.ledger.bySignature[message.Signature].Hash)); held.IsValid() {
+			(*ceremony.Message)(held.UnsafePointer()).Body = p.sharedDealing.body
 		}
 	}
 }
