@@ -40,7 +40,7 @@ func stallHandshake(ctx context.Context, target netip.AddrPort, claimedID string
 	defer raw.Close()
 	chainHash := sha256.Sum256([]byte(chainID))
 	_ = tls.Client(raw, &tls.Config{
-		NextProtos:         []string{fmt.Sprintf("tuvara/2/mesh/%x", chainHash[:16])},
+		NextProtos:         []string{fmt.Sprintf("tuvara/4/mesh/%x", chainHash[:16])},
 		ServerName:         claimedID,
 		InsecureSkipVerify: true,
 		CurvePreferences:   []tls.CurveID{tls.X25519},

@@ -27,8 +27,7 @@ type Config struct {
 	Handler   Handler
 	// HasGossipLink, if not nil, is called like Addresses after each failed dial.
 	HasGossipLink func() bool
-	// EncodeHoldNotice, if not nil, returns the one frame that is sent on a held connection of transport.Version3. It is
-	// called like Addresses.
+	// EncodeHoldNotice, if not nil, returns the one frame that is sent on a held connection. It is called like Addresses.
 	EncodeHoldNotice func() []byte
 	// Clock defaults to the system's.
 	Clock clock.Clock
@@ -147,14 +146,6 @@ func (s *Service) Send(peer chain.ValidatorID, priority transport.Priority, payl
 	return conn != nil && conn.Send(priority, payload)
 }
 
-// GetVersion returns the wire version of the connection to peer, or 0 if there is none.
-func (s *Service) GetVersion(peer chain.ValidatorID) int {
-	if conn := s.getConnection(peer); conn != nil {
-		return conn.Info().Version
-	}
-	return 0
-}
-
 func (s *Service) getConnection(peer chain.ValidatorID) *transport.Conn {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -259,7 +250,7 @@ func (s *Service) dialPeer(ctx context.Context, kind transport.Kind, peer chain.
 func (s *Service) addConnection(conn *transport.Conn) {
 	info := conn.Info()
 	var holdNotice []byte
-	if s.config.EncodeHoldNotice != nil && !info.Outbound && info.Version >= transport.Version3 {
+	if s.config.EncodeHoldNotice != nil && !info.Outbound {
 		holdNotice = s.config.EncodeHoldNotice()
 	}
 	isAdded := s.handleEvent(func(now time.Duration) mesh.Output {

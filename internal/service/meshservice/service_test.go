@@ -278,8 +278,8 @@ func TestRequestedConnectionLastsWhileItsLeaseIsRenewed(t *testing.T) {
 			}
 			requester.sendPayloads(t, peer, "request")
 			peer.sendPayloads(t, requester, "reply")
-			if len(requester.Peers())+len(peer.Peers()) != 0 || peer.GetVersion(requester.id) != transport.Version4 {
-				t.Error("Peers lists the connection, or GetVersion does not return 3")
+			if len(requester.Peers())+len(peer.Peers()) != 0 {
+				t.Error("Peers lists the connection")
 			}
 			advanceTime(mesh.LeaseDuration / 2)
 			requester.expectEvents(t, "connected", "reply", "disconnected")

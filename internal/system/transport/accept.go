@@ -108,7 +108,7 @@ func (t *Transport) admitClient(hello *tls.ClientHelloInfo, info *ConnInfo) (*tl
 	kind, isKnown := t.identity.selectKind(hello.SupportedProtos)
 	if !isKnown {
 		// crypto/tls then sends the alert no_application_protocol, from which the dialer learns that the chain IDs differ.
-		return &tls.Config{MinVersion: tls.VersionTLS13, NextProtos: t.identity.protocolNames[KindProbe]}, nil
+		return &tls.Config{MinVersion: tls.VersionTLS13, NextProtos: []string{t.identity.protocolNames[KindProbe]}}, nil
 	}
 	if !t.isAdmitted(peer, kind) {
 		return nil, fmt.Errorf("validator %s is not admitted for a %s connection", peer, kind)
@@ -119,7 +119,7 @@ func (t *Transport) admitClient(hello *tls.ClientHelloInfo, info *ConnInfo) (*tl
 	}
 	info.Peer = peer
 	config := t.identity.newTLSConfig(info)
-	config.NextProtos = t.identity.protocolNames[kind]
+	config.NextProtos = []string{t.identity.protocolNames[kind]}
 	return config, nil
 }
 

@@ -55,8 +55,8 @@ var invalidTLSConfigs = map[string]func(config, other *tls.Config){
 	},
 	"no certificate": func(config, _ *tls.Config) { config.Certificates = nil },
 	"no ALPN":        func(config, _ *tls.Config) { config.NextProtos = nil },
-	"wire version 1": func(config, _ *tls.Config) {
-		config.NextProtos = []string{strings.Replace(config.NextProtos[0], "/4/", "/1/", 1)}
+	"wire version 3": func(config, _ *tls.Config) {
+		config.NextProtos = []string{strings.Replace(config.NextProtos[0], "/4/", "/3/", 1)}
 	},
 	"TLS 1.2": func(config, _ *tls.Config) { config.MaxVersion = tls.VersionTLS12 },
 }

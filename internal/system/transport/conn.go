@@ -14,11 +14,9 @@ import (
 
 // ConnInfo describes a connection.
 type ConnInfo struct {
-	Peer  chain.ValidatorID
-	Nonce ProcessNonce
-	Kind  Kind
-	// Version is the highest wire version that both ends speak.
-	Version  int
+	Peer     chain.ValidatorID
+	Nonce    ProcessNonce
+	Kind     Kind
 	Outbound bool
 	// Address is the remote IP and port of the socket.
 	Address     string

@@ -113,7 +113,7 @@ func (d *peerDial) dialTarget(ctx context.Context, target netip.AddrPort) (*Conn
 	info := ConnInfo{Peer: d.peer, Outbound: true, Address: target.String()}
 	config := t.identity.newTLSConfig(&info)
 	config.ServerName = t.identity.id.String()
-	config.NextProtos = t.identity.protocolNames[d.kind]
+	config.NextProtos = []string{t.identity.protocolNames[d.kind]}
 	// crypto/tls calls this after it has authenticated the server, and before the flight that completes the server's
 	// handshake. One attempt passes, and cannot be cancelled afterwards. Otherwise the peer could replace a connection
 	// that this node keeps with one that it discards.

@@ -22,7 +22,7 @@ func TestDialTakesTwoRoundTripsAndDescribesBothEnds(t *testing.T) {
 		client, server := startNode(t, network, 0), startNode(t, network, 1)
 		for _, kind := range []transport.Kind{transport.KindGossip, transport.KindMesh} {
 			expected := transport.ConnInfo{
-				Peer: server.id, Nonce: server.Nonce(), Kind: kind, Version: transport.Version4, Outbound: true,
+				Peer: server.id, Nonce: server.Nonce(), Kind: kind, Outbound: true,
 				Address: server.Address(), ConnectedAt: time.Now().Add(dialDuration),
 			}
 			outbound, err := client.Dial(t.Context(), kind, server.id, []string{server.Address()})

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"crypto/tls"
-	"slices"
 )
 
 const (
@@ -22,7 +21,7 @@ func (t *Transport) NewRawTLSConfig() *tls.Config {
 	return &tls.Config{
 		Certificates:       []tls.Certificate{t.identity.certificate},
 		ServerName:         t.identity.id.String(),
-		NextProtos:         slices.Clone(t.identity.protocolNames[KindMesh]),
+		NextProtos:         []string{t.identity.protocolNames[KindMesh]},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
 	}

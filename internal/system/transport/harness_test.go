@@ -81,13 +81,11 @@ func dialRawTCP(t *testing.T, network *transporttest.Network, source netip.Addr,
 	return raw
 }
 
-// startRawConnection returns a bare TLS client of Version2 and the Conn that a Transport accepted from it.
+// startRawConnection returns a bare TLS client and the Conn that a Transport accepted from it.
 func startRawConnection(t *testing.T, network *transporttest.Network) (*tls.Conn, *transport.Conn, *testNode) {
 	t.Helper()
 	client, server := startNode(t, network, 0), startNode(t, network, 1)
-	config := client.NewRawTLSConfig()
-	config.NextProtos = config.NextProtos[len(config.NextProtos)-1:]
-	stream := tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), config)
+	stream := tls.Client(dialRawTCP(t, network, transporttest.DeriveIP(0), server), client.NewRawTLSConfig())
 	require.NoError(t, stream.Handshake())
 	return stream, <-server.accepted, server
 }

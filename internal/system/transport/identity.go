@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -28,21 +29,15 @@ type identity struct {
 	id          chain.ValidatorID
 	nonce       ProcessNonce
 	certificate tls.Certificate
-	// protocolNames has the ALPN names of each kind, highest version first.
-	protocolNames [kindCount][]string
-	protocols     map[string]protocol
-}
-
-type protocol struct {
-	kind    Kind
-	version int
+	// protocolNames has the ALPN name of each kind.
+	protocolNames [kindCount]string
 }
 
 func newIdentity(key ed25519.PrivateKey, chainID string) (*identity, error) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("identity key has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 	}
-	local := &identity{id: chain.ValidatorID(key.Public().(ed25519.PublicKey)), protocols: map[string]protocol{}}
+	local := &identity{id: chain.ValidatorID(key.Public().(ed25519.PublicKey))}
 	binary.BigEndian.PutUint64(local.nonce[:], uint64(time.Now().UnixMilli())<<16)
 	rand.Read(local.nonce[6:])
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), SubjectKeyId: local.nonce[:]}
@@ -53,17 +48,13 @@ func newIdentity(key ed25519.PrivateKey, chainID string) (*identity, error) {
 	local.certificate = tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}
 	chainHash := sha256.Sum256([]byte(chainID))
 	for kind := range kindCount {
-		for _, version := range []int{Version4, Version3, Version2} {
-			name := fmt.Sprintf("tuvara/%d/%s/%x", version, kind, chainHash[:16])
-			local.protocolNames[kind] = append(local.protocolNames[kind], name)
-			local.protocols[name] = protocol{kind, version}
-		}
+		local.protocolNames[kind] = fmt.Sprintf("tuvara/%d/%s/%x", wireVersion, kind, chainHash[:16])
 	}
 	return local, nil
 }
 
 // newTLSConfig returns the settings that both ends share. The handshake fails unless the peer's key is info.Peer;
-// it sets info.Nonce, info.Kind and info.Version, which are authentic only once the handshake has succeeded.
+// it sets info.Nonce and info.Kind, which are authentic only once the handshake has succeeded.
 func (local *identity) newTLSConfig(info *ConnInfo) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -81,7 +72,7 @@ func (local *identity) newTLSConfig(info *ConnInfo) *tls.Config {
 }
 
 func (local *identity) verifyPeer(state tls.ConnectionState, info *ConnInfo) error {
-	negotiated, ok := local.protocols[state.NegotiatedProtocol]
+	kind, ok := local.selectKind([]string{state.NegotiatedProtocol})
 	if !ok {
 		return fmt.Errorf("ALPN protocol is %q, expected one of %q", state.NegotiatedProtocol, local.protocolNames)
 	}
@@ -100,16 +91,15 @@ func (local *identity) verifyPeer(state tls.ConnectionState, info *ConnInfo) err
 		return fmt.Errorf("process nonce has %d bytes, expected %d", len(certificate.SubjectKeyId), len(info.Nonce))
 	}
 	info.Nonce = ProcessNonce(certificate.SubjectKeyId)
-	info.Kind = negotiated.kind
-	info.Version = negotiated.version
+	info.Kind = kind
 	return nil
 }
 
 // selectKind returns the kind of the first of the offered ALPN names that this process knows.
 func (local *identity) selectKind(offered []string) (Kind, bool) {
 	for _, name := range offered {
-		if known, ok := local.protocols[name]; ok {
-			return known.kind, true
+		if index := slices.Index(local.protocolNames[:], name); index >= 0 {
+			return Kind(index), true
 		}
 	}
 	return 0, false

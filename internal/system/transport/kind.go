@@ -15,13 +15,8 @@ const (
 	kindCount
 )
 
-// The versions of the wire protocol, negotiated with ALPN. A service sends the payloads that a version adds only on
-// connections of that version.
-const (
-	Version2 = 2
-	Version3 = 3
-	Version4 = 4
-)
+// wireVersion names the set of frames in a connection's ALPN protocol.
+const wireVersion = 4
 
 var kindProperties = [kindCount]struct {
 	name                       string

@@ -184,13 +184,6 @@ func (t *Transport) ListClockOffsets(faultLimit int) []time.Duration {
 	return offsets
 }
 
-// ListMaxClockOffsets returns an upper bound of each confirmed offset. Inbound gossip peers count only beside too few others.
-func (t *Transport) ListMaxClockOffsets() []time.Duration {
-	return slices.Concat(t.listClockOffsets(func(estimate clockEstimate) (time.Duration, bool) {
-		return estimate.offset + estimate.uncertainty, estimate.isConfirmed
-	}))
-}
-
 // SetUnsolicited keeps a mesh connection out of ListClockOffsets while this node does not expect its peer.
 func (c *Conn) SetUnsolicited(isUnsolicited bool) { c.isUnsolicited.Store(isUnsolicited) }
 

@@ -106,9 +106,6 @@ func TestClockOffsetRecoversAfterSuspension(t *testing.T) {
 func TestClockOffsetMovesBackOnlyOnClockReply(t *testing.T) {
 	runOnVirtualNetwork(t, func(t *testing.T, network *transporttest.Network) {
 		stream, receiver, server := startRawConnection(t, network)
-		if version := receiver.Info().Version; version != transport.Version2 {
-			t.Fatalf("version is %d, expected 2", version)
-		}
 		go discardFrames(receiver)
 		for _, step := range []struct {
 			encode         func(time.Time) []byte

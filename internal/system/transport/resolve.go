@@ -70,8 +70,7 @@ func joinLookupErrors(lookups []*lookup) (err error) {
 	return err
 }
 
-// ResolveAddress returns the permitted targets of HOST:PORT, alternating between the families. The error wraps
-// ErrLookupFailed if it is unknown whether the name exists.
+// ResolveAddress returns the permitted targets of HOST:PORT, alternating between the families.
 func (t *Transport) ResolveAddress(ctx context.Context, address string) (targets []netip.AddrPort, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -141,5 +140,5 @@ func (t *Transport) lookUpName(ctx context.Context, family, name string) ([]neti
 	if ctx.Err() != nil {
 		err = fmt.Errorf("lookup %s: %w", name, context.Cause(ctx))
 	}
-	return nil, fmt.Errorf("%w: %w", ErrLookupFailed, err)
+	return nil, fmt.Errorf("name servers gave no answer: %w", err)
 }

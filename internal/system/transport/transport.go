@@ -39,8 +39,7 @@ var (
 	ErrFrameTooLarge   = errors.New("frame is too large")
 	ErrReceiveTimeout  = errors.New("receive timeout")
 	ErrPrivateAddress  = errors.New("private addresses are not allowed")
-	ErrUnknownProtocol = errors.New("the peer has another chain_id, or does not know this kind of connection")
-	ErrLookupFailed    = errors.New("name servers gave no answer")
+	ErrUnknownProtocol = errors.New("the peer has another chain_id, or another wire version")
 	ErrWrongIdentity   = errors.New("wrong identity")
 )
 
