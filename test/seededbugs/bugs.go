@@ -35,7 +35,7 @@ var bugs = []bug{
 	{"ceremony/forwards_no_lock", ceremonyDirectory + "repair.go", "if !isNeeded ||", "if true || !isNeeded ||", "ceremonysim.TestNextProposerLearnsLockWithoutSync"},
 	{"ceremony/forwards_no_decision", ceremonyDirectory + "steps.go", "stage.forwarder.forwardDecision(stage, &c.outbox)", "", "ceremony.TestDecidedMemberSendsPrecommitQuorumOnceToMemberThatAsksForLaterRound"},
 	{"ceremony/stores_no_leaderless_value", ceremonyDirectory + "stage.go", "sign(s.buildMessage(KindProposal, statement.Ballot))", "", "ceremony.TestLeaderlessVoterSendsOnlyItsPrevoteAndServesItsValueAfterRestart"},
-	{"ceremony/never_objects", ceremonyDirectory + "stage.go", "return len(omitted) > 0 &&", "return false &&", "ceremony.TestVersion1RequiresNoDealingOfBlockedMember"},
+	{"ceremony/never_objects", ceremonyDirectory + "stage.go", "return len(omitted) > 0 &&", "return false &&", "ceremony.TestOnlyDealingOfBlockedMemberIsRequired"},
 	{"ceremony/disqualifies_without_proof", ceremonyDirectory + "stage_rules.go", "(dealing) && r.transcript.proofs[dealing.Hash] != nil", "(dealing)", "ceremony.TestSecondValueIsValidOnlyWithProofsAndMustContainEveryProvenDealing"},
 	{"ceremony/accepts_any_ticket", ceremonyDirectory + "admission.go", "ticket != nil {", "false {", "ceremony.TestLotteryProposalNeedsItsAuthorsWinningTicket"},
 	{"ceremony/relays_nothing", ceremonyDirectory + "frames.go", "c.relays.forwardMessages(sender)", "", "ceremony.TestRelayForwardsEachRequestedMessageOnce"},

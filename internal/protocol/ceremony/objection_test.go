@@ -16,8 +16,7 @@ func (f *fixture) blockMember(member int) {
 	}
 }
 
-// A node of wire version 2 admits no dealing of a blocked member, so it can never propose one.
-func TestVersion1RequiresNoDealingOfBlockedMember(t *testing.T) {
+func TestOnlyDealingOfBlockedMemberIsRequired(t *testing.T) {
 	f := newFixture(t)
 	f.deliverMessages(f.signAs(4, Message{Kind: KindDealing}))
 	f.deliverFromQuorum(Message{Kind: KindDealing})
@@ -26,8 +25,8 @@ func TestVersion1RequiresNoDealingOfBlockedMember(t *testing.T) {
 		t.Fatal("the member accepts a value without the dealing of a member without violations")
 	}
 	f.blockMember(4)
-	if f.dealings.objectsTo(value) {
-		t.Error("the member objects to a value without the dealing of a blocked member")
+	if !f.dealings.objectsTo(value) {
+		t.Error("the member accepts a value without the dealing of a blocked member")
 	}
 }
 

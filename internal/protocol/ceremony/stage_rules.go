@@ -71,9 +71,7 @@ func (r dealingRules) permitsOmission(omitted, entries []*Message, round uint32)
 	hasLongBacklog := r.verification.hasLongBacklog()
 	burnCount := 0
 	for _, dealing := range omitted {
-		// A node of wire version 2 refuses every dealing of a blocked member, and passes on only one of its violations.
-		mayBeRefused := !r.transcript.isVersion2() && r.transcript.hasViolation(dealing.Author)
-		if !r.isContested(dealing) && !mayBeRefused {
+		if !r.isContested(dealing) {
 			return false
 		}
 		_, isReplaced := slices.BinarySearchFunc(entries, dealing.Author, compareAuthor)

@@ -19,7 +19,9 @@ import (
 
 func TestOwnMessageLeavesOnlyAfterSync(t *testing.T) {
 	f := newFixture(t)
-	runner := f.startCeremony(1)
+	runner := f.startRunner(f.loadEpoch(1, time.Second))
+	f.flushQueue()
+	f.scheduler.RunFor(time.Second)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	if messages, err := runner.ListTranscript(ctx); len(f.sentMessages) > 0 || !errors.Is(err, context.Canceled) {

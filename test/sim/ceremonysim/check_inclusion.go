@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
@@ -72,7 +71,7 @@ func (p *participant) checkInclusion(status ceremony.Status) {
 		id, dealings := p.getMemberID(dealer), p.ledger.dealings[dealer]
 		for _, dealing := range dealings {
 			count := p.ledger.inclusions[ceremony.StageDealings].holderCounts[dealing.Hash]
-			if count > p.faultLimit && len(dealings) == 1 && slices.Contains(status.Absent, id) && (p.isVersion2() || !p.isProvenMalicious(dealer)) {
+			if count > p.faultLimit && len(dealings) == 1 && slices.Contains(status.Absent, id) {
 				p.reportViolation("G6 inclusion: dealer %d is absent, but %d correct members held its dealing at their first prevote", dealer, count)
 			}
 			count = p.ledger.inclusions[ceremony.StageReports].holderCounts[dealing.Hash]
@@ -81,14 +80,4 @@ func (p *participant) checkInclusion(status ceremony.Status) {
 			}
 		}
 	}
-}
-
-// isProvenMalicious reports whether a running member holds conflicting signatures or a false complaint of a member.
-func (p *participant) isProvenMalicious(member int) bool {
-	return slices.ContainsFunc(p.nodes, func(n *node) bool {
-		holder := n.process.findParticipant(p.epoch)
-		return holder != nil && slices.ContainsFunc(holder.machine.Evidence(), func(evidence api.Evidence) bool {
-			return evidence.Offender == p.getMemberID(member) && evidence.Kind != "invalid_dealing"
-		})
-	})
 }
