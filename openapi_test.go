@@ -87,6 +87,7 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 		"PUT /v1/epochs/{epoch}":       encodeJSON(t, announcement),
 		"POST /v1/epochs/{epoch}/sign": `{"message":"00ff"}`,
 		"PUT /v1/validators":           encodeJSON(t, chain.Registry{Height: 1, Validators: network.File.Validators}),
+		"PATCH /v1/validators":         `{"height":2,"previous_height":1,"add":[],"remove":[]}`,
 		"PUT /v1/node/addresses":       `{"addresses":["` + node.ListenAddress() + `"]}`,
 	}
 	const releaseCall = "PUT /v1/epochs/{epoch}/release"
@@ -121,6 +122,8 @@ func TestRepliesMatchTheOpenAPIFile(t *testing.T) {
 			checkCall(node, call, cmp.Or(map[string]int{releaseCall: http.StatusConflict}[call], http.StatusOK))
 		}
 	}
+
+	checkCall(node, "PATCH /v1/validators", http.StatusConflict)
 
 	epoch = "2"
 	chainPaced := network.NewVersion2Announcement(2, 4, time.Hour, chain.ChainPaced)

@@ -44,7 +44,8 @@ func (n *Node) GetBeaconHealth(epoch uint64) (api.BeaconHealth, error) {
 
 // GetStatus returns the node's status.
 func (n *Node) GetStatus() api.Status {
-	registry, traffic := n.registry.Current(), n.transport.Stats()
+	registry, registryHash := n.registry.GetCurrentWithHash()
+	traffic := n.transport.Stats()
 	current := n.evaluateHealth()
 	facts := current.facts
 	status := api.Status{
@@ -59,7 +60,7 @@ func (n *Node) GetStatus() api.Status {
 		RecordCount:           n.gossip.RecordCount(),
 		ValidatorCount:        len(registry.Validators),
 		RegistryHeight:        registry.Height,
-		RegistryHash:          registry.ComputeHash(),
+		RegistryHash:          registryHash,
 		GossipPeerCount:       len(n.gossip.Peers()),
 		MeshPeerCount:         len(n.mesh.Peers()),
 		ExpectedMeshPeerCount: int(n.expectedMeshPeerCount.Load()),

@@ -52,7 +52,7 @@ type SignReply struct {
 	Signature  beacon.Signature `json:"signature"`
 }
 
-// ValidatorsReply is the reply to PUT /v1/validators.
+// ValidatorsReply is the reply to PUT and PATCH /v1/validators.
 type ValidatorsReply struct {
 	Height uint64 `json:"height"`
 }

@@ -117,19 +117,25 @@ func (c *Client) Sign(ctx context.Context, epoch uint64, message []byte) (beacon
 
 // PutValidators replaces the registry durably. A lower height, or other content at the same height, is ErrConflict.
 func (c *Client) PutValidators(ctx context.Context, registry chain.Registry) error {
-	return c.sendRegistry(ctx, "/v1/validators", registry)
+	return c.sendRegistry(ctx, http.MethodPut, "/v1/validators", registry, registry.Height)
 }
 
 // ForceValidators is PutValidators for any height. It repairs a registry that was stored with a mistaken one.
 func (c *Client) ForceValidators(ctx context.Context, registry chain.Registry) error {
-	return c.sendRegistry(ctx, "/v1/validators?force=true", registry)
+	return c.sendRegistry(ctx, http.MethodPut, "/v1/validators?force=true", registry, registry.Height)
 }
 
-func (c *Client) sendRegistry(ctx context.Context, path string, registry chain.Registry) error {
+// PatchValidators changes the registry durably. It is ErrConflict unless the node has the previous height, also for a
+// repeated call; PutValidators then brings the node up to date.
+func (c *Client) PatchValidators(ctx context.Context, change chain.RegistryChange) error {
+	return c.sendRegistry(ctx, http.MethodPatch, "/v1/validators", change, change.Height)
+}
+
+func (c *Client) sendRegistry(ctx context.Context, method, path string, body any, height uint64) error {
 	// Unlike ValidatorsReply, this type tells a missing height from height 0.
 	type heightReply struct{ Height *uint64 }
-	_, err := sendJSON(ctx, c, http.MethodPut, path, registry,
-		func(reply heightReply) bool { return reply.Height != nil && *reply.Height == registry.Height })
+	_, err := sendJSON(ctx, c, method, path, body,
+		func(reply heightReply) bool { return reply.Height != nil && *reply.Height == height })
 	return err
 }
 

@@ -292,6 +292,24 @@ paths:
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/Invalid"}
         default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: patchValidators
+      summary: Change the registry
+      description: >-
+        Durable. Removes, and then adds, so a validator in both lists gets a new key. 409 unless the node has previous_height,
+        holds every removed ID and then lacks every added one; so a repeated call is 409. A network with a schedule is 409.
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RegistryChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Height"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/Invalid"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/addresses:
     get:
       operationId: getAddresses
@@ -656,6 +674,14 @@ components:
       properties:
         height: {$ref: "#/components/schemas/Unsigned"}
         validators: {type: array, minItems: 1, maxItems: 50000, items: {$ref: "#/components/schemas/Validator"}}
+    RegistryChange:
+      type: object
+      required: [height, previous_height]
+      properties:
+        height: {$ref: "#/components/schemas/Unsigned"}
+        previous_height: {$ref: "#/components/schemas/Unsigned"}
+        add: {type: array, maxItems: 50000, items: {$ref: "#/components/schemas/Validator"}}
+        remove: {type: array, maxItems: 50000, items: {$ref: "#/components/schemas/ValidatorID"}}
     Announcement:
       type: object
       required: [members, ceremony_start, ceremony_deadline, epoch_start]

@@ -26,7 +26,7 @@ const (
 
 // ChainState is the part of a chain's finalized state that its nodes need.
 type ChainState struct {
-	// Registry has the height at which the validator set last changed.
+	// Registry has the height at which the validator set last changed. Validators in ascending order of ID save a sort.
 	Registry chain.Registry
 	// Epochs lists, oldest first, every epoch from the oldest one whose rounds the chain still needs. That is at least
 	// the active epoch and all later ones, cancelled ones included.
@@ -56,7 +56,8 @@ type Reconciler struct {
 	connect func() (reconciledNode, error)
 	state   atomic.Pointer[ChainState]
 	// chainID is the node's, from the last status. The ceremony ID of a release depends on it.
-	chainID atomic.Pointer[string]
+	chainID  atomic.Pointer[string]
+	registry registryReconciler
 	// SetState wakes both loops of Run.
 	passWakeups, releaseWakeups chan struct{}
 }
@@ -226,23 +227,13 @@ func (r *Reconciler) runPass(ctx context.Context, state ChainState, timeout time
 		sendWakeup(r.releaseWakeups)
 		releaseErr = sendReleases(ctx, node, released)
 	}
-	registryErr := reconcileRegistry(ctx, node, status.RegistryHash, state.Registry)
+	registryErr := r.registry.reconcile(ctx, node, status.RegistryHash, state.Registry)
 	epochsErr := reconcileEpochs(ctx, node, status.ChainID, state.Epochs)
 	if releaseErr != nil {
 		// The node may have lacked the announcement.
 		releaseErr = sendReleases(ctx, node, released)
 	}
 	return errors.Join(registryErr, epochsErr, releaseErr)
-}
-
-func reconcileRegistry(ctx context.Context, node reconciledNode, storedHash chain.Hash, registry chain.Registry) error {
-	if storedHash == registry.ComputeHash() {
-		return nil
-	}
-	if err := node.PutValidators(ctx, registry); err != nil {
-		return fmt.Errorf("registry at height %d: %w", registry.Height, err)
-	}
-	return nil
 }
 
 // listStoredEpochs asks for a longer list while later epochs may have pushed one of epochs out of it.

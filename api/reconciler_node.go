@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
@@ -14,7 +15,8 @@ type epochWriter interface {
 	ReleaseCeremonyRound(ctx context.Context, epoch, round uint64, ceremonyID chain.Hash) (uint64, error)
 }
 
-// EmbeddedNode is the part of *tuvara.Node that a Reconciler calls.
+// EmbeddedNode is the part of *tuvara.Node that a Reconciler calls. If the node also has that type's PatchValidators, the
+// Reconciler calls it in place of PutValidators where it can.
 type EmbeddedNode interface {
 	epochWriter
 	GetStatus() Status
@@ -28,6 +30,7 @@ type reconciledNode interface {
 	GetStatus(ctx context.Context) (Status, error)
 	ListEpochs(ctx context.Context, limit int) ([]EpochSummary, error)
 	PutValidators(ctx context.Context, registry chain.Registry) error
+	PatchValidators(ctx context.Context, change chain.RegistryChange) error
 }
 
 // embeddedAdapter gives an EmbeddedNode the signatures of Client.
@@ -43,4 +46,13 @@ func (a embeddedAdapter) ListEpochs(_ context.Context, limit int) ([]EpochSummar
 
 func (a embeddedAdapter) PutValidators(_ context.Context, registry chain.Registry) error {
 	return a.EmbeddedNode.PutValidators(registry)
+}
+
+func (a embeddedAdapter) PatchValidators(_ context.Context, change chain.RegistryChange) error {
+	if node, canPatch := a.EmbeddedNode.(interface {
+		PatchValidators(chain.RegistryChange) error
+	}); canPatch {
+		return node.PatchValidators(change)
+	}
+	return errors.ErrUnsupported
 }

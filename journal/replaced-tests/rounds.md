@@ -13,3 +13,4 @@
 | `beaconservice.TestEpochIsLoadedAfterTransientReadError`, changed | Loading an epoch reads its rounds. | The same test, in which the read of the certificate fails. |
 | `TestStoredRoundsTakeNoMemoryAtStart` in `test/beacon`, changed | Rounds are in the database. | The same test, which fills a round file. |
 | `TestPowerLossKeepsConfirmedWritesAndCausesNoRefusal` and `TestRestartAfterFailedMetaWriteConfirmsOnlyWhatIsOnTheDevice` in `test/powerloss`: their device | Every entry of the data directory is the database. | The same tests. The sync of `rounds` does not count as one of the database. |
+| `TestReconcileSendsOnlyWhatTheNodeLacks` in `test/reconciler`, one expected request changed | The reconciler sends the whole registry for each change. | The same test with `PATCH`, and `TestReconcilerSendsOnlyTheChangeOfAKnownRegistry`. |

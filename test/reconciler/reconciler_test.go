@@ -72,7 +72,7 @@ func TestReconcileSendsOnlyWhatTheNodeLacks(t *testing.T) {
 	}
 	expectRequests("PUT validators", "PUT epochs/7")
 	state.Registry.Height++
-	expectRequests("PUT validators")
+	expectRequests("PATCH validators")
 	state.Epochs[0].Cancelled, state.Epochs[0].Certificate = true, parseSample(t, "failure", chain.ParseCertificate)
 	expectRequests("DELETE epochs/7", "PUT epochs/7/certificate")
 	state.Epochs[0].Certificate = parseSample(t, "success", chain.ParseCertificate)

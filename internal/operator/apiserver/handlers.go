@@ -120,6 +120,14 @@ func (h handlers) putValidators(request *http.Request) (api.ValidatorsReply, err
 	return api.ValidatorsReply{Height: registry.Height}, replaceRegistry(*registry)
 }
 
+func (h handlers) patchValidators(request *http.Request) (api.ValidatorsReply, error) {
+	change, err := parseBody(request, chain.MaxRegistryBytes, chain.ParseRegistryChange)
+	if err != nil {
+		return api.ValidatorsReply{}, err
+	}
+	return api.ValidatorsReply{Height: change.Height}, h.node.PatchValidators(*change)
+}
+
 func (h handlers) getAddresses(*http.Request) (api.AddressesReply, error) {
 	return api.AddressesReply{Records: h.node.GetAddresses()}, nil
 }

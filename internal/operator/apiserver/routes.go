@@ -35,6 +35,7 @@ type Node interface {
 	GetLatestBeaconRound(ctx context.Context, epoch uint64) (api.BeaconRound, error)
 	GetBeaconRound(ctx context.Context, epoch, round uint64) (api.BeaconRound, error)
 	PutValidators(registry chain.Registry) error
+	PatchValidators(change chain.RegistryChange) error
 	ForceValidators(registry chain.Registry) error
 	GetValidators() chain.Registry
 	GetAddresses() []api.AddressRecord
@@ -84,6 +85,7 @@ func ListRoutes(config Config) []Route {
 		{http.MethodPost, "/v1/epochs/{epoch}/sign", serveEpochJSON(h.signMessage)},
 		{http.MethodGet, "/v1/validators", limitMemory(serveValue(h.node.GetValidators))},
 		{http.MethodPut, "/v1/validators", serveJSON(h.putValidators)},
+		{http.MethodPatch, "/v1/validators", serveJSON(h.patchValidators)},
 		{http.MethodGet, "/v1/addresses", limitMemory(serveJSON(h.getAddresses))},
 		{http.MethodGet, "/v1/addresses/{id}", serveJSON(h.getAddress)},
 		{http.MethodPut, "/v1/node/addresses", serveJSON(h.putAddresses)},

@@ -30,8 +30,31 @@ func NewTable(registry Registry, entries []*Entry) *Table {
 // Registry returns the current registry.
 func (t *Table) Registry() Registry { return t.registry }
 
-// SetRegistry replaces the registry and keeps every entry.
-func (t *Table) SetRegistry(registry Registry) { *t = *NewTable(registry, t.Entries()) }
+// SetRegistry replaces the registry and keeps every entry. It reads only the entries of added and removed validators.
+func (t *Table) SetRegistry(registry Registry) {
+	registered, stamps := make([]*Entry, len(registry)), make([]Stamp, len(registry))
+	for previousRank, rank := 0, 0; previousRank < len(t.registry) || rank < len(registry); {
+		hasPrevious, hasNext := previousRank < len(t.registry), rank < len(registry)
+		switch {
+		case hasPrevious && hasNext && t.registry[previousRank] == registry[rank]:
+			registered[rank], stamps[rank] = t.registered[previousRank], t.stamps[previousRank]
+			previousRank++
+			rank++
+		case !hasNext || (hasPrevious && t.registry[previousRank].Compare(registry[rank]) < 0):
+			if entry := t.registered[previousRank]; entry != nil {
+				t.unregistered[entry.Validator] = entry
+			}
+			previousRank++
+		default:
+			if entry := t.unregistered[registry[rank]]; entry != nil {
+				registered[rank], stamps[rank] = entry, entry.Stamp()
+				delete(t.unregistered, entry.Validator)
+			}
+			rank++
+		}
+	}
+	t.registry, t.registered, t.stamps = registry, registered, stamps
+}
 
 // Len returns the number of entries.
 func (t *Table) Len() int { return t.entryCount }

@@ -7,7 +7,6 @@
 package registry
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,17 +17,13 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
-const (
-	bucket    store.Bucket = "registry"
-	recordKey string       = "current"
-)
-
 // Config lists the inputs of Open.
 type Config struct {
 	Store *store.Store
 	// Genesis is the registry at height 0. A stored registry replaces it.
 	Genesis []chain.Validator
-	// OnAdmitted receives the whole admitted set after each change, in order. It must not block or call the Registry.
+	// OnAdmitted receives the whole admitted set after each change, in order. It must not block, modify the
+	// set, or call the Registry.
 	OnAdmitted func([]chain.ValidatorID)
 	// OnHeight receives the height of each new durable registry, in order. It must not block.
 	OnHeight func(uint64)
@@ -37,31 +32,36 @@ type Config struct {
 // Registry is safe for concurrent use. Reads never wait for the disk.
 type Registry struct {
 	config Config
-	// replaceMutex serializes Replace across its write.
-	replaceMutex sync.Mutex
+	// writeMutex serializes the changes of the registry across their writes, and guards storage.
+	writeMutex sync.Mutex
+	storage    storage
 
-	mutex    sync.RWMutex
-	current  chain.Registry // sorted by ID
-	members  []chain.ValidatorID
+	mutex   sync.RWMutex
+	current chain.Registry // sorted by ID
+	// getHash computes the hash of current at most once.
+	getHash  func() chain.Hash
+	members  addresstable.Registry
 	admitted addresstable.Registry
 	// roundSources may hold beacon rounds that this node lacks, and shareSources a transcript.
-	roundSources, shareSources     []chain.ValidatorID
+	roundSources, shareSources     addresstable.Registry
 	retainedMembers, formerMembers addresstable.Registry
 }
 
 // Open loads the stored registry, if there is one. It calls no callback.
 func Open(config Config) (*Registry, error) {
-	current := chain.Registry{Validators: config.Genesis}
-	data, err := config.Store.Get(bucket, []byte(recordKey))
-	if err == nil && data != nil {
-		current = chain.Registry{}
-		err = json.Unmarshal(data, &current)
-	}
+	r := &Registry{config: config, storage: storage{store: config.Store}}
+	current, err := r.storage.loadRegistry(config.Genesis)
 	if err != nil {
 		return nil, fmt.Errorf("load the stored registry: %w", err)
 	}
-	current = sortByID(current)
-	return &Registry{config: config, current: current, admitted: mergeIDs(current.Validators, nil)}, nil
+	r.setCurrent(current)
+	r.admitted = listIDs(current.Validators)
+	return r, nil
+}
+
+func (r *Registry) setCurrent(current chain.Registry) {
+	r.current = current
+	r.getHash = sync.OnceValue(current.ComputeHash)
 }
 
 // Replace stores next and then admits its validators. The order of validators is not significant.
@@ -75,9 +75,9 @@ func (r *Registry) storeRegistry(next chain.Registry, isForced bool) error {
 	if err := next.Validate(); err != nil {
 		return api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	next = sortByID(next)
-	r.replaceMutex.Lock()
-	defer r.replaceMutex.Unlock()
+	next = next.Sort()
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
 	switch {
 	case next.Height == r.current.Height && slices.Equal(next.Validators, r.current.Validators):
 		return nil
@@ -87,47 +87,90 @@ func (r *Registry) storeRegistry(next chain.Registry, isForced bool) error {
 	case next.Height == r.current.Height:
 		return api.Errorf(api.ErrConflict, "height %d is already stored with different validators", next.Height)
 	}
-	data, err := json.Marshal(next)
-	if err == nil {
-		err = r.config.Store.Write(store.Record{Bucket: bucket, Key: []byte(recordKey), Value: data})
+	return r.commitChange(r.current.ComputeChange(next), next)
+}
+
+// ApplyChange is [Registry.Replace] for a change of the registry that has its previous height.
+func (r *Registry) ApplyChange(change chain.RegistryChange) error {
+	if err := change.Validate(); err != nil {
+		return api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	if err != nil {
+	removed := addresstable.NewRegistry(change.Remove)
+	change.Remove = removed
+	change.Add = (&chain.Registry{Validators: change.Add}).Sort().Validators
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	if change.PreviousHeight != r.current.Height {
+		return api.Errorf(api.ErrConflict, "previous_height is %d, but the registry has height %d; PUT the whole registry", change.PreviousHeight, r.current.Height)
+	}
+	current := wrapValidators(r.current.Validators)
+	for _, id := range removed {
+		if !current.containsID(id) {
+			return api.Errorf(api.ErrConflict, "remove has %s, which is not in the registry at height %d", id, r.current.Height)
+		}
+	}
+	for _, validator := range change.Add {
+		if current.containsID(validator.ID) && !removed.Contains(validator.ID) {
+			return api.Errorf(api.ErrConflict, "add has %s, which is already in the registry at height %d; to change its key, also list it in remove",
+				validator.ID, r.current.Height)
+		}
+	}
+	next := chain.Registry{Height: change.Height, Validators: current.applyChange(removed, change.Add)}
+	if count := len(next.Validators); count < 1 || count > chain.MaxValidatorCount {
+		return api.Errorf(api.ErrInvalid, "the registry would have %d validators, expected 1 to %d", count, chain.MaxValidatorCount)
+	}
+	return r.commitChange(change, next)
+}
+
+// commitChange requires the writeMutex. next is the result of change, whose lists ascend.
+func (r *Registry) commitChange(change chain.RegistryChange, next chain.Registry) error {
+	if err := r.storage.writeChange(change, next); err != nil {
 		return fmt.Errorf("store the registry at height %d: %w", next.Height, err)
 	}
-	r.applyChange(func() { r.current = next })
+	r.mutex.Lock()
+	r.setCurrent(next)
+	r.updateAdmission(slices.Concat(change.Remove, listIDs(change.Add)))
+	r.mutex.Unlock()
 	r.config.OnHeight(next.Height)
 	return nil
 }
 
 // SetMembers replaces the identities that are admitted whatever the registry says.
-func (r *Registry) SetMembers(members []chain.ValidatorID) {
-	r.applyChange(func() { r.members = slices.Clone(members) })
-}
+func (r *Registry) SetMembers(members []chain.ValidatorID) { r.replaceSet(&r.members, members) }
 
 // SetRoundSources is like SetMembers for the members of the retired epochs of which this node lacks beacon rounds.
 func (r *Registry) SetRoundSources(sources []chain.ValidatorID) {
-	r.applyChange(func() { r.roundSources = slices.Clone(sources) })
-}
-
-func (r *Registry) applyChange(change func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	change()
-	current := addresstable.Registry(mergeIDs(r.current.Validators, r.members))
-	r.formerMembers = slices.DeleteFunc(slices.Clone(r.retainedMembers), current.Contains)
-	if admitted := addresstable.NewRegistry(slices.Concat(current, r.roundSources, r.shareSources)); !slices.Equal(admitted, r.admitted) {
-		r.admitted = admitted
-		r.config.OnAdmitted(slices.Clone(admitted))
-	}
+	r.replaceSet(&r.roundSources, sources)
 }
 
 // SetRetainedMembers replaces the members of the epochs that this node retains. shareSources are those of them from
 // which it needs a transcript. They are admitted like round sources.
 func (r *Registry) SetRetainedMembers(members, shareSources []chain.ValidatorID) {
-	r.applyChange(func() {
-		r.retainedMembers = addresstable.NewRegistry(members)
-		r.shareSources = slices.Clone(shareSources)
-	})
+	r.replaceSet(&r.retainedMembers, members)
+	r.replaceSet(&r.shareSources, shareSources)
+}
+
+func (r *Registry) replaceSet(set *addresstable.Registry, ids []chain.ValidatorID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := *set
+	*set = addresstable.NewRegistry(ids)
+	r.updateAdmission(slices.Concat(previous, ids))
+}
+
+// updateAdmission requires the mutex. Only the identities in affected may have gained or lost a reason for their admission.
+func (r *Registry) updateAdmission(affected []chain.ValidatorID) {
+	validators := wrapValidators(r.current.Validators)
+	isCurrent := func(id chain.ValidatorID) bool { return validators.containsID(id) || r.members.Contains(id) }
+	var admission, former setChange
+	for _, id := range addresstable.NewRegistry(affected) {
+		admission.noteMembership(r.admitted, id, isCurrent(id) || r.roundSources.Contains(id) || r.shareSources.Contains(id))
+		former.noteMembership(r.formerMembers, id, !isCurrent(id) && r.retainedMembers.Contains(id))
+	}
+	former.applyTo(&r.formerMembers)
+	if admission.applyTo(&r.admitted) {
+		r.config.OnAdmitted(r.admitted)
+	}
 }
 
 // ListFormerMembers returns the members of retained epochs that are in neither the registry nor a current committee. The
@@ -150,11 +193,11 @@ func (r *Registry) IsAdmitted(id chain.ValidatorID) bool {
 	return r.admitted.Contains(id)
 }
 
-// Admitted returns a sorted copy of the admitted set.
+// Admitted returns the admitted set, sorted. The caller must not modify it.
 func (r *Registry) Admitted() []chain.ValidatorID {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return slices.Clone(r.admitted)
+	return r.admitted
 }
 
 // Current returns the registry, sorted by ID. The caller must not modify its Validators.
@@ -164,16 +207,18 @@ func (r *Registry) Current() chain.Registry {
 	return r.current
 }
 
-func sortByID(registry chain.Registry) chain.Registry {
-	registry.Validators = slices.Clone(registry.Validators)
-	slices.SortFunc(registry.Validators, func(a, b chain.Validator) int { return a.ID.Compare(b.ID) })
-	return registry
+// GetCurrentWithHash returns [Registry.Current] and its hash.
+func (r *Registry) GetCurrentWithHash() (chain.Registry, chain.Hash) {
+	r.mutex.RLock()
+	current, getHash := r.current, r.getHash
+	r.mutex.RUnlock()
+	return current, getHash()
 }
 
-func mergeIDs(validators []chain.Validator, members []chain.ValidatorID) []chain.ValidatorID {
-	ids := make([]chain.ValidatorID, 0, len(validators)+len(members))
-	for _, validator := range validators {
-		ids = append(ids, validator.ID)
+func listIDs(validators []chain.Validator) []chain.ValidatorID {
+	ids := make([]chain.ValidatorID, len(validators))
+	for index, validator := range validators {
+		ids[index] = validator.ID
 	}
-	return addresstable.NewRegistry(append(ids, members...))
+	return ids
 }

@@ -1,13 +1,17 @@
 package registry
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
@@ -118,5 +122,92 @@ func TestFailedWriteHasNoEffect(t *testing.T) {
 	_ = f.config.Store.Close()
 	if err := f.Replace(makeRegistry(1, 3)); err == nil || f.Current().Height != 0 || f.IsAdmitted(chain.ValidatorID{3}) || f.heights != nil {
 		t.Errorf("error %v, registry %v", err, f.Current())
+	}
+}
+
+func TestChangeMustFitTheRegistry(t *testing.T) {
+	f := openFixture(t, t.TempDir())
+	listValidators := func(firstBytes ...byte) []chain.Validator { return makeRegistry(0, firstBytes...).Validators }
+	for index, step := range []struct {
+		change   chain.RegistryChange
+		expected error
+	}{
+		{chain.RegistryChange{Height: 5, PreviousHeight: 1}, api.ErrConflict},
+		{chain.RegistryChange{Height: 0}, api.ErrInvalid},
+		{chain.RegistryChange{Height: 5, Remove: []chain.ValidatorID{{3}}}, api.ErrConflict},
+		{chain.RegistryChange{Height: 5, Add: listValidators(2)}, api.ErrConflict},
+		{chain.RegistryChange{Height: 5, Remove: []chain.ValidatorID{{1}, {2}}}, api.ErrInvalid},
+		{chain.RegistryChange{Height: 5, Add: listValidators(4, 3), Remove: []chain.ValidatorID{{1}}}, nil},
+		{chain.RegistryChange{Height: 5, Add: listValidators(4, 3), Remove: []chain.ValidatorID{{1}}}, api.ErrConflict},
+	} {
+		if err := f.ApplyChange(step.change); !errors.Is(err, step.expected) {
+			t.Fatalf("step %d: error %v, expected %v", index, err, step.expected)
+		}
+	}
+	if !slices.Equal(f.heights, []uint64{5}) || !slices.Equal(f.Current().Validators, listValidators(2, 3, 4)) {
+		t.Errorf("the heights are %v and the registry is %v, expected validators 2 to 4 at height 5", f.heights, f.Current())
+	}
+}
+
+func TestChangesGiveTheSameStateAsWholeRegistries(t *testing.T) {
+	directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	f := openFixture(t, directory)
+	drawValidators := func() (validators []chain.Validator) {
+		for _, firstByte := range random.Perm(12)[:1+random.IntN(6)] {
+			validators = append(validators, chain.Validator{ID: chain.ValidatorID{byte(firstByte)}, EncryptionKey: chain.EncryptionKey{byte(random.IntN(2))}})
+		}
+		return validators
+	}
+	expected := f.Current()
+	var members, retained, roundSources, shareSources []chain.ValidatorID
+	for height := uint64(1); height <= 300; height++ {
+		switch random.IntN(6) {
+		case 0:
+			expected = chain.Registry{Height: height, Validators: drawValidators()}
+			require.NoError(t, f.Replace(expected))
+		case 1:
+			members = listIDs(drawValidators())
+			f.SetMembers(members)
+		case 2:
+			roundSources = listIDs(drawValidators())
+			f.SetRoundSources(roundSources)
+		case 3:
+			retained = listIDs(drawValidators())
+			shareSources = retained[:len(retained)/2]
+			f.SetRetainedMembers(retained, shareSources)
+		default:
+			next := chain.Registry{Height: height, Validators: drawValidators()}
+			require.NoError(t, f.ApplyChange(expected.ComputeChange(next)))
+			expected = next
+		}
+		current := addresstable.NewRegistry(slices.Concat(listIDs(expected.Validators), members))
+		admitted := addresstable.NewRegistry(slices.Concat(current, roundSources, shareSources))
+		former := slices.DeleteFunc(addresstable.NewRegistry(retained), current.Contains)
+		if !slices.Equal(f.Admitted(), admitted) || !slices.Equal(f.ListFormerMembers(), former) || (f.lastAdmitted != nil && !slices.Equal(f.lastAdmitted, admitted)) {
+			t.Fatalf("step %d: admitted %v and former members %v, expected %v and %v", height, f.Admitted(), f.ListFormerMembers(), admitted, former)
+		}
+		reloaded, err := Open(f.config)
+		require.NoError(t, err)
+		for _, actual := range []*Registry{f.Registry, reloaded} {
+			if registry, hash := actual.GetCurrentWithHash(); hash != expected.ComputeHash() || !slices.Equal(registry.Validators, expected.Sort().Validators) {
+				t.Fatalf("step %d: the registry is %v, expected %v", height, registry, expected)
+			}
+		}
+	}
+}
+
+func TestRegistryOfAnEarlierReleaseAcceptsAChange(t *testing.T) {
+	config := openFixture(t, t.TempDir()).config
+	older, err := json.Marshal(makeRegistry(7, 5, 6))
+	require.NoError(t, errors.Join(err, config.Store.Write(store.Record{Bucket: registryBucket, Key: []byte("current"), Value: older})))
+	for _, change := range []chain.RegistryChange{
+		{Height: 8, PreviousHeight: 7, Add: makeRegistry(0, 9).Validators}, {Height: 9, PreviousHeight: 8, Remove: []chain.ValidatorID{{5}, {9}}},
+	} {
+		opened, err := Open(config)
+		require.NoError(t, err)
+		require.NoError(t, opened.ApplyChange(change))
+	}
+	if value, err := config.Store.Get(registryBucket, []byte("current")); value != nil || err != nil {
+		t.Errorf("the earlier record is %q, %v; expected none", value, err)
 	}
 }

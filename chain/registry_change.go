@@ -1,0 +1,108 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tuvara-chain/tuvara/internal/strictjson"
+)
+
+// RegistryChange turns the registry at PreviousHeight into the one at Height. Remove applies before Add, so a validator
+// that is in both gets a new encryption key.
+type RegistryChange struct {
+	Height         uint64        `json:"height"`
+	PreviousHeight uint64        `json:"previous_height"`
+	Add            []Validator   `json:"add,omitempty"`
+	Remove         []ValidatorID `json:"remove,omitempty"`
+}
+
+type registryChangeJSON struct {
+	Height         *uint64         `json:"height"`
+	PreviousHeight *uint64         `json:"previous_height"`
+	Add            []validatorJSON `json:"add"`
+	Remove         []string        `json:"remove"`
+}
+
+// ParseRegistryChange decodes and validates the body of PATCH /v1/validators.
+func ParseRegistryChange(data []byte) (*RegistryChange, error) {
+	document, err := strictjson.Decode[registryChangeJSON](data, MaxRegistryBytes)
+	switch {
+	case err != nil:
+		return nil, err
+	case document.Height == nil:
+		return nil, errors.New("height is missing")
+	case document.PreviousHeight == nil:
+		return nil, errors.New("previous_height is missing")
+	}
+	change := &RegistryChange{Height: *document.Height, PreviousHeight: *document.PreviousHeight}
+	if err := decodeValidators("add", document.Add, &change.Add); err != nil {
+		return nil, err
+	}
+	for index, text := range document.Remove {
+		var id ValidatorID
+		if err := decodeHex(fmt.Sprintf("remove[%d]", index), text, id[:]); err != nil {
+			return nil, err
+		}
+		change.Remove = append(change.Remove, id)
+	}
+	if err := change.Validate(); err != nil {
+		return nil, err
+	}
+	return change, nil
+}
+
+// UnmarshalJSON is [ParseRegistryChange] for encoding/json.
+func (c *RegistryChange) UnmarshalJSON(data []byte) error {
+	return parseInto(c, data, ParseRegistryChange)
+}
+
+// Validate checks that the height rises, and that neither list has an ID twice.
+func (c *RegistryChange) Validate() error {
+	if c.Height <= c.PreviousHeight {
+		return fmt.Errorf("height is %d, expected more than previous_height %d", c.Height, c.PreviousHeight)
+	}
+	indexByID := make(map[ValidatorID]int, len(c.Remove))
+	for index, id := range c.Remove {
+		if firstIndex, found := indexByID[id]; found {
+			return fmt.Errorf("remove[%d] %s is a duplicate of remove[%d]", index, id, firstIndex)
+		}
+		indexByID[id] = index
+	}
+	return validateValidators("add", c.Add, 0, MaxValidatorCount)
+}
+
+// Sort returns a copy of the registry with its validators in ascending order of ID.
+func (r *Registry) Sort() Registry {
+	sorted := Registry{Height: r.Height, Validators: slices.Clone(r.Validators)}
+	slices.SortFunc(sorted.Validators, compareValidators)
+	return sorted
+}
+
+func compareValidators(a, b Validator) int { return a.ID.Compare(b.ID) }
+
+func (r *Registry) getSortedValidators() []Validator {
+	if slices.IsSortedFunc(r.Validators, compareValidators) {
+		return r.Validators
+	}
+	return r.Sort().Validators
+}
+
+// ComputeChange returns the change from r to next, with both lists in ascending order.
+func (r *Registry) ComputeChange(next Registry) RegistryChange {
+	change := RegistryChange{Height: next.Height, PreviousHeight: r.Height}
+	before, after := r.getSortedValidators(), next.getSortedValidators()
+	for len(before) > 0 || len(after) > 0 {
+		switch {
+		case len(before) > 0 && len(after) > 0 && before[0] == after[0]:
+			before, after = before[1:], after[1:]
+		case len(after) == 0 || (len(before) > 0 && compareValidators(before[0], after[0]) <= 0):
+			change.Remove = append(change.Remove, before[0].ID)
+			before = before[1:]
+		default:
+			change.Add = append(change.Add, after[0])
+			after = after[1:]
+		}
+	}
+	return change
+}
