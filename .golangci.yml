@@ -31,6 +31,11 @@ linters:
           allow:
             - $gostd
             - github.com/tuvara-chain/tuvara/internal/strictjson
+        chainstate:
+          files: ["${base-path}/chainstate/**", "!$test"]
+          list-mode: strict
+          allow: [cmp$, crypto/sha256, encoding/binary, encoding/json, errors, fmt, maps, math/big, slices, strings, time,
+            github.com/tuvara-chain/tuvara/beacon, github.com/tuvara-chain/tuvara/chain$, github.com/tuvara-chain/tuvara/verifier]
         checkers:
           files:
             - "**/test/promises/blackbox/**"
@@ -143,7 +148,7 @@ linters:
       - std-error-handling
     rules:
       - linters: [forbidigo]
-        path-except: internal/(protocol|service|timing)/
+        path-except: internal/(protocol|service|timing)/|chainstate/
       - linters: [forbidigo]
         path: internal/service/.*_test\.go
 formatters:
