@@ -9,6 +9,7 @@ import (
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 
+	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
 )
 
@@ -26,11 +27,11 @@ func (c chainClient) getState(ctx context.Context) (*app.State, error) {
 	return queryJSON[*app.State](ctx, c, app.StateQueryPath, nil)
 }
 
-func (c chainClient) getRandomness(ctx context.Context, height int64) (app.BlockRandomness, error) {
-	return queryJSON[app.BlockRandomness](ctx, c, "", strconv.AppendInt(nil, height, 10))
+func (c chainClient) getRandomness(ctx context.Context, height int64) (chainstate.BlockRandomness, error) {
+	return queryJSON[chainstate.BlockRandomness](ctx, c, "", strconv.AppendInt(nil, height, 10))
 }
 
-func (c chainClient) listRandomness(ctx context.Context, firstHeight, lastHeight int64) (blocks []app.BlockRandomness, err error) {
+func (c chainClient) listRandomness(ctx context.Context, firstHeight, lastHeight int64) (blocks []chainstate.BlockRandomness, err error) {
 	for height := firstHeight; height <= lastHeight; height++ {
 		block, err := c.getRandomness(ctx, height)
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
@@ -30,11 +31,11 @@ const (
 // A committee of 7 has f = 2, q = 5 and t = 3.
 var scenarioFlags = chainFlags{
 	CommitteeSize: 7, RotationBlocks: 4, LeadTime: time.Second, CeremonyTimeout: 8 * time.Second, HaltThreshold: 3 * time.Second,
-	TimeoutCommit: 100 * time.Millisecond, InitialHeight: 5_200_791, Unregistered: 1,
+	TimeoutCommit: 100 * time.Millisecond, InitialHeight: 5_200_791, Unregistered: 1, ValueTimeout: time.Hour,
 }
 
 func TestEveryBlockHasOneVerifiedValueThroughFaults(t *testing.T) {
-	s := startScenario(t)
+	s := startScenario(t, validatorCount, scenarioFlags)
 	stopRecording := s.recordRounds()
 	synced, replayed, leaving, joining := s.validators[6], s.validators[7], s.validators[8], s.validators[9]
 
@@ -61,8 +62,8 @@ func TestEveryBlockHasOneVerifiedValueThroughFaults(t *testing.T) {
 	t.Logf("%d blocks have their values from %d epochs", len(blocks), countEpochs(blocks))
 }
 
-func countEpochs(blocks []app.BlockRandomness) int {
-	return len(slices.CompactFunc(slices.Clone(blocks), func(left, right app.BlockRandomness) bool { return left.Epoch == right.Epoch }))
+func countEpochs(blocks []chainstate.BlockRandomness) int {
+	return len(slices.CompactFunc(slices.Clone(blocks), func(left, right chainstate.BlockRandomness) bool { return left.Epoch == right.Epoch }))
 }
 
 func (s *scenario) joinValidatorSet(joining *validator) {
@@ -89,8 +90,8 @@ func (s *scenario) leaveValidatorSet(leaving *validator) {
 func (s *scenario) killThirdOfSidecars() {
 	killed := s.validators[1:5]
 	s.sidecars.Kill(s.manifest.Nodes[1:5]...)
-	epoch := s.waitForDecision(s.waitForCommitteeWithoutQuorum().Epoch)
-	if expected := validatorCount/3 + 1; !epoch.Cancelled || epoch.Certificate == nil && len(epoch.TimeoutVotes) != expected {
+	epoch := s.waitForDecision(s.waitForCommitteeWithoutQuorum(0).Epoch)
+	if expected := validatorCount/3 + 1; !epoch.Cancelled || epoch.Certificate == nil && epoch.TimeoutTally.VoterCount != expected {
 		s.t.Fatalf("the epoch without a quorum is %+v, expected a cancellation by a certificate or by %d timeout votes", epoch, expected)
 	}
 	s.waitForValues()
@@ -101,10 +102,10 @@ func (s *scenario) killThirdOfSidecars() {
 	require.NoError(s.t, s.startValidators(killed...))
 }
 
-func (s *scenario) waitForCommitteeWithoutQuorum() chain.Announcement {
+func (s *scenario) waitForCommitteeWithoutQuorum(minRunningCount int) chain.Announcement {
 	for {
 		announcement := s.waitForAnnouncement()
-		if len(s.listRunningMembers(announcement)) < announcement.Quorum() {
+		if count := len(s.listRunningMembers(announcement)); count >= minRunningCount && count < announcement.Quorum() {
 			return announcement
 		}
 	}
@@ -116,9 +117,10 @@ func (s *scenario) listRunningMembers(announcement chain.Announcement) []*valida
 	})
 }
 
-// haltUntilCeremonyFails lets the members abort before proposers can vote for a timeout.
+// haltUntilCeremonyFails lets the members abort before proposers can vote for a timeout. A failure certificate takes a
+// majority of the members.
 func (s *scenario) haltUntilCeremonyFails() chain.Announcement {
-	announcement := s.waitForCommitteeWithoutQuorum()
+	announcement := s.waitForCommitteeWithoutQuorum(scenarioFlags.CommitteeSize/2 + 1)
 	waitForMembers := func(states ...api.State) {
 		for _, member := range s.listRunningMembers(announcement) {
 			waitUntil(s.t, fmt.Sprintf("epoch %d has a state in %s on %s", announcement.Epoch, states, member.sidecar.Name), func() bool {
@@ -144,7 +146,7 @@ func (s *scenario) haltUntilCeremonyFails() chain.Announcement {
 
 // haltRecord has each sidecar's newest round at the end of a halt, and the highest block that was final on any node.
 type haltRecord struct {
-	rounds      []app.RoundID
+	rounds      []chainstate.RoundID
 	finalHeight int64
 }
 
@@ -157,7 +159,7 @@ func (s *scenario) haltDuringCeremony() (record haltRecord) {
 	for _, validator := range s.validators {
 		round, err := newSidecarClient(validator).GetLatestRound(s.t.Context())
 		require.NoError(s.t, err)
-		record.rounds = append(record.rounds, app.RoundID{Epoch: round.Epoch, Round: round.Round})
+		record.rounds = append(record.rounds, chainstate.RoundID{Epoch: round.Epoch, Round: round.Round})
 		db, err := config.DefaultDBProvider(&config.DBContext{ID: "blockstore", Config: validator.config})
 		require.NoError(s.t, err)
 		record.finalHeight = max(record.finalHeight, store.LoadBlockStoreState(db).Height)
@@ -232,9 +234,9 @@ func (s *scenario) restartWithEmptyDisks(target *validator) {
 }
 
 // checkValuesAgainstSidecar verifies each value without the application's code, and that no round is used twice or skipped.
-func (s *scenario) checkValuesAgainstSidecar(blocks []app.BlockRandomness) {
+func (s *scenario) checkValuesAgainstSidecar(blocks []chainstate.BlockRandomness) {
 	client := newSidecarClient(s.validators[0])
-	var previous app.RoundID
+	var previous chainstate.RoundID
 	var groupKey chain.Point
 	for _, block := range blocks {
 		if block.Epoch > previous.Epoch {
@@ -244,7 +246,7 @@ func (s *scenario) checkValuesAgainstSidecar(blocks []app.BlockRandomness) {
 			require.NoError(s.t, err)
 			groupKey, err = chain.VerifyCertificate(localChainID, announcement, certificate)
 			require.NoError(s.t, err)
-			previous = app.RoundID{Epoch: block.Epoch}
+			previous = chainstate.RoundID{Epoch: block.Epoch}
 		}
 		previous.Round++
 		if block.RoundID != previous || block.InclusionHeight <= block.Height {
@@ -256,7 +258,7 @@ func (s *scenario) checkValuesAgainstSidecar(blocks []app.BlockRandomness) {
 	}
 }
 
-func (s *scenario) checkSidecarsAgree(blocks []app.BlockRandomness, validators []*validator) {
+func (s *scenario) checkSidecarsAgree(blocks []chainstate.BlockRandomness, validators []*validator) {
 	for _, validator := range validators {
 		client := newSidecarClient(validator)
 		for _, block := range blocks {
@@ -271,7 +273,7 @@ func (s *scenario) checkSidecarsAgree(blocks []app.BlockRandomness, validators [
 	}
 }
 
-func (s *scenario) checkChainNodesAgree(blocks []app.BlockRandomness) {
+func (s *scenario) checkChainNodesAgree(blocks []chainstate.BlockRandomness) {
 	lastHeight := blocks[len(blocks)-1].Height
 	for _, validator := range s.validators {
 		waitUntil(s.t, validator.sidecar.Name+" has the last value", func() bool {
@@ -287,9 +289,11 @@ func (s *scenario) checkChainNodesAgree(blocks []app.BlockRandomness) {
 	}
 }
 
-func (s *scenario) checkNoRoundPrecededItsBlock(blocks []app.BlockRandomness, halt haltRecord) {
+func (s *scenario) checkNoRoundPrecededItsBlock(blocks []chainstate.BlockRandomness, halt haltRecord) {
 	for _, id := range halt.rounds {
-		if !slices.ContainsFunc(blocks, func(block app.BlockRandomness) bool { return block.RoundID == id && block.Height <= halt.finalHeight }) {
+		if !slices.ContainsFunc(blocks, func(block chainstate.BlockRandomness) bool {
+			return block.RoundID == id && block.Height <= halt.finalHeight
+		}) {
 			s.t.Errorf("%+v was public during the halt, but belongs to no block up to %d", id, halt.finalHeight)
 		}
 	}

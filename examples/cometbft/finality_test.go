@@ -9,19 +9,19 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
+	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // roundLog holds the time at which any sidecar first reported each round.
 type roundLog struct {
 	mutex      sync.Mutex
-	firstTimes map[app.RoundID]time.Time
+	firstTimes map[chainstate.RoundID]time.Time
 }
 
 // recordRounds follows the round events of all sidecars, across their restarts, until stop is called.
-func (s *scenario) recordRounds() (stop func() map[app.RoundID]time.Time) {
-	log := &roundLog{firstTimes: map[app.RoundID]time.Time{}}
+func (s *scenario) recordRounds() (stop func() map[chainstate.RoundID]time.Time) {
+	log := &roundLog{firstTimes: map[chainstate.RoundID]time.Time{}}
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var group sync.WaitGroup
 	for _, validator := range s.validators {
@@ -31,7 +31,7 @@ func (s *scenario) recordRounds() (stop func() map[app.RoundID]time.Time) {
 			}
 		})
 	}
-	return func() map[app.RoundID]time.Time {
+	return func() map[chainstate.RoundID]time.Time {
 		cancel()
 		group.Wait()
 		return log.firstTimes
@@ -49,11 +49,11 @@ func (l *roundLog) followStream(ctx context.Context, client *api.Client) {
 		if err != nil {
 			return
 		}
-		l.addRound(app.RoundID{Epoch: event.Round.Epoch, Round: event.Round.Round})
+		l.addRound(chainstate.RoundID{Epoch: event.Round.Epoch, Round: event.Round.Round})
 	}
 }
 
-func (l *roundLog) addRound(id app.RoundID) {
+func (l *roundLog) addRound(id chainstate.RoundID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if _, isKnown := l.firstTimes[id]; !isKnown {
@@ -61,7 +61,7 @@ func (l *roundLog) addRound(id app.RoundID) {
 	}
 }
 
-func (s *scenario) checkEachRoundFollowedItsBlock(blocks []app.BlockRandomness, roundTimes map[app.RoundID]time.Time) {
+func (s *scenario) checkEachRoundFollowedItsBlock(blocks []chainstate.BlockRandomness, roundTimes map[chainstate.RoundID]time.Time) {
 	var delays []time.Duration
 	for _, block := range blocks {
 		reportedAt, finalAt := roundTimes[block.RoundID], s.getEarliestFinalityTime(block.Height)

@@ -16,6 +16,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
@@ -35,6 +36,8 @@ type chainFlags struct {
 	LeadTime        time.Duration `default:"2s" help:"Time from an announcement to its ceremony."`
 	CeremonyTimeout time.Duration `default:"1m" help:"Time from a ceremony's start to its deadline."`
 	HaltThreshold   time.Duration `default:"15s" help:"Block interval above which the chain counts as halted: at most the lead time plus a quarter of the ceremony timeout. A failed committee gets another attempt unless it had a whole ceremony timeout outside halts."`
+	ValueTimeout    time.Duration `default:"0s" help:"Time without a value after which validators vote to replace the committee; 0 selects the ceremony timeout."`
+	ProofBlocks     int64         `default:"0" help:"Blocks between two challenges for share proofs; 0 selects 1000."`
 	TimeoutCommit   time.Duration `default:"250ms" help:"CometBFT's pause between blocks."`
 	InitialHeight   int64         `default:"1" help:"Height of the first block."`
 	Unregistered    int           `default:"0" help:"Number of nodes, from the last, that start without voting power and can join later."`
@@ -122,9 +125,10 @@ func newNodeConfig(home string, addresses chainAddresses, timeoutCommit time.Dur
 }
 
 func buildGenesis(flags chainFlags, sidecars *manifest.Manifest, configs []*config.Config) (*types.GenesisDoc, error) {
-	genesis := app.Genesis{Parameters: app.Parameters{
+	genesis := app.Genesis{Parameters: chainstate.Parameters{
 		CommitteeSize: flags.CommitteeSize, RotationBlockCount: flags.RotationBlocks,
 		LeadTime: flags.LeadTime, CeremonyTimeout: flags.CeremonyTimeout, HaltThreshold: flags.HaltThreshold,
+		ValueTimeout: flags.ValueTimeout, ProofBlockCount: flags.ProofBlocks,
 	}}
 	for index, sidecar := range sidecars.Nodes {
 		account := app.GenesisAccount{Operator: app.GetOperator(getOperatorKey(loadSigner(configs[index]))), VotingPower: validatorVotingPower}
@@ -140,7 +144,7 @@ func buildGenesis(flags chainFlags, sidecars *manifest.Manifest, configs []*conf
 		}
 		genesis.Accounts = append(genesis.Accounts, account)
 	}
-	if err := genesis.Parameters.Validate(len(configs) - max(flags.Unregistered, 0)); err != nil {
+	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}
 	appState, err := json.Marshal(genesis)

@@ -8,7 +8,6 @@ require (
 	github.com/cometbft/cometbft-db v0.14.1
 	github.com/spf13/viper v1.19.0
 	github.com/tuvara-chain/tuvara v0.0.0
-	golang.org/x/sync v0.23.0
 )
 
 require (
@@ -85,6 +84,7 @@ require (
 	golang.org/x/crypto v0.57.0 // indirect
 	golang.org/x/exp v0.0.0-20240719175910-8a7402abbf56 // indirect
 	golang.org/x/net v0.60.0 // indirect
+	golang.org/x/sync v0.23.0 // indirect
 	golang.org/x/sys v0.48.0 // indirect
 	golang.org/x/text v0.42.0 // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20260526163538-3dc84a4a5aaa // indirect

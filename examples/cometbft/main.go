@@ -12,10 +12,12 @@ import (
 )
 
 type commandLine struct {
-	Node     nodeCommand     `cmd:"" group:"Validator" help:"Run one chain node in the foreground."`
-	Operator operatorCommand `cmd:"" group:"Validator" help:"Print the argument for tuvara register --operator."`
-	Join     joinCommand     `cmd:"" group:"Validator" help:"Register as a validator."`
-	Leave    leaveCommand    `cmd:"" group:"Validator" help:"Leave the validator set when the last committee duty has ended."`
+	Node       nodeCommand       `cmd:"" group:"Validator" help:"Run one chain node in the foreground."`
+	Operator   operatorCommand   `cmd:"" group:"Validator" help:"Print the argument for tuvara register --operator."`
+	Join       joinCommand       `cmd:"" group:"Validator" help:"Register as a validator."`
+	ReplaceKey replaceKeyCommand `cmd:"" group:"Validator" help:"Replace the registered sidecar key, and keep the voting power."`
+	Stake      stakeCommand      `cmd:"" group:"Validator" help:"Set the voting power, up to that of the genesis file."`
+	Leave      leaveCommand      `cmd:"" group:"Validator" help:"Leave the validator set when the last committee duty has ended."`
 
 	Local    localCommand    `cmd:"" group:"Test network" default:"withargs" help:"Run chain nodes and sidecars on this machine, and print each block's value."`
 	Generate generateCommand `cmd:"" group:"Test network" help:"Write a home directory for each node of a tuvara testnet."`

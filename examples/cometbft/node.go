@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -22,7 +21,9 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/spf13/viper"
 
+	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
+	"github.com/tuvara-chain/tuvara/sidecar"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -69,10 +70,8 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	signer := loadSigner(nodeConfig)
-	sidecar := app.NewSidecar(app.SidecarConfig{
-		Address: c.Sidecar, TokenFile: c.SidecarTokenFile, OperatorKey: getOperatorKey(signer), Logger: slog.Default(),
-	})
-	chainNode, err := createChainNode(ctx, nodeConfig, signer, sidecar)
+	driver := sidecar.New(sidecar.Config{Address: c.Sidecar, TokenFile: c.SidecarTokenFile})
+	chainNode, err := createChainNode(ctx, nodeConfig, signer, driver)
 	if err != nil {
 		return err
 	}
@@ -89,8 +88,10 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		defer cancel()
 		consensusState.Wait()
 	}()
-	sidecar.Run(consensusContext, func() app.PeerCounts { return countPeers(chainNode) },
-		func(transaction []byte) error { return chainNode.Mempool().CheckTx(transaction, nil, mempool.TxInfo{}) })
+	driver.Run(consensusContext, func(proof chainstate.ShareProof) error {
+		transaction := app.NewShareProofTransaction(getOperatorKey(signer), chainNode.GenesisDoc().ChainID, proof)
+		return chainNode.Mempool().CheckTx(transaction, nil, mempool.TxInfo{})
+	})
 	if ctx.Err() == nil {
 		return errors.New(`consensus has stopped; the log has the cause after "CONSENSUS FAILURE"`)
 	}
@@ -109,27 +110,16 @@ func getConsensusState(chainNode *node.Node) (*consensus.State, error) {
 	return state, nil
 }
 
-// countPeers counts those that take part in consensus. The end of block sync does not prove that the node has reached
-// them: CometBFT also ends it if its first peers lack the old blocks.
-func countPeers(chainNode *node.Node) (counts app.PeerCounts) {
-	for _, peer := range chainNode.Switch().Peers().List() {
-		switch state, isKnown := peer.Get(types.PeerStateKey).(*consensus.PeerState); {
-		case !isKnown || state.GetHeight() == 0:
-		case state.GetHeight() <= chainNode.BlockStore().Height()+1:
-			counts.Reached++
-		default:
-			counts.Ahead++
-		}
-	}
-	return counts
-}
-
-func createChainNode(ctx context.Context, nodeConfig *config.Config, signer *privval.FilePV, sidecar *app.Sidecar) (*node.Node, error) {
+func createChainNode(ctx context.Context, nodeConfig *config.Config, signer *privval.FilePV, driver *sidecar.Driver) (*node.Node, error) {
 	db, err := openDatabase(&config.DBContext{ID: "application", Config: nodeConfig})
 	if err != nil {
 		return nil, fmt.Errorf("open the application's database in %s: %w", nodeConfig.DBDir(), err)
 	}
-	application, err := app.New(db, sidecar)
+	genesis, err := types.GenesisDocFromFile(nodeConfig.GenesisFile())
+	if err != nil {
+		return nil, err
+	}
+	application, err := app.New(app.Config{DB: db, Driver: driver, OperatorKey: getOperatorKey(signer), Version: genesis.ConsensusParams.Version.App})
 	if err != nil {
 		return nil, err
 	}

@@ -21,18 +21,41 @@ func (c *operatorCommand) Run() error {
 	return err
 }
 
-type joinCommand struct {
+type registrationArguments struct {
 	homeFlag
 	Registration string `arg:"" help:"Output of tuvara register."`
 }
 
-func (c *joinCommand) Run(ctx context.Context) error {
-	registration, err := hex.DecodeString(strings.TrimSpace(c.Registration))
+func (a registrationArguments) sendRegistration(ctx context.Context, sign func(ed25519.PrivateKey, app.RequestScope, []byte) []byte) error {
+	registration, err := hex.DecodeString(strings.TrimSpace(a.Registration))
 	if err != nil {
 		return fmt.Errorf("registration: %w", err)
 	}
+	return sendOperatorTransaction(ctx, a.homeFlag, func(key ed25519.PrivateKey, scope app.RequestScope) []byte {
+		return sign(key, scope, registration)
+	})
+}
+
+type joinCommand struct{ registrationArguments }
+
+func (c *joinCommand) Run(ctx context.Context) error {
+	return c.sendRegistration(ctx, app.NewRegistrationTransaction)
+}
+
+type replaceKeyCommand struct{ registrationArguments }
+
+func (c *replaceKeyCommand) Run(ctx context.Context) error {
+	return c.sendRegistration(ctx, app.NewKeyReplacementTransaction)
+}
+
+type stakeCommand struct {
+	homeFlag
+	VotingPower int64 `arg:"" help:"New voting power."`
+}
+
+func (c *stakeCommand) Run(ctx context.Context) error {
 	return sendOperatorTransaction(ctx, c.homeFlag, func(key ed25519.PrivateKey, scope app.RequestScope) []byte {
-		return app.NewRegistrationTransaction(key, scope, registration)
+		return app.NewStakeTransaction(key, scope, c.VotingPower)
 	})
 }
 

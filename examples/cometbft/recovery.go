@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
+	"github.com/tuvara-chain/tuvara/sidecar"
 )
 
 // consensusStateKey is the key of the state in CometBFT's state store, which has no method that deletes it.
@@ -76,7 +77,7 @@ func newGenesisApplication(ctx context.Context, nodeConfig *config.Config) (*app
 	if err != nil {
 		return nil, err
 	}
-	application, err := app.New(database.NewMemDB(), app.NewSidecar(app.SidecarConfig{}))
+	application, err := app.New(app.Config{DB: database.NewMemDB(), Driver: sidecar.New(sidecar.Config{})})
 	if err != nil {
 		return nil, err
 	}

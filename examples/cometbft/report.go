@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
+	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 )
 
@@ -80,14 +80,14 @@ func writeReport(ctx context.Context, output io.Writer, client chainClient, side
 	return nil
 }
 
-func listBlocksSinceFirstHandover(ctx context.Context, client chainClient) ([]app.BlockRandomness, error) {
+func listBlocksSinceFirstHandover(ctx context.Context, client chainClient) ([]chainstate.BlockRandomness, error) {
 	status, statusErr := client.Status(ctx)
 	state, stateErr := client.getState(ctx)
 	if err := errors.Join(statusErr, stateErr); err != nil {
 		return nil, err
 	}
 	blocks, err := client.listRandomness(ctx, status.SyncInfo.EarliestBlockHeight, state.SettledHeight)
-	index := slices.IndexFunc(blocks, func(block app.BlockRandomness) bool { return block.Epoch != blocks[0].Epoch })
+	index := slices.IndexFunc(blocks, func(block chainstate.BlockRandomness) bool { return block.Epoch != blocks[0].Epoch })
 	if index < 0 {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func getFinalityTime(ctx context.Context, client chainClient, height int64) (tim
 }
 
 // findLastBlockBeforeKey returns the last block that was final when the first member of block's epoch had its key.
-func findLastBlockBeforeKey(ctx context.Context, client chainClient, sidecars *manifest.Manifest, block app.BlockRandomness) (int64, error) {
+func findLastBlockBeforeKey(ctx context.Context, client chainClient, sidecars *manifest.Manifest, block chainstate.BlockRandomness) (int64, error) {
 	var keyTimes []time.Time
 	for _, sidecar := range sidecars.Nodes {
 		view, err := api.NewClient(sidecar.APIAddress, sidecars.Token).GetEpoch(ctx, block.Epoch)

@@ -18,6 +18,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
@@ -34,10 +35,10 @@ func TestReportOmitsHandoversWithoutATimeline(t *testing.T) {
 			return &coretypes.ResultHeader{Header: &types.Header{Time: time.Unix(*height, 0)}}, nil
 		}, "height"),
 		"abci_query": rpcserver.NewRPCFunc(func(_ *rpctypes.Context, path string, data bytes.HexBytes, _ int64, _ bool) (*coretypes.ResultABCIQuery, error) {
-			value, err := json.Marshal(app.State{SettledHeight: 3})
+			value, err := json.Marshal(app.State{Status: chainstate.Status{SettledHeight: 3}})
 			if path != app.StateQueryPath {
 				height, _ := strconv.ParseInt(string(data), 10, 64)
-				value, err = json.Marshal(app.BlockRandomness{Height: height, RoundID: app.RoundID{Epoch: uint64(height), Round: 1}, InclusionHeight: height + 1})
+				value, err = json.Marshal(chainstate.BlockRandomness{Height: height, RoundID: chainstate.RoundID{Epoch: uint64(height), Round: 1}, InclusionHeight: height + 1})
 			}
 			return &coretypes.ResultABCIQuery{Response: abci.ResponseQuery{Value: value}}, err
 		}, "path,data,height,prove"),

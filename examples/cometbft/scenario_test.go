@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
@@ -27,8 +29,8 @@ type scenario struct {
 	start time.Time
 }
 
-func startScenario(t *testing.T) *scenario {
-	network, err := createLocalNetwork(t.TempDir(), validatorCount, scenarioFlags, func(err error) { t.Error(err) })
+func startScenario(t *testing.T, validatorCount int, flags chainFlags) *scenario {
+	network, err := createLocalNetwork(t.TempDir(), validatorCount, flags, func(err error) { t.Error(err) })
 	require.NoError(t, err)
 	s := &scenario{localNetwork: network, t: t, start: time.Now()}
 	t.Cleanup(s.close)
@@ -36,6 +38,10 @@ func startScenario(t *testing.T) *scenario {
 	for _, validator := range s.validators {
 		validator.config.Consensus.TimeoutPropose = time.Second // A stopped proposer must not count as a halt.
 		config.WriteConfigFile(getConfigPath(validator.config.RootDir), validator.config)
+		genesis, err := types.GenesisDocFromFile(validator.config.GenesisFile())
+		require.NoError(t, err)
+		genesis.ConsensusParams.Version.App = 3 // A state sync compares it with the application's.
+		require.NoError(t, genesis.SaveAs(validator.config.GenesisFile()))
 		s.sidecars.SetOverrides(validator.sidecar, launcher.Overrides{Arguments: []string{"--retain-epochs=200"}})
 	}
 	require.NoError(t, s.startValidators(s.validators...))
@@ -131,7 +137,7 @@ func (s *scenario) getEarliestHeight(target *validator) int64 {
 	return status.SyncInfo.EarliestBlockHeight
 }
 
-func (s *scenario) listBlocks() []app.BlockRandomness {
+func (s *scenario) listBlocks() []chainstate.BlockRandomness {
 	s.t.Helper()
 	blocks, err := s.validators[0].chainClient.listRandomness(s.t.Context(), scenarioFlags.InitialHeight, s.getState().SettledHeight)
 	require.NoError(s.t, err)

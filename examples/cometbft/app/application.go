@@ -1,11 +1,13 @@
-// Package app is a CometBFT v0.38 application that gives every block a random value from Tuvara's beacon.
+// Package app is a CometBFT v0.38 application that gives every block a random value from Tuvara's beacon. The rules are
+// those of package chainstate. This package adds what any chain has: accounts, signed transactions, stakes and storage.
 //
-// Invariants: State depends only on the genesis file and the blocks, so a node can replay the chain without a sidecar.
-// Each block has one round, which is released only when that block is final. No ABCI call waits for the sidecar.
+// Invariants: the state depends only on the genesis file and the blocks, so a node can replay the chain without a
+// sidecar. No ABCI call waits for the sidecar.
 package app
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -14,6 +16,9 @@ import (
 
 	database "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
+
+	"github.com/tuvara-chain/tuvara/chainstate"
+	"github.com/tuvara-chain/tuvara/sidecar"
 )
 
 const (
@@ -21,47 +26,61 @@ const (
 	StateQueryPath = "/state"
 
 	codeRejected = 1
-	// maxTransactionCount bounds the signature checks of one block.
-	maxTransactionCount = 64
+	// maxTransactionCount bounds the signature checks of one block, and leaves about half of it to the mempool.
+	maxTransactionCount = 2 * sidecar.MaxProposalRoundCount
 )
 
-// Application connects State to CometBFT, to the database and to this validator's sidecar. It relies on CometBFT's
+// Config has the parts of one chain node.
+type Config struct {
+	DB database.DB
+	// Driver gets the final state. The caller runs it.
+	Driver *sidecar.Driver
+	// OperatorKey signs this validator's timeout votes.
+	OperatorKey ed25519.PrivateKey
+	// Version is the genesis file's consensus_params.version.app, which a state sync compares with that of Info.
+	Version uint64
+}
+
+// Application connects the state to CometBFT, to the database and to this validator's sidecar. It relies on CometBFT's
 // local client to serialize its methods.
 type Application struct {
 	abci.BaseApplication
 
-	db      database.DB
-	sidecar *Sidecar
+	config Config
 	// current is the state after InitChain or the last FinalizeBlock, and settled has that block's values.
 	current encodedState
-	settled []BlockRandomness
-	// committed is the state in db. It is zero before the first block.
-	committed       encodedState
+	settled []chainstate.BlockRandomness
+	// committed is the state in the database. It is zero before the first block.
+	committed encodedState
+	// stateReply is committed as a State in JSON, or nil before its first query.
+	stateReply      []byte
 	snapshotAppHash []byte
 	// checkedSenders has the senders of the mempool's checks since the last commit.
 	checkedSenders map[sender]bool
 }
 
-// New returns an application with the state in db. The caller runs sidecar.
-func New(db database.DB, sidecar *Sidecar) (*Application, error) {
-	stored, err := loadState(db)
+// New returns an application with the state in config.DB.
+func New(config Config) (*Application, error) {
+	stored, err := loadState(config.DB)
 	if err != nil {
 		return nil, err
 	}
-	application := &Application{db: db, sidecar: sidecar, committed: stored, checkedSenders: map[sender]bool{}}
-	if stored.State != nil {
-		// Releases are only in the sidecar's memory, and a halted chain has no next block that would repeat them.
-		application.setFinalState(stored, nil)
+	application := &Application{config: config, committed: stored, checkedSenders: map[sender]bool{}}
+	if stored.ledger == nil {
+		return application, nil
 	}
-	return application, nil
+	// Releases are only in the sidecar's memory, and a halted chain has no next block that would repeat them.
+	return application, application.setFinalState(stored, nil)
 }
 
 // Info tells CometBFT from which height to replay.
 func (a *Application) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
-	if a.committed.State == nil {
-		return &abci.ResponseInfo{}, nil
+	response := &abci.ResponseInfo{AppVersion: a.config.Version}
+	if a.committed.ledger != nil {
+		response.LastBlockHeight = a.committed.Height
+		response.LastBlockAppHash = computeAppHash(a.committed.data)
 	}
-	return &abci.ResponseInfo{LastBlockHeight: a.committed.Height, LastBlockAppHash: computeAppHash(a.committed.data)}, nil
+	return response, nil
 }
 
 // InitChain registers the validators of the genesis file.
@@ -70,7 +89,7 @@ func (a *Application) InitChain(_ context.Context, request *abci.RequestInitChai
 	if err := json.Unmarshal(request.AppStateBytes, &genesis); err != nil {
 		return nil, fmt.Errorf("app_state: %w", err)
 	}
-	state, err := newGenesisState(request.ChainId, request.InitialHeight, genesis)
+	state, err := newGenesisLedger(request.ChainId, request.InitialHeight, genesis)
 	if err != nil {
 		return nil, fmt.Errorf("app_state: %w", err)
 	}
@@ -80,8 +99,10 @@ func (a *Application) InitChain(_ context.Context, request *abci.RequestInitChai
 	}
 	a.current, err = encodeState(state)
 	response := &abci.ResponseInitChain{AppHash: computeAppHash(a.current.data), ConsensusParams: parameters}
-	for _, index := range state.listCandidates(genesisHeight) {
-		response.Validators = append(response.Validators, newValidatorUpdate(state.Accounts[index]))
+	for _, account := range state.Stakes {
+		if account.Bonding == bonded {
+			response.Validators = append(response.Validators, newValidatorUpdate(account))
+		}
 	}
 	return response, err
 }
@@ -92,7 +113,7 @@ type sender struct {
 	kind     byte
 }
 
-// CheckTx admits a registration, a leave or a share proof that would be valid in the next block. It delays consensus, so
+// CheckTx admits a request or a share proof that would be valid in the next block. It delays consensus, so
 // it goes beyond one signature check only once per block and sender. CometBFT checks the mempool again after each block,
 // which therefore holds at most one transaction per sender.
 func (a *Application) CheckTx(_ context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
@@ -102,18 +123,18 @@ func (a *Application) CheckTx(_ context.Context, request *abci.RequestCheckTx) (
 }
 
 func (a *Application) checkTransaction(transaction []byte) error {
-	if a.current.State == nil {
+	if a.current.ledger == nil {
 		return errors.New("the node waits for state sync")
 	}
 	var err error
 	kind, payload := splitTransaction(transaction)
 	switch kind {
-	case kindRegistration, kindLeave:
-		_, _, err = a.current.authenticateRequest(kind, payload, a.current.Height+1)
+	case kindRegistration, kindKeyReplacement, kindLeave, kindStake:
+		_, _, err = a.current.authenticateRequest(a.current.ChainID, kind, payload, a.current.Height+1)
 	case kindShareProof:
-		_, _, err = a.current.authenticateShareProof(payload)
+		_, _, err = a.current.authenticateShareProof(a.current.Status, payload)
 	default:
-		err = fmt.Errorf("transaction kind is %d, expected %d to %d in the mempool", kind, kindRegistration, kindShareProof)
+		err = fmt.Errorf("transaction kind is %d, expected a request or a share proof in the mempool", kind)
 	}
 	if err != nil {
 		return err
@@ -123,21 +144,23 @@ func (a *Application) checkTransaction(transaction []byte) error {
 		return fmt.Errorf("operator %s has sent another transaction of kind %d since block %d, expected one per block", key.operator, kind, a.current.Height)
 	}
 	a.checkedSenders[key] = true
-	_, err = a.current.beginBlock(a.current.Time).applyTransaction(transaction)
+	next, err := a.current.beginBlock(a.current.Height+1, a.current.Time)
+	if err == nil {
+		_, err = next.applyTransaction(transaction)
+	}
 	return err
 }
 
 // PrepareProposal puts what the sidecar has already delivered before the mempool's transactions. A round that has not
 // arrived is left to the next proposer.
 func (a *Application) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	transactions := append(a.sidecar.listTransactions(a.current.State), request.Txs...)
+	transactions := append(encodeProposal(a.config.OperatorKey, a.current.ChainID, a.config.Driver.GetProposal()), request.Txs...)
 	return &abci.ResponsePrepareProposal{Txs: truncateTransactions(transactions, request.MaxTxBytes)}, nil
 }
 
 // ProcessProposal checks only the transaction count: FinalizeBlock ignores an invalid transaction, and an omitted one
 // comes with a later proposer.
 func (a *Application) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	a.sidecar.proposalHeight.Store(request.Height)
 	if len(request.Txs) > maxTransactionCount {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
 	}
@@ -147,10 +170,7 @@ func (a *Application) ProcessProposal(_ context.Context, request *abci.RequestPr
 // FinalizeBlock applies a decided block, and releases its round. An application that executes blocks optimistically must
 // not release before this call.
 func (a *Application) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	if expected := a.current.Height + 1; request.Height != expected {
-		return nil, fmt.Errorf("block height is %d, expected %d", request.Height, expected)
-	}
-	state, result, err := a.current.applyBlock(request.Time, request.Txs)
+	state, result, err := a.current.applyBlock(request.Height, request.Time, request.Txs)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +178,9 @@ func (a *Application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 	if err != nil {
 		return nil, err
 	}
-	a.setFinalState(encoded, result.listRandomness())
+	if err := a.setFinalState(encoded, result.listRandomness()); err != nil {
+		return nil, err
+	}
 
 	response := &abci.ResponseFinalizeBlock{AppHash: computeAppHash(encoded.data)}
 	for _, transaction := range result.transactions {
@@ -180,10 +202,10 @@ func (a *Application) Commit(context.Context, *abci.RequestCommit) (*abci.Respon
 	return &abci.ResponseCommit{}, a.commitState()
 }
 
-// Query returns JSON: the State for StateQueryPath, and without a path the BlockRandomness of the decimal height in
+// Query returns JSON: the State for StateQueryPath, and without a path the chainstate.BlockRandomness of the decimal height in
 // request.Data.
 func (a *Application) Query(_ context.Context, request *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	if a.committed.State == nil {
+	if a.committed.ledger == nil {
 		return &abci.ResponseQuery{Code: codeRejected, Log: "the node has no block yet"}, nil
 	}
 	value, err := a.readQueryValue(request)
@@ -194,7 +216,7 @@ func (a *Application) Query(_ context.Context, request *abci.RequestQuery) (*abc
 
 func (a *Application) readQueryValue(request *abci.RequestQuery) ([]byte, error) {
 	if request.Path == StateQueryPath {
-		return a.committed.data, nil
+		return a.encodeStateReply()
 	}
 	height, err := strconv.ParseInt(string(request.Data), 10, 64)
 	if err != nil || request.Path != "" {
@@ -203,24 +225,37 @@ func (a *Application) readQueryValue(request *abci.RequestQuery) ([]byte, error)
 	if height > a.committed.SettledHeight {
 		return nil, fmt.Errorf("block %d has no value yet: the last one that has is %d", height, a.committed.SettledHeight)
 	}
-	value, err := a.db.Get(encodeKey(randomnessPrefix, height))
+	value, err := a.config.DB.Get(encodeKey(randomnessPrefix, height))
 	if err == nil && value == nil {
 		return nil, fmt.Errorf("the value of block %d precedes the genesis file or this node's state sync", height)
 	}
 	return value, err
 }
 
-func (a *Application) setFinalState(state encodedState, settled []BlockRandomness) {
+// encodeStateReply reads every account, which delays consensus, so it does that once per block.
+func (a *Application) encodeStateReply() ([]byte, error) {
+	if a.stateReply != nil {
+		return a.stateReply, nil
+	}
+	state, err := a.committed.buildState()
+	if err == nil {
+		a.stateReply, err = json.Marshal(state)
+	}
+	return a.stateReply, err
+}
+
+func (a *Application) setFinalState(state encodedState, settled []chainstate.BlockRandomness) error {
 	a.current = state
 	a.settled = settled
-	a.sidecar.setState(state.State)
+	return a.config.Driver.Update(state.newMachine())
 }
 
 func (a *Application) commitState() error {
-	if err := saveState(a.db, a.current, a.settled); err != nil {
+	if err := saveState(a.config.DB, a.current, a.settled); err != nil {
 		return fmt.Errorf("store the state of block %d: %w", a.current.Height, err)
 	}
 	a.committed = a.current
+	a.stateReply = nil
 	clear(a.checkedSenders)
 	return nil
 }
@@ -237,9 +272,6 @@ func encodeError(err error) (code uint32, log string) {
 	return abci.CodeTypeOK, ""
 }
 
-func newValidatorUpdate(account Account) abci.ValidatorUpdate {
-	if !account.IsRegistered() {
-		return abci.Ed25519ValidatorUpdate(account.Operator[:], 0)
-	}
-	return abci.Ed25519ValidatorUpdate(account.Operator[:], account.VotingPower)
+func newValidatorUpdate(account stakeAccount) abci.ValidatorUpdate {
+	return abci.Ed25519ValidatorUpdate(account.Operator[:], account.getConsensusPower())
 }

@@ -12,6 +12,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/chainstate"
+	"github.com/tuvara-chain/tuvara/internal/chaintest"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -40,16 +42,17 @@ func TestRestartContinuesFromTheLastCommit(t *testing.T) {
 	_, err := c.FinalizeBlock(t.Context(), request)
 	require.NoError(t, err)
 
-	restarted := openChain(t, c.db)
+	restarted := openChain(t, c.config.DB)
 	restarted.expectInfo(height, appHash)
-	if state, _ := restarted.sidecar.getState(); state == nil || state.Height != height {
-		t.Errorf("the sidecar gets %+v before the next block, expected the state of block %d", state, height)
+	if proposal := restarted.waitForProposal(); len(proposal) != 2 || !bytes.Equal(proposal[1], request.Txs[1]) {
+		t.Errorf("the proposal before the next block is %x, expected the rounds up to block %d", proposal, height)
 	}
 	restarted.commitBlockAt(request.Time, request.Txs...)
 	restarted.expectSameState(c)
-	var first BlockRandomness
+	var first chainstate.BlockRandomness
 	require.NoError(t, json.Unmarshal(restarted.queryHeight("1").Value, &first))
-	if expected := (BlockRandomness{1, RoundID{1, 1}, computeRoundSignature(RoundID{1, 1}).Randomness(), 4}); first != expected {
+	id := chainstate.RoundID{Epoch: 1, Round: 1}
+	if expected := (chainstate.BlockRandomness{Height: 1, RoundID: id, Value: chaintest.SignRound(id).Randomness(), InclusionHeight: 4}); first != expected {
 		t.Errorf("block 1 has %+v, expected %+v", first, expected)
 	}
 }
@@ -87,7 +90,7 @@ func TestStateSyncAcceptsOnlyTheVerifiedState(t *testing.T) {
 			t.Fatalf("the chunk of snapshot %d gives %s, expected only that of snapshot 0 to be accepted", index, applied.Result)
 		}
 	}
-	synced = openChain(t, synced.db)
+	synced = openChain(t, synced.config.DB)
 	synced.expectInfo(source.current.Height, appHash)
 	for _, node := range []*testChain{source, synced} {
 		node.adoptEpoch()
@@ -97,6 +100,26 @@ func TestStateSyncAcceptsOnlyTheVerifiedState(t *testing.T) {
 	for height, expected := range map[string]string{"1": "state sync", "9999": "no value yet", "one": "decimal height"} {
 		if response := synced.queryHeight(height); response.IsOK() || !strings.Contains(response.Log, expected) {
 			t.Errorf("the query for %q gives %v, expected an error that contains %q", height, response, expected)
+		}
+	}
+}
+
+func TestStateEncodingIsThatOfTheJSONPackage(t *testing.T) {
+	c := newTestChain(t)
+	c.adoptEpoch()
+	c.advanceToAnnouncement()
+	if expected, err := json.Marshal(c.current.ledger); err != nil || !bytes.Equal(c.current.data, expected) {
+		t.Errorf("the encoding is\n%s\nexpected\n%s", c.current.data, expected)
+	}
+}
+
+func TestInfoReportsTheVersionOfTheGenesisFile(t *testing.T) {
+	c := newTestChain(t)
+	for _, db := range []database.DB{database.NewMemDB(), c.config.DB} {
+		application, err := New(Config{DB: db, Driver: c.config.Driver, Version: 7})
+		require.NoError(t, err)
+		if info, _ := application.Info(t.Context(), nil); info.AppVersion != 7 {
+			t.Errorf("Info returns %v, expected app version 7", info)
 		}
 	}
 }
@@ -171,7 +194,7 @@ func BenchmarkFullSize(b *testing.B) {
 		{"round", c.signMissingRounds(1)[0]},
 		{"certificate", c.signCertificate(chain.OutcomeSuccess)},
 		// The fixture's shares fit only a threshold of 2, so this proof fails in its last step, the pairing.
-		{"share proof", c.signShareProof(c.current.FindNewestAdoptedEpoch(), 150, 150, 150)},
+		{"share proof", c.signShareProof(c.getState().FindNewestAdoptedEpoch(), 150, 150, 150)},
 	} {
 		b.Run(block.name, func(b *testing.B) {
 			for b.Loop() {

@@ -2,9 +2,13 @@ package app
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,15 +17,16 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/chainstate"
+	"github.com/tuvara-chain/tuvara/internal/chaintest"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
+	"github.com/tuvara-chain/tuvara/sidecar"
 )
 
 const (
-	testChainID = "test"
+	testChainID = chaintest.ChainID
 	// Accounts 0 to 6 are registered in the genesis file, and 7 and 8 may register.
 	genesisValidatorCount = 7
 	accountCount          = 9
@@ -29,25 +34,19 @@ const (
 
 var (
 	genesisTime    = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	testParameters = Parameters{
+	testParameters = chainstate.Parameters{
 		CommitteeSize: 4, RotationBlockCount: 5, LeadTime: time.Minute, CeremonyTimeout: 30 * time.Minute, HaltThreshold: 2 * time.Minute,
 	}
 )
 
-func deriveSeed(accountIndex int) [32]byte {
-	return [32]byte{byte(accountIndex), byte(accountIndex >> 8)}
-}
-
 func deriveOperatorKey(accountIndex int) ed25519.PrivateKey {
-	seed := deriveSeed(accountIndex)
+	seed := chaintest.DeriveSeed(accountIndex)
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // signRegistration is "tuvara register" with the key file of one account and the operator of another.
 func signRegistration(t testing.TB, keyIndex, operatorIndex int) []byte {
-	registration, err := keyfile.FromSeed(deriveSeed(keyIndex)).SignRegistration(testChainID, GetOperator(deriveOperatorKey(operatorIndex)).String())
-	require.NoError(t, err)
-	return registration
+	return chaintest.SignRegistration(t, keyIndex, GetOperator(deriveOperatorKey(operatorIndex)).String())
 }
 
 func buildGenesis(t testing.TB, validatorCount, accountCount int) Genesis {
@@ -69,8 +68,7 @@ type testChain struct {
 }
 
 func openChain(t testing.TB, db database.DB) *testChain {
-	sidecar := NewSidecar(SidecarConfig{OperatorKey: deriveOperatorKey(0), Logger: slog.New(slog.DiscardHandler)})
-	application, err := New(db, sidecar)
+	application, err := New(Config{DB: db, Driver: sidecar.New(sidecar.Config{}), OperatorKey: deriveOperatorKey(0)})
 	require.NoError(t, err)
 	return &testChain{application, t}
 }
@@ -143,9 +141,9 @@ func (c *testChain) expectRejection(expected string, transactions ...[]byte) {
 func (c *testChain) expectRequestRejection(accountIndex int, expected string, transactions ...[]byte) {
 	c.t.Helper()
 	with, without := c.forkAtRejection(expected, transactions)
-	without.current.Accounts[accountIndex].Sequence++
+	without.current.Stakes[accountIndex].Sequence++
 	var err error
-	without.current, err = encodeState(without.current.State)
+	without.current, err = encodeState(without.current.ledger)
 	require.NoError(c.t, err)
 	with.expectSameState(without)
 }
@@ -170,12 +168,24 @@ func (c *testChain) expectSameState(other *testChain) {
 	}
 }
 
+func (c *testChain) getState() *State {
+	state, err := c.current.buildState()
+	require.NoError(c.t, err)
+	return state
+}
+
+func (c *testChain) getChainState() api.ChainState {
+	chainState, err := sidecar.ReadChainState(c.current.newMachine())
+	require.NoError(c.t, err)
+	return chainState
+}
+
 func (c *testChain) getAnnouncement() *chain.Announcement {
-	return &c.current.FindUndecidedEpoch().Announcement
+	return &c.getState().FindUndecidedEpoch().Announcement
 }
 
 func (c *testChain) getAccountIndex(id chain.ValidatorID) int {
-	for index, account := range c.current.Accounts {
+	for index, account := range c.getState().Accounts {
 		if account.IsRegistered() && account.Validator.ID == id {
 			return index
 		}
@@ -184,57 +194,24 @@ func (c *testChain) getAccountIndex(id chain.ValidatorID) int {
 	return 0
 }
 
-// deriveShare evaluates an epoch's secret polynomial, which is 1000*epoch + x. Share index 0 gives the group's secret.
-func deriveShare(epoch uint64, shareIndex int) (share dkg.Share) {
-	binary.BigEndian.PutUint64(share[len(share)-8:], 1000*epoch+uint64(shareIndex))
-	return share
-}
-
-// buildCertificate is signed by the first q members. In a success, the first member is not a qualified dealer.
-func (c *testChain) buildCertificate(outcome chain.Outcome) *chain.Certificate {
-	announcement := c.getAnnouncement()
-	certificate := &chain.Certificate{Epoch: announcement.Epoch, CeremonyID: announcement.CeremonyID(testChainID), Outcome: outcome}
-	message := chain.SignedMessage{Kind: chain.KindAbort}
-	if outcome == chain.OutcomeSuccess {
-		certificate.GroupKey = deriveShare(announcement.Epoch, 0).PublicShare()
-		certificate.Commitments = []chain.Point{certificate.GroupKey}
-		for len(certificate.Commitments) < announcement.Threshold {
-			certificate.Commitments = append(certificate.Commitments, deriveShare(0, 1).PublicShare())
-		}
-		for shareIndex := 2; shareIndex <= len(announcement.Members); shareIndex++ {
-			certificate.Qualified = append(certificate.Qualified, shareIndex)
-		}
-		message = chain.SignedMessage{Kind: chain.KindConfirmation, Subject: certificate.ComputeResultDigest()}
-	}
-	for index, member := range announcement.Members[:announcement.Quorum()] {
-		message.Author = member.ID
-		signature := ed25519.Sign(keyfile.FromSeed(deriveSeed(c.getAccountIndex(member.ID))).Identity(), message.SigningBytes(certificate.CeremonyID))
-		certificate.Signatures = append(certificate.Signatures, chain.MemberSignature{ShareIndex: index + 1, Signature: chain.Signature(signature)})
-	}
-	return certificate
-}
-
 func (c *testChain) signCertificate(outcome chain.Outcome) []byte {
-	transaction, err := newCertificateTransaction(c.buildCertificate(outcome))
-	require.NoError(c.t, err)
-	return transaction
+	return append([]byte{kindCertificate}, chaintest.EncodeCertificate(c.t, c.getAnnouncement(), outcome)...)
 }
 
-func computeRoundSignature(id RoundID) beacon.Signature {
-	return beacon.Sign(deriveShare(id.Epoch, 0), beacon.RoundMessage(id.Round))
+func signRound(epoch, round uint64) []byte {
+	signature := chaintest.SignRound(chainstate.RoundID{Epoch: epoch, Round: round})
+	return append([]byte{kindRound}, signature[:]...)
 }
-
-func signRound(id RoundID) []byte { return newRoundTransaction(computeRoundSignature(id)) }
 
 func (c *testChain) signMissingRounds(limit int) (transactions [][]byte) {
-	for _, id := range c.current.listMissingRounds(limit) {
-		transactions = append(transactions, signRound(id))
+	for _, id := range c.current.ListMissingRounds(limit) {
+		transactions = append(transactions, signRound(id.Epoch, id.Round))
 	}
 	return transactions
 }
 
 func (c *testChain) newScope(accountIndex int) RequestScope {
-	return c.current.NewRequestScope(&c.current.Accounts[accountIndex])
+	return c.getState().NewRequestScope(&c.getState().Accounts[accountIndex])
 }
 
 func (c *testChain) signJoin(accountIndex int) []byte {
@@ -246,7 +223,9 @@ func (c *testChain) signLeave(accountIndex int) []byte {
 }
 
 func (c *testChain) signTimeoutVote(accountIndex int) []byte {
-	return newTimeoutVoteTransaction(deriveOperatorKey(accountIndex), testChainID, c.getAnnouncement().Epoch)
+	return encodeProposal(deriveOperatorKey(accountIndex), testChainID, sidecar.Proposal{
+		Timeouts: []chainstate.Timeout{{Kind: chainstate.CeremonyTimeout, Subject: c.getAnnouncement().Epoch}},
+	})[0]
 }
 
 func (c *testChain) adoptEpoch() { c.commitBlock(c.signCertificate(chain.OutcomeSuccess)) }
@@ -258,7 +237,7 @@ func (c *testChain) commitRoundsUntil(condition func() bool) {
 		if c.current.Height == limit {
 			c.t.Fatalf("the condition is still false at block %d", limit)
 		}
-		c.commitBlock(c.signMissingRounds(maxRoundsPerProposal)...)
+		c.commitBlock(c.signMissingRounds(sidecar.MaxProposalRoundCount)...)
 	}
 }
 
@@ -278,9 +257,35 @@ func (c *testChain) advanceToDeadline() {
 	}
 }
 
+// waitForProposal runs the driver against a node that has every round, and returns the first proposal with all of them.
+func (c *testChain) waitForProposal() (transactions [][]byte) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("/v1/epochs/{epoch}/beacon/public/{round}", func(writer http.ResponseWriter, request *http.Request) {
+		var id chainstate.RoundID
+		_, _ = fmt.Sscan(request.PathValue("epoch")+" "+request.PathValue("round"), &id.Epoch, &id.Round) // The driver formats both.
+		_ = json.NewEncoder(writer).Encode(api.BeaconRound{Signature: chaintest.SignRound(id)})
+	})
+	node := httptest.NewServer(routes)
+	defer node.Close()
+	tokenFile := filepath.Join(c.t.TempDir(), "api-token")
+	require.NoError(c.t, os.WriteFile(tokenFile, []byte("token"), 0o600))
+	config := c.config
+	config.Driver = sidecar.New(sidecar.Config{Address: node.URL, TokenFile: tokenFile, Logger: slog.New(slog.DiscardHandler)})
+	application, err := New(config)
+	require.NoError(c.t, err)
+	go config.Driver.Run(c.t.Context(), func(chainstate.ShareProof) error { return nil })
+	require.Poller{Interval: time.Millisecond, Timeout: time.Minute}.WaitUntil(c.t, "the proposal has all rounds", func() bool {
+		response, err := application.PrepareProposal(c.t.Context(), &abci.RequestPrepareProposal{MaxTxBytes: 1 << 20})
+		require.NoError(c.t, err)
+		transactions = response.Txs
+		return int64(len(transactions)) == c.committed.Height-c.committed.SettledHeight
+	})
+	return transactions
+}
+
 // isReleased reports whether the state that goes to the sidecar lets it sign a round.
-func (c *testChain) isReleased(id RoundID) bool {
-	for _, epoch := range c.current.buildChainState().Epochs {
+func (c *testChain) isReleased(id chainstate.RoundID) bool {
+	for _, epoch := range c.getChainState().Epochs {
 		if epoch.Announcement.Epoch == id.Epoch {
 			return epoch.ReleasedRound >= id.Round
 		}

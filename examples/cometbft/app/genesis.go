@@ -1,12 +1,12 @@
 package app
 
 import (
+	"crypto/sha256"
 	"fmt"
-	"time"
 
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/chainstate"
 )
 
 const (
@@ -15,22 +15,9 @@ const (
 	maxVotingPower  = types.MaxTotalVotingPower / maxAccountCount
 )
 
-// Parameters are fixed in the genesis file.
-type Parameters struct {
-	CommitteeSize int `json:"committee_size"`
-	// RotationBlockCount is the distance from an epoch's first block to the block that selects the next committee.
-	RotationBlockCount int64 `json:"rotation_block_count"`
-	// LeadTime runs from the announcing block's time to ceremony_start, and CeremonyTimeout from there to the deadline.
-	LeadTime        time.Duration `json:"lead_time_ns"`
-	CeremonyTimeout time.Duration `json:"ceremony_timeout_ns"`
-	// HaltThreshold is the interval between two blocks above which the chain counts as halted. It must be far above the
-	// usual interval. Its upper limit leaves a committee three quarters of CeremonyTimeout after an interval that is no halt.
-	HaltThreshold time.Duration `json:"halt_threshold_ns"`
-}
-
 // Genesis is the genesis file's app_state.
 type Genesis struct {
-	Parameters Parameters `json:"parameters"`
+	Parameters chainstate.Parameters `json:"parameters"`
 	// Accounts lists every operator that may register. It stands in for a staking module.
 	Accounts []GenesisAccount `json:"accounts"`
 }
@@ -43,54 +30,51 @@ type GenesisAccount struct {
 	Registration []byte `json:"registration,omitempty"`
 }
 
-// newGenesisState returns the state before the block at initialHeight.
-func newGenesisState(chainID string, initialHeight int64, genesis Genesis) (*State, error) {
-	if len(genesis.Accounts) > maxAccountCount {
-		return nil, fmt.Errorf("accounts has %d entries, expected at most %d", len(genesis.Accounts), maxAccountCount)
+// Validate checks the parameters, and that the registered accounts fill a committee.
+func (g Genesis) Validate() error {
+	if len(g.Accounts) > maxAccountCount {
+		return fmt.Errorf("accounts has %d entries, expected at most %d", len(g.Accounts), maxAccountCount)
 	}
-	state := &State{
-		ChainID: chainID, Parameters: genesis.Parameters,
-		Height: initialHeight - 1, SettledHeight: initialHeight - 1, RegistryHeight: initialHeight,
+	registeredCount := 0
+	for _, account := range g.Accounts {
+		if len(account.Registration) > 0 {
+			registeredCount++
+		}
+	}
+	if g.Parameters.CommitteeSize > registeredCount {
+		return fmt.Errorf("committee_size is %d, expected at most the %d registered validators", g.Parameters.CommitteeSize, registeredCount)
+	}
+	return g.Parameters.Validate()
+}
+
+// newGenesisLedger returns the state before the block at initialHeight. There is no beacon yet, so the genesis file alone
+// determines the first committees.
+func newGenesisLedger(chainID string, initialHeight int64, genesis Genesis) (*ledger, error) {
+	if err := genesis.Validate(); err != nil {
+		return nil, err
+	}
+	state := &ledger{Records: chainstate.MemoryStore{}}
+	if err := state.newMachine().Import(chainstate.NewGenesis(chainID, initialHeight, genesis.Parameters)); err != nil {
+		return nil, err
 	}
 	for index, entry := range genesis.Accounts {
 		if err := state.addGenesisAccount(entry); err != nil {
 			return nil, fmt.Errorf("accounts[%d]: %w", index, err)
 		}
 	}
-	if err := genesis.Parameters.Validate(len(state.listCandidates(genesisHeight))); err != nil {
-		return nil, err
-	}
-	return state, nil
+	return state, state.newMachine().ResetSelection(sha256.Sum256([]byte(chainID)))
 }
 
-func (s *State) addGenesisAccount(entry GenesisAccount) error {
-	if s.FindAccount(entry.Operator) != nil {
+func (l *ledger) addGenesisAccount(entry GenesisAccount) error {
+	if l.Stakes.findAccount(entry.Operator) != nil {
 		return fmt.Errorf("operator %s is listed twice", entry.Operator)
 	}
 	if entry.VotingPower < 1 || entry.VotingPower > maxVotingPower {
 		return fmt.Errorf("voting_power is %d, expected 1 to %d", entry.VotingPower, maxVotingPower)
 	}
-	s.Accounts = append(s.Accounts, Account{Operator: entry.Operator, VotingPower: entry.VotingPower})
+	l.Stakes = append(l.Stakes, stakeAccount{Operator: entry.Operator, VotingPower: entry.VotingPower, MaxVotingPower: entry.VotingPower})
 	if len(entry.Registration) == 0 {
 		return nil
 	}
-	return s.registerValidator(&s.Accounts[len(s.Accounts)-1], entry.Registration, genesisHeight)
-}
-
-// Validate checks p for a genesis file that registers validatorCount validators.
-func (p Parameters) Validate(validatorCount int) error {
-	maxHaltThreshold := p.LeadTime + p.CeremonyTimeout/4
-	switch maxSize := min(validatorCount, chain.MaxCommitteeSize); {
-	case p.CommitteeSize < chain.MinCommitteeSize || p.CommitteeSize > maxSize:
-		return fmt.Errorf("committee_size is %d, expected %d to %d", p.CommitteeSize, chain.MinCommitteeSize, maxSize)
-	case p.RotationBlockCount < 1:
-		return fmt.Errorf("rotation_block_count is %d, expected at least 1", p.RotationBlockCount)
-	case p.LeadTime < 0:
-		return fmt.Errorf("lead_time_ns is %s, expected at least 0", p.LeadTime)
-	case p.HaltThreshold <= 0 || p.HaltThreshold >= p.CeremonyTimeout:
-		return fmt.Errorf("halt_threshold_ns is %s, expected above 0 and below ceremony_timeout_ns, which is %s", p.HaltThreshold, p.CeremonyTimeout)
-	case p.HaltThreshold > maxHaltThreshold:
-		return fmt.Errorf("halt_threshold_ns is %s, expected at most %s: lead_time_ns plus a quarter of ceremony_timeout_ns", p.HaltThreshold, maxHaltThreshold)
-	}
-	return nil
+	return l.registerValidator(&l.Stakes[len(l.Stakes)-1], entry.Registration)
 }

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,13 +11,16 @@ import (
 	database "github.com/cometbft/cometbft-db"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/chainstate"
+	"github.com/tuvara-chain/tuvara/internal/chaintest"
+	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
 // blockIntervals covers more block times than any choice of precommits allows: backdated, usual, and after a halt.
 var blockIntervals = []time.Duration{time.Nanosecond, 20 * time.Millisecond, time.Second, 31 * time.Second, 10 * time.Minute, time.Hour}
 
 // settleBlock lets honest proposers continue until the newest block has its value.
-func (c *testChain) settleBlock() BlockRandomness {
+func (c *testChain) settleBlock() chainstate.BlockRandomness {
 	height := c.current.Height
 	c.commitRoundsUntil(func() bool { return c.current.SettledHeight >= height })
 	return c.settled[height-c.settled[0].Height]
@@ -94,23 +98,23 @@ func TestOutgoingEpochReleasesOnlyTheRoundsOfItsBlocks(t *testing.T) {
 	lastRound := uint64(c.current.Height)
 	c.commitBlock()
 	c.commitBlock()
-	if epochs := c.current.buildChainState().Epochs; epochs[0].ReleasedRound != lastRound || epochs[1].ReleasedRound != 2 {
+	if epochs := c.getChainState().Epochs; epochs[0].ReleasedRound != lastRound || epochs[1].ReleasedRound != 2 {
 		t.Errorf("the releases are %d and %d, expected %d and 2", epochs[0].ReleasedRound, epochs[1].ReleasedRound, lastRound)
 	}
 }
 
 func TestOnlyTheOldestMissingRoundIsAccepted(t *testing.T) {
 	c := newTestChain(t)
-	c.expectRejection("no final block waits", signRound(RoundID{1, 1}))
+	c.expectRejection("no final block waits", signRound(1, 1))
 	c.adoptEpoch()
 	c.advanceToAnnouncement()
 	c.commitBlock(c.signCertificate(chain.OutcomeSuccess), c.signMissingRounds(1)[0])
-	missing := c.current.listMissingRounds(1)[0]
-	for _, id := range []RoundID{{1, missing.Round - 1}, {1, missing.Round + 1}, {2, missing.Round}, {2, 1}} {
-		c.expectRejection("does not match", signRound(id))
+	missing := c.current.ListMissingRounds(1)[0]
+	for _, id := range [][2]uint64{{1, missing.Round - 1}, {1, missing.Round + 1}, {2, missing.Round}, {2, 1}} {
+		c.expectRejection("does not match", signRound(id[0], id[1]))
 	}
-	c.expectRejection("has 49 bytes", signRound(missing)[:50])
-	c.expectRejection("no final block waits", signRound(missing), signRound(RoundID{2, 1}))
+	c.expectRejection("has 49 bytes", signRound(missing.Epoch, missing.Round)[:50])
+	c.expectRejection("no final block waits", signRound(missing.Epoch, missing.Round), signRound(2, 1))
 }
 
 func TestNothingAfterTheSelectionChangesTheCommittee(t *testing.T) {
@@ -118,7 +122,7 @@ func TestNothingAfterTheSelectionChangesTheCommittee(t *testing.T) {
 	c.adoptEpoch()
 	c.advanceToSelection()
 	expected := c.forkChain().advanceToAnnouncement()
-	for index, account := range c.current.Accounts {
+	for index, account := range c.getState().Accounts {
 		fork := c.forkChain()
 		if account.IsRegistered() {
 			fork.commitBlock(fork.signLeave(index))
@@ -232,37 +236,6 @@ func TestHaltsDuringOneCeremonyAddUp(t *testing.T) {
 	}
 }
 
-func TestManySmallAccountsRarelyHoldThresholdOfSeats(t *testing.T) {
-	const largeCount, smallCount, selectionCount, threshold = 7, 14, 20_000, 2
-	genesis := buildGenesis(t, largeCount+smallCount, largeCount+smallCount)
-	for index := range largeCount {
-		genesis.Accounts[index].VotingPower = 100
-	}
-	c := openChain(t, database.NewMemDB()).startChain(genesis, 1)
-	capturedCount, seatCounts := 0, make([]int, largeCount+smallCount)
-	for seed := range selectionCount {
-		smallSeatCount := 0
-		for _, member := range c.current.selectCommittee(genesisHeight, deriveSeed(seed)) {
-			index := c.getAccountIndex(member.ID)
-			seatCounts[index]++
-			if index >= largeCount {
-				smallSeatCount++
-			}
-		}
-		if smallSeatCount >= threshold {
-			capturedCount++
-		}
-	}
-	if capturedCount > selectionCount/100 {
-		t.Errorf("2%% of the voting power can sign alone in %d of %d committees, expected at most 1%%", capturedCount, selectionCount)
-	}
-	// The means are 11,135 for a large account and 147 for a small one.
-	large, small := seatCounts[:largeCount], seatCounts[largeCount:]
-	if slices.Min(large) < 10_800 || slices.Max(large) > 11_500 || slices.Min(small) < 100 || slices.Max(small) > 200 {
-		t.Errorf("seat counts are %v and %v, expected 10,800 to 11,500 and 100 to 200", large, small)
-	}
-}
-
 func TestSuccessCertificateDoesNotReverseFailure(t *testing.T) {
 	c := newTestChain(t)
 	c.adoptEpoch()
@@ -305,7 +278,7 @@ func TestThirdOfVotingPowerCannotCancelByOmittingTheCertificate(t *testing.T) {
 	adopted.expectRejection("no epoch waits", failure)
 
 	c.commitBlock(decidingVote)
-	if second := c.current.buildChainState().Epochs[1]; !second.Cancelled || second.ReleasedRound != 0 {
+	if second := c.getChainState().Epochs[1]; !second.Cancelled || second.ReleasedRound != 0 {
 		t.Errorf("the sidecar gets %+v after votes of 4/9, expected a cancellation without a release", second)
 	}
 	c.expectRejection("no epoch waits", success)
@@ -337,10 +310,11 @@ func TestRandomProposersChooseNoValueAndNoCommittee(t *testing.T) {
 			c, random := newTestChain(t), rand.New(rand.NewPCG(seed, 0))
 			c.adoptEpoch()
 			c.settleBlock()
-			expectedRounds := map[int64]RoundID{c.current.Height: c.current.listMissingRounds(1)[0]}
+			expectedRounds := map[int64]chainstate.RoundID{c.current.Height: c.current.ListMissingRounds(1)[0]}
 			var expectedMembers []chain.Validator
 			for range 300 {
-				next := c.current.FindNewestAdoptedEpoch().getRoundID(c.current.Height + 1)
+				newest := c.getState().FindNewestAdoptedEpoch()
+				next := chainstate.RoundID{Epoch: newest.Number, Round: uint64(c.current.Height + 2 - newest.FirstHeight)}
 				expectedRounds[c.current.Height+1] = next
 				restored := c.forkChain()
 				blockTime, transactions := c.proposeRandomBlock(random)
@@ -352,7 +326,7 @@ func TestRandomProposersChooseNoValueAndNoCommittee(t *testing.T) {
 				restored.expectSameState(c)
 
 				for _, block := range c.settled {
-					if expected := expectedRounds[block.Height]; block.Value != computeRoundSignature(expected).Randomness() {
+					if expected := expectedRounds[block.Height]; block.Value != chaintest.SignRound(expected).Randomness() {
 						t.Fatalf("block has %+v, expected the value of %+v", block, expected)
 					}
 				}
@@ -363,7 +337,7 @@ func TestRandomProposersChooseNoValueAndNoCommittee(t *testing.T) {
 					t.Fatalf("epoch %d has other members than honest proposers would have announced", c.getAnnouncement().Epoch)
 				}
 			}
-			if number := c.current.FindNewestAdoptedEpoch().Announcement.Epoch; number < 10 {
+			if number := c.getState().FindNewestAdoptedEpoch().Announcement.Epoch; number < 10 {
 				t.Errorf("the chain has reached epoch %d, expected at least 10", number)
 			}
 		})
@@ -382,7 +356,7 @@ func haltAfterAnnouncement(c *testChain, haltDuration time.Duration) (remaining 
 
 func TestHaltWithoutARetryLeavesThreeQuartersOfTheTimeout(t *testing.T) {
 	genesis := buildGenesis(t, genesisValidatorCount, accountCount)
-	for parameters := &genesis.Parameters; parameters.Validate(genesisValidatorCount) == nil; parameters.HaltThreshold += time.Minute {
+	for parameters := &genesis.Parameters; parameters.Validate() == nil; parameters.HaltThreshold += time.Minute {
 		c := openChain(t, database.NewMemDB()).startChain(genesis, 1)
 		for haltDuration := time.Minute; haltDuration < 40*time.Minute; haltDuration += time.Minute {
 			if remaining, isRetried := haltAfterAnnouncement(c.forkChain(), haltDuration); !isRetried && remaining < 3*parameters.CeremonyTimeout/4 {
@@ -408,7 +382,10 @@ func TestSelectionOfTheThirdReleaseCompletesAfterAShortHalt(t *testing.T) {
 	c.advanceToDeadline()
 	c.commitBlock(c.signCertificate(chain.OutcomeFailure))
 	// That release starts a selection also after this halt.
-	c.current.Epochs[len(c.current.Epochs)-1].HaltDuration = time.Second
+	c.current.Status.Epochs[len(c.current.Status.Epochs)-1].HaltDuration = time.Second
+	data, err := json.Marshal(c.current.Status)
+	require.NoError(t, err)
+	c.current.Records["status"] = data
 	c.advanceToAnnouncement()
 	if height := c.current.SelectionHeight; height != 0 {
 		t.Errorf("selection_height is %d beside an undecided epoch, expected 0", height)

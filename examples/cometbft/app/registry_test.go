@@ -4,19 +4,23 @@ import (
 	"slices"
 	"testing"
 
+	database "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/tuvara-chain/tuvara/beacon"
+	"github.com/tuvara-chain/tuvara/chainstate"
+	"github.com/tuvara-chain/tuvara/internal/chaintest"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/sidecar"
 )
 
 func (c *testChain) expectValidatorUpdate(response *abci.ResponseFinalizeBlock, accountIndex int, power int64, validatorCount int) {
 	c.t.Helper()
-	expected := abci.Ed25519ValidatorUpdate(c.current.Accounts[accountIndex].Operator[:], power)
+	expected := abci.Ed25519ValidatorUpdate(c.getState().Accounts[accountIndex].Operator[:], power)
 	if updates := response.ValidatorUpdates; len(updates) != 1 || updates[0].String() != expected.String() {
 		c.t.Errorf("validator updates are %v, expected %v", updates, expected)
 	}
-	if registry := c.current.buildChainState().Registry; registry.Height != uint64(c.current.Height) || len(registry.Validators) != validatorCount {
+	if registry := c.getChainState().Registry; registry.Height != uint64(c.current.Height) || len(registry.Validators) != validatorCount {
 		c.t.Errorf("registry is %v, expected %d validators at height %d", registry, validatorCount, c.current.Height)
 	}
 }
@@ -39,6 +43,40 @@ func TestRegistrationNeedsTheOperatorAndAnUnusedKey(t *testing.T) {
 	c.expectRequestRejection(7, "already registered", NewRegistrationTransaction(key, c.newScope(7), signRegistration(t, 8, 7)))
 }
 
+func TestKeyReplacementKeepsTheVotingPower(t *testing.T) {
+	c := newTestChain(t)
+	replaceKey := func(accountIndex, keyIndex int) []byte {
+		return NewKeyReplacementTransaction(deriveOperatorKey(accountIndex), c.newScope(accountIndex), signRegistration(t, keyIndex, accountIndex))
+	}
+	c.expectRequestRejection(7, "not registered", replaceKey(7, 7))
+	c.expectRequestRejection(0, "already registered", replaceKey(0, 1))
+	leaked, replacement := *c.getState().Accounts[0].Validator, replaceKey(0, 20)
+	if response := c.checkInMempool(replacement); response.IsErr() {
+		t.Fatalf("the mempool refuses the replacement: %s", response.Log)
+	}
+	updates := c.commitBlock(replacement).ValidatorUpdates
+	if validators := c.getChainState().Registry.Validators; len(updates) != 0 || len(validators) != genesisValidatorCount || slices.Contains(validators, leaked) {
+		t.Errorf("validator updates are %v and the registry is %v, expected no update and another key", updates, validators)
+	}
+	c.expectRejection("does not verify", replacement)
+}
+
+func TestStakeChangeStaysWithinTheGenesisPower(t *testing.T) {
+	genesis := buildGenesis(t, genesisValidatorCount, accountCount)
+	genesis.Accounts[0].VotingPower = 10
+	c := openChain(t, database.NewMemDB()).startChain(genesis, 1)
+	setPower := func(power int64) []byte { return NewStakeTransaction(deriveOperatorKey(0), c.newScope(0), power) }
+	for _, power := range []int64{-1, 0, 11} {
+		c.expectRequestRejection(0, "expected 1 to", setPower(power))
+	}
+	c.expectRequestRejection(0, "has 9 bytes", c.newScope(0).signRequest(deriveOperatorKey(0), kindStake, make([]byte, 9)))
+	for _, power := range []int64{3, 10} {
+		if updates := c.commitBlock(setPower(power)).ValidatorUpdates; len(updates) != 1 || updates[0].Power != power {
+			t.Errorf("validator updates are %v, expected power %d", updates, power)
+		}
+	}
+}
+
 func TestLeaveCompletesAfterTheLastDuty(t *testing.T) {
 	c := newTestChain(t)
 	id := c.getAnnouncement().Members[0].ID
@@ -51,10 +89,10 @@ func TestLeaveCompletesAfterTheLastDuty(t *testing.T) {
 	}
 	c.adoptEpoch()
 	c.commitBlock()
-	if !c.current.Accounts[index].IsRegistered() {
+	if !c.getState().Accounts[index].IsRegistered() {
 		t.Fatal("a member has left while blocks wait for its epoch's rounds")
 	}
-	c.expectValidatorUpdate(c.commitBlock(c.signMissingRounds(maxRoundsPerProposal)...), index, 0, 6)
+	c.expectValidatorUpdate(c.commitBlock(c.signMissingRounds(sidecar.MaxProposalRoundCount)...), index, 0, 6)
 }
 
 func TestProposerCannotRepeatRegistrationOrLeave(t *testing.T) {
@@ -84,27 +122,28 @@ func TestLeavesKeepEnoughCandidatesForCommittee(t *testing.T) {
 // The sender is the operator of the member nearest to shareIndex.
 func (c *testChain) signShareProof(epoch *Epoch, shareIndex, signerIndex, challengeIndex int) []byte {
 	number := epoch.Announcement.Epoch
-	signature := beacon.Sign(deriveShare(number, signerIndex), beacon.UserMessage(epoch.encodeShareChallenge(challengeIndex)))
+	signature := beacon.Sign(chaintest.DeriveShare(number, signerIndex), beacon.UserMessage(epoch.Challenge.EncodeMessage(challengeIndex)))
 	members := epoch.Announcement.Members
 	operatorKey := deriveOperatorKey(c.getAccountIndex(members[min(max(shareIndex, 1), len(members))-1].ID))
-	transaction, err := newShareProofTransaction(operatorKey, testChainID, number, beacon.Partial{ShareIndex: shareIndex, Signature: signature})
-	require.NoError(c.t, err)
-	return transaction
+	return NewShareProofTransaction(operatorKey, testChainID, chainstate.ShareProof{
+		Epoch: number, ChallengeHeight: epoch.Challenge.Height, ShareIndex: shareIndex, Signatures: []beacon.Signature{signature},
+	})
 }
 
 // Member 1 has signed the certificate but is not qualified, and member 4 is qualified but has not signed.
 func TestCreditsFollowTheQualifiedListAndShareProofs(t *testing.T) {
 	c := newTestChain(t)
 	c.adoptEpoch()
-	epoch := c.current.FindNewestAdoptedEpoch()
+	c.commitBlock(c.signMissingRounds(1)...)
+	epoch := c.getState().FindNewestAdoptedEpoch()
 	proof := c.signShareProof(epoch, 1, 1, 1)
 	signAsSecondMember := func(body []byte) []byte {
 		operatorKey := deriveOperatorKey(c.getAccountIndex(epoch.Announcement.Members[1].ID))
 		return operatorMessage{chainID: testChainID, kind: kindShareProof, body: body}.signTransaction(operatorKey)
 	}
-	c.expectRejection("has 105 bytes", signAsSecondMember(proof[len(proof)-105:]))
-	c.expectRejection("has 107 bytes", signAsSecondMember(proof[len(proof)-107:]))
-	c.expectRejection("share index is 1", signAsSecondMember(proof[len(proof)-106:]))
+	c.expectRejection("has 113 bytes", signAsSecondMember(proof[len(proof)-113:]))
+	c.expectRejection("has 115 bytes", signAsSecondMember(proof[len(proof)-115:]))
+	c.expectRejection("share index is 1", signAsSecondMember(proof[len(proof)-114:]))
 	c.expectRejection("share index is 0", c.signShareProof(epoch, 0, 0, 0))
 	c.expectRejection("share index is 5", c.signShareProof(epoch, 5, 5, 5))
 	c.expectRejection("does not match", c.signShareProof(epoch, 3, 1, 3))
@@ -112,8 +151,8 @@ func TestCreditsFollowTheQualifiedListAndShareProofs(t *testing.T) {
 	c.expectRejection("does not match", c.signShareProof(epoch, 3, 3, 1))
 	c.commitBlock(proof, c.signShareProof(epoch, 4, 4, 4))
 	c.expectRejection("already credited", proof)
-	for index, expected := range []Credits{{0, 1}, {1, 0}, {1, 0}, {1, 1}} {
-		if actual := c.current.getMemberAccount(epoch, index+1).Credits; actual != expected {
+	for index, expected := range []chainstate.Credits{{ShareCount: 1}, {DealingCount: 1}, {DealingCount: 1}, {DealingCount: 1, ShareCount: 1}} {
+		if actual := c.getState().Accounts[c.getAccountIndex(epoch.Announcement.Members[index].ID)].Credits; actual != expected {
 			t.Errorf("member %d has %+v, expected %+v", index+1, actual, expected)
 		}
 	}
@@ -184,7 +223,8 @@ func TestMempoolChecksOneRequestPerOperatorAndBlock(t *testing.T) {
 func TestForgedShareProofFailsBeforeThePairing(t *testing.T) {
 	c := newTestChain(t)
 	c.adoptEpoch()
-	epoch := c.current.FindNewestAdoptedEpoch()
+	c.commitBlock(c.signMissingRounds(1)...)
+	epoch := c.getState().FindNewestAdoptedEpoch()
 	forged, other := c.signShareProof(epoch, 1, 1, 1), c.signShareProof(epoch, 2, 2, 2)
 	offset := len(forged) - len(beacon.Signature{})
 	copy(forged[offset:], other[offset:])

@@ -17,12 +17,12 @@ const (
 // ListSnapshots offers the stored snapshots to a peer.
 func (a *Application) ListSnapshots(context.Context, *abci.RequestListSnapshots) (*abci.ResponseListSnapshots, error) {
 	response := &abci.ResponseListSnapshots{}
-	if a.committed.State == nil {
+	if a.committed.ledger == nil {
 		return response, nil
 	}
 	for index := range int64(snapshotCount) {
 		height := (a.committed.Height/snapshotInterval - index) * snapshotInterval
-		data, err := a.db.Get(encodeKey(snapshotPrefix, height))
+		data, err := a.config.DB.Get(encodeKey(snapshotPrefix, height))
 		if err != nil {
 			return nil, err
 		}
@@ -35,7 +35,7 @@ func (a *Application) ListSnapshots(context.Context, *abci.RequestListSnapshots)
 
 // LoadSnapshotChunk returns no chunk for a snapshot that the node lacks.
 func (a *Application) LoadSnapshotChunk(_ context.Context, request *abci.RequestLoadSnapshotChunk) (*abci.ResponseLoadSnapshotChunk, error) {
-	data, err := a.db.Get(encodeKey(snapshotPrefix, int64(request.Height)))
+	data, err := a.config.DB.Get(encodeKey(snapshotPrefix, int64(request.Height)))
 	return &abci.ResponseLoadSnapshotChunk{Chunk: data}, err
 }
 
@@ -62,6 +62,8 @@ func (a *Application) ApplySnapshotChunk(_ context.Context, request *abci.Reques
 	if err != nil {
 		return nil, err
 	}
-	a.setFinalState(restored, nil)
+	if err := a.setFinalState(restored, nil); err != nil {
+		return nil, err
+	}
 	return &abci.ResponseApplySnapshotChunk{Result: abci.ResponseApplySnapshotChunk_ACCEPT}, a.commitState()
 }

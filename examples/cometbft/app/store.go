@@ -5,8 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	database "github.com/cometbft/cometbft-db"
+
+	"github.com/tuvara-chain/tuvara/chainstate"
 )
 
 // The database's keys. A prefix is followed by a big-endian height.
@@ -20,23 +24,45 @@ func encodeKey(prefix string, height int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(prefix), uint64(height))
 }
 
-// encodedState is a State with its JSON encoding, whose SHA-256 is the app hash.
+// encodedState is a ledger with its status and its encoding, whose SHA-256 is the app hash.
 type encodedState struct {
-	*State
+	*ledger
+	*chainstate.Status
 	data []byte
 }
 
-func encodeState(state *State) (encodedState, error) {
-	data, err := json.Marshal(state)
-	return encodedState{state, data}, err
+// encodeState gives the bytes of json.Marshal, which would parse every record again and so take twice the time. No key
+// needs an escape, because operators are hexadecimal.
+func encodeState(state *ledger) (encodedState, error) {
+	stakes, err := json.Marshal(state.Stakes)
+	if err != nil {
+		return encodedState{}, err
+	}
+	parts := [][]byte{[]byte(`{"stakes":`), stakes}
+	separator := `,"records":{"`
+	for _, key := range slices.Sorted(maps.Keys(state.Records)) {
+		parts = append(parts, []byte(separator+key+`":`), state.Records[key])
+		separator = `,"`
+	}
+	return newEncodedState(state, slices.Concat(append(parts, []byte("}}"))...))
 }
 
+// decodeState keeps the bytes of a state that it migrates, so the app hash changes only with the next block.
 func decodeState(data []byte) (encodedState, error) {
-	var state State
-	if err := json.Unmarshal(data, &state); err != nil {
+	state := new(ledger)
+	err := json.Unmarshal(data, state)
+	if err == nil && state.Records == nil {
+		state, err = migrateLedger(data)
+	}
+	if err != nil {
 		return encodedState{}, fmt.Errorf("decode state: %w", err)
 	}
-	return encodedState{&state, data}, nil
+	return newEncodedState(state, data)
+}
+
+func newEncodedState(state *ledger, data []byte) (encodedState, error) {
+	status, err := state.newMachine().GetStatus()
+	return encodedState{state, status, data}, err
 }
 
 // loadState returns the zero value for an empty database.
@@ -49,7 +75,7 @@ func loadState(db database.DB) (encodedState, error) {
 }
 
 // saveState writes the state and the values that its block has settled, atomically and durably.
-func saveState(db database.DB, state encodedState, settled []BlockRandomness) error {
+func saveState(db database.DB, state encodedState, settled []chainstate.BlockRandomness) error {
 	batch := db.NewBatch()
 	defer batch.Close()
 	errs := []error{batch.Set([]byte(stateKey), state.data)}

@@ -8,19 +8,25 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/chainstate"
+	"github.com/tuvara-chain/tuvara/sidecar"
 )
 
-// A transaction is one of these bytes, then its payload.
+// A transaction is one of these bytes, then its payload. A proposer adds certificates, votes and rounds itself, and the
+// other kinds come through the mempool.
 const (
-	// Anyone can send these through the mempool.
 	kindRegistration byte = iota + 1
 	kindLeave
 	kindShareProof
-	// The proposer adds these itself.
 	kindCertificate
-	kindTimeoutVote
+	kindCeremonyTimeout
 	kindRound
+	kindValueTimeout
+	kindKeyReplacement
+	kindStake
 )
+
+var voteKinds = map[chainstate.TimeoutKind]byte{chainstate.CeremonyTimeout: kindCeremonyTimeout, chainstate.ValueTimeout: kindValueTimeout}
 
 const operatorDomain = "tuvara-cometbft-example/operator/v1\x00"
 
@@ -68,20 +74,35 @@ func (m operatorMessage) signTransaction(operatorKey ed25519.PrivateKey) []byte 
 	return slices.Concat([]byte{m.kind}, operator[:], ed25519.Sign(operatorKey, m.encodeSigningBytes()), m.body)
 }
 
+// encodeProposal keeps the order of proposal.
+func encodeProposal(operatorKey ed25519.PrivateKey, chainID string, proposal sidecar.Proposal) (transactions [][]byte) {
+	for _, signature := range proposal.Rounds {
+		transactions = append(transactions, append([]byte{kindRound}, signature[:]...))
+	}
+	if proposal.Certificate != nil {
+		transactions = append(transactions, append([]byte{kindCertificate}, proposal.Certificate...))
+	}
+	for _, timeout := range proposal.Timeouts {
+		vote := operatorMessage{chainID: chainID, kind: voteKinds[timeout.Kind], nonce: timeout.Subject}
+		transactions = append(transactions, vote.signTransaction(operatorKey))
+	}
+	return transactions
+}
+
 // authenticateOperator checks the payload of a result of signTransaction, and returns the signer's account and the body.
-func (s *State) authenticateOperator(kind byte, payload []byte, getNonce func(*Account) uint64) (*Account, []byte, error) {
+func (l *ledger) authenticateOperator(chainID string, kind byte, payload []byte, getNonce func(*stakeAccount) uint64) (*stakeAccount, []byte, error) {
 	const headerSize = len(Operator{}) + ed25519.SignatureSize
 	if len(payload) < headerSize {
 		return nil, nil, fmt.Errorf("signed payload has %d bytes, expected at least %d", len(payload), headerSize)
 	}
 	operator := Operator(payload)
-	account := s.FindAccount(operator)
+	account := l.Stakes.findAccount(operator)
 	if account == nil {
 		return nil, nil, fmt.Errorf("operator %s has no account", operator)
 	}
-	message := operatorMessage{chainID: s.ChainID, kind: kind, nonce: getNonce(account), body: payload[headerSize:]}
+	message := operatorMessage{chainID: chainID, kind: kind, nonce: getNonce(account), body: payload[headerSize:]}
 	if !ed25519.Verify(operator[:], message.encodeSigningBytes(), payload[len(operator):headerSize]) {
-		return nil, nil, fmt.Errorf("signature of operator %s does not verify for chain %q and nonce %d", operator, s.ChainID, message.nonce)
+		return nil, nil, fmt.Errorf("signature of operator %s does not verify for chain %q and nonce %d", operator, chainID, message.nonce)
 	}
 	return account, message.body, nil
 }
