@@ -54,7 +54,7 @@ func createJSONFile[Document *chain.Network | *chain.Announcement | *chain.Certi
 
 func TestUsageErrorsExitWithOne(t *testing.T) {
 	expectCommand(t, 1, "expected one of")
-	expectCommand(t, 1, `did you mean "status"`, "statsu")
+	expectCommand(t, 1, `did you mean one of "status", "seats"`, "statsu")
 	expectCommand(t, 1, "missing flags: --key", "keygen")
 }
 
