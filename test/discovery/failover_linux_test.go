@@ -27,11 +27,21 @@ import (
 // failoverNodeCount tolerates one faulty member.
 const failoverNodeCount = 5
 
-// startSpare starts a second instance of old with an empty disk, on addresses of its own.
-func (n *localNetwork) startSpare(t *testing.T, old manifest.Node, overrides launcher.Overrides) manifest.Node {
-	t.Helper()
+// reserveSpare returns a second machine of old's validator, with addresses of its own.
+func reserveSpare(t *testing.T, old manifest.Node) manifest.Node {
 	spare := localnet.ReserveNodes(t, 1)[0]
 	spare.Name, spare.Validator = old.Name+"-spare", old.Validator
+	return spare
+}
+
+// startSpare starts a second instance of old with an empty disk.
+func (n *localNetwork) startSpare(t *testing.T, old manifest.Node, overrides launcher.Overrides) manifest.Node {
+	t.Helper()
+	return n.startReservedSpare(t, old, reserveSpare(t, old), overrides)
+}
+
+func (n *localNetwork) startReservedSpare(t *testing.T, old, spare manifest.Node, overrides launcher.Overrides) manifest.Node {
+	t.Helper()
 	n.Recorder.BeginFault(history.FaultDuplicate, []chain.ValidatorID{old.ID()})
 	n.Launcher.SetOverrides(spare, overrides)
 	require.NoError(t, n.Launcher.StartInstance(launcher.Instance{Node: spare, KeyPath: n.Manifest.KeyPath(old)}))
@@ -99,8 +109,10 @@ func TestFailoverOfCutOffMemberLeavesNoEvidence(t *testing.T) {
 	localnet.RunInNamespaces(t, func() {
 		runLocalNetwork(t, localnet.Options{NodeCount: failoverNodeCount}, func(ctx context.Context, n *localNetwork) error {
 			old := n.listNonSeeds()[:1]
-			require.NoError(t, n.CutOff(ctx, old))
-			spare := n.startSpare(t, old[0], launcher.Overrides{})
+			spare := reserveSpare(t, old[0])
+			require.NoError(t, n.Partition(ctx, old, append(manifest.Subtract(n.Nodes, old), spare)))
+			n.startReservedSpare(t, old[0], spare, launcher.Overrides{})
+			n.waitForTakeover(t, spare, n.Nodes[0])
 			announcement, err := runEpoch(ctx, n.Observer, observer.Plan{
 				Epoch: 1, Members: n.Nodes, Down: old, LeadTime: 2 * time.Second, CeremonyTimeout: 25 * time.Second,
 				InjectFaults: func(ctx context.Context, watch *observer.Watch) error {

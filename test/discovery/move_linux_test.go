@@ -153,13 +153,14 @@ func TestFailoverInPartitionGivesOneOutcome(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSmallestCommittee(t, 0, func(ctx context.Context, n *localNetwork) {
 				const timeout = 25 * time.Second
-				require.NoError(t, n.CutOff(ctx, n.Nodes[2:]))
+				spare := reserveSpare(t, n.Nodes[2])
+				require.NoError(t, n.Partition(ctx, n.Nodes[2:], []manifest.Node{n.Nodes[0], n.Nodes[1], spare}))
 				var announcement *chain.Announcement
 				if !isSpareEarlier {
 					announcement = n.announceEpoch(t, timeout, n.Nodes...)
 					require.NoError(t, observer.Sleep(ctx, time.Until(announcement.CeremonyStart)))
 				}
-				spare := n.startSpare(t, n.Nodes[2], launcher.Overrides{})
+				n.startReservedSpare(t, n.Nodes[2], spare, launcher.Overrides{})
 				n.waitForTakeover(t, spare, n.Nodes[0])
 				expected := api.StateFailed
 				if isSpareEarlier {

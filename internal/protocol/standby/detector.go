@@ -306,7 +306,7 @@ func (d *Detector) startRound(now timing.Instant) {
 	}
 	peers := slices.DeleteFunc(d.config.Host.DrawPeers(peerCount), func(peer chain.ValidatorID) bool { return slices.Contains(relayPeers, peer) })
 	d.search.round = d.Prober.startRound(now, Request{AllowsRelay: true}, append(peers, relayPeers...))
-	d.search.progress, d.search.hasRelayPeers = d.config.GetActivity().Progress, len(relayPeers) > 0 && !isDialing
+	d.search.progress, d.search.hasRelayPeers = d.config.GetActivity().Progress, len(relayPeers) > 1 || (len(relayPeers) == 1 && !isDialing)
 	if d.state != stateActive {
 		d.Prober.startDirectProbes(d.search.round)
 	}
