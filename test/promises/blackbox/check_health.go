@@ -29,7 +29,7 @@ func (c *checker) checkProblems() {
 	forEachSuccess(c, "GET {epoch}", func(r reply, view epochView) {
 		index := slices.IndexFunc(view.Members, func(member memberView) bool {
 			isPossible := slices.Contains([]string{"unreachable", "announcement_missing", "cpu_insufficient"}, member.Problem) ||
-				member.Problem == "takeover_unconfirmed" && member.ID == c.keys[len(c.keys)-1].ID || // The last machine is the spare.
+				member.Problem == "not_voting" && member.ID == c.keys[len(c.keys)-1].ID || // The last machine is the spare.
 				member.Problem == "announcement_mismatch" && c.hasCause(c.keys[r.Node].ID, member.Problem, r) // That problem is mutual.
 			return member.Problem != "" && (view.State == "succeeded" || view.State == "failed" || !isPossible && !c.hasCause(member.ID, member.Problem, r))
 		})

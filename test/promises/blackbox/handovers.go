@@ -210,6 +210,9 @@ func (s *scenario) runEpochWithFailover() {
 		s.get(others[0], formatRoundPath(1, round))
 	}
 	s.correctClock(others[0])
+	// The old machine stays active if it meets the spare before it learns that its ceremony has ended.
+	s.waitForGoal(goal{Promise: certificateSpread, Nodes: []int{s.failoverNode}, Path: formatEpochPath(a.Epoch, "/certificate")}, time.Now().Add(recoveryTimeout))
+	s.confirmTakeover(spare)
 	s.runFailback(a)
 	s.waitForRecovery(a, members, time.Now())
 	s.waitForEpochStart(a, members, s.validators)

@@ -185,9 +185,10 @@ func (n *network) backUpDisk(node int) {
 func (n *network) replaceDisk(node int, useBackup bool) {
 	panicOnError(n.testbed.ReplaceDisk(node, useBackup))
 	n.machines[node].disk++
+	n.appendEntry(Entry{Kind: kindCause, Node: node, Path: "not_voting"})
 }
 
-// confirmTakeover is the runbook's step after the validator's earlier process has ended for good.
+// confirmTakeover is the runbook's step for a restored backup, and for a switch between two working machines.
 func (n *network) confirmTakeover(node int) {
 	directory := n.testbed.GetFiles(node).Data
 	panicOnError(os.MkdirAll(directory, 0o700))

@@ -74,19 +74,20 @@ func (s *scenario) runAbsence(members []int) announcement {
 	return active
 }
 
-// runFailoverInPartition cuts off f+1 members, and starts the spare of one of them on the other side. If the spare
-// voted, that side would have a quorum, and the epoch both certificates.
+// runFailoverInPartition cuts off f+1 members, and starts the spare of one of them on the other side during a ceremony. If the spare
+// voted, that side would have a quorum. It is a majority, so it certifies the failure, which the other side cannot.
 func (s *scenario) runFailoverInPartition(active announcement, members []int) {
 	spare := len(s.validators)
 	side := slices.Concat([]int{s.failoverNode}, shuffleCopy(s.random, excludeNodes(members, []int{s.failoverNode, s.seedNode}))[:s.faultLimit])
 	s.partitionNodes(side)
-	s.appendEntry(Entry{Kind: kindCause, Node: spare, Path: "takeover_unconfirmed"})
+	a := s.announceEpoch(active.Epoch+failedEpochCount+1, members, failbackTimeout+shortCeremonyTimeout)
+	s.appendEntry(Entry{Kind: kindNoQuorum, Announcement: &a})
+	time.Sleep(time.Until(a.CeremonyStart))
 	s.replaceDisk(spare, false)
 	s.startNode(spare)
-	a := s.announceEpoch(active.Epoch+failedEpochCount+1, members, shortCeremonyTimeout)
-	s.sendChainState(spare)
-	s.appendEntry(Entry{Kind: kindNoQuorum, Announcement: &a})
-	s.waitForState(failureDeclared, side, a.Epoch, a.Deadline.Add(recoveryTimeout), "failed")
+	s.waitForGoal(goal{Promise: standby, Nodes: []int{s.seedNode}, Path: "/v1/addresses/" + s.keys[spare].ID, Text: s.getAddress(spare)}, time.Now().Add(failbackTimeout))
+	s.waitForState(failureDeclared, excludeNodes(members, side), a.Epoch, a.Deadline.Add(recoveryTimeout), "failed")
+	s.waitForState(failureDeclared, side, a.Epoch, a.Deadline.Add(recoveryTimeout), "timed_out")
 	s.healNetwork()
 	s.runFailback(active)
 	s.waitForRecovery(a, members, time.Now())

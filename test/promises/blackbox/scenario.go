@@ -155,7 +155,7 @@ func (s *scenario) injectFault(node int, kind faultKind, a announcement, phaseIn
 	case faultEmptyDisk, faultOldDisk:
 		s.replaceDisk(node, kind == faultOldDisk)
 		s.machines[node].moveCount += phaseIndex % 2
-		if kind == faultEmptyDisk && phaseIndex%2 == 1 {
+		if kind == faultOldDisk && phaseIndex%2 == 1 {
 			s.confirmTakeover(node)
 		}
 	case faultMove:
@@ -288,9 +288,14 @@ func (s *scenario) waitForEpochStart(a announcement, members, running []int) {
 	s.waitForRound(everyRound, running, a, 1)
 }
 
-// runFailover starts a second instance of one member with an empty disk.
+// runFailover starts a second instance of one member with an empty disk. It waits until the operator confirms its takeover.
 func (s *scenario) runFailover(a announcement) {
-	s.startNode(len(s.validators))
+	spare := len(s.validators)
+	s.startNode(spare)
+	s.waitForGoal(goal{Promise: standby, Nodes: []int{spare}, Path: "/v1/status", Text: `"standby":true`}, time.Now().Add(recoveryTimeout))
+	s.probeStandby(spare, a)
+	s.expectReply(s.failoverNode, "GET /readyz", "", expectation{standby, http.StatusOK, ""})
+	s.confirmTakeover(spare)
 	s.runFailback(a)
 }
 
@@ -304,7 +309,6 @@ func (s *scenario) runFailback(a announcement) {
 	s.waitForState(standby, []int{spare}, a.Epoch, time.Now().Add(recoveryTimeout), "succeeded")
 	s.get(spare, formatEpochPath(a.Epoch, ""))
 	s.killNode(spare)
-	s.confirmTakeover(original)
 	s.waitForGoal(goal{Promise: standby, Nodes: []int{original}, Path: "/readyz"}, time.Now().Add(failbackTimeout))
 }
 

@@ -51,7 +51,6 @@ func (s *scenario) runJoin(joiners []int) {
 		s.appendEntry(Entry{Kind: kindCause, Node: node, Path: "not_registered"})
 		s.replaceDisk(node, false)
 		s.machines[node].moveCount++
-		s.confirmTakeover(node)
 		s.startNode(node)
 		s.probeRegistration(node)
 	})
