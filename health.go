@@ -197,7 +197,7 @@ func collectReadinessFacts(n *Node) health.ReadinessFacts {
 	// The epochs learn of a change after gossip, and sign nothing until then.
 	isStandby := n.gossip.Standby() || n.epochs.GetSnapshot().IsStandby
 	return health.ReadinessFacts{
-		ID: n.ID(), IsStandby: isStandby, IsAdmitted: n.registry.IsAdmitted(n.ID()),
+		ID: n.ID(), IsStandby: isStandby, IsUndecided: n.gossip.IsUndecided(), IsAdmitted: n.registry.IsAdmitted(n.ID()),
 		RunningCommitTime: n.store.Stats().RunningCommitTime, Disk: *n.health.disk.Load(),
 	}
 }

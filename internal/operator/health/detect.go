@@ -58,6 +58,9 @@ func detectLowDiskSpace(f *Facts) finding {
 }
 
 func detectStandby(f *Facts) finding {
+	if f.IsStandby && f.IsUndecided {
+		return finding{message: "this node takes over unless another process with the same identity answers", isPending: true}
+	}
 	found := reportIf(f.IsStandby, "this node is in standby, because another process runs with the same identity")
 	if f.IsStandby && len(f.Reachability.Addresses) > 0 {
 		found.message += " at " + strings.Join(f.Reachability.Addresses, ", ")

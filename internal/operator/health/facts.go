@@ -24,8 +24,10 @@ import (
 type ReadinessFacts struct {
 	ID                    chain.ValidatorID
 	IsStandby, IsAdmitted bool
-	RunningCommitTime     time.Duration
-	Disk                  Disk
+	// IsUndecided means, in standby, that no other process is known to be active.
+	IsUndecided       bool
+	RunningCommitTime time.Duration
+	Disk              Disk
 }
 
 // Disk is the last examination of the data directory.

@@ -292,3 +292,15 @@ func TestPeerThatFailsEverySpotCheckCausesNoFailure(t *testing.T) {
 		}
 	})
 }
+
+func TestStandbyIsPendingUntilAnotherProcessAnswers(t *testing.T) {
+	tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+	facts.IsStandby = true
+	for _, isUndecided := range []bool{true, true, false} {
+		facts.Now, facts.IsUndecided = facts.Now.Add(time.Minute), isUndecided
+		conditions, pending := tracker.EvaluateFacts(facts)
+		if isListed := findCondition(conditions, api.ConditionStandby) != nil; isListed == isUndecided || FindUnreadyReason(facts.ReadinessFacts) == "" {
+			t.Errorf("with IsUndecided %t, the conditions are %+v and the pending ones %+v", isUndecided, conditions, pending)
+		}
+	}
+}

@@ -29,6 +29,8 @@ type finding struct {
 	epoch   *uint64
 	// isCritical raises a rule's severity, and isCertain skips its delay.
 	isCritical, isCertain bool
+	// isPending keeps the delay from starting.
+	isPending bool
 }
 
 const unreachableAction = "Open the TCP port in the firewall, forward it through any NAT, or pass the right --advertise HOST:PORT. " +

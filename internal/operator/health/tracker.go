@@ -52,8 +52,11 @@ func (t *Tracker) EvaluateFacts(facts *Facts) (conditions, pending []api.Conditi
 			current.confirmAt = facts.Now.Monotonic + rule.delay
 			continue
 		}
-		if found.isCertain {
+		switch {
+		case found.isCertain:
 			current.confirmAt = facts.Now.Monotonic
+		case found.isPending:
+			current.confirmAt = facts.Now.Monotonic + rule.delay
 		}
 		if facts.Now.Monotonic >= current.confirmAt {
 			conditions = append(conditions, rule.newCondition(found, current.since))

@@ -33,7 +33,7 @@ import (
 )
 
 const (
-	// PeerCount is the number of random peers that a round asks.
+	// PeerCount is the number of random peers that a round asks. An active process asks one: missing a rival once does no harm.
 	PeerCount = 3
 
 	roundInterval = 4 * time.Second
@@ -301,7 +301,7 @@ func (d *Detector) startRound(now timing.Instant) {
 	}
 	d.search.relayLinkDeadline.Stop()
 	peerCount := PeerCount
-	if d.state == stateActive && now.Monotonic >= d.search.suspectedUntil {
+	if d.state == stateActive {
 		peerCount = 1
 	}
 	peers := slices.DeleteFunc(d.config.Host.DrawPeers(peerCount), func(peer chain.ValidatorID) bool { return slices.Contains(relayPeers, peer) })

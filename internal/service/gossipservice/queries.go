@@ -28,6 +28,9 @@ func (r *Runtime) NotifyEpochChange() {
 // Standby reports whether this process must sign nothing, because another one with its identity key is active.
 func (r *Runtime) Standby() bool { return r.isStandby.Load() }
 
+// IsUndecided reports whether this process has yet to find out if another one is active, or to sync its takeover.
+func (r *Runtime) IsUndecided() bool { return r.isUndecided.Load() }
+
 // GetTenure returns what this data directory was to its validator at announcedAt. A result that permits a vote is durable.
 // It does not block.
 func (r *Runtime) GetTenure(announcedAt time.Time) standby.Tenure {

@@ -104,6 +104,7 @@ type Runtime struct {
 
 	pendingRegistry atomic.Pointer[addresstable.Registry]
 	isStandby       atomic.Bool
+	isUndecided     atomic.Bool
 	tenure          atomic.Pointer[standby.TenureView]
 	isRunning       atomic.Bool
 
@@ -122,7 +123,7 @@ type Runtime struct {
 	links      map[gossip.LinkID]openLink
 	lastLinkID gossip.LinkID
 	relayed    relayAccount
-	// changed is closed and replaced after each commit and when the machine ceases to be undecided.
+	// changed is closed and replaced after each commit and each change of isUndecided.
 	changed      chan struct{}
 	reachability *reachabilityCheck
 }
@@ -185,10 +186,10 @@ func (r *Runtime) runStep(event func(*gossip.Machine)) gossip.Output {
 	now := r.clock.Now()
 	r.machine.BeginStep(now)
 	r.machine.SetLag(r.network.GetLag())
-	wasUndecided := r.machine.IsUndecided()
 	event(r.machine)
 	output := r.machine.FinishStep()
-	if wasUndecided && !r.machine.IsUndecided() {
+	if isUndecided := r.machine.IsUndecided(); isUndecided != r.isUndecided.Load() {
+		r.isUndecided.Store(isUndecided)
 		r.signalChange()
 	}
 	r.startNetworkEffects(&output)

@@ -229,3 +229,30 @@ func TestTakeoverWithFastClockCountsFromRestart(t *testing.T) {
 	requireVotes(t, spare, beforeRestart, false)
 	requireVotes(t, spare, announcedAt, true)
 }
+
+// The addresses of the seeds move together, so their spares learn of no record. The ceremony's sync with a quorum covers that.
+func TestSparesThatTakeThemselvesForFirstYieldToVoters(t *testing.T) {
+	w, _ := startFailoverNetwork(t)
+	seeds, announcedAt := slices.Clone(w.Hosts[:scenarioSeedCount]), w.Now()
+	var spares []*Host
+	for _, seed := range seeds {
+		seed.Activity.IsVoting = true
+		spare := w.AddHost(seed.Validator)
+		w.hostsByIP[seed.ip], spares = spare, append(spares, spare)
+	}
+	isolateHosts(w, spares...)
+	startHostsAtInterval(w, time.Minute, spares)
+	for _, spare := range spares {
+		requireTenure(t, spare, announcedAt, standby.TenureFirst)
+	}
+	w.Network.Heal()
+	for _, host := range w.Hosts[len(seeds):16] {
+		restartWithSkew(host, 0) // only a new dial of a seed joins the spares to the others
+	}
+	w.RunFor(G7Timeout)
+	for index, seed := range seeds {
+		requireOnlyActive(t, w, seed, spares[index])
+		requireVotes(t, seed, announcedAt, true)
+	}
+	requireAtMost(t, "count of entries into standby", w.Counters["standby entered"], len(spares))
+}
