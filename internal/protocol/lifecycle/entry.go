@@ -95,9 +95,7 @@ func (e *entry) reportPhase(now time.Time) {
 // HandleResult takes a new result of a started ceremony.
 func (m *Machine) HandleResult(now timing.Instant, number uint64, result *Result) Output {
 	e := m.window.findEntry(number)
-	if isTakingPart(result.Status) && !e.role.IsSuperseded {
-		e.share.isRequired = true
-	}
+	e.share.hasTakenPart = e.share.hasTakenPart || isTakingPart(result.Status)
 	m.updateResult(now, e, result)
 	return m.advance(now)
 }

@@ -61,8 +61,7 @@ func TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch(t *testing.T) {
 		replaying, peers := network.nodes[0], network.nodes[1:]
 		missed := network.runChainPacedEpoch(1, peers)
 		certificate := requireValue(peers[0].GetCertificate(1))
-		replayEpoch(t, replaying, peers[0], network.runChainPacedEpoch(2, peers))
-		advanceClock(time.Minute)
+		successor := network.runChainPacedEpoch(2, peers)
 		for _, peer := range peers {
 			peer.stop()
 		}
@@ -72,6 +71,7 @@ func TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch(t *testing.T) {
 			t.Fatalf("the phase is %s before the certificate, expected one of a participant", status.Phase)
 		}
 		require.NoError(t, replaying.PutCertificate(t.Context(), certificate))
+		replayEpoch(t, replaying, peers[0], successor)
 		advanceClock(time.Minute)
 		if status := expectState(t, replaying, 1, api.StateCertified).Status; status.Reason != deferredShareReason {
 			t.Errorf("the reason is %q, expected %q", status.Reason, deferredShareReason)

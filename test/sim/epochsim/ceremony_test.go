@@ -37,6 +37,9 @@ func (p *process) buildResult(stored *storedEpoch, mode lifecycle.Mode) *lifecyc
 	result := &lifecycle.Result{Status: ceremony.Status{ShareIndex: announcement.ShareIndex(self), Phase: api.PhaseDone}}
 	if stored.outcome != "" {
 		result.Certificate = &chain.Certificate{Epoch: announcement.Epoch, Outcome: stored.outcome}
+		if p.world.findEpoch(announcement.Epoch).hasOwnDealing {
+			result.Certificate.Qualified = []int{result.Status.ShareIndex}
+		}
 	}
 	switch status := &result.Status; {
 	case stored.hasShare:
@@ -169,7 +172,9 @@ func (p *process) stepRunner(r *runner) {
 	switch {
 	case stored.outcome == "":
 		p.checkVote(r)
-		outcome := w.getOutcome(w.findEpoch(r.getNumber()))
+		epoch := w.findEpoch(r.getNumber())
+		outcome := w.getOutcome(epoch)
+		epoch.hasOwnDealing = epoch.hasOwnDealing || outcome == ""
 		p.storeProgress(r, func() {
 			p.storeTranscript(stored)
 			r.storeOutcome(outcome)

@@ -23,6 +23,8 @@ var self = chain.ValidatorID{1}
 type chainEpoch struct {
 	announcement                              *chain.Announcement
 	succeedsAt, failsAt, releasedAt, cancelAt time.Time
+	// hasOwnDealing means that the node dealt before the outcome, so the certificate lists it.
+	hasOwnDealing bool
 }
 
 func (e *chainEpoch) isMember() bool { return e.announcement.ShareIndex(self) != 0 }

@@ -25,8 +25,8 @@ type observations struct {
 	requestTimes map[lifecycle.RequestKey]time.Time
 	// deletionEnds holds the end of each running deletion of rounds, and lastDeletionEnds that of each finished one.
 	deletionEnds, lastDeletionEnds map[uint64]time.Time
-	// neededShares holds the epochs in which this member took part, or whose share a client or the beacon has needed.
-	neededShares map[uint64]bool
+	// neededShares holds the epochs whose share a client or the beacon has needed, and dealtEpochs those in which this process has dealt.
+	neededShares, dealtEpochs map[uint64]bool
 	// unansweredEpochs holds the epochs for which a member waits for an answer.
 	unansweredEpochs map[uint64]bool
 	lastEvents       map[uint64]lifecycle.EpochState
@@ -38,7 +38,8 @@ func newObservations(w *world) observations {
 	o := observations{
 		known: map[uint64]lifecycle.Record{}, requestTimes: map[lifecycle.RequestKey]time.Time{},
 		deletionEnds: map[uint64]time.Time{}, lastDeletionEnds: map[uint64]time.Time{},
-		neededShares: map[uint64]bool{}, unansweredEpochs: map[uint64]bool{}, lastEvents: map[uint64]lifecycle.EpochState{},
+		neededShares: map[uint64]bool{}, dealtEpochs: map[uint64]bool{},
+		unansweredEpochs: map[uint64]bool{}, lastEvents: map[uint64]lifecycle.EpochState{},
 	}
 	for number, stored := range w.disk.epochs {
 		o.known[number] = stored.index
@@ -139,11 +140,16 @@ func (p *process) checkVote(r *runner) {
 	}
 }
 
+// hasTakenPart reports whether the ceremony's other members have used this process's dealing.
+func (p *process) hasTakenPart(number uint64) bool {
+	return p.dealtEpochs[number] && p.world.findEpoch(number).hasOwnDealing
+}
+
 // checkBurn states G6's limit: a replay costs no burn for an ended version 2 epoch whose share nobody needs.
 func (p *process) checkBurn(r *runner) {
 	number := r.getNumber()
 	role := p.findRole(number, p.clock.Now().Wall)
-	isUnneeded := role.isSuperseded && role.HasKey() && role.keepsTranscript && !p.neededShares[number]
+	isUnneeded := role.isSuperseded && role.HasKey() && role.keepsTranscript && !p.neededShares[number] && !p.hasTakenPart(number)
 	p.world.counters["burn for an ended epoch"] += countIf(role.isSuperseded)
 	if isUnneeded && r.stored.announcement.ProtocolVersion >= chain.ProtocolVersion2 && p.readCount == 0 {
 		p.world.reportViolation("G6: the member burns for ended epoch %d, whose share nobody needs", number)

@@ -75,7 +75,8 @@ func (p *process) checkLateShares(roles []expectedRole) {
 	})
 	for _, role := range roles {
 		stored := w.disk.epochs[role.Number]
-		if isDeferrable := role.isSuperseded && stored.announcement.ProtocolVersion >= chain.ProtocolVersion2; !isDeferrable && !stored.hasShare {
+		isDeferrable := role.isSuperseded && stored.announcement.ProtocolVersion >= chain.ProtocolVersion2 && !p.hasTakenPart(role.Number)
+		if !isDeferrable && !stored.hasShare {
 			w.reportViolation("G6: the member lacks the share of epoch %d, whose role is %+v", role.Number, role)
 		}
 		p.requestShare(role.Number)

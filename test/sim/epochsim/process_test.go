@@ -204,6 +204,6 @@ func (p *process) learnResult(number uint64, result *lifecycle.Result) {
 		p.known[number] = p.known[number].Apply(lifecycle.GetOutcomeChange(result.Certificate.Outcome))
 	}
 	if result.Status.Phase == api.PhaseDealing {
-		p.neededShares[number] = true
+		p.dealtEpochs[number] = true
 	}
 }
