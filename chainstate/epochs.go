@@ -161,7 +161,7 @@ func (m *Machine) adoptEpoch(status *Status, epoch *Epoch, committee *Committee)
 	epoch.DecisionHeight = status.Height
 	epoch.GroupKey = committee.Certificate.GroupKey
 	epoch.FirstHeight = status.Height + 1
-	status.Spans = append(status.Spans, Span{FirstHeight: epoch.FirstHeight, RoundID: RoundID{Epoch: epoch.Number, Round: 1}})
+	status.assignNextBlocks(RoundID{Epoch: epoch.Number, Round: 1})
 	if status.ValueWait.IsLost {
 		if err := m.reassignBlocks(status, predecessor); err != nil {
 			return err

@@ -178,6 +178,23 @@ func TestSuccessorTakesOnlyTheBlocksOfTheLostCommittee(t *testing.T) {
 	}
 }
 
+func TestOneBlockCanDeclareALossAndAdoptAKey(t *testing.T) {
+	c := newServingChain(t)
+	advanceToSelection(c)
+	voteForLoss(c)
+	// Epoch 1 returns with the selection's seed, so epoch 3 is announced while blocks still wait for epoch 1.
+	c.CommitBlock(c.IncludeOldestRound, c.IncludeSuccess)
+	c.AdvanceToTimeout(chainstate.ValueTimeout)
+	c.CommitBlock(c.NewVote(0, chainstate.ValueTimeout))
+	c.CommitBlock(c.NewVote(1, chainstate.ValueTimeout))
+	c.CommitBlock(c.NewVote(2, chainstate.ValueTimeout), c.IncludeSuccess)
+	c.CommitBlock()
+	c.CommitBlock(c.IncludeRounds)
+	if actual := c.Values[c.ReadStatus().Height-1].RoundID; actual != (chainstate.RoundID{Epoch: 3, Round: 1}) {
+		t.Errorf("the block after the adoption has %+v, expected round 1 of epoch 3", actual)
+	}
+}
+
 func TestCommitteeCannotStayByGivingSingleRounds(t *testing.T) {
 	c := newServingChain(t)
 	for range 20 {

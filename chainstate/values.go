@@ -49,6 +49,14 @@ type ValueWait struct {
 
 func (s *Status) getLastSpan() *Span { return &s.Spans[len(s.Spans)-1] }
 
+// assignNextBlocks starts a span with the next block. It replaces one that this block has started, so no span is empty.
+func (s *Status) assignNextBlocks(first RoundID) {
+	if s.getLastSpan().FirstHeight <= s.Height {
+		s.Spans = append(s.Spans, Span{FirstHeight: s.Height + 1})
+	}
+	s.getLastSpan().RoundID = first
+}
+
 // getLastHeight returns the last block of Spans[index], up to Height.
 func (s *Status) getLastHeight(index int) int64 {
 	if index+1 < len(s.Spans) {
@@ -133,10 +141,7 @@ func (m *Machine) declareLoss(status *Status) error {
 // reassignBlocks gives the waiting blocks of lostEpoch the next rounds of the newest key, and later blocks the rounds
 // after those. None of these is released, so nobody can compare the new value with the old. Other blocks keep their rounds.
 func (m *Machine) reassignBlocks(status *Status, lostEpoch uint64) error {
-	nextHeight := status.Height + 1
-	if last := *status.getLastSpan(); last.FirstHeight != nextHeight {
-		status.Spans = append(status.Spans, Span{FirstHeight: nextHeight, RoundID: last.getRoundID(nextHeight)})
-	}
+	status.assignNextBlocks(status.getLastSpan().getRoundID(status.Height + 1))
 	next := status.getLastSpan()
 	for index := range status.Spans {
 		span := &status.Spans[index]
