@@ -108,6 +108,18 @@ func TestReleaseBeforeTheKeyStartsTheEpochOnEveryNode(t *testing.T) {
 	}
 }
 
+func TestInfoHasNoLastModifiedInTheFuture(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartNetwork(t, 4)
+	node := network.Nodes[0]
+	nodetest.AnnounceEpoch(t, network.NewVersion2Announcement(1, 4, time.Hour, chain.BeaconPeriod(time.Second)), network.Nodes...)
+	node.WaitForState(t, 1, api.StateSucceeded)
+	reply := sendRequest(t, node, node.APIAddress(), "GET /v1/epochs/1/beacon/info", "")
+	if lastModified := reply.header.Get("Last-Modified"); !strings.Contains(reply.body, "genesis_time") || lastModified != "" {
+		t.Errorf("the reply is %s with Last-Modified %q, expected the info without that header", reply.body, lastModified)
+	}
+}
+
 func TestBeaconIsHealthyAtTheHighestPossibleRound(t *testing.T) {
 	t.Parallel()
 	network := nodetest.StartNetwork(t, 4)

@@ -163,7 +163,7 @@ paths:
     get:
       operationId: getLatestRound
       summary: Get the active epoch's newest round
-      description: 503 if there is none, it is clock-paced and more than two periods old, or its chain-paced epoch has ended on the peers. A chain-paced round has no time.
+      description: 503 if there is none, or if it is clock-paced and more than two periods old. A chain-paced round has no time.
       responses:
         "200": {$ref: "#/components/responses/Round"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -214,6 +214,7 @@ paths:
     get:
       operationId: getBeaconRound
       summary: Get one beacon round
+      description: 404 if the round is not due on this node. 503 if it is due and missing, or if the node has not caught up since its start.
       responses:
         "200": {$ref: "#/components/responses/BeaconRound"}
         "400": {$ref: "#/components/responses/Malformed"}

@@ -29,7 +29,7 @@ type drandRequest struct {
 	*http.Request
 	epoch uint64
 	info  api.BeaconInfo
-	// infoErr says why the epoch has no info: it is chain-paced, or its period is in doubt. Its rounds are served all the same.
+	// infoErr says why the epoch has no info: it is chain-paced. Its rounds are served all the same.
 	infoErr error
 }
 
@@ -86,9 +86,7 @@ func (h drandHandlers) resolveBeacon(request *http.Request) (drandRequest, error
 	}
 	info, err := h.node.GetBeaconInfo(epoch)
 	hash := request.PathValue("chain_hash")
-	// Only a round that is requested by its number does not depend on the period.
-	number, _ := parseNumber("round", request.PathValue("round"))
-	if (errors.Is(err, api.ErrConflict) || (errors.Is(err, api.ErrUnavailable) && number != 0)) && hash == "" {
+	if errors.Is(err, api.ErrConflict) && hash == "" {
 		return drandRequest{Request: request, epoch: epoch, infoErr: err}, nil
 	}
 	if err == nil && hash != "" && !strings.EqualFold(hash, info.Hash.String()) {
@@ -105,11 +103,11 @@ func (drandHandlers) serveChains(writer http.ResponseWriter, request drandReques
 	return nil
 }
 
-func (drandHandlers) serveInfo(writer http.ResponseWriter, request drandRequest) error {
+func (h drandHandlers) serveInfo(writer http.ResponseWriter, request drandRequest) error {
 	if request.infoErr != nil {
 		return request.infoErr
 	}
-	request.setCacheHeaders(writer, immutableDirective, 1)
+	h.setCacheHeaders(writer, request, immutableDirective, 1)
 	writeJSON(writer, http.StatusOK, request.info)
 	return nil
 }
@@ -136,7 +134,7 @@ func (h drandHandlers) serveLatestRound(writer http.ResponseWriter, request dran
 	if request.infoErr == nil {
 		expiresAt := request.getDueTime(round.Round + 1)
 		lifetime := max(0, expiresAt.Sub(h.clock.Now().Wall))
-		request.setCacheHeaders(writer, fmt.Sprintf("public, max-age=%d", min(int64(lifetime/time.Second), request.info.Period)), round.Round)
+		h.setCacheHeaders(writer, request, fmt.Sprintf("public, max-age=%d", min(int64(lifetime/time.Second), request.info.Period)), round.Round)
 		writer.Header().Set("Expires", expiresAt.Format(http.TimeFormat))
 	}
 	writeJSON(writer, http.StatusOK, round)
@@ -152,14 +150,10 @@ func (h drandHandlers) serveRound(writer http.ResponseWriter, request drandReque
 		return h.serveLatestRound(writer, request)
 	}
 	round, err := h.node.GetBeaconRound(request.Context(), request.epoch, number)
-	if errors.Is(err, api.ErrNotFound) && errors.Is(request.infoErr, api.ErrUnavailable) {
-		// With the true period, the round may be due.
-		return request.infoErr
-	}
 	if err != nil {
 		return err
 	}
-	request.setCacheHeaders(writer, immutableDirective, number)
+	h.setCacheHeaders(writer, request, immutableDirective, number)
 	writeJSON(writer, http.StatusOK, round)
 	return nil
 }
@@ -168,9 +162,10 @@ func (r drandRequest) getDueTime(round uint64) time.Time {
 	return time.Unix(r.info.GenesisTime+int64(round-1)*r.info.Period, 0).UTC()
 }
 
-func (r drandRequest) setCacheHeaders(writer http.ResponseWriter, directive string, round uint64) {
+// setCacheHeaders omits a Last-Modified in the future, which HTTP forbids. The info has one before its epoch's start.
+func (h drandHandlers) setCacheHeaders(writer http.ResponseWriter, request drandRequest, directive string, round uint64) {
 	writer.Header().Set("Cache-Control", directive)
-	if r.infoErr == nil {
-		writer.Header().Set("Last-Modified", r.getDueTime(round).Format(http.TimeFormat))
+	if dueAt := request.getDueTime(round); request.infoErr == nil && !dueAt.After(h.clock.Now().Wall) {
+		writer.Header().Set("Last-Modified", dueAt.Format(http.TimeFormat))
 	}
 }
