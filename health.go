@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/operator/health"
 	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
@@ -184,6 +185,7 @@ func (n *Node) evaluateHealth() evaluation {
 	collector := factCollector{node: n, facts: facts}
 	collector.addEpochs()
 	collector.addRegistration()
+	collector.addSigners()
 	collector.addLoad()
 	collector.addConnectivity()
 	collector.addDisagreements()
@@ -247,6 +249,24 @@ func (c *factCollector) addRegistration() {
 			c.facts.WrongKeySource = fmt.Sprintf("the announcement of epoch %d", view.Epoch)
 		}
 	}
+}
+
+func (c *factCollector) addSigners() {
+	view := c.facts.Active
+	if view == nil || view.ShareIndex == 0 {
+		return
+	}
+	announcement, err := c.node.epochs.GetAnnouncement(view.Epoch)
+	if err != nil {
+		return
+	}
+	c.facts.ActiveCommittee = committee.FromAnnouncement(announcement)
+	c.facts.Signers = c.facts.ActiveCommittee.SelectMembers(func(member int) bool {
+		if member == view.ShareIndex {
+			return view.State == api.StateSucceeded
+		}
+		return c.node.health.members.CanSign(view, view.Members[member-1])
+	})
 }
 
 // addLoad takes this member's next ceremony, else the last announced one, else the network's defaults.

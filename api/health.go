@@ -33,6 +33,7 @@ const (
 	ConditionEpochWithoutKey       ConditionCode = "epoch_without_key"
 	ConditionShareMissing          ConditionCode = "share_missing"
 	ConditionBeaconStalled         ConditionCode = "beacon_stalled"
+	ConditionThresholdAtRisk       ConditionCode = "threshold_at_risk"
 	ConditionRoundsMissing         ConditionCode = "rounds_missing"
 )
 

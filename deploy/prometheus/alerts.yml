@@ -159,6 +159,13 @@ groups:
           summary: A beacon round that is due or released is missing.
           action: Run tuvara status and tuvara peers.
 
+      - alert: TuvaraThresholdAtRisk
+        expr: tuvara_health_condition{code="threshold_at_risk"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Few further failures would stop the beacon.
+          action: Run tuvara status for the members that cannot sign, and contact their operators.
+
       - alert: TuvaraRoundsMissing
         expr: tuvara_health_condition{code="rounds_missing"} == 1
         labels: {severity: warning}

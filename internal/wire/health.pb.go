@@ -86,7 +86,9 @@ type HealthEpoch struct {
 	// epoch only if its peers report this.
 	BeaconPeriodSeconds uint32 `protobuf:"varint,4,opt,name=beacon_period_seconds,json=beaconPeriodSeconds,proto3" json:"beacon_period_seconds,omitempty"`
 	// The sender's own problem in this ceremony: 1 is encryption_key_mismatch, 2 cpu_insufficient, and 3 not_voting.
-	Problem       uint32 `protobuf:"varint,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem uint32 `protobuf:"varint,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The epoch is the active one of the sender, which is a member and has no share yet.
+	LacksShare    bool `protobuf:"varint,7,opt,name=lacks_share,json=lacksShare,proto3" json:"lacks_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *HealthEpoch) GetProblem() uint32 {
 		return x.Problem
 	}
 	return 0
+}
+
+func (x *HealthEpoch) GetLacksShare() bool {
+	if x != nil {
+		return x.LacksShare
+	}
+	return false
 }
 
 // MemberReport is what a member tells its fellow members about itself, from wire version 3. It is never relayed.
@@ -227,13 +236,15 @@ const file_health_proto_rawDesc = "" +
 	"\fhealth.proto\x12\ttuvara.v1\"\x84\x01\n" +
 	"\fHealthReport\x122\n" +
 	"\x15beacon_period_seconds\x18\x01 \x01(\rR\x13beaconPeriodSeconds\x12.\n" +
-	"\x06epochs\x18\x02 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd6\x01\n" +
+	"\x06epochs\x18\x02 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf7\x01\n" +
 	"\vHealthEpoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12-\n" +
 	"\x12start_milliseconds\x18\x02 \x01(\x03R\x11startMilliseconds\x12,\n" +
 	"\x12ceremony_id_prefix\x18\x03 \x01(\x06R\x10ceremonyIdPrefix\x122\n" +
 	"\x15beacon_period_seconds\x18\x04 \x01(\rR\x13beaconPeriodSeconds\x12\x18\n" +
-	"\aproblem\x18\x05 \x01(\rR\aproblemJ\x04\b\x06\x10\a\"x\n" +
+	"\aproblem\x18\x05 \x01(\rR\aproblem\x12\x1f\n" +
+	"\vlacks_share\x18\a \x01(\bR\n" +
+	"lacksShareJ\x04\b\x06\x10\a\"x\n" +
 	"\fMemberReport\x12.\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x16.tuvara.v1.HealthEpochR\x06epochs\x12\x1f\n" +
 	"\vneeds_reply\x18\x02 \x01(\bR\n" +

@@ -3,6 +3,7 @@
 package health_test
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -49,6 +50,41 @@ func stallReleasedRounds(n *network) {
 	n.waitForCodes(n.others[0], api.ConditionBeaconStalled)
 	n.startNodes(n.others...)
 	n.releaseRound(1, 2, n.others...)
+}
+
+// expectNamedMembers checks the subject's only condition, whose message must end with prefix and the IDs of members.
+func (n *network) expectNamedMembers(code api.ConditionCode, prefix string, members []manifest.Node) {
+	n.t.Helper()
+	n.expectConditions(code)
+	var names []string
+	for _, member := range members {
+		names = append(names, member.Validator.ID.Short())
+	}
+	message := n.getStatus(n.subject).Conditions[0].Message
+	if expected := prefix + strings.Join(names, " "); !strings.HasSuffix(message, expected) {
+		n.t.Errorf("the message is %q, expected the end %q", message, expected)
+	}
+}
+
+// withholdReleases leaves all members connected, and releases a round on two of the three that it needs.
+func withholdReleases(n *network) {
+	announcement := newAnnouncement(1, n.Nodes, 0, time.Hour)
+	announcement.BeaconPeriod = chain.ChainPaced
+	n.announceEpoch(announcement, n.Nodes...)
+	n.waitForState(n.subject, 1, api.StateSucceeded)
+	n.releaseRound(1, 1, n.others[3], n.subject)
+	n.expectNamedMembers(api.ConditionBeaconStalled, "which their chain nodes may not have released: ", n.others[:3])
+	n.releaseRound(1, 1, n.others...)
+}
+
+// loseSigners leaves exactly the threshold: one member is connected without its share, and another is down.
+func loseSigners(n *network) {
+	n.restartNode(n.others[0], slowBurn...)
+	n.startBeacon(n.Nodes, n.Nodes)
+	n.Launcher.Kill(n.others[1])
+	n.expectNamedMembers(api.ConditionThresholdAtRisk, "hold 3; unreachable or without a share: ", n.others[:2])
+	n.restartNode(n.others[0])
+	n.startNodes(n.others[1])
 }
 
 func stopOutgoingCommittee(n *network) {

@@ -65,6 +65,8 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		"lost-disk":             {run: loseDiskBeforeEpochStart},
 		"catching-up":           {run: restartAmongMembersWithoutAnnouncement},
 		"released-round":        {run: stallReleasedRounds},
+		"missing-releases":      {run: withholdReleases},
+		"few-signers":           {run: loseSigners},
 		"past-rounds":           {run: stopOutgoingCommittee, extraNodeCount: 3},
 		"auto-closed-port":      {run: advertiseClosedAutomaticPort, needsNamespaces: true},
 		"clock":                 {run: stepClock, stepsClock: true},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 )
 
 const (
@@ -29,6 +30,8 @@ const (
 	// A released round is pending after minRoundDelay, which a healthy network stays below, and stalled after stallDelay.
 	minRoundDelay = 3 * time.Second
 	stallDelay    = 15 * time.Second
+
+	thresholdMarginDivisor = 10
 )
 
 func reportIf(holds bool, format string, arguments ...any) finding {
@@ -221,33 +224,71 @@ func detectMissingShare(f *Facts) finding {
 
 // detectStalledBeacon covers a chain-paced epoch that is not active, because the chain waits for its rounds too.
 func detectStalledBeacon(f *Facts) finding {
-	for _, beacon := range f.Beacons {
-		found := finding{epoch: &beacon.Epoch}
+	for _, status := range f.Beacons {
+		found := finding{epoch: &status.Epoch}
 		switch {
-		case beacon.IsChainPaced && beacon.MissingFor >= minRoundDelay && f.countStartedSuccessors(beacon.Epoch) <= 1:
-			found.isCertain = beacon.MissingFor >= stallDelay
-			found.message = fmt.Sprintf("the beacon of epoch %d lacks %d of its %d released rounds", beacon.Epoch, beacon.MissingCount, beacon.DueRound)
-		case f.Active != nil && f.Active.Epoch == beacon.Epoch && beacon.IsStalled(f.Now.Wall):
-			found.message = fmt.Sprintf("the beacon of epoch %d is %d rounds behind", beacon.Epoch, beacon.DueRound-beacon.NewestRound)
+		case status.IsChainPaced && status.MissingFor >= minRoundDelay && f.countStartedSuccessors(status.Epoch) <= 1:
+			found.isCertain = status.MissingFor >= stallDelay
+			found.message = fmt.Sprintf("the beacon of epoch %d lacks %d of its %d released rounds", status.Epoch, status.MissingCount, status.DueRound)
+		case f.Active != nil && f.Active.Epoch == status.Epoch && status.IsStalled(f.Now.Wall):
+			found.message = fmt.Sprintf("the beacon of epoch %d is %d rounds behind", status.Epoch, status.DueRound-status.NewestRound)
 		default:
 			continue
 		}
-		found.message += describeSigners(f.findView(beacon.Epoch))
+		found.message += describeSigners(f.findView(status.Epoch)) + describeNonSigners(status)
 		return found
 	}
 	return finding{}
 }
 
+// describeNonSigners returns a clause about the connected members that have not signed a stalled round.
+func describeNonSigners(status beacon.Status) string {
+	switch {
+	case len(status.NonSigners) > 0 && status.IsChainPaced:
+		return fmt.Sprintf("; connected without a signature of round %d, which their chain nodes may not have released: %s",
+			status.UnsignedRound, FormatMembers(status.NonSigners))
+	case len(status.NonSigners) > 0:
+		return fmt.Sprintf("; connected without a signature of round %d: %s", status.UnsignedRound, FormatMembers(status.NonSigners))
+	case status.IsChainPaced && !status.IsSigner:
+		return "; too few members may be running, or their chain nodes may not have released them"
+	}
+	return ""
+}
+
+// detectThresholdAtRisk requires a margin of the heaviest signer, so that no single failure stops the beacon, and of at least
+// a tenth of the threshold. A committee in which all members can sign has no further margin to gain.
+func detectThresholdAtRisk(f *Facts) finding {
+	members := f.ActiveCommittee
+	if members == nil {
+		return finding{}
+	}
+	margin := members.GetThreshold() / thresholdMarginDivisor
+	var others []chain.ValidatorID
+	for index, member := range f.Active.Members {
+		if f.Signers.Contains(index + 1) {
+			margin = max(margin, members.GetWeight(index+1))
+		} else {
+			others = append(others, member.ID)
+		}
+	}
+	if len(others) == 0 || f.Signers.GetWeight() >= members.GetThreshold()+margin {
+		return finding{}
+	}
+	return finding{epoch: &f.Active.Epoch, message: fmt.Sprintf(
+		"a round of epoch %d needs %d shares, and the connected members that can sign hold %d; unreachable or without a share: %s",
+		f.Active.Epoch, members.GetThreshold(), f.Signers.GetWeight(), FormatMembers(others))}
+}
+
 // detectMissingRounds finds nothing while the backfill of any past epoch makes progress.
 func detectMissingRounds(f *Facts) (found finding) {
-	for _, beacon := range f.Beacons {
-		if beacon.MissingFor == 0 || f.countStartedSuccessors(beacon.Epoch) == 0 {
+	for _, status := range f.Beacons {
+		if status.MissingFor == 0 || f.countStartedSuccessors(status.Epoch) == 0 {
 			continue
 		}
-		if beacon.MissingFor < stallDelay {
+		if status.MissingFor < stallDelay {
 			return finding{}
 		}
-		found = finding{epoch: &beacon.Epoch, message: fmt.Sprintf("this node lacks %d rounds of the past epoch %d, and obtains none", beacon.MissingCount, beacon.Epoch)}
+		found = finding{epoch: &status.Epoch, message: fmt.Sprintf("this node lacks %d rounds of the past epoch %d, and obtains none", status.MissingCount, status.Epoch)}
 	}
 	return found
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/addressvote"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
@@ -62,6 +63,10 @@ type Facts struct {
 	Plan         handover.Plan
 	IsCatchingUp bool
 	Load         Load
+	// ActiveCommittee is nil unless this node is a member of Active. Signers are those of its members that can sign, and that
+	// this node reaches.
+	ActiveCommittee *committee.Committee
+	Signers         *committee.Set
 	// Beacons describe the epochs whose rounds are kept, in ascending order.
 	Beacons []beacon.Status
 }

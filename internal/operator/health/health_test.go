@@ -16,6 +16,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -76,6 +77,43 @@ func TestCauseHidesItsSymptomUntilThatHadTimeToClear(t *testing.T) {
 	expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionBeaconStalled)
 	facts.Beacons = nil
 	expectCodesAfter(t, tracker, facts, 0)
+}
+
+func TestListedStallOutlastsTheLastGossipPeer(t *testing.T) {
+	for _, isListedFirst := range []bool{true, false} {
+		tracker, facts := NewTracker(slog.New(slog.DiscardHandler)), newHealthyFacts()
+		facts.Beacons = []beacon.Status{{IsChainPaced: true, MissingFor: minRoundDelay}}
+		expected := []api.ConditionCode{api.ConditionNoGossipPeers}
+		if isListedFirst {
+			expectCodesAfter(t, tracker, facts, time.Minute, api.ConditionBeaconStalled)
+			expected = append(expected, api.ConditionBeaconStalled)
+		}
+		facts.GossipPeerCount = 0
+		expectCodesAfter(t, tracker, facts, time.Minute, expected...)
+	}
+}
+
+func TestThresholdIsAtRiskWithinItsMargin(t *testing.T) {
+	for name, test := range map[string]struct {
+		members     *committee.Committee
+		signerCount int
+		isExpected  bool
+	}{
+		"one more than t of 7":     {committee.NewEqual(7, 3), 4, false},
+		"exactly t of 7":           {committee.NewEqual(7, 3), 3, true},
+		"a tenth more than t":      {committee.NewEqual(150, 52), 57, false},
+		"less than a tenth":        {committee.NewEqual(150, 52), 56, true},
+		"all members are needed":   {committee.NewEqual(4, 4), 4, false},
+		"a heavy signer is needed": {committee.New([]committee.Weight{3, 1, 1, 1, 1, 1, 1, 1}, 4), 4, true},
+	} {
+		facts := newHealthyFacts()
+		facts.Active = &api.Epoch{Members: make([]api.MemberProgress, test.members.CountMembers())}
+		facts.ActiveCommittee = test.members
+		facts.Signers = test.members.SelectMembers(func(member int) bool { return member <= test.signerCount })
+		if found := detectThresholdAtRisk(facts); (found.message != "") != test.isExpected {
+			t.Errorf("%s: the finding is %q, expected one: %t", name, found.message, test.isExpected)
+		}
+	}
 }
 
 func TestEveryRuleHasAnAlertOfItsSeverity(t *testing.T) {

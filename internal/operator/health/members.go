@@ -66,6 +66,9 @@ func (m *MemberMonitor) PublishReport(views []api.Epoch, plan handover.Plan) {
 		epoch := encodeEpoch(view, plan)
 		if view.ShareIndex > 0 {
 			epoch.Problem = uint32(slices.Index(ownProblems, view.Members[view.ShareIndex-1].Problem))
+			// Before the epoch is active, the end of each ceremony would cost a report between each two members.
+			planned, _ := plan.FindEpoch(view.Epoch)
+			epoch.LacksShare = planned.IsActive && view.State != api.StateSucceeded
 		}
 		report.Epochs = append(report.Epochs, epoch)
 	}
@@ -94,6 +97,7 @@ func (m *MemberMonitor) EncodeHeldReport() []byte {
 	report.IsHeld = true
 	for _, epoch := range report.Epochs {
 		epoch.Problem = 0
+		epoch.LacksShare = false
 	}
 	return encodeMemberReport(report)
 }
@@ -180,6 +184,20 @@ func (m *MemberMonitor) FindProblem(view *api.Epoch, member api.MemberProgress) 
 		return api.ProblemUnreachable
 	}
 	return ownProblem
+}
+
+// CanSign reports whether another member of view is connected, holds the same announcement, and reports no lack of its share.
+func (m *MemberMonitor) CanSign(view *api.Epoch, member api.MemberProgress) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := m.members[member.ID]
+	if state == nil || !member.Connected {
+		return false
+	}
+	announcementProblem, _ := readProblems(state.report, view)
+	return announcementProblem == "" && !slices.ContainsFunc(state.report.GetEpochs(), func(epoch *wire.HealthEpoch) bool {
+		return epoch.Number == view.Epoch && epoch.LacksShare
+	})
 }
 
 func readProblems(report *wire.MemberReport, view *api.Epoch) (announcementProblem, ownProblem api.MemberProblem) {

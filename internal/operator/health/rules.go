@@ -19,8 +19,10 @@ type rule struct {
 	blocksReadiness bool
 	// causes are earlier rules that hide this one while they hold.
 	causes []api.ConditionCode
-	detect func(*Facts) finding
-	action string
+	// weakCause is one of causes that hides this rule only if it began before this one was listed.
+	weakCause api.ConditionCode
+	detect    func(*Facts) finding
+	action    string
 }
 
 // finding is a problem that holds now. The zero value means that there is none.
@@ -141,12 +143,21 @@ var rules = []rule{
 			"`tuvara ceremony` shows the progress.",
 	},
 	{
-		code: api.ConditionBeaconStalled, severity: api.SeverityCritical, delay: stallDelay, detect: detectStalledBeacon,
+		code: api.ConditionBeaconStalled, severity: api.SeverityCritical, delay: stallDelay, weakCause: api.ConditionNoGossipPeers, detect: detectStalledBeacon,
 		causes: []api.ConditionCode{
 			api.ConditionDiskStalled, api.ConditionNetworkMismatch, api.ConditionAnnouncementMismatch, api.ConditionAnnouncementMissing,
 			api.ConditionNotRegistered, api.ConditionNoGossipPeers,
 		},
-		action: "Run `tuvara peers`. If this node is connected, too few members are signing: contact their operators.",
+		action: "Run `tuvara peers`. If this node is connected, too few members are signing: contact their operators. " +
+			"`tuvara status` on a member names them.",
+	},
+	{
+		code: api.ConditionThresholdAtRisk, severity: api.SeverityWarning, delay: 30 * time.Second, detect: detectThresholdAtRisk,
+		causes: []api.ConditionCode{
+			api.ConditionStandby, api.ConditionNetworkMismatch, api.ConditionNotRegistered, api.ConditionAddressUnreachable,
+			api.ConditionNoGossipPeers, api.ConditionAnnouncementMismatch, api.ConditionAnnouncementMissing, api.ConditionBeaconStalled,
+		},
+		action: "Contact the operators of the named members, and postpone any restart of a member that can sign.",
 	},
 	{
 		code: api.ConditionRoundsMissing, severity: api.SeverityWarning, delay: 30 * time.Second, detect: detectMissingRounds,

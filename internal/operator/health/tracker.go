@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
 // Tracker applies the rules' delays and causes to successive facts, and logs each change of the list.
@@ -22,6 +23,9 @@ type problem struct {
 	// confirmAt is the monotonic time at which the delay ends.
 	confirmAt time.Duration
 	isHidden  bool
+	// startedAt and listedAt are monotonic times. listedAt is armed while the condition is listed.
+	startedAt time.Duration
+	listedAt  timing.Deadline
 }
 
 // NewTracker returns a Tracker without conditions.
@@ -40,14 +44,18 @@ func (t *Tracker) EvaluateFacts(facts *Facts) (conditions, pending []api.Conditi
 		}
 		current := t.problems[rule.code]
 		if current == nil {
-			current = &problem{since: facts.Now.Wall, confirmAt: facts.Now.Monotonic + rule.delay}
+			current = &problem{since: facts.Now.Wall, startedAt: facts.Now.Monotonic, confirmAt: facts.Now.Monotonic + rule.delay}
 			t.problems[rule.code] = current
 		}
 		current.isHidden = slices.ContainsFunc(rule.causes, func(code api.ConditionCode) bool {
 			cause := t.problems[code]
-			return cause != nil && (cause.isHidden || facts.Now.Monotonic >= cause.confirmAt)
+			if cause == nil || (code == rule.weakCause && current.listedAt.IsDue(cause.startedAt)) {
+				return false
+			}
+			return cause.isHidden || facts.Now.Monotonic >= cause.confirmAt
 		})
 		if current.isHidden {
+			current.listedAt.Stop()
 			// A symptom outlasts its cause, so its delay starts when the cause ends.
 			current.confirmAt = facts.Now.Monotonic + rule.delay
 			continue
@@ -59,6 +67,7 @@ func (t *Tracker) EvaluateFacts(facts *Facts) (conditions, pending []api.Conditi
 			current.confirmAt = facts.Now.Monotonic + rule.delay
 		}
 		if facts.Now.Monotonic >= current.confirmAt {
+			current.listedAt.ArmBy(facts.Now.Monotonic)
 			conditions = append(conditions, rule.newCondition(found, current.since))
 		} else if !slices.ContainsFunc(rule.causes, func(code api.ConditionCode) bool { return t.problems[code] != nil }) {
 			pending = append(pending, rule.newCondition(found, current.since))

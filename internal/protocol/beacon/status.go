@@ -1,8 +1,10 @@
 package beacon
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -27,6 +29,10 @@ type Status struct {
 	MissingFor time.Duration
 	Threshold  int
 	IsSigner   bool
+	// UnsignedRound is the lowest current round for which this member has asked all others in vain, or 0. NonSigners are the
+	// connected members, and this one, whose partial signatures of it are missing.
+	UnsignedRound uint64
+	NonSigners    []chain.ValidatorID
 	// ExcludedCount counts the peers that sent an invalid signature.
 	ExcludedCount int
 
@@ -93,12 +99,27 @@ func (m *Machine) computeStatus(e *epochState, now timing.Instant) Status {
 			status.MissingFor = max(status.MissingFor, now.Monotonic-p.timers.dueSince)
 		}
 	}
+	status.UnsignedRound, status.NonSigners = m.peers.findNonSigners(e)
 	for _, f := range m.fetches.fetches {
 		if f.key.Epoch == e.Number && f.purpose == purposeClient && e.isUnanswered(f.key.Round) {
 			status.MissingFor = max(status.MissingFor, now.Monotonic-(f.expiresAt-FetchTimeout))
 		}
 	}
 	return status
+}
+
+func (t *peerTable) findNonSigners(e *epochState) (round uint64, nonSigners []chain.ValidatorID) {
+	index := slices.IndexFunc(e.current, func(p *pendingRound) bool { return p.relay.isRequested && e.isUnanswered(p.Round) })
+	if index < 0 {
+		return 0, nil
+	}
+	p := e.current[index]
+	for member := range t.selectConnected(e).All() {
+		if !p.hasPartial(member) {
+			nonSigners = append(nonSigners, e.Announcement.Members[member-1].ID)
+		}
+	}
+	return p.Round, nonSigners
 }
 
 // CountPartials returns the number of partial signatures held for an incomplete round.
