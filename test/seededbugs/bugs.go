@@ -50,7 +50,7 @@ var bugs = []bug{
 	{"ceremony/reads_clocks_per_event", ceremonyDirectory + "member_clocks.go", "clock.Monotonic >= m.validUntil", "true", "ceremony.TestConnectionChangesReadNoClocksPerEvent"},
 	{"ceremony/aborts_in_minority", ceremonyDirectory + "abort.go", "GetMajority()", "GetMajority()-1", "ceremony.TestRestartedMemberAbortsOnlyAfterSyncWithMajority"},
 	{"ceremony/minority_certifies_failure", ceremonyDirectory + "outcome.go", "GetMajority()", "GetMajority()-1", "ceremony.TestFailureCertificateIsAssembledFromMajority"},
-	{"ceremony/catches_up_before_pending_sync", ceremonyDirectory + "signing.go", " && !g.sync.HasPendingPeer()", "", "ceremony.TestCatchUpWithFewLinksNeedsRedialTimeAndEveryConnectedMember"},
+	{"ceremony/catches_up_before_pending_sync", ceremonyDirectory + "signing.go", "return !synced.Contains(member)", "return false", "ceremony.TestCatchUpWithFewLinksNeedsRedialTimeAndEveryConnectedMember"},
 	{"ceremony/aborts_on_empty_disk", ceremonyDirectory + "abort.go", "case !mayAbort && isEarly:", "case mayAbort || isEarly: mayAbort = true; case false:", "ceremony.TestMemberWithEmptyDiskNeverAborts"},
 	{"sync/stops_after_first_page", "internal/protocol/transcriptsync/pass.go", "len(p.pass.cursor) == 0", "true", "transcriptsync.TestOnePassFetchesMessagesThatDependOnLastPage"},
 

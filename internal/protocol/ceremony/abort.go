@@ -54,8 +54,7 @@ func (g *signingGuard) updateAbortCheck() {
 	}
 	if check.step == abortSyncingRemainder && (!g.sync.HasPendingPeer() || now >= check.waitEnd) {
 		check.step = abortPermitted
-		// The last reading may predate the connections over which the syncs ran.
-		g.memberClocks.readClocks()
+		g.memberClocks.discardReading()
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 const clockReadInterval = 250 * time.Millisecond
 
 // memberClocks holds the median of this member's clock and those of its connected members. A reading takes time linear in
-// the committee size and a sort, so it happens only on demand, and at most once per clockReadInterval.
+// the committee size and a sort, so it happens only on demand, and lasts for clockReadInterval.
 type memberClocks struct {
 	peers     *peerTable
 	getOffset func(member int) (time.Duration, bool)
@@ -41,6 +41,9 @@ func (m *memberClocks) getMedian() clockMedian {
 	}
 	return m.median
 }
+
+// discardReading precedes a confirmation or an abort, which cannot be taken back, and so must not rest on outdated clocks.
+func (m *memberClocks) discardReading() { m.validUntil = 0 }
 
 func (m *memberClocks) readClocks() {
 	members := m.peers.committee

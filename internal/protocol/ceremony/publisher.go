@@ -115,7 +115,8 @@ func (p *publisher) revealShares() {
 }
 
 func (p *publisher) confirmOrAbort() {
-	if summary := p.outcome.summary; summary.Share != nil {
+	if summary := p.outcome.summary; summary.Share != nil && !p.guard.hasSigned(KindConfirmation) && p.guard.canSign(KindConfirmation) {
+		p.guard.memberClocks.discardReading()
 		p.sign(Message{Kind: KindConfirmation, Subject: chain.Hash(summary.ResultDigest)})
 	}
 	p.guard.updateAbortCheck()

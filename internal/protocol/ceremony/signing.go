@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/committee"
@@ -151,11 +152,15 @@ func (g *signingGuard) updateCatchUp() {
 	}
 }
 
-// hasSyncedForCatchUp holds after syncs with f+1 members, of which one is honest. A member with fewer links makes do with
-// all connected members that answer, once it has had the time to connect to others.
+// hasSyncedForCatchUp holds after syncs with f+1 members, of which one is honest. A member with fewer links needs all of
+// them, once it has had the time to connect to others. A silent one counts too: it may be the only honest one.
 func (g *signingGuard) hasSyncedForCatchUp() bool {
 	synced := g.sync.GetSynced()
-	return synced.ExceedsFaultLimit() || (synced.GetWeight() > 0 && g.clock.Monotonic >= g.clock.getRedialEnd() && !g.sync.HasPendingPeer())
+	if synced.ExceedsFaultLimit() {
+		return true
+	}
+	isPending := func(member int) bool { return !synced.Contains(member) }
+	return synced.GetWeight() > 0 && g.clock.Monotonic >= g.clock.getRedialEnd() && !slices.ContainsFunc(g.peers.listConnected(), isPending)
 }
 
 // getSyncedWeight returns the weight of this member and those that it has synced with.

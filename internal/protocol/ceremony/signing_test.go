@@ -93,7 +93,7 @@ func TestCatchUpWithFewLinksNeedsRedialTimeAndEveryConnectedMember(t *testing.T)
 		t.Error("one sync has ended the catch-up before the redial time")
 	}
 	f.storeOutput(f.HandleConnection(f.clock.Instant, 3, true))
-	if f.runWithAnswers(f.clock.Wall.Add(3*time.Second), 2); !f.guard.isCatchingUp() {
+	if f.runWithAnswers(f.clock.Wall.Add(30*time.Second), 2); !f.guard.isCatchingUp() {
 		t.Error("the catch-up has ended before the sync with connected member 3")
 	}
 	if f.finishSync(3); f.guard.isCatchingUp() {

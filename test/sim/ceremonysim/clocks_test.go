@@ -210,10 +210,14 @@ func TestFalseClocksDoNotStopMemberSixLinksAway(t *testing.T) {
 	require.NoError(t, s.violation)
 }
 
-// The target takes its process for a late one, and cannot sync with f+1 peers.
-func TestFastClockDoesNotStopMemberWithOneAnsweringPeer(t *testing.T) {
+// The target takes its process for a late one, and cannot sync with f+1 peers. Every quorum needs it.
+func TestFastClockDoesNotStopMemberWithOneLink(t *testing.T) {
 	s := newTimedSimulation(0, committeeSpec{memberCount: 10, timeout: mediumTimeout}, defaultTiming, sim.Counters{})
-	target := s.surroundWithFalseClocks(0, silence)
+	target := s.getNode(1)
+	for _, n := range s.nodes[s.quorum:] {
+		n.takeOffline()
+	}
+	s.connectAsPath(1)
 	s.At(ceremonyStart, func() { target.stepClock(time.Hour) })
 	s.requireSuccess()
 	s.requireNoHonestAbort()

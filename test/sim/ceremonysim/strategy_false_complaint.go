@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
@@ -22,8 +23,11 @@ func listFalseComplaints() []strategy {
 func (a attack) accuseDealer(dealer int, complaintFault dkgtest.ComplaintFault) {
 	a.observeKind(ceremony.KindDealing, func(dealing *ceremony.Message) {
 		if dealing.Author == dealer {
-			secret := a.keys[a.member].EncryptionSecret()
-			proof := dkgtest.MakeFalseComplaint(a.session, dealer, dealing.Body, a.member, secret, complaintFault)
+			// No proof is possible without the secret of the announced encryption key.
+			proof := []byte{layout.KindMalformedDealing}
+			if !a.hasFaultyKey(a.member) {
+				proof = dkgtest.MakeFalseComplaint(a.session, dealer, dealing.Body, a.member, a.keys[a.member].EncryptionSecret(), complaintFault)
+			}
 			a.broadcastMessages(dealing, a.forgeMessage(ceremony.Message{Kind: ceremony.KindComplaint, Subject: dealing.Hash, Body: proof}))
 		}
 	})
