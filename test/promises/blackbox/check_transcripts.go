@@ -35,10 +35,12 @@ func (t transcript) listAccused(a announcement, m reference.SignedMessage) (ids 
 }
 
 // lostDiskDuring reports whether id was rolled back during the ceremony, so that it may have forgotten a vote.
-func (c *checker) lostDiskDuring(id string, a announcement) bool {
+// A spare counts only in its own transcript, because the original machine keeps its disk, and may abort when it returns.
+func (c *checker) lostDiskDuring(id string, a announcement, reader int) bool {
 	disk := 0
 	for _, start := range c.entries[kindStart] {
-		if c.keys[start.Node].ID == id && start.Disk > disk {
+		isOtherSpare := start.Node == len(c.keys)-1 && start.Node != reader && c.hasSecondInstance(start.Node)
+		if c.keys[start.Node].ID == id && start.Disk > disk && !isOtherSpare {
 			disk = start.Disk
 			if start.End.After(a.CeremonyStart) && start.End.Before(a.Deadline) {
 				return true
@@ -68,7 +70,7 @@ func (c *checker) checkTranscripts() {
 				continue
 			}
 			c.assert(noDisqualified, c.areAllMalicious(a, body.listAccused(a, m)), r.Entry, "accuses an honest dealer: "+statement)
-			c.assert(noConflict, m.Kind != "abort" || !c.lostDiskDuring(m.Author, a), r.Entry, "follows a lost disk: "+statement)
+			c.assert(noConflict, m.Kind != "abort" || !c.lostDiskDuring(m.Author, a, r.Node), r.Entry, "follows a lost disk: "+statement)
 		}
 	})
 }

@@ -88,6 +88,8 @@ func (s *scenario) runFailoverInPartition(active announcement, members []int) {
 	s.waitForGoal(goal{Promise: standby, Nodes: []int{s.seedNode}, Path: "/v1/addresses/" + s.keys[spare].ID, Text: s.getAddress(spare)}, time.Now().Add(failbackTimeout))
 	s.waitForState(failureDeclared, excludeNodes(members, side), a.Epoch, a.Deadline.Add(recoveryTimeout), "failed")
 	s.waitForState(failureDeclared, side, a.Epoch, a.Deadline.Add(recoveryTimeout), "timed_out")
+	s.waitForState(failureDeclared, []int{spare}, a.Epoch, a.Deadline.Add(recoveryTimeout), "failed")
+	s.expectReply(spare, "GET "+formatEpochPath(a.Epoch, "/transcript"), "", expectation{noConflict, http.StatusOK, "messages"})
 	s.healNetwork()
 	s.runFailback(active)
 	s.waitForRecovery(a, members, time.Now())
