@@ -3,8 +3,7 @@ package sidecar
 import (
 	"context"
 	"errors"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chainstate"
@@ -29,11 +28,14 @@ func (d *Driver) fetchRounds(ctx context.Context, state *finalState) error {
 	if err != nil {
 		return err
 	}
-	var group errgroup.Group
-	for index, id := range state.ListMissingRounds(MaxProposalRoundCount) {
-		group.Go(func() error { return d.fetchRound(ctx, client, id, index == 0) })
+	missing := state.ListMissingRounds(MaxProposalRoundCount)
+	errs := make([]error, len(missing))
+	var group sync.WaitGroup
+	for index, id := range missing {
+		group.Go(func() { errs[index] = d.fetchRound(ctx, client, id, index == 0) })
 	}
-	return group.Wait()
+	group.Wait()
+	return errors.Join(errs...)
 }
 
 // fetchRound takes only 503 for a missing round. A node that is down, or that answers 404 because the round is not due
