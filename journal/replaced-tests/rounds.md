@@ -14,3 +14,4 @@
 | `TestStoredRoundsTakeNoMemoryAtStart` in `test/beacon`, changed | Rounds are in the database. | The same test, which fills a round file. |
 | `TestPowerLossKeepsConfirmedWritesAndCausesNoRefusal` and `TestRestartAfterFailedMetaWriteConfirmsOnlyWhatIsOnTheDevice` in `test/powerloss`: their device | Every entry of the data directory is the database. | The same tests. The sync of `rounds` does not count as one of the database. |
 | `TestReconcileSendsOnlyWhatTheNodeLacks` in `test/reconciler`, one expected request changed | The reconciler sends the whole registry for each change. | The same test with `PATCH`, and `TestReconcilerSendsOnlyTheChangeOfAKnownRegistry`. |
+| The command `test/powerloss`, changed | A round is on disk 12 s after it was served. | The same command, which requires every served round. |

@@ -85,7 +85,7 @@ func observePowerLoss(ctx context.Context, o *observer.Observer, members []manif
 	})
 	var syncedCount uint64
 	for _, served := range rounds {
-		syncedCount += served.countSyncedRounds()
+		syncedCount += served.count
 	}
 	log.Printf("all members are down; together they had to sync %d rounds", syncedCount)
 	o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(members))

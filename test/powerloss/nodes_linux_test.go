@@ -42,11 +42,19 @@ func createDisk(t *testing.T, directory string) {
 
 // dropUnsyncedWrites shuts the file system down without flushing its data or its journal, and mounts it again.
 func dropUnsyncedWrites(t *testing.T, directory string) {
+	shutDownFileSystem(t, directory)
+	remountDisk(t, directory)
+}
+
+func shutDownFileSystem(t *testing.T, directory string) {
 	const shutdownRequest, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
 	root, err := os.Open(directory)
 	require.NoError(t, err)
 	require.NoError(t, unix.IoctlSetPointerInt(int(root.Fd()), shutdownRequest, noLogFlush))
 	require.NoError(t, root.Close())
+}
+
+func remountDisk(t *testing.T, directory string) {
 	runCommand(t, "umount", directory)
 	mountDisk(t, directory)
 }

@@ -22,16 +22,18 @@ import (
 const (
 	pageSize = 4096
 	// tornSize ends a torn write in the middle of a meta page's fields.
-	tornSize = 60
+	tornSize    = 60
+	testChainID = "tuvara-test"
 )
 
 var (
+	testID          = chain.ValidatorID{1}
 	sequenceKey     = []byte("sequence")
 	sequenceBuckets = [2]store.Bucket{"first", "second"}
 )
 
 func openStore(directory string) (*store.Store, error) {
-	return store.Open(context.Background(), slog.Default(), directory, chain.ValidatorID{1}, "tuvara-test")
+	return store.Open(context.Background(), slog.Default(), directory, testID, testChainID)
 }
 
 // writeSequences stores each sequence number in two buckets, and then confirms it to output.
@@ -82,6 +84,7 @@ func (d *device) replayCalls(t *testing.T, calls []systemCall) {
 		case call.name == "renameat":
 			d.isRenamed = true
 			d.checkContent(t, "after the rename", d.content)
+		case call.name == "openat" || call.name == "mkdirat" || call.name == "unlinkat":
 		case call.path == d.directory:
 			d.hasEntry = d.hasEntry || d.isRenamed
 		case !strings.HasPrefix(call.path, filepath.Join(d.directory, store.FileName)):
@@ -127,7 +130,7 @@ func (d *device) checkContent(t *testing.T, moment string, content []byte) {
 }
 
 func (d *device) runWriter(t *testing.T, first, last int) {
-	d.replayCalls(t, traceWriter(t, d.directory, first, last))
+	d.replayCalls(t, traceTask(t, d.directory, fmt.Sprint(sequencesTask, " ", first, last)))
 	if d.confirmedSequence != last {
 		t.Fatalf("the trace ends with sequence %d, expected %d", d.confirmedSequence, last)
 	}

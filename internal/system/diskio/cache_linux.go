@@ -24,3 +24,7 @@ func SyncData(file *os.File) error {
 		}
 	}
 }
+
+// DisableReadahead makes reads of file cache single pages. Readahead, like a large write, fills the cache in units of up
+// to megabytes, and each later write of one page costs the CPU time and the accounted bytes of its whole unit.
+func DisableReadahead(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }

@@ -12,3 +12,6 @@ func DisableAccessTime(*os.File) {}
 
 // SyncData is [os.File.Sync], because macOS has no fdatasync that flushes the device's cache.
 func SyncData(file *os.File) error { return file.Sync() }
+
+// DisableReadahead does nothing, because macOS has no posix_fadvise.
+func DisableReadahead(*os.File) {}

@@ -58,6 +58,7 @@ func (f *epochFile) openFile(flags int) (*os.File, error) {
 	file, err := os.OpenFile(f.path, flags|syscall.O_NOFOLLOW, fileMode)
 	if err == nil {
 		diskio.DisableAccessTime(file)
+		diskio.DisableReadahead(file)
 	}
 	return file, err
 }
@@ -165,7 +166,7 @@ func (f *epochFile) createFile() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(f.writePages(file, 0, make([]byte, headPageCount*pageSize)), diskio.SyncPath(filepath.Dir(f.path))); err != nil {
+	if err := diskio.SyncPath(filepath.Dir(f.path)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -230,14 +231,18 @@ func (f *epochFile) appendCheckpoint(file *os.File, next snapshot) (snapshot, er
 	return next, f.writePages(file, next.CheckpointStart, f.format.encodeCheckpoint(next.CheckpointStart, next.index))
 }
 
+// writePages writes the zeros that extend the file separately, so that a head stays a unit of its own in the page cache.
 func (f *epochFile) writePages(file *os.File, firstPageIndex uint64, pages []byte) error {
 	offset := int64(firstPageIndex) * pageSize
-	if end := offset + int64(len(pages)); end > f.size {
-		pages = append(pages, make([]byte, (growthStep-end%growthStep)%growthStep)...)
-	}
 	if _, err := file.WriteAt(pages, offset); err != nil {
 		return err
 	}
-	f.size = max(f.size, offset+int64(len(pages)))
+	if end := offset + int64(len(pages)); end > f.size {
+		padding := make([]byte, (growthStep-end%growthStep)%growthStep)
+		if _, err := file.WriteAt(padding, end); err != nil {
+			return err
+		}
+		f.size = end + int64(len(padding))
+	}
 	return nil
 }

@@ -102,6 +102,7 @@ func (s *Store) openFile() error {
 		return err
 	}
 	diskio.DisableAccessTime(file)
+	diskio.DisableReadahead(file)
 	if err := checkOwner(file); err != nil {
 		return errors.Join(err, file.Close())
 	}
@@ -122,7 +123,7 @@ func (s *Store) openExistingFile(ctx context.Context, logger *slog.Logger, id ch
 		report = checkFile(ctx, logger, s.path)
 		return acceptDatabase(report, id, chainID)
 	})
-	if version := report.Metadata[formatVersionKey]; err == nil && version != strconv.Itoa(FormatVersion) {
+	if version := report.Metadata[formatVersionKey]; err == nil && isEarlierFormat(version) {
 		logger.Info("upgrading the database; earlier releases cannot open it afterwards", "from_format", version, "to_format", FormatVersion)
 		if err = s.upgradeDatabase(ctx, logger, newIdentity(id, chainID)); err != nil {
 			err = fmt.Errorf("upgrade %s from format %s to %d: %w", FileName, version, FormatVersion, err)
@@ -143,6 +144,10 @@ func recoverFile(logger *slog.Logger, file *os.File, check func() error) error {
 	metas, err := readMetas(file)
 	if err != nil {
 		return err
+	}
+	// The upgrade replaces such a file. Its meta pages may have no copy, so a power loss during a write of one would lose it.
+	if metas.isValid(metas.getCopyPageID()) && hasEarlierFormat(file, metas) {
+		return check()
 	}
 	if err := syncWithDevice(file, metas); err != nil {
 		return err
@@ -219,6 +224,5 @@ func acceptDatabase(report checkReport, id chain.ValidatorID, chainID string) er
 }
 
 func isSupportedFormat(version string) bool {
-	number, err := strconv.Atoi(version)
-	return err == nil && number >= 1 && number <= FormatVersion
+	return isEarlierFormat(version) || version == strconv.Itoa(FormatVersion)
 }

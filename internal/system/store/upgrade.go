@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"go.etcd.io/bbolt"
@@ -22,9 +23,31 @@ const (
 	upgradeBatchSize  = 8 << 20
 )
 
+// hasEarlierFormat reads only the pages that lead to the metadata. It is false if they are damaged.
+func hasEarlierFormat(file *os.File, metas metaPair) bool {
+	newest := metas.getNewest()
+	loader := pageLoader{file: file, pageLimit: newest.getField(metaPageLimitOffset), visited: map[uint64]bool{}}
+	partial := &snapshot{file: file, buckets: map[Bucket]*page{}}
+	_, loadError := loader.loadTree(newest.getField(metaRootOffset), func(entry element, valueOffset int64) error {
+		if Bucket(entry.key) != metadataBucket {
+			return nil
+		}
+		root, err := loader.loadBucket(entry, valueOffset)
+		partial.buckets[metadataBucket] = &root
+		return err
+	})
+	if loadError != nil {
+		return false
+	}
+	metadata, err := partial.readMetadata()
+	return err == nil && isEarlierFormat(metadata[formatVersionKey])
+}
+
+func isEarlierFormat(version string) bool { return version == "1" || version == "2" }
+
 // upgradeDatabase copies the rounds of s.file to round files, and its other records to a database that then replaces it.
 //
-// The earlier file stays valid for its release until that rename, and an interrupted upgrade starts again. Deleting the
+// The earlier file stays unchanged until that rename, and an interrupted upgrade starts again. Deleting the
 // rounds in place would leave their pages in the file, where each start reads them and each commit lists them as free.
 func (s *Store) upgradeDatabase(ctx context.Context, logger *slog.Logger, metadata identity) error {
 	metas, err := readMetas(s.file)

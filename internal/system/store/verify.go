@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/tuvara-chain/tuvara/internal/system/diskio"
 )
 
 // prefetchSize is the length of one sequential read that fills the page cache.
@@ -42,6 +44,7 @@ func verifyReferences(path string) (map[string]string, error) {
 		return nil, err
 	}
 	defer file.Close()
+	diskio.DisableReadahead(file)
 	metas, err := readMetas(file)
 	if err != nil {
 		return nil, err
