@@ -136,6 +136,7 @@ var bugs = []bug{
 	{"readiness/return_renews_the_wait", ceremonyDirectory + "frames.go", "isFirstConnection && !c.dealings.items.hasQuorum", "isFirstConnection", "ceremony.TestReturningDealerDoesNotRenewWaitForOthers"},
 	{"readiness/awaits_report_of_absent_dealer", ceremonyDirectory + "stage_rules.go", "r.dealings.findDecidedEntry(author) == nil", "false", "ceremony.TestOnlyReportsOfAgreedDealersAreAwaited"},
 	{"clocks/half_of_clocks_end_ceremony", ceremonyDirectory + "member_clocks.go", "FindLowerMedian(offsets)", "FindHighestReached(offsets, m.median.weight/2)", "ceremony.TestDeadlineNeedsOwnClockAndMedian"},
-	{"store/background_write_commits_alone", "internal/system/store/write.go", "running != nil && maxDelay > 0", "false", "store.TestBackgroundWriteLeavesNextCommitToUrgentWriter"},
+	{"roundfile/adopts_foreign_file", "internal/system/roundfile/format.go", "context := []byte(f.id)", "var context []byte", "roundfile.TestLostOrForeignFileKeepsTheHighestRound"},
+	{"roundfile/head_has_no_copy", "internal/system/roundfile/file.go", "\treturn f.writeSpareHead(file, next.head)", "\treturn nil", "roundfile.TestDamagedPageLosesOnlyItsOwnRounds"},
 	{"store/restricts_shared_directory", "internal/system/store/directory.go", " || (info.IsDir() && isSharedDirectory(path, info.Mode()))", "", "store.TestOpenKeepsModeOfDirectoryWithOtherFiles"},
 }
