@@ -50,7 +50,7 @@ func (s *Session) VerifyComplaint(dealer int, dealing []byte, complainer int, co
 // secret. Nothing else may disqualify a dealer.
 func (p *Part) VerifyComplaint(complaint []byte) error {
 	if bytes.Equal(complaint, newMalformedComplaint()) {
-		if _, err := p.session.checkHeader(p.dealer, p.header, make([]bls.G1Affine, p.session.threshold)); err == nil {
+		if _, err := p.session.checkHeader(p.dealer, p.header, curve.NewPolynomial(p.session.threshold)); err == nil {
 			return fmt.Errorf("complaint of member %d: dealing from member %d is well-formed", p.recipient, p.dealer)
 		}
 		return nil
@@ -75,7 +75,7 @@ func (p *Part) verifyShareComplaint(complaint []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode Diffie-Hellman value: %w", err)
 	}
-	commitments := make([]bls.G1Affine, s.threshold)
+	commitments := curve.NewPolynomial(s.threshold)
 	ephemeralKey, err := s.checkHeader(p.dealer, p.header, commitments)
 	if err != nil {
 		return fmt.Errorf("a malformed dealing requires complaint kind %d: %w", layout.KindMalformedDealing, err)
@@ -83,7 +83,7 @@ func (p *Part) verifyShareComplaint(complaint []byte) error {
 	if !p.newComplaintStatement(key.Point, ephemeralKey.Point, sharedPoint.Point).Verify(sharedPointProof) {
 		return errors.New("proof of the Diffie-Hellman value is invalid")
 	}
-	if checkShares(commitments, s.listShareIndexes(p.recipient), p.decryptShares(ephemeralKey.Point, encodedSharedPoint)) == nil {
+	if checkShares(commitments.ListPoints(), s.listShareIndexes(p.recipient), p.decryptShares(ephemeralKey.Point, encodedSharedPoint)) == nil {
 		return errors.New("the share matches the commitments")
 	}
 	return nil

@@ -13,11 +13,11 @@ import (
 
 // checkHeader makes every check that needs no secret. It decodes the header into commitments, which are on the curve but may
 // be outside the subgroup.
-func (s *Session) checkHeader(dealer int, header []byte, commitments []bls.G1Affine) (ephemeralKey *secret.PublicKey, err error) {
-	if err := decodeCommitments(commitments, header); err != nil {
+func (s *Session) checkHeader(dealer int, header []byte, commitments *curve.Polynomial) (ephemeralKey *secret.PublicKey, err error) {
+	if err := s.decodeCommitments(commitments, header); err != nil {
 		return nil, err
 	}
-	fields, _ := layout.SplitDealing(header, s.threshold, 0) // decodeCommitments has checked the size.
+	fields, _ := layout.SplitDealing(header, s.threshold, 0) // Every caller has checked the size.
 	ephemeralKey, err = secret.DecodeUncompressedKey([curve.UncompressedSize]byte(fields.EphemeralKey))
 	if err != nil {
 		return nil, fmt.Errorf("ephemeral key: %w", err)
@@ -25,25 +25,16 @@ func (s *Session) checkHeader(dealer int, header []byte, commitments []bls.G1Aff
 	if !s.newEphemeralKeyStatement(dealer, ephemeralKey.Point).Verify(fields.EphemeralKeyProof) {
 		return nil, errors.New("proof of knowledge of the ephemeral key is invalid")
 	}
-	if !s.newConstantTermStatement(dealer, commitments[0]).Verify(fields.ConstantTermProof) {
+	constantTerm, _ := curve.DecodeCurvePoint(*fields.Commitment(0)) // It is valid, like all commitments.
+	if !s.newConstantTermStatement(dealer, constantTerm).Verify(fields.ConstantTermProof) {
 		return nil, errors.New("proof of knowledge of the constant term is invalid")
 	}
 	return ephemeralKey, nil
 }
 
 // decodeCommitments fills commitments, so that a batch needs one buffer and not a decoded copy of each dealing.
-func decodeCommitments(commitments []bls.G1Affine, header []byte) error {
-	fields, err := layout.SplitDealing(header, len(commitments), 0)
-	if err != nil {
-		return err
-	}
-	for degree := range commitments {
-		commitments[degree], err = curve.DecodeCurvePoint(*fields.Commitment(degree))
-		if err != nil {
-			return fmt.Errorf("commitment %d: %w", degree, err)
-		}
-	}
-	return nil
+func (s *Session) decodeCommitments(commitments *curve.Polynomial, header []byte) error {
+	return commitments.Decode(header[layout.DealingSize(0, 0):s.HeaderSize()])
 }
 
 // shareEquation is h * (sum of index^k * commitments[k] - share * G) = O, summed over several share indexes with secret

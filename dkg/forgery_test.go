@@ -41,7 +41,7 @@ func TestForgedComplaintWithTorsionIsRejected(t *testing.T) {
 	forgeryCount := 0
 	for attempt := range byte(forgeryAttemptCount) {
 		dealing := session.Deal(1, [32]byte{attempt})
-		ephemeralKey, err := session.checkHeader(1, dealing[:session.HeaderSize()], make([]bls.G1Affine, 1))
+		ephemeralKey, err := session.checkHeader(1, dealing[:session.HeaderSize()], curve.NewPolynomial(1))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -80,7 +80,7 @@ func TestEphemeralKeyWithValidProofMustBeNonIdentitySubgroupPoint(t *testing.T) 
 		copy(fields.EphemeralKeyProof, statement.Prove(witness))
 		if statement.Verify(fields.EphemeralKeyProof) {
 			forgeryCount++
-			_, err := session.checkHeader(1, dealing[:session.HeaderSize()], make([]bls.G1Affine, 1))
+			_, err := session.checkHeader(1, dealing[:session.HeaderSize()], curve.NewPolynomial(1))
 			requireErrorText(t, err, expected)
 		}
 	}

@@ -54,16 +54,17 @@ func (s *Session) AggregateParts(parts []*Part) (*Polynomial, error) {
 }
 
 func (s *Session) sumCommitments(headers [][]byte) (*Polynomial, error) {
-	sum, commitments := curve.NewSum(s.threshold), make([]bls.G1Affine, s.threshold)
+	sum, commitments := curve.NewPolynomial(s.threshold), curve.NewPolynomial(s.threshold)
+	var adder curve.Adder
 	for position, header := range headers {
-		if err := decodeCommitments(commitments, header); err != nil {
+		if err := s.decodeCommitments(commitments, header); err != nil {
 			return nil, fmt.Errorf("dealings[%d]: %w", position, err)
 		}
-		sum.Add(commitments)
+		adder.Add(sum, commitments)
 	}
 	projected := make([]bls.G1Jac, s.threshold)
-	for degree := range projected {
-		projected[degree] = curve.ProjectToSubgroup(*new(bls.G1Jac).FromAffine(&sum.Coefficients[degree]))
+	for degree, coefficient := range sum.ListPoints() {
+		projected[degree] = curve.ProjectToSubgroup(*new(bls.G1Jac).FromAffine(&coefficient))
 	}
 	return &Polynomial{coefficients: bls.BatchJacobianToAffineG1(projected)}, nil
 }

@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-
 	"github.com/tuvara-chain/tuvara/internal/curve"
 	"github.com/tuvara-chain/tuvara/internal/curve/secret"
 	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
@@ -26,8 +24,8 @@ type Recovery struct {
 // threshold. Members must reveal their shares only of a dealing that a valid complaint has proven faulty.
 func (p *Part) RecoverShares(revealed map[int][]Share) (Recovery, error) {
 	s := p.session
-	members, commitments := slices.Sorted(maps.Keys(revealed)), make([]bls.G1Affine, s.threshold)
-	if err := errors.Join(s.checkMembers(members...), decodeCommitments(commitments, p.header)); err != nil {
+	members, commitments := slices.Sorted(maps.Keys(revealed)), curve.NewPolynomial(s.threshold)
+	if err := errors.Join(s.checkMembers(members...), s.decodeCommitments(commitments, p.header)); err != nil {
 		return Recovery{}, err
 	}
 	flattenReveals := func(members []int) (indexes []int, shares []Share) {
@@ -39,7 +37,7 @@ func (p *Part) RecoverShares(revealed map[int][]Share) (Recovery, error) {
 	hasWrongLength := func(member int) bool { return len(revealed[member]) != s.members[member-1].Weight }
 	recovery := Recovery{InvalidMembers: curve.Bisect(members, func(members []int) bool {
 		indexes, shares := flattenReveals(members)
-		return !slices.ContainsFunc(members, hasWrongLength) && checkShares(commitments, indexes, shares) == nil
+		return !slices.ContainsFunc(members, hasWrongLength) && checkShares(commitments.ListPoints(), indexes, shares) == nil
 	})}
 	indexes, shares := flattenReveals(slices.DeleteFunc(members, func(member int) bool {
 		return slices.Contains(recovery.InvalidMembers, member)
@@ -60,11 +58,11 @@ func (s *Session) VerifyShare(dealing []byte, index int, share Share) error {
 	if _, err := layout.SplitDealing(dealing, s.threshold, s.shareCount); err != nil {
 		return err
 	}
-	commitments := make([]bls.G1Affine, s.threshold)
-	if err := decodeCommitments(commitments, dealing[:s.HeaderSize()]); err != nil {
+	commitments := curve.NewPolynomial(s.threshold)
+	if err := s.decodeCommitments(commitments, dealing[:s.HeaderSize()]); err != nil {
 		return err
 	}
-	return checkShares(commitments, []int{index}, []Share{share})
+	return checkShares(commitments.ListPoints(), []int{index}, []Share{share})
 }
 
 // RecoverShare interpolates one dealer's share for index from at least Threshold shares, keyed by share index, each

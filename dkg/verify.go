@@ -30,7 +30,8 @@ type Verdict struct {
 // key is not that of encryptionSecret.
 //
 // Pass the parts that have accumulated, about 100 or more where possible: the commitments of a batch are checked in one
-// random combination, which gets cheaper per part as the batch grows. A call needs at most 16 MiB.
+// random combination, which gets cheaper per part as the batch grows. Memory grows with neither
+// the batch nor the threshold beyond about 15 MiB, or twice that with faulty dealers.
 func (s *Session) VerifyParts(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) ([]Verdict, error) {
 	if err := s.checkMembers(recipient); err != nil {
 		return nil, err
@@ -77,7 +78,8 @@ type batch struct {
 	encryptionSecret *EncryptionSecret
 	equation         shareEquation
 	// commitments holds those of the part that was decoded last.
-	commitments []bls.G1Affine
+	commitments *curve.Polynomial
+	adder       curve.Adder
 }
 
 // candidate is a well-formed part whose decrypted shares await the share equation.
@@ -92,7 +94,11 @@ type candidate struct {
 }
 
 func (s *Session) verifyBatch(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) []Verdict {
-	b := batch{encryptionSecret, newShareEquation(s.listShareIndexes(recipient), s.threshold), make([]bls.G1Affine, s.threshold)}
+	b := batch{
+		encryptionSecret: encryptionSecret,
+		equation:         newShareEquation(s.listShareIndexes(recipient), s.threshold),
+		commitments:      curve.NewPolynomial(s.threshold),
+	}
 	verdicts := make([]Verdict, len(parts))
 	if len(parts) < minCombinedCount {
 		for position, part := range parts {
@@ -141,7 +147,7 @@ func (b *batch) rejectCandidate(c *candidate) {
 
 // checkDecodedCandidate decides the verdict of the candidate that was decoded last, and returns its residual.
 func (b *batch) checkDecodedCandidate(c *candidate) bls.G1Jac {
-	residual := b.equation.computeResidual(b.commitments, c.combinedShare)
+	residual := b.equation.computeResidual(b.commitments.ListPoints(), c.combinedShare)
 	if !isIdentity(residual) {
 		b.rejectCandidate(c)
 	}
@@ -149,7 +155,7 @@ func (b *batch) checkDecodedCandidate(c *candidate) bls.G1Jac {
 }
 
 func (b *batch) decodeCandidate(c *candidate) {
-	_ = decodeCommitments(b.commitments, c.part.header) // openPart has decoded them before.
+	_ = c.part.session.decodeCommitments(b.commitments, c.part.header) // openPart has decoded them before.
 }
 
 // findInvalid rejects the candidates that cause the combination's residual. Plain sums of random groups cost a fifth of a
@@ -185,12 +191,12 @@ func (b *batch) findInvalid(candidates []*candidate, residual bls.G1Jac) {
 }
 
 func (b *batch) isSumValid(group []*candidate) bool {
-	sum := curve.NewSum(len(b.commitments))
+	sum := curve.NewPolynomial(group[0].part.session.threshold)
 	var combinedShare secret.Scalar
 	for _, next := range group {
 		b.decodeCandidate(next)
-		sum.Add(b.commitments)
+		b.adder.Add(sum, b.commitments)
 		combinedShare = combinedShare.Add(next.combinedShare)
 	}
-	return isIdentity(b.equation.computeResidual(sum.Coefficients, combinedShare))
+	return isIdentity(b.equation.computeResidual(sum.ListPoints(), combinedShare))
 }

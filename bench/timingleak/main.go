@@ -1,6 +1,7 @@
 // Command timingleak tests whether an operation's time depends on its secret scalar, with the method of dudect:
 // Welch's t-test between a fixed scalar and random ones, in random order. |t| above 4.5 is a leak.
-// gnark-crypto's variable-time multiplication is the positive control.
+// gnark-crypto's point multiplication and field arithmetic are the positive controls. Build with -tags purego to test
+// the portable field multiplication.
 package main
 
 import (
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/dkg"
@@ -26,6 +28,8 @@ const (
 	minSampleCount = 100
 	// keptPercent omits the slowest samples, which include interrupts and garbage collections.
 	keptPercent = 80
+	// chainLength makes field arithmetic long enough to time.
+	chainLength = 200
 )
 
 func main() {
@@ -45,13 +49,29 @@ func main() {
 		run  func(dkg.Share)
 	}{
 		{"control", func(share dkg.Share) { new(bls.G1Affine).ScalarMultiplicationBase(new(big.Int).SetBytes(share[:])) }},
+		{"control, field arithmetic", func(share dkg.Share) {
+			var x, value fr.Element
+			x.SetBytes(share[:])
+			for range chainLength {
+				value.Mul(&value, &x).Add(&value, &x)
+			}
+		}},
+		{"field arithmetic", func(share dkg.Share) {
+			x, value := secret.ReduceScalar(share), secret.Scalar{}
+			for range chainLength {
+				value = value.Multiply(x).Add(x)
+			}
+		}},
+		{"hash to a scalar", func(share dkg.Share) { secret.HashToScalar("test", share[:]) }},
+		{"share decoding", func(share dkg.Share) { secret.DecodeScalar(share) }},
 		{"public share", func(share dkg.Share) { share.PublicShare() }},
 		{"Diffie-Hellman", func(share dkg.Share) { secret.ReduceScalar(share).ComputeSharedPoint(key) }},
 		{"signature", func(share dkg.Share) { beacon.Sign(share, message) }},
+		{"signatures of 6 shares", func(share dkg.Share) { beacon.SignShares(1, slices.Repeat([]dkg.Share{share}, 6), message) }},
 	} {
 		_, sparseStatistic := compareTimes(operation.run, dkg.Share{31: 1}, *sampleCount)
 		median, denseStatistic := compareTimes(operation.run, generateShare(), *sampleCount)
-		fmt.Printf("| %s | %s | %.1f | %.1f |\n", operation.name, median.Round(time.Microsecond), sparseStatistic, denseStatistic)
+		fmt.Printf("| %s | %s | %.1f | %.1f |\n", operation.name, median.Round(100*time.Nanosecond), sparseStatistic, denseStatistic)
 	}
 }
 

@@ -1,8 +1,10 @@
 package curve
 
 import (
+	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc"
@@ -11,6 +13,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"pgregory.net/rapid"
 
+	"github.com/tuvara-chain/tuvara/internal/curve/lanes"
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
@@ -25,23 +28,120 @@ func projectPoint(point bls.G1Affine) bls.G1Affine {
 	return ToAffine(ProjectToSubgroup(*new(bls.G1Jac).FromAffine(&point)))
 }
 
+func runInBothForms[T interface{ Run(string, func(T)) bool }](t T, run func(T)) {
+	defer func() { usesLanes = lanes.IsSupported }()
+	for _, usesLanes = range slices.Compact([]bool{false, lanes.IsSupported}) {
+		t.Run(fmt.Sprint("lanes=", usesLanes), run)
+	}
+}
+
+func encodePoints(points []bls.G1Affine) (encoded []byte) {
+	for _, point := range points {
+		encoded = append(encoded, point.Marshal()...)
+	}
+	return encoded
+}
+
+func generatePoints(count int) []bls.G1Affine {
+	scalars := make(fr.Vector, count)
+	scalars.MustSetRandom()
+	return bls.BatchScalarMultiplicationG1(&Generator, scalars)
+}
+
 func TestSumAndCombinationMatchReference(t *testing.T) {
-	const length = 3
-	rapid.Check(t, func(t *rapid.T) {
-		sum, combination := NewSum(length), NewCombination(rapid.SampledFrom([]int{1, 20, 150, 2000}).Draw(t, "count"), length)
-		var expectedSum, expectedCombination [length]bls.G1Affine
-		for _, polynomial := range drawPolynomials(t, length) {
-			sum.Add(polynomial)
+	const maxLength, maxCount = 11, 30
+	distinctPoints := generatePoints(maxLength * maxCount)
+	check := func(t *rapid.T) {
+		length := rapid.SampledFrom([]int{1, 3, maxLength}).Draw(t, "length")
+		sum, polynomial := NewPolynomial(length), NewPolynomial(length)
+		combination := NewCombination(rapid.SampledFrom([]int{1, 20, 150, 2000}).Draw(t, "count"), length)
+		var adder Adder
+		var expectedSum, expectedCombination [maxLength]bls.G1Jac
+		exceptionInterval := rapid.SampledFrom([]int{1, 7, maxCount + 1}).Draw(t, "exception interval")
+		for position, points := range drawPolynomials(t, length) {
+			if (position+1)%exceptionInterval != 0 {
+				points = distinctPoints[position*maxLength:][:length]
+			}
+			require.NoError(t, polynomial.Decode(encodePoints(points)))
 			weight := combination.Add(polynomial)
-			for degree, point := range polynomial {
-				expectedSum[degree] = addPoints(expectedSum[degree], point)
-				expectedCombination[degree] = addPoints(expectedCombination[degree], multiplyByBits(point, weight.BigInt(new(big.Int))))
+			adder.Add(sum, polynomial)
+			for degree, point := range points {
+				expectedSum[degree].AddMixed(&point)
+				term := Multiply(projectPoint(point), weight)
+				expectedCombination[degree].AddAssign(&term)
 			}
 		}
+		if usesLanes && exceptionInterval > maxCount && sum.form != laneForm {
+			t.Fatal("a sum of random points has left laneForm")
+		}
 		for degree, point := range combination.ComputeSum() {
-			if sum.Coefficients[degree] != expectedSum[degree] || projectPoint(point) != projectPoint(expectedCombination[degree]) {
+			if sum.ListPoints()[degree] != ToAffine(expectedSum[degree]) || projectPoint(point) != ToAffine(expectedCombination[degree]) {
 				t.Fatalf("coefficient %d of the sum or the combination is wrong", degree)
 			}
+		}
+	}
+	runInBothForms(t, func(t *testing.T) { rapid.Check(t, check) })
+}
+
+// FuzzDecodePolynomial checks that the lanes accept what DecodeCurvePoint accepts, at every position.
+func FuzzDecodePolynomial(f *testing.F) {
+	points := generatePoints(11)
+	offCurve, unreduced := points[0].RawBytes(), [UncompressedSize]byte{95: 2}
+	offCurve[95] ^= 1
+	fp.Modulus().FillBytes(unreduced[:fp.Bytes])
+	for position := range uint(len(points)) {
+		for _, seed := range [][UncompressedSize]byte{{}, {95: 2}, {0x40}, {0: 0x80, 95: 2}, offCurve, unreduced} {
+			f.Add(position, seed[:])
+		}
+	}
+	f.Fuzz(func(t *testing.T, position uint, data []byte) {
+		position %= uint(len(points))
+		encoded, expected, polynomial := encodePoints(points), slices.Clone(points), NewPolynomial(len(points))
+		replaced := encoded[position*UncompressedSize:][:UncompressedSize]
+		copy(replaced, data)
+		var expectedError error
+		expected[position], expectedError = DecodeCurvePoint([UncompressedSize]byte(replaced))
+		if err := polynomial.Decode(encoded); (err == nil) != (expectedError == nil) || err == nil && !slices.Equal(polynomial.ListPoints(), expected) {
+			t.Fatalf("%x at position %d gives other points, or the error %v instead of %v", replaced, position, err, expectedError)
+		}
+	})
+}
+
+// BenchmarkChecks times the ways to check 128 dealings of 1,000 members. All include the decoding.
+func BenchmarkChecks(b *testing.B) {
+	const count, length, index = 128, 334, 998
+	points := generatePoints(count * length)
+	encoded, polynomial := encodePoints(points), NewPolynomial(length)
+	runInBothForms(b, func(b *testing.B) {
+		run := func(name string, start func() (add, finish func())) {
+			b.Run(name, func(b *testing.B) {
+				for b.Loop() {
+					add, finish := start()
+					for commitments := range slices.Chunk(encoded, length*UncompressedSize) {
+						require.NoError(b, polynomial.Decode(commitments))
+						add()
+					}
+					finish()
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count*length), "ns/point")
+			})
+		}
+		run("separate", func() (add, finish func()) {
+			return func() { EvaluatePolynomial(polynomial.ListPoints(), index) }, func() {}
+		})
+		run("combination", func() (add, finish func()) {
+			combination := NewCombination(count, length)
+			return func() { combination.Add(polynomial) }, func() { EvaluatePolynomial(combination.ComputeSum(), index) }
+		})
+		run("sum", func() (add, finish func()) {
+			sum, adder := NewPolynomial(length), &Adder{}
+			return func() { adder.Add(sum, polynomial) }, func() { EvaluatePolynomial(sum.ListPoints(), index) }
+		})
+	})
+	b.Run("decompress_one_point", func(b *testing.B) {
+		for compressed := points[0].Bytes(); b.Loop(); {
+			_, err := DecompressCurvePoint(compressed)
+			require.NoError(b, err)
 		}
 	})
 }
@@ -64,7 +164,7 @@ func TestCombinationWeightsHaveEnoughEntropy(t *testing.T) {
 	combination, weights := NewCombination(1, 0), map[fr.Element]bool{}
 	combination.windowCount, combination.bucketCount = 2, 2
 	for range 10_000 {
-		weights[combination.Add(nil)] = true
+		weights[combination.Add(NewPolynomial(0))] = true
 	}
 	if len(weights) != 144 {
 		t.Errorf("weight count is %d, expected 144", len(weights))

@@ -5,9 +5,9 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
@@ -17,8 +17,8 @@ const (
 	CombinationBits = 41.1
 	// automorphismCount counts the maps (x, y) -> (cubeRootOfUnity^j * x, ±y), which multiply G1 by ±lambda^j.
 	automorphismCount = 6
-	// maxBucketPointCount limits a Combination to 12 MiB.
-	maxBucketPointCount = 1 << 17
+	// maxBucketPointCount limits a Combination's buckets to 12 MiB in one form.
+	maxBucketPointCount = 3 << 15
 )
 
 // newSecretRandom returns a cryptographically strong generator with a fresh seed.
@@ -38,28 +38,6 @@ func DrawWeights(count int) []uint64 {
 	return weights
 }
 
-// Sum adds polynomials whose coefficients are any points on G1's curve.
-type Sum struct {
-	// Coefficients is the sum so far, constant term first.
-	Coefficients []bls.G1Affine
-	batch        additionBatch[fp.Element]
-}
-
-// NewSum returns the zero polynomial with length coefficients.
-func NewSum(length int) *Sum {
-	return &Sum{Coefficients: make([]bls.G1Affine, length), batch: additionBatch[fp.Element]{field: g1Field}}
-}
-
-// Add adds a polynomial of the sum's length.
-func (s *Sum) Add(polynomial []bls.G1Affine) { addPolynomial(&s.batch, s.Coefficients, polynomial) }
-
-func addPolynomial(batch *additionBatch[fp.Element], target, source []bls.G1Affine) {
-	for degree := range target {
-		batch.add((*Affine[fp.Element])(&target[degree]), (*Affine[fp.Element])(&source[degree]))
-	}
-	batch.flush()
-}
-
 // Combination is a linear combination of polynomials with secret random weights, by Pippenger's bucket method. The
 // coefficients may be any points on G1's curve; the result is exact up to torsion.
 //
@@ -68,17 +46,16 @@ func addPolynomial(batch *additionBatch[fp.Element], target, source []bls.G1Affi
 // digits therefore give different weights.
 type Combination struct {
 	windowCount, bucketCount int
-	buckets                  []bls.G1Affine
-	// images holds a polynomial times 1, lambda and lambda^2.
-	images [3][]bls.G1Affine
-	source Affine[fp.Element]
-	batch  additionBatch[fp.Element]
+	buckets                  []Polynomial
+	// images holds the added polynomial times lambda^j at index 2j, and times -lambda^j at 2j+1.
+	images []Polynomial
+	adder  Adder
 	random *rand.Rand
 }
 
 // NewCombination chooses the windows that are fastest for polynomialCount polynomials with length coefficients.
 func NewCombination(polynomialCount, length int) *Combination {
-	c := &Combination{batch: additionBatch[fp.Element]{field: g1Field}, random: newSecretRandom()}
+	c := &Combination{random: newSecretRandom()}
 	lowestCost := math.MaxInt
 	for windowCount := 16; windowCount >= 4; windowCount-- {
 		bucketCount := int(math.Ceil(math.Exp2(CombinationBits/float64(windowCount)) / automorphismCount))
@@ -87,65 +64,59 @@ func NewCombination(polynomialCount, length int) *Combination {
 			lowestCost, c.windowCount, c.bucketCount = cost, windowCount, bucketCount
 		}
 	}
-	c.buckets = make([]bls.G1Affine, c.windowCount*c.bucketCount*length)
-	for power := range c.images {
-		c.images[power] = make([]bls.G1Affine, length)
-	}
+	c.buckets = slices.Repeat([]Polynomial{{length: length}}, c.windowCount*c.bucketCount)
+	c.images = slices.Repeat([]Polynomial{{length: length}}, automorphismCount)
 	return c
 }
 
-func (c *Combination) getBucket(window, magnitude int) []bls.G1Affine {
-	length := len(c.images[0])
-	return c.buckets[(window*c.bucketCount+magnitude-1)*length:][:length]
+func (c *Combination) getBucket(window, magnitude int) *Polynomial {
+	return &c.buckets[window*c.bucketCount+magnitude-1]
 }
 
 func (c *Combination) getRadixBits() int { return bits.Len(uint(2 * c.bucketCount)) }
 
 // Add draws a weight, adds polynomial with that weight, and returns the weight. It does not retain polynomial.
-func (c *Combination) Add(polynomial []bls.G1Affine) (weight fr.Element) {
-	for degree, point := range polynomial {
-		first, second := &c.images[1][degree], &c.images[2][degree]
-		c.images[0][degree], first.Y, second.Y = point, point.Y, point.Y
-		first.X.Mul(&point.X, &cubeRootOfUnity)
-		second.X.Neg(&point.X)
-		fpSubtract(&second.X, &second.X, &first.X)
+func (c *Combination) Add(polynomial *Polynomial) (weight fr.Element) {
+	c.images[0].set(polynomial)
+	for index := 1; index < automorphismCount; index++ {
+		if image := &c.images[index]; index%2 == 1 {
+			image.set(&c.images[index-1])
+			image.negate()
+		} else {
+			image.set(&c.images[index-2])
+			image.applyEndomorphism()
+		}
 	}
 	radix := fr.NewElement(1 << c.getRadixBits())
 	for window := range c.windowCount {
-		magnitude, power, isNegated := 1+c.random.IntN(c.bucketCount), c.random.IntN(len(c.images)), c.random.IntN(2) == 1
-		bucket := c.getBucket(window, magnitude)
-		for degree := range bucket {
-			c.source = Affine[fp.Element](c.images[power][degree])
-			if isNegated {
-				c.source.Y.Neg(&c.source.Y)
-			}
-			c.batch.add((*Affine[fp.Element])(&bucket[degree]), &c.source)
-		}
+		magnitude, automorphism := 1+c.random.IntN(c.bucketCount), c.random.IntN(automorphismCount)
+		c.adder.schedule(c.getBucket(window, magnitude), &c.images[automorphism])
 		digit := fr.NewElement(uint64(magnitude))
-		for range power {
+		for range automorphism / 2 {
 			digit.Mul(&digit, &endomorphismEigenvalue)
 		}
-		if isNegated {
+		if automorphism%2 == 1 {
 			digit.Neg(&digit)
 		}
 		weight.Mul(&weight, &radix).Add(&weight, &digit)
 	}
-	c.batch.flush()
+	c.adder.flush()
 	return weight
 }
 
 // ComputeSum returns the combined polynomial.
 func (c *Combination) ComputeSum() []bls.G1Affine {
-	sum, runningSum := make([]bls.G1Affine, len(c.images[0])), make([]bls.G1Affine, len(c.images[0]))
+	sum, runningSum := NewPolynomial(c.images[0].length), NewPolynomial(c.images[0].length)
+	// Each bucket enters its window's sum once per running sum that contains it, which is magnitude times.
 	for window := range c.windowCount {
 		for range c.getRadixBits() {
-			addPolynomial(&c.batch, sum, sum)
+			c.adder.Add(sum, sum)
 		}
-		clear(runningSum)
+		runningSum.form = zeroForm
 		for magnitude := c.bucketCount; magnitude >= 1; magnitude-- {
-			addPolynomial(&c.batch, runningSum, c.getBucket(window, magnitude))
-			addPolynomial(&c.batch, sum, runningSum)
+			c.adder.Add(runningSum, c.getBucket(window, magnitude))
+			c.adder.Add(sum, runningSum)
 		}
 	}
-	return sum
+	return sum.ListPoints()
 }

@@ -1,0 +1,138 @@
+// Package lanes computes with eight elements of G1's field at once, with AVX-512 IFMA. It is for public values.
+//
+// Invariant: Multiply and Subtract, and the functions that use them, run only if IsSupported. The portable path is
+// the caller's arithmetic on single elements. A result may alias an operand.
+package lanes
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/big"
+
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+
+	"github.com/tuvara-chain/tuvara/internal/curve/montgomery"
+)
+
+const (
+	// Count is the number of elements in a Vector.
+	Count = 8
+
+	limbCount = 8
+	limbBits  = 52
+	limbMask  = 1<<limbBits - 1
+	radixBits = limbCount * limbBits
+)
+
+// Vector is indexed by limb, then lane. A lane holds value * 2^416 modulo p, below 2p, in limbs of 52 bits.
+type Vector [limbCount][Count]uint64
+
+// constants is read by the assembly.
+var constants = struct {
+	modulus, doubleModulus [limbCount]uint64
+	negatedInverse         uint64
+}{
+	modulus:        splitInteger(fp.Modulus()),
+	doubleModulus:  splitInteger(new(big.Int).Lsh(fp.Modulus(), 1)),
+	negatedInverse: 1<<limbBits - new(big.Int).ModInverse(fp.Modulus(), big.NewInt(1<<limbBits)).Uint64(),
+}
+
+// Multiplying by these converts an integer to a lane, an fp.Element to a lane, and a lane to an fp.Element.
+var (
+	fromIntegerFactor = broadcastPowerOfTwo(2 * radixBits)
+	fromElementFactor = broadcastPowerOfTwo(2*radixBits - 8*fp.Bytes)
+	toElementFactor   = broadcastPowerOfTwo(8 * fp.Bytes)
+)
+
+var (
+	modulus        = montgomery.NewModulus(fp.Modulus())
+	encodedModulus = fp.Modulus().Bytes()
+)
+
+func splitInteger(integer *big.Int) (limbs [limbCount]uint64) {
+	for limb := range limbs {
+		limbs[limb] = new(big.Int).And(new(big.Int).Rsh(integer, uint(limb*limbBits)), big.NewInt(limbMask)).Uint64()
+	}
+	return limbs
+}
+
+func broadcastPowerOfTwo(exponent int64) (v Vector) {
+	for limb, value := range splitInteger(new(big.Int).Exp(big.NewInt(2), big.NewInt(exponent), fp.Modulus())) {
+		for lane := range Count {
+			v[limb][lane] = value
+		}
+	}
+	return v
+}
+
+func (v *Vector) setWords(lane int, w *montgomery.Element) {
+	v[0][lane] = w[0] & limbMask
+	v[1][lane] = (w[0]>>52 | w[1]<<12) & limbMask
+	v[2][lane] = (w[1]>>40 | w[2]<<24) & limbMask
+	v[3][lane] = (w[2]>>28 | w[3]<<36) & limbMask
+	v[4][lane] = (w[3]>>16 | w[4]<<48) & limbMask
+	v[5][lane] = w[4] >> 4 & limbMask
+	v[6][lane] = (w[4]>>56 | w[5]<<8) & limbMask
+	v[7][lane] = w[5] >> 44
+}
+
+func (v *Vector) getWords(lane int) montgomery.Element {
+	return montgomery.Element{
+		v[0][lane] | v[1][lane]<<52,
+		v[1][lane]>>12 | v[2][lane]<<40,
+		v[2][lane]>>24 | v[3][lane]<<28,
+		v[3][lane]>>36 | v[4][lane]<<16,
+		v[4][lane]>>48 | v[5][lane]<<4 | v[6][lane]<<56,
+		v[6][lane]>>8 | v[7][lane]<<44,
+	}
+}
+
+// Decode sets v to big-endian integers, and reports whether all are below the modulus.
+func (v *Vector) Decode(integers *[Count]*[fp.Bytes]byte) bool {
+	var words montgomery.Element
+	for lane, integer := range integers {
+		if bytes.Compare(integer[:], encodedModulus) >= 0 {
+			return false
+		}
+		for index := range words {
+			words[index] = binary.BigEndian.Uint64(integer[fp.Bytes-8*(index+1):])
+		}
+		v.setWords(lane, &words)
+	}
+	Multiply(v, v, &fromIntegerFactor)
+	return true
+}
+
+// SetElements sets each lane to one of the first Count elements.
+func (v *Vector) SetElements(elements []fp.Element) {
+	for lane := range Count {
+		v.setWords(lane, (*montgomery.Element)(&elements[lane]))
+	}
+	Multiply(v, v, &fromElementFactor)
+}
+
+// GetElements is the inverse of SetElements.
+func (v *Vector) GetElements() (elements [Count]fp.Element) {
+	var converted Vector
+	Multiply(&converted, v, &toElementFactor)
+	for lane := range elements {
+		words := converted.getWords(lane)
+		modulus.Add((*montgomery.Element)(&elements[lane]), &words, &montgomery.Element{}) // It reduces a sum below 2p.
+	}
+	return elements
+}
+
+// IsZero reports whether every lane is 0 modulo p.
+func (v *Vector) IsZero() bool {
+	for lane := range Count {
+		var usedBits, differentBits uint64
+		for limb := range limbCount {
+			usedBits |= v[limb][lane]
+			differentBits |= v[limb][lane] ^ constants.modulus[limb]
+		}
+		if usedBits != 0 && differentBits != 0 {
+			return false
+		}
+	}
+	return true
+}
