@@ -3,6 +3,7 @@ package beacon
 import (
 	"bytes"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -167,6 +168,39 @@ func TestVerifyRoundsRejectsEveryBatchWithAnInvalidRound(t *testing.T) {
 	}
 	if VerifyRounds([48]byte{0xc0}, []SignedRound{{1, Signature{0xc0}}}) == nil {
 		t.Error("the identity is accepted as the group key")
+	}
+}
+
+func newPointOfOrder13(t *testing.T) *bls.G2Affine {
+	multiply := func(point bls.G2Jac, scalar *big.Int) (product bls.G2Jac) {
+		for bit := scalar.BitLen() - 1; bit >= 0; bit-- {
+			if product.DoubleAssign(); scalar.Bit(bit) == 1 {
+				product.AddAssign(&point)
+			}
+		}
+		return product
+	}
+	cofactor, _ := new(big.Int).SetString("5d543a95414e7f1091d50792876a202cd91de4547085abaa68a205b2e5a7ddfa"+
+		"628f1cb4d9e82ef21537e293a6691ae1616ec6e786f0c70cf1c38e31c7238e5", 16)
+	point := multiply(bls.GeneratePointNotInG2(hashToPoint(nil).X), cofactor.Div(cofactor, big.NewInt(13*13)))
+	if multiple := multiply(point, big.NewInt(13)); point.Z.IsZero() || !multiple.Z.IsZero() {
+		t.Fatal("the point's order is not 13")
+	}
+	return toAffine(point)
+}
+
+// One of 13 weights removes such a component, so only a subgroup check of each point rejects it every time.
+func TestComponentOfSmallOrderNeverPassesACombination(t *testing.T) {
+	key, message := newSharedKey(t, 1), RoundMessage(1)
+	member := key.signAsMembers([]int{2}, message)[0]
+	member.points[0].Add(&member.points[0], newPointOfOrder13(t))
+	for range 200 {
+		if key.publicShares.Verify(message, member) == nil {
+			t.Fatal("the partial signature is accepted")
+		}
+		if VerifyRounds(key.commitments[0], []SignedRound{{1, member.points[0].Bytes()}}) == nil {
+			t.Fatal("the round is accepted")
+		}
 	}
 }
 

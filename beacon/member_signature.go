@@ -17,9 +17,9 @@ type Encoding int
 
 const (
 	// Compressed is the form of a [Signature].
-	Compressed Encoding = bls.SizeOfG2AffineCompressed
+	Compressed Encoding = 96
 	// Uncompressed saves the receiver a square root, which is about half of an aggregation's time.
-	Uncompressed Encoding = bls.SizeOfG2AffineUncompressed
+	Uncompressed Encoding = 192
 )
 
 // MemberSignature holds a member's partial signatures of one message, one for each of its consecutive shares. They are

@@ -30,8 +30,8 @@ type Verdict struct {
 // key is not that of encryptionSecret.
 //
 // Pass the parts that have accumulated, about 100 or more where possible: the commitments of a batch are checked in one
-// random combination, which gets cheaper per part as the batch grows. Memory grows with neither
-// the batch nor the threshold beyond about 15 MiB, or twice that with faulty dealers.
+// random combination, which gets cheaper per part as the batch grows. A call decodes one part at
+// a time, into at most 12 MiB of sums, or 21 MiB if a dealer chooses exceptional points.
 func (s *Session) VerifyParts(recipient int, encryptionSecret *EncryptionSecret, parts []*Part) ([]Verdict, error) {
 	if err := s.checkMembers(recipient); err != nil {
 		return nil, err

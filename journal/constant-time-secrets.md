@@ -1,6 +1,6 @@
 # Constant-time secret scalars
 
-This replaces the decision in [scalar-blinding.md](scalar-blinding.md).
+This replaces the decision in [scalar-blinding.md](scalar-blinding.md). [secret-arithmetic.md](secret-arithmetic.md) replaced circl in turn.
 
 **Problem.** Blinding covered the long-term secrets only. The share check indexed a 96 KiB table by the digits of secret
 shares, whose sum is the member's share of the key, and dealing ran GLV on one unblinded scalar 150 times. The cause was that
