@@ -16,7 +16,7 @@ A member signs up to the end in its own plan. A node serves a round after its ow
 | Confirmation of an end by `f+1` members (`ends.go`) | 393 | A returning member signs missed rounds without any peer's word. No confirmed end can be wrong (`ends-6`). No dials to later committees. | `t` members that skipped an epoch extend its predecessor, up to the next epoch that they know. A node with such a gap asks for rounds that never existed, and reports `rounds_missing`. |
 | Succession statements (`succession.go`) | 327 | No peer can stop a signer. No wait of 3 s after a start, a pause or an isolation. `2n(n-1)` fewer frames per epoch. | `t` members whose chain nodes are down extend the epoch also when they are connected to informed peers. Before, only in a partition (`retention-1`). |
 | Bounds on an unscheduled end (`unscheduled_end.go`) | 98 | No permanent 503 (`rounds-9`). | A node that missed the last rounds before a chain-paced successor replies 404 until a comparison brings them. |
-| Serving on peers' syncs (most of `durability.go`) | 115 | A served round is on this disk, whatever the peers state. `storage-2` is gone. | A node with a stalled disk serves no new round. Before, it served them 1 s late. |
+| Serving on peers' syncs (most of `durability.go`) | 115 | A served round is on this disk, whatever the peers state. `storage-2` is gone. | A node with a stalled disk serves no new round. Before, it served them 1 s late. A request first waited its whole 10 s for that disk, and now gets 503 after 2 s. |
 | Recovery after a start (`recovery.go`) | 98 | One deadline replaces two tallies per epoch. | After the catch-up, a node that was restored from an old disk can reply 404 for a round that its first peers lack. |
 | Peers' periods in the signer, and "ended on peers" for the latest round | 45 | Nothing below `operator` reads health reports. | A member with a wrong version 1 period signs by it, and counts among the `f`. A replaying node serves its own active epoch as the latest. |
 | Branches for wire versions 2 and 3 | 25 | | All validators must run the fourth release first. |
@@ -50,6 +50,10 @@ clocks do not confirm yet, and no round may be served before its time. Signing, 
 
 The request timers still ask whether a ticker exists, in the places where a schedule is knowledge: one current round instead of 64, one backoff for a
 stalled schedule, backfill above the highest round, and no comparison of highest rounds while the epoch is active.
+
+I tried the chain's timers for both pacings: 64 current rounds, its bursts, and its limit for a mistaken release. Three tests failed. A peer could
+have 127 old rounds signed instead of 64, members under a CPU quota missed the 10 s of G9, and in one of 150 seeds a round stayed missing.
+So those differences stay.
 
 ## The fourth release as a peer
 

@@ -46,7 +46,7 @@ func TestCorruptCertificateStopsTheService(t *testing.T) {
 }
 
 func TestEpochIsLoadedAfterTransientReadError(t *testing.T) {
-	runNetwork(t, testThreshold, func(t *testing.T, network *testNetwork) {
+	runNetwork(t, testThreshold, func(_ *testing.T, network *testNetwork) {
 		member := network.members[0]
 		network.restartWithReadError(member, syscall.EIO, loadRetryDelay+time.Second)
 		network.advanceTo(5, time.Second)

@@ -21,6 +21,8 @@ const (
 	// unscheduledWaitTimeout bounds the wait for a round that is not due on this node, which peers hold only if they have
 	// another plan, or if this node is catching up.
 	unscheduledWaitTimeout = 2 * time.Second
+	// syncWaitTimeout bounds the wait for the sync of a verified round. After it, the client is better served by another node.
+	syncWaitTimeout = 2 * time.Second
 	// pollInterval is how often a waiting request repeats a fetch that the machine did not start.
 	pollInterval = time.Second
 )
@@ -169,13 +171,21 @@ func (s *Service) waitForRound(ctx context.Context, key beacon.Key, timeout time
 	if key.Round > status.LastRound || (status.IsChainPaced && key.Round > status.DueRound) {
 		timeout = min(timeout, unscheduledWaitTimeout)
 	}
-	isFetched := true
+	deadline := s.config.Clock.Now().Monotonic + timeout
+	isFetched, isVerified := true, false
 	if !isEarly {
 		s.waitUntil(ctx, timeout, func() bool {
 			if isEarly = status.IsChainPaced && key.Round > s.GetReleaseMark(key.Epoch); isEarly {
 				return !s.isCatchingUp()
 			}
 			isFetched = s.FetchRound(key)
+			isVerified = s.isWithheld(key)
+			round, found, err = s.FindRound(key)
+			return found || err != nil || isVerified
+		})
+	}
+	if isVerified && !found && err == nil {
+		s.waitUntil(ctx, min(syncWaitTimeout, deadline-s.config.Clock.Now().Monotonic), func() bool {
 			round, found, err = s.FindRound(key)
 			return found || err != nil
 		})
@@ -274,7 +284,7 @@ func (s *Service) FetchRound(key beacon.Key) (isAccepted bool) {
 	return isAccepted
 }
 
-// waitUntil evaluates isDone after each new round and each pollInterval, until it holds, ctx ends or timeout passes.
+// waitUntil evaluates isDone after each verified or synced round and each pollInterval, until it holds, ctx ends or timeout passes.
 func (s *Service) waitUntil(ctx context.Context, timeout time.Duration, isDone func() bool) {
 	deadline := s.config.Clock.Now().Monotonic + timeout
 	for {

@@ -67,7 +67,7 @@ type Service struct {
 	// timer is nil unless the Service is running.
 	timer                                    *clock.WakeTimer
 	isForegroundRunning, isBackgroundRunning bool
-	// changed is closed and replaced when a round becomes readable.
+	// changed is closed and replaced when a round is verified, and when it becomes readable.
 	changed chan struct{}
 }
 
@@ -228,6 +228,8 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 	}
 	for _, round := range output.DurableRounds {
 		s.config.OnRound(round)
+	}
+	if len(output.VerifiedRounds)+len(output.DurableRounds) > 0 {
 		close(s.changed)
 		s.changed = make(chan struct{})
 	}

@@ -336,7 +336,11 @@ func TestStalledDiskServesNoRoundButSignsAndAFailedWriteStopsRun(t *testing.T) {
 		// The two peers need this member's signature.
 		network.advanceTo(1, testLinkDelay)
 		network.members[1].requireRound(1, 1, 0)
+		requestedAt := time.Now()
 		requireRoundError(t, member, 1, 1, api.ErrUnavailable, "has not synced it")
+		if elapsed := time.Since(requestedAt); elapsed > syncWaitTimeout+testLinkDelay {
+			t.Errorf("the reply took %s, expected %s after the verification", elapsed, syncWaitTimeout)
+		}
 
 		// A new member gets the round from this one alone.
 		network.stopMembers(network.members[1:testThreshold]...)

@@ -138,7 +138,7 @@ func (w *world) checkValue(n *node, round beacon.Round) {
 	if round.Signature != computeSignature(round.Key, 0) || !round.DueAt.Equal(dueAt) {
 		w.reportViolation(n, "G10: round %v has a wrong value or due time", round.Key)
 	}
-	if signature := string(round.Signature[:]); !n.isMalicious && n.syncedAt[signature].IsZero() && !n.process.loadedSignatures[signature] {
+	if signature := round.Signature[:]; !n.isMalicious && n.syncedAt[string(signature)].IsZero() && !n.process.loadedSignatures[string(signature)] {
 		w.reportViolation(n, "G10: round %v is served before this node has synced it", round.Key)
 	}
 }
