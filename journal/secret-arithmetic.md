@@ -10,11 +10,11 @@ multiplication took 1.0 ms per peer, which is the whole budget for the mathemati
 | Stay on circl | An importer's `go.mod` selects the version, so a removal there would break its build |
 | gnark-crypto's field under own point formulas | Its README disclaims constant time, and `bench/timingleak` confirms that: a chain of its multiplications and additions gives t = -124 |
 | blst | Needs a C compiler |
-| Field code from the fiat-crypto generator | Verified, but the generator was not at hand, and circl's output of it is the deprecated package. Not built |
+| Field code from the fiat-crypto generator | Verified, but it adds a generator outside Go's tools and has no Go assembly; circl's output of it is the deprecated package. Not tried |
 | Encrypt to the Ed25519 identity key, with filippo.io/edwards25519 | Would save an estimated 0.25 ms per peer over the chosen option, in version 3 only. It needs a second group with its own proofs and complaints, and an argument for one key in TLS, signatures and decryption. Shares and commitments would still need secret BLS12-381 arithmetic. Not built |
 | One Montgomery multiplication for both fields, and one comb for both groups | **Chosen.** Versions 1 and 2 gain too |
 
-The field is 190 lines of Go and 80 of assembly. The scalar field uses the same six words, which wastes two and saves a second implementation.
+The field is 190 lines of Go and 75 of assembly. The scalar field uses the same six words, which wastes two and saves a second implementation.
 
 **Method.** A scalar has four 64-bit digits in the radix `x`, the curve's parameter. In G2, `x*P` is an endomorphism. In G1 only `x^2*P` is, but the subgroup check
 that every key needs computes `x*P` on its way. So a multiplication is 64 doublings and 64 additions from a table of 16 points, instead of 255 and 64. The table is public,
@@ -37,4 +37,4 @@ mathematics, and was not built.
 - I listed the source lines of all conditional jumps that Go 1.27.5 emits for both packages on amd64 and arm64. They are function entries, loops with public bounds,
   and tests of public values. No CI step repeats that, and no measurement covers cache traces or Arm.
 
-**Wrong guess.** I expected the generator's table to give a fifth of a general multiplication's time. The additions and the inversion stay, so it is two thirds.
+**Wrong guess.** I planned with 30 ns per field multiplication, and so expected 65 µs for a Diffie-Hellman value. This machine needs 42 ns, in gnark-crypto's assembly too.

@@ -46,13 +46,13 @@ growing set of cheaters. One cheater would force the separate checks anyway. I c
 0.3 to 0.85 s at 1,000.
 
 A combination is Pippenger's method across dealings, with affine additions that share an inversion: 6 multiplications instead of 11. The curve has six automorphisms that cost at most one
-multiplication, so one bucket serves six digits instead of two. By counting, that needs 6.9 additions per commitment at 128 dealings instead of 8.8.
+multiplication, so one bucket serves six digits instead of two. By counting, that needs 6.9 additions per commitment at 128 dealings instead of 8.6.
 
 **Vector arithmetic** covers only the decoding and adding of commitments. It has no exceptional cases: the identity, an invalid point or two equal `x` send the
 operation to the portable form. A dealer can cause that, and gains only the portable speed. Horner's rule and the per-peer work are not vectorized; the latter is now 0.65 of the 1.09 s.
 
 **Finding cheaters.** Bisection, by counting, costs as much as checking every dealing, because small combinations are inefficient. Plain sums of random groups cost a fifth of a combination.
-They are unsound, so they only suggest. One cheater then adds 3 to 8%. With a third cheating no search can help, and the cost is that of separate checks, the failed combination and the complaints.
+They are unsound, so they only suggest. One cheater then adds 2 to 10%. With a third cheating no search can help, and the cost is that of separate checks, the failed combination and the complaints.
 
 **Not built.**
 - The result's sum as a by-product of a window: about 150 ms at 1,000 with ADX. The caller would have to track batches and subtract unqualified dealers.
@@ -72,7 +72,7 @@ What a member receives per dealing at 512 members, the time for all at 25 Mbit/s
 | Part with compressed points | 8,896 | 1.5 | 1,770 to 1,890, at 20 to 21 µs each | No: more than the member's whole budget |
 
 Packing sends three `x` and the sum of three `y`, and the receiver solves for them with one shared inversion. I remember the idea from Khabbazian, Gulliver and Bhargava's double point compression, which I did not
-open. It lies outside the signed bytes, so each link can choose, and a later form needs no new protocol version. Leaves of eight ciphertexts need 7 compression-function calls where single ones need 22.
+open. It lies outside the signed bytes, so each link can choose, and a later form needs no new protocol version. Leaves of eight ciphertexts need 7 compression-function calls where single ones need 24.
 
 ## Security arguments
 
@@ -81,7 +81,7 @@ These are my own, and nobody has reviewed them yet.
 1. **A batch.** Let `e_d` be the left side of dealing `d`'s share equation, a point of the prime-order group. If some `e_d` is not `O`, then for fixed other weights at most one value of its weight makes the sum `O`.
    A weight is uniform over more than 2^41.1 values: its digits are `a + b*lambda` with coordinates below half the radix, and the whole has coordinates below 2^64, which `lambda` keeps distinct.
    The sum is tested twice: whole, and without the errors that the search found. The search's randomness is independent of the weights. With 2^-64 for each dealing's own shares, that is below 2^-40.
-2. **Leaked weights.** Multiplying by them takes variable time. They are drawn inside the call, whose inputs are fixed, and are not used again. An attacker gets one attempt per batch, and a failed one disqualifies it.
+2. **Leaked weights.** Multiplying by them takes variable time. They are drawn inside the call, whose inputs are fixed, and are not used again. An attacker gets one attempt per batch, and a failed one draws a valid complaint.
 3. **Verdicts.** Valid shares satisfy every combination, so no honest dealer is ever accused. A judge of a complaint draws its own weights, so nobody can grind them, and it rejects a true complaint with probability 2^-64.
 4. **Torsion.** Additions, the automorphisms and the cofactor clearing are endomorphisms of the whole curve that commute with the projection. Reducing a scalar modulo `r` changes only the torsion component.
 5. **One Diffie-Hellman value for `w` shares.** Each pad hashes its share index, so the pads are independent for a random oracle. A complaint opens `w` shares of a dealer that is proven faulty, and knew them.
