@@ -4,7 +4,7 @@ module github.com/tuvara-chain/tuvara
 // requires it or it has a fix that the node needs. .ci/steps/53-import checks that, and lists the exceptions.
 go 1.25.7
 
-toolchain go1.27.5
+toolchain go1.27.3
 
 require (
 	github.com/alecthomas/kong v1.17.0

@@ -55,4 +55,5 @@ A test compares the two on random elements, and `.ci/steps/55-vulnerabilities` f
 of test networks still calls it, on purpose with code that is not the node's. When Go 1.27.5 is an acceptable minimum, require v0.23.0 and delete both.
 
 That step scanned only the root module. It now finds every `go.mod`. `examples/cometbft` reached five advisories in `x/net`, and needs v0.60.0 and so Go 1.26.
-`bench` reached two in the pion libraries, which libp2p imports. The root module imports nothing of `x/net` that has one. The toolchain is Go 1.27.5.
+`bench` reached two in the pion libraries, which libp2p imports. The root module imports nothing of `x/net` that has one.
+The toolchain stays Go 1.27.3, in which that step finds no reachable advisory. Go 1.27.5 was pinned briefly, but is not an approved toolchain of the build machines.
