@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	database "github.com/cometbft/cometbft-db"
+	abci "github.com/cometbft/cometbft/abci/types"
 
 	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/internal/chaintest"
@@ -75,6 +76,22 @@ func TestStateOfTheReleaseContinues(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestNoSnapshotFromBeforeTheMigrationIsOfferedOrAccepted(t *testing.T) {
+	c, _ := openRelease(t, "two-keys")
+	require.NoError(t, c.config.DB.Set(encodeKey(snapshotPrefix, 0), c.current.data))
+	appHash := computeAppHash(c.current.data)
+	offer, err := c.OfferSnapshot(t.Context(), &abci.RequestOfferSnapshot{Snapshot: &abci.Snapshot{Format: 1, Chunks: 1, Hash: appHash}, AppHash: appHash})
+	require.NoError(t, err)
+	for c.current.Height < snapshotInterval {
+		c.commitBlock()
+	}
+	list, err := c.ListSnapshots(t.Context(), nil)
+	require.NoError(t, err)
+	if len(list.Snapshots) != 1 || list.Snapshots[0].Height != snapshotInterval || offer.Result != abci.ResponseOfferSnapshot_REJECT_FORMAT {
+		t.Errorf("the snapshots are %v and an old offer gives %s, expected only that of block %d, and a rejection", list.Snapshots, offer.Result, snapshotInterval)
 	}
 }
 

@@ -9,12 +9,13 @@ import (
 
 // A snapshot is the encoded state in one chunk. A node keeps the last snapshotCount, taken every snapshotInterval blocks.
 const (
-	snapshotFormat   = 1
+	snapshotFormat   = 2
 	snapshotInterval = 50
 	snapshotCount    = 4
 )
 
-// ListSnapshots offers the stored snapshots to a peer.
+// ListSnapshots offers the stored snapshots to a peer. It omits those from before a migration, because the peer would
+// then replay old blocks with the new rules.
 func (a *Application) ListSnapshots(context.Context, *abci.RequestListSnapshots) (*abci.ResponseListSnapshots, error) {
 	response := &abci.ResponseListSnapshots{}
 	if a.committed.ledger == nil {
@@ -26,7 +27,7 @@ func (a *Application) ListSnapshots(context.Context, *abci.RequestListSnapshots)
 		if err != nil {
 			return nil, err
 		}
-		if data != nil {
+		if bytes.HasPrefix(data, []byte(ledgerPrefix)) {
 			response.Snapshots = append(response.Snapshots, &abci.Snapshot{Height: uint64(height), Format: snapshotFormat, Chunks: 1, Hash: computeAppHash(data)})
 		}
 	}

@@ -20,6 +20,9 @@ const (
 	snapshotPrefix   = "snapshot/"
 )
 
+// ledgerPrefix starts the encoding of a ledger, and not that of a legacyState.
+const ledgerPrefix = `{"stakes":`
+
 func encodeKey(prefix string, height int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(prefix), uint64(height))
 }
@@ -38,7 +41,7 @@ func encodeState(state *ledger) (encodedState, error) {
 	if err != nil {
 		return encodedState{}, err
 	}
-	parts := [][]byte{[]byte(`{"stakes":`), stakes}
+	parts := [][]byte{[]byte(ledgerPrefix), stakes}
 	separator := `,"records":{"`
 	for _, key := range slices.Sorted(maps.Keys(state.Records)) {
 		parts = append(parts, []byte(separator+key+`":`), state.Records[key])
