@@ -53,6 +53,8 @@ A Merkle store would remove the rest, and would be most of the example. A real c
 1. Seed 0 never recovered. Too many validators had asked to leave, so no committee followed, so no leave was complete, and `Register` refused them. It now withdraws a leave.
 2. Seed 68 of 150 had an empty span: one block declared a loss and adopted a key, and all later blocks kept the older key. The check of the export noticed it.
 
+With both fixed, 150 seeds pass: 4,132 epochs, 679 replacements and 11,051 reassigned blocks.
+
 ## A catch-up without peers
 
 The sidecar burns for each old epoch that a replay sends it. The old driver compared heights with CometBFT's peers.
@@ -70,3 +72,6 @@ gets no block for 10 s sends its old state, and a sidecar without that epoch bur
 
 Replaying old blocks would need the old rules too, so each rule would exist twice. Instead the node converts the stored state when it opens it, and keeps the old bytes as the app hash
 until the next block. All validators must therefore switch at one height, and new nodes join by state sync. Four states that 32be1b4 wrote are the fixtures.
+
+A trial on six real nodes, switched from 32be1b4 during a ceremony, found what the fixtures did not. The chain continued, but a node that then state-synced never caught up: the only snapshot was from before the switch, and
+the blocks after it need the old rules. Snapshots now have a new format number, and a node offers no old one. With that the same trial passes.
