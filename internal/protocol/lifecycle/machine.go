@@ -179,7 +179,7 @@ func (m *Machine) scheduleWakeup() {
 		return
 	}
 	m.output.WakeAt = timing.NewDeadline(m.now.Monotonic + PollInterval)
-	for _, wall := range []time.Time{m.plan.NextChangeAt, m.ownSchedule.until} {
+	for _, wall := range []time.Time{m.plan.NextChangeAt, m.window.rescanAt, m.ownSchedule.until} {
 		if delay := wall.Sub(m.now.Wall); delay > 0 && delay < PollInterval {
 			m.output.WakeAt.ArmBy(m.now.Monotonic + delay)
 		}

@@ -130,6 +130,31 @@ func TestPruningResumesAfterTheLossOfAllPeers(t *testing.T) {
 	}
 }
 
+func TestPrunedEpochsStartAgainOnAClockThatIsBehind(t *testing.T) {
+	node := newTestNode(2*handover.GossipWindowSize, 1)
+	node.poll(3)
+	node.now.Wall = time.Unix(0, 0)
+	node.apply(node.HandleTimer(node.now))
+	for expected := uint64(1); expected <= 3; expected++ {
+		node.poll(0)
+		if active, _ := node.GetSnapshot().ComputePlan(node.now.Wall).FindActive(); active.Number != expected {
+			t.Fatalf("the active epoch is %d, expected %d", active.Number, expected)
+		}
+	}
+}
+
+func TestScanThatAClockStepOvertakesIsRepeated(t *testing.T) {
+	node := newTestNode(2*handover.GossipWindowSize, 1)
+	node.now.Wall = node.now.Wall.Add(time.Hour)
+	overtaken := node.HandleTimer(node.now)
+	node.now.Wall = time.Unix(1, 0)
+	node.apply(node.HandleTimer(node.now))
+	node.apply(overtaken)
+	if active, _ := node.GetSnapshot().ComputePlan(node.now.Wall).FindActive(); active.Number != 1 {
+		t.Errorf("the active epoch is %d, expected 1", active.Number)
+	}
+}
+
 func TestRepeatedRequestsOnAStalledDiskAreOne(t *testing.T) {
 	node, key := newTestNode(2, 2), RequestKey{Epoch: 2, Change: ChangeCancellation}
 	node.isStalled = true

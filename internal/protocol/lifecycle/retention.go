@@ -34,7 +34,7 @@ func (r *retention) updateClock(now timing.Instant, readings Readings) {
 		r.confirmedWall = r.clock.Update(readings.At, readings.ClockOffsets, readings.FaultLimit)
 	}
 	// An earlier time, as after the loss of all peers, makes the Machine evict nominated epochs without pruning them.
-	if r.confirmedWall.Before(r.scannedAt) || (!r.rescanAt.IsZero() && !r.confirmedWall.Before(r.rescanAt)) {
+	if r.confirmedWall.Before(r.scannedAt) || hasReached(r.confirmedWall, r.rescanAt) {
 		r.scan.markStale()
 	}
 }

@@ -30,7 +30,7 @@ type Scan struct {
 type ScanResult struct {
 	kind                ScanKind
 	epochs, uncertified []uint64
-	// nextStart is the earliest epoch_start after the scan's time, or zero.
+	// nextStart is the earliest epoch_start at which the same index may give another result, or zero.
 	nextStart time.Time
 }
 
@@ -43,18 +43,19 @@ func (s Scan) Run(records iter.Seq[Record]) ScanResult {
 }
 
 func (s Scan) findPlannedEpochs(records iter.Seq[Record]) ScanResult {
+	result := ScanResult{kind: s.Kind}
 	epochs := func(yield func(handover.Epoch) bool) {
 		isStartedByRound := false
 		for record := range records {
 			isStartedByRound = isStartedByRound || record.HasVerifiedRound
 			// A pruned epoch has yet to start only on a wrong clock, which would otherwise give every stored epoch a role.
-			isSkipped := record.IsTranscriptPruned && !isStartedByRound && record.Start.After(s.wall)
-			if !isSkipped && !yield(record.Epoch) {
+			if record.IsTranscriptPruned && !isStartedByRound && record.Start.After(s.wall) {
+				result.nextStart = record.Start
+			} else if !yield(record.Epoch) {
 				return
 			}
 		}
 	}
-	result := ScanResult{kind: s.Kind}
 	for _, planned := range handover.ComputePlanDescending(epochs, s.wall, s.retainCount).Epochs {
 		result.epochs = append(result.epochs, planned.Number)
 	}
@@ -117,7 +118,13 @@ func (m *Machine) markScansStale() {
 	m.retention.scan.markStale()
 }
 
+func hasReached(wall, limit time.Time) bool { return !limit.IsZero() && !wall.Before(limit) }
+
 func (m *Machine) advanceScans() {
+	if hasReached(m.now.Wall, m.window.rescanAt) {
+		m.window.rescanAt = time.Time{}
+		m.window.scan.markStale()
+	}
 	// Each epoch that the last scan found changes the plan when it arrives, so one scan follows them all.
 	if m.window.scan == scanStale && !m.window.isReading() {
 		m.beginScan(&m.window.scan, ScanPlan, m.now.Wall)
@@ -145,6 +152,7 @@ func (m *Machine) HandleScan(now timing.Instant, result ScanResult) Output {
 	switch result.kind {
 	case ScanPlan:
 		m.window.scan.complete()
+		m.window.rescanAt = result.nextStart
 		for _, number := range result.epochs {
 			m.loadEpoch(number)
 		}

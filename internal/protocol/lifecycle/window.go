@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
@@ -17,8 +18,9 @@ type window struct {
 	loading     map[uint64]*loadingEpoch
 	// snapshot is nil after a change.
 	snapshot *Snapshot
-	// scan finds the epochs of the plan that are not in memory.
-	scan scanState
+	// scan finds the epochs of the plan that are not in memory. It is outdated from the wall time rescanAt on, unless that is zero.
+	scan     scanState
+	rescanAt time.Time
 }
 
 // loadingEpoch is being read, or stored for the first time and then read. It holds the epoch's requests meanwhile, so no

@@ -10,12 +10,8 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/lifecycle"
 )
 
-const (
-	// burnSteps is the number of steps in which a member obtains its share.
-	burnSteps = 3
-	// leaseTime is how long a requested connection lasts.
-	leaseTime = 15 * time.Second
-)
+// leaseTime is how long a short-lived connection lasts.
+const leaseTime = 15 * time.Second
 
 // runner models a ceremony. It signs, obtains the certificate and the share over its connections, and stores each through the
 // process's commit queue.
@@ -182,7 +178,7 @@ func (p *process) stepRunner(r *runner) {
 	case stored.outcome == chain.OutcomeSuccess && !stored.hasShare && r.mode == lifecycle.ModeFull:
 		p.checkBurn(r)
 		r.burnCount++
-		isComplete := r.burnCount >= burnSteps
+		isComplete := time.Duration(r.burnCount)*lifecycle.PollInterval >= w.burnTime
 		p.storeProgress(r, func() {
 			p.storeTranscript(stored)
 			stored.hasShare = stored.hasShare || isComplete

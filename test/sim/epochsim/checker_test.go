@@ -1,6 +1,7 @@
 package epochsim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -51,7 +52,15 @@ func newObservations(w *world) observations {
 func (p *process) checkOutput(output lifecycle.Output) {
 	for _, state := range p.machine.ListEpochs() {
 		p.checkStateIsDurable(state)
+		if state.IsShareDeferred && p.hasTakenPart(state.Record.Number) {
+			p.world.reportViolation("G3: the member abandons the ceremony of epoch %d, in which it has taken part", state.Record.Number)
+		}
 	}
+	// A wrong clock can take an epoch out of memory, which is like a restart.
+	maps.DeleteFunc(p.dealtEpochs, func(number uint64, _ bool) bool {
+		_, isInMemory := p.machine.FindEpoch(number)
+		return !isInMemory
+	})
 	for _, state := range output.Events {
 		p.checkStateIsDurable(state)
 		p.lastEvents[state.Record.Number] = state

@@ -154,7 +154,14 @@ func (p *process) runScan(scan lifecycle.Scan) {
 			records = append(records, stored.index)
 		}
 		result = scan.Run(slices.Values(records))
-	}, func() { p.apply(p.machine.HandleScan(p.clock.Now(), result)) })
+	}, func() {
+		// Commits and steps of the clock overtake a slow scan.
+		p.readCount++
+		p.runAfter(p.world.DrawDuration(0, p.world.maxScanTime), func() {
+			p.readCount--
+			p.apply(p.machine.HandleScan(p.clock.Now(), result))
+		})
+	})
 }
 
 func (p *process) syncRounds() {

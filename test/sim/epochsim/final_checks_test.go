@@ -81,7 +81,7 @@ func (p *process) checkLateShares(roles []expectedRole) {
 		}
 		p.requestShare(role.Number)
 	}
-	w.runFor(20 * time.Second)
+	w.runFor(maxBurnTime + 10*time.Second)
 	for _, role := range roles {
 		stored := w.disk.epochs[role.Number]
 		if !stored.hasShare {

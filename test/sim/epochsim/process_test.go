@@ -162,6 +162,7 @@ func (p *process) fetchRounds() {
 // receiveSyncRequest passes on a fellow member's request for an epoch's transcript.
 func (p *process) receiveSyncRequest(stored *storedEpoch) {
 	number := stored.index.Number
+	p.leaseEnds[number] = p.world.Now().Add(leaseTime)
 	frame := &wire.CeremonyFrame{CeremonyId: stored.index.CeremonyID[:], Payload: &wire.CeremonyFrame_InventoryRequest{InventoryRequest: &wire.InventoryRequest{}}}
 	route, _, output := p.machine.HandleFrame(p.clock.Now(), lifecycle.Frame{Peer: getMarkerMember(stored.announcement), Frame: frame})
 	p.apply(output)

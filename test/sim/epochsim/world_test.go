@@ -11,6 +11,8 @@ import (
 const (
 	// maxCallDelay bounds how late the chain decides a fact, and how late the chain node sends it.
 	maxCallDelay = 5 * epochLength
+	// maxBurnTime lets the next epoch start before the member has its share.
+	maxBurnTime = 2 * epochLength
 	// catchUpTime lets a healed node obtain its certificates and shares, and prune.
 	catchUpTime = 3 * time.Minute
 )
@@ -31,10 +33,12 @@ type world struct {
 	process     *process
 	retainCount int
 
-	commitCrashRate float64
-	maxDeletionTime time.Duration
-	lastStepAt      time.Time
-	isIsolated      bool
+	commitCrashRate              float64
+	maxDeletionTime, maxScanTime time.Duration
+	// burnTime is the time in which the member obtains a share.
+	burnTime   time.Duration
+	lastStepAt time.Time
+	isIsolated bool
 	// isHealed ends all faults.
 	isHealed bool
 }
@@ -74,6 +78,8 @@ func runWorld(seed uint64, counters sim.Counters) (*world, error) {
 	w.retainCount = w.drawRetainCount()
 	w.commitCrashRate = drawOne(w, 0, 0.02, 0.1)
 	w.maxDeletionTime = drawOne(w, 0, maxSlowDeletionTime)
+	w.maxScanTime = drawOne(w, 0, 0, epochLength)
+	w.burnTime = drawOne(w, 3*time.Second, maxBurnTime)
 	epochCount := drawOne(w, 8, 16, 16, 60)
 	w.drawChain(epochCount)
 
@@ -186,6 +192,7 @@ func (w *world) heal() {
 	w.isHealed = true
 	w.isIsolated = false
 	w.maxDeletionTime = 0
+	w.maxScanTime = 0
 	w.setSkew(0)
 	w.restart()
 	if p := w.process; p.isStandby {
