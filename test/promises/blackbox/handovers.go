@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"encoding/hex"
+	"fmt"
 	"log"
 	"math/rand/v2"
 	"net/http"
@@ -106,8 +107,7 @@ func (s *scenario) runEpochWithClocksPastDeadline(previous announcement, absent 
 	group.Go(func() { s.waitForCondition([]int{uninformed}, "announcement_missing", stepTime) })
 	group.Go(func() { s.runAbandonedEpoch(excludeNodes(present, ahead)[:2], absent) })
 	runParallel(ahead, func(node int) {
-		s.expectReply(node, "GET "+formatRoundPath(previous.Epoch, previous.getRoundAt(stepTime.Add(time.Hour))), "",
-			expectation{wrongClocks, http.StatusServiceUnavailable, ""})
+		s.expectNoRound(node, formatRoundPath(previous.Epoch, previous.getRoundAt(stepTime.Add(time.Hour))), a)
 	})
 	time.Sleep(time.Until(stepTime.Add(abortDelay)))
 	runParallel(ahead, s.correctClock)
@@ -119,6 +119,20 @@ func (s *scenario) runEpochWithClocksPastDeadline(previous announcement, absent 
 	s.readEpoch(a.Epoch)
 	s.readTranscripts(a.Epoch, present)
 	return a, members
+}
+
+// expectNoRound requests a round that only the node's wrong clock makes due. It is 503, or 404 if the node has the key of
+// successor, which ends the round's epoch earlier.
+func (s *scenario) expectNoRound(node int, path string, successor announcement) {
+	reply := s.callNode(Entry{Node: node, Method: http.MethodGet, Path: path})
+	reply.Expected = &expectation{wrongClocks, http.StatusServiceUnavailable, ""}
+	if reply.Status == http.StatusNotFound {
+		reply.Expected = &expectation{wrongClocks, http.StatusNotFound, "after the end"}
+		s.expectReply(node, fmt.Sprintf("GET /v1/epochs/%d/certificate", successor.Epoch), "", expectation{wrongClocks, http.StatusOK, `"outcome":"success"`})
+	}
+	if reply.Kind == kindCall {
+		s.appendEntry(reply)
+	}
 }
 
 // runAbandonedEpoch cancels a ceremony that is running without a quorum.
