@@ -369,8 +369,8 @@ func (d *Detector) waitForRivals(now timing.Instant, r *round, rivals []*process
 	}
 }
 
-// meetRivals yields unless this process outranks all. Without a rival's status, the higher record decides. If that does not
-// separate them, the rival has the statusTimeout to yield first.
+// meetRivals yields unless this process outranks all. Without a rival's status, the higher record decides, and a voter signs
+// one. If that does not separate them, the rival has the statusTimeout to yield first.
 func (d *Detector) meetRivals(now timing.Instant, r *round, rivals []*process) {
 	for _, rival := range rivals {
 		var mustYield bool
@@ -379,7 +379,7 @@ func (d *Detector) meetRivals(now timing.Instant, r *round, rivals []*process) {
 			mustYield, version = !outranks(d.getStatus(), d.config.Nonce, r.isReached(), rival), rival.status.Version
 		} else {
 			d.watch.unrankedUntil.ArmBy(now.Monotonic + statusTimeout)
-			mustYield = d.state == stateContested || d.watch.unrankedUntil.IsDue(now.Monotonic)
+			mustYield = (d.state == stateContested && !d.config.GetActivity().IsVoting) || d.watch.unrankedUntil.IsDue(now.Monotonic)
 		}
 		if mustYield {
 			d.endPeriod(now, version)

@@ -338,3 +338,21 @@ func TestOneProcessStaysActiveIfPeersDropStatus(t *testing.T) {
 		})
 	}
 }
+
+func TestVoterStaysIfPeersDropStatus(t *testing.T) {
+	for _, isSpareVoting := range []bool{false, true} {
+		t.Run(fmt.Sprintf("spare votes too %t", isSpareVoting), func(t *testing.T) {
+			w, old := startFailoverNetwork(t)
+			for _, host := range w.Hosts {
+				host.Tamper = dropStatus
+			}
+			spare := w.AddHost(old.Validator)
+			old.Tamper, old.Activity.IsVoting, spare.Activity.IsVoting = nil, true, isSpareVoting
+			startConfirmed(spare)
+			w.RunFor(G7Timeout)
+			if requireOneActive(t, w, []*Host{old, spare}) != old && !isSpareVoting {
+				t.Error("the voter has yielded")
+			}
+		})
+	}
+}

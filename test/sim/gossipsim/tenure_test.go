@@ -33,7 +33,7 @@ func TestLaterDirectoryNeverVotes(t *testing.T) {
 		})
 		startWarmNetwork(w)
 		machines := []*Host{w.Hosts[validatorCount-1], w.AddHost(validatorCount - 1), w.AddHost(validatorCount - 1)}
-		// excluded holds the times at which a machine's directory did not exist, or had been replaced.
+		// excluded holds the times at which a machine's directory did not exist, or had stored that it was replaced.
 		excluded, wasActive, exists := map[*Host][]time.Time{}, map[*Host]bool{machines[0]: true}, map[*Host]bool{machines[0]: true}
 		var announcements []time.Time
 		var violation error
@@ -54,7 +54,7 @@ func TestLaterDirectoryNeverVotes(t *testing.T) {
 		for step := 0; step < 30 && violation == nil; step++ {
 			announcements = append(announcements, w.Now())
 			for _, machine := range machines {
-				isReplaced := wasActive[machine] && machine.IsRunning() && machine.IsStandby() && machine.process.GetTenure(farFuture) == standby.TenureLater
+				isReplaced := wasActive[machine] && machine.IsRunning() && machine.IsStandby() && !machine.process.queue.HasWork()
 				if isReplaced || !exists[machine] {
 					excluded[machine] = append(excluded[machine], w.Now())
 				}
