@@ -1,8 +1,6 @@
 package tuvara_test
 
 import (
-	"errors"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +10,6 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
-	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
@@ -122,15 +119,4 @@ func TestWrongPeriodIsAConditionAndIsCorrectedWithAnEmptyDirectory(t *testing.T)
 	if info, err := node.GetBeaconInfo(1); info.Period != 1 {
 		t.Errorf("the period is %d s with error %v after the correction, expected 1 s", info.Period, err)
 	}
-}
-
-// writeToStoppedNode stops a node and writes records to its store. A record without a value is a deletion.
-func writeToStoppedNode(t *testing.T, network *nodetest.Network, index int, records ...store.Record) {
-	t.Helper()
-	node := network.Nodes[index]
-	require.NoError(t, node.Stop())
-	database, err := store.Open(t.Context(), slog.Default(), network.Configs[index].DataDirectory, node.ID(), network.File.ChainID)
-	require.NoError(t, err)
-	err = database.Write(records...)
-	require.NoError(t, errors.Join(err, database.Close()))
 }

@@ -22,3 +22,5 @@ an epoch (`TestAttestationIsStoredWithoutDelay`). If every witness and attestati
 **Still open.** The node serves its guess for an ended epoch that a peer no longer reports, and a peer of an earlier release counts as a witness although it may have guessed too.
 Both look the same as a network that always had the new period, where a 503 would never end. Version 1 signs the period nowhere.
 `TestGuessedPeriodOfDroppedEpochIsNotServed` is the expected failure.
+
+**Closed.** The [witnesses are deleted](../period-witnesses.md). A node serves its stored period, or else that of its network file.

@@ -23,7 +23,7 @@ The new rule: only the node's own plan ends an epoch.
 | Removed or changed test | Test of the new rule |
 |---|---|
 | `health`: `TestEpochHasEndedOnMostPeersOnlyIfNoneStillReportsIt`, `TestHigherNumberEndsAnEpochWithTheSameStart`, `TestPeerThatIsBehindItsOwnPeersKeepsNoEpochInUse`, `TestPeersThatLackACancellationEndNoEpoch`, `TestMoreThanFPeersKeepAnEpochInUseForAMember` | The next row |
-| `epochs`: `TestShareOfEndedEpochIsObtainedOnlyWhenNeeded`, `TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch`, changed | The node holds the started successor, instead of its peers' reports. The assertions are the same. |
+| `epochs`: `TestShareOfEndedEpochIsObtainedOnlyWhenNeeded`, `TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch`, changed | The node replays the successor, instead of reading its peers' reports. The assertions are the same, but the second test now names the phase `dealing`. |
 | `epochs`: `TestOnlyPeersClocksShowThatSuccessorWasStoredOnTime` | `handover.TestActiveEpochEndAndMesh` (unchanged): the end is that of the plan |
 
 ## Rollbacks
@@ -32,3 +32,11 @@ The new rule: only the node's own plan ends an epoch.
 |---|---|
 | `epochs`: `TestAnnouncementStoredDuringDowngradeIsKept` | It covers a rollback to the first release. Rollbacks need a backup now. |
 | `epochs`: `TestOnlyStoredVersion2AnnouncementRaisesTheFormat` | The store raises the format of every database when it opens it, and has the test for that. |
+
+## Moved tests
+
+| Test | Change |
+|---|---|
+| `TestRequestedEpochsAreServedInRotation` | Moved from `epochs` to `lifecycle`, with the rotation. It drives the machine with frames instead of setting its fields, and asserts the same counts. |
+
+The other tests of `epochs` changed only in the names of constants and helpers.

@@ -317,8 +317,8 @@ func (node *testNode) blockWrites() (unblock func()) {
 }
 
 func (node *testNode) countRunners() int {
-	node.Manager.mutex.Lock()
-	defer node.Manager.mutex.Unlock()
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
 	return len(node.slots)
 }
 

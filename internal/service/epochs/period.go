@@ -9,10 +9,12 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
 
+// networkBucket holds the values of the network file that must not change.
+const networkBucket store.Bucket = "network"
+
+// The keys map to big-endian nanoseconds.
 const (
-	// networkBucket holds the values of the network file that must not change. The keys map to big-endian nanoseconds.
-	networkBucket   store.Bucket = "network"
-	beaconPeriodKey              = "beacon_period"
+	beaconPeriodKey = "beacon_period"
 	// The fourth release writes only provisionalPeriodKey while its peers dispute the period.
 	provisionalPeriodKey = "provisional_beacon_period"
 )

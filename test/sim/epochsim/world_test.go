@@ -158,7 +158,8 @@ func (w *world) injectFault() {
 		w.disk.readStallEnd = stallEnd
 	case 4:
 		w.counters["clock step"]++
-		w.setSkew(drawOne[time.Duration](w, -1, 1) * w.DrawDuration(time.Second, drawOne(w, epochLength, time.Hour)))
+		skew := w.DrawDuration(time.Second, drawOne(w, epochLength, time.Hour))
+		w.setSkew(drawOne(w, -skew, skew))
 	case 5, 6:
 		w.setSkew(0)
 	case 7, 8:
