@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tuvara-chain/tuvara/internal/strictjson"
 )
@@ -25,8 +24,7 @@ type Registry struct {
 
 // ComputeHash identifies the height and the validators. Their order is not significant.
 func (r *Registry) ComputeHash() Hash {
-	validators := slices.Clone(r.Validators)
-	slices.SortFunc(validators, func(a, b Validator) int { return a.ID.Compare(b.ID) })
+	validators := r.getSortedValidators()
 	digest := sha256.New()
 	digest.Write(binary.BigEndian.AppendUint64(nil, r.Height))
 	for index := range validators {

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,8 +76,25 @@ func (c *RegistryChange) Validate() error {
 
 // Sort returns a copy of the registry with its validators in ascending order of ID.
 func (r *Registry) Sort() Registry {
-	sorted := Registry{Height: r.Height, Validators: slices.Clone(r.Validators)}
-	slices.SortFunc(sorted.Validators, compareValidators)
+	// A Validator has 80 bytes, so moving and comparing these keys in its place is several times faster.
+	type sortKey struct {
+		prefix uint64
+		index  int
+	}
+	keys := make([]sortKey, len(r.Validators))
+	for index := range keys {
+		keys[index] = sortKey{binary.BigEndian.Uint64(r.Validators[index].ID[:]), index}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return compareValidators(r.Validators[a.index], r.Validators[b.index])
+	})
+	sorted := Registry{Height: r.Height, Validators: make([]Validator, len(keys))}
+	for position, key := range keys {
+		sorted.Validators[position] = r.Validators[key.index]
+	}
 	return sorted
 }
 

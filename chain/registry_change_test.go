@@ -11,7 +11,7 @@ import (
 )
 
 func TestComputedRegistryChangeSurvivesJSON(t *testing.T) {
-	removed, kept, rekeyed, added := chain.ValidatorID{1}, chain.ValidatorID{2}, chain.ValidatorID{3}, chain.ValidatorID{4}
+	removed, kept, rekeyed, added := chain.ValidatorID{1}, chain.ValidatorID{1, 31: 1}, chain.ValidatorID{1, 31: 2}, chain.ValidatorID{4}
 	newKey := chain.Validator{ID: rekeyed, EncryptionKey: chain.EncryptionKey{9}}
 	before := chain.Registry{Height: 5, Validators: []chain.Validator{{ID: rekeyed}, {ID: removed}, {ID: kept}}}
 	after := chain.Registry{Height: 8, Validators: []chain.Validator{{ID: added}, {ID: kept}, newKey}}

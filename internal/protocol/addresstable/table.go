@@ -30,30 +30,42 @@ func NewTable(registry Registry, entries []*Entry) *Table {
 // Registry returns the current registry.
 func (t *Table) Registry() Registry { return t.registry }
 
-// SetRegistry replaces the registry and keeps every entry. It reads only the entries of added and removed validators.
+// SetRegistry replaces the registry and keeps every entry. It moves them in place, because a chain may change one of
+// 50,000 validators in each block.
 func (t *Table) SetRegistry(registry Registry) {
-	registered, stamps := make([]*Entry, len(registry)), make([]Stamp, len(registry))
-	for previousRank, rank := 0, 0; previousRank < len(t.registry) || rank < len(registry); {
-		hasPrevious, hasNext := previousRank < len(t.registry), rank < len(registry)
-		switch {
-		case hasPrevious && hasNext && t.registry[previousRank] == registry[rank]:
-			registered[rank], stamps[rank] = t.registered[previousRank], t.stamps[previousRank]
-			previousRank++
-			rank++
-		case !hasNext || (hasPrevious && t.registry[previousRank].Compare(registry[rank]) < 0):
-			if entry := t.registered[previousRank]; entry != nil {
-				t.unregistered[entry.Validator] = entry
-			}
-			previousRank++
-		default:
-			if entry := t.unregistered[registry[rank]]; entry != nil {
-				registered[rank], stamps[rank] = entry, entry.Stamp()
-				delete(t.unregistered, entry.Validator)
-			}
+	// The entries of the remaining validators move to the front, and from there, last first, to their new ranks.
+	var addedRanks []int
+	keptCount, rank := 0, 0
+	for previousRank, id := range t.registry {
+		for rank < len(registry) && registry[rank] != id && registry[rank].Compare(id) < 0 {
+			addedRanks = append(addedRanks, rank)
 			rank++
 		}
+		if rank < len(registry) && registry[rank] == id {
+			t.registered[keptCount], t.stamps[keptCount] = t.registered[previousRank], t.stamps[previousRank]
+			keptCount++
+			rank++
+		} else if entry := t.registered[previousRank]; entry != nil {
+			t.unregistered[id] = entry
+		}
 	}
-	t.registry, t.registered, t.stamps = registry, registered, stamps
+	for ; rank < len(registry); rank++ {
+		addedRanks = append(addedRanks, rank)
+	}
+	t.registry = registry
+	t.registered = slices.Grow(t.registered[:keptCount], len(addedRanks))[:len(registry)]
+	t.stamps = slices.Grow(t.stamps[:keptCount], len(addedRanks))[:len(registry)]
+	for lowerCount, rank := range slices.Backward(addedRanks) {
+		start := rank - lowerCount
+		copy(t.registered[rank+1:], t.registered[start:keptCount])
+		copy(t.stamps[rank+1:], t.stamps[start:keptCount])
+		keptCount = start
+		t.registered[rank], t.stamps[rank] = t.unregistered[registry[rank]], Stamp{}
+		if entry := t.registered[rank]; entry != nil {
+			t.stamps[rank] = entry.Stamp()
+			delete(t.unregistered, entry.Validator)
+		}
+	}
 }
 
 // Len returns the number of entries.
