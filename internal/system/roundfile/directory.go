@@ -74,6 +74,7 @@ type Directory struct {
 	mutex    sync.Mutex
 	files    map[uint64]*epochFile
 	isClosed bool
+	stats    Stats
 }
 
 // Open reads each file's index as it is on the device, and repairs its heads.
@@ -171,16 +172,24 @@ func (d *Directory) ListHighestRounds() map[uint64]uint64 {
 	return highestRounds
 }
 
-// GetRunningWriteTime returns the age of the oldest write in progress, or 0.
-func (d *Directory) GetRunningWriteTime() (age time.Duration) {
+// Stats describes the writes since Open.
+type Stats struct {
+	WriteCount uint64
+	// WriteTime is the total duration of the writes, and RunningWriteTime the age of the oldest one in progress, or 0.
+	WriteTime, RunningWriteTime time.Duration
+}
+
+// GetStats returns the current counters.
+func (d *Directory) GetStats() Stats {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	stats := d.stats
 	for _, file := range d.files {
 		if startedAt := file.writeStartedAt.Load(); startedAt != nil {
-			age = max(age, time.Since(*startedAt))
+			stats.RunningWriteTime = max(stats.RunningWriteTime, time.Since(*startedAt))
 		}
 	}
-	return age
+	return stats
 }
 
 // Write stores records, in any order, in place of earlier ones of the same rounds. It keeps their values. It syncs once,
@@ -192,9 +201,16 @@ func (d *Directory) Write(epoch uint64, records ...Record) error {
 		}
 	}
 	return d.changeFile(epoch, func(file *epochFile) error {
+		startedAt := time.Now()
+		file.writeStartedAt.Store(&startedAt)
+		defer file.writeStartedAt.Store(nil)
 		if err := file.writeRecords(records); err != nil {
 			return fmt.Errorf("write %s: %w", file.path, err)
 		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.stats.WriteCount++
+		d.stats.WriteTime += time.Since(startedAt)
 		return nil
 	})
 }

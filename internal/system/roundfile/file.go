@@ -116,9 +116,6 @@ func (f *epochFile) readSlot(slot, round uint64) ([]byte, error) {
 
 // writeRecords requires the writeMutex.
 func (f *epochFile) writeRecords(records []Record) error {
-	startedAt := time.Now()
-	f.writeStartedAt.Store(&startedAt)
-	defer f.writeStartedAt.Store(nil)
 	next := *f.synced.Load()
 	file, err := f.openForWrite(next.Sequence)
 	if err != nil {

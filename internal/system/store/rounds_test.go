@@ -19,6 +19,9 @@ func TestRoundNeedsNoCommit(t *testing.T) {
 	store.commitSlot <- struct{}{}
 	defer func() { <-store.commitSlot }()
 	writeRound(t, store, 1, 1)
+	if stats := store.Stats(); stats.CommitCount != 1 || stats.CommitTime == 0 || stats.RunningCommitTime != 0 {
+		t.Errorf("the counters are %+v, expected them to show one finished write", stats)
+	}
 }
 
 func TestDeletedRoundDirectoryIsDamageButPrunedEpochIsNot(t *testing.T) {

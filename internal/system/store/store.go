@@ -61,12 +61,12 @@ type Record struct {
 	Key, Value []byte
 }
 
-// Stats describes the commits since Open and the size of the database.
+// Stats describes the commits since Open and the size of the database. A write of rounds counts as a commit.
 type Stats struct {
 	CommitCount uint64
 	// CommitTime is the total duration of all commits.
 	CommitTime time.Duration
-	// RunningCommitTime is the age of the oldest commit or write of rounds in progress, or 0.
+	// RunningCommitTime is the age of the oldest commit in progress, or 0.
 	RunningCommitTime time.Duration
 	// SizeBytes is the used part of the file, reusable pages included.
 	SizeBytes int64
@@ -108,7 +108,10 @@ func (s *Store) Stats() Stats {
 	defer s.mutex.Unlock()
 	stats := s.stats
 	stats.SizeBytes = s.synced.metas.getUsedSize()
-	stats.RunningCommitTime = s.rounds.GetRunningWriteTime()
+	rounds := s.rounds.GetStats()
+	stats.CommitCount += rounds.WriteCount
+	stats.CommitTime += rounds.WriteTime
+	stats.RunningCommitTime = rounds.RunningWriteTime
 	if s.unsynced != nil {
 		stats.RunningCommitTime = max(stats.RunningCommitTime, time.Since(s.unsynced.startedAt))
 	}
