@@ -55,3 +55,4 @@ node, and now requires it on the serving one. It excuses a verified round for th
 | `TestMembersWithStalledDisksStopAtChainPacedSuccessor` | It uses the shared function that stalls disks. |
 | `test/promises`, `runEpochWithClocksPastDeadline` | A round that only a wrong clock makes due was always 503, because the end was unconfirmed. It may now be 404 as after the end, but only if that node serves the successor's success certificate. |
 | `test/promises`, `possibleConditions` | It includes the new `threshold_at_risk`. |
+| `beaconservice.TestRequestsForMissedRoundsCauseBoundedWork` | Its setup no longer avoids the wait for statements. |

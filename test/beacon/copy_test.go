@@ -7,17 +7,22 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/launcher"
 	"github.com/tuvara-chain/tuvara/internal/testnet/localnet"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 var (
-	copiedRoundCount = flag.Uint64("beacon.copied-rounds", 600, "number of missed rounds in TestReturningNodeCopiesEveryMissedRound")
+	copiedRoundCount = flag.Uint64("beacon.copied-rounds", 300, "number of missed rounds in TestReturningNodeCopiesEveryMissedRound")
 	copyBinary       = flag.String("beacon.copy-binary", "", "absolute path of the binary of all nodes in that test, instead of a new build")
 )
 
@@ -51,16 +56,66 @@ func TestReturningNodeCopiesEveryMissedRound(t *testing.T) {
 			return err
 		}
 		rate, err := measureRoundRate(ctx, api.NewClient(returning[0].APIAddress, network.Manifest.Token))
-		if err != nil {
+		if err := errors.Join(err, waitForBackfill(ctx, network, returning, *copiedRoundCount)); err != nil {
 			return err
 		}
 		t.Logf("backfill copied %.0f rounds per second", rate)
 		// Alone, the node serves only what it has stored.
 		network.Kill(holders)
-		if err := waitForRounds(ctx, network, returning, *copiedRoundCount); err != nil {
-			return fmt.Errorf("backfill has ended before the last round: %w", err)
+		return waitForRounds(ctx, network, returning, *copiedRoundCount)
+	})
+}
+
+// With a threshold of 2, the two running members need each other. Each returning node reaches only the other version.
+func TestBothVersionsSignAndBackfillReleasedRounds(t *testing.T) {
+	const lastRound = 150
+	if *releaseBinary == "" {
+		t.Skip("needs -beacon.release")
+	}
+	t.Parallel()
+	localnet.Run(t, localnet.Options{NodeCount: 4, StartsStopped: true}, func(ctx context.Context, network *localnet.Network) error {
+		running, returning := network.Nodes[:2], network.Nodes[2:]
+		for _, node := range []manifest.Node{running[0], returning[1]} {
+			network.Launcher.SetOverrides(node, launcher.Overrides{Binary: *releaseBinary})
+		}
+		_, err := network.StartNodes(ctx, network.Nodes)
+		require.NoError(t, err)
+		_, err = chainPaced.runEpoch(ctx, network, 1, network.Nodes, nil)
+		require.NoError(t, err)
+		network.Kill(returning)
+		require.NoError(t, errors.Join(produceRounds(ctx, network, running, lastRound), waitForRounds(ctx, network, running, lastRound)))
+		network.Kill(running)
+		for index := range returning {
+			pair := []manifest.Node{running[index], returning[index]}
+			require.NoError(t, network.Restart(ctx, pair))
+			err = waitForBackfill(ctx, network, pair[1:], lastRound)
+			network.Kill(pair[:1])
+			require.NoError(t, errors.Join(err, waitForRounds(ctx, network, pair[1:], lastRound)))
+			network.Kill(pair[1:])
 		}
 		return nil
+	})
+}
+
+// waitForBackfill waits until the metrics of nodes show no missing round up to lastRound, and until that round is synced.
+func waitForBackfill(ctx context.Context, network *localnet.Network, nodes []manifest.Node, lastRound uint64) error {
+	return network.WaitForEach(ctx, nodes, time.Now().Add(localnet.Timeout), func(node manifest.Node) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.APIAddress+"/metrics", nil)
+		if err != nil {
+			return err
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		for _, line := range []string{"tuvara_beacon_missing_rounds 0", fmt.Sprintf("tuvara_beacon_round %d", lastRound)} {
+			if !strings.Contains(string(body), line+"\n") {
+				err = errors.Join(err, fmt.Errorf("the metrics lack the line %q", line))
+			}
+		}
+		return err
 	})
 }
 

@@ -88,12 +88,7 @@ func TestRequestsForMissedRoundsCauseBoundedWork(t *testing.T) {
 		const requestCount, peerQuota, fetchLimit = 500, 64, 32
 		member, peer := network.members[0], network.members[1]
 		network.advanceTo(1000, time.Second)
-		// The member gets the epoch after its start, so it does not wait for statements of the end.
-		keys := member.keys
-		member.keys = nil
 		network.startMembers(member)
-		member.keys = keys
-		member.service.NotifyEpochChange()
 		synctest.Wait()
 		member.service.PeerConnected(peer.id)
 		for _, expected := range []uint64{0, peerQuota} {
