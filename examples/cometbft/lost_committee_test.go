@@ -21,7 +21,7 @@ func TestLostCommitteeIsReplacedWhileStakesChange(t *testing.T) {
 	flags.CeremonyTimeout, flags.HaltThreshold, flags.ValueTimeout = 6*time.Second, 2*time.Second, 3*time.Second
 	s := startScenario(t, 9, flags)
 	s.waitForValues()
-	s.setVotingPower(s.validators[1], 4)
+	s.setVotingPower(s.validators[0], 4)
 
 	member := s.listRunningMembers(s.waitForYoungEpoch().Announcement)[1]
 	s.waitForShareProof(member)
@@ -34,7 +34,7 @@ func TestLostCommitteeIsReplacedWhileStakesChange(t *testing.T) {
 		require.NoError(t, os.RemoveAll(s.sidecars.DataPath(validator.sidecar)))
 	}
 	killHeight := s.getState().Height
-	s.setVotingPower(s.validators[0], 7)
+	s.setVotingPower(s.validators[0], 9)
 	s.waitForState("the committee is lost", func(state *app.State) bool { return state.ValueWait.IsLost })
 	s.waitForValues()
 	first, err := s.validators[0].chainClient.getRandomness(t.Context(), killHeight+2)
