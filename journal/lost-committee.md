@@ -42,4 +42,4 @@ All 56,753 branches up to depth 5 pass, with 5,485 replacements; CI runs depth 4
 Seven seeded bugs each fail it at depth 3: a replacement from current stakes; stakes read after the seed; a seed that depends on the height; votes of a quarter; reuse of released rounds; no
 retry after a halt; a leave that is complete at once. The random simulation finds all but the votes of a quarter.
 
-On real processes (nine validators, committee of 4, a value timeout of 3 s, blocks of 0.2 s), values resumed 27.3, 26.7 and 27.4 s after the loss in three runs. The declaration took 16 s of that, which include the 10 s before a 503.
+On real processes (nine validators, committee of 4, a value timeout of 3 s, blocks of 0.2 s), values resumed 27.3, 26.7, 27.4 and 47.0 s after the loss in four runs. The declaration took 16 s of that, which include the 10 s before a 503. Two in five replacements lack a quorum there, and each costs a ceremony timeout and its votes.
