@@ -48,6 +48,27 @@ type SignRequest struct {
 
 // SignReply is the reply to POST /v1/epochs/{epoch}/sign.
 type SignReply struct {
+	// ShareIndex and Signature are those of the member's first share.
+	ShareIndex int              `json:"share_index"`
+	Signature  beacon.Signature `json:"signature"`
+	// Partials has one entry for each of the member's shares, in ascending order.
+	Partials []Partial `json:"partials,omitempty"`
+}
+
+// ListPartials returns at least one partial signature, also for the reply of a release that has no "partials".
+func (r SignReply) ListPartials() []beacon.Partial {
+	if len(r.Partials) == 0 {
+		return []beacon.Partial{{ShareIndex: r.ShareIndex, Signature: r.Signature}}
+	}
+	partials := make([]beacon.Partial, len(r.Partials))
+	for index, partial := range r.Partials {
+		partials[index] = beacon.Partial(partial)
+	}
+	return partials
+}
+
+// Partial is the signature of one share. It converts to [beacon.Partial].
+type Partial struct {
 	ShareIndex int              `json:"share_index"`
 	Signature  beacon.Signature `json:"signature"`
 }

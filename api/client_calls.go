@@ -107,12 +107,24 @@ func (c *Client) GetTranscript(ctx context.Context, epoch uint64) ([]SignedMessa
 	return reply.Messages, err
 }
 
-// Sign returns the node's partial signature on beacon.UserMessage(message).
+// Sign returns the partial signature of the node's first share on beacon.UserMessage(message).
 // It is ErrConflict unless the epoch's state is StateSucceeded.
 func (c *Client) Sign(ctx context.Context, epoch uint64, message []byte) (beacon.Partial, error) {
+	partials, err := c.SignShares(ctx, epoch, message)
+	if err != nil {
+		return beacon.Partial{}, err
+	}
+	return partials[0], nil
+}
+
+// SignShares is [Client.Sign] for each of the node's shares, in ascending order.
+func (c *Client) SignShares(ctx context.Context, epoch uint64, message []byte) ([]beacon.Partial, error) {
 	reply, err := sendJSON(ctx, c, http.MethodPost, formatEpochPath(epoch, "/sign"), SignRequest{Message: message},
 		func(reply SignReply) bool { return reply.Signature != beacon.Signature{} })
-	return beacon.Partial(reply), err
+	if err != nil {
+		return nil, err
+	}
+	return reply.ListPartials(), nil
 }
 
 // PutValidators replaces the registry durably. A lower height, or other content at the same height, is ErrConflict.

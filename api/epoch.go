@@ -64,12 +64,14 @@ const (
 
 // MemberProgress says whether a member answers the node, and which of its signed messages the node holds.
 type MemberProgress struct {
-	ID        chain.ValidatorID `json:"id"`
-	Connected bool              `json:"connected"`
-	Dealt     bool              `json:"dealt"`
-	Reported  bool              `json:"reported"`
-	Confirmed bool              `json:"confirmed"`
-	Aborted   bool              `json:"aborted"`
+	ID chain.ValidatorID `json:"id"`
+	// Weight is the number of the member's shares. It is omitted before protocol version 3, where it is 1.
+	Weight    int  `json:"weight,omitempty"`
+	Connected bool `json:"connected"`
+	Dealt     bool `json:"dealt"`
+	Reported  bool `json:"reported"`
+	Confirmed bool `json:"confirmed"`
+	Aborted   bool `json:"aborted"`
 	// Problem is empty if the member has none. Only a member sets it, in StateRunning.
 	Problem MemberProblem `json:"problem,omitempty"`
 }
@@ -88,19 +90,21 @@ type Epoch struct {
 	CeremonyDeadline time.Time           `json:"ceremony_deadline"`
 	EpochStart       time.Time           `json:"epoch_start"`
 	// ChainPaced means that the first released round starts the epoch, and that EpochStart only orders it.
-	ChainPaced  bool        `json:"chain_paced,omitempty"`
-	MemberCount int         `json:"member_count"`
+	ChainPaced  bool `json:"chain_paced,omitempty"`
+	MemberCount int  `json:"member_count"`
+	// TotalWeight is the number of shares. It is omitted before protocol version 3, where it is MemberCount.
+	TotalWeight int         `json:"total_weight,omitempty"`
 	Threshold   int         `json:"threshold"`
 	GroupKey    chain.Point `json:"group_key,omitzero"`
 	// Commitments is the public polynomial; its first coefficient is GroupKey.
 	Commitments []chain.Point `json:"commitments"`
-	// ShareIndex counts from 1. It is 0 on a node that is not a member.
+	// ShareIndex is that of the node's first share, from 1. It is 0 on a node that is not a member.
 	ShareIndex  int         `json:"share_index"`
 	PublicShare chain.Point `json:"public_share,omitzero"`
 	// DealingHash is the hash of the node's own dealing.
 	DealingHash chain.Hash `json:"dealing_hash,omitzero"`
 	// Qualified, Absent and Disqualified are nil if the node cannot know them: it has not followed the ceremony, and
-	// holds no certificate that lists them.
+	// holds no certificate that lists them. Absent omits the members that were not asked to deal.
 	Qualified    []chain.ValidatorID `json:"qualified,omitzero"`
 	Absent       []chain.ValidatorID `json:"absent,omitzero"`
 	Disqualified []chain.ValidatorID `json:"disqualified,omitzero"`

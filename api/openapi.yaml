@@ -564,6 +564,15 @@ components:
             type: object
             required: [share_index, signature]
             properties:
+              partials:
+                type: array
+                description: One for each of the member's shares, ascending. share_index and signature repeat the first.
+                items:
+                  type: object
+                  required: [share_index, signature]
+                  properties:
+                    share_index: {$ref: "#/components/schemas/Unsigned"}
+                    signature: {type: string, pattern: "^[0-9a-f]{192}$"}
               share_index: {$ref: "#/components/schemas/Unsigned"}
               signature: {$ref: "#/components/schemas/BLSSignature"}
     Height:
@@ -688,13 +697,22 @@ components:
       required: [members, ceremony_start, ceremony_deadline, epoch_start]
       properties:
         epoch: {type: integer, description: "If present in a request, it must equal the epoch in the path."}
-        members: {type: array, minItems: 4, maxItems: 1000, items: {$ref: "#/components/schemas/Validator"}}
+        members: {type: array, minItems: 4, maxItems: 2000, items: {$ref: "#/components/schemas/Member"}, description: "At most 1000 before version 3."}
         ceremony_start: {$ref: "#/components/schemas/Time"}
         ceremony_deadline: {$ref: "#/components/schemas/Time"}
         epoch_start: {$ref: "#/components/schemas/Time"}
-        threshold: {type: integer, description: "From n-2f (the default) to n-f, where f = (n-1)/3."}
-        protocol_version: {type: integer, enum: [1, 2], default: 1}
-        beacon_period: {type: string, example: chain, description: 'Whole seconds such as "30s", or "chain". Required in version 2, and 422 in version 1.'}
+        threshold: {type: integer, description: "In shares. From W-2f (the default) to W-f, where W is the total weight and f = (W-1)/3."}
+        protocol_version: {type: integer, enum: [1, 2, 3], default: 1}
+        beacon_period: {type: string, example: chain, description: 'Whole seconds such as "30s", or "chain". Required from version 2, and 422 in version 1.'}
+        announced_at: {type: string, format: date-time, description: "When the chain decided it. At most ceremony_start, the default. 422 before version 3."}
+        dealers: {type: string, enum: [all, threshold], description: "The default is all. 422 before version 3."}
+    Member:
+      type: object
+      required: [id, encryption_key]
+      properties:
+        id: {$ref: "#/components/schemas/ValidatorID"}
+        encryption_key: {$ref: "#/components/schemas/Point"}
+        weight: {type: integer, minimum: 1, description: "The number of shares: at most f, and 4096 in total. The default is 1. 422 before version 3."}
     EpochSummary:
       type: object
       required: [epoch, state, phase, reason, ceremony_start, ceremony_deadline, epoch_start, member_count,
@@ -711,7 +729,7 @@ components:
         epoch_start: {$ref: "#/components/schemas/Time"}
         chain_paced: {type: boolean, description: "The first released round starts the epoch, and epoch_start only orders it."}
         member_count: {$ref: "#/components/schemas/Unsigned"}
-        share_index: {type: integer, description: "From 1; 0 on a node that is not a member."}
+        share_index: {type: integer, description: "The first share, from 1; 0 on a node that is not a member."}
         cancelled: {type: boolean}
         group_key: {$ref: "#/components/schemas/Point"}
     Epoch:
@@ -731,11 +749,12 @@ components:
         epoch_start: {$ref: "#/components/schemas/Time"}
         chain_paced: {type: boolean, description: "The first released round starts the epoch, and epoch_start only orders it."}
         member_count: {$ref: "#/components/schemas/Unsigned"}
-        share_index: {type: integer, description: "From 1; 0 on a node that is not a member."}
+        share_index: {type: integer, description: "The first share, from 1; 0 on a node that is not a member."}
         cancelled: {type: boolean}
         group_key: {$ref: "#/components/schemas/Point"}
         ceremony_id: {$ref: "#/components/schemas/Hash"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
+        total_weight: {type: integer, description: "The number of shares. Omitted before version 3, where it is member_count."}
         threshold: {$ref: "#/components/schemas/Unsigned"}
         commitments: {type: array, items: {$ref: "#/components/schemas/Point"}}
         public_share: {$ref: "#/components/schemas/Point"}
@@ -744,7 +763,7 @@ components:
         absent:
           type: array
           items: {$ref: "#/components/schemas/ValidatorID"}
-          description: Omitted, like qualified and disqualified, if the node cannot know it.
+          description: Omitted, like qualified and disqualified, if the node cannot know it. It lacks the members that were not asked to deal.
         missing:
           type: array
           items: {$ref: "#/components/schemas/ValidatorID"}
@@ -766,6 +785,7 @@ components:
       required: [id, connected, dealt, reported, confirmed, aborted]
       properties:
         id: {$ref: "#/components/schemas/ValidatorID"}
+        weight: {type: integer, description: "Omitted before version 3, where it is 1."}
         connected: {type: boolean}
         dealt: {type: boolean}
         reported: {type: boolean}
@@ -791,8 +811,8 @@ components:
         group_key: {$ref: "#/components/schemas/Point"}
         commitments: {type: array, items: {$ref: "#/components/schemas/Point"}}
         transcript_hash: {$ref: "#/components/schemas/Hash"}
-        qualified: {type: array, items: {type: integer}, description: "Ascending share indexes; only in a version 2 success."}
-        disqualified: {type: array, items: {type: integer}, description: "Ascending share indexes; only in a version 2 success."}
+        qualified: {type: array, items: {type: integer}, description: "The dealers' first share indexes, ascending; only in a success of version 2 or 3."}
+        disqualified: {type: array, items: {type: integer}, description: "The dealers' first share indexes, ascending; only in a success of version 2 or 3."}
         signatures: {type: array, items: {$ref: "#/components/schemas/MemberSignature"}}
     MemberSignature:
       type: object

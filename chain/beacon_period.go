@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// BeaconPeriod is a version 2 announcement's beacon_period: the time between two
+// BeaconPeriod is an announcement's beacon_period: the time between two
 // rounds, in whole seconds, or [ChainPaced]. It is 0 in version 1, which uses
 // [Network.BeaconPeriod].
 type BeaconPeriod time.Duration

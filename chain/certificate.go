@@ -26,7 +26,8 @@ type MemberSignature struct {
 }
 
 // Certificate proves an epoch's outcome to anyone who holds its announcement:
-// a quorum of confirmations for success, or f+1 aborts for failure.
+// a quorum of confirmations for success, or aborts for failure: a majority
+// in version 3, and f+1 before. Signers count by weight, and a member is named by its first share.
 type Certificate struct {
 	Epoch      uint64
 	CeremonyID Hash
@@ -36,8 +37,8 @@ type Certificate struct {
 	Commitments    []Point
 	TranscriptHash Hash
 	// Qualified and Disqualified are the ascending share indexes of the dealers whose
-	// dealings are in the key, and of those that were proven faulty. Only a version 2
-	// success certificate has them.
+	// dealings are in the key, and of those that were proven faulty. Only a success
+	// certificate of version 2 or later has them.
 	Qualified, Disqualified []int
 	// Signatures is in strictly ascending order of share index.
 	Signatures []MemberSignature
@@ -75,7 +76,11 @@ func (c *Certificate) verify(chainID string, announcement *Announcement) error {
 		return fmt.Errorf("ceremony_id is %s, expected %s for this announcement on chain %s", c.CeremonyID, expected, quoteValue(chainID))
 	}
 	if c.Outcome == OutcomeFailure {
-		return c.verifySignatures(announcement.Members, announcement.FaultLimit()+1, SignedMessage{Kind: KindAbort})
+		requiredWeight := announcement.Majority()
+		if announcement.ProtocolVersion < ProtocolVersion3 {
+			requiredWeight = announcement.FaultLimit() + 1
+		}
+		return c.verifySignatures(announcement, requiredWeight, SignedMessage{Kind: KindAbort})
 	}
 	if len(c.Commitments) != announcement.Threshold {
 		return fmt.Errorf("commitments has %d entries, expected the threshold %d", len(c.Commitments), announcement.Threshold)
@@ -83,18 +88,19 @@ func (c *Certificate) verify(chainID string, announcement *Announcement) error {
 	if err := c.verifyDealerLists(announcement); err != nil {
 		return err
 	}
-	return c.verifySignatures(announcement.Members, announcement.Quorum(), SignedMessage{Kind: KindConfirmation, Subject: c.ComputeResultDigest()})
+	return c.verifySignatures(announcement, announcement.Quorum(), SignedMessage{Kind: KindConfirmation, Subject: c.ComputeResultDigest()})
 }
 
-func (c *Certificate) verifySignatures(members []Validator, requiredCount int, message SignedMessage) error {
-	if len(c.Signatures) < requiredCount {
-		return fmt.Errorf("signatures has %d entries, expected at least %d for outcome %q", len(c.Signatures), requiredCount, c.Outcome)
+func (c *Certificate) verifySignatures(announcement *Announcement, requiredWeight int, message SignedMessage) error {
+	signers, err := announcement.FindPositions(c.listSigners())
+	if err != nil {
+		return fmt.Errorf("signatures has %w", err)
 	}
-	for _, entry := range c.Signatures {
-		if entry.ShareIndex > len(members) {
-			return fmt.Errorf("signatures has share_index %d, expected 1 to %d", entry.ShareIndex, len(members))
-		}
-		message.Author = members[entry.ShareIndex-1].ID
+	if weight := announcement.SumWeights(signers); weight < requiredWeight {
+		return fmt.Errorf("signatures has %d entries of weight %d, expected at least %d for outcome %q", len(signers), weight, requiredWeight, c.Outcome)
+	}
+	for index, entry := range c.Signatures {
+		message.Author = announcement.Members[signers[index]-1].ID
 		if !ed25519.Verify(message.Author[:], message.SigningBytes(c.CeremonyID), entry.Signature[:]) {
 			return fmt.Errorf("signature of share_index %d (member %s) does not verify", entry.ShareIndex, message.Author)
 		}
@@ -106,8 +112,8 @@ func (c *Certificate) verifySignatures(members []Validator, requiredCount int, m
 func (c *Certificate) validate() error {
 	switch c.Outcome {
 	case OutcomeSuccess:
-		if len(c.Commitments) == 0 || len(c.Commitments) > MaxCommitteeSize {
-			return fmt.Errorf("commitments has %d entries, expected 1 to %d", len(c.Commitments), MaxCommitteeSize)
+		if len(c.Commitments) == 0 || len(c.Commitments) > MaxTotalWeight {
+			return fmt.Errorf("commitments has %d entries, expected 1 to %d", len(c.Commitments), MaxTotalWeight)
 		}
 		if c.GroupKey != c.Commitments[0] {
 			return fmt.Errorf("group_key %s differs from commitments[0] %s", c.GroupKey, c.Commitments[0])
@@ -122,18 +128,22 @@ func (c *Certificate) validate() error {
 	default:
 		return fmt.Errorf("outcome is %s, expected %q or %q", quoteValue(string(c.Outcome)), OutcomeSuccess, OutcomeFailure)
 	}
+	return cmp.Or(validateShareIndexes("signatures", c.listSigners()), c.validateDealerLists())
+}
+
+func (c *Certificate) listSigners() []int {
 	signers := make([]int, len(c.Signatures))
 	for index, entry := range c.Signatures {
 		signers[index] = entry.ShareIndex
 	}
-	return cmp.Or(validateShareIndexes("signatures", signers, MaxCommitteeSize), c.validateDealerLists(MaxCommitteeSize))
+	return signers
 }
 
-func validateShareIndexes(field string, indexes []int, memberCount int) error {
+func validateShareIndexes(field string, indexes []int) error {
 	previousIndex := 0
 	for _, index := range indexes {
-		if index < 1 || index > memberCount {
-			return fmt.Errorf("%s has share_index %d, expected 1 to %d", field, index, memberCount)
+		if index < 1 || index > MaxTotalWeight {
+			return fmt.Errorf("%s has share_index %d, expected 1 to %d", field, index, MaxTotalWeight)
 		}
 		if index <= previousIndex {
 			return fmt.Errorf("%s has share_index %d after %d, expected distinct ascending indexes", field, index, previousIndex)

@@ -10,11 +10,11 @@ import (
 
 func (c *Certificate) hasDealerLists() bool { return len(c.Qualified)+len(c.Disqualified) > 0 }
 
-// validateDealerLists requires two ascending, disjoint lists of share indexes up to memberCount.
-func (c *Certificate) validateDealerLists(memberCount int) error {
+// validateDealerLists requires two ascending, disjoint lists of share indexes.
+func (c *Certificate) validateDealerLists() error {
 	if err := cmp.Or(
-		validateShareIndexes("qualified", c.Qualified, memberCount),
-		validateShareIndexes("disqualified", c.Disqualified, memberCount),
+		validateShareIndexes("qualified", c.Qualified),
+		validateShareIndexes("disqualified", c.Disqualified),
 	); err != nil {
 		return err
 	}
@@ -37,10 +37,26 @@ func (c *Certificate) verifyDealerLists(announcement *Announcement) error {
 		}
 		return nil
 	}
-	if dealerCount := len(c.Qualified) + len(c.Disqualified); dealerCount < announcement.Quorum() {
-		return fmt.Errorf("qualified and disqualified have %d entries, expected at least the quorum %d", dealerCount, announcement.Quorum())
+	dealers, err := announcement.FindPositions(slices.Concat(c.Qualified, c.Disqualified))
+	if err != nil {
+		return fmt.Errorf("qualified or disqualified has %w", err)
 	}
-	return c.validateDealerLists(len(announcement.Members))
+	weight := announcement.SumWeights(dealers)
+	if announcement.Dealers != DealersThreshold {
+		if weight < announcement.Quorum() {
+			return fmt.Errorf("qualified and disqualified have %d entries of weight %d, expected at least the quorum %d", len(dealers), weight, announcement.Quorum())
+		}
+		return nil
+	}
+	if weight < announcement.Threshold {
+		return fmt.Errorf("qualified and disqualified have weight %d, expected at least the threshold %d", weight, announcement.Threshold)
+	}
+	asked := announcement.ListAskedDealers(c.CeremonyID, dealers)
+	if remainder := weight - announcement.Weight(asked[len(asked)-1]); remainder >= announcement.Threshold {
+		return fmt.Errorf("qualified and disqualified have weight %d without their lowest-ranked dealer, expected less than the threshold %d",
+			remainder, announcement.Threshold)
+	}
+	return nil
 }
 
 // encodeDealerLists returns each list's length and then its entries, all as big-endian 16-bit integers.

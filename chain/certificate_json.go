@@ -91,7 +91,7 @@ func parseSignatures(entries []memberSignatureJSON) ([]MemberSignature, error) {
 }
 
 // MarshalJSON omits group_key, commitments and transcript_hash unless the outcome is success,
-// and the dealers' lists unless it is a version 2 success.
+// and the dealers' lists unless it is a success of version 2 or later.
 func (c Certificate) MarshalJSON() ([]byte, error) {
 	document := certificateJSON{
 		Epoch:      &c.Epoch,

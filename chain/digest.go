@@ -22,7 +22,7 @@ const (
 
 // CeremonyID returns the hash that binds every signature, proof and key
 // derivation of a ceremony to chainID and this announcement. An omitted
-// Threshold or ProtocolVersion hashes like its default.
+// field hashes like its default.
 func (a *Announcement) CeremonyID(chainID string) Hash {
 	a = a.applyDefaults()
 	data := encodeString(chainID)
@@ -40,6 +40,13 @@ func (a *Announcement) CeremonyID(chainID string) Hash {
 	if a.ProtocolVersion != ProtocolVersion {
 		data = binary.BigEndian.AppendUint64(data, uint64(a.BeaconPeriod))
 	}
+	if a.ProtocolVersion >= ProtocolVersion3 {
+		data = binary.BigEndian.AppendUint64(data, uint64(a.AnnouncedAt.UnixNano()))
+		data = append(data, encodeString(string(a.Dealers))...)
+		for _, weight := range a.Weights {
+			data = binary.BigEndian.AppendUint32(data, uint32(weight))
+		}
+	}
 	return sha256.Sum256(joinUnderDomain(ceremonyDomain, data))
 }
 
@@ -50,7 +57,7 @@ func SigningBytes(domain string, ceremonyID Hash, author ValidatorID, payload []
 }
 
 // ComputeResultDigest returns the payload of the confirmations in a success
-// certificate. In version 2 it covers the dealers' lists.
+// certificate. From version 2 it covers the dealers' lists.
 func (c *Certificate) ComputeResultDigest() Hash {
 	digest := ResultDigest(c.Commitments, c.TranscriptHash)
 	if !c.hasDealerLists() {

@@ -10,8 +10,12 @@ import (
 const (
 	// MinCommitteeSize is the smallest committee that tolerates one fault.
 	MinCommitteeSize = 4
-	// MaxCommitteeSize bounds the members of one epoch.
+	// MaxCommitteeSize bounds the members of an epoch of version 1 or 2.
 	MaxCommitteeSize = 1000
+	// MaxWeightedCommitteeSize bounds the members of an epoch of version 3, and so every position.
+	MaxWeightedCommitteeSize = 2000
+	// MaxTotalWeight bounds the shares of an epoch, and the seats of one draw.
+	MaxTotalWeight = 4096
 	// MaxValidatorCount bounds a registry: 50,000.
 	MaxValidatorCount = strictjson.MaxArrayLength
 	// MaxSeedCount bounds the seeds of a network file.
@@ -33,7 +37,17 @@ const (
 	// ProtocolVersion2 has the beacon period in the announcement, allows
 	// chain-paced epochs, and has the dealers' lists in the certificate.
 	ProtocolVersion2 = 2
+	// ProtocolVersion3 adds weights, announced_at and threshold dealers. Its bytes are not frozen yet.
+	ProtocolVersion3 = 3
 )
+
+// GetMaxCommitteeSize returns the most members that a protocol version allows.
+func GetMaxCommitteeSize(protocolVersion uint32) int {
+	if protocolVersion < ProtocolVersion3 {
+		return MaxCommitteeSize
+	}
+	return MaxWeightedCommitteeSize
+}
 
 // Defaults of the network file's optional fields.
 const (

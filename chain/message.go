@@ -13,7 +13,7 @@ type MessageKind uint32
 
 // The message kinds, with their use of Subject and Body.
 const (
-	KindDealing      MessageKind = 1  // Body: the dealing.
+	KindDealing      MessageKind = 1  // Body: the dealing. Subject, from version 3: its digest.
 	KindComplaint    MessageKind = 2  // Subject: the dealing's hash. Body: the proof.
 	KindReveal       MessageKind = 3  // Subject: the dealing's hash. Body: the author's share of it.
 	KindReport       MessageKind = 4  // Subject: the first decision. Body: ascending 16-bit indexes of the accused dealers.
@@ -66,8 +66,19 @@ type SignedMessage struct {
 	Signature Signature
 }
 
-// SigningBytes returns the bytes that Author signs. Their SHA-256 is the message's
-// hash. They cover only the Subject of a confirmation, and no field of an abort.
+// EncodeForSigning returns the bytes that Author signs in a protocol version. Their SHA-256 is the message's hash.
+//
+// In version 3 they omit a dealing's Body, so that a part of it can be authenticated. The receiver must
+// therefore check that Subject is the digest of Body, and blame a mismatch on the sender, not on Author.
+func (m SignedMessage) EncodeForSigning(protocolVersion uint32, ceremonyID Hash) []byte {
+	if protocolVersion >= ProtocolVersion3 && m.Kind == KindDealing {
+		m.Body = nil
+	}
+	return m.SigningBytes(ceremonyID)
+}
+
+// SigningBytes is [SignedMessage.EncodeForSigning] for every message but a dealing of version 3.
+// The bytes cover only the Subject of a confirmation, and no field of an abort.
 func (m SignedMessage) SigningBytes(ceremonyID Hash) []byte {
 	switch m.Kind {
 	case KindConfirmation:

@@ -30,6 +30,7 @@ type scheduleJSON struct {
 	EpochLength     *string `json:"epoch_length,omitempty"`
 	CeremonyTimeout *string `json:"ceremony_timeout,omitempty"`
 	ProtocolVersion *uint32 `json:"protocol_version,omitempty"`
+	Dealers         *string `json:"dealers,omitempty"`
 }
 
 // LoadNetwork reads and parses the network file at path.
@@ -98,6 +99,7 @@ func parseSchedule(document *scheduleJSON) (schedule *Schedule, err error) {
 		decodeDuration("schedule.epoch_length", document.EpochLength, &schedule.EpochLength),
 		decodeDuration("schedule.ceremony_timeout", document.CeremonyTimeout, &schedule.CeremonyTimeout),
 		decodeInteger("schedule.protocol_version", document.ProtocolVersion, &schedule.ProtocolVersion),
+		decodeDealers("schedule.dealers", document.Dealers, &schedule.Dealers),
 	)
 }
 
@@ -130,6 +132,9 @@ func (n Network) MarshalJSON() ([]byte, error) {
 		// A release without version 2 refuses the field, so the default is omitted.
 		if schedule.ProtocolVersion > ProtocolVersion {
 			document.Schedule.ProtocolVersion = &schedule.ProtocolVersion
+		}
+		if schedule.Dealers != "" {
+			document.Schedule.Dealers = (*string)(&schedule.Dealers)
 		}
 	}
 	return json.Marshal(document)

@@ -111,7 +111,7 @@ func TestErrorsNameFieldAndValue(t *testing.T) {
 		{"announcement", `7,`, `7, "threshold": 0,`, `threshold is 0`},
 		{"announcement", `7,`, `7, "threshold": 1,`, `threshold is 1, expected 2 to 3`},
 		{"announcement", `7,`, `7, "threshold": 4,`, `threshold is 4, expected 2 to 3`},
-		{"announcement", `7,`, `7, "protocol_version": 3,`, `protocol_version is 3`},
+		{"announcement", `7,`, `7, "protocol_version": 4,`, `protocol_version is 4`},
 		{"announcement", `7,`, `7, "protocol_version": 2,`, `beacon_period is missing`},
 		{"announcement", `7,`, `7, "beacon_period": "chain",`, `beacon_period chain requires protocol_version 2`},
 		{"announcement", `7,`, `7, "protocol_version": 1, "beacon_period": "30s",`, `beacon_period 30s requires protocol_version 2`},

@@ -28,18 +28,25 @@ type Schedule struct {
 	CeremonyTimeout time.Duration
 	// ProtocolVersion is that of every announcement; 0 selects version 1.
 	ProtocolVersion uint32
+	// Dealers is that of every announcement, in which all members have the weight 1. It requires version 3.
+	Dealers Dealers
 }
 
 // applyDefaults returns a copy with defaults, a UTC time and a canonical seed.
 func (s *Schedule) applyDefaults() *Schedule {
-	return &Schedule{
+	schedule := &Schedule{
 		GenesisTime:     s.GenesisTime.UTC(),
 		Seed:            strings.ToLower(strings.TrimSpace(s.Seed)),
 		CommitteeSize:   cmp.Or(s.CommitteeSize, DefaultCommitteeSize),
 		EpochLength:     cmp.Or(s.EpochLength, DefaultEpochLength),
 		CeremonyTimeout: cmp.Or(s.CeremonyTimeout, DefaultCeremonyTimeout),
 		ProtocolVersion: cmp.Or(s.ProtocolVersion, ProtocolVersion),
+		Dealers:         s.Dealers,
 	}
+	if s.ProtocolVersion >= ProtocolVersion3 {
+		schedule.Dealers = cmp.Or(s.Dealers, DealersAll)
+	}
+	return schedule
 }
 
 func (s *Schedule) normalize(validatorCount int) (*Schedule, error) {
@@ -49,12 +56,14 @@ func (s *Schedule) normalize(validatorCount int) (*Schedule, error) {
 		validateDuration("schedule.epoch_length", schedule.EpochLength),
 		validateDuration("schedule.ceremony_timeout", schedule.CeremonyTimeout),
 		validateProtocolVersion("schedule.protocol_version", schedule.ProtocolVersion),
+		validateDealers("schedule.dealers", schedule.Dealers, schedule.ProtocolVersion),
 	); err != nil {
 		return nil, err
 	}
-	if size := schedule.CommitteeSize; size < MinCommitteeSize || size > min(MaxCommitteeSize, validatorCount) {
+	maxSize := GetMaxCommitteeSize(schedule.ProtocolVersion)
+	if size := schedule.CommitteeSize; size < MinCommitteeSize || size > min(maxSize, validatorCount) {
 		return nil, fmt.Errorf("schedule.committee_size is %d, expected %d to %d and at most the %d validators (the default is %d)",
-			size, MinCommitteeSize, MaxCommitteeSize, validatorCount, DefaultCommitteeSize)
+			size, MinCommitteeSize, maxSize, validatorCount, DefaultCommitteeSize)
 	}
 	if schedule.CeremonyTimeout > schedule.EpochLength {
 		return nil, fmt.Errorf("schedule.ceremony_timeout %s exceeds schedule.epoch_length %s", schedule.CeremonyTimeout, schedule.EpochLength)
@@ -110,9 +119,9 @@ func (n *Network) buildAnnouncement(epoch uint64, shuffled []Validator) *Announc
 	deadline := start.Add(s.CeremonyTimeout)
 	announcement := Announcement{
 		Epoch: epoch, Members: members, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline,
-		ProtocolVersion: s.ProtocolVersion,
+		ProtocolVersion: s.ProtocolVersion, Dealers: s.Dealers,
 	}
-	if s.ProtocolVersion == ProtocolVersion2 {
+	if s.ProtocolVersion >= ProtocolVersion2 {
 		announcement.BeaconPeriod = BeaconPeriod(cmp.Or(n.BeaconPeriod, DefaultBeaconPeriod))
 	}
 	return announcement.applyDefaults()

@@ -13,8 +13,6 @@ const (
 	seatsDomain   = "tuvara/seats/v1"
 	membersDomain = "tuvara/members/v1"
 
-	// MaxTotalWeight bounds the seats of one draw.
-	MaxTotalWeight = 4096
 	// MaxStakeBitLength bounds one stake. Sums have no bound.
 	MaxStakeBitLength = 256
 )

@@ -67,8 +67,8 @@ func TestVersion2ScheduleAnnouncesNetworkPeriod(t *testing.T) {
 	if announcement.ProtocolVersion != chain.ProtocolVersion2 || announcement.BeaconPeriod.String() != "3s" {
 		t.Errorf("announcement has version %d and period %s, expected 2 and 3s", announcement.ProtocolVersion, announcement.BeaconPeriod)
 	}
-	_, err = chain.ParseNetwork(bytes.Replace(encoded, []byte(`"protocol_version":2`), []byte(`"protocol_version":3`), 1))
-	checkErrorText(t, err, "schedule.protocol_version is 3")
+	_, err = chain.ParseNetwork(bytes.Replace(encoded, []byte(`"protocol_version":2`), []byte(`"protocol_version":4`), 1))
+	checkErrorText(t, err, "schedule.protocol_version is 4")
 }
 
 func TestVerifyRejectsAlteredDealerLists(t *testing.T) {

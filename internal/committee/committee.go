@@ -40,7 +40,11 @@ func NewEqual(memberCount int, threshold Weight) *Committee {
 
 // FromAnnouncement returns the committee of a normalized announcement.
 func FromAnnouncement(announcement *chain.Announcement) *Committee {
-	return NewEqual(len(announcement.Members), Weight(announcement.Threshold))
+	weights := make([]Weight, len(announcement.Members))
+	for index := range weights {
+		weights[index] = Weight(announcement.Weight(index + 1))
+	}
+	return New(weights, Weight(announcement.Threshold))
 }
 
 // CountMembers returns the number of members, which is the highest position.

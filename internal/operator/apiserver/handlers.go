@@ -95,7 +95,7 @@ func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignRepl
 		return api.SignReply{}, err
 	}
 	partial, err := h.node.Sign(epoch, message)
-	return api.SignReply(partial), err
+	return api.SignReply{ShareIndex: partial.ShareIndex, Signature: partial.Signature}, err
 }
 
 func (h handlers) getLatestRound(request *http.Request) (api.Round, error) {
