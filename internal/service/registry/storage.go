@@ -13,8 +13,9 @@ const (
 	validatorBucket store.Bucket = "validators"
 	// registryBucket holds the big-endian height of validatorBucket, or the whole registry of an earlier release as JSON.
 	registryBucket store.Bucket = "registry"
-	heightKey                   = "height"
-	olderJSONKey                = "current"
+
+	heightKey    = "height"
+	olderJSONKey = "current"
 )
 
 // storage reads and writes the registry's records. It is not safe for concurrent use.

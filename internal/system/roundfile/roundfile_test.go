@@ -24,7 +24,7 @@ import (
 const (
 	testEpoch     = 7
 	signatureSize = 96
-	pageCapacity = 33
+	pageCapacity  = 33
 )
 
 func newConfig(path string) Config {

@@ -54,7 +54,7 @@ func (r *Rounds) recordHighestRounds() error {
 }
 
 func (r *Rounds) close() {
-	r.Directory.Close()
+	r.Close()
 	_ = r.recordHighestRounds() // Fails if the store is closed or has failed. The next Open records them.
 }
 
