@@ -38,8 +38,10 @@ type Entry struct {
 	// GroupKey is that of a verified certificate. The node holds it, and as a member has signed with a matching share.
 	GroupKey chain.Point `json:"group_key,omitzero"`
 	// Problem is a failed check.
-	Problem string `json:"problem,omitzero"`
-	End     *End   `json:"end,omitzero"`
+	Problem         string `json:"problem,omitzero"`
+	IsAddressChange bool   `json:"address_change,omitzero"`
+	// IsEnd marks the last entry of a host that has completed the plan.
+	IsEnd bool `json:"end,omitzero"`
 }
 
 // Header is the first entry of a file.
@@ -105,9 +107,4 @@ type Ceremony struct {
 	Counters       Counters `json:"counters"`
 	// PeakMemoryBytes is the peak resident size since the baseline, or since a later start.
 	PeakMemoryBytes uint64 `json:"peak_memory_bytes"`
-}
-
-// End is the last entry of a host that has completed the plan.
-type End struct {
-	AddressChangeCount int64 `json:"address_change_count"`
 }

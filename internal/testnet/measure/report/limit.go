@@ -95,9 +95,9 @@ func (c *ceremony) limitLink(limit *Limit, byteCount int) {
 	})
 	megabytes := Number(byteCount) / 1e6
 	if len(rates.samples) == 0 {
-		limit.addExplanation("Link: not counted, because no member has link_mbit. The dealings have %.1f MB.", megabytes)
+		limit.addExplanation("Link: not counted, because no member has link_mbit. The dealings have %.2f MB.", megabytes)
 		return
 	}
 	limit.Link = 8 * megabytes / rates.samples[0]
-	limit.addExplanation("Link, %.2f s: %.1f MB of dealings at %.0f Mbit/s.", limit.Link, megabytes, rates.samples[0])
+	limit.addExplanation("Link, %.2f s: %.2f MB of dealings at %.0f Mbit/s.", limit.Link, megabytes, rates.samples[0])
 }

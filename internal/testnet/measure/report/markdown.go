@@ -77,7 +77,8 @@ func (r *Report) FormatMarkdown() string {
 
 func (d *document) addLimits(handovers []Handover) {
 	d.addParagraph("## Time against the limit")
-	d.addParagraph("Seconds from `ceremony_start`, as half / 90%% / the last of the live members. The lead time counts from the announcement.")
+	d.addParagraph("Seconds from `ceremony_start`, as half / 90%% / the last of the live members. " +
+		"The columns after the limit omit steal time, and the lead time counts from the announcement.")
 	d.addTable(handovers, []string{"Live", "Time to key", "Without steal time", "Limit", "Last / limit", "Last, after the last restart", "Lead time needed", "Members at their fault"},
 		func(h Handover) [][]string {
 			var victims []string

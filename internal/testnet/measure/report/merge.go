@@ -34,6 +34,8 @@ type run struct {
 	// signatures holds each distinct signature of each round.
 	signatures map[signedRound]bool
 	problems   []string
+
+	addressChangeCount int64
 }
 
 type signedRound struct {
@@ -44,16 +46,15 @@ type signedRound struct {
 type host struct {
 	header *record.Header
 	// usage is in order of time.
-	usage []record.Entry
-	// end is nil unless the host has completed the plan.
-	end *record.End
+	usage        []record.Entry
+	hasCompleted bool
 }
 
 type node struct {
 	plan.Placement
 	host *host
 	core int
-	// events is in order of time. The end of a file without record.End counts as a kill.
+	// events is in order of time. The end of a file that is not complete counts as a kill.
 	events []record.Entry
 	epochs []*nodeEpoch
 }
@@ -125,7 +126,7 @@ func (r *run) readFile(path string, starts map[string]bool) error {
 		h, err = r.addHost(entry.Header)
 		return err
 	})
-	if err != nil || h == nil || last.End != nil {
+	if err != nil || h == nil || last.IsEnd {
 		return err
 	}
 	for _, placement := range h.header.Placements {
@@ -173,8 +174,10 @@ func (r *run) addEntry(h *host, entry record.Entry) error {
 	switch {
 	case entry.Usage != nil:
 		h.usage = append(h.usage, entry)
-	case entry.End != nil:
-		h.end = entry.End
+	case entry.IsEnd:
+		h.hasCompleted = true
+	case entry.IsAddressChange:
+		r.addressChangeCount++
 	case n == nil:
 		return fmt.Errorf("node %d is in no header", entry.Node)
 	case entry.Process != "":

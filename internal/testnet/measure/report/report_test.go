@@ -67,7 +67,7 @@ func buildFile(t *testing.T, index int) []record.Entry {
 		entries = append(entries, record.Entry{At: at, Round: round, Signature: signRound(t, round)})
 	}
 	groupKey := new(bls.G1Affine).ScalarMultiplicationBase(secretKey).Bytes()
-	entries = append(entries, record.Entry{At: 20 * time.Second, GroupKey: groupKey}, record.Entry{At: 21 * time.Second, End: &record.End{}})
+	entries = append(entries, record.Entry{At: 20 * time.Second, GroupKey: groupKey}, record.Entry{At: 21 * time.Second, IsEnd: true})
 	for entryIndex := range entries {
 		entries[entryIndex].Node = index
 		entries[entryIndex].Epoch = 1

@@ -26,14 +26,12 @@ type Checks struct {
 
 // verifyRun requires one key per epoch on every node, a share on every member, and every round on every node.
 func (r *run) verifyRun() Checks {
-	var checks Checks
+	checks := Checks{AddressChangeCount: r.addressChangeCount}
 	if len(r.nodes) != r.header.NodeCount {
 		r.addProblem("the records cover %d of %d nodes", len(r.nodes), r.header.NodeCount)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.hosts)) {
-		if end := r.hosts[name].end; end != nil {
-			checks.AddressChangeCount += end.AddressChangeCount
-		} else {
+		if !r.hosts[name].hasCompleted {
 			r.addProblem("host %s has not completed the run", name)
 		}
 	}

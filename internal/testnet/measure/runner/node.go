@@ -39,8 +39,9 @@ type node struct {
 	// heldRounds has a roundID for each recorded round.
 	heldRounds sync.Map
 
+	// addressMutex is held during an address change. A restart removes the spare address.
 	addressMutex    sync.Mutex
-	hasSpareAddress bool
+	hasSpareAddress atomic.Bool
 }
 
 type roundID struct{ epoch, round uint64 }
@@ -80,6 +81,7 @@ func retryCall(ctx context.Context, call func(context.Context) error) error {
 // beginSession starts from the first epoch, because a restart loses the node's releases.
 func (n *node) beginSession(ctx context.Context) {
 	n.addEntry(record.Entry{Process: record.ProcessStarted})
+	n.hasSpareAddress.Store(false)
 	n.session = observer.NewBackground(ctx)
 	n.session.Go(n.followEvents)
 	n.session.Go(n.announceEpochs)
@@ -249,11 +251,11 @@ func (n *node) toggleSpareAddress(ctx context.Context) {
 	}
 	defer n.addressMutex.Unlock()
 	addresses := []string{n.PeerAddress}
-	if !n.hasSpareAddress {
+	if !n.hasSpareAddress.Load() {
 		addresses = append(addresses, n.SpareAddress)
 	}
 	if _, err := n.client.PutAddresses(ctx, addresses); err == nil {
-		n.hasSpareAddress = !n.hasSpareAddress
-		n.runner.addressChangeCount.Add(1)
+		n.hasSpareAddress.Store(len(addresses) > 1)
+		n.addEntry(record.Entry{IsAddressChange: true})
 	}
 }

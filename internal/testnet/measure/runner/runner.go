@@ -16,7 +16,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -54,8 +53,6 @@ type runner struct {
 	processes     *launcher.Launcher
 	output        *record.Writer
 	signatures    signatureSet
-
-	addressChangeCount atomic.Int64
 }
 
 // Run returns at the end of the plan. What the nodes got wrong is in the record, and is not an error.
@@ -106,7 +103,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	r.Progress.Printf("verifying every key, share and round")
 	r.verifyNodes(ctx)
 	if ctx.Err() == nil {
-		r.addEntry(record.Entry{End: &record.End{AddressChangeCount: r.addressChangeCount.Load()}})
+		r.addEntry(record.Entry{IsEnd: true})
 	}
 	return context.Cause(ctx)
 }
