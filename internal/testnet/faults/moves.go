@@ -20,7 +20,8 @@ type move struct{ emptyDisk, oldDisk, keptDisk []manifest.Node }
 // moveBeforeEachHandover moves a third of each next committee, with no operator's step. It expects every member to get
 // its share, and every node each epoch's rounds. An old disk is from before the previous announcement.
 func (s *chainScript) moveBeforeEachHandover(ctx context.Context) error {
-	next, err := s.prepareMove(s.getHead().Announcement.Epoch + 1)
+	var emptied []manifest.Node
+	next, err := s.prepareMove(s.getHead().Announcement.Epoch+1, emptied)
 	if err != nil {
 		return err
 	}
@@ -31,7 +32,8 @@ func (s *chainScript) moveBeforeEachHandover(ctx context.Context) error {
 		if err := s.applyMove(ctx, next); err != nil {
 			return err
 		}
-		if next, err = s.prepareMove(s.getHead().Announcement.Epoch + 2); err != nil {
+		emptied = append(emptied, next.emptyDisk...)
+		if next, err = s.prepareMove(s.getHead().Announcement.Epoch+2, emptied); err != nil {
 			return err
 		}
 		if err := s.handOver(ctx); err != nil {
@@ -41,20 +43,29 @@ func (s *chainScript) moveBeforeEachHandover(ctx context.Context) error {
 	return s.expectActiveRounds(ctx)
 }
 
-// prepareMove selects a third of the members of epoch, and backs up the disks that will be restored.
-func (s *chainScript) prepareMove(epoch uint64) (move, error) {
+// prepareMove selects a third of the members of epoch, and backs up the disks that will be restored. Empty disks go
+// to members that are not in emptied, so that any lasting harm adds up as fast as it can.
+func (s *chainScript) prepareMove(epoch uint64, emptied []manifest.Node) (move, error) {
 	members, err := s.observer.Manifest.SelectCommittee(len(s.getHead().Announcement.Members), uint(epoch-1))
 	if err != nil {
 		return move{}, err
 	}
 	// Seeds keep their addresses, because a node with an empty disk knows no other.
 	movable := manifest.Subtract(members, s.observer.Manifest.SelectSeeds())
+	movable = s.selectRandom(movable, len(movable))
+	neverEmptied := manifest.Subtract(movable, emptied)
+	movable = slices.Concat(neverEmptied, manifest.Subtract(movable, neverEmptied))
 	var selected move
-	groups := []*[]manifest.Node{&selected.emptyDisk, &selected.oldDisk, &selected.keptDisk}
-	for index, node := range s.selectRandom(movable, min(len(movable), len(members)/3)) {
-		// The offset gives a committee with fewer than three moves each kind of disk in turn.
-		group := groups[(index+int(epoch))%len(groups)]
-		*group = append(*group, node)
+	for index, node := range movable[:min(len(movable), len(members)/3)] {
+		// The epoch's parity gives a committee with only two moves an old and a kept disk in turn.
+		switch {
+		case 3*index < len(members)/3:
+			selected.emptyDisk = append(selected.emptyDisk, node)
+		case (index+int(epoch))%2 == 0:
+			selected.oldDisk = append(selected.oldDisk, node)
+		default:
+			selected.keptDisk = append(selected.keptDisk, node)
+		}
 	}
 	s.Pause(selected.oldDisk)
 	defer s.Resume(selected.oldDisk)

@@ -146,17 +146,19 @@ func (c *Chain) CountRounds(epoch uint64) uint64 {
 }
 
 // runChainNode releases the round of each block, and repeats the last one of the previous epoch, which a restart loses.
-// It continues with older epochs while the node has lost their successors.
+// Once the node has lost an epoch, it continues with all older ones, because a restored disk can lack any of them.
 func (c *Chain) runChainNode(ctx context.Context, id chain.ValidatorID, client *api.Client) {
-	for ctx.Err() == nil {
+	for mayLackEpochs := false; ctx.Err() == nil; {
 		processed, changed := c.processBlock(id)
-		for epochCount := 1; len(processed) > 0; epochCount++ {
+		isComplete := len(processed) > 0
+		for epochCount := 1; len(processed) > 0 && (epochCount <= 2 || mayLackEpochs); epochCount++ {
 			last := processed[len(processed)-1]
-			if wasLost := releaseBlock(ctx, client, last); !wasLost && epochCount >= 2 {
-				break
-			}
+			wasLost, err := releaseBlock(ctx, client, last)
+			mayLackEpochs = mayLackEpochs || wasLost
+			isComplete = isComplete && !isUnreachable(err)
 			processed = processed[:len(processed)-int(last.Round)]
 		}
+		mayLackEpochs = mayLackEpochs && !isComplete
 		if changed != nil {
 			select {
 			case <-changed:
@@ -181,13 +183,14 @@ func (c *Chain) processBlock(id chain.ValidatorID) (processed []Block, changed <
 	return c.blocks[:target], c.changed
 }
 
-// releaseBlock ignores errors, because the next block repeats the release. They are in the history.
-func releaseBlock(ctx context.Context, client *api.Client, block Block) (wasLost bool) {
-	_, err := client.ReleaseRound(ctx, block.Announcement.Epoch, block.Round)
-	wasLost = errors.Is(err, api.ErrNotFound)
-	if wasLost {
-		_, _ = client.AnnounceEpoch(ctx, block.Announcement)
-		_, _ = client.ReleaseRound(ctx, block.Announcement.Epoch, block.Round)
+// releaseBlock announces the block's epoch again if the node has lost it. The next block repeats a release that fails.
+func releaseBlock(ctx context.Context, client *api.Client, block Block) (wasLost bool, err error) {
+	_, err = client.ReleaseRound(ctx, block.Announcement.Epoch, block.Round)
+	if !errors.Is(err, api.ErrNotFound) {
+		return false, err
 	}
-	return wasLost
+	if _, err = client.AnnounceEpoch(ctx, block.Announcement); err == nil {
+		_, err = client.ReleaseRound(ctx, block.Announcement.Epoch, block.Round)
+	}
+	return true, err
 }

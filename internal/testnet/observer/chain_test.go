@@ -41,11 +41,19 @@ func TestChainNodeRepeatsEveryLostAnnouncement(t *testing.T) {
 	group.Go(func() {
 		blocks.Run(t.Context(), func(manifest.Node) *api.Client { return api.NewClient(server.URL, "") })
 	})
-	for _, epoch := range []string{"3", "0"} {
-		require.Poller{Interval: time.Millisecond, Timeout: 10 * time.Second}.WaitUntil(t, "epoch "+epoch+" is announced", func() bool {
-			_, found := announced.Load(epoch)
-			return found
-		})
-		announced.Clear()
+	waitForAnnouncements := func(epochs ...string) {
+		for _, epoch := range epochs {
+			require.Poller{Interval: time.Millisecond, Timeout: 10 * time.Second}.WaitUntil(t, "epoch "+epoch+" is announced", func() bool {
+				_, found := announced.Load(epoch)
+				return found
+			})
+		}
 	}
+	waitForAnnouncements("3")
+	announced.Clear()
+	waitForAnnouncements("0", "1", "2", "3")
+	// A restored disk can lack the oldest epoch and the newest, and have those in between.
+	announced.Delete("0")
+	announced.Delete("3")
+	waitForAnnouncements("0")
 }
