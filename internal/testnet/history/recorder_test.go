@@ -115,7 +115,7 @@ func TestCheckFilesReportsTruncationAndChecksTheCompleteEntries(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	callCounts := map[int]bool{}
-	for size := range len(content) {
+	for size := range content {
 		require.NoError(t, os.WriteFile(path, content[:size], 0o600))
 		result, err := CheckFiles(path)
 		if err != nil && len(callCounts) == 0 {

@@ -29,9 +29,10 @@ type Entry struct {
 	// Signature is omitted if an earlier entry of the file has the same one for this round.
 	Signature beacon.Signature `json:"signature,omitzero"`
 	// IsFetched is true for a round that had no event, and was read at the end of the run.
-	IsFetched bool   `json:"fetched,omitzero"`
-	Usage     *Usage `json:"usage,omitzero"`
-	Mesh      *Mesh  `json:"mesh,omitzero"`
+	IsFetched bool       `json:"fetched,omitzero"`
+	UnitCosts *UnitCosts `json:"unit_costs,omitzero"`
+	Usage     *Usage     `json:"usage,omitzero"`
+	Mesh      *Mesh      `json:"mesh,omitzero"`
 	// Baseline is from just before the announcement.
 	Baseline Counters  `json:"baseline,omitzero"`
 	Ceremony *Ceremony `json:"ceremony,omitzero"`
@@ -55,11 +56,11 @@ type Header struct {
 	Executable string           `json:"executable"`
 	Placements []plan.Placement `json:"placements"`
 	// Cores holds the core of each of Placements.
-	Cores     []int     `json:"cores"`
-	UnitCosts UnitCosts `json:"unit_costs"`
+	Cores []int `json:"cores"`
 }
 
-// UnitCosts holds the CPU time of the operations that no ceremony can avoid, on one host.
+// UnitCosts holds the CPU time of the operations that no ceremony can avoid, on one host. A busy neighbor on the same
+// physical core raises them by half, so a host measures them repeatedly, and the lowest count.
 type UnitCosts struct {
 	SignatureCheck time.Duration `json:"signature_check"`
 	// PointAddition includes the decoding, and the check that the point is on the curve.

@@ -73,7 +73,7 @@ func (c *ceremony) limitCPU(limit *Limit, dealerCount, threshold, dealingSize in
 	signatureCount := dealerCount + quorumStepCount*(memberCount-(memberCount-1)/3)
 	var explanation string
 	for _, member := range c.live {
-		costs, sharingCount := member.host.header.UnitCosts, memberCounts[coreID{member.host, member.core}]
+		costs, sharingCount := member.host.unitCosts, memberCounts[coreID{member.host, member.core}]
 		perDealing := burn + costs.ScalarMultiplication + time.Duration(threshold)*costs.PointAddition + time.Duration(dealingSize>>10)*costs.HashPerKiB
 		perMember := time.Duration(dealerCount)*perDealing + time.Duration(signatureCount)*costs.SignatureCheck
 		if seconds := Number(sharingCount) * Number(perMember.Seconds()); seconds > limit.CPU {

@@ -68,6 +68,12 @@ func (r *Report) FormatMarkdown() string {
 	}
 	d.addParagraph("Verified: %d keys, %d shares and %d rounds, counted per node. Addresses changed %d times.",
 		r.Checks.KeyCount, r.Checks.ShareCount, r.Checks.RoundCount, r.Checks.AddressChangeCount)
+	for index, epoch := range p.ListEpochs() {
+		if delay := epoch.AdoptAt - epoch.StartAt; r.Handovers[index].TimeToKey.Max > Number(delay.Seconds()) {
+			d.addParagraph("**Epoch %d was adopted after %s, before every live member had its key.** Its first rounds waited, and any paused members resumed. "+
+				"Repeat the run with a longer adoption delay.", epoch.Number, delay)
+		}
+	}
 	d.addParagraph("![The members' progress, and the latency of rounds](%s)", plotFileName)
 	for _, addSection := range []func([]Handover){d.addLimits, d.addPhases, d.addCoreUse, d.addTail, d.addCost, d.addLatency} {
 		addSection(r.Handovers)
@@ -91,7 +97,7 @@ func (d *document) addLimits(handovers []Handover) {
 				h.LeadTimeNeeded.formatSpread(), strings.Join(victims, ", "),
 			}}
 		})
-	d.addParagraph("The limit is the greatest of three, with unit costs that each host measured before the run.")
+	d.addParagraph("The limit is the greatest of three, with the lowest unit costs that each host measured.")
 	d.addTable(handovers, []string{"How the limit is counted"}, func(h Handover) [][]string { return [][]string{{strings.Join(h.Limit.Explanation, " ")}} })
 }
 

@@ -48,6 +48,8 @@ type host struct {
 	// usage is in order of time.
 	usage        []record.Entry
 	hasCompleted bool
+	// unitCosts holds the lowest measurement of each operation.
+	unitCosts record.UnitCosts
 }
 
 type node struct {
@@ -174,6 +176,8 @@ func (r *run) addEntry(h *host, entry record.Entry) error {
 	switch {
 	case entry.Usage != nil:
 		h.usage = append(h.usage, entry)
+	case entry.UnitCosts != nil:
+		h.addUnitCosts(*entry.UnitCosts)
 	case entry.IsEnd:
 		h.hasCompleted = true
 	case entry.IsAddressChange:
@@ -192,6 +196,14 @@ func (r *run) addEntry(h *host, entry record.Entry) error {
 		n.epochs[entry.Epoch-1].addEntry(entry)
 	}
 	return nil
+}
+
+func (h *host) addUnitCosts(measured record.UnitCosts) {
+	kept := cmp.Or(h.unitCosts, measured)
+	h.unitCosts = record.UnitCosts{
+		SignatureCheck: min(kept.SignatureCheck, measured.SignatureCheck), PointAddition: min(kept.PointAddition, measured.PointAddition),
+		ScalarMultiplication: min(kept.ScalarMultiplication, measured.ScalarMultiplication), HashPerKiB: min(kept.HashPerKiB, measured.HashPerKiB),
+	}
 }
 
 func (r *run) addProblem(format string, arguments ...any) {

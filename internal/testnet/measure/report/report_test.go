@@ -55,6 +55,8 @@ func buildFile(t *testing.T, index int) []record.Entry {
 		}},
 		{At: -time.Second, Process: record.ProcessStarted},
 		{At: -time.Second, Process: record.ProcessServing},
+		{At: -time.Second, UnitCosts: &record.UnitCosts{SignatureCheck: time.Millisecond}},
+		{At: -time.Second, UnitCosts: &record.UnitCosts{SignatureCheck: 2 * time.Millisecond}},
 		{At: -time.Millisecond, Baseline: record.Counters{"tuvara_store_commits_total": 10}},
 		{At: 500 * time.Millisecond, Mesh: &record.Mesh{QuorumRoundTrip: 100 * time.Millisecond}},
 		{At: 2 * time.Second, Phase: api.PhaseVerifying},
@@ -117,7 +119,7 @@ func TestReportOfKnownRecords(t *testing.T) {
 	h := report.Handovers[0]
 	expectNumbers(t, map[string][2]Number{
 		"median time to key": {h.TimeToKey.Median, 2}, "last time to key": {h.TimeToKey.Max, 4}, "without steal": {h.TimeToKeyWithoutSteal.Max, 2},
-		"limit": {h.Limit.Total, 1}, "message delays": {h.Limit.MessageDelays, 0.35}, "lead time": {h.LeadTimeNeeded.Max, 0.5},
+		"limit": {h.Limit.Total, 4*0.25 + (4+6*3)*0.001}, "message delays": {h.Limit.MessageDelays, 0.35}, "lead time": {h.LeadTimeNeeded.Max, 0.5},
 		"end of dealing": {h.Phases[0].Finished.Max, 1}, "computing while dealing": {h.Phases[0].Use.Computing, (3*0.75 + 0.375) / 4},
 		"CPU time": {h.Cost.CPUSeconds.Max, 2}, "commits": {h.Cost.CommitCount.Max, 25},
 		"median round": {h.Latency[0].All.Median, 20}, "slowest round": {h.Latency[0].All.P99, 40}, "verified rounds": {Number(report.Checks.RoundCount), 16},
@@ -125,7 +127,7 @@ func TestReportOfKnownRecords(t *testing.T) {
 	if !strings.Contains(h.Tail.Cause, "steal time") || h.Tail.LastTenth.TopHost != "host-3" {
 		t.Errorf("the tail is %+v, expected steal time on host-3", h.Tail)
 	}
-	if markdown := report.FormatMarkdown(); !strings.Contains(markdown, "| 1, first | 4 | 2.00 / 4.00 / 4.00 | 2.00 / 2.00 / 2.00 | 1.00 | 2.0 |") {
+	if markdown := report.FormatMarkdown(); !strings.Contains(markdown, "| 1, first | 4 | 2.00 / 4.00 / 4.00 | 2.00 / 2.00 / 2.00 | 1.02 | 2.0 |") {
 		t.Errorf("the first table lacks the expected row:\n%s", markdown)
 	}
 	require.NoError(t, xml.Unmarshal([]byte(report.formatPlot()), &struct{}{}))
@@ -145,7 +147,7 @@ func TestTimelineSurvivesAPowerLoss(t *testing.T) {
 	require.NoError(t, report.Err())
 	h := report.Handovers[0]
 	expectNumbers(t, map[string][2]Number{
-		"end of dealing": {h.Phases[0].Finished.Max, 1}, "last restart": {h.LastRestart, 3}, "limit": {h.Limit.Total, 4},
+		"end of dealing": {h.Phases[0].Finished.Max, 1}, "last restart": {h.LastRestart, 3}, "limit": {h.Limit.Total, 4.022},
 		"commits since the restart": {h.Cost.CommitCount.Max, 35}, "members killed while verifying": {Number(h.FaultPhases["Verifying"]), 1},
 	})
 	if !strings.Contains(h.Tail.Cause, "restarted") {
@@ -170,7 +172,7 @@ func TestReportNamesEachFailedCheck(t *testing.T) {
 		},
 		"lack 1 rounds":               func(entries []record.Entry) []record.Entry { return slices.DeleteFunc(entries, isSecondRound) },
 		"1 nodes lack a verified key": func(entries []record.Entry) []record.Entry { return slices.DeleteFunc(entries, hasKey) },
-		"host-1 has not completed":    func(entries []record.Entry) []record.Entry { return entries[:4] },
+		"host-1 has not completed":    func(entries []record.Entry) []record.Entry { return entries[:6] },
 		"cover 3 of 4 nodes":          func([]record.Entry) []record.Entry { return nil },
 	} {
 		report, err := Build(writeRun(t, func(files [][]record.Entry) [][]record.Entry {
@@ -184,6 +186,19 @@ func TestReportNamesEachFailedCheck(t *testing.T) {
 		_, err = json.Marshal(report)
 		require.NoError(t, err)
 		require.NoError(t, xml.Unmarshal([]byte(report.formatPlot()), &struct{}{}))
+	}
+}
+
+func TestReportWarnsOfAKeyAfterTheAdoption(t *testing.T) {
+	for keyAt, isLate := range map[time.Duration]bool{10 * time.Second: false, 12 * time.Second: true} {
+		report, err := Build(writeRun(t, func(files [][]record.Entry) [][]record.Entry {
+			findEntry(files[0], func(entry record.Entry) bool { return entry.Phase == api.PhaseDone }).At = keyAt
+			return files
+		}))
+		require.NoError(t, err)
+		if hasWarning := strings.Contains(report.FormatMarkdown(), "Epoch 1 was adopted after 10s"); hasWarning != isLate {
+			t.Errorf("with a key at %s the warning's presence is %t, expected %t", keyAt, hasWarning, isLate)
+		}
 	}
 }
 

@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer background.Stop()
 	background.Go(r.sampleUsage)
 	background.Go(r.changeAddresses)
+	background.Go(r.recordUnitCosts)
 	for _, epoch := range r.epochs {
 		if err := r.injectFault(ctx, epoch); err != nil {
 			return err
@@ -101,6 +102,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	background.Stop()
 	r.Progress.Printf("verifying every key, share and round")
+	r.addEntry(record.Entry{UnitCosts: measureUnitCosts()})
 	r.verifyNodes(ctx)
 	if ctx.Err() == nil {
 		r.addEntry(record.Entry{IsEnd: true})
@@ -132,7 +134,7 @@ func (r *runner) prepareNodes() (*record.Header, error) {
 	}
 	header := &record.Header{
 		Plan: r.Plan, Host: local[0].Host, NetworkID: network.Nodes[0].ID(), NodeCount: len(network.Nodes),
-		Executable: fmt.Sprintf("%.6x", sha256.Sum256(executable)), UnitCosts: measureUnitCosts(),
+		Executable: fmt.Sprintf("%.6x", sha256.Sum256(executable)),
 		Placements: slices.DeleteFunc(placements, func(placement plan.Placement) bool { return placement.Host != local[0].Host }),
 	}
 	header.Cores = plan.AssignCores(header.Placements, cores)

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"math"
@@ -18,8 +19,21 @@ const (
 	batchDuration = 300 * time.Microsecond
 )
 
+// recordUnitCosts measures before the first announcement, and after each adoption, when no member needs the core.
+func (r *runner) recordUnitCosts(ctx context.Context) {
+	times := []time.Duration{-readMargin}
+	for _, epoch := range r.epochs {
+		times = append(times, epoch.AdoptAt+r.Plan.BlockInterval/2)
+	}
+	for _, at := range times {
+		if r.getTime() < at && r.sleepUntil(ctx, at) == nil {
+			r.addEntry(record.Entry{UnitCosts: measureUnitCosts()})
+		}
+	}
+}
+
 // measureUnitCosts times the libraries, not the node's code, so an old and a new executable have the same limit.
-func measureUnitCosts() record.UnitCosts {
+func measureUnitCosts() *record.UnitCosts {
 	data := make([]byte, 1<<10)
 	digest := sha256.Sum256(data)
 	key := ed25519.NewKeyFromSeed(digest[:])
@@ -28,7 +42,7 @@ func measureUnitCosts() record.UnitCosts {
 	generator, _, point, _ := bls.Generators()
 	x, y := point.X.Bytes(), point.Y.Bytes()
 	var sum bls.G1Jac
-	return record.UnitCosts{
+	return &record.UnitCosts{
 		SignatureCheck:       timeOperation(func() { ed25519.Verify(publicKey, digest[:], signature) }),
 		HashPerKiB:           timeOperation(func() { sha256.Sum256(data) }),
 		ScalarMultiplication: timeOperation(func() { sum.ScalarMultiplication(&generator, scalar) }),
