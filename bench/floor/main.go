@@ -17,8 +17,6 @@ type result struct {
 	BurnCount   int     `json:"burn_count"`
 	CPUSeconds  float64 `json:"cpu_s"`
 	WallSeconds float64 `json:"wall_s"`
-	// StartedAt locates the burn in the output of cpulog.
-	StartedAt time.Time `json:"started_at"`
 }
 
 func main() {
@@ -42,7 +40,7 @@ func main() {
 		cpu += <-burned
 	}
 	wall := time.Since(startedAt)
-	if err := json.NewEncoder(os.Stdout).Encode(result{*count, cpu.Seconds(), wall.Seconds(), startedAt}); err != nil {
+	if err := json.NewEncoder(os.Stdout).Encode(result{*count, cpu.Seconds(), wall.Seconds()}); err != nil {
 		log.Fatal(err)
 	}
 }
