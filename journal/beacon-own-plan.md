@@ -13,7 +13,7 @@ A member signs up to the end in its own plan. A node serves a round after its ow
 
 | Deleted | Lines | Gain | Cost |
 |---|---|---|---|
-| Confirmation of an end by `f+1` members (`ends.go`) | 393 | A returning member signs missed rounds without any peer's word. No confirmed end can be wrong (`ends-6`). No dials to later committees. | `t` members that skipped an epoch extend its predecessor, up to the next epoch that they know. A node with such a gap asks for rounds that never existed, and reports `rounds_missing`. |
+| Confirmation of an end by `f+1` members (`ends.go`) | 393 | A returning member signs missed rounds without any peer's word. No confirmed end can be wrong (`ends-6`). No dials to later committees. | `t` members that skipped an epoch extend its predecessor, up to the next epoch that they know. A node with such a gap asks for rounds that never existed, and replies 503 for them. |
 | Succession statements (`succession.go`) | 327 | No peer can stop a signer. No wait of 3 s after a start, a pause or an isolation. `2n(n-1)` fewer frames per epoch. | `t` members whose chain nodes are down extend the epoch also when they are connected to informed peers. Before, only in a partition (`retention-1`). |
 | Bounds on an unscheduled end (`unscheduled_end.go`) | 98 | No permanent 503 (`rounds-9`). | A node that missed the last rounds before a chain-paced successor replies 404 until a comparison brings them. |
 | Serving on peers' syncs (most of `durability.go`) | 115 | A served round is on this disk, whatever the peers state. `storage-2` is gone. | A node with a stalled disk serves no new round. Before, it served them 1 s late. A request first waited its whole 10 s for that disk, and now gets 503 after 2 s. |
@@ -54,6 +54,12 @@ stalled schedule, backfill above the highest round, and no comparison of highest
 I tried the chain's timers for both pacings: 64 current rounds, its bursts, and its limit for a mistaken release. Three tests failed. A peer could
 have 127 old rounds signed instead of 64, members under a CPU quota missed the 10 s of G9, and in one of 150 seeds a round stayed missing.
 So those differences stay.
+
+## Random scenarios
+
+Two of 2,500 clock-paced seeds failed, and none of 2,500 chain-paced ones. In seed 923, most members' clocks had been two hours ahead, and two nodes held
+rounds after the epoch's end that became due only later. Nobody asked for them, and the comparisons had backed off to one link in 5 minutes. A holder
+now pushes such a round when it is due. Seed 1544 was an error of the checker; see `replaced-tests/beacon.md`.
 
 ## The fourth release as a peer
 

@@ -56,3 +56,4 @@ node, and now requires it on the serving one. It excuses a verified round for th
 | `test/promises`, `runEpochWithClocksPastDeadline` | A round that only a wrong clock makes due was always 503, because the end was unconfirmed. It may now be 404 as after the end, but only if that node serves the successor's success certificate. |
 | `test/promises`, `possibleConditions` | It includes the new `threshold_at_risk`. |
 | `beaconservice.TestRequestsForMissedRoundsCauseBoundedWork` | Its setup no longer avoids the wait for statements. |
+| The checker's `mayWaitForClocks` | It was wrong: it counted a member in standby, which has no mesh, as a connected clock. In seed 1544, four of eight connected clocks were behind, so the documented wait of 20 s applied. It now omits such a member from both counts. |

@@ -180,6 +180,21 @@ func (b *backfiller) advanceComparison(e *epochState) {
 	b.outbox.WakeAt.ArmBy(state.dueAt)
 }
 
+// pushEarlyRounds forwards the rounds of a retired epoch that this node obtained while its clock was ahead, as they become due.
+// Its peers refused them then, and may have no schedule that makes them ask.
+func (b *backfiller) pushEarlyRounds(e *epochState) {
+	newestRound := e.findNewestRound()
+	if e.firstEarlyRound != 0 && newestRound >= e.firstEarlyRound && e.isRetired() {
+		for _, route := range b.peers.listLinkRoutes() {
+			b.outbox.sendStoredRound(route, Key{e.Number, newestRound})
+		}
+	}
+	e.firstEarlyRound = 0
+	if e.Rounds.GetHighest() > newestRound {
+		e.firstEarlyRound = e.marks.due + 1
+	}
+}
+
 func (b *backfiller) sendHighestRound(e *epochState, route Route) {
 	b.outbox.sendMessage([]Route{route}, Message{Key: Key{e.Number, e.findNewestRound()}, Kind: KindHighestRound})
 }

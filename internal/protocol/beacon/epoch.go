@@ -36,6 +36,8 @@ type epochState struct {
 	ticker *ticker
 	// highestRound is the highest verified round. It outlasts a damaged record of that round.
 	highestRound uint64
+	// firstEarlyRound is 0 unless the node held that round or a later one at its last timer, when they were not due.
+	firstEarlyRound uint64
 	// isStopped means that a chain-paced successor has stopped the clock of a clock-paced epoch.
 	isStopped bool
 

@@ -290,6 +290,7 @@ func (m *Machine) HandleTimer(now timing.Instant) Output {
 		m.collector.advanceLinkRelays(e)
 		m.collector.advanceGapRelays(e)
 		m.backfiller.advanceComparison(e)
+		m.backfiller.pushEarlyRounds(e)
 	}
 	m.fetches.advanceFetches()
 	m.backfiller.advanceBackfills(m.rounds.epochs)

@@ -105,3 +105,21 @@ func TestStalledBackfillFindsRoundsAboveItsHighest(t *testing.T) {
 		}
 	}
 }
+
+// All members' clocks are ahead for a while. The epoch then ends before the rounds that they have signed become due.
+func TestRoundsThatWereSignedEarlySpreadWhenTheyAreDue(t *testing.T) {
+	const lead = 30 * time.Minute
+	w, members := newLinkedWorld(12, 4)
+	first := w.startEpoch(members, 10*time.Second)
+	correctClocks := applyToEach(members, func(n *node) { n.stepClock(lead) }, func(n *node) { n.stepClock(-lead) })
+	require.NoError(t, w.run(30*time.Second))
+	correctClocks()
+	key := first.getKey(members[0].highestRounds[first.Number])
+	w.startEpoch(w.nodes[:4], time.Hour)
+	if remaining := first.getDueTime(key.Round).Sub(w.Now()); remaining < lead/2 {
+		t.Fatalf("the highest round, %d, is due in %s, expected about %s", key.Round, remaining, lead)
+	}
+	require.NoError(t, w.run(first.getDueTime(key.Round).Add(2*deliveryTimeout).Sub(w.Now())))
+	w.checkSpread(key, 2*deliveryTimeout, w.nodes, nil)
+	require.NoError(t, w.err)
+}

@@ -348,9 +348,9 @@ func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout tim
 	for _, n := range signers {
 		peerCount = min(peerCount, countNodes(signers, func(peer *node) bool { return peer != n && !w.getMeshConnection(n.index, peer.index).isBlocked }))
 	}
-	connectedCount := countNodes(epoch.members, func(n *node) bool { return n.process != nil && n.side == signers[0].side }) - 1
+	connectedCount := countNodes(epoch.members, func(n *node) bool { return n.process != nil && !n.isStandby && n.side == signers[0].side }) - 1
 	behindCount := countNodes(epoch.members, func(n *node) bool {
-		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.wasBehindAt) < settleTime
+		return !n.isStandby && (n.clock.Skew() < -maxClockError || w.Now().Sub(n.wasBehindAt) < settleTime)
 	})
 	if peerCount > epoch.announcement.FaultLimit() && 2*behindCount < connectedCount {
 		return false
