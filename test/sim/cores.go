@@ -25,9 +25,9 @@ type job struct {
 	finish   func()
 }
 
-// NewCores returns idle cores.
-func NewCores(scheduler *Scheduler, count int) *Cores {
-	return &Cores{scheduler: scheduler, count: float64(count)}
+// NewCores returns idle cores. A count below 1 is the part of a core that other work leaves.
+func NewCores(scheduler *Scheduler, count float64) *Cores {
+	return &Cores{scheduler: scheduler, count: count}
 }
 
 // Compute calls finish from a later event, when the job has received cpuTime.

@@ -33,10 +33,10 @@ var loadScenarios = map[string]loadScenario{
 	"four_cores":      shareCores(4),
 	"uplinks_2":       limitLinks(1, 2, fastLinkMegabits),
 	"uplinks_5":       limitLinks(1, 5, fastLinkMegabits),
-	"thin_links":      combineScenarios(useRegions, limitLinks(4, 25, 25)),
-	"thin_uplinks":    combineScenarios(useRegions, limitLinks(4, 10, fastLinkMegabits)),
-	"thin_links_stop": combineScenarios(useRegions, limitLinks(4, 25, 25), stopThird),
-	"power_loss":      combineScenarios(useRegions, cutPower),
+	"thin_links":      combineScenarios(useSeparateMachines, limitLinks(4, 25, 25)),
+	"thin_uplinks":    combineScenarios(useSeparateMachines, limitLinks(4, 10, fastLinkMegabits)),
+	"thin_links_stop": combineScenarios(useSeparateMachines, limitLinks(4, 25, 25), stopThird),
+	"power_loss":      combineScenarios(useSeparateMachines, cutPower),
 }
 
 func combineScenarios(scenarios ...loadScenario) loadScenario {
@@ -47,9 +47,16 @@ func combineScenarios(scenarios ...loadScenario) loadScenario {
 	}
 }
 
-func useRegions(s *simulation) { s.network.Conditions.ExtraDelay = getRegionDelay }
+// useSeparateMachines models virtual machines in three regions, whose tunnels, kernel and steal time take the rest of each core.
+func useSeparateMachines(s *simulation) {
+	const usableCoreFraction = 0.6
+	s.network.Conditions.ExtraDelay = getRegionDelay
+	for _, n := range s.nodes {
+		n.hardware.cores = sim.NewCores(s.Scheduler, usableCoreFraction)
+	}
+}
 
-func shareCores(coreCount int) loadScenario {
+func shareCores(coreCount float64) loadScenario {
 	return func(s *simulation) {
 		cores := sim.NewCores(s.Scheduler, coreCount)
 		for _, n := range s.nodes {
@@ -68,13 +75,22 @@ func limitLinks(interval, uplinkMegabits, downlinkMegabits int) loadScenario {
 	}
 }
 
-// getDealingMidpoint is a time at which members have checked a part of the dealings.
-func (s *simulation) getDealingMidpoint() time.Time {
-	return ceremonyStart.Add(time.Duration(s.memberCount) * checkCost)
+// runAmidDealings calls inject when the members have read half of the dealings, on average.
+func (s *simulation) runAmidDealings(inject func()) {
+	receivedSize := 0
+	for _, n := range s.nodes {
+		receivedSize += n.receivedByteCount
+	}
+	if s.Now().After(ceremonyStart) && receivedSize >= s.memberCount*s.memberCount/2*s.session.DealingSize() {
+		s.traceEvent("the fault begins")
+		inject()
+		return
+	}
+	s.After(5*time.Millisecond, func() { s.runAmidDealings(inject) })
 }
 
 func stopThird(s *simulation) {
-	s.At(s.getDealingMidpoint(), func() {
+	s.runAmidDealings(func() {
 		for _, member := range s.drawMembers(s.faultLimit) {
 			s.getNode(member).isOffline = true
 			s.getNode(member).setPaused(true)
@@ -83,7 +99,7 @@ func stopThird(s *simulation) {
 }
 
 func cutPower(s *simulation) {
-	s.At(s.getDealingMidpoint(), func() {
+	s.runAmidDealings(func() {
 		for _, n := range s.nodes {
 			n.restartAfter(s.DrawDuration(3*time.Second, 5*time.Second))
 		}
