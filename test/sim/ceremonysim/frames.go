@@ -21,6 +21,8 @@ const maxUnreadBytes = 256 << 10
 type packet struct {
 	frame    *wire.CeremonyFrame
 	messages []*ceremony.Message
+	// omittedSize is what sharedDealing has removed from the frame.
+	omittedSize int
 }
 
 // inbox holds the frames that a process has not read, because their sender is over its budget.
@@ -39,7 +41,7 @@ type unreadPacket struct {
 func (c *committee) buildPacket(messages []*ceremony.Message, fetchID uint64) packet {
 	batch := ceremony.EncodeBatch(messages)
 	batch.FetchId = fetchID
-	return packet{&wire.CeremonyFrame{CeremonyId: c.ceremonyID[:], Payload: &wire.CeremonyFrame_Batch{Batch: batch}}, messages}
+	return packet{frame: &wire.CeremonyFrame{CeremonyId: c.ceremonyID[:], Payload: &wire.CeremonyFrame_Batch{Batch: batch}}, messages: messages}
 }
 
 // buildFrame returns a packet without messages.
@@ -53,7 +55,7 @@ func (s *simulation) decodePayload(payload []byte) packet {
 	if !bytes.Equal(payload, s.lastPayload) {
 		var frame wire.MeshFrame
 		decoded := mustSucceed(&frame, wire.Unmarshal(payload, &frame)).GetCeremony()
-		s.lastPayload, s.lastPacket = payload, packet{decoded, mustSucceed(ceremony.DecodeBatch(decoded.GetBatch()))}
+		s.lastPayload, s.lastPacket = payload, s.sharedDealing.compactPacket(packet{frame: decoded, messages: mustSucceed(ceremony.DecodeBatch(decoded.GetBatch()))})
 	}
 	return s.lastPacket
 }
@@ -105,7 +107,7 @@ func (p *process) sendPacket(recipient int, outgoing packet) {
 	if owner := p.findEpoch(outgoing.frame); owner != nil {
 		outgoing = owner.applyDropRules(recipient, outgoing)
 	}
-	size := proto.Size(outgoing.frame)
+	size := proto.Size(outgoing.frame) + outgoing.omittedSize
 	p.sentFrameCount++
 	p.sentByteCount += size
 	p.budgets.Charge(p.getMemberID(recipient), budget.EstimateFrameCost(size))
@@ -189,7 +191,7 @@ func (p *process) readInbox(member int) {
 			p.longestHonestWait = max(p.longestHonestWait, p.Elapsed()-next.arrivedAt)
 		}
 		if recipient := p.findParticipant(p.findEpoch(next.frame)); recipient != nil {
-			recipient.handlePacket(next.sender.node, next.packet)
+			recipient.handlePacket(next.sender.node, expandPacket(next.packet))
 		} else {
 			p.runtime.HandleUnknownFrame(id, next.frame)
 		}

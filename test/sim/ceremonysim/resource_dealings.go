@@ -3,6 +3,8 @@ package ceremonysim
 import (
 	"reflect"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
@@ -27,12 +29,35 @@ func (p *participant) replaceBodies(messages []*ceremony.Message) {
 		if p.sharedDealing == nil || message.Kind != ceremony.KindDealing {
 			continue
 		}
-		message.Body = p.sharedDealing.body
 		messagesByHash := reflect.ValueOf(p.machine).Elem().FieldByName("transcript").Elem().FieldByName("byKey")
 		if held := messagesByHash.MapIndex(reflect.ValueOf(p.ledger.bySignature[message.Signature].Hash)); held.IsValid() {
 			(*ceremony.Message)(held.UnsafePointer()).Body = p.sharedDealing.body
 		}
 	}
+}
+
+// compactPacket drops the encoded form of a frame with dealings while it is in transit. expandPacket restores it.
+func (d *sharedDealing) compactPacket(decoded packet) packet {
+	if d == nil || len(decoded.frame.GetBatch().GetMessages()) < len(d.body) {
+		return decoded
+	}
+	for _, message := range decoded.messages {
+		if message.Kind == ceremony.KindDealing {
+			message.Body = d.body
+		}
+	}
+	decoded.omittedSize = len(decoded.frame.GetBatch().GetMessages())
+	decoded.frame.GetBatch().Messages = nil
+	return decoded
+}
+
+func expandPacket(compact packet) packet {
+	if compact.omittedSize == 0 {
+		return compact
+	}
+	frame := proto.CloneOf(compact.frame)
+	frame.GetBatch().Messages = ceremony.EncodeBatch(compact.messages).GetMessages()
+	return packet{frame: frame, messages: compact.messages}
 }
 
 func (d *sharedDealing) replaceValues(records []store.Record) {
