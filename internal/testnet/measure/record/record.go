@@ -29,17 +29,20 @@ type Entry struct {
 	// Signature is omitted if an earlier entry of the file has the same one for this round.
 	Signature beacon.Signature `json:"signature,omitzero"`
 	// IsFetched is true for a round that had no event, and was read at the end of the run.
-	IsFetched bool   `json:"fetched,omitzero"`
-	Usage     *Usage `json:"usage,omitzero"`
-	Mesh      *Mesh  `json:"mesh,omitzero"`
+	IsFetched bool       `json:"fetched,omitzero"`
+	UnitCosts *UnitCosts `json:"unit_costs,omitzero"`
+	Usage     *Usage     `json:"usage,omitzero"`
+	Mesh      *Mesh      `json:"mesh,omitzero"`
 	// Baseline is from just before the announcement.
 	Baseline Counters  `json:"baseline,omitzero"`
 	Ceremony *Ceremony `json:"ceremony,omitzero"`
 	// GroupKey is that of a verified certificate. The node holds it, and as a member has signed with a matching share.
 	GroupKey chain.Point `json:"group_key,omitzero"`
 	// Problem is a failed check.
-	Problem string `json:"problem,omitzero"`
-	End     *End   `json:"end,omitzero"`
+	Problem         string `json:"problem,omitzero"`
+	IsAddressChange bool   `json:"address_change,omitzero"`
+	// IsEnd marks the last entry of a host that has completed the plan.
+	IsEnd bool `json:"end,omitzero"`
 }
 
 // Header is the first entry of a file.
@@ -53,11 +56,11 @@ type Header struct {
 	Executable string           `json:"executable"`
 	Placements []plan.Placement `json:"placements"`
 	// Cores holds the core of each of Placements.
-	Cores     []int     `json:"cores"`
-	UnitCosts UnitCosts `json:"unit_costs"`
+	Cores []int `json:"cores"`
 }
 
-// UnitCosts holds the CPU time of the operations that no ceremony can avoid, on one host.
+// UnitCosts holds the CPU time of the operations that no ceremony can avoid, on one host. A busy neighbor on the same
+// physical core raises them by half, so a host measures them repeatedly, and the lowest count.
 type UnitCosts struct {
 	SignatureCheck time.Duration `json:"signature_check"`
 	// PointAddition includes the decoding, and the check that the point is on the curve.
@@ -105,9 +108,4 @@ type Ceremony struct {
 	Counters       Counters `json:"counters"`
 	// PeakMemoryBytes is the peak resident size since the baseline, or since a later start.
 	PeakMemoryBytes uint64 `json:"peak_memory_bytes"`
-}
-
-// End is the last entry of a host that has completed the plan.
-type End struct {
-	AddressChangeCount int64 `json:"address_change_count"`
 }

@@ -73,7 +73,7 @@ func (c *ceremony) limitCPU(limit *Limit, dealerCount, threshold, dealingSize in
 	signatureCount := dealerCount + quorumStepCount*(memberCount-(memberCount-1)/3)
 	var explanation string
 	for _, member := range c.live {
-		costs, sharingCount := member.host.header.UnitCosts, memberCounts[coreID{member.host, member.core}]
+		costs, sharingCount := member.host.unitCosts, memberCounts[coreID{member.host, member.core}]
 		perDealing := burn + costs.ScalarMultiplication + time.Duration(threshold)*costs.PointAddition + time.Duration(dealingSize>>10)*costs.HashPerKiB
 		perMember := time.Duration(dealerCount)*perDealing + time.Duration(signatureCount)*costs.SignatureCheck
 		if seconds := Number(sharingCount) * Number(perMember.Seconds()); seconds > limit.CPU {
@@ -95,9 +95,9 @@ func (c *ceremony) limitLink(limit *Limit, byteCount int) {
 	})
 	megabytes := Number(byteCount) / 1e6
 	if len(rates.samples) == 0 {
-		limit.addExplanation("Link: not counted, because no member has link_mbit. The dealings have %.1f MB.", megabytes)
+		limit.addExplanation("Link: not counted, because no member has link_mbit. The dealings have %.2f MB.", megabytes)
 		return
 	}
 	limit.Link = 8 * megabytes / rates.samples[0]
-	limit.addExplanation("Link, %.2f s: %.1f MB of dealings at %.0f Mbit/s.", limit.Link, megabytes, rates.samples[0])
+	limit.addExplanation("Link, %.2f s: %.2f MB of dealings at %.0f Mbit/s.", limit.Link, megabytes, rates.samples[0])
 }

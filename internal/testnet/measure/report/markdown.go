@@ -68,6 +68,12 @@ func (r *Report) FormatMarkdown() string {
 	}
 	d.addParagraph("Verified: %d keys, %d shares and %d rounds, counted per node. Addresses changed %d times.",
 		r.Checks.KeyCount, r.Checks.ShareCount, r.Checks.RoundCount, r.Checks.AddressChangeCount)
+	for index, epoch := range p.ListEpochs() {
+		if delay := epoch.AdoptAt - epoch.StartAt; r.Handovers[index].TimeToKey.Max > Number(delay.Seconds()) {
+			d.addParagraph("**Epoch %d was adopted after %s, before every live member had its key.** Its first rounds waited, and any paused members resumed. "+
+				"Repeat the run with a longer adoption delay.", epoch.Number, delay)
+		}
+	}
 	d.addParagraph("![The members' progress, and the latency of rounds](%s)", plotFileName)
 	for _, addSection := range []func([]Handover){d.addLimits, d.addPhases, d.addCoreUse, d.addTail, d.addCost, d.addLatency} {
 		addSection(r.Handovers)
@@ -77,7 +83,8 @@ func (r *Report) FormatMarkdown() string {
 
 func (d *document) addLimits(handovers []Handover) {
 	d.addParagraph("## Time against the limit")
-	d.addParagraph("Seconds from `ceremony_start`, as half / 90%% / the last of the live members. The lead time counts from the announcement.")
+	d.addParagraph("Seconds from `ceremony_start`, as half / 90%% / the last of the live members. " +
+		"The columns after the limit omit steal time, and the lead time counts from the announcement.")
 	d.addTable(handovers, []string{"Live", "Time to key", "Without steal time", "Limit", "Last / limit", "Last, after the last restart", "Lead time needed", "Members at their fault"},
 		func(h Handover) [][]string {
 			var victims []string
@@ -90,7 +97,7 @@ func (d *document) addLimits(handovers []Handover) {
 				h.LeadTimeNeeded.formatSpread(), strings.Join(victims, ", "),
 			}}
 		})
-	d.addParagraph("The limit is the greatest of three, with unit costs that each host measured before the run.")
+	d.addParagraph("The limit is the greatest of three, with the lowest unit costs that each host measured.")
 	d.addTable(handovers, []string{"How the limit is counted"}, func(h Handover) [][]string { return [][]string{{strings.Join(h.Limit.Explanation, " ")}} })
 }
 

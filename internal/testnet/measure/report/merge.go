@@ -34,6 +34,8 @@ type run struct {
 	// signatures holds each distinct signature of each round.
 	signatures map[signedRound]bool
 	problems   []string
+
+	addressChangeCount int64
 }
 
 type signedRound struct {
@@ -44,16 +46,17 @@ type signedRound struct {
 type host struct {
 	header *record.Header
 	// usage is in order of time.
-	usage []record.Entry
-	// end is nil unless the host has completed the plan.
-	end *record.End
+	usage        []record.Entry
+	hasCompleted bool
+	// unitCosts holds the lowest measurement of each operation.
+	unitCosts record.UnitCosts
 }
 
 type node struct {
 	plan.Placement
 	host *host
 	core int
-	// events is in order of time. The end of a file without record.End counts as a kill.
+	// events is in order of time. The end of a file that is not complete counts as a kill.
 	events []record.Entry
 	epochs []*nodeEpoch
 }
@@ -125,7 +128,7 @@ func (r *run) readFile(path string, starts map[string]bool) error {
 		h, err = r.addHost(entry.Header)
 		return err
 	})
-	if err != nil || h == nil || last.End != nil {
+	if err != nil || h == nil || last.IsEnd {
 		return err
 	}
 	for _, placement := range h.header.Placements {
@@ -173,8 +176,12 @@ func (r *run) addEntry(h *host, entry record.Entry) error {
 	switch {
 	case entry.Usage != nil:
 		h.usage = append(h.usage, entry)
-	case entry.End != nil:
-		h.end = entry.End
+	case entry.UnitCosts != nil:
+		h.addUnitCosts(*entry.UnitCosts)
+	case entry.IsEnd:
+		h.hasCompleted = true
+	case entry.IsAddressChange:
+		r.addressChangeCount++
 	case n == nil:
 		return fmt.Errorf("node %d is in no header", entry.Node)
 	case entry.Process != "":
@@ -189,6 +196,14 @@ func (r *run) addEntry(h *host, entry record.Entry) error {
 		n.epochs[entry.Epoch-1].addEntry(entry)
 	}
 	return nil
+}
+
+func (h *host) addUnitCosts(measured record.UnitCosts) {
+	kept := cmp.Or(h.unitCosts, measured)
+	h.unitCosts = record.UnitCosts{
+		SignatureCheck: min(kept.SignatureCheck, measured.SignatureCheck), PointAddition: min(kept.PointAddition, measured.PointAddition),
+		ScalarMultiplication: min(kept.ScalarMultiplication, measured.ScalarMultiplication), HashPerKiB: min(kept.HashPerKiB, measured.HashPerKiB),
+	}
 }
 
 func (r *run) addProblem(format string, arguments ...any) {
