@@ -44,16 +44,20 @@ func VerifyEvidence(chainID string, announcement *chain.Announcement, data []byt
 		return Verdict{}, err
 	}
 	ceremonyID := announcement.CeremonyID(chainID)
+	session, err := newSession(ceremonyID, announcement)
+	if err != nil {
+		return Verdict{}, err
+	}
 	var hashes [len(messages)]chain.Hash
 	for index, message := range messages {
-		hashes[index], err = authenticateMessage(ceremonyID, announcement, message)
+		hashes[index], err = authenticateMessage(session, announcement, message)
 		if err != nil {
 			return Verdict{}, fmt.Errorf("messages[%d]: %w", index, err)
 		}
 	}
 	switch first, second := messages[0], messages[1]; {
 	case first.Kind == chain.KindDealing && second.Kind == chain.KindComplaint && second.Subject == hashes[0]:
-		return checkComplaint(ceremonyID, announcement, first, second)
+		return checkComplaint(session, announcement, first, second), nil
 	case hashes[0] != hashes[1] && areExclusive(first, second):
 		// These kinds are functions of the key file and the subject, so every instance signs the same bytes.
 		isDeterministic := first.Kind == chain.KindDealing || first.Kind.IsSignedPerSubject()
@@ -63,18 +67,42 @@ func VerifyEvidence(chainID string, announcement *chain.Announcement, data []byt
 	}
 }
 
+func newSession(ceremonyID chain.Hash, announcement *chain.Announcement) (*dkg.Session, error) {
+	keys := make([][48]byte, len(announcement.Members))
+	members := make([]dkg.Member, len(announcement.Members))
+	for index, member := range announcement.Members {
+		keys[index] = member.EncryptionKey
+		members[index] = dkg.Member{EncryptionKey: member.EncryptionKey, Weight: announcement.Weight(index + 1)}
+	}
+	if announcement.ProtocolVersion < chain.ProtocolVersion3 {
+		return dkg.NewSession(ceremonyID, announcement.Threshold, keys)
+	}
+	return dkg.NewWeightedSession(ceremonyID, announcement.Threshold, members)
+}
+
 // authenticateMessage returns the hash of a member's message in which the signature covers every non-zero field.
-func authenticateMessage(ceremonyID chain.Hash, announcement *chain.Announcement, message chain.SignedMessage) (chain.Hash, error) {
-	signingBytes := message.SigningBytes(ceremonyID)
+func authenticateMessage(session *dkg.Session, announcement *chain.Announcement, message chain.SignedMessage) (chain.Hash, error) {
+	ceremonyID, author := chain.Hash(session.CeremonyID()), announcement.Position(message.Author)
+	signingBytes := message.EncodeForSigning(announcement.ProtocolVersion, ceremonyID)
 	switch {
 	case !message.Kind.IsValid():
 		return chain.Hash{}, fmt.Errorf("kind %d is unknown", message.Kind)
 	case hasUnsignedField(message):
 		return chain.Hash{}, fmt.Errorf("%s has a non-zero field that its signature does not cover", message.Kind)
-	case announcement.ShareIndex(message.Author) == 0:
+	case author == 0:
 		return chain.Hash{}, fmt.Errorf("author %s is not a member of epoch %d", message.Author, announcement.Epoch)
 	case !ed25519.Verify(message.Author[:], signingBytes, message.Signature[:]):
 		return chain.Hash{}, fmt.Errorf("signature of %s does not verify for ceremony %s", message.Author, ceremonyID)
+	}
+	// Anyone can attach another body to this signature, and so make a true complaint look false, or the reverse.
+	if announcement.ProtocolVersion >= chain.ProtocolVersion3 && message.Kind == chain.KindDealing {
+		dealing, err := session.ParseDealing(author, message.Body)
+		if err != nil {
+			return chain.Hash{}, err
+		}
+		if digest := chain.Hash(dealing.Digest()); digest != message.Subject {
+			return chain.Hash{}, fmt.Errorf("dealing has digest %s, expected its subject %s", digest, message.Subject)
+		}
 	}
 	return sha256.Sum256(signingBytes), nil
 }
@@ -104,20 +132,12 @@ func areExclusive(first, second chain.SignedMessage) bool {
 }
 
 // checkComplaint finds the offender: a complaint is either valid and proves the dealer faulty, or is false.
-func checkComplaint(ceremonyID chain.Hash, announcement *chain.Announcement, dealing, complaint chain.SignedMessage) (Verdict, error) {
-	keys := make([][48]byte, len(announcement.Members))
-	for index, member := range announcement.Members {
-		keys[index] = member.EncryptionKey
-	}
-	session, err := dkg.NewSession(ceremonyID, announcement.Threshold, keys)
-	if err != nil {
-		return Verdict{}, err
-	}
+func checkComplaint(session *dkg.Session, announcement *chain.Announcement, dealing, complaint chain.SignedMessage) Verdict {
 	verdict := Verdict{Violation: FalseComplaint, Offender: complaint.Author, ProvesMalice: true}
-	dealer, complainer := announcement.ShareIndex(dealing.Author), announcement.ShareIndex(complaint.Author)
+	dealer, complainer := announcement.Position(dealing.Author), announcement.Position(complaint.Author)
 	if session.VerifyComplaint(dealer, dealing.Body, complainer, complaint.Body) == nil {
 		verdict.Violation = InvalidDealing
 		verdict.Offender = dealing.Author
 	}
-	return verdict, nil
+	return verdict
 }

@@ -70,12 +70,13 @@ func (f *fixture) encode(value encoding.BinaryMarshaler) []byte {
 
 func (f *fixture) signMessage(author int, message chain.SignedMessage) chain.SignedMessage {
 	message.Author = f.keys[author].ID()
-	message.Signature = chain.Signature(ed25519.Sign(f.keys[author].Identity(), message.SigningBytes(f.ceremonyID)))
+	message.Signature = chain.Signature(ed25519.Sign(f.keys[author].Identity(), message.EncodeForSigning(f.announcement.ProtocolVersion, f.ceremonyID)))
 	return message
 }
 
 func (f *fixture) signComplaint(author int, dealing chain.SignedMessage, body []byte) chain.SignedMessage {
-	return f.signMessage(author, chain.SignedMessage{Kind: chain.KindComplaint, Subject: sha256.Sum256(dealing.SigningBytes(f.ceremonyID)), Body: body})
+	subject := sha256.Sum256(dealing.EncodeForSigning(f.announcement.ProtocolVersion, f.ceremonyID))
+	return f.signMessage(author, chain.SignedMessage{Kind: chain.KindComplaint, Subject: subject, Body: body})
 }
 
 func (f *fixture) signCertificate(outcome chain.Outcome, signerCount int) *chain.Certificate {

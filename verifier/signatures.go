@@ -24,24 +24,25 @@ func VerifyRound(groupKey chain.Point, round uint64, signature beacon.Signature)
 //
 // The message of each method comes from [beacon.UserMessage] or [beacon.RoundMessage].
 type ThresholdKey struct {
-	polynomial  *dkg.Polynomial
-	threshold   int
-	memberCount int
+	polynomial *dkg.Polynomial
+	threshold  int
+	shareCount int
 }
 
-// NewThresholdKey decodes the commitments of a verified success certificate of a committee of memberCount.
-func NewThresholdKey(commitments []chain.Point, memberCount int) (*ThresholdKey, error) {
-	if memberCount < len(commitments) || memberCount > chain.MaxCommitteeSize {
-		return nil, fmt.Errorf("memberCount is %d, expected the commitment count %d to %d", memberCount, len(commitments), chain.MaxCommitteeSize)
+// NewThresholdKey decodes the commitments of a verified success certificate of an epoch with shareCount shares, which
+// is the announcement's total weight.
+func NewThresholdKey(commitments []chain.Point, shareCount int) (*ThresholdKey, error) {
+	if shareCount < len(commitments) || shareCount > chain.MaxTotalWeight {
+		return nil, fmt.Errorf("shareCount is %d, expected the commitment count %d to %d", shareCount, len(commitments), chain.MaxTotalWeight)
 	}
 	polynomial, err := dkg.ParsePolynomial(commitments)
 	if err != nil {
 		return nil, err
 	}
-	return &ThresholdKey{polynomial: polynomial, threshold: len(commitments), memberCount: memberCount}, nil
+	return &ThresholdKey{polynomial: polynomial, threshold: len(commitments), shareCount: shareCount}, nil
 }
 
-// VerifyPartial checks one member's signature on message.
+// VerifyPartial checks one share's signature on message.
 func (k *ThresholdKey) VerifyPartial(message []byte, partial beacon.Partial) error {
 	if err := k.checkShareIndex(partial.ShareIndex); err != nil {
 		return err
@@ -52,11 +53,11 @@ func (k *ThresholdKey) VerifyPartial(message []byte, partial beacon.Partial) err
 	return nil
 }
 
-// AggregatePartials returns the group's signature on message. It needs at least the threshold of distinct members'
+// AggregatePartials returns the group's signature on message. It needs at least the threshold of distinct shares'
 // partial signatures, and checks only their aggregate: after an error, VerifyPartial identifies the invalid ones.
 func (k *ThresholdKey) AggregatePartials(message []byte, partials []beacon.Partial) (beacon.Signature, error) {
-	if len(partials) < k.threshold || len(partials) > k.memberCount {
-		return beacon.Signature{}, fmt.Errorf("partial signature count is %d, expected %d to %d", len(partials), k.threshold, k.memberCount)
+	if len(partials) < k.threshold || len(partials) > k.shareCount {
+		return beacon.Signature{}, fmt.Errorf("partial signature count is %d, expected %d to %d", len(partials), k.threshold, k.shareCount)
 	}
 	for _, partial := range partials {
 		// Torsion components can cancel in the aggregate, and libraries multiply such points differently.
@@ -75,8 +76,8 @@ func (k *ThresholdKey) AggregatePartials(message []byte, partials []beacon.Parti
 }
 
 func (k *ThresholdKey) checkShareIndex(shareIndex int) error {
-	if shareIndex < 1 || shareIndex > k.memberCount {
-		return fmt.Errorf("share index is %d, expected 1 to %d", shareIndex, k.memberCount)
+	if shareIndex < 1 || shareIndex > k.shareCount {
+		return fmt.Errorf("share index is %d, expected 1 to %d", shareIndex, k.shareCount)
 	}
 	return nil
 }
