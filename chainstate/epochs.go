@@ -120,7 +120,8 @@ func (m *Machine) announceDraw(status *Status, draw Draw, stakesKey string, time
 	epoch.CeremonyDeadline = epoch.CeremonyStart.Add(timeout)
 	// epoch_start only orders the epochs. A retry's deadline can be later than that of the next epoch.
 	epoch.EpochStart = slices.MaxFunc([]time.Time{epoch.CeremonyDeadline, previous.EpochStart}, time.Time.Compare)
-	announcement, err := buildAnnouncement(&epoch, validators)
+	draft := &chain.Announcement{Members: validators, ProtocolVersion: frozen.ProtocolVersion, Dealers: frozen.Dealers, AnnouncedAt: status.Time}
+	announcement, err := completeAnnouncement(draft, &epoch, members)
 	if err != nil {
 		return fmt.Errorf("announce epoch %d: %w", epoch.Number, err)
 	}

@@ -184,14 +184,15 @@ func (g *Genesis) validateEpochs() error {
 }
 
 func (c *Committee) validate(chainID string, epoch *Epoch) error {
-	expected, err := buildAnnouncement(epoch, c.Announcement.Members)
+	if len(c.Members) != len(c.Announcement.Members) || slices.ContainsFunc(c.Members, func(member Member) bool { return member.Weight < 1 }) {
+		return fmt.Errorf("members must have the announcement's %d entries, each with a weight of at least 1", len(c.Announcement.Members))
+	}
+	expected, err := completeAnnouncement(&c.Announcement, epoch, c.Members)
 	switch {
 	case err != nil:
 		return err
 	case expected.CeremonyID(chainID) != c.Announcement.CeremonyID(chainID):
-		return errors.New("the announcement differs from the epoch in the status")
-	case len(c.Members) != len(expected.Members) || slices.ContainsFunc(c.Members, func(member Member) bool { return member.Weight < 1 }):
-		return fmt.Errorf("members must have the announcement's %d entries, each with a weight of at least 1", len(expected.Members))
+		return errors.New("the announcement differs from the epoch in the status, or from the members' weights")
 	case !epoch.IsAdopted() && epoch.Challenge == nil:
 		return nil
 	}
@@ -224,7 +225,7 @@ func (f *FrozenStakes) validate(field string, freezeHeight int64, accounts map[s
 	if f == nil {
 		return nil
 	}
-	if err := validateStakes(f.Stakes); err != nil {
+	if err := cmp.Or(validateStakes(f.Stakes), validateProtocol(f.ProtocolVersion, f.Dealers)); err != nil {
 		return fmt.Errorf("%s: %w", field, err)
 	}
 	for _, stake := range f.Stakes {

@@ -19,6 +19,10 @@ const (
 type Parameters struct {
 	// CommitteeSize is the total weight of a committee. In protocol version 2, each member has weight 1.
 	CommitteeSize int `json:"committee_size"`
+	// ProtocolVersion is 2 or 3, and 0 selects 3. Every validator must support a version before the chain selects it.
+	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
+	// Dealers is the announcements' field of that name. It requires version 3.
+	Dealers chain.Dealers `json:"dealers,omitempty"`
 	// RotationBlockCount is the distance from an epoch's first block to the block that selects the next committee.
 	RotationBlockCount int64 `json:"rotation_block_count"`
 	// LeadTime runs from the announcing block's time to ceremony_start, and CeremonyTimeout from there to the deadline.
@@ -44,8 +48,8 @@ func (p Parameters) getProofBlockCount() int64 {
 // Validate names the first parameter that is out of range.
 func (p Parameters) Validate() error {
 	switch maxHaltThreshold := p.LeadTime + p.CeremonyTimeout/4; {
-	case p.CommitteeSize < chain.MinCommitteeSize || p.CommitteeSize > maxCommitteeSize:
-		return fmt.Errorf("committee_size is %d, expected %d to %d", p.CommitteeSize, chain.MinCommitteeSize, maxCommitteeSize)
+	case p.CommitteeSize < chain.MinCommitteeSize || p.CommitteeSize > p.getMaxCommitteeSize():
+		return fmt.Errorf("committee_size is %d, expected %d to %d", p.CommitteeSize, chain.MinCommitteeSize, p.getMaxCommitteeSize())
 	case p.RotationBlockCount < 1 || p.RotationBlockCount > maxBlockCount:
 		return fmt.Errorf("rotation_block_count is %d, expected 1 to %d", p.RotationBlockCount, int64(maxBlockCount))
 	case p.ProofBlockCount < 0:
@@ -61,11 +65,11 @@ func (p Parameters) Validate() error {
 	case p.HaltThreshold > maxHaltThreshold:
 		return fmt.Errorf("halt_threshold_ns is %s, expected at most %s: lead_time_ns plus a quarter of ceremony_timeout_ns", p.HaltThreshold, maxHaltThreshold)
 	}
-	return nil
+	return validateProtocol(p.ProtocolVersion, p.Dealers)
 }
 
-// SetParameters applies to later selections and announcements. Frozen stakes keep their committee size, because another
-// size would be another draw from a known seed.
+// SetParameters applies to later selections and announcements. Frozen stakes keep their committee size, version and dealers,
+// because another size or version would be another draw from a known seed.
 func (m *Machine) SetParameters(parameters Parameters) error {
 	return m.updateStatus(func(status *Status) error {
 		status.Parameters = parameters

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/internal/chaintest"
 )
@@ -14,7 +15,8 @@ var searchDepth = flag.Int("search.depth", 3, "steps in each branch of TestAttac
 
 // searchParameters keep each step to a few blocks.
 var searchParameters = chainstate.Parameters{
-	CommitteeSize: 4, RotationBlockCount: 3, LeadTime: time.Minute, CeremonyTimeout: 4 * time.Minute, HaltThreshold: 2 * time.Minute,
+	ProtocolVersion: chain.ProtocolVersion2,
+	CommitteeSize:   4, RotationBlockCount: 3, LeadTime: time.Minute, CeremonyTimeout: 4 * time.Minute, HaltThreshold: 2 * time.Minute,
 	ValueTimeout: 2 * time.Minute,
 }
 

@@ -47,8 +47,10 @@ type Draw struct {
 
 // FrozenStakes are the candidates of a selection, in ascending order of operator.
 type FrozenStakes struct {
-	CommitteeSize int     `json:"committee_size"`
-	Stakes        []Stake `json:"stakes"`
+	CommitteeSize   int           `json:"committee_size"`
+	ProtocolVersion uint32        `json:"protocol_version,omitempty"`
+	Dealers         chain.Dealers `json:"dealers,omitempty"`
+	Stakes          []Stake       `json:"stakes"`
 }
 
 // ProblemCode names a reason why the stakes allow no committee.
@@ -63,6 +65,8 @@ const (
 	TooLittleRegisteredStake ProblemCode = "too_little_registered_stake"
 	// WeightAboveFaultLimit has the drawn weight of one candidate. Limit is f.
 	WeightAboveFaultLimit ProblemCode = "weight_above_fault_limit"
+	// TooManyMembers counts the candidates that have drawn a seat. Limit is the maximum.
+	TooManyMembers ProblemCode = "too_many_members"
 )
 
 const minRegisteredPercent = 67
@@ -146,7 +150,8 @@ func (m *Machine) freezeStakes(status *Status, key string) error {
 	if err := validateStakes(stakes); err != nil {
 		return wrapStorageError("stakes", err)
 	}
-	frozen := FrozenStakes{CommitteeSize: status.Parameters.CommitteeSize}
+	parameters := status.Parameters
+	frozen := FrozenStakes{CommitteeSize: parameters.CommitteeSize, ProtocolVersion: parameters.ProtocolVersion, Dealers: parameters.Dealers}
 	candidateStake, totalStake := new(big.Int), new(big.Int)
 	for _, stake := range stakes {
 		account, err := m.GetAccount(stake.Operator)
@@ -161,7 +166,7 @@ func (m *Machine) freezeStakes(status *Status, key string) error {
 			frozen.Stakes = append(frozen.Stakes, stake)
 		}
 	}
-	if minCount := frozen.getMinCandidateCount(); len(frozen.Stakes) < minCount {
+	if minCount := parameters.GetMinCandidateCount(); len(frozen.Stakes) < minCount {
 		return &Problem{Height: status.Height, Code: TooFewCandidates, Actual: len(frozen.Stakes), Limit: minCount}
 	}
 	scaled := new(big.Int).Mul(candidateStake, big.NewInt(100))
@@ -204,7 +209,7 @@ func (f *FrozenStakes) drawMembers(draw Draw) ([]Member, error) {
 		amounts[index] = stake.Amount
 	}
 	seed := sha256.Sum256(binary.BigEndian.AppendUint64(append([]byte(drawDomain), draw.Seed[:]...), draw.Index))
-	weights, err := drawWeights(amounts, seed, f.CommitteeSize)
+	weights, err := f.drawWeights(amounts, seed)
 	if excess := new(chain.WeightError); errors.As(err, &excess) {
 		return nil, &Problem{Height: draw.FreezeHeight, Code: WeightAboveFaultLimit, Actual: excess.Weight, Limit: excess.FaultLimit}
 	}
@@ -213,6 +218,9 @@ func (f *FrozenStakes) drawMembers(draw Draw) ([]Member, error) {
 		if weight > 0 {
 			members = append(members, Member{Operator: f.Stakes[index].Operator, Weight: weight})
 		}
+	}
+	if len(members) > chain.MaxWeightedCommitteeSize {
+		return nil, &Problem{Height: draw.FreezeHeight, Code: TooManyMembers, Actual: len(members), Limit: chain.MaxWeightedCommitteeSize}
 	}
 	return members, err
 }

@@ -3,7 +3,6 @@ package sidecar
 import (
 	"context"
 
-	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chainstate"
 )
 
@@ -54,7 +53,9 @@ func (p *shareProver) signProof(ctx context.Context, epoch *chainstate.Epoch, co
 	if proof.ShareIndex = committee.Announcement.ShareIndex(status.ID); proof.ShareIndex == 0 {
 		return proof, nil
 	}
-	partial, err := client.Sign(ctx, epoch.Number, epoch.Challenge.EncodeMessage(proof.ShareIndex))
-	proof.Signatures = []beacon.Signature{partial.Signature}
+	partials, err := client.SignShares(ctx, epoch.Number, epoch.Challenge.EncodeMessage(proof.ShareIndex))
+	for _, partial := range partials {
+		proof.Signatures = append(proof.Signatures, partial.Signature)
+	}
 	return proof, err
 }

@@ -30,7 +30,8 @@ const (
 
 // A committee of 7 has f = 2, q = 5 and t = 3.
 var scenarioFlags = chainFlags{
-	CommitteeSize: 7, RotationBlocks: 4, LeadTime: time.Second, CeremonyTimeout: 8 * time.Second, HaltThreshold: 3 * time.Second,
+	ProtocolVersion: chain.ProtocolVersion2,
+	CommitteeSize:   7, RotationBlocks: 4, LeadTime: time.Second, CeremonyTimeout: 8 * time.Second, HaltThreshold: 3 * time.Second,
 	TimeoutCommit: 100 * time.Millisecond, InitialHeight: 5_200_791, Unregistered: 1, ValueTimeout: time.Hour,
 }
 

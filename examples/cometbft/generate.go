@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/examples/cometbft/app"
 	"github.com/tuvara-chain/tuvara/internal/system/keyfile"
@@ -31,7 +33,9 @@ const validatorVotingPower = 10
 
 // chainFlags have defaults for a demonstration, with a handover every few seconds.
 type chainFlags struct {
-	CommitteeSize   int           `default:"5" help:"Members per epoch."`
+	CommitteeSize   int           `default:"0" help:"Seats per epoch. 0 selects two and a half for each registered validator, or 5 in protocol version 2."`
+	ProtocolVersion uint32        `default:"3" help:"3 draws several seats per validator, and 2 at most one."`
+	Dealers         string        `placeholder:"all|threshold" help:"The announcements' dealers. Default: all."`
 	RotationBlocks  int64         `default:"20" help:"Blocks from a handover to the selection of the next committee."`
 	LeadTime        time.Duration `default:"2s" help:"Time from an announcement to its ceremony."`
 	CeremonyTimeout time.Duration `default:"1m" help:"Time from a ceremony's start to its deadline."`
@@ -41,6 +45,13 @@ type chainFlags struct {
 	TimeoutCommit   time.Duration `default:"250ms" help:"CometBFT's pause between blocks."`
 	InitialHeight   int64         `default:"1" help:"Height of the first block."`
 	Unregistered    int           `default:"0" help:"Number of nodes, from the last, that start without voting power and can join later."`
+}
+
+func (f chainFlags) selectCommitteeSize(nodeCount int) int {
+	if f.ProtocolVersion == chain.ProtocolVersion2 {
+		return cmp.Or(f.CommitteeSize, 5)
+	}
+	return cmp.Or(f.CommitteeSize, min(chain.MaxTotalWeight, 5*(nodeCount-f.Unregistered)/2))
 }
 
 type generateCommand struct {
@@ -126,8 +137,9 @@ func newNodeConfig(home string, addresses chainAddresses, timeoutCommit time.Dur
 
 func buildGenesis(flags chainFlags, sidecars *manifest.Manifest, configs []*config.Config) (*types.GenesisDoc, error) {
 	genesis := app.Genesis{Parameters: chainstate.Parameters{
-		CommitteeSize: flags.CommitteeSize, RotationBlockCount: flags.RotationBlocks,
-		LeadTime: flags.LeadTime, CeremonyTimeout: flags.CeremonyTimeout, HaltThreshold: flags.HaltThreshold,
+		CommitteeSize: flags.selectCommitteeSize(len(configs)), ProtocolVersion: flags.ProtocolVersion, Dealers: chain.Dealers(flags.Dealers),
+		RotationBlockCount: flags.RotationBlocks,
+		LeadTime:           flags.LeadTime, CeremonyTimeout: flags.CeremonyTimeout, HaltThreshold: flags.HaltThreshold,
 		ValueTimeout: flags.ValueTimeout, ProofBlockCount: flags.ProofBlocks,
 	}}
 	for index, sidecar := range sidecars.Nodes {

@@ -85,8 +85,9 @@ func runChain(ctx context.Context, output io.Writer, validators []validator, reg
 	epoch := api.ChainEpoch{Announcement: chain.Announcement{
 		Epoch:            1,
 		Members:          registry.Validators,
-		ProtocolVersion:  chain.ProtocolVersion2,
+		ProtocolVersion:  chain.ProtocolVersion3,
 		BeaconPeriod:     chain.ChainPaced,
+		AnnouncedAt:      now,
 		CeremonyStart:    now,
 		CeremonyDeadline: now.Add(ceremonyTimeout),
 		EpochStart:       now.Add(ceremonyTimeout), // It only orders the epochs: round 1 can follow the key at once.

@@ -12,10 +12,10 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/require"
 )
 
-// Parameters give a committee of 4, whose threshold is 2.
+// Parameters give a committee of 4 in version 2, whose threshold is 2.
 var Parameters = chainstate.Parameters{
 	CommitteeSize: 4, RotationBlockCount: 5, LeadTime: time.Minute, CeremonyTimeout: 30 * time.Minute, HaltThreshold: 2 * time.Minute,
-	ValueTimeout: 4 * time.Minute,
+	ValueTimeout: 4 * time.Minute, ProtocolVersion: chain.ProtocolVersion2,
 }
 
 // GenesisTime is the time at which the clock of testing/synctest starts.

@@ -5,6 +5,7 @@ package chaintest
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"testing"
 
@@ -39,14 +40,22 @@ func SignRegistration(t testing.TB, keyIndex int, operator string) []byte {
 	return registration
 }
 
-// DeriveShare evaluates the secret polynomial of an epoch with threshold 2, which is 1000*epoch + x. Share index 0 gives
-// the group's secret at any threshold.
-func DeriveShare(epoch uint64, shareIndex int) (share dkg.Share) {
-	binary.BigEndian.PutUint64(share[len(share)-8:], 1000*epoch+uint64(shareIndex))
+// DeriveShare is a share of an epoch with threshold 2. Share index 0 gives the group's secret at any threshold.
+func DeriveShare(epoch uint64, shareIndex int) dkg.Share {
+	return evaluatePolynomial(epoch, 2, shareIndex)
+}
+
+// evaluatePolynomial returns 1000*epoch + x + ... + x^(threshold-1), which must fit 64 bits.
+func evaluatePolynomial(epoch uint64, threshold, shareIndex int) (share dkg.Share) {
+	var sum uint64
+	for range threshold - 1 {
+		sum = (sum + 1) * uint64(shareIndex)
+	}
+	binary.BigEndian.PutUint64(share[len(share)-8:], 1000*epoch+sum)
 	return share
 }
 
-// BuildCertificate is signed by the first q members. In a success, the first member is not a qualified dealer.
+// BuildCertificate is signed by the first members of weight q. In a success of all dealers, only the first member is absent.
 func BuildCertificate(announcement *chain.Announcement, outcome chain.Outcome) *chain.Certificate {
 	certificate := &chain.Certificate{Epoch: announcement.Epoch, CeremonyID: announcement.CeremonyID(ChainID), Outcome: outcome}
 	message := chain.SignedMessage{Kind: chain.KindAbort}
@@ -56,18 +65,36 @@ func BuildCertificate(announcement *chain.Announcement, outcome chain.Outcome) *
 		for generator := DeriveShare(0, 1).PublicShare(); len(certificate.Commitments) < announcement.Threshold; {
 			certificate.Commitments = append(certificate.Commitments, generator)
 		}
-		for shareIndex := 2; shareIndex <= len(announcement.Members); shareIndex++ {
-			certificate.Qualified = append(certificate.Qualified, shareIndex)
-		}
+		certificate.Qualified = listQualified(announcement)
 		message = chain.SignedMessage{Kind: chain.KindConfirmation, Subject: certificate.ComputeResultDigest()}
 	}
-	for index, member := range announcement.Members[:announcement.Quorum()] {
+	for index, shareIndex := range announcement.ListShareIndexes() {
+		if shareIndex > announcement.Quorum() {
+			break
+		}
+		member := announcement.Members[index]
 		message.Author = member.ID
 		key, _ := identityKeys.Load(member.ID)
 		signature := ed25519.Sign(key.(ed25519.PrivateKey), message.SigningBytes(certificate.CeremonyID))
-		certificate.Signatures = append(certificate.Signatures, chain.MemberSignature{ShareIndex: index + 1, Signature: chain.Signature(signature)})
+		certificate.Signatures = append(certificate.Signatures, chain.MemberSignature{ShareIndex: shareIndex, Signature: chain.Signature(signature)})
 	}
 	return certificate
+}
+
+func listQualified(announcement *chain.Announcement) (qualified []int) {
+	shareIndexes := announcement.ListShareIndexes()
+	if announcement.Dealers != chain.DealersThreshold {
+		return shareIndexes[1:]
+	}
+	weight := 0
+	for _, position := range announcement.RankDealers(announcement.CeremonyID(ChainID)) {
+		if weight < announcement.Threshold {
+			qualified = append(qualified, shareIndexes[position-1])
+			weight += announcement.Weight(position)
+		}
+	}
+	slices.Sort(qualified)
+	return qualified
 }
 
 // EncodeCertificate returns the binary form of BuildCertificate.
@@ -90,12 +117,17 @@ func SignRound(id chainstate.RoundID) beacon.Signature {
 	return signature.(beacon.Signature)
 }
 
-// SignShareProof answers the challenge of epoch for the member whose shares start at shareIndex.
+// SignShareProof is SignShareProofAtThreshold for the threshold 2.
 func SignShareProof(epoch *chainstate.Epoch, shareIndex, weight int) chainstate.ShareProof {
+	return SignShareProofAtThreshold(epoch, 2, shareIndex, weight)
+}
+
+// SignShareProofAtThreshold answers the challenge of epoch for the member whose shares start at shareIndex.
+func SignShareProofAtThreshold(epoch *chainstate.Epoch, threshold, shareIndex, weight int) chainstate.ShareProof {
 	proof := chainstate.ShareProof{Epoch: epoch.Number, ChallengeHeight: epoch.Challenge.Height, ShareIndex: shareIndex}
 	message := beacon.UserMessage(epoch.Challenge.EncodeMessage(shareIndex))
 	for offset := range weight {
-		proof.Signatures = append(proof.Signatures, beacon.Sign(DeriveShare(epoch.Number, shareIndex+offset), message))
+		proof.Signatures = append(proof.Signatures, beacon.Sign(evaluatePolynomial(epoch.Number, threshold, shareIndex+offset), message))
 	}
 	return proof
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// maxTransactionSizePerMember bounds the largest transaction, a certificate with a commitment and a signature for each member.
-const maxTransactionSizePerMember = 160
+// maxTransactionSizePerSeat bounds the largest transaction, a certificate with a commitment and a signature for each seat.
+const maxTransactionSizePerSeat = 160
 
 // fitBlockSize returns the parameter update with which a block fits max_bytes once every account has registered.
 // CometBFT reserves bytes for each validator and for evidence, and panics if they exceed max_bytes.
@@ -18,7 +18,7 @@ func fitBlockSize(parameters *cmtproto.ConsensusParams, genesis Genesis) (*cmtpr
 		maxSize = types.MaxBlockSizeBytes
 	}
 	reservedSize := types.MaxOverheadForBlock + types.MaxHeaderBytes + types.MaxCommitBytes(len(genesis.Accounts))
-	if minSize := reservedSize + int64(genesis.Parameters.CommitteeSize)*maxTransactionSizePerMember; maxSize < minSize {
+	if minSize := reservedSize + int64(genesis.Parameters.CommitteeSize)*maxTransactionSizePerSeat; maxSize < minSize {
 		return nil, fmt.Errorf("consensus_params.block.max_bytes is %d, expected at least %d for %d accounts and a certificate", maxSize, minSize, len(genesis.Accounts))
 	}
 	evidence := *parameters.Evidence

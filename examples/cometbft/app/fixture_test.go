@@ -35,7 +35,8 @@ const (
 var (
 	genesisTime    = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	testParameters = chainstate.Parameters{
-		CommitteeSize: 4, RotationBlockCount: 5, LeadTime: time.Minute, CeremonyTimeout: 30 * time.Minute, HaltThreshold: 2 * time.Minute,
+		ProtocolVersion: chain.ProtocolVersion2,
+		CommitteeSize:   4, RotationBlockCount: 5, LeadTime: time.Minute, CeremonyTimeout: 30 * time.Minute, HaltThreshold: 2 * time.Minute,
 	}
 )
 

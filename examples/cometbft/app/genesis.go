@@ -41,8 +41,8 @@ func (g Genesis) Validate() error {
 			registeredCount++
 		}
 	}
-	if g.Parameters.CommitteeSize > registeredCount {
-		return fmt.Errorf("committee_size is %d, expected at most the %d registered validators", g.Parameters.CommitteeSize, registeredCount)
+	if minCount := g.Parameters.GetMinCandidateCount(); registeredCount < minCount {
+		return fmt.Errorf("committee_size is %d and needs %d registered validators, but there are %d", g.Parameters.CommitteeSize, minCount, registeredCount)
 	}
 	return g.Parameters.Validate()
 }

@@ -44,6 +44,8 @@ func migrateLedger(data []byte) (*ledger, error) {
 	if err := json.Unmarshal(data, &old); err != nil {
 		return nil, err
 	}
+	// The chain keeps its version until it changes the parameter.
+	old.Parameters.ProtocolVersion = chain.ProtocolVersion2
 	genesis := chainstate.NewGenesis(old.ChainID, old.SettledHeight+1, old.Parameters)
 	status := &genesis.Status
 	status.Height = old.Height
@@ -82,7 +84,7 @@ func migrateLedger(data []byte) (*ledger, error) {
 }
 
 func (s *legacyState) freezeStakes(height int64) *chainstate.FrozenStakes {
-	frozen := &chainstate.FrozenStakes{CommitteeSize: s.Parameters.CommitteeSize}
+	frozen := &chainstate.FrozenStakes{CommitteeSize: s.Parameters.CommitteeSize, ProtocolVersion: s.Parameters.ProtocolVersion}
 	for _, account := range s.Accounts {
 		if account.IsRegistered() && account.JoinHeight <= height && (account.LeaveHeight == 0 || account.LeaveHeight > height) {
 			frozen.Stakes = append(frozen.Stakes, chainstate.Stake{Operator: account.Operator.String(), Amount: big.NewInt(account.VotingPower)})

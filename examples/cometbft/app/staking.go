@@ -106,8 +106,9 @@ func (l *ledger) applyRequest(status *chainstate.Status, account *stakeAccount, 
 		return fmt.Errorf("the body of a leave has %d bytes, expected 0", len(content))
 	}
 	// With fewer, no committee could take over, and the leave would never be complete.
-	if remainingCount := l.Stakes.countCandidates() - 1; account.Bonding == bonded && remainingCount < status.Parameters.CommitteeSize {
-		return fmt.Errorf("%d validators would remain, but committee_size is %d", remainingCount, status.Parameters.CommitteeSize)
+	minCount := status.Parameters.GetMinCandidateCount()
+	if remainingCount := l.Stakes.countCandidates() - 1; account.Bonding == bonded && remainingCount < minCount {
+		return fmt.Errorf("%d validators would remain, but committee_size is %d and needs %d", remainingCount, status.Parameters.CommitteeSize, minCount)
 	}
 	if err := l.newMachine().Leave(account.Operator.String()); err != nil {
 		return err
