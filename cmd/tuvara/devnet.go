@@ -19,20 +19,33 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
-type devnetCommand struct {
-	Validators      int           `placeholder:"N" help:"Number of node processes. Default: 16, or a third more than the committee."`
-	Committee       int           `placeholder:"N" help:"Members per committee. Default: 10, or all validators if there are fewer."`
-	Epochs          int           `default:"2" help:"Number of epochs. Each replaces a third of the committee."`
-	Burn            time.Duration `default:"100ms" help:"CPU time per dealing."`
-	ProtocolVersion uint32        `default:"2" help:"The announcements' protocol_version: 1 or 2."`
-	Dir             string        `placeholder:"DIR" help:"New or empty directory that keeps keys, data, logs and the history. Default: a temporary one."`
-	Keep            bool          `help:"After the last epoch, print the API addresses and keep the nodes running until Ctrl-C."`
-	JSON            bool          `help:"Print the result as one JSON object."`
+// protocolFlags select the announcements' version and its options.
+type protocolFlags struct {
+	ProtocolVersion uint32 `group:"Protocol" placeholder:"N" help:"The announcements' protocol_version: 1, 2 or 3. Default: 3, or that of testnet generate."`
+	TotalWeight     int    `group:"Protocol" placeholder:"N" help:"Draw this many seats from uneven stakes, among the validators that --committee selects. Default: one seat each."`
+	Dealers         string `group:"Protocol" placeholder:"all|threshold" help:"The announcements' dealers. Default: all."`
+}
 
-	Offline    int      `group:"Faults" placeholder:"N" help:"Keep this many members of each committee down."`
+func (f protocolFlags) buildProtocol(defaults manifest.Protocol) manifest.Protocol {
+	protocol := manifest.Protocol{ProtocolVersion: f.ProtocolVersion, TotalWeight: f.TotalWeight, Dealers: chain.Dealers(strings.ToLower(f.Dealers))}
+	return protocol.ApplyDefaults(defaults)
+}
+
+type devnetCommand struct {
+	Validators int           `placeholder:"N" help:"Number of node processes. Default: 16, or a third more than the committee."`
+	Committee  int           `placeholder:"N" help:"Members per committee. Default: 10, or all validators if there are fewer or with --total-weight."`
+	Epochs     int           `default:"2" help:"Number of epochs. Each replaces a third of the committee."`
+	Burn       time.Duration `default:"100ms" help:"CPU time per dealing."`
+	Dir        string        `placeholder:"DIR" help:"New or empty directory that keeps keys, data, logs and the history. Default: a temporary one."`
+	Keep       bool          `help:"After the last epoch, print the API addresses and keep the nodes running until Ctrl-C."`
+	JSON       bool          `help:"Print the result as one JSON object."`
+
+	protocolFlags `embed:""`
+
+	Offline    int      `group:"Faults" placeholder:"N" help:"Keep members of this weight in each committee down."`
 	Faults     string   `group:"Faults" placeholder:"SCENARIO[:PHASE]" help:"Run a fault scenario during the first epoch."`
 	ListFaults bool     `group:"Faults" help:"Print the values of --faults and exit."`
-	Seed       uint64   `group:"Faults" default:"1" help:"Seed for the choice and timing of faults and address changes."`
+	Seed       uint64   `group:"Faults" default:"1" help:"Seed for the stakes, and for the choice and timing of faults and address changes."`
 	Churn      *float64 `group:"Faults" placeholder:"RATE" help:"Address changes per second. Default: 10 with --faults or --report, else none."`
 
 	CeremonyTimeout time.Duration      `group:"Timing" placeholder:"D" help:"Time from a ceremony's start to its deadline. Default: 20s plus three times its estimated duration."`
@@ -88,9 +101,9 @@ func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorW
 func (c *devnetCommand) buildConfig() (config devnet.Config, err error) {
 	config = devnet.Config{
 		ValidatorCount: c.Validators, CommitteeSize: c.Committee, EpochCount: c.Epochs, Burn: c.Burn, Directory: c.Dir,
-		OfflineCount: c.Offline, Seed: c.Seed, ChurnRate: getChurnRate(c.Churn, 0), CeremonyTimeout: c.CeremonyTimeout, LeadTime: c.LeadTime,
+		OfflineWeight: c.Offline, Seed: c.Seed, ChurnRate: getChurnRate(c.Churn, 0), CeremonyTimeout: c.CeremonyTimeout, LeadTime: c.LeadTime,
 		DealingWindow: c.DealingWindow, ComplaintWindow: c.ComplaintWindow, BeaconPeriod: c.BeaconPeriod, BeaconWait: c.BeaconWait,
-		ProtocolVersion: c.ProtocolVersion, BlockInterval: c.BlockInterval,
+		Protocol: c.buildProtocol(manifest.Protocol{}), BlockInterval: c.BlockInterval,
 	}
 	if c.Faults != "" {
 		config.Scenario, err = faults.ParseScenario(c.Faults)
@@ -107,7 +120,7 @@ func (c *devnetCommand) measureHandovers(ctx context.Context, network devnet.Con
 		return errors.New("--report excludes --faults, --offline, --keep, --ceremony-timeout and a clock-paced --beacon-period: use --handovers and --adoption-delay")
 	}
 	config := runner.Config{RecordDirectory: c.Report, Progress: progress, Plan: plan.Plan{
-		ProtocolVersion: c.ProtocolVersion, ChurnRate: getChurnRate(c.Churn, measuredChurnRate), Seed: c.Seed, Burn: c.Burn,
+		Protocol: network.Protocol, ChurnRate: getChurnRate(c.Churn, measuredChurnRate), Seed: c.Seed, Burn: c.Burn,
 		BlockInterval: c.BlockInterval, LeadTime: c.LeadTime,
 	}}
 	if err := c.completeConfig(&config, c.Epochs-1); err != nil {

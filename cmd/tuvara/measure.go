@@ -75,13 +75,13 @@ type testnetRunCommand struct {
 	Start         int64  `required:"" placeholder:"UNIX_TIME" help:"Time of the first announcement, in seconds. Leave the nodes time to start and to find each other."`
 	PrintSchedule bool   `help:"Print each epoch's times and exit."`
 
-	Committee       int           `group:"Epochs" default:"${default_committee_size}" help:"Members per committee."`
-	ProtocolVersion uint32        `group:"Epochs" placeholder:"N" help:"The announcements' protocol_version. Default: that of testnet generate."`
-	LeadTime        time.Duration `group:"Epochs" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 10s."`
-	BlockInterval   time.Duration `group:"Epochs" placeholder:"D" help:"Time between two blocks, each of which releases a round. Default: 400ms."`
-	Churn           *float64      `group:"Epochs" placeholder:"RATE" help:"Address changes per second, over all hosts. Default: 10."`
-	Seed            uint64        `group:"Epochs" default:"1" help:"Seed for the choice of stopped members and address changes."`
+	Committee     int           `group:"Epochs" default:"${default_committee_size}" help:"Members per committee."`
+	LeadTime      time.Duration `group:"Epochs" placeholder:"D" help:"Time from the announcement to the ceremony's start. Default: 10s."`
+	BlockInterval time.Duration `group:"Epochs" placeholder:"D" help:"Time between two blocks, each of which releases a round. Default: 400ms."`
+	Churn         *float64      `group:"Epochs" placeholder:"RATE" help:"Address changes per second, over all hosts. Default: 10."`
+	Seed          uint64        `group:"Epochs" default:"1" help:"Seed for the choice of stopped members and address changes."`
 
+	protocolFlags    `embed:""`
 	measurementFlags `embed:""`
 }
 
@@ -98,7 +98,7 @@ func (c *testnetRunCommand) Run(ctx context.Context, stdout io.Writer, stderr er
 		return err
 	}
 	config := runner.Config{Launcher: processes, Host: c.Host, RecordDirectory: c.Records, Progress: observer.NewProgress(stderr.Writer), Plan: plan.Plan{
-		Start: time.Unix(c.Start, 0).UTC(), CommitteeSize: c.Committee, ProtocolVersion: cmp.Or(c.ProtocolVersion, processes.Manifest.ProtocolVersion),
+		Start: time.Unix(c.Start, 0).UTC(), CommitteeSize: c.Committee, Protocol: c.buildProtocol(processes.Manifest.Protocol),
 		ChurnRate: getChurnRate(c.Churn, measuredChurnRate), Seed: c.Seed, Burn: c.Burn,
 		BlockInterval: c.BlockInterval, LeadTime: c.LeadTime,
 	}}

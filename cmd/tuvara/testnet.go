@@ -37,11 +37,13 @@ type testnetGenerateCommand struct {
 	DealingWindow    time.Duration      `default:"${default_dealing_window}" help:"The network's dealing_window."`
 	ComplaintWindow  time.Duration      `default:"${default_complaint_window}" help:"The network's complaint_window."`
 	BeaconPeriod     chain.BeaconPeriod `default:"${default_beacon_period}" help:"The beacon_period: whole seconds, or chain, with which observe releases one round per block."`
-	ProtocolVersion  uint32             `default:"2" help:"The protocol_version that observe announces: 1 or 2."`
+
+	protocolFlags `embed:""`
 }
 
 func (c *testnetGenerateCommand) Run(stdout io.Writer) error {
-	if _, err := observer.SelectBeaconPeriod(c.ProtocolVersion, c.BeaconPeriod); err != nil {
+	protocol := c.buildProtocol(manifest.Protocol{})
+	if _, err := protocol.SelectBeaconPeriod(c.BeaconPeriod); err != nil {
 		return err
 	}
 	hosts, err := os.ReadFile(c.Hosts)
@@ -59,7 +61,7 @@ func (c *testnetGenerateCommand) Run(stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	generated.ProtocolVersion = c.ProtocolVersion
+	generated.Protocol = protocol
 	generated.BeaconPeriod = c.BeaconPeriod
 	if err := generated.WriteFile(); err != nil {
 		return err
@@ -143,13 +145,14 @@ type testnetObserveCommand struct {
 	LeadTime        time.Duration `group:"Epochs" default:"30s" help:"Time from the announcement to the ceremony's start."`
 	CeremonyTimeout time.Duration `group:"Epochs" default:"${default_ceremony_timeout}" help:"Time from a ceremony's start to its deadline, which is also a clock-paced epoch's start."`
 
-	ProtocolVersion uint32             `group:"Beacon" placeholder:"N" help:"The announcements' protocol_version: 1 or 2. Default: that of testnet generate, normally 2."`
-	BeaconPeriod    chain.BeaconPeriod `group:"Beacon" placeholder:"D" help:"The beacon_period: whole seconds, or chain, with which this command releases one round per block. Default: that of testnet generate."`
-	BlockInterval   time.Duration      `group:"Beacon" default:"1s" help:"Time between two blocks of a chain-paced epoch."`
-	FinalBlocks     int                `group:"Beacon" default:"2" help:"Number of further blocks after the last chain-paced epoch has started."`
+	BeaconPeriod  chain.BeaconPeriod `group:"Beacon" placeholder:"D" help:"The beacon_period: whole seconds, or chain, with which this command releases one round per block. Default: that of testnet generate."`
+	BlockInterval time.Duration      `group:"Beacon" default:"1s" help:"Time between two blocks of a chain-paced epoch."`
+	FinalBlocks   int                `group:"Beacon" default:"2" help:"Number of further blocks after the last chain-paced epoch has started."`
+
+	protocolFlags `embed:""`
 
 	Down               []string      `group:"Faults" placeholder:"HOST" help:"Hosts whose nodes are down or may fail. Nothing waits for them."`
-	FailingProposers   int           `group:"Faults" placeholder:"N" help:"The first N proposers of the second agreement may fail. Nothing waits for them."`
+	FailingProposers   int           `group:"Faults" placeholder:"N" help:"The first proposers of the second agreement, up to weight N, may fail. Nothing waits for them."`
 	UnreachableTimeout time.Duration `group:"Faults" default:"2m" help:"Once a certificate exists, stop waiting for a member that has not replied for this long."`
 
 	PollInterval     time.Duration `group:"Observation" default:"10s" help:"Time between two polls of one node."`
@@ -165,9 +168,9 @@ func (c *testnetObserveCommand) Run(ctx context.Context, stdout io.Writer, stder
 	report, err := multihost.Observe(ctx, multihost.ObserveConfig{
 		Manifest: network, OutputDirectory: c.Output, FirstEpoch: c.FirstEpoch, EpochCount: c.Epochs, CommitteeSize: c.Committee,
 		Rotation: c.Rotation, Rotate: c.Rotate, LeadTime: c.LeadTime, CeremonyTimeout: c.CeremonyTimeout,
-		DownHosts: c.Down, FailingProposerCount: c.FailingProposers, UnreachableTimeout: c.UnreachableTimeout,
+		DownHosts: c.Down, FailingProposerWeight: c.FailingProposers, UnreachableTimeout: c.UnreachableTimeout,
 		PollInterval: c.PollInterval, DiscoveryTimeout: c.DiscoveryTimeout, TranscriptCount: c.Transcripts,
-		ProtocolVersion: c.ProtocolVersion, BeaconPeriod: c.BeaconPeriod, BlockInterval: c.BlockInterval, FinalBlockCount: c.FinalBlocks,
+		Protocol: c.buildProtocol(network.Protocol), BeaconPeriod: c.BeaconPeriod, BlockInterval: c.BlockInterval, FinalBlockCount: c.FinalBlocks,
 	}, observer.NewProgress(stderr.Writer))
 	return printNetworkReport(stdout, networkReport{Report: report}, c.JSON, err)
 }

@@ -65,8 +65,8 @@ func TestTestnetRunsEpochsOnSeveralHosts(t *testing.T) {
 		}
 		var result observer.EpochResult
 		require.NoError(t, json.Unmarshal(readOutput("result.json"), &result))
-		if version := result.Announcement.ProtocolVersion; version != 2 {
-			t.Errorf("protocol_version is %d, expected 2", version)
+		if version := result.Announcement.ProtocolVersion; version != 3 {
+			t.Errorf("protocol_version is %d, expected 3", version)
 		}
 		member := result.Members[3]
 		if member.Epoch.State != api.StateSucceeded || len(member.Epoch.Timeline) == 0 || member.Before.Metrics == "" || member.After.Metrics == "" {

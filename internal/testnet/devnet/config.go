@@ -38,15 +38,15 @@ const (
 // Config describes one devnet run. Normalize derives each optional field that is zero from the others.
 type Config struct {
 	// Binary is the path of the tuvara executable.
-	Binary          string
-	ProtocolVersion uint32
-	EpochCount      int
-	Burn            time.Duration
-	// OfflineCount members of each committee are down during its ceremony.
-	OfflineCount int
+	Binary     string
+	Protocol   manifest.Protocol
+	EpochCount int
+	Burn       time.Duration
+	// Members of up to OfflineWeight are down during the ceremony of each committee.
+	OfflineWeight int
 	// Scenario, if set, runs during the first epoch.
 	Scenario *faults.Scenario
-	// Seed determines the nodes and the schedule of faults, and the owners of address changes.
+	// Seed determines the stakes and their draws, the nodes and the schedule of faults, and the owners of address changes.
 	Seed uint64
 	// BeaconWait is the longest wait for the last epoch's start. If that is later, the beacon is not followed.
 	BeaconWait time.Duration
@@ -91,12 +91,15 @@ func (c *Config) Normalize() error {
 	}
 	c.BeaconPeriod = cmp.Or(c.BeaconPeriod, chain.BeaconPeriod(roundInterval))
 	var err error
-	c.announcedPeriod, err = observer.SelectBeaconPeriod(c.ProtocolVersion, c.BeaconPeriod)
+	c.announcedPeriod, err = c.Protocol.SelectBeaconPeriod(c.BeaconPeriod)
 	return err
 }
 
 func (c *Config) selectSizes() {
 	c.ValidatorCount = cmp.Or(c.ValidatorCount, min(manifest.MaxNodeCount, max(defaultValidatorCount, c.CommitteeSize+c.CommitteeSize/3)))
+	if c.Protocol.TotalWeight > 0 {
+		c.CommitteeSize = cmp.Or(c.CommitteeSize, min(c.ValidatorCount, chain.MaxCommitteeSize))
+	}
 	c.CommitteeSize = cmp.Or(c.CommitteeSize, min(defaultCommitteeSize, c.ValidatorCount))
 }
 
@@ -104,6 +107,8 @@ func (c *Config) selectSizes() {
 func (c *Config) checkLimits() error {
 	return launcher.CheckLimits(c.ValidatorCount, min(c.ValidatorCount, c.CommitteeSize+c.CommitteeSize/3))
 }
+
+func (c *Config) getTotalWeight() int { return cmp.Or(c.Protocol.TotalWeight, c.CommitteeSize) }
 
 func (c *Config) hasChainScenario() bool { return c.Scenario != nil && c.Scenario.IsChainPaced() }
 
@@ -128,10 +133,10 @@ func (c *Config) validate() error {
 	switch {
 	case c.EpochCount < 1:
 		return fmt.Errorf("--epochs is %d, expected at least 1", c.EpochCount)
-	case c.OfflineCount < 0 || c.OfflineCount >= c.CommitteeSize:
-		return fmt.Errorf("--offline is %d, expected 0 to %d", c.OfflineCount, c.CommitteeSize-1)
-	case c.OfflineCount > 0 && c.Scenario != nil:
-		return fmt.Errorf("--offline is %d, expected 0 with --faults", c.OfflineCount)
+	case c.OfflineWeight < 0 || c.OfflineWeight >= c.getTotalWeight():
+		return fmt.Errorf("--offline is %d, expected 0 to %d", c.OfflineWeight, c.getTotalWeight()-1)
+	case c.OfflineWeight > 0 && c.Scenario != nil:
+		return fmt.Errorf("--offline is %d, expected 0 with --faults", c.OfflineWeight)
 	case c.hasChainScenario() && c.BeaconPeriod > 0:
 		return fmt.Errorf("--beacon-period is %s, but scenario %q needs chain", c.BeaconPeriod, c.Scenario.Name)
 	}
@@ -144,7 +149,7 @@ func (c *Config) validate() error {
 		problems = append(problems, observer.ValidateChurnRate("--churn", c.ChurnRate))
 	}
 	if c.Scenario != nil {
-		problems = append(problems, c.Scenario.ValidateSize(c.ValidatorCount, c.CommitteeSize, c.EpochCount))
+		problems = append(problems, c.Scenario.ValidateSize(c.ValidatorCount, c.CommitteeSize, c.EpochCount, c.Protocol.TotalWeight))
 	}
 	return errors.Join(problems...)
 }

@@ -204,21 +204,25 @@ func (r *run) runEpoch(ctx context.Context, o *observer.Observer, plan observer.
 func (r *run) isStopped(node manifest.Node) bool { return !r.launcher.IsRunning(node) }
 
 func (r *run) prepareEpoch(ctx context.Context, injector *faults.Injector, epochIndex int) (observer.Plan, error) {
-	members, err := r.network.SelectCommittee(r.CommitteeSize, uint(epochIndex))
+	candidates, err := r.network.SelectCommittee(r.CommitteeSize, uint(epochIndex))
+	if err != nil {
+		return observer.Plan{}, err
+	}
+	members, weights, err := r.Protocol.DrawCommittee(candidates, r.Seed, uint64(epochIndex+1))
 	if err != nil {
 		return observer.Plan{}, err
 	}
 	plan := observer.Plan{
 		Epoch: uint64(epochIndex + 1), Members: members, LeadTime: r.LeadTime, CeremonyTimeout: r.CeremonyTimeout,
-		TranscriptCount: sampledTranscriptCount,
+		TranscriptCount: sampledTranscriptCount, Protocol: r.Protocol, Weights: weights,
 	}
 	r.pastMembers = append(r.pastMembers, manifest.Subtract(members, r.pastMembers)...)
 	switch {
 	case r.Scenario != nil && epochIndex == 0 && !r.hasChainScenario():
 		plan.TranscriptCount = len(members)
-		plan.InjectFaults, err = r.Scenario.Prepare(ctx, injector, members)
-	case r.OfflineCount > 0:
-		plan.Down = r.selectOffline(members)
+		plan.InjectFaults, err = r.Scenario.Prepare(ctx, injector, members, weights)
+	case r.OfflineWeight > 0:
+		plan.Down = r.selectOffline(members, weights)
 		injector.Kill(plan.Down)
 		r.pastOffline = append(r.pastOffline, plan.Down...)
 		err = injector.Restart(ctx, manifest.Subtract(r.network.Nodes, plan.Down))
@@ -227,9 +231,11 @@ func (r *run) prepareEpoch(ctx context.Context, injector *faults.Injector, epoch
 }
 
 // selectOffline prefers members that are already down, then those that stay longest, to minimize restarts.
-func (r *run) selectOffline(members []manifest.Node) []manifest.Node {
+func (r *run) selectOffline(members []manifest.Node, weights manifest.Weights) []manifest.Node {
 	running := slices.DeleteFunc(slices.Clone(members), r.isStopped)
-	return slices.Concat(running, manifest.Subtract(members, running))[len(members)-r.OfflineCount:]
+	preferred := slices.Concat(running, manifest.Subtract(members, running))
+	slices.Reverse(preferred)
+	return weights.SelectAtMost(preferred, r.OfflineWeight)
 }
 
 func (r *run) summarizeMemberCPU() *observer.Range {

@@ -84,11 +84,15 @@ func (s *chainScript) listMembers() []manifest.Node {
 	return slices.DeleteFunc(slices.Clone(s.listNodes()), func(node manifest.Node) bool { return announcement.ShareIndex(node.ID()) == 0 })
 }
 
-// selectMinority returns f members and half of the other validators.
+func (s *chainScript) collectWeights() manifest.Weights {
+	return manifest.CollectWeights(s.getHead().Announcement)
+}
+
+// selectMinority returns members of weight f and half of the other validators.
 func (s *chainScript) selectMinority() []manifest.Node {
 	members := s.listMembers()
 	others := manifest.Subtract(s.listNodes(), members)
-	return slices.Concat(s.selectRandom(members, s.getHead().Announcement.FaultLimit()), s.selectRandom(others, len(others)/2))
+	return slices.Concat(s.collectWeights().SelectAtMost(s.shuffleNodes(members), s.getHead().Announcement.FaultLimit()), s.selectRandom(others, len(others)/2))
 }
 
 func (s *chainScript) setLag(nodes []manifest.Node, blockCount int) {
@@ -105,14 +109,15 @@ func lagMinority(blockCount int) chainStep {
 }
 
 func (s *chainScript) lagAllButThreshold(context.Context) error {
-	s.setLag(manifest.Subtract(s.listNodes(), s.selectRandom(s.listMembers(), s.getHead().Announcement.Threshold)), deadLag)
+	current := s.collectWeights().SelectAtLeast(s.shuffleNodes(s.listMembers()), s.getHead().Announcement.Threshold)
+	s.setLag(manifest.Subtract(s.listNodes(), current), deadLag)
 	return nil
 }
 
-// lagOneMemberTooMany expects that t-1 members and all other validators cannot produce the newest block's round.
+// lagOneMemberTooMany expects that fewer than t shares and all other validators cannot produce the newest block's round.
 func (s *chainScript) lagOneMemberTooMany(ctx context.Context) error {
-	members := s.listMembers()
-	s.setLag(s.selectRandom(members, len(members)-s.getHead().Announcement.Threshold+1), faultBlockCount)
+	announcement := s.getHead().Announcement
+	s.setLag(s.collectWeights().SelectAtLeast(s.shuffleNodes(s.listMembers()), announcement.TotalWeight()-announcement.Threshold+1), faultBlockCount)
 	if err := s.chain.WaitForBlocks(ctx, faultBlockCount); err != nil {
 		return err
 	}

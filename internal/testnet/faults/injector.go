@@ -61,6 +61,10 @@ func (i *Injector) selectRandom(nodes []manifest.Node, count int) []manifest.Nod
 	return selected
 }
 
+func (i *Injector) shuffleNodes(nodes []manifest.Node) []manifest.Node {
+	return i.selectRandom(nodes, len(nodes))
+}
+
 func (i *Injector) drawDuration(shortest, longest time.Duration) time.Duration {
 	return shortest + time.Duration(i.random.Int64N(int64(longest-shortest)+1))
 }

@@ -56,10 +56,10 @@ func failMinority(fault outage, selectVictims func(*script) []manifest.Node) fun
 	}
 }
 
-// killMembers kills percent of the members, and at least f+1.
+// killMembers kills percent of the weight, and at least f+1.
 func killMembers(percent int) func(*script, context.Context) error {
 	return func(s *script, _ context.Context) error {
-		s.victims = s.selectRandom(s.members, max(s.faultLimit+1, len(s.members)*percent/100))
+		s.victims = s.weights.SelectAtLeast(s.shuffleNodes(s.members), max(s.faultLimit+1, s.totalWeight*percent/100))
 		s.Kill(s.victims)
 		return nil
 	}
@@ -70,7 +70,7 @@ func killMembers(percent int) func(*script, context.Context) error {
 func (s *script) expectCleanFailure(ctx context.Context) error {
 	running := manifest.Subtract(s.members, s.victims)
 	expected := api.StateTimedOut
-	if isMajority(len(running), len(s.members)) {
+	if isMajority(s.weights.SumWeights(running), s.totalWeight) {
 		expected = api.StateFailed
 	}
 	if err := s.watch.WaitForStates(ctx, running, s.getDeadline().Add(history.ReactionTimeLimit), expected); err != nil {

@@ -39,10 +39,14 @@ type Scenario struct {
 	chainSteps []chainStep
 }
 
+const movesName = "moves"
+
 var scenarios = []Scenario{
 	{Name: "kill", run: failMinority(killOutage, selectRandomMinority)},
 	{Name: "pause", run: failMinority(pauseOutage, selectRandomMinority)},
 	{Name: "cut-off", NeedsNamespaces: true, run: failMinority(cutOffOutage, selectRandomMinority)},
+	{Name: "kill-heaviest", phase: api.PhaseWaiting, run: failMinority(killOutage, selectHeaviestMinority)},
+	{Name: "kill-lightest", phase: api.PhaseWaiting, run: failMinority(killOutage, selectLightestMinority)},
 	{Name: "kill-proposers", phase: api.PhaseReporting, run: failMinority(killOutage, selectFirstProposers)},
 	{Name: "pause-proposers", phase: api.PhaseReporting, run: failMinority(pauseOutage, selectFirstProposers)},
 	{Name: "cut-off-proposers", NeedsNamespaces: true, phase: api.PhaseReporting, run: failMinority(cutOffOutage, selectFirstProposers)},
@@ -71,7 +75,7 @@ var scenarios = []Scenario{
 	{Name: "chain-replay", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: replaySteps},
 	{Name: "chain-halt", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: haltSteps},
 	{Name: "chain-mistaken-release", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: mistakenReleaseSteps},
-	{Name: "moves", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: []chainStep{(*chainScript).moveBeforeEachHandover}},
+	{Name: movesName, phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: []chainStep{(*chainScript).moveBeforeEachHandover}},
 	{Name: "pacing-change", phase: api.PhaseWaiting, isPhaseFixed: true, chainSteps: pacingChangeSteps},
 }
 
@@ -111,7 +115,10 @@ func ParseScenario(text string) (*Scenario, error) {
 }
 
 // ValidateSize checks that the scenario can run in a network of this size.
-func (s *Scenario) ValidateSize(validatorCount, committeeSize, epochCount int) error {
+func (s *Scenario) ValidateSize(validatorCount, committeeSize, epochCount, totalWeight int) error {
+	if s.Name == movesName && totalWeight != 0 {
+		return fmt.Errorf("--total-weight is %d, but scenario %q moves a third of the members, and needs equal weights", totalWeight, s.Name)
+	}
 	if s.ChecksHandover && (epochCount < 2 || validatorCount == committeeSize) {
 		return fmt.Errorf("scenario %q needs --epochs above 1 and --validators above --committee, got %d, %d and %d", s.Name, epochCount, validatorCount, committeeSize)
 	}
@@ -123,13 +130,16 @@ func (s *Scenario) ValidateSize(validatorCount, committeeSize, epochCount int) e
 
 // Prepare injects the faults that precede the announcement to members. It returns the function for
 // observer.Plan.InjectFaults, which runs the rest.
-func (s *Scenario) Prepare(ctx context.Context, injector *Injector, members []manifest.Node) (func(context.Context, *observer.Watch) error, error) {
+func (s *Scenario) Prepare(
+	ctx context.Context, injector *Injector, members []manifest.Node, weights manifest.Weights,
+) (func(context.Context, *observer.Watch) error, error) {
 	phase := s.phase
 	if phase == "" {
 		phase = triggerPhases[injector.random.IntN(len(triggerPhases))]
 	}
 	injector.observer.Progress.Printf("scenario %s begins in phase %s", s.Name, phase)
-	state := &script{Injector: injector, members: members, faultLimit: (len(members) - 1) / 3}
+	totalWeight := weights.SumWeights(members)
+	state := &script{Injector: injector, members: members, weights: weights, totalWeight: totalWeight, faultLimit: (totalWeight - 1) / 3}
 	if s.setUp != nil {
 		if err := s.setUp(state, ctx); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", s.Name, err)

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -13,8 +14,9 @@ import (
 // script is the state of one running scenario.
 type script struct {
 	*Injector
-	members    []manifest.Node
-	faultLimit int
+	members                 []manifest.Node
+	weights                 manifest.Weights
+	totalWeight, faultLimit int
 	// victims are the nodes that Scenario.setUp selected.
 	victims []manifest.Node
 	// watch is nil during Scenario.setUp.
@@ -26,10 +28,29 @@ func (s *script) selectVictims(context.Context) error {
 	return nil
 }
 
-func selectRandomMinority(s *script) []manifest.Node { return s.selectRandom(s.members, s.faultLimit) }
+func selectRandomMinority(s *script) []manifest.Node {
+	return s.selectMinority(s.shuffleNodes(s.members))
+}
+
+func selectLightestMinority(s *script) []manifest.Node {
+	return s.selectMinority(s.weights.SortLightestFirst(s.members))
+}
+
+func selectHeaviestMinority(s *script) []manifest.Node {
+	members := s.weights.SortLightestFirst(s.members)
+	slices.Reverse(members)
+	return s.selectMinority(members)
+}
+
+// selectMinority returns members of a weight up to f, and prefers the first ones.
+func (s *script) selectMinority(members []manifest.Node) []manifest.Node {
+	selected := s.weights.SelectAtMost(members, s.faultLimit)
+	s.observer.Progress.Printf("%d members of weight %d are faulty, and f is %d", len(selected), s.weights.SumWeights(selected), s.faultLimit)
+	return selected
+}
 
 func selectFirstProposers(s *script) []manifest.Node {
-	return s.observer.OrderByProposer(s.watch.Announcement, s.members)[:s.faultLimit]
+	return s.selectMinority(s.observer.OrderByProposer(s.watch.Announcement, s.members))
 }
 
 func (s *script) getDeadline() time.Time { return s.watch.Announcement.CeremonyDeadline }

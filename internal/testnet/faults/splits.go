@@ -14,21 +14,21 @@ import (
 
 const seedsGoneName = "seeds-gone"
 
-// sizeFunc returns the number of members on each side of a split, largest first.
-type sizeFunc func(memberCount, faultLimit int) []int
+// sizeFunc returns the weight of each side of a split, largest first.
+type sizeFunc func(totalWeight, faultLimit int) []int
 
-func sizeWithQuorum(memberCount, faultLimit int) []int {
-	return []int{memberCount - faultLimit, faultLimit}
+func sizeWithQuorum(totalWeight, faultLimit int) []int {
+	return []int{totalWeight - faultLimit, faultLimit}
 }
 
-func sizeBelowQuorum(memberCount, faultLimit int) []int {
-	return sizeWithQuorum(memberCount, faultLimit+1)
+func sizeBelowQuorum(totalWeight, faultLimit int) []int {
+	return sizeWithQuorum(totalWeight, faultLimit+1)
 }
 
 func sizeEqually(sideCount int) sizeFunc {
-	return func(memberCount, _ int) []int {
+	return func(totalWeight, _ int) []int {
 		sizes := make([]int, sideCount)
-		for index := range memberCount {
+		for index := range totalWeight {
 			sizes[index%sideCount]++
 		}
 		return sizes
@@ -37,17 +37,27 @@ func sizeEqually(sideCount int) sizeFunc {
 
 // split partitions the network, with the non-members spread evenly, and returns the members of each side.
 func (s *script) split(ctx context.Context, sizeSides sizeFunc) ([][]manifest.Node, error) {
-	sizes := sizeSides(len(s.members), s.faultLimit)
-	unassigned := s.selectRandom(s.members, len(s.members))
+	sizes := sizeSides(s.totalWeight, s.faultLimit)
+	unassigned := s.shuffleNodes(s.members)
 	var memberSides, sides [][]manifest.Node
-	for _, size := range sizes {
-		memberSides, sides = append(memberSides, unassigned[:size]), append(sides, slices.Clone(unassigned[:size]))
-		unassigned = unassigned[size:]
+	for index, size := range sizes {
+		// Uneven weights may not add up to size. A side then still has a quorum exactly if its size has.
+		side := s.weights.SelectAtMost(unassigned, size)
+		switch {
+		case index == len(sizes)-1:
+			side = unassigned
+		case size >= s.totalWeight-s.faultLimit:
+			side = s.weights.SelectAtLeast(unassigned, size)
+		}
+		unassigned = manifest.Subtract(unassigned, side)
+		sizes[index] = s.weights.SumWeights(side)
+		memberSides = append(memberSides, side)
+		sides = append(sides, slices.Clone(side))
 	}
 	for index, node := range manifest.Subtract(s.observer.Manifest.Nodes, s.members) {
 		sides[index%len(sides)] = append(sides[index%len(sides)], node)
 	}
-	s.observer.Progress.Printf("splitting the committee into %v", sizes)
+	s.observer.Progress.Printf("splitting the committee into weights %v", sizes)
 	return memberSides, s.Partition(ctx, sides...)
 }
 
@@ -80,7 +90,7 @@ func splitAndHealLate(sizeSides sizeFunc) func(*script, context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(sides[0]) >= s.watch.Announcement.Quorum() {
+		if s.weights.SumWeights(sides[0]) >= s.watch.Announcement.Quorum() {
 			if err := s.expectTimelySuccess(ctx, slices.Concat(sides[1:]...)); err != nil {
 				return err
 			}
@@ -96,11 +106,11 @@ func splitAndHealLate(sizeSides sizeFunc) func(*script, context.Context) error {
 		for _, side := range sides {
 			counts := countSignatures(s.watch, side)
 			// A member aborts only after it has synced with members that form a majority with it.
-			if canAbort := isMajority(len(side), len(s.members)); (canAbort && counts.undecidedCount > 0) || (!canAbort && counts.abortedCount > 0) {
-				return fmt.Errorf("on a side with %d of %d members, %d have aborted and %d are undecided after the deadline",
+			if canAbort := isMajority(s.weights.SumWeights(side), s.totalWeight); (canAbort && counts.undecidedCount > 0) || (!canAbort && counts.abortedCount > 0) {
+				return fmt.Errorf("on a side with %d of %d members, weight %d has aborted and weight %d is undecided after the deadline",
 					len(side), len(s.members), counts.abortedCount, counts.undecidedCount)
 			}
-			expected := selectStatesDuringSplit(counts, total, len(s.members), s.faultLimit)
+			expected := selectStatesDuringSplit(counts, total, s.totalWeight, s.faultLimit)
 			s.observer.Progress.Printf("side of %d: %d confirmed, %d aborted; expecting %v", len(side), counts.confirmedCount, counts.abortedCount, expected)
 			if err := s.watch.WaitForStates(ctx, side, time.Now(), expected...); err != nil {
 				return err
@@ -113,9 +123,9 @@ func splitAndHealLate(sizeSides sizeFunc) func(*script, context.Context) error {
 	}
 }
 
-func isMajority(count, memberCount int) bool { return 2*count > memberCount }
+func isMajority(weight, totalWeight int) bool { return 2*weight > totalWeight }
 
-// signatureCounts counts members by the last message of a ceremony that they signed.
+// signatureCounts sums the members' weights by the last message of a ceremony that they signed.
 type signatureCounts struct {
 	confirmedCount, abortedCount int
 	// undecidedCount counts members that signed neither message and hold no certificate.
@@ -126,16 +136,18 @@ func countSignatures(watch *observer.Watch, members []manifest.Node) (counts sig
 	for _, member := range members {
 		epoch := watch.GetView(member).Epoch
 		var own api.MemberProgress
-		if index := watch.Announcement.ShareIndex(member.ID()) - 1; index < len(epoch.Members) {
-			own = epoch.Members[index]
+		position := watch.Announcement.Position(member.ID())
+		if position <= len(epoch.Members) {
+			own = epoch.Members[position-1]
 		}
+		weight := watch.Announcement.Weight(position)
 		switch {
 		case own.Confirmed:
-			counts.confirmedCount++
+			counts.confirmedCount += weight
 		case own.Aborted:
-			counts.abortedCount++
+			counts.abortedCount += weight
 		case epoch.State == api.StateTimedOut:
-			counts.undecidedCount++
+			counts.undecidedCount += weight
 		}
 	}
 	return counts
@@ -143,9 +155,9 @@ func countSignatures(watch *observer.Watch, members []manifest.Node) (counts sig
 
 // selectStatesDuringSplit returns the states that G4 allows on a side after the deadline. Aborts are signed
 // during the split, so only those of the side meet. Confirmations may have crossed before it began.
-func selectStatesDuringSplit(side, total signatureCounts, memberCount, faultLimit int) []api.State {
-	switch quorum := memberCount - faultLimit; {
-	case isMajority(side.abortedCount, memberCount):
+func selectStatesDuringSplit(side, total signatureCounts, totalWeight, faultLimit int) []api.State {
+	switch quorum := totalWeight - faultLimit; {
+	case isMajority(side.abortedCount, totalWeight):
 		return []api.State{api.StateFailed}
 	case side.confirmedCount >= quorum:
 		return []api.State{api.StateSucceeded}
@@ -160,7 +172,7 @@ func (s *script) expectOutcomeAfterHeal(ctx context.Context, total signatureCoun
 	switch {
 	case total.confirmedCount >= s.watch.Announcement.Quorum():
 		return s.expectCatchUp(ctx)
-	case isMajority(total.abortedCount+total.undecidedCount, len(s.members)):
+	case isMajority(total.abortedCount+total.undecidedCount, s.totalWeight):
 		return s.expectFailureEverywhere(ctx)
 	default:
 		return s.watch.WaitForStates(ctx, s.members, time.Now(), api.StateTimedOut)
@@ -169,6 +181,9 @@ func (s *script) expectOutcomeAfterHeal(ctx context.Context, total signatureCoun
 
 func (s *script) killSeeds(context.Context) error {
 	s.victims = s.observer.Manifest.SelectSeeds()
+	if weight := s.weights.SumWeights(s.victims); weight > s.faultLimit {
+		return fmt.Errorf("the seeds have weight %d, expected at most f = %d: raise --committee or select another --seed", weight, s.faultLimit)
+	}
 	s.Kill(s.victims)
 	return nil
 }
@@ -179,7 +194,7 @@ func (s *script) recoverWithoutSeeds(ctx context.Context) error {
 	if err := s.splitBriefly(ctx, sizeEqually(2)); err != nil {
 		return err
 	}
-	moved := s.selectRandom(manifest.Subtract(s.members, s.victims), s.faultLimit-len(s.victims))
+	moved := s.weights.SelectAtMost(s.shuffleNodes(manifest.Subtract(s.members, s.victims)), s.faultLimit-s.weights.SumWeights(s.victims))
 	if err := s.restartOnNewAddresses(ctx, moved); err != nil {
 		return err
 	}

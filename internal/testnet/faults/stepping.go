@@ -2,7 +2,6 @@ package faults
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
@@ -24,7 +23,9 @@ func (s *script) stepToComplaintAgreement(ctx context.Context) error {
 	defer cancel()
 	s.launcher.Pause(s.members...)
 	for {
-		for group := range slices.Chunk(s.members, s.faultLimit) {
+		for remaining := s.members; len(remaining) > 0; {
+			group := s.weights.SelectAtMost(remaining, s.faultLimit)
+			remaining = manifest.Subtract(remaining, group)
 			hasReached, err := s.runTimeSlice(ctx, group, api.PhaseComplaintAgreement)
 			if err != nil {
 				s.launcher.Resume(s.members...)

@@ -151,8 +151,11 @@ func (c *checker) checkLatestRound(reply observation[beaconRound]) {
 // a threshold of that epoch's share holders were fault-free for long enough before start, and until repliedAt.
 func (c *checker) findRunningBeacon(node validatorID, start, end, repliedAt time.Time) *epochRecord {
 	active, _ := c.findEligibleEpoch(node, start, repliedAt)
-	if active == nil || c.faults.hasFault(node, start.Add(-GossipTimeLimit), repliedAt) || c.mayBeSuperseded(active, end) ||
-		len(c.findSigners(active, start, repliedAt)) < active.announcement.GetThreshold() {
+	if active == nil || c.faults.hasFault(node, start.Add(-GossipTimeLimit), repliedAt) || c.mayBeSuperseded(active, end) {
+		return nil
+	}
+	signers := c.findSigners(active, start, repliedAt)
+	if active.announcement.SumWeights(func(member validatorID) bool { return signers[member] }) < active.announcement.GetThreshold() {
 		return nil
 	}
 	return active

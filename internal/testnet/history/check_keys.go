@@ -73,25 +73,34 @@ func (e *epochChecker) checkShares() {
 		return
 	}
 	publicShares := map[int][]byte{}
-	getShare := func(node validatorID) (index int, publicShare []byte) {
-		index = e.announcement.GetShareIndex(node)
+	getPublicShare := func(index int) []byte {
 		if publicShares[index] == nil {
 			publicShares[index] = polynomial.ComputePublicShare(index)
 		}
-		return index, publicShares[index]
+		return publicShares[index]
 	}
 	for view := range e.views.visitReplies {
 		if view.value.hasShare() {
-			index, publicShare := getShare(view.node)
+			index := e.announcement.GetShareIndex(view.node)
+			publicShare := getPublicShare(index)
 			e.assert(DurableSuccess, index > 0 && view.value.ShareIndex == index && bytes.Equal(view.value.PublicShare, publicShare),
 				"%s reports succeeded with public share %x at index %d, expected %x at index %d",
 				view.instance, view.value.PublicShare, view.value.ShareIndex, publicShare, index)
 		}
 	}
 	for reply := range e.signatures.visitReplies {
-		index, publicShare := getShare(reply.node)
-		isValid := reference.VerifySignature(publicShare, reference.EncodeUserMessage(reply.value.message), reply.value.Signature)
-		e.assert(DurableSuccess, isValid && index > 0 && reply.value.ShareIndex == index, "the partial signature of %s does not match share %d", reply.instance, index)
+		partials := reply.value.Partials
+		if len(partials) == 0 {
+			partials = []reference.IndexedSignature{reply.value.IndexedSignature}
+		}
+		weight := e.announcement.SumWeights(func(member validatorID) bool { return member == reply.node })
+		e.assert(DurableSuccess, len(partials) == weight && reflect.DeepEqual(partials[0], reply.value.IndexedSignature),
+			"%s replies %d partial signatures, expected %d that begin with its share_index and signature", reply.instance, len(partials), weight)
+		for offset, partial := range partials {
+			index := e.announcement.GetShareIndex(reply.node) + offset
+			isValid := reference.VerifySignature(getPublicShare(index), reference.EncodeUserMessage(reply.value.message), partial.Signature)
+			e.assert(DurableSuccess, isValid && partial.ShareIndex == index, "the partial signature of %s does not match share %d", reply.instance, index)
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ func (e *epochChecker) checkTimelySuccess() {
 		announcedAt, isAnnounced := e.announcedAt[member]
 		return !isAnnounced || announcedAt.After(start.Add(deadline.Sub(start)/2)) || e.faults.hasFault(member, start, deadline)
 	}
-	if e.countMembers(isFaulty) > e.announcement.GetFaultLimit() || e.mayBeCancelledAt(deadline) {
+	if e.announcement.SumWeights(isFaulty) > e.announcement.GetFaultLimit() || e.mayBeCancelledAt(deadline) {
 		return
 	}
 	for view := range e.views.visitReplies {
@@ -21,22 +21,23 @@ func (e *epochChecker) checkTimelySuccess() {
 			continue
 		}
 		if isSuccess := view.value.State == stateSucceeded; isSuccess || view.start.After(deadline) {
-			e.assert(TimelySuccess, isSuccess, "%s reports %s after the deadline, although at most %d members were faulty",
+			e.assert(TimelySuccess, isSuccess, "%s reports %s after the deadline, although at most weight %d was faulty",
 				view.instance, view.value.State, e.announcement.GetFaultLimit())
 		}
 	}
 }
 
-func (e *epochChecker) countMembers(matches func(validatorID) bool) (count int) {
-	for _, member := range e.announcement.Members {
-		if matches(member.ID) {
-			count++
+// sumWeights returns the weight of the members at whose position, from 0, isIncluded is true.
+func (e *epochChecker) sumWeights(isIncluded []bool) (sum int) {
+	for index, member := range e.announcement.Members {
+		if index < len(isIncluded) && isIncluded[index] {
+			sum += member.GetWeight()
 		}
 	}
-	return count
+	return sum
 }
 
-func (e *epochChecker) isMajority(count int) bool { return 2*count > len(e.announcement.Members) }
+func (e *epochChecker) isMajority(weight int) bool { return 2*weight > e.announcement.GetTotalWeight() }
 
 // checkUniqueOutcome checks that G4's success excludes failure.
 func (e *epochChecker) checkUniqueOutcome() {
@@ -55,11 +56,11 @@ func (e *epochChecker) checkUniqueOutcome() {
 // checkCleanFailure checks the rest of G4: success needs a quorum, and every node declares an outcome at the deadline.
 func (e *epochChecker) checkCleanFailure() {
 	success, hasSuccess := e.findEarliest(stateSucceeded, stateCertified)
-	stoppedCount := e.countMembers(func(member validatorID) bool {
+	stoppedWeight := e.announcement.SumWeights(func(member validatorID) bool {
 		return e.faults.isStoppedThroughout(member, e.announcement.CeremonyStart, e.announcement.Deadline)
 	})
-	if stoppedCount > e.announcement.GetFaultLimit() {
-		e.assert(CleanFailure, !hasSuccess, "%s reports a key, although %d members were stopped until the deadline", success.instance, stoppedCount)
+	if stoppedWeight > e.announcement.GetFaultLimit() {
+		e.assert(CleanFailure, !hasSuccess, "%s reports a key, although weight %d was stopped until the deadline", success.instance, stoppedWeight)
 	}
 	for _, views := range e.views {
 		replies := slices.DeleteFunc(slices.Clone(views), func(view observation[epochView]) bool { return view.value == nil })
@@ -81,8 +82,8 @@ func (e *epochChecker) checkAbortsMeet() {
 			timedOut[view.node] = true
 		}
 	}
-	if count := e.countMembers(func(member validatorID) bool { return timedOut[member] }); count > 0 {
-		e.assert(CleanFailure, !e.isMajority(count), "%d fault-free members without a confirmation remain timed_out, expected failed", count)
+	if weight := e.announcement.SumWeights(func(member validatorID) bool { return timedOut[member] }); weight > 0 {
+		e.assert(CleanFailure, !e.isMajority(weight), "fault-free members of weight %d without a confirmation remain timed_out, expected failed", weight)
 	}
 }
 
@@ -119,12 +120,13 @@ func (e *epochChecker) checkTimedOut(views []observation[epochView]) {
 			continue
 		}
 		timedOutUnconfirmed = timedOutUnconfirmed || !view.value.hasConfirmed
-		isCertifiable := e.isMajority(view.value.abortedCount) || view.value.confirmedCount >= e.announcement.GetQuorum()
+		abortedWeight, confirmedWeight := e.sumWeights(view.value.aborted), e.sumWeights(view.value.confirmed)
+		isCertifiable := e.isMajority(abortedWeight) || confirmedWeight >= e.announcement.GetQuorum()
 		if isCertifiable && view.end.Before(certifiableSince) {
 			certifiableSince = view.end
 		}
 		e.assert(CleanFailure, !isCertifiable || !e.isOverdue(view, certifiableSince, ReactionTimeLimit),
-			"%s remains timed_out with %d aborts and %d confirmations", view.instance, view.value.abortedCount, view.value.confirmedCount)
+			"%s remains timed_out with aborts of weight %d and confirmations of weight %d", view.instance, abortedWeight, confirmedWeight)
 	}
 }
 

@@ -57,9 +57,9 @@ func (e *epochRecord) hasUnreadRelease(at time.Time) bool {
 
 // findThresholdRound returns the highest round that getRound reaches for a threshold of the members.
 func (e *epochRecord) findThresholdRound(getRound func(member validatorID) uint64) uint64 {
-	rounds := make([]uint64, len(e.announcement.Members))
-	for index, member := range e.announcement.Members {
-		rounds[index] = getRound(member.ID)
+	var rounds []uint64
+	for _, member := range e.announcement.Members {
+		rounds = append(rounds, slices.Repeat([]uint64{getRound(member.ID)}, member.GetWeight())...)
 	}
 	slices.Sort(rounds)
 	return rounds[len(rounds)-e.announcement.GetThreshold()]
@@ -76,8 +76,9 @@ func (e *epochRecord) findReleaseTime(round uint64) time.Time {
 	if at, isCached := e.releaseTimes[round]; isCached {
 		return at
 	}
-	times := slices.Repeat([]time.Time{endOfTime}, len(e.announcement.Members))
-	for index, member := range e.announcement.Members {
+	holders := e.announcement.ListShareHolders()
+	times := slices.Repeat([]time.Time{endOfTime}, len(holders))
+	for index, member := range holders {
 		for _, sent := range e.releases[member.ID] {
 			if sent.round >= round && sent.start.Before(times[index]) {
 				times[index] = sent.start

@@ -84,7 +84,7 @@ var violationCases = map[string]violationCase{
 		b.addState(20, nonMember, api.StateCertified)
 		b.addState(deadlineSecond+1, 1, api.StateFailed)
 	}, nil},
-	"success without a quorum": {CleanFailure, "2 members were stopped", func(b *builder) {
+	"success without a quorum": {CleanFailure, "weight 2 was stopped", func(b *builder) {
 		b.addFault(FaultDown, 1, 400, 2, 3)
 		b.addState(20, 0, api.StateSucceeded)
 	}, nil},
@@ -103,14 +103,14 @@ var violationCases = map[string]violationCase{
 		b.addState(deadlineSecond+1, 0, api.StateTimedOut)
 		b.addState(deadlineSecond+2, 0, api.StateTimedOut, func(e *api.Epoch) { e.Members[0].Confirmed = true })
 	}, loseDisk(0)},
-	"aborts meet without failure": {CleanFailure, "remains timed_out with 3 aborts", func(b *builder) {
+	"aborts meet without failure": {CleanFailure, "remains timed_out with aborts of weight 3", func(b *builder) {
 		for _, second := range []int{deadlineSecond + 1, deadlineSecond + 12} {
 			b.addState(second, 0, api.StateTimedOut, func(e *api.Epoch) {
 				e.Members[0].Aborted, e.Members[1].Aborted, e.Members[2].Aborted = true, true, true
 			})
 		}
 	}, nil},
-	"members never abort": {CleanFailure, "3 fault-free members", func(b *builder) {
+	"members never abort": {CleanFailure, "fault-free members of weight 3", func(b *builder) {
 		b.addFault(FaultCutOff, 1, 400, 3)
 		for node := range 3 {
 			b.addState(deadlineSecond+11, node, api.StateTimedOut)

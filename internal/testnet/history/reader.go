@@ -201,8 +201,9 @@ func (r *reader) addEpochCall(number int, resource string, call *Call) error {
 		if err := json.Unmarshal(call.Request, &request); err != nil && call.Status == http.StatusOK {
 			return fmt.Errorf("request to %s: %w", call.Path, err)
 		}
-		return addConverted(epoch.signatures, call, func(reply reference.IndexedSignature) partialSignature {
-			return partialSignature{reply, request.Message}
+		return addConverted(epoch.signatures, call, func(reply partialSignature) partialSignature {
+			reply.message = request.Message
+			return reply
 		})
 	}
 	return nil

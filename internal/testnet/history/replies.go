@@ -35,8 +35,9 @@ type epochView struct {
 	Qualified, Disqualified []validatorID
 	ReleaseMark             uint64 `json:"released_round"`
 
-	hasConfirmed                 bool
-	confirmedCount, abortedCount int
+	hasConfirmed bool
+	// confirmed and aborted say, by position from 0, whose message the node holds.
+	confirmed, aborted []bool
 }
 
 func (v *epochView) hasShare() bool   { return v.State == stateSucceeded }
@@ -54,13 +55,9 @@ type epochReply struct {
 func newEpochView(node validatorID, reply epochReply) epochView {
 	view := reply.epochView
 	for _, member := range reply.Members {
-		if member.Confirmed {
-			view.confirmedCount++
-			view.hasConfirmed = view.hasConfirmed || member.ID == node
-		}
-		if member.Aborted {
-			view.abortedCount++
-		}
+		view.hasConfirmed = view.hasConfirmed || (member.Confirmed && member.ID == node)
+		view.confirmed = append(view.confirmed, member.Confirmed)
+		view.aborted = append(view.aborted, member.Aborted)
 	}
 	return view
 }
@@ -94,7 +91,8 @@ type evidenceList struct {
 // partialSignature is a sign reply with the message of its request.
 type partialSignature struct {
 	reference.IndexedSignature
-	message []byte
+	Partials []reference.IndexedSignature
+	message  []byte
 }
 
 type addressRecord struct {

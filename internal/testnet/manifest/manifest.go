@@ -62,9 +62,9 @@ func CollectIDs(nodes []Node) []chain.ValidatorID {
 type Manifest struct {
 	ChainID string `json:"chain_id"`
 	Nodes   []Node `json:"nodes"`
-	// ProtocolVersion and BeaconPeriod, if set, are the defaults of `tuvara testnet observe`.
-	ProtocolVersion uint32             `json:"protocol_version,omitzero"`
-	BeaconPeriod    chain.BeaconPeriod `json:"beacon_period,omitzero"`
+	// Protocol and BeaconPeriod, if set, are the defaults of `tuvara testnet observe`.
+	Protocol
+	BeaconPeriod chain.BeaconPeriod `json:"beacon_period,omitzero"`
 	// Token authorizes PUT and POST calls on every node.
 	Token string `json:"-"`
 

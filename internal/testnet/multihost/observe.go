@@ -30,12 +30,12 @@ type ObserveConfig struct {
 	Rotate   bool
 	// DownHosts run nodes that are down or may fail at any time.
 	DownHosts []string
-	// FailingProposerCount is the number of first proposers of the second agreement that may fail.
-	FailingProposerCount int
-	TranscriptCount      int
-	// ProtocolVersion and BeaconPeriod default to those of Manifest, and then to version 2 and the network file's period.
-	ProtocolVersion uint32
-	BeaconPeriod    chain.BeaconPeriod
+	// FailingProposerWeight is the weight of the first proposers of the second agreement that may fail.
+	FailingProposerWeight int
+	TranscriptCount       int
+	Protocol              manifest.Protocol
+	// BeaconPeriod defaults to that of Manifest, and then to the network file's.
+	BeaconPeriod chain.BeaconPeriod
 	// FinalBlockCount blocks follow the adoption of the last chain-paced epoch, each after BlockInterval.
 	FinalBlockCount int
 	BlockInterval   time.Duration
@@ -46,13 +46,14 @@ type ObserveConfig struct {
 
 func (c *ObserveConfig) validate() error {
 	_, err := c.Manifest.SelectCommittee(c.CommitteeSize, c.Rotation)
+	totalWeight := cmp.Or(c.Protocol.TotalWeight, c.CommitteeSize)
 	switch {
 	case err != nil:
 		return err
 	case c.EpochCount < 1:
 		return fmt.Errorf("--epochs is %d, expected at least 1", c.EpochCount)
-	case c.FailingProposerCount < 0 || c.FailingProposerCount >= c.CommitteeSize:
-		return fmt.Errorf("--failing-proposers is %d, expected 0 to %d", c.FailingProposerCount, c.CommitteeSize-1)
+	case c.FailingProposerWeight < 0 || c.FailingProposerWeight >= totalWeight:
+		return fmt.Errorf("--failing-proposers is %d, expected 0 to %d", c.FailingProposerWeight, totalWeight-1)
 	case c.FinalBlockCount < 0:
 		return fmt.Errorf("--final-blocks is %d, expected at least 0", c.FinalBlockCount)
 	case c.TranscriptCount < 0:
@@ -78,12 +79,11 @@ func (c *ObserveConfig) selectBeaconPeriod() (chain.BeaconPeriod, error) {
 		return 0, err
 	}
 	networkPeriod := chain.BeaconPeriod(network.BeaconPeriod)
-	version := cmp.Or(c.ProtocolVersion, c.Manifest.ProtocolVersion, chain.ProtocolVersion2)
 	period := cmp.Or(c.BeaconPeriod, c.Manifest.BeaconPeriod, networkPeriod)
-	if version == chain.ProtocolVersion && period > 0 && period != networkPeriod {
+	if c.Protocol.ProtocolVersion == chain.ProtocolVersion && period > 0 && period != networkPeriod {
 		return 0, fmt.Errorf("--beacon-period is %s, but protocol version 1 uses the network file's %s", period, networkPeriod)
 	}
-	return observer.SelectBeaconPeriod(version, period)
+	return c.Protocol.SelectBeaconPeriod(period)
 }
 
 func (c *ObserveConfig) formatOutputPath(epoch uint64, suffix string) string {
@@ -188,7 +188,11 @@ func (c *ObserveConfig) runEpoch(ctx context.Context, o *observer.Observer, epoc
 	if c.Rotate {
 		rotation += uint(epochIndex)
 	}
-	members, err := c.Manifest.SelectCommittee(c.CommitteeSize, rotation)
+	candidates, err := c.Manifest.SelectCommittee(c.CommitteeSize, rotation)
+	if err != nil {
+		return nil, err
+	}
+	members, weights, err := c.Protocol.DrawCommittee(candidates, 0, uint64(rotation))
 	if err != nil {
 		return nil, err
 	}
@@ -199,9 +203,9 @@ func (c *ObserveConfig) runEpoch(ctx context.Context, o *observer.Observer, epoc
 	return o.RunEpoch(ctx, observer.Plan{
 		Epoch: c.FirstEpoch + uint64(epochIndex), Members: members, LeadTime: c.LeadTime, CeremonyTimeout: c.CeremonyTimeout,
 		Down: down, UnreachableTimeout: c.UnreachableTimeout, TranscriptCount: c.TranscriptCount, ReadsMetrics: true,
-		BeaconPeriod: c.BeaconPeriod,
+		BeaconPeriod: c.BeaconPeriod, Protocol: c.Protocol, Weights: weights,
 		SelectFailing: func(announcement *chain.Announcement) ([]manifest.Node, error) {
-			failing = o.OrderByProposer(announcement, members)[:c.FailingProposerCount]
+			failing = weights.SelectAtMost(o.OrderByProposer(announcement, members), c.FailingProposerWeight)
 			o.Recorder.BeginFault(history.FaultExternal, manifest.CollectIDs(failing))
 			healthy := manifest.Subtract(members, slices.Concat(failing, down))
 			return failing, errors.Join(

@@ -3,7 +3,6 @@ package observer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,19 +11,6 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 )
-
-// SelectBeaconPeriod returns the [Plan.BeaconPeriod] for the values of --protocol-version and --beacon-period.
-func SelectBeaconPeriod(protocolVersion uint32, period chain.BeaconPeriod) (chain.BeaconPeriod, error) {
-	switch {
-	case protocolVersion == chain.ProtocolVersion2:
-		return period, nil
-	case protocolVersion != chain.ProtocolVersion:
-		return 0, fmt.Errorf("--protocol-version is %d, expected 1 or 2", protocolVersion)
-	case period == chain.ChainPaced:
-		return 0, errors.New("--beacon-period chain needs --protocol-version 2")
-	}
-	return 0, nil
-}
 
 // Block is a final block, with the round that it releases.
 type Block struct {

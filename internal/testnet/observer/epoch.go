@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,10 +20,13 @@ type Plan struct {
 	Epoch uint64
 	// Members is in share index order.
 	Members []manifest.Node
+	// Protocol, if it is zero, selects version 2 with a BeaconPeriod, and version 1 without. Weights needs version 3.
+	Protocol manifest.Protocol
+	Weights  manifest.Weights
 	// LeadTime runs from the announcement to ceremony_start, CeremonyTimeout from there to the deadline.
 	// The epoch starts at the next whole second, because beacon clients compute with whole seconds.
 	LeadTime, CeremonyTimeout time.Duration
-	// BeaconPeriod, unless it is 0, selects protocol version 2.
+	// BeaconPeriod is 0 in protocol version 1.
 	BeaconPeriod chain.BeaconPeriod
 	// Down lists nodes, members or not, that are expected to be down. They receive the announcement if they
 	// return, but nothing waits for them and the reported times exclude them.
@@ -74,8 +78,8 @@ func (o *Observer) runEpoch(ctx context.Context, plan Plan) (*EpochResult, error
 	}
 	required := manifest.Subtract(plan.Members, plan.Down)
 	nonMembers := manifest.Subtract(o.Manifest.Nodes, plan.Members)
-	o.Progress.Printf("epoch %d: announcing %d members (threshold %d); the ceremony starts in %s and has %s",
-		plan.Epoch, len(plan.Members), watch.Announcement.Threshold, plan.LeadTime, plan.CeremonyTimeout)
+	o.Progress.Printf("epoch %d: announcing %d members (weight %d, threshold %d); the ceremony starts in %s and has %s",
+		plan.Epoch, len(plan.Members), watch.Announcement.TotalWeight(), watch.Announcement.Threshold, plan.LeadTime, plan.CeremonyTimeout)
 
 	background := NewBackground(ctx)
 	defer background.Stop()
@@ -125,18 +129,14 @@ func checkEpochIsNew(result *EpochResult) error {
 
 func (o *Observer) newWatch(plan Plan) (*Watch, error) {
 	now := time.Now()
-	start := now.Add(plan.LeadTime).Truncate(time.Millisecond)
+	start := now.Add(plan.LeadTime + time.Millisecond).Truncate(time.Millisecond)
 	deadline := start.Add(plan.CeremonyTimeout)
 	epochStart := deadline.Add(time.Second - 1).Truncate(time.Second)
-	draft := chain.Announcement{Epoch: plan.Epoch, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: epochStart}
+	draft := chain.Announcement{Epoch: plan.Epoch, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: epochStart, BeaconPeriod: plan.BeaconPeriod}
 	if plan.BeaconPeriod != 0 {
-		draft.ProtocolVersion = chain.ProtocolVersion2
-		draft.BeaconPeriod = plan.BeaconPeriod
+		plan.Protocol.ProtocolVersion = cmp.Or(plan.Protocol.ProtocolVersion, chain.ProtocolVersion2)
 	}
-	for _, member := range plan.Members {
-		draft.Members = append(draft.Members, member.Validator)
-	}
-	announcement, err := draft.Normalize()
+	announcement, err := plan.Protocol.CompleteAnnouncement(draft, plan.Members, plan.Weights, start.Add(-plan.LeadTime))
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +173,7 @@ func (w *Watch) waitForOutcome(ctx context.Context, required []manifest.Node, pl
 			return view.requestedAt.Before(calledAt) || !view.isReachable
 		case api.StateTimedOut:
 			// Only a majority can assemble a certificate.
-			return 2*len(required) > len(w.Members) && view.requestedAt.Before(certificateDeadline)
+			return plan.Weights.SumWeights(required) >= w.Announcement.Majority() && view.requestedAt.Before(certificateDeadline)
 		default:
 			return true
 		}

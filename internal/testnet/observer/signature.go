@@ -5,7 +5,9 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
+	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
@@ -16,8 +18,8 @@ import (
 // against the certified polynomial, and the aggregate of a random threshold of them against the certified key.
 func (w *Watch) verifyThresholdSignature(ctx context.Context, signers []manifest.Node) error {
 	epoch, threshold := w.Announcement.Epoch, w.Announcement.Threshold
-	if len(signers) < threshold {
-		return fmt.Errorf("%d members can sign, but the threshold is %d", len(signers), threshold)
+	if weight := manifest.CollectWeights(w.Announcement).SumWeights(signers); weight < threshold {
+		return fmt.Errorf("members of weight %d can sign, but the threshold is %d", weight, threshold)
 	}
 	certificate, err := w.observer.Connect(signers[0]).GetCertificate(ctx, epoch)
 	if err != nil {
@@ -33,17 +35,15 @@ func (w *Watch) verifyThresholdSignature(ctx context.Context, signers []manifest
 	}
 
 	message := []byte(cryptorand.Text())
-	partials := make([]beacon.Partial, len(signers))
+	replies := make([][]beacon.Partial, len(signers))
 	err = ForEach(signers, func(index int, signer manifest.Node) (err error) {
-		partials[index], err = w.observer.Connect(signer).Sign(ctx, epoch, message)
-		if err != nil {
-			return err
-		}
-		return beacon.Verify(polynomial.PublicShare(w.Announcement.ShareIndex(signer.ID())), beacon.UserMessage(message), partials[index].Signature)
+		replies[index], err = RequestPartials(ctx, w.observer.Connect(signer), w.Announcement, signer.ID(), polynomial, message)
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("no valid partial signature from %w", err)
 	}
+	partials := slices.Concat(replies...)
 	rand.Shuffle(len(partials), func(i, j int) { partials[i], partials[j] = partials[j], partials[i] })
 	signature, err := beacon.Aggregate(partials[:threshold])
 	if err == nil {
@@ -53,4 +53,27 @@ func (w *Watch) verifyThresholdSignature(ctx context.Context, signers []manifest
 		return fmt.Errorf("threshold signature under group key %s: %w", groupKey, err)
 	}
 	return nil
+}
+
+// RequestPartials has member sign message, and verifies that it returns a valid signature for each of its shares.
+func RequestPartials(
+	ctx context.Context, client *api.Client, announcement *chain.Announcement, member chain.ValidatorID, polynomial *dkg.Polynomial, message []byte,
+) ([]beacon.Partial, error) {
+	partials, err := client.SignShares(ctx, announcement.Epoch, message)
+	if err != nil {
+		return nil, err
+	}
+	if weight := announcement.Weight(announcement.Position(member)); len(partials) != weight {
+		return nil, fmt.Errorf("the reply has %d partial signatures, expected the weight %d", len(partials), weight)
+	}
+	firstIndex := announcement.ShareIndex(member)
+	for offset, partial := range partials {
+		if partial.ShareIndex != firstIndex+offset {
+			return nil, fmt.Errorf("partials[%d].share_index is %d, expected %d", offset, partial.ShareIndex, firstIndex+offset)
+		}
+		if err := beacon.Verify(polynomial.PublicShare(partial.ShareIndex), beacon.UserMessage(message), partial.Signature); err != nil {
+			return nil, fmt.Errorf("share %d: %w", partial.ShareIndex, err)
+		}
+	}
+	return partials, nil
 }

@@ -15,7 +15,7 @@ type SignedMessage struct {
 	Subject, Body, Signature, Hash HexBytes
 }
 
-// EncodeSignedBytes returns the bytes that Signature covers.
+// EncodeSignedBytes returns the bytes that Signature covers, except for a dealing of version 3.
 func (m SignedMessage) EncodeSignedBytes(ceremonyID []byte) []byte {
 	prefix, subject := slices.Concat(encodeTag(m.Kind), ceremonyID, DecodeID(m.Author)), make([]byte, 32)
 	copy(subject, m.Subject)
@@ -67,21 +67,40 @@ func (c Certificate) ComputeResultDigest() []byte {
 }
 
 func (c Certificate) hasValidDealerLists(a Announcement) bool {
-	dealers := slices.Sorted(slices.Values(slices.Concat(c.Qualified, c.Disqualified)))
-	if a.ProtocolVersion != 2 || !c.IsSuccess() {
+	dealers := slices.Concat(c.Qualified, c.Disqualified)
+	if a.ProtocolVersion < 2 || !c.IsSuccess() {
 		return c.Qualified == nil && c.Disqualified == nil
 	}
-	return len(c.Qualified) > 0 && len(dealers) >= a.GetQuorum() && slices.IsSorted(c.Qualified) && slices.IsSorted(c.Disqualified) &&
-		dealers[0] >= 1 && dealers[len(dealers)-1] <= len(a.Members) && len(slices.Compact(slices.Clone(dealers))) == len(dealers)
+	if len(c.Qualified) == 0 || !slices.IsSorted(c.Qualified) || !slices.IsSorted(c.Disqualified) {
+		return false
+	}
+	members := a.mapFirstShares()
+	weight, lowestWeight := 0, a.GetTotalWeight()
+	for _, index := range dealers {
+		member, isUnlisted := members[index]
+		if !isUnlisted {
+			return false
+		}
+		delete(members, index)
+		weight += member.GetWeight()
+		lowestWeight = min(lowestWeight, member.GetWeight())
+	}
+	if a.Dealers == "threshold" {
+		return weight >= a.GetThreshold() && weight-lowestWeight < a.GetThreshold()
+	}
+	return weight >= a.GetQuorum()
 }
 
 // Verify returns nil for a valid certificate of either outcome.
 func (c Certificate) Verify(chainID string, a Announcement) error {
-	message, minSignerCount := SignedMessage{Kind: "abort"}, a.GetFaultLimit()+1
+	message, minWeight := SignedMessage{Kind: "abort"}, a.GetFaultLimit()+1
+	if a.ProtocolVersion >= 3 {
+		minWeight = a.GetTotalWeight()/2 + 1
+	}
 	hasValidResult := c.Outcome == "failure" && len(c.GroupKey)+len(c.Commitments)+len(c.TranscriptHash) == 0
 	if c.IsSuccess() {
 		message = SignedMessage{Kind: "confirmation", Subject: c.ComputeResultDigest()}
-		minSignerCount = a.GetQuorum()
+		minWeight = a.GetQuorum()
 		hasValidResult = len(c.Commitments) == a.GetThreshold() && bytes.Equal(c.GroupKey, c.Commitments[0])
 	}
 	switch {
@@ -89,20 +108,23 @@ func (c Certificate) Verify(chainID string, a Announcement) error {
 		return fmt.Errorf("epoch %d and ceremony_id %x are not those of the announcement", c.Epoch, c.CeremonyID)
 	case !hasValidResult || !c.hasValidDealerLists(a):
 		return fmt.Errorf("the key, commitments or dealer lists are invalid for outcome %q", c.Outcome)
-	case len(c.Signatures) < minSignerCount:
-		return fmt.Errorf("signatures has %d entries, expected at least %d", len(c.Signatures), minSignerCount)
 	}
-	signers := map[int]bool{}
+	members, weight := a.mapFirstShares(), 0
 	for _, signature := range c.Signatures {
 		index := signature.ShareIndex
-		if index < 1 || index > len(a.Members) || signers[index] {
-			return fmt.Errorf("share_index %d is repeated or out of range", index)
+		member, isUnlisted := members[index]
+		if !isUnlisted {
+			return fmt.Errorf("share_index %d is repeated, or is no member's first", index)
 		}
-		signers[index] = true
-		message.Author = a.Members[index-1].ID
+		delete(members, index)
+		weight += member.GetWeight()
+		message.Author = member.ID
 		if !ed25519.Verify(DecodeID(message.Author), message.EncodeSignedBytes(c.CeremonyID), signature.Signature) {
 			return fmt.Errorf("the signature with share_index %d is invalid", index)
 		}
+	}
+	if weight < minWeight {
+		return fmt.Errorf("signatures has weight %d, expected at least %d", weight, minWeight)
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ func (s *scenario) probeAPI(a announcement) {
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.Threshold = a.GetQuorum() + 1 }), invalid("threshold")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion, m.BeaconPeriod = 1, chainPaced }), invalid("beacon_period")},
 		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion, m.BeaconPeriod = 2, "" }), invalid("beacon_period")},
-		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion = 3 }), invalid("protocol_version")},
+		{"PUT " + rejectedPath, modify(rejectedEpoch, func(m *announcement) { m.ProtocolVersion = 4 }), invalid("protocol_version")},
 		{"PUT /v1/epochs/1", modify(a.Epoch, func(m *announcement) { m.ProtocolVersion, m.BeaconPeriod = 2, "1s" }), conflict},
 		{"PUT /v1/epochs/1/release", encodeRelease(1), expectation{releaseCalls, http.StatusConflict, ""}},
 		{"PUT " + rejectedPath + "/release", encodeRelease(1), expectation{releaseCalls, http.StatusNotFound, ""}},

@@ -29,6 +29,8 @@ type Placement struct {
 	Host     string `json:"host"`
 	LinkMbit int    `json:"link_mbit,omitzero"`
 	Role     Role   `json:"role,omitzero"`
+	// Weight is 0 for a node that is never a member. Two nodes that alternate have one weight.
+	Weight int `json:"weight,omitzero"`
 	// Slot numbers the seats of a host from 0, and then its non-members. Two nodes that alternate on a host have one slot.
 	Slot int `json:"slot"`
 	// Faults lists the faults that hit the node.
@@ -58,12 +60,23 @@ func (p *Plan) PlaceNodes(nodes []manifest.Node) ([]Placement, error) {
 		return nil, err
 	}
 	slices.SortStableFunc(eligible, func(a, b *Placement) int { return cmp.Compare(a.Slot, b.Slot) })
-	seats, spares := eligible[:p.CommitteeSize], eligible[p.CommitteeSize:]
-	continuing := assignRoles(seats, spares[:min(len(spares), p.CommitteeSize/3)])
+	seats, err := p.drawSeats(eligible[:p.CommitteeSize], nodes)
+	if err != nil {
+		return nil, err
+	}
+	if len(seats) < p.CommitteeSize {
+		assignSlots(seats, placements)
+	}
+	spares := slices.DeleteFunc(eligible, func(placement *Placement) bool { return placement.Weight > 0 })
+	continuing := assignRoles(seats, spares[:min(len(spares), len(seats)/3)])
 
 	// A stopped member belongs to both committees, so the beacon loses it too.
-	for _, index := range rand.New(rand.NewPCG(p.Seed, 0)).Perm(len(continuing))[:(p.CommitteeSize-1)/3] {
-		continuing[index].Faults = append(continuing[index].Faults, FaultStop)
+	remainingWeight := (cmp.Or(p.TotalWeight, p.CommitteeSize) - 1) / 3
+	for _, index := range rand.New(rand.NewPCG(p.Seed, 0)).Perm(len(continuing)) {
+		if seat := continuing[index]; seat.Weight <= remainingWeight {
+			seat.Faults = append(seat.Faults, FaultStop)
+			remainingWeight -= seat.Weight
+		}
 	}
 	region, hasRegions := findSmallestRegion(seats, nodes)
 	if !hasRegions && slices.ContainsFunc(p.Handovers, func(handover Handover) bool { return handover.Fault == FaultKillRegion }) {
@@ -75,6 +88,39 @@ func (p *Plan) PlaceNodes(nodes []manifest.Node) ([]Placement, error) {
 		}
 	}
 	return placements, nil
+}
+
+// drawSeats returns the candidates that get a weight, and sets it.
+func (p *Plan) drawSeats(candidates []*Placement, nodes []manifest.Node) (seats []*Placement, err error) {
+	var candidateNodes []manifest.Node
+	for _, candidate := range candidates {
+		candidateNodes = append(candidateNodes, nodes[candidate.Index])
+	}
+	members, weights, err := p.DrawCommittee(candidateNodes, p.Seed, 0)
+	for _, candidate := range candidates {
+		if node := nodes[candidate.Index]; slices.Contains(members, node) {
+			candidate.Weight = weights.GetWeight(node)
+			seats = append(seats, candidate)
+		}
+	}
+	return seats, err
+}
+
+// assignSlots gives seats the lowest slots of their hosts.
+func assignSlots(seats []*Placement, placements []Placement) {
+	slotCounts := map[string]int{}
+	assignSlot := func(placement *Placement) {
+		placement.Slot = slotCounts[placement.Host]
+		slotCounts[placement.Host]++
+	}
+	for _, seat := range seats {
+		assignSlot(seat)
+	}
+	for index := range placements {
+		if placements[index].Weight == 0 {
+			assignSlot(&placements[index])
+		}
+	}
 }
 
 // assignRoles lets each of joining alternate with one of seats, on its own host if possible. It returns the other seats.
@@ -91,6 +137,7 @@ func assignRoles(seats, joining []*Placement) (continuing []*Placement) {
 		} else {
 			index = 0
 		}
+		node.Weight = continuing[index].Weight
 		continuing[index].Role = RoleOddEpochs
 		continuing = slices.Delete(continuing, index, index+1)
 	}

@@ -27,7 +27,7 @@ type Fault string
 // The faults.
 const (
 	FaultNone Fault = "none"
-	// FaultStop pauses f members until the adoption.
+	// FaultStop pauses members of weight f until the adoption.
 	FaultStop Fault = "stop"
 	// FaultKillAll and FaultKillRegion kill all nodes, or those of the region with the fewest members, for Plan.Outage.
 	FaultKillAll    Fault = "kill-all"
@@ -67,10 +67,11 @@ func ParseHandovers(values []string) ([]Handover, error) {
 // Plan is equal on all hosts of one run.
 type Plan struct {
 	// Start is the time of the first announcement. All other times are relative to it.
-	Start           time.Time  `json:"start"`
-	Handovers       []Handover `json:"handovers"`
-	CommitteeSize   int        `json:"committee_size"`
-	ProtocolVersion uint32     `json:"protocol_version"`
+	Start         time.Time  `json:"start"`
+	Handovers     []Handover `json:"handovers"`
+	CommitteeSize int        `json:"committee_size"`
+	// With a TotalWeight, CommitteeSize counts the candidates of the draw.
+	manifest.Protocol
 	// ChurnRate is in address changes per second, over all hosts.
 	ChurnRate float64 `json:"churn_rate"`
 	Seed      uint64  `json:"seed"`
@@ -113,7 +114,7 @@ func (p *Plan) Validate() error {
 	if p.ChurnRate != 0 {
 		problems = append(problems, observer.ValidateChurnRate("--churn", p.ChurnRate))
 	}
-	_, err := observer.SelectBeaconPeriod(p.ProtocolVersion, chain.ChainPaced)
+	_, err := p.SelectBeaconPeriod(chain.ChainPaced)
 	return errors.Join(append(problems, err)...)
 }
 
@@ -167,12 +168,15 @@ func (p *Plan) BuildAnnouncement(epoch Epoch, placements []Placement, network *m
 	deadline := start.Add(max(chain.DefaultCeremonyTimeout, epoch.AdoptAt-epoch.StartAt) + time.Second).Truncate(time.Second)
 	draft := chain.Announcement{
 		Epoch: epoch.Number, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline,
-		ProtocolVersion: p.ProtocolVersion, BeaconPeriod: chain.ChainPaced,
+		BeaconPeriod: chain.ChainPaced,
 	}
+	var members []manifest.Node
+	weights := manifest.Weights{}
 	for _, placement := range placements {
-		if placement.IsMember(epoch.Number) {
-			draft.Members = append(draft.Members, network.Nodes[placement.Index].Validator)
+		if node := network.Nodes[placement.Index]; placement.IsMember(epoch.Number) {
+			members = append(members, node)
+			weights[node.ID()] = placement.Weight
 		}
 	}
-	return draft.Normalize()
+	return p.CompleteAnnouncement(draft, members, weights, p.Start.Add(epoch.AnnounceAt))
 }

@@ -101,6 +101,9 @@ type Counters map[string]float64
 
 // Ceremony is what a member reports shortly after it has its key.
 type Ceremony struct {
+	// TotalWeight is the number of shares, and QuorumSize the fewest members that have a quorum.
+	TotalWeight    int      `json:"total_weight,omitzero"`
+	QuorumSize     int      `json:"quorum_size,omitzero"`
 	Threshold      int      `json:"threshold"`
 	DealerCount    int      `json:"dealer_count"`
 	DealingRound   uint32   `json:"dealing_round"`

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -30,9 +31,12 @@ func (c *ceremony) computeLimit() Limit {
 		return Limit{notMeasured, notMeasured, notMeasured, notMeasured, []string{"No member reported a key, so the dealers are unknown."}}
 	}
 	dealerCount, threshold := results[0].DealerCount, results[0].Threshold
-	dealingSize := layout.DealingSize(threshold, c.run.header.Plan.CommitteeSize)
+	// Records without TotalWeight and QuorumSize have equal weights.
+	memberCount := c.run.header.Plan.CommitteeSize
+	quorumSize := cmp.Or(results[0].QuorumSize, memberCount-(memberCount-1)/3)
+	dealingSize := layout.DealingSize(threshold, cmp.Or(results[0].TotalWeight, memberCount))
 	var limit Limit
-	c.limitCPU(&limit, dealerCount, threshold, dealingSize)
+	c.limitCPU(&limit, dealerCount, threshold, dealingSize, quorumSize)
 	c.limitLink(&limit, dealerCount*dealingSize)
 
 	oneWay := collectQuantiles(c.live, func(n *node) Number {
@@ -58,9 +62,9 @@ func (l *Limit) addExplanation(format string, arguments ...any) {
 	l.Explanation = append(l.Explanation, fmt.Sprintf(format, arguments...))
 }
 
-// limitCPU finds the core with the most work. A member must burn for each dealing, hash it, check its signature, decrypt
+// limitCPU finds the core with the most work. A member must burn for each agreed dealing, hash it, check its signature, decrypt
 // its share and add its commitments to the sum, and check a quorum's signatures in each further step.
-func (c *ceremony) limitCPU(limit *Limit, dealerCount, threshold, dealingSize int) {
+func (c *ceremony) limitCPU(limit *Limit, dealerCount, threshold, dealingSize, quorumSize int) {
 	type coreID struct {
 		host *host
 		core int
@@ -69,8 +73,8 @@ func (c *ceremony) limitCPU(limit *Limit, dealerCount, threshold, dealingSize in
 	for _, member := range c.live {
 		memberCounts[coreID{member.host, member.core}]++
 	}
-	memberCount, burn := c.run.header.Plan.CommitteeSize, c.run.header.Plan.Burn
-	signatureCount := dealerCount + quorumStepCount*(memberCount-(memberCount-1)/3)
+	burn := c.run.header.Plan.Burn
+	signatureCount := dealerCount + quorumStepCount*quorumSize
 	var explanation string
 	for _, member := range c.live {
 		costs, sharingCount := member.host.unitCosts, memberCounts[coreID{member.host, member.core}]

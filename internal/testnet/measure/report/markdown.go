@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tuvara-chain/tuvara/chain"
 )
 
 var coreUseColumns = []string{"Computing", "Kernel", "Others on the core", "Steal", "Disk wait", "Idle"}
@@ -59,7 +61,14 @@ func (q Quantiles) formatSpread() string { return formatNumbers(2, q.Median, q.P
 func (r *Report) FormatMarkdown() string {
 	var d document
 	p := r.Plan
-	fmt.Fprintf(&d, "# Where the time goes: %d members\n", p.CommitteeSize)
+	title := fmt.Sprintf("%d members", p.CommitteeSize)
+	if p.TotalWeight > 0 {
+		title = fmt.Sprintf("%d seats drawn among %d validators", p.TotalWeight, p.CommitteeSize)
+	}
+	if p.Dealers == chain.DealersThreshold {
+		title += ", threshold dealers"
+	}
+	fmt.Fprintf(&d, "# Where the time goes: %s\n", title)
 	d.addParagraph("Validators: %d. Hosts: %d. Executable: %s. Protocol version %d, a burn of %s, a round every %s, %v address changes per second and a lead time of %s. "+
 		"Faults begin %s after `ceremony_start`.", r.NodeCount, r.HostCount, strings.Join(r.Executables, " and "),
 		p.ProtocolVersion, p.Burn, p.BlockInterval, p.ChurnRate, p.LeadTime, p.FaultDelay)

@@ -19,6 +19,7 @@ import (
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/measure/plan"
 	"github.com/tuvara-chain/tuvara/internal/testnet/measure/record"
 	"github.com/tuvara-chain/tuvara/internal/testnet/reference"
@@ -30,7 +31,7 @@ var secretKey = big.NewInt(7)
 
 // The only epoch of testPlan starts at 1 s, and has rounds at 11, 12, 13 and 14 s.
 var testPlan = plan.Plan{
-	Start: time.Unix(1_000_000, 0).UTC(), CommitteeSize: hostCount, ProtocolVersion: chain.ProtocolVersion2, Burn: 250 * time.Millisecond,
+	Start: time.Unix(1_000_000, 0).UTC(), CommitteeSize: hostCount, Protocol: manifest.Protocol{ProtocolVersion: chain.ProtocolVersion2}, Burn: 250 * time.Millisecond,
 	BlockInterval: time.Second, LeadTime: time.Second, AdoptionDelay: 10 * time.Second, IdleTime: 4 * time.Second,
 }
 

@@ -207,11 +207,22 @@ func (n *node) recordCeremony(ctx context.Context, epoch uint64) error {
 	for _, change := range view.Timeline {
 		n.addEntryAt(change.At.Sub(n.runner.Plan.Start), record.Entry{Epoch: epoch, Phase: change.Phase})
 	}
+	announcement := n.runner.announcements[epoch-1]
 	n.addEntry(record.Entry{Epoch: epoch, Ceremony: &record.Ceremony{
+		TotalWeight: announcement.TotalWeight(), QuorumSize: countSmallestQuorum(announcement),
 		Threshold: view.Threshold, DealerCount: len(view.Qualified) + len(view.Disqualified),
 		DealingRound: view.DealingRound, ComplaintRound: view.ComplaintRound, Counters: counters, PeakMemoryBytes: peakMemoryBytes,
 	}})
 	return nil
+}
+
+func countSmallestQuorum(announcement *chain.Announcement) int {
+	heaviestFirst := announcement.RankDealers(chain.Hash{})
+	count := 0
+	for weight := 0; weight < announcement.Quorum(); count++ {
+		weight += announcement.Weight(heaviestFirst[count])
+	}
+	return count
 }
 
 // observeMesh records when a member's last connection opened. It gives up at the member's key.
@@ -228,13 +239,14 @@ func (n *node) observeMesh(ctx context.Context, epoch plan.Epoch, announcement *
 		}
 		completeAt := epoch.AnnounceAt
 		var roundTrips []time.Duration
-		for _, member := range announcement.Members {
+		for index, member := range announcement.Members {
 			if peer, isConnected := meshPeers[member.ID]; isConnected {
 				completeAt = max(completeAt, peer.ConnectedAt.Sub(r.Plan.Start))
-				roundTrips = append(roundTrips, time.Duration(peer.RTTMilliseconds*float64(time.Millisecond)))
+				roundTrip := time.Duration(peer.RTTMilliseconds * float64(time.Millisecond))
+				roundTrips = append(roundTrips, slices.Repeat([]time.Duration{roundTrip}, announcement.Weight(index+1))...)
 			}
 		}
-		if len(roundTrips) == len(announcement.Members) {
+		if len(roundTrips) == announcement.TotalWeight() {
 			slices.Sort(roundTrips)
 			n.addEntryAt(completeAt, record.Entry{Epoch: epoch.Number, Mesh: &record.Mesh{QuorumRoundTrip: roundTrips[announcement.Quorum()-1]}})
 			return

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/api"
-	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/testnet/measure/plan"
 	"github.com/tuvara-chain/tuvara/internal/testnet/measure/record"
+	"github.com/tuvara-chain/tuvara/internal/testnet/observer"
 )
 
 // verificationTimeout limits the wait for a node that still lacks a key or a round after the run.
@@ -21,8 +21,8 @@ const verificationTimeout = 30 * time.Second
 
 // epochKey is the content of a verified certificate.
 type epochKey struct {
-	groupKey       chain.Point
-	getPublicShare func(shareIndex int) chain.Point
+	groupKey   chain.Point
+	polynomial *dkg.Polynomial
 }
 
 // verifyNodes checks each node's keys and shares, and reads the rounds for which it has sent no event. This runs after
@@ -72,7 +72,7 @@ func (r *runner) readKey(ctx context.Context, announcement *chain.Announcement) 
 	if err != nil {
 		return epochKey{}, err
 	}
-	return epochKey{groupKey, func(shareIndex int) chain.Point { return polynomial.PublicShare(shareIndex) }}, nil
+	return epochKey{groupKey, polynomial}, nil
 }
 
 func (n *node) verifyKey(ctx context.Context, announcement *chain.Announcement, key epochKey) error {
@@ -86,13 +86,8 @@ func (n *node) verifyKey(ctx context.Context, announcement *chain.Announcement, 
 	if !slices.ContainsFunc(summaries, hasKey) {
 		return fmt.Errorf("the node does not report the certified group key %s", key.groupKey)
 	}
-	if shareIndex := announcement.ShareIndex(n.ID()); shareIndex > 0 {
-		message := []byte(rand.Text())
-		partial, err := n.client.Sign(ctx, announcement.Epoch, message)
-		if err == nil {
-			err = beacon.Verify(key.getPublicShare(shareIndex), beacon.UserMessage(message), partial.Signature)
-		}
-		if err != nil {
+	if announcement.Position(n.ID()) > 0 {
+		if _, err := observer.RequestPartials(ctx, n.client, announcement, n.ID(), key.polynomial, []byte(rand.Text())); err != nil {
 			return fmt.Errorf("partial signature: %w", err)
 		}
 	}
