@@ -34,6 +34,9 @@ func (p *PublicShares) Verify(message []byte, member MemberSignature) error {
 
 // FindInvalid returns the ascending positions of the members that have an invalid partial signature. It never names a
 // valid member. One invalid member among n takes about 1.5*log2(n) pairing checks, and any number fewer than 2n.
+// That is up to three times as long as separate checks, so omit the named members from later calls.
+//
+// The identity is the valid partial signature of a share of 0, although [Verify] refuses that share's public key.
 func (p *PublicShares) FindInvalid(message []byte, members []MemberSignature) (invalid []int) {
 	messagePoint := hashToPoint(message)
 	var wellFormed []int

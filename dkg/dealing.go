@@ -39,7 +39,8 @@ type Part struct {
 }
 
 // ParseDealing checks the size of the result of [Session.Deal]. The dealing and its parts retain encoded, which the
-// caller must not modify.
+// caller must not modify. Verify the dealer's signature, on encoded or on [Dealing.Digest], before a part goes to
+// [Session.VerifyParts].
 //
 // In protocol version 3, bytes of another size have no digest, and so are no dealing. In versions 1 and 2 they are a
 // malformed one, about which [Session.VerifyDealing] complains.

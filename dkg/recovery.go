@@ -15,7 +15,8 @@ import (
 type Recovery struct {
 	// Shares holds the recipient's shares of the dealing. It is nil until the valid reveals reach the threshold's weight.
 	Shares []Share
-	// InvalidMembers lists, ascending, the members whose reveal has a wrong length or an invalid share. Omit them from later calls.
+	// InvalidMembers lists, ascending, the members whose reveal has a wrong length or an invalid share. Omit them
+	// from later calls, for every dealing: a search for many takes up to five times as long as separate checks.
 	InvalidMembers []int
 }
 

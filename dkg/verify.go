@@ -29,6 +29,9 @@ type Verdict struct {
 // parts, so it stays true whichever dealers qualify. It fails only on a caller's mistake, or if the recipient's registered
 // key is not that of encryptionSecret.
 //
+// The dealer's signature must cover every part, its ciphertexts included. A complaint depends only on the header, so one
+// about ciphertexts that someone else has altered would reveal the recipient's shares of an honest dealing.
+//
 // Pass the parts that have accumulated, about 100 or more where possible: the commitments of a batch are checked in one
 // random combination, which gets cheaper per part as the batch grows. A call decodes one part at
 // a time, into at most 12 MiB of sums, or 21 MiB if a dealer chooses exceptional points.

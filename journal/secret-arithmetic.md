@@ -35,6 +35,6 @@ mathematics, and was not built.
 - The frozen vectors passed unchanged. Property tests compare both multiplications with `math/big` on words that propagate carries, and the points with gnark-crypto's.
 - `bench/timingleak` found |t| of at most 2.8 in seven operations, with assembly and with `purego`. Its controls gave 42 to 3,443, this time also for a fixed random scalar.
 - I listed the source lines of all conditional jumps that Go 1.27.5 emits for both packages on amd64 and arm64. They are function entries, loops with public bounds,
-  and tests of public values. No CI step repeats that, and no measurement covers cache traces or Arm.
+  and tests of public values. The [review](cryptography-review.md) added a CI step for amd64. No measurement covers cache traces or Arm.
 
 **Wrong guess.** I planned with 30 ns per field multiplication, and so expected 65 µs for a Diffie-Hellman value. This machine needs 42 ns, in gnark-crypto's assembly too.

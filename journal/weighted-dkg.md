@@ -76,7 +76,7 @@ open. It lies outside the signed bytes, so each link can choose, and a later for
 
 ## Security arguments
 
-These are my own, and nobody has reviewed them yet.
+These are my own. They have had one [model-made review](cryptography-review.md).
 
 1. **A batch.** Let `e_d` be the left side of dealing `d`'s share equation, a point of the prime-order group. If some `e_d` is not `O`, then for fixed other weights at most one value of its weight makes the sum `O`.
    A weight is uniform over more than 2^41.1 values: its digits are `a + b*lambda` with coordinates below half the radix, and the whole has coordinates below 2^64, which `lambda` keeps distinct.
