@@ -86,7 +86,7 @@ var bugs = []bug{
 	{"lifecycle/pruning_blocks_other_epochs", lifecycleDirectory + "storage.go", "(change.isPruning() && isPruning)", "isPruning", "epochsim.Test"},
 	{"lifecycle/prunes_under_running_ceremony", lifecycleDirectory + "retention.go", "hasExpiredTranscript && !e.runner.canSign():", "hasExpiredTranscript:", "epochsim.Test"},
 	{"lifecycle/pruned_ceremony_votes", lifecycleDirectory + "retention.go", " && e.result.NeedsShare:", ":", "epochsim.Test"},
-	{"lifecycle/prunes_by_own_clock", lifecycleDirectory + "retention.go", "m.retention.confirmedWall.After(m.now.Wall)", "true", "epochsim.Test"},
+	{"lifecycle/prunes_by_own_clock", lifecycleDirectory + "retention.go", "return m.retention.confirmedWall", "return m.now.Wall", "epochsim.Test"},
 	{"lifecycle/rounds_never_resume", lifecycleDirectory + "retention.go", "e.record.HasKey() && !e.record.HoldsRounds()", "false", "epochsim.Test"},
 	{"lifecycle/transcript_never_resumes", lifecycleDirectory + "retention.go", "case e.record.IsTranscriptPruned &&", "case false &&", "epochsim.Test"},
 	{"lifecycle/loses_overtaken_scan", lifecycleDirectory + "scans.go", "*s = scanRunningStale\n", "", "lifecycle.TestScanThatAClockStepOvertakes"},
