@@ -1,4 +1,4 @@
-// Package agreement is single-value Byzantine agreement among n members, of which f = (n-1)/3 may be malicious.
+// Package agreement is single-value Byzantine agreement among weighted members, of whose total weight W up to f = (W-1)/3 may be malicious.
 // It combines Tendermint's prevote, precommit and lock rules, which make it safe, with a round synchronizer and three
 // ways to find a round's value (see RoundKind), which only determine how soon it decides.
 //
@@ -43,13 +43,15 @@ type Ballot struct {
 	Value chain.Hash
 }
 
-// Config describes the committee. Members are identified by share indexes, from 1.
+// Config describes the committee. Members are identified by positions, from 1.
 type Config struct {
 	Self      int
 	Committee *committee.Committee
 	// Proposers is a permutation of all members. The scheduled round r uses Proposers[r mod n].
 	Proposers []int
-	// HasLottery makes round 0 leaderless, and rounds 1 to f lottery rounds.
+	// MaxFaultyCount is the result of CountMaxFaulty. It bounds the consecutive scheduled rounds that faulty members can fail.
+	MaxFaultyCount int
+	// HasLottery makes round 0 leaderless, and rounds 1 to MaxFaultyCount lottery rounds.
 	HasLottery bool
 }
 
@@ -74,7 +76,7 @@ type Agreement struct {
 	quorumCount, extendedRoundCount int
 	ownSteps                        map[roundStep]bool
 
-	// requestedRounds holds each member's highest round change, by share index minus 1.
+	// requestedRounds holds each member's highest round change, by position minus 1.
 	requestedRounds []uint32
 	// supportedRound is the highest round that f+1 members request, so at least one honest member.
 	supportedRound uint32

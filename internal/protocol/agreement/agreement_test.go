@@ -32,7 +32,7 @@ func newTestMember(self, memberCount int) *testMember {
 		proposers[index] = index + 1
 	}
 	return &testMember{
-		Agreement: New(Config{Self: self, Committee: committee.NewEqual(memberCount, 1), Proposers: proposers}),
+		Agreement: New(Config{Self: self, Committee: committee.NewEqual(memberCount, 1), MaxFaultyCount: (memberCount - 1) / 3, Proposers: proposers}),
 		conditions: Conditions{
 			IsReady:     true,
 			Hop:         HopTimes{Minimum: testHopTime, Measured: testHopTime},
@@ -353,7 +353,7 @@ func TestMemberThatIsReadyAfterLeaderlessRoundStillPrevotesInIt(t *testing.T) {
 }
 
 func TestLotteryHopTimeGrowsOnlyDuringLongRounds(t *testing.T) {
-	config := Config{Committee: committee.NewEqual(150, 52), HasLottery: true}
+	config := Config{Committee: committee.NewEqual(150, 52), MaxFaultyCount: 49, HasLottery: true}
 	for round, factor := range map[uint32]int{4: 1, 5: 2, 7: 4, 12: 16, 13: 1, 50: 2} {
 		if hopTime, expected := config.scaleHopTime(round, testHopTime), time.Duration(factor)*testHopTime; hopTime != expected {
 			t.Errorf("hop time of round %d is %v, expected %v", round, hopTime, expected)

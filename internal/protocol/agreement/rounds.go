@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -11,8 +12,8 @@ import (
 type RoundKind uint8
 
 const (
-	// ScheduledRound has one proposer, which everybody knows in advance. One of f+1 such rounds has an honest proposer,
-	// but the faulty members may have the first f turns.
+	// ScheduledRound has one proposer, which everybody knows in advance. One of MaxFaultyCount+1 such rounds has an honest
+	// proposer, but the faulty members may have all earlier turns.
 	ScheduledRound RoundKind = iota
 	// LeaderlessRound has no proposer. Each member prevotes its own value, so it decides if q values are equal.
 	LeaderlessRound
@@ -40,8 +41,8 @@ const (
 )
 
 const (
-	// maxHopDoublings limits the growth of the hop time. It doubles every f+1 rounds, so malicious proposers alone double it
-	// at most once.
+	// maxHopDoublings limits the growth of the hop time. It doubles every MaxFaultyCount+1 rounds, so malicious proposers
+	// alone double it at most once.
 	maxHopDoublings = 6
 	// With a lottery, the hop time also doubles every two rounds from firstLongRound to lastLongRound. Malicious members fail
 	// all earlier rounds in at most one agreement of 27, so a slow honest member is the likelier cause. The growth ends
@@ -55,13 +56,24 @@ const (
 	maxExtendedRoundCount = 6
 )
 
-// countFaultyProposers bounds the number of faulty members, and so of the consecutive rounds that they can fail.
-func (c Config) countFaultyProposers() int { return int(c.Committee.GetFaultLimit()) }
+// CountMaxFaulty returns the number of the lightest members that together weigh at most f. It is f if every weight is 1.
+func CountMaxFaulty(members *committee.Committee) int {
+	weights := make([]committee.Weight, members.CountMembers())
+	for index := range weights {
+		weights[index] = members.GetWeight(index + 1)
+	}
+	slices.Sort(weights)
+	count := 0
+	for remaining := members.GetFaultLimit(); weights[count] <= remaining; count++ {
+		remaining -= weights[count]
+	}
+	return count
+}
 
-// ClassifyRound returns the kind of a round. It reads only Committee and HasLottery.
+// ClassifyRound returns the kind of a round. It reads only MaxFaultyCount and HasLottery.
 func (c Config) ClassifyRound(round uint32) RoundKind {
 	switch {
-	case !c.HasLottery || int(round) > c.countFaultyProposers():
+	case !c.HasLottery || int(round) > c.MaxFaultyCount:
 		return ScheduledRound
 	case round == 0:
 		return LeaderlessRound
@@ -87,7 +99,7 @@ func (c Config) ComputeRoundTimeout(round uint32, voteCount int, hopTime time.Du
 }
 
 func (c Config) scaleHopTime(round uint32, hopTime time.Duration) time.Duration {
-	doublings := min(int(round)/(c.countFaultyProposers()+1), maxHopDoublings)
+	doublings := min(int(round)/(c.MaxFaultyCount+1), maxHopDoublings)
 	if c.HasLottery && round >= firstLongRound && round <= lastLongRound {
 		doublings = max(doublings, 1+int(round-firstLongRound)/2)
 	}
@@ -193,7 +205,7 @@ func (a *Agreement) selectRoundChange(conditions Conditions) uint32 {
 	switch {
 	case requested <= round && (hasTimedOut || a.hasFailedProposer(conditions) || a.isSplit(conditions)):
 		next := round + 1
-		for next <= round+uint32(a.config.countFaultyProposers()) && a.isSkipped(next, conditions) {
+		for next <= round+uint32(a.config.MaxFaultyCount) && a.isSkipped(next, conditions) {
 			next++
 		}
 		return next

@@ -26,9 +26,11 @@ const (
 	// distantRoundChangeCost is several times the work, so that a flood stays cheap on a slow or shared core. An honest
 	// member signs at most a few such messages per round.
 	distantRoundChangeCost = time.Millisecond
-	// A complaint costs complaintCheckCost, and commitmentCheckCost for each commitment of its dealing.
+	// A complaint costs complaintCheckCost, and commitmentCheckCost for each commitment of its dealing. Each further
+	// share of its author adds furtherShareCost per commitment.
 	complaintCheckCost  = time.Millisecond
 	commitmentCheckCost = 12 * time.Microsecond
+	furtherShareCost    = 100 * time.Nanosecond
 )
 
 // refusalsPerMember times the committee size bounds the entries of admission.refused that one sender can add.
@@ -127,11 +129,15 @@ func (a *admission) receiveMessage(sender int, message *Message, signingBytes []
 	if err := a.checkTicket(message); err != nil {
 		return signatureCheckCost, err
 	}
+	if message.Kind == KindDealing && message.Subject != a.computeDealingSubject(message.Author, message.Body) {
+		// The signature does not cover this body, so it proves nothing against the dealer.
+		return signatureCheckCost, fmt.Errorf("dealing of member %d has a body that does not match its subject %s", message.Author, message.Subject)
+	}
 	if message.Kind == KindComplaint {
 		message.verdict = a.checkComplaint(message)
 		if message.verdict == verdictFalse && a.isBlocked(message.Author) {
 			a.markRefused(sender, message, chain.Hash{})
-			return signatureCheckCost + complaintCheckCost + time.Duration(a.announcement.Threshold)*commitmentCheckCost, nil
+			return signatureCheckCost + a.computeComplaintCost(message.Author), nil
 		}
 	}
 	a.accept(message)
@@ -143,6 +149,11 @@ func (a *admission) receiveMessage(sender int, message *Message, signingBytes []
 		return signatureCheckCost + storageCost, nil
 	}
 	return 0, nil
+}
+
+func (a *admission) computeComplaintCost(author int) time.Duration {
+	costPerCommitment := commitmentCheckCost + time.Duration(a.committee.GetWeight(author)-1)*furtherShareCost
+	return complaintCheckCost + time.Duration(a.announcement.Threshold)*costPerCommitment
 }
 
 func (a *admission) isBlocked(member int) bool {

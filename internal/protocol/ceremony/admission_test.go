@@ -195,7 +195,7 @@ func FuzzRestore(fuzz *testing.F) {
 			return
 		}
 		restored.HandleTimer(toInstant(testStart))
-		if _, hasShare := restored.Share(); hasShare {
+		if restored.Shares() != nil {
 			t.Fatalf("one record gives a certified share: %v", restored.Status())
 		}
 		restored.Status()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
 )
 
 // BenchmarkMember runs one member through a ceremony without faults, with all its cryptography but no I/O. The other
@@ -49,7 +50,7 @@ func runCeremony(b *testing.B, f *fixture) {
 	for len(f.verification.inFlight) > 0 {
 		share, _ := f.session.VerifyDealing(1, own.Body, 1, f.keys[0].EncryptionSecret())
 		job := f.verification.inFlight[0]
-		f.HandleResult(f.clock.Instant, VerifyResult{Dealer: job.Author, DealingHash: job.Hash, Share: share})
+		f.HandleResult(f.clock.Instant, VerifyResult{Dealer: job.Author, DealingHash: job.Hash, Shares: []dkg.Share{share}})
 	}
 	deliverFromAll(Message{Kind: KindReport, Subject: decision})
 	decide(f.reports)

@@ -16,11 +16,13 @@ const (
 	hopsOutsideRounds = 7
 )
 
-// ComputeDelayBound returns how much later than without them, apart from f burns, f faulty members can make a version 2
-// ceremony succeed if each agreement decides by lastRound. That is always so for 2f+1. For a lastRound up to f, it fails
-// in each stage with a probability of at most 3^(1-lastRound). roundTrip and commitTime bound those of the honest members.
+// ComputeDelayBound returns how much later than without them, apart from m burns, faulty members can make a ceremony of
+// version 2 or 3 succeed if each agreement decides by lastRound. m is agreement.CountMaxFaulty, which is f if every weight is 1.
+// Each agreement decides by round 2m+1. For a lastRound up to m, it decides later with a probability of at most 3^(1-lastRound).
+// roundTrip and commitTime bound those of the honest members.
 func ComputeDelayBound(announcement *chain.Announcement, network *chain.Network, roundTrip, commitTime time.Duration, lastRound int) time.Duration {
-	rounds := agreement.Config{Committee: committee.FromAnnouncement(announcement), HasLottery: true}
+	members := committee.FromAnnouncement(announcement)
+	rounds := agreement.Config{Committee: members, MaxFaultyCount: agreement.CountMaxFaulty(members), HasLottery: true}
 	hopTime := computeNetworkHopTime(len(announcement.Members), roundTrip) + commitsPerLotteryHop*commitTime
 	bound := network.DealingWindow + network.ComplaintWindow + hopsOutsideRounds*hopTime
 	for round := range uint32(lastRound + 1) {

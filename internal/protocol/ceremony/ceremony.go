@@ -100,7 +100,7 @@ type Envelope struct {
 	IsImmediate bool
 }
 
-// Ceremony is not safe for concurrent use. Members are identified by share indexes, from 1.
+// Ceremony is not safe for concurrent use. Members are identified by their positions in the announcement, from 1.
 type Ceremony struct {
 	parameters *parameters
 	config     Config
@@ -257,7 +257,8 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 	var wake timing.Deadline
 	if c.Certificate() == nil {
 		deadline := c.parameters.announcement.CeremonyDeadline
-		c.clock.addWallDeadlines(&wake, c.parameters.announcement.CeremonyStart, deadline, deadline.Add(-c.GetClockCorrection()))
+		c.clock.addWallDeadlines(&wake, c.parameters.announcement.AnnouncementTime(), c.parameters.announcement.CeremonyStart,
+			deadline, deadline.Add(-c.GetClockCorrection()))
 	}
 	if c.isParticipant() {
 		c.sync.AddDeadlines(&wake)
@@ -338,12 +339,13 @@ func (c *Ceremony) adoptCertificate(certificate *chain.Certificate) bool {
 		return false
 	}
 	for _, signature := range certificate.Signatures {
-		if template.Kind == KindAbort && signature.ShareIndex == c.parameters.self {
+		signer := c.parameters.getHolder(signature.ShareIndex)
+		if template.Kind == KindAbort && signer == c.parameters.self {
 			// An own abort that the summary lacks is that of another data directory.
 			c.outcome.summary.MayAbort = c.outcome.hasSyncedForAbort()
 		}
 		message := template
-		message.Author = signature.ShareIndex
+		message.Author = signer
 		message.Signature = signature.Signature
 		message.Hash = sha256.Sum256(c.parameters.buildSigningBytes(&message))
 		if c.transcript.byKey[message.Hash] == nil {

@@ -11,7 +11,7 @@ import (
 )
 
 // maxFetchReplySize bounds what a slow reader can pin in its send queue.
-const maxFetchReplySize = 500 << 10
+const maxFetchReplySize = maxBatchBodySize
 
 // HandleConnection reports that the connection to a member opened or was replaced, or that it closed.
 func (c *Ceremony) HandleConnection(now timing.Instant, member int, isConnected bool) Output {
@@ -133,7 +133,7 @@ func (c *Ceremony) answerFetch(member int, request *wire.FetchRequest) (time.Dur
 		}
 		messages = append(messages, message)
 	}
-	batch := c.outbox.sendMessages([]int{member}, messages)
+	batch := c.outbox.sendBatch([]int{member}, messages)
 	batch.FetchId = request.GetId()
 	batch.UnansweredCount = uint32(len(hashes))
 	return time.Duration(len(messages)) * messageCost, nil

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/agreement"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -47,12 +48,15 @@ func (s Stage) getItemKind() Kind {
 	return KindReport
 }
 
-// MaxBatchLength is the largest number of messages in one frame. It fits a prevote quorum of the largest committee.
+// MaxBatchLength is the largest number of messages in one frame.
 const MaxBatchLength = 1024
 
-const hashSize = len(chain.Hash{})
+const (
+	hashSize  = len(chain.Hash{})
+	shareSize = len(dkg.Share{})
+)
 
-// accusationSize is the size of one dealer index in a report.
+// accusationSize is the size of one dealer's position in a report.
 const accusationSize = 2
 
 var kindsByStep = [...]Kind{
@@ -76,11 +80,16 @@ type Message struct {
 	verdict complaintVerdict
 }
 
-// SigningBytes returns the bytes that the author's identity key signs.
+// SigningBytes returns the bytes that the author's identity key signs. They differ between the protocol versions only
+// for a dealing, which has a subject if and only if it belongs to version 3.
 func (m *Message) SigningBytes(ceremonyID chain.Hash, author chain.ValidatorID) []byte {
+	protocolVersion := uint32(chain.ProtocolVersion)
+	if m.Subject != (chain.Hash{}) {
+		protocolVersion = chain.ProtocolVersion3
+	}
 	return chain.SignedMessage{
 		Kind: m.Kind, Author: author, Stage: uint32(m.Stage), Round: m.Round, Subject: m.Subject, Body: m.Body,
-	}.SigningBytes(ceremonyID)
+	}.EncodeForSigning(protocolVersion, ceremonyID)
 }
 
 // Sign sets Signature and Hash.
@@ -167,4 +176,22 @@ func decodeAccusations(body []byte) []int {
 		dealers[index] = int(binary.BigEndian.Uint16(body[index*accusationSize:]))
 	}
 	return dealers
+}
+
+// joinShares returns the form of one member's shares in a reveal and in records.
+func joinShares(shares []dkg.Share) []byte {
+	data := make([]byte, 0, len(shares)*shareSize)
+	for _, share := range shares {
+		data = append(data, share[:]...)
+	}
+	return data
+}
+
+// splitShares is the inverse of joinShares. The caller has checked the length of data.
+func splitShares(data []byte) []dkg.Share {
+	shares := make([]dkg.Share, len(data)/shareSize)
+	for index := range shares {
+		shares[index] = dkg.Share(data[index*shareSize:])
+	}
+	return shares
 }

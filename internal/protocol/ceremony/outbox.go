@@ -7,6 +7,9 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
+// maxBatchBodySize bounds the bodies in one frame. It exceeds the largest dealing, which has 393 kB.
+const maxBatchBodySize = 500 << 10
+
 // outbox collects the effects of the current event.
 type outbox struct {
 	// recordSequence is the last number of appendSequence.
@@ -18,8 +21,8 @@ type outbox struct {
 }
 
 func (o *outbox) takeOutput(listRecipients func() []int) Output {
-	for messages := range slices.Chunk(o.signedMessages, MaxBatchLength) {
-		o.sendMessages(listRecipients(), messages)
+	if len(o.signedMessages) > 0 {
+		o.sendMessages(listRecipients(), o.signedMessages)
 	}
 	output := o.output
 	o.output = Output{}
@@ -27,8 +30,22 @@ func (o *outbox) takeOutput(listRecipients func() []int) Output {
 	return output
 }
 
-// sendMessages returns the batch, to which the caller may add the fields of a reply.
-func (o *outbox) sendMessages(recipients []int, messages []*Message) *wire.MessageBatch {
+// sendMessages splits messages into as few frames as the limits allow. A quorum of votes can exceed MaxBatchLength, and
+// the reveals of a heavy member maxBatchBodySize.
+func (o *outbox) sendMessages(recipients []int, messages []*Message) {
+	for len(messages) > 0 {
+		count, size := 1, len(messages[0].Body)
+		for count < min(len(messages), MaxBatchLength) && size+len(messages[count].Body) <= maxBatchBodySize {
+			size += len(messages[count].Body)
+			count++
+		}
+		o.sendBatch(recipients, messages[:count])
+		messages = messages[count:]
+	}
+}
+
+// sendBatch returns the batch, to which the caller may add the fields of a reply.
+func (o *outbox) sendBatch(recipients []int, messages []*Message) *wire.MessageBatch {
 	batch := EncodeBatch(messages)
 	o.send(Envelope{
 		Recipients: recipients,

@@ -2,7 +2,6 @@ package ceremony
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -31,12 +30,15 @@ type outcome struct {
 	recoveries        map[chain.Hash]*recovery
 }
 
-// recovery collects the valid revealed shares of one qualified dealing that cheated this member.
+// recovery collects the reveals of one qualified dealing that cheated this member.
 type recovery struct {
-	shares  map[int]dkg.Share
-	holders *committee.Set
-	// checkedCount is the number of the dealing's reveals that were checked, in transcript order.
-	checkedCount int
+	// revealed holds the shares of holders, which are not known to be invalid.
+	revealed map[int][]dkg.Share
+	holders  *committee.Set
+	// readCount is the number of the dealing's reveals that were read, in transcript order.
+	readCount int
+	// shares is nil until this member's own are recovered.
+	shares []dkg.Share
 }
 
 func newOutcome(parameters *parameters, transcript *transcript, own chain.Validator) *outcome {
@@ -112,12 +114,12 @@ func (o *outcome) buildUnsignedSuccess() *chain.Certificate {
 		Outcome: chain.OutcomeSuccess, GroupKey: commitments[0], Commitments: commitments,
 		TranscriptHash: chain.Hash(o.summary.TranscriptHash),
 	}
-	if o.announcement.ProtocolVersion == chain.ProtocolVersion2 {
+	if !o.isVersion1() {
 		for _, dealer := range o.summary.Qualified {
-			certificate.Qualified = append(certificate.Qualified, int(dealer))
+			certificate.Qualified = append(certificate.Qualified, o.getShareIndex(int(dealer)))
 		}
 		for _, dealer := range o.summary.Disqualified {
-			certificate.Disqualified = append(certificate.Disqualified, int(dealer))
+			certificate.Disqualified = append(certificate.Disqualified, o.getShareIndex(int(dealer)))
 		}
 	}
 	return certificate
@@ -151,73 +153,85 @@ func (o *outcome) listCommitments() []chain.Point {
 	return points
 }
 
-// deriveShare sets this member's share once every qualified dealing's part is verified or recoverable, and reports
+// deriveShare sets this member's shares once every qualified dealing's part is verified or recoverable, and reports
 // whether it did.
 func (o *outcome) deriveShare(results map[chain.Hash]VerifyResult) bool {
 	if o.summary.Share != nil || o.qualifiedDealings == nil || o.keyError != nil {
 		return false
 	}
-	if slices.ContainsFunc(o.qualifiedDealings, func(dealing *Message) bool {
-		return len(results[dealing.Hash].Complaint) > 0 && o.collectRevealedShares(dealing) == nil
-	}) {
-		return false
-	}
-	share, err := o.computeShare(results)
+	shares, err := o.computeShares(results)
 	if err != nil {
 		o.keyError = fmt.Errorf("compute the share: %w", err)
+	}
+	if shares == nil {
 		return false
 	}
-	publicShare := share.PublicShare()
-	o.summary.Share = share[:]
+	publicShare := shares[0].PublicShare()
+	o.summary.Share = joinShares(shares)
 	o.summary.PublicShare = publicShare[:]
 	o.isDirty = true
 	return true
 }
 
-func (o *outcome) computeShare(results map[chain.Hash]VerifyResult) (dkg.Share, error) {
-	parts := make([]dkg.Share, len(o.qualifiedDealings))
-	for index, dealing := range o.qualifiedDealings {
-		result := results[dealing.Hash]
-		parts[index] = result.Share
-		if len(result.Complaint) > 0 {
+// computeShares returns nil while a recovery lacks reveals.
+func (o *outcome) computeShares(results map[chain.Hash]VerifyResult) ([]dkg.Share, error) {
+	var parts [][]dkg.Share
+	for _, dealing := range o.qualifiedDealings {
+		part := results[dealing.Hash].Shares
+		if len(part) == 0 {
 			var err error
-			parts[index], err = o.session.RecoverShare(o.self, o.collectRevealedShares(dealing))
-			if err != nil {
-				return dkg.Share{}, err
+			if part, err = o.recoverShares(dealing); part == nil {
+				return nil, err
 			}
 		}
+		parts = append(parts, part)
 	}
 	polynomial, err := dkg.ParsePolynomial(o.listCommitments())
 	if err != nil {
-		return dkg.Share{}, err
+		return nil, err
 	}
-	share := dkg.SumShares(parts)
-	if share.PublicShare() != polynomial.PublicShare(o.self) {
-		return dkg.Share{}, errors.New("it does not match the public polynomial")
+	shares, err := dkg.SumWeightedShares(parts)
+	if err != nil {
+		return nil, err
 	}
-	return share, nil
+	if err := polynomial.VerifyShares(o.getShareIndex(o.self), shares); err != nil {
+		return nil, fmt.Errorf("it does not match the public polynomial: %w", err)
+	}
+	return shares, nil
 }
 
-// collectRevealedShares returns t valid shares of a dealing, or nil while there are fewer.
-func (o *outcome) collectRevealedShares(dealing *Message) map[int]dkg.Share {
+// recoverShares returns this member's shares of a dealing, or nil while the valid reveals weigh less than t.
+func (o *outcome) recoverShares(dealing *Message) ([]dkg.Share, error) {
 	state := o.recoveries[dealing.Hash]
 	if state == nil {
-		state = &recovery{shares: map[int]dkg.Share{}, holders: o.committee.NewSet()}
+		state = &recovery{revealed: map[int][]dkg.Share{}, holders: o.committee.NewSet()}
 		o.recoveries[dealing.Hash] = state
 	}
 	reveals := o.transcript.byTopic[topic{kind: KindReveal, subject: dealing.Hash}]
-	for !state.holders.CanSign() {
-		if state.checkedCount == len(reveals) {
-			return nil
-		}
-		reveal := reveals[state.checkedCount]
-		state.checkedCount++
-		if share := dkg.Share(reveal.Body); o.session.VerifyShare(dealing.Body, reveal.Author, share) == nil {
-			state.shares[reveal.Author] = share
-			state.holders.Add(reveal.Author)
+	for _, reveal := range reveals[state.readCount:] {
+		// An author with two reveals is malicious, so its second one is not needed.
+		if state.holders.Add(reveal.Author) {
+			state.revealed[reveal.Author] = splitShares(reveal.Body)
 		}
 	}
-	return state.shares
+	state.readCount = len(reveals)
+	if state.shares != nil || !state.holders.CanSign() {
+		return state.shares, nil
+	}
+	parsed, err := o.session.ParseDealing(dealing.Author, dealing.Body)
+	if err != nil {
+		return nil, err
+	}
+	recovered, err := parsed.ExtractPart(o.self).RecoverShares(state.revealed)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range recovered.InvalidMembers {
+		delete(state.revealed, member)
+		state.holders.Remove(member)
+	}
+	state.shares = recovered.Shares
+	return state.shares, nil
 }
 
 // addCertificate keeps the first certificate of each outcome, and returns the message that its signers signed.
@@ -262,7 +276,7 @@ func (o *outcome) buildCertificate() *chain.Certificate {
 	certificate.CeremonyID = o.id
 	for _, message := range slices.SortedFunc(slices.Values(signers), compareMessages) {
 		certificate.Signatures = append(certificate.Signatures,
-			chain.MemberSignature{ShareIndex: message.Author, Signature: message.Signature})
+			chain.MemberSignature{ShareIndex: o.getShareIndex(message.Author), Signature: message.Signature})
 	}
 	return certificate
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// maxRound keeps round arithmetic far from overflow. No ceremony lasts long enough to reach it.
 	maxRound = 1 << 24
-	// dealingSizeSlack lets a dealing with a few extra commitments be proven faulty. A larger one is dropped.
+	// dealingSizeSlack lets a dealing with a few extra commitments be proven faulty, before version 3. A larger one is dropped.
 	dealingSizeSlack = 1024
 )
 
@@ -25,28 +25,41 @@ type parameters struct {
 	id           chain.Hash
 	session      *dkg.Session
 	committee    *committee.Committee
-	// self is 0 on a node that is not a member.
+	// self is this member's position, or 0 on a node that is not a member.
 	self int
 	// memberCount sizes tables and costs. Decisions count weight, through committee.
 	memberCount int
 	// minQuorumCount is the size of the smallest set of members that is a quorum.
 	minQuorumCount int
+	// maxFaultyCount is the size of the largest set of members that may be faulty.
+	maxFaultyCount int
 }
 
 func newParameters(config Config) (*parameters, error) {
 	announcement := config.Announcement
 	p := &parameters{
-		announcement: announcement, id: announcement.CeremonyID(config.ChainID), self: announcement.ShareIndex(config.Key.Validator().ID),
+		announcement: announcement, id: announcement.CeremonyID(config.ChainID), self: announcement.Position(config.Key.Validator().ID),
 		committee: committee.FromAnnouncement(announcement), memberCount: len(announcement.Members),
 	}
 	p.minQuorumCount = countSmallestQuorum(p.committee)
-	encryptionKeys := make([][48]byte, p.memberCount)
+	p.maxFaultyCount = agreement.CountMaxFaulty(p.committee)
+	var err error
+	p.session, err = NewSession(announcement, p.id)
+	return p, err
+}
+
+// NewSession returns the cryptographic parameters of a normalized announcement's ceremony.
+func NewSession(announcement *chain.Announcement, ceremonyID chain.Hash) (*dkg.Session, error) {
+	encryptionKeys := make([][48]byte, len(announcement.Members))
+	members := make([]dkg.Member, len(announcement.Members))
 	for index, member := range announcement.Members {
 		encryptionKeys[index] = member.EncryptionKey
+		members[index] = dkg.Member{EncryptionKey: member.EncryptionKey, Weight: announcement.Weight(index + 1)}
 	}
-	var err error
-	p.session, err = dkg.NewSession(p.id, announcement.Threshold, encryptionKeys)
-	return p, err
+	if announcement.ProtocolVersion < chain.ProtocolVersion3 {
+		return dkg.NewSession(ceremonyID, announcement.Threshold, encryptionKeys)
+	}
+	return dkg.NewWeightedSession(ceremonyID, announcement.Threshold, members)
 }
 
 func countSmallestQuorum(members *committee.Committee) int {
@@ -70,18 +83,33 @@ func (p *parameters) sumAuthorWeights(messages []*Message) (weight committee.Wei
 
 // needsQuorumOfEntries is false for the stage whose entries are the faulty dealings.
 func (p *parameters) needsQuorumOfEntries(stage Stage) bool {
-	return stage == StageDealings || !p.isVersion2()
+	return stage == StageDealings || p.isVersion1()
 }
 
-func (p *parameters) isMember(shareIndex int) bool {
-	return p.committee.IsMember(shareIndex)
+func (p *parameters) isMember(member int) bool {
+	return p.committee.IsMember(member)
+}
+
+// getShareIndex returns the first share, by which certificates and the API name a member. It is 0 for the position 0.
+func (p *parameters) getShareIndex(member int) int {
+	if member == 0 {
+		return 0
+	}
+	first, _ := p.committee.GetShares(member)
+	return int(first)
+}
+
+// getHolder is the inverse of getShareIndex, for a share index of a valid certificate.
+func (p *parameters) getHolder(shareIndex int) int {
+	member, _ := p.committee.FindHolder(committee.ShareIndex(shareIndex))
+	return member
 }
 
 func (p *parameters) getMemberID(member int) chain.ValidatorID {
 	return p.announcement.Members[member-1].ID
 }
 
-// selectMembers returns the ascending share indexes that satisfy a condition.
+// selectMembers returns the ascending positions that satisfy a condition.
 func (p *parameters) selectMembers(condition func(member int) bool) []int {
 	var members []int
 	for member := 1; member <= p.memberCount; member++ {
@@ -109,7 +137,11 @@ func (p *parameters) validateFormat(message *Message) error {
 	if (isStatement && (!hasStage || message.Round > maxRound)) || (!isStatement && (message.Stage != 0 || message.Round != 0)) {
 		return fmt.Errorf("%s of member %d has invalid stage %d or round %d", message.Kind, message.Author, message.Stage, message.Round)
 	}
-	takesSubject := message.Kind != KindDealing && message.Kind != KindRoundChange && message.Kind != KindAbort
+	isSignedByDigest := message.Kind == KindDealing && p.hasDealingDigests()
+	if isSignedByDigest && message.Subject == (chain.Hash{}) {
+		return fmt.Errorf("dealing of member %d has no subject, expected its digest", message.Author)
+	}
+	takesSubject := (message.Kind != KindDealing || isSignedByDigest) && message.Kind != KindRoundChange && message.Kind != KindAbort
 	if !takesSubject && message.Subject != (chain.Hash{}) {
 		return fmt.Errorf("%s of member %d has subject %s, expected none", message.Kind, message.Author, message.Subject)
 	}
@@ -123,11 +155,11 @@ func (p *parameters) isValidBody(message *Message) bool {
 	size := len(message.Body)
 	switch message.Kind {
 	case KindDealing:
-		return size <= p.computeMaxBodySize()
+		return size == p.session.DealingSize() || (size <= p.computeMaxBodySize() && !p.hasDealingDigests())
 	case KindComplaint:
 		return size <= dkg.MaxComplaintSize
 	case KindReveal:
-		return size == len(dkg.Share{})
+		return size == shareSize*int(p.committee.GetWeight(message.Author))
 	case KindReport:
 		return p.isValidAccusationList(message.Body)
 	case KindProposal:
@@ -139,11 +171,28 @@ func (p *parameters) isValidBody(message *Message) bool {
 
 // describeAgreement returns the configuration of both agreements, without their proposer orders.
 func (p *parameters) describeAgreement() agreement.Config {
-	return agreement.Config{Self: p.self, Committee: p.committee, HasLottery: p.isVersion2()}
+	return agreement.Config{Self: p.self, Committee: p.committee, MaxFaultyCount: p.maxFaultyCount, HasLottery: !p.isVersion1()}
 }
 
-func (p *parameters) isVersion2() bool {
-	return p.announcement.ProtocolVersion == chain.ProtocolVersion2
+func (p *parameters) isVersion1() bool {
+	return p.announcement.ProtocolVersion < chain.ProtocolVersion2
+}
+
+// hasDealingDigests reports whether a dealer signs its dealing's digest, as the subject, instead of the body.
+func (p *parameters) hasDealingDigests() bool {
+	return p.announcement.ProtocolVersion >= chain.ProtocolVersion3
+}
+
+// computeDealingSubject returns the subject of a dealing whose body has passed validateFormat or comes from Session.Deal.
+func (p *parameters) computeDealingSubject(dealer int, body []byte) chain.Hash {
+	if !p.hasDealingDigests() {
+		return chain.Hash{}
+	}
+	dealing, err := p.session.ParseDealing(dealer, body)
+	if err != nil {
+		panic(fmt.Errorf("parse a dealing of the right size: %w", err))
+	}
+	return chain.Hash(dealing.Digest())
 }
 
 // isLeaderless reports whether a proposal or vote belongs to a leaderless round.
@@ -177,7 +226,7 @@ func (p *parameters) isValidProposalBody(proposal *Message) bool {
 	hashes, ticket := p.splitProposal(proposal)
 	count := len(hashes) / hashSize
 	return len(hashes)%hashSize == 0 && count >= minCount && count <= p.memberCount && proposal.Subject == sha256.Sum256(hashes) &&
-		(ticket == nil || IsWinningTicket(*ticket, p.memberCount))
+		(ticket == nil || p.isWinningTicket(*ticket, proposal.Author))
 }
 
 func (p *parameters) computeMaxBodySize() int {

@@ -8,7 +8,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-// memberBitmap is a set of members. Bit i%8 of byte i/8 stands for share index i+1.
+// memberBitmap is a set of members. Bit i%8 of byte i/8 stands for position i+1.
 type memberBitmap []byte
 
 func (b *memberBitmap) add(member int) {
@@ -164,7 +164,15 @@ func (o *outcome) listProgressAtEnd() []api.MemberProgress {
 			Dealt: dealt.contains(member), Reported: reported.contains(member), Confirmed: confirmed.contains(member),
 		}
 	}
+	o.setWeights(members)
 	return members
+}
+
+// setWeights leaves the weights 0 before version 3, whose announcements have none.
+func (p *parameters) setWeights(members []api.MemberProgress) {
+	for index, weight := range p.announcement.Weights {
+		members[index].Weight = weight
+	}
 }
 
 // HasProgressAtEnd reports whether Status.ProgressAtEnd is set.

@@ -38,8 +38,13 @@ type peerTable struct {
 	isBacklogged func(member int) bool
 
 	// order is a secret permutation of the members, so that malicious ones cannot tell on which peers this one relies.
+	// It is drawn by weight, because the faulty weight may be most of the members.
 	order []int
-	// states is indexed by share index.
+	// uniformOrder ignores the weights. It serves where every member must have a turn.
+	uniformOrder []int
+	// drawByWeight returns a secretly drawn member. It is nil if every weight is 1.
+	drawByWeight func() int
+	// states is indexed by position.
 	states []peerState
 	// meshGrewAt is when this member began to dial, or last connected to a member for the first time before it had q dealings.
 	meshGrewAt time.Duration
@@ -71,9 +76,17 @@ func newPeerTable(parameters *parameters, config Config, clock *clockState, outb
 	}
 	seed := config.Key.DealingSeed()
 	random := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("tuvara/sync-order/v1\x00"), t.id[:], seed[:]))))
-	for orderIndex, memberIndex := range random.Perm(t.memberCount) {
-		t.order = append(t.order, memberIndex+1)
-		t.states[memberIndex+1].orderIndex = orderIndex
+	totalWeight, drawn := int(t.committee.GetTotalWeight()), t.committee.NewSet()
+	for _, shareOffset := range random.Perm(totalWeight) {
+		if member := t.getHolder(shareOffset + 1); drawn.Add(member) {
+			t.states[member].orderIndex = len(t.order)
+			t.order = append(t.order, member)
+		}
+	}
+	t.uniformOrder = slices.Clone(t.order)
+	if totalWeight > t.memberCount {
+		random.Shuffle(t.memberCount, func(a, b int) { t.uniformOrder[a], t.uniformOrder[b] = t.uniformOrder[b], t.uniformOrder[a] })
+		t.drawByWeight = func() int { return t.getHolder(1 + random.IntN(totalWeight)) }
 	}
 	return t
 }

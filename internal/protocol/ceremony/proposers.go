@@ -12,11 +12,11 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/transcriptsync"
 )
 
-// meanProposerCount is the expected number of winning tickets in a lottery round. With f faulty members, fewer than one
-// round in 2,000 has no honest winner.
+// meanProposerCount is the expected number of winning ranks in a lottery round, which has one rank per unit of weight. With
+// f of the weight faulty, fewer than one round in 2,000 has no honest winner.
 const meanProposerCount = 12
 
-// ProposerOrder returns the share indexes in the order in which they propose in the scheduled rounds of a stage.
+// ProposerOrder returns the positions in the order in which they propose in the scheduled rounds of a stage.
 func ProposerOrder(ceremonyID chain.Hash, stage Stage, memberCount int) []int {
 	order := make([]int, memberCount)
 	ranks := make([]chain.Hash, memberCount+1)
@@ -29,9 +29,14 @@ func ProposerOrder(ceremonyID chain.Hash, stage Stage, memberCount int) []int {
 	return order
 }
 
-// IsWinningTicket reports whether a ticket lets its holder propose in a lottery round.
-func IsWinningTicket(ticket dkg.Ticket, memberCount int) bool {
-	return ticket.ComputeRank()/meanProposerCount <= math.MaxUint64/uint64(memberCount)
+// isWinningTicket reports whether a ticket lets its holder propose in a lottery round.
+func (p *parameters) isWinningTicket(ticket dkg.Ticket, holder int) bool {
+	return p.rankTicket(ticket, holder)/meanProposerCount <= math.MaxUint64/uint64(p.committee.GetTotalWeight())
+}
+
+// rankTicket gives a member the lowest rank with the probability of its part of the total weight.
+func (p *parameters) rankTicket(ticket dkg.Ticket, holder int) uint64 {
+	return ticket.ComputeWeightedRank(int(p.committee.GetWeight(holder)))
 }
 
 // lottery draws this member's tickets.
@@ -55,7 +60,7 @@ func (l *lottery) drawTicket(stage Stage, round uint32) []byte {
 		return nil
 	}
 	ticket := l.session.DrawTicket(l.self, int(stage), int(round), l.secret)
-	if !IsWinningTicket(ticket, l.memberCount) {
+	if !l.isWinningTicket(ticket, l.self) {
 		return nil
 	}
 	return ticket[:]

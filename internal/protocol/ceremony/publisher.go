@@ -58,8 +58,8 @@ func (p *publisher) deal() {
 	if !p.guard.hasSigned(KindDealing) && isStartNear && !p.guard.isExpired() && p.preparedDealing == nil {
 		p.preparedDealing = p.session.Deal(p.self, p.key.DealingSeed())
 	}
-	if p.preparedDealing != nil {
-		p.sign(Message{Kind: KindDealing, Body: p.preparedDealing})
+	if p.preparedDealing != nil && p.guard.canSign(KindDealing) {
+		p.sign(Message{Kind: KindDealing, Subject: p.computeDealingSubject(p.self, p.preparedDealing), Body: p.preparedDealing})
 	}
 	if own := p.transcript.listByAuthor(KindDealing, p.self); len(own) > 0 {
 		summary.DealingHash = own[0].Hash[:]
@@ -95,7 +95,7 @@ func (p *publisher) report() {
 	p.sign(Message{Kind: KindReport, Subject: p.dealings.decision, Body: body})
 }
 
-// revealShares publishes this member's share of each qualified dealing that is proven faulty. Its dealer is
+// revealShares publishes this member's shares of each qualified dealing that is proven faulty. Its dealer is
 // malicious, so the adversary already knows these shares.
 func (p *publisher) revealShares() {
 	if len(p.transcript.proofs) == 0 {
@@ -107,7 +107,7 @@ func (p *publisher) revealShares() {
 			continue
 		}
 		if result, isVerified := p.verification.results[dealing.Hash]; isVerified && len(result.Complaint) == 0 {
-			reveal := Message{Kind: KindReveal, Author: p.self, Subject: dealing.Hash, Body: result.Share[:]}
+			reveal := Message{Kind: KindReveal, Author: p.self, Subject: dealing.Hash, Body: joinShares(result.Shares)}
 			p.sign(reveal)
 			p.hasUnsignedReveal = p.hasUnsignedReveal || len(p.transcript.bySlot[reveal.getSlot()]) == 0
 		}

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
@@ -78,7 +77,7 @@ func (c *Ceremony) EncodeSummary() Record {
 func (o *outbox) storeResult(result VerifyResult) {
 	key := append(o.appendSequence([]byte(verificationPrefix)), result.DealingHash[:]...)
 	o.storeRecord(string(key), wire.Marshal(&wire.StoredVerification{
-		Dealer: uint32(result.Dealer), DealingHash: result.DealingHash[:], Share: result.Share[:], Complaint: result.Complaint,
+		Dealer: uint32(result.Dealer), DealingHash: result.DealingHash[:], Share: joinShares(result.Shares), Complaint: result.Complaint,
 	}))
 }
 
@@ -185,15 +184,22 @@ func (v *verification) restoreResult(data []byte) error {
 	if err := proto.Unmarshal(data, &stored); err != nil {
 		return err
 	}
-	if len(stored.GetDealingHash()) != hashSize || len(stored.GetShare()) != len(dkg.Share{}) {
-		return fmt.Errorf("dealing_hash has %d bytes and share has %d, expected 32 each",
+	hasComplaint := len(stored.GetComplaint()) > 0
+	if len(stored.GetDealingHash()) != hashSize || (!hasComplaint && !v.hasOwnShareCount(stored.GetShare())) {
+		return fmt.Errorf("dealing_hash has %d bytes and share has %d, expected 32, and 32 for each share",
 			len(stored.GetDealingHash()), len(stored.GetShare()))
 	}
-	v.addResult(VerifyResult{
-		Dealer: int(stored.GetDealer()), DealingHash: chain.Hash(stored.GetDealingHash()),
-		Share: dkg.Share(stored.GetShare()), Complaint: stored.GetComplaint(),
-	})
+	result := VerifyResult{Dealer: int(stored.GetDealer()), DealingHash: chain.Hash(stored.GetDealingHash()), Complaint: stored.GetComplaint()}
+	if !hasComplaint {
+		result.Shares = splitShares(stored.GetShare())
+	}
+	v.addResult(result)
 	return nil
+}
+
+// hasOwnShareCount reports whether data has the size of this member's joined shares.
+func (p *parameters) hasOwnShareCount(data []byte) bool {
+	return p.self != 0 && len(data) == shareSize*int(p.committee.GetWeight(p.self))
 }
 
 func (p *parameters) decodeStoredCertificate(data []byte) (*chain.Certificate, error) {
@@ -202,8 +208,8 @@ func (p *parameters) decodeStoredCertificate(data []byte) (*chain.Certificate, e
 		return nil, err
 	}
 	for _, signature := range certificate.Signatures {
-		if !p.isMember(signature.ShareIndex) {
-			return nil, fmt.Errorf("signer is %d, expected 1 to %d", signature.ShareIndex, p.memberCount)
+		if totalWeight := int(p.committee.GetTotalWeight()); signature.ShareIndex > totalWeight {
+			return nil, fmt.Errorf("signer is %d, expected 1 to %d", signature.ShareIndex, totalWeight)
 		}
 	}
 	return certificate, nil

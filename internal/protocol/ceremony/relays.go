@@ -10,7 +10,7 @@ import (
 )
 
 // relayCount is the number of peers that forward the messages of the members to which this one has no link. They are
-// drawn in secret, so all are faulty for fewer than one member in 6,000, which then depends on its syncs.
+// drawn in secret and by weight, so all are faulty for about one light member in 6,000, which then depends on its syncs.
 const relayCount = 8
 
 // relayTable bridges missing links. If f members withhold their votes, a quorum needs the vote of every other member, so

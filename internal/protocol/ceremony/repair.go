@@ -199,7 +199,7 @@ func (v *valueSources) takeHolder(s *stageState) int {
 // member alone, and the others would lose rounds until a sync found it.
 type quorumForwarder struct {
 	forwardedJustification agreement.Ballot
-	// isInformed marks the members that were sent the decision, by their index in the secret peer order.
+	// isInformed marks the members that were sent the decision, by their index in the uniform peer order.
 	isInformed [decisionFanout]bool
 }
 
@@ -224,7 +224,7 @@ func (f *quorumForwarder) forwardDecision(s *stageState, outbox *outbox) {
 	if !isDecided {
 		return
 	}
-	for index, member := range s.peers.order[:min(decisionFanout, s.memberCount)] {
+	for index, member := range s.peers.uniformOrder[:min(decisionFanout, s.memberCount)] {
 		if !f.isInformed[index] && s.agreement.GetRequestedRound(member) > ballot.Round && s.peers.isConnected(member) {
 			f.isInformed[index] = true
 			outbox.sendMessages([]int{member}, s.transcript.byTopic[topic{KindPrecommit, s.stage, ballot.Round, ballot.Value}])

@@ -9,7 +9,7 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
-// stageState emulates one use of a broadcast channel: it collects one signed item from at least q members, then agrees on
+// stageState emulates one use of a broadcast channel: it collects one signed item from members of enough weight, then agrees on
 // a value. Its stageRules say what the items and the entries of a value are.
 type stageState struct {
 	*parameters
@@ -58,7 +58,7 @@ func (s *stageState) observeMessage(message *Message) {
 	case KindProposal:
 		body, ticket := s.splitProposal(message)
 		if ticket != nil {
-			statement.Rank = ticket.ComputeRank()
+			statement.Rank = s.rankTicket(*ticket, message.Author)
 		}
 		s.values.addValue(message.Subject, body)
 		s.fetcher.addHolder(message, s.isLeaderless(message))

@@ -54,7 +54,7 @@ func (r dealingRules) computeWaitEnd(_ int, failureAt, _ time.Duration) time.Dur
 func (r dealingRules) selectValue(dealings []*Message, round uint32) []*Message {
 	uncontested := slices.DeleteFunc(slices.Clone(dealings), r.isContested)
 	// In version 1, round 0 also fails for a proposer that is only silent.
-	hasFailedWithThem := round > 1 || (round == 1 && r.transcript.isVersion2())
+	hasFailedWithThem := round > 1 || (round == 1 && !r.transcript.isVersion1())
 	if !hasFailedWithThem || r.transcript.sumAuthorWeights(uncontested) < r.transcript.committee.GetQuorum() || r.verification.hasLongBacklog() {
 		return dealings
 	}
@@ -82,7 +82,7 @@ func (r dealingRules) permitsOmission(omitted, entries []*Message, round uint32)
 	return burnCount <= (1+int(round)/roundsPerWastedBurn)*r.verification.jobLimit
 }
 
-// reportItems describe the items of the second stage in both protocol versions.
+// reportItems describe the items of the second stage in all protocol versions.
 type reportItems struct {
 	transcript *transcript
 	dealings   *stageState
@@ -90,10 +90,10 @@ type reportItems struct {
 
 func selectReportRules(dealings *stageState) stageRules {
 	items := reportItems{dealings.transcript, dealings}
-	if dealings.isVersion2() {
-		return complaintRules{items}
+	if dealings.isVersion1() {
+		return reportRules{items}
 	}
-	return reportRules{items}
+	return complaintRules{items}
 }
 
 func (reportItems) selectValue(entries []*Message, _ uint32) []*Message { return entries }
@@ -118,7 +118,7 @@ func (r reportItems) computeWaitEnd(author int, failureAt, lateAt time.Duration)
 	return min(failureAt, max(lateAt, r.dealings.items.quorumAt+failureTimeout))
 }
 
-// complaintRules describe the second stage of version 2. Its entries are the agreed dealings that are proven faulty, so
+// complaintRules describe the second stage from version 2 on. Its entries are the agreed dealings that are proven faulty, so
 // members with the same complaints have the same value, whichever reports they hold.
 //
 // A ready member holds q valid reports, and requires every dealing that they accuse. So of every dealing that a decision
@@ -170,7 +170,7 @@ func (r reportRules) permitsOmission(omitted, reports []*Message, _ uint32) bool
 	})
 }
 
-// collectAccusedDealers returns the dealers that a value of the second stage disqualifies, in either version.
+// collectAccusedDealers returns the dealers that a value of the second stage disqualifies, in any version.
 func collectAccusedDealers(entries []*Message) map[int]bool {
 	isAccused := map[int]bool{}
 	for _, entry := range entries {

@@ -99,7 +99,7 @@ func TestLotteryProposalNeedsItsAuthorsWinningTicket(t *testing.T) {
 	}
 	members := map[bool][]int{}
 	for member := 2; member <= f.memberCount; member++ {
-		isWinner := IsWinningTicket(drawTicket(member), f.memberCount)
+		isWinner := f.isWinningTicket(drawTicket(member), member)
 		members[isWinner] = append(members[isWinner], member)
 	}
 	winner, otherWinner, loser := members[true][0], members[true][1], members[false][0]

@@ -17,12 +17,17 @@ func (c *Ceremony) Certificate() *chain.Certificate {
 	return cmp.Or(c.outcome.success, c.outcome.failure)
 }
 
-// Share returns this member's secret share if it belongs to the certified key.
-func (c *Ceremony) Share() (dkg.Share, bool) {
-	if c.outcome.success == nil || len(c.outcome.summary.Share) != len(dkg.Share{}) || !bytes.Equal(c.outcome.summary.ResultDigest, c.outcome.successDigest[:]) {
-		return dkg.Share{}, false
+// Shares returns this member's secret shares in ascending order if they belong to the certified key, or else nil.
+func (c *Ceremony) Shares() []dkg.Share {
+	if !c.hasCertifiedShares() {
+		return nil
 	}
-	return dkg.Share(c.outcome.summary.Share), true
+	return splitShares(c.outcome.summary.Share)
+}
+
+func (c *Ceremony) hasCertifiedShares() bool {
+	summary := c.outcome.summary
+	return c.outcome.success != nil && c.parameters.hasOwnShareCount(summary.Share) && bytes.Equal(summary.ResultDigest, c.outcome.successDigest[:])
 }
 
 // NeedsShare reports whether the epoch has a key and this member can still obtain its missing share.
@@ -37,9 +42,8 @@ func (c *Ceremony) NeedsShare() bool {
 //	certified -> succeeded
 //	failed    -> certified, succeeded (only if members both confirmed and aborted)
 func (c *Ceremony) State() api.State {
-	_, hasShare := c.Share()
 	switch {
-	case hasShare:
+	case c.hasCertifiedShares():
 		return api.StateSucceeded
 	case c.outcome.success != nil:
 		return api.StateCertified
@@ -124,7 +128,8 @@ func (c *Ceremony) Status() Status {
 	status := Status{
 		CeremonyID: c.parameters.id, State: c.State(), Phase: c.Phase(),
 		Reason: reason, WaitingFor: listIDs(c.parameters, awaited),
-		ShareIndex: c.parameters.self, Qualified: listIDs(c.parameters, c.outcome.summary.Qualified), Absent: listIDs(c.parameters, c.outcome.summary.Absent),
+		ShareIndex: c.parameters.getShareIndex(c.parameters.self),
+		Qualified:  listIDs(c.parameters, c.outcome.summary.Qualified), Absent: listIDs(c.parameters, c.outcome.summary.Absent),
 		Disqualified:  listIDs(c.parameters, c.outcome.summary.Disqualified),
 		VerifiedCount: int(c.outcome.summary.VerifiedCount), DealingCount: c.countDealings(),
 		BurnCPU:       time.Duration(c.outcome.summary.BurnCpuNanoseconds),
@@ -141,13 +146,8 @@ func (c *Ceremony) Status() Status {
 	if success := c.outcome.success; success != nil {
 		status.GroupKey = success.GroupKey
 		status.Commitments = slices.Clone(success.Commitments)
-		if c.parameters.isVersion2() && len(status.Qualified) == 0 {
-			status.Qualified = listIDs(c.parameters, success.Qualified)
-			status.Disqualified = listIDs(c.parameters, success.Disqualified)
-			status.Absent = listIDs(c.parameters, c.parameters.selectMembers(func(member int) bool {
-				_, isQualified := slices.BinarySearch(success.Qualified, member)
-				return !isQualified && !slices.Contains(success.Disqualified, member)
-			}))
+		if !c.parameters.isVersion1() && len(status.Qualified) == 0 {
+			c.parameters.setCertifiedDealers(&status, success)
 		}
 	}
 	if hasNoKey := status.State == api.StateFailed || status.State == api.StateTimedOut; hasNoKey && c.outcome.summary.Dealt != nil && len(status.Qualified) == 0 {
@@ -165,10 +165,27 @@ func (c *Ceremony) Status() Status {
 			Aborted: c.outcome.hasParticipant(KindAbort, member),
 		}
 	}
+	c.parameters.setWeights(status.Members)
 	if status.IsNonVoter && status.State == api.StateRunning {
 		status.Members[c.parameters.self-1].Problem = api.ProblemNotVoting
 	}
 	return status
+}
+
+// setCertifiedDealers takes the lists of dealers from a success certificate.
+func (p *parameters) setCertifiedDealers(status *Status, success *chain.Certificate) {
+	var agreed []int
+	convertDealers := func(shareIndexes []int) []chain.ValidatorID {
+		firstIndex := len(agreed)
+		for _, shareIndex := range shareIndexes {
+			agreed = append(agreed, p.getHolder(shareIndex))
+		}
+		return listIDs(p, agreed[firstIndex:])
+	}
+	status.Qualified = convertDealers(success.Qualified)
+	status.Disqualified = convertDealers(success.Disqualified)
+	agreedSet := p.committee.NewSet(agreed...)
+	status.Absent = listIDs(p, p.selectMembers(func(member int) bool { return !agreedSet.Contains(member) }))
 }
 
 // explainStatus returns why the ceremony is in its state, and the members that it waits for.

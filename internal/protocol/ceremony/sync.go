@@ -42,7 +42,8 @@ var (
 func (c *Ceremony) newSyncer() *transcriptsync.Syncer {
 	return transcriptsync.New(transcriptsync.Config{
 		Committee:  c.parameters.committee,
-		PeerOrder:  c.peers.order,
+		PeerOrder:  c.peers.uniformOrder,
+		DrawPeer:   c.peers.drawByWeight,
 		GroupCount: len(syncGroups),
 		ListHashes: func(group int) []chain.Hash { return c.admission.listAdvertised(syncGroups[group]) },
 		IsMissing:  c.admission.isMissing,

@@ -1,8 +1,6 @@
 package ceremony
 
 import (
-	"time"
-
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -18,16 +16,11 @@ const (
 	roleNonVoter
 )
 
-// getAnnouncementTime returns the time at which the validator's active directory became this ceremony's voter.
-func (c *parameters) getAnnouncementTime() time.Time {
-	return c.announcement.CeremonyStart
-}
-
 func (g *signingGuard) readTenure() standby.Tenure {
 	if g.getTenure == nil {
 		return standby.TenureActive
 	}
-	return g.getTenure(g.getAnnouncementTime())
+	return g.getTenure(g.announcement.AnnouncementTime())
 }
 
 // getRole lets one directory vote: the one that was active at the announcement or, if there was none, the first.
@@ -61,10 +54,11 @@ func (g *signingGuard) setPrecedence(precedence wire.Precedence) {
 	}
 }
 
-// IsVoting reports whether the ceremony has started and still runs, and this process votes in it, at the latest once it has
-// synced.
+// IsVoting reports whether the ceremony is announced and has not ended, and this process votes in it, at the latest once it
+// has synced. From the announcement on no other directory can take over the vote.
 func (c *Ceremony) IsVoting() bool {
-	isRunning := c.Certificate() == nil && c.guard.isStarted() && !c.guard.isExpired()
+	isAnnounced := !c.clock.Wall.Before(c.parameters.announcement.AnnouncementTime()) || c.guard.isStarted()
+	isRunning := c.Certificate() == nil && isAnnounced && !c.guard.isExpired()
 	return isRunning && c.isParticipant() && !c.guard.isStandby && c.guard.readTenure() != standby.TenureUnknown && c.guard.getRole() != roleNonVoter
 }
 

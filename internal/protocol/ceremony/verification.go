@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,8 +27,8 @@ type VerifyJob struct {
 type VerifyResult struct {
 	Dealer      int
 	DealingHash chain.Hash
-	Share       dkg.Share
-	// Complaint is empty if Share is valid.
+	// Shares holds all of this member's shares of the dealing. It is empty if any is invalid, and Complaint otherwise.
+	Shares    []dkg.Share
 	Complaint []byte
 	BurnCPU   time.Duration
 	CheckTime time.Duration
@@ -35,8 +36,21 @@ type VerifyResult struct {
 
 // Run does the cryptographic checks. The caller adds the burn.
 func (j VerifyJob) Run() VerifyResult {
-	share, complaint := j.session.VerifyDealing(j.Dealer, j.dealing, j.recipient, j.secret)
-	return VerifyResult{Dealer: j.Dealer, DealingHash: j.DealingHash, Share: share, Complaint: complaint}
+	result := VerifyResult{Dealer: j.Dealer, DealingHash: j.DealingHash}
+	dealing, err := j.session.ParseDealing(j.Dealer, j.dealing)
+	if err != nil {
+		// Only versions 1 and 2 admit a dealing of a wrong size.
+		_, result.Complaint = j.session.VerifyDealing(j.Dealer, j.dealing, j.recipient, j.secret)
+		return result
+	}
+	verdicts, err := j.session.VerifyParts(j.recipient, j.secret, []*dkg.Part{dealing.ExtractPart(j.recipient)})
+	if err != nil {
+		// A member whose announced key is not its own starts no job.
+		panic(fmt.Errorf("verify the dealing of member %d: %w", j.Dealer, err))
+	}
+	result.Shares = verdicts[0].Shares
+	result.Complaint = verdicts[0].Complaint
+	return result
 }
 
 // verification schedules the jobs and holds their results. It verifies each dealer's first dealing until the first

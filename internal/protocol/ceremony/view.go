@@ -19,7 +19,7 @@ type Status struct {
 	GroupKey   chain.Point
 	// Commitments is the public polynomial; its first coefficient is GroupKey.
 	Commitments []chain.Point
-	// ShareIndex is 0 on a node that is not a member.
+	// ShareIndex and PublicShare are those of the first share. ShareIndex is 0 on a node that is not a member.
 	ShareIndex  int
 	PublicShare chain.Point
 	// DealingHash is the hash of the node's own dealing.
@@ -48,6 +48,6 @@ type Status struct {
 	IsNonVoter bool
 	// IsPastDeadline means that State would be timed_out without a certificate.
 	IsPastDeadline bool
-	// Members is in share index order.
+	// Members is in the order of the announcement.
 	Members []api.MemberProgress
 }

@@ -33,11 +33,14 @@ const (
 	backoffDivisor = 8
 )
 
-// Config connects a Syncer to a transcript. Members are identified by share indexes, from 1.
+// Config connects a Syncer to a transcript. Members are identified by positions, from 1.
 type Config struct {
 	Committee *committee.Committee
 	// PeerOrder is a permutation of all members, which should differ between them to spread the load.
 	PeerOrder []int
+	// DrawPeer returns a member with a probability in proportion to its weight. Every second periodic pass uses it, so
+	// that many light, faulty members cannot take nearly all passes. It is nil if PeerOrder is already in that proportion.
+	DrawPeer func() int
 	// GroupCount is the number of groups. A message can be admitted once the earlier groups are complete.
 	GroupCount int
 	// ListHashes returns a new slice with the hashes that this member advertises in a group.
@@ -62,7 +65,7 @@ type Syncer struct {
 	now       time.Duration
 	latency   time.Duration
 
-	// peers is indexed by share index.
+	// peers is indexed by position.
 	peers []peer
 	// queued peers wait for a pass to start. active peers have a pass, a request or required hashes.
 	queued, active []*peer
@@ -78,7 +81,7 @@ type Syncer struct {
 	creditResetAt time.Duration
 
 	rate                                       Rate
-	orderIndex                                 int
+	orderIndex, selectionCount                 int
 	lastPeriodAt, lastProgressAt, backoffStart time.Duration
 }
 
@@ -245,14 +248,25 @@ func (s *Syncer) computePeriodEnd() time.Duration {
 
 func (s *Syncer) startPeriodicPasses() {
 	s.lastPeriodAt = s.now
-	order, startedCount := s.config.PeerOrder, 0
-	for attempt := 0; attempt < len(order) && startedCount < s.rate.PeerCount; attempt++ {
-		s.orderIndex = (s.orderIndex + 1) % len(order)
-		if p := &s.peers[order[s.orderIndex]]; p.isConnected && p.pass == nil {
+	attemptCount, startedCount := len(s.config.PeerOrder), 0
+	if s.config.DrawPeer != nil {
+		attemptCount *= 2
+	}
+	for attempt := 0; attempt < attemptCount && startedCount < s.rate.PeerCount; attempt++ {
+		if p := &s.peers[s.selectPeriodicPeer()]; p.isConnected && p.pass == nil {
 			s.startPass(p)
 			startedCount++
 		}
 	}
+}
+
+func (s *Syncer) selectPeriodicPeer() int {
+	s.selectionCount++
+	if s.config.DrawPeer != nil && s.selectionCount%2 == 0 {
+		return s.config.DrawPeer()
+	}
+	s.orderIndex = (s.orderIndex + 1) % len(s.config.PeerOrder)
+	return s.config.PeerOrder[s.orderIndex]
 }
 
 func (s *Syncer) startQueuedPasses() {

@@ -39,11 +39,11 @@ func (r *Runtime) Load(announcement *chain.Announcement, isArchived bool) (*Runn
 	}
 	runner := &Runner{
 		runtime: r, announcement: announcement,
-		shareIndexes: make(map[chain.ValidatorID]int, len(announcement.Members)),
-		unsentBytes:  make([]atomic.Int64, len(announcement.Members)+1),
+		positions:   make(map[chain.ValidatorID]int, len(announcement.Members)),
+		unsentBytes: make([]atomic.Int64, len(announcement.Members)+1),
 	}
 	for index, member := range announcement.Members {
-		runner.shareIndexes[member.ID] = index + 1
+		runner.positions[member.ID] = index + 1
 	}
 	r.mutex.Lock()
 	runner.startedAt = r.startedAt

@@ -31,13 +31,13 @@ type Role struct {
 type Runner struct {
 	runtime      *Runtime
 	announcement *chain.Announcement
-	shareIndexes map[chain.ValidatorID]int
+	positions    map[chain.ValidatorID]int
 	// startedAt is Runtime.startedAt at the time of loading.
 	startedAt time.Duration
 	onPublish func(*Result)
 	// durable is the last result whose records are synced.
 	durable atomic.Pointer[Result]
-	// unsentBytes holds, by share index, the size of the frames that wait for a sync.
+	// unsentBytes holds, by position, the size of the frames that wait for a sync.
 	unsentBytes []atomic.Int64
 
 	mutex     sync.Mutex
@@ -130,7 +130,7 @@ func (r *Runner) HandleFrame(peer chain.ValidatorID, frame *wire.CeremonyFrame) 
 		return true
 	}
 	return r.handleEvent(func(now timing.Instant) ceremony.Output {
-		output, err := r.machine.HandleFrame(now, r.shareIndexes[peer], frame)
+		output, err := r.machine.HandleFrame(now, r.positions[peer], frame)
 		if err != nil {
 			output.Cost += invalidFrameCost
 			r.runtime.invalidFrameCount.Add(1)

@@ -129,7 +129,7 @@ func (r *Runtime) HandleConnection(peer chain.ValidatorID, isConnected bool) {
 		delete(r.isConnected, peer)
 	}
 	for _, runner := range r.runners {
-		if member := runner.shareIndexes[peer]; member != 0 {
+		if member := runner.positions[peer]; member != 0 {
 			runner.handleEvent(func(now timing.Instant) ceremony.Output {
 				output := runner.machine.HandleConnection(now, member, isConnected)
 				r.config.Charge(peer, output.Cost)

@@ -156,8 +156,8 @@ func (c *Coalition) precomputeChecks(dealing *ceremony.Message) {
 	c.checks.Go(func() {
 		for _, n := range s.selectNodes(func(n *node) bool { return !n.isHonest() }) {
 			s.results.getOrCompute(resultKey{dealing.Hash, n.member}, func() ceremony.VerifyResult {
-				share, complaint := s.session.VerifyDealing(dealing.Author, dealing.Body, n.member, s.keys[n.member].EncryptionSecret())
-				return ceremony.VerifyResult{Dealer: dealing.Author, DealingHash: dealing.Hash, Share: share, Complaint: complaint}
+				verdict := dkgtest.VerifyDealing(s.session, dealing.Author, dealing.Body, n.member, s.keys[n.member].EncryptionSecret())
+				return ceremony.VerifyResult{Dealer: dealing.Author, DealingHash: dealing.Hash, Shares: verdict.Shares, Complaint: verdict.Complaint}
 			})
 		}
 	})

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 )
@@ -81,7 +82,8 @@ func (p *participant) getDealingBody() []byte {
 
 func (p *participant) checkSharedDealing(job ceremony.VerifyJob) ceremony.VerifyResult {
 	result := p.results.getOrCompute(resultKey{recipient: p.member}, func() (result ceremony.VerifyResult) {
-		result.Share, result.Complaint = p.session.VerifyDealing(1, p.sharedDealing.body, p.member, p.keys[p.member].EncryptionSecret())
+		verdict := dkgtest.VerifyDealing(p.session, 1, p.sharedDealing.body, p.member, p.keys[p.member].EncryptionSecret())
+		result.Shares, result.Complaint = verdict.Shares, verdict.Complaint
 		return result
 	})
 	result.Dealer, result.DealingHash = job.Dealer, job.DealingHash
