@@ -5,31 +5,34 @@ import { decodeExactly, fromHex, joinBytes, sha256, toHex, toInteger, u16, u32, 
 
 /** Returns the group key of a valid success certificate, or null for a valid failure certificate. Throws otherwise. */
 export function verifyCertificate(chainId, announcement, certificate) {
-  const { members } = announcement;
-  const faultLimit = Math.floor((members.length - 1) / 3);
-  const threshold = announcement.threshold ?? members.length - 2 * faultLimit;
+  const version = announcement.protocol_version ?? 1;
+  const members = listMembers(announcement);
+  const totalWeight = sumWeights(members);
+  const faultLimit = Math.floor((totalWeight - 1) / 3);
+  const threshold = announcement.threshold ?? totalWeight - 2 * faultLimit;
+  const findMember = (shareIndex) => members.find((member) => member.firstShare === shareIndex) ?? assert.fail(`share_index ${shareIndex} is no member's first`);
   const ceremonyId = computeCeremonyId(chainId, announcement, threshold);
   assert.equal(certificate.epoch, announcement.epoch, "epoch differs from the announcement's");
   assert.equal(certificate.ceremony_id, toHex(ceremonyId), "ceremony_id differs from the announcement's");
 
-  const verifySignatures = (requiredCount, domain, payload) => {
+  const verifySignatures = (requiredWeight, domain, payload) => {
     const { signatures } = certificate;
     assert.equal(new Set(signatures.map((entry) => entry.share_index)).size, signatures.length, "share_index is repeated");
-    assert.ok(signatures.length >= requiredCount, `${signatures.length} signatures, expected at least ${requiredCount}`);
+    const weight = sumWeights(signatures.map((entry) => findMember(entry.share_index)));
+    assert.ok(weight >= requiredWeight, `${weight} signatures by weight, expected at least ${requiredWeight}`);
     for (const { share_index: shareIndex, signature } of signatures) {
-      assert.ok(Number.isInteger(shareIndex) && members[shareIndex - 1], `share_index ${shareIndex} is out of range`);
-      const id = fromHex(members[shareIndex - 1].id);
+      const id = fromHex(findMember(shareIndex).id);
       const message = joinBytes(domain, [0], ceremonyId, id, payload);
       assert.ok(verifyEd25519(id, message, fromHex(signature)), `signature ${shareIndex} is invalid`);
     }
   };
 
   const { group_key: groupKey, commitments, transcript_hash: transcriptHash } = certificate;
-  const expectsLists = announcement.protocol_version === 2 && certificate.outcome === "success";
-  assert.equal("qualified" in certificate || "disqualified" in certificate, expectsLists, "only a version 2 success has the dealers' lists");
+  const expectsLists = version >= 2 && certificate.outcome === "success";
+  assert.equal("qualified" in certificate || "disqualified" in certificate, expectsLists, "only a success from version 2 has the dealers' lists");
   if (certificate.outcome === "failure") {
     assert.ok(!groupKey && !commitments && !transcriptHash, "failure certificate has success-only fields");
-    verifySignatures(faultLimit + 1, "tuvara/abort/v1", []);
+    verifySignatures(1 + (version >= 3 ? Math.floor(totalWeight / 2) : faultLimit), "tuvara/abort/v1", []);
     return null;
   }
   assert.equal(certificate.outcome, "success");
@@ -40,12 +43,25 @@ export function verifyCertificate(chainId, announcement, certificate) {
     const lists = [certificate.qualified, certificate.disqualified];
     const dealers = lists.flat();
     assert.ok(lists.every(isAscending) && new Set(dealers).size === dealers.length, "the lists are not ascending and disjoint");
-    assert.ok(dealers.every((index) => members[index - 1]), "a dealer is out of range");
-    assert.ok(certificate.qualified.length > 0 && dealers.length >= members.length - faultLimit, "too few dealers");
+    const weight = sumWeights(dealers.map(findMember));
+    const isThreshold = announcement.dealers === "threshold";
+    assert.ok(certificate.qualified.length > 0 && weight >= (isThreshold ? threshold : totalWeight - faultLimit), "too few dealers");
+    assert.ok(!isThreshold || weight - Math.min(...dealers.map((index) => findMember(index).weight)) < threshold, "too many dealers");
     digest = sha256("tuvara/result/v2", [0], digest, ...lists.flatMap((list) => [list.length, ...list].map(u16)));
   }
-  verifySignatures(members.length - faultLimit, "tuvara/confirmation/v1", digest);
+  verifySignatures(totalWeight - faultLimit, "tuvara/confirmation/v1", digest);
   return groupKey;
+}
+
+const sumWeights = (members) => members.reduce((sum, member) => sum + member.weight, 0);
+
+/** Returns the members with their weights and first share indexes. */
+export function listMembers(announcement) {
+  let shareCount = 0;
+  return announcement.members.map(({ weight = 1, ...member }) => {
+    shareCount += weight;
+    return { ...member, weight, firstShare: shareCount - weight + 1 };
+  });
 }
 
 const isAscending = (values) => values.slice(1).every((value, index) => value > values[index]);
@@ -81,8 +97,13 @@ export function computeCeremonyId(chainId, announcement, threshold) {
     ...[announcement.ceremony_start, announcement.ceremony_deadline, announcement.epoch_start].map(encodeTime),
     u32(threshold), u32(announcement.members.length),
     ...announcement.members.map((member) => fromHex(member.id + member.encryption_key)),
-    announcement.protocol_version === 2 ? encodePeriod(announcement.beacon_period) : [],
+    announcement.protocol_version >= 2 ? encodePeriod(announcement.beacon_period) : [],
+    announcement.protocol_version >= 3 ? encodeVersion3Fields(announcement) : [],
   );
+}
+
+function encodeVersion3Fields({ members, ceremony_start: start, announced_at: announcedAt = start, dealers = "all" }) {
+  return joinBytes(encodeTime(announcedAt), u32(dealers.length), dealers, ...members.map(({ weight = 1 }) => u32(weight)));
 }
 
 // The tests state periods in seconds only.

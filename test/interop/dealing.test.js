@@ -7,6 +7,7 @@ import unweightedVectors from "../../dkg/testdata/vectors-v1.json" with { type: 
 import weightedVectors from "../../dkg/testdata/vectors-v3.json" with { type: "json" };
 import { encodeInteger, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
 import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
+import { hashTree, splitInHalves } from "./tree.js";
 
 const encodeScalar = (scalar) => encodeInteger(scalar % groupOrder, 32);
 const evaluatePolynomial = (coefficients, index) =>
@@ -112,12 +113,6 @@ test("shares and partial signatures match the vectors of version 3", () => {
     assert.equal(toHex(joinBytes(...partials)), member.vector.uncompressed_partial_signatures_of_round_1);
   }
 });
-
-const splitInHalves = (items) => [items.slice(0, items.length >> 1), items.slice(items.length >> 1)];
-
-function hashTree(ciphertexts) {
-  return ciphertexts.length <= 8 ? sha256([0], ...ciphertexts) : sha256([1], ...splitInHalves(ciphertexts).map(hashTree));
-}
 
 function openTree(ciphertexts, opened) {
   if (!ciphertexts.some((ciphertext) => opened.includes(ciphertext))) return hashTree(ciphertexts);

@@ -4,15 +4,17 @@ import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import version2Vectors from "../../verifier/testdata/vectors-v2.json" with { type: "json" };
+import version3Vectors from "../../verifier/testdata/vectors-v3.json" with { type: "json" };
+import thresholdVectors from "../../verifier/testdata/vectors-v3-threshold.json" with { type: "json" };
 import vectors from "../../verifier/testdata/vectors-v1.json" with { type: "json" };
 import { decodeExactly, fromHex, joinBytes, sha256, toHex, toInteger, u32, u64 } from "./bytes.js";
-import { computeCeremonyId, decodeCertificate, verifyCertificate, verifyEd25519 } from "./certificate.js";
+import { computeCeremonyId, decodeCertificate, listMembers, verifyCertificate, verifyEd25519 } from "./certificate.js";
 import { cofactor, compressPoint, expandChallenge, generator, groupOrder, hashToG2 } from "./curve.js";
+import { hashTree } from "./tree.js";
 
 const { G1, G2, fields: { Fr } } = bls12_381;
 const { chain_id: chainId, announcement } = vectors;
 const { members, threshold } = announcement;
-const ceremonyId = computeCeremonyId(chainId, announcement, threshold);
 const commitments = vectors.commitments.map((commitment) => G1.Point.fromHex(commitment));
 const kindNames = ["dealing", "complaint", "reveal", "report", "round_change", "prevote", "precommit", "proposal", "confirmation", "abort"];
 
@@ -89,48 +91,72 @@ function aggregatePartials({ message, partials }) {
   return signature;
 }
 
+function describeCeremony({ announcement: announced }) {
+  const isWeighted = announced.protocol_version === 3;
+  return {
+    isWeighted, id: computeCeremonyId(chainId, announced, announced.threshold), threshold: announced.threshold, members: listMembers(announced),
+    formatTag: (name) => `tuvara/dkg/${name}/v${isWeighted ? 3 : 1}`,
+  };
+}
+
+function splitDealing(ceremony, body) {
+  const shareCount = ceremony.members.reduce((sum, member) => sum + member.weight, 0);
+  return decodeExactly(body, (read) => [read(192 + 96 * ceremony.threshold), Array.from({ length: shareCount }, () => read(32))]);
+}
+
 // The vectors have no commitment outside G1, which is valid but which @noble/curves does not decode.
-function checkDealing({ index, body }) {
-  const [encodedKey, keyProof, constantTermProof, points, ciphertexts] = decodeExactly(body, (read) => [
-    ...[96, 48, 48].map(read), Array.from({ length: threshold }, () => G1.Point.fromHex(read(96))), members.map(() => read(32)),
+function checkDealing(ceremony, { index, body }) {
+  const [header, ciphertexts] = splitDealing(ceremony, body);
+  const [encodedKey, keyProof, constantTermProof, points] = decodeExactly(header, (read) => [
+    ...[96, 48, 48].map(read), Array.from({ length: ceremony.threshold }, () => G1.Point.fromHex(read(96))),
   ]);
-  const [ephemeralKey, context] = [decodeKey(encodedKey), joinBytes(ceremonyId, u32(index))];
-  verifyProof("tuvara/dkg/ephemeral-key-proof/v1", context, [[generator, ephemeralKey]], keyProof);
-  verifyProof("tuvara/dkg/constant-term-proof/v1", context, [[generator, points[0].multiply(cofactor)]], constantTermProof);
+  const [ephemeralKey, context] = [decodeKey(encodedKey), joinBytes(ceremony.id, u32(index))];
+  verifyProof(ceremony.formatTag("ephemeral-key-proof"), context, [[generator, ephemeralKey]], keyProof);
+  verifyProof(ceremony.formatTag("constant-term-proof"), context, [[generator, points[0].multiply(cofactor)]], constantTermProof);
   return { ephemeralKey, points, ciphertexts };
 }
 
-function verifyComplaint(dealing, { index, body }) {
+function verifyComplaint(ceremony, dealing, { index, body }) {
   if (toHex(body) === "01") {
-    return assert.throws(() => checkDealing(dealing));
+    return assert.throws(() => checkDealing(ceremony, dealing));
   }
   const [kind, encodedPoint, proof] = decodeExactly(body, (read) => [1, 48, 48].map(read));
   assert.equal(kind[0], 2);
-  const { ephemeralKey, points, ciphertexts } = checkDealing(dealing);
-  const [key, sharedPoint] = [members[index - 1].encryption_key, encodedPoint].map(decodeKey);
-  const context = joinBytes(ceremonyId, u32(dealing.index), u32(index));
-  verifyProof("tuvara/dkg/complaint-proof/v1", context, [[generator, key], [ephemeralKey, sharedPoint]], proof);
-  const pad = sha256("tuvara/dkg/share-pad/v1", [0], context, ...[key, ephemeralKey, sharedPoint].map(compressPoint));
-  const share = toInteger(pad) ^ toInteger(ciphertexts[index - 1]);
-  assert.ok(share >= groupOrder || !generator.multiplyUnsafe(share).equals(evaluatePolynomial(points, index)));
+  const { ephemeralKey, points, ciphertexts } = checkDealing(ceremony, dealing);
+  const member = ceremony.members[index - 1];
+  const [key, sharedPoint] = [member.encryption_key, encodedPoint].map(decodeKey);
+  const context = joinBytes(ceremony.id, u32(dealing.index), u32(index));
+  verifyProof(ceremony.formatTag("complaint-proof"), context, [[generator, key], [ephemeralKey, sharedPoint]], proof);
+  const isInvalid = (shareIndex) => {
+    const pad = sha256(ceremony.formatTag("share-pad"), [0], ceremony.id, u32(dealing.index), u32(shareIndex), ...[key, ephemeralKey, sharedPoint].map(compressPoint));
+    const share = toInteger(pad) ^ toInteger(ciphertexts[shareIndex - 1]);
+    return share >= groupOrder || !generator.multiplyUnsafe(share).equals(evaluatePolynomial(points, shareIndex));
+  };
+  assert.ok(Array.from({ length: member.weight }, (_, offset) => member.firstShare + offset).some(isInvalid));
 }
 
-function readMessage(read) {
+function readMessage(ceremony, read) {
   const [kindNumber, author, stageAndRound, subject, signature, bodyLength] = [4, 32, 8, 32, 64, 4].map(read);
   const [kind, body] = [kindNames[kindNumber.readUInt32BE() - 1], read(bodyLength.readUInt32BE())];
-  const index = 1 + members.findIndex((member) => member.id === toHex(author));
-  const payload = { confirmation: [subject], abort: [] }[kind] ?? [stageAndRound, subject, sha256(body)];
-  const signedBytes = joinBytes(`tuvara/${kind}/v1`, [0], ceremonyId, author, ...payload);
+  const index = 1 + ceremony.members.findIndex((member) => member.id === toHex(author));
+  const signsDigest = ceremony.isWeighted && kind === "dealing";
+  if (signsDigest) {
+    const [header, ciphertexts] = splitDealing(ceremony, body);
+    assert.deepEqual(subject, sha256(ceremony.formatTag("dealing-digest"), [0], ceremony.id, u32(index), sha256(header), hashTree(ciphertexts)));
+  }
+  const payload = { confirmation: [subject], abort: [] }[kind] ?? [stageAndRound, subject, sha256(signsDigest ? [] : body)];
+  const signedBytes = joinBytes(`tuvara/${kind}/v1`, [0], ceremony.id, author, ...payload);
   assert.ok(kind && index > 0 && verifyEd25519(author, signedBytes, signature));
   assert.ok(!isOutcome({ kind }) || (isZero(stageAndRound) && body.length === 0 && (kind !== "abort" || isZero(subject))));
   return { kind, index, body, stageAndRound: toHex(stageAndRound), subject: toHex(subject), hash: toHex(sha256(signedBytes)) };
 }
 
-function verifyEvidence({ data }) {
-  const [first, second] = decodeVersion1(data, (read) => [readMessage(read), readMessage(read)]);
-  const createVerdict = (violation, { index }, provesMalice) => ({ violation, offender: members[index - 1].id, proves_malice: provesMalice });
+function verifyEvidence({ data }, file) {
+  const ceremony = describeCeremony(file);
+  const [first, second] = decodeVersion1(data, (read) => [readMessage(ceremony, read), readMessage(ceremony, read)]);
+  const createVerdict = (violation, { index }, provesMalice) => ({ violation, offender: ceremony.members[index - 1].id, proves_malice: provesMalice });
   if (first.kind === "dealing" && second.kind === "complaint" && second.subject === first.hash) {
-    const isValid = isAccepted(() => verifyComplaint(first, second));
+    const isValid = isAccepted(() => verifyComplaint(ceremony, first, second));
     return isValid ? createVerdict("invalid_dealing", first, true) : createVerdict("false_complaint", second, true);
   }
   const isPerSubject = first.kind === "complaint" || first.kind === "reveal";
@@ -143,9 +169,10 @@ const checksBySection = {
   registrations: verifyRegistration, certificates: verifyBinaryCertificate, rounds: verifyRound,
   aggregations: aggregatePartials, evidence: verifyEvidence,
 };
-for (const [file, section] of [...Object.keys(checksBySection).map((name) => [vectors, name]), [version2Vectors, "certificates"]]) {
+const files = [vectors, version2Vectors, version3Vectors, thresholdVectors];
+for (const [file, section] of files.flatMap((file) => Object.keys(checksBySection).filter((name) => name in file).map((name) => [file, name]))) {
   const check = (vector) => checksBySection[section](vector, file);
-  test(`the ${section} of protocol version ${file.announcement.protocol_version ?? 1} have the expected results`, () => {
+  test(`the ${section} of protocol version ${file.announcement.protocol_version ?? 1} with ${file.announcement.dealers ?? "all"} dealers have the expected results`, () => {
     for (const vector of file[section]) {
       if (vector.valid) {
         assert.deepEqual(check(vector), vector.result, vector.name);

@@ -90,3 +90,30 @@ func TestKillRegionNeedsRegions(t *testing.T) {
 		t.Errorf("error is %v, expected one that names the attribute", err)
 	}
 }
+
+func TestBothDrawnCommitteesHaveTheTotalWeightAndLoseAtMostF(t *testing.T) {
+	nodes, err := manifest.ParseHosts("host 200\n", 7400, false)
+	require.NoError(t, err)
+	for index := range nodes {
+		nodes[index].Validator.ID[0] = byte(index)
+	}
+	p := Plan{CommitteeSize: 200, Protocol: manifest.Protocol{ProtocolVersion: 3, TotalWeight: 100}}
+	placements, err := p.PlaceNodes(nodes)
+	require.NoError(t, err)
+	for epoch := uint64(1); epoch <= 2; epoch++ {
+		var totalWeight, stoppedWeight int
+		var slots []int
+		for _, placement := range placements {
+			if placement.IsMember(epoch) {
+				totalWeight += placement.Weight
+				slots = append(slots, placement.Slot)
+			}
+			if placement.IsMember(epoch) && slices.Contains(placement.Faults, FaultStop) {
+				stoppedWeight += placement.Weight
+			}
+		}
+		if totalWeight != 100 || stoppedWeight != 33 || slices.Max(slots) != len(slots)-1 {
+			t.Errorf("epoch %d has weight %d, of which %d stops, in the slots %v; expected 100, 33 and the first slots", epoch, totalWeight, stoppedWeight, slots)
+		}
+	}
+}
