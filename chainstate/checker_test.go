@@ -42,9 +42,13 @@ type committeeSequence struct {
 	index     uint64
 }
 
-func (s committeeSequence) listMembers() (members []chainstate.Member) {
+func (s committeeSequence) listMembers(parameters chainstate.Parameters) (members []chainstate.Member) {
+	drawWeights := chain.DrawSeats
+	if parameters.ProtocolVersion == chain.ProtocolVersion2 {
+		drawWeights = chain.DrawMembers
+	}
 	seed := sha256.Sum256(binary.BigEndian.AppendUint64(append([]byte("tuvara/chainstate/draw/v1\x00"), s.seed[:]...), s.index))
-	weights, _ := chain.DrawMembers(s.amounts, seed, chaintest.Parameters.CommitteeSize) // An error gives no members.
+	weights, _ := drawWeights(s.amounts, seed, parameters.CommitteeSize) // An error gives no members.
 	for index, weight := range weights {
 		if weight > 0 {
 			members = append(members, chainstate.Member{Operator: s.operators[index], Weight: weight})
@@ -179,6 +183,12 @@ func (c *checkedChain) checkCommittee(status *chainstate.Status) {
 		c.frozen = c.captureStakes(status.Height)
 	}
 	epoch := status.FindUndecidedEpoch()
+	if value, hasSeed := c.Values[c.frozen.height]; hasSeed && status.SelectionHeight != c.frozen.height {
+		c.frozen.seed = value.Value
+		if c.frozen.listMembers(status.Parameters) == nil {
+			c.frozen = committeeSequence{} // The selection has ended without a committee.
+		}
+	}
 	if epoch == nil || epoch.Number == c.announcedNumber {
 		return
 	}
@@ -192,10 +202,14 @@ func (c *checkedChain) checkCommittee(status *chainstate.Status) {
 	case c.hasHonestVote || status.Spans[0].Epoch == 0:
 		c.drawn.index++
 		c.replacementCount++
+		// A draw with a weight above f is skipped.
+		for c.drawn.index < status.Draw.Index && c.drawn.listMembers(status.Parameters) == nil {
+			c.drawn.index++
+		}
 	default:
 		c.reportViolation("epoch %d is announced without a new seed and without an honest vote", epoch.Number)
 	}
-	if actual, expected := c.ReadCommittee().Members, c.drawn.listMembers(); !slices.Equal(actual, expected) {
+	if actual, expected := c.ReadCommittee().Members, c.drawn.listMembers(status.Parameters); !slices.Equal(actual, expected) {
 		c.reportViolation("epoch %d has members %v, expected %v from the stakes of block %d", epoch.Number, actual, expected, c.drawn.height)
 	}
 }

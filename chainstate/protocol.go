@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
 )
@@ -46,6 +47,21 @@ func (f *FrozenStakes) drawWeights(stakes []*big.Int, seed chain.Hash) ([]int, e
 		return chain.DrawSeats(stakes, seed, f.CommitteeSize)
 	}
 	return chain.DrawMembers(stakes, seed, f.CommitteeSize)
+}
+
+// checkExpectedWeights refuses stakes of which one expects more than f seats. Any others give a committee with some seeds,
+// so a chain that has no committee yet never keeps stakes that can give none.
+func (f *FrozenStakes) checkExpectedWeights(candidateStake *big.Int, height int64) error {
+	if !isWeighted(f.ProtocolVersion) {
+		return nil
+	}
+	largest := slices.MaxFunc(f.Stakes, func(left, right Stake) int { return left.Amount.Cmp(right.Amount) })
+	scaled := new(big.Int).Mul(largest.Amount, big.NewInt(int64(f.CommitteeSize)))
+	quotient, remainder := new(big.Int).QuoRem(scaled, candidateStake, new(big.Int))
+	if weight, faultLimit := int(quotient.Int64())+remainder.Sign(), (f.CommitteeSize-1)/3; weight > faultLimit {
+		return &Problem{Height: height, Code: WeightAboveFaultLimit, Actual: weight, Limit: faultLimit}
+	}
+	return nil
 }
 
 // completeAnnouncement keeps the validators, the version, the dealers and announced_at of draft, and takes all else from

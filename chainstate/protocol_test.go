@@ -65,14 +65,16 @@ func TestParameterChangeSwitchesToVersion3AndEveryBlockKeepsItsValue(t *testing.
 }
 
 func TestDominantStakeGivesNoCommitteeUntilItIsReduced(t *testing.T) {
-	c := newChainWithStakes(t, buildWeightedParameters(13, ""), 500, 200, 200, 200, 200)
-	status := c.ReadStatus()
-	expected := chainstate.Problem{Code: chainstate.WeightAboveFaultLimit, Actual: 5, Limit: 4}
-	if len(status.Epochs) > 0 || status.SelectionProblem == nil || *status.SelectionProblem != expected {
-		t.Fatalf("the status has epochs %v and problem %v, expected only %v", status.Epochs, status.SelectionProblem, &expected)
+	c := chaintest.NewEmptyChain(t, buildWeightedParameters(13, ""))
+	for index, stake := range []int64{500, 200, 200, 200, 200} {
+		require.NoError(t, c.Join(index, stake))
+	}
+	expectError(t, c.ResetSelection(chain.Hash{}), "weight_above_fault_limit is 5, and the limit is 4")
+	c.CommitUntil(func(status *chainstate.Status) bool { return status.SelectionProblem != nil })
+	if status := c.ReadStatus(); len(status.Epochs) > 0 || status.SelectionProblem.Code != chainstate.WeightAboveFaultLimit {
+		t.Fatalf("the status has epochs %v and problem %v, expected only %s", status.Epochs, status.SelectionProblem, chainstate.WeightAboveFaultLimit)
 	}
 	c.Stakes[chaintest.FormatOperator(0)] = big.NewInt(200)
-	require.NoError(t, c.ResetSelection(chain.Hash{}))
 	if weight := c.AdvanceToAnnouncement().Announcement.TotalWeight(); weight != 13 {
 		t.Errorf("the total weight is %d, expected 13", weight)
 	}

@@ -63,7 +63,7 @@ const (
 	// TooLittleRegisteredStake has the candidates' percentage of the stake that is not leaving. Limit is the minimum. With less,
 	// a small part of the chain's stake would be a large part of the draw.
 	TooLittleRegisteredStake ProblemCode = "too_little_registered_stake"
-	// WeightAboveFaultLimit has the drawn weight of one candidate. Limit is f.
+	// WeightAboveFaultLimit has one candidate's drawn weight, or its expected weight, rounded up. Limit is f.
 	WeightAboveFaultLimit ProblemCode = "weight_above_fault_limit"
 	// TooManyMembers counts the candidates that have drawn a seat. Limit is the maximum.
 	TooManyMembers ProblemCode = "too_many_members"
@@ -172,6 +172,9 @@ func (m *Machine) freezeStakes(status *Status, key string) error {
 	scaled := new(big.Int).Mul(candidateStake, big.NewInt(100))
 	if percent := int(scaled.Quo(scaled, totalStake).Int64()); percent < minRegisteredPercent {
 		return &Problem{Height: status.Height, Code: TooLittleRegisteredStake, Actual: percent, Limit: minRegisteredPercent}
+	}
+	if err := frozen.checkExpectedWeights(candidateStake, status.Height); err != nil {
+		return err
 	}
 	return saveRecord(m.store, key, frozen)
 }

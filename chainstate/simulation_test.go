@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/chainstate"
 	"github.com/tuvara-chain/tuvara/internal/chaintest"
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -35,8 +36,12 @@ type simulation struct {
 	keyCount  int
 }
 
-func newSimulation(t *testing.T, seed uint64) *simulation {
+func newSimulation(t *testing.T, seed uint64, protocolVersion uint32) *simulation {
 	parameters := searchParameters
+	if parameters.ProtocolVersion = protocolVersion; protocolVersion == chain.ProtocolVersion3 {
+		parameters.CommitteeSize = 13
+		parameters.Dealers = []chain.Dealers{chain.DealersAll, chain.DealersThreshold}[seed%2]
+	}
 	parameters.ProofBlockCount = 4
 	return &simulation{checkedChain: newCheckedChain(chaintest.NewChain(t, 7, parameters)), random: rand.New(rand.NewPCG(seed, 0)), keyCount: 100}
 }
@@ -71,6 +76,9 @@ func (s *simulation) applyRandomTransaction() error {
 		return s.NewVote(index, chainstate.CeremonyTimeout)()
 	case choice < 25:
 		s.Stakes[operator] = new(big.Int).Lsh(big.NewInt(1+s.random.Int64N(1000)), 70)
+		if s.ReadStatus().Parameters.ProtocolVersion == chain.ProtocolVersion3 {
+			s.Stakes[operator] = big.NewInt(1 + s.random.Int64N(400)) // Some of these allow no committee.
+		}
 	case choice < 26:
 		delete(s.Stakes, operator) // A jailing.
 	case choice < 27:
@@ -99,9 +107,10 @@ func (s *simulation) applyRandomProof() error {
 	position := s.random.IntN(len(committee.Members))
 	operator := committee.Members[position].Operator
 	before := readCredits(s.Chain, operator).ShareCount
-	err = s.ProveShares(operator, chaintest.SignShareProof(epoch, position+1, 1))
-	isFirst := !slices.Contains(epoch.Challenge.ProvenShareIndexes, position+1)
-	if after := readCredits(s.Chain, operator).ShareCount; (err == nil) != isFirst || (after == before+1) != isFirst {
+	shareIndex, weight := committee.ListShareIndexes()[position], committee.Members[position].Weight
+	err = s.ProveShares(operator, chaintest.SignShareProofAtThreshold(epoch, committee.Announcement.Threshold, shareIndex, weight))
+	isFirst := !slices.Contains(epoch.Challenge.ProvenShareIndexes, shareIndex)
+	if after := readCredits(s.Chain, operator).ShareCount; (err == nil) != isFirst || (after == before+uint64(weight)) != isFirst {
 		s.reportViolation("a proof gives %v and changes the credits from %d to %d, but is the first: %t", err, before, after, isFirst)
 	}
 	return err
@@ -166,11 +175,17 @@ func (s *simulation) recoverWithHonestProposers() {
 	}
 }
 
-func TestRandomChainsKeepThePromises(t *testing.T) {
+func TestRandomChainsKeepThePromises(t *testing.T) { runRandomChains(t, chain.ProtocolVersion2) }
+
+func TestRandomChainsWithWeightsKeepThePromises(t *testing.T) {
+	runRandomChains(t, chain.ProtocolVersion3)
+}
+
+func runRandomChains(t *testing.T, protocolVersion uint32) {
 	for seed := range *simulationSeedCount {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			s, replica := newSimulation(t, seed), newSimulation(t, seed)
+			s, replica := newSimulation(t, seed, protocolVersion), newSimulation(t, seed, protocolVersion)
 			for blockIndex := range simulatedBlockCount {
 				s.commitRandomBlock()
 				replica.commitRandomBlock()

@@ -32,6 +32,8 @@ The indented JSON of the largest announcement and certificate fits the 1 MiB of 
 
 `protocol_version` is a parameter, and freezes with the stakes. Otherwise a change after the seed is public would choose between two known committees.
 A missing value selects 3; the example's migration writes 2, because a running chain must not change its announcements with an upgrade.
+The first version refused a weight above `f` only after the draw. A new chain with one dominant stake then froze stakes that no seed could use, and kept them
+whatever the validators did later. The freeze now refuses a stake that expects more than `f` seats; all other stakes have valid draws.
 Five seats among seven equal stakes give `f = 1`, so only 15% of the draws would be valid. The example's default is therefore two and a half seats per validator.
 
 ## Test networks
