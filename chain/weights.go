@@ -12,7 +12,7 @@ import (
 type Dealers string
 
 const (
-	// DealersAll, the default, lets every live member deal.
+	// DealersAll is the default, and lets every live member deal.
 	DealersAll Dealers = "all"
 	// DealersThreshold agrees on dealers of weight t only, in the order of [Announcement.RankDealers].
 	DealersThreshold Dealers = "threshold"
