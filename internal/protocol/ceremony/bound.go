@@ -14,6 +14,8 @@ const (
 	// hopsOutsideRounds covers the dealings, complaints, reports, reveals and confirmations, and in each stage the prevotes
 	// that start the timeout of round 0.
 	hopsOutsideRounds = 7
+	// substitutionStepCount is the number of timeouts before every candidate deals.
+	substitutionStepCount = 2
 )
 
 // ComputeDelayBound returns how much later than without them, apart from m burns, faulty members can make a ceremony of
@@ -25,6 +27,10 @@ func ComputeDelayBound(announcement *chain.Announcement, network *chain.Network,
 	rounds := agreement.Config{Committee: members, MaxFaultyCount: agreement.CountMaxFaulty(members), HasLottery: true}
 	hopTime := computeNetworkHopTime(len(announcement.Members), roundTrip) + commitsPerLotteryHop*commitTime
 	bound := network.DealingWindow + network.ComplaintWindow + hopsOutsideRounds*hopTime
+	if announcement.Dealers == chain.DealersThreshold {
+		// The window opens only when the substitutes have dealt.
+		bound += network.DealingWindow + substitutionStepCount*(hopTime+failureTimeout) + hopTime
+	}
 	for round := range uint32(lastRound + 1) {
 		const stageCount, voteCount = 2, 2
 		bound += stageCount * (rounds.ComputeRoundTimeout(round, voteCount, hopTime) + hopsPerRoundChange*hopTime)

@@ -4,8 +4,9 @@
 // Its state is a transcript of signed messages, the results of verification jobs, a summary and the certificates.
 // Everything else is derived from those, so a restart replays the stored records and continues.
 //
-// A Ceremony passes each event to its parts, which own the state: publisher what to sign, signingGuard whether signing is
-// safe, admission what enters the transcript, a stageState when to agree and on what, verification the burns, outcome the
+// A Ceremony passes each event to its parts, which own the state: publisher what to sign, substitution whether to deal
+// for a missing dealer, signingGuard whether signing is safe,
+// admission what enters the transcript, a stageState when to agree and on what, verification the burns, outcome the
 // key and the certificates, peerTable who answers, relayTable the detours around missing links, and
 // package transcriptsync the repair of missed messages.
 //
@@ -150,6 +151,7 @@ func New(config Config, records []Record) (*Ceremony, error) {
 		parameters: parameters, key: config.Key, clock: &c.clock, guard: c.guard, transcript: c.transcript,
 		dealings: c.dealings, reports: c.reports, verification: c.verification, outcome: c.outcome, outbox: &c.outbox,
 		accept: c.acceptOwnMessage, preparedDealing: config.Dealing,
+		substitution: &substitution{parameters: parameters, peers: c.peers, dealings: c.dealings},
 	}
 	if err := c.restore(records); err != nil {
 		return nil, fmt.Errorf("restore epoch %d: %w", config.Announcement.Epoch, err)
@@ -264,7 +266,7 @@ func (c *Ceremony) computeWakeTime() timing.Deadline {
 		c.sync.AddDeadlines(&wake)
 		c.dealings.addDeadlines(&wake)
 		c.reports.addDeadlines(&wake)
-		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.waitEnd, c.relays.update.GetTime(), c.computeProgressRecordTime())
+		wake.ArmByNext(c.clock.Monotonic, c.guard.abortCheck.waitEnd, c.publisher.substitution.wakeAt, c.relays.update.GetTime(), c.computeProgressRecordTime())
 		if c.guard.isCatchingUp() {
 			wake.ArmByNext(c.clock.Monotonic, c.clock.getRedialEnd())
 		}

@@ -134,6 +134,7 @@ func (o *outcome) classifyDealers(dealings, reports *stageState) {
 	o.qualifiedDealings = []*Message{}
 	for dealer := 1; dealer <= o.memberCount; dealer++ {
 		switch dealing := dealings.findDecidedEntry(dealer); {
+		case !o.dealers.isAsked(dealer, dealings.lastDecidedAuthor):
 		case dealing == nil:
 			summary.Absent = append(summary.Absent, uint32(dealer))
 		case isAccused[dealer]:

@@ -25,12 +25,13 @@ type parameters struct {
 	id           chain.Hash
 	session      *dkg.Session
 	committee    *committee.Committee
+	dealers      *dealerRanking
 	// self is this member's position, or 0 on a node that is not a member.
 	self int
 	// memberCount sizes tables and costs. Decisions count weight, through committee.
 	memberCount int
-	// minQuorumCount is the size of the smallest set of members that is a quorum.
-	minQuorumCount int
+	// minEntryCounts holds, by stage, the fewest entries with which a value can be valid.
+	minEntryCounts map[Stage]int
 	// maxFaultyCount is the size of the largest set of members that may be faulty.
 	maxFaultyCount int
 }
@@ -41,7 +42,11 @@ func newParameters(config Config) (*parameters, error) {
 		announcement: announcement, id: announcement.CeremonyID(config.ChainID), self: announcement.Position(config.Key.Validator().ID),
 		committee: committee.FromAnnouncement(announcement), memberCount: len(announcement.Members),
 	}
-	p.minQuorumCount = countSmallestQuorum(p.committee)
+	p.dealers = newDealerRanking(announcement, p.id, p.committee)
+	p.minEntryCounts = map[Stage]int{}
+	for _, stage := range []Stage{StageDealings, StageReports} {
+		p.minEntryCounts[stage] = countFewestMembers(p.committee, p.getRequiredEntryWeight(stage))
+	}
 	p.maxFaultyCount = agreement.CountMaxFaulty(p.committee)
 	var err error
 	p.session, err = NewSession(announcement, p.id)
@@ -62,15 +67,16 @@ func NewSession(announcement *chain.Announcement, ceremonyID chain.Hash) (*dkg.S
 	return dkg.NewWeightedSession(ceremonyID, announcement.Threshold, members)
 }
 
-func countSmallestQuorum(members *committee.Committee) int {
+// countFewestMembers returns the size of the smallest set of members that reaches weight.
+func countFewestMembers(members *committee.Committee, weight committee.Weight) int {
 	heaviestFirst := slices.SortedFunc(members.SelectMembers(func(int) bool { return true }).All(), func(a, b int) int {
 		return cmp.Compare(members.GetWeight(b), members.GetWeight(a))
 	})
-	quorum := members.NewSet()
-	for !quorum.HasQuorum() {
-		quorum.Add(heaviestFirst[quorum.CountMembers()])
+	count := 0
+	for ; weight > 0; count++ {
+		weight -= members.GetWeight(heaviestFirst[count])
 	}
-	return quorum.CountMembers()
+	return count
 }
 
 // sumAuthorWeights returns the weight of the authors of messages, which must all differ.
@@ -81,9 +87,16 @@ func (p *parameters) sumAuthorWeights(messages []*Message) (weight committee.Wei
 	return weight
 }
 
-// needsQuorumOfEntries is false for the stage whose entries are the faulty dealings.
-func (p *parameters) needsQuorumOfEntries(stage Stage) bool {
-	return stage == StageDealings || p.isVersion1()
+// getRequiredEntryWeight returns the least weight of the authors of a value's entries. It is 0 where those are the faulty dealings.
+func (p *parameters) getRequiredEntryWeight(stage Stage) committee.Weight {
+	switch {
+	case stage == StageDealings:
+		return p.dealers.getRequiredWeight()
+	case p.isVersion1():
+		return p.committee.GetQuorum()
+	default:
+		return 0
+	}
 }
 
 func (p *parameters) isMember(member int) bool {
@@ -218,11 +231,8 @@ func (p *parameters) isValidProposalBody(proposal *Message) bool {
 	if p.describeAgreement().ClassifyRound(proposal.Round) == agreement.LotteryRound && len(proposal.Body) < dkg.TicketSize {
 		return false
 	}
-	minCount := 0
-	if p.needsQuorumOfEntries(proposal.Stage) {
-		// The entries' weight is known only once they have arrived.
-		minCount = p.minQuorumCount
-	}
+	// The entries' weight is known only once they have arrived.
+	minCount := p.minEntryCounts[proposal.Stage]
 	hashes, ticket := p.splitProposal(proposal)
 	count := len(hashes) / hashSize
 	return len(hashes)%hashSize == 0 && count >= minCount && count <= p.memberCount && proposal.Subject == sha256.Sum256(hashes) &&

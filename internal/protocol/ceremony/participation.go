@@ -122,11 +122,11 @@ func (c *Ceremony) selectPresentAtEnd() memberBitmap {
 		return c.peers.isResponsive(member) && (voters == nil || voters.contains(member))
 	}
 	if !c.hasObservedEnd() {
-		lastKind := KindDealing
-		if c.outcome.summary.Reported != nil {
-			lastKind = KindReport
+		wasPresent = selectParticipants(c.outcome.summary, KindReport).contains
+		if c.outcome.summary.Reported == nil {
+			absent := c.parameters.dealers.listAbsent(selectParticipants(c.outcome.summary, KindDealing).contains)
+			wasPresent = func(member int) bool { return !slices.Contains(absent, member) }
 		}
-		wasPresent = selectParticipants(c.outcome.summary, lastKind).contains
 	}
 	present := memberBitmap{0} // An empty bitmap would be stored as no record.
 	for member := 1; member <= c.parameters.memberCount; member++ {

@@ -21,6 +21,7 @@ type publisher struct {
 	verification      *verification
 	outcome           *outcome
 	outbox            *outbox
+	substitution      *substitution
 	// accept adds a signed message to the transcript.
 	accept func(*Message)
 
@@ -51,20 +52,28 @@ func (p *publisher) sign(unsigned Message) bool {
 
 func (p *publisher) deal() {
 	summary := p.outcome.summary
-	if summary.DealingHash != nil {
+	if summary.DealingHash != nil || !p.dealers.isCandidate(p.self) {
 		return
 	}
 	isStartNear := p.guard.isStarted() || p.announcement.CeremonyStart.Sub(p.clock.Wall) <= dealingPreparationTime
 	if !p.guard.hasSigned(KindDealing) && isStartNear && !p.guard.isExpired() && p.preparedDealing == nil {
 		p.preparedDealing = p.session.Deal(p.self, p.key.DealingSeed())
 	}
-	if p.preparedDealing != nil && p.guard.canSign(KindDealing) {
+	if p.preparedDealing != nil && p.guard.canSign(KindDealing) && p.isAskedToDeal() {
 		p.sign(Message{Kind: KindDealing, Subject: p.computeDealingSubject(p.self, p.preparedDealing), Body: p.preparedDealing})
 	}
 	if own := p.transcript.listByAuthor(KindDealing, p.self); len(own) > 0 {
 		summary.DealingHash = own[0].Hash[:]
 		p.outcome.isDirty = true
 	}
+}
+
+func (p *publisher) isAskedToDeal() bool {
+	if p.dealers.isPrimary(p.self) {
+		return true
+	}
+	// A member that is catching up cannot tell which dealings are missing.
+	return p.outcome.success == nil && !p.guard.isCatchingUp() && p.substitution.isDue()
 }
 
 func (p *publisher) complain() {

@@ -7,7 +7,7 @@ import (
 )
 
 // itemCollector holds each member's first valid item of a stage, and decides when this member is ready: when it stops
-// waiting for more. With q items it could vote, but a healthy member's dealing or complaint must not be left out. So it
+// waiting for more. With items of the required weight it could vote, but a healthy member's dealing or complaint must not be left out. So it
 // waits for each member that answers, or may be about to connect. These waits run concurrently, and the window bounds them.
 type itemCollector struct {
 	rules      stageRules
@@ -17,9 +17,11 @@ type itemCollector struct {
 
 	byAuthor []*Message
 	authors  *committee.Set
-	isReady  bool
+	// lastAuthor is the result of stageRules.findLastAuthor.
+	lastAuthor int
+	isReady    bool
 
-	// quorumAt is the time of the first event with q items, once hasQuorum is set.
+	// quorumAt is the time of the first event with items of the required weight, once hasQuorum is set.
 	hasQuorum bool
 	quorumAt  time.Duration
 	// quietAt is one hop after the last item. The missing ones are then not just in flight.
@@ -42,12 +44,18 @@ func (c *itemCollector) offerItem(item *Message) {
 	}
 	c.byAuthor[item.Author] = item
 	c.authors.Add(item.Author)
+	c.lastAuthor = c.rules.findLastAuthor(c.authors)
 	c.quietAt = c.peers.clock.Monotonic + c.peers.getHopTime()
 	c.livenessCheckAt = c.quietAt
 }
 
 func (c *itemCollector) hasItem(author int) bool {
 	return c.byAuthor[author] != nil
+}
+
+// isMissing reports whether this member lacks an item that it expects.
+func (c *itemCollector) isMissing(author int) bool {
+	return !c.hasItem(author) && c.peers.dealers.isAsked(author, c.lastAuthor)
 }
 
 func (c *itemCollector) listItems() []*Message {
@@ -61,14 +69,14 @@ func (c *itemCollector) listItems() []*Message {
 }
 
 func (c *itemCollector) listMissingMembers() []int {
-	return c.peers.selectMembers(func(member int) bool { return !c.hasItem(member) })
+	return c.peers.selectMembers(c.isMissing)
 }
 
 // updateReadiness waits for nobody once the agreement isUnderway: f+1 honest members have then waited, and they object
 // to a value without a healthy member's item.
 func (c *itemCollector) updateReadiness(isUnderway bool, holdsHonestVotersValue func() bool) {
 	now := c.peers.clock.Monotonic
-	if c.isReady || !c.authors.HasQuorum() {
+	if c.isReady || c.authors.GetWeight() < c.rules.getRequiredItemWeight() {
 		return
 	}
 	if !c.hasQuorum {
@@ -110,7 +118,7 @@ func (c *itemCollector) awaitsOnlyReturnedMembers() bool {
 
 // computeWaitEnd returns until when a member's item is awaited if nothing more arrives.
 func (c *itemCollector) computeWaitEnd(member int) time.Duration {
-	if c.hasItem(member) || c.transcript.hasViolation(member) {
+	if !c.isMissing(member) || c.transcript.hasViolation(member) {
 		return 0
 	}
 	failureAt := c.peers.computeFailureTime(member)

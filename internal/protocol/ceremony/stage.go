@@ -25,13 +25,15 @@ type stageState struct {
 	fetcher   valueFetcher
 	forwarder quorumForwarder
 
-	// requiredEntries is what this member held at its first prevote. It is nil until this process has prevoted.
+	// requiredEntries is the value of what this member held at its first prevote. It is nil until this process has prevoted.
 	requiredEntries []*Message
 	// leaderlessValue is what this member prevoted in a leaderless round. It restores requiredEntries after a restart.
 	leaderlessValue chain.Hash
 	// decidedEntries is nil until the agreement has decided and this member holds every entry of the decision.
 	decidedEntries []*Message
 	decision       chain.Hash
+	// lastDecidedAuthor is the lowest-ranked author of decidedEntries with threshold dealers, and otherwise 0.
+	lastDecidedAuthor int
 }
 
 func newStageState(stage Stage, rules stageRules, window time.Duration, transcript *transcript, peers *peerTable, lottery *lottery) *stageState {
@@ -135,7 +137,7 @@ func (s *stageState) listRequiredEntries() []*Message {
 	if prevoted := s.values.resolve(s.leaderlessValue); prevoted != nil {
 		return prevoted
 	}
-	return s.listHeldEntries()
+	return s.rules.selectValue(s.listHeldEntries(), 0)
 }
 
 // objectsTo reports whether a value omits what this member held at its first prevote. Any quorum contains one of f+1
@@ -151,7 +153,7 @@ func (s *stageState) objectsTo(value chain.Hash) bool {
 func (s *stageState) listOmittedEntries(entries []*Message) []*Message {
 	var omitted []*Message
 	remaining := entries
-	for _, entry := range s.listRequiredEntries() {
+	for _, entry := range s.rules.selectRequired(s.listRequiredEntries(), entries) {
 		for len(remaining) > 0 && remaining[0].Author < entry.Author {
 			remaining = remaining[1:]
 		}
@@ -163,7 +165,7 @@ func (s *stageState) listOmittedEntries(entries []*Message) []*Message {
 }
 
 func (s *stageState) isSuspected(member int) bool {
-	return !s.items.hasItem(member) || s.transcript.hasViolation(member) || s.peers.clock.Monotonic >= s.peers.computeSuspicionTime(member)
+	return s.items.isMissing(member) || s.transcript.hasViolation(member) || s.peers.clock.Monotonic >= s.peers.computeSuspicionTime(member)
 }
 
 // updateDecision sets decidedEntries as soon as it can.
@@ -171,6 +173,7 @@ func (s *stageState) updateDecision() {
 	if ballot, isDecided := s.agreement.GetDecision(); isDecided {
 		s.decision = ballot.Value
 		s.decidedEntries = s.values.resolve(ballot.Value)
+		s.lastDecidedAuthor = s.dealers.findLastAuthor(s.decidedEntries)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
 // roundsPerWastedBurn is the number of failed rounds after which a member tolerates one more wasted burn per worker.
@@ -14,17 +15,24 @@ const roundsPerWastedBurn = 8
 // entries by ascending author. Validity may change from false to true as messages arrive, but never back.
 type stageRules interface {
 	isValidItem(item *Message) bool
+	// getRequiredItemWeight returns the weight of items with which a member could vote.
+	getRequiredItemWeight() committee.Weight
+	// findLastAuthor returns the lowest-ranked member whose item a holder of these authors' items expects, or 0 for all.
+	findLastAuthor(authors *committee.Set) int
 	// computeWaitEnd returns until when a missing item is awaited. failureAt is when its author counts as failed, and
-	// lateAt is one hop after the q-th item.
+	// lateAt is one hop after the items have reached the required weight.
 	computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration
 
 	getEntryKind() Kind
-	// listEntries returns the entries that this member holds, never nil. selectValue picks its own value from them.
+	// listEntries returns the entries that this member holds, never nil. selectValue picks its own value from them, and in
+	// round 0 what it requires of other values.
 	listEntries(items *itemCollector) []*Message
 	selectValue(entries []*Message, round uint32) []*Message
 	isValidEntry(entry *Message) bool
 	// listEntryProofs returns the keys of the messages that can be fetched to make an entry valid.
 	listEntryProofs(entry chain.Hash) []chain.Hash
+	// selectRequired returns those of this member's own entries that a value with the given entries needs.
+	selectRequired(own, entries []*Message) []*Message
 	// permitsOmission reports whether a value is acceptable although it lacks some entries of this member's own.
 	permitsOmission(omitted, entries []*Message, round uint32) bool
 }
@@ -41,6 +49,19 @@ func (dealingRules) listEntries(items *itemCollector) []*Message { return items.
 func (dealingRules) isValidEntry(*Message) bool                  { return true }
 func (dealingRules) listEntryProofs(chain.Hash) []chain.Hash     { return nil }
 
+func (r dealingRules) getRequiredItemWeight() committee.Weight {
+	return r.transcript.dealers.getRequiredWeight()
+}
+
+func (r dealingRules) findLastAuthor(authors *committee.Set) int {
+	return r.transcript.dealers.findLastDealer(authors.Contains)
+}
+
+// selectRequired lets higher-ranked dealings displace the own ones. They weigh at least as much, so that adds no entry.
+func (r dealingRules) selectRequired(own, entries []*Message) []*Message {
+	return r.transcript.dealers.selectAsked(own, r.transcript.dealers.findLastAuthor(entries))
+}
+
 // computeWaitEnd awaits even a failed dealer while the remaining burns will outlast the agreement.
 func (r dealingRules) computeWaitEnd(_ int, failureAt, _ time.Duration) time.Duration {
 	if r.verification.hasLongBacklog() {
@@ -55,10 +76,10 @@ func (r dealingRules) selectValue(dealings []*Message, round uint32) []*Message 
 	uncontested := slices.DeleteFunc(slices.Clone(dealings), r.isContested)
 	// In version 1, round 0 also fails for a proposer that is only silent.
 	hasFailedWithThem := round > 1 || (round == 1 && !r.transcript.isVersion1())
-	if !hasFailedWithThem || r.transcript.sumAuthorWeights(uncontested) < r.transcript.committee.GetQuorum() || r.verification.hasLongBacklog() {
-		return dealings
+	if !hasFailedWithThem || r.transcript.sumAuthorWeights(uncontested) < r.getRequiredItemWeight() || r.verification.hasLongBacklog() {
+		return r.transcript.dealers.removeSurplus(dealings)
 	}
-	return uncontested
+	return r.transcript.dealers.removeSurplus(uncontested)
 }
 
 func (r dealingRules) isContested(dealing *Message) bool {
@@ -97,6 +118,11 @@ func selectReportRules(dealings *stageState) stageRules {
 }
 
 func (reportItems) selectValue(entries []*Message, _ uint32) []*Message { return entries }
+func (reportItems) selectRequired(own, _ []*Message) []*Message         { return own }
+func (reportItems) findLastAuthor(*committee.Set) int                   { return 0 }
+func (r reportItems) getRequiredItemWeight() committee.Weight {
+	return r.transcript.committee.GetQuorum()
+}
 
 // isValidItem requires the first decision as the subject, and a proof against each accused dealer's agreed dealing.
 func (r reportItems) isValidItem(report *Message) bool {
@@ -110,9 +136,9 @@ func (r reportItems) isValidItem(report *Message) bool {
 // computeWaitEnd ends the wait one hop after the q-th report. The members' burns end at different times, so a longer wait
 // would always be used up. But after a short burn, a member that lags slightly may have verified nothing yet, so it has
 // at least failureTimeout after the q-th dealing. A complaint that comes later still gives evidence and a recovery.
-// The author of no agreed dealing has failed once, and is still catching up at best.
+// A member that was asked to deal and has no agreed dealing has failed once, and is still catching up at best.
 func (r reportItems) computeWaitEnd(author int, failureAt, lateAt time.Duration) time.Duration {
-	if author != r.transcript.self && r.dealings.findDecidedEntry(author) == nil {
+	if author != r.transcript.self && r.dealings.findDecidedEntry(author) == nil && r.transcript.dealers.isAsked(author, r.dealings.lastDecidedAuthor) {
 		return 0
 	}
 	return min(failureAt, max(lateAt, r.dealings.items.quorumAt+failureTimeout))

@@ -108,14 +108,18 @@ func (c *Ceremony) computePhase(state api.State) api.Phase {
 	}
 }
 
-// countDealings returns the number of agreed dealings, or before the first decision the number held.
+// countDealings returns the number of agreed dealings, or before the first decision the number held, up to that of the primary dealers.
 func (c *Ceremony) countDealings() int {
 	if c.dealings.isComplete() {
 		return len(c.dealings.decidedEntries)
 	}
 	// Only the summary is available before the first event, and after pruning.
-	return max(c.dealings.items.authors.CountMembers(), int(c.outcome.summary.VerifiedCount), len(c.outcome.summary.Qualified)+len(c.outcome.summary.Disqualified))
+	heldCount := min(c.dealings.items.authors.CountMembers(), c.parameters.dealers.primaryCount)
+	return max(heldCount, int(c.outcome.summary.VerifiedCount), len(c.outcome.summary.Qualified)+len(c.outcome.summary.Disqualified))
 }
+
+// CountPrimaryDealers returns the number of dealings that a ceremony without faults has.
+func (c *Ceremony) CountPrimaryDealers() int { return c.parameters.dealers.primaryCount }
 
 // RemainingJobCount returns the number of dealings that this member holds and still has to verify.
 func (c *Ceremony) RemainingJobCount() int {
@@ -151,7 +155,7 @@ func (c *Ceremony) Status() Status {
 		}
 	}
 	if hasNoKey := status.State == api.StateFailed || status.State == api.StateTimedOut; hasNoKey && c.outcome.summary.Dealt != nil && len(status.Qualified) == 0 {
-		status.Absent = listIDs(c.parameters, c.parameters.selectMembers(func(member int) bool { return !c.outcome.hasParticipant(KindDealing, member) }))
+		status.Absent = listIDs(c.parameters, c.parameters.dealers.listAbsent(selectParticipants(c.outcome.summary, KindDealing).contains))
 	}
 	if status.State == api.StateSucceeded {
 		copy(status.PublicShare[:], c.outcome.summary.PublicShare)
@@ -184,8 +188,7 @@ func (p *parameters) setCertifiedDealers(status *Status, success *chain.Certific
 	}
 	status.Qualified = convertDealers(success.Qualified)
 	status.Disqualified = convertDealers(success.Disqualified)
-	agreedSet := p.committee.NewSet(agreed...)
-	status.Absent = listIDs(p, p.selectMembers(func(member int) bool { return !agreedSet.Contains(member) }))
+	status.Absent = listIDs(p, p.dealers.listAbsent(p.committee.NewSet(agreed...).Contains))
 }
 
 // explainStatus returns why the ceremony is in its state, and the members that it waits for.
@@ -208,7 +211,8 @@ func (c *Ceremony) explainStatus() (string, []int) {
 	case api.PhaseWaiting:
 		return "waiting for ceremony_start", c.parameters.selectMembers(func(member int) bool { return !c.peers.isResponsive(member) })
 	case api.PhaseCatchingUp:
-		return fmt.Sprintf("synced with %d of the %d members required after a start", c.sync.GetSynced().GetWeight(), c.parameters.committee.GetFaultLimit()+1),
+		return fmt.Sprintf("synced with %d of the %d %s required after a start",
+				c.sync.GetSynced().GetWeight(), c.parameters.committee.GetFaultLimit()+1, c.parameters.getWeightUnit()),
 			c.parameters.selectMembers(func(member int) bool { return member != c.parameters.self && !c.sync.IsSynced(member) })
 	case api.PhaseDealing, api.PhaseDealingAgreement:
 		return c.dealings.explainStatus()
@@ -233,8 +237,12 @@ func (s *stageState) explainStatus() (string, []int) {
 		return fmt.Sprintf("fetching the agreed %ss", itemKind), nil
 	}
 	if !s.items.isReady {
-		return fmt.Sprintf("holding %ss of %d of %d members; %d are required", itemKind, s.items.authors.GetWeight(),
-			s.committee.GetTotalWeight(), s.committee.GetQuorum()), s.items.listMissingMembers()
+		awaited := s.items.listMissingMembers()
+		if s.stage == StageDealings {
+			awaited = s.dealers.listAbsent(s.items.hasItem)
+		}
+		return fmt.Sprintf("holding %ss of %d of %d %s; %d are required", itemKind, s.items.authors.GetWeight(),
+			s.committee.GetTotalWeight(), s.getWeightUnit(), s.rules.getRequiredItemWeight()), awaited
 	}
 	round := s.agreement.GetRound()
 	if proposer := s.agreement.GetProposer(); proposer != 0 && !s.transcript.hasStatement(KindProposal, s.stage, round, proposer) {
@@ -242,6 +250,14 @@ func (s *stageState) explainStatus() (string, []int) {
 	}
 	return fmt.Sprintf("waiting for the votes of round %d on the %ss", round, itemKind),
 		s.selectMembers(func(member int) bool { return !s.transcript.hasStatement(KindPrevote, s.stage, round, member) })
+}
+
+// getWeightUnit returns what the weights in a reason count.
+func (p *parameters) getWeightUnit() string {
+	if int(p.committee.GetTotalWeight()) == p.memberCount {
+		return "members"
+	}
+	return "shares"
 }
 
 func listIDs[Index int | uint32](c *parameters, members []Index) []chain.ValidatorID {

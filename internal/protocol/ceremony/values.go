@@ -27,6 +27,8 @@ type value struct {
 	validCount int
 	// validWeight is the weight of that prefix's authors.
 	validWeight committee.Weight
+	// neededCount is the number of entries that a member which held just these would select. It is 0 until they are all valid.
+	neededCount int
 	// sortedHashes is built on first use, which takes a malicious member.
 	sortedHashes []chain.Hash
 }
@@ -81,8 +83,13 @@ func (t *valueTable) isValid(hash chain.Hash) bool {
 		v.validWeight += t.transcript.committee.GetWeight(v.entries[v.validCount].Author)
 		v.validCount++
 	}
-	hasEnoughWeight := v.validWeight >= t.transcript.committee.GetQuorum() || !t.transcript.needsQuorumOfEntries(t.stage)
-	return v.validCount == len(v.entries) && hasEnoughWeight
+	if v.validCount < len(v.entries) || v.validWeight < t.transcript.getRequiredEntryWeight(t.stage) {
+		return false
+	}
+	if v.neededCount == 0 {
+		v.neededCount = len(t.rules.selectValue(v.entries, 0))
+	}
+	return v.neededCount == len(v.entries)
 }
 
 func (t *valueTable) containsEntry(hash, entry chain.Hash) bool {

@@ -55,6 +55,9 @@ func (j VerifyJob) Run() VerifyResult {
 
 // verification schedules the jobs and holds their results. It verifies each dealer's first dealing until the first
 // decision, and the agreed dealings after it. A dealer therefore costs at most two burns.
+//
+// With threshold dealers, only the uncontested dealings of primary dealers start before the decision. A late dealing can
+// displace any other, so malicious members could otherwise waste a burn for each of their own.
 type verification struct {
 	*parameters
 	secret   *dkg.EncryptionSecret
@@ -97,6 +100,9 @@ func newVerification(parameters *parameters, config Config) *verification {
 // offerDealing takes a dealer's dealings, in the order of their arrival, whenever one is added.
 func (v *verification) offerDealing(dealings []*Message) {
 	first := dealings[0]
+	if !v.dealers.isPrimary(first.Author) {
+		return
+	}
 	if len(dealings) == 1 {
 		v.dealerCount++
 	}
@@ -105,6 +111,8 @@ func (v *verification) offerDealing(dealings []*Message) {
 	case len(dealings) == 1:
 		index, _ := slices.BinarySearchFunc(v.queue[v.sealedCount:], first.Author, compareAuthor)
 		v.queue = slices.Insert(v.queue, v.sealedCount+index, first)
+	case len(dealings) == 2 && v.dealers.isThreshold:
+		v.removeQueued(slices.Index(v.queue, first))
 	case len(dealings) == 2:
 		v.contested = append(v.contested, v.removeQueued(slices.Index(v.queue, first)))
 	}

@@ -26,8 +26,8 @@ type Status struct {
 	DealingHash  chain.Hash
 	Qualified    []chain.ValidatorID
 	Disqualified []chain.ValidatorID
-	// Absent lists the members without an agreed dealing. If the ceremony ended before the agreements, it lists those
-	// of which the node holds no dealing.
+	// Absent lists the members that were asked to deal, and have no agreed dealing. If the ceremony ended before the
+	// agreements, it lists those of which the node holds no dealing.
 	Absent []chain.ValidatorID
 	// VerifiedCount of DealingCount dealings have a verification result.
 	VerifiedCount int

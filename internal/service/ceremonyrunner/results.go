@@ -63,7 +63,7 @@ func (r *Runner) describeDemand() demand {
 	described.clockCorrection = r.machine.GetClockCorrection()
 	switch phase := r.machine.GetWorkPhase(); {
 	case phase == api.PhaseWaiting || phase == api.PhaseCatchingUp || phase == api.PhaseDealing:
-		described.jobCount = max(r.machine.RemainingJobCount(), len(r.announcement.Members)-r.resultCount)
+		described.jobCount = max(r.machine.RemainingJobCount(), r.machine.CountPrimaryDealers()-r.resultCount)
 	case isTakingPart(phase):
 		described.jobCount = r.machine.RemainingJobCount()
 	}

@@ -1,0 +1,93 @@
+package ceremony
+
+import (
+	"time"
+
+	"github.com/tuvara-chain/tuvara/internal/committee"
+)
+
+// substitution decides when a candidate that is no primary dealer deals: once the higher-ranked dealings that it holds or
+// still expects weigh less than t. A needless dealing costs traffic but no burn, so a wrong suspicion is harmless.
+//
+// A malicious member answers liveness checks without dealing, so expectations also expire. They do so in two steps,
+// however many substitutes are faulty too.
+type substitution struct {
+	*parameters
+	peers    *peerTable
+	dealings *stageState
+
+	step substitutionStep
+	// startedAt and stepStartedAt are monotonic times.
+	startedAt, stepStartedAt time.Duration
+	// wakeAt is when isDue may change without another event.
+	wakeAt time.Duration
+}
+
+// substitutionStep says whose missing dealings are expected.
+type substitutionStep uint8
+
+const (
+	substitutionNotStarted substitutionStep = iota
+	expectingAll
+	// expectingSubstitutes replaces only the weight of the silent primary dealers.
+	expectingSubstitutes
+	// expectingNone makes every candidate deal that holds less than t above its rank.
+	expectingNone
+)
+
+// isDue runs on each event from the start of the ceremony, or the end of a catch-up, until this member has dealt.
+func (s *substitution) isDue() bool {
+	s.wakeAt = never
+	if _, isDecided := s.dealings.agreement.GetDecision(); isDecided {
+		return false
+	}
+	s.updateStep()
+	var weight committee.Weight
+	for _, member := range s.dealers.order {
+		if member == s.self {
+			break
+		}
+		if s.isCounted(member) {
+			weight += s.committee.GetWeight(member)
+		}
+	}
+	return weight < s.committee.GetThreshold()
+}
+
+func (s *substitution) updateStep() {
+	now := s.peers.clock.Monotonic
+	if s.step == substitutionNotStarted {
+		s.startedAt = now
+	}
+	if s.step == substitutionNotStarted || now >= s.computeStepEnd() {
+		s.step++
+		s.stepStartedAt = now
+	}
+	s.wakeAt = s.computeStepEnd()
+}
+
+// computeStepEnd extends a step while dealings arrive, since further ones would only congest a slow link. The dealing
+// window bounds that extension.
+func (s *substitution) computeStepEnd() time.Duration {
+	if s.step == expectingNone {
+		return never
+	}
+	items := s.dealings.items
+	return max(s.stepStartedAt+s.peers.getHopTime()+failureTimeout, min(items.quietAt, s.startedAt+items.window))
+}
+
+// isCounted omits a dealer with two dealings, so that a proposer can replace it. It lowers wakeAt to the member's failure.
+func (s *substitution) isCounted(member int) bool {
+	switch transcript := s.dealings.transcript; {
+	case transcript.hasMessage(KindDealing, member):
+		return len(transcript.listByAuthor(KindDealing, member)) == 1
+	case transcript.hasViolation(member), s.step == expectingNone, s.step == expectingSubstitutes && s.dealers.isPrimary(member):
+		return false
+	}
+	failureAt := s.peers.computeFailureTime(member)
+	if failureAt <= s.peers.clock.Monotonic {
+		return false
+	}
+	s.wakeAt = min(s.wakeAt, failureAt)
+	return true
+}
