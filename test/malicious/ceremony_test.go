@@ -123,7 +123,7 @@ func (c *attackedCeremony) announce(ctx context.Context, nodes []manifest.Node, 
 	return observer.ForEach(nodes, func(_ int, node manifest.Node) error {
 		_, err := c.newClient(node).AnnounceEpoch(ctx, c.announcement)
 		for member := 1; member <= c.maliciousCount; member++ {
-			connect(link{member, c.announcement.ShareIndex(node.ID())})
+			connect(link{member, c.announcement.Position(node.ID())})
 		}
 		return err
 	})
@@ -162,7 +162,7 @@ func (c *attackedCeremony) finish(ctx context.Context) (api.Epoch, error) {
 		return expected, err
 	}
 	for _, id := range expected.Disqualified {
-		if dealer := c.announcement.ShareIndex(id); !c.coalition.HasInvalidDealing(dealer) {
+		if dealer := c.announcement.Position(id); !c.coalition.HasInvalidDealing(dealer) {
 			return expected, fmt.Errorf("member %d is disqualified, but its dealing is valid", dealer)
 		}
 	}
@@ -195,7 +195,7 @@ func (c *attackedCeremony) checkEvidence(ctx context.Context, node manifest.Node
 		if err := errors.Join(encodeErr, verifyErr); err != nil {
 			return fmt.Errorf("%s evidence against %s: %w", evidence.Kind, evidence.Offender, err)
 		}
-		offender := c.announcement.ShareIndex(evidence.Offender)
+		offender := c.announcement.Position(evidence.Offender)
 		if offender > c.maliciousCount || verdict.Offender != evidence.Offender || string(verdict.Violation) != evidence.Kind {
 			return fmt.Errorf("%s evidence against member %d has the verdict %+v; members 1 to %d are malicious", evidence.Kind, offender, verdict, c.maliciousCount)
 		}

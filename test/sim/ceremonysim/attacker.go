@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
@@ -26,9 +27,15 @@ var strategyGroups = [][]strategy{
 	{withheldFetchReplies, falseInventories}, {withheldProposalItems}, {dependentMessages}, lastingFloods, {lyingClock},
 }
 
-var strategies = slices.Concat(strategyGroups...)
+// version3Groups need weights or threshold dealers to differ from the others.
+var version3Groups = [][]strategy{{cancellingErrors}, {silentDealer, lateDealer}, {unaskedDealing, lightProposer}, {mismatchedBody}}
+
+var strategies = slices.Concat(slices.Concat(strategyGroups, version3Groups)...)
 
 func (s *simulation) drawStrategy() strategy {
+	if s.protocolVersion >= chain.ProtocolVersion3 && s.DrawBool(0.3) {
+		return drawElement(s.Scheduler, drawElement(s.Scheduler, version3Groups...)...)
+	}
 	return drawElement(s.Scheduler, drawElement(s.Scheduler, strategyGroups...)...)
 }
 
@@ -111,6 +118,9 @@ func (a *attacker) interceptPacket(recipient int, outgoing packet) {
 // forgeMessage signs a message that the state machine would not sign.
 func (a attack) forgeMessage(message ceremony.Message) *ceremony.Message {
 	message.Author = a.member
+	if message.Kind == ceremony.KindDealing {
+		a.setDealingDigest(&message)
+	}
 	message.Sign(a.ceremonyID, a.keys[a.member])
 	if known := a.ledger.bySignature[message.Signature]; known != nil {
 		return known
@@ -121,6 +131,16 @@ func (a attack) forgeMessage(message ceremony.Message) *ceremony.Message {
 		hook(&message)
 	}
 	return &message
+}
+
+// setDealingDigest does nothing before version 3. From then on a body of another size is no dealing, so it is resized first.
+func (c *committee) setDealingDigest(dealing *ceremony.Message) {
+	if c.announcement.ProtocolVersion >= chain.ProtocolVersion3 {
+		body := make([]byte, c.session.DealingSize())
+		copy(body, dealing.Body)
+		dealing.Body = body
+		dealing.Subject = chain.Hash(mustSucceed(c.session.ParseDealing(dealing.Author, body)).Digest())
+	}
 }
 
 // forgeInvalidDealing also permits the member's disqualification.

@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -44,13 +45,14 @@ func (p *process) recordDisruption(size time.Duration) {
 // minority, or from a disk that may lack a confirmation.
 func (p *participant) checkAbort() {
 	deadline := p.announcement.CeremonyDeadline
-	clocks, syncCount := []time.Time{p.clock.Now()}, 0
+	// clocks has one entry per unit of weight.
+	clocks, syncedWeight := slices.Repeat([]time.Time{p.clock.Now()}, p.weights[p.member]), p.weights[p.member]
 	for member := 1; member <= p.memberCount; member++ {
 		if offset, isConnected := p.getClockOffset(p.getMemberID(member)); isConnected {
-			clocks = append(clocks, p.clock.Now().Add(offset))
+			clocks = append(clocks, slices.Repeat([]time.Time{p.clock.Now().Add(offset)}, p.weights[member])...)
 		}
 		if !p.inventoryTimes[member].Add(p.clock.Skew()).Before(deadline) {
-			syncCount++
+			syncedWeight += p.weights[member]
 		}
 	}
 	slices.SortFunc(clocks, time.Time.Compare)
@@ -59,18 +61,18 @@ func (p *participant) checkAbort() {
 		p.reportViolation("G4 abort: member %d aborted before the deadline on its own or the median clock", p.member)
 	case steadyTime < redialTime:
 		p.reportViolation("G4 abort: member %d aborted %v after a start, pause or clock step, expected %v", p.member, steadyTime, redialTime)
-	case syncCount+1 < p.getMajority():
-		p.reportViolation("G4 abort: member %d aborted with news of %d members since the deadline, expected a majority", p.member, syncCount)
+	case syncedWeight < p.getMajority():
+		p.reportViolation("G4 abort: member %d aborted with news of the weight %d since the deadline, expected a majority", p.member, syncedWeight)
 	case p.diskCreatedAt.Sub(p.announcement.CeremonyStart) > minDisruption:
 		p.reportViolation("G4 abort: member %d aborted on a disk that is newer than the ceremony", p.member)
 	}
 }
 
 // isPastDeadline reports whether the member must know that the deadline has passed: its own clock says so, and the clocks
-// that agree outnumber all slow and false ones.
+// that agree outweigh all slow and false ones.
 func (p *participant) isPastDeadline() bool {
 	isPast := func(skew time.Duration) bool { return !p.Now().Add(skew).Before(p.announcement.CeremonyDeadline) }
-	slowMembers, rightCount := map[int]bool{}, 0
+	slowMembers, rightWeight := map[int]bool{}, 0
 	for _, n := range p.nodes {
 		skew := min(n.observedSkew, n.clock.Skew())
 		if !n.isHonest() {
@@ -80,10 +82,8 @@ func (p *participant) isPastDeadline() bool {
 		case !isPast(skew):
 			slowMembers[n.member] = true
 		case n == p.node || (n.process != nil && p.connections[n.member].peer == n.process):
-			rightCount++
+			rightWeight += p.weights[n.member]
 		}
 	}
-	return isPast(p.clock.Skew()) && len(slowMembers) < rightCount
+	return isPast(p.clock.Skew()) && p.sumWeights(slices.Collect(maps.Keys(slowMembers))) < rightWeight
 }
-
-func (c *committee) getMajority() int { return c.memberCount/2 + 1 }

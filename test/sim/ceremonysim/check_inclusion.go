@@ -2,6 +2,7 @@ package ceremonysim
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/chain"
@@ -14,9 +15,9 @@ const validVerdict = 1
 // inclusionLedger records what the correct members held at their first prevote of one stage.
 type inclusionLedger struct {
 	hasPrevoted map[int]bool
-	// holderCounts is indexed by the hash of a dealing. It counts the holders of the dealing in the first stage, and those
+	// holderWeights is indexed by the hash of a dealing. It weighs the holders of the dealing in the first stage, and those
 	// of a valid complaint against it in the second.
-	holderCounts map[chain.Hash]int
+	holderWeights map[chain.Hash]int
 }
 
 func newInclusionLedgers() map[ceremony.Stage]inclusionLedger {
@@ -56,12 +57,23 @@ func (p *participant) recordHeldItems(stage ceremony.Stage) {
 			}
 		}
 	}
+	if stage == ceremony.StageDealings {
+		p.removeSurplusDealings(held)
+	}
 	for hash := range held {
 		// A value of version 1 lists reports, so it cannot contain a complaint that nobody has reported.
-		if stage == ceremony.StageDealings || p.isVersion2() || isReported[p.ledger.byHash[hash].Author] {
-			inclusion.holderCounts[hash]++
+		if stage == ceremony.StageDealings || p.hasLottery() || isReported[p.ledger.byHash[hash].Author] {
+			inclusion.holderWeights[hash] += p.weights[p.member]
 		}
 	}
+}
+
+// removeSurplusDealings keeps the highest-ranked dealings that reach the weight t, if the ceremony has threshold dealers.
+func (e *epoch) removeSurplusDealings(held map[chain.Hash]bool) {
+	dealers := e.selectFirstDealers(func(member int) bool {
+		return slices.ContainsFunc(e.ledger.dealings[member], func(dealing *ceremony.Message) bool { return held[dealing.Hash] })
+	})
+	maps.DeleteFunc(held, func(hash chain.Hash, _ bool) bool { return !slices.Contains(dealers, e.ledger.byHash[hash].Author) })
 }
 
 // checkInclusion requires that the decisions contain each complaint, and each dealer's only dealing, that f+1 correct
@@ -70,13 +82,13 @@ func (p *participant) checkInclusion(status ceremony.Status) {
 	for dealer := 1; dealer <= p.memberCount; dealer++ {
 		id, dealings := p.getMemberID(dealer), p.ledger.dealings[dealer]
 		for _, dealing := range dealings {
-			count := p.ledger.inclusions[ceremony.StageDealings].holderCounts[dealing.Hash]
-			if count > p.faultLimit && len(dealings) == 1 && slices.Contains(status.Absent, id) {
-				p.reportViolation("G6 inclusion: dealer %d is absent, but %d correct members held its dealing at their first prevote", dealer, count)
+			weight := p.ledger.inclusions[ceremony.StageDealings].holderWeights[dealing.Hash]
+			if weight > p.faultLimit && len(dealings) == 1 && slices.Contains(status.Absent, id) {
+				p.reportViolation("G6 inclusion: dealer %d is absent, but correct members of weight %d held its dealing at their first prevote", dealer, weight)
 			}
-			count = p.ledger.inclusions[ceremony.StageReports].holderCounts[dealing.Hash]
-			if count > p.faultLimit && p.ledger.isAgreed(dealing) && slices.Contains(status.Qualified, id) {
-				p.reportViolation("G6 inclusion: dealer %d is qualified, but %d correct members held a complaint at their first prevote", dealer, count)
+			weight = p.ledger.inclusions[ceremony.StageReports].holderWeights[dealing.Hash]
+			if weight > p.faultLimit && p.ledger.isAgreed(dealing) && slices.Contains(status.Qualified, id) {
+				p.reportViolation("G6 inclusion: dealer %d is qualified, but correct members of weight %d held a complaint at their first prevote", dealer, weight)
 			}
 		}
 	}

@@ -97,7 +97,7 @@ func (s *simulation) hasMajorityToAbort() bool {
 		return mustSucceed(&summary, proto.Unmarshal(n.getMachine().EncodeSummary().Value, &summary)).GetMayAbort() &&
 			!n.getMachine().Status().Members[n.member-1].Confirmed
 	})
-	return len(nodes) >= s.getMajority() && s.counters[pathMissingLinks] == 0
+	return s.sumNodeWeights(nodes) >= s.getMajority() && s.counters[pathMissingLinks] == 0
 }
 
 func (s *simulation) findOutcome() chain.Outcome {
@@ -106,11 +106,11 @@ func (s *simulation) findOutcome() chain.Outcome {
 			return n.process != nil && n.getReport().Certificate != nil && n.getReport().Certificate.Outcome == outcome
 		})
 	}
-	confirmationCount := s.ledger.sentCounts[statement{kind: ceremony.KindConfirmation, subject: s.ledger.confirmedDigest}]
+	confirmationWeight := s.ledger.sentWeights[statement{kind: ceremony.KindConfirmation, subject: s.ledger.confirmedDigest}]
 	switch {
-	case isHeld(chain.OutcomeSuccess) || confirmationCount >= s.quorum:
+	case isHeld(chain.OutcomeSuccess) || confirmationWeight >= s.quorum:
 		return chain.OutcomeSuccess
-	case isHeld(chain.OutcomeFailure) || s.ledger.sentCounts[statement{kind: ceremony.KindAbort}] >= s.getMajority():
+	case isHeld(chain.OutcomeFailure) || s.ledger.sentWeights[statement{kind: ceremony.KindAbort}] >= s.getMajority():
 		return chain.OutcomeFailure
 	default:
 		return ""

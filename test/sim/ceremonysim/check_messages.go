@@ -71,10 +71,10 @@ func (p *participant) checkCatchUp(message *ceremony.Message) {
 		return
 	}
 	p.markReached(pathCatchUp)
-	sourceCount, activeTime := len(p.inventoryTimes), p.Now().Sub(p.activeSince)
-	if sourceCount == 0 || (sourceCount <= p.faultLimit && activeTime < redialTime) {
-		p.reportViolation("G5 catch-up: member %d signed a %s after %v and the inventories of %d members, expected %d",
-			p.member, message.Kind, activeTime, sourceCount, p.faultLimit+1)
+	sourceWeight, activeTime := p.sumWeights(slices.Collect(maps.Keys(p.inventoryTimes))), p.Now().Sub(p.activeSince)
+	if sourceWeight == 0 || (sourceWeight <= p.faultLimit && activeTime < redialTime) {
+		p.reportViolation("G5 catch-up: member %d signed a %s after %v and the inventories of the weight %d, expected %d",
+			p.member, message.Kind, activeTime, sourceWeight, p.faultLimit+1)
 	}
 	hasCorrectSource := slices.ContainsFunc(slices.Collect(maps.Keys(p.inventoryTimes)), func(member int) bool { return !p.ledger.byzantine[member] })
 	if p.witnessDisks != nil && hasCorrectSource {
@@ -119,7 +119,7 @@ func (p *participant) checkSend(message *ceremony.Message) {
 		p.checkConflict(message)
 	}
 	if p.isCorrect() {
-		p.ledger.sentCounts[getStatement(message)]++
+		p.ledger.sentWeights[getStatement(message)] += p.weights[p.member]
 		p.checkAgreement(message)
 		if message.Kind == ceremony.KindPrevote {
 			p.recordHeldItems(message.Stage)
@@ -174,7 +174,7 @@ func (e *epoch) checkAgreement(message *ceremony.Message) {
 func (e *epoch) hasPrevoteQuorumSince(firstRound uint32, prevote *ceremony.Message) bool {
 	signed := getStatement(prevote)
 	for signed.round = firstRound; signed.round <= prevote.Round; signed.round++ {
-		if e.countPossibleSigners(signed) >= e.quorum {
+		if e.sumPossibleSigners(signed) >= e.quorum {
 			return true
 		}
 	}
@@ -185,18 +185,18 @@ func (e *epoch) hasPrevoteQuorumSince(firstRound uint32, prevote *ceremony.Messa
 func (e *epoch) checkPrevoteQuorum(precommit *ceremony.Message) {
 	prevote := *precommit
 	prevote.Kind = ceremony.KindPrevote
-	count := e.countPossibleSigners(getStatement(&prevote))
+	weight := e.sumPossibleSigners(getStatement(&prevote))
 	if e.ledger.sentBySlot[getSlot(&prevote)] == nil {
-		count++
+		weight += e.weights[precommit.Author]
 	}
-	if count < e.quorum {
-		e.reportViolation("G1 quorum: member %d precommitted on at most %d prevotes, expected %d", precommit.Author, count, e.quorum)
+	if weight < e.quorum {
+		e.reportViolation("G1 quorum: member %d precommitted on prevotes of at most the weight %d, expected %d", precommit.Author, weight, e.quorum)
 	}
 }
 
 // checkDecision fails as soon as the Byzantine members could make two values decided, whether or not they do.
 func (e *epoch) checkDecision(precommit *ceremony.Message) {
-	if e.countPossibleSigners(getStatement(precommit)) < e.quorum {
+	if e.sumPossibleSigners(getStatement(precommit)) < e.quorum {
 		return
 	}
 	if decision, isDecided := e.ledger.decisions[precommit.Stage]; isDecided && decision != precommit.Subject {

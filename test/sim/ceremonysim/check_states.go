@@ -2,6 +2,7 @@ package ceremonysim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ type outcome struct {
 
 // containsResult reports whether result has the certificate of other, and its share if other has one.
 func containsResult(result, other *ceremonyrunner.Result) bool {
-	return result.Certificate != nil && (other.Status.State != api.StateSucceeded || result.Share == other.Share) &&
+	return result.Certificate != nil && (other.Status.State != api.StateSucceeded || slices.Equal(result.Shares, other.Shares)) &&
 		bytes.Equal(mustSucceed(result.Certificate.MarshalBinary()), mustSucceed(other.Certificate.MarshalBinary()))
 }
 
@@ -88,20 +89,20 @@ func (p *participant) readDurableResult() *ceremonyrunner.Result {
 func (p *participant) checkDisqualified(status ceremony.Status) {
 	for _, id := range status.Disqualified {
 		p.markReached(pathDisqualification)
-		if dealer := p.announcement.ShareIndex(id); !p.ledger.faultyDealers[dealer] {
+		if dealer := p.announcement.Position(id); !p.ledger.faultyDealers[dealer] {
 			p.reportViolation("G6 proof: member %d disqualified member %d, whose dealing is valid", p.member, dealer)
 		}
 	}
 }
 
 func (p *participant) checkCertificate(certificate *chain.Certificate) {
-	requiredCount := p.quorum
+	requiredWeight := p.quorum
 	if certificate.Outcome == chain.OutcomeFailure {
-		requiredCount = p.getMajority()
+		requiredWeight = p.getMajority()
 	}
-	if count := p.countSigners(certificate); count < requiredCount {
-		p.reportViolation("G4 certificate: the %s certificate of member %d has %d signers, expected %d",
-			certificate.Outcome, p.member, count, requiredCount)
+	if weight := p.sumSigners(certificate); weight < requiredWeight {
+		p.reportViolation("G4 certificate: the %s certificate of member %d has signers of weight %d, expected %d",
+			certificate.Outcome, p.member, weight, requiredWeight)
 	}
 	switch first := p.outcome.certificates[certificate.Outcome]; {
 	case first == nil:
@@ -115,31 +116,31 @@ func (p *participant) checkCertificate(certificate *chain.Certificate) {
 	}
 }
 
-// checkExclusion permits both certificates only if floor(n/2)+1-f members signed both, and each of them may conflict.
+// checkExclusion permits both certificates only if members of weight floor(W/2)+1-f signed both, and each of them may conflict.
 func (e *epoch) checkExclusion() {
 	success, failure := e.outcome.certificates[chain.OutcomeSuccess], e.outcome.certificates[chain.OutcomeFailure]
 	if success == nil || failure == nil {
 		return
 	}
 	e.markReached(pathBothCertificates)
-	signatureCounts, doubleSignerCount := map[int]int{}, 0
+	signatureCounts, doubleSignerWeight := map[int]int{}, 0
 	for _, signature := range slices.Concat(success.Signatures, failure.Signatures) {
-		signer := signature.ShareIndex
+		signer := e.findSigner(signature.ShareIndex)
 		if signatureCounts[signer]++; signatureCounts[signer] == 1 {
 			continue
 		}
-		doubleSignerCount++
+		doubleSignerWeight += e.weights[signer]
 		if !e.ledger.mayConflict(signer) {
 			e.reportViolation("G4 exclusion: honest member %d is in both certificates", signer)
 		}
 	}
-	if bound := e.getMajority() - e.faultLimit; doubleSignerCount < bound {
-		e.reportViolation("G4 exclusion: both certificates exist with %d double signers, expected at least %d", doubleSignerCount, bound)
+	if bound := e.getMajority() - e.faultLimit; doubleSignerWeight < bound {
+		e.reportViolation("G4 exclusion: both certificates exist with double signers of weight %d, expected at least %d", doubleSignerWeight, bound)
 	}
 }
 
-// countSigners counts the members of a certificate that did sign its content.
-func (e *epoch) countSigners(certificate *chain.Certificate) int {
+// sumSigners weighs the members of a certificate that did sign its content.
+func (e *epoch) sumSigners(certificate *chain.Certificate) int {
 	expected := statement{kind: ceremony.KindAbort}
 	if certificate.Outcome == chain.OutcomeSuccess {
 		expected = statement{kind: ceremony.KindConfirmation, subject: certificate.ComputeResultDigest()}
@@ -147,11 +148,11 @@ func (e *epoch) countSigners(certificate *chain.Certificate) int {
 	signers := map[int]bool{}
 	for _, signature := range certificate.Signatures {
 		message := e.ledger.bySignature[signature.Signature]
-		if message != nil && message.Author == signature.ShareIndex && getStatement(message) == expected {
+		if message != nil && message.Author == e.findSigner(signature.ShareIndex) && getStatement(message) == expected {
 			signers[message.Author] = true
 		}
 	}
-	return len(signers)
+	return e.sumWeights(slices.Collect(maps.Keys(signers)))
 }
 
 func (p *participant) checkSuccess(current *ceremonyrunner.Result) {
@@ -161,11 +162,24 @@ func (p *participant) checkSuccess(current *ceremonyrunner.Result) {
 		p.outcome.qualified = current.Status.Qualified
 		p.checkInclusion(current.Status)
 	}
-	if current.Share.PublicShare() != p.outcome.polynomial.PublicShare(p.member) {
-		p.reportViolation("G2 share: the share of member %d does not match the certified polynomial", p.member)
-	}
+	p.checkShares(current)
+	p.checkDealers(current.Status)
+	p.checkSurplusBurns()
 	if !slices.Equal(current.Status.Qualified, p.outcome.qualified) {
 		p.reportViolation("G1 qualified set: member %d has %v, another member %v", p.member, current.Status.Qualified, p.outcome.qualified)
 	}
 	p.markSuccessPaths(current.Status)
+}
+
+func (p *participant) checkShares(current *ceremonyrunner.Result) {
+	firstShare := p.firstShares[p.member]
+	if len(current.Shares) != p.weights[p.member] || current.Status.ShareIndex != firstShare {
+		p.reportViolation("G2 share: member %d has %d shares from index %d, expected %d from %d",
+			p.member, len(current.Shares), current.Status.ShareIndex, p.weights[p.member], firstShare)
+	}
+	for offset, share := range current.Shares {
+		if share.PublicShare() != p.outcome.polynomial.PublicShare(firstShare+offset) {
+			p.reportViolation("G2 share: share %d of member %d does not match the certified polynomial", firstShare+offset, p.member)
+		}
+	}
 }

@@ -27,7 +27,7 @@ func (s *simulation) checkTranscripts() {
 func (p *participant) checkEvidence() {
 	for _, evidence := range p.machine.Evidence() {
 		p.markReached(evidencePathPrefix + evidence.Kind)
-		if offender := p.shareIndexes[evidence.Offender]; !p.ledger.mayConflict(offender) {
+		if offender := p.positions[evidence.Offender]; !p.ledger.mayConflict(offender) {
 			p.reportViolation("G6 evidence: member %d holds %s evidence against honest member %d", p.member, evidence.Kind, offender)
 		}
 	}
@@ -58,7 +58,7 @@ func (p *participant) checkTranscriptSize() {
 		key := source{p.ledger.byHash[message.Hash].Kind, message.Author}
 		if counts[key]++; counts[key] > limits[key.kind]+maxSurplusCount {
 			p.reportViolation("bounded state: member %d holds more than %d %s messages of member %d",
-				p.member, counts[key]-1, key.kind, p.announcement.ShareIndex(key.author))
+				p.member, counts[key]-1, key.kind, p.announcement.Position(key.author))
 		}
 	}
 }

@@ -25,6 +25,9 @@ var ceremonyStart = sim.StartTime.Add(24 * time.Hour)
 type committeeSpec struct {
 	protocolVersion uint32
 	memberCount     int
+	// weightProfile and dealers apply from version 3.
+	weightProfile weightProfile
+	dealers       chain.Dealers
 	// threshold is 0 for the default.
 	threshold int
 	timeout   time.Duration
@@ -37,14 +40,15 @@ type committeeSpec struct {
 // committee is safe for concurrent use.
 type committee struct {
 	committeeSpec
-	// faultLimit and quorum are computed here, so that the checks do not inherit a mistake of the product.
-	faultLimit, quorum int
-	chainID            string
-	shareIndexes       map[chain.ValidatorID]int
-	announcement       *chain.Announcement
-	ceremonyID         chain.Hash
-	session            *dkg.Session
-	// keys is indexed by share index.
+	weightTable
+	// dealerOrder holds the members by their rank as dealers.
+	dealerOrder  []int
+	chainID      string
+	positions    map[chain.ValidatorID]int
+	announcement *chain.Announcement
+	ceremonyID   chain.Hash
+	session      *dkg.Session
+	// keys is indexed by position.
 	keys []*keyfile.Key
 	// results holds the checks of honest dealings, which are most of the CPU time of a run.
 	results       memo[resultKey, ceremony.VerifyResult]
@@ -72,8 +76,12 @@ func getCommittee(spec committeeSpec) *committee {
 			Epoch: uint64(1 + spec.epochIndex), Members: members, Threshold: spec.threshold, ProtocolVersion: spec.protocolVersion,
 			CeremonyStart: start, CeremonyDeadline: start.Add(spec.timeout), EpochStart: start.Add(spec.timeout),
 		}
-		if spec.protocolVersion == chain.ProtocolVersion2 {
+		if spec.protocolVersion >= chain.ProtocolVersion2 {
 			announcement.BeaconPeriod = chain.ChainPaced
+		}
+		if spec.protocolVersion >= chain.ProtocolVersion3 {
+			announcement.Weights = spec.weightProfile.listWeights(spec.memberCount)
+			announcement.Dealers = spec.dealers
 		}
 		return newCommittee(spec, simulatedChainID, mustSucceed(announcement.Normalize()), keys)
 	})
@@ -81,12 +89,13 @@ func getCommittee(spec committeeSpec) *committee {
 
 func newCommittee(spec committeeSpec, chainID string, announcement *chain.Announcement, keys []*keyfile.Key) *committee {
 	c := &committee{
-		committeeSpec: spec, faultLimit: (spec.memberCount - 1) / 3, chainID: chainID, announcement: announcement,
-		ceremonyID: announcement.CeremonyID(chainID), keys: append([]*keyfile.Key{nil}, keys...), shareIndexes: map[chain.ValidatorID]int{},
+		committeeSpec: spec, weightTable: newWeightTable(announcement), chainID: chainID, announcement: announcement,
+		ceremonyID: announcement.CeremonyID(chainID), keys: append([]*keyfile.Key{nil}, keys...), positions: map[chain.ValidatorID]int{},
 	}
-	c.quorum, c.session = spec.memberCount-c.faultLimit, c.newSession(c.ceremonyID)
+	c.session = c.newSession(c.ceremonyID)
+	c.dealerOrder = announcement.RankDealers(c.ceremonyID)
 	for index, member := range announcement.Members {
-		c.shareIndexes[member.ID] = index + 1
+		c.positions[member.ID] = index + 1
 	}
 	return c
 }
@@ -96,11 +105,7 @@ func (c *committee) getMemberID(member int) chain.ValidatorID {
 }
 
 func (c *committee) newSession(ceremonyID chain.Hash) *dkg.Session {
-	var encryptionKeys [][48]byte
-	for _, member := range c.announcement.Members {
-		encryptionKeys = append(encryptionKeys, member.EncryptionKey)
-	}
-	return mustSucceed(dkg.NewSession(ceremonyID, c.announcement.Threshold, encryptionKeys))
+	return mustSucceed(ceremony.NewSession(c.announcement, ceremonyID))
 }
 
 // memo caches a pure function across concurrent runs.

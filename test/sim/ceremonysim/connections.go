@@ -110,7 +110,7 @@ func (p *process) setOpen(member int, isOpen bool) {
 
 // getClockOffset is right at once after a local step, and within maxOffsetDelay after a remote one.
 func (p *process) getClockOffset(id chain.ValidatorID) (time.Duration, bool) {
-	peer := p.connections[p.shareIndexes[id]].peer
+	peer := p.connections[p.positions[id]].peer
 	if peer == nil {
 		return 0, false
 	}

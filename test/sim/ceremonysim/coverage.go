@@ -23,6 +23,7 @@ const (
 	pathRetiredRecovery      = "path/recovery_in_retired_epoch"
 	pathRoundChange          = "path/round_change"
 	pathStandby              = "path/standby"
+	pathSubstitute           = "path/substitute_dealer"
 	pathSuccessAfterDeadline = "path/success_after_deadline"
 	pathUnsyncedDataLost     = "path/unsynced_data_lost"
 	pathWorkerContention     = "path/worker_contention"
@@ -38,7 +39,7 @@ func ListPaths() []string {
 	paths := []string{
 		pathAbort, pathAbsentMemberSucceeds, pathCatchUp, pathDisqualification, pathLockChange, pathNoCertificate,
 		pathRecovery, pathRetiredRecovery, pathRoundChange, pathStandby, pathSuccessAfterDeadline, pathUnsyncedDataLost,
-		pathMissingLinks, pathBudgetExhausted, pathNonVoter, pathWorkerContention,
+		pathMissingLinks, pathBudgetExhausted, pathNonVoter, pathWorkerContention, pathSubstitute,
 	}
 	for _, kind := range []string{"invalid_dealing", "false_complaint", "conflicting_signatures"} {
 		paths = append(paths, evidencePathPrefix+kind)
@@ -66,13 +67,13 @@ func (p *participant) markSuccessPaths(status ceremony.Status) {
 		p.markReached(pathSuccessAfterDeadline)
 	}
 	for _, id := range status.Qualified {
-		dealer := p.getNode(p.announcement.ShareIndex(id))
+		dealer := p.getNode(p.announcement.Position(id))
 		if dealer.isHonest() || dealer.attacker.dealing == nil {
 			continue
 		}
 		complaint := slot{statement{kind: ceremony.KindComplaint, subject: dealer.attacker.dealing.Hash}, p.member}
 		reveal := statement{kind: ceremony.KindReveal, subject: complaint.subject}
-		if p.ledger.sentBySlot[complaint] != nil && p.ledger.sentCounts[reveal] > 0 {
+		if p.ledger.sentBySlot[complaint] != nil && p.ledger.sentWeights[reveal] > 0 {
 			p.markReached(pathRecovery)
 			if p.role.IsRetired {
 				p.markReached(pathRetiredRecovery)

@@ -48,7 +48,10 @@ func newEpoch(recorder *recorder, committee *committee) *epoch {
 // addEpoch announces another ceremony of the same members, which starts at startOffset after the main one. It shares
 // each node's workers, commit queue, disk, connections and budgets. Malicious members follow its protocol.
 func (s *simulation) addEpoch(startOffset, timeout time.Duration) *epoch {
-	spec := committeeSpec{protocolVersion: s.protocolVersion, memberCount: s.memberCount, timeout: timeout, epochIndex: len(s.epochs), startOffset: startOffset}
+	spec := committeeSpec{
+		protocolVersion: s.protocolVersion, memberCount: s.memberCount, weightProfile: s.weightProfile, dealers: s.dealers,
+		timeout: timeout, epochIndex: len(s.epochs), startOffset: startOffset,
+	}
 	added := newEpoch(s.recorder, getCommittee(spec))
 	added.ledger.byzantine, added.ledger.followsRunbook = s.ledger.byzantine, s.ledger.followsRunbook
 	s.epochs = append(s.epochs, added)

@@ -249,7 +249,7 @@ func TestDealerThatCheatsSlowMemberIsDisqualified(t *testing.T) {
 		if result.omittedComplaintCount > 0 {
 			err = fmt.Errorf("in version %d, the dealer that cheated the slow member is qualified", version)
 		}
-		if s.isVersion2() {
+		if s.hasLottery() {
 			require.NoError(t, err)
 		} else {
 			require.KnownBug(t, "K7", err)

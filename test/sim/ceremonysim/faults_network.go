@@ -25,7 +25,7 @@ func duplicateFrames(target *node, _ time.Duration) {
 // partitionNetwork makes two to four random sides, or cuts off exactly f or f+1 members.
 func partitionNetwork(target *node, duration time.Duration) {
 	addresses := target.Rand.Perm(len(target.nodes))
-	minoritySize := target.faultLimit + target.Rand.IntN(2)
+	minoritySize := target.maxFaultyCount + target.Rand.IntN(2)
 	sides := [][]int{addresses[:minoritySize], addresses[minoritySize:]}
 	if sideCount := 1 + target.Rand.IntN(4); sideCount > 1 {
 		sides = slices.Collect(slices.Chunk(addresses, (len(addresses)+sideCount-1)/sideCount))
@@ -60,17 +60,22 @@ func blockRandomPairs(target *node, duration time.Duration) {
 }
 
 // removeLinks blocks random pairs of correct, online members permanently. It keeps a path through all of them, and for
-// each the f+1 links that catch-up needs.
+// each the links of weight f+1 that catch-up needs.
 func (s *simulation) removeLinks() {
 	nodes := s.selectNodes(func(n *node) bool { return n.isCorrect() && !n.isOffline })
-	removedCounts, maxRemovedCount := make([]int, len(nodes)), len(nodes)-1-(s.faultLimit+1)
+	// surplusWeights holds the weight of each node's peers beyond f+1.
+	surplusWeights := make([]int, len(nodes))
+	for index, n := range nodes {
+		surplusWeights[index] = s.sumNodeWeights(nodes) - s.weights[n.member] - (s.faultLimit + 1)
+	}
 	for first := range nodes {
 		for second := first + 2; second < len(nodes); second++ {
-			if max(removedCounts[first], removedCounts[second]) < maxRemovedCount && s.DrawBool(0.6) {
+			firstWeight, secondWeight := s.weights[nodes[first].member], s.weights[nodes[second].member]
+			if surplusWeights[first] >= secondWeight && surplusWeights[second] >= firstWeight && s.DrawBool(0.6) {
 				s.markReached(pathMissingLinks)
 				s.network.BlockLink(nodes[first].address, nodes[second].address)
-				removedCounts[first]++
-				removedCounts[second]++
+				surplusWeights[first] -= secondWeight
+				surplusWeights[second] -= firstWeight
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func (s *simulation) splitVotes() {
 			lastRound = min(lastRound, message.Round+failedLotteryCount)
 		}
 	})
-	recipientCounts := map[ceremony.Kind][]int{ceremony.KindPrevote: {1, 1, s.faultLimit, s.quorum}, ceremony.KindPrecommit: {0, 1}}
+	recipientCounts := map[ceremony.Kind][]int{ceremony.KindPrevote: {1, 1, s.maxFaultyCount, s.memberCount - s.maxFaultyCount}, ceremony.KindPrecommit: {0, 1}}
 	recipients := map[statement][]int{}
 	s.dropRules = append(s.dropRules, func(recipient int, message *ceremony.Message) bool {
 		counts, isVote := recipientCounts[message.Kind]
@@ -90,9 +90,9 @@ func (s *simulation) splitOutcome() {
 			n.attacker.addStrategy(added)
 		}
 	}
-	slowMembers := s.drawMembers(1 + s.Rand.IntN(s.getMajority()))
+	slowMembers := s.drawMembers(1 + s.Rand.IntN(s.memberCount/2+1))
 	for _, member := range slowMembers {
-		s.getNode(member).burn = 3 * shortTimeout / time.Duration(s.quorum)
+		s.getNode(member).burn = 3 * shortTimeout / time.Duration(s.countToReach(s.dealerOrder, s.getEntryWeight(ceremony.StageDealings)))
 	}
 	s.sendHooks = append(s.sendHooks, func(author *node, message *ceremony.Message) {
 		if message.Kind == ceremony.KindAbort && !s.isStable && s.DrawBool(0.5) {

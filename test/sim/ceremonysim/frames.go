@@ -71,7 +71,7 @@ func (s *simulation) findEpoch(frame *wire.CeremonyFrame) *epoch {
 
 // sendPayload receives everything that the runtime sends.
 func (p *process) sendPayload(peer chain.ValidatorID, _ transport.Priority, payload []byte) bool {
-	recipient, outgoing := p.shareIndexes[peer], p.decodePayload(payload)
+	recipient, outgoing := p.positions[peer], p.decodePayload(payload)
 	sender := p.findParticipant(p.findEpoch(outgoing.frame))
 	if sender == nil {
 		// The frame says that this node lacks the announcement.

@@ -3,6 +3,7 @@ package ceremonysim
 import (
 	"bytes"
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -40,9 +41,9 @@ type ledger struct {
 	sentBySlot map[slot]*ceremony.Message
 
 	// The remaining fields cover the messages that correct members sent.
-	sentCounts map[statement]int
-	inclusions map[ceremony.Stage]inclusionLedger
-	locks      map[slot]*ceremony.Message
+	sentWeights map[statement]int
+	inclusions  map[ceremony.Stage]inclusionLedger
+	locks       map[slot]*ceremony.Message
 	// decisions holds the value that the Byzantine members could complete a precommit quorum for.
 	decisions       map[ceremony.Stage]chain.Hash
 	confirmedDigest chain.Hash
@@ -72,7 +73,7 @@ func newLedger() ledger {
 		byzantine: map[int]bool{}, followsRunbook: map[int]bool{}, faultyDealers: map[int]bool{},
 		bySignature: map[chain.Signature]*ceremony.Message{}, byHash: map[chain.Hash]*ceremony.Message{},
 		values: map[chain.Hash][]byte{}, isSent: map[*ceremony.Message]bool{}, sentBySlot: map[slot]*ceremony.Message{},
-		sentCounts: map[statement]int{}, locks: map[slot]*ceremony.Message{}, decisions: map[ceremony.Stage]chain.Hash{},
+		sentWeights: map[statement]int{}, locks: map[slot]*ceremony.Message{}, decisions: map[ceremony.Stage]chain.Hash{},
 	}
 }
 
@@ -123,9 +124,9 @@ func (e *epoch) recordMessage(message *ceremony.Message) {
 	e.RecordBytes(message.Hash[:])
 }
 
-// countPossibleSigners assumes that every Byzantine member signs the statement.
-func (e *epoch) countPossibleSigners(signed statement) int {
-	return e.ledger.sentCounts[signed] + len(e.ledger.byzantine)
+// sumPossibleSigners assumes that every Byzantine member signs the statement.
+func (e *epoch) sumPossibleSigners(signed statement) int {
+	return e.ledger.sentWeights[signed] + e.sumWeights(slices.Collect(maps.Keys(e.ledger.byzantine)))
 }
 
 // decodeRecord returns the message in a record, or nil for another epoch or type of record.
@@ -150,7 +151,7 @@ func decodeStoredMessage(record store.Record) *wire.StoredMessage {
 // encodeRecord returns the stored form of a dealing.
 func encodeRecord(dealing *ceremony.Message) ceremony.Record {
 	return ceremony.Record{Key: messageKeyPrefix, Value: mustSucceed(proto.Marshal(&wire.StoredMessage{Message: &wire.SignedMessage{
-		Kind: uint32(dealing.Kind), Author: uint32(dealing.Author), Body: dealing.Body, Signature: dealing.Signature[:],
+		Kind: uint32(dealing.Kind), Author: uint32(dealing.Author), Subject: dealing.Subject[:], Body: dealing.Body, Signature: dealing.Signature[:],
 	}}))}
 }
 

@@ -74,7 +74,7 @@ func (s *planSetup) selectFaultyMembers() {
 // findProposer returns the member whose proposal counts in a round. turn counts the rounds with proposals, from 0.
 func (s *simulation) findProposer(stage ceremony.Stage, turn int) int {
 	order, round := ceremony.ProposerOrder(s.ceremonyID, stage, s.memberCount), uint32(turn)
-	if s.isVersion2() {
+	if s.hasLottery() {
 		round++
 	}
 	if !s.isLotteryRound(round) {

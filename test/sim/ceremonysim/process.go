@@ -48,8 +48,10 @@ type participant struct {
 	// The checks keep the remaining fields independently of the state machine.
 	hasSignedSinceStart bool
 	// inventoryTimes holds the true time of each member's last inventory since activeSince.
-	inventoryTimes   map[int]time.Time
-	burnCounts       map[int]int
+	inventoryTimes map[int]time.Time
+	burnCounts     map[int]int
+	// burnedDealings holds the dealing of each finished burn.
+	burnedDealings   []*ceremony.Message
 	runningJobCount  int
 	declarationCheck *sim.Event
 }
@@ -70,7 +72,7 @@ func (p *process) buildConfig(clock clock.Clock) ceremonyrunner.Config {
 		Network: &chain.Network{ChainID: n.chainID, DealingWindow: n.timing.dealingWindow, ComplaintWindow: n.timing.complaintWindow},
 		Key:     n.keys[n.member], Clock: clock, Store: n, Queue: observedQueue{p.queue, p}, Verifier: verifier{p},
 		Send: p.sendPayload, Charge: p.budgets.Charge, GetClockOffset: p.getClockOffset,
-		IsBacklogged: func(peer chain.ValidatorID) bool { return p.isBacklogged(n.shareIndexes[peer]) },
+		IsBacklogged: func(peer chain.ValidatorID) bool { return p.isBacklogged(n.positions[peer]) },
 		Logger:       slog.New(slog.DiscardHandler),
 		OnFailure:    func(err error) { n.reportViolation("runtime: member %d failed: %v", n.member, err) },
 		GetTenure:    n.getTenure,

@@ -9,17 +9,17 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
-func (c *committee) isVersion2() bool {
-	return c.announcement.ProtocolVersion == chain.ProtocolVersion2
+func (c *committee) hasLottery() bool {
+	return c.announcement.ProtocolVersion >= chain.ProtocolVersion2
 }
 
 func (c *committee) isLotteryRound(round uint32) bool {
-	return c.isVersion2() && round >= 1 && int(round) <= c.faultLimit
+	return c.hasLottery() && round >= 1 && int(round) <= c.maxFaultyCount
 }
 
 // hasFaultyDealingEntries reports whether the values of a stage list the dealings to disqualify instead of q items.
 func (c *committee) hasFaultyDealingEntries(stage ceremony.Stage) bool {
-	return c.isVersion2() && stage == ceremony.StageReports
+	return c.hasLottery() && stage == ceremony.StageReports
 }
 
 func (c *committee) drawTicket(member int, stage ceremony.Stage, round uint32) dkg.Ticket {
@@ -50,4 +50,15 @@ func (a attack) forgeProposal(original *ceremony.Message, items [][]byte) *cerem
 		forged.Body = append(forged.Body, ticket[:]...)
 	}
 	return a.forgeMessage(forged)
+}
+
+// countSurplusItems returns how many of the first items a value can lose, and keep the required weight.
+func (e *epoch) countSurplusItems(stage ceremony.Stage, items [][]byte) int {
+	var authors []int
+	for _, hash := range slices.Backward(items) {
+		if item := e.ledger.byHash[chain.Hash(hash)]; item != nil {
+			authors = append(authors, item.Author)
+		}
+	}
+	return len(authors) - e.countToReach(authors, e.getEntryWeight(stage))
 }

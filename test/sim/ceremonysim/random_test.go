@@ -17,7 +17,7 @@ import (
 var (
 	traceFlag    = flag.Bool("sim.trace", false, "print every fault, signature and report; use it with one seed")
 	coverageFlag = flag.Int("sim.coverage", 0, "require that each fault, strategy and rare path is reached in this many runs")
-	versionFlag  = flag.Uint("sim.version", 0, "protocol version; 0 selects version 1 in directed tests, and both in the others")
+	versionFlag  = flag.Uint("sim.version", 0, "protocol version; 0 selects version 1 in directed tests, and all in the others")
 	largeFlag    = flag.Bool("sim.large", false, "run the tests with 150 members")
 )
 
@@ -34,7 +34,7 @@ func listProtocolVersions() []uint32 {
 	if *versionFlag != 0 {
 		return []uint32{uint32(*versionFlag)}
 	}
-	return []uint32{1, 2}
+	return []uint32{1, 2, 3}
 }
 
 // selectSmallSize returns a size from 4 to 13.
@@ -66,7 +66,7 @@ func TestRandomScenariosSize4To13(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	sim.RunSeeds(t, sim.SeedRange{Count: replayedSeedCount}, func(seed uint64, _ sim.Counters) error {
 		var traces [2]strings.Builder
-		version := 1 + uint32(seed%2)
+		version := 1 + uint32(seed%3)
 		first, firstErr := RunSeed(seed, version, selectSmallSize(seed), sim.Counters{}, &traces[0])
 		second, secondErr := RunSeed(seed, version, selectSmallSize(seed), sim.Counters{}, &traces[1])
 		if first != second || traces[0].String() != traces[1].String() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 	"github.com/tuvara-chain/tuvara/internal/service/ceremonyrunner"
 	"github.com/tuvara-chain/tuvara/test/sim"
@@ -24,8 +25,7 @@ const (
 // fingerprint and first violation. If trace is not nil, it receives one line for each fault, signature and report.
 func RunSeed(seed uint64, protocolVersion uint32, memberCount int, counters sim.Counters, trace io.Writer) (fingerprint uint64, err error) {
 	scheduler := sim.NewScheduler(seed)
-	spec := drawCommitteeSpec(scheduler, memberCount)
-	spec.protocolVersion = protocolVersion
+	spec := drawCommitteeSpec(scheduler, protocolVersion, memberCount)
 	s := newSimulation(scheduler, getCommittee(spec), drawTiming(scheduler, memberCount), counters)
 	s.trace, s.hasGossip = trace, s.DrawBool(0.3)
 	s.traceEvent("committee %+v, timing %+v", s.committeeSpec, s.timing)
@@ -53,8 +53,9 @@ func RunSeed(seed uint64, protocolVersion uint32, memberCount int, counters sim.
 	return s.Fingerprint(), s.violation
 }
 
-func drawCommitteeSpec(scheduler *sim.Scheduler, memberCount int) committeeSpec {
-	spec := committeeSpec{memberCount: memberCount, timeout: fullTimeout}
+func drawCommitteeSpec(scheduler *sim.Scheduler, protocolVersion uint32, memberCount int) committeeSpec {
+	spec := committeeSpec{protocolVersion: protocolVersion, memberCount: memberCount, timeout: fullTimeout}
+	spec.drawVersion3Fields(scheduler)
 	switch percentile := scheduler.Rand.IntN(100); {
 	case percentile < 25:
 		spec.timeout = shortTimeout
@@ -63,7 +64,8 @@ func drawCommitteeSpec(scheduler *sim.Scheduler, memberCount int) committeeSpec 
 	case percentile < 31:
 		spec.keyFault = drawInvalidKey(scheduler)
 	case percentile < 35:
-		spec.threshold = memberCount - (memberCount-1)/3 - scheduler.Rand.IntN(2)
+		totalWeight := sumIntegers(spec.weightProfile.listWeights(memberCount))
+		spec.threshold = totalWeight - (totalWeight-1)/3 - scheduler.Rand.IntN(2)
 	}
 	return spec
 }
@@ -91,12 +93,12 @@ func (s *simulation) planOverlappingEpochs() {
 	}
 }
 
-// planFaultyMembers makes up to f members malicious, otherwise Byzantine, or offline, and returns the last group.
+// planFaultyMembers makes members of weight up to f malicious, otherwise Byzantine, or offline, and returns the last group.
 func (s *simulation) planFaultyMembers(unstableTime time.Duration) (offline []*node) {
 	members := s.drawFaultyMembers()
 	// Recovery needs t valid shares from the members of a quorum that are not faulty.
 	maliciousRate := drawElement(s.Scheduler, 0, 0.5, 0.5, 1, 1)
-	if len(members) > s.quorum-s.announcement.Threshold {
+	if s.sumWeights(members) > s.quorum-s.announcement.Threshold {
 		maliciousRate = 0
 	}
 	var shared []strategy
@@ -123,19 +125,23 @@ func (s *simulation) planFaultyMembers(unstableTime time.Duration) (offline []*n
 	return offline
 }
 
-// drawFaultyMembers prefers the worst case: f members that are the first proposers of a stage.
+// drawFaultyMembers prefers the worst case: the first proposers of a stage, up to the weight f. In version 3 it also
+// takes the few heaviest members, which are the first dealers, or the many lightest.
 func (s *simulation) drawFaultyMembers() []int {
 	members := s.drawMembers(s.memberCount)
 	if s.DrawBool(0.6) {
 		members = ceremony.ProposerOrder(s.ceremonyID, s.drawStage(), s.memberCount)
 	}
+	if s.protocolVersion >= chain.ProtocolVersion3 {
+		members = drawElement(s.Scheduler, members, slices.Clone(s.dealerOrder), s.sortLightestFirst())
+	}
 	if index := slices.IndexFunc(members, s.hasFaultyKey); index >= 0 {
 		s.markReached(strategyPathPrefix + s.keyFault.getName())
 		members[0], members[index] = members[index], members[0]
 	} else if s.DrawBool(0.2) {
-		return members[:s.Rand.IntN(s.faultLimit)]
+		return s.selectWithin(members, s.Rand.IntN(s.faultLimit))
 	}
-	return members[:s.faultLimit]
+	return s.selectTolerated(members)
 }
 
 func (s *simulation) planTransientFaults(unstableTime time.Duration, offline []*node) {

@@ -26,6 +26,7 @@ var dependentMessages = strategy{"dependent_messages", func(a attack) {
 func (a attack) forgeFillerDealings(setIndex int) (buildBatch func() []*ceremony.Message) {
 	for count := 0; count < maxSurplusCount-1; {
 		candidate := ceremony.Message{Kind: ceremony.KindDealing, Author: a.member, Body: a.drawBytes(8)}
+		a.setDealingDigest(&candidate)
 		if a.computeHash(&candidate)[0] == math.MaxUint8 {
 			a.fillerDealings[setIndex] = append(a.fillerDealings[setIndex], a.forgeInvalidDealing(candidate.Body))
 			count++
@@ -36,7 +37,7 @@ func (a attack) forgeFillerDealings(setIndex int) (buildBatch func() []*ceremony
 		for _, dealing := range a.fillerDealings[setIndex] {
 			batch = append(batch, dealing,
 				a.forgeMessage(ceremony.Message{Kind: ceremony.KindComplaint, Subject: dealing.Hash, Body: []byte{1}}),
-				a.forgeMessage(ceremony.Message{Kind: ceremony.KindReveal, Subject: dealing.Hash, Body: make([]byte, len(dkg.Share{}))}))
+				a.forgeMessage(ceremony.Message{Kind: ceremony.KindReveal, Subject: dealing.Hash, Body: make([]byte, a.weights[a.member]*len(dkg.Share{}))}))
 		}
 		return batch[:min(len(batch), ceremony.MaxBatchLength)]
 	}

@@ -1,6 +1,7 @@
 package ceremonysim
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
@@ -14,7 +15,7 @@ const (
 )
 
 // flood sends well-formed, signed messages of every kind with random content.
-var flood = strategy{"flood", func(a attack) { a.floodMembers(max(2, floodBatchCount/a.faultLimit)) }}
+var flood = strategy{"flood", func(a attack) { a.floodMembers(max(2, floodBatchCount/a.maxFaultyCount)) }}
 
 // blockedAuthor signs conflicting confirmations until some members keep only those of its messages that they need.
 // With other strategies, it tests that quorums and values which contain such messages still reach every member.
@@ -78,11 +79,14 @@ func (a attack) forgeRandomMessage(kind ceremony.Kind) *ceremony.Message {
 		return a.forgeInvalidDealing(a.drawBytes(hashSize))
 	case ceremony.KindComplaint, ceremony.KindReveal:
 		message.Body = a.drawBytes(hashSize)
+		if kind == ceremony.KindReveal {
+			message.Body = bytes.Repeat(message.Body, a.weights[a.member])
+		}
 		if dealing := a.ledger.sentBySlot[slot{statement{kind: ceremony.KindDealing}, a.drawMember()}]; dealing != nil {
 			message.Subject = dealing.Hash
 		}
 	case ceremony.KindProposal:
-		return a.forgeProposal(&ceremony.Message{Kind: kind, Stage: a.drawStage(), Round: round}, [][]byte{a.drawBytes(a.quorum * hashSize)})
+		return a.forgeProposal(&ceremony.Message{Kind: kind, Stage: a.drawStage(), Round: round}, [][]byte{a.drawBytes(min(a.quorum, a.memberCount) * hashSize)})
 	case ceremony.KindPrevote, ceremony.KindPrecommit:
 		message.Stage, message.Round = a.drawStage(), round
 	case ceremony.KindRoundChange:

@@ -1,6 +1,8 @@
 package ceremonysim
 
 import (
+	"bytes"
+
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
@@ -14,7 +16,7 @@ var invalidReveals = strategy{"invalid_reveals", func(a attack) {
 		if !isAnswered[complaint.Subject] {
 			isAnswered[complaint.Subject] = true
 			share := dkg.Share{31: 1}
-			a.broadcastMessages(complaint, a.forgeMessage(ceremony.Message{Kind: ceremony.KindReveal, Subject: complaint.Subject, Body: share[:]}))
+			a.broadcastMessages(complaint, a.forgeMessage(ceremony.Message{Kind: ceremony.KindReveal, Subject: complaint.Subject, Body: bytes.Repeat(share[:], a.weights[a.member])}))
 		}
 	})
 }}

@@ -24,7 +24,7 @@ func (a attack) forgeOtherProposal(proposal *ceremony.Message) *ceremony.Message
 	if len(items) == 0 {
 		return a.forgeProposal(proposal, [][]byte{a.drawBytes(hashSize)})
 	}
-	if len(items) > a.quorum || a.hasFaultyDealingEntries(proposal.Stage) {
+	if a.countSurplusItems(proposal.Stage, items) > 0 || a.hasFaultyDealingEntries(proposal.Stage) {
 		return a.forgeProposal(proposal, items[1:])
 	}
 	slices.Reverse(items)
@@ -41,17 +41,18 @@ var earlyProposer = strategy{"early_proposer", func(a attack) {
 	})
 	for _, stage := range stages {
 		round := slices.Index(ceremony.ProposerOrder(a.ceremonyID, stage, a.memberCount), a.member)
-		if a.isVersion2() {
+		if a.hasLottery() {
 			round = 0
 		}
-		hashes, count := make([][]byte, a.memberCount+1), 0
+		hashes, weight := make([][]byte, a.memberCount+1), 0
 		a.observeKind(getItemKind(stage), func(item *ceremony.Message) {
 			if hashes[item.Author] != nil {
 				return
 			}
 			hashes[item.Author] = item.Hash[:]
-			count++
-			if count == a.quorum && !a.hasFaultyDealingEntries(stage) {
+			missingWeight := a.getEntryWeight(stage) - weight
+			weight += a.weights[item.Author]
+			if missingWeight > 0 && missingWeight <= a.weights[item.Author] && !a.hasFaultyDealingEntries(stage) {
 				proposal := a.forgeProposal(&ceremony.Message{Kind: ceremony.KindProposal, Stage: stage, Round: uint32(round)}, hashes)
 				a.After(a.timing.maxDelay, func() { a.publishMessages(proposal, a.forgeVote(ceremony.KindPrevote, proposal)) })
 			}
@@ -67,7 +68,7 @@ var wastefulProposer = strategy{"wasteful_proposer", func(a attack) {
 			return proposal
 		}
 		items := a.splitItems(proposal)
-		items = items[len(items)-a.quorum:]
+		items = items[a.countSurplusItems(proposal.Stage, items):]
 		var replacements []*ceremony.Message
 		for index, hash := range items {
 			if dealer := a.getNode(a.ledger.byHash[chain.Hash(hash)].Author); !dealer.isHonest() {
@@ -92,16 +93,20 @@ var censoringProposer = strategy{"censoring_proposer", func(a attack) {
 			return a.forgeProposal(proposal, nil)
 		}
 		items := a.splitItems(proposal)
-		surplusCount := len(items) - a.quorum
+		surplusWeight := -a.getEntryWeight(proposal.Stage)
+		for _, hash := range items {
+			surplusWeight += a.weights[a.ledger.byHash[chain.Hash(hash)].Author]
+		}
 		for _, isCensored := range []func(*ceremony.Message) bool{
 			func(item *ceremony.Message) bool { return item.Kind == ceremony.KindReport && len(item.Body) > 0 },
 			func(item *ceremony.Message) bool { return a.getNode(item.Author).isHonest() },
 		} {
 			items = slices.DeleteFunc(items, func(hash []byte) bool {
-				if surplusCount == 0 || !isCensored(a.ledger.byHash[chain.Hash(hash)]) {
+				item := a.ledger.byHash[chain.Hash(hash)]
+				if surplusWeight < a.weights[item.Author] || !isCensored(item) {
 					return false
 				}
-				surplusCount--
+				surplusWeight -= a.weights[item.Author]
 				return true
 			})
 		}

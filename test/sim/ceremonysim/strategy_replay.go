@@ -28,6 +28,9 @@ func (a attack) replayCeremony(otherID chain.Hash) {
 		{Kind: ceremony.KindAbort},
 	} {
 		message.Author = a.drawMember()
+		if message.Kind == ceremony.KindDealing {
+			a.setDealingDigest(&message)
+		}
 		message.Sign(otherID, a.keys[message.Author])
 		a.At(ceremonyStart, func() { a.sendToSubset(&message) })
 	}

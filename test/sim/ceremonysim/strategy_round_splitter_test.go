@@ -52,7 +52,7 @@ func (r *roundSplitter) installStrategy(a attack) {
 		if r.plan.getValue("split_rounds.proposals") == "valid" {
 			return proposal
 		}
-		return a.forgeProposal(proposal, [][]byte{make([]byte, a.quorum*hashSize)})
+		return a.forgeProposal(proposal, [][]byte{make([]byte, min(a.quorum, a.memberCount)*hashSize)})
 	})
 }
 

@@ -3,7 +3,6 @@ package ceremonysim
 import (
 	"slices"
 
-	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
@@ -11,7 +10,7 @@ import (
 var twoDealings = strategy{"two_dealings", func(a attack) {
 	second := a.forgeSecondDealing()
 	if a.DrawBool(0.5) {
-		second = a.forgeInvalidDealing(dkgtest.CorruptShares(a.session, second.Body, a.drawMembers(a.drawMember())...))
+		second = a.forgeInvalidDealing(a.corruptOneShareEach(second.Body, a.drawMembers(a.drawMember())))
 	}
 	recipients := a.drawMembers(1 + a.Rand.IntN(a.memberCount-1))
 	a.rewriteKind(ceremony.KindDealing, func(recipient int, first *ceremony.Message) *ceremony.Message {

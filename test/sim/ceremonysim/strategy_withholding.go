@@ -34,7 +34,7 @@ var withheldOutcome = strategy{"withheld_outcome", func(a attack) {
 // selectiveDelivery sends each kind of message to another small set of members.
 var selectiveDelivery = strategy{"selective_delivery", func(a attack) {
 	for kind := ceremony.KindDealing; kind <= ceremony.KindAbort; kind++ {
-		a.withholdKind(kind, a.drawMembers(1+a.Rand.IntN(a.faultLimit+1))...)
+		a.withholdKind(kind, a.drawMembers(1+a.Rand.IntN(a.maxFaultyCount+1))...)
 	}
 }}
 

@@ -83,7 +83,7 @@ func runTrial(t trial) trialResult {
 		s := newTimedSimulation(seed, spec, timing, counters)
 		s.applyPlan(t.plan)
 		result.measurement = s.measureRun()
-		if s.isVersion2() {
+		if s.hasLottery() {
 			s.checkDelayBound(result.measurement, t.plan.getDuration("slow_link"))
 		}
 		return s.violation
@@ -165,7 +165,7 @@ func (t *memberTimes) addSample(n *node) {
 // isAwaitingDealings also covers a member whose own clock is past the deadline, which takes part but shows no phase.
 func (n *node) isAwaitingDealings() bool {
 	phase := n.getMachine().Phase()
-	isBeforeFirstVote := n.isVersion2() && !n.ledger.inclusions[ceremony.StageDealings].hasPrevoted[n.member]
+	isBeforeFirstVote := n.hasLottery() && !n.ledger.inclusions[ceremony.StageDealings].hasPrevoted[n.member]
 	return phase == api.PhaseDealing || (phase == api.PhaseDone && isBeforeFirstVote)
 }
 
@@ -237,7 +237,7 @@ func (s *simulation) findFirstHonestWin(stage ceremony.Stage) int {
 
 func (s *simulation) hasHonestComplaint(dealer int) bool {
 	return slices.ContainsFunc(s.ledger.dealings[dealer], func(dealing *ceremony.Message) bool {
-		return s.ledger.isAgreed(dealing) && s.ledger.sentCounts[statement{kind: ceremony.KindComplaint, subject: dealing.Hash}] > 0
+		return s.ledger.isAgreed(dealing) && s.ledger.sentWeights[statement{kind: ceremony.KindComplaint, subject: dealing.Hash}] > 0
 	})
 }
 

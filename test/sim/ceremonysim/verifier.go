@@ -60,6 +60,7 @@ func (p *participant) completeJob(job ceremony.VerifyJob) ceremony.VerifyResult 
 	if p.burnCounts[job.Dealer]++; p.burnCounts[job.Dealer] > maxBurnsPerDealer {
 		p.reportViolation("burn limit: member %d verifies dealer %d more than %d times", p.member, job.Dealer, maxBurnsPerDealer)
 	}
+	p.burnedDealings = append(p.burnedDealings, p.ledger.byHash[job.DealingHash])
 	agreed := p.ledger.values[p.ledger.decisions[ceremony.StageDealings]]
 	if agreed != nil && p.machine.Phase() == api.PhaseVerifying && !bytes.Contains(agreed, job.DealingHash[:]) {
 		p.reportViolation("burn limit: member %d finished a burn for dealer %d that the decision had made useless", p.member, job.Dealer)
