@@ -23,6 +23,12 @@ func convertView(view epochs.View) api.Epoch {
 		Pruned: view.IsTranscriptPruned, Cancelled: view.IsCancelled,
 		Members: copyList(status.Members), Timeline: copyList(view.Timeline),
 	}
+	if view.Announcement.ProtocolVersion >= chain.ProtocolVersion3 {
+		epoch.TotalWeight = view.Announcement.TotalWeight()
+		for index := range epoch.Members {
+			epoch.Members[index].Weight = view.Announcement.Weight(index + 1)
+		}
+	}
 	hasFollowed := epoch.State == api.StateRunning || epoch.CountMembers().Dealt > 0
 	if len(status.Qualified) > 0 || (epoch.ShareIndex > 0 && epoch.State != api.StateCertified && hasFollowed) {
 		epoch.Qualified = copyList(status.Qualified)

@@ -121,19 +121,28 @@ func (n *Node) GetTranscript(epoch uint64) ([]api.SignedMessage, error) {
 	})
 }
 
-// Sign returns the node's partial signature on [beacon.UserMessage] of message.
+// Sign is [Node.SignShares] for the node's first share.
+func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
+	partials, err := n.SignShares(epoch, message)
+	if err != nil {
+		return beacon.Partial{}, err
+	}
+	return partials[0], nil
+}
+
+// SignShares returns the partial signature of each of the node's shares on [beacon.UserMessage] of message, in ascending order.
 // It is [api.ErrConflict] in standby, for a cancelled epoch, and unless the epoch's state is [api.StateSucceeded]. A call for
 // an ended epoch whose share this member lacks makes it obtain that share.
-func (n *Node) Sign(epoch uint64, message []byte) (beacon.Partial, error) {
+func (n *Node) SignShares(epoch uint64, message []byte) ([]beacon.Partial, error) {
 	key, err := readEpoch(n, epoch, n.epochs.RequestSigningKey)
 	// The status shows standby before gossip has reported it to the epochs.
 	if err == nil && n.gossip.Standby() {
 		err = epochs.ErrStandby
 	}
 	if err != nil {
-		return beacon.Partial{}, err
+		return nil, err
 	}
-	return beacon.Partial{ShareIndex: key.ShareIndex, Signature: beacon.Sign(key.Share, beacon.UserMessage(message))}, nil
+	return beacon.SignShares(key.ShareIndex, key.Shares, beacon.UserMessage(message)).ListPartials(), nil
 }
 
 func (n *Node) openEpochs() (err error) {

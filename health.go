@@ -153,7 +153,7 @@ func (n *Node) addMemberProblems(view *api.Epoch, announcement *chain.Announceme
 		member := &view.Members[index]
 		var problem api.MemberProblem
 		switch {
-		case index != view.ShareIndex-1:
+		case member.ID != n.ID():
 			member.Connected = member.Connected && isResponsive[member.ID]
 			problem = n.health.members.FindProblem(view, *member)
 		case announcement.Members[index] != n.key.Validator():
@@ -245,7 +245,7 @@ func (c *factCollector) addRegistration() {
 			continue
 		}
 		announcement, err := c.node.epochs.GetAnnouncement(view.Epoch)
-		if err == nil && announcement.Members[view.ShareIndex-1].EncryptionKey != own.EncryptionKey {
+		if err == nil && announcement.Members[view.FindPosition()-1].EncryptionKey != own.EncryptionKey {
 			c.facts.WrongKeySource = fmt.Sprintf("the announcement of epoch %d", view.Epoch)
 		}
 	}
@@ -262,7 +262,7 @@ func (c *factCollector) addSigners() {
 	}
 	c.facts.ActiveCommittee = committee.FromAnnouncement(announcement)
 	c.facts.Signers = c.facts.ActiveCommittee.SelectMembers(func(member int) bool {
-		if member == view.ShareIndex {
+		if view.Members[member-1].ID == c.node.ID() {
 			return view.State == api.StateSucceeded
 		}
 		return c.node.health.members.CanSign(view, view.Members[member-1])

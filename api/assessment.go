@@ -14,9 +14,9 @@ func (e Epoch) AssessProgress(now time.Time) (onTime bool, sentence string) {
 	timeLeft := max(0, e.CeremonyDeadline.Sub(now)).Round(time.Second)
 	var quorumClause string
 	if e.LacksQuorum() {
-		quorumClause = fmt.Sprintf(", and only %d of a quorum of %d members are connected", e.CountMembers().Connected, e.Quorum())
+		quorumClause = fmt.Sprintf(", and only %d of a quorum of %d %s are connected", e.SumWeights().Connected, e.Quorum(), e.GetWeightUnit())
 	} else if e.IsQuorumAtRisk() {
-		quorumClause = fmt.Sprintf(", and fewer than a quorum of %d members are without a problem: %s", e.Quorum(), e.DescribeProblems())
+		quorumClause = fmt.Sprintf(", and fewer than a quorum of %d %s are without a problem: %s", e.Quorum(), e.GetWeightUnit(), e.DescribeProblems())
 	}
 	switch {
 	case e.Cancelled:
@@ -63,7 +63,7 @@ func (e Epoch) IsLate(now time.Time) bool {
 
 // LacksQuorum reports whether this node is a member of a coming or running ceremony, and reaches less than a quorum.
 func (e Epoch) LacksQuorum() bool {
-	return e.IsTakingPart() && e.CountMembers().Connected < e.Quorum()
+	return e.IsTakingPart() && e.SumWeights().Connected < e.Quorum()
 }
 
 // IsTakingPart reports whether this node is an active member of a coming or running ceremony.
@@ -71,29 +71,38 @@ func (e Epoch) IsTakingPart() bool {
 	return e.ShareIndex > 0 && e.State == StateRunning && !e.Cancelled && e.Phase != PhaseStandby
 }
 
-// IsQuorumAtRisk reports whether fewer than a quorum of members are without a problem.
+// IsQuorumAtRisk reports whether the members without a problem weigh less than a quorum.
 func (e Epoch) IsQuorumAtRisk() bool {
-	healthyCount := e.MemberCount
-	for _, count := range e.CountProblems() {
-		healthyCount -= count
+	healthyWeight := e.GetTotalWeight()
+	for _, weight := range e.SumProblemWeights() {
+		healthyWeight -= weight
 	}
-	return healthyCount < e.Quorum()
+	return healthyWeight < e.Quorum()
 }
 
 // CountProblems returns the number of members with each problem that occurs.
-func (e Epoch) CountProblems() map[MemberProblem]int {
+func (e Epoch) CountProblems() map[MemberProblem]int { return e.sumProblems(countOnce) }
+
+// SumProblemWeights returns the weight of the members with each problem that occurs.
+func (e Epoch) SumProblemWeights() map[MemberProblem]int {
+	return e.sumProblems(MemberProgress.GetWeight)
+}
+
+func countOnce(MemberProgress) int { return 1 }
+
+func (e Epoch) sumProblems(measure func(MemberProgress) int) map[MemberProblem]int {
 	counts := map[MemberProblem]int{}
 	for _, member := range e.Members {
 		if member.Problem != "" {
-			counts[member.Problem]++
+			counts[member.Problem] += measure(member)
 		}
 	}
 	return counts
 }
 
-// DescribeProblems formats CountProblems, as in "1 cpu_insufficient, 2 unreachable".
+// DescribeProblems formats SumProblemWeights, as in "1 cpu_insufficient, 2 unreachable".
 func (e Epoch) DescribeProblems() string {
-	counts := e.CountProblems()
+	counts := e.SumProblemWeights()
 	var parts []string
 	for _, problem := range slices.Sorted(maps.Keys(counts)) {
 		parts = append(parts, fmt.Sprintf("%d %s", counts[problem], problem))
@@ -101,20 +110,25 @@ func (e Epoch) DescribeProblems() string {
 	return strings.Join(parts, ", ")
 }
 
-// MemberCounts counts the members for which each field of MemberProgress is true.
+// MemberCounts counts the members for which each field of MemberProgress is true, or sums their weights.
 type MemberCounts struct {
 	Connected, Dealt, Reported, Confirmed, Aborted int
 }
 
 // CountMembers sums Members.
-func (e Epoch) CountMembers() MemberCounts {
+func (e Epoch) CountMembers() MemberCounts { return e.sumMembers(countOnce) }
+
+// SumWeights is CountMembers by weight, which is what [Epoch.Quorum] and Threshold count.
+func (e Epoch) SumWeights() MemberCounts { return e.sumMembers(MemberProgress.GetWeight) }
+
+func (e Epoch) sumMembers(measure func(MemberProgress) int) MemberCounts {
 	var counts MemberCounts
-	increment := func(count *int, isSet bool) {
-		if isSet {
-			*count++
-		}
-	}
 	for _, member := range e.Members {
+		increment := func(count *int, isSet bool) {
+			if isSet {
+				*count += measure(member)
+			}
+		}
 		increment(&counts.Connected, member.Connected)
 		increment(&counts.Dealt, member.Dealt)
 		increment(&counts.Reported, member.Reported)
@@ -124,5 +138,31 @@ func (e Epoch) CountMembers() MemberCounts {
 	return counts
 }
 
-// Quorum returns the number of confirmations that a success certificate needs.
-func (e Epoch) Quorum() int { return e.MemberCount - (e.MemberCount-1)/3 }
+// GetWeight returns the number of the member's shares in any protocol version.
+func (m MemberProgress) GetWeight() int { return max(m.Weight, 1) }
+
+// GetTotalWeight returns the number of shares in any protocol version.
+func (e Epoch) GetTotalWeight() int { return max(e.TotalWeight, e.MemberCount) }
+
+// GetWeightUnit names what quorums and thresholds count: "members" if every weight is 1, and otherwise "shares".
+func (e Epoch) GetWeightUnit() string {
+	if e.GetTotalWeight() > e.MemberCount {
+		return "shares"
+	}
+	return "members"
+}
+
+// FindPosition returns the position of this node in Members, from 1, or 0 if it is not a member.
+func (e Epoch) FindPosition() int {
+	firstShare := 1
+	for index, member := range e.Members {
+		if firstShare == e.ShareIndex {
+			return index + 1
+		}
+		firstShare += member.GetWeight()
+	}
+	return 0
+}
+
+// Quorum returns the weight of the confirmations that a success certificate needs.
+func (e Epoch) Quorum() int { return e.GetTotalWeight() - (e.GetTotalWeight()-1)/3 }

@@ -94,8 +94,15 @@ func (h handlers) signMessage(request *http.Request, epoch uint64) (api.SignRepl
 	if err != nil {
 		return api.SignReply{}, err
 	}
-	partial, err := h.node.Sign(epoch, message)
-	return api.SignReply{ShareIndex: partial.ShareIndex, Signature: partial.Signature}, err
+	partials, err := h.node.SignShares(epoch, message)
+	if err != nil {
+		return api.SignReply{}, err
+	}
+	reply := api.SignReply{ShareIndex: partials[0].ShareIndex, Signature: partials[0].Signature}
+	for _, partial := range partials {
+		reply.Partials = append(reply.Partials, api.Partial(partial))
+	}
+	return reply, nil
 }
 
 func (h handlers) getLatestRound(request *http.Request) (api.Round, error) {

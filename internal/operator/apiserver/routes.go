@@ -28,7 +28,7 @@ type Node interface {
 	GetCertificate(epoch uint64) (*chain.Certificate, error)
 	GetEvidence(epoch uint64) ([]api.Evidence, error)
 	GetTranscript(epoch uint64) ([]api.SignedMessage, error)
-	Sign(epoch uint64, message []byte) (beacon.Partial, error)
+	SignShares(epoch uint64, message []byte) ([]beacon.Partial, error)
 	GetLatestRound(ctx context.Context) (api.Round, error)
 	GetBeaconHealth(epoch uint64) (api.BeaconHealth, error)
 	GetBeaconInfo(epoch uint64) (api.BeaconInfo, error)

@@ -65,7 +65,7 @@ func (m *MemberMonitor) PublishReport(views []api.Epoch, plan handover.Plan) {
 	for _, view := range views {
 		epoch := encodeEpoch(view, plan)
 		if view.ShareIndex > 0 {
-			epoch.Problem = uint32(slices.Index(ownProblems, view.Members[view.ShareIndex-1].Problem))
+			epoch.Problem = uint32(slices.Index(ownProblems, view.Members[view.FindPosition()-1].Problem))
 			// Before the epoch is active, the end of each ceremony would cost a report between each two members.
 			planned, _ := plan.FindEpoch(view.Epoch)
 			epoch.LacksShare = planned.IsActive && view.State != api.StateSucceeded

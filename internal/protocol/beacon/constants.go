@@ -11,7 +11,7 @@ const (
 	// maxCurrentRoundCount bounds the missing rounds of one epoch that keep their timers when later rounds become due.
 	maxCurrentRoundCount = 2 * maxBurstSize
 
-	// With a third of the members connected but silent, all collectors of one round in 27 are silent.
+	// With a third of the weight connected but silent, all collectors of one round in 27 are silent.
 	collectorCount        = 3
 	reserveCollectorCount = 9
 	// reserveDelay exceeds the longest round trip between regions, after which a running collector has replied.
@@ -85,6 +85,8 @@ const (
 const (
 	// normalLag exceeds the duration of a signature or a verification on a slow core that is otherwise idle.
 	normalLag = 5 * time.Millisecond
+	// shareCost exceeds what each further share adds to that duration.
+	shareCost = 400 * time.Microsecond
 	// With maxLagSample, one pause does not pass for a lasting overload.
 	maxLagSample   = 200 * time.Millisecond
 	lagSampleCount = 8

@@ -85,7 +85,7 @@ func (d *dialer) renewLeases(e *epochState) {
 		count = len(failed)
 	}
 	state.hasHealed = false
-	for _, route := range d.peers.drawRoutes(e, failed, count) {
+	for _, route := range d.peers.drawMembers(e, failed, count) {
 		d.outbox.Redials = append(d.outbox.Redials, route.Peer)
 	}
 }

@@ -19,8 +19,8 @@ type Epoch struct {
 	IsStandby    bool
 	// WasPruned means that this node has once deleted the epoch's rounds.
 	WasPruned bool
-	// ShareIndex is 0 unless this node holds a share and is not in standby.
-	ShareIndex int
+	// IsSigner means that Keys holds this node's shares, and that it is not in standby.
+	IsSigner bool
 	// Rounds holds the stored rounds. The Machine takes ownership of it. Another set resets the epoch's state.
 	Rounds *RoundSet
 }
@@ -30,8 +30,9 @@ type epochState struct {
 	Epoch
 	committee *committee.Committee
 	// position is this node's in committee, or 0.
-	position int
-	marks    marks
+	position  int
+	positions map[chain.ValidatorID]int
+	marks     marks
 	// ticker is nil in a chain-paced epoch.
 	ticker *ticker
 	// highestRound is the highest verified round. It outlasts a damaged record of that round.
@@ -68,15 +69,20 @@ func (t *roundTable) newEpochState(epoch Epoch) *epochState {
 	e := &epochState{
 		Epoch:     epoch,
 		committee: committee.FromAnnouncement(epoch.Announcement),
-		position:  epoch.Announcement.ShareIndex(t.peers.Self),
+		position:  epoch.Announcement.Position(t.peers.Self),
+		positions: make(map[chain.ValidatorID]int, len(epoch.Announcement.Members)),
 		marks:     marks{accepted: math.MaxUint64},
 		pending:   map[uint64]*pendingRound{},
 		excluded:  map[chain.ValidatorID]bool{},
+	}
+	for index, member := range epoch.Announcement.Members {
+		e.positions[member.ID] = index + 1
 	}
 	if epoch.IsChainPaced() {
 		e.marks.releaseRound(t.releases[epoch.Number])
 	} else {
 		e.ticker = &ticker{schedule: Schedule{Start: epoch.Start, Period: epoch.BeaconPeriod}}
+		e.ticker.clock.OwnWeight = int(e.getWeight(t.peers.Self))
 	}
 	t.recordVerifiedRound(e, epoch.Rounds.GetHighest())
 	return e
@@ -84,14 +90,27 @@ func (t *roundTable) newEpochState(epoch Epoch) *epochState {
 
 func (e *epochState) isMember() bool { return e.position != 0 }
 
+// getWeight returns 1 for a validator that is no member.
+func (e *epochState) getWeight(id chain.ValidatorID) committee.Weight {
+	if position := e.positions[id]; position != 0 {
+		return e.committee.GetWeight(position)
+	}
+	return 1
+}
+
+// isWellSized reports whether encoded has one signature for each share of the member at position signer.
+func (e *epochState) isWellSized(signer int, encoded []byte) bool {
+	return e.committee.IsMember(signer) && len(encoded) == int(e.committee.GetWeight(signer))*int(selectEncoding(e.Announcement))
+}
+
 func (e *epochState) update(epoch Epoch) {
 	previous, previousLastRound := e.Epoch, e.getLastRound()
 	e.Epoch = epoch
-	if e.getLastRound() != previousLastRound || e.ShareIndex != previous.ShareIndex || e.HasMesh != previous.HasMesh {
+	if e.getLastRound() != previousLastRound || e.IsSigner != previous.IsSigner || e.HasMesh != previous.HasMesh {
 		e.resetBackoff()
 	}
 	// The next attempt dials the members if the mesh has ended.
-	if e.isRetired() && (previous.HasMesh || e.ShareIndex != previous.ShareIndex) {
+	if e.isRetired() && (previous.HasMesh || e.IsSigner != previous.IsSigner) {
 		for _, p := range e.current {
 			if p.timers.attemptCount > firstProbeAttempt {
 				p.timers.backoff = backoff{attemptCount: firstProbeAttempt}
@@ -154,7 +173,7 @@ func (e *epochState) canCollect(round uint64) bool {
 
 // canSign reports whether this node signs round once it is due.
 func (e *epochState) canSign(round uint64) bool {
-	return e.ShareIndex != 0 && round <= e.getLastRound()
+	return e.IsSigner && round <= e.getLastRound()
 }
 
 // findNewestRound ignores held rounds that are not due, which exist after the clock has stepped back.
@@ -201,7 +220,7 @@ func (e *epochState) updateMissingSince(now timing.Instant) {
 
 // isMemberRoute reports whether route may carry the epoch's partial signatures.
 func (e *epochState) isMemberRoute(route Route) bool {
-	return route.IsMesh && e.Announcement.ShareIndex(route.Peer) != 0
+	return route.IsMesh && e.positions[route.Peer] != 0
 }
 
 // isRecent reports whether a round that has just completed is still spreading.

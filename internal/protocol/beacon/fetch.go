@@ -58,7 +58,7 @@ func (t *fetchTable) needsFetch(e *epochState, key Key, purpose purpose) bool {
 
 // fetchForPeer produces a round that a peer needs urgently. A member with a mesh connection asks the others itself.
 func (t *fetchTable) fetchForPeer(p *pendingRound, peer chain.ValidatorID) {
-	isConnectedMember := t.peers.meshPeers[peer] && p.epoch.Announcement.ShareIndex(peer) != 0
+	isConnectedMember := t.peers.meshPeers[peer] && p.epoch.positions[peer] != 0
 	isLimited := len(t.fetches) >= maxOptionalFetchCount || t.now.Monotonic < t.delegationLimiter.availableAt
 	if isConnectedMember || isLimited || !t.needsFetch(p.epoch, p.Key, purposePeer) {
 		return

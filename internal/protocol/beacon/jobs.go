@@ -94,7 +94,7 @@ type Job struct {
 	kind      jobKind
 	pending   *pendingRound
 	keys      Keys
-	threshold int
+	committee *committee.Committee
 	candidate candidate
 	partials  []Partial
 	// batch holds the rounds of jobVerifyBatch, and signedRounds their candidates.
@@ -104,25 +104,27 @@ type Job struct {
 	takenAt      time.Duration
 
 	signature Signature
-	isValid   bool
+	// ownPartial is the result of jobSign.
+	ownPartial []byte
+	isValid    bool
 	// isKeyInconsistent means that valid partials gave an invalid aggregate, which takes a malformed certificate.
 	isKeyInconsistent bool
 	// partialValidity is nil unless an aggregate of this round has failed.
 	partialValidity map[int]bool
 }
 
-// isPartialWithheld reports whether the partial signature of shareIndex must not be aggregated. This node's own
+// isPartialWithheld reports whether the partial signature of signer must not be aggregated. This node's own
 // may predate an earlier end of the epoch, or its cancellation.
-func (p *pendingRound) isPartialWithheld(shareIndex int) bool {
-	return shareIndex == p.epoch.ShareIndex && !p.epoch.canSign(p.Round)
+func (p *pendingRound) isPartialWithheld(signer int) bool {
+	return signer == p.epoch.position && !p.epoch.canSign(p.Round)
 }
 
 func (p *pendingRound) canAggregate() bool {
-	e, partialCount := p.epoch, len(p.partials)
-	if p.hasPartial(e.ShareIndex) && p.isPartialWithheld(e.ShareIndex) {
-		partialCount--
+	e, weight := p.epoch, p.partialWeight
+	if p.hasPartial(e.position) && p.isPartialWithheld(e.position) {
+		weight -= e.committee.GetWeight(e.position)
 	}
-	return committee.Weight(partialCount) >= e.committee.GetThreshold() && e.canCollect(p.Round)
+	return weight >= e.committee.GetThreshold() && e.canCollect(p.Round)
 }
 
 // mayComplete reports whether the round only waits for a job, unless a signature is invalid.
@@ -164,7 +166,7 @@ func (m *Machine) TakeJob(class Class) *Job {
 
 // extendToBatch adds the next queued rounds to the verification of a group signature, while they have the same sender.
 func (t *roundTable) extendToBatch(job *Job) {
-	if job.kind != jobVerify || job.candidate.shareIndex != 0 {
+	if job.kind != jobVerify || job.candidate.signer != 0 {
 		return
 	}
 	batch := []*pendingRound{job.pending}
@@ -189,7 +191,7 @@ func (t *roundTable) extendToBatch(job *Job) {
 }
 
 func newJob(p *pendingRound, class Class, now time.Duration) *Job {
-	job := &Job{pending: p, keys: p.epoch.Keys, threshold: int(p.epoch.committee.GetThreshold()), class: class, takenAt: now}
+	job := &Job{pending: p, keys: p.epoch.Keys, committee: p.epoch.committee, class: class, takenAt: now}
 	switch {
 	case p.mustSign():
 		job.kind = jobSign
@@ -204,11 +206,11 @@ func newJob(p *pendingRound, class Class, now time.Duration) *Job {
 		if p.hasFailedAggregate {
 			job.partialValidity = map[int]bool{}
 		}
-		for _, shareIndex := range slices.DeleteFunc(slices.Sorted(maps.Keys(p.partials)), p.isPartialWithheld) {
-			partial := p.partials[shareIndex]
-			job.partials = append(job.partials, Partial{ShareIndex: shareIndex, Signature: partial.signature})
+		for _, signer := range slices.DeleteFunc(slices.Sorted(maps.Keys(p.partials)), p.isPartialWithheld) {
+			partial := p.partials[signer]
+			job.partials = append(job.partials, Partial{Signer: signer, Encoded: partial.encoded})
 			if p.hasFailedAggregate && partial.isVerified {
-				job.partialValidity[shareIndex] = true
+				job.partialValidity[signer] = true
 			}
 		}
 	}
@@ -219,9 +221,9 @@ func newJob(p *pendingRound, class Class, now time.Duration) *Job {
 func (j *Job) Run() {
 	switch j.kind {
 	case jobSign:
-		j.signature = j.keys.Sign(j.pending.Round)
+		j.ownPartial = j.keys.Sign(j.pending.Round)
 	case jobVerify:
-		j.isValid = j.keys.Verify(j.candidate.shareIndex, j.pending.Round, j.candidate.signature)
+		j.isValid = j.verifyCandidate()
 	case jobAggregate:
 		j.aggregatePartials()
 	case jobVerifyBatch:
@@ -229,35 +231,74 @@ func (j *Job) Run() {
 	}
 }
 
-// aggregatePartials verifies only the aggregate until that fails once, and each partial signature from then on. A round
-// therefore costs at most two aggregations and one verification per member.
+func (j *Job) verifyCandidate() bool {
+	if j.candidate.signer == 0 {
+		return j.keys.Verify(j.pending.Round, j.candidate.signature)
+	}
+	return len(j.keys.FindInvalid(j.pending.Round, []Partial{{Signer: j.candidate.signer, Encoded: j.candidate.encoded}})) == 0
+}
+
+// estimateWeightCost returns the time that the job takes for a member's further shares, which is no sign of overload.
+func (j *Job) estimateWeightCost() time.Duration {
+	signer := j.candidate.signer
+	if j.kind == jobSign {
+		signer = j.pending.epoch.position
+	}
+	if signer == 0 {
+		return 0
+	}
+	return time.Duration(j.committee.GetWeight(signer)-1) * shareCost
+}
+
+// aggregatePartials verifies only the aggregate until that fails once, and from then on the partials that it needs, in
+// batches. A round therefore costs at most two aggregations, and each member is in one batch.
 func (j *Job) aggregatePartials() {
 	if j.partialValidity == nil {
-		j.computeAggregate(j.partials[:j.threshold])
+		selected, _ := j.selectPartials()
+		j.computeAggregate(selected)
 		if j.isValid {
 			return
 		}
 		j.partialValidity = map[int]bool{}
 	}
-	var valid []Partial
-	for _, partial := range j.partials {
-		isValid := j.partialValidity[partial.ShareIndex] || j.keys.Verify(partial.ShareIndex, j.pending.Round, partial.Signature)
-		j.partialValidity[partial.ShareIndex] = isValid
-		if isValid {
-			valid = append(valid, partial)
-		}
-		if len(valid) == j.threshold {
-			j.computeAggregate(valid)
-			j.isKeyInconsistent = !j.isValid
+	for {
+		selected, canSign := j.selectPartials()
+		if j.verifyPartials(selected) {
+			if canSign {
+				j.computeAggregate(selected)
+				j.isKeyInconsistent = !j.isValid
+			}
 			return
 		}
 	}
 }
 
+// selectPartials returns the first partials that are not known to be invalid, until they weigh the threshold.
+func (j *Job) selectPartials() (selected []Partial, canSign bool) {
+	signers := j.committee.NewSet()
+	for _, partial := range j.partials {
+		if isValid, isKnown := j.partialValidity[partial.Signer]; (isValid || !isKnown) && !signers.CanSign() {
+			signers.Add(partial.Signer)
+			selected = append(selected, partial)
+		}
+	}
+	return selected, signers.CanSign()
+}
+
+// verifyPartials records the validity of those partials that are not yet verified.
+func (j *Job) verifyPartials(partials []Partial) (areValid bool) {
+	unverified := slices.DeleteFunc(slices.Clone(partials), func(partial Partial) bool { return j.partialValidity[partial.Signer] })
+	invalid := j.keys.FindInvalid(j.pending.Round, unverified)
+	for _, partial := range unverified {
+		j.partialValidity[partial.Signer] = !slices.Contains(invalid, partial.Signer)
+	}
+	return len(invalid) == 0
+}
+
 func (j *Job) computeAggregate(partials []Partial) {
 	signature, err := j.keys.Aggregate(partials)
 	j.signature = signature
-	j.isValid = err == nil && j.keys.Verify(0, j.pending.Round, signature)
+	j.isValid = err == nil && j.keys.Verify(j.pending.Round, signature)
 }
 
 // HandleJob applies the result of a job that has run.
@@ -270,7 +311,7 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	p := job.pending
 	p.isRunning = false
 	if job.class == ClassForeground && job.kind != jobAggregate {
-		m.load.addLagSample(now.Monotonic - job.takenAt)
+		m.load.addLagSample(max(0, now.Monotonic-job.takenAt-job.estimateWeightCost()))
 	}
 	switch {
 	case job.kind == jobVerify && !job.isValid:
@@ -278,12 +319,12 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	case p.isClosed || p.epoch.isEarly(p.Round):
 	case job.kind == jobSign:
 		m.outbox.counters.Signed++
-		p.signing.signature = &job.signature
+		p.signing.signature = job.ownPartial
 		m.signer.sendPartial(p)
 		if p.relay.servesLinks {
 			m.collector.relayHeldPartials(p)
 		}
-	case job.kind == jobVerify && job.candidate.shareIndex != 0:
+	case job.kind == jobVerify && job.candidate.signer != 0:
 		m.collector.handleVerifiedPartial(p, job.candidate)
 	case job.kind == jobVerify:
 		m.outbox.counters.Received++
@@ -293,6 +334,7 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 		m.rounds.completeRound(p, job.signature, true)
 	case job.isKeyInconsistent:
 		clear(p.partials)
+		p.partialWeight = 0
 	default:
 		p.hasFailedAggregate = true
 	}
@@ -319,11 +361,11 @@ func (t *roundTable) applyBatch(job *Job) {
 }
 
 func (t *roundTable) applyPartialValidity(p *pendingRound, validity map[int]bool) {
-	for _, shareIndex := range slices.Sorted(maps.Keys(validity)) {
-		if !validity[shareIndex] {
-			t.excludePeer(p, p.epoch.Announcement.Members[shareIndex-1].ID)
-		} else if p.hasPartial(shareIndex) {
-			p.partials[shareIndex] = heldPartial{signature: p.partials[shareIndex].signature, isVerified: true}
+	for _, signer := range slices.Sorted(maps.Keys(validity)) {
+		if !validity[signer] {
+			t.excludePeer(p, p.epoch.Announcement.Members[signer-1].ID)
+		} else if p.hasPartial(signer) {
+			p.putPartial(signer, heldPartial{encoded: p.partials[signer].encoded, isVerified: true})
 		}
 	}
 }
@@ -335,10 +377,10 @@ func (t *roundTable) excludePeer(p *pendingRound, peer chain.ValidatorID) {
 	t.outbox.chargePeer(peer, invalidSignatureCost)
 	t.outbox.Violations = append(t.outbox.Violations, Violation{p.Key, peer})
 	e.excluded[peer] = true
-	shareIndex := e.Announcement.ShareIndex(peer)
+	signer := e.positions[peer]
 	isFromPeer := func(c candidate) bool { return c.sender == peer }
 	for _, other := range e.pending {
-		delete(other.partials, shareIndex)
+		other.deletePartial(signer)
 		other.candidates = slices.DeleteFunc(other.candidates, isFromPeer)
 		other.relay.unverified = slices.DeleteFunc(other.relay.unverified, isFromPeer)
 	}

@@ -6,62 +6,113 @@ import (
 	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
 type (
-	// Signature is a partial signature or a group signature.
+	// Signature is a group signature.
 	Signature = bls.Signature
-	// Partial is one member's signature under its share.
-	Partial = bls.Partial
 	// SignedRound is a round and its alleged group signature.
 	SignedRound = bls.SignedRound
 	// Schedule maps an epoch's rounds to their due times.
 	Schedule = bls.Schedule
 )
 
+// Partial holds one member's signatures of a round, one for each of its shares. They are valid or invalid together.
+type Partial struct {
+	// Signer is the member's position.
+	Signer  int
+	Encoded []byte
+}
+
 // Keys is the threshold signature scheme of one epoch. The simulator has an implementation without pairings.
 type Keys interface {
-	// Sign returns this node's partial signature.
-	Sign(round uint64) Signature
-	// Verify checks a member's partial signature, or the group signature if shareIndex is 0.
-	Verify(shareIndex int, round uint64, signature Signature) bool
+	// Sign returns this node's Partial.Encoded.
+	Sign(round uint64) []byte
+	// Verify checks a group signature.
+	Verify(round uint64, signature Signature) bool
 	// VerifyRounds checks several group signatures at once. It does not say which one is invalid.
 	VerifyRounds(rounds []SignedRound) bool
-	// Aggregate returns a group signature that is valid if all partials are.
+	// FindInvalid returns the signers of the invalid partials. Its pairing count does not depend on their weights.
+	FindInvalid(round uint64, partials []Partial) (signers []int)
+	// Aggregate returns a group signature that is valid if all partials are. They must weigh at least the threshold.
 	Aggregate(partials []Partial) (Signature, error)
 }
 
-type blsKeys struct {
-	groupKey chain.Point
-	share    dkg.Share
-	// loadPolynomial is lazy, because only an invalid aggregate needs it.
-	loadPolynomial func() (*dkg.Polynomial, error)
-}
-
-// NewBLSKeys returns the Keys of a success certificate. share is ignored on a node that does not sign.
-func NewBLSKeys(certificate *chain.Certificate, share dkg.Share) Keys {
-	commitments := certificate.Commitments
-	return &blsKeys{certificate.GroupKey, share, sync.OnceValues(func() (*dkg.Polynomial, error) {
-		return dkg.ParsePolynomial(commitments)
-	})}
-}
-
-func (k *blsKeys) Sign(round uint64) Signature { return bls.Sign(k.share, bls.RoundMessage(round)) }
-
-func (k *blsKeys) Verify(shareIndex int, round uint64, signature Signature) bool {
-	publicKey := k.groupKey
-	if shareIndex != 0 {
-		polynomial, err := k.loadPolynomial()
-		if err != nil {
-			return false
-		}
-		publicKey = polynomial.PublicShare(shareIndex)
+// selectEncoding spends bytes to save a collector one square root per share. The frames of versions 1 and 2 are frozen.
+func selectEncoding(announcement *chain.Announcement) bls.Encoding {
+	if announcement.ProtocolVersion >= chain.ProtocolVersion3 {
+		return bls.Uncompressed
 	}
-	return bls.Verify(publicKey, bls.RoundMessage(round), signature) == nil
+	return bls.Compressed
+}
+
+type blsKeys struct {
+	groupKey   chain.Point
+	committee  *committee.Committee
+	encoding   bls.Encoding
+	firstIndex int
+	shares     []dkg.Share
+	// loadPublicShares is lazy, because only a relay or an invalid aggregate needs it.
+	loadPublicShares func() (*bls.PublicShares, error)
+}
+
+// NewBLSKeys returns the Keys of a success certificate. shares are those of self, or nil on a node that does not sign.
+func NewBLSKeys(announcement *chain.Announcement, certificate *chain.Certificate, self chain.ValidatorID, shares []dkg.Share) Keys {
+	commitments := certificate.Commitments
+	return &blsKeys{
+		groupKey: certificate.GroupKey, committee: committee.FromAnnouncement(announcement), encoding: selectEncoding(announcement),
+		firstIndex: announcement.ShareIndex(self), shares: shares,
+		loadPublicShares: sync.OnceValues(func() (*bls.PublicShares, error) { return bls.ParsePublicShares(commitments) }),
+	}
+}
+
+func (k *blsKeys) Sign(round uint64) []byte {
+	return bls.SignShares(k.firstIndex, k.shares, bls.RoundMessage(round)).Encode(k.encoding)
+}
+
+func (k *blsKeys) Verify(round uint64, signature Signature) bool {
+	return bls.Verify(k.groupKey, bls.RoundMessage(round), signature) == nil
 }
 
 func (k *blsKeys) VerifyRounds(rounds []SignedRound) bool {
 	return bls.VerifyRounds(k.groupKey, rounds) == nil
 }
 
-func (*blsKeys) Aggregate(partials []Partial) (Signature, error) { return bls.Aggregate(partials) }
+func (k *blsKeys) decodePartial(partial Partial) (bls.MemberSignature, error) {
+	firstIndex, _ := k.committee.GetShares(partial.Signer)
+	return bls.DecodeMemberSignature(int(firstIndex), int(k.committee.GetWeight(partial.Signer)), k.encoding, partial.Encoded)
+}
+
+func (k *blsKeys) FindInvalid(round uint64, partials []Partial) (signers []int) {
+	publicShares, loadError := k.loadPublicShares()
+	var decoded []bls.MemberSignature
+	var decodedSigners []int
+	for _, partial := range partials {
+		if signature, err := k.decodePartial(partial); err != nil || loadError != nil {
+			signers = append(signers, partial.Signer)
+		} else {
+			decoded = append(decoded, signature)
+			decodedSigners = append(decodedSigners, partial.Signer)
+		}
+	}
+	if len(decoded) == 0 {
+		return signers
+	}
+	for _, index := range publicShares.FindInvalid(bls.RoundMessage(round), decoded) {
+		signers = append(signers, decodedSigners[index])
+	}
+	return signers
+}
+
+func (k *blsKeys) Aggregate(partials []Partial) (Signature, error) {
+	decoded := make([]bls.MemberSignature, len(partials))
+	for index, partial := range partials {
+		signature, err := k.decodePartial(partial)
+		if err != nil {
+			return Signature{}, err
+		}
+		decoded[index] = signature
+	}
+	return bls.AggregateMembers(int(k.committee.GetThreshold()), decoded)
+}

@@ -322,7 +322,7 @@ func (m *Machine) HandleConnected(now timing.Instant, route Route) Output {
 		m.caughtUpAt.ArmBy(now.Monotonic + catchUpDuration)
 	}
 	for _, e := range m.rounds.epochs {
-		if route.IsMesh && e.Announcement.ShareIndex(route.Peer) == 0 {
+		if route.IsMesh && e.positions[route.Peer] == 0 {
 			continue
 		}
 		m.requester.repeatRequests(e, route)

@@ -46,7 +46,8 @@ func newTestMember(period chain.BeaconPeriod) *testMember {
 	}
 	member.SetEpochs(member.now, []Epoch{{
 		PlannedEpoch: handover.PlannedEpoch{Epoch: handover.NewEpoch(announcement, testPeriod), IsActive: true, HasMesh: true},
-		Announcement: announcement, Keys: NewBLSKeys(&chain.Certificate{}, dkg.Share{31: 1}), ShareIndex: 1, Rounds: &RoundSet{},
+		Announcement: announcement, Keys: NewBLSKeys(announcement, &chain.Certificate{}, routes[0].Peer, []dkg.Share{{31: 1}}),
+		IsSigner: true, Rounds: &RoundSet{},
 	}})
 	return member
 }
@@ -91,7 +92,7 @@ func TestCollectorKeepsBoundedPartialsAboveItsMarkAndSignsNone(t *testing.T) {
 		member.HandleConnected(member.now, route)
 		for round := range uint64(roundCount) {
 			for _, kind := range []Kind{KindRequest, KindPartial, KindHighestRound} {
-				member.HandleMessage(member.now, route, Message{Key: Key{1, round + 1}, Kind: kind, IsUrgent: true})
+				member.HandleMessage(member.now, route, Message{Key: Key{1, round + 1}, Kind: kind, Partial: make([]byte, 96), IsUrgent: true})
 			}
 		}
 	}
@@ -128,7 +129,7 @@ func TestInvalidPartialIsNotRelayed(t *testing.T) {
 	member.ReleaseRound(member.now, key)
 	member.HandleMessage(member.now, subscriber, Message{Key: key, Kind: KindRequest, Unconnected: big.NewInt(1 << signerShareIndex)})
 	member.runJobs()
-	sent := member.HandleMessage(member.now, signer, Message{Key: key, Kind: KindPartial}).Messages
+	sent := member.HandleMessage(member.now, signer, Message{Key: key, Kind: KindPartial, Partial: make([]byte, 96)}).Messages
 	job := member.TakeJob(ClassForeground)
 	if len(sent) > 0 || job == nil {
 		t.Fatalf("the member sent %v, expected a verification first", sent)
@@ -147,8 +148,9 @@ func TestDecodeMessageRejectsFieldsOutOfRange(t *testing.T) {
 	}
 	for name, frame := range map[string]*wire.BeaconFrame{
 		"share index 0":        relay(0, 96),
-		"high share index":     relay(chain.MaxCommitteeSize+1, 96),
+		"high share index":     relay(chain.MaxWeightedCommitteeSize+1, 96),
 		"short signature":      relay(1, 95),
+		"long signature":       relay(1, maxPartialSize+96),
 		"high preceding count": {Round: 1000, Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{PrecedingCount: maxCopyBatchSize}}},
 		"preceding round 0":    {Round: 5, Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{PrecedingCount: 5}}},
 		"long bitmap":          {Payload: &wire.BeaconFrame_Request{Request: &wire.BeaconRequest{UnconnectedMembers: make([]byte, maxBitmapSize+1)}}},
@@ -180,7 +182,7 @@ func (m *testMember) endEpoch() {
 
 // relayOwnPartial reports whether the member relays its own verified partial signature of p to a subscriber.
 func (m *testMember) relayOwnPartial(p *pendingRound) bool {
-	p.partials[1] = heldPartial{isVerified: true}
+	p.putPartial(1, heldPartial{isVerified: true})
 	p.relay.addSubscriber(m.peers[0], big.NewInt(1<<1))
 	m.collector.relayHeldPartials(p)
 	return slices.ContainsFunc(m.outbox.Messages, func(sent Envelope) bool { return sent.Message.Kind == KindRelayedPartial })
@@ -215,7 +217,7 @@ func TestOwnPartialIsNotAggregatedAfterTheEpochsEnd(t *testing.T) {
 		member := newTestMember(0)
 		key := member.signCurrentRound(t).Key
 		for _, route := range member.peers[:51] {
-			member.HandleMessage(member.now, route, Message{Key: key, Kind: KindPartial})
+			member.HandleMessage(member.now, route, Message{Key: key, Kind: KindPartial, Partial: make([]byte, 96)})
 		}
 		if hasEnded {
 			member.endEpoch()

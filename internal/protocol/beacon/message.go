@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"math/big"
 
+	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/wire"
 )
 
-const maxBitmapSize = chain.MaxCommitteeSize/8 + 1
+const (
+	maxBitmapSize = chain.MaxWeightedCommitteeSize/8 + 1
+	// maxPartialSize is that of a member of weight f in the heaviest committee.
+	maxPartialSize = (chain.MaxTotalWeight - 1) / 3 * int(bls.Uncompressed)
+)
 
 // Key identifies a round.
 type Key struct{ Epoch, Round uint64 }
@@ -40,16 +45,19 @@ const (
 // Message is one frame on the mesh or on gossip's beacon topic.
 type Message struct {
 	Key
-	Kind      Kind
+	Kind Kind
+	// Signature is the group signature.
 	Signature Signature
+	// Partial holds the signatures of all shares of one member. The Machine checks its length against the weight.
+	Partial []byte
 	// IsUrgent marks a request for a round that is current on the sender, or that a client waits for.
 	IsUrgent bool
-	// Unconnected may be nil. In a request it has a bit for each share index whose partial signature is to be relayed.
+	// Unconnected may be nil. In a request it has a bit for each position whose partial signature is to be relayed.
 	Unconnected *big.Int
 	// PrecedingCount extends a request to the group signatures that the receiver holds of that many lower rounds.
 	PrecedingCount uint64
-	// ShareIndex identifies the signer of a relayed partial signature.
-	ShareIndex int
+	// Signer is the position of the member whose partial signature is relayed.
+	Signer int
 	// Below, unless it is 0, restricts a comparison of highest rounds to the rounds below it.
 	Below uint64
 }
@@ -57,14 +65,16 @@ type Message struct {
 // DecodeMessage fails if a field of the frame has a wrong length or is out of range.
 func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 	message := Message{Key: Key{frame.GetEpoch(), frame.GetRound()}}
-	signature := message.Signature[:]
 	switch payload := frame.GetPayload().(type) {
 	case *wire.BeaconFrame_PartialSignature:
 		message.Kind = KindPartial
-		signature = payload.PartialSignature
+		message.Partial = payload.PartialSignature
 	case *wire.BeaconFrame_GroupSignature:
 		message.Kind = KindRound
-		signature = payload.GroupSignature
+		if len(payload.GroupSignature) != len(message.Signature) {
+			return Message{}, fmt.Errorf("beacon signature has %d bytes, expected %d", len(payload.GroupSignature), len(message.Signature))
+		}
+		message.Signature = Signature(payload.GroupSignature)
 	case *wire.BeaconFrame_Request:
 		bitmap := payload.Request.GetUnconnectedMembers()
 		if len(bitmap) > maxBitmapSize {
@@ -83,18 +93,18 @@ func DecodeMessage(frame *wire.BeaconFrame) (Message, error) {
 		message.Kind = KindHighestRound
 		message.Below = payload.HighestRound.GetBelow()
 	case *wire.BeaconFrame_RelayedPartial:
-		shareIndex := payload.RelayedPartial.GetShareIndex()
-		if shareIndex == 0 || shareIndex > chain.MaxCommitteeSize {
-			return Message{}, fmt.Errorf("share_index is %d, expected 1 to %d", shareIndex, chain.MaxCommitteeSize)
+		signer := payload.RelayedPartial.GetShareIndex()
+		if signer == 0 || signer > chain.MaxWeightedCommitteeSize {
+			return Message{}, fmt.Errorf("share_index is %d, expected 1 to %d", signer, chain.MaxWeightedCommitteeSize)
 		}
 		message.Kind = KindRelayedPartial
-		message.ShareIndex = int(shareIndex)
-		signature = payload.RelayedPartial.GetSignature()
+		message.Signer = int(signer)
+		message.Partial = payload.RelayedPartial.GetSignature()
 	}
-	if len(signature) != len(message.Signature) {
-		return Message{}, fmt.Errorf("beacon signature has %d bytes, expected %d", len(signature), len(message.Signature))
+	size, isPartial := len(message.Partial), message.Kind == KindPartial || message.Kind == KindRelayedPartial
+	if isPartial && (size == 0 || size%int(bls.Compressed) != 0 || size > maxPartialSize) {
+		return Message{}, fmt.Errorf("partial signature has %d bytes, expected %d or a multiple up to %d", size, bls.Compressed, maxPartialSize)
 	}
-	message.Signature = Signature(signature)
 	return message, nil
 }
 
@@ -103,7 +113,7 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	frame := &wire.BeaconFrame{Epoch: m.Epoch, Round: m.Round}
 	switch m.Kind {
 	case KindPartial:
-		frame.Payload = &wire.BeaconFrame_PartialSignature{PartialSignature: m.Signature[:]}
+		frame.Payload = &wire.BeaconFrame_PartialSignature{PartialSignature: m.Partial}
 	case KindRound:
 		frame.Payload = &wire.BeaconFrame_GroupSignature{GroupSignature: m.Signature[:]}
 	case KindRequest:
@@ -115,7 +125,7 @@ func (m Message) EncodeFrame() *wire.BeaconFrame {
 	case KindHighestRound:
 		frame.Payload = &wire.BeaconFrame_HighestRound{HighestRound: &wire.BeaconHighestRound{Below: m.Below}}
 	case KindRelayedPartial:
-		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.ShareIndex), Signature: m.Signature[:]}
+		relayed := &wire.BeaconRelayedPartial{ShareIndex: uint32(m.Signer), Signature: m.Partial}
 		frame.Payload = &wire.BeaconFrame_RelayedPartial{RelayedPartial: relayed}
 	}
 	return frame

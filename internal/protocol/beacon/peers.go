@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ type peerTable struct {
 	meshPeers map[chain.ValidatorID]bool
 }
 
-// listMembers returns, by share index, the mesh routes to the epoch's other members whose connection state is isConnected.
+// listMembers returns, by position, the mesh routes to the epoch's other members whose connection state is isConnected.
 func (t *peerTable) listMembers(e *epochState, isConnected bool) (routes []Route) {
 	for _, member := range e.Announcement.Members {
 		if t.meshPeers[member.ID] == isConnected && member.ID != t.Self {
@@ -33,16 +34,19 @@ func (t *peerTable) selectConnected(e *epochState) *committee.Set {
 	return e.committee.SelectMembers(func(member int) bool { return member == e.position || t.meshPeers[e.Announcement.Members[member-1].ID] })
 }
 
-func (t *peerTable) readClockOffsets(routes []Route) (offsets []time.Duration) {
+// readClockOffsets repeats each offset as often as its peer has weight.
+func (t *peerTable) readClockOffsets(e *epochState, routes []Route) (offsets []time.Duration) {
 	for _, route := range routes {
 		if offset, isKnown := t.GetClockOffset(route.Peer); isKnown {
-			offsets = append(offsets, offset)
+			for range e.getWeight(route.Peer) {
+				offsets = append(offsets, offset)
+			}
 		}
 	}
 	return offsets
 }
 
-// findUnconnectedMembers returns a bit for the share index of each other member without a mesh connection.
+// findUnconnectedMembers returns a bit for the position of each other member without a mesh connection.
 func (t *peerTable) findUnconnectedMembers(e *epochState) *big.Int {
 	unconnected := new(big.Int)
 	for index, member := range e.Announcement.Members {
@@ -68,14 +72,14 @@ func (t *peerTable) selectLinks(e *epochState, attempt int, purpose purpose) []R
 	}
 	var routes, memberRoutes []Route
 	for _, link := range t.ListLinks() {
-		if purpose == purposeClient && !e.isMember() && e.Announcement.ShareIndex(link.Peer) != 0 {
+		if purpose == purposeClient && !e.isMember() && e.positions[link.Peer] != 0 {
 			memberRoutes = replaceRoute(memberRoutes, link.GetRoute())
 		} else {
 			routes = replaceRoute(routes, link.GetRoute())
 		}
 	}
 	doublingCount := min(attempt, maxDoublingCount)
-	return slices.Concat(t.drawRoutes(e, routes, firstLinkCount<<doublingCount), t.drawRoutes(e, memberRoutes, 1<<doublingCount))
+	return slices.Concat(t.drawRoutes(e, routes, firstLinkCount<<doublingCount), t.drawMembers(e, memberRoutes, 1<<doublingCount))
 }
 
 // drawRoutes returns at most count random routes to peers that are not excluded. It modifies routes.
@@ -85,27 +89,50 @@ func (t *peerTable) drawRoutes(e *epochState, routes []Route, count int) []Route
 	return routes[:min(count, len(routes))]
 }
 
+// drawMembers is drawRoutes for members, each with a probability in proportion to its weight.
+func (t *peerTable) drawMembers(e *epochState, routes []Route, count int) []Route {
+	var ranked []rankedRoute
+	for _, route := range routes {
+		if !e.excluded[route.Peer] {
+			ranked = append(ranked, rankRoute(route, t.Rand.Uint64(), e.getWeight(route.Peer)))
+		}
+	}
+	return selectRanks(ranked, 0, count)
+}
+
+type rankedRoute struct {
+	route Route
+	rank  float64
+}
+
+// rankRoute turns uniform into an exponential variable whose rate is weight. Ascending ranks are then a draw by weight
+// without replacement, so a member gains nothing by splitting its weight. Equal weights keep the order of uniform.
+func rankRoute(route Route, uniform uint64, weight committee.Weight) rankedRoute {
+	return rankedRoute{route, -math.Log1p(-float64(uniform)/(1<<64)) / float64(weight)}
+}
+
+// selectRanks sorts ranked, and returns its routes from index start to before end.
+func selectRanks(ranked []rankedRoute, start, end int) (routes []Route) {
+	slices.SortFunc(ranked, func(a, b rankedRoute) int { return cmp.Compare(a.rank, b.rank) })
+	for _, entry := range ranked[min(start, len(ranked)):min(end, len(ranked))] {
+		routes = append(routes, entry.route)
+	}
+	return routes
+}
+
 // selectCollectors returns the collectors from index start to before end, in the round's order of this node and its
 // connected members. Members that see the same connections select the same collectors.
 func (t *peerTable) selectCollectors(p *pendingRound, start, end int) []Route {
-	type rankedMember struct {
-		id   chain.ValidatorID
-		rank uint64
-	}
-	var ranked []rankedMember
+	var ranked []rankedRoute
 	input := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, sha256.BlockSize), p.Epoch), p.Round)
-	for _, member := range p.epoch.Announcement.Members {
+	for index, member := range p.epoch.Announcement.Members {
 		if t.meshPeers[member.ID] || member.ID == t.Self {
 			digest := sha256.Sum256(append(input, member.ID[:]...))
-			ranked = append(ranked, rankedMember{member.ID, binary.BigEndian.Uint64(digest[:])})
+			route := Route{Peer: member.ID, IsMesh: true}
+			ranked = append(ranked, rankRoute(route, binary.BigEndian.Uint64(digest[:]), p.epoch.committee.GetWeight(index+1)))
 		}
 	}
-	slices.SortFunc(ranked, func(a, b rankedMember) int { return cmp.Compare(a.rank, b.rank) })
-	var routes []Route
-	for _, member := range ranked[min(start, len(ranked)):min(end, len(ranked))] {
-		routes = append(routes, Route{Peer: member.id, IsMesh: true})
-	}
-	return routes
+	return selectRanks(ranked, start, end)
 }
 
 // isAmongCollectors reports whether this node is among the first count members in the round's order.

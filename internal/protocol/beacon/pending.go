@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/committee"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
@@ -15,11 +16,13 @@ type pendingRound struct {
 	// candidates are unverified group signatures, in order of arrival.
 	candidates []candidate
 	// waiters get the round when it completes.
-	waiters  []Route
-	slots    []slotClass
-	partials map[int]heldPartial
-	signing  signingState
-	relay    relayState
+	waiters []Route
+	slots   []slotClass
+	// partials is indexed by position, and partialWeight is the weight of its signers.
+	partials      map[int]heldPartial
+	partialWeight committee.Weight
+	signing       signingState
+	relay         relayState
 	// timers is nil unless the round is in epochState.current.
 	timers *currentTimers
 
@@ -36,26 +39,41 @@ type pendingRound struct {
 
 // heldPartial is either verified, or came directly from its signer.
 type heldPartial struct {
-	signature  Signature
+	encoded    []byte
 	isVerified bool
 }
 
-// candidate is a signature that its sender answers for: the group signature if shareIndex is 0, or else a partial one.
+// candidate is a signature that its sender answers for: the group signature if signer is 0, or else a partial one.
 type candidate struct {
-	sender     chain.ValidatorID
-	shareIndex int
-	signature  Signature
-	// route is set only for a group signature.
-	route Route
+	sender  chain.ValidatorID
+	signer  int
+	encoded []byte
+	// signature and route are set only for a group signature.
+	signature Signature
+	route     Route
 }
 
 func (p *pendingRound) hasCandidate(sender chain.ValidatorID) bool {
 	return slices.ContainsFunc(p.candidates, func(c candidate) bool { return c.sender == sender })
 }
 
-func (p *pendingRound) hasPartial(shareIndex int) bool {
-	_, found := p.partials[shareIndex]
+func (p *pendingRound) hasPartial(signer int) bool {
+	_, found := p.partials[signer]
 	return found
+}
+
+func (p *pendingRound) putPartial(signer int, partial heldPartial) {
+	if !p.hasPartial(signer) {
+		p.partialWeight += p.epoch.committee.GetWeight(signer)
+	}
+	p.partials[signer] = partial
+}
+
+func (p *pendingRound) deletePartial(signer int) {
+	if p.hasPartial(signer) {
+		p.partialWeight -= p.epoch.committee.GetWeight(signer)
+	}
+	delete(p.partials, signer)
 }
 
 // openRound returns the pending state of a round that this node lacks.

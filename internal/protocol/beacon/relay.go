@@ -24,7 +24,7 @@ type relayState struct {
 	// isOnLinks means that it has also done so on its gossip links, and servesLinks that it serves the subscribers there.
 	isOnLinks, servesLinks bool
 	subscribers            []subscriber
-	// askedMembers has a bit for each share index that this node has asked on behalf of a subscriber.
+	// askedMembers has a bit for each position that this node has asked on behalf of a subscriber.
 	askedMembers big.Int
 	// unverified holds the partial signatures that were relayed to this node, or that it is to relay.
 	unverified []candidate
@@ -32,7 +32,7 @@ type relayState struct {
 
 type subscriber struct {
 	route Route
-	// missing has a bit for each share index that the subscriber has asked for and not been sent.
+	// missing has a bit for each position that the subscriber has asked for and not been sent.
 	missing *big.Int
 }
 
@@ -52,22 +52,26 @@ func (c *collector) handlePartial(e *epochState, sender chain.ValidatorID, messa
 	if e.Rounds.Contains(message.Round) {
 		return
 	}
-	shareIndex := e.Announcement.ShareIndex(sender)
+	signer := e.positions[sender]
 	p := c.rounds.openRoundForPeer(e, sender, message)
-	if p == nil || p.hasPartial(shareIndex) {
+	if p == nil || p.hasPartial(signer) {
 		c.outbox.chargePeer(sender, unusedSignatureCost)
 		return
 	}
-	c.addPartial(p, shareIndex, heldPartial{signature: message.Signature})
+	if !e.isWellSized(signer, message.Partial) {
+		c.rounds.excludePeer(p, sender)
+		return
+	}
+	c.addPartial(p, signer, heldPartial{encoded: message.Partial})
 }
 
-func (c *collector) addPartial(p *pendingRound, shareIndex int, partial heldPartial) {
-	p.partials[shareIndex] = partial
+func (c *collector) addPartial(p *pendingRound, signer int, partial heldPartial) {
+	p.putPartial(signer, partial)
 	// The reply shows that the peers lack the round too, so this node's signature is needed.
 	if p.isRequested && !p.signing.isStarted() {
 		c.signer.sendPartial(p)
 	}
-	c.relayPartial(p, shareIndex)
+	c.relayPartial(p, signer)
 	c.rounds.queueJob(p)
 }
 
@@ -82,14 +86,14 @@ func (c *collector) startRelay(p *pendingRound, from Route, missing *big.Int) {
 	var routes []Route
 	var asked big.Int
 	for index, member := range e.Announcement.Members {
-		shareIndex := index + 1
+		signer := index + 1
 		switch {
-		case missing.Bit(shareIndex) == 0 || member.ID == c.peers.Self:
-		case p.hasPartial(shareIndex):
+		case missing.Bit(signer) == 0 || member.ID == c.peers.Self:
+		case p.hasPartial(signer):
 			c.outbox.chargePeer(from.Peer, requestCost)
-			c.relayPartial(p, shareIndex)
-		case c.peers.meshPeers[member.ID] && relay.askedMembers.Bit(shareIndex) == 0:
-			asked.SetBit(&asked, shareIndex, 1)
+			c.relayPartial(p, signer)
+		case c.peers.meshPeers[member.ID] && relay.askedMembers.Bit(signer) == 0:
+			asked.SetBit(&asked, signer, 1)
 			routes = append(routes, Route{Peer: member.ID, IsMesh: true})
 		}
 	}
@@ -207,57 +211,57 @@ func (c *collector) requestPartials(p *pendingRound, routes []Route) {
 }
 
 func (c *collector) relayHeldPartials(p *pendingRound) {
-	for _, shareIndex := range slices.Sorted(maps.Keys(p.partials)) {
-		c.relayPartial(p, shareIndex)
+	for _, signer := range slices.Sorted(maps.Keys(p.partials)) {
+		c.relayPartial(p, signer)
 	}
 	c.rounds.queueJob(p)
 }
 
 // relayPartial sends a held partial signature to the subscribers that lack it, or first has it verified.
-func (c *collector) relayPartial(p *pendingRound, shareIndex int) {
-	if shareIndex == p.epoch.ShareIndex && !c.signer.maySend(p) {
+func (c *collector) relayPartial(p *pendingRound, signer int) {
+	if signer == p.epoch.position && !c.signer.maySend(p) {
 		return
 	}
-	partial := p.partials[shareIndex]
+	partial := p.partials[signer]
 	servesLinks := p.relay.servesLinks && (p.timers != nil || p.isRelayedGap()) && !p.epoch.isEarly(p.Round)
 	var routes []Route
 	for _, s := range p.relay.subscribers {
-		if s.missing.Bit(shareIndex) == 0 || (!s.route.IsMesh && !servesLinks) {
+		if s.missing.Bit(signer) == 0 || (!s.route.IsMesh && !servesLinks) {
 			continue
 		}
 		if !partial.isVerified {
-			p.relay.addUnverified(candidate{sender: p.epoch.Announcement.Members[shareIndex-1].ID, shareIndex: shareIndex, signature: partial.signature})
+			p.relay.addUnverified(candidate{sender: p.epoch.Announcement.Members[signer-1].ID, signer: signer, encoded: partial.encoded})
 			return
 		}
-		s.missing.SetBit(s.missing, shareIndex, 0)
+		s.missing.SetBit(s.missing, signer, 0)
 		routes = append(routes, s.route)
 	}
-	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRelayedPartial, ShareIndex: shareIndex, Signature: partial.signature})
+	c.outbox.sendMessage(routes, Message{Key: p.Key, Kind: KindRelayedPartial, Signer: signer, Partial: partial.encoded})
 }
 
 func (c *collector) handleRelayedPartial(e *epochState, sender chain.ValidatorID, message Message) {
 	p := e.pending[message.Round]
 	// Several members relay the same partial signature, so a late or repeated one costs only its frame.
-	if p == nil || (!p.relay.isRequested && !p.relay.isOnLinks) || p.partials[message.ShareIndex].isVerified {
+	if p == nil || (!p.relay.isRequested && !p.relay.isOnLinks) || p.partials[message.Signer].isVerified {
 		return
 	}
-	if message.ShareIndex > len(e.Announcement.Members) {
+	if !e.isWellSized(message.Signer, message.Partial) {
 		c.rounds.excludePeer(p, sender)
 		return
 	}
-	p.relay.addUnverified(candidate{sender: sender, shareIndex: message.ShareIndex, signature: message.Signature})
+	p.relay.addUnverified(candidate{sender: sender, signer: message.Signer, encoded: message.Partial})
 	c.rounds.queueJob(p)
 }
 
-// addUnverified keeps one signature per sender and share index.
+// addUnverified keeps one signature per sender and position.
 func (r *relayState) addUnverified(added candidate) {
-	isDuplicate := func(c candidate) bool { return c.shareIndex == added.shareIndex && c.sender == added.sender }
+	isDuplicate := func(c candidate) bool { return c.signer == added.signer && c.sender == added.sender }
 	if !slices.ContainsFunc(r.unverified, isDuplicate) {
 		r.unverified = append(r.unverified, added)
 	}
 }
 
 func (c *collector) handleVerifiedPartial(p *pendingRound, verified candidate) {
-	p.relay.unverified = slices.DeleteFunc(p.relay.unverified, func(other candidate) bool { return other.shareIndex == verified.shareIndex })
-	c.addPartial(p, verified.shareIndex, heldPartial{signature: verified.signature, isVerified: true})
+	p.relay.unverified = slices.DeleteFunc(p.relay.unverified, func(other candidate) bool { return other.signer == verified.signer })
+	c.addPartial(p, verified.signer, heldPartial{encoded: verified.encoded, isVerified: true})
 }

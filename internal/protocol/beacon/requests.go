@@ -127,7 +127,7 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 			b.dueAt = r.backfillLimiter.availableAt
 			return
 		}
-		share := r.drawBackfillShare(e, len(members))
+		share := r.drawBackfillShare(e)
 		if asksAllMembers = share > 0; asksAllMembers {
 			rounds = rounds[:min(uint64(len(rounds)), share)]
 			e.backfill.window = rounds
@@ -158,7 +158,7 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 		// A member that lacks the round would sign it, which only backfillLimiter may cause.
 		members = nil
 	default:
-		members = r.peers.drawRoutes(e, members, firstMemberCount)
+		members = r.peers.drawMembers(e, members, firstMemberCount)
 	}
 	routes := slices.Concat(links, members)
 	for _, round := range rounds {
@@ -180,11 +180,13 @@ func (r *requester) attemptRequest(e *epochState, b *backoff, rounds []uint64, p
 }
 
 // drawBackfillShare returns how many rounds this member produces in one attempt, which may be 0. All members draw from the
-// same missing rounds, and each round needs only a few producers. Their number doubles with each attempt.
-func (r *requester) drawBackfillShare(e *epochState, peerCount int) uint64 {
+// same missing rounds, and each round needs only a few producers, drawn by weight. Their number doubles with each
+// attempt.
+func (r *requester) drawBackfillShare(e *epochState) uint64 {
 	missingCount := min(e.Rounds.CountMissing(e.backfill.end), maxProducedBackfill)
-	divisor := uint64(1 + peerCount/collectorCount)
-	return (missingCount<<min(e.backfill.attemptCount-1, maxDoublingCount) + r.peers.Rand.Uint64N(divisor)) / divisor
+	ownWeight := e.committee.GetWeight(e.position)
+	divisor := uint64(1 + (r.peers.selectConnected(e).GetWeight()-1)/collectorCount)
+	return (missingCount*uint64(ownWeight)<<min(e.backfill.attemptCount-1, maxDoublingCount) + r.peers.Rand.Uint64N(divisor)) / divisor
 }
 
 // canAskAllMembers reports whether to ask all members for their partial signatures now.
@@ -205,7 +207,7 @@ func (r *requester) canAskAllMembers(e *epochState, round uint64, purpose purpos
 
 // dialMembers asks for short-lived connections to at most count random members that have no connection.
 func (r *requester) dialMembers(e *epochState, count int) {
-	e.dials.addPeers(r.now.Monotonic, r.peers.drawRoutes(e, r.peers.listMembers(e, false), count))
+	e.dials.addPeers(r.now.Monotonic, r.peers.drawMembers(e, r.peers.listMembers(e, false), count))
 }
 
 // sendRequest modifies routes, and returns the number of sent frames.

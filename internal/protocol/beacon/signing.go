@@ -9,7 +9,7 @@ import (
 // signingState is the progress of this node's partial signature of one round.
 type signingState struct {
 	// signature is nil until it is computed, which isNeeded asks for.
-	signature *Signature
+	signature []byte
 	isNeeded  bool
 	// recipients get the signature when the round is due and the signature is computed.
 	recipients []Route
@@ -100,8 +100,8 @@ func (s *signer) sendPartial(p *pendingRound, recipients ...Route) {
 	}
 	state.isNeeded = state.signature == nil
 	if !state.isNeeded {
-		p.partials[e.ShareIndex] = heldPartial{signature: *state.signature}
-		s.outbox.sendMessage(state.recipients, Message{Key: p.Key, Kind: KindPartial, Signature: *state.signature})
+		p.putPartial(e.position, heldPartial{encoded: state.signature})
+		s.outbox.sendMessage(state.recipients, Message{Key: p.Key, Kind: KindPartial, Partial: state.signature})
 		state.recipients = nil
 	}
 	s.rounds.queueJob(p)

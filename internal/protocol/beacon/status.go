@@ -122,10 +122,10 @@ func (t *peerTable) findNonSigners(e *epochState) (round uint64, nonSigners []ch
 	return p.Round, nonSigners
 }
 
-// CountPartials returns the number of partial signatures held for an incomplete round.
+// CountPartials returns the number of shares whose signatures are held for an incomplete round.
 func (m *Machine) CountPartials(key Key) int {
 	if e := m.rounds.findEpoch(key.Epoch); e != nil && e.pending[key.Round] != nil {
-		return len(e.pending[key.Round].partials)
+		return int(e.pending[key.Round].partialWeight)
 	}
 	return 0
 }

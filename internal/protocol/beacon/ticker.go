@@ -40,7 +40,7 @@ func (t *ticker) computeReleaseMark(e *epochState, peers *peerTable, now timing.
 			}
 		}
 	}
-	t.confirmedWall = t.clock.UpdateForSigning(now, peers.readClockOffsets(routes), int(e.committee.GetFaultLimit()))
+	t.confirmedWall = t.clock.UpdateForSigning(now, peers.readClockOffsets(e, routes), int(e.committee.GetFaultLimit()))
 	if len(routes) == 0 {
 		return t.computeIsolatedMark(e, peers, now)
 	}
@@ -56,11 +56,11 @@ func (t *ticker) computeReleaseMark(e *epochState, peers *peerTable, now timing.
 func (t *ticker) computeIsolatedMark(e *epochState, peers *peerTable, now timing.Instant) uint64 {
 	var routes []Route
 	for _, link := range peers.ListLinks() {
-		if e.Announcement.ShareIndex(link.Peer) == 0 {
+		if e.positions[link.Peer] == 0 {
 			routes = replaceRoute(routes, link.GetRoute())
 		}
 	}
-	offsets := peers.readClockOffsets(routes)
+	offsets := peers.readClockOffsets(e, routes)
 	provenRound := t.schedule.GetCurrentRound(t.clock.GetProvenWall(now, offsets))
 	linkRound := t.schedule.GetCurrentRound(t.inboundClock.UpdateForSigning(now, offsets, len(offsets)))
 	return max(provenRound, min(e.findRoundSignedByOthers(), linkRound))
@@ -71,9 +71,9 @@ func (t *ticker) computeIsolatedMark(e *epochState, peers *peerTable, now timing
 func (e *epochState) findRoundSignedByOthers() (highest uint64) {
 	for round, p := range e.pending {
 		var weight committee.Weight
-		for shareIndex, partial := range p.partials {
-			if partial.isVerified && shareIndex != e.ShareIndex {
-				weight++
+		for signer, partial := range p.partials {
+			if partial.isVerified && signer != e.position {
+				weight += e.committee.GetWeight(signer)
 			}
 		}
 		if weight >= max(e.committee.GetFaultLimit(), 1) {

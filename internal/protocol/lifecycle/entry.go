@@ -20,8 +20,8 @@ type Result struct {
 	Status ceremony.Status
 	// Certificate is nil while the ceremony has no outcome.
 	Certificate *chain.Certificate
-	// Share is set in the state succeeded.
-	Share dkg.Share
+	// Shares is set in the state succeeded.
+	Shares []dkg.Share
 	// NeedsShare means that this member holds the success certificate, and can still obtain its share.
 	NeedsShare bool
 }

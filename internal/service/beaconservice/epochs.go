@@ -8,7 +8,6 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
 	"github.com/tuvara-chain/tuvara/internal/service/epochs"
@@ -106,12 +105,12 @@ func (l *epochLoader) loadEpoch(planned handover.PlannedEpoch, isStandby bool) (
 	epoch.IsStandby = isStandby
 	epoch.WasPruned = record.AreRoundsPruned
 	if isStandby {
-		epoch.ShareIndex = 0
-	} else if epoch.ShareIndex == 0 && epoch.Announcement.ShareIndex(l.config.Self) != 0 {
+		epoch.IsSigner = false
+	} else if !epoch.IsSigner && epoch.Announcement.Position(l.config.Self) != 0 {
 		key, err := l.config.Epochs.GetSigningKey(planned.Number)
 		if err == nil {
-			epoch.ShareIndex = key.ShareIndex
-			epoch.Keys = l.config.NewKeys(key.Certificate, key.Share)
+			epoch.IsSigner = true
+			epoch.Keys = l.config.NewKeys(key.Announcement, key.Certificate, l.config.Self, key.Shares)
 		} else if !errors.Is(err, api.ErrConflict) {
 			return epoch, err
 		}
@@ -128,7 +127,7 @@ func (l *epochLoader) readEpoch(planned handover.PlannedEpoch) (epoch beacon.Epo
 	if err != nil {
 		return epoch, err
 	}
-	epoch.Keys = l.config.NewKeys(certificate, dkg.Share{})
+	epoch.Keys = l.config.NewKeys(epoch.Announcement, certificate, l.config.Self, nil)
 	epoch.Rounds = l.archive.readRoundSet(planned.Number)
 	return epoch, nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	bls "github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
 	"github.com/tuvara-chain/tuvara/internal/protocol/handover"
@@ -119,7 +120,7 @@ func (n *testNetwork) addAnnouncement(announcement *chain.Announcement) {
 	for position, member := range n.members {
 		announcement.Members = append(announcement.Members, chain.Validator{ID: member.id})
 		member.keys[epoch] = epochs.SigningKey{
-			Announcement: announcement, Certificate: certificate, ShareIndex: position + 1, Share: committee.ComputeShare(position + 1),
+			Announcement: announcement, Certificate: certificate, ShareIndex: position + 1, Shares: []dkg.Share{committee.ComputeShare(position + 1)},
 		}
 		if member.service != nil {
 			member.service.NotifyEpochChange()
@@ -268,7 +269,7 @@ func (m *testMember) getCharge(peer *testMember) time.Duration {
 }
 
 func encodeFrame(kind beacon.Kind, epoch, round uint64, signature beacon.Signature) []byte {
-	return EncodeMessage(beacon.Message{Key: beacon.Key{Epoch: epoch, Round: round}, Kind: kind, Signature: signature}, true)
+	return EncodeMessage(beacon.Message{Key: beacon.Key{Epoch: epoch, Round: round}, Kind: kind, Signature: signature, Partial: signature[:]}, true)
 }
 
 func encodeRequest(epoch, round uint64) []byte {
@@ -284,7 +285,7 @@ func (m *testMember) injectFrame(sender *testMember, payload []byte) {
 
 func (m *testMember) signRound(round uint64) beacon.Signature {
 	key, _ := m.getKey(1)
-	return bls.Sign(key.Share, bls.RoundMessage(round))
+	return bls.Sign(key.Shares[0], bls.RoundMessage(round))
 }
 
 // requireRound checks that the member serves a valid round within maxWait.

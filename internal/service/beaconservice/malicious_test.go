@@ -51,9 +51,9 @@ func TestInvalidEarlyAndRepeatedRoundsAreCharged(t *testing.T) {
 	runNetwork(t, 1, func(t *testing.T, network *testNetwork) {
 		member := network.members[0]
 		encodeRound := func(round uint64) []byte {
-			var partials []beacon.Partial
+			var partials []bls.Partial
 			for index, signer := range network.members {
-				partials = append(partials, beacon.Partial{ShareIndex: index + 1, Signature: signer.signRound(round)})
+				partials = append(partials, bls.Partial{ShareIndex: index + 1, Signature: signer.signRound(round)})
 			}
 			signature, _ := bls.Aggregate(partials)
 			return encodeFrame(beacon.KindRound, 1, round, signature)

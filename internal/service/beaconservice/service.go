@@ -33,7 +33,7 @@ type Config struct {
 	Store   Store
 	Network Network
 	// NewKeys is beacon.NewBLSKeys outside the simulator.
-	NewKeys func(*chain.Certificate, dkg.Share) beacon.Keys
+	NewKeys func(*chain.Announcement, *chain.Certificate, chain.ValidatorID, []dkg.Share) beacon.Keys
 	// OnRound is called for each new round, when it can be read. It must not block or call the Service.
 	OnRound func(beacon.Round)
 	// OnEpochStarted is like OnRound for a chain-paced epoch that has a verified round. It may be called again.

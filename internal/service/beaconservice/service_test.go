@@ -180,9 +180,9 @@ func TestRoundAfterAnUnscheduledEndIsNotDueUntilALaterOneArrives(t *testing.T) {
 		advanceBy(time.Second)
 		requireRoundError(t, member, 1, 2, api.ErrNotFound, "after the end")
 
-		var partials []beacon.Partial
+		var partials []bls.Partial
 		for index, signer := range network.members[:testThreshold] {
-			partials = append(partials, beacon.Partial{ShareIndex: index + 1, Signature: signer.signRound(3)})
+			partials = append(partials, bls.Partial{ShareIndex: index + 1, Signature: signer.signRound(3)})
 		}
 		signature, err := bls.Aggregate(partials)
 		require.NoError(t, err)

@@ -103,5 +103,5 @@ func (m *Manager) handleEventAfterSync(event func(now timing.Instant) lifecycle.
 }
 
 func convertResult(result *ceremonyrunner.Result) *lifecycle.Result {
-	return &lifecycle.Result{Status: result.Status, Certificate: result.Certificate, Share: result.Share, NeedsShare: result.NeedsShare}
+	return &lifecycle.Result{Status: result.Status, Certificate: result.Certificate, Shares: result.Shares, NeedsShare: result.NeedsShare}
 }

@@ -29,8 +29,9 @@ type View struct {
 type SigningKey struct {
 	Announcement *chain.Announcement
 	Certificate  *chain.Certificate
-	ShareIndex   int
-	Share        dkg.Share
+	// ShareIndex is that of the first of Shares.
+	ShareIndex int
+	Shares     []dkg.Share
 }
 
 func buildView(state lifecycle.EpochState) View {
@@ -131,7 +132,7 @@ func (m *Manager) GetSigningKey(number uint64) (SigningKey, error) {
 	case m.GetSnapshot().IsStandby:
 		return SigningKey{}, ErrStandby
 	default:
-		return SigningKey{found.Announcement, result.Certificate, result.Status.ShareIndex, result.Share}, nil
+		return SigningKey{found.Announcement, result.Certificate, result.Status.ShareIndex, result.Shares}, nil
 	}
 }
 
@@ -172,22 +173,31 @@ func (m *Manager) GetView(number uint64) (View, error) {
 	return view, nil
 }
 
-// copyCertifiedDealers sets the lists of dealers from a version 2 success certificate, which may be nil. They are then
-// known also to a node without the transcript.
+// copyCertifiedDealers sets the lists of dealers from a success certificate of version 2 or 3, which may be nil. They are
+// then known also to a node without the transcript.
 func (v *View) copyCertifiedDealers(certificate *chain.Certificate) {
 	if certificate == nil || len(certificate.Qualified) == 0 || v.Status.GroupKey != certificate.GroupKey {
 		return
 	}
+	agreed, err := v.Announcement.FindPositions(slices.Concat(certificate.Qualified, certificate.Disqualified))
+	if err != nil {
+		return // A verified certificate names only first shares.
+	}
+	isAsked := map[int]bool{}
+	for _, position := range v.Announcement.ListAskedDealers(certificate.CeremonyID, agreed) {
+		isAsked[position] = true
+	}
 	var qualified, disqualified, absent []chain.ValidatorID
+	shareIndexes := v.Announcement.ListShareIndexes()
 	for index, member := range v.Announcement.Members {
-		_, isQualified := slices.BinarySearch(certificate.Qualified, index+1)
-		_, isDisqualified := slices.BinarySearch(certificate.Disqualified, index+1)
+		_, isQualified := slices.BinarySearch(certificate.Qualified, shareIndexes[index])
+		_, isDisqualified := slices.BinarySearch(certificate.Disqualified, shareIndexes[index])
 		switch {
 		case isQualified:
 			qualified = append(qualified, member.ID)
 		case isDisqualified:
 			disqualified = append(disqualified, member.ID)
-		default:
+		case isAsked[index+1]:
 			absent = append(absent, member.ID)
 		}
 	}

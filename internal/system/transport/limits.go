@@ -4,9 +4,10 @@ import "time"
 
 // Size limits in bytes. A queue limit counts each frame as its payload plus queueEntryOverhead.
 const (
-	MaxMeshFrameSize   = 4 << 20
-	MaxMeshQueueSize   = 8 << 20
-	MaxGossipFrameSize = 256 << 10
+	MaxMeshFrameSize = 4 << 20
+	MaxMeshQueueSize = 8 << 20
+	// MaxGossipFrameSize holds the largest certificate, and the relayed partial signatures of the heaviest member.
+	MaxGossipFrameSize = 288 << 10
 	MaxGossipQueueSize = 4 << 20
 
 	// LargeFrameSize is the payload size above which a received frame needs one of largeFrameSlotCount slots.

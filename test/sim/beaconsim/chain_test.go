@@ -165,5 +165,5 @@ func (n *node) GetSigningKey(number uint64) (epochs.SigningKey, error) {
 	announcement := n.world.findEpoch(number).announcement
 	certificate, err := n.GetCertificate(number)
 	shareIndex := announcement.ShareIndex(n.id)
-	return epochs.SigningKey{Announcement: announcement, Certificate: certificate, ShareIndex: shareIndex, Share: dkg.Share{1}}, err
+	return epochs.SigningKey{Announcement: announcement, Certificate: certificate, ShareIndex: shareIndex, Shares: []dkg.Share{{1}}}, err
 }

@@ -179,11 +179,11 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 		if !w.findNode(route.Peer).isMalicious {
 			w.counters["partial signature relayed on a link to an honest node"]++
 		}
-	case !route.IsMesh || epoch.announcement.ShareIndex(route.Peer) == 0:
+	case !route.IsMesh || epoch.announcement.Position(route.Peer) == 0:
 		w.reportViolation(n, "a partial signature of %v is sent outside the committee's mesh", message.Key)
 	case message.Kind == beacon.KindRelayedPartial:
 		w.counters["partial signature relayed"]++
-		if message.Signature != computeSignature(message.Key, message.ShareIndex) {
+		if !epoch.isValidPartial(message.Round, message.Signer, message.Partial) {
 			w.reportViolation(n, "an invalid partial signature of %v is relayed", message.Key)
 		}
 	case n.isStandby:
@@ -202,10 +202,10 @@ func (w *world) checkSentMessage(n *node, route beacon.Route, message beacon.Mes
 func (w *world) checkLinkRelay(n *node, epoch *chainEpoch, message beacon.Message) {
 	w.counters["partial signature relayed on a link"]++
 	isEarly := !epoch.IsChainPaced() && message.Round > epoch.countDueRounds(n.clock.Now())
-	if message.Signature != computeSignature(message.Key, message.ShareIndex) || isEarly || n.disk.epochs[epoch.Number].IsCancelled {
+	if !epoch.isValidPartial(message.Round, message.Signer, message.Partial) || isEarly || n.disk.epochs[epoch.Number].IsCancelled {
 		w.reportViolation(n, "a partial signature of %v is relayed on a link, but is invalid, early or cancelled", message.Key)
 	}
-	if epoch.IsChainPaced() && !epoch.members[message.ShareIndex-1].isMalicious && message.Round > epoch.honestRelease {
+	if epoch.IsChainPaced() && !epoch.members[message.Signer-1].isMalicious && message.Round > epoch.honestRelease {
 		w.reportViolation(n, "G11: an honest partial signature of %v is relayed on a link before its release", message.Key)
 	}
 	isReleased := message.Round <= max(n.process.releases[epoch.Number], n.highestRounds[epoch.Number])

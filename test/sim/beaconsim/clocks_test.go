@@ -75,12 +75,12 @@ func TestMembersThatHaveOnlyEverHadInboundLinksSign(t *testing.T) {
 // The member's clock jumps ahead, and one malicious peer dials it and agrees: the relay or the other signer.
 func TestOnePeerObtainsNoEarlySignatureOverAnInboundLink(t *testing.T) {
 	earlyRelays := strategy{"early relays", func(n *node, epoch *chainEpoch, _ uint64) (messages []beacon.Message) {
-		shareIndex, dueRound := epoch.announcement.ShareIndex(n.id), epoch.countDueRounds(n.clock.Now())
+		position, dueRound := epoch.announcement.Position(n.id), epoch.countDueRounds(n.clock.Now())
 		for round := dueRound - 8; round <= dueRound; round++ {
 			key := epoch.getKey(round)
 			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRequest, Unconnected: big.NewInt(math.MaxInt64)})
 			if slices.Contains(epoch.members, n) {
-				messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRelayedPartial, ShareIndex: shareIndex, Signature: computeSignature(key, shareIndex)})
+				messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRelayedPartial, Signer: position, Partial: epoch.computePartial(key.Round, position)})
 			}
 		}
 		return messages

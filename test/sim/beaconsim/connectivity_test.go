@@ -113,11 +113,11 @@ func TestThresholdMembersSignOldRoundsThroughNonMembers(t *testing.T) {
 
 func TestSubscriptionsCauseNoRelayWhileRoundsArrive(t *testing.T) {
 	futureRelays := strategy{"future relays", func(n *node, epoch *chainEpoch, current uint64) (messages []beacon.Message) {
-		shareIndex := epoch.announcement.ShareIndex(n.id)
+		position := epoch.announcement.Position(n.id)
 		for round := current + 1; round <= current+20; round++ {
 			key := epoch.getKey(round)
 			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRequest, Unconnected: big.NewInt(math.MaxInt64)},
-				beacon.Message{Key: key, Kind: beacon.KindRelayedPartial, ShareIndex: shareIndex, Signature: computeSignature(key, shareIndex)})
+				beacon.Message{Key: key, Kind: beacon.KindRelayedPartial, Signer: position, Partial: epoch.computePartial(key.Round, position)})
 		}
 		return messages
 	}}

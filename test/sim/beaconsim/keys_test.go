@@ -1,6 +1,7 @@
 package beaconsim
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -11,43 +12,78 @@ import (
 // CPU times on one core, from docs/performance/network.md.
 const (
 	signTime             = 1100 * time.Microsecond
+	furtherShareTime     = 200 * time.Microsecond
 	verifyTime           = 1300 * time.Microsecond
 	batchedVerifyTime    = 400 * time.Microsecond
 	aggregatePartialTime = 130 * time.Microsecond
 	frameTime            = 45 * time.Microsecond
 )
 
-// computeSignature returns the only valid signature of a member, or of the group if shareIndex is 0.
-func computeSignature(key beacon.Key, shareIndex int) (signature beacon.Signature) {
-	input, _ := binary.Append(nil, binary.BigEndian, []uint64{key.Epoch, key.Round, uint64(shareIndex)})
+// computeSignature returns the only valid signature of the member at position, or of the group if position is 0.
+func computeSignature(key beacon.Key, position int) (signature beacon.Signature) {
+	input, _ := binary.Append(nil, binary.BigEndian, []uint64{key.Epoch, key.Round, uint64(position)})
 	digest := sha256.Sum256(input)
 	copy(signature[:], binary.BigEndian.AppendUint64(digest[:], key.Round))
 	return signature
 }
 
+// getShareSize returns the bytes that each share adds to a partial signature.
+func (e *chainEpoch) getShareSize() int {
+	if e.announcement.ProtocolVersion >= 3 {
+		return 192
+	}
+	return 96
+}
+
+// getWeight does not use the product's arithmetic.
+func (e *chainEpoch) getWeight(position int) int {
+	if e.announcement.Weights == nil {
+		return 1
+	}
+	return e.announcement.Weights[position-1]
+}
+
+func (e *chainEpoch) computePartial(round uint64, position int) []byte {
+	signature := computeSignature(e.getKey(round), position)
+	return bytes.Repeat(signature[:], e.getWeight(position)*e.getShareSize()/len(signature))
+}
+
+func (e *chainEpoch) isValidPartial(round uint64, position int, encoded []byte) bool {
+	return bytes.Equal(encoded, e.computePartial(round, position))
+}
+
 // hashKeys implements beacon.Keys with a hash, and occupies its node's core for the time that BLS takes.
 type hashKeys struct {
-	node       *node
-	epoch      *chainEpoch
-	shareIndex int
+	node     *node
+	epoch    *chainEpoch
+	position int
 }
 
-func (k hashKeys) Sign(round uint64) beacon.Signature {
-	k.node.useCPU(signTime)
+func (k hashKeys) Sign(round uint64) []byte {
+	k.node.useCPU(signTime + time.Duration(k.epoch.getWeight(k.position)-1)*furtherShareTime)
 	k.node.highestSignedRound = max(k.node.highestSignedRound, round)
-	return computeSignature(k.epoch.getKey(round), k.shareIndex)
+	return k.epoch.computePartial(round, k.position)
 }
 
-func (k hashKeys) Verify(shareIndex int, round uint64, signature beacon.Signature) bool {
+func (k hashKeys) Verify(round uint64, signature beacon.Signature) bool {
 	k.node.useCPU(verifyTime)
-	isValid := signature == computeSignature(k.epoch.getKey(round), shareIndex)
-	if !isValid && shareIndex != 0 {
-		k.node.world.counters["invalid partial found"]++
-	}
-	if isValid && shareIndex == 0 {
+	isValid := signature == computeSignature(k.epoch.getKey(round), 0)
+	if isValid {
 		k.node.process.handleVerifiedRound(k.epoch.getKey(round))
 	}
 	return isValid
+}
+
+// FindInvalid takes the time of one pairing check per member, which a search for few invalid ones stays below.
+func (k hashKeys) FindInvalid(round uint64, partials []beacon.Partial) (signers []int) {
+	for _, partial := range partials {
+		k.node.useCPU(verifyTime + time.Duration(k.epoch.getWeight(partial.Signer)-1)*furtherShareTime)
+		if !k.epoch.isValidPartial(round, partial.Signer, partial.Encoded) {
+			k.node.world.counters["invalid partial found"]++
+			signers = append(signers, partial.Signer)
+		}
+	}
+	return signers
 }
 
 func (k hashKeys) VerifyRounds(rounds []beacon.SignedRound) bool {
@@ -66,17 +102,18 @@ func (k hashKeys) VerifyRounds(rounds []beacon.SignedRound) bool {
 
 // Aggregate reads the round from the bytes after the hash.
 func (k hashKeys) Aggregate(partials []beacon.Partial) (beacon.Signature, error) {
-	k.node.useCPU(time.Duration(len(partials)) * aggregatePartialTime)
-	key := k.epoch.getKey(binary.BigEndian.Uint64(partials[0].Signature[sha256.Size:]))
-	signers := map[int]bool{}
+	k.node.useCPU(time.Duration(k.epoch.announcement.Threshold) * aggregatePartialTime)
+	round := binary.BigEndian.Uint64(partials[0].Encoded[sha256.Size:])
+	weight, isCounted := 0, map[int]bool{}
 	for _, partial := range partials {
-		if partial.Signature != computeSignature(key, partial.ShareIndex) {
+		if !k.epoch.isValidPartial(round, partial.Signer, partial.Encoded) || isCounted[partial.Signer] {
 			return beacon.Signature{}, nil
 		}
-		signers[partial.ShareIndex] = true
+		isCounted[partial.Signer] = true
+		weight += k.epoch.getWeight(partial.Signer)
 	}
-	if len(signers) < k.epoch.announcement.Threshold {
+	if weight < k.epoch.announcement.Threshold {
 		return beacon.Signature{}, nil
 	}
-	return computeSignature(key, 0), nil
+	return computeSignature(k.epoch.getKey(round), 0), nil
 }

@@ -178,10 +178,10 @@ func (n *node) start() {
 			work()
 			return nil
 		},
-		NewKeys: func(certificate *chain.Certificate, share dkg.Share) beacon.Keys {
-			keys := hashKeys{node: n, epoch: w.findEpoch(certificate.Epoch), shareIndex: -1}
-			if share != (dkg.Share{}) {
-				keys.shareIndex = keys.epoch.announcement.ShareIndex(n.id)
+		NewKeys: func(_ *chain.Announcement, certificate *chain.Certificate, _ chain.ValidatorID, shares []dkg.Share) beacon.Keys {
+			keys := hashKeys{node: n, epoch: w.findEpoch(certificate.Epoch), position: -1}
+			if shares != nil {
+				keys.position = keys.epoch.announcement.Position(n.id)
 			}
 			return keys
 		},

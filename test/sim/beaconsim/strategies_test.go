@@ -22,8 +22,11 @@ type strategy struct {
 var (
 	silence = strategy{"silent", func(*node, *chainEpoch, uint64) []beacon.Message { return nil }}
 
-	invalidPartials = strategy{"invalid partials", func(_ *node, epoch *chainEpoch, current uint64) []beacon.Message {
-		return []beacon.Message{{Key: epoch.getKey(current + 1), Kind: beacon.KindPartial}}
+	invalidPartials = strategy{"invalid partials", func(n *node, epoch *chainEpoch, current uint64) []beacon.Message {
+		// Only the last share's signature is invalid.
+		partial := epoch.computePartial(current+1, max(1, epoch.announcement.Position(n.id)))
+		partial[len(partial)-1] ^= 1
+		return []beacon.Message{{Key: epoch.getKey(current + 1), Kind: beacon.KindPartial, Partial: partial}}
 	}}
 
 	invalidRounds = strategy{"invalid rounds", func(n *node, epoch *chainEpoch, current uint64) []beacon.Message {
@@ -36,8 +39,8 @@ var (
 	// validToSome signs early, and sends its partial signatures and the rounds that it holds to random peers only.
 	validToSome = strategy{"valid to some", func(n *node, epoch *chainEpoch, current uint64) (messages []beacon.Message) {
 		key := epoch.getKey(max(current+n.world.Rand.Uint64N(4), 2) - 1)
-		if shareIndex := epoch.announcement.ShareIndex(n.id); shareIndex != 0 {
-			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindPartial, Signature: computeSignature(key, shareIndex)})
+		if position := epoch.announcement.Position(n.id); position != 0 {
+			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindPartial, Partial: epoch.computePartial(key.Round, position)})
 		}
 		if n.process.held[key] {
 			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindRound, Signature: computeSignature(key, 0)})
@@ -65,7 +68,8 @@ var (
 		}
 		if random.IntN(4) == 0 {
 			messages = append(messages, beacon.Message{
-				Key: epoch.getKey(current), Kind: beacon.KindRelayedPartial, ShareIndex: 1 + random.IntN(len(epoch.members)+1),
+				Key: epoch.getKey(current), Kind: beacon.KindRelayedPartial, Signer: 1 + random.IntN(len(epoch.members)+1),
+				Partial: make([]byte, epoch.getShareSize()),
 			})
 		}
 		return messages
@@ -73,10 +77,10 @@ var (
 
 	// futurePartials sends valid partial signatures of more future rounds than a collector keeps.
 	futurePartials = strategy{"future partials", func(n *node, epoch *chainEpoch, current uint64) (messages []beacon.Message) {
-		shareIndex := epoch.announcement.ShareIndex(n.id)
-		for offset := uint64(1); offset <= 70 && shareIndex != 0 && current%8 == 0; offset++ {
+		position := epoch.announcement.Position(n.id)
+		for offset := uint64(1); offset <= 70 && position != 0 && current%8 == 0; offset++ {
 			key := epoch.getKey(current + offset)
-			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindPartial, Signature: computeSignature(key, shareIndex)})
+			messages = append(messages, beacon.Message{Key: key, Kind: beacon.KindPartial, Partial: epoch.computePartial(key.Round, position)})
 		}
 		return messages
 	}}
