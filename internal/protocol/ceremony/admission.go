@@ -129,9 +129,8 @@ func (a *admission) receiveMessage(sender int, message *Message, signingBytes []
 	if err := a.checkTicket(message); err != nil {
 		return signatureCheckCost, err
 	}
-	if message.Kind == KindDealing && message.Subject != a.computeDealingSubject(message.Author, message.Body) {
-		// The signature does not cover this body, so it proves nothing against the dealer.
-		return signatureCheckCost, fmt.Errorf("dealing of member %d has a body that does not match its subject %s", message.Author, message.Subject)
+	if err := a.checkDealingDigest(message); err != nil {
+		return signatureCheckCost, err
 	}
 	if message.Kind == KindComplaint {
 		message.verdict = a.checkComplaint(message)

@@ -9,18 +9,19 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
-	"github.com/tuvara-chain/tuvara/dkg"
 )
 
 // BenchmarkMember runs one member through a ceremony without faults, with all its cryptography but no I/O. The other
 // members reuse the body of its dealing, so each job is the check of that one.
 func BenchmarkMember(b *testing.B) {
 	for _, memberCount := range []int{150, 300, 1000} {
-		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
-			for b.Loop() {
-				runCeremony(b, newFixtureOfSize(b, memberCount))
-			}
-		})
+		for version := uint32(chain.ProtocolVersion); version <= chain.ProtocolVersion3; version++ {
+			b.Run(fmt.Sprintf("%d/version_%d", memberCount, version), func(b *testing.B) {
+				for b.Loop() {
+					runCeremony(b, newVersionedFixture(b, memberCount, version))
+				}
+			})
+		}
 	}
 }
 
@@ -39,8 +40,9 @@ func runCeremony(b *testing.B, f *fixture) {
 	}
 	decide := func(round *stageState) chain.Hash {
 		value := round.buildValue()
-		deliver(round.agreement.GetProposer(),
-			Message{Kind: KindProposal, Stage: round.stage, Subject: value, Body: round.values.getBody(value)})
+		if proposer := round.agreement.GetProposer(); proposer != 0 {
+			deliver(proposer, Message{Kind: KindProposal, Stage: round.stage, Subject: value, Body: round.values.getBody(value)})
+		}
 		deliverFromAll(Message{Kind: KindPrevote, Stage: round.stage, Subject: value})
 		deliverFromAll(Message{Kind: KindPrecommit, Stage: round.stage, Subject: value})
 		return value
@@ -48,9 +50,9 @@ func runCeremony(b *testing.B, f *fixture) {
 	deliverFromAll(Message{Kind: KindDealing, Body: own.Body})
 	decision := decide(f.dealings)
 	for len(f.verification.inFlight) > 0 {
-		share, _ := f.session.VerifyDealing(1, own.Body, 1, f.keys[0].EncryptionSecret())
+		shares := f.verification.buildJob(own).Run().Shares
 		job := f.verification.inFlight[0]
-		f.HandleResult(f.clock.Instant, VerifyResult{Dealer: job.Author, DealingHash: job.Hash, Shares: []dkg.Share{share}})
+		f.HandleResult(f.clock.Instant, VerifyResult{Dealer: job.Author, DealingHash: job.Hash, Shares: shares})
 	}
 	deliverFromAll(Message{Kind: KindReport, Subject: decision})
 	decide(f.reports)

@@ -39,12 +39,22 @@ func newFixtureOfSize(t testing.TB, memberCount int) *fixture {
 }
 
 func newVersionedFixture(t testing.TB, memberCount int, protocolVersion uint32) *fixture {
+	return newCustomFixture(t, memberCount, &chain.Announcement{ProtocolVersion: protocolVersion})
+}
+
+// newWeightedFixture gives member m the weight weights[m-1].
+func newWeightedFixture(t testing.TB, dealers chain.Dealers, weights ...int) *fixture {
+	return newCustomFixture(t, len(weights), &chain.Announcement{ProtocolVersion: chain.ProtocolVersion3, Weights: weights, Dealers: dealers})
+}
+
+// newCustomFixture adds the members and the times to announcement.
+func newCustomFixture(t testing.TB, memberCount int, announcement *chain.Announcement) *fixture {
 	f := &fixture{t: t, records: map[string]Record{}, inventoryIDs: map[int]uint64{}}
-	announcement := &chain.Announcement{
-		Epoch: 1, CeremonyStart: testStart, CeremonyDeadline: testDeadline, EpochStart: testStart.Add(time.Hour),
-	}
-	announcement.ProtocolVersion = protocolVersion
-	if protocolVersion == chain.ProtocolVersion2 {
+	announcement.Epoch = 1
+	announcement.CeremonyStart = testStart
+	announcement.CeremonyDeadline = testDeadline
+	announcement.EpochStart = testStart.Add(time.Hour)
+	if announcement.ProtocolVersion >= chain.ProtocolVersion2 {
 		announcement.BeaconPeriod = chain.ChainPaced
 	}
 	for index := range memberCount {
@@ -87,6 +97,9 @@ func (f *fixture) storeOutput(output Output) {
 
 func (f *fixture) signAs(author int, message Message) *Message {
 	message.Author = author
+	if message.Kind == KindDealing && f.hasDealingDigests() {
+		message.Subject = f.computeDealingSubject(author, message.Body)
+	}
 	message.Sign(f.id, f.keys[author-1])
 	return &message
 }

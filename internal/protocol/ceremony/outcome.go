@@ -28,6 +28,8 @@ type outcome struct {
 	// qualifiedDealings is nil until this member holds both decisions.
 	qualifiedDealings []*Message
 	recoveries        map[chain.Hash]*recovery
+	// invalidRevealers holds the members with an invalid reveal. Finding them is costly, so all recoveries omit them afterwards.
+	invalidRevealers *committee.Set
 }
 
 // recovery collects the reveals of one qualified dealing that cheated this member.
@@ -44,6 +46,7 @@ type recovery struct {
 func newOutcome(parameters *parameters, transcript *transcript, own chain.Validator) *outcome {
 	o := &outcome{
 		parameters: parameters, transcript: transcript, summary: &wire.StoredSummary{}, isDirty: true, recoveries: map[chain.Hash]*recovery{},
+		invalidRevealers: parameters.committee.NewSet(),
 	}
 	if o.self != 0 {
 		if announced := o.announcement.Members[o.self-1]; announced != own {
@@ -211,7 +214,7 @@ func (o *outcome) recoverShares(dealing *Message) ([]dkg.Share, error) {
 	reveals := o.transcript.byTopic[topic{kind: KindReveal, subject: dealing.Hash}]
 	for _, reveal := range reveals[state.readCount:] {
 		// An author with two reveals is malicious, so its second one is not needed.
-		if state.holders.Add(reveal.Author) {
+		if !o.invalidRevealers.Contains(reveal.Author) && state.holders.Add(reveal.Author) {
 			state.revealed[reveal.Author] = splitShares(reveal.Body)
 		}
 	}
@@ -228,8 +231,11 @@ func (o *outcome) recoverShares(dealing *Message) ([]dkg.Share, error) {
 		return nil, err
 	}
 	for _, member := range recovered.InvalidMembers {
-		delete(state.revealed, member)
-		state.holders.Remove(member)
+		o.invalidRevealers.Add(member)
+		for _, other := range o.recoveries {
+			delete(other.revealed, member)
+			other.holders.Remove(member)
+		}
 	}
 	state.shares = recovered.Shares
 	return state.shares, nil

@@ -196,6 +196,15 @@ func (p *parameters) hasDealingDigests() bool {
 	return p.announcement.ProtocolVersion >= chain.ProtocolVersion3
 }
 
+// checkDealingDigest refuses a body that the dealer's signature does not cover. A complaint about it would open this member's
+// shares of an honest dealing.
+func (p *parameters) checkDealingDigest(message *Message) error {
+	if message.Kind == KindDealing && message.Subject != p.computeDealingSubject(message.Author, message.Body) {
+		return fmt.Errorf("dealing of member %d has a body that does not match its subject %s", message.Author, message.Subject)
+	}
+	return nil
+}
+
 // computeDealingSubject returns the subject of a dealing whose body has passed validateFormat or comes from Session.Deal.
 func (p *parameters) computeDealingSubject(dealer int, body []byte) chain.Hash {
 	if !p.hasDealingDigests() {

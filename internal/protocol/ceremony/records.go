@@ -174,6 +174,9 @@ func (p *parameters) decodeStoredMessage(data []byte) (*Message, error) {
 	if err := p.validateFormat(message); err != nil {
 		return nil, err
 	}
+	if err := p.checkDealingDigest(message); err != nil {
+		return nil, err
+	}
 	message.Hash = sha256.Sum256(p.buildSigningBytes(message))
 	message.verdict = complaintVerdict(stored.GetVerdict())
 	return message, nil

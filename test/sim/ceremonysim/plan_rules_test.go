@@ -29,7 +29,7 @@ func (s *simulation) newTriggerTable() *triggerTable {
 			return
 		}
 		table.markReached(trigger{name: classifyMessage(message)})
-		for round := range min(int(message.Round), s.faultLimit) + 1 {
+		for round := range min(int(message.Round), s.maxFaultyCount) + 1 {
 			table.markReached(trigger{formatStaged("round", message.Stage), round})
 		}
 	})

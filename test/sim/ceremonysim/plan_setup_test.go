@@ -26,13 +26,14 @@ var scriptChoices = []struct {
 // planSetup applies a plan to a simulation that has not started.
 type planSetup struct {
 	*simulation
-	plan plan
+	plan        plan
+	faultyOrder faultyOrder
 	// faulty starts with the leading proposers. honest is in the order in which subsets of recipients are selected.
 	faulty, honest []int
 }
 
-func (s *simulation) applyPlan(applied plan) {
-	setup := &planSetup{simulation: s, plan: applied}
+func (s *simulation) applyPlan(applied plan, order faultyOrder) {
+	setup := &planSetup{simulation: s, plan: applied, faultyOrder: order}
 	setup.selectFaultyMembers()
 	setup.installFaults()
 }
@@ -54,18 +55,25 @@ func (s *planSetup) selectFaultyMembers() {
 		if s.plan.isDefault(name) {
 			continue
 		}
-		count, isRelative := map[string]int{"half": (s.faultLimit + 1) / 2, "f": s.faultLimit}[s.plan[name]]
+		count, isRelative := map[string]int{"half": (s.maxFaultyCount + 1) / 2, "f": s.maxFaultyCount}[s.plan[name]]
 		if !isRelative {
-			count = min(s.faultLimit, mustSucceed(strconv.Atoi(s.plan[name])))
+			count = min(s.maxFaultyCount, mustSucceed(strconv.Atoi(s.plan[name])))
 		}
 		for turn := range count {
 			candidates = append(candidates, s.findProposer(stage, turn))
 		}
 		excluded = append(excluded, s.findProposer(stage, count))
 	}
-	others := slices.DeleteFunc(s.drawMembers(s.memberCount), func(member int) bool { return slices.Contains(excluded, member) })
+	others := s.drawMembers(s.memberCount)
+	switch s.faultyOrder {
+	case heaviestFaulty:
+		others = slices.Clone(s.dealerOrder)
+	case lightestFaulty:
+		others = s.sortLightestFirst()
+	}
+	others = slices.DeleteFunc(others, func(member int) bool { return slices.Contains(excluded, member) })
 	for _, member := range append(candidates, others...) {
-		if len(s.faulty) < s.faultLimit && !slices.Contains(s.faulty, member) {
+		if s.sumWeights(s.faulty)+s.weights[member] <= s.faultLimit && !slices.Contains(s.faulty, member) {
 			s.faulty = append(s.faulty, member)
 		}
 	}
@@ -78,10 +86,10 @@ func (s *simulation) findProposer(stage ceremony.Stage, turn int) int {
 		round++
 	}
 	if !s.isLotteryRound(round) {
-		return order[round]
+		return order[int(round)%len(order)]
 	}
 	return slices.MinFunc(order, func(a, b int) int {
-		return cmp.Compare(s.drawTicket(a, stage, round).ComputeRank(), s.drawTicket(b, stage, round).ComputeRank())
+		return cmp.Compare(s.drawTicket(a, stage, round).ComputeWeightedRank(s.weights[a]), s.drawTicket(b, stage, round).ComputeWeightedRank(s.weights[b]))
 	})
 }
 
@@ -96,20 +104,23 @@ func (s *planSetup) orderHonestMembers() {
 	s.victim = s.honest[0]
 }
 
-// removeHonestLinks removes missing_links links per honest member on average. Each keeps links to f+1 honest members,
+// removeHonestLinks removes missing_links links per honest member on average. Each keeps links to honest members of weight f+1,
 // and so to most of them, which leaves any two at most two links apart.
 func (s *planSetup) removeHonestLinks() {
 	peerCount := len(s.honest) - 1
 	probability := s.plan.getNumber("missing_links") / float64(peerCount)
-	maxRemovedCount := min(peerCount-(s.faultLimit+1), peerCount/2)
-	removedCounts := map[int]int{}
+	removedWeights := map[int]int{}
+	canLose := func(member, peer int) bool {
+		peerWeight := s.sumWeights(s.honest) - s.weights[member]
+		return removedWeights[member]+s.weights[peer] <= min(peerWeight-(s.faultLimit+1), peerWeight/2)
+	}
 	for index, first := range s.honest {
 		for _, second := range s.honest[:index] {
-			if max(removedCounts[first], removedCounts[second]) < maxRemovedCount && s.DrawBool(probability) {
+			if canLose(first, second) && canLose(second, first) && s.DrawBool(probability) {
 				s.traceEvent("members %d and %d have no link", first, second)
 				s.network.BlockLink(s.getNode(first).address, s.getNode(second).address)
-				removedCounts[first]++
-				removedCounts[second]++
+				removedWeights[first] += s.weights[second]
+				removedWeights[second] += s.weights[first]
 			}
 		}
 	}

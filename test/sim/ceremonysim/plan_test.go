@@ -189,10 +189,14 @@ func (p plan) removeUnused() {
 
 // selectSubset returns the members that one of subsetValues names.
 func (s *simulation) selectSubset(members []int, subset string) []int {
-	count := len(members)
+	count, exceedingCount := len(members), s.countToReach(members, s.faultLimit+1)
+	toleratedCount := exceedingCount
+	if s.sumWeights(members) > s.faultLimit {
+		toleratedCount--
+	}
 	bounds := map[string][2]int{
 		"all": {0, count}, "one": {0, 1}, "all_but_one": {1, count}, "last": {count - 1, count},
-		"f": {0, s.faultLimit}, "f+1": {0, s.faultLimit + 1}, "all_but_f": {s.faultLimit, count},
+		"f": {0, toleratedCount}, "f+1": {0, exceedingCount}, "all_but_f": {toleratedCount, count},
 		"half": {0, count / 2}, "second_half": {count / 2, count},
 	}[subset]
 	return members[min(bounds[0], count):min(bounds[1], count)]

@@ -17,7 +17,7 @@ import (
 var (
 	traceFlag    = flag.Bool("sim.trace", false, "print every fault, signature and report; use it with one seed")
 	coverageFlag = flag.Int("sim.coverage", 0, "require that each fault, strategy and rare path is reached in this many runs")
-	versionFlag  = flag.Uint("sim.version", 0, "protocol version; 0 selects version 1 in directed tests, and all in the others")
+	versionFlag  = flag.Uint("sim.version", 0, "protocol version; 0 selects version 1 in directed tests, and several in the others")
 	largeFlag    = flag.Bool("sim.large", false, "run the tests with 150 members")
 )
 
@@ -30,11 +30,14 @@ func selectTraceOutput() io.Writer {
 	return nil
 }
 
-func listProtocolVersions() []uint32 {
+// listProtocolVersions serves the tests whose scenarios count members.
+func listProtocolVersions() []uint32 { return selectProtocolVersions(1, 2) }
+
+func selectProtocolVersions(defaults ...uint32) []uint32 {
 	if *versionFlag != 0 {
 		return []uint32{uint32(*versionFlag)}
 	}
-	return []uint32{1, 2, 3}
+	return defaults
 }
 
 // selectSmallSize returns a size from 4 to 13.
@@ -42,7 +45,7 @@ func selectSmallSize(seed uint64) int { return 4 + int(seed%10) }
 
 func runRandomScenarios(t *testing.T, seedCount uint64, selectSize func(seed uint64) int) {
 	total := sim.Counters{}
-	for _, version := range listProtocolVersions() {
+	for _, version := range selectProtocolVersions(1, 2, 3) {
 		t.Run(fmt.Sprint("version_", version), func(t *testing.T) {
 			total.Merge(sim.RunSeeds(t, sim.SeedRange{Count: seedCount}, func(seed uint64, counters sim.Counters) error {
 				counters["runs"]++

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
@@ -22,6 +23,9 @@ var (
 	planFlag    = flag.String("sim.plan", "", "the plan of TestPlan, or the parameters that TestSearch and TestCrashSweep keep fixed")
 	sizeFlag    = flag.Int("sim.size", 19, "committee size of TestPlan, TestSearch and TestCrashSweep")
 	workersFlag = flag.Int("sim.workers", 0, "workers per member, as at 150 members; 0 runs 1 and 16")
+	faultyFlag  = flag.String("sim.faulty", string(randomFaulty), "the faulty members of TestPlan in version 3: random, heaviest or lightest")
+	weightsFlag = flag.Uint("sim.weights", uint(skewedWeights), "weights of version 3 in TestPlan: 0 equal, 1 mild, 2 skewed, 3 three heavy members")
+	dealersFlag = flag.String("sim.dealers", string(chain.DealersAll), "dealers of version 3 in TestPlan")
 	trialsFlag  = flag.Int("sim.trials", 64, "number of plans that TestSearch tries for each protocol version and worker count")
 )
 
@@ -109,6 +113,11 @@ func (s *search) drawTrial() trial {
 	drawn := s.base
 	drawn.plan = plan{}
 	drawn.seed = s.drawSeed()
+	if drawn.protocolVersion >= chain.ProtocolVersion3 {
+		drawn.weightProfile = weightProfile(s.random.Rand.IntN(int(weightProfileCount)))
+		drawn.dealers = drawElement(s.random, chain.DealersAll, chain.DealersThreshold)
+		drawn.faultyOrder = drawElement(s.random, randomFaulty, heaviestFaulty, lightestFaulty)
+	}
 	density := drawElement(s.random, 0.1, 0.2, 0.4)
 	for _, group := range parameterGroups {
 		// Conflicting messages expose their authors, which hides the effect of the other parameters.
@@ -262,15 +271,25 @@ func (s *search) resetParameter(original trial, name string) trial {
 
 // runSettings runs test for each protocol version and worker count that the flags select.
 func runSettings(t *testing.T, workerCounts []int, test func(t *testing.T, base trial)) {
+	runVersions(t, listProtocolVersions(), workerCounts, test)
+}
+
+func runVersions(t *testing.T, versions []uint32, workerCounts []int, test func(t *testing.T, base trial)) {
 	fixed, err := parsePlan(*planFlag)
 	require.NoError(t, err)
 	if *workersFlag != 0 {
 		workerCounts = []int{*workersFlag}
 	}
-	for _, version := range listProtocolVersions() {
+	for _, version := range versions {
 		for _, workerCount := range workerCounts {
 			t.Run(fmt.Sprintf("version_%d/workers_%d", version, workerCount), func(t *testing.T) {
-				test(t, trial{protocolVersion: version, memberCount: *sizeFlag, workerCount: workerCount, plan: fixed})
+				base := trial{protocolVersion: version, memberCount: *sizeFlag, workerCount: workerCount, plan: fixed}
+				if version >= chain.ProtocolVersion3 {
+					base.weightProfile = weightProfile(*weightsFlag)
+					base.dealers = chain.Dealers(*dealersFlag)
+					base.faultyOrder = faultyOrder(*faultyFlag)
+				}
+				test(t, base)
 			})
 		}
 	}
@@ -287,7 +306,7 @@ func reportResult(t *testing.T, label string, result trialResult) {
 
 // TestSearch prints the worst plans that it finds, with the flags with which TestPlan replays them.
 func TestSearch(t *testing.T) {
-	runSettings(t, []int{1, 16}, func(t *testing.T, base trial) {
+	runVersions(t, selectProtocolVersions(1, 2, 3), []int{1, 16}, func(t *testing.T, base trial) {
 		sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
 			s := &search{random: sim.NewScheduler(seed), base: base}
 			s.runGenerations(t, *trialsFlag)

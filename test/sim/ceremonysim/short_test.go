@@ -11,5 +11,6 @@ const (
 
 // The other tests need the build tag e2e, or -run.
 func init() {
-	sim.SelectDefaultTests("TestRandomScenariosSize4To13", "TestSeedReplaysExactly", "TestOutcomeWithOfflineMembers")
+	sim.SelectDefaultTests("TestRandomScenariosSize4To13", "TestSeedReplaysExactly", "TestOutcomeWithOfflineMembers",
+		"TestUnaskedDealingsAddNoBurn", "TestOneInvalidShareAndCancellingErrorsDisqualify")
 }

@@ -30,7 +30,21 @@ type trial struct {
 	workerCount int
 	plan        plan
 	seed        uint64
+	// The remaining fields apply from version 3.
+	weightProfile weightProfile
+	dealers       chain.Dealers
+	faultyOrder   faultyOrder
 }
+
+// faultyOrder says which members a plan makes faulty beyond its leading proposers.
+type faultyOrder string
+
+const (
+	randomFaulty faultyOrder = "random"
+	// heaviestFaulty are also the first dealers.
+	heaviestFaulty faultyOrder = "heaviest"
+	lightestFaulty faultyOrder = "lightest"
+)
 
 // measurement describes the honest members of one run.
 type measurement struct {
@@ -45,6 +59,8 @@ type measurement struct {
 	// omittedDealerCount counts healthy members, and omittedComplaintCount the qualified dealers that cheated one.
 	omittedDealerCount, omittedComplaintCount int
 	highestRound                              uint32
+	// surplusBurnCount is the most burns of one member for dealings that the decision lacks.
+	surplusBurnCount int
 	// failedLotteryCount counts the lotteries that did not decide although an honest member won them.
 	failedLotteryCount int
 	violation          error
@@ -59,14 +75,18 @@ type trialResult struct {
 func (m measurement) getDelay() time.Duration { return m.excess - m.windowWait }
 
 func (r trialResult) String() string {
-	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, round %d (%d failed lotteries), omitted %d dealers and %d complaints",
+	text := fmt.Sprintf("delay %.2f s (late burns %.2f s), excess %.2f s, key %.2f s, round %d (%d failed lotteries), omitted %d dealers and %d complaints, %d surplus burns",
 		r.getDelay().Seconds(), r.lateBurnTime.Seconds(), r.excess.Seconds(), r.timeToKey.Seconds(),
-		r.highestRound, r.failedLotteryCount, r.omittedDealerCount, r.omittedComplaintCount)
+		r.highestRound, r.failedLotteryCount, r.omittedDealerCount, r.omittedComplaintCount, r.surplusBurnCount)
 	if r.violation != nil {
 		text = r.violation.Error()
 	}
-	return fmt.Sprintf("%s: -sim.version=%d -sim.size=%d -sim.workers=%d -sim.seeds=%d -sim.plan=%s",
+	text = fmt.Sprintf("%s: -sim.version=%d -sim.size=%d -sim.workers=%d -sim.seeds=%d -sim.plan=%s",
 		text, r.protocolVersion, r.memberCount, r.workerCount, r.seed, r.plan)
+	if r.protocolVersion >= chain.ProtocolVersion3 {
+		text += fmt.Sprintf(" -sim.weights=%d -sim.dealers=%s -sim.faulty=%s", r.weightProfile, r.dealers, r.faultyOrder)
+	}
+	return text
 }
 
 func (t trial) scaleWorkerCount() int {
@@ -79,9 +99,9 @@ func runTrial(t trial) trialResult {
 		timing := defaultTiming
 		timing.leadTime = trialLeadTime
 		timing.workerCount = t.scaleWorkerCount()
-		spec := committeeSpec{protocolVersion: t.protocolVersion, memberCount: t.memberCount, timeout: fullTimeout}
+		spec := committeeSpec{protocolVersion: t.protocolVersion, memberCount: t.memberCount, timeout: fullTimeout, weightProfile: t.weightProfile, dealers: t.dealers}
 		s := newTimedSimulation(seed, spec, timing, counters)
-		s.applyPlan(t.plan)
+		s.applyPlan(t.plan, t.faultyOrder)
 		result.measurement = s.measureRun()
 		if s.hasLottery() {
 			s.checkDelayBound(result.measurement, t.plan.getDuration("slow_link"))
@@ -98,12 +118,20 @@ func (s *simulation) checkDelayBound(measured measurement, extraDelay time.Durat
 		commitTime = max(commitTime, n.commitLatency)
 	}
 	network := &chain.Network{DealingWindow: s.timing.dealingWindow, ComplaintWindow: s.timing.complaintWindow}
-	lastRound := min(int(measured.highestRound), 2*s.faultLimit+1)
-	limit := s.computeFloor(s.memberCount, s.timing.burn) + s.computeFloor(s.faultLimit, s.timing.burn) +
+	lastRound := min(int(measured.highestRound), 2*s.maxFaultyCount+1)
+	dealingCount := s.memberCount
+	if s.hasThresholdDealers() {
+		dealingCount = s.countAgreedDealings()
+	}
+	limit := s.computeFloor(dealingCount, s.timing.burn) + s.computeFloor(s.maxFaultyCount, s.timing.burn) +
 		ceremony.ComputeDelayBound(s.announcement, network, roundTrip, commitTime*5/4, lastRound)
 	if measured.timeToKey > limit {
 		s.reportViolation("G12 bound: the time to key is %v with requests up to round %d, expected at most %v", measured.timeToKey, measured.highestRound, limit)
 	}
+}
+
+func (s *simulation) countAgreedDealings() int {
+	return len(s.ledger.values[s.ledger.decisions[ceremony.StageDealings]]) / hashSize
 }
 
 // runTrials uses GOMAXPROCS goroutines, and keeps the order.
@@ -171,8 +199,13 @@ func (n *node) isAwaitingDealings() bool {
 
 // hasReportQuorum reports whether the complaint window can have begun. Until then a member waits for the others' burns.
 func (n *node) hasReportQuorum() bool {
-	isMissing := func(member api.MemberProgress) bool { return !member.Reported }
-	return len(slices.DeleteFunc(n.getMachine().Status().Members, isMissing)) >= n.quorum
+	weight := 0
+	for index, member := range n.getMachine().Status().Members {
+		if member.Reported {
+			weight += n.weights[index+1]
+		}
+	}
+	return weight >= n.quorum
 }
 
 // computeFloor does not use the product's formula, so that it cannot inherit a mistake.
@@ -195,11 +228,14 @@ func (s *simulation) measureRun() measurement {
 			result.omittedComplaintCount++
 		}
 	}
-	quorumFloor := slices.Sorted(slices.Values(floors))[s.quorum-1]
+	fastestFirst := slices.SortedFunc(slices.Values(s.dealerOrder), func(a, b int) int { return cmp.Compare(floors[a-1], floors[b-1]) })
+	quorumFloor := floors[fastestFirst[s.countToReach(fastestFirst, s.quorum)-1]-1]
 	for _, n := range finished {
 		floor := max(floors[n.member-1], quorumFloor)
 		result.timeToKey = max(result.timeToKey, times[n].timeToKey)
 		result.excess = max(result.excess, times[n].timeToKey-floor)
+		surplus := slices.DeleteFunc(slices.Clone(n.process.findParticipant(s.epoch).burnedDealings), s.ledger.isAgreed)
+		result.surplusBurnCount = max(result.surplusBurnCount, len(surplus))
 		dealingEnd := min(times[n].dealingEnd, s.timing.dealingWindow)
 		dealingWaits = append(dealingWaits, max(0, dealingEnd-floor))
 		burnEnd := dealingEnd + time.Duration(times[n].remainingJobCount)*n.burn/time.Duration(s.timing.workerCount)
@@ -227,12 +263,12 @@ func (s *simulation) countFailedLotteries() (count int) {
 
 // findFirstHonestWin returns the first lottery round of a stage in which an honest member has the lowest rank, or 2f+1.
 func (s *simulation) findFirstHonestWin(stage ceremony.Stage) int {
-	for turn := range s.faultLimit {
+	for turn := range s.maxFaultyCount {
 		if s.getNode(s.findProposer(stage, turn)).isHonest() {
 			return turn + 1
 		}
 	}
-	return 2*s.faultLimit + 1
+	return 2*s.maxFaultyCount + 1
 }
 
 func (s *simulation) hasHonestComplaint(dealer int) bool {

@@ -84,8 +84,6 @@ func newWeightTable(announcement *chain.Announcement) weightTable {
 
 func (t *weightTable) getMajority() int { return t.totalWeight/2 + 1 }
 
-func (t *weightTable) hasUnevenWeights() bool { return t.totalWeight > len(t.weights)-1 }
-
 func (t *weightTable) sumWeights(members []int) (sum int) {
 	for _, member := range members {
 		sum += t.weights[member]

@@ -1,0 +1,192 @@
+package ceremony
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/dkg"
+	"github.com/tuvara-chain/tuvara/internal/dkg/dkgtest"
+	"github.com/tuvara-chain/tuvara/internal/require"
+)
+
+func (f *fixture) signRealDealing(dealer int) *Message {
+	return f.signAs(dealer, Message{Kind: KindDealing, Body: f.session.Deal(dealer, f.keys[dealer-1].DealingSeed())})
+}
+
+func TestDealingWithAnotherBodyIsBlamedOnItsSender(t *testing.T) {
+	f := newWeightedFixture(t, chain.DealersAll, 2, 2, 2, 1)
+	dealing := f.signRealDealing(3)
+	for _, body := range [][]byte{dkgtest.CorruptShares(f.session, dealing.Body, 1), dealing.Body[1:], nil} {
+		changed := *dealing
+		changed.Body = body
+		output, err := f.HandleFrame(f.clock.Instant, 2, f.buildBatchFrame(&changed))
+		if err == nil || len(output.Jobs) > 0 || f.transcript.hasMessage(KindDealing, 3) {
+			t.Fatalf("a body of %d bytes gave the error %v and %d jobs, expected an error and no dealing", len(body), err, len(output.Jobs))
+		}
+	}
+	if jobs := f.deliverMessages(dealing).Jobs; len(jobs) != 1 || len(jobs[0].Run().Shares) != 2 {
+		t.Errorf("the real dealing gave %d jobs, expected one with 2 shares", len(jobs))
+	}
+}
+
+func TestStoredDealingWithAnotherBodyIsRefused(t *testing.T) {
+	f := newWeightedFixture(t, chain.DealersAll, 2, 2, 2, 1)
+	dealing := f.signRealDealing(3)
+	dealing.Body = dkgtest.CorruptShares(f.session, dealing.Body, 1)
+	f.outbox.storeMessage(messagePrefix, dealing)
+	_, err := New(f.config, slices.AppendSeq(f.outbox.output.Records, maps.Values(f.records)))
+	if err == nil || !strings.Contains(err.Error(), "does not match its subject") {
+		t.Errorf("error is %v, expected one about the subject", err)
+	}
+}
+
+func TestVotingStartsAtAnnouncedAt(t *testing.T) {
+	announcedAt := testStart.Add(-time.Hour)
+	f := newCustomFixture(t, 4, &chain.Announcement{ProtocolVersion: chain.ProtocolVersion3, AnnouncedAt: announcedAt})
+	clear(f.records)
+	f.restart(announcedAt.Add(-time.Second))
+	wasVoting := f.IsVoting()
+	f.runUntil(announcedAt)
+	if wasVoting || !f.IsVoting() {
+		t.Errorf("IsVoting is %t before announced_at and %t at it, expected false and true", wasVoting, f.IsVoting())
+	}
+}
+
+// Three members hold 90% of the weight.
+func listSkewedWeights() []int { return slices.Concat(slices.Repeat([]int{1}, 30), []int{90, 90, 90}) }
+
+func TestLowestRankFollowsWeight(t *testing.T) {
+	const roundCount = 200
+	f := newWeightedFixture(t, chain.DealersAll, listSkewedWeights()...)
+	lightWinCount := 0
+	for round := range roundCount {
+		lowestRank, winner := uint64(math.MaxUint64), 0
+		for member := 1; member <= f.memberCount; member++ {
+			ticket := f.session.DrawTicket(member, int(StageDealings), round, f.keys[member-1].EncryptionSecret())
+			if rank := f.rankTicket(ticket, member); rank < lowestRank && f.isWinningTicket(ticket, member) {
+				lowestRank, winner = rank, member
+			}
+		}
+		if winner <= 30 {
+			lightWinCount++
+		}
+	}
+	if lightWinCount < 8 || lightWinCount > 34 {
+		t.Errorf("light members won %d of %d rounds, expected about 20", lightWinCount, roundCount)
+	}
+}
+
+func TestRelaysAreDrawnByWeight(t *testing.T) {
+	f := newWeightedFixture(t, chain.DealersAll, listSkewedWeights()...)
+	for _, key := range f.keys {
+		peers := newPeerTable(f.parameters, Config{Key: key}, &f.clock, &f.outbox)
+		if first := peers.order[:relayCount]; slices.Max(first) <= 30 {
+			t.Errorf("the relays %v are all light, expected a heavy member", first)
+		}
+	}
+}
+
+func TestLargeSendsAreSplitIntoValidBatches(t *testing.T) {
+	reveal := &Message{Kind: KindReveal, Body: make([]byte, shareSize*(dkg.MaxShareCount-1)/3)}
+	for _, messages := range [][]*Message{
+		slices.Repeat([]*Message{{Kind: KindPrevote}}, chain.MaxWeightedCommitteeSize), slices.Repeat([]*Message{reveal}, 200),
+	} {
+		var sender outbox
+		sender.sendMessages([]int{2}, messages)
+		count := 0
+		for _, envelope := range sender.output.Envelopes {
+			decoded, err := DecodeBatch(envelope.Frame.GetBatch())
+			require.NoError(t, err)
+			count += len(decoded)
+			if size := len(envelope.Frame.GetBatch().GetMessages()); size > 1<<20 {
+				t.Errorf("batch has %d bytes, expected at most 1 MiB", size)
+			}
+		}
+		if count != len(messages) {
+			t.Errorf("the batches have %d messages, expected %d", count, len(messages))
+		}
+	}
+}
+
+func TestLargestDealingFitsOneFetchReply(t *testing.T) {
+	const threshold = dkg.MaxShareCount - (dkg.MaxShareCount-1)/3
+	session, err := dkg.NewWeightedSession([32]byte{}, threshold, slices.Repeat([]dkg.Member{{Weight: dkg.MaxShareCount / 4}}, 4))
+	require.NoError(t, err)
+	if size := session.DealingSize(); size > maxFetchReplySize {
+		t.Errorf("dealing has %d bytes, expected at most %d", size, maxFetchReplySize)
+	}
+}
+
+// W is 28, f is 9 and t is 10. Members 7 and 6 are the primary dealers, and member 1 is the second substitute.
+func newThresholdFixture(t *testing.T) *fixture {
+	return newWeightedFixture(t, chain.DealersThreshold, 4, 1, 2, 3, 5, 6, 7)
+}
+
+func TestThresholdValueHasWeightTAndNoSurplus(t *testing.T) {
+	f := newThresholdFixture(t)
+	dealings := map[int]*Message{}
+	for dealer := 2; dealer <= f.memberCount; dealer++ {
+		dealings[dealer] = f.signRealDealing(dealer)
+	}
+	// The own value, and so what this member requires, is that of members 5 and 6.
+	f.deliverMessages(dealings[5], dealings[6])
+	f.runUntil(testStart.Add(time.Second))
+	for _, dealer := range []int{2, 3, 4, 7} {
+		f.deliverMessages(dealings[dealer])
+	}
+	for _, test := range []struct {
+		dealers             []int
+		isValid, isAccepted bool
+	}{
+		{[]int{5, 6}, true, true}, {[]int{6, 7}, true, true}, {[]int{5, 7}, true, false}, {[]int{2, 3, 6}, false, false},
+		{[]int{5, 6, 7}, false, false}, {[]int{2, 4, 6}, true, false}, {[]int{2, 3, 4, 5}, false, false},
+	} {
+		var entries []*Message
+		for _, dealer := range test.dealers {
+			entries = append(entries, dealings[dealer])
+		}
+		value := f.dealings.values.addEntries(entries)
+		isValid := f.dealings.values.isValid(value)
+		if isAccepted := isValid && !f.dealings.objectsTo(value); isValid != test.isValid || isAccepted != test.isAccepted {
+			t.Errorf("dealers %v are valid: %t and accepted: %t, expected %t and %t", test.dealers, isValid, isAccepted, test.isValid, test.isAccepted)
+		}
+	}
+}
+
+func TestOnlyPrimaryDealingsAreBurnedBeforeTheDecision(t *testing.T) {
+	f := newThresholdFixture(t)
+	for dealer := 2; dealer <= f.memberCount; dealer++ {
+		if jobs := f.deliverMessages(f.signRealDealing(dealer)).Jobs; (len(jobs) == 1) != (dealer >= 6) {
+			t.Errorf("the dealing of member %d started %d jobs, expected one only for members 6 and 7", dealer, len(jobs))
+		}
+	}
+}
+
+func TestSubstituteDealsOnlyForMissingWeight(t *testing.T) {
+	stepTime := failureTimeout + computeNetworkHopTime(7, 0)
+	for _, test := range []struct {
+		name    string
+		dealers []int
+		// stepCount is the number of timeouts before member 1 deals, or 0 if it never does.
+		stepCount int
+	}{
+		{"no fault", []int{6, 7}, 0}, {"first substitute suffices", []int{5, 6}, 0},
+		{"first substitute is too light", nil, 1}, {"first substitute is silent", []int{6}, 2},
+	} {
+		f := newThresholdFixture(t)
+		for _, dealer := range test.dealers {
+			f.deliverMessages(f.signRealDealing(dealer))
+		}
+		for step := range 4 {
+			f.runUntil(testStart.Add(time.Duration(step+1)*stepTime - time.Millisecond))
+			if expected := test.stepCount > 0 && step >= test.stepCount; f.guard.hasSigned(KindDealing) != expected {
+				t.Errorf("%s: after %d timeouts the member has dealt: %t, expected %t", test.name, step, !expected, expected)
+			}
+		}
+	}
+}
