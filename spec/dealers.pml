@@ -12,7 +12,7 @@
  *  - dealingIsIncluded (G6): it has each dealing above its lowest rank that the own values of honest weight f+1 have.
  *  - proposerAddsNoBurn (G12): it has no more dealings than the own value of some honest member.
  * proposalIsAccepted (G3): all honest members accept the value of a proposer that holds their values, and anything else.
- * enoughMembersDeal (G3): the honest members that may be asked to deal weigh at least t.
+ * enoughMembersDeal (G3): the honest candidates, which substitute for missing dealers, weigh at least t.
  */
 
 #define MEMBER_COUNT 5

@@ -132,8 +132,9 @@ type StoredVerification struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Dealer      uint32                 `protobuf:"varint,1,opt,name=dealer,proto3" json:"dealer,omitempty"`
 	DealingHash []byte                 `protobuf:"bytes,2,opt,name=dealing_hash,json=dealingHash,proto3" json:"dealing_hash,omitempty"`
-	Share       []byte                 `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"`
-	// Empty if the share is valid.
+	// This member's shares of the dealing, 32 bytes each. Unused beside a complaint.
+	Share []byte `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"`
+	// Empty if every share is valid.
 	Complaint     []byte `protobuf:"bytes,4,opt,name=complaint,proto3" json:"complaint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -207,7 +208,7 @@ type StoredSummary struct {
 	VerifiedCount      uint32     `protobuf:"varint,3,opt,name=verified_count,json=verifiedCount,proto3" json:"verified_count,omitempty"`
 	BurnCpuNanoseconds int64      `protobuf:"varint,4,opt,name=burn_cpu_nanoseconds,json=burnCpuNanoseconds,proto3" json:"burn_cpu_nanoseconds,omitempty"`
 	CheckNanoseconds   int64      `protobuf:"varint,5,opt,name=check_nanoseconds,json=checkNanoseconds,proto3" json:"check_nanoseconds,omitempty"`
-	// Share indexes, set by the agreements' decisions.
+	// Positions, set by the agreements' decisions.
 	Absent       []uint32 `protobuf:"varint,6,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	Qualified    []uint32 `protobuf:"varint,7,rep,packed,name=qualified,proto3" json:"qualified,omitempty"`
 	Disqualified []uint32 `protobuf:"varint,8,rep,packed,name=disqualified,proto3" json:"disqualified,omitempty"`
@@ -216,10 +217,11 @@ type StoredSummary struct {
 	TranscriptHash []byte   `protobuf:"bytes,10,opt,name=transcript_hash,json=transcriptHash,proto3" json:"transcript_hash,omitempty"`
 	// The digest that confirmations of these commitments and this transcript sign.
 	ResultDigest []byte `protobuf:"bytes,11,opt,name=result_digest,json=resultDigest,proto3" json:"result_digest,omitempty"`
-	// This member's secret share of the group key.
-	Share       []byte `protobuf:"bytes,12,opt,name=share,proto3" json:"share,omitempty"`
+	// This member's secret shares of the group key, 32 bytes each.
+	Share []byte `protobuf:"bytes,12,opt,name=share,proto3" json:"share,omitempty"`
+	// That of the first share.
 	PublicShare []byte `protobuf:"bytes,13,opt,name=public_share,json=publicShare,proto3" json:"public_share,omitempty"`
-	// Bitmaps of the members whose message of a kind this node has held. Bit i%8 of byte i/8 is share index i+1.
+	// Bitmaps of the members whose message of a kind this node has held. Bit i%8 of byte i/8 is position i+1.
 	Dealt     []byte `protobuf:"bytes,14,opt,name=dealt,proto3" json:"dealt,omitempty"`
 	Reported  []byte `protobuf:"bytes,15,opt,name=reported,proto3" json:"reported,omitempty"`
 	Confirmed []byte `protobuf:"bytes,16,opt,name=confirmed,proto3" json:"confirmed,omitempty"`

@@ -279,7 +279,7 @@ func (*CeremonyFrame_RelayRequest) isCeremonyFrame_Payload() {}
 type SignedMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	// The author's share index, from 1.
+	// The author's position in the announcement, from 1.
 	Author uint32 `protobuf:"varint,2,opt,name=author,proto3" json:"author,omitempty"`
 	Stage  uint32 `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Round  uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
@@ -682,7 +682,7 @@ func (x *LivenessCheck) GetLacksAnnouncement() bool {
 // RelayRequest asks the receiver to forward each new message of some authors. It replaces the sender's previous request.
 type RelayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Bit i%8 of byte i/8 selects share index i+1.
+	// Bit i%8 of byte i/8 selects position i+1.
 	Authors       []byte `protobuf:"bytes,1,opt,name=authors,proto3" json:"authors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

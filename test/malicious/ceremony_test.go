@@ -30,6 +30,7 @@ var (
 	binaryFlag      = flag.String("malicious.binary", "", "run this tuvara executable instead of building one")
 	seedFlag        = flag.Uint64("malicious.seed", 0, "seed of the strategies' random choices")
 	versionFlag     = flag.Uint("malicious.version", chain.ProtocolVersion2, "protocol version")
+	dealersFlag     = flag.String("malicious.dealers", string(chain.DealersAll), "dealers in protocol version 3")
 	leadTimeFlag    = flag.Duration("malicious.lead", 2*time.Second, "time from the announcement to ceremony_start")
 )
 
@@ -94,7 +95,8 @@ func (c *attackedCeremony) start(ctx context.Context, t *testing.T, selectStrate
 	require.NoError(t, err)
 }
 
-// findAnnouncement selects an epoch number with which malicious members are the first two proposers of both agreements.
+// findAnnouncement selects an epoch number with which malicious members are the first two proposers of both agreements,
+// and the first of threshold dealers.
 // A large coalition computes on one goroutine, and can miss a single round.
 func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Validator) *chain.Announcement {
 	start := time.Now().Add(*leadTimeFlag).Truncate(time.Millisecond)
@@ -102,8 +104,12 @@ func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Valida
 	for number := uint64(1); ; number++ {
 		draft := chain.Announcement{Epoch: number, Members: members, CeremonyStart: start, CeremonyDeadline: deadline, EpochStart: deadline}
 		draft.ProtocolVersion = uint32(*versionFlag)
-		if draft.ProtocolVersion == chain.ProtocolVersion2 {
+		if draft.ProtocolVersion >= chain.ProtocolVersion2 {
 			draft.BeaconPeriod = chain.ChainPaced
+		}
+		if draft.ProtocolVersion >= chain.ProtocolVersion3 {
+			draft.Weights = c.listWeights()
+			draft.Dealers = chain.Dealers(*dealersFlag)
 		}
 		announcement, err := draft.Normalize()
 		require.NoError(t, err)
@@ -112,10 +118,22 @@ func (c *attackedCeremony) findAnnouncement(t *testing.T, members []chain.Valida
 			order := ceremony.ProposerOrder(announcement.CeremonyID(c.file.ChainID), stage, len(members))
 			proposers = append(proposers, order[:min(2, c.maliciousCount)]...)
 		}
+		if announcement.Dealers == chain.DealersThreshold {
+			proposers = append(proposers, announcement.RankDealers(announcement.CeremonyID(c.file.ChainID))[0])
+		}
 		if slices.Max(proposers) <= c.maliciousCount {
 			return announcement
 		}
 	}
+}
+
+// listWeights gives the malicious members 3 shares each, and all but two others too. They then weigh at most f.
+func (c *attackedCeremony) listWeights() []int {
+	weights := slices.Repeat([]int{3}, len(c.Nodes))
+	for index := c.maliciousCount; index < c.maliciousCount+2; index++ {
+		weights[index] = 2
+	}
+	return weights
 }
 
 // announce gives nodes the epoch, and calls connect for each of their links to a malicious member.

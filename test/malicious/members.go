@@ -68,7 +68,7 @@ func Start(ctx context.Context, nodes []manifest.Node, config ceremonysim.Coalit
 	m.runCoalition(0)
 	return func() ([]string, error) {
 		tasks.Stop()
-		used := slices.DeleteFunc(ceremonysim.ListStrategies(), func(name string) bool { return !m.coalition.HasUsed(name) })
+		used := slices.DeleteFunc(ceremonysim.ListStrategies(chain.ProtocolVersion3), func(name string) bool { return !m.coalition.HasUsed(name) })
 		return used, m.coalition.Close()
 	}, nil
 }

@@ -27,7 +27,7 @@ func addPrerequisites(name string) []string {
 	switch {
 	case name == "withheld_fetch_replies":
 		return []string{name, "withheld_votes"}
-	case *versionFlag == chain.ProtocolVersion2 && (strings.HasSuffix(name, "_proposer") || name == "padded_proposal"):
+	case *versionFlag >= chain.ProtocolVersion2 && (strings.HasSuffix(name, "_proposer") || name == "padded_proposal"):
 		// Members propose only after their values have differed.
 		return []string{name, "alternating_dealings", "withheld_votes"}
 	default:
@@ -41,7 +41,7 @@ func listCeremonies() (ceremonies [][]string) {
 	if *memberCountFlag == 0 {
 		return slices.Collect(slices.Chunk(defaultStrategies, 1))
 	}
-	for _, name := range ceremonysim.ListStrategies() {
+	for _, name := range ceremonysim.ListStrategies(uint32(*versionFlag)) {
 		last := len(ceremonies) - 1
 		if family := path.Dir(name); family != "." && family == path.Dir(ceremonies[last][0]) && len(ceremonies[last]) < (*memberCountFlag-1)/3 {
 			ceremonies[last] = append(ceremonies[last], name)

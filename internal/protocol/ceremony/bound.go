@@ -14,8 +14,8 @@ const (
 	// hopsOutsideRounds covers the dealings, complaints, reports, reveals and confirmations, and in each stage the prevotes
 	// that start the timeout of round 0.
 	hopsOutsideRounds = 7
-	// substitutionStepCount is the number of timeouts before every candidate deals.
-	substitutionStepCount = 2
+	// substitutionStepCount is the number of timeouts before every member may deal.
+	substitutionStepCount = 3
 )
 
 // ComputeDelayBound returns how much later than without them, apart from m burns, faulty members can make a ceremony of

@@ -50,7 +50,7 @@ func (r *dealerRanking) isPrimary(member int) bool {
 	return r.weightsAbove[member] < r.committee.GetThreshold()
 }
 
-// isCandidate selects the members that may ever deal. The honest ones among them weigh at least t.
+// isCandidate selects the members that deal when primary dealers are missing. The honest ones among them weigh at least t.
 func (r *dealerRanking) isCandidate(member int) bool {
 	return r.weightsAbove[member] < r.committee.GetThreshold()+r.committee.GetFaultLimit()
 }

@@ -52,20 +52,25 @@ func (p *publisher) sign(unsigned Message) bool {
 
 func (p *publisher) deal() {
 	summary := p.outcome.summary
-	if summary.DealingHash != nil || !p.dealers.isCandidate(p.self) {
+	if summary.DealingHash != nil {
 		return
 	}
-	isStartNear := p.guard.isStarted() || p.announcement.CeremonyStart.Sub(p.clock.Wall) <= dealingPreparationTime
-	if !p.guard.hasSigned(KindDealing) && isStartNear && !p.guard.isExpired() && p.preparedDealing == nil {
+	isDue := !p.guard.hasSigned(KindDealing) && p.guard.canSign(KindDealing) && p.isAskedToDeal()
+	if p.preparedDealing == nil && (isDue || p.isPreparationDue()) {
 		p.preparedDealing = p.session.Deal(p.self, p.key.DealingSeed())
 	}
-	if p.preparedDealing != nil && p.guard.canSign(KindDealing) && p.isAskedToDeal() {
+	if isDue {
 		p.sign(Message{Kind: KindDealing, Subject: p.computeDealingSubject(p.self, p.preparedDealing), Body: p.preparedDealing})
 	}
 	if own := p.transcript.listByAuthor(KindDealing, p.self); len(own) > 0 {
 		summary.DealingHash = own[0].Hash[:]
 		p.outcome.isDirty = true
 	}
+}
+
+func (p *publisher) isPreparationDue() bool {
+	isStartNear := p.guard.isStarted() || p.announcement.CeremonyStart.Sub(p.clock.Wall) <= dealingPreparationTime
+	return isStartNear && p.dealers.isCandidate(p.self) && !p.guard.hasSigned(KindDealing) && !p.guard.isExpired()
 }
 
 func (p *publisher) isAskedToDeal() bool {

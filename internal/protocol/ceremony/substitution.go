@@ -6,11 +6,11 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/committee"
 )
 
-// substitution decides when a candidate that is no primary dealer deals: once the higher-ranked dealings that it holds or
+// substitution decides when a member that is no primary dealer deals: once the higher-ranked dealings that it holds or
 // still expects weigh less than t. A needless dealing costs traffic but no burn, so a wrong suspicion is harmless.
 //
-// A malicious member answers liveness checks without dealing, so expectations also expire. They do so in two steps,
-// however many substitutes are faulty too.
+// A malicious member answers liveness checks without dealing, so expectations also expire. After two timeouts enough
+// honest members have dealt, however many substitutes are faulty too.
 type substitution struct {
 	*parameters
 	peers    *peerTable
@@ -33,6 +33,9 @@ const (
 	expectingSubstitutes
 	// expectingNone makes every candidate deal that holds less than t above its rank.
 	expectingNone
+	// askingAll extends that to every member, a dealing window after the start. An honest candidate whose clock is behind
+	// starts only on dealings of weight f+1, which the other candidates may not reach.
+	askingAll
 )
 
 // isDue runs on each event from the start of the ceremony, or the end of a catch-up, until this member has dealt.
@@ -42,9 +45,12 @@ func (s *substitution) isDue() bool {
 		return false
 	}
 	s.updateStep()
+	if s.step != askingAll && !s.dealers.isCandidate(s.self) {
+		return false
+	}
 	var weight committee.Weight
 	for _, member := range s.dealers.order {
-		if member == s.self {
+		if member == s.self || weight >= s.committee.GetThreshold() {
 			break
 		}
 		if s.isCounted(member) {
@@ -69,11 +75,16 @@ func (s *substitution) updateStep() {
 // computeStepEnd extends a step while dealings arrive, since further ones would only congest a slow link. The dealing
 // window bounds that extension.
 func (s *substitution) computeStepEnd() time.Duration {
-	if s.step == expectingNone {
-		return never
-	}
 	items := s.dealings.items
-	return max(s.stepStartedAt+s.peers.getHopTime()+failureTimeout, min(items.quietAt, s.startedAt+items.window))
+	timeoutAt, windowEnd := s.stepStartedAt+s.peers.getHopTime()+failureTimeout, s.startedAt+items.window
+	switch s.step {
+	case askingAll:
+		return never
+	case expectingNone:
+		return max(timeoutAt, windowEnd)
+	default:
+		return max(timeoutAt, min(items.quietAt, windowEnd))
+	}
 }
 
 // isCounted omits a dealer with two dealings, so that a proposer can replace it. It lowers wakeAt to the member's failure.
@@ -81,7 +92,7 @@ func (s *substitution) isCounted(member int) bool {
 	switch transcript := s.dealings.transcript; {
 	case transcript.hasMessage(KindDealing, member):
 		return len(transcript.listByAuthor(KindDealing, member)) == 1
-	case transcript.hasViolation(member), s.step == expectingNone, s.step == expectingSubstitutes && s.dealers.isPrimary(member):
+	case transcript.hasViolation(member), s.step >= expectingNone, s.step == expectingSubstitutes && s.dealers.isPrimary(member):
 		return false
 	}
 	failureAt := s.peers.computeFailureTime(member)

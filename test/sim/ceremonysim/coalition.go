@@ -19,7 +19,7 @@ import (
 // remoteFloodRate exceeds every budget, and reaches the largest mesh frame.
 var remoteFloodRate = floodRate{interval: 50 * time.Millisecond, frameCount: 500, frameSize: 3_800_000}
 
-// RemoteMesh carries the frames of malicious members to real processes. Both are identified by share indexes.
+// RemoteMesh carries the frames of malicious members to real processes. Both are identified by positions.
 type RemoteMesh interface {
 	Send(sender, recipient int, payload []byte)
 	IsBacklogged(sender, recipient int) bool
@@ -64,8 +64,15 @@ func listNames(listed []strategy) []string {
 	return names
 }
 
-// ListStrategies returns the names of all strategies.
-func ListStrategies() []string { return listNames(listCoalitionStrategies(nil)) }
+// ListStrategies returns the names of all strategies against a protocol version.
+func ListStrategies(protocolVersion uint32) []string {
+	names := listNames(listCoalitionStrategies(nil))
+	if protocolVersion >= chain.ProtocolVersion3 {
+		return names
+	}
+	version3Names := listNames(slices.Concat(version3Groups...))
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(version3Names, name) })
+}
 
 // ListLastingFloods returns the names of the strategies that flood the victim for as long as they run.
 func ListLastingFloods() []string { return listNames(lastingFloods) }
@@ -98,7 +105,7 @@ func NewCoalition(config CoalitionConfig) (*Coalition, error) {
 			n.makeMalicious()
 		}
 		for _, name := range names {
-			index := slices.Index(ListStrategies(), name)
+			index := slices.Index(ListStrategies(chain.ProtocolVersion3), name)
 			if index < 0 {
 				return nil, fmt.Errorf("strategy %q of member %d is unknown", name, n.member)
 			}

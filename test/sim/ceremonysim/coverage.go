@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tuvara-chain/tuvara/api"
+	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
@@ -53,7 +54,7 @@ func ListPaths() []string {
 	for _, fault := range slices.Concat(transientFaults, byzantineFaults, []fault{lateAnnouncement}) {
 		paths = append(paths, faultPathPrefix+fault.name)
 	}
-	for _, name := range ListStrategies() {
+	for _, name := range ListStrategies(chain.ProtocolVersion3) {
 		paths = append(paths, strategyPathPrefix+name)
 	}
 	return paths

@@ -100,3 +100,16 @@ func TestOneInvalidShareAndCancellingErrorsDisqualify(t *testing.T) {
 		})
 	}
 }
+
+// The honest candidates weigh exactly t, and one of them starts only on dealings of weight f+1.
+func TestCandidateWithSlowClockDoesNotStopTheKey(t *testing.T) {
+	sim.RunSeeds(t, sim.SeedRange{Count: 2}, func(seed uint64, counters sim.Counters) error {
+		s := newThresholdSimulation(seed, 10, equalWeights, counters)
+		for _, member := range s.dealerOrder[:s.faultLimit] {
+			s.getNode(member).makeMalicious(silentDealer)
+		}
+		s.getNode(s.dealerOrder[s.faultLimit]).clock.Step(-time.Hour)
+		s.requireSuccess()
+		return s.violation
+	})
+}

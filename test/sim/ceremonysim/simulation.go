@@ -33,7 +33,7 @@ type simulation struct {
 	network *sim.Network
 	// nodes holds member i at index i-1, followed by second instances.
 	nodes []*node
-	// instances lists the nodes of each share index.
+	// instances lists the nodes of each position.
 	instances map[int][]*node
 	// remote is set if the honest members are real processes. The run then catches up with realTime.
 	remote   RemoteMesh
@@ -96,7 +96,7 @@ func (s *simulation) verifySignature(publicKey ed25519.PublicKey, message, signa
 
 func (s *simulation) drawMember() int { return 1 + s.Rand.IntN(s.memberCount) }
 
-// drawMembers returns count distinct share indexes in random order.
+// drawMembers returns count distinct positions in random order.
 func (s *simulation) drawMembers(count int) []int {
 	members := s.Rand.Perm(s.memberCount)[:count]
 	for index := range members {

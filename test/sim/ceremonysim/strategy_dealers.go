@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/internal/protocol/ceremony"
 )
 
@@ -61,10 +60,6 @@ var lightProposer = strategy{"light_proposer", func(a attack) {
 // mismatchedBody forwards honest members' dealings with a changed share. The signature of version 3 does not cover the body, so
 // a member that did not check its digest would complain about an honest dealer.
 var mismatchedBody = strategy{"mismatched_body", func(a attack) {
-	if a.announcement.ProtocolVersion < chain.ProtocolVersion3 {
-		a.markReached(a.path)
-		return
-	}
 	a.observeKind(ceremony.KindDealing, func(dealing *ceremony.Message) {
 		changed := *dealing
 		changed.Body = a.corruptOneShareEach(dealing.Body, a.drawMembers(a.memberCount))
