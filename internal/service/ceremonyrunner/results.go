@@ -17,18 +17,12 @@ type Result struct {
 	Certificate *chain.Certificate
 	// Shares is set in the state succeeded. It holds all of this member's shares, from Status.ShareIndex on.
 	Shares []dkg.Share
-	// Share is the first of them.
-	Share dkg.Share
 	// NeedsShare means that this member holds the success certificate, and can still obtain its share.
 	NeedsShare bool
 }
 
 func (r *Runner) captureResult() *Result {
-	result := &Result{Status: r.machine.Status(), Certificate: r.machine.Certificate(), Shares: r.machine.Shares(), NeedsShare: r.machine.NeedsShare()}
-	if len(result.Shares) > 0 {
-		result.Share = result.Shares[0]
-	}
-	return result
+	return &Result{r.machine.Status(), r.machine.Certificate(), r.machine.Shares(), r.machine.NeedsShare()}
 }
 
 // GetResult returns the result as of loading or of the last publication. Its records are synced.
