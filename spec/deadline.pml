@@ -5,6 +5,8 @@
  *
  * Properties: deadlineIsNotEarly (G3: it has not passed early unless the own clock is wrong, and most clocks with it),
  * and deadlineIsNotLate (G4: it passes on time if the own clock is right, and most clocks with it).
+ *
+ * With weights, a peer stands for as many clocks as it has weight. The own clock stays one.
  */
 
 #define MEMBER_COUNT 7

@@ -48,7 +48,8 @@ func (m *memberClocks) discardReading() { m.validUntil = 0 }
 func (m *memberClocks) readClocks() {
 	members := m.peers.committee
 	m.median = clockMedian{weight: members.GetWeight(m.peers.self)}
-	offsets := []committee.Sample[time.Duration]{{Value: 0, Weight: m.median.weight}}
+	// The median is a check on the own clock. At its full weight, a heavy member's wrong clock and f lies would be a majority.
+	offsets := []committee.Sample[time.Duration]{{Value: 0, Weight: 1}}
 	for member := range m.peers.connected.All() {
 		if offset, isKnown := m.getOffset(member); isKnown {
 			offsets = append(offsets, committee.Sample[time.Duration]{Value: offset, Weight: members.GetWeight(member)})
@@ -56,7 +57,8 @@ func (m *memberClocks) readClocks() {
 		}
 	}
 	m.median.earlier, _ = committee.FindLowerMedian(offsets)
-	m.median.later, _ = committee.FindHighestReached(offsets, (m.median.weight+1)/2)
+	sampleWeight := m.median.weight - members.GetWeight(m.peers.self) + 1
+	m.median.later, _ = committee.FindHighestReached(offsets, (sampleWeight+1)/2)
 	m.validUntil = m.peers.clock.Monotonic + clockReadInterval
 	m.stableSince = m.peers.clock.stableSince
 }

@@ -45,8 +45,8 @@ func (p *process) recordDisruption(size time.Duration) {
 // minority, or from a disk that may lack a confirmation.
 func (p *participant) checkAbort() {
 	deadline := p.announcement.CeremonyDeadline
-	// clocks has one entry per unit of weight.
-	clocks, syncedWeight := slices.Repeat([]time.Time{p.clock.Now()}, p.weights[p.member]), p.weights[p.member]
+	// clocks has the own clock, and one entry per unit of each peer's weight.
+	clocks, syncedWeight := []time.Time{p.clock.Now()}, p.weights[p.member]
 	for member := 1; member <= p.memberCount; member++ {
 		if offset, isConnected := p.getClockOffset(p.getMemberID(member)); isConnected {
 			clocks = append(clocks, slices.Repeat([]time.Time{p.clock.Now().Add(offset)}, p.weights[member])...)
@@ -81,7 +81,9 @@ func (p *participant) isPastDeadline() bool {
 		switch {
 		case !isPast(skew):
 			slowMembers[n.member] = true
-		case n == p.node || (n.process != nil && p.connections[n.member].peer == n.process):
+		case n == p.node:
+			rightWeight++
+		case n.process != nil && p.connections[n.member].peer == n.process:
 			rightWeight += p.weights[n.member]
 		}
 	}

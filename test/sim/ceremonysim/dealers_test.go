@@ -113,3 +113,20 @@ func TestCandidateWithSlowClockDoesNotStopTheKey(t *testing.T) {
 		return s.violation
 	})
 }
+
+// Every quorum needs the heavy honest member, whose clock and the false ones weigh more than half.
+func TestHeavyMemberWithFastClockTakesPart(t *testing.T) {
+	spec := committeeSpec{protocolVersion: chain.ProtocolVersion3, memberCount: 7, weightProfile: threeHeavyMembers, timeout: fullTimeout}
+	timing := defaultTiming
+	timing.leadTime = trialLeadTime
+	s := newTimedSimulation(0, spec, timing, sim.Counters{})
+	for _, member := range s.selectTolerated(s.dealerOrder) {
+		s.getNode(member).makeMalicious(withheldVotes)
+		s.getNode(member).attacker.clockError = 2 * time.Hour
+	}
+	s.getNode(s.dealerOrder[1]).clock.Step(time.Hour)
+	s.requireSuccess()
+	if s.violation != nil {
+		t.Error(s.violation)
+	}
+}
