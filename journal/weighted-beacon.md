@@ -1,30 +1,52 @@
-# Signatures of weighted members, and batches
+# The beacon by weight
 
-**Problem.** With one operation per share, a member of weight 25 needs 31 ms to sign a round, and 57 ms to be checked at `t` = 172. Backfill needs 1.4 ms per round.
+## Problem
 
-Times are in ms, the range of three alternating runs of `go test -bench . ./beacon` on one core of a shared Xeon.
+In protocol version 3 a member holds up to 1,365 shares, and a quarter of the weight can be half of the members. The beacon counted members
+everywhere, sent one signature per frame, and found an invalid one with one pairing check each.
 
-| `t` | 52 | 172 | 334 | 1,366 |
-|---|---|---|---|---|
-| Lagrange coefficients: before | 0.11 | 1.1 to 1.5 | 4.3 to 5.2 | 73 to 76 |
-| With products in machine words | 0.03 to 0.04 | 0.21 to 0.33 | 0.66 to 0.68 | 11 to 13 |
-| `Aggregate`: before | 7.2 to 7.4 | 20 to 21 | 38 to 63 | 192 to 215 |
-| With those, and own multi-scalar multiplication | 4.9 to 5.5 | 17 to 22 | 29 to 34 | 113 to 115 |
-| `AggregateMembers`, without the square roots | 2.5 to 2.6 | 8.7 to 8.8 | 14 to 15 | 50 to 53 |
-| Verify a member of weight 25 | 5.1 to 5.3 | 7.9 to 9.0 | 11 | 28 to 30 |
-| Find one invalid among `t` members of weight 1 | 28 to 30 | 76 to 93 | 132 to 153 | 553 to 591 |
-| The same by checking each, computed from single operations | 85 | 400 | 1,100 | 13,000 |
+## Decisions
 
-**Aggregation.** The own multiplication splits each coefficient into four 64-bit digits with G2's endomorphism, and adds affine points in batches. By subtraction it gains 2 ms at 52, but only 2 at 172, where the worst
-run was no faster. Half of what remains is square roots, which a receiver can take on arrival, or avoid with uncompressed points. The rest is about 40 additions per share. Eight lanes for G2 were not built.
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Unit | One frame, one verdict and one relay per member, named by its position | One per share: a weight of `f` would cost 1,365 frames, and as many pairing checks after a bad aggregate. |
+| Encoding | 192 bytes per share in version 3 | 96 bytes: the collector's square roots are about half of an aggregation (`beacon.Encoding`). Links were not measured. |
+| Invalid aggregate | Check the members that reach `t` in one random combination, drop the invalid ones, and refill | All held members at once: checks shares that the round does not need. |
+| Collectors | Ascending `-ln(1-u)/weight`, with today's hash as `u` | One hash per share: 4,096 hashes for each selection. Both give the previous order for equal weights. |
+| Budget | Refund the bytes of a member's further shares, once per round near the mark | A rate by weight: the budget belongs to the transport, which knows no epochs. |
+| Signing ahead | One round, on its own runner; the result only fills the ordinary signing job | On the foreground runner: at 0.22 ms per share, a weight of `f` would block a round's verification for 0.3 s. |
 
-**Signing.** One share takes 0.63 ms, and 25 take 5.3 to 5.6: they share the hash and a table of 8 blocks, which leaves 7 doublings per share instead of 63. Below six shares that table costs more than it saves.
-So weight adds about 0.2 ms per share, and only signing ahead brings a weight of 25 within 2 ms of its release.
+The logarithm may differ in its last bit between platforms. Two members then disagree about one collector in a tie, which costs no round.
 
-**Verification** combines signatures with 64-bit weights, and the commitments with the matching sums of powers. No share's public key is computed: all 4,096 would take about 30 s. Skipping the check of
-a second half whose first half passed brought the search at 172 from 95 ms, in one run, to the figure above.
+By the budget's constants, a frame of 262 kB costs 2.7 ms, and a validator's own refill is 3 ms per second. Without the refund an honest member
+of weight `f` would live on the shared reserve, which `f` flooders can drain. The largest certificate has 267 kB, so gossip frames grew to 288 KiB.
 
-**Rounds.** A batch needs one pairing check and one cofactor clearing: 0.38 to 0.40 ms per round at 256, and 0.47 to 0.51 at 16. What remains is each round's two maps to the curve, square root and subgroup check. That check
-cannot be batched with the same weights, because the cofactor has the factor 13.
+## Measurements
 
-**Cost.** A single `Verify` takes 1.41 to 1.45 ms instead of 1.37 to 1.40, for [the final exponentiation](module-requirements.md#a-fix-that-needs-a-newer-language-version).
+`BenchmarkRelease` times the machine from a release to the output frame, with real BLS: three runs of 300 rounds on a busy machine, without a network.
+
+| Weight | Signs ahead | ms |
+|---|---|---|
+| 1 | no (it never does) | 0.70 to 0.95, six runs |
+| 25 | no | 6.07, 6.39, 7.31 |
+| 25 | yes | 0.026, 0.027, 0.031 |
+
+Signing ahead moves the CPU time and saves none. The second round of a burst, and a backfilled round, pay the full 6 ms.
+
+With 20 of 40 members faulty at a weight of 1 each, silent or lying, none of 200 rounds needed a fallback on an honest member
+(`TestLightFaultyMembersRarelyHoldAllCollectors`).
+
+## Wrong guesses
+
+- **The own clock at its full weight.** That keeps a heavy member signing when `f` peers claim to be behind. But its wrong clock and `f`
+  lies are then a majority, and together they hold `t` shares, so one wrong clock would publish rounds early. The own clock weighs 1.
+- **The checker's "connected members minus one".** Seed 148 had 17 of 37 shares with clocks behind, which is above `f`, and half of the
+  clocks that a member of weight 4 sees. The one stands for the member itself, so it became that member's weight.
+- **With threshold dealers, finish every ceremony that the process took part in.** The certificate lists few members, so most slow members
+  defer the share of an epoch that is already superseded. But a replaying node also takes part, and would burn for every such epoch. The rule stays.
+- **One draw for all versions.** It changed the simulator's random numbers, and exposed [an older race](bugs/ends-16-first-successor-round-decides-the-end.md).
+  Equal weights keep the shuffle, so recorded seeds still replay; the race has its own expected failure.
+
+## Not done
+
+Other ways to spread a round were not compared. No run had thousands of shares on real processes. Relayed frames get no refund.

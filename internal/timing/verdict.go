@@ -33,9 +33,6 @@ func ComputeOffsetRange(peerOffsets []time.Duration, faultLimit int) (lowest, hi
 // clock. The proven time jumps at once if more peers say so than can be faulty. If fewer say so, it jumps after
 // [RedialTime], in which honest peers connect and outvote them. The zero value has proven nothing.
 type ConfirmedClock struct {
-	// OwnWeight is how often the local clock counts in the median, if it exceeds 1. A weighted peer's offset is repeated.
-	OwnWeight int
-
 	proven Instant
 	// claims holds the times that too few peers support, each as of the moment at which they began to, oldest first.
 	claims []Instant
@@ -54,7 +51,7 @@ func (c *ConfirmedClock) UpdateForSigning(now Instant, peerOffsets []time.Durati
 }
 
 func (c *ConfirmedClock) updateWithMinimum(now Instant, peerOffsets []time.Duration, faultLimit, minPeerCount int) time.Time {
-	supported := c.computeSupportedWall(now, peerOffsets)
+	supported := computeSupportedWall(now, peerOffsets)
 	c.updateClaim(now, supported, len(peerOffsets) >= minPeerCount)
 	if lowest, highest, isKnown := ComputeOffsetRange(peerOffsets, faultLimit); isKnown {
 		offset := c.proven.ConvertToWall(now.Monotonic).Sub(now.Wall)
@@ -65,12 +62,11 @@ func (c *ConfirmedClock) updateWithMinimum(now Instant, peerOffsets []time.Durat
 
 // GetProvenWall is Update for peers that can only hold the time back, because they prove nothing.
 func (c *ConfirmedClock) GetProvenWall(now Instant, peerOffsets []time.Duration) time.Time {
-	return c.limitToProven(now, c.computeSupportedWall(now, peerOffsets), len(peerOffsets))
+	return c.limitToProven(now, computeSupportedWall(now, peerOffsets), len(peerOffsets))
 }
 
-func (c *ConfirmedClock) computeSupportedWall(now Instant, peerOffsets []time.Duration) time.Time {
-	ownOffsets := make([]time.Duration, max(c.OwnWeight, 1)-1)
-	return selectEarlier(now.Wall, now.ComputeMedianWall(slices.Concat(peerOffsets, ownOffsets)))
+func computeSupportedWall(now Instant, peerOffsets []time.Duration) time.Time {
+	return selectEarlier(now.Wall, now.ComputeMedianWall(peerOffsets))
 }
 
 func (c *ConfirmedClock) limitToProven(now Instant, supported time.Time, peerCount int) time.Time {

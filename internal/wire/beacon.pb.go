@@ -139,7 +139,8 @@ type isBeaconFrame_Payload interface {
 }
 
 type BeaconFrame_PartialSignature struct {
-	// The sender's partial signature, only on the mesh: 96 bytes.
+	// The sender's partial signature, only on the mesh: 96 bytes. In protocol version 3, one uncompressed point of 192 bytes
+	// for each of its shares.
 	PartialSignature []byte `protobuf:"bytes,3,opt,name=partial_signature,json=partialSignature,proto3,oneof"`
 }
 
@@ -175,7 +176,7 @@ type BeaconRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round is current on the sender, or a client waits for it. Other requests are backfill.
 	IsUrgent bool `protobuf:"varint,1,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	// A big-endian bitmap. Bit i asks the receiver to obtain and relay the partial signature of share index i.
+	// A big-endian bitmap. Bit i asks the receiver to obtain and relay the partial signature of the member at position i.
 	UnconnectedMembers []byte `protobuf:"bytes,2,opt,name=unconnected_members,json=unconnectedMembers,proto3" json:"unconnected_members,omitempty"`
 	// At most 511. Also asks for the group signatures that the receiver holds of this many rounds below the frame's. A receiver may
 	// ignore it.
@@ -284,9 +285,10 @@ func (x *BeaconHighestRound) GetBelow() uint64 {
 
 // BeaconRelayedPartial is another member's partial signature, which the sender has verified.
 type BeaconRelayedPartial struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ShareIndex uint32                 `protobuf:"varint,1,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
-	// 96 bytes.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signer's position in the announcement, from 1. Before protocol version 3 that is its share index.
+	ShareIndex uint32 `protobuf:"varint,1,opt,name=share_index,json=shareIndex,proto3" json:"share_index,omitempty"`
+	// As BeaconFrame.partial_signature.
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

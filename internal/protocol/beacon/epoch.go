@@ -63,6 +63,9 @@ type epochState struct {
 	gapScan            gapScanState
 	dials              dialState
 	gaps               gapRelayState
+	presigning         presignState
+	// refundedRounds holds, by position, the highest round whose partial signature was refunded.
+	refundedRounds map[int]uint64
 }
 
 func (t *roundTable) newEpochState(epoch Epoch) *epochState {
@@ -74,6 +77,9 @@ func (t *roundTable) newEpochState(epoch Epoch) *epochState {
 		marks:     marks{accepted: math.MaxUint64},
 		pending:   map[uint64]*pendingRound{},
 		excluded:  map[chain.ValidatorID]bool{},
+
+		presigning:     presignState{signatures: map[uint64][]byte{}},
+		refundedRounds: map[int]uint64{},
 	}
 	for index, member := range epoch.Announcement.Members {
 		e.positions[member.ID] = index + 1
@@ -82,7 +88,6 @@ func (t *roundTable) newEpochState(epoch Epoch) *epochState {
 		e.marks.releaseRound(t.releases[epoch.Number])
 	} else {
 		e.ticker = &ticker{schedule: Schedule{Start: epoch.Start, Period: epoch.BeaconPeriod}}
-		e.ticker.clock.OwnWeight = int(e.getWeight(t.peers.Self))
 	}
 	t.recordVerifiedRound(e, epoch.Rounds.GetHighest())
 	return e

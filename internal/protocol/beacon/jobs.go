@@ -30,6 +30,8 @@ const (
 	ClassForeground Class = iota
 	// ClassBackground holds backfill, for this node or for a peer. It yields to the burns and to a chain node.
 	ClassBackground
+	// ClassPresign signs the next round in advance. It has its own runner, so that no current round waits for it.
+	ClassPresign
 )
 
 // computePriority treats the newest rounds of a clock-paced epoch like those of a chain-paced one. Otherwise an overload
@@ -87,6 +89,8 @@ const (
 	jobAggregate
 	// jobVerifyBatch checks group signatures of one sender, so a failure needs no search for the invalid one.
 	jobVerifyBatch
+	// jobPresign has a pendingRound that is in no table.
+	jobPresign
 )
 
 // Job is the cryptography of one step of one round, or the verification of several old ones. It shares no mutable state with the Machine.
@@ -102,6 +106,7 @@ type Job struct {
 	signedRounds []SignedRound
 	class        Class
 	takenAt      time.Duration
+	weightCost   time.Duration
 
 	signature Signature
 	// ownPartial is the result of jobSign.
@@ -130,7 +135,9 @@ func (p *pendingRound) canAggregate() bool {
 // mayComplete reports whether the round only waits for a job, unless a signature is invalid.
 func (p *pendingRound) mayComplete() bool { return len(p.candidates) > 0 || p.canAggregate() }
 
-func (p *pendingRound) mustSign() bool { return p.signing.isNeeded && p.epoch.canSign(p.Round) }
+func (p *pendingRound) mustSign() bool {
+	return p.signing.isNeeded && p.epoch.canSign(p.Round) && p.epoch.presigning.runningRound != p.Round
+}
 
 func (p *pendingRound) hasJob() bool {
 	if p.isClosed || p.isRunning || p.epoch.isEarly(p.Round) {
@@ -151,6 +158,9 @@ func (m *Machine) HasBackgroundJobs() bool { return len(m.rounds.jobs[priorityBa
 // TakeJob returns the most urgent job of class, or nil. The caller runs it without a lock and passes it to HandleJob. Jobs
 // are taken late, so that of the signatures that arrive together only one is verified.
 func (m *Machine) TakeJob(class Class) *Job {
+	if class == ClassPresign {
+		return m.rounds.takePresignJob()
+	}
 	for p := m.rounds.jobs.popRound(class); p != nil; p = m.rounds.jobs.popRound(class) {
 		if p.hasJob() {
 			p.isRunning = true
@@ -195,6 +205,7 @@ func newJob(p *pendingRound, class Class, now time.Duration) *Job {
 	switch {
 	case p.mustSign():
 		job.kind = jobSign
+		job.ownPartial = p.epoch.presigning.signatures[p.Round]
 	case len(p.candidates) > 0:
 		job.kind = jobVerify
 		job.candidate = p.candidates[0]
@@ -214,14 +225,17 @@ func newJob(p *pendingRound, class Class, now time.Duration) *Job {
 			}
 		}
 	}
+	job.weightCost = job.estimateWeightCost()
 	return job
 }
 
 // Run does the job's computation.
 func (j *Job) Run() {
 	switch j.kind {
-	case jobSign:
-		j.ownPartial = j.keys.Sign(j.pending.Round)
+	case jobSign, jobPresign:
+		if j.ownPartial == nil {
+			j.ownPartial = j.keys.Sign(j.pending.Round)
+		}
 	case jobVerify:
 		j.isValid = j.verifyCandidate()
 	case jobAggregate:
@@ -241,7 +255,7 @@ func (j *Job) verifyCandidate() bool {
 // estimateWeightCost returns the time that the job takes for a member's further shares, which is no sign of overload.
 func (j *Job) estimateWeightCost() time.Duration {
 	signer := j.candidate.signer
-	if j.kind == jobSign {
+	if j.kind == jobSign && j.ownPartial == nil {
 		signer = j.pending.epoch.position
 	}
 	if signer == 0 {
@@ -304,6 +318,10 @@ func (j *Job) computeAggregate(partials []Partial) {
 // HandleJob applies the result of a job that has run.
 func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	m.setTime(now)
+	if job.kind == jobPresign {
+		m.rounds.applyPresignJob(job)
+		return m.outbox.takeOutput()
+	}
 	if job.kind == jobVerifyBatch {
 		m.rounds.applyBatch(job)
 		return m.HandleTimer(now)
@@ -311,7 +329,7 @@ func (m *Machine) HandleJob(now timing.Instant, job *Job) Output {
 	p := job.pending
 	p.isRunning = false
 	if job.class == ClassForeground && job.kind != jobAggregate {
-		m.load.addLagSample(max(0, now.Monotonic-job.takenAt-job.estimateWeightCost()))
+		m.load.addLagSample(max(0, now.Monotonic-job.takenAt-job.weightCost))
 	}
 	switch {
 	case job.kind == jobVerify && !job.isValid:

@@ -3,13 +3,15 @@
 // Each epoch has a release mark, up to which its members sign. In a chain-paced epoch the chain node raises it, and so does
 // a verified round. In a clock-paced one a ticker does.
 //
+// A member is named by its position, and its partial signature covers all its shares. Every count and sample goes by weight.
+//
 // Each member sends its partial signature of a released round to the round's collectors, a few members that change with
 // every round. A collector aggregates the group signature and sends it to all members, and every node forwards a new round
 // on gossip's push tree. A node that lacks a due round requests it, and the peer replies when it has it. A member that lacks
 // the round too replies with its partial signature, which produces the rounds that no collector did.
 //
 // Invariants:
-//   - This node signs only up to the release mark, and up to the epoch's end in its own plan.
+//   - This node sends or aggregates its signatures only up to the release mark, and up to the epoch's end in its own plan.
 //   - A round is output once, after it has passed verification under the group key. A clock-paced round must also be due
 //     on this node's clock.
 //   - A client sees a round only when it is on this node's disk.
@@ -73,6 +75,12 @@ type Charge struct {
 	Cost time.Duration
 }
 
+// Refund is a number of received bytes whose cost is returned to a peer's budget.
+type Refund struct {
+	Peer      chain.ValidatorID
+	ByteCount int
+}
+
 // Violation names the sender of an invalid signature for a round.
 type Violation struct {
 	Key
@@ -95,6 +103,7 @@ type Output struct {
 	// HaveSourcesChanged means that the result of ListSources has changed.
 	HaveSourcesChanged bool
 	Charges            []Charge
+	Refunds            []Refund
 	Violations         []Violation
 	// WakeAt is when to call HandleTimer. It replaces the previous value.
 	WakeAt timing.Deadline

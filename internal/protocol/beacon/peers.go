@@ -34,7 +34,8 @@ func (t *peerTable) selectConnected(e *epochState) *committee.Set {
 	return e.committee.SelectMembers(func(member int) bool { return member == e.position || t.meshPeers[e.Announcement.Members[member-1].ID] })
 }
 
-// readClockOffsets repeats each offset as often as its peer has weight.
+// readClockOffsets repeats each offset as often as its peer has weight. The own clock counts once in their median,
+// because a heavy member's wrong clock and f false ones would otherwise be a majority.
 func (t *peerTable) readClockOffsets(e *epochState, routes []Route) (offsets []time.Duration) {
 	for _, route := range routes {
 		if offset, isKnown := t.GetClockOffset(route.Peer); isKnown {
@@ -91,6 +92,10 @@ func (t *peerTable) drawRoutes(e *epochState, routes []Route, count int) []Route
 
 // drawMembers is drawRoutes for members, each with a probability in proportion to its weight.
 func (t *peerTable) drawMembers(e *epochState, routes []Route, count int) []Route {
+	// Equal weights need no logarithm and no sort.
+	if int(e.committee.GetTotalWeight()) == e.committee.CountMembers() {
+		return t.drawRoutes(e, routes, count)
+	}
 	var ranked []rankedRoute
 	for _, route := range routes {
 		if !e.excluded[route.Peer] {

@@ -48,11 +48,12 @@ type collector struct {
 }
 
 func (c *collector) handlePartial(e *epochState, sender chain.ValidatorID, message Message) {
+	signer := e.positions[sender]
+	c.refundFurtherShares(e, sender, message)
 	// A collector needs only a threshold of the partial signatures that it gets, so the others are not charged.
 	if e.Rounds.Contains(message.Round) {
 		return
 	}
-	signer := e.positions[sender]
 	p := c.rounds.openRoundForPeer(e, sender, message)
 	if p == nil || p.hasPartial(signer) {
 		c.outbox.chargePeer(sender, unusedSignatureCost)
@@ -63,6 +64,18 @@ func (c *collector) handlePartial(e *epochState, sender chain.ValidatorID, messa
 		return
 	}
 	c.addPartial(p, signer, heldPartial{encoded: message.Partial})
+}
+
+// refundFurtherShares makes a heavy member's frame cost as much as that of a weight of 1, once for each round near the mark.
+// A budget does not grow with the weight, and the frames of a weight of f would exceed it at two rounds per second.
+func (c *collector) refundFurtherShares(e *epochState, sender chain.ValidatorID, message Message) {
+	signer := e.positions[sender]
+	byteCount := len(message.Partial) - int(selectEncoding(e.Announcement))
+	distance := max(message.Round, e.marks.due) - min(message.Round, e.marks.due)
+	if byteCount > 0 && distance <= currentRoundCount && message.Round > e.refundedRounds[signer] && e.isWellSized(signer, message.Partial) {
+		e.refundedRounds[signer] = message.Round
+		c.outbox.Refunds = append(c.outbox.Refunds, Refund{sender, byteCount})
+	}
 }
 
 func (c *collector) addPartial(p *pendingRound, signer int, partial heldPartial) {

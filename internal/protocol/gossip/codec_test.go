@@ -137,3 +137,18 @@ func FuzzHandleFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestLargestCertificateFitsAFrame(t *testing.T) {
+	certificate := &chain.Certificate{Epoch: 1, Outcome: chain.OutcomeSuccess, Commitments: make([]chain.Point, 2731)}
+	for shareIndex := chain.MaxTotalWeight - chain.MaxWeightedCommitteeSize + 1; shareIndex <= chain.MaxTotalWeight; shareIndex++ {
+		certificate.Signatures = append(certificate.Signatures, chain.MemberSignature{ShareIndex: shareIndex})
+		certificate.Qualified = append(certificate.Qualified, shareIndex)
+	}
+	payloads, err := EncodeMessage(&Message{Certificate: certificate})
+	if err != nil || len(payloads) != 1 || len(payloads[0]) > transport.MaxGossipFrameSize {
+		t.Fatalf("%d frames with error %v, expected one of at most %d bytes", len(payloads), err, transport.MaxGossipFrameSize)
+	}
+	if received, err := DecodeMessage(payloads[0]); err != nil || !reflect.DeepEqual(received.Certificate, certificate) {
+		t.Errorf("the decoded certificate differs, with error %v", err)
+	}
+}

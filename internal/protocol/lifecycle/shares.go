@@ -12,7 +12,7 @@ import (
 // share holds the reasons to obtain the share of a superseded epoch. A late share costs one burn per dealing, and a node that
 // replays its chain would pay that for every retained epoch. So from protocol version 2 on, such a share is deferred without a reason.
 type share struct {
-	// hasTakenPart means that this process took part before it knew the outcome.
+	// hasTakenPart means that this process dealt before it knew the outcome.
 	hasTakenPart bool
 	// isRequested means that a client has asked for a signature.
 	isRequested bool
@@ -27,11 +27,9 @@ func (e *entry) isShareDeferred() bool {
 }
 
 // isFinishingCeremony reports whether this member is only slower than the others. A replaying node also deals until the
-// certificate arrives, but that does not list it. With threshold dealers it lists few members, so having taken part suffices:
-// that costs only their burns.
+// certificate arrives, but that does not list it.
 func (e *entry) isFinishingCeremony() bool {
-	isListed := slices.Contains(e.result.Certificate.Qualified, e.result.Status.ShareIndex)
-	return e.share.hasTakenPart && (isListed || e.announcement.Dealers == chain.DealersThreshold)
+	return e.share.hasTakenPart && slices.Contains(e.result.Certificate.Qualified, e.result.Status.ShareIndex)
 }
 
 // isTakingPart reports whether a ceremony without an outcome counts on this member.

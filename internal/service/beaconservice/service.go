@@ -1,5 +1,5 @@
 // Package beaconservice runs the beacon state machine: it stores and serves the rounds, sends the messages, and runs the
-// cryptography outside its lock, one urgent job and one backfill job at a time.
+// cryptography outside its lock, one job of each class at a time.
 //
 // Signing and forwarding wait for no disk. A client sees a round when this node has synced it.
 package beaconservice
@@ -17,12 +17,17 @@ import (
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
 	"github.com/tuvara-chain/tuvara/internal/protocol/beacon"
+	"github.com/tuvara-chain/tuvara/internal/system/budget"
 	"github.com/tuvara-chain/tuvara/internal/system/clock"
 	"github.com/tuvara-chain/tuvara/internal/system/store"
 	"github.com/tuvara-chain/tuvara/internal/timing"
 )
 
-const loadRetryDelay = 2 * time.Second
+const (
+	loadRetryDelay = 2 * time.Second
+	// receivedByteCost is what the transport charges for a byte, and for its part of a TLS record of 4 KiB.
+	receivedByteCost = budget.ByteCost + budget.RecordCost/(4<<10)
+)
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -65,8 +70,8 @@ type Service struct {
 	mutex   sync.Mutex
 	machine *beacon.Machine
 	// timer is nil unless the Service is running.
-	timer                                    *clock.WakeTimer
-	isForegroundRunning, isBackgroundRunning bool
+	timer                                                  *clock.WakeTimer
+	isForegroundRunning, isBackgroundRunning, isPresigning bool
 	// changed is closed and replaced when a round is verified, and when it becomes readable.
 	changed chan struct{}
 }
@@ -238,7 +243,10 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 	}
 	if s.timer != nil {
 		s.timer.SetDeadline(output.WakeAt)
-		s.startForegroundJob()
+		s.startJob(beacon.ClassForeground, &s.isForegroundRunning)
+		if !s.isForegroundRunning {
+			s.startJob(beacon.ClassPresign, &s.isPresigning)
+		}
 		s.startBackgroundJob()
 	}
 	s.mutex.Unlock()
@@ -248,6 +256,9 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 	}
 	for _, charge := range output.Charges {
 		s.config.Network.Charge(charge.Peer, charge.Cost)
+	}
+	for _, refund := range output.Refunds {
+		s.config.Network.Charge(refund.Peer, -time.Duration(refund.ByteCount)*receivedByteCost)
 	}
 	for _, violation := range output.Violations {
 		s.config.Logger.Warn("ignoring a peer that sent an invalid beacon signature",
@@ -262,15 +273,15 @@ func (s *Service) stepMachine(handle func(timing.Instant) beacon.Output) {
 	}
 }
 
-// startForegroundJob requires the mutex.
-func (s *Service) startForegroundJob() {
-	if s.isForegroundRunning {
+// startJob requires the mutex.
+func (s *Service) startJob(class beacon.Class, isRunning *bool) {
+	if *isRunning {
 		return
 	}
-	job := s.machine.TakeJob(beacon.ClassForeground)
+	job := s.machine.TakeJob(class)
 	if job != nil {
-		s.isForegroundRunning = true
-		s.config.Clock.AfterFunc(0, func() { s.runJob(job, &s.isForegroundRunning) })
+		*isRunning = true
+		s.config.Clock.AfterFunc(0, func() { s.runJob(job, isRunning) })
 	}
 }
 

@@ -149,7 +149,7 @@ func (w *world) watchBlock(epoch *chainEpoch) {
 				signers := w.findLargestComponent(filterNodes(nodes, func(n *node) bool {
 					return !n.isStandby && slices.Contains(epoch.members, n) && slices.Contains(released, n)
 				}))
-				if len(signers) >= epoch.announcement.Threshold && w.networkFaultAt.Before(settledAt) && !epoch.hasMistakenRelease {
+				if epoch.weighNodes(signers) >= epoch.announcement.Threshold && w.networkFaultAt.Before(settledAt) && !epoch.hasMistakenRelease {
 					w.counters["block delivery checked"]++
 					w.checkSpread(key, timeout, signers, nodes)
 				}

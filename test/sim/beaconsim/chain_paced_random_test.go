@@ -99,7 +99,10 @@ func (w *world) adoptAfter(epoch *chainEpoch, delay time.Duration) {
 
 // runChainPacedScenario is runRandomScenario for a chain that releases rounds.
 func runChainPacedScenario(seed uint64, counters sim.Counters) *world {
-	w := newRandomWorld(seed, counters, chainPacedStrategies)
+	return runChainPacedEpochs(newRandomWorld(seed, counters, chainPacedStrategies, equalWeights))
+}
+
+func runChainPacedEpochs(w *world) *world {
 	w.maxCommitTime = w.DrawDuration(0, 9500*time.Millisecond)
 	w.repeatEvery(w.DrawDuration(200*time.Millisecond, 3*time.Second), func() {
 		if w.adopted != nil && w.haltCount == 0 {
@@ -112,7 +115,7 @@ func runChainPacedScenario(seed uint64, counters sim.Counters) *world {
 		if w.DrawBool(0.3) {
 			handoverCase = handoverCases[0]
 		}
-		counters["epoch "+handoverCase.name]++
+		w.counters["epoch "+handoverCase.name]++
 		handoverCase.apply(w, w.announceEpoch(uint64(index+1), w.drawNodes(len(w.nodes)/2), w.Now().Add(leadTime), handoverCase.period))
 		w.runWithFaults(chainPacedFaults)
 	}

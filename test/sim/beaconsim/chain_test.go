@@ -64,6 +64,7 @@ func (w *world) announceEpoch(number uint64, members []*node, start time.Time, p
 	for _, member := range members {
 		announcement.Members = append(announcement.Members, chain.Validator{ID: member.id})
 	}
+	w.applyWeights(announcement, members, period)
 	epoch := &chainEpoch{Epoch: handover.NewEpoch(announcement, period), announcement: announcement, members: members, expectingNodes: map[uint64][]*node{}}
 	w.epochs = append(w.epochs, epoch)
 	w.logEvent(fmt.Sprintf("epoch %d from %v with period %v", number, start.Sub(sim.StartTime), period), members)

@@ -266,14 +266,16 @@ func (w *world) checkScheduledSignature(n *node, epoch *chainEpoch, message beac
 // hasMajorityAhead reports whether most clocks are ahead among the connected members, or among them and the outbound links.
 func (p *process) hasMajorityAhead(epoch *chainEpoch) bool {
 	for _, includesLinks := range []bool{false, true} {
-		voters := map[*node]bool{p.node: true}
+		voters := map[*node]bool{}
 		for route, s := range p.sockets {
 			if peer := s.remote.process.node; (route.IsMesh && slices.Contains(epoch.members, peer)) ||
 				(includesLinks && !route.IsMesh && s.connection.ends[0] == p.node) {
 				voters[peer] = true
 			}
 		}
-		if 2*countNodes(slices.Collect(maps.Keys(voters)), func(n *node) bool { return n.clock.Skew() > maxClockError }) > max(len(voters), 2) {
+		peers := slices.Collect(maps.Keys(voters))
+		isAhead := func(n *node) bool { return n.clock.Skew() > maxClockError }
+		if 2*(epoch.weighMatching(peers, isAhead)+countNodes([]*node{p.node}, isAhead)) > max(epoch.weighNodes(peers)+1, 2) {
 			return true
 		}
 	}
@@ -344,15 +346,15 @@ func (w *world) watchResumption(epoch *chainEpoch, n *node) {
 // mayWaitForClocks reports whether each of signers has too few honest members as peers to prove the time at once, and
 // may have had them for less than timing.RedialTime. It cannot tell them from malicious members that confirm a wrong clock.
 func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout time.Duration) bool {
-	peerCount := len(signers)
+	peerWeight := epoch.weighNodes(signers)
 	for _, n := range signers {
-		peerCount = min(peerCount, countNodes(signers, func(peer *node) bool { return peer != n && !w.getMeshConnection(n.index, peer.index).isBlocked }))
+		peerWeight = min(peerWeight, epoch.weighMatching(signers, func(peer *node) bool { return peer != n && !w.getMeshConnection(n.index, peer.index).isBlocked }))
 	}
-	connectedCount := countNodes(epoch.members, func(n *node) bool { return n.process != nil && !n.isStandby && n.side == signers[0].side }) - 1
-	behindCount := countNodes(epoch.members, func(n *node) bool {
+	connectedWeight := epoch.weighMatching(epoch.members, func(n *node) bool { return n.process != nil && !n.isStandby && n.side == signers[0].side }) - epoch.weighHeaviest(signers)
+	behindWeight := epoch.weighMatching(epoch.members, func(n *node) bool {
 		return !n.isStandby && (n.clock.Skew() < -maxClockError || w.Now().Sub(n.wasBehindAt) < settleTime)
 	})
-	if peerCount > epoch.announcement.FaultLimit() && 2*behindCount < connectedCount {
+	if peerWeight > (epoch.weighNodes(epoch.members)-1)/3 && 2*behindWeight < connectedWeight {
 		return false
 	}
 	if timeout > timing.RedialTime {
@@ -369,21 +371,21 @@ func (w *world) mayWaitForClocks(epoch *chainEpoch, signers []*node, timeout tim
 func (w *world) checkDelivery(epoch *chainEpoch, round uint64, timeout time.Duration, nodes []*node) {
 	reached := w.findLargestComponent(filterNodes(nodes, func(n *node) bool { return !n.isStandby && slices.Contains(epoch.members, n) }))
 	// Members whose clocks are behind hold back the median if they are half of the connected ones.
-	suspectCount := countNodes(epoch.members, func(n *node) bool {
+	suspectWeight := epoch.weighMatching(epoch.members, func(n *node) bool {
 		return n.clock.Skew() < -maxClockError || w.Now().Sub(n.steppedAt) < timeout+settleTime
 	})
-	if len(reached) < epoch.announcement.Threshold || suspectCount >= len(reached) {
+	if epoch.weighNodes(reached) < epoch.announcement.Threshold || suspectWeight > epoch.weighNodes(reached)-epoch.weighHeaviest(reached) {
 		return
 	}
 	if w.mayWaitForClocks(epoch, reached, timeout) {
 		return
 	}
 	mustSign := func(n *node) bool { return !n.isAfterChainPacedEnd(epoch, round) }
-	if countNodes(reached, mustSign) < epoch.announcement.Threshold {
+	if epoch.weighMatching(reached, mustSign) < epoch.announcement.Threshold {
 		return
 	}
 	w.counters["delivery checked"]++
-	if len(reached) == epoch.announcement.Threshold {
+	if epoch.weighNodes(reached) == epoch.announcement.Threshold {
 		w.counters["delivery checked with exactly the threshold"]++
 	}
 	if reached[0].countSuccessors(epoch.Epoch, epoch.getDueTime(round), func(handover.Epoch) bool { return true }) > 0 {

@@ -262,3 +262,16 @@ func TestUnchangedCommitteeKeepsScheduledEndAfterChainPacedEpoch(t *testing.T) {
 	first, successor := w.runHaltBeforeTwoHandovers(t, members)
 	w.requireLastRound(t, first, first.countRoundsBefore(successor))
 }
+
+// With this seed the chain-paced epoch gets a round before the clock-paced one does, and so stops both earlier epochs.
+func TestScheduledEndDoesNotDependOnWhichSuccessorSignsFirst(t *testing.T) {
+	w := newWorld(9, sim.Counters{}, 4)
+	w.drawLinks(randomLinkCount, w.nodes)
+	first, successor := w.runHaltBeforeTwoHandovers(t, w.nodes)
+	status, err := w.nodes[0].process.service.GetEpochStatus(first.Number)
+	require.NoError(t, err)
+	if expected := first.countRoundsBefore(successor); status.NewestRound != expected {
+		err = fmt.Errorf("the newest round is %d, expected %d", status.NewestRound, expected)
+	}
+	require.KnownBug(t, "ends-16", err)
+}

@@ -61,6 +61,9 @@ type hashKeys struct {
 
 func (k hashKeys) Sign(round uint64) []byte {
 	k.node.useCPU(signTime + time.Duration(k.epoch.getWeight(k.position)-1)*furtherShareTime)
+	if k.epoch.IsChainPaced() && round > k.epoch.honestRelease {
+		k.node.world.counters["round signed ahead"]++
+	}
 	k.node.highestSignedRound = max(k.node.highestSignedRound, round)
 	return k.epoch.computePartial(round, k.position)
 }

@@ -321,7 +321,7 @@ func (p *process) pruneRounds() {
 		offset, _ := p.GetClockOffset(link.Peer)
 		offsets = append(offsets, offset)
 	}
-	plan := n.GetSnapshot().ComputePlan(p.confirmedClock.Update(p.clock.Now(), offsets, n.world.epochs[0].announcement.FaultLimit()))
+	plan := n.GetSnapshot().ComputePlan(p.confirmedClock.Update(p.clock.Now(), offsets, (len(n.world.epochs[0].members)-1)/3))
 	for _, epoch := range n.world.epochs {
 		record, isKnown := n.disk.epochs[epoch.Number]
 		if planned, _ := plan.FindEpoch(epoch.Number); isKnown && !planned.KeepsRounds && !record.AreRoundsPruned {

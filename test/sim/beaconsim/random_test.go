@@ -117,12 +117,13 @@ func (w *world) announceRandomEpoch(start time.Time) *chainEpoch {
 	return w.announceEpoch(number, w.drawNodes(len(w.nodes)/2), start, time.Duration(1+w.Rand.IntN(6))*time.Second)
 }
 
-// newRandomWorld returns a sparse network in which at most f nodes follow one of candidates each.
-func newRandomWorld(seed uint64, counters sim.Counters, candidates []strategy) *world {
+// newRandomWorld returns a sparse network in which nodes of weight f at most follow one of candidates each.
+func newRandomWorld(seed uint64, counters sim.Counters, candidates []strategy, weighting weighting) *world {
 	w := newWorld(seed, counters, []int{8, 14, 20}[seed%3])
 	w.retainCount, w.maxCommitTime = 1+w.Rand.IntN(4), w.DrawDuration(0, 3*time.Second)
 	w.drawLinks(1, nil)
-	faultLimit := (len(w.nodes)/2 - 1) / 3
+	w.weighting = weighting
+	faultLimit := weighting.countMaliciousNodes(len(w.nodes) / 2)
 	for _, n := range w.drawNodes(w.Rand.IntN(faultLimit + 1)) {
 		w.corruptNode(n, candidates[w.Rand.IntN(len(candidates))], time.Second)
 		n.clock.Step(time.Duration(w.Rand.IntN(3)-1) * time.Hour)
@@ -137,13 +138,16 @@ func newRandomWorld(seed uint64, counters sim.Counters, candidates []strategy) *
 
 // runRandomScenario runs a sequence of epochs under faults, ends the faults, and checks that everything is repaired.
 func runRandomScenario(seed uint64, counters sim.Counters) *world {
-	w := newRandomWorld(seed, counters, strategies)
+	return runClockPacedEpochs(newRandomWorld(seed, counters, strategies, equalWeights))
+}
+
+func runClockPacedEpochs(w *world) *world {
 	for index := range 3 + w.Rand.IntN(5) {
 		epochCase := epochCases[0]
 		if index > 0 && w.DrawBool(0.75) {
 			epochCase = epochCases[w.Rand.IntN(len(epochCases))]
 		}
-		counters["epoch "+epochCase.name]++
+		w.counters["epoch "+epochCase.name]++
 		epochCase.apply(w, w.announceRandomEpoch(w.Now().Add(leadTime)))
 		w.runWithFaults(faults)
 	}

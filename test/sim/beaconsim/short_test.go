@@ -12,5 +12,5 @@ const (
 
 // The other tests need the build tag e2e, or -run.
 func init() {
-	sim.SelectDefaultTests("TestRandomScenarios", "TestRandomChainPacedScenarios")
+	sim.SelectDefaultTests("TestRandomScenarios", "TestRandomChainPacedScenarios", "TestRandomWeightedScenarios")
 }

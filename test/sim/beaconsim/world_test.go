@@ -37,6 +37,8 @@ type world struct {
 	overloadedUntil time.Time
 	// backlogRate is the probability that a request is not answered.
 	backlogRate float64
+	// weighting selects the weights of each new epoch.
+	weighting weighting
 
 	nodes  []*node
 	epochs []*chainEpoch

@@ -106,6 +106,13 @@ func (w *world) drawAnnouncement(index int, chainPacedRate float64) *chain.Annou
 		announcement.ProtocolVersion = chain.ProtocolVersion2
 		announcement.BeaconPeriod = chain.BeaconPeriod(time.Second)
 	}
+	if announcement.ProtocolVersion == chain.ProtocolVersion2 && index%2 == 1 {
+		// This node's first share then differs from its position.
+		announcement.Members[0], announcement.Members[1] = announcement.Members[1], announcement.Members[0]
+		announcement.ProtocolVersion = chain.ProtocolVersion3
+		announcement.Weights = []int{3, 1 + index/2%3, 3, 3}
+		announcement.Dealers = []chain.Dealers{chain.DealersAll, chain.DealersThreshold}[index/2%2]
+	}
 	return announcement
 }
 
