@@ -14,7 +14,7 @@ func convertView(view epochs.View) api.Epoch {
 		Epoch: view.Number, CeremonyID: view.CeremonyID, State: status.State, Phase: status.Phase,
 		Reason: status.Reason, WaitingFor: copyList(status.WaitingFor), ProjectedFinish: view.ProjectedFinish,
 		CeremonyStart: view.CeremonyStart, CeremonyDeadline: view.CeremonyDeadline, EpochStart: view.Start, ChainPaced: view.IsChainPaced(),
-		MemberCount: len(status.Members), Threshold: view.Announcement.Threshold,
+		MemberCount: len(status.Members), Threshold: view.Announcement.Threshold, Dealers: view.Announcement.Dealers,
 		GroupKey: status.GroupKey, Commitments: copyList(status.Commitments),
 		ShareIndex: status.ShareIndex, PublicShare: status.PublicShare, DealingHash: status.DealingHash,
 		VerifiedCount: status.VerifiedCount, DealingCount: status.DealingCount,
@@ -25,9 +25,6 @@ func convertView(view epochs.View) api.Epoch {
 	}
 	if view.Announcement.ProtocolVersion >= chain.ProtocolVersion3 {
 		epoch.TotalWeight = view.Announcement.TotalWeight()
-		for index := range epoch.Members {
-			epoch.Members[index].Weight = view.Announcement.Weight(index + 1)
-		}
 	}
 	hasFollowed := epoch.State == api.StateRunning || epoch.CountMembers().Dealt > 0
 	if len(status.Qualified) > 0 || (epoch.ShareIndex > 0 && epoch.State != api.StateCertified && hasFollowed) {

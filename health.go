@@ -172,8 +172,9 @@ func (n *Node) addMemberProblems(view *api.Epoch, announcement *chain.Announceme
 }
 
 func (n *Node) projectLoad(view *api.Epoch) health.Load {
+	dealingCount := view.CountDealers()
 	return health.Load{
-		DealingCount: view.MemberCount, Duration: n.pacer.ProjectMinimumDuration(view.MemberCount),
+		DealingCount: dealingCount, Duration: n.pacer.ProjectMinimumDuration(dealingCount),
 		Timeout: view.CeremonyDeadline.Sub(view.CeremonyStart), IsPending: view.ShareIndex > 0 && view.State == api.StateRunning,
 	}
 }
@@ -274,6 +275,9 @@ func (c *factCollector) addLoad() {
 	load := health.Load{DealingCount: min(c.facts.ValidatorCount, chain.DefaultCommitteeSize), Timeout: chain.DefaultCeremonyTimeout}
 	if schedule := c.facts.Network.Schedule; schedule != nil {
 		load = health.Load{DealingCount: schedule.CommitteeSize, Timeout: schedule.CeremonyTimeout}
+		if schedule.Dealers == chain.DealersThreshold {
+			load.DealingCount -= 2 * ((schedule.CommitteeSize - 1) / 3)
+		}
 	}
 	load.Duration = c.node.pacer.ProjectMinimumDuration(load.DealingCount)
 	for _, view := range c.views {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tuvara-chain/tuvara/chain"
 )
 
 // AssessProgress reports whether the ceremony has a key or is projected to get one by its deadline,
@@ -166,3 +168,26 @@ func (e Epoch) FindPosition() int {
 
 // Quorum returns the weight of the confirmations that a success certificate needs.
 func (e Epoch) Quorum() int { return e.GetTotalWeight() - (e.GetTotalWeight()-1)/3 }
+
+// GetDealerQuorum returns the weight of the dealings that the ceremony needs.
+func (e Epoch) GetDealerQuorum() int {
+	if e.Dealers == chain.DealersThreshold {
+		return e.Threshold
+	}
+	return e.Quorum()
+}
+
+// CountDealers returns the number of dealings, and so of burns, in a ceremony without faults.
+func (e Epoch) CountDealers() (count int) {
+	if e.Dealers != chain.DealersThreshold {
+		return e.MemberCount
+	}
+	missingWeight := e.Threshold
+	for _, member := range slices.SortedFunc(slices.Values(e.Members), func(a, b MemberProgress) int { return b.GetWeight() - a.GetWeight() }) {
+		if missingWeight > 0 {
+			missingWeight -= member.GetWeight()
+			count++
+		}
+	}
+	return count
+}

@@ -93,9 +93,11 @@ type Epoch struct {
 	ChainPaced  bool `json:"chain_paced,omitempty"`
 	MemberCount int  `json:"member_count"`
 	// TotalWeight is the number of shares. It is omitted before protocol version 3, where it is MemberCount.
-	TotalWeight int         `json:"total_weight,omitempty"`
-	Threshold   int         `json:"threshold"`
-	GroupKey    chain.Point `json:"group_key,omitzero"`
+	TotalWeight int `json:"total_weight,omitempty"`
+	Threshold   int `json:"threshold"`
+	// Dealers is omitted before protocol version 3, where all members deal.
+	Dealers  chain.Dealers `json:"dealers,omitempty"`
+	GroupKey chain.Point   `json:"group_key,omitzero"`
 	// Commitments is the public polynomial; its first coefficient is GroupKey.
 	Commitments []chain.Point `json:"commitments"`
 	// ShareIndex is that of the node's first share, from 1. It is 0 on a node that is not a member.

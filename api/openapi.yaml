@@ -754,6 +754,7 @@ components:
         group_key: {$ref: "#/components/schemas/Point"}
         ceremony_id: {$ref: "#/components/schemas/Hash"}
         waiting_for: {type: array, items: {$ref: "#/components/schemas/ValidatorID"}}
+        dealers: {type: string, enum: [all, threshold], description: "Omitted before version 3, where all members deal."}
         total_weight: {type: integer, description: "The number of shares. Omitted before version 3, where it is member_count."}
         threshold: {$ref: "#/components/schemas/Unsigned"}
         commitments: {type: array, items: {$ref: "#/components/schemas/Point"}}

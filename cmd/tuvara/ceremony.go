@@ -59,7 +59,7 @@ func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {
 			rows = append(rows, []string{name, value})
 		}
 	}
-	isMember, counts := epoch.ShareIndex > 0, epoch.CountMembers()
+	isMember, counts := epoch.ShareIndex > 0, epoch.SumWeights()
 	addRow(true, "Ceremony ID", epoch.CeremonyID.String())
 	addRow(true, "State", fmt.Sprintf("%s, phase %s", epoch.State, epoch.Phase))
 	addRow(len(epoch.WaitingFor) > 0, "Waiting for", health.FormatMembers(epoch.WaitingFor))
@@ -69,9 +69,18 @@ func listCeremonyRows(epoch api.Epoch, now time.Time) [][]string {
 	addRow(true, "Deadline", formatRelativeTime(epoch.CeremonyDeadline, now))
 	addRow(!epoch.ChainPaced, "Epoch start", formatRelativeTime(epoch.EpochStart, now))
 	addRow(epoch.ChainPaced, "Epoch start", "at its first released round")
-	addRow(true, "Committee", fmt.Sprintf("%d members, quorum %d, threshold %d", epoch.MemberCount, epoch.Quorum(), epoch.Threshold))
+	size, progressName := fmt.Sprintf("%d members", epoch.MemberCount), "Members"
+	if epoch.TotalWeight > epoch.MemberCount {
+		size += fmt.Sprintf(" with %d shares", epoch.TotalWeight)
+		progressName = "Shares"
+	}
+	addRow(true, "Committee", fmt.Sprintf("%s, quorum %d, threshold %d", size, epoch.Quorum(), epoch.Threshold))
+	addRow(epoch.Dealers == chain.DealersThreshold, "Dealers", fmt.Sprintf("threshold, %d without faults", epoch.CountDealers()))
 	addRow(isMember, "Share index", fmt.Sprint(epoch.ShareIndex))
-	addRow(isMember && !epoch.Pruned, "Members", fmt.Sprintf("%d connected, %d dealt, %d reported, %d confirmed, %d aborted",
+	if position := epoch.FindPosition(); position > 0 && epoch.TotalWeight > epoch.MemberCount {
+		addRow(true, "Weight", fmt.Sprint(epoch.Members[position-1].GetWeight()))
+	}
+	addRow(isMember && !epoch.Pruned, progressName, fmt.Sprintf("%d connected, %d dealt, %d reported, %d confirmed, %d aborted",
 		counts.Connected, counts.Dealt, counts.Reported, counts.Confirmed, counts.Aborted))
 	rows = append(rows, listProblemRows(epoch)...)
 	addRow(isMember, "Verified", fmt.Sprintf("%d of %d dealings, %.1f CPU-seconds of burn", epoch.VerifiedCount, epoch.DealingCount, epoch.BurnCPUSeconds))

@@ -66,6 +66,7 @@ func TestConditionAppearsAndClears(t *testing.T) {
 		"catching-up":           {run: restartAmongMembersWithoutAnnouncement},
 		"released-round":        {run: stallReleasedRounds},
 		"missing-releases":      {run: withholdReleases},
+		"heavy-members":         {run: stopMembersByWeight, extraNodeCount: 2},
 		"few-signers":           {run: loseSigners},
 		"past-rounds":           {run: stopOutgoingCommittee, extraNodeCount: 3},
 		"auto-closed-port":      {run: advertiseClosedAutomaticPort, needsNamespaces: true},

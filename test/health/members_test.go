@@ -163,3 +163,34 @@ func restartAmongMembersWithoutAnnouncement(n *network) {
 	require.NoError(n.t, n.newClient(n.subject).CheckReady(n.t.Context()))
 	n.announceEpoch(announcement, n.others...)
 }
+
+// stopMembersByWeight has seven members of weight 16: a quorum is 11, and the threshold 6. The subject is the last one.
+func stopMembersByWeight(n *network) {
+	heavy, light := n.Nodes[:2], n.Nodes[2:6]
+	newWeightedAnnouncement := func(epoch uint64, leadTime time.Duration) *chain.Announcement {
+		announcement := newAnnouncement(epoch, n.Nodes, leadTime, 15*time.Second)
+		announcement.ProtocolVersion = chain.ProtocolVersion3
+		announcement.Weights = []int{5, 5, 1, 1, 1, 1, 2}
+		return announcement
+	}
+	n.Launcher.Kill(light...)
+	first := newWeightedAnnouncement(1, 0)
+	n.announceEpoch(first, heavy[0], heavy[1], n.subject)
+	n.waitForRound(n.subject, 1)
+	n.waitForCodes(n.subject)
+
+	n.startNodes(light...)
+	n.announceEpoch(first, light...)
+	for _, node := range light {
+		n.waitForState(node, 1, api.StateSucceeded)
+	}
+	n.Launcher.Kill(heavy...)
+	n.expectNamedMembers(api.ConditionThresholdAtRisk, "hold 6; unreachable or without a share: ", heavy)
+	n.announceEpoch(newWeightedAnnouncement(2, time.Hour), n.Nodes[2:]...)
+	expected := "reaches 6 of the 16 shares of epoch 2, itself included; the ceremony needs 11"
+	waitUntil(n.t, "a condition says: "+expected, func() bool {
+		return slices.ContainsFunc(n.getStatus(n.subject).Conditions, func(c api.Condition) bool { return strings.Contains(c.Message, expected) })
+	})
+	n.cancelEpoch(2, n.Nodes[2:]...)
+	n.startNodes(heavy...)
+}

@@ -139,8 +139,8 @@ func detectUnreachableQuorum(f *Facts) finding {
 	if epoch == nil {
 		return finding{}
 	}
-	return finding{epoch: &epoch.Epoch, message: fmt.Sprintf("this node reaches %d of the %d members of epoch %d, itself included; the ceremony needs %d",
-		epoch.CountMembers().Connected, epoch.MemberCount, epoch.Epoch, epoch.Quorum())}
+	return finding{epoch: &epoch.Epoch, message: fmt.Sprintf("this node reaches %d of the %d %s of epoch %d, itself included; the ceremony needs %d",
+		epoch.SumWeights().Connected, epoch.GetTotalWeight(), epoch.GetWeightUnit(), epoch.Epoch, epoch.Quorum())}
 }
 
 func detectQuorumAtRisk(f *Facts) finding {
@@ -148,8 +148,8 @@ func detectQuorumAtRisk(f *Facts) finding {
 	if epoch == nil {
 		return finding{}
 	}
-	return finding{epoch: &epoch.Epoch, message: fmt.Sprintf("the ceremony of epoch %d needs %d of its %d members, and too many have a problem: %s",
-		epoch.Epoch, epoch.Quorum(), epoch.MemberCount, epoch.DescribeProblems())}
+	return finding{epoch: &epoch.Epoch, message: fmt.Sprintf("the ceremony of epoch %d needs %d of its %d %s, and too many have a problem: %s",
+		epoch.Epoch, epoch.Quorum(), epoch.GetTotalWeight(), epoch.GetWeightUnit(), epoch.DescribeProblems())}
 }
 
 func describeLoad(f *Facts) string {
@@ -299,8 +299,8 @@ func describeSigners(epoch *api.Epoch) string {
 		return ""
 	}
 	unreachable := listMembersExcept(epoch, func(member api.MemberProgress) bool { return member.Connected })
-	clause := fmt.Sprintf("; a round needs %d of its %d members, and this node reaches %d, itself included",
-		epoch.Threshold, epoch.MemberCount, epoch.MemberCount-len(unreachable))
+	clause := fmt.Sprintf("; a round needs %d of its %d %s, and this node reaches %d, itself included",
+		epoch.Threshold, epoch.GetTotalWeight(), epoch.GetWeightUnit(), epoch.SumWeights().Connected)
 	if len(unreachable) > 0 {
 		clause += "; unreachable: " + FormatMembers(unreachable)
 	}

@@ -15,27 +15,32 @@ const maxNamedMembers = 8
 // progressAtEnd is the members' progress when the ceremony ended, or nil if the node does not know that.
 func ExplainFailure(epoch *api.Epoch, progressAtEnd []api.MemberProgress) {
 	ended := &api.Epoch{Members: progressAtEnd}
-	counts := ended.CountMembers()
+	counts := ended.SumWeights()
 	if counts.Dealt == 0 || (epoch.State != api.StateFailed && epoch.State != api.StateTimedOut) {
 		return
 	}
+	// With threshold dealers, a connected member may not have been asked to deal.
+	hasDealt := func(member api.MemberProgress) bool {
+		return member.Dealt || (member.Connected && epoch.Dealers == chain.DealersThreshold)
+	}
 	for _, step := range []struct {
-		messages    string
-		count       int
-		hasFinished func(api.MemberProgress) bool
+		messages        string
+		count, required int
+		hasFinished     func(api.MemberProgress) bool
 	}{
-		{"dealings", counts.Dealt, func(member api.MemberProgress) bool { return member.Dealt }},
-		{"verification reports", counts.Reported, func(member api.MemberProgress) bool { return member.Reported }},
-		{"confirmations", counts.Confirmed, func(member api.MemberProgress) bool { return member.Confirmed }},
+		{"dealings", counts.Dealt, epoch.GetDealerQuorum(), hasDealt},
+		{"verification reports", counts.Reported, epoch.Quorum(), func(member api.MemberProgress) bool { return member.Reported }},
+		{"confirmations", counts.Confirmed, epoch.Quorum(), func(member api.MemberProgress) bool { return member.Confirmed }},
 	} {
-		if step.count >= epoch.Quorum() {
+		if step.count >= step.required {
 			continue
 		}
 		if step.count == 0 {
 			// The agreement before this step lacked votes. Only the members that did not run until the deadline are to blame.
 			step.hasFinished = func(member api.MemberProgress) bool { return member.Connected }
 		}
-		epoch.Reason += fmt.Sprintf("; this node held the %s of %d of %d members, and %d are required", step.messages, step.count, epoch.MemberCount, epoch.Quorum())
+		epoch.Reason += fmt.Sprintf("; this node held the %s of %d of %d %s, and %d are required",
+			step.messages, step.count, epoch.GetTotalWeight(), epoch.GetWeightUnit(), step.required)
 		epoch.Missing = listMembersExcept(ended, step.hasFinished)
 		if len(epoch.Missing) > 0 {
 			epoch.Reason += "; missing: " + FormatMembers(epoch.Missing)

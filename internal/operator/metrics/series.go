@@ -149,11 +149,16 @@ func writeEpoch(w seriesWriter, epoch *api.Epoch) {
 	w.withLabel("phase", string(epoch.Phase)).writeGauge("epoch_phase", "Always 1; the label holds the node's phase.", 1)
 	w.writeFlag("epoch_is_member", "1 if the node is a member of the committee.", epoch.ShareIndex > 0)
 	w.writeGauge("epoch_members", "Size of the committee.", float64(epoch.MemberCount))
-	w.writeGauge("epoch_quorum", "Confirmations that a success certificate needs.", float64(epoch.Quorum()))
+	w.writeGauge("epoch_total_weight", "Shares of all members.", float64(epoch.GetTotalWeight()))
+	w.writeGauge("epoch_quorum", "Weight of the confirmations that a success certificate needs.", float64(epoch.Quorum()))
 	w.writeGauge("epoch_connected_members", "Members that this member is connected to, itself included.", float64(epoch.CountMembers().Connected))
-	problemCounts := epoch.CountProblems()
+	w.writeGauge("epoch_connected_weight", "Weight of the connected members, this one included.", float64(epoch.SumWeights().Connected))
+	problemCounts, problemWeights := epoch.CountProblems(), epoch.SumProblemWeights()
 	for _, problem := range problems {
 		w.withLabel("problem", string(problem)).writeGauge("epoch_member_problems", "Members that have this problem.", float64(problemCounts[problem]))
+	}
+	for _, problem := range problems {
+		w.withLabel("problem", string(problem)).writeGauge("epoch_problem_weight", "Weight of the members that have this problem.", float64(problemWeights[problem]))
 	}
 	w.writeGauge("epoch_dealings", "Dealings to verify.", float64(epoch.DealingCount))
 	w.writeGauge("epoch_verified_dealings", "Dealings verified.", float64(epoch.VerifiedCount))

@@ -88,13 +88,17 @@ const measureAge = (time, now) => Math.max(0, Date.parse(now) - Date.parse(time)
 const spellOutNames = (text) => text.replaceAll("_", " ");
 const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
-const computeQuorum = (epoch) => epoch.member_count - Math.floor((epoch.member_count - 1) / 3);
-const countMembers = (epoch, field) => epoch.members.filter((member) => member[field]).length;
+const getWeight = (member) => member.weight ?? 1;
+const getTotalWeight = (epoch) => epoch.total_weight ?? epoch.member_count;
+const isWeighted = (epoch) => getTotalWeight(epoch) > epoch.member_count;
+const getWeightUnit = (epoch) => isWeighted(epoch) ? "shares" : "members";
+const computeQuorum = (epoch) => getTotalWeight(epoch) - Math.floor((getTotalWeight(epoch) - 1) / 3);
+const sumWeights = (epoch, field) => epoch.members.reduce((sum, member) => sum + (member[field] ? getWeight(member) : 0), 0);
 const isRunning = (epoch) => epoch.state === "running" && !epoch.cancelled;
 const lacksKey = (epoch) => ["failed", "timed_out"].includes(epoch.state);
 const isTakingPart = (epoch) => isRunning(epoch) && epoch.share_index > 0 && epoch.phase !== "standby";
-const countHealthyMembers = (epoch) => epoch.member_count - countMembers(epoch, "problem");
-const lacksQuorum = (epoch) => isTakingPart(epoch) && countHealthyMembers(epoch) < computeQuorum(epoch);
+const sumHealthyWeights = (epoch) => getTotalWeight(epoch) - sumWeights(epoch, "problem");
+const lacksQuorum = (epoch) => isTakingPart(epoch) && sumHealthyWeights(epoch) < computeQuorum(epoch);
 const hasMesh = (epoch, status) => [status.active_epoch, ...status.announced_epochs].includes(epoch.epoch);
 const findStall = (status) => [...status.conditions, ...status.pending_conditions ?? []].find(({ code }) => code === "beacon_stalled");
 
@@ -171,13 +175,13 @@ function createTimeBar(epoch, now) {
 }
 
 function createMessageBars(epoch) {
-  const quorum = computeQuorum(epoch);
-  const createQuorumBar = (name, field) => {
-    const count = countMembers(epoch, field);
-    return createProgressBar(name, count, epoch.member_count, quorum, `${count} of ${epoch.member_count}, quorum ${quorum}`);
+  const total = getTotalWeight(epoch);
+  const createQuorumBar = (name, field, quorum = computeQuorum(epoch)) => {
+    const count = sumWeights(epoch, field);
+    return createProgressBar(name, count, total, quorum, `${count} of ${total}, quorum ${quorum}`);
   };
   return [
-    createQuorumBar("Dealings", "dealt"),
+    createQuorumBar("Dealings", "dealt", epoch.dealers === "threshold" ? epoch.threshold : undefined),
     createProgressBar("Verified here", epoch.verified_count, epoch.dealing_count, 0, `${epoch.verified_count} of ${epoch.dealing_count}`),
     createQuorumBar("Reports", "reported"),
     createQuorumBar("Confirmations", "confirmed"),
@@ -187,7 +191,10 @@ function createMessageBars(epoch) {
 // Returns each member's last message and problems. A non-member knows only what the certificate lists.
 function classifyMembers(epoch, status) {
   const knowsConnections = epoch.share_index > 0 && !status.standby && hasMesh(epoch, status);
-  return epoch.members.map((member, index) => {
+  let nextShareIndex = 1;
+  return epoch.members.map((member) => {
+    const shareIndex = nextShareIndex;
+    nextShareIndex += getWeight(member);
     const message = ["confirmed", "reported", "dealt"].find((field) => member[field]);
     const holds = {
       disqualified: epoch.disqualified?.includes(member.id),
@@ -197,12 +204,13 @@ function classifyMembers(epoch, status) {
       awaited: isRunning(epoch) && !member.problem && epoch.waiting_for.includes(member.id),
     };
     const problems = Object.keys(problemNames).filter((problem) => holds[problem] || problem === member.problem);
-    return { id: member.id, shareIndex: index + 1, isOwn: index + 1 === epoch.share_index, message, problems };
+    const weight = isWeighted(epoch) && getWeight(member);
+    return { id: member.id, shareIndex, weight, isOwn: shareIndex === epoch.share_index, message, problems };
   });
 }
 
-const describeMember = ({ isOwn, message, problems }) =>
-  [isOwn && "this node", message, ...problems.map((problem) => problemNames[problem])].filter(Boolean).join(", ");
+const describeMember = ({ isOwn, weight, message, problems }) =>
+  [isOwn && "this node", weight && `weight ${weight}`, message, ...problems.map((problem) => problemNames[problem])].filter(Boolean).join(", ");
 
 function createMemberCell(member) {
   const classes = ["member", member.isOwn && "own", member.message, ...member.problems].filter(Boolean);
@@ -241,9 +249,9 @@ function describeProgress(epoch, now) {
 function describeNextStep(epoch, status) {
   if (lacksQuorum(epoch)) {
     const quorum = computeQuorum(epoch);
-    const connectedCount = countMembers(epoch, "connected");
-    if (connectedCount < quorum) return `It cannot finish until ${quorum} members are connected; now there are ${connectedCount}.`;
-    return `It is at risk until ${quorum} members are without a problem; now there are ${countHealthyMembers(epoch)}.`;
+    const connectedWeight = sumWeights(epoch, "connected");
+    if (connectedWeight < quorum) return `It cannot finish until ${quorum} ${getWeightUnit(epoch)} are connected; now there are ${connectedWeight}.`;
+    return `It is at risk until ${quorum} ${getWeightUnit(epoch)} are without a problem; now there are ${sumHealthyWeights(epoch)}.`;
   }
   if (!lacksKey(epoch) || !hasMesh(epoch, status)) return "";
   const meanwhile = status.active_epoch === null ? "There is no beacon" : `Epoch ${status.active_epoch} stays active`;
@@ -264,7 +272,7 @@ function renderCeremony(epoch, status) {
   setChildren("committee-title", `All members of epoch ${epoch.epoch}`);
   setChildren("committee-members", ...members.map((member) => createMemberItem(member, createElement("p", "secondary", describeMember(member)))));
   renderFacts("ceremony-facts", {
-    "Committee": `${epoch.member_count} members, threshold ${epoch.threshold}`,
+    "Committee": `${epoch.member_count} members${isWeighted(epoch) ? ` with ${epoch.total_weight} shares` : ""}, threshold ${epoch.threshold}`,
     "Start": formatTime(epoch.ceremony_start),
     "Projected finish": isRunning(epoch) && !lacksQuorum(epoch) && epoch.projected_finish ? formatTime(epoch.projected_finish) : undefined,
     "Deadline": formatTime(epoch.ceremony_deadline),
