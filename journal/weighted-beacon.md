@@ -33,8 +33,9 @@ of weight `f` would live on the shared reserve, which `f` flooders can drain. Th
 
 Signing ahead moves the CPU time and saves none. The second round of a burst, and a backfilled round, pay the full 6 ms.
 
-With 20 of 40 members faulty at a weight of 1 each, silent or lying, none of 200 rounds needed a fallback on an honest member
-(`TestLightFaultyMembersRarelyHoldAllCollectors`).
+With 20 of 40 members faulty at a weight of 1 each, silent or lying, none of 200 simulated rounds took over 290 ms on an honest member
+(`TestRoundsAreTimelyWithHalfOfTheMembersSilentOrLying`). With collectors drawn by member, 3 or 4 did. That test passes either way, as a seeded bug
+showed, so `TestCollectorsAndFallbacksAreDrawnByWeight` checks the draw itself.
 
 ## Wrong guesses
 

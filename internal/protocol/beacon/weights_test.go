@@ -129,6 +129,29 @@ func TestOneInvalidShareExcludesItsMemberAfterOneCheckPerMember(t *testing.T) {
 	}
 }
 
+// Twelve of the 15 members have the faulty weight, so a draw by member would select only them in every second round.
+func TestCollectorsAndFallbacksAreDrawnByWeight(t *testing.T) {
+	const roundCount = 2700
+	member := newWeightedMember(chain.ChainPaced, slices.Concat([]int{9, 9, 9}, slices.Repeat([]int{1}, 12))...)
+	e, peers := member.rounds.epochs[0], &member.Machine.peers
+	isHeavy := func(route Route) bool { return route.Peer[0] <= 3 }
+	lightRoundCount, heavyDrawCount := 0, 0
+	for round := range uint64(roundCount) {
+		if !slices.ContainsFunc(peers.selectCollectors(e.openRound(round, 0), 0, collectorCount), isHeavy) {
+			lightRoundCount++
+		}
+		if isHeavy(peers.drawMembers(e, peers.listMembers(e, true), 1)[0]) {
+			heavyDrawCount++
+		}
+	}
+	if lightRoundCount == 0 || lightRoundCount > roundCount/27 {
+		t.Errorf("%d rounds have only light collectors, expected 1 to %d", lightRoundCount, roundCount/27)
+	}
+	if expected := roundCount * 18 / 30; heavyDrawCount < expected*9/10 || heavyDrawCount > expected*11/10 {
+		t.Errorf("%d draws gave a heavy peer, expected about %d", heavyDrawCount, expected)
+	}
+}
+
 func TestClockMedianCountsWeight(t *testing.T) {
 	const behind = -time.Hour
 	for name, test := range map[string]struct {

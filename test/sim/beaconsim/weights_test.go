@@ -102,8 +102,7 @@ func TestRandomWeightedScenarios(t *testing.T) {
 	}
 }
 
-// Drawn by member, all three collectors of one round in eight would be faulty.
-func TestLightFaultyMembersRarelyHoldAllCollectors(t *testing.T) {
+func TestRoundsAreTimelyWithHalfOfTheMembersSilentOrLying(t *testing.T) {
 	const blockCount = 200
 	for _, s := range []strategy{silence, invalidRounds, invalidPartials} {
 		w, members := newLinkedWorld(60, 40)
@@ -125,7 +124,7 @@ func TestLightFaultyMembersRarelyHoldAllCollectors(t *testing.T) {
 		}
 		t.Logf("%s: %d of %d rounds are late", s.name, lateCount, blockCount)
 		if lateCount > blockCount/27 {
-			t.Errorf("with the strategy %q, %d of %d rounds needed a fallback, expected at most 1 in 27", s.name, lateCount, blockCount)
+			t.Errorf("with the strategy %q, %d of %d rounds are late, expected at most 1 in 27", s.name, lateCount, blockCount)
 		}
 	}
 }
