@@ -79,3 +79,18 @@ func BenchmarkRestart(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkChecks measures receiving and checking real dealings that wait for one worker, as they do during the burns.
+func BenchmarkChecks(b *testing.B) {
+	for _, memberCount := range []int{150, 400} {
+		for _, version := range []uint32{chain.ProtocolVersion2, chain.ProtocolVersion3} {
+			b.Run(fmt.Sprintf("%d/version_%d", memberCount, version), func(b *testing.B) {
+				f, dealings := newCheckFixture(b, memberCount, version)
+				f.config.Dealing = f.publisher.preparedDealing
+				for b.Loop() {
+					f.runChecks(dealings)
+				}
+			})
+		}
+	}
+}

@@ -1,9 +1,8 @@
 package ceremony
 
 import (
-	"fmt"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/tuvara-chain/tuvara/chain"
 	"github.com/tuvara-chain/tuvara/dkg"
@@ -12,46 +11,12 @@ import (
 // minChecksPerBurn is the shortest burn, in durations of a check, with which dealings are screened. That adds at most 1%.
 const minChecksPerBurn = 50
 
-// VerifyJob is the check of one dealing. It is safe to run concurrently with the ceremony.
-type VerifyJob struct {
-	Dealer      int
-	DealingHash chain.Hash
-
-	dealing   []byte
-	session   *dkg.Session
-	recipient int
-	secret    *dkg.EncryptionSecret
-}
-
-// VerifyResult is the outcome of a VerifyJob. The caller sets BurnCPU and CheckTime.
-type VerifyResult struct {
-	Dealer      int
-	DealingHash chain.Hash
-	// Shares holds all of this member's shares of the dealing. It is empty if any is invalid, and Complaint otherwise.
-	Shares    []dkg.Share
-	Complaint []byte
-	BurnCPU   time.Duration
-	CheckTime time.Duration
-}
-
-// Run does the cryptographic checks. The caller adds the burn.
-func (j VerifyJob) Run() VerifyResult {
-	result := VerifyResult{Dealer: j.Dealer, DealingHash: j.DealingHash}
-	dealing, err := j.session.ParseDealing(j.Dealer, j.dealing)
-	if err != nil {
-		// Only versions 1 and 2 admit a dealing of a wrong size.
-		_, result.Complaint = j.session.VerifyDealing(j.Dealer, j.dealing, j.recipient, j.secret)
-		return result
-	}
-	verdicts, err := j.session.VerifyParts(j.recipient, j.secret, []*dkg.Part{dealing.ExtractPart(j.recipient)})
-	if err != nil {
-		// A member whose announced key is not its own starts no job.
-		panic(fmt.Errorf("verify the dealing of member %d: %w", j.Dealer, err))
-	}
-	result.Shares = verdicts[0].Shares
-	result.Complaint = verdicts[0].Complaint
-	return result
-}
+// A job of version 3 also checks minAdvanceCount to maxAdvanceCount waiting dealings. Fewer would save little, and more would
+// hold a core for too long.
+const (
+	minAdvanceCount = 32
+	maxAdvanceCount = 128
+)
 
 // verification schedules the jobs and holds their results. It verifies each dealer's first dealing until the first
 // decision, and the agreed dealings after it. A dealer therefore costs at most two burns.
@@ -82,6 +47,8 @@ type verification struct {
 	// unscreened holds the agreed dealings that screenDealing has yet to check, with runCheck.
 	unscreened []*Message
 	runCheck   func(VerifyJob) VerifyResult
+	// advanceVerdicts has an entry for each dealing that a job checks in advance. It is nil until that job's result.
+	advanceVerdicts map[chain.Hash]*dkg.Verdict
 	// unsignedComplaints holds the results whose complaint this process has not published yet.
 	unsignedComplaints []VerifyResult
 }
@@ -89,7 +56,7 @@ type verification struct {
 func newVerification(parameters *parameters, config Config) *verification {
 	v := &verification{
 		parameters: parameters, secret: config.Key.EncryptionSecret(), jobLimit: max(1, config.JobLimit), runCheck: config.RunCheck,
-		results: map[chain.Hash]VerifyResult{}, startedDealers: map[int]bool{},
+		results: map[chain.Hash]VerifyResult{}, startedDealers: map[int]bool{}, advanceVerdicts: map[chain.Hash]*dkg.Verdict{},
 	}
 	if v.runCheck == nil {
 		v.runCheck = VerifyJob.Run
@@ -177,7 +144,11 @@ func (v *verification) startJobs() (jobs []VerifyJob) {
 		dealing := v.removeQueued(0)
 		v.inFlight = append(v.inFlight, dealing)
 		v.startedDealers[dealing.Author] = true
-		jobs = append(jobs, v.buildJob(dealing))
+		job := v.buildJob(dealing)
+		if job.knownVerdict == nil && v.announcement.ProtocolVersion >= chain.ProtocolVersion3 {
+			job.dealings = append(job.dealings, v.takeAdvanceDealings()...)
+		}
+		jobs = append(jobs, job)
 	}
 	return jobs
 }
@@ -185,8 +156,25 @@ func (v *verification) startJobs() (jobs []VerifyJob) {
 func (v *verification) buildJob(dealing *Message) VerifyJob {
 	return VerifyJob{
 		Dealer: dealing.Author, DealingHash: dealing.Hash,
-		dealing: dealing.Body, session: v.session, recipient: v.self, secret: v.secret,
+		dealings: []jobDealing{newJobDealing(dealing)}, knownVerdict: v.advanceVerdicts[dealing.Hash],
+		session: v.session, recipient: v.self, secret: v.secret,
 	}
+}
+
+// takeAdvanceDealings selects from the end of the queue, whose jobs start only after the verdicts have arrived.
+func (v *verification) takeAdvanceDealings() (dealings []jobDealing) {
+	for index := len(v.queue) - 1; index >= v.jobLimit && len(dealings) < maxAdvanceCount; index-- {
+		if _, isTaken := v.advanceVerdicts[v.queue[index].Hash]; !isTaken {
+			dealings = append(dealings, newJobDealing(v.queue[index]))
+		}
+	}
+	if len(dealings) < minAdvanceCount {
+		return nil
+	}
+	for _, dealing := range dealings {
+		v.advanceVerdicts[dealing.hash] = nil
+	}
+	return dealings
 }
 
 // screenDealing runs after each job. It checks the last dealing of the queue that it has not checked before, and moves it to
@@ -215,6 +203,7 @@ func (v *verification) finishJob(result VerifyResult) bool {
 		v.agreedResultCount++
 	}
 	v.addResult(result)
+	maps.Copy(v.advanceVerdicts, result.advanceVerdicts)
 	v.sealedCount = len(v.queue)
 	return true
 }

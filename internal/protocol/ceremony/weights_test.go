@@ -190,3 +190,51 @@ func TestSubstituteDealsOnlyForMissingWeight(t *testing.T) {
 		}
 	}
 }
+
+// newCheckFixture returns a member with one worker, and the real dealings of all others. It has a middle position,
+// because the cost of a check grows with the share index.
+func newCheckFixture(t testing.TB, memberCount int, protocolVersion uint32) (f *fixture, dealings []*Message) {
+	f = newVersionedFixture(t, memberCount, protocolVersion)
+	f.config.JobLimit = 1
+	f.config.Key = f.keys[memberCount/2]
+	clear(f.records)
+	f.restart(testStart.Add(-time.Second))
+	for dealer := 1; dealer <= memberCount; dealer++ {
+		if dealer != f.self {
+			dealings = append(dealings, f.signRealDealing(dealer))
+		}
+	}
+	return f, dealings
+}
+
+// runChecks starts with an empty disk, delivers dealings during the first job, and returns the result of every job.
+func (f *fixture) runChecks(dealings []*Message) (results []VerifyResult) {
+	clear(f.records)
+	f.restart(testStart.Add(-time.Second))
+	jobs := f.HandleTimer(toInstant(testStart)).Jobs
+	for _, dealing := range dealings {
+		jobs = append(jobs, f.deliverMessages(dealing).Jobs...)
+	}
+	for ; len(jobs) > 0; jobs = jobs[1:] {
+		result := jobs[0].Run()
+		results = append(results, result)
+		jobs = append(jobs, f.HandleResult(f.clock.Instant, result).Jobs...)
+	}
+	return results
+}
+
+func TestDealingsThatAreCheckedInAdvanceGetTheirOwnJobAndVerdict(t *testing.T) {
+	f, dealings := newCheckFixture(t, minAdvanceCount+8, chain.ProtocolVersion3)
+	cheated := dealings[len(dealings)-2]
+	*cheated = *f.signAs(cheated.Author, Message{Kind: KindDealing, Body: dkgtest.CorruptShares(f.session, cheated.Body, f.self)})
+	results := f.runChecks(dealings)
+	if len(results) != f.memberCount || f.verification.advanceVerdicts[cheated.Hash] == nil {
+		t.Fatalf("%d jobs and %d verdicts in advance, expected %d jobs and a batch", len(results), len(f.verification.advanceVerdicts), f.memberCount)
+	}
+	for _, result := range results {
+		expected := dkgtest.VerifyDealing(f.session, result.Dealer, f.transcript.byKey[result.DealingHash].Body, f.self, f.config.Key.EncryptionSecret())
+		if !slices.Equal(result.Shares, expected.Shares) || !slices.Equal(result.Complaint, expected.Complaint) {
+			t.Errorf("the result for member %d differs from a separate check", result.Dealer)
+		}
+	}
+}
