@@ -161,7 +161,8 @@ func (c *Coalition) precomputeChecks(dealing *ceremony.Message) {
 	}
 	s := c.simulation
 	c.checks.Go(func() {
-		for _, n := range s.selectNodes(func(n *node) bool { return !n.isHonest() }) {
+		canVerify := func(n *node) bool { return !n.isHonest() && s.announcement.Members[n.member-1] == s.keys[n.member].Validator() }
+		for _, n := range s.selectNodes(canVerify) {
 			s.results.getOrCompute(resultKey{dealing.Hash, n.member}, func() ceremony.VerifyResult {
 				verdict := dkgtest.VerifyDealing(s.session, dealing.Author, dealing.Body, n.member, s.keys[n.member].EncryptionSecret())
 				return ceremony.VerifyResult{Dealer: dealing.Author, DealingHash: dealing.Hash, Shares: verdict.Shares, Complaint: verdict.Complaint}
