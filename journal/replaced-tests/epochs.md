@@ -24,6 +24,8 @@ The new rule: only the node's own plan ends an epoch.
 |---|---|
 | `health`: `TestEpochHasEndedOnMostPeersOnlyIfNoneStillReportsIt`, `TestHigherNumberEndsAnEpochWithTheSameStart`, `TestPeerThatIsBehindItsOwnPeersKeepsNoEpochInUse`, `TestPeersThatLackACancellationEndNoEpoch`, `TestMoreThanFPeersKeepAnEpochInUseForAMember` | The next row |
 | `epochs`: `TestShareOfEndedEpochIsObtainedOnlyWhenNeeded`, `TestReplayBeforeTheDeadlineDefersShareOfEndedEpoch`, changed | The node replays the successor, instead of reading its peers' reports. The assertions are the same, but the second test now names the phase `dealing`. |
+| `process`: `TestReplayBurnsForEndedEpochOnlyWhenItsRoundNeedsTheShare`, changed | It expected no burn for the active epoch of the node's own plan, if its peers had later ones. The other members now stay paused until the node has replayed the successors. The assertions on the burns and on the share on demand are the same. |
+| `process`: `TestOnePeerThatReportsAnEndedEpochCausesNoBurn` | The row above: no report is read. `epochsim` checks each burn. |
 | `epochs`: `TestOnlyPeersClocksShowThatSuccessorWasStoredOnTime` | `handover.TestActiveEpochEndAndMesh` (unchanged): the end is that of the plan |
 
 ## Rollbacks

@@ -91,47 +91,32 @@ func TestWrongClocksNeitherSignNorStartNorPrune(t *testing.T) {
 	})
 }
 
-func TestReplayBurnsForEndedEpochOnlyWhenItsRoundNeedsTheShare(t *testing.T) { runReplay(t, false) }
-
-func TestOnePeerThatReportsAnEndedEpochCausesNoBurn(t *testing.T) { runReplay(t, true) }
-
-// runReplay replays three epochs on an erased member. With hasStalePeer, the non-member learns only the first one.
-func runReplay(t *testing.T, hasStalePeer bool) {
+// An erased member replays three epochs.
+func TestReplayBurnsForEndedEpochOnlyWhenItsRoundNeedsTheShare(t *testing.T) {
 	const epochCount = 3
 	runChainDriver(t, localnet.Options{NodeCount: 5}, func(d chainDriver) {
 		var announcements []*chain.Announcement
 		for epoch := uint64(1); epoch <= epochCount; epoch++ {
 			announcements = append(announcements, d.certifyChainPacedEpoch(epoch, d.Nodes[:4]))
 			d.produceRound(d.listRunning(), epoch, 2)
-			if hasStalePeer && epoch == 1 {
-				d.Kill(d.Nodes[4:])
-			}
 		}
 		d.waitForActiveEpoch(d.listRunning(), epochCount)
-		replaying, peerCount := d.Nodes[:1], 3
-		if hasStalePeer {
-			d.restartNodes(d.Nodes[4:])
-			peerCount = 4
-		}
+		replaying := d.Nodes[:1]
 		require.NoError(t, d.EraseDisks(replaying))
 		d.restartNodes(replaying)
 		client := d.Connect(replaying[0])
-		d.waitForStatus(replaying, func(status api.Status) bool { return status.GossipPeerCount >= peerCount })
+		d.waitForStatus(replaying, func(status api.Status) bool { return status.GossipPeerCount >= 4 })
+		// Without a burn, the member could verify every dealing while an epoch is its active one. The non-member supplies the rest.
+		d.Pause(d.Nodes[1:4])
 		for _, announcement := range announcements {
-			certificate := d.readCertificate(d.Nodes[1], announcement.Epoch)
-			// Without a burn, the member could verify every dealing between the two calls.
-			d.Pause(d.Nodes[1:4])
 			_, err := client.AnnounceEpoch(d.ctx, announcement)
-			require.NoError(t, errors.Join(err, client.PutCertificate(d.ctx, certificate)))
-			if announcement.Epoch < epochCount {
-				_, err = d.WaitForEpoch(d.ctx, replaying[0], announcement.Epoch, func(view api.Epoch) bool { return view.Phase == api.PhaseDone })
-				require.NoError(t, err)
-			}
-			d.Resume(d.Nodes[1:4])
+			require.NoError(t, errors.Join(err, client.PutCertificate(d.ctx, d.readCertificate(d.Nodes[4], announcement.Epoch))))
 			d.produceRound(replaying, announcement.Epoch, 2)
-			// The replay of an epoch's blocks takes longer than its burns.
-			require.NoError(t, observer.Sleep(d.ctx, 3*time.Second))
 		}
+		d.waitForActiveEpoch(replaying, epochCount)
+		d.Resume(d.Nodes[1:4])
+		// This is longer than the burns of all epochs.
+		require.NoError(t, observer.Sleep(d.ctx, 3*time.Second))
 		d.waitForState(replaying, epochCount, api.StateSucceeded)
 		for epoch := uint64(1); epoch < epochCount; epoch++ {
 			if view, err := client.GetEpoch(d.ctx, epoch); err != nil || view.VerifiedCount > 1 {
