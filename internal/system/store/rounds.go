@@ -32,6 +32,15 @@ type Rounds struct {
 // GetRounds returns the round files of the data directory.
 func (s *Store) GetRounds() *Rounds { return s.rounds }
 
+// Write is [roundfile.Directory.Write], but fails if [Store.CheckFile] does. The next start would delete these rounds with a
+// deleted database, or lack their epoch in an older one, and the next commit may be an epoch away.
+func (r *Rounds) Write(epoch uint64, records ...roundfile.Record) error {
+	if err := r.store.CheckFile(); err != nil {
+		return err
+	}
+	return r.Directory.Write(epoch, records...)
+}
+
 // Delete durably removes all rounds of an epoch.
 func (r *Rounds) Delete(epoch uint64) error {
 	r.recordMutex.Lock()

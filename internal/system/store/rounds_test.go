@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tuvara-chain/tuvara/internal/require"
@@ -21,6 +22,22 @@ func TestRoundNeedsNoCommit(t *testing.T) {
 	writeRound(t, store, 1, 1)
 	if stats := store.Stats(); stats.CommitCount != 1 || stats.CommitTime == 0 || stats.RunningCommitTime != 0 {
 		t.Errorf("the counters are %+v, expected them to show one finished write", stats)
+	}
+}
+
+func TestRoundWriteFailsAfterDatabaseLoss(t *testing.T) {
+	for cause, loseDatabase := range map[string]func(store *Store, backup []byte) error{
+		"was deleted":     func(store *Store, _ []byte) error { return os.Remove(store.path) },
+		"was overwritten": func(store *Store, backup []byte) error { return os.WriteFile(store.path, backup, 0o600) },
+	} {
+		store := openStore(t, t.TempDir())
+		backup := readDatabaseFile(t, store.GetDirectory())
+		require.NoError(t, store.Write(Record{testBucket, []byte("key"), []byte("value")}))
+		require.NoError(t, loseDatabase(store, backup))
+		err := store.GetRounds().Write(1, roundfile.Record{Round: 1, Value: buildOlderRound(1, 1).Value})
+		if ranges := store.GetRounds().ListRanges(1); err == nil || !strings.Contains(err.Error(), cause) || len(ranges) > 0 {
+			t.Errorf("Write returned %v and stored the rounds %v, expected an error with %q and no round", err, ranges, cause)
+		}
 	}
 }
 
