@@ -221,8 +221,10 @@ func TestChangeOfOpenFileGivesErrors(t *testing.T) {
 	}
 }
 
-// The limit applies to the process, so no test here is parallel.
 func TestWriteOnFullDiskShowsNothingAndCanBeRepeated(t *testing.T) {
+	if !require.OwnProcess(t) {
+		return
+	}
 	config := newConfig(t.TempDir())
 	directory := openDirectory(t, config)
 	require.NoError(t, directory.Write(testEpoch, buildRecords(testEpoch, 1, 100)...))

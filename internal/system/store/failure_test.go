@@ -16,7 +16,7 @@ import (
 const writerDirectoryVariable = "STORE_TEST_WRITER_DIRECTORY"
 
 // runWithFileSizeLimit makes writes beyond limit fail as on a full disk, which
-// needs no privilege. The limit applies to the process, so no test here is parallel.
+// needs no privilege. The calling test needs [require.OwnProcess].
 func runWithFileSizeLimit(t *testing.T, limit uint64, operation func()) {
 	t.Helper()
 	var previous syscall.Rlimit
@@ -27,6 +27,9 @@ func runWithFileSizeLimit(t *testing.T, limit uint64, operation func()) {
 }
 
 func TestFullDiskFailsAllLaterWritesAndKeepsEarlierOnes(t *testing.T) {
+	if !require.OwnProcess(t) {
+		return
+	}
 	directory := t.TempDir()
 	writeDatabaseFile(t, directory, readFixture(t))
 	store := openStore(t, directory)

@@ -79,6 +79,9 @@ func TestUpgradeMovesRoundsAndShrinksTheDatabase(t *testing.T) {
 }
 
 func TestUpgradeOnFullDiskLeavesTheEarlierDatabase(t *testing.T) {
+	if !require.OwnProcess(t) {
+		return
+	}
 	directory := t.TempDir()
 	writeOlderDatabase(t, directory)
 	var err error
