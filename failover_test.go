@@ -134,6 +134,18 @@ func TestSecondProcessTakesOverWithoutStopOfFirst(t *testing.T) {
 	}
 }
 
+func TestVoterReturnsFromStandbyForItsCeremony(t *testing.T) {
+	t.Parallel()
+	network := startFullNetwork(t)
+	first, second := startWaitingProcess(t, network)
+	require.NoError(t, network.Nodes[0].Stop()) // the quorum needs the first process
+	announcement := network.NewAnnouncement(1, 4, time.Hour)
+	nodetest.AnnounceEpoch(t, announcement, network.Nodes[1], network.Nodes[2], second)
+	nodetest.WaitUntil(t, "the process without the announcement is in standby", func() bool { return first.GetStatus().Standby })
+	nodetest.AnnounceEpoch(t, announcement, first)
+	first.WaitForState(t, 1, api.StateSucceeded)
+}
+
 func TestSummaryNamesSecondProcessBesideProblem(t *testing.T) {
 	t.Parallel()
 	network := startFullNetwork(t)

@@ -67,6 +67,8 @@ the process that peers reach stays, or a stray copy would displace the original 
 
 ## Wrong guesses
 
+- "The order of two active processes keeps the voter active." A voter that had entered standby, because its disk stalled or its announcement was late, stayed there
+  beside a spare that could not vote. The [independent check](promise-check.md) found it. A waiting voter now replaces a process that does not vote.
 - "If the addresses lead to the waiting process, it should take over." A confirmed successor with `auto` and no record yet was replaced after 10 s, because the old record led to the old machine.
   The rule now applies only to the rival's own record. It also requires that the waiting process keeps up, or a shared name and a lagging chain node would alternate the roles for ever.
 - "Without a status, the contested process yields." In one of five seeds, a voter whose peers had all restarted yielded to a bare handshake. A voter now signs a higher record.

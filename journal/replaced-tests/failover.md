@@ -70,3 +70,5 @@ processes, the voter stays, else the signer of the higher record, else a random 
   the activity and a confirmation, so its seeds draw other schedules.
 - `FillDisks` stores version 2 instead of 1, which is now the placeholder of a new directory. `TestFloodOfRecordsStopsAtFirstHop` counts from one more.
 - `startFailoverNetwork` starts on empty disks, so that versions come from the clock. `gossip.TestEncodedFramesFitAndRoundTrip` covers the new fields.
+- `ceremonyrunner.TestIsVotingOnlyWhileCeremonyRuns` now expects true in standby, because a waiting voter takes over. `TestVoterReturnsFromStandbyWhenItsDiskRecovers`
+  and the root package's `TestVoterReturnsFromStandbyForItsCeremony` test that rule, and `TestInstanceInStandbySignsNothing` is unchanged.

@@ -148,6 +148,7 @@ var bugs = []bug{
 	{"standby/old_disk_signs_clock_version", standbyDirectory + "own_record.go", "d.getVersion() == 0 && d.state", "d.state", "gossipsim.TestSpareWinsEveryFailoverOrder"},
 	{"standby/isolated_instance_takes_over", detectorFile, "r.GetResult().AskedCount == 0", "false", "gossipsim.TestIsolatedProcessStaysInStandby"},
 	{"standby/voter_yields", standbyDirectory + "rules.go", "compareBooleans(own.IsVoting, rival.status.IsVoting),", "", "gossipsim.TestVoterStaysBesideHigherRecord"},
+	{"standby/voter_stays_in_standby", detectorFile, "!isBlockingVotes && ", "(isBlockingVotes || true) && ", "gossipsim.TestVoterReturnsFromStandbyWhenItsDiskRecovers"},
 	{"standby/lagging_process_stays", standbyDirectory + "rules.go", "(!isLagging && !isDisplaced)", "(isLagging || !isDisplaced)", "gossipsim.TestSecondProcessTakesOverInTime"},
 	{"standby/unsigned_status_counts", standbyDirectory + "round.go", "proof.hasValidStatus(rules, self)", "true", "standby.TestPeerCannotChangeStatusOfRival"},
 	{"standby/replaced_directory_votes", standbyDirectory + "own_record.go", "version <= d.getVersion()+maxVersionStep", "true", "gossipsim.TestTenureFollowsFailoverAndFailback"},

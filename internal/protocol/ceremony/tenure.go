@@ -62,10 +62,10 @@ func (g *signingGuard) setPrecedence(precedence wire.Precedence) {
 }
 
 // IsVoting reports whether the ceremony has started and still runs, and this process votes in it, at the latest once it has
-// synced.
+// left standby and synced.
 func (c *Ceremony) IsVoting() bool {
 	isRunning := c.Certificate() == nil && c.guard.isStarted() && !c.guard.isExpired()
-	return isRunning && c.isParticipant() && !c.guard.isStandby && c.guard.readTenure() != standby.TenureUnknown && c.guard.getRole() != roleNonVoter
+	return isRunning && c.isParticipant() && c.guard.readTenure() != standby.TenureUnknown && c.guard.getRole() != roleNonVoter
 }
 
 // IsNonVoter reports whether this member withholds its votes. An undecided directory counts only once it could otherwise vote.

@@ -364,7 +364,13 @@ func (d *Detector) concludeEmptyRound(now timing.Instant) {
 
 func (d *Detector) waitForRivals(now timing.Instant, r *round, rivals []*process) {
 	d.state = stateStandby
-	if !slices.ContainsFunc(rivals, func(rival *process) bool { return d.watch.isServing(now.Monotonic, r, d.search.progress, rival) }) {
+	isVoting := d.config.GetActivity().IsVoting
+	isServing := func(rival *process) bool {
+		// No other directory can cast this one's votes.
+		isBlockingVotes := isVoting && rival.status != nil && !rival.status.IsVoting
+		return !isBlockingVotes && d.watch.isServing(now.Monotonic, r, d.search.progress, rival)
+	}
+	if !slices.ContainsFunc(rivals, isServing) {
 		d.leaveStandby(now, now.Wall)
 	}
 }

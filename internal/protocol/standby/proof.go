@@ -31,7 +31,7 @@ func (p Progress) isBehind(other Progress) bool {
 // Activity is how well a process serves its validator.
 type Activity struct {
 	HasFailedDisk bool
-	// IsVoting means that the process votes in a ceremony that still runs.
+	// IsVoting means that the process votes in a ceremony that still runs, or would if it left standby.
 	IsVoting bool
 	Progress
 }

@@ -272,7 +272,7 @@ func TestIsVotingOnlyWhileCeremonyRuns(t *testing.T) {
 	}{
 		{"before ceremony_start", func() {}, false},
 		{"after ceremony_start", func() { f.scheduler.RunFor(time.Second) }, true},
-		{"in standby", func() { f.SetStandby(true) }, false},
+		{"in standby", func() { f.SetStandby(true) }, true},
 		{"after standby", func() { f.SetStandby(false) }, true},
 		{"after Stop", runner.Stop, false},
 	} {

@@ -169,7 +169,8 @@ func (r *Runtime) NotifyTenure() {
 	}
 }
 
-// IsVoting reports whether this process votes in a ceremony that has started and still runs. It does not block.
+// IsVoting reports whether this process votes in a ceremony that has started and still runs, or would outside standby.
+// It does not block.
 func (r *Runtime) IsVoting() bool { return r.votingCount.Load() > 0 }
 
 // CountInvalidFrames returns the number of frames so far that no honest member would have sent.

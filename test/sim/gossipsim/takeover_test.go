@@ -132,6 +132,21 @@ func TestVoterStaysBesideHigherRecord(t *testing.T) {
 	})
 }
 
+func TestVoterReturnsFromStandbyWhenItsDiskRecovers(t *testing.T) {
+	runPairs(t, func(t *testing.T, w *World, first, second *Host) {
+		second.Start()
+		w.RunFor(time.Minute)
+		announcedAt := w.Now()
+		first.Activity.IsVoting, first.Activity.HasFailedDisk = true, true
+		requireOnlyActive(t, w, second, first)
+		first.Activity.HasFailedDisk = false
+		requireStandbyWithin(t, first, false, maxTakeoverTime)
+		requireOnlyActive(t, w, first, second)
+		requireVotes(t, first, announcedAt, true)
+		requireVotes(t, second, announcedAt, false)
+	})
+}
+
 func TestLaggingVoterIsReplacedOnlyAfterItsCeremony(t *testing.T) {
 	w, first := startFailoverNetwork(t)
 	second := w.AddHost(first.Validator)
