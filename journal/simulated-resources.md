@@ -1,0 +1,48 @@
+# Links and CPU time in the ceremony's simulator
+
+## Problem
+
+The simulator had unlimited bandwidth, and only burns, commits and budgets took time. So it showed none of the release's worst failures: 50 MB of repair on thin links, no key on one
+core, and no key after a power loss of 1,000 members. A redesign of repair needs a model that fails as the real nodes do.
+
+## Links
+
+| Model | 150 members at 2 Mbit/s | Verdict |
+|---|---|---|
+| Real nodes, fourth release | 131 to 172 s at the median, 43 to 59 MB, 439 to 637 timeouts | |
+| All writes share a link equally, and a write that takes 10 s closes its connection with some probability | 8.9 s, 2.2 MB | Wrong. All dealings arrive at the same instant, so nobody looks late. |
+| A drop-tail queue of 200 ms, and TCP with slow start, retransmission backoff and the 10 s timeout | 79 s, 24 MB, 27 timeouts | **Chosen** |
+
+The wrong guess was that the rate matters. What starts the repair is the unfairness of loss: some connections finish early, and others back off for seconds.
+
+## CPU time
+
+A process runs one action at a time, and pays its cost to cores that it may share. It reads one frame per action, so timers run between connections' frames as they do between
+goroutines. With a plain queue they would run after all waiting frames, and never fire early. The costs in `resource_cpu.go` are set so that a member of 150 needs about the
+release's 1.05 CPU-seconds. They predate the faster mathematics.
+
+## The model against real runs
+
+Commit 70c0d88, seed 0, one run each. The real runs on one machine are the fourth release's, whose repair is unchanged.
+
+| Scenario | Simulated: median / last key, s | MB sent, CPU-s | Real: key, s | MB sent, CPU-s |
+|---|---|---|---|---|
+| 150, a core each | 0.6 / 0.6 | 1.7, 0.9 | | 2.0, 1.05 |
+| 150, 5 Mbit/s | 4.1 / 4.5 | 2.1 | 10.9, of which 9 were its CPUs' floor | 2.5 |
+| 150, 2 Mbit/s | 79 / 87 | 24 | 131 to 172 | 43 to 59 |
+| 150 on four cores | 33 / 33 | 3.2, 1.0 | 49 to 56 | 12 to 13, 1.4 to 1.5 |
+| 150 on one core | 159 / 160 | 4.1, 1.1 | None in 420 | 43 to 45, 2.8 |
+| 512, a quarter thin | 8.0 / 8.2 | 52 received at 90% | 8.9 to 9.2 / 24 to 29 | 56 to 58 MiB received by the last tenth |
+| The same, 170 stop | 22.7 / 23.2; round 3 | | 18.7 / 18.8; round 2 | |
+
+**It shows** the collapse on thin uplinks, the threefold download of thin members, and the failed rounds with a third stopped.
+**It does not show** the collapse on one core, nor the tail at 512. Its mesh forms in a fixed time whatever the CPUs do, a busy process never delays an acknowledgement, and each member has its
+own thin link, where eight real ones shared one. Those are the likely causes, and are not tested.
+
+## 1,000 members
+
+A run needs a million checks and 64 GB of bodies, so all members deal one dealing and share its body. Three ways of sharing it failed for memory first: only stored values; a periodic pass, which left
+48 GB of copies; and frames in transit in both encoded and decoded form. A run still takes half an hour and 42 GB, so CI runs the scenario at 31 members.
+
+A power loss at a fixed 2 s showed nothing on the release's rules: the simulated members had stored all dealings by then, and caught up within 3 s. The collapse needs a long catch-up, so the
+power now fails when half of the dealings are read, and a member gets 60% of its core, as on the tunnelled machines.
