@@ -230,6 +230,29 @@ func TestTakeoverWithFastClockCountsFromRestart(t *testing.T) {
 	requireVotes(t, spare, announcedAt, true)
 }
 
+// checkReplacedDirectory gives a directory its first record under initialSkew. All clocks are right when it is replaced.
+func checkReplacedDirectory(t *testing.T, initialSkew time.Duration) error {
+	w, first := startFailoverNetwork(t)
+	old := moveHost(first, nil, initialSkew)
+	w.RunFor(time.Minute)
+	restartWithSkew(old, 0)
+	w.RunFor(time.Minute)
+	spare := replaceHost(old)
+	announcedAt := w.Now()
+	w.RunFor(time.Minute)
+	startHostsAtInterval(w, time.Minute, []*Host{old})
+	requireVotes(t, spare, announcedAt, true)
+	if tenure := old.process.GetTenure(announcedAt); tenure != standby.TenureLater {
+		return fmt.Errorf("the replaced directory has tenure %d in its successor's ceremony, expected %d", tenure, standby.TenureLater)
+	}
+	return nil
+}
+
+func TestReplacedDirectoryDoesNotVoteAfterItsClockWasAhead(t *testing.T) {
+	t.Run("right clock", func(t *testing.T) { require.NoError(t, checkReplacedDirectory(t, 0)) })
+	t.Run("a day ahead", func(t *testing.T) { require.KnownBug(t, "failover-28", checkReplacedDirectory(t, 24*time.Hour)) })
+}
+
 // The addresses of the seeds move together, so their spares learn of no record. The ceremony's sync with a quorum covers that.
 func TestSparesThatTakeThemselvesForFirstYieldToVoters(t *testing.T) {
 	w, _ := startFailoverNetwork(t)
