@@ -57,3 +57,4 @@ node, and now requires it on the serving one. It excuses a verified round for th
 | `test/promises`, `possibleConditions` | It includes the new `threshold_at_risk`. |
 | `beaconservice.TestRequestsForMissedRoundsCauseBoundedWork` | Its setup no longer avoids the wait for statements. |
 | The checker's `mayWaitForClocks` | It was wrong: it counted a member in standby, which has no mesh, as a connected clock. In seed 1544, four of eight connected clocks were behind, so the documented wait of 20 s applied. It now omits such a member from both counts. |
+| `spec/succession.pml` and `spec/insertion.pml`, deleted; `spec/ends.pml`, rewritten | They modelled the statements of ends. `ends.pml` has seven new mutations for the release mark, the own plan, the sync and 503. |

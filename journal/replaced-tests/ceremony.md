@@ -37,7 +37,7 @@ readings, proxies or histories; **O**, no code for older nodes.
 | `TestFalseClocksDoNotStopMemberWithOneHonestLink` | C: a wrong clock beside `f` malicious members is one fault too many | The member has a right clock in all seeds. |
 | `TestFastClockDoesNotStopMemberWithOneAnsweringPeer` | The same | `TestFastClockDoesNotStopMemberWithOneLink`, with `f` members down |
 | `TestProxyDelayDoesNotEndVotingEarly` | C | `TestRestartedMemberWithOneLinkVotesUntilDeadline`, with the same scenario |
-| `TestProxyDelayShortlyBeforeDeadlineDoesNotEndVotingEarly` (expected failure), `TestProxyQueryFloodDoesNotStopRestartedMember` | C | None. The first leaves less than the catch-up's 20 s. |
+| `TestProxyDelayShortlyBeforeDeadlineDoesNotEndVotingEarly` (expected failure), `TestProxyQueryFloodDoesNotStopRestartedMember` | C | The first has none: it leaves less than the catch-up's 20 s. The second, without its flood, is `TestSilentMembersDoNotStopRestartedMemberOnPath`, the expected failure [catch-up-1](../bugs/catch-up-1-silent-peers-block-catch-up.md). |
 | `TestHistoriesDoNotLetMemberForgetItsVotes` | C | `TestMemberWithFewLinksAdoptsItsVotesFromOneHonestPeer` |
 | `TestDependentMessagesDoNotPreventKey`, `TestDependentMessagesDoNotPreventLateShare` | O | Without a node of wire version 2. |
 
@@ -47,7 +47,7 @@ The checkers and the random scenarios changed too, so each seed now gives anothe
 |---|---|---|
 | `checkAbort`, `checkCertificate`, `findOutcome` | M | A majority instead of `f+1`. `requireCommonOutcome` also requires that a connected majority fails. |
 | `checkExclusion` | M | Also requires `floor(n/2)+1-f` double signers. Random runs no longer reach both certificates, so that path left `ListPaths`. |
-| `isPastDeadline` | C | Applies only if the member's own clock has passed the deadline. |
+| `isPastDeadline` | C | Applies only if the member's own clock has passed the deadline, and the right clocks that it is connected to outnumber the slow ones. At most `f` slow ones no longer suffice. |
 | `checkCatchUp` | C | Accepts one source after 20 s, and requires the adopted votes if any source is correct. |
 | `checkSigningConditions`, `dateNewDirectory` | T | A later directory signs no vote. Two directories that date themselves before the announcement may conflict. |
 | `checkOldestFields`, `planVersions`, the exception in `checkInclusion` | O | Deleted. |

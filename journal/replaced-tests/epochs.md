@@ -33,7 +33,7 @@ The new rule: only the node's own plan ends an epoch.
 | Removed test | Reason |
 |---|---|
 | `epochs`: `TestAnnouncementStoredDuringDowngradeIsKept` | It covers a rollback to the first release. Rollbacks need a backup now. |
-| `epochs`: `TestOnlyStoredVersion2AnnouncementRaisesTheFormat` | The store raises the format of every database when it opens it, and has the test for that. |
+| `epochs`: `TestOnlyStoredVersion2AnnouncementRaisesTheFormat` | The store raises the format of every database when it opens it, and has the test for that. The seeded bug `handover/format_is_not_raised` went with it. |
 
 ## Moved tests
 

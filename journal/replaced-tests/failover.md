@@ -72,3 +72,7 @@ processes, the voter stays, else the signer of the higher record, else a random 
 - `startFailoverNetwork` starts on empty disks, so that versions come from the clock. `gossip.TestEncodedFramesFitAndRoundTrip` covers the new fields.
 - `ceremonyrunner.TestIsVotingOnlyWhileCeremonyRuns` now expects true in standby, because a waiting voter takes over. `TestVoterReturnsFromStandbyWhenItsDiskRecovers`
   and the root package's `TestVoterReturnsFromStandbyForItsCeremony` test that rule, and `TestInstanceInStandbySignsNothing` is unchanged.
+- `test/promises`: `injectFault` creates `confirm-takeover` for an old disk that also moves, instead of for such an empty disk, and `runJoin` creates none. Every replaced disk may
+  report `not_voting`. The ceremony of `runFailoverInPartition` is longer by `failbackTimeout`, because the spare now starts during it.
+- Seeded bugs: `standby/contested_disk_starts_active` is `standby/standby_ends_at_restart`, `standby/old_machine_ignores_relay` is `standby/no_rendezvous`, and
+  `standby/inherits_missing_right` gave way to `standby/replaced_directory_votes`. `standby/failed_lookup_ends_standby` went with its timeout.

@@ -6,7 +6,7 @@
 | `store.TestMetaRepairFindsLastWriterInRootBucketWithSeveralLeaves`, its last assertion removed | The same | `TestMetaRepairFindsMetadataInRootBucketWithSeveralLeaves` has the others. |
 | `store.TestOpenRefusesNewerFormatBeforeReportingCorruption`, changed | Format 3 is unknown. | The same test with format 4. |
 | `store.TestOpenRecoversFromCrashDuringCreation`, changed | The data directory holds only the database. | The same test, which also expects `rounds`. |
-| `store.TestBackgroundWriteLeavesNextCommitToUrgentWriter`, removed | Rounds share the ceremony's commits, and give way to them. | `store.TestRoundNeedsNoCommit` |
+| `store.TestBackgroundWriteLeavesNextCommitToUrgentWriter`, removed | Rounds share the ceremony's commits, and give way to them. | `store.TestRoundNeedsNoCommit`. The seeded bug `store/background_write_commits_alone` has no successor. |
 | `store.TestScanKeysVisitsSeveralBatches` and `TestScanKeysCopiesNoRecord`, removed with `ScanKeys` | A start reads every stored round. | `roundfile.TestOpenReadsNoPageBeforeTheCheckpoint`, `store.TestUpgradeMovesRoundsAndShrinksTheDatabase` |
 | `store.TestNoOperationWaitsForTheDiskInAPageFault` and `TestOverwrittenFileIsDetectedAndNotChanged`, changed | The same | The same tests with `Scan`. |
 | `beaconservice.TestCorruptRoundsStopTheService`, changed | Damage to the stored rounds stops the node. | `TestRoundsOfADeletedFileAreUnavailableAndFetchedAgain`. `TestCorruptCertificateStopsTheService` has the earlier assertion, for the records that remain in the database. |

@@ -147,6 +147,7 @@ var bugs = []bug{
 	{"standby/standby_ends_at_restart", detectorFile, "case config.History.isActive() && !d.isContested():", "case true:", "gossipsim.TestSpareWinsEveryFailoverOrder"},
 	{"standby/old_disk_signs_clock_version", standbyDirectory + "own_record.go", "d.getVersion() == 0 && d.state", "d.state", "gossipsim.TestSpareWinsEveryFailoverOrder"},
 	{"standby/isolated_instance_takes_over", detectorFile, "r.GetResult().AskedCount == 0", "false", "gossipsim.TestIsolatedProcessStaysInStandby"},
+	{"standby/no_rendezvous", detectorFile, "Request{AllowsRelay: true}", "Request{}", "gossipsim.TestSecondProcessWaitsWithoutDisturbingFirst"},
 	{"standby/voter_yields", standbyDirectory + "rules.go", "compareBooleans(own.IsVoting, rival.status.IsVoting),", "", "gossipsim.TestVoterStaysBesideHigherRecord"},
 	{"standby/voter_stays_in_standby", detectorFile, "!isBlockingVotes && ", "(isBlockingVotes || true) && ", "gossipsim.TestVoterReturnsFromStandbyWhenItsDiskRecovers"},
 	{"standby/lagging_process_stays", standbyDirectory + "rules.go", "(!isLagging && !isDisplaced)", "(isLagging || !isDisplaced)", "gossipsim.TestSecondProcessTakesOverInTime"},

@@ -44,6 +44,10 @@ const (
 	fixtureState           = "state.json"
 )
 
+// thirdReleaseDirectory has the files of a member of version1Epoch to failedEpoch, in database format 2. Its failure certificate has
+// f+1 aborts, and its key belongs to no real network.
+const thirdReleaseDirectory = "testdata/third-release"
+
 var pastEpochCount = flag.Int("past-epochs", 0, "measure the start of both releases with this many stored announcements of 150 members")
 
 func readFile(t *testing.T, pathElements ...string) []byte {
@@ -182,6 +186,17 @@ func TestDatabasesOfFourthReleaseOpenWhole(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDatabaseOfThirdReleaseOpensWhole(t *testing.T) {
+	runWithFixture(t, thirdReleaseDirectory, func(f fixtureNode) {
+		// The first start migrates, and the second reads the result.
+		for range 2 {
+			f.startNode()
+			f.checkStoredValues(failedEpoch)
+			f.Launcher.Kill(f.node)
+		}
+	})
 }
 
 func TestDatabaseOfSecondReleaseOpensWhole(t *testing.T) {

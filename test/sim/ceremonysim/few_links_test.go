@@ -59,6 +59,22 @@ func TestRestartedMemberResumesOnLongPath(t *testing.T) {
 	require.NoError(t, s.violation)
 }
 
+// The f malicious members are silent, so every quorum needs the restarted member, which has one honest peer.
+func TestSilentMembersDoNotStopRestartedMemberOnPath(t *testing.T) {
+	for seed := range uint64(2) {
+		s := newTimedSimulation(seed, committeeSpec{memberCount: 13, timeout: fullTimeout}, defaultTiming, sim.Counters{})
+		for _, n := range s.nodes[s.quorum:] {
+			n.makeMalicious(silence)
+		}
+		s.connectAsPath(2)
+		s.At(ceremonyStart.Add(time.Second), func() { s.getNode(1).restartAfter(0) })
+		s.runPastDeadline(-time.Second)
+		require.NoError(t, s.violation)
+		s.requireSuccess()
+		require.KnownBug(t, "catch-up-1", s.violation)
+	}
+}
+
 // restartTwiceBeforeDeadline restarts member 1, which has one link, twice from remainingTime before the deadline. The last of
 // the q running members gets the announcement 2 s before the deadline.
 func restartTwiceBeforeDeadline(seed uint64, remainingTime time.Duration, counters sim.Counters) *simulation {

@@ -1,0 +1,40 @@
+# Review of the replaced tests
+
+This review is model-made, by a reviewer that wrote none of the changes. It compares the lists in this directory with the changes since 32be1b4.
+
+## Findings
+
+| Finding | Result |
+|---|---|
+| `TestProxyQueryFloodDoesNotStopRestartedMember` had no successor, although only its flood belonged to the replaced rule. Its scenario now fails: `f` silent peers keep a restarted member with one honest link from voting. | Restored as the expected failure [catch-up-1](../bugs/catch-up-1-silent-peers-block-catch-up.md). **Open.** |
+| No test opened a database of 7b5b1aa. | Captured. `TestDatabaseOfThirdReleaseOpensWhole` passes. |
+| `test/promises` now confirms the takeover of every old disk that also moves. So it no longer runs an old disk on a new address without an operator; `gossipsim` does. | Listed. **Open.** |
+| The rendezvous stayed, but lost its seeded bug. | `standby/no_rendezvous` |
+| The lists lacked the upgrade and transport tests, two deleted models, six seeded bugs, and half of the change to `isPastDeadline`. | Added; see also [upgrade.md](upgrade.md). |
+
+## Checked
+
+- All 217 names of removed `Test` and `Fuzz` functions are listed, and each successor that a list names exists. I read the change of every test function that no list names.
+- All 71 seeded bugs that I ran were detected: the new and changed ones, and a few others.
+- `deadcode -test -tags e2e` finds no dead function in the root module. It names only `sim.SelectDefaultTests`, which builds without that tag use.
+
+These changes followed a failure. I judged them by reading.
+
+| Change | Judgement |
+|---|---|
+| `mayWaitForClocks` omits members in standby | Right: they have no mesh, so they are no connected clocks. It omits them from both counts, which can also make the check stricter. |
+| A directory is excluded only once it has stored its replacement | Right: before that sync it equals a machine that was off. The test's condition is wider, because it skips a process with any pending write. |
+| `lostDiskDuring` attributes an abort to a spare only in its own transcript | Right: both machines have one ID. It is narrower, because a transcript of the spare is only certain to be read once, before the heal. |
+| `expectNoRound` accepts 404 | Right: it then requires the successor's success certificate on that node. |
+| The replay test pauses the other members | It still tests the rule, because it counts the burns 3 s after they resume. |
+| Two failover tests allow one exit from standby | Right: the new directory's own takeover uses it up. |
+
+The changed checkers of `ceremonysim`, `beaconsim`, `gossipsim` and `history` mostly state promises. Three parts repeat a mechanism: `checkCatchUp` has the rule's counts and its 20 s,
+`hasMajorityToAbort` trusts the member's stored `may_abort`, and `gossipsim`'s "durable tenure" reads the disk with the product's `LoadHistory`. A wrong rule would pass these.
+A truncated history now passes with a warning, so a caller that needs a whole one must read `TruncatedFiles`.
+
+## Not checked
+
+- No network of processes ran: not `test/promises`, `test/process`, `test/discovery`, the rolling upgrade or the devnet scenarios.
+- I did not compare most removed tests of `gossipsim`, `beaconsim`, `epochs` and the reference chain with their successors assertion by assertion, or read every changed test helper.
+- Of `spec/`, I read only the list of mutations. I did not replay the seeds that had failed, or search the other modules for dead code.
