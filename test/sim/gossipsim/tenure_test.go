@@ -279,3 +279,26 @@ func TestSparesThatTakeThemselvesForFirstYieldToVoters(t *testing.T) {
 	}
 	requireAtMost(t, "count of entries into standby", w.Counters["standby entered"], len(spares))
 }
+
+// The seeds lose their disks together, and answer each other's lookups before any other node does.
+func TestNewDirectoryLearnsOfEarlierRecordAfterEmptyLookup(t *testing.T) {
+	w, _ := startFailoverNetwork(t)
+	seeds, announcedAt := w.Hosts[:scenarioSeedCount], w.Now()
+	for _, seed := range seeds {
+		seed.Stop(true)
+		seed.RestoreDisk(nil)
+	}
+	isolateHosts(w, seeds...)
+	startHostsAtInterval(w, time.Second, seeds)
+	w.Network.Heal()
+	for _, host := range w.Hosts[len(seeds):] {
+		restartWithSkew(host, 0) // dials the seeds again
+	}
+	w.RunFor(G7Timeout)
+	var violation error
+	if tenure := seeds[0].process.GetTenure(announcedAt); tenure != standby.TenureLater {
+		violation = fmt.Errorf("tenure is %d although its peers held an earlier record, expected %d", tenure, standby.TenureLater)
+	}
+	require.NoError(t, w.CheckActiveInstances())
+	require.KnownBug(t, "failover-29", violation)
+}
