@@ -15,10 +15,22 @@ import (
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
 
+// waitUntilActive waits until each new directory has looked up its own record. One that does so after ceremony_start never aborts.
+func waitUntilActive(t *testing.T, nodes ...*nodetest.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		nodetest.WaitUntil(t, "the node has replaced the placeholder of its record", func() bool {
+			record, err := node.GetAddress(node.ID())
+			return err == nil && record.Version > 1
+		})
+	}
+}
+
 func TestFailedEpochNeedsAttentionButLeavesTheNodeReady(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 5)
 	node, second, third := network.StartNode(t, 0), network.StartNode(t, 1), network.StartNode(t, 2)
+	waitUntilActive(t, node, second, third)
 	nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 5, time.Second), node, second, third)
 	node.WaitForState(t, 2, api.StateFailed)
 	require.NoError(t, node.Client.CheckReady(t.Context()))
@@ -38,6 +50,7 @@ func TestReturningMemberNamesTheMissingMembersOfAFailure(t *testing.T) {
 			for index := range 7 {
 				nodes = append(nodes, network.StartNode(t, index))
 			}
+			waitUntilActive(t, nodes...)
 			nodetest.AnnounceEpoch(t, network.NewAnnouncement(1, 11, 5*time.Second), nodes...)
 			if isRetired {
 				nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 11, 6*time.Second), nodes...)
@@ -72,6 +85,7 @@ func TestListEpochsFollowsALateCertificate(t *testing.T) {
 	t.Parallel()
 	network := nodetest.NewNetwork(t, 6)
 	first, second, third := network.StartNode(t, 0), network.StartNode(t, 1), network.StartNode(t, 2)
+	waitUntilActive(t, first, second, third)
 	announcement := network.NewAnnouncement(1, 5, time.Second)
 	nodetest.AnnounceEpoch(t, announcement, first, second, third)
 	first.WaitForState(t, 1, api.StateFailed)

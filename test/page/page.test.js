@@ -61,11 +61,12 @@ test("the status page follows a running node", async (t) => {
   });
 
   await t.test("shows a failed epoch with its missing members and the next step", async () => {
-    const abortCount = memberCount - quorum + 1;
+    const abortCount = Math.floor(memberCount / 2) + 1;
     await startNodesUpTo(abortCount);
     await setTimeout(1000); // Only a process that ran before ceremony_start, also on its peers' clocks, may abort.
     await network.announceEpoch(network.createAnnouncement(1, 5000));
     await waitForText("#conditions .critical", "Epoch 1 failed");
+    await waitForText("#ceremony-state", "failed");
     await waitForText("#ceremony-next", "announces another");
     assert.deepEqual(await page.locator("#member-lists .missing li").allInnerTexts(), network.validators.slice(abortCount).map(({ id }) => id));
     assert.equal(await countMembers(".dealt"), abortCount);
