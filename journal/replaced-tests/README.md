@@ -38,3 +38,10 @@ A truncated history now passes with a warning, so a caller that needs a whole on
 - No network of processes ran: not `test/promises`, `test/process`, `test/discovery`, the rolling upgrade or the devnet scenarios.
 - I did not compare most removed tests of `gossipsim`, `beaconsim`, `epochs` and the reference chain with their successors assertion by assertion, or read every changed test helper.
 - Of `spec/`, I read only the list of mutations. I did not replay the seeds that had failed, or search the other modules for dead code.
+
+## Changed after this review
+
+- `test/page`: "shows a failed epoch" starts a majority instead of `f+1` members, and also waits for the state `failed`.
+- `TestFailedEpochNeedsAttentionButLeavesTheNodeReady`, `TestReturningMemberNamesTheMissingMembersOfAFailure` and `TestListEpochsFollowsALateCertificate` failed under the race detector. They
+  began the ceremony before a new directory had looked up its record, and such a directory never aborts. They now wait for that lookup. Their assertions and limits are unchanged.
+- Three tests of a full disk run in their own process, because the limit on file sizes also failed the log of `go test`.
