@@ -55,11 +55,11 @@ func (g *signingGuard) setPrecedence(precedence wire.Precedence) {
 }
 
 // IsVoting reports whether the ceremony is announced and has not ended, and this process votes in it, at the latest once it
-// has synced. From the announcement on no other directory can take over the vote.
+// has left standby and synced. From the announcement on no other directory can take over the vote.
 func (c *Ceremony) IsVoting() bool {
 	isAnnounced := !c.clock.Wall.Before(c.parameters.announcement.AnnouncementTime()) || c.guard.isStarted()
 	isRunning := c.Certificate() == nil && isAnnounced && !c.guard.isExpired()
-	return isRunning && c.isParticipant() && !c.guard.isStandby && c.guard.readTenure() != standby.TenureUnknown && c.guard.getRole() != roleNonVoter
+	return isRunning && c.isParticipant() && c.guard.readTenure() != standby.TenureUnknown && c.guard.getRole() != roleNonVoter
 }
 
 // IsNonVoter reports whether this member withholds its votes. An undecided directory counts only once it could otherwise vote.

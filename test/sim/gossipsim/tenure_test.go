@@ -230,6 +230,29 @@ func TestTakeoverWithFastClockCountsFromRestart(t *testing.T) {
 	requireVotes(t, spare, announcedAt, true)
 }
 
+// checkReplacedDirectory gives a directory its first record under initialSkew. All clocks are right when it is replaced.
+func checkReplacedDirectory(t *testing.T, initialSkew time.Duration) error {
+	w, first := startFailoverNetwork(t)
+	old := moveHost(first, nil, initialSkew)
+	w.RunFor(time.Minute)
+	restartWithSkew(old, 0)
+	w.RunFor(time.Minute)
+	spare := replaceHost(old)
+	announcedAt := w.Now()
+	w.RunFor(time.Minute)
+	startHostsAtInterval(w, time.Minute, []*Host{old})
+	requireVotes(t, spare, announcedAt, true)
+	if tenure := old.process.GetTenure(announcedAt); tenure != standby.TenureLater {
+		return fmt.Errorf("the replaced directory has tenure %d in its successor's ceremony, expected %d", tenure, standby.TenureLater)
+	}
+	return nil
+}
+
+func TestReplacedDirectoryDoesNotVoteAfterItsClockWasAhead(t *testing.T) {
+	t.Run("right clock", func(t *testing.T) { require.NoError(t, checkReplacedDirectory(t, 0)) })
+	t.Run("a day ahead", func(t *testing.T) { require.KnownBug(t, "failover-28", checkReplacedDirectory(t, 24*time.Hour)) })
+}
+
 // The addresses of the seeds move together, so their spares learn of no record. The ceremony's sync with a quorum covers that.
 func TestSparesThatTakeThemselvesForFirstYieldToVoters(t *testing.T) {
 	w, _ := startFailoverNetwork(t)
@@ -255,4 +278,27 @@ func TestSparesThatTakeThemselvesForFirstYieldToVoters(t *testing.T) {
 		requireVotes(t, seed, announcedAt, true)
 	}
 	requireAtMost(t, "count of entries into standby", w.Counters["standby entered"], len(spares))
+}
+
+// The seeds lose their disks together, and answer each other's lookups before any other node does.
+func TestNewDirectoryLearnsOfEarlierRecordAfterEmptyLookup(t *testing.T) {
+	w, _ := startFailoverNetwork(t)
+	seeds, announcedAt := w.Hosts[:scenarioSeedCount], w.Now()
+	for _, seed := range seeds {
+		seed.Stop(true)
+		seed.RestoreDisk(nil)
+	}
+	isolateHosts(w, seeds...)
+	startHostsAtInterval(w, time.Second, seeds)
+	w.Network.Heal()
+	for _, host := range w.Hosts[len(seeds):] {
+		restartWithSkew(host, 0) // dials the seeds again
+	}
+	w.RunFor(G7Timeout)
+	var violation error
+	if tenure := seeds[0].process.GetTenure(announcedAt); tenure != standby.TenureLater {
+		violation = fmt.Errorf("tenure is %d although its peers held an earlier record, expected %d", tenure, standby.TenureLater)
+	}
+	require.NoError(t, w.CheckActiveInstances())
+	require.KnownBug(t, "failover-29", violation)
 }
