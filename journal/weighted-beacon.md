@@ -37,6 +37,9 @@ With 20 of 40 members faulty at a weight of 1 each, silent or lying, none of 200
 (`TestRoundsAreTimelyWithHalfOfTheMembersSilentOrLying`). With collectors drawn by member, 3 or 4 did. That test passes either way, as a seeded bug
 showed, so `TestCollectorsAndFallbacksAreDrawnByWeight` checks the draw itself.
 
+One devnet of 20 processes on four cores, with 4,096 shares, threshold dealers, `--burn 10ms` and a block every 400 ms, verified 214 rounds
+across a handover, without a violation. The cores were overloaded, so it gives no latency.
+
 ## Wrong guesses
 
 - **The own clock at its full weight.** That keeps a heavy member signing when `f` peers claim to be behind. But its wrong clock and `f`
@@ -50,4 +53,4 @@ showed, so `TestCollectorsAndFallbacksAreDrawnByWeight` checks the draw itself.
 
 ## Not done
 
-Other ways to spread a round were not compared. No run had thousands of shares on real processes. Relayed frames get no refund.
+Other ways to spread a round were not compared. The refund was derived from the constants, and not measured under a flood. Relayed frames get none.
