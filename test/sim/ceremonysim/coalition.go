@@ -156,10 +156,10 @@ func (c *Coalition) HandleFrame(member, sender int, payload []byte) {
 
 // precomputeChecks verifies a dealing for all malicious members on other cores, so that they keep up with real ones.
 func (c *Coalition) precomputeChecks(dealing *ceremony.Message) {
-	if dealing.Kind != ceremony.KindDealing {
+	s := c.simulation
+	if dealing.Kind != ceremony.KindDealing || len(dealing.Body) != s.session.DealingSize() {
 		return
 	}
-	s := c.simulation
 	c.checks.Go(func() {
 		canVerify := func(n *node) bool { return !n.isHonest() && s.announcement.Members[n.member-1] == s.keys[n.member].Validator() }
 		for _, n := range s.selectNodes(canVerify) {

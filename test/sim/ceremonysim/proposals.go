@@ -62,3 +62,11 @@ func (e *epoch) countSurplusItems(stage ceremony.Stage, items [][]byte) int {
 	}
 	return len(authors) - e.countToReach(authors, e.getEntryWeight(stage))
 }
+
+// listFirstDealings returns the items of the value that has each dealer's first dealing.
+func (e *epoch) listFirstDealings(dealers []int) (items [][]byte) {
+	for _, dealer := range slices.Sorted(slices.Values(dealers)) {
+		items = append(items, e.ledger.dealings[dealer][0].Hash[:])
+	}
+	return items
+}

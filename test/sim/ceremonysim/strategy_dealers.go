@@ -49,11 +49,7 @@ var lightProposer = strategy{"light_proposer", func(a attack) {
 		if !hasSurplus {
 			dealers = dealers[:a.countToReach(dealers, a.getEntryWeight(proposal.Stage))]
 		}
-		var hashes [][]byte
-		for _, dealer := range slices.Sorted(slices.Values(dealers)) {
-			hashes = append(hashes, a.ledger.dealings[dealer][0].Hash[:])
-		}
-		return a.forgeProposal(proposal, hashes)
+		return a.forgeProposal(proposal, a.listFirstDealings(dealers))
 	})
 }}
 

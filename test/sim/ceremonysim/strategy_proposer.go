@@ -69,6 +69,10 @@ var wastefulProposer = strategy{"wasteful_proposer", func(a attack) {
 		}
 		items := a.splitItems(proposal)
 		items = items[a.countSurplusItems(proposal.Stage, items):]
+		if a.hasThresholdDealers() {
+			// The state machine has replaced the dealers with two dealings.
+			items = a.listFirstDealings(a.selectFirstDealers(func(member int) bool { return len(a.ledger.dealings[member]) > 0 }))
+		}
 		var replacements []*ceremony.Message
 		for index, hash := range items {
 			if dealer := a.getNode(a.ledger.byHash[chain.Hash(hash)].Author); !dealer.isHonest() {
@@ -83,7 +87,7 @@ var wastefulProposer = strategy{"wasteful_proposer", func(a attack) {
 }}
 
 // censoringProposer proposes exactly q items. It leaves out reports with accusations first, then items of honest
-// members. In the second stage of version 2 it disqualifies nobody.
+// members. In the second stage of version 2 it disqualifies nobody. Of threshold dealers it leaves out the first honest one.
 var censoringProposer = strategy{"censoring_proposer", func(a attack) {
 	a.rewriteKind(ceremony.KindProposal, func(_ int, proposal *ceremony.Message) *ceremony.Message {
 		if a.isForged(proposal) {
@@ -91,6 +95,9 @@ var censoringProposer = strategy{"censoring_proposer", func(a attack) {
 		}
 		if a.hasFaultyDealingEntries(proposal.Stage) {
 			return a.forgeProposal(proposal, nil)
+		}
+		if a.hasThresholdDealers() {
+			return a.forgeProposal(proposal, a.listFirstDealings(a.selectDealersWithoutFirstHonest()))
 		}
 		items := a.splitItems(proposal)
 		surplusWeight := -a.getEntryWeight(proposal.Stage)
@@ -113,6 +120,11 @@ var censoringProposer = strategy{"censoring_proposer", func(a attack) {
 		return a.forgeProposal(proposal, items)
 	})
 }}
+
+func (a attack) selectDealersWithoutFirstHonest() []int {
+	censored := a.dealerOrder[slices.IndexFunc(a.dealerOrder, func(member int) bool { return a.getNode(member).isHonest() })]
+	return a.selectFirstDealers(func(member int) bool { return member != censored && len(a.ledger.dealings[member]) > 0 })
+}
 
 // lateProposer delivers its proposal at about the time at which the round ends.
 var lateProposer = strategy{"late_proposer", func(a attack) {
