@@ -41,3 +41,18 @@ Five seats among seven equal stakes give `f = 1`, so only 15% of the draws would
 The stake of rank `r` is proportional to `1/(r+4)`: of 1,000 validators the largest has 4%, and the first 20 have a third. With `1/(r+1)` the largest of 10 would hold
 more than a third, and no draw would be valid. A fault takes members in order while they fit into `f`, so it can stay a little below `f`; the run prints its weight.
 A measured run draws once, and a joining member inherits a weight, so that all handovers of a run have one limit.
+
+One run each, as a check and not as a benchmark: 512 seats (`f` = 170) among 32 validators, a burn of 10 ms, and three cores of a busy machine. All members got
+their shares, and the history checker found no violation.
+
+| Dealers | Killed before the ceremony | Agreed dealers | The same in the next epoch, without a fault |
+|---|---|---|---|
+| All | The heaviest: 4 of weight 167 | 28 | 32 |
+| All | The lightest: 18 of weight 158 | 14 | 32 |
+| Threshold | The heaviest | 9 | 5 |
+| Threshold | The lightest | 5 | 5 |
+
+```sh
+tuvara devnet --validators 32 --total-weight 512 --dealers threshold --faults kill-heaviest --burn 10ms --churn 2 \
+  --dealing-window 3s --complaint-window 2s --beacon-period chain
+```
