@@ -246,3 +246,56 @@ Each run had ten cores, and took about 26 minutes.
 |---|---|---|
 | 5f36c2b | 1900434832 | One: [standby-1](bugs/standby-1-signature-in-standby.md) |
 | 5c23a8c | 3409883047 | None |
+
+## After the deletions
+
+This check is model-made, by a model that had written none of the code, and no person has reviewed it. It followed the deletion of the voting right, relayed clocks and
+statements about ends. Its drivers and checker are Python programs outside this repository, and share no code or curve library with the node. The checker found 74 of 78
+errors that were planted in three records; one of the others has a renamed check, and three were not traced. Runs used 8b1be79, and ce3e982 after the two fixes.
+
+### Promises and runs
+
+Each data directory had its own ext4 file system in most runs; the one at 150 used tmpfs. A power loss shut that down without a flush, and a stall froze it.
+
+| Promises | Runs | Faults | Result |
+|---|---|---|---|
+| G1 to G11, durable writes, the registry by `PATCH`, events, the API's schema, one active process | 20 with 4 to 8 validators, and one with 170 and a committee of 150; 133,619 calls. Both versions and pacings, a schedule, overlapping ceremonies; five mixed with 32be1b4 | 603: kills, pauses, partitions, loss, power loss, stalled, old and empty disks, moves, spares and copies in partitions, wrong clocks, damaged round files, upgrades | No violation of main's promises |
+| G3 and G5: a member that has moved votes again, and a restart, stall or spare costs no vote | 76 keys in 77 ceremonies of committee 4, with one member absent so that each vote counts | 16 kinds of move and failover before a ceremony, and 12 faults during it, on all three members | The miss was the driver's mistake |
+| G1 and G4: one key and one outcome | 160 ceremonies of committee 4 or 7, partitioned until after their aborts | One copied or restored directory, or a spare or empty directory for every member; power loss | None had two keys or outcomes |
+| G10: a served round is on disk, and damage gives 503 | 15 power losses and 12 damaged files at about 50 rounds per second; each restart without peers | Flipped bits; zeroed and swapped pages; truncated, deleted and foreign files, drawn at random | 1,500 of 1,500 sampled rounds after a power loss. After damage only 200 or 503, and all were repaired |
+| Earlier bugs stay fixed | 80 reproductions, and 6 of failover and health | | One had returned; see below |
+
+### Findings
+
+| Finding | Evidence | Now |
+|---|---|---|
+| Two validators of four that lose their disks together can make a second key. 32be1b4 made none. | 3 of 3 runs | Open: [failover-29](bugs/failover-29-empty-peers-make-each-other-first.md) |
+| A replaced machine votes in its successor's ceremony if its clock was once ahead. | It completed a quorum; with a right clock it did not | Open: [failover-28](bugs/failover-28-future-version-hides-takeover.md) |
+| A voter that had yielded to a spare during a stall of its disk stayed in standby. Four running members got no key. | No key in 60 s, and after the fix in 8 s. In a first version of the scenario only one of two voters yielded, so a key formed | ce3e982 |
+| A node whose database was overwritten kept running, because rounds make no commit. | The reproduction of operator-12 | 788399d |
+
+Reading the standby rules suggested the first three, and the random runs found none of them. The tester wrote both fixes, so nobody else has checked those.
+
+### Reports that were no violation
+
+- A node with a wrong clock starts clock-paced epochs, and chooses 404 and its latest round, by that clock. The checker now allows the first two, on that node only.
+- A node of 32be1b4 on an empty disk casts no vote, as before.
+- A new directory that started 14 ms before `ceremony_start`, across a partition, confirmed while the old one aborted. That is the stated assumption, and gave one outcome.
+  It counts as active from its start, although it left standby 13 s later.
+- Twice the driver restored a backup that it had not synced before a power loss. The node rightly refused it. The driver's disks were also small enough for `disk_space_low`.
+- The reproduction of beacon-8 expects a round from a stalled disk, which G10 no longer promises.
+
+Five reproductions failed in their setup, and hold after these changes. A sixth first lacked its executable.
+
+| Reproduction | Its setup assumed | Change |
+|---|---|---|
+| Failover from standby | The new process displaces the first | The roles are swapped |
+| system-9 | A round causes a commit | A registry change does |
+| clients-8 | 2 of 4 members certify a failure | 4 of 7 do |
+| network-10 | A second `--listen` overrides the first | It passes one |
+| chain-2 | The chain never replaces a committee that is cut off for 165 s | `--value-timeout 1h` |
+
+### Not checked
+
+Malicious members beyond two flood reproductions, G12, the full burn, network delay, more than one wrong clock in the recorded runs, `auto` addresses in a failover, I/O errors and torn pages in
+round files, and a power loss during the upgrade. At 150 members there were only 14 faults, on at most `f` members, and two epochs. Of the 80 reproductions, only five ran after the fixes.
