@@ -161,7 +161,9 @@ func (c *Coalition) precomputeChecks(dealing *ceremony.Message) {
 		return
 	}
 	c.checks.Go(func() {
-		canVerify := func(n *node) bool { return !n.isHonest() && s.announcement.Members[n.member-1] == s.keys[n.member].Validator() }
+		canVerify := func(n *node) bool {
+			return !n.isHonest() && s.announcement.Members[n.member-1] == s.keys[n.member].Validator()
+		}
 		for _, n := range s.selectNodes(canVerify) {
 			s.results.getOrCompute(resultKey{dealing.Hash, n.member}, func() ceremony.VerifyResult {
 				verdict := dkgtest.VerifyDealing(s.session, dealing.Author, dealing.Body, n.member, s.keys[n.member].EncryptionSecret())
