@@ -45,3 +45,21 @@ A truncated history now passes with a warning, so a caller that needs a whole on
 - `TestFailedEpochNeedsAttentionButLeavesTheNodeReady`, `TestReturningMemberNamesTheMissingMembersOfAFailure` and `TestListEpochsFollowsALateCertificate` failed under the race detector. They
   began the ceremony before a new directory had looked up its record, and such a directory never aborts. They now wait for that lookup. Their assertions and limits are unchanged.
 - Three tests of a full disk run in their own process, because the limit on file sizes also failed the log of `go test`.
+
+## Second review
+
+Also model-made, by a reviewer that wrote none of these changes. It read them at 2d4d3f4.
+
+| Change | As strict as before? |
+|---|---|
+| The page's failed epoch | Yes, and it adds the state. But no browser test shows `timed_out`. |
+| The three tests that wait for the lookup | Yes. They need 3 of 5 or 7 of 11 members to abort, which is no quorum, so a directory that became active after `ceremony_start` does not vote. G4 promises no certificate then. |
+| The three tests of a full disk | Yes. The parent requires the child's `PASS` line, so a skip or an unmatched name fails. |
+| `TestIsVotingOnlyWhileCeremonyRuns` expects true in standby | Right for the new rule, but weaker: nothing then required false of a spare in standby. With that bug planted, the tests of tenure and standby in `ceremony` and `ceremonyrunner` passed. `TestStandbyIsVotingOnlyWithTenure` now fails on it. |
+| `beaconsim`'s checker after seed 148 | The same with equal weights. With uneven ones it excuses more than a plain sum would. If at most `f` of the clocks are behind, it excuses a round only if the other signers weigh less than `t` and those clocks are half of what the heaviest signer sees. G9 states that limit, which versions 1 and 2 lack. |
+| ends-16 | The test is unchanged, but proves less than its name. It passes because equal weights kept their random numbers, not because of a fix. The bug is open, in the README, and has an expected failure. |
+| The checkers of `ceremonysim` and `history` by weight | The same with every weight 1, and they now check each share. With threshold dealers, the claim to inclusion is narrower, as in G6. |
+| [format.md](format.md) | Yes for the changed expectations. The devnet scenarios now run version 3, so few faults reach version 2 on real processes outside `test/promises`. |
+| `TestSeedReplaysExactly` | The same seeds cover three versions, so versions 1 and 2 each get a third of them instead of half. |
+
+I did not read the changed attack strategies of `ceremonysim`, or the fixtures of `chainstate` and the reference chain.

@@ -44,6 +44,19 @@ func TestTenureLimitsSignatures(t *testing.T) {
 	}
 }
 
+// IsVoting lets a process in standby replace an active one, so a spare must not claim it.
+func TestStandbyIsVotingOnlyWithTenure(t *testing.T) {
+	for tenure, expected := range map[standby.Tenure]bool{standby.TenureActive: true, standby.TenureUnknown: false, standby.TenureLater: false} {
+		f := newFixture(t)
+		f.setTenure(tenure)
+		f.guard.setStandby(true)
+		f.runWithAnswers(testStart.Add(time.Second), 2, 3, 4)
+		if f.IsVoting() != expected || f.guard.canSign(KindPrevote) {
+			t.Errorf("tenure %d: IsVoting is %t and canSign(prevote) is %t, expected %t and false", tenure, f.IsVoting(), f.guard.canSign(KindPrevote), expected)
+		}
+	}
+}
+
 func TestActiveDirectoryAdoptsForgottenVote(t *testing.T) {
 	f := newFixture(t)
 	forgotten := f.signAs(f.self, Message{Kind: KindPrevote, Stage: StageDealings, Subject: chain.Hash{1}})
