@@ -151,7 +151,7 @@ func (n *Node) openEpochs() (err error) {
 		Ceremonies: ceremonyrunner.Config{
 			Network: n.config.Network, Key: n.key, Clock: n.clock, Pacer: n.pacer, Logger: n.config.Logger,
 			Send: func(peer chain.ValidatorID, priority transport.Priority, payload []byte) bool {
-				return n.mesh.Send(peer, priority, payload)
+				return n.mesh.Send(peer, priority, n.gossip.AttachEarliestRecord(peer, payload))
 			},
 			GetTenure: func(announcedAt time.Time) standby.Tenure { return n.gossip.GetTenure(announcedAt) },
 

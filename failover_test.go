@@ -1,6 +1,7 @@
 package tuvara_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/test/nodetest"
 )
@@ -158,5 +160,49 @@ func TestSummaryNamesSecondProcessBesideProblem(t *testing.T) {
 	})
 	if expected := "this process is active, and a second one with the same identity runs at " + status.SecondProcessIP; !strings.HasSuffix(status.Summary, expected) {
 		t.Errorf("the summary is %q, expected that it ends with %q", status.Summary, expected)
+	}
+}
+
+// Two empty directories answer each other's lookups. The third member of their quorum has replaced their earlier records.
+func TestEmptyDirectoriesLearnOfEarlierRecordsInSync(t *testing.T) {
+	t.Parallel()
+	network := startFullNetwork(t)
+	for index, node := range network.Nodes {
+		require.NoError(t, node.Stop())
+		network.Nodes[index] = nil
+	}
+	earlier := network.NewAnnouncement(1, 4, time.Hour)
+	network.Configs[1].DataDirectory, network.Configs[2].DataDirectory = t.TempDir(), t.TempDir()
+	replacements := []*nodetest.Node{network.StartNode(t, 1), network.StartNode(t, 2)}
+	waitForTenure := func(expected standby.Tenure) {
+		t.Helper()
+		for _, node := range replacements {
+			nodetest.WaitUntil(t, fmt.Sprintf("the tenure is %d", expected), func() bool { return node.GetTenure(earlier.AnnouncementTime()) == expected })
+		}
+	}
+	waitForTenure(standby.TenureFirst)
+	member := network.StartNode(t, 3)
+	for _, node := range replacements {
+		nodetest.WaitUntil(t, "the member has stored the new record", func() bool {
+			actual, _ := member.GetAddress(node.ID())
+			expected, _ := node.GetAddress(node.ID())
+			return actual.Version == expected.Version
+		})
+	}
+	require.NoError(t, member.Stop())
+	network.StartNode(t, 3)
+
+	nodetest.AnnounceEpoch(t, earlier, network.Nodes[1:]...)
+	waitForTenure(standby.TenureLater)
+	nodetest.AnnounceEpoch(t, network.NewAnnouncement(2, 4, 2*time.Hour), network.Nodes[1:]...)
+	for _, node := range replacements {
+		node.WaitForState(t, 2, api.StateSucceeded)
+		transcript, err := node.GetTranscript(1)
+		require.NoError(t, err)
+		for _, message := range transcript {
+			if message.Author == node.ID() && message.Kind != "dealing" {
+				t.Errorf("the replacement signed a %s in a ceremony from before its creation", message.Kind)
+			}
+		}
 	}
 }

@@ -34,11 +34,14 @@ func (n *Node) openTransport() (err error) {
 
 func (n *Node) openMesh() error {
 	n.mesh = meshservice.NewService(meshservice.Config{
-		Self:             n.ID(),
-		Transport:        n.transport,
-		Addresses:        n.gossip.DialAddresses,
-		HasGossipLink:    func() bool { return len(n.gossip.ListLinks()) > 0 },
-		Handler:          meshservice.Router{Ceremonies: n.epochs, Beacon: n.beacon, Members: n.health.members, Charge: n.transport.Charge},
+		Self:          n.ID(),
+		Transport:     n.transport,
+		Addresses:     n.gossip.DialAddresses,
+		HasGossipLink: func() bool { return len(n.gossip.ListLinks()) > 0 },
+		Handler: meshservice.Router{
+			Ceremonies: n.epochs, Beacon: n.beacon, Members: n.health.members, Charge: n.transport.Charge,
+			HandleEarliestRecord: n.gossip.HandleEarliestRecord,
+		},
 		EncodeHoldNotice: n.health.members.EncodeHeldReport,
 		Clock:            n.clock,
 		Logger:           n.config.Logger,

@@ -269,7 +269,7 @@ Each data directory had its own ext4 file system in most runs; the one at 150 us
 
 | Finding | Evidence | Now |
 |---|---|---|
-| Two validators of four that lose their disks together can make a second key. 32be1b4 made none. | 3 of 3 runs | Open: [failover-29](bugs/failover-29-empty-peers-make-each-other-first.md) |
+| Two validators of four that lose their disks together can make a second key. 32be1b4 made none. | 3 of 3 runs | Fixed: [failover-29](bugs/failover-29-empty-peers-make-each-other-first.md) |
 | A replaced machine votes in its successor's ceremony if its clock was once ahead. | It completed a quorum; with a right clock it did not | Open: [failover-28](bugs/failover-28-future-version-hides-takeover.md) |
 | A voter that had yielded to a spare during a stall of its disk stayed in standby. Four running members got no key. | No key in 60 s, and after the fix in 8 s. In a first version of the scenario only one of two voters yielded, so a key formed | ce3e982 |
 | A node whose database was overwritten kept running, because rounds make no commit. | The reproduction of operator-12 | 788399d |

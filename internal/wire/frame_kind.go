@@ -32,7 +32,7 @@ type frameClassifier struct {
 	services map[protowire.Number]serviceKinds
 
 	topicField, messagesField, fetchIDField, messageKindField protowire.Number
-	batchKind                                                 FrameKind
+	batchKind, inventoryKind                                  FrameKind
 }
 
 // serviceKinds holds the kinds of one payload of MeshFrame.
@@ -60,6 +60,7 @@ var getClassifier = sync.OnceValue(func() *frameClassifier {
 		c.services[service.Number()] = kinds
 	}
 	c.batchKind = FrameKind(slices.Index(c.names, "ceremony_batch"))
+	c.inventoryKind = FrameKind(slices.Index(c.names, "ceremony_inventory"))
 	return c
 })
 
@@ -110,6 +111,11 @@ func ClassifyMeshFrame(payload []byte) FrameKind {
 		return kinds.fallback
 	}
 	return UnknownFrame
+}
+
+// IsInventoryFrame reports whether an encoded MeshFrame holds an Inventory.
+func IsInventoryFrame(payload []byte) bool {
+	return ClassifyMeshFrame(payload) == getClassifier().inventoryKind
 }
 
 // classifyBatch separates repair and dealings, which are most of a ceremony's bytes, from the other messages.

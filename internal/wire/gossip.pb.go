@@ -777,8 +777,10 @@ type GossipHistory struct {
 	// Two Unix times in microseconds per period: its start and its end. The open period ends at 0001-01-01.
 	Periods        []int64 `protobuf:"zigzag64,2,rep,packed,name=periods,proto3" json:"periods,omitempty"`
 	ClaimedVersion uint64  `protobuf:"varint,3,opt,name=claimed_version,json=claimedVersion,proto3" json:"claimed_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With origin 1, the directory has published no record below this version.
+	FirstVersion  uint64 `protobuf:"varint,4,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GossipHistory) Reset() {
@@ -828,6 +830,13 @@ func (x *GossipHistory) GetPeriods() []int64 {
 func (x *GossipHistory) GetClaimedVersion() uint64 {
 	if x != nil {
 		return x.ClaimedVersion
+	}
+	return 0
+}
+
+func (x *GossipHistory) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
 	}
 	return 0
 }
@@ -951,11 +960,12 @@ const file_gossip_proto_rawDesc = "" +
 	"\x0ereleased_epoch\x18\x04 \x01(\x04R\rreleasedEpoch\x12%\n" +
 	"\x0ereleased_round\x18\x05 \x01(\x04R\rreleasedRound\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"j\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"\x8f\x01\n" +
 	"\rGossipHistory\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x18\n" +
 	"\aperiods\x18\x02 \x03(\x12R\aperiods\x12'\n" +
-	"\x0fclaimed_version\x18\x03 \x01(\x04R\x0eclaimedVersion\"H\n" +
+	"\x0fclaimed_version\x18\x03 \x01(\x04R\x0eclaimedVersion\x12#\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"H\n" +
 	"\rGossipSegment\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.tuvara.v1.GossipRecordR\arecordsJ\x04\b\x02\x10\x03B.Z,github.com/tuvara-chain/tuvara/internal/wireb\x06proto3"
 

@@ -29,9 +29,12 @@ type MeshFrame struct {
 	//	*MeshFrame_Ceremony
 	//	*MeshFrame_Beacon
 	//	*MeshFrame_Member
-	Payload       isMeshFrame_Payload `protobuf_oneof:"payload"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Payload isMeshFrame_Payload `protobuf_oneof:"payload"`
+	// Beside each Inventory, the lowest address record of the receiver that the sender has ever held. It shows a new data
+	// directory that it is not the validator's first.
+	EarliestRecord *GossipRecord `protobuf:"bytes,9,opt,name=earliest_record,json=earliestRecord,proto3" json:"earliest_record,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MeshFrame) Reset() {
@@ -94,6 +97,13 @@ func (x *MeshFrame) GetMember() *MemberReport {
 		if x, ok := x.Payload.(*MeshFrame_Member); ok {
 			return x.Member
 		}
+	}
+	return nil
+}
+
+func (x *MeshFrame) GetEarliestRecord() *GossipRecord {
+	if x != nil {
+		return x.EarliestRecord
 	}
 	return nil
 }
@@ -730,11 +740,12 @@ var File_mesh_proto protoreflect.FileDescriptor
 const file_mesh_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"mesh.proto\x12\ttuvara.v1\x1a\fbeacon.proto\x1a\fhealth.proto\"\xb3\x01\n" +
+	"mesh.proto\x12\ttuvara.v1\x1a\fbeacon.proto\x1a\fgossip.proto\x1a\fhealth.proto\"\xf5\x01\n" +
 	"\tMeshFrame\x126\n" +
 	"\bceremony\x18\x01 \x01(\v2\x18.tuvara.v1.CeremonyFrameH\x00R\bceremony\x120\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x16.tuvara.v1.BeaconFrameH\x00R\x06beacon\x121\n" +
-	"\x06member\x18\b \x01(\v2\x17.tuvara.v1.MemberReportH\x00R\x06memberB\t\n" +
+	"\x06member\x18\b \x01(\v2\x17.tuvara.v1.MemberReportH\x00R\x06member\x12@\n" +
+	"\x0fearliest_record\x18\t \x01(\v2\x17.tuvara.v1.GossipRecordR\x0eearliestRecordB\t\n" +
 	"\apayload\"\xbd\x03\n" +
 	"\rCeremonyFrame\x12\x1f\n" +
 	"\vceremony_id\x18\x01 \x01(\fR\n" +
@@ -804,22 +815,24 @@ var file_mesh_proto_goTypes = []any{
 	(*RelayRequest)(nil),     // 8: tuvara.v1.RelayRequest
 	(*BeaconFrame)(nil),      // 9: tuvara.v1.BeaconFrame
 	(*MemberReport)(nil),     // 10: tuvara.v1.MemberReport
+	(*GossipRecord)(nil),     // 11: tuvara.v1.GossipRecord
 }
 var file_mesh_proto_depIdxs = []int32{
 	1,  // 0: tuvara.v1.MeshFrame.ceremony:type_name -> tuvara.v1.CeremonyFrame
 	9,  // 1: tuvara.v1.MeshFrame.beacon:type_name -> tuvara.v1.BeaconFrame
 	10, // 2: tuvara.v1.MeshFrame.member:type_name -> tuvara.v1.MemberReport
-	3,  // 3: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
-	4,  // 4: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
-	5,  // 5: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
-	6,  // 6: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
-	7,  // 7: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
-	8,  // 8: tuvara.v1.CeremonyFrame.relay_request:type_name -> tuvara.v1.RelayRequest
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 3: tuvara.v1.MeshFrame.earliest_record:type_name -> tuvara.v1.GossipRecord
+	3,  // 4: tuvara.v1.CeremonyFrame.batch:type_name -> tuvara.v1.MessageBatch
+	4,  // 5: tuvara.v1.CeremonyFrame.inventory_request:type_name -> tuvara.v1.InventoryRequest
+	5,  // 6: tuvara.v1.CeremonyFrame.inventory:type_name -> tuvara.v1.Inventory
+	6,  // 7: tuvara.v1.CeremonyFrame.fetch_request:type_name -> tuvara.v1.FetchRequest
+	7,  // 8: tuvara.v1.CeremonyFrame.liveness_check:type_name -> tuvara.v1.LivenessCheck
+	8,  // 9: tuvara.v1.CeremonyFrame.relay_request:type_name -> tuvara.v1.RelayRequest
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_mesh_proto_init() }
@@ -828,6 +841,7 @@ func file_mesh_proto_init() {
 		return
 	}
 	file_beacon_proto_init()
+	file_gossip_proto_init()
 	file_health_proto_init()
 	file_mesh_proto_msgTypes[0].OneofWrappers = []any{
 		(*MeshFrame_Ceremony)(nil),

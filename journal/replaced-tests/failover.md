@@ -76,3 +76,6 @@ processes, the voter stays, else the signer of the higher record, else a random 
   report `not_voting`. The ceremony of `runFailoverInPartition` is longer by `failbackTimeout`, because the spare now starts during it.
 - Seeded bugs: `standby/contested_disk_starts_active` is `standby/standby_ends_at_restart`, `standby/old_machine_ignores_relay` is `standby/no_rendezvous`, and
   `standby/inherits_missing_right` gave way to `standby/replaced_directory_votes`. `standby/failed_lookup_ends_standby` went with its timeout.
+- `TestNewDirectoryLearnsOfEarlierRecordAfterEmptyLookup` was an expected failure. It now restarts both nodes and delivers one inventory before it requires the same tenure, because the record
+  travels in a ceremony's sync, which `gossipsim` does not run. The root package's `TestEmptyDirectoriesLearnOfEarlierRecordsInSync` runs that sync on whole nodes.
+- In `spec/failover.pml`, `oneDirectoryVotes` also counts the holders of a record, and `voterKeepsVote` permits the loss of a vote to an earlier directory's record.

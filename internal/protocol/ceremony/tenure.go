@@ -38,7 +38,8 @@ func (g *signingGuard) getRole() votingRole {
 }
 
 // updatePrecedence ends the check of a first directory once it forms a quorum with the members that it has synced with.
-// Any quorum that has heard an earlier directory overlaps that one. No timeout applies, because silence proves nothing.
+// Any quorum that has heard an earlier directory overlaps that one, and each member's inventory has come with the earliest
+// address record that it has held, which readTenure reflects. No timeout applies, because silence proves nothing.
 func (g *signingGuard) updatePrecedence() {
 	if !g.isStandby && g.getSyncedWeight() >= g.committee.GetQuorum() && g.readTenure() == standby.TenureFirst {
 		g.setPrecedence(wire.Precedence_PRECEDENCE_FIRST)

@@ -116,6 +116,7 @@ func NewMachine(now timing.Instant, config MachineConfig) (*Machine, error) {
 	m.certificates = newCertificateExchange(clock, m.links)
 	m.syncer = &syncer{clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, filler: m.filler, certificates: m.certificates}
 	m.committer = &committer{self: self, clock: clock, durable: addresstable.NewTable(config.Registry, config.Stored)}
+	m.records.replaced = findReplacedRecords(config.Stored, m.committer.durable, self)
 	m.probes = &probeServer{clock: clock, rules: config.Rules, links: m.links, records: m.records}
 	m.identity = &identity{self: self, clock: clock, random: random, table: table, links: m.links, dialer: m.dialer, records: m.records, committer: m.committer}
 	m.dialer.initialize()
@@ -170,6 +171,9 @@ func (m *Machine) FinishStep() Output {
 	output.Dials = m.dialer.takeDials()
 	output.Probes = m.probes.takeProbes()
 	output.Commit = m.committer.takeCommit()
+	if output.Commit != nil {
+		output.Commit.Replaced = m.records.replaced
+	}
 	output.IdentityEffects = m.identity.takeEffects()
 	output.WakeAt = next
 	return output

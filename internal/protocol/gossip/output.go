@@ -84,6 +84,8 @@ func (AddressQuery) BuildMessage() *Message { return &Message{IsClosing: true} }
 // Commit is one atomic write.
 type Commit struct {
 	Entries []*addresstable.Entry
+	// Replaced is valid until the next step. MachineConfig.Stored must keep its record of each validator that has a stored one.
+	Replaced ReplacedRecords
 	// Own, if not nil, is a record that the node signed. It must be passed as MachineConfig.StoredOwn at the next start.
 	Own *addresstable.Entry
 	// DeletesOwn makes MachineConfig.StoredOwn nil at the next start. It takes precedence over Own.

@@ -84,6 +84,7 @@ type recordFilter struct {
 	self  chain.ValidatorID
 	// private is the result of splitPrivateRecords.
 	private  *addresstable.Table
+	replaced ReplacedRecords
 	tree     *pushTree
 	verify   func(*addresstable.Entry) error
 	onChange func(change)
@@ -194,8 +195,13 @@ func (f *recordFilter) pruneChangeLimits() {
 }
 
 func (f *recordFilter) applyChange(c change) {
+	id := c.entry.Validator
+	earliest := f.getEarliestRecord(id)
 	isNew := f.table.Put(c.entry)
 	if isNew {
+		if earliest != nil && id != f.self {
+			f.replaced[id] = earliest
+		}
 		f.onChange(c)
 	}
 }

@@ -118,6 +118,8 @@ type Detector struct {
 	own       *addresstable.Entry
 	// claimedAt is, in stateProbing and stateContested, the time from which this directory is active if no rival prevails.
 	claimedAt time.Time
+	// hasEarlierRecord means that HandleEarliestRecord was called in stateLookup.
+	hasEarlierRecord bool
 
 	search search
 	watch  watch
@@ -181,11 +183,28 @@ func (d *Detector) NeedsLookup() bool { return d.state == stateLookup }
 // HandleEmptyLookup reports that a peer knows no record of this validator. The peer may be wrong, which is why [TenureFirst]
 // needs a quorum.
 func (d *Detector) HandleEmptyLookup(now timing.Instant) {
-	d.storeHistory(&History{Origin: OriginFirst, Periods: []Period{{Start: now.Wall}}})
+	history := &History{Origin: OriginFirst, Periods: []Period{{Start: now.Wall}}, FirstVersion: computeClockVersion(now.Wall)}
+	if d.hasEarlierRecord {
+		history.Origin = OriginSuccessor
+	}
+	d.storeHistory(history)
 	d.state = stateActive
 	d.search.nextRoundAt = now.Monotonic + roundInterval
 	if d.own != nil {
 		_ = d.signRecord(d.own.Addresses, computeClockVersion(now.Wall)) // that version is below the maximum
+	}
+}
+
+// HandleEarliestRecord takes the version of a verified record of this validator that a member has held. One that this directory
+// cannot have published makes it a successor.
+func (d *Detector) HandleEarliestRecord(version uint64) {
+	switch {
+	case d.state == stateLookup:
+		d.hasEarlierRecord = true
+	case d.history.Latest.IsEarlierVersion(version):
+		next := d.history.Latest.clone()
+		next.Origin = OriginSuccessor
+		d.storeHistory(next)
 	}
 }
 

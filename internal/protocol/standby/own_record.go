@@ -70,7 +70,7 @@ func (d *Detector) isContested() bool {
 }
 
 func (d *Detector) computeNextVersion(minVersion uint64) uint64 {
-	return max(d.own.Stamp().Version+1, d.config.Host.GetHighestRecord().Stamp().Version+1, minVersion)
+	return max(d.own.Stamp().Version+1, d.config.Host.GetHighestRecord().Stamp().Version+1, d.history.Latest.FirstVersion, minVersion)
 }
 
 func (d *Detector) signRecord(addresses []string, minVersion uint64) error {

@@ -17,7 +17,7 @@ const (
 	// TenureActive means that the directory was the active one, running or not.
 	TenureActive
 	// TenureFirst means that the directory was created later, but no earlier one is known. It votes only after a sync with a
-	// quorum that shows no earlier message of its own.
+	// quorum that shows no earlier record or message of its own.
 	TenureFirst
 	// TenureLater means that the directory was created, or left standby, later. It does not vote.
 	TenureLater
@@ -47,6 +47,19 @@ type History struct {
 	// ClaimedVersion is the version that the last takeover gave the own record. It stands in for that record until a node that
 	// finds its addresses itself has proven one.
 	ClaimedVersion uint64
+	// FirstVersion is, with OriginFirst, a lower bound of the versions that this directory publishes.
+	FirstVersion uint64
+}
+
+// IsEarlierVersion reports whether a valid record of the validator with version would be the first sign of an earlier directory.
+func (h *History) IsEarlierVersion(version uint64) bool {
+	return h.Origin == OriginUnknown || (h.Origin == OriginFirst && version < h.FirstVersion)
+}
+
+func (h *History) clone() *History {
+	next := *h
+	next.Periods = slices.Clone(h.Periods)
+	return &next
 }
 
 // GetTenure returns the tenure for a ceremony that was announced at announcedAt.
@@ -71,7 +84,8 @@ func (h *History) isActive() bool {
 
 // beginPeriod continues the last period if that has ended at start.
 func (h *History) beginPeriod(start time.Time, claimedVersion uint64) *History {
-	next := &History{Origin: h.Origin, Periods: slices.Clone(h.Periods), ClaimedVersion: claimedVersion}
+	next := h.clone()
+	next.ClaimedVersion = claimedVersion
 	if last := len(h.Periods) - 1; last >= 0 && !h.Periods[last].End.Before(start) {
 		next.Periods[last].End = time.Time{}
 		return next
@@ -85,7 +99,7 @@ func (h *History) beginPeriod(start time.Time, claimedVersion uint64) *History {
 
 // endPeriod ends the open period, and forgets it if another directory was active from before its start.
 func (h *History) endPeriod(end time.Time) *History {
-	next := &History{Origin: h.Origin, Periods: slices.Clone(h.Periods), ClaimedVersion: h.ClaimedVersion}
+	next := h.clone()
 	last := len(h.Periods) - 1
 	next.Periods[last].End = end
 	if !end.After(h.Periods[last].Start) {
@@ -103,9 +117,9 @@ func (h *History) limitTimes(now time.Time) *History {
 	if !slices.ContainsFunc(h.Periods, func(p Period) bool { return p.Start.After(now) || p.End.After(now) }) {
 		return h
 	}
-	next := &History{Origin: h.Origin, ClaimedVersion: h.ClaimedVersion}
-	for _, p := range h.Periods {
-		next.Periods = append(next.Periods, Period{Start: selectEarlier(p.Start, now), End: selectEarlier(p.End, now)})
+	next := h.clone()
+	for index, p := range h.Periods {
+		next.Periods[index] = Period{Start: selectEarlier(p.Start, now), End: selectEarlier(p.End, now)}
 	}
 	return next
 }

@@ -33,7 +33,7 @@ func LoadHistory(disk Scanner, now time.Time, hasRecords bool) (history standby.
 	if proto.Unmarshal(value, &encoded) != nil || encoded.Origin > uint32(standby.OriginSuccessor) || len(encoded.Periods)%2 != 0 {
 		return history, false, newInvalidValueError(HistoryBucket, value)
 	}
-	history = standby.History{Origin: standby.Origin(encoded.Origin), ClaimedVersion: encoded.ClaimedVersion}
+	history = standby.History{Origin: standby.Origin(encoded.Origin), ClaimedVersion: encoded.ClaimedVersion, FirstVersion: encoded.FirstVersion}
 	for times := range slices.Chunk(encoded.Periods, 2) {
 		history.Periods = append(history.Periods, standby.Period{Start: time.UnixMicro(times[0]), End: time.UnixMicro(times[1])})
 	}
@@ -45,7 +45,7 @@ func encodeHistory(history *standby.History) []store.Record {
 	if history == nil {
 		return nil
 	}
-	encoded := &wire.GossipHistory{Origin: uint32(history.Origin), ClaimedVersion: history.ClaimedVersion}
+	encoded := &wire.GossipHistory{Origin: uint32(history.Origin), ClaimedVersion: history.ClaimedVersion, FirstVersion: history.FirstVersion}
 	for _, period := range history.Periods {
 		encoded.Periods = append(encoded.Periods, period.Start.UnixMicro(), period.End.UnixMicro())
 	}

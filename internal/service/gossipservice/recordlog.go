@@ -67,12 +67,18 @@ func (l *RecordLog) Load(disk Scanner) (entries []*addresstable.Entry, own *addr
 }
 
 // EncodeCommit returns the changes that store commit, which must be written in one transaction. If the log has grown
-// too long, they replace all earlier segments with the entries of durable.
+// too long, they replace all earlier segments with the entries of durable and commit.Replaced.
 func (l *RecordLog) EncodeCommit(commit *gossip.Commit, durable *addresstable.Table) (changes []store.Record) {
-	if l.entryCount > 2*max(durable.Len(), minCompactedLength) || l.size > 2*l.compactedSize+minCompactedSize {
-		changes = l.compactSegments(durable)
+	if l.entryCount > 2*max(durable.Len()+len(commit.Replaced), minCompactedLength) || l.size > 2*l.compactedSize+minCompactedSize {
+		changes = l.compactSegments(append(commit.Replaced.ListEntries(), durable.Entries()...))
 	}
-	changes = append(changes, l.appendSegments(commit.Entries)...)
+	var unstored []*addresstable.Entry // replaced before their first commit
+	for _, entry := range commit.Entries {
+		if earliest := commit.Replaced[entry.Validator]; earliest != nil && durable.Get(entry.Validator) == nil {
+			unstored = append(unstored, earliest)
+		}
+	}
+	changes = append(changes, l.appendSegments(append(unstored, commit.Entries...))...)
 	if commit.DeletesOwn {
 		changes = append(changes, store.Record{Bucket: recordBucket, Key: ownRecordKey})
 	} else if commit.Own != nil {
@@ -81,10 +87,10 @@ func (l *RecordLog) EncodeCommit(commit *gossip.Commit, durable *addresstable.Ta
 	return changes
 }
 
-func (l *RecordLog) compactSegments(durable *addresstable.Table) []store.Record {
+func (l *RecordLog) compactSegments(entries []*addresstable.Entry) []store.Record {
 	previousCount := l.segmentCount
 	*l = RecordLog{}
-	changes := l.appendSegments(durable.Entries())
+	changes := l.appendSegments(entries)
 	l.compactedSize = l.size
 	for index := l.segmentCount; index < previousCount; index++ {
 		changes = append(changes, store.Record{Bucket: recordBucket, Key: formatSegmentKey(index)})

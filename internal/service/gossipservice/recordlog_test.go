@@ -56,3 +56,16 @@ func TestRecordLogCompactsFewLargeRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordLogStoresRecordThatWasReplacedBeforeItsCommit(t *testing.T) {
+	earliest, newest := gossiptest.SignRecord(1, 5), gossiptest.SignRecord(1, 6)
+	commit := &gossip.Commit{Entries: []*addresstable.Entry{newest}, Replaced: gossip.ReplacedRecords{earliest.Validator: earliest}}
+	database := openStore(t, t.TempDir(), 0)
+	defer database.Close()
+	require.NoError(t, database.Write(new(RecordLog).EncodeCommit(commit, addresstable.NewTable(nil, nil))...))
+	stored, _, err := new(RecordLog).Load(database)
+	require.NoError(t, err)
+	if len(stored) != 2 || stored[0].Stamp() != earliest.Stamp() || stored[1].Stamp() != newest.Stamp() {
+		t.Errorf("the log has %d entries, expected versions %d and %d", len(stored), earliest.Version, newest.Version)
+	}
+}

@@ -25,6 +25,8 @@ type Router struct {
 	Beacon     Receiver[wire.BeaconFrame]
 	Members    Receiver[wire.MemberReport]
 	Charge     func(peer chain.ValidatorID, cost time.Duration)
+	// HandleEarliestRecord is called before the payload of the same frame is passed on. An error closes the connection.
+	HandleEarliestRecord func(peer chain.ValidatorID, record *wire.GossipRecord) error
 }
 
 // PeerConnected implements Handler.
@@ -47,6 +49,12 @@ func (r Router) HandleFrame(ctx context.Context, peer chain.ValidatorID, payload
 	if err := wire.Unmarshal(payload, &frame); err != nil {
 		r.Charge(peer, unusableFrameCost)
 		return fmt.Errorf("decode mesh frame of %d bytes: %w", len(payload), err)
+	}
+	if record := frame.EarliestRecord; record != nil {
+		if err := r.HandleEarliestRecord(peer, record); err != nil {
+			r.Charge(peer, unusableFrameCost)
+			return fmt.Errorf("mesh frame has an invalid earliest_record: %w", err)
+		}
 	}
 	switch content := frame.Payload.(type) {
 	case *wire.MeshFrame_Ceremony:

@@ -2,6 +2,7 @@ package meshservice
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -46,6 +47,21 @@ func TestRouterDispatchesKnownPayloadsAndChargesOthers(t *testing.T) {
 		}
 		if ceremonies.peerCount != 1 || beacon.peerCount != 1 || members.peerCount != 1 {
 			t.Errorf("the receivers count %d, %d and %d peers, expected 1", ceremonies.peerCount, beacon.peerCount, members.peerCount)
+		}
+	}
+}
+
+func TestRouterHandlesEarliestRecordBeforePayload(t *testing.T) {
+	for recordError, expectedCount := range map[error]int{nil: 1, errors.New("invalid signature"): 0} {
+		ceremonies, countAtRecord := &countingReceiver[wire.CeremonyFrame]{}, -1
+		router := Router{Ceremonies: ceremonies, Charge: func(chain.ValidatorID, time.Duration) {}}
+		router.HandleEarliestRecord = func(chain.ValidatorID, *wire.GossipRecord) error {
+			countAtRecord = ceremonies.frameCount
+			return recordError
+		}
+		err := router.HandleFrame(t.Context(), chain.ValidatorID{1}, []byte("\x0a\x00\x4a\x00"))
+		if !errors.Is(err, recordError) || countAtRecord != 0 || ceremonies.frameCount != expectedCount {
+			t.Errorf("error is %v, frame counts are %d and %d, expected %v, 0 and %d", err, countAtRecord, ceremonies.frameCount, recordError, expectedCount)
 		}
 	}
 }

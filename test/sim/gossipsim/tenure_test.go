@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tuvara-chain/tuvara/internal/protocol/addresstable"
+	"github.com/tuvara-chain/tuvara/internal/protocol/gossip"
 	"github.com/tuvara-chain/tuvara/internal/protocol/standby"
 	"github.com/tuvara-chain/tuvara/internal/require"
+	"github.com/tuvara-chain/tuvara/internal/wire"
 	"github.com/tuvara-chain/tuvara/test/sim"
 )
 
@@ -295,10 +298,82 @@ func TestNewDirectoryLearnsOfEarlierRecordAfterEmptyLookup(t *testing.T) {
 		restartWithSkew(host, 0) // dials the seeds again
 	}
 	w.RunFor(G7Timeout)
-	var violation error
-	if tenure := seeds[0].process.GetTenure(announcedAt); tenure != standby.TenureLater {
-		violation = fmt.Errorf("tenure is %d although its peers held an earlier record, expected %d", tenure, standby.TenureLater)
+	requireTenure(t, seeds[0], announcedAt, standby.TenureFirst)
+	member := w.Hosts[len(seeds)]
+	restartWithSkew(member, 0)
+	restartWithSkew(seeds[0], 0)
+	deliverInventory(t, member, seeds[0])
+	for range 2 {
+		requireTenure(t, seeds[0], announcedAt, standby.TenureLater)
+		requireVotes(t, seeds[0], w.Now(), true)
+		w.RunFor(G7Timeout)
+		restartWithSkew(seeds[0], 0)
 	}
 	require.NoError(t, w.CheckActiveInstances())
-	require.KnownBug(t, "failover-29", violation)
+}
+
+// deliverInventory does what the mesh does with the reply in a ceremony's sync.
+func deliverInventory(t *testing.T, sender, receiver *Host) {
+	t.Helper()
+	inventory := &wire.CeremonyFrame{Payload: &wire.CeremonyFrame_Inventory{Inventory: &wire.Inventory{}}}
+	payload := wire.Marshal(&wire.MeshFrame{Payload: &wire.MeshFrame_Ceremony{Ceremony: inventory}})
+	var frame wire.MeshFrame
+	require.NoError(t, wire.Unmarshal(sender.process.AttachEarliestRecord(receiver.ID(), payload), &frame))
+	if frame.EarliestRecord == nil {
+		t.Fatalf("host %d has attached no record of host %d", sender.Index, receiver.Index)
+	}
+	receiver.callProcess(func(p *process) { require.NoError(t, p.HandleEarliestRecord(sender.ID(), frame.EarliestRecord)) })
+}
+
+func TestEarliestRecordSurvivesCompaction(t *testing.T) {
+	const changeCount = 600
+	w, host := startFailoverNetwork(t)
+	member, expected := w.Hosts[5], host.GetRecord(host.ID()).Version
+	for range changeCount {
+		host.ChangeAddress()
+		w.RunFor(30 * time.Second)
+	}
+	restartWithSkew(member, 0)
+	member.process.Apply(func(m *gossip.Machine) {
+		if actual := m.GetEarliestRecord(host.ID()).Version; actual != expected {
+			t.Errorf("the earliest record has version %d, expected %d", actual, expected)
+		}
+	})
+}
+
+func TestRecordDuringLookupMakesDirectorySuccessor(t *testing.T) {
+	w, _ := startFailoverNetwork(t)
+	seeds, announcedAt := w.Hosts[:scenarioSeedCount], w.Now()
+	for _, seed := range seeds {
+		seed.Stop(true)
+		seed.RestoreDisk(nil)
+	}
+	isolateHosts(w, seeds...)
+	startHostsAtInterval(w, time.Second, seeds[:1])
+	deliverInventory(t, w.Hosts[len(seeds)], seeds[0])
+	requireTenure(t, seeds[0], announcedAt, standby.TenureUnknown)
+	startHostsAtInterval(w, time.Minute, seeds[1:])
+	requireTenure(t, seeds[0], announcedAt, standby.TenureLater)
+	requireVotes(t, seeds[0], w.Now(), true)
+}
+
+func TestOwnOrInvalidRecordDoesNotMakeDirectorySuccessor(t *testing.T) {
+	w, host := startFailoverNetwork(t)
+	member, announcedAt := w.Hosts[0], w.Now().Add(-time.Hour)
+	for _, skew := range []time.Duration{time.Hour, -time.Minute, 0} {
+		restartWithSkew(host, skew)
+		host.ChangeAddress()
+		w.RunFor(G7Timeout)
+		deliverInventory(t, member, host)
+		requireTenure(t, host, announcedAt, standby.TenureFirst)
+	}
+	forged := host.GetRecord(host.ID())
+	forged.Version = 1
+	foreign := rules.Sign(w.keys[member.Validator], 1, forged.Addresses)
+	for _, record := range gossip.EncodeRecords([]*addresstable.Entry{addresstable.NewEntry(forged), foreign}) {
+		if host.process.HandleEarliestRecord(member.ID(), record) == nil {
+			t.Errorf("the record of %x with version 1 gives no error", record.Validator)
+		}
+		requireTenure(t, host, announcedAt, standby.TenureFirst)
+	}
 }
