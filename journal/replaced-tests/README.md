@@ -63,3 +63,5 @@ Also model-made, by a reviewer that wrote none of these changes. It read them at
 | `TestSeedReplaysExactly` | The same seeds cover three versions, so versions 1 and 2 each get a third of them instead of half. |
 
 I did not read the changed attack strategies of `ceremonysim`, or the fixtures of `chainstate` and the reference chain.
+- `test/promises` failed with seed 3572761637 through two mistakes of its own. The seed node was the one that the scenario cuts off, so it could not show the spare's record; it is now
+  another seed. And `lostDiskDuring` compared the spare's index with that of an unused key, so it blamed the spare for the original machine's abort; it now finds the spare by its ID.

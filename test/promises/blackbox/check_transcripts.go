@@ -39,7 +39,8 @@ func (t transcript) listAccused(a announcement, m reference.SignedMessage) (ids 
 func (c *checker) lostDiskDuring(id string, a announcement, reader int) bool {
 	disk := 0
 	for _, start := range c.entries[kindStart] {
-		isOtherSpare := start.Node == len(c.keys)-1 && start.Node != reader && c.hasSecondInstance(start.Node)
+		isSpare := slices.ContainsFunc(c.keys[:start.Node], func(original keyFile) bool { return original.ID == id })
+		isOtherSpare := isSpare && start.Node != reader
 		if c.keys[start.Node].ID == id && start.Disk > disk && !isOtherSpare {
 			disk = start.Disk
 			if start.End.After(a.CeremonyStart) && start.End.Before(a.Deadline) {

@@ -123,6 +123,8 @@ func (s *scenario) readConfiguration() {
 	s.keys = append(s.keys, s.readKey(path, generated.Body))
 	s.appendEntry(Entry{Kind: kindSetup, Validators: s.keys})
 	seeds := decodeJSON[struct{ Seeds []string }](string(must(os.ReadFile(s.testbed.GetFiles(0).Network)))).Seeds
+	// Scenarios keep seedNode reachable, and cut failoverNode off.
+	seeds = slices.DeleteFunc(seeds, func(seed string) bool { return strings.HasPrefix(seed, s.keys[s.failoverNode].ID) })
 	s.seedNode = slices.IndexFunc(s.keys, func(key keyFile) bool { return strings.HasPrefix(seeds[0], key.ID) })
 }
 
