@@ -45,10 +45,12 @@ A truncated history now passes with a warning, so a caller that needs a whole on
 - `TestFailedEpochNeedsAttentionButLeavesTheNodeReady`, `TestReturningMemberNamesTheMissingMembersOfAFailure` and `TestListEpochsFollowsALateCertificate` failed under the race detector. They
   began the ceremony before a new directory had looked up its record, and such a directory never aborts. They now wait for that lookup. Their assertions and limits are unchanged.
 - Three tests of a full disk run in their own process, because the limit on file sizes also failed the log of `go test`.
+- `test/promises` failed with seed 3572761637 through two mistakes of its own. The seed node was the one that the scenario cuts off, so it could not show the spare's record; it is now
+  another seed. And `lostDiskDuring` compared the spare's index with that of an unused key, so it blamed the spare for the original machine's abort; it now finds the spare by its ID.
 
 ## Second review
 
-Also model-made, by a reviewer that wrote none of these changes. It read them at 2d4d3f4.
+Also model-made, by a reviewer that wrote none of these changes. It read them at 2d4d3f4 and 807d25c.
 
 | Change | As strict as before? |
 |---|---|
@@ -61,7 +63,9 @@ Also model-made, by a reviewer that wrote none of these changes. It read them at
 | The checkers of `ceremonysim` and `history` by weight | The same with every weight 1, and they now check each share. With threshold dealers, the claim to inclusion is narrower, as in G6. |
 | [format.md](format.md) | Yes for the changed expectations. The devnet scenarios now run version 3, so few faults reach version 2 on real processes outside `test/promises`. |
 | `TestSeedReplaysExactly` | The same seeds cover three versions, so versions 1 and 2 each get a third of them instead of half. |
+| `test/promises`: another seed node | Yes. It changes only runs in which the first seed is the node that fails over, and keeps every goal and timeout. |
+| `test/promises`: `lostDiskDuring` finds the spare by ID | Right, and narrower in effect: the exemption that the first review accepted had never applied. A spare's abort counts in its own transcript, which is read once before the heal. Afterwards that transcript can hold the original's abort, so a false report remains possible. No corrupted record tests this assertion. |
+| `TestNewDirectoryLearnsOfEarlierRecordAfterEmptyLookup` delivers an inventory itself | Weaker alone, because it no longer shows that the record arrives. With `TestEmptyDirectoriesLearnOfEarlierRecordsInSync` it covers the rule. |
+| `spec/failover.pml` | `oneDirectoryVotes` is stricter. `voterKeepsVote` is weaker only for the later directory, once it has seen an earlier record; that is the new rule. |
 
 I did not read the changed attack strategies of `ceremonysim`, or the fixtures of `chainstate` and the reference chain.
-- `test/promises` failed with seed 3572761637 through two mistakes of its own. The seed node was the one that the scenario cuts off, so it could not show the spare's record; it is now
-  another seed. And `lostDiskDuring` compared the spare's index with that of an unused key, so it blamed the spare for the original machine's abort; it now finds the spare by its ID.
