@@ -119,7 +119,8 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 		if isTick {
 			n.health.members.HandleTick(facts.NeedsMemberChecks())
 		}
-		if !facts.IsStandby && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {
+		// A new directory stays undecided while no peer answers, so it must report links that carry no answer.
+		if (!facts.IsStandby || facts.IsUndecided) && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {
 			probes.Go(func() { _ = n.health.prober.RunDueProbe(ctx) }) // Fails only when the node stops.
 		}
 		select {

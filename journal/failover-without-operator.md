@@ -76,3 +76,10 @@ the process that peers reach stays, or a stray copy would displace the original 
 - The simulator's first promise was that a directory which has been in standby never votes for that time. In 1 of 701 seeds it lost power before that was synced. It is then like any
   machine that was off during a failover: active until the higher record arrives. The promise now starts with the sync, and holds for 2,501 seeds.
 - Two tests on real processes cut the old machine off from the validators, but not from the spare. The spare reached it, and rightly waited.
+
+## A new directory behind a path that drops large packets
+
+The health scenario `stalled-links` failed in 8 of 10 runs, and had passed the CI once by chance. Such a directory gets no answer to its probes for a rival, so it stays undecided, and a node in
+standby checked no address. It showed only a pending condition, for ever. An undecided directory now checks its addresses too. My first fix counted only checks without any answer, because the
+addresses may be the predecessor's; that still failed 2 of 10 runs. With every check counted, 16 of 16 runs raise the condition after 30 to 42 s. A directory whose peers answer
+takes over before a second check ends.
