@@ -150,12 +150,14 @@ func (n *Node) addMemberProblems(view *api.Epoch, announcement *chain.Announceme
 	for _, connection := range n.mesh.Peers() {
 		isResponsive[connection.Peer] = !connection.IsSilent
 	}
+	// A pruned ceremony follows no connection, but a cancellation can make its epoch active again.
+	hasPrunedSuccess := view.Pruned && (view.State == api.StateSucceeded || view.State == api.StateCertified)
 	for index := range view.Members {
 		member := &view.Members[index]
 		var problem api.MemberProblem
 		switch {
 		case member.ID != n.ID():
-			member.Connected = member.Connected && isResponsive[member.ID]
+			member.Connected = (member.Connected || hasPrunedSuccess) && isResponsive[member.ID]
 			problem = n.health.members.FindProblem(view, *member)
 		case announcement.Members[index] != n.key.Validator():
 			problem = api.ProblemEncryptionKeyMismatch

@@ -2,6 +2,7 @@ package tuvara_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -214,6 +215,50 @@ func TestPrunedTranscriptIsGone(t *testing.T) {
 	if view, err := node.Client.GetEpoch(t.Context(), 0); err != nil || !view.Pruned {
 		t.Errorf("pruned is %t, error %v", view.Pruned, err)
 	}
+}
+
+// threshold_at_risk counts the connected members of the active epoch.
+func TestResumedEpochWithPrunedTranscriptShowsConnectedMembers(t *testing.T) {
+	t.Parallel()
+	network := nodetest.NewNetwork(t, 4)
+	network.Configs[0].RetainEpochs = 1
+	for index := range network.Nodes {
+		network.StartNode(t, index)
+	}
+	node := network.Nodes[0]
+	readResumedEpoch := func() api.Epoch {
+		view, err := node.GetEpoch(1)
+		require.NoError(t, err)
+		return view
+	}
+	for _, epoch := range []uint64{1, 2} {
+		nodetest.AnnounceEpoch(t, network.NewVersion2Announcement(epoch, 4, time.Hour, chain.ChainPaced), network.Nodes...)
+		for _, member := range network.Nodes {
+			member.WaitForState(t, epoch, api.StateSucceeded)
+			_, err := member.ReleaseRound(t.Context(), epoch, 1)
+			require.NoError(t, err)
+		}
+	}
+	nodetest.WaitUntil(t, "the transcript of epoch 1 is pruned", func() bool { return readResumedEpoch().Pruned })
+	// A member whose report lacks the epoch counts as connected, so all restart with a report that has it.
+	for index, member := range network.Nodes {
+		require.NoError(t, member.CancelEpoch(t.Context(), 2))
+		require.NoError(t, member.Stop())
+		network.Nodes[index] = nil
+	}
+	for index := range network.Nodes {
+		network.StartNode(t, index)
+	}
+	node = network.Nodes[0]
+	waitForConnectedCount := func(expected int) {
+		nodetest.WaitUntil(t, fmt.Sprintf("the pruned epoch has %d connected members", expected), func() bool {
+			view := readResumedEpoch()
+			return view.Pruned && view.CountMembers().Connected == expected
+		})
+	}
+	waitForConnectedCount(4)
+	require.NoError(t, network.Nodes[3].Stop())
+	waitForConnectedCount(3)
 }
 
 func TestDrandRoutesHaveCacheAndCORSHeaders(t *testing.T) {
