@@ -299,3 +299,34 @@ Five reproductions failed in their setup, and hold after these changes. A sixth 
 
 Malicious members beyond two flood reproductions, G12, the full burn, network delay, more than one wrong clock in the recorded runs, `auto` addresses in a failover, I/O errors and torn pages in
 round files, and a power loss during the upgrade. At 150 members there were only 14 faults, on at most `f` members, and two epochs. Of the 80 reproductions, only five ran after the fixes.
+
+## Protocol version 3
+
+This check is model-made, by a model that had written none of the code, and no person has reviewed it. It extends the previous section's driver and checker with weights, the ranks of
+threshold dealers and version 3's bytes, from the documents. The checker found 5 of 5 errors that were planted for its new checks. Runs used 1268075, on 12 cores, with burns of at most 300 ms.
+
+| Promises | Runs | Faults | Result |
+|---|---|---|---|
+| G1 to G11 by weight; each share's partial signature; the certificate's dealers and `absent`; the API's schema | 16, with 121 epochs, of which 68 had threshold dealers, and 106,907 calls. 6 to 13 validators; once 40 members with 512 shares, once 4,096 shares, and once a schedule with equal weights | 393: kills, pauses, partitions, power loss, old and empty disks, copies and spares in partitions, wrong clocks | One false warning; see below. The 18 epochs without a key were cancelled, superseded, shorter than 12 s, or lacked a fault-free quorum |
+| The same, with the fix of 7ef78cd | 4, with 41 epochs and 22,600 calls; all retain one epoch | 76 | No violation. The last four runs lacked 41f29b2. |
+| G3: each live member's vote is needed | 12 ceremonies of 4, 5 or 7 members | Moves and failovers before the announcement; restarts, stalls and spares after it, in 8 ceremonies with a lead time of 20 s or more | 12 keys |
+| G1 and G4 | 40 ceremonies, partitioned until after their aborts | A copy, a backup, or a spare or empty directory for every member | None had two keys or outcomes |
+| G5: spares take over for all six members, between `announced_at` and `ceremony_start` | 2, and a control with `announced_at` equal to `ceremony_start` | A partition and restarts | They only dealt, and two that replaced their originals got shares afterwards. In the control they voted and confirmed |
+| G11 with signatures computed ahead | 12 rounds, released first to members of weight `t-1` | Restarts and cuts of other members | No node had a round until one more member got its release; then all had |
+| [failover-29](bugs/failover-29-empty-peers-make-each-other-first.md) stays fixed | 3 in version 2, and 3 in version 3 | Two of four disks lost together | No second key; both directories were `not_voting` |
+
+- **Finding, fixed in 7ef78cd:** when a cancellation resumed an epoch whose transcript was pruned, all its members reported `threshold_at_risk`, although rounds arrived. An archived ceremony
+  follows no connection. The first two forms of the test passed without the fix; the likely cause is that a member whose report lacks the epoch counts as connected. The tester wrote the fix, so nobody else has checked it.
+- **No violation:** a directory that was copied before an announcement, and ran on both sides of a partition, signed twice. That is the stated assumption, and the epoch had one key and one outcome.
+- **The checker's mistake:** it expected `members[].share_index`, which no document promises. The same records were then checked without it.
+
+### Read
+
+At 2d4d3f4, the ceremony, the beacon, their services and the certificate's rules showed no position used as a share index, and no count in place of a weight. A valid value of threshold dealers
+is exactly a valid list in the certificate. A dealing's digest is checked on receipt, on loading and in evidence. A signature that was computed ahead leaves only through `maySend`.
+The fix of failover-29 takes gossip's lock under a ceremony's, and gossip takes no ceremony's lock under its own.
+
+### Not checked
+
+Malicious members, and so complaints, reveals and a wrong digest on real processes; G12; the full burn; network delay; more than 40 members; version 3 with `chainstate` or beside 32be1b4;
+the limit of G9 for a heavy member among false clocks; and the mathematics in `dkg`. With 512 or 4,096 shares, only each member's first and last partial signature were verified.

@@ -59,13 +59,13 @@ Also model-made, by a reviewer that wrote none of these changes. It read them at
 | The three tests of a full disk | Yes. The parent requires the child's `PASS` line, so a skip or an unmatched name fails. |
 | `TestIsVotingOnlyWhileCeremonyRuns` expects true in standby | Right for the new rule, but weaker: nothing then required false of a spare in standby. With that bug planted, the tests of tenure and standby in `ceremony` and `ceremonyrunner` passed. `TestStandbyIsVotingOnlyWithTenure` now fails on it. |
 | `beaconsim`'s checker after seed 148 | The same with equal weights. With uneven ones it excuses more than a plain sum would. If at most `f` of the clocks are behind, it excuses a round only if the other signers weigh less than `t` and those clocks are half of what the heaviest signer sees. G9 states that limit, which versions 1 and 2 lack. |
-| ends-16 | The test is unchanged, but proves less than its name. It passes because equal weights kept their random numbers, not because of a fix. The bug is open, in the README, and has an expected failure. |
+| ends-16 | The test is unchanged, but proves less than its name. It passes because equal weights kept their random numbers, not because of a fix. Before the weights, I too found the failure with seeds 9 and 32 of 40. The bug is open, in the README, and has an expected failure. |
 | The checkers of `ceremonysim` and `history` by weight | The same with every weight 1, and they now check each share. With threshold dealers, the claim to inclusion is narrower, as in G6. |
 | [format.md](format.md) | Yes for the changed expectations. The devnet scenarios now run version 3, so few faults reach version 2 on real processes outside `test/promises`. |
 | `TestSeedReplaysExactly` | The same seeds cover three versions, so versions 1 and 2 each get a third of them instead of half. |
 | `test/promises`: another seed node | Yes. It changes only runs in which the first seed is the node that fails over, and keeps every goal and timeout. |
 | `test/promises`: `lostDiskDuring` finds the spare by ID | Right, and narrower in effect: the exemption that the first review accepted had never applied. A spare's abort counts in its own transcript, which is read once before the heal. Afterwards that transcript can hold the original's abort, so a false report remains possible. No corrupted record tests this assertion. |
-| `TestNewDirectoryLearnsOfEarlierRecordAfterEmptyLookup` delivers an inventory itself | Weaker alone, because it no longer shows that the record arrives. With `TestEmptyDirectoriesLearnOfEarlierRecordsInSync` it covers the rule. |
+| `TestNewDirectoryLearnsOfEarlierRecordAfterEmptyLookup` delivers an inventory itself | Weaker alone, because it no longer shows that the record arrives. With `TestEmptyDirectoriesLearnOfEarlierRecordsInSync` it covers the rule: that test failed when I removed the attachment. |
 | `spec/failover.pml` | `oneDirectoryVotes` is stricter. `voterKeepsVote` is weaker only for the later directory, once it has seen an earlier record; that is the new rule. |
 
 I did not read the changed attack strategies of `ceremonysim`, or the fixtures of `chainstate` and the reference chain.
