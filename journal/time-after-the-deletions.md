@@ -49,3 +49,13 @@ The limit at 512 is 17 MB of dealings at 25 Mbit/s. At 1,000 it counts only the 
 - I copied the records of the larger run while two of the 125 hosts were still verifying, so its report says that it is not right. The records hold no verification for one node, and 16 of 929,500
   rounds are unverified. No key, share or round was wrong. The smaller run verified everything.
 - A member that was paused during a commit reports `disk_stalled` when it resumes.
+
+## Runs at 150 on one machine
+
+Protocol version 3 on 17 cores, one run each. The members share those cores, so the times say nothing about the protocol. The history checker found no violation in any.
+
+| `tuvara devnet` with | Commit | Result |
+|---|---|---|
+| `--faults moves --committee 150 --burn 20ms` | 1268075 | Ten handovers. Before each, 50 members moved with empty, old and kept disks, and no operator's step. All 150 dealt and had the key in every epoch, after 35 to 40 s. |
+| `--committee 150 --faults kill:dealing --burn 1ms --beacon-period chain` | 7ef78cd | 49 killed; 112 dealers qualified, and all members had the key after their return. |
+| `--committee 200 --total-weight 512 --dealers threshold --faults kill-heaviest --burn 20ms --beacon-period chain` | 7ef78cd | 163 members, the 11 heaviest killed: 38 dealers. The next epoch, without a fault, needed 11. |
