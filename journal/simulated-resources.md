@@ -50,9 +50,9 @@ power now fails when half of the dealings are read, and a member gets 60% of its
 | Power loss of 1,000, seed 0, one run each | The release's rules (dae2dd2 with this model) | The new rules (b0a0f25) |
 |---|---|---|
 | Members still catching up after 12 s and 15 s | 1,000 and 609 | 471 and 3 |
-| Frames sent per member after 20 s | About 32,000 | 9,465 |
-| Longest wait of a frame | 15.4 s | 1.7 s |
-| Key | Stopped at 25 s, with 950 members confirming | 21.4 s at the median, and 21.8 s for the last |
+| Frames sent per member after 20 s | 32,708 | 9,465 |
+| Longest wait of a frame | 15.8 s | 1.7 s |
+| Key | 25.2 s at the median, and 26.5 s for the last | 21.4 s at the median, and 21.8 s for the last |
 
 **The simulation shows the clock queries exhausting the budgets, but not the collapse.** Frames waited one second longer in every second, until the catch-ups ended and the queries with them.
 A simulated catch-up takes about 10 s, and a [real one](time-after-the-deletions.md) several times as long, so real members reach the rounds of queries that go to all peers. That explanation is not
