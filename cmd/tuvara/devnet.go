@@ -21,13 +21,16 @@ import (
 
 // protocolFlags select the announcements' version and its options.
 type protocolFlags struct {
-	ProtocolVersion uint32 `group:"Protocol" placeholder:"N" help:"The announcements' protocol_version: 1, 2 or 3. Default: 3, or that of testnet generate."`
-	TotalWeight     int    `group:"Protocol" placeholder:"N" help:"Draw this many seats from uneven stakes, among the validators that --committee selects. Default: one seat each."`
-	Dealers         string `group:"Protocol" placeholder:"all|threshold" help:"The announcements' dealers. Default: all."`
+	ProtocolVersion uint32     `group:"Protocol" placeholder:"N" help:"The announcements' protocol_version: 1, 2 or 3. Default: 3, or that of testnet generate."`
+	TotalWeight     int        `group:"Protocol" placeholder:"N" help:"Draw this many seats from uneven stakes, among the validators that --committee selects. Default: one seat each."`
+	Stakes          stakesFile `group:"Protocol" placeholder:"FILE" help:"The stakes for --total-weight, one per line. Default: generated ones."`
+	Dealers         string     `group:"Protocol" placeholder:"all|threshold" help:"The announcements' dealers. Default: all."`
 }
 
 func (f protocolFlags) buildProtocol(defaults manifest.Protocol) manifest.Protocol {
-	protocol := manifest.Protocol{ProtocolVersion: f.ProtocolVersion, TotalWeight: f.TotalWeight, Dealers: chain.Dealers(strings.ToLower(f.Dealers))}
+	protocol := manifest.Protocol{
+		ProtocolVersion: f.ProtocolVersion, TotalWeight: f.TotalWeight, Stakes: f.Stakes.stakes, Dealers: chain.Dealers(strings.ToLower(f.Dealers)),
+	}
 	return protocol.ApplyDefaults(defaults)
 }
 

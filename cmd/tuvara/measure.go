@@ -29,7 +29,7 @@ const (
 
 // measurementFlags are common to devnet --report and testnet run.
 type measurementFlags struct {
-	Handovers     []string      `group:"Measurement" placeholder:"FAULT[:D]" help:"One handover per value, after the first epoch: none, stop, kill-all or kill-region. D replaces --adoption-delay. Default: no fault."`
+	Handovers     []string      `group:"Measurement" placeholder:"FAULT[:D]" help:"One handover per value, after the first epoch: none, stop, heaviest-down, kill-all or kill-region. D replaces --adoption-delay. Default: no fault."`
 	AdoptionDelay time.Duration `group:"Measurement" placeholder:"D" help:"Time from a ceremony's start to the epoch's first block; it must exceed the time to key. Default: an estimate in devnet, 1m in testnet."`
 	IdleTime      time.Duration `group:"Measurement" default:"10s" help:"Time from an epoch's first block to the next announcement."`
 	FaultDelay    time.Duration `group:"Measurement" default:"250ms" help:"Time from a ceremony's start to its fault."`

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"math/big"
 	"os"
 	"text/tabwriter"
 	"time"
@@ -10,8 +11,28 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/seats"
 )
 
+// stakesFile is the value of --stakes.
+type stakesFile struct {
+	path   string
+	stakes []*big.Int
+}
+
+// UnmarshalText reads the file at path.
+func (f *stakesFile) UnmarshalText(path []byte) error {
+	f.path = string(path)
+	file, err := os.Open(f.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if f.stakes, err = seats.ReadStakes(file); err != nil {
+		return fmt.Errorf("stakes %q: %w", f.path, err)
+	}
+	return nil
+}
+
 type seatsCommand struct {
-	Stakes      string        `required:"" placeholder:"FILE" help:"File with one stake per line, as whole numbers in any one unit."`
+	Stakes      stakesFile    `required:"" placeholder:"FILE" help:"File with one stake per line, as whole numbers in any one unit."`
 	TotalWeight int           `required:"" placeholder:"N" help:"Seats to draw."`
 	Fraction    []float64     `default:"0.1,0.2,0.25,0.3" help:"Fractions of the stake that a coalition holds."`
 	Burn        time.Duration `default:"${default_burn}" help:"CPU time per dealing."`
@@ -26,18 +47,10 @@ func (c *seatsCommand) Run(stdout io.Writer) error {
 	if c.Burn < 0 || c.Burn > time.Hour {
 		return fmt.Errorf("--burn is %s, expected 0s to 1h", c.Burn)
 	}
-	file, err := os.Open(c.Stakes)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	stakes, err := seats.ReadStakes(file)
-	if err != nil {
-		return fmt.Errorf("stakes %q: %w", c.Stakes, err)
-	}
+	stakes := c.Stakes.stakes
 	estimate, err := seats.NewEstimate(stakes, c.TotalWeight)
 	if err != nil {
-		return fmt.Errorf("stakes %q: %w", c.Stakes, err)
+		return fmt.Errorf("stakes %q: %w", c.Stakes.path, err)
 	}
 
 	table := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)

@@ -22,12 +22,14 @@ const (
 	maxDrawCount = 1000
 )
 
-// Protocol holds the values of --protocol-version, --total-weight and --dealers.
+// Protocol holds the values of --protocol-version, --total-weight, --stakes and --dealers.
 type Protocol struct {
 	ProtocolVersion uint32 `json:"protocol_version,omitzero"`
 	// TotalWeight, unless it is 0, is the number of seats that are drawn from uneven stakes.
-	TotalWeight int           `json:"total_weight,omitzero"`
-	Dealers     chain.Dealers `json:"dealers,omitzero"`
+	TotalWeight int `json:"total_weight,omitzero"`
+	// Stakes, unless it is empty, replaces the generated stakes. It may be longer than the list of candidates.
+	Stakes  []*big.Int    `json:"stakes,omitempty"`
+	Dealers chain.Dealers `json:"dealers,omitzero"`
 }
 
 // ApplyDefaults fills the zero fields from defaults, and selects version 3 if neither has one.
@@ -36,6 +38,9 @@ func (p Protocol) ApplyDefaults(defaults Protocol) Protocol {
 	if p.ProtocolVersion == chain.ProtocolVersion3 {
 		p.TotalWeight = cmp.Or(p.TotalWeight, defaults.TotalWeight)
 		p.Dealers = cmp.Or(p.Dealers, defaults.Dealers)
+		if p.Stakes == nil {
+			p.Stakes = defaults.Stakes
+		}
 	}
 	return p
 }
@@ -47,6 +52,8 @@ func (p Protocol) SelectBeaconPeriod(period chain.BeaconPeriod) (chain.BeaconPer
 		return 0, fmt.Errorf("--protocol-version is %d, expected 1, 2 or 3", p.ProtocolVersion)
 	case p.TotalWeight != 0 && (p.TotalWeight < chain.MinCommitteeSize || p.TotalWeight > chain.MaxTotalWeight):
 		return 0, fmt.Errorf("--total-weight is %d, expected %d to %d", p.TotalWeight, chain.MinCommitteeSize, chain.MaxTotalWeight)
+	case p.Stakes != nil && p.TotalWeight == 0:
+		return 0, errors.New("--stakes needs --total-weight")
 	case p.Dealers != "" && p.Dealers != chain.DealersAll && p.Dealers != chain.DealersThreshold:
 		return 0, fmt.Errorf("--dealers is %q, expected %q or %q", p.Dealers, chain.DealersAll, chain.DealersThreshold)
 	case p.ProtocolVersion < chain.ProtocolVersion3 && (p.TotalWeight != 0 || p.Dealers != ""):
@@ -69,9 +76,11 @@ func (p Protocol) DrawCommittee(candidates []Node, seed, epoch uint64) ([]Node, 
 		leftHash, rightHash := sha256.Sum256(fmt.Appendln(nil, seed, left.Name)), sha256.Sum256(fmt.Appendln(nil, seed, right.Name))
 		return bytes.Compare(leftHash[:], rightHash[:])
 	})
-	stakes := make([]*big.Int, len(ranked))
-	for rank := range stakes {
-		stakes[rank] = big.NewInt(stakeScale / int64(rank+stakeRankOffset))
+	stakes := p.Stakes
+	if stakes == nil {
+		for rank := range ranked {
+			stakes = append(stakes, big.NewInt(stakeScale/int64(rank+stakeRankOffset)))
+		}
 	}
 	var seats []int
 	var err error
@@ -82,6 +91,13 @@ func (p Protocol) DrawCommittee(candidates []Node, seed, epoch uint64) ([]Node, 
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("--total-weight %d does not fit a committee of %d: %w", p.TotalWeight, len(candidates), err)
+	}
+	if len(seats) > len(ranked) {
+		// Stakes without a seat need no node.
+		seats = slices.DeleteFunc(seats, func(weight int) bool { return weight == 0 })
+	}
+	if len(seats) > len(ranked) {
+		return nil, nil, fmt.Errorf("%d of --stakes drew a seat, but --committee is %d", len(seats), len(ranked))
 	}
 	weights := Weights{}
 	for rank, weight := range seats {

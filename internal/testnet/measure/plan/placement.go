@@ -71,13 +71,10 @@ func (p *Plan) PlaceNodes(nodes []manifest.Node) ([]Placement, error) {
 	continuing := assignRoles(seats, spares[:min(len(spares), len(seats)/3)])
 
 	// A stopped member belongs to both committees, so the beacon loses it too.
-	remainingWeight := (cmp.Or(p.TotalWeight, p.CommitteeSize) - 1) / 3
-	for _, index := range rand.New(rand.NewPCG(p.Seed, 0)).Perm(len(continuing)) {
-		if seat := continuing[index]; seat.Weight <= remainingWeight {
-			seat.Faults = append(seat.Faults, FaultStop)
-			remainingWeight -= seat.Weight
-		}
-	}
+	rand.New(rand.NewPCG(p.Seed, 0)).Shuffle(len(continuing), func(i, j int) { continuing[i], continuing[j] = continuing[j], continuing[i] })
+	p.assignFault(FaultStop, continuing)
+	slices.SortStableFunc(continuing, func(a, b *Placement) int { return cmp.Compare(b.Weight, a.Weight) })
+	p.assignFault(FaultHeaviestDown, continuing)
 	region, hasRegions := findSmallestRegion(seats, nodes)
 	if !hasRegions && slices.ContainsFunc(p.Handovers, func(handover Handover) bool { return handover.Fault == FaultKillRegion }) {
 		return nil, errors.New("--handovers has kill-region, which needs members in at least two regions: add region=NAME to the hosts file")
@@ -88,6 +85,17 @@ func (p *Plan) PlaceNodes(nodes []manifest.Node) ([]Placement, error) {
 		}
 	}
 	return placements, nil
+}
+
+// assignFault takes seats in order while they fit into the weight f.
+func (p *Plan) assignFault(fault Fault, seats []*Placement) {
+	remainingWeight := (cmp.Or(p.TotalWeight, p.CommitteeSize) - 1) / 3
+	for _, seat := range seats {
+		if seat.Weight <= remainingWeight {
+			seat.Faults = append(seat.Faults, fault)
+			remainingWeight -= seat.Weight
+		}
+	}
 }
 
 // drawSeats returns the candidates that get a weight, and sets it.
@@ -128,7 +136,8 @@ func assignRoles(seats, joining []*Placement) (continuing []*Placement) {
 	for _, seat := range seats {
 		seat.Role = RoleAllEpochs
 	}
-	continuing = slices.Clone(seats)
+	// The lightest seats alternate, because a large stake has seats in every draw.
+	continuing = slices.SortedStableFunc(slices.Values(seats), func(a, b *Placement) int { return cmp.Compare(a.Weight, b.Weight) })
 	for _, node := range joining {
 		node.Role = RoleEvenEpochs
 		index := slices.IndexFunc(continuing, func(seat *Placement) bool { return seat.Host == node.Host })

@@ -21,7 +21,7 @@ import (
 // MaxHandoverCount keeps every epoch within the default of --retain-epochs, because all are verified at the end.
 const MaxHandoverCount = 24
 
-// Fault is what happens to a ceremony while its dealings arrive.
+// Fault is what happens to a ceremony, by default while its dealings arrive.
 type Fault string
 
 // The faults.
@@ -29,12 +29,17 @@ const (
 	FaultNone Fault = "none"
 	// FaultStop pauses members of weight f until the adoption.
 	FaultStop Fault = "stop"
+	// FaultHeaviestDown pauses the heaviest members, up to the weight f, from the announcement until the adoption.
+	FaultHeaviestDown Fault = "heaviest-down"
 	// FaultKillAll and FaultKillRegion kill all nodes, or those of the region with the fewest members, for Plan.Outage.
 	FaultKillAll    Fault = "kill-all"
 	FaultKillRegion Fault = "kill-region"
 )
 
-var faults = []Fault{FaultNone, FaultStop, FaultKillAll, FaultKillRegion}
+var faults = []Fault{FaultNone, FaultStop, FaultHeaviestDown, FaultKillAll, FaultKillRegion}
+
+// IsPause reports whether the fault pauses its victims until the adoption.
+func (f Fault) IsPause() bool { return f == FaultStop || f == FaultHeaviestDown }
 
 // Handover is one epoch after the first.
 type Handover struct {
@@ -144,6 +149,14 @@ func (p *Plan) ListEpochs() []Epoch {
 		epochs = append(epochs, epoch)
 	}
 	return epochs
+}
+
+// GetFaultTime returns when the fault of epoch begins.
+func (p *Plan) GetFaultTime(epoch Epoch) time.Duration {
+	if epoch.Fault == FaultHeaviestDown {
+		return epoch.AnnounceAt
+	}
+	return epoch.StartAt + p.FaultDelay
 }
 
 // GetReleaseTime returns the time of round's block.

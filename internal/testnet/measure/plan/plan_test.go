@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"testing"
@@ -115,5 +116,37 @@ func TestBothDrawnCommitteesHaveTheTotalWeightAndLoseAtMostF(t *testing.T) {
 		if totalWeight != 100 || stoppedWeight != 33 || slices.Max(slots) != len(slots)-1 {
 			t.Errorf("epoch %d has weight %d, of which %d stops, in the slots %v; expected 100, 33 and the first slots", epoch, totalWeight, stoppedWeight, slots)
 		}
+	}
+}
+
+func TestHeaviestOfGivenStakesAreDownFromTheAnnouncement(t *testing.T) {
+	nodes, err := manifest.ParseHosts("host 12\n", 7400, false)
+	require.NoError(t, err)
+	for index := range nodes {
+		nodes[index].Validator.ID[0] = byte(index)
+	}
+	p := Plan{CommitteeSize: 9, Protocol: manifest.Protocol{ProtocolVersion: 3, TotalWeight: 31}, Handovers: []Handover{{Fault: FaultHeaviestDown}}, LeadTime: time.Second}
+	// The stakes sum to the total weight, so each is its number of seats.
+	for _, stake := range []int64{0, 3, 6, 3, 0, 3, 4, 3, 0, 3, 3, 2, 0, 1} {
+		p.Stakes = append(p.Stakes, big.NewInt(stake))
+	}
+	_, err = p.PlaceNodes(nodes)
+	if expected := "10 of --stakes drew a seat, but --committee is 9"; err == nil || err.Error() != expected {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+	p.CommitteeSize = 10
+	placements, err := p.PlaceNodes(nodes)
+	require.NoError(t, err)
+	var downWeights []int
+	for _, placement := range placements {
+		if placement.Role == RoleAllEpochs && slices.Contains(placement.Faults, FaultHeaviestDown) {
+			downWeights = append(downWeights, placement.Weight)
+		}
+	}
+	if slices.Sort(downWeights); !slices.Equal(downWeights, []int{4, 6}) {
+		t.Errorf("the members that are down have weights %v, expected 4 and 6", downWeights)
+	}
+	if epoch := p.ListEpochs()[1]; p.GetFaultTime(epoch) != epoch.AnnounceAt {
+		t.Errorf("the fault begins at %s, expected the announcement at %s", p.GetFaultTime(epoch), epoch.AnnounceAt)
 	}
 }

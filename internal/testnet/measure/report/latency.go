@@ -3,8 +3,6 @@ package report
 import (
 	"slices"
 	"time"
-
-	"github.com/tuvara-chain/tuvara/internal/testnet/measure/plan"
 )
 
 const (
@@ -34,7 +32,7 @@ func (c *ceremony) summarizeLatency() []Latency {
 		r.measureLatency("Lead time", c.AnnounceAt, c.StartAt),
 		r.measureLatency("Ceremony", c.StartAt, lastKeyAt),
 	}
-	if faultAt := c.StartAt + r.header.Plan.FaultDelay; c.Fault == plan.FaultStop {
+	if faultAt := r.header.Plan.GetFaultTime(c.Epoch); c.Fault.IsPause() {
 		windows = append(windows, r.measureLatency("The 15 s after the stop", faultAt, min(c.AdoptAt, faultAt+afterStopTime)))
 	}
 	windows = append(windows,

@@ -185,7 +185,7 @@ func (r *runner) endSessions(nodes []*node) {
 
 // injectFault returns when the fault of epoch has ended. A host that starts after the fault's time skips it.
 func (r *runner) injectFault(ctx context.Context, epoch plan.Epoch) error {
-	faultAt := epoch.StartAt + r.Plan.FaultDelay
+	faultAt := r.Plan.GetFaultTime(epoch)
 	if r.getTime() > faultAt {
 		return nil
 	}
@@ -193,8 +193,8 @@ func (r *runner) injectFault(ctx context.Context, epoch plan.Epoch) error {
 		return err
 	}
 	victims := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return !slices.Contains(n.placement.Faults, epoch.Fault) })
-	r.Progress.Printf("epoch %d: the ceremony has started; fault %s on %d nodes of this host", epoch.Number, epoch.Fault, len(victims))
-	if epoch.Fault == plan.FaultStop {
+	r.Progress.Printf("epoch %d: fault %s on %d nodes of this host", epoch.Number, epoch.Fault, len(victims))
+	if epoch.Fault.IsPause() {
 		signalNodes(victims, record.ProcessPaused, r.processes.Pause)
 		defer signalNodes(victims, record.ProcessResumed, r.processes.Resume)
 		return r.sleepUntil(ctx, epoch.AdoptAt)
