@@ -196,7 +196,9 @@ func TestMeasureLoad(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim.RunSeeds(t, sim.SeedRange{Count: 1}, func(seed uint64, _ sim.Counters) error {
 				s := newLoadSimulation(seed, *loadSizeFlag, loadScenarios[name])
+				steps := recordTimeline(s)
 				result := s.measureLoad(*loadLimitFlag, func() { t.Log(s.describeProgress()) })
+				t.Log(steps)
 				t.Logf("seed %d, highest round %d, %s", seed, s.ledger.highestRound, result)
 				return s.violation
 			})
