@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,6 +62,34 @@ type devnetCommand struct {
 
 	Report           string `group:"Measurement" placeholder:"DIR" help:"Run timed handovers under a chain-paced beacon, and write where the time goes into this new directory."`
 	measurementFlags `embed:""`
+
+	UploadMbit     float64 `group:"Shortage" placeholder:"RATE" help:"Limit a node's upload, in Mbit/s, behind a router queue of 200ms."`
+	DownloadMbit   float64 `group:"Shortage" placeholder:"RATE" help:"The same for its download."`
+	LimitedPercent int     `group:"Shortage" placeholder:"N" help:"The percentage of the nodes that have these limits. Default: 100."`
+	ClosedPercent  int     `group:"Shortage" placeholder:"N" help:"The percentage of the nodes that accept no connection. Seeds do."`
+	Cores          int     `group:"Shortage" placeholder:"N" help:"Run all nodes on at most this many cores."`
+}
+
+func (c *devnetCommand) buildShortage() plan.Shortage {
+	shortage := plan.Shortage{
+		UploadMbit: c.UploadMbit, DownloadMbit: c.DownloadMbit, LimitedPercent: c.LimitedPercent, ClosedPercent: c.ClosedPercent, CoreCount: c.Cores,
+	}
+	if shortage.HasLimitedLinks() {
+		shortage.LimitedPercent = cmp.Or(shortage.LimitedPercent, 100)
+	}
+	return shortage
+}
+
+// enterNamespaces returns nil only inside private namespaces. Outside, it runs the command again in new ones, and returns its exit code.
+func enterNamespaces(ctx context.Context, stdout io.Writer, stderr errorWriter) error {
+	if namespace.IsInside() {
+		return namespace.Enter()
+	}
+	code, err := namespace.Rerun(ctx, os.Args[1:], stdout, stderr.Writer)
+	if err != nil {
+		return err
+	}
+	return exitCodeError{code: code}
 }
 
 func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorWriter) error {
@@ -73,23 +102,16 @@ func (c *devnetCommand) Run(ctx context.Context, stdout io.Writer, stderr errorW
 		return err
 	}
 	if c.Report != "" {
-		return c.measureHandovers(ctx, config, stdout, observer.NewProgress(stderr.Writer))
+		return c.measureHandovers(ctx, config, stdout, stderr)
 	}
-	if len(c.Handovers) > 0 || c.AdoptionDelay != 0 || c.Binary != "" {
-		return errors.New("--handovers, --adoption-delay and --binary need --report")
+	if len(c.Handovers) > 0 || c.AdoptionDelay != 0 || c.Binary != "" || c.buildShortage() != (plan.Shortage{}) {
+		return errors.New("--handovers, --adoption-delay, --binary and the flags of a shortage need --report")
 	}
 	if err := config.Normalize(); err != nil {
 		return err
 	}
 	if config.Scenario != nil && config.Scenario.NeedsNamespaces {
-		if !namespace.IsInside() {
-			code, err := namespace.Rerun(ctx, os.Args[1:], stdout, stderr.Writer)
-			if err != nil {
-				return err
-			}
-			return exitCodeError{code: code}
-		}
-		if err := namespace.Enter(); err != nil {
+		if err := enterNamespaces(ctx, stdout, stderr); err != nil {
 			return err
 		}
 	}
@@ -118,16 +140,21 @@ func (c *devnetCommand) buildConfig() (config devnet.Config, err error) {
 	return config, err
 }
 
-func (c *devnetCommand) measureHandovers(ctx context.Context, network devnet.Config, stdout io.Writer, progress *observer.Progress) error {
+func (c *devnetCommand) measureHandovers(ctx context.Context, network devnet.Config, stdout io.Writer, stderr errorWriter) error {
 	if c.Faults != "" || c.Offline != 0 || c.Keep || c.CeremonyTimeout != 0 || c.BeaconPeriod > 0 {
 		return errors.New("--report excludes --faults, --offline, --keep, --ceremony-timeout and a clock-paced --beacon-period: use --handovers and --adoption-delay")
 	}
-	config := runner.Config{RecordDirectory: c.Report, Progress: progress, Plan: plan.Plan{
+	config := runner.Config{RecordDirectory: c.Report, Progress: observer.NewProgress(stderr.Writer), Plan: plan.Plan{
 		Protocol: network.Protocol, ChurnRate: getChurnRate(c.Churn, measuredChurnRate), Seed: c.Seed, Burn: c.Burn,
-		BlockInterval: c.BlockInterval, LeadTime: c.LeadTime,
+		BlockInterval: c.BlockInterval, LeadTime: c.LeadTime, Shortage: c.buildShortage(),
 	}}
 	if err := c.completeConfig(&config, c.Epochs-1); err != nil {
 		return err
+	}
+	if config.Plan.Shortage.NeedsNamespaces() {
+		if err := enterNamespaces(ctx, stdout, stderr); err != nil {
+			return err
+		}
 	}
 	if err := devnet.Measure(ctx, network, config); err != nil {
 		return err

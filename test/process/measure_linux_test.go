@@ -53,6 +53,17 @@ func TestDevnetReportsHandoversWithFaults(t *testing.T) {
 	}
 }
 
+func TestDevnetReportsARunOnThinLinksWithClosedPorts(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	stdout, _ := runCommand(t, directory, "devnet --validators 8 --committee 8 --epochs 1 --burn 20ms --report output --json "+
+		"--upload-mbit 2 --download-mbit 4 --limited-percent 50 --closed-percent 13 --cores 2 --lead-time 2s --adoption-delay 5s --idle-time 2s", 0)
+	measured := readMeasurement(t, stdout, filepath.Join(directory, "output"), 1, 8)
+	if limit := measured.Handovers[0].Limit; limit.Link <= 0 || !strings.Contains(limit.Explanation[0], "4 live members on a core") {
+		t.Errorf("the limit is %+v, expected one for the link, and 4 members on a core", limit)
+	}
+}
+
 func TestTestnetHostResumesItsRunAfterAKill(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
@@ -90,6 +101,9 @@ func TestMeasurementRejectsBadFlags(t *testing.T) {
 	directory := t.TempDir()
 	for arguments, expected := range map[string]string{
 		"devnet --handovers stop":                             "need --report",
+		"devnet --upload-mbit 2":                              "need --report",
+		"devnet --report output --limited-percent 5":          "needs --upload-mbit",
+		"devnet --report output --cores=-1":                   "--cores is -1",
 		"devnet --report output --faults kill":                "--report excludes",
 		"devnet --report output --handovers flood":            `fault "flood"`,
 		"devnet --report output --handovers kill-all:1s":      "adoption delay of kill-all is 1s",

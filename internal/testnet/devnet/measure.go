@@ -28,9 +28,12 @@ const (
 
 // Measure runs config.Plan on a new network on this machine. It sets the plan's Start, and its AdoptionDelay if that is 0.
 // Of network it uses the number of validators, the windows and the directory. The nodes are in three regions, which
-// differ only in their faults.
+// differ only in their faults. A plan.Shortage that needs namespaces requires namespace.Enter.
 func Measure(ctx context.Context, network Config, config runner.Config) (err error) {
 	p, cores := &config.Plan, time.Duration(runtime.GOMAXPROCS(0))
+	if p.Shortage.CoreCount > 0 {
+		cores = min(cores, time.Duration(p.Shortage.CoreCount))
+	}
 	network.selectSizes()
 	p.CommitteeSize = network.CommitteeSize
 	ceremonyTime := network.sumOverPairs(p.Burn+costPerDealing) / min(time.Duration(p.CommitteeSize), cores)
@@ -55,11 +58,17 @@ func Measure(ctx context.Context, network Config, config runner.Config) (err err
 	for index := range nodes {
 		nodes[index].Host = measuredHost
 		nodes[index].Region = fmt.Sprint("region-", index%regionCount)
+		if isSelected(index, p.Shortage.LimitedPercent) {
+			nodes[index].LinkMbit = p.Shortage.GetLinkMbit()
+		}
 	}
 	generated, err := manifest.Generate(network.Directory, chain.Network{
 		ChainID: chainID, AllowPrivateAddresses: true, DealingWindow: network.DealingWindow, ComplaintWindow: network.ComplaintWindow,
 	}, nodes)
 	if err != nil {
+		return err
+	}
+	if err := applyShortage(ctx, p.Shortage, generated); err != nil {
 		return err
 	}
 	config.Host = measuredHost

@@ -103,10 +103,11 @@ func (n *Node) setAttribute(attribute string) (err error) {
 	case "region":
 		n.Region = value
 	case "link_mbit":
-		n.LinkMbit, err = strconv.Atoi(value)
-		if err != nil || n.LinkMbit < 1 {
+		mbit, err := strconv.Atoi(value)
+		if err != nil || mbit < 1 {
 			return fmt.Errorf("link_mbit %q is not a positive integer", value)
 		}
+		n.LinkMbit = float64(mbit)
 	case "members":
 		n.CommitteeEligible, err = strconv.ParseBool(value)
 		if err != nil {

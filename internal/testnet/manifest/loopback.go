@@ -7,6 +7,9 @@ import (
 	"net"
 )
 
+// BlockPrefixLength is that of the IP block of the nodes of one ReserveLoopback.
+const BlockPrefixLength = 16
+
 const (
 	// An IP block is 127.B.0.0/16, for B from firstIPBlock.
 	firstIPBlock = 64

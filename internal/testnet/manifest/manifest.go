@@ -42,8 +42,8 @@ type Node struct {
 	// CommitteeEligible is true if committees may include the node.
 	CommitteeEligible bool `json:"committee_eligible"`
 	// Region and LinkMbit, the node's part of its host's bandwidth in Mbit/s, are optional. They only describe the network.
-	Region   string `json:"region,omitempty"`
-	LinkMbit int    `json:"link_mbit,omitempty"`
+	Region   string  `json:"region,omitempty"`
+	LinkMbit float64 `json:"link_mbit,omitempty"`
 }
 
 // ID returns the node's validator ID.

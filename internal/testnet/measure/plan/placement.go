@@ -24,11 +24,11 @@ const (
 // Placement is one node's part in a Plan.
 type Placement struct {
 	// Index is the node's index in the manifest.
-	Index    int    `json:"index"`
-	Name     string `json:"name"`
-	Host     string `json:"host"`
-	LinkMbit int    `json:"link_mbit,omitzero"`
-	Role     Role   `json:"role,omitzero"`
+	Index    int     `json:"index"`
+	Name     string  `json:"name"`
+	Host     string  `json:"host"`
+	LinkMbit float64 `json:"link_mbit,omitzero"`
+	Role     Role    `json:"role,omitzero"`
 	// Weight is 0 for a node that is never a member. Two nodes that alternate have one weight.
 	Weight int `json:"weight,omitzero"`
 	// Slot numbers the seats of a host from 0, and then its non-members. Two nodes that alternate on a host have one slot.

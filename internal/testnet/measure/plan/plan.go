@@ -91,11 +91,13 @@ type Plan struct {
 	// FaultDelay runs from ceremony_start to a fault, and Outage from a kill to the restart.
 	FaultDelay time.Duration `json:"fault_delay"`
 	Outage     time.Duration `json:"outage"`
+
+	Shortage Shortage `json:"shortage,omitzero"`
 }
 
 // Validate returns an error that names the command's flags.
 func (p *Plan) Validate() error {
-	problems := []error{manifest.ValidateCommitteeSize(p.CommitteeSize, p.CommitteeSize)}
+	problems := []error{manifest.ValidateCommitteeSize(p.CommitteeSize, p.CommitteeSize), p.Shortage.Validate()}
 	requireAtLeast := func(flag string, value, limit time.Duration) {
 		if value < limit {
 			problems = append(problems, fmt.Errorf("%s is %s, expected at least %s", flag, value, limit))

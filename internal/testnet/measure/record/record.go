@@ -36,6 +36,8 @@ type Entry struct {
 	// Baseline is from just before the announcement.
 	Baseline Counters  `json:"baseline,omitzero"`
 	Ceremony *Ceremony `json:"ceremony,omitzero"`
+	// HeldDealingCount is from a member's first reply after a start during the ceremony.
+	HeldDealingCount int `json:"held_dealing_count,omitzero"`
 	// GroupKey is that of a verified certificate. The node holds it, and as a member has signed with a matching share.
 	GroupKey chain.Point `json:"group_key,omitzero"`
 	// Problem is a failed check.

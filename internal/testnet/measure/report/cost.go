@@ -30,6 +30,10 @@ type Cost struct {
 	DialCount     Quantiles `json:"dial_count"`
 	TimeoutCount  Quantiles `json:"timeout_count"`
 	ThrottleCount Quantiles `json:"throttle_count"`
+	// LackedMiB is the size of the agreed dealings that a restarted member did not hold at its first reply, and
+	// RestartedReceivedMiB is its ReceivedMiB.
+	LackedMiB            Quantiles `json:"lacked_mib"`
+	RestartedReceivedMiB Quantiles `json:"restarted_received_mib"`
 	// Kinds is ordered by bytes. It is empty for an executable without those metrics.
 	Kinds []Kind `json:"kinds"`
 }
@@ -45,8 +49,11 @@ type Kind struct {
 }
 
 func (c *ceremony) summarizeCost() Cost {
+	restarted := slices.DeleteFunc(slices.Clone(c.live), func(n *node) bool { return n.getEpoch(c.Epoch).restart.HeldDealingCount == 0 })
 	return Cost{
-		CPUSeconds: collectQuantiles(c.live, func(n *node) Number { return n.measureCoreUse(c.AnnounceAt, c.findEndTime(n)).getCPUSeconds() }),
+		LackedMiB:            collectQuantiles(restarted, c.computeLackedMiB),
+		RestartedReceivedMiB: c.collectIncrease(restarted, receivedBytesSeries, mebibyte),
+		CPUSeconds:           collectQuantiles(c.live, func(n *node) Number { return n.measureCoreUse(c.AnnounceAt, c.findEndTime(n)).getCPUSeconds() }),
 		PeakMemoryMiB: collectQuantiles(c.live, func(n *node) Number {
 			if result := n.getEpoch(c.Epoch).ceremony.Ceremony; result != nil {
 				return Number(result.PeakMemoryBytes) / mebibyte
@@ -61,6 +68,15 @@ func (c *ceremony) summarizeCost() Cost {
 		ThrottleCount: c.collectIncrease(c.live, "tuvara_transport_throttles_total", 1),
 		Kinds:         c.summarizeKinds(),
 	}
+}
+
+func (c *ceremony) computeLackedMiB(n *node) Number {
+	observed := n.getEpoch(c.Epoch)
+	result := observed.ceremony.Ceremony
+	if result == nil {
+		return notMeasured
+	}
+	return Number(max(0, result.DealerCount-observed.restart.HeldDealingCount)*c.computeDealingSize(result)) / mebibyte
 }
 
 // collectIncrease summarizes the increase of a counter, in multiples of unit, over the members that have the key.

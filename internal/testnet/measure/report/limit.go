@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
+	"github.com/tuvara-chain/tuvara/internal/testnet/measure/record"
 )
 
 // After the dealings, each agreement needs a quorum's prevotes and precommits, and its reports and confirmations follow one each.
@@ -34,7 +35,7 @@ func (c *ceremony) computeLimit() Limit {
 	// Records without TotalWeight and QuorumSize have equal weights.
 	memberCount := c.run.header.Plan.CommitteeSize
 	quorumSize := cmp.Or(results[0].QuorumSize, memberCount-(memberCount-1)/3)
-	dealingSize := layout.DealingSize(threshold, cmp.Or(results[0].TotalWeight, memberCount))
+	dealingSize := c.computeDealingSize(results[0])
 	var limit Limit
 	c.limitCPU(&limit, dealerCount, threshold, dealingSize, quorumSize)
 	c.limitLink(&limit, dealerCount*dealingSize)
@@ -56,6 +57,10 @@ func (c *ceremony) computeLimit() Limit {
 		limit.addExplanation("The greatest of these counts from the last restart, at %.2f s.", restart)
 	}
 	return limit
+}
+
+func (c *ceremony) computeDealingSize(result *record.Ceremony) int {
+	return layout.DealingSize(result.Threshold, cmp.Or(result.TotalWeight, c.run.header.Plan.CommitteeSize))
 }
 
 func (l *Limit) addExplanation(format string, arguments ...any) {
@@ -103,5 +108,5 @@ func (c *ceremony) limitLink(limit *Limit, byteCount int) {
 		return
 	}
 	limit.Link = 8 * megabytes / rates.samples[0]
-	limit.addExplanation("Link, %.2f s: %.2f MB of dealings at %.0f Mbit/s.", limit.Link, megabytes, rates.samples[0])
+	limit.addExplanation("Link, %.2f s: %.2f MB of dealings at %v Mbit/s.", limit.Link, megabytes, rates.samples[0])
 }

@@ -72,6 +72,9 @@ func (r *Report) FormatMarkdown() string {
 	d.addParagraph("Validators: %d. Hosts: %d. Executable: %s. Protocol version %d, a burn of %s, a round every %s, %v address changes per second and a lead time of %s. "+
 		"Faults begin %s after `ceremony_start`.", r.NodeCount, r.HostCount, strings.Join(r.Executables, " and "),
 		p.ProtocolVersion, p.Burn, p.BlockInterval, p.ChurnRate, p.LeadTime, p.FaultDelay)
+	if shortage := p.Shortage.String(); shortage != "" {
+		d.addParagraph("%s", shortage)
+	}
 	if err := r.Err(); err != nil {
 		d.addParagraph("**This run is not right.** %v", err)
 	}
@@ -179,6 +182,13 @@ func (d *document) addCost(handovers []Handover) {
 				format(0, c.DialCount), format(0, c.TimeoutCount), format(0, c.ThrottleCount),
 			}}
 		})
+	d.addTable(handovers, []string{"Dealings that the mean restarted member lacked, MiB", "Received since its restart, MiB", "Received / lacked"}, func(h Handover) [][]string {
+		if len(h.Cost.LackedMiB.samples) == 0 {
+			return nil
+		}
+		lacked, received := h.Cost.LackedMiB.computeMean(), h.Cost.RestartedReceivedMiB.computeMean()
+		return [][]string{{formatNumbers(2, lacked), formatNumbers(2, received), formatNumbers(2, received/lacked)}}
+	})
 	d.addTable(handovers, []string{"Kind, for the mean member", "Frames, sent / received", "KiB, sent / received", "Budget charged, ms"}, func(h Handover) (rows [][]string) {
 		for _, kind := range h.Cost.Kinds {
 			rows = append(rows, []string{

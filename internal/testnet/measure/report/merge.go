@@ -71,6 +71,8 @@ type nodeEpoch struct {
 	// mesh, baseline and ceremony are the first entry of their kind, or zero.
 	mesh, baseline, ceremony record.Entry
 	groupKey                 chain.Point
+	// restart is the last entry with a HeldDealingCount, or zero.
+	restart record.Entry
 }
 
 func (n *node) getEpoch(epoch plan.Epoch) *nodeEpoch { return n.epochs[epoch.Number-1] }
@@ -243,6 +245,8 @@ func (e *nodeEpoch) addEntry(entry record.Entry) {
 		keepFirst(&e.baseline)
 	case entry.Ceremony != nil:
 		keepFirst(&e.ceremony)
+	case entry.HeldDealingCount > 0 && entry.At > e.restart.At:
+		e.restart = entry
 	case entry.GroupKey != chain.Point{}:
 		e.groupKey = entry.GroupKey
 	}

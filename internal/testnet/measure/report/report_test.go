@@ -18,6 +18,7 @@ import (
 	"github.com/tuvara-chain/tuvara/api"
 	"github.com/tuvara-chain/tuvara/beacon"
 	"github.com/tuvara-chain/tuvara/chain"
+	"github.com/tuvara-chain/tuvara/internal/dkg/layout"
 	"github.com/tuvara-chain/tuvara/internal/require"
 	"github.com/tuvara-chain/tuvara/internal/testnet/manifest"
 	"github.com/tuvara-chain/tuvara/internal/testnet/measure/plan"
@@ -142,6 +143,7 @@ func TestTimelineSurvivesAPowerLoss(t *testing.T) {
 		for index := range restart {
 			restart[index].At = 4 * time.Second
 		}
+		restart = append(restart, record.Entry{At: 4 * time.Second, Node: hostCount - 1, Epoch: 1, HeldDealingCount: 1})
 		return append(files[:hostCount-1], entries[:keyIndex], slices.Concat(restart, entries[keyIndex:]))
 	}))
 	require.NoError(t, err)
@@ -149,6 +151,7 @@ func TestTimelineSurvivesAPowerLoss(t *testing.T) {
 	h := report.Handovers[0]
 	expectNumbers(t, map[string][2]Number{
 		"end of dealing": {h.Phases[0].Finished.Max, 1}, "last restart": {h.LastRestart, 3}, "limit": {h.Limit.Total, 4.022},
+		"lacked dealings":           {h.Cost.LackedMiB.Max * mebibyte, Number(3 * layout.DealingSize(2, hostCount))},
 		"commits since the restart": {h.Cost.CommitCount.Max, 35}, "members killed while verifying": {Number(h.FaultPhases["Verifying"]), 1},
 	})
 	if !strings.Contains(h.Tail.Cause, "restarted") {

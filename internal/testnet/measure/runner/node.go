@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -184,6 +185,9 @@ func (n *node) observeCeremony(ctx context.Context, epoch plan.Epoch) {
 			return err
 		})
 	}
+	if r.getTime() > epoch.StartAt {
+		_ = retryCall(ctx, func(ctx context.Context) error { return n.recordHeldDealings(ctx, epoch.Number) })
+	}
 	for n.doneEpoch.Load() < epoch.Number {
 		if r.sleepUntil(ctx, max(epoch.StartAt, r.getTime()+retryInterval)) != nil {
 			return
@@ -192,6 +196,19 @@ func (n *node) observeCeremony(ctx context.Context, epoch plan.Epoch) {
 	if observer.Sleep(ctx, readMargin) == nil {
 		_ = retryCall(ctx, func(ctx context.Context) error { return n.recordCeremony(ctx, epoch.Number) })
 	}
+}
+
+// recordHeldDealings fails until a restarted member has loaded the ceremony. By then it may have received further dealings.
+func (n *node) recordHeldDealings(ctx context.Context, epoch uint64) error {
+	view, err := n.client.GetEpoch(ctx, epoch)
+	if err != nil {
+		return err
+	}
+	if view.DealingCount == 0 && view.State != api.StateSucceeded {
+		return errors.New("dealing_count is 0")
+	}
+	n.addEntry(record.Entry{Epoch: epoch, HeldDealingCount: view.DealingCount})
+	return nil
 }
 
 func (n *node) recordCeremony(ctx context.Context, epoch uint64) error {

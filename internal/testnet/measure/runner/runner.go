@@ -132,6 +132,9 @@ func (r *runner) prepareNodes() (*record.Header, error) {
 	if err := errors.Join(readErr, coresErr, launcher.CheckLimits(len(local), 0)); err != nil {
 		return nil, err
 	}
+	if count := r.Plan.Shortage.CoreCount; count > 0 {
+		cores = cores[max(0, len(cores)-count):]
+	}
 	header := &record.Header{
 		Plan: r.Plan, Host: local[0].Host, NetworkID: network.Nodes[0].ID(), NodeCount: len(network.Nodes),
 		Executable: fmt.Sprintf("%.6x", sha256.Sum256(executable)),
