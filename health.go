@@ -117,7 +117,7 @@ func (n *Node) monitorHealth(ctx context.Context) error {
 	for isTick := false; ; {
 		facts := n.evaluateHealth().facts
 		if isTick {
-			n.health.members.HandleTick(facts.NeedsMemberChecks())
+			n.health.members.HandleTick(facts.NeedsMemberChecks(), facts.FindCeremonyWait())
 		}
 		// A new directory stays undecided while no peer answers, so it must report links that carry no answer.
 		if (!facts.IsStandby || facts.IsUndecided) && facts.GossipPeerCount > 0 && n.health.prober.IsProbeDue() {

@@ -88,7 +88,28 @@ test("the status page follows a running node", async (t) => {
     await waitForText("#member-lists .unreachable", network.validators.at(-1).id);
     await waitForText("#member-lists .announcement_missing", network.validators.at(-2).id);
     await waitForText("#ceremony-next", "at risk");
+    await waitForText("body", /problem: \d+ without the announcement/);
+    assert.doesNotMatch(await page.locator("body").innerText(), /announcement_missing/);
     await checkLayout("running");
+  });
+
+  await t.test("stays short on a phone with 1,000 weighted members, and shows the deadline before them", async () => {
+    const members = Array.from({ length: 1000 }, (_, index) => (
+      { id: index.toString(16).padStart(64, "0"), weight: 1 + index % 3, connected: index % 3 > 0, dealt: index % 2 > 0 }));
+    await page.route("**/v1/epochs/2", async (route) => {
+      const epoch = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...epoch, members, member_count: members.length, total_weight: 1999 } });
+    });
+    await waitForText("#ceremony-facts", "1000 members with 1999 shares");
+    await waitForText("#committee-members li:last-child", "weight 1");
+    await page.setViewportSize({ width: 390, height: 700 });
+    const findTop = async (selector) => (await page.locator(selector).boundingBox()).y;
+    assert.ok(await findTop("#ceremony-facts") < await findTop("#members"), "the deadline follows the members");
+    const height = await page.evaluate(() => document.documentElement.scrollHeight);
+    assert.ok(height < 4000, `the page has ${height} pixels`);
+    await checkLayout("large");
+    await page.unrouteAll({ behavior: "wait" });
+    await waitForText("#ceremony-facts", `${memberCount} members, `);
   });
 
   await t.test("shows the group key and the latest round without a reload, and keeps a selection", async () => {
@@ -135,7 +156,10 @@ test("the status page follows a running node", async (t) => {
     await page.goto(`http://${network.nodes[0].api}/#9`);
     await waitForText("#ceremony-error", "epoch 9");
     await network.nodes[0].stop();
-    await waitForText("#verdict.attention", "No reply");
+    await waitForText("#verdict.attention", /No reply.*those of \d{4}-.* UTC/);
+    await page.setViewportSize({ width: 390, height: 300 });
+    await page.evaluate(() => scrollTo(0, document.documentElement.scrollHeight));
+    assert.equal((await page.locator("#verdict").boundingBox()).y, 0, "the notice scrolls away");
     await checkLayout("stopped");
   });
 });

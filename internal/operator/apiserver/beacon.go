@@ -53,7 +53,7 @@ func listBeaconRoutes(config Config) []Route {
 	return routes
 }
 
-// crossOriginHandler lets web pages read a route. Only the beacon, which is public by design, has it.
+// crossOriginHandler lets web pages read a route. Only the beacon and the certificates, which are public by design, have it.
 type crossOriginHandler struct{ next http.Handler }
 
 func (h crossOriginHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -77,7 +77,7 @@ func ListRoutes(config Config) []Route {
 		{http.MethodPut, "/v1/epochs/{epoch}", serveEpochJSON(h.announceEpoch)},
 		{http.MethodDelete, "/v1/epochs/{epoch}", serveEpochJSON(h.cancelEpoch)},
 		{http.MethodGet, "/v1/epochs/{epoch}/announcement", limitMemory(serveEpochValue(h.node.GetAnnouncement))},
-		{http.MethodGet, "/v1/epochs/{epoch}/certificate", limitMemory(serveEpochValue(h.node.GetCertificate))},
+		{http.MethodGet, "/v1/epochs/{epoch}/certificate", crossOriginHandler{limitMemory(serveEpochValue(h.node.GetCertificate))}},
 		{http.MethodPut, "/v1/epochs/{epoch}/certificate", serveEpochJSON(h.putCertificate)},
 		{http.MethodPut, "/v1/epochs/{epoch}/release", serveEpochJSON(h.releaseRound)},
 		{http.MethodGet, "/v1/epochs/{epoch}/evidence", limitMemory(serveEpochJSON(h.getEvidence))},

@@ -104,6 +104,16 @@ func TestOnlyTheBeaconAnswersACORSPreflight(t *testing.T) {
 	}
 }
 
+func TestWebPageMayReadButNotWriteACertificate(t *testing.T) {
+	handler := NewHandler(Config{Node: &slowNode{}, Token: "secret"})
+	for method, expected := range map[string]string{http.MethodOptions: "*", http.MethodGet: "*", http.MethodPut: ""} {
+		header := serveRequest(t.Context(), handler, method, "/v1/epochs/x/certificate", "").Header()
+		if header.Get("Access-Control-Allow-Origin") != expected || header.Get("Access-Control-Allow-Methods") != "" {
+			t.Errorf("%s has the headers %v, expected the allowed origin %q and no further method", method, header, expected)
+		}
+	}
+}
+
 // url.URL.Query drops such a parameter, which would skip the check that it asks for.
 func TestUndecodableQueryIsMalformed(t *testing.T) {
 	reply := serveRequest(t.Context(), NewHandler(Config{Node: &slowNode{}, Token: "secret"}), http.MethodGet, "/livez?limit=%zz", "")

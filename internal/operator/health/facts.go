@@ -105,6 +105,23 @@ func (f *Facts) NeedsMemberChecks() bool {
 	return f.findAnnounced((*api.Epoch).IsTakingPart) != nil || detectStalledBeacon(f).message != ""
 }
 
+// CeremonyWait identifies a point at which only other members can advance a ceremony. The zero value is no wait.
+type CeremonyWait struct {
+	phase  api.Phase
+	counts api.MemberCounts
+}
+
+// FindCeremonyWait returns the wait of the first started ceremony in which this member has nothing to verify.
+func (f *Facts) FindCeremonyWait() CeremonyWait {
+	epoch := f.findAnnounced(func(epoch *api.Epoch) bool {
+		return epoch.IsTakingPart() && epoch.Phase != api.PhaseWaiting && epoch.VerifiedCount >= epoch.DealingCount
+	})
+	if epoch == nil {
+		return CeremonyWait{}
+	}
+	return CeremonyWait{epoch.Phase, epoch.CountMembers()}
+}
+
 // countStartedSuccessors returns the number of eligible epochs after the given one that have started.
 func (f *Facts) countStartedSuccessors(number uint64) (count int) {
 	for _, planned := range slices.Backward(f.Plan.Epochs) {

@@ -39,10 +39,11 @@ var ownProblems = []api.MemberProblem{"", api.ProblemEncryptionKeyMismatch, api.
 type MemberMonitor struct {
 	sendFrame func(chain.ValidatorID, []byte)
 
-	mutex   sync.Mutex
-	report  *wire.MemberReport
-	members map[chain.ValidatorID]*memberState
-	tick    int
+	mutex    sync.Mutex
+	report   *wire.MemberReport
+	members  map[chain.ValidatorID]*memberState
+	tick     int
+	lastWait CeremonyWait
 }
 
 type memberState struct {
@@ -141,18 +142,24 @@ func (m *MemberMonitor) HandleFrame(_ context.Context, peer chain.ValidatorID, r
 	return nil
 }
 
-// HandleTick must be called every TickInterval. It looks for silent members only if checksMembers is true.
-func (m *MemberMonitor) HandleTick(checksMembers bool) {
+// HandleTick must be called every TickInterval. It looks for silent members only if checksMembers is true, and without
+// delay if the same wait has lasted since the previous tick.
+func (m *MemberMonitor) HandleTick(checksMembers bool, wait CeremonyWait) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.tick++
+	maxReportAge := checkTicks
+	if wait != (CeremonyWait{}) && wait == m.lastWait {
+		maxReportAge = 1
+	}
+	m.lastWait = wait
 	payload := encodeMemberReport(&wire.MemberReport{Epochs: m.report.Epochs, NeedsReply: true})
 	for peer, state := range m.members {
 		canReply := state.report != nil && !state.report.IsHeld
 		switch {
 		case !state.isConnected && !m.hasHeldReport(state):
 			delete(m.members, peer)
-		case checksMembers && canReply && state.requestTick == 0 && m.tick-state.reportTick >= checkTicks:
+		case checksMembers && canReply && state.requestTick == 0 && m.tick-state.reportTick >= maxReportAge:
 			state.requestTick = m.tick
 			m.sendFrame(peer, payload)
 		}

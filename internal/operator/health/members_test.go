@@ -66,7 +66,7 @@ func (c *testCommittee) deliverFrames() {
 
 func (c *testCommittee) runTicks(count int) {
 	for range count {
-		c.HandleTick(true)
+		c.HandleTick(true, CeremonyWait{})
 		c.deliverFrames()
 	}
 }
@@ -144,18 +144,36 @@ func TestSilentMembersShowInTimeForAConditionWithinAMinute(t *testing.T) {
 	}
 }
 
+func TestBlockedCeremonyFindsSilentMembersWithinFourTicks(t *testing.T) {
+	c := newTestCommittee(t, 9)
+	for dealtCount := range checkTicks - 1 {
+		c.HandleTick(true, CeremonyWait{api.PhaseDealing, api.MemberCounts{Dealt: dealtCount}})
+	}
+	if c.sentCount > 0 {
+		t.Errorf("sent %d frames while the ceremony advanced, expected none", c.sentCount)
+	}
+	c.runTicks(1)
+	c.paused = c.ids[:4]
+	for range 4 {
+		c.HandleTick(true, CeremonyWait{phase: api.PhaseReporting})
+		c.deliverFrames()
+	}
+	c.expectProblem(api.ProblemUnreachable, true, c.paused...)
+	c.expectProblem("", true, c.ids[4:]...)
+}
+
 func TestChecksCauseBoundedTraffic(t *testing.T) {
 	const peerCount, checkCount, checkInterval = 149, 12, 25 * time.Second
 	for _, ticksPerReply := range []int{1, 2} {
 		c := newTestCommittee(t, peerCount)
 		for tick := range int(checkCount * checkInterval / TickInterval) {
-			c.HandleTick(true)
+			c.HandleTick(true, CeremonyWait{})
 			if tick%ticksPerReply == 0 {
 				c.deliverFrames()
 			}
 		}
 		for range 100 {
-			c.HandleTick(false)
+			c.HandleTick(false, CeremonyWait{})
 		}
 		if c.sentCount > checkCount*peerCount {
 			t.Errorf("sent %d frames, expected at most %d", c.sentCount, checkCount*peerCount)

@@ -30,7 +30,7 @@ func (r *Runner) GetResult() *Result { return r.durable.Load() }
 
 // GetStatus returns the current status, except that ProgressAtEnd and a state which rests on a certificate appear only once
 // they are on disk. projectedFinish estimates the end of this member's verification, after that of all epochs which go
-// first. It is zero if nothing is left to verify.
+// first. It is zero once the ceremony has started, while the member holds nothing to verify.
 func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -39,7 +39,8 @@ func (r *Runner) GetStatus() (status ceremony.Status, projectedFinish time.Time)
 	if r.machine.Certificate() != nil && status.State != durable.State {
 		return status.WithOutcomeOf(durable), time.Time{}
 	}
-	if r.isRunning && isTakingPart(r.submitted.Status.Phase) {
+	waitsForOthers := status.Phase != api.PhaseWaiting && r.machine.RemainingJobCount() == 0
+	if r.isRunning && isTakingPart(r.submitted.Status.Phase) && !waitsForOthers {
 		now := r.readClock().Wall
 		duration := r.runtime.config.Verifier.ProjectDuration(r.runtime.workers.countJobsUntilFinish(r, now))
 		projectedFinish = now.Add(max(0, r.announcement.CeremonyStart.Sub(now)) + duration).UTC()

@@ -1,6 +1,7 @@
 package pacer
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -219,6 +220,24 @@ func TestChildrenStayWithinTheLimitOnProcesses(t *testing.T) { checkBurnsUseChil
 
 // The node needs up to 18 threads on one core, and its one worker 16.
 func TestChildStartsUnderTheDocumentedLimitOnProcesses(t *testing.T) { checkBurnsUseChildren(t, 34, 0) }
+
+func TestRootIgnoresTheLimitOnProcesses(t *testing.T) {
+	if userMap, _ := os.ReadFile("/proc/self/uid_map"); os.Getuid() != 0 || !bytes.Contains(userMap, []byte("4294967295")) {
+		t.Skip("needs root in the initial user namespace")
+	}
+	if command := buildSubprocess(t); command != nil {
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("subprocess: %v\n%.2000s", err, output)
+		}
+		return
+	}
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NPROC, &unix.Rlimit{Cur: 1, Max: 1}))
+	pacer := newPacer(t, Config{Burn: time.Millisecond, Workers: 2})
+	requireFullBurn(t, pacer, startJob(t.Context(), pacer, newOverdueBacklog(1)))
+	if stats := pacer.Stats(); pacer.Workers() != 2 || stats.FallbackCount != 0 {
+		t.Errorf("%d workers have %+v, expected 2 that burn in children", pacer.Workers(), stats)
+	}
+}
 
 func checkBurnsUseChildren(t *testing.T, threadLimit uint64, otherCount int) {
 	require.E2E(t)

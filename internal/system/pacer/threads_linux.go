@@ -11,7 +11,23 @@ import (
 	"github.com/tuvara-chain/tuvara/internal/system/cgroup"
 )
 
+// isExemptFromUserLimit reports whether the kernel ignores RLIMIT_NPROC for this process. It does for root and for two
+// capabilities, but only in the initial user namespace.
+func isExemptFromUserLimit() bool {
+	const initialUserNamespaceInode, exemptingCapabilities = 0xEFFFFFFD, 1<<unix.CAP_SYS_RESOURCE | 1<<unix.CAP_SYS_ADMIN
+	var namespace unix.Stat_t
+	if unix.Stat("/proc/self/ns/user", &namespace) == nil && namespace.Ino != initialUserNamespaceInode {
+		return false
+	}
+	var capabilities [2]unix.CapUserData
+	_ = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]) // A failure leaves none set.
+	return os.Getuid() == 0 || capabilities[0].Effective&exemptingCapabilities != 0
+}
+
 func readUserLimit() int64 {
+	if isExemptFromUserLimit() {
+		return math.MaxInt64
+	}
 	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
 	_ = unix.Getrlimit(unix.RLIMIT_NPROC, &limit) // Fails only for invalid arguments.
 	return int64(min(limit.Cur, math.MaxInt64))

@@ -86,6 +86,8 @@ const formatTime = (text) => `${new Date(text).toISOString().slice(0, 19).replac
 
 const measureAge = (time, now) => Math.max(0, Date.parse(now) - Date.parse(time));
 const spellOutNames = (text) => text.replaceAll("_", " ");
+// A message counts members by the code of their problem, as in "2 announcement_missing".
+const spellOutProblems = (text) => text.replace(/(?<=\d )[a-z_]+/g, (code) => Object.hasOwn(problemNames, code) ? problemNames[code] : code);
 const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 const getWeight = (member) => member.weight ?? 1;
@@ -119,7 +121,7 @@ function createCondition(condition) {
   // An action quotes its commands in backticks.
   const action = condition.action.split("`").map((part, index) => index % 2 ? createElement("code", "", part) : part);
   return createKeyedElement(condition.code, "li", `condition ${condition.severity}`,
-    createElement("h2", "", capitalizeText(condition.message)),
+    createElement("h2", "", capitalizeText(spellOutProblems(condition.message))),
     createElement("p", "", ...action),
     createElement("p", "secondary", `${capitalizeText(condition.severity)} since ${formatTime(condition.since)}`));
 }
@@ -136,7 +138,7 @@ function describeRole(status) {
 
 function renderStatus(status) {
   const { conditions } = status;
-  const summary = spellOutNames(status.summary);
+  const summary = spellOutNames(spellOutProblems(status.summary));
   if (conditions.length > 0) renderVerdict("attention", "Attention", `${conditions.length} ${conditions.length === 1 ? "problem" : "problems"}`);
   else if (!status.on_time) renderVerdict("attention", "Attention", summary);
   else if (status.pending_conditions) renderVerdict("pending", "Pending", summary);
@@ -296,6 +298,8 @@ function createEpochRow(epoch, activeEpoch) {
   return createKeyedElement(epoch.epoch, "tr", "", ...cells.map((cell) => createElement("td", "", cell)));
 }
 
+let lastReplyTime;
+
 async function refreshPage() {
   const selection = location.hash;
   const [status, recent] = await Promise.all([fetchJSON("v1/status"), fetchJSON(`v1/epochs?limit=${recentEpochCount}`)]);
@@ -304,6 +308,7 @@ async function refreshPage() {
   const fetchEpoch = (number) => number === null ? null : fetchJSON(`v1/epochs/${number}`);
   const [selected, stalled] = await Promise.allSettled([epochNumber, findStall(status)?.epoch ?? null].map(fetchEpoch));
   if (selection !== location.hash) return;
+  lastReplyTime = status.time;
   renderStatus(status);
   renderStall(stalled.value, status);
   getElement("pinned").hidden = !pinnedNumber;
@@ -321,7 +326,8 @@ async function refreshPage() {
 }
 
 function renderFailure() {
-  renderVerdict("attention", "No reply", "the node does not answer, so the values below are out of date. Check that it is running.");
+  const consequence = lastReplyTime ? `, so the values below are those of ${formatTime(lastReplyTime)}` : "";
+  renderVerdict("attention", "No reply", `the node does not answer${consequence}. Check that it is running.`);
   getElement("content").className = "stale";
 }
 
